@@ -1,0 +1,66 @@
+// Package host puts a node's clock, network and disk behind interfaces, so that the simulation
+// can run the production code under injected faults.
+//
+// Timers, timeouts and elapsed-time measurements use package time directly: the simulation
+// virtualizes them in the Go runtime.
+package host
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Host is the environment of one node.
+type Host struct {
+	Clock   Clock
+	Network Network
+	Disk    vfs.FS
+}
+
+// Clock is the source of cluster time on one machine.
+type Clock interface {
+	// GetWallTime returns the wall clock, which may be wrong and may jump.
+	GetWallTime() time.Time
+	// GetMonotonicTime returns the time since an arbitrary origin. It never decreases.
+	GetMonotonicTime() time.Duration
+}
+
+// Network opens reliable byte streams between "host:port" addresses.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// NewSystemHost returns the operating system's clock, TCP stack and file system.
+func NewSystemHost() Host {
+	return Host{Clock: systemClock{origin: time.Now()}, Network: tcpNetwork{}, Disk: vfs.Default}
+}
+
+// Sleep waits for duration. It returns ctx.Err() if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+type systemClock struct{ origin time.Time }
+
+func (systemClock) GetWallTime() time.Time { return time.Now() }
+
+func (c systemClock) GetMonotonicTime() time.Duration { return time.Since(c.origin) }
+
+type tcpNetwork struct{}
+
+func (tcpNetwork) Listen(address string) (net.Listener, error) {
+	return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+}
+
+func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}

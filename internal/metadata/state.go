@@ -1,0 +1,84 @@
+// Package metadata holds the cluster's members, settings, streams, placement and time. One Raft
+// group owns the state, and every node follows it through its heartbeats.
+package metadata
+
+import "flowdedup/internal/model"
+
+// View is a node's read access to the metadata.
+type View interface {
+	// GetState returns the newest state that this node has received.
+	GetState() *State
+	// WatchState returns that state and a channel that is closed when a newer one arrives.
+	WatchState() (*State, <-chan struct{})
+	// GetTime returns cluster time. It never decreases.
+	GetTime() model.Time
+}
+
+// State is one version of the metadata. It is immutable, with everything that it references.
+type State struct {
+	Version   uint64
+	ClusterID uint64
+	Settings  model.Settings
+	Limits    model.Limits
+	Identity  model.IdentityHistory
+	Members   map[model.NodeID]*Member
+	// Streams lists the open streams and the sealed streams that have unreleased extents.
+	Streams      map[model.StreamID]*Stream
+	LastStreamID model.StreamID
+	// Partitions is indexed by model.Partition.
+	Partitions []Assignment
+	// Frontier is the epoch at or below which no new stream starts.
+	Frontier model.Epoch
+	// Reported is the time before which every shard has applied every partition's reports.
+	Reported model.Time
+	// Cursor is the window start before which every shard has finished all of its work.
+	Cursor model.Time
+	// Losses lists the arrival times of spans that may be lost because every copy was declared lost.
+	Losses []model.TimeRange
+	// Refusal is the reason for which the whole cluster refuses spans, or empty.
+	Refusal string
+}
+
+// Member is a node of the cluster.
+type Member struct {
+	// Process is the node's most recently registered run.
+	Process model.Process
+	// Address is the node's peer address.
+	Address string
+	Machine string
+	Zone    string
+	// IsDown is true while the node sends no heartbeats or reports a failed disk.
+	IsDown bool
+	// IsDraining is true while the node hands over its work.
+	IsDraining bool
+}
+
+// Assignment names the nodes that assemble a partition.
+type Assignment struct {
+	Owner model.NodeID
+	// Successor, if set, also assembles the partition and becomes Owner once it has caught up.
+	Successor model.NodeID
+}
+
+// GetAddress returns the peer address of node, or "" if node is not a member.
+func (s *State) GetAddress(node model.NodeID) string {
+	if member := s.Members[node]; member != nil {
+		return member.Address
+	}
+	return ""
+}
+
+// GetEpochRules returns the identity rules for the spans that arrive in epoch.
+func (s *State) GetEpochRules(epoch model.Epoch) model.EpochRules {
+	return s.Identity.GetEpochRules(s.Settings, epoch)
+}
+
+// GetBodyWatermark returns the oldest epoch whose requests a materializer can still fetch.
+func (s *State) GetBodyWatermark() model.Epoch {
+	return s.Settings.GetEpoch(s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback))
+}
+
+// GetIndexWatermark returns the oldest epoch whose index a partition takeover reads.
+func (s *State) GetIndexWatermark() model.Epoch {
+	return s.Settings.GetEpoch(s.Cursor.Add(-2 * (s.Settings.Window + s.Settings.Lookback)))
+}

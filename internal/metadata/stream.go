@@ -1,0 +1,56 @@
+package metadata
+
+import (
+	"context"
+
+	"flowdedup/internal/model"
+)
+
+// Stream describes a replicated log.
+type Stream struct {
+	ID model.StreamID
+	// Writer and Follower are the only processes that append to the stream.
+	Writer     model.Process
+	Follower   model.Process
+	FirstEpoch model.Epoch
+	IsSealed   bool
+	// Extents is the final content of a sealed stream, in epoch order. Other epochs are empty.
+	Extents []Extent
+	// Copies lists the nodes that hold the stream or must fetch it. It starts as the writer and the
+	// follower, in that order. While the stream is open, only declare-lost changes it.
+	Copies []Copy
+	// HasLostCopy is true once declare-lost has removed one of Copies.
+	HasLostCopy bool
+}
+
+// Extent is the size of a stream's log for one epoch that has records.
+type Extent struct {
+	_     struct{} `cbor:",toarray"`
+	Epoch model.Epoch
+	Size  int64
+}
+
+// Copy is one node's replica of a stream.
+type Copy struct {
+	Node model.NodeID
+	// IsConfirmed is true if the node's current process has found every unreleased extent of the
+	// sealed stream on its disk.
+	IsConfirmed bool
+}
+
+// StreamCatalog is the part of the metadata that package stream uses. When a method returns nil,
+// GetState already reflects the change.
+type StreamCatalog interface {
+	View
+	// OpenStream registers a stream that this process writes, starting after the frontier. After an
+	// error or an internal retry, streams other than the returned one may have been registered.
+	OpenStream(ctx context.Context, follower model.Process) (*Stream, error)
+	// SealStream fixes a stream's content. Only the first committed seal has an effect.
+	// mayHaveLostData adds the stream's unreleased lifetime to State.Losses.
+	SealStream(ctx context.Context, id model.StreamID, extents []Extent, mayHaveLostData bool) error
+	// ConfirmCopy sets Copy.IsConfirmed for this node.
+	ConfirmCopy(ctx context.Context, id model.StreamID) error
+	// DiscardExtents removes epochs from a sealed stream with HasLostCopy and adds them to
+	// State.Losses.
+	DiscardExtents(ctx context.Context, id model.StreamID, epochs []model.Epoch) error
+}

@@ -1,0 +1,88 @@
+// Package model defines the identifiers, settings and messages that the pipeline's stages share.
+package model
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// NodeID is a node's name. It outlives restarts and disk replacements.
+type NodeID string
+
+// Process identifies one run of a node.
+type Process struct {
+	Node NodeID
+	// StoreID is drawn at random when the data directory is created.
+	StoreID uint64
+	// Incarnation is drawn at random at each start.
+	Incarnation uint64
+}
+
+// Partition is a subset of the trace ID space, assembled by one owner.
+type Partition uint16
+
+// Shard is a subset of the fingerprint space, stored by one Raft group.
+type Shard uint16
+
+// StreamID identifies a replicated log. IDs start at 1 and are never reused.
+type StreamID uint32
+
+// Position locates one logged request.
+type Position struct {
+	Epoch  Epoch
+	Stream StreamID
+	// Ordinal is the request's index among the stream's records of Epoch.
+	Ordinal uint32
+}
+
+// TraceID is an OTLP trace ID.
+type TraceID [16]byte
+
+// TraceKey identifies one window of a trace ID.
+type TraceKey struct {
+	ID    TraceID
+	Start Time
+}
+
+// Fingerprint identifies a flow.
+type Fingerprint [16]byte
+
+// GetPartition maps the ID to one of partitionCount partitions. The mapping is part of the epoch
+// index format.
+func (id TraceID) GetPartition(partitionCount int) Partition {
+	return Partition((xxh3.Hash(id[:]) >> 32) * uint64(partitionCount) >> 32)
+}
+
+// GetShard maps the fingerprint to one of shardCount shards. Shards are contiguous ranges, so
+// reading them in order lists fingerprints in order.
+func (f Fingerprint) GetShard(shardCount int) Shard {
+	return Shard(uint64(binary.BigEndian.Uint32(f[:])) * uint64(shardCount) >> 32)
+}
+
+func (id TraceID) String() string { return hex.EncodeToString(id[:]) }
+
+func (f Fingerprint) String() string { return hex.EncodeToString(f[:]) }
+
+// MarshalText returns 32 lowercase hex digits.
+func (id TraceID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// MarshalText returns 32 lowercase hex digits.
+func (f Fingerprint) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, f[:]), nil }
+
+// UnmarshalText parses 32 hex digits in either case.
+func (id *TraceID) UnmarshalText(text []byte) error { return decodeHex("trace ID", id[:], text) }
+
+// UnmarshalText parses 32 hex digits in either case.
+func (f *Fingerprint) UnmarshalText(text []byte) error { return decodeHex("fingerprint", f[:], text) }
+
+func decodeHex(kind string, destination, text []byte) error {
+	if len(text) == 2*len(destination) {
+		if _, err := hex.Decode(destination, text); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s %.80q is not %d hex digits", kind, text, 2*len(destination))
+}

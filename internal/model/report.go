@@ -1,0 +1,43 @@
+package model
+
+import "time"
+
+// Report is what a set of partitions found for one shard in a range of time. Partitions of one
+// owner are combined, so that a flow costs one claim per node and interval.
+type Report struct {
+	Partitions []Partition
+	// Range is one report interval. A report without content may cover several.
+	Range TimeRange
+	// Claims covers the traces whose windows opened in Range, with one entry per fingerprint.
+	Claims []Claim
+	// Late and SpanCount cover the spans that arrived in Range, in those of Partitions whose index
+	// modulo the shard count is this shard. SpanCount includes late spans and copies.
+	Late      []LateCount
+	SpanCount uint64
+}
+
+// Claim asks the registry to store Trace, unless an earlier claim of the bucket has won.
+type Claim struct {
+	Fingerprint Fingerprint
+	IsComplete  bool
+	// Trace is the earliest trace of the flow in the report, by window start and then ID.
+	Trace      TraceKey
+	TraceCount uint64
+	// ErrorCount is the number of traces with a span whose status code is ERROR.
+	ErrorCount uint64
+	// Durations covers the traces that have a root, each with its longest root.
+	Durations Histogram
+}
+
+// LateCount describes the late spans of one service.
+type LateCount struct {
+	Service   string
+	SpanCount uint64
+	// Lateness is the time from the window's close to the arrival, capped at the lookback.
+	Lateness       Histogram
+	MaxLateness    time.Duration
+	SampleTraceIDs []TraceID
+}
+
+// IsEmpty reports whether r has no content.
+func (r *Report) IsEmpty() bool { return len(r.Claims) == 0 && r.SpanCount == 0 }

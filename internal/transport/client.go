@@ -1,0 +1,145 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// silenceTimeout is how long a connection may deliver nothing while calls on it are abandoned.
+	// It is then replaced, because TCP's retransmission backoff outlasts a healed partition.
+	silenceTimeout = 3 * time.Second
+)
+
+type route struct {
+	address string
+	lane    Lane
+}
+
+// clientConn is the calling side of a connection.
+type clientConn struct {
+	// connected is closed once frames is set.
+	connected chan struct{}
+	frames    *frameConn
+	// lifetime ends, with a cause, when the connection fails.
+	lifetime context.Context
+	fail     context.CancelCauseFunc
+
+	mutex      sync.Mutex
+	lastCallID uint64
+	pending    map[uint64]chan *frame
+	// silentSince is when a call was first abandoned with frames.receivedBytes at silentAtBytes.
+	silentSince   time.Time
+	silentAtBytes int64
+}
+
+func (t *Transport) call(ctx context.Context, destination route, request *frame) (*frame, error) {
+	client, err := t.connect(ctx, destination)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		request.timeout = max(time.Until(deadline), time.Millisecond)
+	}
+	responses := make(chan *frame, 1)
+	request.callID = client.addCall(responses)
+	defer client.removeCall(request.callID)
+	if err := t.sendFrame(ctx, client.frames, request); err != nil {
+		return nil, err
+	}
+	select {
+	case response := <-responses:
+		if response.status != statusOK {
+			return nil, errors.New(string(response.body))
+		}
+		return response, nil
+	case <-client.lifetime.Done():
+		return nil, context.Cause(client.lifetime)
+	case <-ctx.Done():
+		client.failIfSilent()
+		return nil, ctx.Err()
+	}
+}
+
+// connect returns the established connection to destination. Concurrent callers share one dial.
+func (t *Transport) connect(ctx context.Context, destination route) (*clientConn, error) {
+	t.mutex.Lock()
+	client := t.clients[destination]
+	if client == nil || client.lifetime.Err() != nil {
+		client = &clientConn{connected: make(chan struct{}), pending: map[uint64]chan *frame{}}
+		client.lifetime, client.fail = context.WithCancelCause(t.lifetime)
+		t.clients[destination] = client
+		go t.runClient(destination, client)
+	}
+	t.mutex.Unlock()
+
+	select {
+	case <-client.connected:
+		return client, nil
+	case <-client.lifetime.Done():
+		return nil, context.Cause(client.lifetime)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (t *Transport) runClient(destination route, client *clientConn) {
+	dialContext, cancel := context.WithTimeout(client.lifetime, dialTimeout)
+	conn, err := t.network.Dial(dialContext, destination.address)
+	cancel()
+	if err == nil {
+		client.frames = newFrameConn(conn)
+		context.AfterFunc(client.lifetime, client.frames.close)
+		close(client.connected)
+		err = client.dispatchResponses()
+	}
+	client.fail(err)
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.clients[destination] == client {
+		delete(t.clients, destination)
+	}
+}
+
+func (c *clientConn) dispatchResponses() error {
+	for {
+		response, err := c.frames.readFrame()
+		if err != nil {
+			return err
+		}
+		if responses := c.removeCall(response.callID); responses != nil {
+			responses <- response
+		}
+	}
+}
+
+func (c *clientConn) addCall(responses chan *frame) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastCallID++
+	c.pending[c.lastCallID] = responses
+	return c.lastCallID
+}
+
+func (c *clientConn) removeCall(callID uint64) chan *frame {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	responses := c.pending[callID]
+	delete(c.pending, callID)
+	return responses
+}
+
+func (c *clientConn) failIfSilent() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if received := c.frames.receivedBytes.Load(); c.silentSince.IsZero() || received != c.silentAtBytes {
+		c.silentSince, c.silentAtBytes = time.Now(), received
+	} else if time.Since(c.silentSince) >= silenceTimeout {
+		c.fail(errUnresponsive)
+	}
+}

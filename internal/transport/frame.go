@@ -1,0 +1,158 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"flowdedup/internal/bufferpool"
+)
+
+// A frame is a header, a body and an attachment. Integers are little-endian.
+//
+//	version (1) | status (1) | method ID (4) | call ID (8) | cluster ID (8) |
+//	timeout in milliseconds, 0 for none (4) | body size (4) | attachment size (4)
+const (
+	protocolVersion = 1
+	frameHeaderSize = 34
+	readBufferSize  = 1024
+
+	// MaxMessageSize bounds an encoded message together with its attachment.
+	MaxMessageSize = 1 << 30
+)
+
+const (
+	statusOK    = 0
+	statusError = 1 // the body is the text of the handler's error
+)
+
+type frame struct {
+	status     byte
+	method     uint32
+	callID     uint64
+	clusterID  uint64
+	timeout    time.Duration
+	body       []byte
+	attachment Attachment
+}
+
+func (f *frame) getAttachmentSize() int {
+	size := 0
+	for _, part := range f.attachment.Parts {
+		size += len(part)
+	}
+	return size
+}
+
+func checkMessageSize(size int) error {
+	if size > MaxMessageSize {
+		return fmt.Errorf("peer message of %d bytes exceeds the limit of %d", size, MaxMessageSize)
+	}
+	return nil
+}
+
+// frameConn sends and receives frames. It supports one reader and concurrent writers.
+type frameConn struct {
+	conn   net.Conn
+	reader *bufio.Reader
+	// writeLock is a mutex that a writer can stop waiting for.
+	writeLock chan struct{}
+	// receivedBytes distinguishes a slow peer from an unreachable one.
+	receivedBytes atomic.Int64
+}
+
+func newFrameConn(conn net.Conn) *frameConn {
+	c := &frameConn{conn: conn, writeLock: make(chan struct{}, 1)}
+	c.reader = bufio.NewReaderSize(c, readBufferSize)
+	return c
+}
+
+func (c *frameConn) Read(buffer []byte) (int, error) {
+	count, err := c.conn.Read(buffer)
+	c.receivedBytes.Add(int64(count))
+	return count, err
+}
+
+func (c *frameConn) close() { _ = c.conn.Close() }
+
+func (c *frameConn) readFrame() (*frame, error) {
+	header, err := c.reader.Peek(frameHeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	if header[0] != protocolVersion {
+		return nil, fmt.Errorf("%w %d: this build supports version %d", errProtocolVersion, header[0], protocolVersion)
+	}
+	incoming := &frame{
+		status:    header[1],
+		method:    binary.LittleEndian.Uint32(header[2:]),
+		callID:    binary.LittleEndian.Uint64(header[6:]),
+		clusterID: binary.LittleEndian.Uint64(header[14:]),
+		timeout:   time.Duration(binary.LittleEndian.Uint32(header[22:])) * time.Millisecond,
+	}
+	bodySize := int(binary.LittleEndian.Uint32(header[26:]))
+	attachmentSize := int(binary.LittleEndian.Uint32(header[30:]))
+	if err := checkMessageSize(bodySize + attachmentSize); err != nil {
+		return nil, err
+	}
+	_, _ = c.reader.Discard(frameHeaderSize) // Peek has buffered these bytes.
+	if incoming.body, err = c.readBytes(bodySize); err != nil {
+		return nil, err
+	}
+	incoming.attachment.Data, err = c.readBytes(attachmentSize)
+	return incoming, err
+}
+
+func (c *frameConn) readBytes(size int) ([]byte, error) {
+	if size == 0 {
+		return nil, nil
+	}
+	data := bufferpool.Get(size)
+	_, err := io.ReadFull(c.reader, data)
+	return data, err
+}
+
+// writeFrame does not reference outgoing after it returns. It closes the connection if the write
+// fails or ctx interrupts it, because the peer cannot resynchronize after a partial frame.
+func (c *frameConn) writeFrame(ctx context.Context, outgoing *frame) error {
+	attachmentSize := outgoing.getAttachmentSize()
+	if err := checkMessageSize(len(outgoing.body) + attachmentSize); err != nil {
+		return err
+	}
+	header := append(make([]byte, 0, frameHeaderSize), protocolVersion, outgoing.status)
+	header = binary.LittleEndian.AppendUint32(header, outgoing.method)
+	header = binary.LittleEndian.AppendUint64(header, outgoing.callID)
+	header = binary.LittleEndian.AppendUint64(header, outgoing.clusterID)
+	header = binary.LittleEndian.AppendUint32(header, uint32(outgoing.timeout.Milliseconds()))
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(outgoing.body)))
+	header = binary.LittleEndian.AppendUint32(header, uint32(attachmentSize))
+	buffers := append(net.Buffers{header, outgoing.body}, outgoing.attachment.Parts...)
+
+	select {
+	case c.writeLock <- struct{}{}:
+		defer func() { <-c.writeLock }()
+	case <-ctx.Done():
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		_ = c.conn.SetWriteDeadline(time.Unix(1, 0))
+		close(interrupted)
+	})
+	_, err := buffers.WriteTo(c.conn)
+	if !stop() {
+		<-interrupted
+		_ = c.conn.SetWriteDeadline(time.Time{})
+	}
+	if err != nil {
+		c.close()
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/host"
+)
+
+const (
+	// maxCallsPerConnection bounds the running handlers. Further requests wait in the socket.
+	maxCallsPerConnection = 1024
+	responseWriteTimeout  = time.Minute
+	acceptRetryDelay      = 50 * time.Millisecond
+)
+
+type handler func(ctx context.Context, request *frame) (*frame, error)
+
+func (t *Transport) registerHandler(name string, id uint32, handle handler) {
+	if _, isDuplicate := t.handlers.LoadOrStore(id, handle); isDuplicate {
+		panic(fmt.Sprintf("ID of method %q is already registered", name))
+	}
+}
+
+// Serve accepts calls on listener until Close, then closes listener and waits for the running
+// handlers. Handlers may be registered while it runs.
+func (t *Transport) Serve(listener net.Listener) {
+	context.AfterFunc(t.lifetime, func() { _ = listener.Close() })
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	for {
+		conn, err := listener.Accept()
+		if err == nil {
+			connections.Go(func() { t.serveConnection(newFrameConn(conn)) })
+			continue
+		}
+		if errors.Is(err, net.ErrClosed) || host.Sleep(t.lifetime, acceptRetryDelay) != nil {
+			return
+		}
+		t.logger.Warn("cannot accept a peer connection", "error", err)
+	}
+}
+
+func (t *Transport) serveConnection(conn *frameConn) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(t.lifetime)
+	defer cancel()
+	context.AfterFunc(ctx, conn.close)
+	slots := make(chan struct{}, maxCallsPerConnection)
+	for {
+		request, err := conn.readFrame()
+		if err != nil {
+			if errors.Is(err, errProtocolVersion) {
+				t.logger.Warn("rejected a peer connection", "peer", conn.conn.RemoteAddr(), "error", err)
+			}
+			return
+		}
+		slots <- struct{}{}
+		calls.Go(func() {
+			t.serveCall(ctx, conn, request)
+			<-slots
+		})
+	}
+}
+
+func (t *Transport) serveCall(ctx context.Context, conn *frameConn, request *frame) {
+	response, err := t.runHandler(ctx, request)
+	bufferpool.Put(request.attachment.Data)
+	if err == nil {
+		err = checkMessageSize(len(response.body) + response.getAttachmentSize())
+	}
+	if err != nil {
+		response = &frame{status: statusError, body: []byte(err.Error())}
+	}
+	response.callID = request.callID
+	ctx, cancel := context.WithTimeout(ctx, responseWriteTimeout)
+	defer cancel()
+	if t.sendFrame(ctx, conn, response) != nil {
+		conn.close()
+	}
+	for _, part := range response.attachment.Parts {
+		bufferpool.Put(part)
+	}
+}
+
+func (t *Transport) runHandler(ctx context.Context, request *frame) (*frame, error) {
+	if own := t.clusterID.Load(); own != 0 && request.clusterID != 0 && own != request.clusterID {
+		return nil, fmt.Errorf("caller belongs to cluster %016x, this node to cluster %016x", request.clusterID, own)
+	}
+	registered, _ := t.handlers.Load(request.method)
+	handle, ok := registered.(handler)
+	if !ok {
+		return nil, errors.New("method is not available on this node")
+	}
+	if request.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, request.timeout)
+		defer cancel()
+	}
+	return handle(ctx, request)
+}

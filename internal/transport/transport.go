@@ -1,0 +1,62 @@
+// Package transport multiplexes remote procedure calls between nodes over a host.Network.
+//
+// An idle connection costs one goroutine and a 1 KiB buffer, because every node of a large cluster
+// is connected to hundreds of others.
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"flowdedup/internal/host"
+)
+
+var (
+	// ErrNotSent marks a call that failed before any of it was sent, so its handler did not run.
+	ErrNotSent = errors.New("request not sent")
+
+	errProtocolVersion = errors.New("unsupported peer protocol version")
+	errUnresponsive    = errors.New("peer is unresponsive")
+)
+
+// Transport is a node's client and server for peer calls.
+type Transport struct {
+	network   host.Network
+	logger    *slog.Logger
+	clusterID atomic.Uint64
+	handlers  sync.Map // method ID to handler
+
+	// lifetime ends at Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	sentBytes atomic.Int64
+
+	mutex   sync.Mutex
+	clients map[route]*clientConn
+}
+
+// New returns a transport that dials through network. Call Serve to accept calls.
+func New(network host.Network, logger *slog.Logger) *Transport {
+	t := &Transport{network: network, logger: logger, clients: map[route]*clientConn{}}
+	t.lifetime, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// SetClusterID makes the transport reject calls from nodes that have set another ID.
+func (t *Transport) SetClusterID(id uint64) { t.clusterID.Store(id) }
+
+// GetSentBytes returns the total size of the frames sent.
+func (t *Transport) GetSentBytes() int64 { return t.sentBytes.Load() }
+
+// Close closes every connection, cancels the running handlers and makes Serve return.
+func (t *Transport) Close() { t.cancel() }
+
+func (t *Transport) sendFrame(ctx context.Context, conn *frameConn, outgoing *frame) error {
+	outgoing.clusterID = t.clusterID.Load()
+	t.sentBytes.Add(int64(frameHeaderSize + len(outgoing.body) + outgoing.getAttachmentSize()))
+	return conn.writeFrame(ctx, outgoing)
+}
