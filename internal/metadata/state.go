@@ -2,7 +2,11 @@
 // group owns the state, and every node follows it through its heartbeats.
 package metadata
 
-import "flowdedup/internal/model"
+import (
+	"slices"
+
+	"flowdedup/internal/model"
+)
 
 // View is a node's read access to the metadata.
 type View interface {
@@ -27,6 +31,10 @@ type State struct {
 	LastStreamID model.StreamID
 	// Partitions is indexed by model.Partition.
 	Partitions []Assignment
+	// MetadataGroup is the Raft group that owns this state.
+	MetadataGroup Group
+	// Shards holds the registry's Raft groups, indexed by model.Shard.
+	Shards []Group
 	// Frontier is the epoch at or below which no new stream starts.
 	Frontier model.Epoch
 	// Reported is the time before which every shard has applied every partition's reports.
@@ -45,8 +53,10 @@ type Member struct {
 	Process model.Process
 	// Address is the node's peer address.
 	Address string
-	Machine string
-	Zone    string
+	// APIAddress is the address of the node's HTTP API, for display.
+	APIAddress string
+	Machine    string
+	Zone       string
 	// IsDown is true while the node sends no heartbeats or reports a failed disk.
 	IsDown bool
 	// IsDraining is true while the node hands over its work.
@@ -58,6 +68,45 @@ type Assignment struct {
 	Owner model.NodeID
 	// Successor, if set, also assembles the partition and becomes Owner once it has caught up.
 	Successor model.NodeID
+}
+
+// Group is the placement of one Raft group.
+type Group struct {
+	// Founders are the replicas that create the group. They never change.
+	Founders []Replica
+	// Desired lists the nodes that should hold the group, the preferred leader first.
+	Desired []model.NodeID
+	// Voters lists the voting replicas in ascending order, as last reported by Leader.
+	Voters []model.NodeID
+	// Leader is the last node known to lead the group. It is a hint, and may be empty.
+	Leader model.NodeID
+}
+
+// Replica identifies one data directory of a node.
+type Replica struct {
+	Node    model.NodeID
+	StoreID uint64
+}
+
+// ListGroupAddresses returns the peer addresses of the nodes that may lead group, most likely first.
+func (s *State) ListGroupAddresses(group *Group) []string {
+	var live, down []string
+	for _, node := range slices.Concat([]model.NodeID{group.Leader}, group.Voters, group.Desired) {
+		member := s.Members[node]
+		switch {
+		case member == nil || slices.Contains(live, member.Address) || slices.Contains(down, member.Address):
+		case member.IsDown:
+			down = append(down, member.Address)
+		default:
+			live = append(live, member.Address)
+		}
+	}
+	return append(live, down...)
+}
+
+// ListShardAddresses returns the peer addresses of the nodes that may lead shard, most likely first.
+func (s *State) ListShardAddresses(shard model.Shard) []string {
+	return s.ListGroupAddresses(&s.Shards[shard])
 }
 
 // GetAddress returns the peer address of node, or "" if node is not a member.

@@ -1,0 +1,35 @@
+package metadata
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"flowdedup/internal/host"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+// Config configures a Service.
+type Config struct {
+	Host host.Host
+	// Directory holds the file that binds the data directory to its cluster.
+	Directory string
+	// Self describes this node. IsDown and IsDraining are ignored.
+	Self Member
+	// Seeds lists peer addresses of the cluster. The nodes at the first three create the cluster, so
+	// these three must have the same first three entries. Other nodes need only one live seed.
+	Seeds []string
+	// Settings holds the values that the operator specified. A zero field takes its default in a new
+	// cluster and the cluster's value otherwise. A conflicting value makes Run fail.
+	Settings model.Settings
+	// Limits, TagKeys, NameRules and ExpectedNodeCount apply only if this node creates the cluster.
+	// Zero values select the defaults. A TagKeys that is empty but not nil selects no keys.
+	Limits            model.Limits
+	TagKeys           []string
+	NameRules         []model.NameRule
+	ExpectedNodeCount int
+	Transport         *transport.Transport
+	Logger            *slog.Logger
+	Metrics           prometheus.Registerer
+}

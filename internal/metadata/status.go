@@ -1,0 +1,92 @@
+package metadata
+
+import (
+	"time"
+
+	"flowdedup/internal/model"
+)
+
+// NodeStatus is the progress and load that a node reports in each heartbeat.
+type NodeStatus struct {
+	// IsWritable is true while the node has a stream to append to.
+	IsWritable   bool `cbor:",omitempty"`
+	IsDiskFailed bool `cbor:",omitempty"`
+	// StreamBytes is the size of the node's stream files.
+	StreamBytes int64 `cbor:",omitempty"`
+	// StoreBytes is the size of the node's registry replicas, and IsStoreFull is true at its budget.
+	StoreBytes  int64 `cbor:",omitempty"`
+	IsStoreFull bool  `cbor:",omitempty"`
+	// AssemblyBytes is the assembler's memory, and IsAssemblyFull is true at its budget.
+	AssemblyBytes  int64 `cbor:",omitempty"`
+	IsAssemblyFull bool  `cbor:",omitempty"`
+	// Counters counts from the start of this process.
+	Counters Counters
+	// Partitions covers the partitions that the node assembles as owner or successor.
+	Partitions []PartitionProgress `cbor:",omitempty"`
+	// Shards covers the shards that the node leads. Other replicas may be included.
+	Shards []ShardProgress `cbor:",omitempty"`
+}
+
+// Counters are the ingest totals of a process or of the cluster.
+type Counters struct {
+	SpansAccepted   uint64 `cbor:"1,keyasint,omitempty"`
+	RequestsRefused uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// PartitionProgress is one node's progress in one partition.
+type PartitionProgress struct {
+	_         struct{} `cbor:",toarray"`
+	Partition model.Partition
+	// Epoch is the last epoch processed. It also advances during a takeover's replay.
+	Epoch model.Epoch
+	// Reported is the time before which every shard has acknowledged the partition's reports.
+	Reported model.Time
+}
+
+// ShardProgress is the committed progress of one shard.
+type ShardProgress struct {
+	_     struct{} `cbor:",toarray"`
+	Shard model.Shard
+	// Reported is the lowest of the shard's partition cursors.
+	Reported model.Time
+	// CompleteCursor is the window start before which every complete representative is stored.
+	CompleteCursor model.Time
+	// Cursor is the window start before which every class of work is finished.
+	Cursor model.Time
+}
+
+// ClusterStatus is the metadata leader's description of the cluster.
+type ClusterStatus struct {
+	Time   model.Time
+	Leader model.NodeID
+	// Nodes is in ascending order of node ID.
+	Nodes []MemberStatus
+	// Counters is as old as the last heartbeats. Service.GetCounters returns current values.
+	Counters Counters
+	// AssemblyLag is the time since the close of the oldest window that is not yet reported.
+	AssemblyLag time.Duration
+	// DecisionLag is the same for the oldest window whose complete representative may not be stored.
+	DecisionLag time.Duration
+	// Refusal is State.Refusal.
+	Refusal string
+	// WaitingFor names, in sentences, the failures that block decisions.
+	WaitingFor []string
+}
+
+// MemberStatus describes one member in a ClusterStatus.
+type MemberStatus struct {
+	Member Member
+	// Status is the last one reported, without Partitions and Shards.
+	Status       NodeStatus
+	HeartbeatAge time.Duration
+	// ClockSkew is the node's wall clock minus cluster time.
+	ClockSkew      time.Duration
+	PartitionCount int
+	// ReplicaCount and LeaderCount count Raft groups.
+	ReplicaCount int
+	LeaderCount  int
+	// StreamCount counts the streams of which the node holds a copy.
+	StreamCount int
+	// IsDrained is true once a draining node holds no partition, replica or stream.
+	IsDrained bool
+}
