@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Reader is a consistent view of one group's keys.
+type Reader struct {
+	// source is nil in an empty Reader.
+	source pebble.Reader
+	prefix []byte
+}
+
+// Get returns a copy of the value of key, or nil if key is absent. An empty value is not nil.
+func (r *Reader) Get(key []byte) ([]byte, error) {
+	if r.source == nil {
+		return nil, nil
+	}
+	value, closer, err := r.source.Get(slices.Concat(r.prefix, key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// Scan calls visit for each key in [lower, upper) in ascending order, until visit returns false or
+// an error. A nil upper is unbounded. The arguments of visit are valid only during the call.
+func (r *Reader) Scan(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	return r.iterate(lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+// ScanReverse is Scan in descending order.
+func (r *Reader) ScanReverse(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	return r.iterate(lower, upper, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+}
+
+func (r *Reader) iterate(
+	lower, upper []byte, start, advance func(*pebble.Iterator) bool, visit func(key, value []byte) (bool, error),
+) (err error) {
+	if r.source == nil || (upper != nil && bytes.Compare(lower, upper) >= 0) {
+		return nil
+	}
+	lower, upper = r.getBounds(lower, upper)
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for isValid := start(iterator); isValid; isValid = advance(iterator) {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if shouldContinue, err := visit(iterator.Key()[len(r.prefix):], value); err != nil || !shouldContinue {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) getBounds(lower, upper []byte) (storeLower, storeUpper []byte) {
+	if upper == nil {
+		return slices.Concat(r.prefix, lower), GetPrefixEnd(r.prefix)
+	}
+	return slices.Concat(r.prefix, lower), slices.Concat(r.prefix, upper)
+}
+
+// GetPrefixEnd returns the lowest key above all keys that start with prefix, or nil if there is none.
+func GetPrefixEnd(prefix []byte) []byte {
+	for index, value := range slices.Backward(prefix) {
+		if value != 0xff {
+			return append(slices.Clone(prefix[:index]), value+1)
+		}
+	}
+	return nil
+}
+
+// Batch collects writes to one group's keys. Its Reader observes them. All methods copy their arguments.
+type Batch struct {
+	Reader
+	writes *pebble.Batch
+	index  uint64
+	// err holds the write errors, which fail the commit.
+	err error
+}
+
+// GetIndex returns the log index of the entry being applied. It increases with every command.
+func (b *Batch) GetIndex() uint64 { return b.index }
+
+// Set stores value under key.
+func (b *Batch) Set(key, value []byte) {
+	operation := b.writes.SetDeferred(len(b.prefix)+len(key), len(value))
+	copy(operation.Key[copy(operation.Key, b.prefix):], key)
+	copy(operation.Value, value)
+	b.err = errors.Join(b.err, operation.Finish())
+}
+
+// Delete removes key.
+func (b *Batch) Delete(key []byte) {
+	b.err = errors.Join(b.err, b.writes.Delete(slices.Concat(b.prefix, key), nil))
+}
+
+// DeleteRange removes the keys in [lower, upper). A nil upper is unbounded.
+func (b *Batch) DeleteRange(lower, upper []byte) {
+	if lower, upper = b.getBounds(lower, upper); bytes.Compare(lower, upper) < 0 {
+		b.err = errors.Join(b.err, b.writes.DeleteRange(lower, upper, nil))
+	}
+}
