@@ -1,0 +1,184 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"flowdedup/internal/model"
+)
+
+const maxErrorBodySize = 64 << 10
+
+// Client calls the API of one node. A response whose status is not 200 is returned as an *Error.
+// docs/api.md lists the query parameters that the methods pass through.
+type Client struct {
+	// HTTPClient sends the requests. It may be replaced before the first call.
+	HTTPClient *http.Client
+	baseURL    string
+}
+
+// NewClient returns a client for address, which is "host:port" or a base URL.
+func NewClient(address string) *Client {
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	return &Client{HTTPClient: http.DefaultClient, baseURL: strings.TrimSuffix(address, "/") + "/api/v1/"}
+}
+
+// GetStatus returns the health of the cluster and its members.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return getJSON[Status](ctx, c, "status", nil)
+}
+
+// GetStats returns the cluster-wide counters.
+func (c *Client) GetStats(ctx context.Context) (*Stats, error) {
+	return getJSON[Stats](ctx, c, "stats", nil)
+}
+
+// GetConfig returns the cluster-wide settings.
+func (c *Client) GetConfig(ctx context.Context) (*Config, error) {
+	return getJSON[Config](ctx, c, "config", nil)
+}
+
+// ChangeConfig applies change and returns the resulting settings.
+func (c *Client) ChangeConfig(ctx context.Context, change ConfigChange) (*Config, error) {
+	return decodeBody[Config](c.sendRequest(ctx, http.MethodPatch, "config", nil, change))
+}
+
+// ChangeNodes applies action to nodes.
+func (c *Client) ChangeNodes(ctx context.Context, action NodeAction, nodes ...model.NodeID) error {
+	_, err := decodeBody[NodeList](c.sendRequest(ctx, http.MethodPost, "nodes/"+string(action), nil, NodeList{nodes}))
+	return err
+}
+
+// ListBuckets returns the retained buckets in ascending order of start.
+func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
+	list, err := getJSON[BucketList](ctx, c, "buckets", nil)
+	if err != nil {
+		return nil, err
+	}
+	return list.Buckets, nil
+}
+
+// ListFlows streams the records of bucket that match parameters, without Record.Traces.
+func (c *Client) ListFlows(ctx context.Context, bucket time.Time, parameters url.Values) iter.Seq2[*Record, error] {
+	return c.streamRecords(ctx, formatBucketPath(bucket, "flows"), parameters)
+}
+
+// ListRepresentatives streams the records of bucket that match parameters.
+func (c *Client) ListRepresentatives(
+	ctx context.Context, bucket time.Time, parameters url.Values,
+) iter.Seq2[*Record, error] {
+	return c.streamRecords(ctx, formatBucketPath(bucket, "representatives"), parameters)
+}
+
+// GetTrace returns a stored trace as OTLP/JSON.
+func (c *Client) GetTrace(ctx context.Context, id model.TraceID, parameters url.Values) ([]byte, error) {
+	body, err := c.sendRequest(ctx, http.MethodGet, "traces/"+id.String(), parameters, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+// GetLateReport returns the late spans of the buckets that parameters select.
+func (c *Client) GetLateReport(ctx context.Context, parameters url.Values) (*LateReport, error) {
+	return getJSON[LateReport](ctx, c, "late", parameters)
+}
+
+// GetCardinalityReport returns what creates the most distinct flows in bucket.
+func (c *Client) GetCardinalityReport(
+	ctx context.Context, bucket time.Time, parameters url.Values,
+) (*CardinalityReport, error) {
+	return getJSON[CardinalityReport](ctx, c, formatBucketPath(bucket, "cardinality"), parameters)
+}
+
+// FormatTime returns t in the form that paths and query parameters use.
+func FormatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+func formatBucketPath(bucket time.Time, resource string) string {
+	return "buckets/" + FormatTime(bucket) + "/" + resource
+}
+
+// streamRecords ends with an error if the server aborts the response.
+func (c *Client) streamRecords(ctx context.Context, path string, parameters url.Values) iter.Seq2[*Record, error] {
+	return func(yield func(*Record, error) bool) {
+		body, err := c.sendRequest(ctx, http.MethodGet, path, parameters, nil)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer body.Close()
+		for decoder := json.NewDecoder(body); ; {
+			record := new(Record)
+			if err := decoder.Decode(record); err != nil {
+				if !errors.Is(err, io.EOF) {
+					yield(nil, fmt.Errorf("the response of %s is incomplete: %w", path, err))
+				}
+				return
+			}
+			if !yield(record, nil) {
+				return
+			}
+		}
+	}
+}
+
+func getJSON[Response any](ctx context.Context, c *Client, path string, parameters url.Values) (*Response, error) {
+	return decodeBody[Response](c.sendRequest(ctx, http.MethodGet, path, parameters, nil))
+}
+
+func decodeBody[Response any](body io.ReadCloser, err error) (*Response, error) {
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	response := new(Response)
+	if err := json.NewDecoder(body).Decode(response); err != nil {
+		return nil, fmt.Errorf("decode the API response: %w", err)
+	}
+	return response, nil
+}
+
+// sendRequest returns the body of a 200 response. message, unless nil, is sent as JSON.
+func (c *Client) sendRequest(
+	ctx context.Context, method, path string, parameters url.Values, message any,
+) (io.ReadCloser, error) {
+	var body bytes.Buffer
+	if message != nil {
+		if err := json.NewEncoder(&body).Encode(message); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, &body)
+	if err != nil {
+		return nil, err
+	}
+	request.URL.RawQuery = parameters.Encode()
+	if message != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	failure := &Error{StatusCode: response.StatusCode}
+	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(failure) != nil || failure.Message == "" {
+		failure.Message = fmt.Sprintf("%s %s returned HTTP status %d", method, request.URL.Redacted(), response.StatusCode)
+	}
+	return nil, failure
+}
