@@ -1,0 +1,196 @@
+package otlp
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+
+	"flowdedup/internal/bufferpool"
+)
+
+// Compression identifies the compression of a payload. The values are stored in stream logs.
+type Compression uint8
+
+// The supported compressions. Snappy is both the framed format and the block format.
+const (
+	None Compression = iota
+	Gzip
+	Zstd
+	Snappy
+)
+
+const (
+	snappyStreamHeader = "\xff\x06\x00\x00sNaPpY"
+	// typicalRatio sizes the first output buffer for a payload that declares no plausible size.
+	typicalRatio = 8
+	// maxPlausibleRatio bounds the memory that a payload obtains by merely declaring a size.
+	maxPlausibleRatio = 64
+	growthFactor      = 4
+)
+
+// Pools of decoders, which carry no state from one payload to the next.
+var gzipDecoders, zstdDecoders, snappyDecoders sync.Pool
+
+// String returns the name that the Content-Encoding and grpc-encoding headers use.
+func (c Compression) String() string {
+	if c > Snappy {
+		return fmt.Sprintf("compression %d", uint8(c))
+	}
+	return [...]string{None: "identity", Gzip: "gzip", Zstd: "zstd", Snappy: "snappy"}[c]
+}
+
+// Allocator provides output buffers, and may refuse to in order to bound memory.
+type Allocator interface {
+	// Allocate returns a buffer of size bytes with arbitrary content. Its whole capacity is usable.
+	Allocate(size int) ([]byte, error)
+	// Free takes back a buffer from Allocate, with any length.
+	Free(buffer []byte)
+}
+
+// PoolAllocator is the Allocator that never refuses.
+type PoolAllocator struct{}
+
+// Allocate implements Allocator.
+func (PoolAllocator) Allocate(size int) ([]byte, error) { return bufferpool.Get(size), nil }
+
+// Free implements Allocator.
+func (PoolAllocator) Free(buffer []byte) { bufferpool.Put(buffer) }
+
+// Decompress returns the request in payload, which is valid until release is called. With None it returns payload.
+func Decompress(compression Compression, payload []byte) (request []byte, release func(), err error) {
+	if compression == None {
+		return payload, func() {}, nil
+	}
+	output, err := DecompressWithAllocator(compression, payload, PoolAllocator{})
+	return output, func() { bufferpool.Put(output) }, err
+}
+
+// DecompressWithAllocator decompresses payload into a buffer from allocator, which the caller frees. compression is
+// not None. It holds one buffer at a time, and returns ErrTooLarge rather than exceed MaxRequestSize.
+func DecompressWithAllocator(compression Compression, payload []byte, allocator Allocator) ([]byte, error) {
+	size := getDeclaredSize(compression, payload)
+	if size <= 0 || size > maxPlausibleRatio*len(payload) {
+		size = typicalRatio * len(payload)
+	}
+	for {
+		buffer, err := allocator.Allocate(min(size, MaxRequestSize))
+		if err != nil {
+			return nil, err
+		}
+		size = min(cap(buffer), MaxRequestSize)
+		outputSize, err := decodePayload(compression, buffer[:size:size], payload)
+		if err == nil {
+			return buffer[:outputSize], nil
+		}
+		allocator.Free(buffer)
+		if !errors.Is(err, io.ErrShortBuffer) {
+			return nil, fmt.Errorf("cannot decompress %s payload: %w", compression, err)
+		}
+		if size == MaxRequestSize {
+			return nil, ErrTooLarge
+		}
+		size = max(size, 1) * growthFactor
+	}
+}
+
+// getDeclaredSize returns the decompressed size that payload declares, or zero. It is only a hint.
+func getDeclaredSize(compression Compression, payload []byte) int {
+	var header zstd.Header
+	switch {
+	case compression == Gzip && len(payload) >= 4:
+		return int(binary.LittleEndian.Uint32(payload[len(payload)-4:]))
+	case compression == Zstd && header.Decode(payload) == nil:
+		return int(header.FrameContentSize)
+	}
+	return 0
+}
+
+// decodePayload returns the decompressed size, or io.ErrShortBuffer if that exceeds len(output).
+func decodePayload(compression Compression, output, payload []byte) (int, error) {
+	switch {
+	case compression == Gzip:
+		return decodeGzip(output, payload)
+	case compression == Zstd:
+		return decodeZstd(output, payload)
+	case compression == Snappy && bytes.HasPrefix(payload, []byte(snappyStreamHeader)):
+		return decodeSnappyStream(output, payload)
+	case compression == Snappy:
+		return decodeSnappyBlock(output, payload)
+	}
+	return 0, errors.ErrUnsupported
+}
+
+func decodeGzip(output, payload []byte) (int, error) {
+	decoder, ok := gzipDecoders.Get().(*gzip.Reader)
+	if !ok {
+		decoder = new(gzip.Reader)
+	}
+	defer gzipDecoders.Put(decoder)
+	if err := decoder.Reset(bytes.NewReader(payload)); err != nil {
+		return 0, err
+	}
+	return readToEnd(output, decoder)
+}
+
+func decodeZstd(output, payload []byte) (size int, err error) {
+	decoder, ok := zstdDecoders.Get().(*zstd.Decoder)
+	if !ok {
+		decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
+		if err != nil {
+			return 0, err
+		}
+	}
+	defer zstdDecoders.Put(decoder)
+	decoded, err := decoder.DecodeAll(payload, output[:0])
+	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || len(decoded) > len(output) {
+		return 0, io.ErrShortBuffer
+	}
+	// DecodeAll may move its result to a new array. Otherwise source and destination are equal, and copy is free.
+	return copy(output, decoded), err
+}
+
+func decodeSnappyStream(output, payload []byte) (int, error) {
+	decoder, ok := snappyDecoders.Get().(*snappy.Reader)
+	if !ok {
+		decoder = snappy.NewReader(nil)
+	}
+	defer snappyDecoders.Put(decoder)
+	decoder.Reset(bytes.NewReader(payload))
+	return readToEnd(output, decoder)
+}
+
+func decodeSnappyBlock(output, payload []byte) (int, error) {
+	if size, err := snappy.DecodedLen(payload); err == nil && size > len(output) {
+		// No snappy element expands by more than 64/3.
+		if size > maxPlausibleRatio*len(payload) {
+			return 0, snappy.ErrCorrupt
+		}
+		return 0, io.ErrShortBuffer
+	}
+	decoded, err := snappy.Decode(output, payload)
+	return len(decoded), err
+}
+
+// readToEnd reads all of source into output, or returns io.ErrShortBuffer.
+func readToEnd(output []byte, source io.Reader) (size int, err error) {
+	for err == nil {
+		var count int
+		if size < len(output) {
+			count, err = source.Read(output[size:])
+		} else if count, err = source.Read(make([]byte, 1)); count > 0 {
+			return 0, io.ErrShortBuffer
+		}
+		size += count
+	}
+	if errors.Is(err, io.EOF) {
+		return size, nil
+	}
+	return 0, err
+}

@@ -1,0 +1,104 @@
+package otlp
+
+import (
+	"bytes"
+	"cmp"
+)
+
+// spanContext has the fields of a span's ResourceSpans and ScopeSpans other than their children.
+type spanContext struct{ resource, scope []byte }
+
+// spanIterator visits the spans of a TracesData in order.
+type spanIterator struct {
+	resources, scopes, spans fieldReader
+	// context caches getContext. A nil member is not computed yet.
+	context spanContext
+}
+
+func newSpanIterator(data []byte) spanIterator {
+	return spanIterator{resources: fieldReader{data: data}}
+}
+
+// readSpan advances to the next span. It returns false after the last span or on malformed input.
+func (i *spanIterator) readSpan() bool {
+	for !i.spans.findField(tagContainerChild) {
+		for i.spans.errorCode != 0 || !i.scopes.findField(tagContainerChild) {
+			if i.getError() != nil || !i.resources.findField(tagResourceSpans) {
+				return false
+			}
+			i.scopes, i.context.resource = fieldReader{data: i.resources.getValue()}, nil
+		}
+		i.spans, i.context.scope = fieldReader{data: i.scopes.getValue()}, nil
+	}
+	return true
+}
+
+func (i *spanIterator) getSpan() []byte { return i.spans.getValue() }
+
+// hasNewResource reports whether getContext has not been called within the current ResourceSpans.
+func (i *spanIterator) hasNewResource() bool { return i.context.resource == nil }
+
+// hasNewScope reports whether getContext has not been called within the current ScopeSpans.
+func (i *spanIterator) hasNewScope() bool { return i.context.scope == nil }
+
+// getContext returns the context of the current span. Spans of one container share the returned memory.
+func (i *spanIterator) getContext() spanContext {
+	if i.hasNewResource() {
+		i.context.resource = copyContainerFields(i.scopes.data)
+	}
+	if i.hasNewScope() {
+		i.context.scope = copyContainerFields(i.spans.data)
+	}
+	return i.context
+}
+
+func (i *spanIterator) getError() error {
+	return cmp.Or(i.spans.getError(), i.scopes.getError(), i.resources.getError())
+}
+
+// copyContainerFields returns the header and schema URL fields of container. The result is not nil.
+func copyContainerFields(container []byte) []byte {
+	fields := []byte{}
+	reader := fieldReader{data: container}
+	for offset := 0; reader.readField(); offset = reader.end {
+		if reader.tag == tagContainerHeader || reader.tag == tagContainerSchemaURL {
+			fields = append(fields, container[offset:reader.end]...)
+		}
+	}
+	return fields
+}
+
+// traceBuilder encodes a TracesData. Consecutive spans with an equal resource or scope share its container.
+type traceBuilder struct {
+	output  []byte
+	context spanContext
+	// resourceStart and scopeStart are the offsets of the open containers' values in output.
+	resourceStart, scopeStart int
+}
+
+// addSpan appends span, after opening containers for context where needed.
+// bytes.Equal takes constant time for shared memory, so the cost per span is independent of the context's size.
+func (b *traceBuilder) addSpan(context spanContext, span []byte) {
+	hasNewResource := b.output == nil || !bytes.Equal(b.context.resource, context.resource)
+	hasNewScope := hasNewResource || !bytes.Equal(b.context.scope, context.scope)
+	b.context = context
+	if hasNewResource {
+		b.output, b.resourceStart = beginValue(append(b.closeContainers(), tagResourceSpans))
+		b.output = append(b.output, context.resource...)
+	} else if hasNewScope {
+		b.output = endValue(b.output, b.scopeStart)
+	}
+	if hasNewScope {
+		b.output, b.scopeStart = beginValue(append(b.output, tagContainerChild))
+		b.output = append(b.output, context.scope...)
+	}
+	b.output = appendBytesField(b.output, tagContainerChild, span)
+}
+
+// closeContainers ends the open containers and returns the encoding, which is nil if no span was added.
+func (b *traceBuilder) closeContainers() []byte {
+	if b.output == nil {
+		return nil
+	}
+	return endValue(endValue(b.output, b.scopeStart), b.resourceStart)
+}

@@ -1,0 +1,135 @@
+package otlp
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"flowdedup/internal/model"
+)
+
+// Tag is a tag key with the display text of its value.
+type Tag struct{ Key, Value string }
+
+// SpanDescription is the readable form of a span's label and position in its trace.
+type SpanDescription struct {
+	// ID and ParentID are big-endian. ParentID is zero for a root.
+	ID, ParentID uint64
+	Service      string
+	// Name is the name as sent. Operation is the name after the name rules.
+	Name, Operation string
+	// Tags has the tag keys that have a value, in ascending order. A status code of UNSET is omitted.
+	Tags []Tag
+	// Label is the hash that Scan computes.
+	Label uint64
+	// StartTime and EndTime are Unix nanoseconds.
+	StartTime, EndTime uint64
+	HasError           bool
+}
+
+// Description has what flow lists, search and comparison need to know of a trace.
+type Description struct {
+	// RootService and RootName are the Service and Operation of the earliest root, or without a root, of the
+	// earliest span.
+	RootService, RootName string
+	// Services, Operations and Tags are distinct and sorted.
+	Services, Operations []string
+	Tags                 []Tag
+	HasError             bool
+	// Spans are in stored order.
+	Spans []SpanDescription
+}
+
+// DescribeTrace describes data, a Trace.Data, under rules.
+func DescribeTrace(data []byte, rules *model.IdentityRules) (Description, error) {
+	spans, err := describeSpans(data, rules)
+	if err != nil || len(spans) == 0 {
+		return Description{}, err
+	}
+	root := slices.MinFunc(spans, func(a, b SpanDescription) int {
+		return cmp.Or(cmp.Compare(min(a.ParentID, 1), min(b.ParentID, 1)), cmp.Compare(a.StartTime, b.StartTime))
+	})
+	description := Description{RootService: root.Service, RootName: root.Operation, Spans: spans}
+	for _, span := range spans {
+		description.Services = append(description.Services, span.Service)
+		description.Operations = append(description.Operations, span.Operation)
+		description.Tags = append(description.Tags, span.Tags...)
+		description.HasError = description.HasError || span.HasError
+	}
+	description.Services = sortDistinct(description.Services, cmp.Compare)
+	description.Operations = sortDistinct(description.Operations, cmp.Compare)
+	description.Tags = sortDistinct(description.Tags, func(a, b Tag) int {
+		return cmp.Or(compareTagKeys(a, b), cmp.Compare(a.Value, b.Value))
+	})
+	return description, nil
+}
+
+func describeSpans(data []byte, rules *model.IdentityRules) (spans []SpanDescription, err error) {
+	var state scanState
+	err = cmp.Or(state.setRules(model.EpochRules{Current: rules}), validateMessage(tracesDataMessage, data, 0))
+	if err != nil {
+		return nil, err
+	}
+	labeler := &state.labelers[0]
+	var service string
+	var resourceTags []Tag
+	for iterator := newSpanIterator(data); iterator.readSpan(); {
+		if iterator.hasNewResource() {
+			resource := mergeOccurrences(iterator.getContext().resource, tagContainerHeader)
+			state.setResource(resource)
+			service, resourceTags = string(state.serviceName), state.listTags(resource, tagResourceAttribute)
+		}
+		if err := state.parseSpan(iterator.getSpan()); err != nil {
+			return nil, err
+		}
+		tags := append(state.listTags(iterator.getSpan(), tagSpanAttribute), resourceTags...)
+		if labeler.hasStatusCode && state.statusCode != 0 {
+			tags = append(tags, Tag{Key: StatusCodeKey, Value: formatStatusCode(state.statusCode)})
+		}
+		operation := labeler.rewriteName(state.name)
+		spans = append(spans, SpanDescription{
+			ID:        decodeSpanID(state.spanID),
+			ParentID:  decodeSpanID(state.parentID),
+			Service:   service,
+			Name:      string(state.name),
+			Operation: string(operation),
+			Tags:      sortDistinct(tags, compareTagKeys),
+			Label:     labeler.combineTerms(hashName(operation), state.statusCode),
+			StartTime: state.startTime,
+			EndTime:   state.endTime,
+			HasError:  state.statusCode == statusCodeError,
+		})
+	}
+	return spans, nil
+}
+
+// listTags returns the first value of each tag key among the attributes of message, which have attributeTag.
+func (s *scanState) listTags(message []byte, attributeTag uint64) (tags []Tag) {
+	for reader := (fieldReader{data: message}); reader.findField(attributeTag); {
+		attribute := reader.getValue()
+		scalarOffset := findScalarValue(attribute)
+		if tag := s.labelers[0].findTag(getAttributeKey(attribute, scalarOffset)); tag != nil {
+			text := appendValueText(nil, s.getAttributeValue(attribute, scalarOffset))
+			tags = append(tags, Tag{Key: tag.key, Value: string(text)})
+		}
+	}
+	return sortDistinct(tags, compareTagKeys)
+}
+
+func compareTagKeys(a, b Tag) int { return cmp.Compare(a.Key, b.Key) }
+
+// sortDistinct sorts elements in place and keeps the first of those that compare equal.
+func sortDistinct[T any](elements []T, compare func(a, b T) int) []T {
+	slices.SortStableFunc(elements, compare)
+	return slices.CompactFunc(elements, func(a, b T) bool { return compare(a, b) == 0 })
+}
+
+func formatStatusCode(code int32) string {
+	switch code {
+	case statusCodeOK:
+		return "OK"
+	case statusCodeError:
+		return "ERROR"
+	}
+	return strconv.Itoa(int(code))
+}

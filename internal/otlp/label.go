@@ -1,0 +1,207 @@
+package otlp
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/model"
+)
+
+const (
+	// StatusCodeKey is the tag key that stands for the span's status code.
+	StatusCodeKey = "otel.status_code"
+	// UnknownService is the name shown for a resource without service.name.
+	UnknownService = "unknown_service"
+
+	serviceNameKey = "service.name"
+
+	// Seeds of a label's terms. The seed of an attribute's term is the hash of its key. XXH3 combines seed and
+	// short input by XOR, so seeds that differ in few bits would make terms collide.
+	serviceSeed = 0x243f6a8885a308d3
+	nameSeed    = 0x13198a2e03707344
+	statusSeed  = 0xa4093822299f31d0
+
+	nameCacheSize = 1 << 15
+)
+
+// labeler computes label hashes under one set of rules. It is not safe for concurrent use.
+//
+// A label hash is the hash of a sum of terms: one each for the service, the span name, and every tag key that has
+// a value. So it depends neither on the order of the keys nor on keys that the span lacks.
+type labeler struct {
+	rules *model.IdentityRules
+	// tags has the distinct tag keys other than StatusCodeKey, in ascending order.
+	tags []tagState
+	// keyFilter is the union of getKeyBit over tags.
+	keyFilter     uint64
+	hasStatusCode bool
+	patterns      []*regexp.Regexp
+	// nameCache is a direct-mapped cache of the terms of rewritten names. It is allocated on first use.
+	nameCache *[nameCacheSize]struct{ key, term uint64 }
+
+	// serviceRules has the indexes of the name rules that apply to the current resource.
+	serviceRules []int
+	serviceTerm  uint64
+	resourceSum  uint64
+	spanSum      uint64
+	// generation identifies the current resource or span.
+	generation uint64
+}
+
+type tagState struct {
+	key  string
+	seed uint64
+	// resourceTerm is zero if the current resource lacks the key.
+	resourceTerm uint64
+	// generation is that of the last resource or span that had the key.
+	generation uint64
+}
+
+// ValidateRules returns an error that names the first unusable tag key or name rule.
+func ValidateRules(rules *model.IdentityRules) error {
+	for _, key := range rules.TagKeys {
+		if key == "" {
+			return errors.New("a tag key is empty")
+		}
+		if !utf8.ValidString(key) {
+			return fmt.Errorf("tag key %q is not valid UTF-8", key)
+		}
+	}
+	return new(labeler).setRules(rules)
+}
+
+// setRules compiles rules, unless they equal the labeler's.
+func (l *labeler) setRules(rules *model.IdentityRules) error {
+	if l.rules == rules || l.rules != nil &&
+		slices.Equal(l.rules.TagKeys, rules.TagKeys) && slices.Equal(l.rules.NameRules, rules.NameRules) {
+		return nil
+	}
+	compiled := labeler{rules: rules}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(rules.TagKeys))) {
+		if key == StatusCodeKey {
+			compiled.hasStatusCode = true
+			continue
+		}
+		compiled.tags = append(compiled.tags, tagState{key: key, seed: xxh3.HashString(key)})
+		compiled.keyFilter |= getKeyBit([]byte(key))
+	}
+	for index, rule := range rules.NameRules {
+		pattern, err := regexp.Compile(rule.Pattern)
+		if err != nil {
+			return fmt.Errorf("name rule %d: pattern %q: %w", index+1, rule.Pattern, err)
+		}
+		compiled.patterns = append(compiled.patterns, pattern)
+	}
+	*l = compiled
+	return nil
+}
+
+// getKeyBit maps an attribute key to one of 64 bits by its length and last byte.
+func getKeyBit(key []byte) uint64 {
+	if len(key) == 0 {
+		return 1
+	}
+	return 1 << ((uint(len(key))*5 + uint(key[len(key)-1])) % 64)
+}
+
+func (l *labeler) beginResource() {
+	l.generation++
+	l.resourceSum = 0
+	for index := range l.tags {
+		l.tags[index].resourceTerm = 0
+	}
+}
+
+// addResourceAttribute takes value in comparison form.
+func (l *labeler) addResourceAttribute(key, value []byte) {
+	if tag := l.claimTag(key); tag != nil {
+		tag.resourceTerm = xxh3.HashSeed(value, tag.seed)
+		l.resourceSum += tag.resourceTerm
+	}
+}
+
+// setService selects the name rules of the service. term is zero for a resource without service.name.
+func (l *labeler) setService(name []byte, term uint64) {
+	l.serviceTerm, l.serviceRules = term, l.serviceRules[:0]
+	for index, rule := range l.rules.NameRules {
+		if rule.Service == "" || rule.Service == string(name) {
+			l.serviceRules = append(l.serviceRules, index)
+		}
+	}
+}
+
+func (l *labeler) beginSpan() {
+	l.generation++
+	l.spanSum = l.serviceTerm + l.resourceSum
+}
+
+// addSpanAttribute takes value in comparison form.
+func (l *labeler) addSpanAttribute(key, value []byte) {
+	if tag := l.claimTag(key); tag != nil {
+		l.spanSum += xxh3.HashSeed(value, tag.seed) - tag.resourceTerm
+	}
+}
+
+// claimTag returns the state of key if it is a tag key and this is its first occurrence in the resource or span.
+func (l *labeler) claimTag(key []byte) *tagState {
+	tag := l.findTag(key)
+	if tag == nil || tag.generation == l.generation {
+		return nil
+	}
+	tag.generation = l.generation
+	return tag
+}
+
+func (l *labeler) findTag(key []byte) *tagState {
+	for index := range l.tags {
+		if tag := &l.tags[index]; tag.key == string(key) {
+			return tag
+		}
+	}
+	return nil
+}
+
+// computeLabel returns the label hash of the current span.
+func (l *labeler) computeLabel(name []byte, statusCode int32) uint64 {
+	return l.combineTerms(l.computeNameTerm(repairUTF8(name)), statusCode)
+}
+
+func (l *labeler) combineTerms(nameTerm uint64, statusCode int32) uint64 {
+	var buffer [8]byte
+	sum := l.spanSum + nameTerm
+	if l.hasStatusCode && statusCode != 0 {
+		sum += xxh3.HashSeed(binary.LittleEndian.AppendUint32(buffer[:0], uint32(statusCode)), statusSeed)
+	}
+	return xxh3.Hash(binary.LittleEndian.AppendUint64(buffer[:0], sum))
+}
+
+func (l *labeler) computeNameTerm(name []byte) uint64 {
+	if len(l.serviceRules) == 0 {
+		return hashName(name)
+	}
+	if l.nameCache == nil {
+		l.nameCache = new([nameCacheSize]struct{ key, term uint64 })
+	}
+	key := xxh3.HashSeed(name, l.serviceTerm)
+	entry := &l.nameCache[key%nameCacheSize]
+	if entry.key != key {
+		entry.key, entry.term = key, hashName(l.rewriteName(name))
+	}
+	return entry.term
+}
+
+func hashName(name []byte) uint64 { return xxh3.HashSeed(name, nameSeed) }
+
+// rewriteName applies the current service's name rules in order.
+func (l *labeler) rewriteName(name []byte) []byte {
+	for _, index := range l.serviceRules {
+		name = l.patterns[index].ReplaceAll(name, []byte(l.rules.NameRules[index].Replacement))
+	}
+	return name
+}

@@ -1,0 +1,142 @@
+package otlp
+
+import (
+	"bytes"
+	"math/bits"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// A form is a deterministic encoding of valid messages.
+type form uint8
+
+const (
+	// normalForm has fields in ascending order, each singular field at most once, minimal varints and valid UTF-8.
+	// It omits unknown fields, and singular scalars outside a oneof that have the default value.
+	normalForm form = iota
+	// comparisonForm also omits empty singular messages and all-zero IDs, which encoders add and drop freely.
+	// Messages are equal if their comparison forms are.
+	comparisonForm
+)
+
+// Normalize validates request and returns it in normal form.
+func Normalize(request []byte) ([]byte, error) {
+	if err := validateMessage(tracesDataMessage, request, 0); err != nil {
+		return nil, err
+	}
+	return normalForm.appendMessage(make([]byte, 0, len(request)), tracesDataMessage, request), nil
+}
+
+// appendMessage appends the fields of data, which is a valid message.
+func (f form) appendMessage(output []byte, message messageType, data []byte) []byte {
+	// data[first:end] spans all occurrences of a field, and data[lastValue:end] is the value of the last one.
+	var extents [maxFieldNumber + 1]struct{ first, lastValue, end uint32 }
+	var presentFields uint32
+	reader := fieldReader{data: data}
+	for offset := 0; reader.readField(); offset = reader.end {
+		number := reader.tag >> 3
+		if message.findField(number) == nil {
+			continue
+		}
+		if message == anyValueMessage {
+			presentFields = 0
+		}
+		if presentFields&(1<<number) == 0 {
+			presentFields |= 1 << number
+			extents[number].first = uint32(offset)
+		}
+		extents[number].lastValue, extents[number].end = uint32(reader.start), uint32(reader.end)
+	}
+	for ; presentFields != 0; presentFields &= presentFields - 1 {
+		number := bits.TrailingZeros32(presentFields)
+		field, extent := &schema[message][number], extents[number]
+		occurrences, tag := data[extent.first:extent.end], uint64(number)<<3|uint64(protowire.BytesType)
+		switch {
+		case field.isRepeated:
+			for reader = (fieldReader{data: occurrences}); reader.findField(tag); {
+				output = f.appendField(output, number, field, reader.getValue(), true)
+			}
+		case field.kind == messageKind:
+			keepsDefault := message == anyValueMessage || f == normalForm
+			output = f.appendField(output, number, field, mergeOccurrences(occurrences, tag), keepsDefault)
+		default:
+			output = f.appendField(output, number, field, data[extent.lastValue:extent.end], message == anyValueMessage)
+		}
+	}
+	return output
+}
+
+// appendField appends one field, unless it has the default value and keepsDefault is false.
+func (f form) appendField(output []byte, number int, field *fieldSchema, value []byte, keepsDefault bool) []byte {
+	originalSize := len(output)
+	output = appendTag(output, number, field.kind)
+	isDefault := len(value) == 0
+	switch field.kind {
+	case messageKind:
+		var start int
+		output, start = beginValue(output)
+		if field.message == keyValueMessage && isNormalScalarAttribute(value) {
+			output = append(output, value...)
+		} else {
+			output = f.appendMessage(output, field.message, value)
+		}
+		isDefault = len(output) == start
+		output = endValue(output, start)
+	case stringKind:
+		output = protowire.AppendBytes(output, repairUTF8(value))
+	case idKind:
+		isDefault = isDefault || f == comparisonForm && len(bytes.TrimLeft(value, "\x00")) == 0
+		output = protowire.AppendBytes(output, value)
+	case bytesKind:
+		output = protowire.AppendBytes(output, value)
+	default:
+		decoded := decodeNumber(field.kind, value)
+		isDefault = decoded == 0
+		output = appendNumber(output, field.kind, decoded)
+	}
+	if isDefault && !keepsDefault {
+		return output[:originalSize]
+	}
+	return output
+}
+
+// isNormalScalarAttribute reports whether findScalarValue recognizes attribute and both forms leave it unchanged.
+func isNormalScalarAttribute(attribute []byte) bool {
+	offset := findScalarValue(attribute)
+	return offset > 4 && utf8.Valid(attribute[2:offset-2]) && isNormalScalar(attribute[offset:])
+}
+
+// isNormalScalar reports whether both forms leave value, an AnyValue that findScalarValue recognized, unchanged.
+func isNormalScalar(value []byte) bool {
+	switch value[0] {
+	case tagStringValue:
+		return utf8.Valid(value[2:])
+	case tagBoolValue:
+		return value[1] <= 1
+	case tagIntValue:
+		return len(value) == 2 || value[len(value)-1] != 0
+	}
+	return true
+}
+
+// mergeOccurrences returns the value of a singular message field: the concatenation of its occurrences in parent.
+// It allocates only if there are several.
+func mergeOccurrences(parent []byte, tag uint64) (merged []byte) {
+	for reader := (fieldReader{data: parent}); reader.findField(tag); {
+		if merged == nil {
+			merged = parent[reader.start:reader.end:reader.end]
+		} else {
+			merged = append(merged, reader.getValue()...)
+		}
+	}
+	return merged
+}
+
+// repairUTF8 replaces each invalid byte of text with U+FFFD. It returns text itself if that is valid.
+func repairUTF8(text []byte) []byte {
+	if utf8.Valid(text) {
+		return text
+	}
+	return bytes.Map(func(character rune) rune { return character }, text)
+}

@@ -1,0 +1,189 @@
+package otlp
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/summary"
+)
+
+// maxRetainedElements bounds the capacity of each buffer of a pooled scanState.
+const maxRetainedElements = 4096
+
+// ErrNeedsNormalization is returned by Scan for a span that starts with one trace_id and overrides it with another.
+// That is legal protobuf, but ExtractTraces skips spans by their leading trace ID. The caller scans and logs the
+// result of Normalize instead.
+var ErrNeedsNormalization = errors.New("a span has several different trace_id fields")
+
+// Scanner validates and summarizes requests. The zero value is ready, and safe for concurrent use.
+type Scanner struct {
+	states sync.Pool
+}
+
+// ScanResult describes the spans that Scan rejected individually.
+type ScanResult struct {
+	RejectedSpans int
+	// RejectionReason is the cause for the first rejected span. It has no span content.
+	RejectionReason string
+}
+
+type scanState struct {
+	spanParser
+	labelerStorage [2]labeler
+	serviceName    []byte
+	// isServiceInBatch is true after the first accepted span of the current resource.
+	isServiceInBatch bool
+	batch            *summary.Batch
+	result           ScanResult
+}
+
+// Scan validates an ExportTraceServiceRequest and replaces the content of batch with the summaries of its accepted
+// spans. After an error the request must not be logged, and the content of batch is undefined.
+func (s *Scanner) Scan(request []byte, rules model.EpochRules, batch *summary.Batch) (ScanResult, error) {
+	batch.Reset(rules)
+	if len(request) > MaxRequestSize {
+		return ScanResult{}, ErrTooLarge
+	}
+	state, ok := s.states.Get().(*scanState)
+	if !ok {
+		state = new(scanState)
+	}
+	defer s.releaseState(state)
+	if err := state.setRules(rules); err != nil {
+		return ScanResult{}, err
+	}
+	state.batch, state.result = batch, ScanResult{}
+	err := state.scanRequest(request)
+	return state.result, err
+}
+
+func (s *Scanner) releaseState(state *scanState) {
+	state.spanFields, state.batch = spanFields{}, nil
+	if max(cap(state.linkTargets), cap(state.valueBuffer), cap(state.serviceName)) > maxRetainedElements {
+		state.linkTargets, state.valueBuffer, state.serviceName = nil, nil, nil
+	}
+	s.states.Put(state)
+}
+
+func (s *scanState) setRules(rules model.EpochRules) error {
+	s.keyFilter = 0
+	for index, identity := range [...]*model.IdentityRules{rules.Current, rules.Previous} {
+		if identity == nil {
+			break
+		}
+		s.labelers = s.labelerStorage[:index+1]
+		if err := s.labelers[index].setRules(identity); err != nil {
+			return err
+		}
+		s.keyFilter |= s.labelers[index].keyFilter
+	}
+	return nil
+}
+
+func (s *scanState) scanRequest(request []byte) error {
+	return scanChildren(tracesDataMessage, request, tagResourceSpans, s.scanResourceSpans)
+}
+
+func (s *scanState) scanResourceSpans(data []byte) error {
+	// The resource may follow the spans whose labels depend on it.
+	resource := mergeOccurrences(data, tagContainerHeader)
+	if err := validateMessage(resourceMessage, resource, 0); err != nil {
+		return fmt.Errorf("resource: %w", err)
+	}
+	s.setResource(resource)
+	return scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
+}
+
+func (s *scanState) scanScopeSpans(data []byte) error {
+	return scanChildren(scopeSpansMessage, data, tagContainerChild, s.scanSpan)
+}
+
+// scanChildren calls scanChild for the fields of data that have childTag, and validates the other fields.
+func scanChildren(message messageType, data []byte, childTag uint64, scanChild func([]byte) error) error {
+	reader := fieldReader{data: data}
+	for index := 0; reader.readField(); {
+		if reader.tag != childTag {
+			if err := reader.validateField(message, 0); err != nil {
+				return err
+			}
+			continue
+		}
+		if err := scanChild(reader.getValue()); err != nil {
+			return fmt.Errorf("%s[%d]: %w", message.findField(childTag>>3).name, index, err)
+		}
+		index++
+	}
+	return reader.getError()
+}
+
+// setResource passes the attributes of a valid resource to the labelers.
+func (s *scanState) setResource(resource []byte) {
+	for index := range s.labelers {
+		s.labelers[index].beginResource()
+	}
+	s.serviceName, s.isServiceInBatch = append(s.serviceName[:0], UnknownService...), false
+	var serviceTerm uint64
+	for reader := (fieldReader{data: resource}); reader.findField(tagResourceAttribute); {
+		attribute := reader.getValue()
+		scalarOffset := findScalarValue(attribute)
+		key := getAttributeKey(attribute, scalarOffset)
+		isService := serviceTerm == 0 && string(key) == serviceNameKey
+		if !isService && s.keyFilter&getKeyBit(key) == 0 {
+			continue
+		}
+		value := s.getAttributeValue(attribute, scalarOffset)
+		if isService {
+			s.serviceName, serviceTerm = appendValueText(s.serviceName[:0], value), xxh3.HashSeed(value, serviceSeed)
+		}
+		for index := range s.labelers {
+			s.labelers[index].addResourceAttribute(key, value)
+		}
+	}
+	for index := range s.labelers {
+		s.labelers[index].setService(s.serviceName, serviceTerm)
+	}
+}
+
+func (s *scanState) scanSpan(data []byte) error {
+	if err := s.parseSpan(data); err != nil {
+		return err
+	}
+	if reason := s.getRejection(); reason != "" {
+		if s.result.RejectedSpans++; s.result.RejectedSpans == 1 {
+			s.result.RejectionReason = reason
+		}
+		return nil
+	}
+	traceID := model.TraceID(s.traceID)
+	if leadingID := getLeadingTraceID(data); leadingID != nil && model.TraceID(leadingID) != traceID {
+		return ErrNeedsNormalization
+	}
+	var times [16]byte
+	binary.LittleEndian.PutUint64(times[:], s.startTime)
+	binary.LittleEndian.PutUint64(times[8:], s.endTime)
+	span := summary.Span{
+		ID:            decodeSpanID(s.spanID),
+		ParentID:      decodeSpanID(s.parentID),
+		Label:         s.labelers[0].computeLabel(s.name, s.statusCode),
+		DurationNanos: max(s.endTime, s.startTime) - s.startTime,
+		TimeDigest:    uint32(xxh3.Hash(times[:])),
+		HasError:      s.statusCode == statusCodeError,
+	}
+	if len(s.labelers) > 1 {
+		span.PreviousLabel = s.labelers[1].computeLabel(s.name, s.statusCode)
+	}
+	if !s.isServiceInBatch {
+		s.batch.SetService(s.serviceName)
+		s.isServiceInBatch = true
+	}
+	s.batch.AddSpan(traceID, &span)
+	for _, target := range s.linkTargets {
+		s.batch.AddLink(traceID, target)
+	}
+	return nil
+}

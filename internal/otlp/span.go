@@ -1,0 +1,177 @@
+package otlp
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"flowdedup/internal/model"
+)
+
+// spanParser validates a span and decodes the fields that the pipeline interprets. It is the one place that decides
+// whether a span is accepted. The zero value computes no labels.
+type spanParser struct {
+	spanFields
+	// linkTargets has the trace IDs of the span's links, except empty ones.
+	linkTargets []model.TraceID
+
+	labelers []labeler
+	// keyFilter is the union of the labelers' filters.
+	keyFilter   uint64
+	valueBuffer []byte
+}
+
+// spanFields refers to the memory of the parsed span.
+type spanFields struct {
+	traceID, spanID, parentID, name []byte
+	startTime, endTime              uint64
+	statusCode                      int32
+	hasInvalidLink                  bool
+}
+
+// parseSpan returns an error if data is malformed. Invalid IDs are reported by getRejection instead.
+func (p *spanParser) parseSpan(data []byte) error {
+	p.spanFields, p.linkTargets = spanFields{}, p.linkTargets[:0]
+	for index := range p.labelers {
+		p.labelers[index].beginSpan()
+	}
+	reader := fieldReader{data: data}
+	for reader.readField() {
+		var err error
+		switch value := reader.getValue(); reader.tag {
+		case tagSpanAttribute:
+			if offset := findScalarValue(value); offset == 0 || p.keyFilter&getKeyBit(value[2:offset-2]) != 0 {
+				err = p.parseAttribute(value, offset)
+			}
+		case tagTraceID:
+			p.traceID = value
+		case tagSpanID:
+			p.spanID = value
+		case tagParentID:
+			p.parentID = value
+		case tagSpanName:
+			p.name = value
+		case tagStartTime:
+			p.startTime = binary.LittleEndian.Uint64(value)
+		case tagEndTime:
+			p.endTime = binary.LittleEndian.Uint64(value)
+		case tagStatus:
+			err = p.parseStatus(value)
+		case tagLink:
+			err = p.parseLink(value)
+		case tagSpanKind, tagSpanFlags:
+		default:
+			err = reader.validateField(spanMessage, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return reader.getError()
+}
+
+// parseAttribute validates attribute and passes it to the labelers. scalarOffset is findScalarValue(attribute).
+func (p *spanParser) parseAttribute(attribute []byte, scalarOffset int) error {
+	if scalarOffset == 0 {
+		if err := validateMessage(keyValueMessage, attribute, 0); err != nil {
+			return fmt.Errorf("attributes: %w", err)
+		}
+	}
+	if key := getAttributeKey(attribute, scalarOffset); p.keyFilter&getKeyBit(key) != 0 {
+		value := p.getAttributeValue(attribute, scalarOffset)
+		for index := range p.labelers {
+			p.labelers[index].addSpanAttribute(key, value)
+		}
+	}
+	return nil
+}
+
+// getAttributeKey returns the key of a valid attribute. scalarOffset is findScalarValue(attribute).
+func getAttributeKey(attribute []byte, scalarOffset int) []byte {
+	if scalarOffset != 0 {
+		return attribute[2 : scalarOffset-2]
+	}
+	return findLastValue(attribute, tagKey)
+}
+
+// getAttributeValue returns the AnyValue of a valid attribute in comparison form. The result is valid until the
+// next call. scalarOffset is findScalarValue(attribute).
+func (p *spanParser) getAttributeValue(attribute []byte, scalarOffset int) []byte {
+	if scalarOffset != 0 && isNormalScalar(attribute[scalarOffset:]) {
+		return attribute[scalarOffset:]
+	}
+	value := mergeOccurrences(attribute, tagValue)
+	p.valueBuffer = comparisonForm.appendMessage(p.valueBuffer[:0], anyValueMessage, value)
+	return p.valueBuffer
+}
+
+func (p *spanParser) parseStatus(data []byte) error {
+	reader := fieldReader{data: data}
+	for reader.readField() {
+		if reader.tag == tagStatusCode {
+			p.statusCode = int32(decodeNumber(enumKind, reader.getValue()))
+		} else if err := reader.validateField(statusMessage, 0); err != nil {
+			return fmt.Errorf("status: %w", err)
+		}
+	}
+	return reader.getError()
+}
+
+func (p *spanParser) parseLink(data []byte) error {
+	var traceID, spanID []byte
+	reader := fieldReader{data: data}
+	for reader.readField() {
+		switch reader.tag {
+		case tagTraceID:
+			traceID = reader.getValue()
+		case tagSpanID:
+			spanID = reader.getValue()
+		default:
+			if err := reader.validateField(linkMessage, 0); err != nil {
+				return fmt.Errorf("links: %w", err)
+			}
+		}
+	}
+	if !isOptionalID(traceID, traceIDSize) || !isOptionalID(spanID, spanIDSize) {
+		p.hasInvalidLink = true
+	} else if len(traceID) != 0 {
+		p.linkTargets = append(p.linkTargets, model.TraceID(traceID))
+	}
+	return reader.getError()
+}
+
+func isOptionalID(id []byte, size int) bool { return len(id) == size || len(id) == 0 }
+
+// getRejection returns the reason why the span is rejected, or "" if it is accepted.
+func (f *spanFields) getRejection() string {
+	switch {
+	case len(f.traceID) != traceIDSize:
+		return "invalid trace ID: trace_id is not 16 bytes (32 hex digits in JSON)"
+	case model.TraceID(f.traceID) == model.TraceID{}:
+		return "invalid trace ID: trace_id is zero"
+	case len(f.spanID) != spanIDSize:
+		return "invalid span ID: span_id is not 8 bytes (16 hex digits in JSON)"
+	case decodeSpanID(f.spanID) == 0:
+		return "invalid span ID: span_id is zero"
+	case !isOptionalID(f.parentID, spanIDSize):
+		return "invalid parent span ID: parent_span_id is neither empty nor 8 bytes (16 hex digits in JSON)"
+	case f.hasInvalidLink:
+		return "invalid link: its trace_id or span_id has the wrong length"
+	}
+	return ""
+}
+
+// decodeSpanID returns zero for an empty id.
+func decodeSpanID(id []byte) uint64 {
+	if len(id) != spanIDSize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(id)
+}
+
+// getLeadingTraceID returns the trace ID in the first field of span, or nil if that field is anything else.
+func getLeadingTraceID(span []byte) []byte {
+	if len(span) >= 2+traceIDSize && span[0] == tagTraceID && span[1] == traceIDSize {
+		return span[2 : 2+traceIDSize]
+	}
+	return nil
+}
