@@ -1,0 +1,150 @@
+package loadgen
+
+import "math"
+
+// MaxTraceSpans is the limit on the spans of a generated trace, so that a SpanSet can hold any subset of them.
+const MaxTraceSpans = 64
+
+// healthCheckShare is the fraction of traces that belong to flow 0, the health check.
+const healthCheckShare = 0.22
+
+// catalog holds the services and flows of a profile. Flows after the health check have Zipf popularity.
+type catalog struct {
+	services      []service
+	flows         []flow
+	zipfFlowCount int     // flows[1 : 1+zipfFlowCount] have Zipf popularity
+	zipfScale     float64 // ln(zipfFlowCount + 1)
+	meanSpanCount float64 // per trace
+	regression    *regression
+
+	serviceIndexes map[string]int32
+	operations     map[operationSpec]*operation
+}
+
+// service occupies the range [hostOffset, hostOffset+spanShare) of the unit interval, which the hosts divide equally.
+// Every host therefore has the same span rate: a busy service runs on many hosts, and quiet services share one.
+type service struct {
+	resource   template
+	hostOffset float64
+	spanShare  float64
+}
+
+// flow is the template of a trace. A parent precedes its children, and the spans of a visit are consecutive.
+type flow struct {
+	spans  []flowSpan
+	visits []visit
+}
+
+type flowSpan struct {
+	operation  *operation
+	parent     int     // index in flow.spans, or noParent
+	start, end float32 // fractions of the root's duration
+}
+
+const noParent = -1
+
+// visit is the spans that one service instance emits for one call.
+type visit struct {
+	service              int32
+	firstSpan, spanCount uint8
+}
+
+// call is a node of the tree from which a flow is built.
+type call struct {
+	service  string
+	entry    operationSpec
+	local    []operationSpec // children of entry in the same service
+	outgoing []*call         // each adds a client span to this service
+}
+
+func newCatalog() *catalog {
+	return &catalog{serviceIndexes: map[string]int32{}, operations: map[operationSpec]*operation{}}
+}
+
+func (c *catalog) addFlow(root *call) {
+	var added flow
+	c.addVisit(&added, root, noParent, 0, 1)
+	c.flows = append(c.flows, added)
+}
+
+// addVisit appends the spans of node and of its outgoing calls to target. Siblings run in sequence in [start, end].
+func (c *catalog) addVisit(target *flow, node *call, parent int, start, end float32) {
+	entryIndex := len(target.spans)
+	childCount := len(node.local) + len(node.outgoing)
+	target.visits = append(target.visits, visit{c.internService(node.service), uint8(entryIndex), uint8(1 + childCount)})
+	target.spans = append(target.spans, flowSpan{c.internOperation(node.entry), parent, start, end})
+	step := (end - start) / float32(max(1, childCount))
+	addChild := func(spec operationSpec) {
+		child := flowSpan{c.internOperation(spec), entryIndex, start + 0.07*step, start + 0.96*step}
+		target.spans = append(target.spans, child)
+		start += step
+	}
+	for _, spec := range node.local {
+		addChild(spec)
+	}
+	for _, callee := range node.outgoing {
+		addChild(operationSpec{kindRPCClient, callee.entry.name, callee.entry.isFailed})
+	}
+	for index, callee := range node.outgoing {
+		clientIndex := entryIndex + 1 + len(node.local) + index
+		client := target.spans[clientIndex]
+		margin := (client.end - client.start) * 0.04
+		c.addVisit(target, callee, clientIndex, client.start+margin, client.end-margin)
+	}
+}
+
+func (c *catalog) internService(name string) int32 {
+	index, exists := c.serviceIndexes[name]
+	if !exists {
+		index = int32(len(c.services))
+		c.serviceIndexes[name] = index
+		c.services = append(c.services, service{resource: newResourceTemplate(name)})
+	}
+	return index
+}
+
+func (c *catalog) internOperation(spec operationSpec) *operation {
+	if c.operations[spec] == nil {
+		c.operations[spec] = newOperation(spec)
+	}
+	return c.operations[spec]
+}
+
+func (c *catalog) setZipfFlowCount(count int) {
+	c.zipfFlowCount, c.zipfScale = count, math.Log(float64(count+1))
+}
+
+// getTraceShare returns the probability that selectFlow returns flowIndex.
+func (c *catalog) getTraceShare(flowIndex int) float64 {
+	if flowIndex == 0 {
+		return healthCheckShare
+	}
+	return (1 - healthCheckShare) * math.Log1p(1/float64(flowIndex)) / c.zipfScale
+}
+
+// selectFlow maps a uniform fraction to a flow index by inverting the continuous Zipf distribution with exponent 1.
+func (c *catalog) selectFlow(fraction float64) int32 {
+	if fraction < healthCheckShare {
+		return 0
+	}
+	rank := math.Exp((fraction - healthCheckShare) / (1 - healthCheckShare) * c.zipfScale)
+	return int32(min(int(rank), c.zipfFlowCount))
+}
+
+// computeShares sets meanSpanCount and the host range of each service, after all flows have been added.
+func (c *catalog) computeShares() {
+	for flowIndex, flow := range c.flows[:1+c.zipfFlowCount] {
+		share := c.getTraceShare(flowIndex)
+		c.meanSpanCount += share * float64(len(flow.spans))
+		for _, visit := range flow.visits {
+			c.services[visit.service].spanShare += share * float64(visit.spanCount)
+		}
+	}
+	offset := 0.0
+	for index := range c.services {
+		service := &c.services[index]
+		service.spanShare /= c.meanSpanCount
+		service.hostOffset = offset
+		offset += service.spanShare
+	}
+}

@@ -1,0 +1,131 @@
+// Package loadgen generates synthetic OTLP load and records what the server answered.
+//
+// A Workload is a pure function of its Config: every trace, and the assignment of its spans to requests, can be
+// computed again from the seed. A Generator sends those requests at their scheduled times, whatever the server's
+// response time is (open loop), and keeps only a History of arrival times per request. Package verify replays the
+// Workload against the History, so nothing is stored per trace.
+//
+// The package imports no server package and relies only on the interfaces of the specification.
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// Values of Config.Profile.
+const (
+	ProfileFinchline = "finchline"
+	ProfileDemo      = "demo"
+)
+
+// Values of Config.Protocol.
+const (
+	ProtocolGRPC = "grpc"
+	ProtocolHTTP = "http"
+	ProtocolJSON = "json"
+)
+
+// Config describes a run. Only Endpoints and Rate are required. The struct tags define the command-line flags.
+type Config struct {
+	Endpoints []string      `name:"endpoint" placeholder:"HOST:PORT" help:"OTLP endpoints, comma-separated."`
+	Rate      float64       `help:"Spans per second, summed over all shards." default:"${default_rate=10000}"`
+	Duration  time.Duration `help:"Time during which new traces start. 0 means until interrupted."`
+	Seed      uint64        `help:"Seed of trace IDs and contents. Default: random."`
+
+	Profile  string `help:"Traffic profile: ${enum}." enum:"finchline,demo" default:"finchline"`
+	Flows    int    `help:"Recurring flows of the finchline profile. Default: 40000."`
+	Services int    `help:"Services of the finchline profile. Default: 1400, fewer for few flows."`
+
+	Hosts        int           `help:"Hosts over all shards, one connection each. Default: 3 full batches/s per host."`
+	BatchSize    int           `help:"Spans in a full request. Default: 512."`
+	BatchTimeout time.Duration `help:"Age at which a partial batch is sent. Default: window/4, at most 5s."`
+	Protocol     string        `help:"OTLP transport: ${enum}." enum:"grpc,http,json" default:"grpc"`
+	Compression  string        `help:"Request compression: ${enum}." enum:"none,gzip,zstd,snappy" default:"none"`
+
+	OnceOnlyFraction  float64 `name:"once-only" default:"0.00001" help:"Fraction of traces with a unique flow."`
+	StragglerFraction float64 `name:"stragglers" help:"Fraction of spans delayed by up to 0.7 windows."`
+	LateFraction      float64 `name:"late" help:"Fraction of spans delayed by 1 to 1.5 windows."`
+	DuplicateFraction float64 `name:"duplicates" help:"Fraction of requests sent again after their acknowledgement."`
+	PairLinkFraction  float64 `name:"pair-links" help:"Fraction of traces in linked pairs."`
+	BatchLinkFraction float64 `name:"batch-links" help:"Fraction of traces in groups where one links to 128."`
+
+	ShardIndex int `help:"Index of this client machine, from 0."`
+	ShardCount int `help:"Number of client machines. All need the same other options and seed."`
+
+	RequestTimeout time.Duration `help:"Timeout of one attempt. Default: 10s."`
+	RetryTimeout   time.Duration `help:"Time after which a request is no longer retried. Default: 1m."`
+	MaxQueuedSpans int           `help:"Unacknowledged spans above which new requests are dropped. Default: 4000000."`
+
+	Window   time.Duration `help:"The cluster's window, which scales all delays. Default: from the API, or 30s."`
+	Lookback time.Duration `help:"The cluster's lookback, which limits link delays. Default: from the API, or 5m."`
+
+	// StartTime is the base of span timestamps. The default is the current time.
+	StartTime time.Time `kong:"-"`
+	// TLS enables TLS if it is not nil.
+	TLS *tls.Config `kong:"-"`
+	// Token is sent as a bearer token if it is not empty.
+	Token string `kong:"-"`
+	// Dial replaces the TCP dialer.
+	Dial func(ctx context.Context, address string) (net.Conn, error) `kong:"-"`
+	// Sender replaces the OTLP client.
+	Sender Sender `kong:"-"`
+	// OnSample is called once a second during the run and once at its end, never concurrently.
+	OnSample func(Sample) `kong:"-"`
+}
+
+const maxShardCount = 1 << (64 - traceIndexBits)
+
+func (c *Config) applyDefaults() {
+	c.Profile = cmp.Or(c.Profile, ProfileFinchline)
+	c.Flows = cmp.Or(c.Flows, 40_000)
+	c.Services = cmp.Or(c.Services, min(1400, 4+c.Flows/8))
+	c.Window = cmp.Or(c.Window, 30*time.Second)
+	c.Lookback = cmp.Or(c.Lookback, 5*time.Minute)
+	c.BatchSize = cmp.Or(c.BatchSize, 512)
+	c.BatchTimeout = cmp.Or(c.BatchTimeout, min(c.Window/4, 5*time.Second))
+	c.Protocol = cmp.Or(c.Protocol, ProtocolGRPC)
+	c.Compression = cmp.Or(c.Compression, compressionNone)
+	c.ShardCount = cmp.Or(c.ShardCount, 1)
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, 10*time.Second)
+	c.RetryTimeout = cmp.Or(c.RetryTimeout, time.Minute)
+	c.MaxQueuedSpans = cmp.Or(c.MaxQueuedSpans, 4_000_000)
+	// A multiple of hostStep gives every endpoint the same share of the load.
+	hostStep := max(1, len(c.Endpoints)) * c.ShardCount
+	c.Hosts = cmp.Or(c.Hosts, max(2, int(c.Rate)/(3*c.BatchSize)/hostStep)*hostStep)
+	if c.StartTime.IsZero() {
+		c.StartTime = time.Now()
+	}
+}
+
+func (c *Config) validateRanges() error {
+	var failures []error
+	checkRange := func(name string, value, minimum, maximum float64) {
+		if !(value >= minimum && value <= maximum) {
+			failures = append(failures, fmt.Errorf("%s is %g, expected %g to %g", name, value, minimum, maximum))
+		}
+	}
+	checkRange("rate", c.Rate, 1, 1e9)
+	checkRange("duration in seconds", c.Duration.Seconds(), 0, 1e9)
+	checkRange("flows", float64(c.Flows), 2, 1e7)
+	checkRange("services", float64(c.Services), 2, 1e5)
+	checkRange("hosts", float64(c.Hosts), float64(c.ShardCount), 1e6)
+	checkRange("batch-size", float64(c.BatchSize), 1, 1e5)
+	checkRange("batch-timeout in seconds", c.BatchTimeout.Seconds(), 0.001, 3600)
+	checkRange("window in seconds", c.Window.Seconds(), 0.001, 3600)
+	checkRange("lookback in seconds", c.Lookback.Seconds(), 0, 1e9)
+	checkRange("shard-count", float64(c.ShardCount), 1, maxShardCount)
+	checkRange("shard-index", float64(c.ShardIndex), 0, float64(c.ShardCount-1))
+	checkRange("once-only", c.OnceOnlyFraction, 0, 1)
+	checkRange("duplicates", c.DuplicateFraction, 0, 1)
+	checkRange("late", c.LateFraction, 0, 1)
+	checkRange("stragglers + late", c.StragglerFraction+c.LateFraction, c.LateFraction, 1)
+	checkRange("pair-links", c.PairLinkFraction, 0, 1)
+	checkRange("pair-links + batch-links", c.PairLinkFraction+c.BatchLinkFraction, c.PairLinkFraction, 1)
+	return errors.Join(failures...)
+}

@@ -1,0 +1,100 @@
+package loadgen
+
+import (
+	"strings"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+)
+
+// operationKind selects the span kind and the attributes of an operation.
+type operationKind uint8
+
+const (
+	kindHTTPServer operationKind = iota
+	kindRPCServer
+	kindRPCClient
+	kindDatabase
+	kindInternal
+)
+
+// operationSpec identifies an operation.
+type operationSpec struct {
+	kind     operationKind
+	name     string
+	isFailed bool
+}
+
+// operation holds the span fields that do not depend on the position of the span in its trace.
+type operation struct {
+	name   string
+	fields template // kind, attributes and status
+}
+
+func newOperation(spec operationSpec) *operation {
+	spanKind, attributes := describeOperation(spec)
+	var status []byte
+	if spec.isFailed {
+		status = appendVarintField(nil, fieldStatusCode, uint64(ptrace.StatusCodeError))
+		attributes = append(attributes, attribute{"error.type", "timeout"})
+	}
+	fields := template{data: appendVarintField(nil, fieldSpanKind, uint64(spanKind))}
+	fields.addAttributes(fieldSpanAttributes, attributes)
+	fields.addAttributes(fieldSpanAttributes, []attribute{
+		{keyRequestID, randomText{"", 32}},
+		{keyUserID, randomText{"u_", 12}},
+		{keyEntityID, randomText{"", 16}},
+		{keyThread, randomText{"pool-", 2}},
+	})
+	fields.data = appendBytesField(fields.data, fieldSpanStatus, status)
+	return &operation{name: spec.name, fields: fields}
+}
+
+// describeOperation returns the span kind and the five constant attributes of spec.
+func describeOperation(spec operationSpec) (ptrace.SpanKind, []attribute) {
+	httpStatus, grpcStatus := 200, 0
+	if spec.isFailed {
+		httpStatus, grpcStatus = 504, 4
+	}
+	switch spec.kind {
+	case kindHTTPServer:
+		method, route, _ := strings.Cut(spec.name, " ")
+		return ptrace.SpanKindServer, []attribute{
+			{"http.method", method}, {"http.route", route}, {"http.response.status_code", httpStatus},
+			{"url.scheme", "https"}, {"server.port", 8443},
+		}
+	case kindRPCServer, kindRPCClient:
+		spanKind := ptrace.SpanKindServer
+		if spec.kind == kindRPCClient {
+			spanKind = ptrace.SpanKindClient
+		}
+		service, method, _ := strings.Cut(spec.name, "/")
+		return spanKind, []attribute{
+			{"rpc.system", "grpc"}, {"rpc.service", service}, {"rpc.method", method},
+			{"rpc.grpc.status_code", grpcStatus}, {"server.port", 9090},
+		}
+	case kindDatabase:
+		verb, table, _ := strings.Cut(spec.name, " ")
+		return ptrace.SpanKindClient, []attribute{
+			{"db.system", "postgresql"}, {"db.operation", verb}, {"db.sql.table", table},
+			{"db.name", "main"}, {"server.port", 5432},
+		}
+	default:
+		return ptrace.SpanKindInternal, []attribute{
+			{"code.function", spec.name}, {"code.filepath", "app/handler.go"}, {"code.lineno", 17 * len(spec.name)},
+			{"app.tier", "standard"}, {"retry.count", 0},
+		}
+	}
+}
+
+func newResourceTemplate(serviceName string) template {
+	var resource template
+	resource.addAttributes(fieldResourceAttributes, []attribute{
+		{"service.name", serviceName},
+		{"service.version", "2.14.1"},
+		{"deployment.environment.name", "production"},
+		{"telemetry.sdk.language", "go"},
+		{keyHostName, randomText{"host-", 8}},
+		{keyPodName, randomText{serviceName + "-", 10}},
+	})
+	return resource
+}

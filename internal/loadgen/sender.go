@@ -1,0 +1,81 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// arrivalHeader is the response header with the arrival time of an acknowledged request.
+const arrivalHeader = "flowdedup-arrival-ms"
+
+// Outcome classifies the end of one attempt.
+type Outcome uint8
+
+const (
+	// OutcomeUnknown is a timeout, a broken connection or a server error. The request may have been saved, whole.
+	OutcomeUnknown Outcome = iota
+	// OutcomeAcknowledged means that the request was saved.
+	OutcomeAcknowledged
+	// OutcomeRefused means that the server did not save the request and asked for a retry.
+	OutcomeRefused
+	// OutcomeNotSent means that no connection was established.
+	OutcomeNotSent
+	// OutcomeRejected means that the server did not save the request and that a retry cannot succeed. It ends the run.
+	OutcomeRejected
+)
+
+// Response is the result of one attempt.
+type Response struct {
+	Outcome Outcome
+	// ArrivalMs is the arrival time of an acknowledged request in Unix milliseconds, or 0 if the server sent none.
+	ArrivalMs int64
+	// RetryDelay is the server's hint in a refusal.
+	RetryDelay time.Duration
+	// Err describes every outcome but OutcomeAcknowledged.
+	Err error
+}
+
+// Sender makes single attempts to deliver a request. Send is called concurrently.
+type Sender interface {
+	// Send sends body, which is already encoded and compressed, on the connection with the given index. That
+	// connection leads to Config.Endpoints[connection%len(Config.Endpoints)].
+	Send(ctx context.Context, connection int, body []byte) Response
+}
+
+// SenderFunc adapts a function to Sender.
+type SenderFunc func(ctx context.Context, connection int, body []byte) Response
+
+// Send calls f.
+func (f SenderFunc) Send(ctx context.Context, connection int, body []byte) Response {
+	return f(ctx, connection, body)
+}
+
+// openSender returns the Sender that config selects and a function that closes its connections.
+func openSender(config *Config, connectionCount int) (Sender, func(), error) {
+	switch {
+	case config.Sender != nil:
+		return config.Sender, func() {}, nil
+	case config.Protocol == ProtocolGRPC:
+		sender, err := newGRPCSender(config, connectionCount)
+		return sender, sender.closeConnections, err
+	case config.Protocol == ProtocolHTTP || config.Protocol == ProtocolJSON:
+		sender := newHTTPSender(config, connectionCount)
+		return sender, sender.closeConnections, nil
+	default:
+		return nil, nil, fmt.Errorf("protocol is %q, expected grpc, http or json", config.Protocol)
+	}
+}
+
+// newAcknowledgement returns the response for a successful attempt with the given values of arrivalHeader.
+func newAcknowledgement(headerValues []string) Response {
+	if len(headerValues) == 0 {
+		return Response{Outcome: OutcomeAcknowledged}
+	}
+	arrivalMs, err := strconv.ParseInt(headerValues[0], 10, 64)
+	if err != nil {
+		return Response{Outcome: OutcomeRejected, Err: fmt.Errorf("parse header %s: %w", arrivalHeader, err)}
+	}
+	return Response{Outcome: OutcomeAcknowledged, ArrivalMs: arrivalMs}
+}

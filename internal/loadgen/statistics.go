@@ -1,0 +1,214 @@
+package loadgen
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Latency holds percentiles of the time from a request's scheduled send time to its acknowledgement, retries
+// included. They are at most 1% too high.
+type Latency struct {
+	P50Ms  float64 `json:"p50_ms"`
+	P99Ms  float64 `json:"p99_ms"`
+	P999Ms float64 `json:"p999_ms"`
+	MaxMs  float64 `json:"max_ms"`
+}
+
+func (l Latency) String() string {
+	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", l.P50Ms, l.P99Ms, l.P999Ms, l.MaxMs)
+}
+
+// AttemptCounts counts attempts by outcome.
+type AttemptCounts struct {
+	Acknowledged int64 `json:"acknowledged"`
+	Refused      int64 `json:"refused"` // includes permanent rejections
+	NotSent      int64 `json:"not_sent"`
+	Unknown      int64 `json:"unknown"`
+}
+
+// GetFailureCount returns the number of attempts that were not acknowledged.
+func (c AttemptCounts) GetFailureCount() int64 { return c.Refused + c.NotSent + c.Unknown }
+
+func (c AttemptCounts) String() string {
+	return fmt.Sprintf("%d acknowledged, %d refused, %d not sent, %d unknown",
+		c.Acknowledged, c.Refused, c.NotSent, c.Unknown)
+}
+
+func countOutcome(counts *AttemptCounts, outcome Outcome) {
+	switch outcome {
+	case OutcomeAcknowledged:
+		counts.Acknowledged++
+	case OutcomeRefused, OutcomeRejected:
+		counts.Refused++
+	case OutcomeNotSent:
+		counts.NotSent++
+	case OutcomeUnknown:
+		counts.Unknown++
+	}
+}
+
+// Counters describes an interval of a run. A duplicated request counts twice only in Attempts.
+type Counters struct {
+	AcknowledgedSpans    int64 `json:"acknowledged_spans"`
+	AcknowledgedRequests int64 `json:"acknowledged_requests"`
+	AcknowledgedBytes    int64 `json:"acknowledged_bytes"`
+	// DroppedSpans were never acknowledged: the queue was full, the retry timeout expired or the run was cancelled.
+	DroppedSpans int64         `json:"dropped_spans"`
+	Attempts     AttemptCounts `json:"attempts"`
+	Latency      Latency       `json:"latency"`
+}
+
+// Sample describes the time since the previous sample, normally one second.
+type Sample struct {
+	Time           time.Time `json:"time"`
+	ElapsedSeconds float64   `json:"elapsed_seconds"`
+	QueuedSpans    int       `json:"queued_spans"`
+	Counters
+}
+
+func (s Sample) String() string {
+	return fmt.Sprintf("%4.0fs  %d spans/s, p99 %.1f ms, %d failed attempts/s, %d spans queued",
+		s.ElapsedSeconds, s.AcknowledgedSpans, s.Latency.P99Ms, s.Attempts.GetFailureCount(), s.QueuedSpans)
+}
+
+// EndpointSummary describes the attempts on one endpoint.
+type EndpointSummary struct {
+	Address      string        `json:"address"`
+	Attempts     AttemptCounts `json:"attempts"`
+	MaxAttemptMs float64       `json:"max_attempt_ms"`
+	LastError    string        `json:"last_error,omitempty"`
+}
+
+// Summary describes a whole run.
+type Summary struct {
+	ElapsedSeconds float64 `json:"elapsed_seconds"`
+	Counters
+	// MissingArrivalCount is the number of acknowledgements without an arrival time.
+	MissingArrivalCount int64             `json:"missing_arrival_count"`
+	Endpoints           []EndpointSummary `json:"endpoints"`
+}
+
+func (s Summary) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "acknowledged %d spans in %.1f s (%.1f spans/request, %.1f bytes/span), dropped %d\n",
+		s.AcknowledgedSpans, s.ElapsedSeconds, float64(s.AcknowledgedSpans)/float64(max(1, s.AcknowledgedRequests)),
+		float64(s.AcknowledgedBytes)/float64(max(1, s.AcknowledgedSpans)), s.DroppedSpans)
+	for _, endpoint := range s.Endpoints {
+		fmt.Fprintf(&text, "  %s: %s, slowest %.1f ms", endpoint.Address, endpoint.Attempts, endpoint.MaxAttemptMs)
+		if endpoint.LastError != "" {
+			fmt.Fprintf(&text, ", last error %q", endpoint.LastError)
+		}
+		text.WriteByte('\n')
+	}
+	fmt.Fprintf(&text, "acknowledgement latency: %s", s.Latency)
+	return text.String()
+}
+
+// maxLatency is the highest value that a latency histogram records.
+const maxLatency = time.Hour
+
+// accumulator collects Counters, with latencies in microseconds.
+type accumulator struct {
+	counters  Counters
+	latencies *hdrhistogram.Histogram
+}
+
+func (a *accumulator) getCounters() Counters {
+	getPercentile := func(percentile float64) float64 { return float64(a.latencies.ValueAtQuantile(percentile)) / 1000 }
+	counters := a.counters
+	counters.Latency = Latency{getPercentile(50), getPercentile(99), getPercentile(99.9), getPercentile(100)}
+	return counters
+}
+
+// statistics counts the events of a run. It is safe for concurrent use.
+type statistics struct {
+	mutex           sync.Mutex
+	total, interval accumulator
+	summary         Summary // without Counters
+	queuedSpans     int
+}
+
+func newStatistics(endpoints []string) *statistics {
+	s := &statistics{}
+	for _, target := range s.listAccumulators() {
+		target.latencies = hdrhistogram.New(1, maxLatency.Microseconds(), 2)
+	}
+	for _, address := range endpoints {
+		s.summary.Endpoints = append(s.summary.Endpoints, EndpointSummary{Address: address})
+	}
+	return s
+}
+
+func (s *statistics) listAccumulators() [2]*accumulator {
+	return [2]*accumulator{&s.total, &s.interval}
+}
+
+// admitRequest counts spanCount spans as queued, or as dropped if the queue would exceed maxQueuedSpans.
+func (s *statistics) admitRequest(spanCount, maxQueuedSpans int) bool {
+	s.mutex.Lock()
+	s.queuedSpans += spanCount
+	isAdmitted := s.queuedSpans <= maxQueuedSpans
+	s.mutex.Unlock()
+	if !isAdmitted {
+		s.finishRequest(spanCount, 0, false, 0)
+	}
+	return isAdmitted
+}
+
+func (s *statistics) finishRequest(spanCount, byteCount int, isAcknowledged bool, latency time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queuedSpans -= spanCount
+	for _, target := range s.listAccumulators() {
+		if !isAcknowledged {
+			target.counters.DroppedSpans += int64(spanCount)
+			continue
+		}
+		target.counters.AcknowledgedRequests++
+		target.counters.AcknowledgedSpans += int64(spanCount)
+		target.counters.AcknowledgedBytes += int64(byteCount)
+		_ = target.latencies.RecordValue(min(latency, maxLatency).Microseconds()) // The value is in range.
+	}
+}
+
+func (s *statistics) addAttempt(endpointIndex int, response Response, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, target := range s.listAccumulators() {
+		countOutcome(&target.counters.Attempts, response.Outcome)
+	}
+	endpoint := &s.summary.Endpoints[endpointIndex]
+	countOutcome(&endpoint.Attempts, response.Outcome)
+	endpoint.MaxAttemptMs = max(endpoint.MaxAttemptMs, duration.Seconds()*1000)
+	if response.Err != nil {
+		endpoint.LastError = response.Err.Error()
+	}
+	if response.Outcome == OutcomeAcknowledged && response.ArrivalMs == 0 {
+		s.summary.MissingArrivalCount++
+	}
+}
+
+// takeSample returns the counters since the previous call and resets them.
+func (s *statistics) takeSample(startTime time.Time) Sample {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.summary.ElapsedSeconds = time.Since(startTime).Seconds()
+	sample := Sample{time.Now(), s.summary.ElapsedSeconds, s.queuedSpans, s.interval.getCounters()}
+	s.interval.counters = Counters{}
+	s.interval.latencies.Reset()
+	return sample
+}
+
+func (s *statistics) getSummary() Summary {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	summary := s.summary
+	summary.Counters = s.total.getCounters()
+	summary.Endpoints = slices.Clone(summary.Endpoints)
+	return summary
+}

@@ -1,0 +1,128 @@
+package loadgen
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Field numbers of the OTLP messages.
+const (
+	fieldResourceSpans = 1 // ExportTraceServiceRequest
+	fieldHeader        = 1 // ResourceSpans.resource and ScopeSpans.scope
+	fieldChildren      = 2 // ResourceSpans.scope_spans and ScopeSpans.spans
+
+	fieldResourceAttributes = 1
+	fieldScopeName          = 1
+	fieldScopeVersion       = 2
+
+	fieldTraceID        = 1 // Span and Span.Link
+	fieldSpanID         = 2 // Span and Span.Link
+	fieldParentSpanID   = 4
+	fieldSpanName       = 5
+	fieldSpanKind       = 6
+	fieldStartTime      = 7
+	fieldEndTime        = 8
+	fieldSpanAttributes = 9
+	fieldSpanLinks      = 13
+	fieldSpanStatus     = 15
+	fieldStatusCode     = 3
+
+	fieldKey         = 1
+	fieldValue       = 2
+	fieldStringValue = 1
+	fieldIntValue    = 3
+)
+
+// Attribute keys whose values differ between traces of one flow.
+const (
+	keyRequestID = "request.id"
+	keyUserID    = "user.id"
+	keyEntityID  = "entity.id"
+	keyThread    = "thread.name"
+	keyHostName  = "host.name"
+	keyPodName   = "k8s.pod.name"
+)
+
+// IsVariableKey reports whether the value of the attribute key differs between traces of one flow.
+func IsVariableKey(key string) bool {
+	return slices.Contains([]string{keyRequestID, keyUserID, keyEntityID, keyThread, keyHostName, keyPodName}, key)
+}
+
+// attribute is a key with a value of type string, int or randomText.
+type attribute struct {
+	key   string
+	value any
+}
+
+// randomText is a string value that consists of prefix and digitCount random hexadecimal digits.
+type randomText struct {
+	prefix     string
+	digitCount int
+}
+
+// template is a sequence of encoded protobuf fields with ranges that are filled with random digits on each use.
+type template struct {
+	data         []byte
+	randomRanges []byteRange // each at most digitsPerKey long
+}
+
+type byteRange struct{ start, end int }
+
+const digitsPerKey = 16
+
+// addAttributes appends one KeyValue message with the number field for each of attributes.
+func (t *template) addAttributes(field protowire.Number, attributes []attribute) {
+	for _, attribute := range attributes {
+		var encoded []byte
+		digitCount := 0
+		switch value := attribute.value.(type) {
+		case string:
+			encoded = appendBytesField(nil, fieldStringValue, value)
+		case int:
+			encoded = appendVarintField(nil, fieldIntValue, uint64(value))
+		case randomText:
+			digitCount = value.digitCount
+			encoded = appendBytesField(nil, fieldStringValue, value.prefix+strings.Repeat("0", digitCount))
+		}
+		keyValue := appendBytesField(appendBytesField(nil, fieldKey, attribute.key), fieldValue, encoded)
+		t.data = appendBytesField(t.data, field, keyValue)
+		for start := len(t.data) - digitCount; start < len(t.data); start += digitsPerKey {
+			t.randomRanges = append(t.randomRanges, byteRange{start, min(start+digitsPerKey, len(t.data))})
+		}
+	}
+}
+
+// appendInstance appends the template to output, with random digits derived from key.
+func (t *template) appendInstance(output []byte, key randomKey) []byte {
+	offset := len(output)
+	output = append(output, t.data...)
+	for rangeIndex, randomRange := range t.randomRanges {
+		bits := key.deriveKey(uint64(rangeIndex))
+		digits := output[offset+randomRange.start : offset+randomRange.end]
+		for index := range digits {
+			digits[index] = "0123456789abcdef"[bits&15]
+			bits >>= 4
+		}
+	}
+	return output
+}
+
+// appendLengthPrefix appends the tag and the size of a length-delimited field. field must be below 16.
+func appendLengthPrefix(output []byte, field protowire.Number, size int) []byte {
+	return protowire.AppendVarint(append(output, encodeTag(field, protowire.BytesType)), uint64(size))
+}
+
+func appendBytesField[T string | []byte](output []byte, field protowire.Number, value T) []byte {
+	return append(appendLengthPrefix(output, field, len(value)), value...)
+}
+
+func appendVarintField(output []byte, field protowire.Number, value uint64) []byte {
+	return protowire.AppendVarint(append(output, encodeTag(field, protowire.VarintType)), value)
+}
+
+// encodeTag returns the one-byte tag of a field below 16.
+func encodeTag(field protowire.Number, wireType protowire.Type) byte {
+	return byte(protowire.EncodeTag(field, wireType))
+}

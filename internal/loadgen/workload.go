@@ -1,0 +1,133 @@
+package loadgen
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+)
+
+// TraceNumber identifies a trace of a run: the shard index, followed by traceIndexBits bits of index in that shard.
+type TraceNumber uint64
+
+const traceIndexBits = 48
+
+func (n TraceNumber) getIndex() uint64 { return uint64(n) & (1<<traceIndexBits - 1) }
+
+// SpanSet is a set of spans of one trace. Bit i stands for the span with index i; the root has index 0.
+type SpanSet uint64
+
+// Workload computes the traces and requests of one shard. It is immutable and safe for concurrent use.
+type Workload struct {
+	config        Config
+	catalog       *catalog
+	key           randomKey
+	hostCount     int     // of this shard
+	traceInterval float64 // nanoseconds between the starts of consecutive traces of this shard
+	scopeField    []byte
+}
+
+// NewWorkload applies the defaults to config, validates it and builds the flows of its profile.
+func NewWorkload(config Config) (*Workload, error) {
+	config.applyDefaults()
+	if err := config.validateRanges(); err != nil {
+		return nil, err
+	}
+	w := &Workload{config: config, key: randomKey(config.Seed).deriveKey(0), hostCount: config.Hosts / config.ShardCount}
+	if config.ShardIndex < config.Hosts%config.ShardCount {
+		w.hostCount++
+	}
+	switch config.Profile {
+	case ProfileFinchline:
+		w.catalog = buildFinchlineCatalog(config.Flows, config.Services, w.key)
+	case ProfileDemo:
+		w.catalog = buildDemoCatalog()
+	default:
+		return nil, fmt.Errorf("profile is %q, expected finchline or demo", config.Profile)
+	}
+	w.traceInterval = float64(time.Second) * w.catalog.meanSpanCount * float64(config.ShardCount) / config.Rate
+	scope := appendBytesField(appendBytesField(nil, fieldScopeName, "flowdedup/loadgen"), fieldScopeVersion, "1.0.0")
+	w.scopeField = appendBytesField(nil, fieldHeader, scope)
+	return w, nil
+}
+
+// GetConfig returns the configuration with its defaults applied.
+func (w *Workload) GetConfig() Config { return w.config }
+
+func (w *Workload) getTraceKey(trace TraceNumber) randomKey { return w.key.deriveKey(uint64(trace)) }
+
+// GetTraceID returns the ID of trace: its random key, followed by its number masked with a value derived from the key.
+func (w *Workload) GetTraceID(trace TraceNumber) (id [16]byte) {
+	key := w.getTraceKey(trace)
+	binary.LittleEndian.PutUint64(id[:8], uint64(key))
+	binary.LittleEndian.PutUint64(id[8:], uint64(trace)^uint64(key.deriveKey(saltTraceID)))
+	return id
+}
+
+// FindTrace is the inverse of GetTraceID. It returns false for an ID of another shard, seed or client.
+func (w *Workload) FindTrace(id [16]byte) (TraceNumber, bool) {
+	key := randomKey(binary.LittleEndian.Uint64(id[:8]))
+	trace := TraceNumber(binary.LittleEndian.Uint64(id[8:]) ^ uint64(key.deriveKey(saltTraceID)))
+	return trace, w.getTraceKey(trace) == key && int(trace>>traceIndexBits) == w.config.ShardIndex
+}
+
+// GetSpanID returns the ID of the span of trace with the index spanIndex.
+func (w *Workload) GetSpanID(trace TraceNumber, spanIndex int) (id [8]byte) {
+	binary.LittleEndian.PutUint64(id[:], deriveSpanID(w.getTraceKey(trace), spanIndex))
+	return id
+}
+
+// deriveSpanID returns a span ID that is never zero.
+func deriveSpanID(traceKey randomKey, spanIndex int) uint64 {
+	return max(1, uint64(traceKey.deriveKey(saltSpanID+uint64(spanIndex))))
+}
+
+// IsOnceOnly reports whether the root of trace has a name that no other trace has.
+func (w *Workload) IsOnceOnly(trace TraceNumber) bool {
+	return w.getTraceKey(trace).deriveFraction(saltOnceOnly) < w.config.OnceOnlyFraction
+}
+
+// getStartOffset returns the start of trace relative to the start of the run.
+func (w *Workload) getStartOffset(trace TraceNumber) time.Duration {
+	return time.Duration(float64(trace.getIndex()) * w.traceInterval)
+}
+
+func (w *Workload) selectFlow(trace TraceNumber) int32 {
+	key := w.getTraceKey(trace)
+	flowIndex := w.catalog.selectFlow(key.deriveFraction(saltFlow))
+	if change := w.catalog.regression; change != nil && flowIndex == change.baseFlow &&
+		w.getStartOffset(trace) >= change.startOffset && key.deriveFraction(saltRegression) < change.fraction {
+		return change.failingFlow
+	}
+	return flowIndex
+}
+
+// selectHost returns the index, within the shard, of the host that serves visit in the trace with traceKey.
+func (w *Workload) selectHost(traceKey randomKey, visit visit) int {
+	service := &w.catalog.services[visit.service]
+	position := service.hostOffset + service.spanShare*traceKey.deriveFraction(saltHost+uint64(visit.firstSpan))
+	return min(int(position*float64(w.hostCount)), w.hostCount-1)
+}
+
+// Delays of spans, in windows.
+const (
+	maxStragglerDelay = 0.7
+	minLateDelay      = 1.0
+	maxLateDelay      = 1.5
+)
+
+// getVisitDelay returns the time by which the export of visit is delayed because it is a straggler or late.
+func (w *Workload) getVisitDelay(traceKey randomKey, visit visit) time.Duration {
+	kind := traceKey.deriveFraction(saltDelayKind + uint64(visit.firstSpan))
+	if kind >= w.config.LateFraction+w.config.StragglerFraction {
+		return 0
+	}
+	fraction := traceKey.deriveFraction(saltDelay + uint64(visit.firstSpan))
+	if kind < w.config.LateFraction {
+		return scaleDuration(w.config.Window, minLateDelay+fraction*(maxLateDelay-minLateDelay))
+	}
+	return scaleDuration(w.config.Window, fraction*maxStragglerDelay)
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
