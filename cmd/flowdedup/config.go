@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/display"
+	"flowdedup/internal/model"
+)
+
+type configCommand struct {
+	Show     configShowCommand `cmd:"" default:"withargs" help:"Print the settings."`
+	Set      configSetCommand  `cmd:"" help:"Change limits at once, or tag keys from a bucket boundary on."`
+	NameRule struct {
+		Add    nameRuleAddCommand    `cmd:"" help:"Append a rule, from a bucket boundary on."`
+		Remove nameRuleRemoveCommand `cmd:"" help:"Remove a rule, from a bucket boundary on."`
+	} `cmd:"" help:"Change the rules that rewrite span names for flow identity."`
+}
+
+type configShowCommand struct{ apiFlags }
+
+func (c *configShowCommand) Run(ctx context.Context) error {
+	config, err := c.newClient().GetConfig(ctx)
+	if err != nil {
+		return err
+	}
+	return printResult(&c.apiFlags, config, (*display.Printer).PrintConfig)
+}
+
+type configSetCommand struct {
+	apiFlags
+	Retention             *api.Duration `placeholder:"DURATION" help:"How long stored buckets are kept, such as 7d."`
+	MaxGroupTraces        *int          `placeholder:"N" help:"Limit on the members of one link group."`
+	MaxBucketLinkedTraces *int          `placeholder:"N" help:"A bucket's budget for indirect members of large groups."`
+	TagKeys               *string       `placeholder:"A,B" help:"Attributes that are part of flow identity; '' for none."`
+}
+
+func (c *configSetCommand) Run(ctx context.Context) error {
+	change := api.ConfigChange{
+		Retention: c.Retention, MaxGroupTraces: c.MaxGroupTraces, MaxBucketLinkedTraces: c.MaxBucketLinkedTraces,
+	}
+	if c.TagKeys != nil {
+		change.TagKeys = []string{}
+		for key := range strings.SplitSeq(*c.TagKeys, ",") {
+			if key = strings.TrimSpace(key); key != "" {
+				change.TagKeys = append(change.TagKeys, key)
+			}
+		}
+	}
+	return changeConfig(ctx, &c.apiFlags, change)
+}
+
+type nameRuleAddCommand struct {
+	apiFlags
+	Service     string `help:"The service.name whose spans the rule applies to. Default: every service."`
+	Pattern     string `required:"" help:"An RE2 expression. Every match in a span name is replaced."`
+	Replacement string `required:"" help:"The text that replaces each match."`
+}
+
+func (c *nameRuleAddCommand) Run(ctx context.Context) error {
+	config, err := c.newClient().GetConfig(ctx)
+	if err != nil {
+		return err
+	}
+	rules := config.GetLatestIdentity().NameRules
+	rule := model.NameRule{Service: c.Service, Pattern: c.Pattern, Replacement: c.Replacement}
+	if !slices.Contains(rules, rule) {
+		rules = append(rules, rule)
+	}
+	return changeConfig(ctx, &c.apiFlags, api.ConfigChange{NameRules: rules})
+}
+
+type nameRuleRemoveCommand struct {
+	apiFlags
+	Number int `arg:"" help:"The rule's number in the last list that 'config show' prints."`
+}
+
+func (c *nameRuleRemoveCommand) Run(ctx context.Context) error {
+	config, err := c.newClient().GetConfig(ctx)
+	if err != nil {
+		return err
+	}
+	rules := config.GetLatestIdentity().NameRules
+	if c.Number < 1 || c.Number > len(rules) {
+		return fmt.Errorf("there is no name rule %d: the cluster has %d", c.Number, len(rules))
+	}
+	return changeConfig(ctx, &c.apiFlags, api.ConfigChange{NameRules: slices.Delete(rules, c.Number-1, c.Number)})
+}
+
+func changeConfig(ctx context.Context, flags *apiFlags, change api.ConfigChange) error {
+	config, err := flags.newClient().ChangeConfig(ctx, change)
+	if err != nil {
+		return err
+	}
+	return printResult(flags, config, (*display.Printer).PrintConfig)
+}
