@@ -1,0 +1,224 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/model"
+)
+
+// maxKeysPerCall limits the records or traces that one peer call names.
+const maxKeysPerCall = 2048
+
+// GetSummary returns the state of shard, with the buckets that start in starts.
+func (c *Client) GetSummary(ctx context.Context, shard model.Shard, starts model.TimeRange) (*ShardSummary, error) {
+	return callShard(ctx, c, getSummaryMethod, shard, starts)
+}
+
+// IsAffectedByLoss reports whether spans that were declared lost could have changed the windows or
+// the groups of the bucket that starts at bucket. If so, the bucket may have lost spans, whatever
+// BucketSummary.MayHaveLostSpans is.
+func (c *Client) IsAffectedByLoss(bucket model.Time) bool {
+	state := c.view.GetState()
+	settings := state.Settings
+	arrivals := model.TimeRange{
+		From: bucket.Add(-settings.Window - settings.Lookback), To: bucket.Add(settings.Bucket + settings.Window),
+	}
+	return slices.ContainsFunc(state.Losses, arrivals.Overlaps)
+}
+
+func visitPages[Item any](
+	ctx context.Context, c *Client, m method[scan, page[Item]], shard model.Shard, rows scan, visit func([]Item) error,
+) error {
+	for len(rows.Lower) > 0 {
+		result, err := callShard(ctx, c, m, shard, rows)
+		if err == nil && len(result.Items) > 0 {
+			err = visit(result.Items)
+		}
+		if err != nil {
+			return err
+		}
+		rows.Lower = result.Next
+	}
+	return nil
+}
+
+// VisitRecords passes shard's records that match query to visit, in pages, in fingerprint order.
+// Like every Visit method, it stops at the first error of visit and returns it.
+func (c *Client) VisitRecords(
+	ctx context.Context, shard model.Shard, query RecordQuery, visit func([]*Record) error,
+) error {
+	return visitPages(ctx, c, listRecordsMethod, shard, scan{
+		Lower:    newKey(headerTable).addTime(query.Bucket).addID(query.From),
+		Upper:    newKey(headerTable).addTime(query.Bucket + 1),
+		PageSize: query.PageSize,
+		Detail:   query.Detail,
+	}, visit)
+}
+
+// VisitFlows passes the flows of shard to visit, in pages, in fingerprint order.
+func (c *Client) VisitFlows(ctx context.Context, shard model.Shard, visit func([]Flow) error) error {
+	rows := scan{Lower: newKey(flowTable), Upper: newKey(flowTable).getEnd()}
+	return visitPages(ctx, c, listFlowsMethod, shard, rows, visit)
+}
+
+// GetFlow returns the flow with fingerprint, or nil if no retained bucket has it.
+func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (*Flow, error) {
+	flowKey := newKey(flowTable).addID(fingerprint)
+	rows := scan{Lower: flowKey, Upper: flowKey.getEnd()}
+	result, err := callShard(ctx, c, listFlowsMethod, fingerprint.GetShard(len(c.shards)), rows)
+	if len(result.Items) == 0 {
+		return nil, err
+	}
+	return &result.Items[0], nil
+}
+
+// VisitLateCounts passes shard's late counts of the buckets that start in starts to visit, in pages,
+// ordered by bucket and service. MergeLateCount combines the counts of different shards.
+func (c *Client) VisitLateCounts(
+	ctx context.Context, shard model.Shard, starts model.TimeRange, visit func([]BucketLateCount) error,
+) error {
+	rows := scan{Lower: newKey(lateTable).addTime(starts.From), Upper: newKey(lateTable).addTime(starts.To)}
+	return visitPages(ctx, c, listLateMethod, shard, rows, visit)
+}
+
+// GetRecords returns the record of each of keys, or nil where none is stored.
+func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail) ([]*Record, error) {
+	indexesByShard := make([][]int, len(c.shards))
+	for index, record := range keys {
+		shard := c.getShard(record)
+		indexesByShard[shard] = append(indexesByShard[shard], index)
+	}
+	records := make([]*Record, len(keys))
+	return records, c.runOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
+		for indexes := range slices.Chunk(indexesByShard[shard], maxKeysPerCall) {
+			selection := recordSelection{Detail: detail}
+			for _, index := range indexes {
+				selection.Keys = append(selection.Keys, keys[index])
+			}
+			results, err := callShard(ctx, c, getRecordsMethod, shard, selection)
+			if err != nil {
+				return err
+			}
+			for resultIndex, record := range results {
+				records[indexes[resultIndex]] = record
+			}
+		}
+		return nil
+	})
+}
+
+// FindTrace returns every membership of every stored window of id, ordered by window start and bucket.
+func (c *Client) FindTrace(ctx context.Context, id model.TraceID) ([]Membership, error) {
+	results := make([][]Membership, len(c.shards))
+	err := c.runOnShards(ctx, func(ctx context.Context, shard model.Shard) (err error) {
+		results[shard], err = callShard(ctx, c, findTraceMethod, shard, id)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	memberships := slices.Concat(results...)
+	slices.SortStableFunc(memberships, func(a, b Membership) int {
+		return cmp.Or(cmp.Compare(a.Member.Trace.Start, b.Member.Trace.Start),
+			cmp.Compare(a.Member.Record.Bucket, b.Member.Record.Bucket))
+	})
+	return memberships, nil
+}
+
+func (c *Client) runOnShards(ctx context.Context, run func(context.Context, model.Shard) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range model.Shard(len(c.shards)) {
+		group.Go(func() error { return run(ctx, shard) })
+	}
+	return group.Wait()
+}
+
+// GetTrace returns the spans of member as a TracesData protobuf.
+func (c *Client) GetTrace(ctx context.Context, member Member) (data []byte, err error) {
+	err = c.VisitTraceData(ctx, c.getShard(member.Record), []model.TraceKey{member.Trace}, func(trace []byte) error {
+		data = trace
+		return nil
+	})
+	return data, err
+}
+
+// VisitTraceData passes each of the traces, which shard stores, to visit as a TracesData protobuf.
+func (c *Client) VisitTraceData(
+	ctx context.Context, shard model.Shard, traces []model.TraceKey, visit func(data []byte) error,
+) error {
+	return visitList(nil, len(traces), visitEach(visit), func(offset int, _ []byte) ([][]byte, error) {
+		return callShard(ctx, c, getTracesMethod, shard, traces[offset:min(offset+maxKeysPerCall, len(traces))])
+	})
+}
+
+// VisitMembers passes the first record.MemberCount members to visit, in pages, the representative first.
+func (c *Client) VisitMembers(ctx context.Context, record *Record, visit func([]model.TraceKey) error) error {
+	readPage := func(offset int, _ model.TraceKey) ([]model.TraceKey, error) {
+		members := memberRange{Record: record.Key, From: offset, To: record.MemberCount}
+		return callShard(ctx, c, listMembersMethod, c.getShard(record.Key), members)
+	}
+	return visitList(record.Prefetched.Members, record.MemberCount, visit, readPage)
+}
+
+// VisitUnresolvedLinks passes the link targets that are missing from the first record.MemberCount
+// members to visit, in pages, in ascending order. Later growth of the group does not change them.
+func (c *Client) VisitUnresolvedLinks(ctx context.Context, record *Record, visit func([]model.TraceID) error) error {
+	readPage := func(_ int, last model.TraceID) ([]model.TraceID, error) {
+		links := linkRange{Record: record.Key, MemberCount: record.MemberCount, After: last}
+		return callShard(ctx, c, listUnresolvedMethod, c.getShard(record.Key), links)
+	}
+	return visitList(record.Prefetched.UnresolvedLinks, record.UnresolvedCount, visit, readPage)
+}
+
+// VisitTraces passes the TracesData protobuf of each member to visit, in the order of VisitMembers.
+func (c *Client) VisitTraces(ctx context.Context, record *Record, visit func(data []byte) error) error {
+	if err := visitEach(visit)(record.Prefetched.Traces); err != nil {
+		return err
+	}
+	visitedCount := len(record.Prefetched.Traces)
+	return c.VisitMembers(ctx, record, func(members []model.TraceKey) error {
+		members, visitedCount = members[visitedCount:], 0
+		return c.VisitTraceData(ctx, c.getShard(record.Key), members, visit)
+	})
+}
+
+// ListAdditions returns one page of shard's additions to retained records, starting at sequence from.
+// The page is empty only if there are none.
+func (c *Client) ListAdditions(ctx context.Context, shard model.Shard, from uint64) ([]Addition, error) {
+	return callShard(ctx, c, listAdditionsMethod, shard, from)
+}
+
+// visitList passes a list of itemCount items to visit: first prefix, then the results of readPage,
+// which receives the number of items visited and the last of them.
+func visitList[Item any](
+	prefix []Item, itemCount int, visit func([]Item) error, readPage func(offset int, last Item) ([]Item, error),
+) (err error) {
+	var last Item
+	for offset, items := 0, prefix; offset < itemCount; offset, items = offset+len(items), nil {
+		if len(items) == 0 {
+			if items, err = readPage(offset, last); len(items) == 0 {
+				return cmp.Or(err, ErrExpired)
+			}
+		}
+		last = items[len(items)-1]
+		if err := visit(items); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func visitEach(visit func([]byte) error) func([][]byte) error {
+	return func(traces [][]byte) error {
+		for _, data := range traces {
+			if err := visit(data); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}

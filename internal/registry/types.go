@@ -1,0 +1,186 @@
+package registry
+
+import (
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+// RecordKey identifies the record of one flow in one bucket.
+type RecordKey struct {
+	_ struct{} `cbor:",toarray"`
+	// Bucket is the start of the bucket.
+	Bucket      model.Time
+	Fingerprint model.Fingerprint
+}
+
+// Member identifies one trace of one record's group.
+type Member struct {
+	_      struct{} `cbor:",toarray"`
+	Record RecordKey
+	Trace  model.TraceKey
+}
+
+// Membership is a Member with its role.
+type Membership struct {
+	Member           Member
+	IsRepresentative bool
+}
+
+// Counts describes all traces of a flow in a bucket. It is final once the bucket is fully reported.
+type Counts struct {
+	_          struct{} `cbor:",toarray"`
+	TraceCount uint64
+	ErrorCount uint64
+	Durations  model.Histogram
+}
+
+// Header is the stored state of a record, apart from its counts and lists.
+type Header struct {
+	_              struct{} `cbor:",toarray"`
+	IsComplete     bool
+	Representative model.TraceKey
+	StoredAt       model.Time
+	// FirstSeen is Flow.FirstSeen at StoredAt.
+	FirstSeen model.Time
+	// Sequence is the Addition.Sequence of the representative.
+	Sequence uint64
+	// SpanCount counts the spans of the representative.
+	SpanCount int
+	// MemberCount includes the representative.
+	MemberCount     int
+	UnresolvedCount int
+	IsTruncated     bool
+	// Description is the result of otlp.DescribeTrace for the representative, encoded by package codec.
+	Description []byte
+}
+
+// Detail selects which lists a read returns together with a Record. It affects only the number of
+// peer calls: the Visit methods of Client read whatever is missing.
+type Detail uint8
+
+// Each level includes the previous one.
+const (
+	HeaderOnly Detail = iota
+	WithMembers
+	WithTraces
+)
+
+// Record is a stored representative and its group at one moment.
+type Record struct {
+	_   struct{} `cbor:",toarray"`
+	Key RecordKey
+	Header
+	Counts Counts
+	// Prefetched is for the Visit methods of Client.
+	Prefetched Prefetched
+}
+
+// Prefetched holds a prefix of each list of a record.
+type Prefetched struct {
+	_               struct{} `cbor:",toarray"`
+	Members         []model.TraceKey
+	UnresolvedLinks []model.TraceID
+	Traces          [][]byte
+}
+
+// RecordQuery selects the records of a bucket whose fingerprints are at least From.
+type RecordQuery struct {
+	Bucket model.Time
+	From   model.Fingerprint
+	Detail Detail
+	// PageSize limits the records per page. With zero, only the page's size in bytes is limited.
+	PageSize int
+}
+
+// Totals are the sums of one shard, over one bucket or over the life of the cluster.
+type Totals struct {
+	// TraceCount and ErrorCount count decided traces.
+	TraceCount uint64
+	ErrorCount uint64
+	// SpanCount counts span deliveries, including LateSpanCount.
+	SpanCount     uint64
+	LateSpanCount uint64
+	// CompleteCount and IncompleteCount count stored representatives.
+	CompleteCount   uint64
+	IncompleteCount uint64
+	// LinkedCount counts the members that are not representatives.
+	LinkedCount uint64
+	// UnresolvedCount is the sum of Header.UnresolvedCount. It decreases when a target joins its group.
+	UnresolvedCount int64
+	TruncatedCount  uint64
+}
+
+// Add adds other to t.
+func (t *Totals) Add(other Totals) {
+	t.TraceCount += other.TraceCount
+	t.ErrorCount += other.ErrorCount
+	t.SpanCount += other.SpanCount
+	t.LateSpanCount += other.LateSpanCount
+	t.CompleteCount += other.CompleteCount
+	t.IncompleteCount += other.IncompleteCount
+	t.LinkedCount += other.LinkedCount
+	t.UnresolvedCount += other.UnresolvedCount
+	t.TruncatedCount += other.TruncatedCount
+}
+
+// BucketSummary is one shard's part of a bucket.
+type BucketSummary struct {
+	Start  model.Time
+	Totals Totals
+	// BudgetedCount counts the members that are charged to model.Limits.MaxBucketLinkedTraces.
+	BudgetedCount int
+	// MayHaveLostSpans is true if this shard found data missing. See also Client.IsAffectedByLoss.
+	MayHaveLostSpans bool
+}
+
+// ShardState is the progress and the totals of one shard.
+type ShardState struct {
+	// A bucket is sealed in this shard once Progress.Cursor is at or after its end.
+	Progress metadata.ShardProgress
+	// LinkCursor is the window start before which links are matched against the stored groups.
+	LinkCursor model.Time
+	// LinkVersion counts the applied values of LinkUpdate.
+	LinkVersion uint64
+	// ExpiredBefore is the start of the oldest bucket that retention has not removed.
+	ExpiredBefore model.Time
+	// Totals includes expired buckets.
+	Totals Totals
+	// MemberCount counts the members of all retained groups.
+	MemberCount int
+	// NextSequence is the sequence of the next Addition.
+	NextSequence uint64
+	// ExportCursor is the highest value passed to Client.AdvanceExportCursor.
+	ExportCursor uint64
+}
+
+// ShardSummary is a consistent view of a shard's state and buckets.
+type ShardSummary struct {
+	ShardState
+	// Buckets is in ascending order. It omits buckets for which the shard has no content.
+	Buckets []BucketSummary
+}
+
+// BucketLateCount is one shard's part of the late spans of one service that arrived in Bucket.
+type BucketLateCount struct {
+	Bucket model.Time
+	model.LateCount
+}
+
+// Flow lists the buckets that have a record of a fingerprint. It expires with the last of them.
+type Flow struct {
+	_           struct{} `cbor:",toarray"`
+	Fingerprint model.Fingerprint
+	IsComplete  bool
+	// FirstSeen is the start of the first bucket, which may have expired.
+	FirstSeen model.Time
+	// Runs lists the maximal ranges of consecutive retained buckets, in ascending order.
+	Runs []model.TimeRange
+}
+
+// Addition records that a trace became a readable member of a group.
+type Addition struct {
+	// Sequence numbers the additions of one shard consecutively from zero.
+	Sequence uint64
+	Member   Member
+	StoredAt model.Time
+}
