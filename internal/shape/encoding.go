@@ -1,0 +1,129 @@
+package shape
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"flowdedup/internal/otlp"
+)
+
+const (
+	encodingVersion = 1
+	// maxEncodedSize is the size from which Encode adds no further node.
+	maxEncodedSize = 16 << 10
+	// maxStringSize limits each service name, span name, tag key and tag value.
+	maxStringSize = 1 << 10
+)
+
+var errMalformed = errors.New("malformed shape")
+
+// Encode returns the stored form of s. It omits the nodes that start after maxEncodedSize bytes.
+func (s *Shape) Encode() []byte {
+	output := binary.AppendUvarint([]byte{encodingVersion}, uint64(s.SpanCount))
+	stringIndexes := map[string]int{}
+	appendString := func(text string) {
+		if index, isKnown := stringIndexes[text]; isKnown {
+			output = binary.AppendUvarint(output, uint64(index)<<1|1)
+			return
+		}
+		stringIndexes[text] = len(stringIndexes)
+		if len(text) > maxStringSize {
+			text = strings.ToValidUTF8(text[:maxStringSize], "") + "…"
+		}
+		output = append(binary.AppendUvarint(output, uint64(len(text))<<1), text...)
+	}
+	labelCount := 0
+	for _, node := range s.Nodes {
+		if len(output) >= maxEncodedSize {
+			break
+		}
+		output = binary.AppendUvarint(output, uint64(node.Parent-OrphanParent))
+		output = binary.AppendUvarint(output, uint64(node.Label))
+		if node.Label < labelCount {
+			continue
+		}
+		labelCount++
+		label := s.Labels[node.Label]
+		appendString(label.Service)
+		appendString(label.Name)
+		output = binary.AppendUvarint(output, uint64(len(label.Tags)))
+		for _, tag := range label.Tags {
+			appendString(tag.Key)
+			appendString(tag.Value)
+		}
+	}
+	return output
+}
+
+// Decoder decodes shapes with one allocation each. The zero value is ready to use.
+type Decoder struct {
+	shape   Shape
+	strings []string
+	tags    []otlp.Tag
+	// unread is the rest of the input, and text is a copy of the whole input.
+	unread      []byte
+	text        string
+	isMalformed bool
+}
+
+// Decode parses the result of Encode. The shape's slices are valid until the next call; its strings
+// stay valid.
+func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
+	d.unread, d.text, d.isMalformed = encoded, string(encoded), false
+	d.strings, d.tags = d.strings[:0], d.tags[:0]
+	if version := d.readNumber(); version != encodingVersion {
+		return nil, fmt.Errorf("shape has format version %d, and this release reads version %d", version, encodingVersion)
+	}
+	result := &d.shape
+	*result = Shape{Labels: result.Labels[:0], Nodes: result.Nodes[:0], SpanCount: d.readNumber()}
+	for len(d.unread) > 0 && !d.isMalformed {
+		node := Node{Parent: d.readNumber() + OrphanParent, Label: d.readNumber()}
+		if node.Parent >= len(result.Nodes) || node.Label > len(result.Labels) {
+			return nil, errMalformed
+		}
+		if node.Label == len(result.Labels) {
+			result.Labels = append(result.Labels, d.readLabel())
+		}
+		result.Nodes = append(result.Nodes, node)
+	}
+	if d.isMalformed {
+		return nil, errMalformed
+	}
+	return result, nil
+}
+
+func (d *Decoder) readLabel() Label {
+	label := Label{Service: d.readString(), Name: d.readString()}
+	start := len(d.tags)
+	for remaining := d.readNumber(); remaining > 0 && !d.isMalformed; remaining-- {
+		d.tags = append(d.tags, otlp.Tag{Key: d.readString(), Value: d.readString()})
+		label.Tags = d.tags[start:]
+	}
+	return label
+}
+
+func (d *Decoder) readString() string {
+	header := d.readNumber()
+	switch number := header >> 1; {
+	case header&1 == 1 && number < len(d.strings):
+		return d.strings[number]
+	case header&1 == 0 && number <= len(d.unread):
+		text := d.text[len(d.text)-len(d.unread):][:number]
+		d.unread, d.strings = d.unread[number:], append(d.strings, text)
+		return text
+	}
+	d.isMalformed = true
+	return ""
+}
+
+func (d *Decoder) readNumber() int {
+	number, size := binary.Uvarint(d.unread)
+	if size <= 0 || number >= 1<<31 {
+		d.isMalformed = true
+		return 0
+	}
+	d.unread = d.unread[size:]
+	return int(number)
+}
