@@ -25,8 +25,8 @@ type Batch struct {
 	SpanCount int
 	// RulesVersion is the model.EpochRules version of the labels.
 	RulesVersion uint64
+	Layout       Layout
 
-	layout  Layout
 	service ServiceHash
 	// openRun is the offset of the last run if more spans can be appended to it, otherwise -1.
 	openRun int
@@ -38,7 +38,7 @@ func (b *Batch) Reset(rules model.EpochRules) {
 		Runs:         b.Runs[:0],
 		Services:     b.Services[:0],
 		RulesVersion: rules.GetVersion(),
-		layout:       GetLayout(rules),
+		Layout:       GetLayout(rules),
 		openRun:      -1,
 	}
 }
@@ -61,7 +61,7 @@ func (b *Batch) AddSpan(traceID model.TraceID, span *Span) {
 		b.appendHeader(traceID, 0)
 	}
 	b.Runs[b.openRun+countOffset]++
-	b.Runs = appendSpan(b.Runs, b.layout, span)
+	b.Runs = appendSpan(b.Runs, b.Layout, span)
 	b.SpanCount++
 }
 

@@ -11,6 +11,7 @@ package summary
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"flowdedup/internal/model"
 )
@@ -80,6 +81,19 @@ type Span struct {
 
 // Run is encoded data that starts with a run. It may extend past the end of that run.
 type Run []byte
+
+// IterateRuns yields each run of runs, cut to its size.
+func IterateRuns(runs []byte, layout Layout) iter.Seq[Run] {
+	return func(yield func(Run) bool) {
+		for remaining := Run(runs); len(remaining) > 0; {
+			size := remaining.GetSize(layout)
+			if !yield(remaining[:size]) {
+				return
+			}
+			remaining = remaining[size:]
+		}
+	}
+}
 
 // GetTraceID returns the trace ID by which the run is routed.
 func (r Run) GetTraceID() model.TraceID { return model.TraceID(r) }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -56,6 +57,15 @@ func (m Method[Request, Response]) Call(
 		return nil, fmt.Errorf("%s on %s: %w", m.Name, address, err)
 	}
 	return decodeMessage[Response](incoming)
+}
+
+// CallWithTimeout is Call with ctx limited to timeout.
+func (m Method[Request, Response]) CallWithTimeout(
+	ctx context.Context, timeout time.Duration, t *Transport, address string, request *Request,
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return m.Call(ctx, t, address, request)
 }
 
 // Handle registers the method's handler on t. Handlers run concurrently, so concurrent calls have

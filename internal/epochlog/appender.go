@@ -1,0 +1,86 @@
+package epochlog
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/bufferpool"
+)
+
+var errAppenderClosed = errors.New("appender is closed")
+
+// Appender writes the log files of one stream in epoch order.
+type Appender struct {
+	store *Store
+
+	mutex  sync.Mutex
+	key    Key
+	output vfs.File
+	size   int64
+	// err is permanent, because the file's content is unknown after a failed write or sync.
+	err error
+}
+
+// NewAppender returns an appender for a stream that has no files in the store.
+func (s *Store) NewAppender() *Appender { return &Appender{store: s} }
+
+// Append makes block durable at offset, which must be the current size of the log of key. It may
+// overwrite the spare capacity of block.
+func (a *Appender) Append(key Key, offset int64, block Block) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.err == nil {
+		a.err = a.appendLocked(key, offset, block)
+	}
+	return a.err
+}
+
+func (a *Appender) appendLocked(key Key, offset int64, block Block) error {
+	if key.Epoch > a.key.Epoch {
+		if err := a.startFile(key); err != nil {
+			return err
+		}
+	}
+	if key != a.key || offset != a.size {
+		return fmt.Errorf("block for offset %d of %v follows offset %d of %v", offset, key, a.size, a.key)
+	}
+	padded := []byte(block)
+	if paddedSize := int(block.GetPaddedSize()); cap(block) >= paddedSize {
+		padded = padded[:paddedSize]
+	} else {
+		padded = bufferpool.Get(paddedSize)
+		defer bufferpool.Put(padded)
+		copy(padded, block)
+	}
+	clear(padded[len(block):])
+	a.size += int64(len(padded))
+	return a.store.writeDurably(a.output, padded)
+}
+
+func (a *Appender) startFile(key Key) error {
+	a.closeFile()
+	output, err := a.store.createFile(File{key, LogFile})
+	if err != nil {
+		return err
+	}
+	a.key, a.output, a.size = key, output, 0
+	return a.store.health.trackWrite(func() error { return a.store.syncDirectory(a.store.directory) })
+}
+
+func (a *Appender) closeFile() {
+	if a.output != nil {
+		_ = a.output.Close() // Every successful Append has already synced the file.
+		a.output = nil
+	}
+}
+
+// Close waits for a running Append and makes later ones fail.
+func (a *Appender) Close() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.closeFile()
+	a.err = errAppenderClosed
+}

@@ -1,0 +1,223 @@
+// Package epochlog stores one node's copies of streams: for each epoch that has records, a log
+// file of requests and an index file of their summaries.
+//
+// Every read verifies a checksum that is bound to the stream and the epoch. A caller that knows an
+// epoch's log size can therefore use a disk of unknown age: it gets the right bytes or ErrMissing.
+package epochlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/model"
+)
+
+const formatVersion = 1
+
+// ErrMissing means that the disk works but lacks the data or holds a damaged copy.
+var ErrMissing = errors.New("data is missing or damaged")
+
+// Key identifies one epoch of one stream.
+type Key struct {
+	Stream model.StreamID
+	Epoch  model.Epoch
+}
+
+func (k Key) String() string { return fmt.Sprintf("stream %d epoch %d", k.Stream, k.Epoch) }
+
+func (k Key) getChecksumSeed(offset int64) uint32 {
+	seed := binary.LittleEndian.AppendUint32(make([]byte, 0, 20), uint32(k.Stream))
+	seed = binary.LittleEndian.AppendUint64(seed, uint64(k.Epoch))
+	return updateChecksum(0, binary.LittleEndian.AppendUint64(seed, uint64(offset)))
+}
+
+// FileKind is a file name extension.
+type FileKind string
+
+// The kinds of file. Temporary files have another extension.
+const (
+	LogFile   FileKind = "log"
+	IndexFile FileKind = "index"
+)
+
+// File names a file of the store: STREAM-EPOCH.KIND.
+type File struct {
+	Key
+	Kind FileKind
+}
+
+// Store is a directory of log and index files. It is safe for concurrent use.
+type Store struct {
+	disk      vfs.FS
+	directory string
+	health    healthTracker
+
+	lastTemporaryID atomic.Uint64
+	storedBytes     atomic.Int64
+	writtenBytes    atomic.Int64
+}
+
+// Open creates directory if necessary and removes the temporary files of earlier processes.
+func Open(disk vfs.FS, directory string) (*Store, error) {
+	s := &Store{disk: disk, directory: directory}
+	if err := disk.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := s.syncDirectory(disk.PathDir(directory)); err != nil {
+		return nil, err
+	}
+	files, err := s.ListFiles()
+	for _, file := range files {
+		s.storedBytes.Add(s.GetFileSize(file))
+		if file.Kind != LogFile && file.Kind != IndexFile {
+			err = errors.Join(err, s.RemoveFile(file))
+		}
+	}
+	return s, err
+}
+
+// GetStoredBytes returns the total size of the files.
+func (s *Store) GetStoredBytes() int64 { return s.storedBytes.Load() }
+
+// GetWrittenBytes returns the number of bytes written since Open.
+func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
+
+// ListFiles returns the store's files in no particular order.
+func (s *Store) ListFiles() ([]File, error) {
+	names, err := s.disk.List(s.directory)
+	files := make([]File, 0, len(names))
+	for _, name := range names {
+		base, kind, _ := strings.Cut(name, ".")
+		streamText, epochText, _ := strings.Cut(base, "-")
+		stream, streamErr := strconv.ParseUint(streamText, 10, 32)
+		epoch, epochErr := strconv.ParseInt(epochText, 10, 64)
+		if streamErr == nil && epochErr == nil {
+			files = append(files, File{Key{model.StreamID(stream), model.Epoch(epoch)}, FileKind(kind)})
+		}
+	}
+	return files, err
+}
+
+// GetFileSize returns the size of file, or 0 if it cannot be determined.
+func (s *Store) GetFileSize(file File) int64 {
+	info, err := s.disk.Stat(s.getPath(file))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+// RemoveFile deletes file.
+func (s *Store) RemoveFile(file File) error {
+	size := s.GetFileSize(file)
+	if err := s.disk.Remove(s.getPath(file)); err != nil {
+		return err
+	}
+	s.storedBytes.Add(-size)
+	return nil
+}
+
+func (s *Store) getPath(file File) string {
+	return s.disk.PathJoin(s.directory, fmt.Sprintf("%d-%d.%s", file.Stream, file.Epoch, file.Kind))
+}
+
+func (s *Store) syncDirectory(path string) error {
+	directory, err := s.disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (s *Store) createFile(file File) (output vfs.File, err error) {
+	err = s.health.trackWrite(func() error {
+		output, err = s.disk.Create(s.getPath(file), vfs.WriteCategoryUnspecified)
+		return err
+	})
+	return output, err
+}
+
+// writeDurably appends data to output and syncs it.
+func (s *Store) writeDurably(output vfs.File, data []byte) error {
+	return s.health.trackWrite(func() error {
+		count, err := output.Write(data)
+		s.storedBytes.Add(int64(count))
+		s.writtenBytes.Add(int64(count))
+		if err != nil {
+			return err
+		}
+		return output.SyncData()
+	})
+}
+
+// replaceFile atomically and durably sets the content of file to what fill writes with writeDurably.
+func (s *Store) replaceFile(file File, fill func(output vfs.File) error) error {
+	temporary := File{file.Key, FileKind(fmt.Sprint("tmp", s.lastTemporaryID.Add(1)))}
+	output, err := s.createFile(temporary)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(fill(output), output.Close()); err == nil {
+		err = s.health.trackWrite(func() error {
+			replacedSize := s.GetFileSize(file)
+			if err := s.disk.Rename(s.getPath(temporary), s.getPath(file)); err != nil {
+				return err
+			}
+			s.storedBytes.Add(-replacedSize)
+			return s.syncDirectory(s.directory)
+		})
+	}
+	if err != nil {
+		_ = s.RemoveFile(temporary) // Open removes it if this fails.
+	}
+	return err
+}
+
+// inputFile reports an absent or short file as ErrMissing.
+type inputFile struct {
+	store *Store
+	key   Key
+	file  vfs.File
+}
+
+func (s *Store) openFile(file File) (inputFile, error) {
+	defer s.health.endOperation(s.health.beginOperation())
+	opened, err := s.disk.Open(s.getPath(file))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: no %s file for %v", ErrMissing, file.Kind, file.Key)
+	}
+	return inputFile{store: s, key: file.Key, file: opened}, err
+}
+
+func (f inputFile) readAt(destination []byte, offset int64) error {
+	if len(destination) == 0 {
+		return nil
+	}
+	defer f.store.health.endOperation(f.store.health.beginOperation())
+	count, err := f.file.ReadAt(destination, offset)
+	switch {
+	case count == len(destination):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: file of %v ends before offset %d", ErrMissing, f.key, offset+int64(len(destination)))
+	default:
+		return err
+	}
+}
+
+func (f inputFile) close() { _ = f.file.Close() }
+
+func checkVersion(version byte) error {
+	if version != formatVersion {
+		return fmt.Errorf("stream format version %d is not supported: this build reads version %d", version, formatVersion)
+	}
+	return nil
+}

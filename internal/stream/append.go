@@ -1,0 +1,189 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/summary"
+)
+
+const (
+	// maxGroupSize ends a group; a larger request forms a group of its own.
+	maxGroupSize = 8 << 20
+	// Requests are refused while the queue exceeds maxQueueSize or its oldest group maxQueueDelay.
+	maxQueueSize  = 128 << 20
+	maxQueueDelay = 2 * time.Second
+	// maxEpochSummarySize bounds the memory of an index that is being built.
+	maxEpochSummarySize = 256 << 20
+	// appendTimeout is below the 10 s after which OTLP exporters give up.
+	appendTimeout = 8 * time.Second
+)
+
+var (
+	// ErrRefused means that the request was not saved.
+	ErrRefused = errors.New("cannot log the request")
+	// ErrStaleRules means that the request was not saved and must be scanned again under GetRules.
+	ErrStaleRules = errors.New("identity rules changed during the scan")
+
+	errNoFollower    = fmt.Errorf("%w: no other node is available for the second copy", ErrRefused)
+	errDiskFailed    = fmt.Errorf("%w: the disk is stalled or failing", ErrRefused)
+	errQueueFull     = fmt.Errorf("%w: the append queue is full", ErrRefused)
+	errQueueClosed   = fmt.Errorf("%w: %w", ErrRefused, errShutdown)
+	errAppendTimeout = fmt.Errorf("request was not synced on two nodes within %v", appendTimeout)
+	// errCommitted is the cause with which a committed group's outcome ends.
+	errCommitted = errors.New("committed")
+)
+
+// commitGroup is the requests of one epoch that are synced together as one block.
+type commitGroup struct {
+	epoch     model.Epoch
+	rules     model.EpochRules
+	block     epochlog.Block
+	summary   epochlog.BlockSummary
+	size      int64
+	createdAt time.Time
+	// outcome ends with errCommitted, with the reason for a failure, or at appendTimeout.
+	outcome context.Context
+	finish  context.CancelCauseFunc
+}
+
+// appendQueue assigns arrival times and collects requests into groups, in arrival order.
+type appendQueue struct {
+	// nonEmpty is signalled when a group is added.
+	nonEmpty chan struct{}
+	size     atomic.Int64
+
+	mutex    sync.Mutex
+	groups   []*commitGroup
+	isClosed bool
+	// lastBlockSize predicts the capacity that the next block needs.
+	lastBlockSize int
+	// epochRecords and epochSummarySize count the requests that arrived in epoch.
+	epoch            model.Epoch
+	epochRecords     int
+	epochSummarySize int
+}
+
+func newAppendQueue() *appendQueue { return &appendQueue{nonEmpty: make(chan struct{}, 1)} }
+
+// Append logs a request with its summaries, and returns its arrival time once two nodes have synced
+// it. After an error other than ErrRefused or ErrStaleRules, the request may have been saved.
+// Append does not reference its arguments after it returns.
+func (s *Service) Append(
+	ctx context.Context, compression otlp.Compression, payload []byte, batch *summary.Batch,
+) (model.Time, error) {
+	if status := s.GetStatus(); status.IsDiskFailed {
+		return 0, errDiskFailed
+	} else if !status.IsWritable {
+		return 0, errNoFollower
+	}
+	record := epochlog.Record{Compression: compression, Payload: payload}
+	group, arrival, err := s.queue.addRecord(s.config.Catalog, record, batch)
+	if err != nil {
+		return 0, err
+	}
+	select {
+	case <-group.outcome.Done():
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	if err := context.Cause(group.outcome); !errors.Is(err, errCommitted) {
+		return 0, err
+	}
+	return arrival, nil
+}
+
+func (q *appendQueue) addRecord(
+	view metadata.View, record epochlog.Record, batch *summary.Batch,
+) (*commitGroup, model.Time, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	state, arrival := view.GetState(), view.GetTime()
+	if epoch := state.Settings.GetEpoch(arrival); epoch != q.epoch {
+		q.epoch, q.epochRecords, q.epochSummarySize = epoch, 0, 0
+	}
+	rules := state.GetEpochRules(q.epoch)
+	switch {
+	case q.isClosed:
+		return nil, 0, errQueueClosed
+	case rules.GetVersion() != batch.RulesVersion:
+		return nil, 0, ErrStaleRules
+	case q.isFull():
+		return nil, 0, errQueueFull
+	}
+	size := int64(len(record.Payload) + len(batch.Runs))
+	group := q.getOpenGroup(rules, size)
+	record.ArrivalOffset = int(arrival - state.Settings.GetEpochStart(q.epoch))
+	group.summary.AddRecord(group.block.AppendRecord(record), record.ArrivalOffset, batch)
+	group.size += size
+	q.size.Add(size)
+	q.epochRecords++
+	q.epochSummarySize += len(batch.Runs)
+	return group, arrival, nil
+}
+
+func (q *appendQueue) isFull() bool {
+	return q.getSize() > maxQueueSize ||
+		len(q.groups) > 0 && time.Since(q.groups[0].createdAt) > maxQueueDelay ||
+		q.epochRecords > summary.MaxOrdinal || q.epochSummarySize > maxEpochSummarySize
+}
+
+// getOpenGroup returns the last group if size more bytes fit in it, otherwise a new one.
+func (q *appendQueue) getOpenGroup(rules model.EpochRules, size int64) *commitGroup {
+	if len(q.groups) > 0 {
+		last := q.groups[len(q.groups)-1]
+		if last.epoch == q.epoch && last.rules.GetVersion() == rules.GetVersion() && last.size+size <= maxGroupSize {
+			return last
+		}
+	}
+	group := &commitGroup{epoch: q.epoch, rules: rules, createdAt: time.Now()}
+	group.block = bufferpool.Get(min(2*q.lastBlockSize, maxGroupSize))[:0]
+	outcome, finish := context.WithCancelCause(context.Background())
+	timeout := time.AfterFunc(appendTimeout, func() { finish(errAppendTimeout) })
+	group.outcome, group.finish = outcome, func(cause error) {
+		timeout.Stop()
+		finish(cause)
+	}
+	q.groups = append(q.groups, group)
+	select {
+	case q.nonEmpty <- struct{}{}:
+	default:
+	}
+	return group
+}
+
+// takeGroup removes the oldest group, if there is one. No queued or future request, including that
+// group's, arrives before openEpoch.
+func (q *appendQueue) takeGroup(view metadata.View) (group *commitGroup, openEpoch model.Epoch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.groups) == 0 {
+		return nil, view.GetState().Settings.GetEpoch(view.GetTime())
+	}
+	group, q.groups[0] = q.groups[0], nil
+	q.groups = q.groups[1:]
+	q.size.Add(-group.size)
+	q.lastBlockSize = len(group.block)
+	return group, group.epoch
+}
+
+func (q *appendQueue) getSize() int64 { return q.size.Load() }
+
+// close refuses the queued requests and all later ones.
+func (q *appendQueue) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, group := range q.groups {
+		group.finish(errQueueClosed)
+	}
+	q.groups, q.isClosed = nil, true
+}

@@ -1,0 +1,102 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/transport"
+)
+
+const copyChunkSize = 2 << 20
+
+var (
+	errNoCopyLeft = errors.New("every copy is missing or damaged")
+
+	copyMethod = transport.Method[copyRequest, copyResponse]{Name: "stream.Copy", Lane: transport.BulkLane}
+)
+
+// copyRequest asks for a whole index file, or for the blocks of a log from Offset on.
+type copyRequest struct {
+	epochlog.Derivation
+	Kind   epochlog.FileKind
+	Offset int64
+}
+
+// copyResponse has the data as its attachment. An empty one means that the holder, although it is
+// listed as a copy and its disk works, lacks the data.
+type copyResponse struct{ transport.Attachment }
+
+// copyLog takes each block from any copy that has it, so two copies that are damaged in different
+// blocks repair each other.
+func (s *Service) copyLog(ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation) error {
+	if err := s.checkSpace(); err != nil {
+		return err
+	}
+	err := s.store.RestoreLog(derivation.Key, derivation.LogSize, func(offset int64) ([]byte, error) {
+		return s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.LogFile, offset}, false)
+	})
+	if err == nil {
+		s.metrics.repairedFiles.Inc()
+	}
+	return err
+}
+
+func (s *Service) copyIndex(
+	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, isOptional bool,
+) error {
+	encoded, err := s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.IndexFile, 0}, isOptional)
+	if err != nil {
+		return err
+	}
+	defer bufferpool.Put(encoded)
+	s.metrics.repairedFiles.Inc()
+	return s.store.WriteIndex(derivation.Key, encoded)
+}
+
+// readFromAnyCopy returns errNoCopyLeft only if every copy, including this node's, answers that it
+// lacks the data. If isOptional, it skips the holders that failed recently.
+func (s *Service) readFromAnyCopy(
+	ctx context.Context, stream *metadata.Stream, request *copyRequest, isOptional bool,
+) ([]byte, error) {
+	state, failure := s.config.Catalog.GetState(), errNoCopyLeft
+	for _, source := range s.rankCopies(state, stream) {
+		if isOptional && s.failedHolders.hasFailedWithin(source.Node, failurePenalty) {
+			failure = fmt.Errorf("holder %s failed recently", source.Node)
+			continue
+		}
+		var response *copyResponse
+		err := s.callHolder(ctx, state, source.Node, maxReadTimeout, func(ctx context.Context, address string) (err error) {
+			response, err = copyMethod.Call(ctx, s.config.Transport, address, request)
+			return err
+		})
+		if err != nil {
+			failure = err
+		} else if len(response.Data) > 0 {
+			return response.Data, nil
+		}
+	}
+	return nil, failure
+}
+
+func (s *Service) handleCopy(_ context.Context, request *copyRequest) (*copyResponse, error) {
+	var data []byte
+	var err error
+	if request.Kind == epochlog.LogFile {
+		data, err = s.store.ReadBlocks(request.Key, request.Offset, min(request.Offset+copyChunkSize, request.LogSize))
+	} else {
+		err = s.store.UseIndex(request.Derivation, func(index epochlog.Index) (err error) {
+			data, err = index.ReadAll()
+			return err
+		})
+	}
+	if errors.Is(err, epochlog.ErrMissing) && s.isFileRetained(s.config.Catalog.GetState(), request.getFile()) {
+		return &copyResponse{}, nil
+	}
+	return &copyResponse{transport.Attachment{Parts: [][]byte{data}}}, err
+}
+
+func (r *copyRequest) getFile() epochlog.File { return epochlog.File{Key: r.Key, Kind: r.Kind} }

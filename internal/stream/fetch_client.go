@@ -1,0 +1,113 @@
+package stream
+
+import (
+	"context"
+	"slices"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+// maxFragmentsPerCall bounds the work that a failed call to a holder repeats.
+const maxFragmentsPerCall = 16384
+
+// TraceLocation lists the requests that hold spans of one trace.
+type TraceLocation struct {
+	ID        model.TraceID
+	Positions []model.Position
+}
+
+// FetchedTrace holds the spans of one TraceLocation.
+type FetchedTrace struct {
+	// Fragments has a TracesData message for each position, in order.
+	Fragments [][]byte
+	// IsLost is true if every copy of a position is lost. That position's fragment is nil.
+	IsLost bool
+}
+
+// FetchTraces extracts the spans of each location on the nodes that hold them. Holders decompress a
+// request once for all concurrent calls, so large calls are the cheapest. It fails like ReadIndexes.
+func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation) ([]FetchedTrace, error) {
+	traces := make([]FetchedTrace, len(locations))
+	read := &fragmentRead{transport: s.config.Transport, pending: map[model.StreamID][]pendingFragment{}}
+	var lastStreamID model.StreamID
+	for traceIndex, location := range locations {
+		trace := &traces[traceIndex]
+		trace.Fragments = make([][]byte, len(location.Positions))
+		for index, position := range location.Positions {
+			key := fragmentKey{Stream: position.Stream, Epoch: position.Epoch, Ordinal: position.Ordinal, ID: location.ID}
+			read.pending[key.Stream] = append(read.pending[key.Stream], pendingFragment{key, trace, index})
+			lastStreamID = max(lastStreamID, position.Stream)
+		}
+	}
+	// A stream that this node's metadata does not have yet must not be taken for a lost one.
+	s.repeatOnChange(ctx, maxReadRetryDelay, func(state *metadata.State) bool { return state.LastStreamID < lastStreamID })
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if err := s.runRead(ctx, read); err != nil {
+		return nil, err
+	}
+	return traces, nil
+}
+
+type pendingFragment struct {
+	key   fragmentKey
+	trace *FetchedTrace
+	// index is the fragment's index in trace.Fragments.
+	index int
+}
+
+type fragmentRead struct {
+	transport *transport.Transport
+	pending   map[model.StreamID][]pendingFragment
+}
+
+func (r *fragmentRead) listPendingStreams(state *metadata.State) ([]*metadata.Stream, error) {
+	var streams []*metadata.Stream
+	watermark := state.GetBodyWatermark()
+	for id, pending := range r.pending {
+		stream, remaining := state.Streams[id], pending[:0]
+		for _, fragment := range pending {
+			switch {
+			case fragment.trace.Fragments[fragment.index] != nil:
+			case fragment.key.Epoch < watermark:
+				return nil, ErrReleased
+			case !hasRecords(stream, fragment.key.Epoch, fragment.key.Epoch):
+				fragment.trace.IsLost = true
+			default:
+				remaining = append(remaining, fragment)
+			}
+		}
+		if r.pending[id] = remaining; len(remaining) > 0 {
+			streams = append(streams, stream)
+		}
+	}
+	return streams, nil
+}
+
+func (r *fragmentRead) readFromHolder(ctx context.Context, address string, streams []model.StreamID) error {
+	var fragments []pendingFragment
+	for _, id := range streams {
+		fragments = append(fragments, r.pending[id]...)
+	}
+	slices.SortFunc(fragments, func(a, b pendingFragment) int { return a.key.comparePosition(b.key) })
+	for chunk := range slices.Chunk(fragments, maxFragmentsPerCall) {
+		keys := make([]fragmentKey, len(chunk))
+		for index, fragment := range chunk {
+			keys[index] = fragment.key
+		}
+		response, err := extractMethod.Call(ctx, r.transport, address, &keys)
+		if err != nil {
+			return err
+		}
+		data := response.Data
+		for index, size := range response.Sizes {
+			if size > 0 {
+				chunk[index].trace.Fragments[chunk[index].index], data = data[:size:size], data[size:]
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+const (
+	probeTimeout = 1500 * time.Millisecond
+	// maxArrivalSkew bounds the difference between a block's epoch and the follower's cluster time.
+	maxArrivalSkew = appendTimeout + 2*model.MaxEpochLength
+)
+
+var (
+	probeMethod   = transport.Method[transport.Empty, probeResponse]{Name: "stream.Probe", Lane: transport.ControlLane}
+	appendMethod  = transport.Method[appendRequest, transport.Empty]{Name: "stream.Append", Lane: transport.AppendLane}
+	publishMethod = transport.Method[publishRequest, transport.Empty]{Name: "stream.Publish", Lane: transport.BulkLane}
+)
+
+type probeResponse struct {
+	CanFollow bool
+	CanRead   bool
+}
+
+// appendRequest carries one block as its attachment.
+type appendRequest struct {
+	transport.Attachment
+	epochlog.Key
+	// Incarnation identifies the follower process that the stream is bound to.
+	Incarnation uint64
+	Offset      int64
+}
+
+// publishRequest says that the stream's content is final through an epoch. The attachment, if there
+// is one, is the index of IndexEpoch.
+type publishRequest struct {
+	transport.Attachment
+	Stream      model.StreamID
+	Incarnation uint64
+	Through     model.Epoch
+	IndexEpoch  model.Epoch
+}
+
+func (s *Service) probeNode(ctx context.Context, address string) (*probeResponse, error) {
+	return probeMethod.CallWithTimeout(ctx, probeTimeout, s.config.Transport, address, &transport.Empty{})
+}
+
+func (s *Service) handleProbe(context.Context, *transport.Empty) (*probeResponse, error) {
+	health := s.store.GetHealth()
+	return &probeResponse{CanFollow: !health.IsFailed() && s.checkSpace() == nil, CanRead: !health.IsStalled}, nil
+}
+
+func (s *Service) checkSpace() error {
+	if s.config.CheckSpace == nil {
+		return nil
+	}
+	return s.config.CheckSpace()
+}
+
+func (s *Service) handleAppend(_ context.Context, request *appendRequest) (*transport.Empty, error) {
+	return s.updateFollowedReplica(request.Stream, request.Incarnation, func(followed *replica) error {
+		now := s.config.Catalog.GetTime()
+		if start := s.config.Catalog.GetState().Settings.GetEpochStart(request.Epoch); now.Sub(start).Abs() > maxArrivalSkew {
+			return fmt.Errorf("block is stamped %v, but the follower's cluster time is %v", start, now)
+		}
+		block := epochlog.Block(request.Data)
+		if err := errors.Join(s.checkSpace(), block.Verify(request.Key, request.Offset)); err != nil {
+			return err
+		}
+		if err := followed.appender.Append(request.Key, request.Offset, block); err != nil {
+			return err
+		}
+		return followed.extendLog(request.Epoch, request.Offset+block.GetPaddedSize())
+	})
+}
+
+func (s *Service) handlePublish(_ context.Context, request *publishRequest) (*transport.Empty, error) {
+	return s.updateFollowedReplica(request.Stream, request.Incarnation, func(followed *replica) error {
+		if len(request.Data) > 0 {
+			key := epochlog.Key{Stream: request.Stream, Epoch: request.IndexEpoch}
+			if err := s.store.WriteIndex(key, request.Data); err != nil {
+				return err
+			}
+		}
+		return followed.publishThrough(request.Through)
+	})
+}
+
+// updateFollowedReplica runs update on a running replica, and stops the replica if update fails.
+func (s *Service) updateFollowedReplica(
+	id model.StreamID, incarnation uint64, update func(*replica) error,
+) (*transport.Empty, error) {
+	if incarnation != s.config.Process.Incarnation {
+		return nil, fmt.Errorf("follower has restarted since stream %d was opened", id)
+	}
+	followed, err := s.replicas.getReplica(id)
+	if err != nil {
+		return nil, err
+	}
+	if err := followed.checkRunning(); err != nil {
+		return nil, err
+	}
+	if err := update(followed); err != nil {
+		followed.stop(err)
+		return nil, err
+	}
+	return &transport.Empty{}, nil
+}

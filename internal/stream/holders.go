@@ -1,0 +1,115 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"flowdedup/internal/host"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+const (
+	// A read is abandoned when its holder fails a probe, which is sent once per probeInterval, or at a
+	// timeout that doubles with each round from minReadTimeout to maxReadTimeout.
+	probeInterval  = 1500 * time.Millisecond
+	minReadTimeout = 15 * time.Second
+	maxReadTimeout = 2 * time.Minute
+
+	readRetryDelay    = 20 * time.Millisecond
+	maxReadRetryDelay = time.Second
+)
+
+// ErrReleased means that a read names an epoch below the release watermark.
+var ErrReleased = errors.New("stream data has been released")
+
+// streamRead is a read from several streams that any of each stream's copies can answer.
+type streamRead interface {
+	// listPendingStreams returns the streams that have yet to answer. It is not called concurrently.
+	listPendingStreams(state *metadata.State) ([]*metadata.Stream, error)
+	// readFromHolder reads what the holder can provide. Concurrent calls have disjoint streams.
+	readFromHolder(ctx context.Context, address string, streams []model.StreamID) error
+}
+
+// runRead makes rounds of one call per holder until no stream is pending. Each round tries the next
+// copy of each stream.
+func (s *Service) runRead(ctx context.Context, read streamRead) error {
+	for round := 0; ; round++ {
+		state := s.config.Catalog.GetState()
+		pending, err := read.listPendingStreams(state)
+		if err != nil || len(pending) == 0 {
+			return err
+		}
+		if round > 0 {
+			if err := host.Sleep(ctx, min(time.Duration(round)*readRetryDelay, maxReadRetryDelay)); err != nil {
+				return err
+			}
+		}
+		streamsByHolder := map[model.NodeID][]model.StreamID{}
+		for _, stream := range pending {
+			if copies := s.rankCopies(state, stream); len(copies) > 0 {
+				// The first round's failure has already moved an unreachable holder to the end.
+				holder := copies[max(round-1, 0)%len(copies)].Node
+				streamsByHolder[holder] = append(streamsByHolder[holder], stream.ID)
+			}
+		}
+		timeout := min(minReadTimeout<<min(round, 8), maxReadTimeout)
+		var calls sync.WaitGroup
+		for holder, streams := range streamsByHolder {
+			calls.Go(func() {
+				_ = s.callHolder(ctx, state, holder, timeout, func(ctx context.Context, address string) error {
+					return read.readFromHolder(ctx, address, streams)
+				})
+			})
+		}
+		calls.Wait()
+	}
+}
+
+// rankCopies returns the stream's copies with those on unreachable nodes last.
+func (s *Service) rankCopies(state *metadata.State, stream *metadata.Stream) []metadata.Copy {
+	copies := moveToEnd(stream.Copies, func(listed metadata.Copy) bool {
+		return s.failedHolders.hasFailedWithin(listed.Node, failurePenalty)
+	})
+	return moveToEnd(copies, func(listed metadata.Copy) bool {
+		member := state.Members[listed.Node]
+		return member == nil || member.IsDown
+	})
+}
+
+// callHolder runs call with the holder's address. A read may take long, so call is cancelled before
+// timeout only if the holder fails a probe.
+func (s *Service) callHolder(
+	ctx context.Context, state *metadata.State, holder model.NodeID, timeout time.Duration,
+	call func(ctx context.Context, address string) error,
+) error {
+	address := state.GetAddress(holder)
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	watchdog := time.AfterFunc(probeInterval, func() {
+		defer cancel()
+		for {
+			health, err := s.probeNode(callContext, address)
+			if err != nil || !health.CanRead || host.Sleep(callContext, probeInterval) != nil {
+				return
+			}
+		}
+	})
+	defer watchdog.Stop()
+	err := call(callContext, address)
+	if err != nil && ctx.Err() == nil {
+		s.failedHolders.addFailure(holder)
+		s.config.Logger.Debug("stream read failed", "holder", holder, "error", err)
+	}
+	return err
+}
+
+// hasRecords reports whether the stream may have records in [first, last]. A nil stream has none.
+func hasRecords(stream *metadata.Stream, first, last model.Epoch) bool {
+	if stream == nil || stream.FirstEpoch > last {
+		return false
+	}
+	return !stream.IsSealed || len(selectExtents(stream.Extents, first, last)) > 0
+}

@@ -1,0 +1,150 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/summary"
+	"flowdedup/internal/transport"
+)
+
+// publicationWait is how long a holder waits for an epoch before the reader tries the other copy.
+const publicationWait = time.Second
+
+var (
+	readRunsMethod = transport.Method[readRunsRequest, readRunsResponse]{
+		Name: "stream.ReadRuns", Lane: transport.BulkLane,
+	}
+	listServicesMethod = transport.Method[epochlog.Key, []summary.Service]{
+		Name: "stream.ListServices", Lane: transport.BulkLane,
+	}
+)
+
+type readRunsRequest struct {
+	_           struct{} `cbor:",toarray"`
+	Streams     []model.StreamID
+	First, Last model.Epoch
+	Partitions  []model.Partition
+	// RulesVersion is the reader's version for Last. A holder with older metadata must not answer.
+	RulesVersion uint64
+}
+
+// readRunsResponse has the runs as its attachment, in the order of Indexes and their Sizes.
+type readRunsResponse struct {
+	transport.Attachment
+	// Streams lists the streams for which the response is complete. It has nothing of the others.
+	Streams []model.StreamID
+	Indexes []indexSizes
+}
+
+type indexSizes struct {
+	_      struct{} `cbor:",toarray"`
+	Stream model.StreamID
+	Epoch  model.Epoch
+	// Sizes has an entry for each requested partition.
+	Sizes []int
+}
+
+func (s *Service) handleReadRuns(ctx context.Context, request *readRunsRequest) (*readRunsResponse, error) {
+	partitionCount := s.config.Catalog.GetState().Settings.PartitionCount
+	if len(request.Partitions) == 0 || int(slices.Max(request.Partitions)) >= partitionCount {
+		return nil, fmt.Errorf("partitions must be a non-empty list of numbers below %d", partitionCount)
+	}
+	response := &readRunsResponse{}
+	pending, deadline := request.Streams, time.Now().Add(publicationWait)
+	s.repeatOnChange(ctx, publicationWait, func(state *metadata.State) bool {
+		if state.GetEpochRules(request.Last).GetVersion() == request.RulesVersion {
+			pending = slices.DeleteFunc(pending, func(id model.StreamID) bool {
+				extents, isFinal := s.replicas.getFinalExtents(id, request.First, request.Last)
+				if isFinal {
+					s.appendStreamRuns(response, id, extents, request.Partitions)
+				}
+				return isFinal
+			})
+		}
+		return len(pending) > 0 && time.Now().Before(deadline)
+	})
+	// Released extents are forgotten, so their absence does not show that an epoch was empty.
+	if request.First < s.config.Catalog.GetState().GetIndexWatermark() {
+		return &readRunsResponse{}, nil
+	}
+	return response, nil
+}
+
+// appendStreamRuns adds the stream to response, unless one of its extents is unreadable.
+func (s *Service) appendStreamRuns(
+	response *readRunsResponse, id model.StreamID, extents []metadata.Extent, partitions []model.Partition,
+) {
+	var indexes []indexSizes
+	var parts [][]byte
+	for _, extent := range extents {
+		err := s.useIndex(id, extent, func(index epochlog.Index) error {
+			runs, sizes, err := index.ReadRuns(partitions)
+			if err == nil {
+				parts = append(parts, runs)
+				indexes = append(indexes, indexSizes{Stream: id, Epoch: extent.Epoch, Sizes: sizes})
+			}
+			return err
+		})
+		if err != nil {
+			s.reportReadError(epochlog.Key{Stream: id, Epoch: extent.Epoch}, err)
+			return
+		}
+	}
+	response.Streams = append(response.Streams, id)
+	response.Indexes = append(response.Indexes, indexes...)
+	response.Parts = append(response.Parts, parts...)
+}
+
+func (s *Service) handleListServices(_ context.Context, key *epochlog.Key) (*[]summary.Service, error) {
+	var services []summary.Service
+	err := s.useFinalIndex(*key, func(index epochlog.Index) (err error) {
+		services, err = index.ListServices()
+		return err
+	})
+	return &services, err
+}
+
+// useFinalIndex calls useIndex for an epoch that is published or sealed, and reports damage.
+func (s *Service) useFinalIndex(key epochlog.Key, use func(epochlog.Index) error) error {
+	extents, _ := s.replicas.getFinalExtents(key.Stream, key.Epoch, key.Epoch)
+	if len(extents) == 0 {
+		return fmt.Errorf("node knows no final extent for %v", key)
+	}
+	err := s.useIndex(key.Stream, extents[0], use)
+	s.reportReadError(key, err)
+	return err
+}
+
+// useIndex calls use with the extent's index. If the index is missing or use finds it damaged, it
+// is derived from the log and use is called again.
+func (s *Service) useIndex(id model.StreamID, extent metadata.Extent, use func(epochlog.Index) error) error {
+	state := s.config.Catalog.GetState()
+	derivation := getDerivation(state, id, extent)
+	if err := s.store.UseIndex(derivation, use); !errors.Is(err, epochlog.ErrMissing) {
+		return err
+	}
+	_, err, _ := s.derivations.Do(fmt.Sprint(id, extent, derivation.RulesVersion), func() (any, error) {
+		s.metrics.derivedIndexes.Inc()
+		return nil, s.store.DeriveIndex(derivation, state.GetEpochRules(extent.Epoch), &s.scanner)
+	})
+	if err != nil {
+		return err
+	}
+	return s.store.UseIndex(derivation, use)
+}
+
+func getDerivation(state *metadata.State, id model.StreamID, extent metadata.Extent) epochlog.Derivation {
+	return epochlog.Derivation{
+		Key:            epochlog.Key{Stream: id, Epoch: extent.Epoch},
+		LogSize:        extent.Size,
+		RulesVersion:   state.GetEpochRules(extent.Epoch).GetVersion(),
+		PartitionCount: state.Settings.PartitionCount,
+	}
+}

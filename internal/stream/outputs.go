@@ -1,0 +1,162 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+const (
+	// outputCount is the active stream and its standby.
+	outputCount = 2
+	// followerRetryDelay is the least time between a follower's failure and its next stream.
+	followerRetryDelay = 500 * time.Millisecond
+	// drainRotationAge is how long a draining node writes to one stream. Only sealed streams are
+	// copied to other nodes.
+	drainRotationAge = 5 * time.Second
+)
+
+var errReplaced = errors.New("stream was replaced")
+
+// outputStream is a stream that this process writes.
+type outputStream struct {
+	*replica
+	follower     *metadata.Member
+	firstEpoch   model.Epoch
+	openedAt     time.Time
+	publications chan *publishRequest
+	// cancel ends the goroutine that sends publications.
+	cancel context.CancelFunc
+}
+
+// outputSet keeps streams open with the most preferred followers that work.
+type outputSet struct {
+	service *Service
+	// streams holds an immutable slice, most preferred first.
+	streams         atomic.Pointer[[]*outputStream]
+	failedFollowers failureLog
+}
+
+func (o *outputSet) listStreams() []*outputStream {
+	if streams := o.streams.Load(); streams != nil {
+		return *streams
+	}
+	return nil
+}
+
+// findStream returns the most preferred running stream that satisfies isSuitable, or nil.
+func (o *outputSet) findStream(isSuitable func(*outputStream) bool) *outputStream {
+	for _, stream := range o.listStreams() {
+		if isSuitable(stream) && stream.checkRunning() == nil {
+			return stream
+		}
+	}
+	return nil
+}
+
+func (o *outputSet) hasUsableStream() bool {
+	return o.findStream(func(*outputStream) bool { return true }) != nil
+}
+
+func (o *outputSet) run(ctx context.Context) {
+	o.service.repeatOnChange(ctx, followerRetryDelay, func(state *metadata.State) bool {
+		o.reconcileStreams(ctx, state)
+		return true
+	})
+}
+
+func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State) {
+	self := o.service.config.Process.Node
+	o.updateStreams(state)
+	selectedCount := 0
+	for _, follower := range o.rankFollowers(state) {
+		if selectedCount == outputCount || o.service.store.GetHealth().IsFailed() {
+			break
+		}
+		hasFollower := func(stream *outputStream) bool { return stream.follower.Process == follower.Process }
+		if o.findStream(hasFollower) != nil || o.openStream(ctx, follower) {
+			selectedCount++
+		}
+	}
+	streams := o.updateStreams(state)
+	if len(streams) > outputCount {
+		streams[len(streams)-1].stop(errReplaced)
+	} else if member := state.Members[self]; member != nil && member.IsDraining && len(streams) == outputCount {
+		oldest := slices.MinFunc(streams, func(a, b *outputStream) int { return a.openedAt.Compare(b.openedAt) })
+		if time.Since(oldest.openedAt) > drainRotationAge {
+			oldest.stop(errReplaced)
+		}
+	}
+}
+
+// rankFollowers returns the placement's candidates, with the ones that failed recently last.
+func (o *outputSet) rankFollowers(state *metadata.State) []*metadata.Member {
+	return moveToEnd(state.ListFollowers(o.service.config.Process.Node), func(member *metadata.Member) bool {
+		return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
+	})
+}
+
+// updateStreams removes the stopped streams, adds added, and sorts by the followers' rank.
+func (o *outputSet) updateStreams(state *metadata.State, added ...*outputStream) []*outputStream {
+	streams := slices.DeleteFunc(slices.Concat(o.listStreams(), added), func(stream *outputStream) bool {
+		err := stream.checkRunning()
+		if err == nil {
+			return false
+		}
+		stream.cancel()
+		if !errors.Is(err, errReplaced) && !errors.Is(err, errHedgeUnused) {
+			o.failedFollowers.addFailure(stream.follower.Process.Node)
+		}
+		return true
+	})
+	followers := o.rankFollowers(state)
+	getRank := func(stream *outputStream) int {
+		rank := slices.IndexFunc(followers, func(member *metadata.Member) bool {
+			return member.Process == stream.follower.Process
+		})
+		if rank < 0 {
+			return len(followers)
+		}
+		return rank
+	}
+	slices.SortStableFunc(streams, func(a, b *outputStream) int { return getRank(a) - getRank(b) })
+	o.streams.Store(&streams)
+	return streams
+}
+
+// openStream reports whether it has added a stream with follower.
+func (o *outputSet) openStream(ctx context.Context, follower *metadata.Member) bool {
+	s, node := o.service, follower.Process.Node
+	if o.hasUsableStream() && o.failedFollowers.hasFailedWithin(node, followerRetryDelay) {
+		return false
+	}
+	if health, err := s.probeNode(ctx, follower.Address); err != nil || !health.CanFollow {
+		o.failedFollowers.addFailure(node)
+		return false
+	}
+	openContext, cancelOpen := context.WithTimeout(ctx, catalogTimeout)
+	defer cancelOpen()
+	registered, err := s.config.Catalog.OpenStream(openContext, follower.Process)
+	if err != nil {
+		s.config.Logger.Debug("cannot open a stream", "follower", node, "error", err)
+		return false
+	}
+	replica, err := s.replicas.getReplica(registered.ID)
+	if err != nil {
+		return false
+	}
+	sendContext, cancel := context.WithCancel(ctx)
+	stream := &outputStream{
+		replica: replica, follower: follower, firstEpoch: registered.FirstEpoch, openedAt: time.Now(),
+		publications: make(chan *publishRequest, maxUnpublishedEpochs), cancel: cancel,
+	}
+	s.tasks.Go(func() { s.sendPublications(sendContext, stream) })
+	o.updateStreams(s.config.Catalog.GetState(), stream)
+	s.config.Logger.Debug("opened a stream", "stream", stream.id, "follower", node)
+	return true
+}

@@ -1,0 +1,134 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+var (
+	errHoldersRestarted = errors.New("neither process that held the stream is running")
+
+	inspectMethod = transport.Method[model.StreamID, inspection]{Name: "stream.Inspect", Lane: transport.ControlLane}
+)
+
+// inspection is what a restarted holder finds of an open stream on its disk.
+type inspection struct {
+	Extents []metadata.Extent
+	// HasOriginalStore is false if the data directory was recreated after the stream was opened.
+	HasOriginalStore bool
+}
+
+// runRecovery seals the open streams whose holders have both restarted or been declared lost.
+func (s *Service) runRecovery(ctx context.Context) {
+	s.repeatOnChange(ctx, time.Second, func(state *metadata.State) (hasOpenStreams bool) {
+		for _, stream := range state.Streams {
+			if _, isPrevious := s.getPreviousProcess(stream); !isPrevious || stream.IsSealed {
+				continue
+			}
+			hasOpenStreams = true
+			if err := s.recoverStream(ctx, state, stream); err != nil {
+				s.config.Logger.Debug("cannot recover a stream", "stream", stream.ID, "error", err)
+			}
+		}
+		return hasOpenStreams
+	})
+}
+
+// getPreviousProcess returns the earlier process of this node that the stream is bound to, if any.
+func (s *Service) getPreviousProcess(stream *metadata.Stream) (model.Process, bool) {
+	self := s.config.Process
+	for _, holder := range []model.Process{stream.Writer, stream.Follower} {
+		if holder.Node == self.Node && holder != self {
+			return holder, hasCopy(stream, self.Node)
+		}
+	}
+	return model.Process{}, false
+}
+
+func (s *Service) recoverStream(ctx context.Context, state *metadata.State, stream *metadata.Stream) error {
+	other := s.getOtherHolder(stream)
+	isOtherLost := !hasCopy(stream, other.Node)
+	remote := &inspection{}
+	if !isOtherLost {
+		if isRegistered(state, other) {
+			return nil // That process seals the stream, or its successor helps to.
+		}
+		err := s.callHolder(ctx, state, other.Node, maxReadTimeout, func(ctx context.Context, address string) (err error) {
+			remote, err = inspectMethod.Call(ctx, s.config.Transport, address, &stream.ID)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	local, err := s.handleInspect(ctx, &stream.ID)
+	if err != nil {
+		return err
+	}
+	mayHaveLostData := isOtherLost || !local.HasOriginalStore && !remote.HasOriginalStore
+	extents := mergeExtents(slices.Concat(local.Extents, remote.Extents))
+	s.proposeSeal(ctx, stream.ID, extents, mayHaveLostData, errHoldersRestarted)
+	return nil
+}
+
+// mergeExtents sorts extents and keeps the largest of each epoch.
+func mergeExtents(extents []metadata.Extent) []metadata.Extent {
+	slices.SortFunc(extents, func(a, b metadata.Extent) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(b.Size, a.Size))
+	})
+	return slices.CompactFunc(extents, func(a, b metadata.Extent) bool { return a.Epoch == b.Epoch })
+}
+
+func (s *Service) handleInspect(_ context.Context, id *model.StreamID) (*inspection, error) {
+	state := s.config.Catalog.GetState()
+	stream := state.Streams[*id]
+	if stream == nil {
+		return nil, fmt.Errorf("stream %d is unknown", *id)
+	}
+	previous, isPrevious := s.getPreviousProcess(stream)
+	if !isPrevious {
+		return nil, fmt.Errorf("no earlier process of this node held stream %d", *id)
+	}
+	files, err := s.store.ListFiles()
+	if err != nil {
+		return nil, err
+	}
+	var epochs []model.Epoch
+	for _, file := range files {
+		if file.Stream == *id {
+			epochs = append(epochs, file.Epoch)
+		}
+	}
+	slices.Sort(epochs)
+	epochs = slices.Compact(epochs)
+	result := &inspection{HasOriginalStore: previous.StoreID == s.config.Process.StoreID}
+	for _, epoch := range epochs {
+		size, err := s.measureEpoch(state, epochlog.Key{Stream: *id, Epoch: epoch})
+		if err != nil {
+			return nil, err
+		}
+		if size > 0 {
+			result.Extents = append(result.Extents, metadata.Extent{Epoch: epoch, Size: size})
+		}
+	}
+	return result, nil
+}
+
+// measureEpoch returns the size of an epoch's log. An index records the committed size, which spares
+// reading the log.
+func (s *Service) measureEpoch(state *metadata.State, key epochlog.Key) (int64, error) {
+	size, err := s.store.GetIndexedLogSize(key, state.Settings.PartitionCount)
+	if errors.Is(err, epochlog.ErrMissing) {
+		return s.store.MeasureLog(key)
+	}
+	return size, err
+}

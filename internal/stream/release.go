@@ -1,0 +1,58 @@
+package stream
+
+import (
+	"context"
+	"errors"
+
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/host"
+	"flowdedup/internal/metadata"
+)
+
+// runRelease deletes the files that are below their watermark or belong to a dropped copy.
+func (s *Service) runRelease(ctx context.Context) {
+	for host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval) == nil {
+		files, err := s.store.ListFiles()
+		state := s.config.Catalog.GetState()
+		for _, file := range files {
+			if ctx.Err() == nil && !s.isFileRetained(state, file) {
+				err = errors.Join(err, s.releaseFile(state, file))
+			}
+		}
+		if err != nil {
+			s.config.Logger.Warn("cannot release stream files", "error", err)
+		}
+	}
+}
+
+// isFileRetained reports whether this node must keep file.
+func (s *Service) isFileRetained(state *metadata.State, file epochlog.File) bool {
+	watermark := state.GetIndexWatermark()
+	if file.Kind == epochlog.LogFile {
+		watermark = state.GetBodyWatermark()
+	} else if file.Kind != epochlog.IndexFile {
+		return true
+	}
+	if file.Stream > state.LastStreamID {
+		return true
+	}
+	stream := state.Streams[file.Stream]
+	return stream != nil && hasCopy(stream, s.config.Process.Node) && file.Epoch >= watermark
+}
+
+func (s *Service) releaseFile(state *metadata.State, file epochlog.File) error {
+	// An index outlives its log, after which it cannot be derived.
+	if file.Kind == epochlog.LogFile && s.isFileRetained(state, epochlog.File{Key: file.Key, Kind: epochlog.IndexFile}) {
+		extents, isFinal := s.replicas.getFinalExtents(file.Stream, file.Epoch, file.Epoch)
+		if !isFinal {
+			return nil
+		}
+		if len(extents) > 0 {
+			err := s.useFinalIndex(file.Key, func(epochlog.Index) error { return nil })
+			if err != nil && !errors.Is(err, epochlog.ErrMissing) {
+				return err
+			}
+		}
+	}
+	return s.store.RemoveFile(file)
+}

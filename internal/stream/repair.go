@@ -1,0 +1,184 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/host"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+const repairInterval = time.Second
+
+var errCopyDamaged = errors.New("this node's copy is damaged")
+
+// damageSet holds the epochs for which a read has found missing or damaged data.
+type damageSet struct {
+	mutex sync.Mutex
+	keys  map[epochlog.Key]bool
+}
+
+func (d *damageSet) addKey(key epochlog.Key) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.keys == nil {
+		d.keys = map[epochlog.Key]bool{}
+	}
+	d.keys[key] = true
+}
+
+func (d *damageSet) takeKeys() map[epochlog.Key]bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	keys := d.keys
+	d.keys = nil
+	return keys
+}
+
+// reportReadError schedules a repair if err shows damage. Only sealed streams are repaired, so it
+// stops an open one.
+func (s *Service) reportReadError(key epochlog.Key, err error) {
+	if err == nil || key.Epoch < s.config.Catalog.GetState().GetIndexWatermark() {
+		return
+	}
+	s.config.Logger.Debug("cannot read a stream file", "stream", key.Stream, "epoch", key.Epoch, "error", err)
+	if errors.Is(err, epochlog.ErrMissing) {
+		s.damage.addKey(key)
+		s.replicas.stopReplica(key.Stream, fmt.Errorf("%w: %w", errCopyDamaged, err))
+	}
+}
+
+// runRepair completes this node's copies of sealed streams: after a seal, after a restart, when the
+// node becomes a re-replication target, and when a read finds damage.
+func (s *Service) runRepair(ctx context.Context) {
+	// isComplete holds the checked extents of copies that are not confirmed yet.
+	isComplete := map[epochlog.Key]bool{}
+	for host.Sleep(ctx, repairInterval) == nil {
+		if s.store.GetHealth().WriteError != nil {
+			s.store.ProbeDisk()
+			continue
+		}
+		state := s.config.Catalog.GetState()
+		for key := range s.damage.takeKeys() {
+			if !isSealed(state, key.Stream) || !s.repairExtent(ctx, key, true) {
+				s.damage.addKey(key)
+			}
+		}
+		unconfirmed := s.listUnconfirmedStreams(state)
+		maps.DeleteFunc(isComplete, func(key epochlog.Key, _ bool) bool { return unconfirmed[key.Stream] == nil })
+		s.completeCopies(ctx, unconfirmed, isComplete)
+	}
+}
+
+func (s *Service) listUnconfirmedStreams(state *metadata.State) map[model.StreamID]*metadata.Stream {
+	unconfirmed := map[model.StreamID]*metadata.Stream{}
+	for id, stream := range state.Streams {
+		if !stream.IsSealed {
+			continue
+		}
+		if index := findCopy(stream, s.config.Process.Node); index >= 0 && !stream.Copies[index].IsConfirmed {
+			unconfirmed[id] = stream
+		}
+	}
+	return unconfirmed
+}
+
+// completeCopies repairs extents for one repairInterval, which leaves half of the time to live
+// traffic. It starts with the newest, which are undecided, and confirms the complete copies.
+func (s *Service) completeCopies(
+	ctx context.Context, unconfirmed map[model.StreamID]*metadata.Stream, isComplete map[epochlog.Key]bool,
+) {
+	var pending []epochlog.Key
+	watermark := s.config.Catalog.GetState().GetIndexWatermark()
+	for id, stream := range unconfirmed {
+		for _, extent := range selectExtents(stream.Extents, watermark, math.MaxInt64) {
+			if key := (epochlog.Key{Stream: id, Epoch: extent.Epoch}); !isComplete[key] {
+				pending = append(pending, key)
+			}
+		}
+	}
+	slices.SortFunc(pending, func(a, b epochlog.Key) int { return cmp.Compare(b.Epoch, a.Epoch) })
+	isIncomplete := map[model.StreamID]bool{}
+	var workTime time.Duration
+	for _, key := range pending {
+		startTime := time.Now()
+		if workTime < repairInterval && !isIncomplete[key.Stream] && s.repairExtent(ctx, key, false) {
+			isComplete[key] = true
+			workTime += time.Since(startTime)
+		} else {
+			isIncomplete[key.Stream] = true
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	for id := range unconfirmed {
+		if !isIncomplete[id] {
+			_ = s.config.Catalog.ConfirmCopy(ctx, id) // The next pass retries.
+		}
+	}
+}
+
+// repairExtent reports whether this node has, or no longer needs, the files of a sealed extent.
+// Files that look complete are read in full only if isSuspect.
+func (s *Service) repairExtent(ctx context.Context, key epochlog.Key, isSuspect bool) bool {
+	state := s.config.Catalog.GetState()
+	stream := state.Streams[key.Stream]
+	if !hasRecords(stream, key.Epoch, key.Epoch) || !hasCopy(stream, s.config.Process.Node) ||
+		key.Epoch < state.GetIndexWatermark() {
+		return true
+	}
+	err := s.restoreFiles(ctx, state, stream, selectExtents(stream.Extents, key.Epoch, key.Epoch)[0], isSuspect)
+	if errors.Is(err, errNoCopyLeft) && s.config.Catalog.GetState().Streams[key.Stream] == stream {
+		s.config.Logger.Error("every copy of an epoch is lost", "stream", key.Stream, "epoch", key.Epoch)
+		discardContext, cancel := context.WithTimeout(ctx, catalogTimeout)
+		defer cancel()
+		err = s.config.Catalog.DiscardExtents(discardContext, key.Stream, []model.Epoch{key.Epoch})
+	}
+	if err != nil {
+		s.config.Logger.Debug("cannot repair an epoch", "stream", key.Stream, "epoch", key.Epoch, "error", err)
+	}
+	return err == nil
+}
+
+func (s *Service) restoreFiles(
+	ctx context.Context, state *metadata.State, stream *metadata.Stream, extent metadata.Extent, isSuspect bool,
+) error {
+	derivation := getDerivation(state, stream.ID, extent)
+	checkIndex := func(index epochlog.Index) error {
+		if !isSuspect {
+			return nil
+		}
+		encoded, err := index.ReadAll()
+		bufferpool.Put(encoded)
+		return err
+	}
+	// An index is written after its log, so an intact index shows that the log was complete.
+	hasIndex := s.store.UseIndex(derivation, checkIndex) == nil
+	needsLog := extent.Epoch >= state.GetBodyWatermark()
+	logFile := epochlog.File{Key: derivation.Key, Kind: epochlog.LogFile}
+	if needsLog && (isSuspect || !hasIndex || s.store.GetFileSize(logFile) < extent.Size) {
+		if size, _ := s.store.MeasureLog(derivation.Key); size < extent.Size {
+			if err := s.copyLog(ctx, stream, derivation); err != nil {
+				return err
+			}
+		}
+	}
+	if hasIndex {
+		return nil
+	}
+	err := s.copyIndex(ctx, stream, derivation, needsLog)
+	if err != nil && needsLog {
+		return s.useIndex(stream.ID, extent, checkIndex)
+	}
+	return err
+}

@@ -1,0 +1,139 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+const (
+	// A follower seals a stream whose writer has sent nothing for silenceTimeout. Either holder seals
+	// one whose last published epoch ended more than maxPublicationLag ago.
+	silenceTimeout    = 3 * time.Second
+	maxPublicationLag = 10 * time.Second
+
+	sealCheckInterval = 500 * time.Millisecond
+	catalogTimeout    = 3 * time.Second
+	// shutdownSealTimeout is short because the other holder seals whatever this one could not.
+	shutdownSealTimeout = time.Second
+)
+
+// repeatOnChange calls step now, after each change of the metadata or of a replica, and at least
+// once per interval, until step returns false or ctx ends.
+func (s *Service) repeatOnChange(ctx context.Context, interval time.Duration, step func(*metadata.State) bool) {
+	for ctx.Err() == nil {
+		replicasChanged := s.replicas.watchChanges()
+		state, stateChanged := s.config.Catalog.WatchState()
+		if !step(state) {
+			return
+		}
+		select {
+		case <-replicasChanged:
+		case <-stateChanged:
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Service) runSealer(ctx context.Context) {
+	s.repeatOnChange(ctx, sealCheckInterval, func(state *metadata.State) bool {
+		for _, sealed := range s.replicas.removeSealed(state) {
+			s.tasks.Go(sealed.appender.Close)
+		}
+		s.sealStoppedStreams(ctx, state)
+		return true
+	})
+}
+
+func (s *Service) sealAtShutdown(ctx context.Context) {
+	for _, stopped := range s.replicas.close() {
+		s.tasks.Go(stopped.appender.Close)
+	}
+	ctx, cancel := context.WithTimeout(ctx, shutdownSealTimeout)
+	defer cancel()
+	s.sealStoppedStreams(ctx, s.config.Catalog.GetState())
+}
+
+// sealStoppedStreams seals the open streams of this process that have stopped or make no progress.
+func (s *Service) sealStoppedStreams(ctx context.Context, state *metadata.State) {
+	var seals sync.WaitGroup
+	defer seals.Wait()
+	for _, stream := range state.Streams {
+		if stream.IsSealed || stream.Writer != s.config.Process && stream.Follower != s.config.Process {
+			continue
+		}
+		held, err := s.replicas.getReplica(stream.ID)
+		if err != nil {
+			continue
+		}
+		cause := s.checkProgress(state, stream, held)
+		if cause == nil {
+			continue
+		}
+		extents := held.stop(cause)
+		seals.Go(func() { s.proposeSeal(ctx, stream.ID, extents, false, cause) })
+	}
+}
+
+// checkProgress returns the reason for sealing the stream, or nil.
+func (s *Service) checkProgress(state *metadata.State, stream *metadata.Stream, held *replica) error {
+	if err := held.checkRunning(); err != nil {
+		return err
+	}
+	if other := s.getOtherHolder(stream); !isRegistered(state, other) || !hasCopy(stream, other.Node) {
+		return fmt.Errorf("node %s has restarted or left", other.Node)
+	}
+	published, lastProgress := held.getProgress()
+	if stream.Follower == s.config.Process && time.Since(lastProgress) > silenceTimeout {
+		return fmt.Errorf("writer %s has sent nothing for %v", stream.Writer.Node, silenceTimeout)
+	}
+	// After downtime a new stream's first epoch is old, so only its age counts until it publishes.
+	lag := time.Since(lastProgress)
+	if published >= stream.FirstEpoch {
+		lag = s.config.Catalog.GetTime().Sub(state.Settings.GetEpochStart(published + 1))
+	}
+	if lag > maxPublicationLag {
+		return fmt.Errorf("writer %s is %v behind in publishing epochs", stream.Writer.Node, lag)
+	}
+	return nil
+}
+
+// proposeSeal only logs a failure, since the caller retries while the stream is open.
+func (s *Service) proposeSeal(
+	ctx context.Context, id model.StreamID, extents []metadata.Extent, mayHaveLostData bool, cause error,
+) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	err := s.config.Catalog.SealStream(ctx, id, extents, mayHaveLostData)
+	if err != nil || errors.Is(cause, errShutdown) || errors.Is(cause, errReplaced) {
+		s.config.Logger.Debug("proposed a seal", "stream", id, "cause", cause, "error", err)
+	} else {
+		s.config.Logger.Info("sealed a stream", "stream", id, "cause", cause)
+	}
+}
+
+// getOtherHolder returns the follower if this node is the stream's writer, otherwise the writer.
+func (s *Service) getOtherHolder(stream *metadata.Stream) model.Process {
+	if stream.Writer.Node == s.config.Process.Node {
+		return stream.Follower
+	}
+	return stream.Writer
+}
+
+func isRegistered(state *metadata.State, process model.Process) bool {
+	member := state.Members[process.Node]
+	return member != nil && member.Process == process
+}
+
+func findCopy(stream *metadata.Stream, node model.NodeID) int {
+	return slices.IndexFunc(stream.Copies, func(listed metadata.Copy) bool { return listed.Node == node })
+}
+
+func hasCopy(stream *metadata.Stream, node model.NodeID) bool { return findCopy(stream, node) >= 0 }

@@ -1,0 +1,128 @@
+// Package stream implements the two-copy logs that hold acknowledged requests.
+//
+// A stream has one writer and one follower, both bound to a process. A block is committed once both
+// have synced it. The package keeps one invariant: every acknowledged request, and every epoch that
+// a reader has been given, is in the stream's final content.
+//
+//   - The writer publishes an epoch only when every block that it sent for the epoch is committed.
+//   - A holder stops its replica before it proposes a seal. A stopped replica commits, acknowledges
+//     and publishes nothing, so the extents of either holder cover everything committed.
+//   - A restarted holder has no replica. It seals only together with the other restarted holder.
+//   - A sealed stream is read and repaired against the extents in the metadata, never against what
+//     a disk happens to hold.
+package stream
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
+
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/host"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/transport"
+)
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Host      host.Host
+	Directory string
+	Process   model.Process
+	// Catalog must have a state by the time New is called.
+	Catalog   metadata.StreamCatalog
+	Transport *transport.Transport
+	// CheckSpace, if set, returns an error while the disk has no room for other nodes' records. It is
+	// called for each block, so it must not block.
+	CheckSpace func() error
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+}
+
+// Status is a node's ability to log requests.
+type Status struct {
+	// IsWritable is true if the disk works and the node has a stream with a follower.
+	IsWritable   bool
+	IsDiskFailed bool
+	QueuedBytes  int64
+	StoredBytes  int64
+}
+
+// Service writes this node's streams, holds copies of other nodes' streams, and reads all streams.
+type Service struct {
+	config   Config
+	store    *epochlog.Store
+	replicas *replicaTable
+	outputs  *outputSet
+	queue    *appendQueue
+	metrics  *metrics
+
+	scanner     otlp.Scanner
+	derivations singleflight.Group
+	extractions *extractionQueue
+	damage      damageSet
+	// failedHolders holds the nodes that recently failed to answer a read.
+	failedHolders failureLog
+
+	// tasks counts the goroutines that Run waits for.
+	tasks sync.WaitGroup
+}
+
+// New opens the stream directory and registers the peer methods.
+func New(config Config) (*Service, error) {
+	store, err := epochlog.Open(config.Host.Disk, config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("open stream directory %s: %w", config.Directory, err)
+	}
+	s := &Service{config: config, store: store, queue: newAppendQueue(), extractions: newExtractionQueue()}
+	s.replicas = newReplicaTable(config.Catalog, store)
+	s.outputs = &outputSet{service: s}
+	s.metrics = newMetrics(s)
+	probeMethod.Handle(config.Transport, s.handleProbe)
+	appendMethod.Handle(config.Transport, s.handleAppend)
+	publishMethod.Handle(config.Transport, s.handlePublish)
+	inspectMethod.Handle(config.Transport, s.handleInspect)
+	readRunsMethod.Handle(config.Transport, s.handleReadRuns)
+	listServicesMethod.Handle(config.Transport, s.handleListServices)
+	extractMethod.Handle(config.Transport, s.handleExtract)
+	copyMethod.Handle(config.Transport, s.handleCopy)
+	return s, nil
+}
+
+// Run operates the streams until ctx ends, then seals the ones that this process holds.
+func (s *Service) Run(ctx context.Context) error {
+	closedEpochs := make(chan closedEpoch, maxUnpublishedEpochs)
+	s.tasks.Go(func() { (&committer{service: s, closedEpochs: closedEpochs}).run(ctx) })
+	s.tasks.Go(func() { s.runPublisher(ctx, closedEpochs) })
+	s.tasks.Go(func() { s.outputs.run(ctx) })
+	s.tasks.Go(func() { s.runSealer(ctx) })
+	s.tasks.Go(func() { s.runRecovery(ctx) })
+	s.tasks.Go(func() { s.runRepair(ctx) })
+	s.tasks.Go(func() { s.runRelease(ctx) })
+	<-ctx.Done()
+	s.sealAtShutdown(context.WithoutCancel(ctx))
+	s.tasks.Wait()
+	return nil
+}
+
+// GetStatus returns the current status without blocking on the disk or the network.
+func (s *Service) GetStatus() Status {
+	isDiskFailed := s.store.GetHealth().IsFailed()
+	return Status{
+		IsWritable:   !isDiskFailed && s.outputs.hasUsableStream(),
+		IsDiskFailed: isDiskFailed,
+		QueuedBytes:  s.queue.getSize(),
+		StoredBytes:  s.store.GetStoredBytes(),
+	}
+}
+
+// GetRules returns the identity rules for a scan that starts now.
+func (s *Service) GetRules() model.EpochRules {
+	state := s.config.Catalog.GetState()
+	return state.GetEpochRules(state.Settings.GetEpoch(s.config.Catalog.GetTime()))
+}
