@@ -78,17 +78,25 @@ func (s *Store) visitBlocks(key Key, offset, end int64, visit func(offset int64,
 }
 
 // MeasureLog returns the size of the intact blocks at the start of the log of key, which is zero if
-// there is no such file.
+// there is no such file. It syncs them, because a killed process may not have.
 func (s *Store) MeasureLog(key Key) (int64, error) {
 	var size int64
 	err := s.visitBlocks(key, 0, math.MaxInt64, func(offset int64, block Block) error {
 		size = offset + block.GetPaddedSize()
 		return nil
 	})
-	if errors.Is(err, ErrMissing) {
-		return size, nil
+	if !errors.Is(err, ErrMissing) {
+		return 0, err
 	}
-	return size, err
+	if size == 0 {
+		return 0, nil
+	}
+	log, err := s.openFile(File{key, LogFile})
+	if err != nil {
+		return 0, err
+	}
+	defer log.close()
+	return size, s.health.trackWrite(log.file.Sync)
 }
 
 // RestoreLog replaces the log of key with size bytes that it gets from successive calls of
