@@ -1,0 +1,238 @@
+package assembly
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/host"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+const (
+	maxRequestQueries = 4096
+	lookupTimeout     = 15 * time.Second
+	retryDelay        = 200 * time.Millisecond
+	// targetPageSize bounds one round of VisitLinkTargets to 16 MiB at 256 partitions.
+	targetPageSize = 4096
+)
+
+// Client looks traces and links up at the owners of their partitions. It is safe for concurrent use.
+//
+// Every method retries until each owner has assembled the requested range, so an empty result is
+// final. A method fails only with the error of its context or with ErrReleased.
+type Client struct {
+	view      metadata.View
+	transport *transport.Transport
+}
+
+// NewClient returns a client that finds partition owners through view.
+func NewClient(view metadata.View, peers *transport.Transport) *Client {
+	return &Client{view: view, transport: peers}
+}
+
+// LookupWindows returns, for each of ids, its windows that opened in starts, in ascending order.
+// It blocks until every window that opened before starts.To has closed.
+func (c *Client) LookupWindows(ctx context.Context, ids []model.TraceID, starts model.TimeRange) ([][]Window, error) {
+	return runLookup(ctx, c, windowsMethod, lookupRequest[model.TraceID]{Range: starts, Queries: ids},
+		model.TraceID.GetPartition)
+}
+
+// ListIncomingLinks returns, for each of queries, at most pageSize links that arrived in arrivals.
+// It blocks until every span that arrived before arrivals.To has been read.
+func (c *Client) ListIncomingLinks(
+	ctx context.Context, queries []LinkQuery, arrivals model.TimeRange, pageSize int,
+) ([]LinkPage, error) {
+	request := lookupRequest[LinkQuery]{Range: arrivals, PageSize: pageSize, Queries: queries}
+	return runLookup(ctx, c, incomingMethod, request, LinkQuery.getPartition)
+}
+
+// VisitLinkTargets passes to visit, in batches, the link targets of all windows that opened in
+// starts. A target may be repeated. Calls of visit are sequential, and its error ends the lookup.
+// It blocks until every window that opened before starts.To has closed.
+func (c *Client) VisitLinkTargets(
+	ctx context.Context, starts model.TimeRange, visit func(targets []model.TraceID) error,
+) error {
+	request := lookupRequest[targetQuery]{Range: starts, PageSize: targetPageSize}
+	for partition := range c.view.GetState().Settings.PartitionCount {
+		request.Queries = append(request.Queries, targetQuery{Partition: model.Partition(partition)})
+	}
+	for len(request.Queries) > 0 {
+		pages, err := runLookup(ctx, c, targetsMethod, request, targetQuery.getPartition)
+		if err != nil {
+			return err
+		}
+		var targets []model.TraceID
+		var unfinished []targetQuery
+		for index, page := range pages {
+			targets = appendTraceIDs(targets, page.Targets)
+			if page.Next != nil {
+				unfinished = append(unfinished, targetQuery{Partition: request.Queries[index].Partition, Next: *page.Next})
+			}
+		}
+		if len(targets) > 0 {
+			if err := visit(targets); err != nil {
+				return err
+			}
+		}
+		request.Queries = unfinished
+	}
+	return nil
+}
+
+// ExplainTrace returns the windows of id that its owner still knows. It waits only for an owner
+// that is replaying the partition.
+func (c *Client) ExplainTrace(ctx context.Context, id model.TraceID) (TraceState, error) {
+	states, err := runLookup(ctx, c, explainMethod, lookupRequest[model.TraceID]{Queries: []model.TraceID{id}},
+		model.TraceID.GetPartition)
+	if err != nil {
+		return TraceState{}, err
+	}
+	return states[0], nil
+}
+
+func (q LinkQuery) getPartition(partitionCount int) model.Partition {
+	return q.Target.GetPartition(partitionCount)
+}
+
+func (q targetQuery) getPartition(int) model.Partition { return q.Partition }
+
+// appendTraceIDs appends the concatenated trace IDs in data to ids.
+func appendTraceIDs(ids []model.TraceID, data []byte) []model.TraceID {
+	for ; len(data) >= len(model.TraceID{}); data = data[len(model.TraceID{}):] {
+		ids = append(ids, model.TraceID(data))
+	}
+	return ids
+}
+
+// lookup is one call of a Client method.
+type lookup[Query, Answer any] struct {
+	*Client
+	method       lookupMethod[Query, Answer]
+	request      lookupRequest[Query]
+	getPartition func(query Query, partitionCount int) model.Partition
+	answers      []Answer
+}
+
+// runLookup returns one answer for each query of request.
+func runLookup[Query, Answer any](
+	ctx context.Context, client *Client, method lookupMethod[Query, Answer], request lookupRequest[Query],
+	getPartition func(query Query, partitionCount int) model.Partition,
+) ([]Answer, error) {
+	call := lookup[Query, Answer]{client, method, request, getPartition, make([]Answer, len(request.Queries))}
+	indexes := make([]int, len(request.Queries))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	if err := call.routeQueries(ctx, indexes); err != nil {
+		return nil, err
+	}
+	return call.answers, nil
+}
+
+// routeQueries gets the answers to the queries at indexes from their current owners, in parallel.
+func (l *lookup[Query, Answer]) routeQueries(ctx context.Context, indexes []int) error {
+	for len(indexes) > 0 {
+		state := l.view.GetState()
+		indexesByOwner := map[model.NodeID][]int{}
+		for _, index := range indexes {
+			owner := l.getOwner(state, index)
+			indexesByOwner[owner] = append(indexesByOwner[owner], index)
+		}
+		indexes = nil
+		var mutex sync.Mutex
+		group, groupContext := errgroup.WithContext(ctx)
+		for owner, owned := range indexesByOwner {
+			group.Go(func() error {
+				unanswered, err := l.queryOwner(groupContext, owner, owned)
+				mutex.Lock()
+				defer mutex.Unlock()
+				indexes = append(indexes, unanswered...)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queryOwner sends the queries at indexes to owner for as long as it answers. If it stops,
+// queryOwner waits for retryDelay and returns the indexes that are left.
+func (l *lookup[Query, Answer]) queryOwner(ctx context.Context, owner model.NodeID, indexes []int) ([]int, error) {
+	for len(indexes) > 0 {
+		batch := indexes[:min(len(indexes), maxRequestQueries)]
+		response, err := l.callOwner(ctx, owner, batch)
+		if err == nil && response.IsReleased {
+			return nil, fmt.Errorf("%s from %s: %w", l.method.Name, l.request.Range.From, ErrReleased)
+		}
+		if err == nil && (len(response.Answers) == 0 || len(response.Answers) > len(batch)) {
+			err = fmt.Errorf("node %q answered %d of %d queries", owner, len(response.Answers), len(batch))
+		}
+		if err != nil {
+			if contextErr := host.Sleep(ctx, retryDelay); contextErr != nil {
+				return nil, errors.Join(contextErr, err)
+			}
+			break
+		}
+		for offset, answer := range response.Answers {
+			l.answers[batch[offset]] = answer
+		}
+		indexes = indexes[len(response.Answers):]
+	}
+	return indexes, nil
+}
+
+// callOwner makes one call. It cancels the call when one of the queried partitions leaves owner.
+func (l *lookup[Query, Answer]) callOwner(
+	ctx context.Context, owner model.NodeID, indexes []int,
+) (*lookupResponse[Answer], error) {
+	request := l.request
+	request.Queries = make([]Query, len(indexes))
+	for offset, index := range indexes {
+		request.Queries[offset] = l.request.Queries[index]
+	}
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	state, changed := l.view.WatchState()
+	address := state.GetAddress(owner)
+	watcher.Go(func() {
+		for waitForSignal(ctx, changed) == nil {
+			state, changed = l.view.WatchState()
+			if slices.ContainsFunc(indexes, func(index int) bool { return l.getOwner(state, index) != owner }) {
+				cancel()
+			}
+		}
+	})
+	if address == "" {
+		return nil, fmt.Errorf("partition owner %q has no address", owner)
+	}
+	return l.method.Call(ctx, l.transport, address, &request)
+}
+
+// getOwner returns the node that answers the query at index, or "" before the first placement.
+func (l *lookup[Query, Answer]) getOwner(state *metadata.State, index int) model.NodeID {
+	if len(state.Partitions) == 0 {
+		return ""
+	}
+	return state.Partitions[l.getPartition(l.request.Queries[index], len(state.Partitions))].Owner
+}
+
+// waitForSignal waits until signal is ready. It returns ctx.Err() if ctx ends first.
+func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,116 @@
+package assembly
+
+import (
+	"errors"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+// ErrReleased marks a lookup whose range starts before State.Cursor less the window and the
+// lookback. Only a caller with an outdated cursor gets it.
+var ErrReleased = errors.New("lookup range is below the release watermark")
+
+// Window describes one closed window of a trace ID.
+type Window struct {
+	_           struct{} `cbor:",toarray"`
+	Start       model.Time
+	Fingerprint model.Fingerprint
+	IsComplete  bool
+	// SpanCount counts copies of a span once.
+	SpanCount int
+	// Positions lists the requests that hold the in-window spans, in arrival order.
+	Positions []model.Position
+	// LinkTargets lists the distinct targets of the in-window spans' links, in ascending order.
+	LinkTargets []model.TraceID
+}
+
+// Continuation is the index of an item in a time-ordered result: Skip items after the first one at
+// Time. The zero value is the start of a result. It stays valid when a partition's owner changes.
+type Continuation struct {
+	_    struct{} `cbor:",toarray"`
+	Time model.Time
+	Skip int
+}
+
+// LinkQuery selects the links to Target, starting at Next.
+type LinkQuery struct {
+	_      struct{} `cbor:",toarray"`
+	Target model.TraceID
+	Next   Continuation
+}
+
+// IncomingLink is a link in a span of Source that arrived at Arrival. The span may be late.
+type IncomingLink struct {
+	_       struct{} `cbor:",toarray"`
+	Source  model.TraceID
+	Arrival model.Time
+}
+
+// LinkPage is a part of a target's incoming links, in arrival order. A link may be repeated.
+type LinkPage struct {
+	_     struct{} `cbor:",toarray"`
+	Links []IncomingLink
+	// Next is nil on the last page.
+	Next *Continuation
+}
+
+// TraceState is what the owner of a trace ID knows about it.
+type TraceState struct {
+	// Known is the range of window starts that Windows covers. Known.To is the owner's progress.
+	Known model.TimeRange
+	// Windows is in ascending order of start.
+	Windows []WindowState
+}
+
+// WindowState describes an open or closed window.
+type WindowState struct {
+	Start  model.Time
+	IsOpen bool
+	// LastArrival is at least one window after Start if and only if the trace has late spans.
+	LastArrival model.Time
+	// SpanCount includes copies while the window is open.
+	SpanCount int
+	// Fingerprint and IsComplete are zero while the window is open.
+	Fingerprint model.Fingerprint
+	IsComplete  bool
+}
+
+// targetQuery selects the targets of a partition's outgoing links, starting at Next.
+type targetQuery struct {
+	_         struct{} `cbor:",toarray"`
+	Partition model.Partition
+	Next      Continuation
+}
+
+// targetPage is a part of the answer to a targetQuery.
+type targetPage struct {
+	_ struct{} `cbor:",toarray"`
+	// Targets is concatenated trace IDs.
+	Targets []byte
+	// Next is nil on the last page.
+	Next *Continuation
+}
+
+// lookupRequest is a batch of queries for one node.
+type lookupRequest[Query any] struct {
+	Range    model.TimeRange
+	PageSize int
+	Queries  []Query
+}
+
+// lookupResponse answers a prefix of the queries. It ends at the first query whose partition the
+// node has not assembled far enough, or at the size limit of a response.
+type lookupResponse[Answer any] struct {
+	Answers    []Answer
+	IsReleased bool
+}
+
+type lookupMethod[Query, Answer any] = transport.Method[lookupRequest[Query], lookupResponse[Answer]]
+
+var (
+	windowsMethod  = lookupMethod[model.TraceID, []Window]{Name: "assembly.Windows.v1", Lane: transport.BulkLane}
+	incomingMethod = lookupMethod[LinkQuery, LinkPage]{Name: "assembly.IncomingLinks.v1", Lane: transport.BulkLane}
+	targetsMethod  = lookupMethod[targetQuery, targetPage]{Name: "assembly.LinkTargets.v1", Lane: transport.BulkLane}
+	explainMethod  = lookupMethod[model.TraceID, TraceState]{Name: "assembly.Explain.v1", Lane: transport.BulkLane}
+)
