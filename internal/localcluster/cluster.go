@@ -1,0 +1,130 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Cluster is a running local cluster. It does not restart a node that exits.
+type Cluster struct {
+	Manifest
+	// Processes is parallel to Nodes.
+	Processes     []*Process
+	dataDirectory string
+	lock          io.Closer
+}
+
+// Start starts the nodes, waits until each accepts spans, and writes cluster.json.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	if config.NodeCount < MinNodeCount {
+		return nil, fmt.Errorf("the node count is %d, but a cluster needs at least %d", config.NodeCount, MinNodeCount)
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(config.DataDirectory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s, which another cluster may be using: %w", config.DataDirectory, err)
+	}
+	cluster := &Cluster{dataDirectory: config.DataDirectory, lock: lock}
+	cluster.removeManifest()
+	if err := cluster.startNodes(ctx, config); err != nil {
+		cluster.Stop()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+// CountExistingNodes returns the number of nodes that an earlier run started in DataDirectory.
+func (c Config) CountExistingNodes() int {
+	for count := 0; ; count++ {
+		if _, err := os.Stat(c.DescribeNode(count).LogFile); err != nil {
+			return count
+		}
+	}
+}
+
+func (c *Cluster) startNodes(ctx context.Context, config Config) error {
+	if err := checkPorts(ctx, config); err != nil {
+		return err
+	}
+	for index := range config.NodeCount {
+		node := config.DescribeNode(index)
+		process, err := StartProcess(node.Argv, node.LogFile)
+		if err != nil {
+			return fmt.Errorf("start %s: %w", node.ID, err)
+		}
+		node.PID = process.Pid
+		c.Nodes, c.Processes = append(c.Nodes, node), append(c.Processes, process)
+	}
+	if err := c.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	return writeManifest(c.dataDirectory, c.Manifest)
+}
+
+// waitUntilReady fails as soon as any node exits, because the others may wait for that node.
+func (c *Cluster) waitUntilReady(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.WatchExits(ctx, func(node Node, process *Process) {
+		cancel(fmt.Errorf("start %s: %s", node.ID, process.DescribeExit()))
+	})
+	for index, node := range c.Nodes {
+		if c.Processes[index].WaitUntil(ctx, func() bool { return node.IsReady(ctx) }) != nil {
+			<-ctx.Done()
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// WatchExits calls report, on another goroutine, for each node that exits before ctx ends.
+func (c *Cluster) WatchExits(ctx context.Context, report func(Node, *Process)) {
+	for index, process := range c.Processes {
+		go func() {
+			select {
+			case <-process.Done():
+				report(c.Nodes[index], process)
+			case <-ctx.Done():
+			}
+		}()
+	}
+}
+
+// Stop shuts every node down and waits for it. The first nodes stop last, because they usually hold
+// the metadata quorum that the others need to seal their streams.
+func (c *Cluster) Stop() {
+	split := min(MinNodeCount, len(c.Processes))
+	for _, processes := range [][]*Process{c.Processes[split:], c.Processes[:split]} {
+		var stopping sync.WaitGroup
+		for _, process := range processes {
+			stopping.Go(func() { _ = process.Stop() }) // The node's log has the cause of a failure.
+		}
+		stopping.Wait()
+	}
+	_ = c.lock.Close()
+}
+
+func (c *Cluster) removeManifest() { _ = os.Remove(filepath.Join(c.dataDirectory, manifestName)) }
+
+// checkPorts ensures that no other program can answer the readiness probes.
+func checkPorts(ctx context.Context, config Config) error {
+	for index := range config.NodeCount {
+		for _, address := range config.listAddresses(index) {
+			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+			if err != nil {
+				return fmt.Errorf("%w; select other ports with --base-port", err)
+			}
+			_ = listener.Close()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package harness
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/localcluster"
+)
+
+const (
+	maxNodeCount     = (portBlockSize - 1) / localcluster.PortsPerNode
+	failureLineCount = 60
+)
+
+// Options configure a cluster. Zero fields select 3 nodes, window 2s, bucket 5s and lookback 10s.
+type Options struct {
+	NodeCount                int
+	Window, Bucket, Lookback time.Duration
+	// Flags are passed to `flowdedup up`, and to `flowdedup serve` by AddNode.
+	Flags []string
+	// IsCPUIntensive reserves a whole core's share of the limit on concurrent clusters.
+	IsCPUIntensive bool
+}
+
+// Cluster is a cluster that `flowdedup up` runs.
+type Cluster struct {
+	// Options has its defaults filled in.
+	Options
+	Nodes []*Node
+
+	t      testing.TB
+	config localcluster.Config
+	up     *localcluster.Process
+}
+
+// Start returns a new cluster whose nodes all accept spans. It stops when t ends, and its logs are
+// printed if t has failed.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	options.NodeCount = cmp.Or(options.NodeCount, localcluster.MinNodeCount)
+	options.Window = cmp.Or(options.Window, 2*time.Second)
+	options.Bucket = cmp.Or(options.Bucket, 5*time.Second)
+	options.Lookback = cmp.Or(options.Lookback, 10*time.Second)
+	slotCount := int64(1)
+	if options.IsCPUIntensive {
+		slotCount = clustersPerCore
+	}
+	require.NoError(t, environment.clusterSlots.Acquire(t.Context(), slotCount))
+	t.Cleanup(func() { environment.clusterSlots.Release(slotCount) })
+
+	cluster := &Cluster{Options: options, t: t, config: localcluster.Config{
+		Executable:    GetBinary(t),
+		DataDirectory: t.TempDir(),
+		NodeCount:     options.NodeCount,
+		BasePort:      ReservePorts(t, maxNodeCount*localcluster.PortsPerNode),
+		ServeFlags: append([]string{
+			fmt.Sprint("--window=", options.Window),
+			fmt.Sprint("--bucket=", options.Bucket),
+			fmt.Sprint("--lookback=", options.Lookback),
+		}, options.Flags...),
+	}}
+	t.Cleanup(cluster.cleanUp)
+	cluster.startUp()
+	return cluster
+}
+
+// Restart stops `flowdedup up` with SIGTERM and runs it again on the same data directory. It
+// replaces the elements of Nodes.
+func (c *Cluster) Restart() {
+	c.t.Helper()
+	require.NoError(c.t, c.up.Stop())
+	for _, node := range c.Nodes {
+		node.Stop()
+	}
+	c.config.NodeCount = len(c.Nodes)
+	c.startUp()
+}
+
+// AddNode starts a new node, and waits until it has joined the cluster and accepts spans.
+func (c *Cluster) AddNode() *Node {
+	c.t.Helper()
+	node := newNode(c.t, c.config.DescribeNode(len(c.Nodes)))
+	c.Nodes = append(c.Nodes, node)
+	node.Restart()
+	return node
+}
+
+// GetLiveNode returns the first node that is running and not paused.
+func (c *Cluster) GetLiveNode() *Node {
+	c.t.Helper()
+	for _, node := range c.Nodes {
+		if node.IsRunning() && !node.isPaused {
+			return node
+		}
+	}
+	c.t.Fatal("every node is stopped or paused")
+	return nil
+}
+
+func (c *Cluster) startUp() {
+	c.t.Helper()
+	var err error
+	c.up, err = localcluster.StartProcess(append([]string{
+		c.config.Executable, "up",
+		"--data-dir=" + c.config.DataDirectory,
+		fmt.Sprint("--nodes=", c.config.NodeCount),
+		fmt.Sprint("--base-port=", c.config.BasePort),
+	}, c.config.ServeFlags...), filepath.Join(c.config.DataDirectory, "up.log"))
+	require.NoError(c.t, err)
+
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	defer cancel()
+	var manifest *localcluster.Manifest
+	require.NoError(c.t, c.up.WaitUntil(ctx, func() bool {
+		manifest, err = localcluster.ReadManifest(c.config.DataDirectory)
+		// After Restart, the file of the previous run exists for a moment.
+		return err == nil && (len(c.Nodes) == 0 || manifest.Nodes[0].PID != c.Nodes[0].initialPID)
+	}), "flowdedup up did not write cluster.json")
+	c.Nodes = nil
+	for _, description := range manifest.Nodes {
+		c.Nodes = append(c.Nodes, newNode(c.t, description))
+	}
+}
+
+func (c *Cluster) cleanUp() {
+	if c.t.Failed() {
+		logFiles, _ := filepath.Glob(filepath.Join(c.config.DataDirectory, "*.log"))
+		for _, logFile := range logFiles {
+			c.t.Logf("last lines of %s:\n%s", filepath.Base(logFile), localcluster.ReadLogTail(logFile, failureLineCount))
+		}
+	}
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	if c.up != nil {
+		_ = c.up.Stop() // Its exit status after its nodes were killed is irrelevant.
+	}
+}
