@@ -1,0 +1,183 @@
+package grpcserver
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	grpcContentType = "application/grpc"
+	// maxStatusMessageSize keeps a status within one frame and within the header limits of clients.
+	maxStatusMessageSize = 1024
+)
+
+var errNotGRPC = status.Error(codes.InvalidArgument, "this port serves gRPC: expected a POST of "+grpcContentType)
+
+// responseStream is a stream whose response is not completely queued.
+type responseStream struct {
+	// windowDelta is the stream's send window minus initialStreamWindow.
+	windowDelta int64
+	// blockedData is the part of the response message that waits for a window.
+	blockedData []byte
+}
+
+// openStream reports whether the server accepts a new stream. Otherwise the client may safely repeat the request.
+func (w *responseWriter) openStream(streamID uint32) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isDraining || len(w.streams) >= maxConcurrentStreams {
+		_ = w.framer.WriteRSTStream(streamID, http2.ErrCodeRefusedStream)
+		return false
+	}
+	w.streams[streamID], w.lastStreamID = responseStream{}, streamID
+	return true
+}
+
+func (w *responseWriter) cancelStream(streamID uint32) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.closeStreamLocked(streamID)
+}
+
+func (w *responseWriter) closeStreamLocked(streamID uint32) {
+	delete(w.streams, streamID)
+	if w.isDraining && len(w.streams) == 0 {
+		w.scheduleCloseLocked(lingerTimeout)
+	}
+}
+
+func (w *responseWriter) queueResponse(streamID uint32, response Response) {
+	data := make([]byte, prefixSize, prefixSize+len(response.Message))
+	binary.BigEndian.PutUint32(data[1:], uint32(len(response.Message)))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	stream, isOpen := w.streams[streamID]
+	if !isOpen {
+		return
+	}
+	w.queueHeadersLocked(streamID, false,
+		hpack.HeaderField{Name: ":status", Value: "200"},
+		hpack.HeaderField{Name: "content-type", Value: grpcContentType},
+		response.Metadata)
+	stream.blockedData = append(data, response.Message...)
+	w.queueDataLocked(streamID, stream)
+}
+
+// queueDataLocked queues as much of the stream's blockedData as the windows allow, and the trailers after its end.
+func (w *responseWriter) queueDataLocked(streamID uint32, stream responseStream) {
+	for len(stream.blockedData) > 0 {
+		window := min(w.connectionWindow, w.initialStreamWindow+stream.windowDelta)
+		if window <= 0 {
+			w.streams[streamID], w.hasBlockedStreams = stream, true
+			return
+		}
+		size := min(int64(len(stream.blockedData)), window, maxFrameSize)
+		_ = w.framer.WriteData(streamID, false, stream.blockedData[:size])
+		stream.blockedData = stream.blockedData[size:]
+		stream.windowDelta -= size
+		w.connectionWindow -= size
+	}
+	w.queueHeadersLocked(streamID, true, hpack.HeaderField{Name: "grpc-status", Value: "0"})
+	w.closeStreamLocked(streamID)
+}
+
+// queueError queues a trailers-only response. If the client is still sending, it also asks the client to stop.
+func (w *responseWriter) queueError(streamID uint32, err error, hasRequestEnded bool) {
+	fields := w.buildErrorFields(err)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if _, isOpen := w.streams[streamID]; !isOpen {
+		return
+	}
+	w.queueHeadersLocked(streamID, true, fields...)
+	if !hasRequestEnded {
+		_ = w.framer.WriteRSTStream(streamID, http2.ErrCodeNo)
+	}
+	w.closeStreamLocked(streamID)
+}
+
+func (w *responseWriter) buildErrorFields(err error) []hpack.HeaderField {
+	result := status.Convert(err).Proto()
+	result.Message = strings.ToValidUTF8(result.Message[:min(len(result.Message), maxStatusMessageSize)], "?")
+	fields := []hpack.HeaderField{
+		{Name: ":status", Value: "200"},
+		{Name: "content-type", Value: grpcContentType},
+		{Name: "grpc-accept-encoding", Value: w.config.AcceptEncoding},
+		{Name: "grpc-status", Value: strconv.Itoa(int(result.Code))},
+		{Name: "grpc-message", Value: strings.ReplaceAll(url.PathEscape(result.Message), "%20", " ")},
+	}
+	if errors.Is(err, errNotGRPC) {
+		// A client that is not a gRPC client would take 200 for an acknowledgement.
+		fields[0].Value = "415"
+	}
+	if len(result.Details) > 0 {
+		details, _ := proto.Marshal(result) // fails only for invalid UTF-8
+		encoded := base64.RawStdEncoding.EncodeToString(details)
+		fields = append(fields, hpack.HeaderField{Name: "grpc-status-details-bin", Value: encoded})
+	}
+	return fields
+}
+
+func (w *responseWriter) queueHeadersLocked(streamID uint32, endsStream bool, fields ...hpack.HeaderField) {
+	w.headerBlock.Reset()
+	for _, field := range fields {
+		_ = w.headerEncoder.WriteField(field)
+	}
+	_ = w.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: streamID, BlockFragment: w.headerBlock.Bytes(), EndHeaders: true, EndStream: endsStream,
+	})
+}
+
+// growWindow applies a WINDOW_UPDATE frame.
+func (w *responseWriter) growWindow(streamID, increment uint32) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	stream, isOpen := w.streams[streamID]
+	if streamID == 0 {
+		w.connectionWindow += int64(increment)
+	} else if isOpen {
+		stream.windowDelta += int64(increment)
+		w.streams[streamID] = stream
+	}
+	if max(w.connectionWindow, w.initialStreamWindow+stream.windowDelta) > math.MaxInt32 {
+		return http2.ConnectionError(http2.ErrCodeFlowControl)
+	}
+	w.resumeStreamsLocked()
+	return nil
+}
+
+// acknowledgeSettings applies a SETTINGS frame. initialStreamWindow is negative if the frame does not change it.
+func (w *responseWriter) acknowledgeSettings(initialStreamWindow int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_ = w.framer.WriteSettingsAck()
+	if initialStreamWindow >= 0 {
+		w.initialStreamWindow = initialStreamWindow
+		w.resumeStreamsLocked()
+	}
+}
+
+func (w *responseWriter) resumeStreamsLocked() {
+	if !w.hasBlockedStreams {
+		return
+	}
+	w.hasBlockedStreams = false
+	for _, streamID := range slices.Sorted(maps.Keys(w.streams)) {
+		if stream := w.streams[streamID]; len(stream.blockedData) > 0 {
+			w.queueDataLocked(streamID, stream)
+		}
+	}
+}
