@@ -92,8 +92,7 @@ func (t *Transport) runClient(destination route, client *clientConn) {
 	conn, err := t.network.Dial(dialContext, destination.address)
 	cancel()
 	if err == nil {
-		client.frames = newFrameConn(conn)
-		context.AfterFunc(client.lifetime, client.frames.close)
+		client.frames = newFrameConn(client.lifetime, client.fail, conn)
 		close(client.connected)
 		err = client.dispatchResponses()
 	}

@@ -60,14 +60,17 @@ func checkMessageSize(size int) error {
 type frameConn struct {
 	conn   net.Conn
 	reader *bufio.Reader
+	fail   context.CancelCauseFunc
 	// writeLock is a mutex that a writer can stop waiting for.
 	writeLock chan struct{}
 	// receivedBytes distinguishes a slow peer from an unreachable one.
 	receivedBytes atomic.Int64
 }
 
-func newFrameConn(conn net.Conn) *frameConn {
-	c := &frameConn{conn: conn, writeLock: make(chan struct{}, 1)}
+// newFrameConn closes conn when lifetime ends. fail must end lifetime.
+func newFrameConn(lifetime context.Context, fail context.CancelCauseFunc, conn net.Conn) *frameConn {
+	context.AfterFunc(lifetime, func() { _ = conn.Close() })
+	c := &frameConn{conn: conn, fail: fail, writeLock: make(chan struct{}, 1)}
 	c.reader = bufio.NewReaderSize(c, readBufferSize)
 	return c
 }
@@ -77,8 +80,6 @@ func (c *frameConn) Read(buffer []byte) (int, error) {
 	c.receivedBytes.Add(int64(count))
 	return count, err
 }
-
-func (c *frameConn) close() { _ = c.conn.Close() }
 
 func (c *frameConn) readFrame() (*frame, error) {
 	header, err := c.reader.Peek(frameHeaderSize)
@@ -152,7 +153,7 @@ func (c *frameConn) writeFrame(ctx context.Context, outgoing *frame) error {
 		_ = c.conn.SetWriteDeadline(time.Time{})
 	}
 	if err != nil {
-		c.close()
+		c.fail(err)
 	}
 	return err
 }

@@ -36,7 +36,7 @@ func (t *Transport) Serve(listener net.Listener) {
 	for {
 		conn, err := listener.Accept()
 		if err == nil {
-			connections.Go(func() { t.serveConnection(newFrameConn(conn)) })
+			connections.Go(func() { t.serveConnection(conn) })
 			continue
 		}
 		if errors.Is(err, net.ErrClosed) || host.Sleep(t.lifetime, acceptRetryDelay) != nil {
@@ -46,12 +46,12 @@ func (t *Transport) Serve(listener net.Listener) {
 	}
 }
 
-func (t *Transport) serveConnection(conn *frameConn) {
+func (t *Transport) serveConnection(accepted net.Conn) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithCancel(t.lifetime)
-	defer cancel()
-	context.AfterFunc(ctx, conn.close)
+	ctx, fail := context.WithCancelCause(t.lifetime)
+	defer fail(nil)
+	conn := newFrameConn(ctx, fail, accepted)
 	slots := make(chan struct{}, maxCallsPerConnection)
 	for {
 		request, err := conn.readFrame()
@@ -81,8 +81,8 @@ func (t *Transport) serveCall(ctx context.Context, conn *frameConn, request *fra
 	response.callID = request.callID
 	ctx, cancel := context.WithTimeout(ctx, responseWriteTimeout)
 	defer cancel()
-	if t.sendFrame(ctx, conn, response) != nil {
-		conn.close()
+	if err := t.sendFrame(ctx, conn, response); err != nil {
+		conn.fail(err)
 	}
 	for _, part := range response.attachment.Parts {
 		bufferpool.Put(part)

@@ -1,0 +1,130 @@
+package stream_test
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+// sharedState stands in for the metadata group: every node sees each change at once.
+type sharedState struct {
+	mutex   sync.Mutex
+	state   *metadata.State
+	changed chan struct{}
+}
+
+func newSharedState() *sharedState {
+	shared := &sharedState{changed: make(chan struct{})}
+	shared.state = &metadata.State{
+		Settings: model.Settings{
+			Window: 2 * time.Second, Bucket: 5 * time.Second, Lookback: 10 * time.Second,
+			EpochLength: time.Second, ReportInterval: time.Second, PartitionCount: 4, ShardCount: 1,
+		},
+		Identity: model.IdentityHistory{{}},
+		Members:  map[model.NodeID]*metadata.Member{},
+		Streams:  map[model.StreamID]*metadata.Stream{},
+		Cursor:   shared.GetTime(),
+	}
+	return shared
+}
+
+func (s *sharedState) GetTime() model.Time { return model.Time(time.Now().UnixMilli()) }
+
+func (s *sharedState) GetState() *metadata.State {
+	state, _ := s.WatchState()
+	return state
+}
+
+func (s *sharedState) WatchState() (*metadata.State, <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state, s.changed
+}
+
+func (s *sharedState) updateState(update func(*metadata.State)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	old := s.state
+	s.state = &metadata.State{
+		Settings: old.Settings, Identity: old.Identity, Members: maps.Clone(old.Members), Streams: maps.Clone(old.Streams),
+		LastStreamID: old.LastStreamID, Cursor: old.Cursor, Losses: slices.Clone(old.Losses),
+	}
+	update(s.state)
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+func (s *sharedState) updateStream(id model.StreamID, update func(*metadata.State, *metadata.Stream)) {
+	s.updateState(func(state *metadata.State) {
+		updated := *state.Streams[id]
+		updated.Copies, updated.Extents = slices.Clone(updated.Copies), slices.Clone(updated.Extents)
+		update(state, &updated)
+		state.Streams[id] = &updated
+	})
+}
+
+// catalog is one process's metadata.StreamCatalog.
+type catalog struct {
+	*sharedState
+	process model.Process
+	// lifetime ends when the process crashes.
+	lifetime context.Context
+}
+
+func (c catalog) OpenStream(_ context.Context, follower model.Process) (*metadata.Stream, error) {
+	opened := &metadata.Stream{
+		Writer: c.process, Follower: follower, Copies: []metadata.Copy{{Node: c.process.Node}, {Node: follower.Node}},
+	}
+	c.updateState(func(state *metadata.State) {
+		state.LastStreamID++
+		opened.ID, opened.FirstEpoch = state.LastStreamID, state.Settings.GetEpoch(c.GetTime())
+		state.Streams[opened.ID] = opened
+	})
+	return opened, nil
+}
+
+func (c catalog) SealStream(_ context.Context, id model.StreamID, extents []metadata.Extent, mayHaveLost bool) error {
+	if err := c.lifetime.Err(); err != nil {
+		return err
+	}
+	c.updateStream(id, func(state *metadata.State, sealed *metadata.Stream) {
+		if sealed.IsSealed {
+			return
+		}
+		sealed.IsSealed, sealed.Extents = true, extents
+		if mayHaveLost {
+			state.Losses = append(state.Losses, model.TimeRange{})
+		}
+	})
+	return nil
+}
+
+func (c catalog) ConfirmCopy(_ context.Context, id model.StreamID) error {
+	c.updateStream(id, func(_ *metadata.State, confirmed *metadata.Stream) {
+		setConfirmed(confirmed, c.process.Node, true)
+	})
+	return nil
+}
+
+func (c catalog) DiscardExtents(_ context.Context, id model.StreamID, epochs []model.Epoch) error {
+	c.updateStream(id, func(state *metadata.State, damaged *metadata.Stream) {
+		damaged.Extents = slices.DeleteFunc(damaged.Extents, func(extent metadata.Extent) bool {
+			return slices.Contains(epochs, extent.Epoch)
+		})
+		state.Losses = append(state.Losses, model.TimeRange{})
+	})
+	return nil
+}
+
+func setConfirmed(stream *metadata.Stream, node model.NodeID, isConfirmed bool) {
+	for index := range stream.Copies {
+		if stream.Copies[index].Node == node {
+			stream.Copies[index].IsConfirmed = isConfirmed
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package stream_test
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/simhost"
+	"flowdedup/internal/stream"
+	"flowdedup/internal/summary"
+	"flowdedup/internal/transport"
+)
+
+// settleTime is virtual time that is enough for any seal or repair.
+const settleTime = 20 * time.Second
+
+// testCluster is three stream services in virtual time.
+type testCluster struct {
+	t        *testing.T
+	world    *simhost.World
+	metadata *sharedState
+	// writer's active stream is followed by follower, and its other stream by standby.
+	writer, follower, standby *testNode
+	// acknowledged holds the arrival time of each acknowledged request, which has one span.
+	acknowledged map[model.TraceID]model.Time
+	requestCount byte
+}
+
+type testNode struct {
+	*simhost.Machine
+	process model.Process
+	service *stream.Service
+	stop    func()
+}
+
+func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{
+			t: t, world: simhost.NewWorld(1), metadata: newSharedState(), acknowledged: map[model.TraceID]model.Time{},
+		}
+		nodes := map[model.NodeID]*testNode{}
+		for _, id := range []model.NodeID{"a", "b", "c"} {
+			nodes[id] = &testNode{Machine: c.world.GetMachine(string(id)), process: model.Process{Node: id}}
+			c.startNode(nodes[id])
+			defer func() { nodes[id].stop() }()
+		}
+		time.Sleep(time.Minute)
+		followers := c.metadata.GetState().ListFollowers("a")
+		c.writer, c.follower, c.standby = nodes["a"], nodes[followers[0].Process.Node], nodes[followers[1].Process.Node]
+		test(t, c)
+	})
+}
+
+func (c *testCluster) startNode(node *testNode) {
+	node.process.Incarnation++
+	id := node.process.Node
+	machine, logger, address := node.Start(), slog.New(slog.DiscardHandler), string(id)+":1"
+	c.metadata.updateState(func(state *metadata.State) {
+		state.Members[id] = &metadata.Member{Process: node.process, Address: address, Machine: string(id)}
+	})
+	for streamID := range c.metadata.GetState().Streams {
+		c.metadata.updateStream(streamID, func(_ *metadata.State, held *metadata.Stream) { setConfirmed(held, id, false) })
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	peers := transport.New(machine.Network, logger)
+	listener, err := machine.Network.Listen(address)
+	require.NoError(c.t, err)
+	service, err := stream.New(stream.Config{
+		Host: machine, Directory: "/streams", Process: node.process, Transport: peers, Logger: logger,
+		Catalog: catalog{sharedState: c.metadata, process: node.process, lifetime: ctx},
+	})
+	require.NoError(c.t, err)
+	var running sync.WaitGroup
+	running.Go(func() { peers.Serve(listener) })
+	running.Go(func() { _ = service.Run(ctx) })
+	node.service, node.stop = service, func() {
+		cancel()
+		peers.Close()
+		running.Wait()
+	}
+}
+
+// crashNodes cuts the power of nodes at the same instant.
+func crashNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.Crash()
+	}
+	for _, node := range nodes {
+		node.stop()
+	}
+}
+
+func (n *testNode) replaceDisk() {
+	n.WipeDisk()
+	n.process.StoreID++
+}
+
+// damageFiles flips a bit at offset in each of the node's files with the given extension.
+func (n *testNode) damageFiles(t *testing.T, extension string, offset int64) {
+	t.Helper()
+	for _, file := range n.ListFiles() {
+		if strings.HasSuffix(file.Path, extension) && offset < file.Size {
+			require.NoError(t, n.FlipBit(file.Path, offset))
+		}
+	}
+}
+
+func encodeRequest(t *testing.T, id model.TraceID) []byte {
+	t.Helper()
+	traces := ptrace.NewTraces()
+	span := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+	span.SetTraceID(pcommon.TraceID(id))
+	span.SetSpanID(pcommon.SpanID{1})
+	request, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+	require.NoError(t, err)
+	return request
+}
+
+func (c *testCluster) appendRequest() error {
+	c.requestCount++
+	id := model.TraceID{c.requestCount}
+	request := encodeRequest(c.t, id)
+	var batch summary.Batch
+	_, err := new(otlp.Scanner).Scan(request, c.writer.service.GetRules(), &batch)
+	require.NoError(c.t, err)
+	arrival, err := c.writer.service.Append(c.t.Context(), otlp.None, request, &batch)
+	if err == nil {
+		c.acknowledged[id] = arrival
+	}
+	return err
+}
+
+// appendRequests appends several blocks to each of several epochs. The last one is left unpublished.
+func (c *testCluster) appendRequests() {
+	for range 12 {
+		time.Sleep(210 * time.Millisecond)
+		require.NoError(c.t, c.appendRequest())
+	}
+}
+
+// readLocations returns the logged requests as reader finds them, with their arrival times.
+func (c *testCluster) readLocations(reader *testNode) ([]stream.TraceLocation, map[model.TraceID]model.Time) {
+	state := c.metadata.GetState()
+	first, last := state.Settings.GetEpoch(state.Cursor), state.Settings.GetEpoch(c.metadata.GetTime())
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	indexes, err := reader.service.ReadIndexes(ctx, first, last, []model.Partition{0, 1, 2, 3})
+	require.NoError(c.t, err)
+	var locations []stream.TraceLocation
+	arrivals := map[model.TraceID]model.Time{}
+	for epoch := first; epoch <= last; epoch++ {
+		for partition := range state.Settings.PartitionCount {
+			for _, slice := range indexes.GetSlices(epoch, partition) {
+				for run := range summary.IterateRuns(slice.Runs, summary.SingleLabel) {
+					id, position := run.GetTraceID(), model.Position{Epoch: epoch, Stream: slice.Stream, Ordinal: run.GetOrdinal()}
+					require.EqualValues(c.t, partition, id.GetPartition(state.Settings.PartitionCount))
+					require.NotContains(c.t, arrivals, id, "request is logged twice")
+					arrivals[id] = state.Settings.GetEpochStart(epoch) + model.Time(run.GetArrivalOffset())
+					locations = append(locations, stream.TraceLocation{ID: id, Positions: []model.Position{position}})
+				}
+			}
+		}
+	}
+	return locations, arrivals
+}
+
+// requireAcknowledgedRequests checks that reader finds exactly the acknowledged requests.
+func (c *testCluster) requireAcknowledgedRequests(reader *testNode) {
+	locations, arrivals := c.readLocations(reader)
+	require.Equal(c.t, c.acknowledged, arrivals)
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	traces, err := reader.service.FetchTraces(ctx, locations)
+	require.NoError(c.t, err)
+	for index, location := range locations {
+		expected, err := otlp.ExtractTraces(encodeRequest(c.t, location.ID), []model.TraceID{location.ID})
+		require.NoError(c.t, err)
+		require.Equal(c.t, stream.FetchedTrace{Fragments: expected}, traces[index])
+	}
+	require.Empty(c.t, c.metadata.GetState().Losses)
+}

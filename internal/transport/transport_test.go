@@ -1,0 +1,108 @@
+package transport_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/simhost"
+	"flowdedup/internal/transport"
+)
+
+const serverAddress = "server:1"
+
+type echoMessage struct {
+	transport.Attachment
+	Text  string
+	Delay time.Duration
+}
+
+var echoMethod = transport.Method[echoMessage, echoMessage]{Name: "test.Echo", Lane: transport.BulkLane}
+
+func startTransports(t *testing.T) (world *simhost.World, client, server *transport.Transport) {
+	t.Helper()
+	world, logger := simhost.NewWorld(1), slog.New(slog.DiscardHandler)
+	serverNetwork := world.GetMachine("server").Start().Network
+	server = transport.New(serverNetwork, logger)
+	client = transport.New(world.GetMachine("client").Start().Network, logger)
+	echoMethod.Handle(server, func(_ context.Context, request *echoMessage) (*echoMessage, error) {
+		if request.Text == "fail" {
+			return nil, errors.New("requested failure")
+		}
+		time.Sleep(request.Delay)
+		request.Parts = [][]byte{bytes.Clone(request.Data)}
+		return request, nil
+	})
+	listener, err := serverNetwork.Listen(serverAddress)
+	require.NoError(t, err)
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(listener) })
+	t.Cleanup(func() {
+		client.Close()
+		server.Close()
+		serving.Wait()
+	})
+	return world, client, server
+}
+
+func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client, _ := startTransports(t)
+		var calls sync.WaitGroup
+		for index := range 20 {
+			calls.Go(func() {
+				request := &echoMessage{Text: "invalid UTF-8 \xff", Delay: time.Duration(20-index) * time.Second}
+				request.Parts = [][]byte{{byte(index)}, bytes.Repeat([]byte{byte(index)}, 1<<index)}
+				response, err := echoMethod.Call(t.Context(), client, serverAddress, request)
+				if assert.NoError(t, err) {
+					assert.Equal(t, request.Text, response.Text)
+					assert.Equal(t, bytes.Join(request.Parts, nil), response.Data)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
+
+func TestCallErrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client, server := startTransports(t)
+		_, err := echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{Text: "fail"})
+		require.ErrorContains(t, err, "requested failure")
+		require.NotErrorIs(t, err, transport.ErrNotSent)
+
+		_, err = echoMethod.Call(t.Context(), client, "server:2", &echoMessage{})
+		require.ErrorIs(t, err, transport.ErrNotSent)
+
+		client.SetClusterID(1)
+		server.SetClusterID(2)
+		_, err = echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{})
+		require.ErrorContains(t, err, "caller belongs to cluster")
+	})
+}
+
+func TestTimeoutInterruptsBlockedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world, client, _ := startTransports(t)
+		_, err := echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{})
+		require.NoError(t, err)
+
+		world.Isolate(world.GetMachine("server"))
+		large := &echoMessage{Attachment: transport.Attachment{Parts: [][]byte{make([]byte, 32<<20)}}}
+		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, client, serverAddress, large)
+		require.Error(t, err)
+
+		world.Heal()
+		response, err := echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{Text: "healed"})
+		require.NoError(t, err)
+		require.Equal(t, "healed", response.Text)
+	})
+}
