@@ -1,0 +1,216 @@
+package ingest
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/stream"
+	"flowdedup/internal/summary"
+)
+
+const (
+	supportedEncodings = "gzip,zstd,snappy"
+
+	// A payload's buffer is at most payloadGrowthFactor times the bytes received, or minPayloadCapacity, so that a
+	// client cannot take memory by only declaring a size.
+	minPayloadCapacity  = 16 << 10
+	payloadGrowthFactor = 16
+
+	maxPooledBatchSize = 1 << 20
+	// maxScanAttempts bounds the scans of a request whose rules change before it is appended.
+	maxScanAttempts = 3
+)
+
+// export is an admitted request. It ends with releaseMemory.
+type export struct {
+	receiver    *Receiver
+	memory      reservation
+	compression otlp.Compression
+	isJSON      bool
+	// declaredSize is the size of the complete payload, or negative if it is unknown.
+	declaredSize int
+	// payload is what Append gets. Its buffer comes from memory.
+	payload []byte
+}
+
+// admitExport decides on a request from its headers.
+func (r *Receiver) admitExport(authorization string, state *tls.ConnectionState, encoding string) (*export, error) {
+	if r.config.Authorize != nil {
+		if err := r.config.Authorize(authorization, state); status.Code(err) == codes.PermissionDenied {
+			return nil, &requestError{forbidden, err}
+		} else if err != nil {
+			return nil, &requestError{unauthenticated, err}
+		}
+	}
+	compression, err := parseEncoding(encoding)
+	if err != nil {
+		return nil, &requestError{unsupported, err}
+	}
+	if r.config.Admit != nil {
+		if err := r.config.Admit(); err != nil {
+			return nil, &requestError{refused, err}
+		}
+	}
+	memory, err := r.budget.admitRequest()
+	if err != nil {
+		return nil, err
+	}
+	return &export{receiver: r, memory: memory, compression: compression}, nil
+}
+
+func parseEncoding(encoding string) (otlp.Compression, error) {
+	switch strings.ToLower(encoding) {
+	case "", "identity", "none":
+		return otlp.None, nil
+	case "gzip", "x-gzip":
+		return otlp.Gzip, nil
+	case "zstd":
+		return otlp.Zstd, nil
+	case "snappy", "x-snappy-framed":
+		return otlp.Snappy, nil
+	}
+	return 0, fmt.Errorf("compression encoding %.40q is not supported: use one of %s", encoding, supportedEncodings)
+}
+
+func (e *export) setDeclaredSize(size int64) error {
+	if size > otlp.MaxRequestSize {
+		return otlp.ErrTooLarge
+	}
+	e.declaredSize = int(size)
+	return nil
+}
+
+// growPayload makes room for count more bytes.
+func (e *export) growPayload(count int) error {
+	size := len(e.payload) + count
+	if size <= cap(e.payload) {
+		return nil
+	}
+	if size > otlp.MaxRequestSize {
+		return otlp.ErrTooLarge
+	}
+	// Allocate rounds up to a power of two, so a payload of unknown size doubles.
+	capacity := max(size, minPayloadCapacity)
+	if e.declaredSize >= size {
+		capacity = min(max(capacity, size*payloadGrowthFactor), e.declaredSize)
+	}
+	buffer, err := e.memory.Allocate(capacity)
+	if err != nil {
+		return err
+	}
+	buffer = append(buffer[:0], e.payload...)
+	e.memory.Free(e.payload)
+	e.payload = buffer
+	return nil
+}
+
+func (e *export) appendPayload(data []byte) error {
+	if err := e.growPayload(len(data)); err != nil {
+		return err
+	}
+	e.payload = append(e.payload, data...)
+	return nil
+}
+
+// replacePayload makes a copy of request, an uncompressed protobuf, the payload.
+func (e *export) replacePayload(request []byte) error {
+	e.memory.Free(e.payload)
+	e.payload, e.compression, e.declaredSize = nil, otlp.None, len(request)
+	return e.appendPayload(request)
+}
+
+func (e *export) releaseMemory() {
+	e.memory.Free(e.payload)
+	e.memory.releaseAll()
+}
+
+// saveRequest scans and appends the complete payload.
+func (e *export) saveRequest() (result acknowledgement, err error) {
+	receiver, start := e.receiver, time.Now()
+	batch := receiver.batches.Get().(*summary.Batch)
+	defer func() {
+		if cap(batch.Runs) <= maxPooledBatchSize {
+			receiver.batches.Put(batch)
+		}
+	}()
+	ctx, cancel := context.WithTimeout(receiver.appendContext, receiver.config.AppendTimeout)
+	defer cancel()
+	for range maxScanAttempts {
+		if result.ScanResult, err = e.scanPayload(batch); err != nil {
+			return result, err
+		}
+		result.arrival, err = receiver.config.Appender.Append(ctx, e.compression, e.payload, batch)
+		if !errors.Is(err, stream.ErrStaleRules) {
+			break
+		}
+	}
+	if errors.Is(err, stream.ErrRefused) || errors.Is(err, stream.ErrStaleRules) {
+		return result, &requestError{refused, err}
+	} else if err != nil {
+		return result, &requestError{unconfirmed, fmt.Errorf("the request may or may not be saved: %w", err)}
+	}
+	counters := &receiver.counters
+	counters.requests[accepted].Add(1)
+	counters.spansAccepted.Add(uint64(batch.SpanCount))
+	counters.spansRejected.Add(uint64(result.RejectedSpans))
+	counters.payloadBytes.Add(uint64(len(e.payload)))
+	counters.latency.Observe(time.Since(start).Seconds())
+	return result, nil
+}
+
+// scanPayload fills batch, and leaves in payload what is to be logged. It frees the decompressed request, so that the
+// next request reuses that buffer while it is in the CPU's cache.
+func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err error) {
+	request := e.payload
+	if e.compression != otlp.None && len(e.payload) > 0 {
+		if request, err = otlp.DecompressWithAllocator(e.compression, e.payload, &e.memory); err != nil {
+			return result, err
+		}
+		defer e.memory.Free(request)
+	}
+	if e.isJSON {
+		if err := e.transcodeJSON(request); err != nil {
+			return result, err
+		}
+		request, e.isJSON = e.payload, false
+	}
+	scanner, rules := &e.receiver.scanner, e.receiver.config.Appender.GetRules()
+	result, err = scanner.Scan(request, rules, batch)
+	if errors.Is(err, otlp.ErrNeedsNormalization) {
+		if request, err = otlp.Normalize(request); err != nil {
+			return result, err
+		}
+		if err := e.replacePayload(request); err != nil {
+			return result, err
+		}
+		result, err = scanner.Scan(request, rules, batch)
+	}
+	if err != nil {
+		return result, err
+	}
+	if batch.SpanCount == 0 {
+		return result, e.replacePayload(nil) // the append only assigns the arrival time
+	}
+	return result, e.memory.reserveBytes(int64(len(batch.Runs)))
+}
+
+func (e *export) transcodeJSON(document []byte) error {
+	buffer, err := e.memory.Allocate(len(document))
+	if err != nil {
+		return err
+	}
+	defer e.memory.Free(buffer)
+	request, err := otlp.TranscodeJSON(buffer[:0], document)
+	if err != nil {
+		return err
+	}
+	return e.replacePayload(request)
+}

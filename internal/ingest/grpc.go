@@ -1,0 +1,81 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/net/http2/hpack"
+
+	"flowdedup/internal/grpcserver"
+	"flowdedup/internal/otlp"
+)
+
+// grpcCall adapts an export to grpcserver.Call.
+type grpcCall struct {
+	*export
+	hasFailed bool
+}
+
+func (r *Receiver) serveGRPC(ctx context.Context) error {
+	err := grpcserver.Serve(ctx, r.config.GRPCListener, grpcserver.Config{
+		Handler:          r.startCall,
+		AcceptEncoding:   supportedEncodings,
+		MaxConnections:   r.config.MaxConnections,
+		HandshakeTimeout: r.config.HandshakeTimeout,
+		TransferTimeout:  r.config.TransferTimeout,
+		IdleTimeout:      r.config.IdleTimeout,
+		ShutdownTimeout:  r.config.ShutdownTimeout + shutdownResponseTimeout,
+	})
+	if err != nil {
+		return fmt.Errorf("serve OTLP/gRPC: %w", err)
+	}
+	return nil
+}
+
+func (r *Receiver) startCall(header grpcserver.Header) (grpcserver.Call, error) {
+	if header.Method != otlp.ExportMethod {
+		cause := fmt.Errorf("method %.100q is not supported: the only method is %s", header.Method, otlp.ExportMethod)
+		return nil, r.recordFailure(&requestError{unsupported, cause})
+	}
+	export, err := r.admitExport(header.Authorization, header.TLS, header.Encoding)
+	if err != nil {
+		return nil, r.recordFailure(err)
+	}
+	return &grpcCall{export: export}, nil
+}
+
+func (c *grpcCall) BeginMessage(size int, isCompressed bool) error {
+	if !isCompressed {
+		c.compression = otlp.None
+	} else if c.compression == otlp.None {
+		return c.convertError(errors.New("the message is compressed, but the grpc-encoding header names no compression"))
+	}
+	return c.convertError(c.setDeclaredSize(int64(size)))
+}
+
+func (c *grpcCall) AppendData(data []byte) error { return c.convertError(c.appendPayload(data)) }
+
+func (c *grpcCall) Finish() (grpcserver.Response, error) {
+	defer c.releaseMemory()
+	result, err := c.saveRequest()
+	return grpcserver.Response{
+		Metadata: hpack.HeaderField{Name: ArrivalHeader, Value: result.formatArrival()},
+		Message:  result.encodeResponse(false),
+	}, c.convertError(err)
+}
+
+func (c *grpcCall) Abort() {
+	if !c.hasFailed {
+		c.receiver.counters.requests[incomplete].Add(1)
+	}
+	c.releaseMemory()
+}
+
+func (c *grpcCall) convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	c.hasFailed = true
+	return c.receiver.recordFailure(err)
+}

@@ -1,0 +1,159 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"mime"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/otlp"
+)
+
+const (
+	tracesPath          = "/v1/traces"
+	protobufContentType = "application/x-protobuf"
+	jsonContentType     = "application/json"
+
+	// maxDiscardedSize bounds what is read of a failed request's body before its connection is closed.
+	maxDiscardedSize  = 4 * otlp.MaxRequestSize
+	discardBufferSize = 32 << 10
+)
+
+func (r *Receiver) serveHTTP(ctx context.Context) error {
+	var connections sync.WaitGroup
+	var connectionCount atomic.Int64
+	router := http.NewServeMux()
+	router.HandleFunc(http.MethodPost+" "+tracesPath, r.handleExport)
+	server := &http.Server{
+		Handler:           router,
+		ReadHeaderTimeout: r.config.HandshakeTimeout,
+		ReadTimeout:       r.config.TransferTimeout,
+		WriteTimeout:      2*r.config.TransferTimeout + r.config.AppendTimeout,
+		IdleTimeout:       r.config.IdleTimeout,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(r.config.Logger.Handler(), slog.LevelWarn),
+		ConnState: func(socket net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				connections.Add(1)
+				if connectionCount.Add(1) > int64(r.config.MaxConnections) {
+					_ = socket.Close()
+				}
+			case http.StateClosed:
+				connectionCount.Add(-1)
+				connections.Done()
+			}
+		},
+	}
+	// Serve ends first, because it must not call ConnState during connections.Wait.
+	defer context.AfterFunc(ctx, func() { _ = r.config.HTTPListener.Close() })()
+	err := server.Serve(r.config.HTTPListener)
+	hasFailed := ctx.Err() == nil
+	shutdownContext, cancel := context.WithTimeout(context.Background(), r.config.ShutdownTimeout+shutdownResponseTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		_ = server.Close()
+	}
+	connections.Wait()
+	if hasFailed {
+		return fmt.Errorf("serve OTLP/HTTP: %w", err)
+	}
+	return nil
+}
+
+func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Request) {
+	contentType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
+	isJSON := contentType == jsonContentType
+	result, err := r.receiveHTTPRequest(request, contentType)
+	if err == nil {
+		writer.Header()[ArrivalHeader] = []string{result.formatArrival()}
+		writeResponse(writer, http.StatusOK, isJSON, result.encodeResponse(isJSON))
+		return
+	}
+	failure := r.recordFailure(err)
+	httpStatus := outcomeTable[failure.outcome].httpStatus
+	switch httpStatus {
+	case http.StatusServiceUnavailable:
+		writer.Header().Set("Retry-After", strconv.Itoa(int(retryDelay.Seconds())))
+	case http.StatusUnauthorized:
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	// The response goes out at once, and the rest of the body is read afterwards: many clients read no response
+	// until they have written the whole request, and would otherwise see only a reset connection.
+	controller := http.NewResponseController(writer)
+	_ = controller.EnableFullDuplex()
+	writeResponse(writer, httpStatus, isJSON, encodeMessage(failure.GRPCStatus().Proto(), isJSON))
+	if controller.Flush() != nil || !discardBody(request.Body) {
+		panic(http.ErrAbortHandler) // makes net/http close the connection, whose next request cannot be located
+	}
+}
+
+func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string) (acknowledgement, error) {
+	export, err := r.admitExport(request.Header.Get("Authorization"), request.TLS, request.Header.Get("Content-Encoding"))
+	if err != nil {
+		return acknowledgement{}, err
+	}
+	defer export.releaseMemory()
+	if export.isJSON = contentType == jsonContentType; !export.isJSON && contentType != protobufContentType {
+		return acknowledgement{}, &requestError{unsupported, fmt.Errorf(
+			"the Content-Type %.80q is not supported: use %s or %s", contentType, protobufContentType, jsonContentType)}
+	}
+	if err := export.setDeclaredSize(request.ContentLength); err != nil {
+		return acknowledgement{}, err
+	}
+	if err := export.readPayload(request.Body); err != nil {
+		return acknowledgement{}, err
+	}
+	return export.saveRequest()
+}
+
+func (e *export) readPayload(body io.Reader) error {
+	var probe [1]byte
+	for {
+		var count int
+		var readError error
+		if size := len(e.payload); size < cap(e.payload) {
+			count, readError = body.Read(e.payload[size:cap(e.payload)])
+			e.payload = e.payload[:size+count]
+		} else {
+			// The buffer grows only if there is another byte.
+			count, readError = body.Read(probe[:])
+			if err := e.appendPayload(probe[:count]); err != nil {
+				return err
+			}
+		}
+		if errors.Is(readError, io.EOF) {
+			return nil
+		} else if readError != nil {
+			return fmt.Errorf("cannot read the request body: %w", readError)
+		}
+	}
+}
+
+// discardBody reports whether it read body to its end.
+func discardBody(body io.Reader) bool {
+	buffer := bufferpool.Get(discardBufferSize)
+	defer bufferpool.Put(buffer)
+	// The struct hides the ReadFrom method of io.Discard, which has a smaller buffer.
+	size, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.LimitReader(body, maxDiscardedSize), buffer)
+	return err == nil && size < maxDiscardedSize
+}
+
+func writeResponse(writer http.ResponseWriter, httpStatus int, isJSON bool, body []byte) {
+	contentType := protobufContentType
+	if isJSON {
+		contentType = jsonContentType
+	}
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.WriteHeader(httpStatus)
+	_, _ = writer.Write(body)
+}

@@ -1,0 +1,91 @@
+package ingest
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"flowdedup/internal/otlp"
+)
+
+// retryDelay is the hint that a refusal carries.
+const retryDelay = time.Second
+
+// outcome classifies how a request ended.
+type outcome uint8
+
+const (
+	accepted outcome = iota
+	refused
+	// unconfirmed is the only failure after which the request may be saved.
+	unconfirmed
+	malformed
+	tooLarge
+	unsupported
+	unauthenticated
+	forbidden
+	// incomplete means that the payload did not arrive.
+	incomplete
+	outcomeCount
+)
+
+// outcomeTable is constant.
+var outcomeTable = [outcomeCount]struct {
+	metricLabel string
+	grpcCode    codes.Code
+	httpStatus  int
+}{
+	accepted:        {"accepted", codes.OK, http.StatusOK},
+	refused:         {"refused", codes.Unavailable, http.StatusServiceUnavailable},
+	unconfirmed:     {"unconfirmed", codes.DeadlineExceeded, http.StatusGatewayTimeout},
+	malformed:       {"malformed", codes.InvalidArgument, http.StatusBadRequest},
+	tooLarge:        {"too_large", codes.ResourceExhausted, http.StatusRequestEntityTooLarge},
+	unsupported:     {"unsupported", codes.Unimplemented, http.StatusUnsupportedMediaType},
+	unauthenticated: {"unauthenticated", codes.Unauthenticated, http.StatusUnauthorized},
+	forbidden:       {"forbidden", codes.PermissionDenied, http.StatusForbidden},
+	// Most OTLP/HTTP clients do not retry after 408.
+	incomplete: {"incomplete", codes.Unavailable, http.StatusServiceUnavailable},
+}
+
+// requestError is a failure as the client sees it.
+type requestError struct {
+	outcome outcome
+	cause   error
+}
+
+func (e *requestError) Error() string { return strings.ToValidUTF8(e.cause.Error(), "?") }
+
+// GRPCStatus is the method that status.Convert calls.
+func (e *requestError) GRPCStatus() *status.Status {
+	result := status.New(outcomeTable[e.outcome].grpcCode, e.Error())
+	if result.Code() == codes.Unavailable {
+		// WithDetails fails only for codes.OK.
+		result, _ = result.WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)})
+	}
+	return result
+}
+
+// recordFailure classifies and counts the error that ends a request. An error of no other class comes from decoding.
+func (r *Receiver) recordFailure(err error) *requestError {
+	failure, isClassified := errors.AsType[*requestError](err)
+	switch {
+	case isClassified:
+	case errors.Is(err, errMemoryBudget):
+		failure = &requestError{refused, err}
+	case errors.Is(err, otlp.ErrTooLarge):
+		failure = &requestError{tooLarge, err}
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		failure = &requestError{incomplete, err}
+	default:
+		failure = &requestError{malformed, err}
+	}
+	r.counters.requests[failure.outcome].Add(1)
+	return failure
+}

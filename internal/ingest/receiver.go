@@ -1,0 +1,120 @@
+// Package ingest receives OTLP traces over gRPC and HTTP, and acknowledges a request once an Appender has saved it.
+//
+// Both protocols run the same steps, in type export: authorize and admit from the headers alone, receive the
+// payload, decompress and scan it, and append the payload as it was received.
+//
+// Invariants:
+//   - UNAVAILABLE (503) and every client error mean that the request is not saved. Any failure of an append that
+//     may have saved it is DEADLINE_EXCEEDED (504).
+//   - Every request buffer is charged to one memory budget before it is allocated, and nothing waits for memory.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/summary"
+)
+
+// ArrivalHeader is the response header that has a request's arrival time in Unix milliseconds.
+const ArrivalHeader = "flowdedup-arrival-ms"
+
+// shutdownResponseTimeout is the time to answer the requests whose appends were cancelled by a shutdown.
+const shutdownResponseTimeout = time.Second
+
+// Appender saves requests. *stream.Service implements it.
+type Appender interface {
+	// Append does not refer to its arguments after it returns. After stream.ErrRefused or stream.ErrStaleRules the
+	// request is not saved. After any other error it may be.
+	Append(ctx context.Context, compression otlp.Compression, payload []byte, batch *summary.Batch) (model.Time, error)
+	// GetRules returns the rules for a scan that starts now.
+	GetRules() model.EpochRules
+}
+
+// Config configures a Receiver. Only Appender is required.
+type Config struct {
+	Appender Appender
+	// Run closes the listeners. A nil listener disables its protocol. For TLS, pass a tls.NewListener whose
+	// NextProtos is "h2" for gRPC and "http/1.1" for HTTP.
+	GRPCListener, HTTPListener net.Listener
+	// Authorize checks a request's Authorization header and TLS state, which is nil without TLS. An error is sent
+	// as UNAUTHENTICATED or 401, or as PERMISSION_DENIED or 403 if it has that gRPC status. It must not block.
+	Authorize func(authorization string, state *tls.ConnectionState) error
+	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must
+	// be cheap and must not block.
+	Admit func() error
+
+	// MaxInFlightBytes is the memory budget for unanswered requests. The default is 256 MiB.
+	MaxInFlightBytes int64
+	// MaxConnections bounds the connections of each listener. The default is 32,768.
+	MaxConnections int
+	// HandshakeTimeout bounds connection setup and HTTP request headers. The default is 10 s.
+	HandshakeTimeout time.Duration
+	// TransferTimeout bounds the transfer of a request or a response. The default is 30 s.
+	TransferTimeout time.Duration
+	// IdleTimeout closes a connection without requests. The default is 5 minutes.
+	IdleTimeout time.Duration
+	// AppendTimeout bounds a call of Append. The default is 20 s.
+	AppendTimeout time.Duration
+	// ShutdownTimeout is the time that requests get to finish after the context of Run ends. The default is 5 s.
+	ShutdownTimeout time.Duration
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Receiver serves OTLP/gRPC and OTLP/HTTP.
+type Receiver struct {
+	config  Config
+	scanner otlp.Scanner
+	budget  memoryBudget
+	// batches pools *summary.Batch.
+	batches  sync.Pool
+	counters counters
+	// appendContext ends when the shutdown timeout has passed.
+	appendContext context.Context
+	cancelAppends context.CancelFunc
+}
+
+// New returns a Receiver. It accepts connections once Run is called.
+func New(config Config) *Receiver {
+	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, 256<<20)
+	config.MaxConnections = cmp.Or(config.MaxConnections, 32768)
+	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 10*time.Second)
+	config.TransferTimeout = cmp.Or(config.TransferTimeout, 30*time.Second)
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, 5*time.Minute)
+	config.AppendTimeout = cmp.Or(config.AppendTimeout, 20*time.Second)
+	config.ShutdownTimeout = cmp.Or(config.ShutdownTimeout, 5*time.Second)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
+	receiver.batches.New = func() any { return new(summary.Batch) }
+	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
+	receiver.registerMetrics()
+	return receiver
+}
+
+// Run serves both listeners until ctx ends. It then finishes the requests in progress, for at most ShutdownTimeout,
+// so stop the Appender only after it returns.
+func (r *Receiver) Run(ctx context.Context) error {
+	servers, ctx := errgroup.WithContext(ctx)
+	if r.config.GRPCListener != nil {
+		servers.Go(func() error { return r.serveGRPC(ctx) })
+	}
+	if r.config.HTTPListener != nil {
+		servers.Go(func() error { return r.serveHTTP(ctx) })
+	}
+	<-ctx.Done()
+	defer r.cancelAppends()
+	defer time.AfterFunc(r.config.ShutdownTimeout, r.cancelAppends).Stop()
+	return servers.Wait()
+}
