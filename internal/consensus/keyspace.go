@@ -95,10 +95,13 @@ type Batch struct {
 func (b *Batch) GetIndex() uint64 { return b.index }
 
 // Set stores value under key.
-func (b *Batch) Set(key, value []byte) {
-	operation := b.writes.SetDeferred(len(b.prefix)+len(key), len(value))
+func (b *Batch) Set(key, value []byte) { b.setParts(key, nil, value) }
+
+// setParts stores the concatenation of header and body under key.
+func (b *Batch) setParts(key, header, body []byte) {
+	operation := b.writes.SetDeferred(len(b.prefix)+len(key), len(header)+len(body))
 	copy(operation.Key[copy(operation.Key, b.prefix):], key)
-	copy(operation.Value, value)
+	copy(operation.Value[copy(operation.Value, header):], body)
 	b.err = errors.Join(b.err, operation.Finish())
 }
 

@@ -1,10 +1,13 @@
-// Package consensus runs a node's Raft groups on one Pebble store.
 package consensus
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -12,6 +15,16 @@ import (
 	"flowdedup/internal/model"
 	"flowdedup/internal/transport"
 )
+
+const (
+	// tickInterval is also the heartbeat interval.
+	tickInterval   = 200 * time.Millisecond
+	eventQueueSize = 256
+	// failedShutdownTimeout bounds the wait for goroutines that a failed Pebble store may never release.
+	failedShutdownTimeout = 5 * time.Second
+)
+
+var errStopped = errors.New("consensus service has stopped")
 
 // Config configures a Service.
 type Config struct {
@@ -27,59 +40,224 @@ type Config struct {
 }
 
 // Service hosts the replicas of one node.
-type Service struct{}
+type Service struct {
+	config  Config
+	metrics metrics
+	store   *store
+	writes  *workQueue[logWrite]
+	events  chan func()
+	// groupsChanged signals a call of OpenGroup or SetPlacement.
+	groupsChanged chan struct{}
+	// snapshotSlots limits the concurrent outgoing snapshots.
+	snapshotSlots chan struct{}
 
-// New opens the store if one exists and registers the peer methods.
-func New(config Config) (*Service, error) { return nil, errors.ErrUnsupported }
+	// lifetime ends when the event loop has stopped.
+	lifetime context.Context
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
 
-// Run drives the replicas until ctx ends or the disk fails.
-func (s *Service) Run(ctx context.Context) error { return errors.ErrUnsupported }
+	mutex sync.Mutex
+	// groups is append-only.
+	groups []*Group
+	// placements holds the declared placements that the event loop has not adopted yet.
+	placements map[GroupID]Placement
+
+	// The event loop owns the remaining fields.
+	startedGroups map[GroupID]*Group
+	// storedRecords holds the records found on disk, until their groups start.
+	storedRecords map[GroupID]replicaRecord
+	peers         map[model.NodeID]*peerState
+	// stagedOutboxes lists the outboxes that received messages in this iteration of the event loop.
+	stagedOutboxes []*outbox
+}
+
+// New opens the store if one exists and registers the peer methods. Run closes the store.
+func New(config Config) (*Service, error) {
+	s := &Service{
+		config:        config,
+		metrics:       newMetrics(config.Metrics),
+		events:        make(chan func(), eventQueueSize),
+		groupsChanged: make(chan struct{}, 1),
+		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
+		placements:    map[GroupID]Placement{},
+		startedGroups: map[GroupID]*Group{},
+		peers:         map[model.NodeID]*peerState{},
+	}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.store = &store{
+		disk: config.Host.Disk, directory: config.Directory, logger: config.Logger, failed: make(chan struct{}, 1),
+	}
+	s.writes = newWorkQueue(&s.workers, s.commitWrites)
+	var err error
+	if s.storedRecords, err = s.store.openExisting(); err != nil {
+		return nil, fmt.Errorf("open Raft store in %s: %w", config.Directory, err)
+	}
+	controlMethod.Handle(config.Transport, s.handleDelivery)
+	bulkMethod.Handle(config.Transport, s.handleDelivery)
+	probeMethod.Handle(config.Transport, s.handleProbe)
+	forceMethod.Handle(config.Transport, s.handleForce)
+	statusMethod.Handle(config.Transport, s.handleStatus)
+	return s, nil
+}
+
+// Run drives the replicas until ctx ends, which returns nil, or until the disk fails.
+func (s *Service) Run(ctx context.Context) error {
+	s.runEventLoop(ctx)
+	for _, group := range s.listGroups() {
+		group.stopReplica()
+	}
+	s.stop()
+	closed := make(chan error, 1)
+	go func() {
+		s.workers.Wait()
+		closed <- s.store.close()
+	}()
+	for {
+		select {
+		case err := <-closed:
+			return errors.Join(s.store.getFailure(), err)
+		case <-time.After(failedShutdownTimeout):
+			if err := s.store.getFailure(); err != nil {
+				return err
+			}
+		}
+	}
+}
 
 // GetStoredBytes returns the disk usage of the store.
-func (s *Service) GetStoredBytes() int64 { return 0 }
+func (s *Service) GetStoredBytes() int64 { return s.store.storedBytes.Load() }
 
 // OpenGroup returns this node's handle of a group. Every node calls it once per group, before or
 // during Run, whether or not it holds a replica. A replica found on disk starts without a placement.
-func (s *Service) OpenGroup(id GroupID, machine StateMachine) *Group { return nil }
-
-// ForceReconfiguration lets a group continue without the lost nodes. It runs on any node and is
-// idempotent. If the other voters still form a quorum it does nothing and returns false.
-// addresses must include at least one surviving replica.
-func (s *Service) ForceReconfiguration(
-	ctx context.Context, id GroupID, addresses []string, lost []model.NodeID,
-) (isForced bool, err error) {
-	return false, errors.ErrUnsupported
+func (s *Service) OpenGroup(id GroupID, machine StateMachine) *Group {
+	group := newGroup(s, id, machine)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.groups = append(s.groups, group)
+	sendSignal(s.groupsChanged)
+	return group
 }
 
-// FetchStatuses returns the status of every replica on the node at address. It needs no quorum.
-func (s *Service) FetchStatuses(ctx context.Context, address string) ([]GroupStatus, error) {
-	return nil, errors.ErrUnsupported
+// SetPlacement declares where a group's replicas belong. It is cheap, does not block, and may be called
+// before OpenGroup and from a StateMachine. The caller must not modify the slices afterwards.
+func (s *Service) SetPlacement(id GroupID, placement Placement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.placements[id] = placement
+	sendSignal(s.groupsChanged)
 }
 
-// Group is one node's handle of a Raft group.
-type Group struct{}
+func (s *Service) takePlacement(id GroupID) (placement Placement, isDeclared bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	placement, isDeclared = s.placements[id]
+	delete(s.placements, id)
+	return placement, isDeclared
+}
 
-// SetPlacement declares where the replicas belong. It is cheap, does not block, and may be called
-// from the StateMachine.
-func (g *Group) SetPlacement(placement Placement) {}
+func (s *Service) listGroups() []*Group {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.groups
+}
 
-// Propose replicates command and returns the result of applying it. The caller must not modify
-// command afterwards. After an error other than ErrNotLeader the command may still be applied.
-func (g *Group) Propose(ctx context.Context, command []byte) (any, error) { return nil, ErrNotLeader }
+// sendSignal fills signal, a channel of capacity 1, without blocking.
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
 
-// WaitForReadBarrier returns on the leader once every command that was committed before the call is applied.
-func (g *Group) WaitForReadBarrier(ctx context.Context) error { return ErrNotLeader }
+func (s *Service) runEventLoop(ctx context.Context) {
+	defer s.recoverLogReadFailure()
+	// The random phase keeps nodes that start together from campaigning at the same instant.
+	timer := time.NewTimer(rand.N(tickInterval))
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.store.failed:
+			if s.store.getFailure() != nil {
+				return
+			}
+		case <-s.groupsChanged:
+			s.refreshGroups()
+		case <-timer.C:
+			timer.Reset(tickInterval)
+			s.visitReplicas((*replica).tick)
+		case event := <-s.events:
+			event()
+			for range len(s.events) {
+				(<-s.events)()
+			}
+		}
+		s.visitReplicas((*replica).processReady)
+		s.flushMessages()
+	}
+}
 
-// Read is WaitForReadBarrier followed by ReadLocal, so it is linearizable.
-func (g *Group) Read(ctx context.Context, read func(*Reader) error) error { return ErrNotLeader }
+func (s *Service) recoverLogReadFailure() {
+	switch value := recover().(type) {
+	case nil:
+	case logReadFailure:
+		_ = s.store.fail(value.err)
+	default:
+		panic(value)
+	}
+}
 
-// ReadLocal calls read with a snapshot of the applied state, which may be stale. Without a replica
-// it returns ErrNotLeader.
-func (g *Group) ReadLocal(read func(*Reader) error) error { return ErrNotLeader }
+func (s *Service) visitReplicas(visit func(*replica)) {
+	for _, group := range s.listGroups() {
+		if group.replica != nil {
+			visit(group.replica)
+		}
+	}
+}
 
-// RunWhileLeader calls lead each time this node has become leader and applied all entries of earlier
-// terms, with a context that ends with that leadership. It returns after ctx ends and lead has returned.
-func (g *Group) RunWhileLeader(ctx context.Context, lead func(context.Context)) {}
+// refreshGroups starts the newly opened groups and adopts new placements.
+func (s *Service) refreshGroups() {
+	for _, group := range s.listGroups() {
+		if s.startedGroups[group.id] == nil {
+			s.startedGroups[group.id] = group
+			if record, isStored := s.storedRecords[group.id]; isStored {
+				delete(s.storedRecords, group.id)
+				group.restart(record, nil)
+			}
+		}
+		group.adoptPlacement()
+	}
+}
 
-// GetStatus returns this node's view of the group. It is cheap.
-func (g *Group) GetStatus() GroupStatus { return GroupStatus{} }
+// postEvent schedules event on the event loop. It is dropped if the service has stopped.
+func (s *Service) postEvent(event func()) {
+	select {
+	case s.events <- event:
+	case <-s.lifetime.Done():
+	}
+}
+
+// callEventLoop runs start on the event loop and waits until any goroutine calls reply, which must
+// happen at most once.
+func callEventLoop[Result any](ctx context.Context, s *Service, start func(reply func(Result, error))) (Result, error) {
+	var result, zero Result
+	replied := make(chan error, 1)
+	event := func() {
+		start(func(value Result, err error) {
+			result = value
+			replied <- err
+		})
+	}
+	for events := s.events; ; events = nil {
+		select {
+		case events <- event:
+		case err := <-replied:
+			return result, err
+		case <-ctx.Done():
+			return zero, ctx.Err()
+		case <-s.lifetime.Done():
+			return zero, errStopped
+		}
+	}
+}

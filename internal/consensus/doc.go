@@ -1,0 +1,22 @@
+// Package consensus runs a node's Raft groups (go.etcd.io/raft/v3) on one lazily opened Pebble store.
+//
+// # Concurrency
+//
+// One event loop owns every replica and never waits for a disk write or for the network. One queue
+// writes the logs of all groups with a shared fsync, one queue per group calls its StateMachine, and
+// one queue per peer and lane coalesces messages. Queues report back by posting events to the loop.
+//
+// # Invariants
+//
+//  1. A replica's disk may be old or empty at any start, so it processes no Raft message until it
+//     has probed every other member (validate.go). It then adopts the highest term, does not vote
+//     in that term, and supports no candidate, itself included, whose log ends before the most
+//     advanced voter's.
+//  2. A probe fences the prober's earlier processes: their messages are rejected afterwards.
+//  3. A leader replaces a replica that has lost acknowledged entries with a learner under a new ID.
+//  4. Replica IDs and membership versions only increase. A replica deletes its data only on evidence
+//     of a committed membership that excludes it.
+//  5. A snapshot is written beside the current state and installed by one atomic batch.
+//
+// docs/formats/raft-store.md describes the keys and messages.
+package consensus

@@ -1,0 +1,63 @@
+package consensus
+
+import "math/rand/v2"
+
+const (
+	// electionTicks is the minimum election timeout. The timeout is random and less than twice as long.
+	electionTicks = 6
+	// maxElectionBackoff limits the multiplier of the timeout after elections without a winner.
+	maxElectionBackoff = 4
+)
+
+// electionTimer replaces the Raft library's timer, which cannot be suspended while a replica is
+// behind and draws its timeouts from crypto/rand, so that a simulation seed would not reproduce them.
+type electionTimer struct {
+	elapsedTicks int
+	timeoutTicks int
+	term         uint64
+	// leaderlessTerms counts the term changes since the last contact with a leader.
+	leaderlessTerms int
+	// startupTicks is the remaining time in which the preferred leader campaigns without a timeout.
+	startupTicks int
+}
+
+func (t *electionTimer) reset() {
+	backoff := min(max(t.leaderlessTerms, 1), maxElectionBackoff)
+	t.elapsedTicks, t.timeoutTicks = 0, backoff*(electionTicks+rand.N(electionTicks-1))
+}
+
+func (t *electionTimer) recordLeaderContact(term uint64) {
+	*t = electionTimer{term: term}
+	t.reset()
+}
+
+// tickElection advances the timer of a replica that is not the leader.
+func (r *replica) tickElection() {
+	timer, record := &r.election, &r.group.record
+	if timer.term != record.Term {
+		timer.term, timer.startupTicks = record.Term, 0
+		timer.leaderlessTerms++
+		timer.reset()
+	}
+	if r.leaderID == 0 && r.pendingWriteCount > 0 {
+		return // The election in progress is waiting for this replica's disk.
+	}
+	timer.elapsedTicks++
+	timer.startupTicks--
+	// ForgetLeader and Campaign return no errors.
+	if timer.elapsedTicks >= electionTicks-1 {
+		_ = r.node.ForgetLeader() // Allows votes for a replica whose ticks come slightly earlier.
+	}
+	if timer.elapsedTicks >= timer.timeoutTicks || (timer.startupTicks > 0 && r.isPreferredLeader()) {
+		timer.reset()
+		if r.hasReachedVoteFloor() && !r.isStalled {
+			_ = r.node.Campaign()
+		}
+	}
+}
+
+func (r *replica) isPreferredLeader() bool {
+	desired := r.group.placement.Desired
+	return len(r.group.record.Membership.Members) == 1 ||
+		(len(desired) > 0 && desired[0].Node == r.service.config.Process.Node)
+}

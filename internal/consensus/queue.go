@@ -1,0 +1,54 @@
+package consensus
+
+import (
+	"sync"
+	"time"
+)
+
+// workQueue passes items, in order and in batches, to a goroutine that exists only while the queue
+// is not empty. Producers bound its size.
+type workQueue[Item any] struct {
+	workers *sync.WaitGroup
+	process func([]Item)
+
+	mutex sync.Mutex
+	items []Item
+	// batchStart is zero while no goroutine runs.
+	batchStart time.Time
+}
+
+func newWorkQueue[Item any](workers *sync.WaitGroup, process func([]Item)) *workQueue[Item] {
+	return &workQueue[Item]{workers: workers, process: process}
+}
+
+func (q *workQueue[Item]) push(items ...Item) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.items = append(q.items, items...)
+	if q.batchStart.IsZero() {
+		q.batchStart = time.Now()
+		q.workers.Go(func() {
+			for batch := q.takeBatch(); len(batch) > 0; batch = q.takeBatch() {
+				q.process(batch)
+			}
+		})
+	}
+}
+
+func (q *workQueue[Item]) takeBatch() []Item {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch := q.items
+	q.items, q.batchStart = nil, time.Time{}
+	if len(batch) > 0 {
+		q.batchStart = time.Now()
+	}
+	return batch
+}
+
+// isStalled reports whether the current batch has taken longer than timeout.
+func (q *workQueue[Item]) isStalled(timeout time.Duration) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return !q.batchStart.IsZero() && time.Since(q.batchStart) > timeout
+}

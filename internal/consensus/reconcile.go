@@ -1,0 +1,177 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// maxLagTicks is how far a follower may be behind the commit index and still count as current.
+	maxLagTicks = 5
+	// A follower must be current for transferDelayTicks before it receives leadership, and for
+	// unreliableTransferDelayTicks if it has been inactive or has failed a transfer during this term.
+	transferDelayTicks           = 5
+	unreliableTransferDelayTicks = 50
+)
+
+// follower is the leader's view of a member, which may be the leader itself.
+type follower struct {
+	matchIndex  uint64
+	hasAnswered bool
+	silentTicks int
+	// currentTicks counts the consecutive ticks at which the member was active and not behind.
+	currentTicks int
+	isUnreliable bool
+	// isRolledBack is true if the member has lost entries that it acknowledged in this term.
+	isRolledBack bool
+}
+
+func (l *leadership) getFollower(id uint64) *follower {
+	if l.followers[id] == nil {
+		l.followers[id] = &follower{}
+	}
+	return l.followers[id]
+}
+
+func (l *leadership) recordResponse(id uint64) {
+	state := l.getFollower(id)
+	state.hasAnswered, state.silentTicks = true, 0
+}
+
+func (l *leadership) isActive(candidate member) bool {
+	state := l.getFollower(candidate.ID)
+	return candidate.ID == l.replica.id || (state.hasAnswered && state.silentTicks < electionTicks && !state.isRolledBack)
+}
+
+func (l *leadership) hasInactiveMember() bool {
+	return slices.ContainsFunc(l.replica.group.record.Membership.Members, func(m member) bool { return !l.isActive(m) })
+}
+
+// isEntryNeeded reports whether an active member lacks the entry at index.
+func (l *leadership) isEntryNeeded(index uint64) bool {
+	return slices.ContainsFunc(l.replica.group.record.Membership.Members, func(m member) bool {
+		return l.isActive(m) && l.getFollower(m.ID).matchIndex < index
+	})
+}
+
+func (l *leadership) isDesired(candidate member) bool {
+	desired := l.replica.group.placement.Desired
+	return len(desired) == 0 || slices.ContainsFunc(desired, func(peer Peer) bool { return peer.Node == candidate.Node })
+}
+
+// tick takes at most one step toward the desired placement.
+func (l *leadership) tick() {
+	r := l.replica
+	l.updateFollowers()
+	if r.appliedIndex < l.membershipIndex || r.node.BasicStatus().LeadTransferee != 0 {
+		return
+	}
+	if next, reason := l.planMembership(); reason != "" {
+		if l.proposeEntries(next.encodeEntry()) {
+			l.membershipIndex = r.log.getLastPosition().Index + 1
+			r.logger.Info("changing Raft membership", "change", reason, "version", next.Version)
+		}
+	} else if id := l.selectTransferee(); id != 0 {
+		state := l.getFollower(id)
+		state.currentTicks, state.isUnreliable = 0, true
+		r.node.TransferLeader(id)
+	}
+}
+
+func (l *leadership) updateFollowers() {
+	r, record := l.replica, &l.replica.group.record
+	maps.DeleteFunc(l.followers, func(id uint64, _ *follower) bool { return !record.Membership.hasMember(id) })
+	requiredIndex := max(l.recentCommits[0], l.firstIndex)
+	copy(l.recentCommits[:], l.recentCommits[1:])
+	l.recentCommits[maxLagTicks-1] = record.Commit
+	r.replicatedIndex = record.Commit
+	l.recordResponse(r.id)
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
+		state := l.getFollower(id)
+		state.matchIndex = progress.Match
+		state.silentTicks++
+		state.currentTicks++
+		state.isUnreliable = state.isUnreliable || state.silentTicks >= electionTicks
+		if !l.isActive(record.Membership.getMember(id)) || progress.Match < requiredIndex {
+			state.currentTicks = 0
+		}
+	})
+}
+
+// planMembership returns the next membership and a description of the change, which is empty if
+// there is none. Each change adds or removes at most one voter.
+func (l *leadership) planMembership() (next membership, description string) {
+	current := l.replica.group.record.Membership
+	for _, m := range current.Members {
+		state := l.getFollower(m.ID)
+		switch {
+		case !m.isVoter() && !l.isDesired(m):
+			return current.removeNode(m.Node), "remove learner on " + string(m.Node)
+		case state.isRolledBack && (!m.isVoter() || (len(current.listVoters()) > 2 && l.canRemove(m))):
+			return current.addLearner(m.Peer, l.term), "replace outdated replica on " + string(m.Node)
+		case !m.isVoter() && m.LearnerTerm != l.term:
+			// Elections ignore a learner's log, so it may hold entries that every voter has lost.
+			return current.addLearner(m.Peer, l.term), "replace learner on " + string(m.Node)
+		case !m.isVoter() && state.currentTicks > 0:
+			return current.setMember(member{ID: m.ID, Peer: m.Peer}), "promote learner on " + string(m.Node)
+		}
+	}
+	if surplus := l.selectSurplusVoter(); surplus.ID != 0 {
+		return current.removeNode(surplus.Node), "remove voter on " + string(surplus.Node)
+	}
+	for _, peer := range l.replica.group.placement.Desired {
+		if current.getMemberOnNode(peer.Node).ID == 0 {
+			return current.addLearner(peer, l.term), "add learner on " + string(peer.Node)
+		}
+	}
+	return current, ""
+}
+
+// canRemove reports whether the other voters have an active quorum.
+func (l *leadership) canRemove(voter member) bool {
+	return l.replica.group.record.Membership.removeNode(voter.Node).hasQuorum(l.isActive)
+}
+
+// selectSurplusVoter returns an undesired voter that is already replaced, preferably an inactive one.
+// The leader is never selected: it transfers leadership first.
+func (l *leadership) selectSurplusVoter() (surplus member) {
+	voters := l.replica.group.record.Membership.listVoters()
+	if len(voters) <= len(l.replica.group.placement.Desired) {
+		return surplus
+	}
+	for _, voter := range voters {
+		if voter.ID != l.replica.id && !l.isDesired(voter) && l.canRemove(voter) && (surplus.ID == 0 || !l.isActive(voter)) {
+			surplus = voter
+		}
+	}
+	return surplus
+}
+
+// selectTransferee returns the ID of the preferred leader if it is ready for leadership, or zero.
+// A leader on an undesired node accepts any desired node.
+func (l *leadership) selectTransferee() uint64 {
+	current, candidates := l.replica.group.record.Membership, l.replica.group.placement.Desired
+	// A new leader would restart the snapshot of an active learner.
+	if slices.ContainsFunc(current.Members, func(m member) bool { return !m.isVoter() && l.isActive(m) }) {
+		return 0
+	}
+	if l.isDesired(current.getMember(l.replica.id)) {
+		candidates = candidates[:min(len(candidates), 1)]
+	}
+	for _, peer := range candidates {
+		candidate := current.getMemberOnNode(peer.Node)
+		if candidate.ID == 0 || candidate.ID == l.replica.id || !candidate.isVoter() {
+			continue
+		}
+		state := l.getFollower(candidate.ID)
+		if state.currentTicks >= unreliableTransferDelayTicks ||
+			(state.currentTicks >= transferDelayTicks && !state.isUnreliable) {
+			return candidate.ID
+		}
+	}
+	return 0
+}

@@ -1,0 +1,100 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+
+	"flowdedup/internal/transport"
+)
+
+var statusMethod = transport.Method[transport.Empty, []GroupStatus]{Name: "consensus.v1.Status"}
+
+// GetStatus returns this node's view of the group. It is cheap.
+func (g *Group) GetStatus() GroupStatus {
+	status := *g.status.Load()
+	if status.HasReplica {
+		status.AppliedIndex = g.appliedIndex.Load()
+	}
+	return status
+}
+
+// FetchStatuses returns the status of every replica on the node at address. It needs no quorum.
+func (s *Service) FetchStatuses(ctx context.Context, address string) ([]GroupStatus, error) {
+	statuses, err := statusMethod.Call(ctx, s.config.Transport, address, &transport.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return *statuses, nil
+}
+
+func (s *Service) handleStatus(context.Context, *transport.Empty) (*[]GroupStatus, error) {
+	return new(s.ListStatuses()), nil
+}
+
+// ListStatuses returns the status of every replica on this node. It is cheap.
+func (s *Service) ListStatuses() (statuses []GroupStatus) {
+	for _, group := range s.listGroups() {
+		if status := group.GetStatus(); status.HasReplica {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+func (r *replica) publishStatus() {
+	record, leader := &r.group.record, r.leadership
+	status := &GroupStatus{
+		Group: r.group.id, HasReplica: true, Term: record.Term, WaitingFor: r.describeWait(),
+		IsLeader: leader != nil && leader.isAnnounced,
+		Replicas: make([]ReplicaStatus, len(record.Membership.Members)),
+	}
+	status.IsSettled = status.IsLeader && status.WaitingFor == ""
+	if r.leaderID != 0 {
+		status.Leader = r.getPeer(r.leaderID).node
+	}
+	for index, m := range record.Membership.Members {
+		m.Address = r.getPeer(m.ID).address
+		isActive := leader != nil && leader.isActive(m)
+		status.Replicas[index] = ReplicaStatus{Peer: m.Peer, IsLearner: !m.isVoter(), IsActive: isActive}
+	}
+	r.group.status.Store(status)
+}
+
+func (r *replica) describeWait() string {
+	switch {
+	case r.isStalled:
+		return "a stalled disk operation"
+	case r.log == nil:
+		return "the replica to load"
+	case r.node == nil:
+		return "validation of the restarted replica" + r.validation.obstacle
+	case r.leadership != nil:
+		return r.leadership.describeWait()
+	case !r.hasReachedVoteFloor():
+		return fmt.Sprintf("log entries that node %s holds", r.validation.voteFloorNode)
+	case r.leaderID == 0:
+		return "the election of a leader by a majority of the voters"
+	}
+	return ""
+}
+
+func (l *leadership) describeWait() string {
+	current := l.replica.group.record.Membership
+	for _, peer := range l.replica.group.placement.Desired {
+		if current.getMemberOnNode(peer.Node).ID == 0 {
+			return fmt.Sprintf("the addition of a replica on node %s", peer.Node)
+		}
+	}
+	for _, m := range current.Members {
+		if l.isDesired(m) && !l.isActive(m) {
+			return fmt.Sprintf("a response from node %s", m.Node)
+		}
+		if !m.isVoter() || (l.isActive(m) && l.getFollower(m.ID).matchIndex < l.firstIndex) {
+			return fmt.Sprintf("replication to node %s", m.Node)
+		}
+	}
+	if undesired := findFirst(current.Members, func(m member) bool { return !l.isDesired(m) }); undesired.ID != 0 {
+		return fmt.Sprintf("the removal of the replica on node %s", undesired.Node)
+	}
+	return ""
+}

@@ -1,0 +1,243 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Names within Config.Directory.
+const (
+	databaseName = "pebble"
+	// corruptionMarkerName is a file that makes the next start quarantine the database.
+	corruptionMarkerName = "CORRUPT"
+	quarantinePrefix     = "quarantine-"
+)
+
+const (
+	memTableSize = 8 << 20
+	// blockCacheSize includes the memtables.
+	blockCacheSize = 64 << 20
+	// backgroundRetryDelay slows Pebble's immediate retries of a failed flush or compaction.
+	backgroundRetryDelay = 20 * time.Millisecond
+	usageRefreshInterval = 5 * time.Second
+)
+
+// store is the node's Pebble database. Its first error is permanent and stops the service.
+type store struct {
+	disk      vfs.FS
+	directory string
+	logger    *slog.Logger
+	// failed signals that failure may be set.
+	failed chan struct{}
+
+	// database is set before the first write, which precedes all other uses.
+	database *pebble.DB
+	// hasQuarantine is true if directory holds a corrupt database.
+	hasQuarantine bool
+	failure       atomic.Pointer[error]
+	storedBytes   atomic.Int64
+	usageReadAt   time.Time
+
+	// commitMutex keeps writers out of Pebble after it has panicked with its locks held.
+	commitMutex sync.Mutex
+	hasPanicked bool
+
+	readerMutex sync.Mutex
+	isClosed    bool
+	readers     sync.WaitGroup
+}
+
+func (s *store) getPath(name string) string { return s.disk.PathJoin(s.directory, name) }
+
+// openExisting returns the records of the database, if one exists. A corrupt database is renamed
+// and never deleted, and the node continues as with an empty disk.
+func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
+	names, err := s.disk.List(s.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	s.hasQuarantine = slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, quarantinePrefix)
+	})
+	if !slices.Contains(names, databaseName) {
+		return nil, nil
+	}
+	if _, err := s.disk.Stat(s.getMarkerPath()); err == nil {
+		return nil, s.quarantineDatabase(names, errors.New("the previous run detected corruption"))
+	}
+	var records map[GroupID]replicaRecord
+	if err = s.openDatabase(); err == nil {
+		if records, err = readRecords(s.database); err != nil {
+			err = errors.Join(err, s.database.Close())
+		}
+	}
+	if isCorruption(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, s.quarantineDatabase(names, err)
+	}
+	return records, err
+}
+
+func isCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrCorruption)
+}
+
+func (s *store) getMarkerPath() string {
+	return s.disk.PathJoin(s.directory, databaseName, corruptionMarkerName)
+}
+
+func (s *store) quarantineDatabase(existingNames []string, cause error) error {
+	name := quarantinePrefix + "1"
+	for number := 2; slices.Contains(existingNames, name); number++ {
+		name = fmt.Sprint(quarantinePrefix, number)
+	}
+	s.logger.Error("Raft store is corrupt; its replicas will be copied from other nodes",
+		"moved_to", s.getPath(name), "error", cause)
+	s.database, s.hasQuarantine = nil, true
+	s.failure.Store(nil)
+	if err := s.disk.Rename(s.getPath(databaseName), s.getPath(name)); err != nil {
+		return err
+	}
+	return syncAndClose(s.disk.OpenDir(s.directory))
+}
+
+func syncAndClose(file vfs.File, openError error) error {
+	if openError != nil {
+		return openError
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (s *store) openDatabase() (err error) {
+	options := &pebble.Options{
+		FS:                          s.disk,
+		Logger:                      pebbleLogger{raftLogger{s.logger}, s},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   blockCacheSize,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: 6,
+		L0StopWritesThreshold:       100,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.fail(errors.Join(pebble.ErrCorruption, info.Details)) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					s.fail(err)
+					time.Sleep(backgroundRetryDelay)
+				}
+			},
+		},
+	}
+	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	options.Experimental.FileCacheShards = 2
+	// Large values, log entries among them, go to blob files, which compactions do not rewrite.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 64,
+			RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25,
+		}
+	}
+	defer s.recoverWriteFailure(&err)
+	s.database, err = pebble.Open(s.getPath(databaseName), options)
+	return err
+}
+
+// recoverWriteFailure converts the panic with which Pebble reports a failed write into *err.
+func (s *store) recoverWriteFailure(err *error) {
+	if value := recover(); value != nil {
+		s.hasPanicked = true
+		*err = s.fail(fmt.Errorf("pebble: %v", value))
+	}
+}
+
+// fail records cause unless it is nil, and returns the store's first failure.
+func (s *store) fail(cause error) error {
+	if cause != nil && s.failure.CompareAndSwap(nil, new(fmt.Errorf("raft store in %s: %w", s.directory, cause))) {
+		if isCorruption(cause) {
+			// Without the marker the next run detects the corruption again, so an error here is harmless.
+			_ = syncAndClose(s.disk.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified))
+			_ = syncAndClose(s.disk.OpenDir(s.getPath(databaseName)))
+		}
+		sendSignal(s.failed)
+	}
+	return s.getFailure()
+}
+
+func (s *store) getFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// commitBatch applies and releases batch. Batches become durable in the order of their commits.
+func (s *store) commitBatch(batch *Batch, options *pebble.WriteOptions) error {
+	err := s.fail(batch.err)
+	if err == nil {
+		err = s.startCommit(batch.writes, options)
+	}
+	if err == nil && options.Sync {
+		err = s.fail(batch.writes.SyncWait())
+	}
+	if err != nil {
+		return err
+	}
+	return s.fail(batch.writes.Close())
+}
+
+func (s *store) startCommit(writes *pebble.Batch, options *pebble.WriteOptions) (err error) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	defer s.recoverWriteFailure(&err)
+	if options.Sync {
+		return s.fail(s.database.ApplyNoSyncWait(writes, options))
+	}
+	return s.fail(s.database.Apply(writes, options))
+}
+
+// refreshUsage updates storedBytes. Only the log writer calls it.
+func (s *store) refreshUsage() {
+	if time.Since(s.usageReadAt) >= usageRefreshInterval {
+		s.usageReadAt = time.Now()
+		s.storedBytes.Store(int64(s.database.Metrics().DiskSpaceUsage()))
+	}
+}
+
+// readSnapshot calls read with a consistent view of the database, which stays open meanwhile.
+func (s *store) readSnapshot(read func(pebble.Reader) error) error {
+	s.readerMutex.Lock()
+	if s.isClosed {
+		s.readerMutex.Unlock()
+		return errStopped
+	}
+	s.readers.Add(1)
+	s.readerMutex.Unlock()
+	defer s.readers.Done()
+	snapshot := s.database.NewSnapshot()
+	defer func() { _ = s.fail(snapshot.Close()) }()
+	return read(snapshot)
+}
+
+func (s *store) close() error {
+	s.readerMutex.Lock()
+	s.isClosed = true
+	s.readerMutex.Unlock()
+	s.readers.Wait()
+	if s.database == nil || s.hasPanicked {
+		return nil
+	}
+	return s.database.Close()
+}

@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"flowdedup/internal/codec"
+)
+
+// logWrite is an item of the node's ordered queue of writes. Either function may be nil.
+type logWrite struct {
+	write func(*Batch)
+	// onDurable runs on the event loop once this and all earlier writes that have one are synced.
+	onDurable func()
+}
+
+// commitWrites commits the writes of all groups as one batch, with at most one fsync.
+func (s *Service) commitWrites(writes []logWrite) {
+	if s.lifetime.Err() != nil || s.store.getFailure() != nil {
+		return
+	}
+	if s.store.database == nil && s.store.fail(s.store.openDatabase()) != nil {
+		return
+	}
+	batch, options := &Batch{writes: s.store.database.NewBatch()}, pebble.NoSync
+	for _, item := range writes {
+		if item.write != nil {
+			item.write(batch)
+			if item.onDurable != nil {
+				options = pebble.Sync
+			}
+		}
+	}
+	start := time.Now()
+	if s.store.commitBatch(batch, options) != nil {
+		return
+	}
+	if options.Sync {
+		s.metrics.syncSeconds.Observe(time.Since(start).Seconds())
+	}
+	s.postEvent(func() {
+		for _, item := range writes {
+			if item.onDurable != nil {
+				item.onDurable()
+			}
+		}
+	})
+	s.store.refreshUsage()
+}
+
+// writeRecord queues an atomic write of the group's current record and of the optional write.
+func (g *Group) writeRecord(write func(*Batch), onDurable func()) {
+	record := g.record
+	record.FormatVersion = formatVersion
+	g.service.writes.push(logWrite{onDurable: onDurable, write: func(batch *Batch) {
+		if write != nil {
+			write(batch)
+		}
+		batch.Set(makeGroupKey(recordKeyTag, g.id), codec.Encode(record))
+	}})
+}
