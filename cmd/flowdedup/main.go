@@ -12,6 +12,7 @@ import (
 
 // commandLine lists the commands. Each has a file of its own and a method Run(context.Context) error.
 type commandLine struct {
+	Gen     genCommand     `cmd:"" help:"Send synthetic load, and optionally verify the promises."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

@@ -71,6 +71,8 @@ type Config struct {
 	TLS *tls.Config `kong:"-"`
 	// Token is sent as a bearer token if it is not empty.
 	Token string `kong:"-"`
+	// APIToken replaces Token in the requests of package verify.
+	APIToken string `kong:"-"`
 	// Dial replaces the TCP dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error) `kong:"-"`
 	// Sender replaces the OTLP client.

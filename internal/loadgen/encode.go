@@ -21,7 +21,7 @@ type encoder struct {
 // and scopes that they have in requests.
 func (w *Workload) EncodeTrace(trace TraceNumber) []byte {
 	e := encoder{workload: w}
-	flowIndex := w.selectFlow(trace)
+	flowIndex := w.GetFlow(trace)
 	for _, visit := range w.catalog.flows[flowIndex].visits {
 		e.appendFragment(Fragment{Trace: trace, Flow: flowIndex, visit: visit})
 		e.finishResource(visit.service, w.selectHost(w.getTraceKey(trace), visit))

@@ -35,6 +35,7 @@ type History struct {
 	arrivals      []int32           // by Request.Sequence: milliseconds after the first clock sample
 	otherAttempts map[int][]attempt // by Request.Sequence: deliveries that are not in arrivals
 	clockSamples  []attempt         // acknowledged attempts that do not overlap, in order
+	maxArrivalMs  int64
 }
 
 // addRequest extends the history by the request with the next sequence number.
@@ -48,6 +49,7 @@ func (h *History) addAttempt(sequence int, added attempt) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if added.arrivalMs != 0 {
+		h.maxArrivalMs = max(h.maxArrivalMs, added.arrivalMs)
 		count := len(h.clockSamples)
 		if count == 0 || added.start.Sub(h.clockSamples[count-1].end) >= clockSampleInterval {
 			h.clockSamples = append(h.clockSamples, added)
@@ -81,6 +83,14 @@ func (h *History) EstimateClusterTime() (int64, bool) {
 	}
 	last := h.clockSamples[len(h.clockSamples)-1]
 	return last.arrivalMs + time.Since(last.end).Milliseconds(), true
+}
+
+// ConvertInterval returns an interval of cluster time that contains the interval of local time from start to now.
+// EstimateClusterTime must have returned true.
+func (h *History) ConvertInterval(start time.Time) (earliestMs, latestMs int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.findTimeBefore(start), max(h.maxArrivalMs, h.findTimeAfter(time.Now()))
 }
 
 // AppendDeliveries appends the deliveries of the request with the given sequence number to output.

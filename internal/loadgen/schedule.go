@@ -110,7 +110,7 @@ func (s *scheduler) runTick() {
 
 func (s *scheduler) startTrace(trace TraceNumber) {
 	w := s.workload
-	key, flowIndex, linkDelay := w.getTraceKey(trace), w.selectFlow(trace), w.getLinkDelay(trace)
+	key, flowIndex, linkDelay := w.getTraceKey(trace), w.GetFlow(trace), w.getLinkDelay(trace)
 	for _, visit := range w.catalog.flows[flowIndex].visits {
 		fragment := Fragment{Trace: trace, Flow: flowIndex, visit: visit}
 		if dueTick := s.tick + int64((linkDelay+w.getVisitDelay(key, visit))/tickDuration); dueTick > s.tick {

@@ -53,6 +53,13 @@ func NewWorkload(config Config) (*Workload, error) {
 // GetConfig returns the configuration with its defaults applied.
 func (w *Workload) GetConfig() Config { return w.config }
 
+func (w *Workload) String() string {
+	config := &w.config
+	return fmt.Sprintf("profile %s, seed %d: %.0f spans/s from %d hosts in batches of %d, protocol %s, compression %s",
+		config.Profile, config.Seed, config.Rate/float64(config.ShardCount), w.hostCount, config.BatchSize,
+		config.Protocol, config.Compression)
+}
+
 func (w *Workload) getTraceKey(trace TraceNumber) randomKey { return w.key.deriveKey(uint64(trace)) }
 
 // GetTraceID returns the ID of trace: its random key, followed by its number masked with a value derived from the key.
@@ -70,12 +77,6 @@ func (w *Workload) FindTrace(id [16]byte) (TraceNumber, bool) {
 	return trace, w.getTraceKey(trace) == key && int(trace>>traceIndexBits) == w.config.ShardIndex
 }
 
-// GetSpanID returns the ID of the span of trace with the index spanIndex.
-func (w *Workload) GetSpanID(trace TraceNumber, spanIndex int) (id [8]byte) {
-	binary.LittleEndian.PutUint64(id[:], deriveSpanID(w.getTraceKey(trace), spanIndex))
-	return id
-}
-
 // deriveSpanID returns a span ID that is never zero.
 func deriveSpanID(traceKey randomKey, spanIndex int) uint64 {
 	return max(1, uint64(traceKey.deriveKey(saltSpanID+uint64(spanIndex))))
@@ -91,7 +92,8 @@ func (w *Workload) getStartOffset(trace TraceNumber) time.Duration {
 	return time.Duration(float64(trace.getIndex()) * w.traceInterval)
 }
 
-func (w *Workload) selectFlow(trace TraceNumber) int32 {
+// GetFlow returns the Flow of the fragments of trace.
+func (w *Workload) GetFlow(trace TraceNumber) int32 {
 	key := w.getTraceKey(trace)
 	flowIndex := w.catalog.selectFlow(key.deriveFraction(saltFlow))
 	if change := w.catalog.regression; change != nil && flowIndex == change.baseFlow &&

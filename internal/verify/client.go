@@ -1,0 +1,184 @@
+package verify
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/loadgen"
+)
+
+const (
+	// startTimeout limits the retries of the reads that precede the load.
+	startTimeout = 15 * time.Second
+	// idleTimeout limits the time for which a response may make no progress.
+	idleTimeout = 20 * time.Second
+	retryDelay  = 250 * time.Millisecond
+)
+
+// duration is a JSON string such as "30s".
+type duration struct{ time.Duration }
+
+func (d *duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// hexID is a trace ID or a fingerprint.
+type hexID [16]byte
+
+func (id *hexID) UnmarshalText(text []byte) error {
+	if len(text) != 2*len(id) {
+		return fmt.Errorf("ID %q does not have 32 hexadecimal digits", text)
+	}
+	_, err := hex.Decode(id[:], text)
+	return err
+}
+
+func (id hexID) String() string { return hex.EncodeToString(id[:]) }
+
+// apiBucket is an element of GET /api/v1/buckets.
+type apiBucket struct {
+	Start time.Time `json:"start"`
+	State string    `json:"state"`
+}
+
+// apiRecord is a line of GET /api/v1/buckets/{start}/representatives.
+type apiRecord struct {
+	Bucket          time.Time       `json:"bucket"`
+	Fingerprint     hexID           `json:"fingerprint"`
+	IsComplete      bool            `json:"complete"`
+	TraceID         hexID           `json:"trace_id"`
+	WindowStart     time.Time       `json:"window_start"`
+	StoredAt        time.Time       `json:"stored_at"`
+	OccurrenceCount int64           `json:"occurrence_count"`
+	TraceIDs        []hexID         `json:"trace_ids"`
+	IsTruncated     bool            `json:"truncated"`
+	UnresolvedLinks []hexID         `json:"unresolved_links"`
+	Traces          json.RawMessage `json:"traces"`
+}
+
+// apiClient sends each request to the next node in turn, so that the answers of all nodes are compared. It is not
+// safe for concurrent use.
+type apiClient struct {
+	transport    *http.Transport
+	baseURLs     []string
+	token        string
+	requestCount int
+}
+
+func newAPIClient(load *loadgen.Config, config *Config) *apiClient {
+	client := &apiClient{
+		transport: load.NewHTTPTransport(), token: cmp.Or(load.APIToken, load.Token), requestCount: load.ShardIndex,
+	}
+	for _, address := range config.APIs {
+		client.baseURLs = append(client.baseURLs, load.FormatURL(address, ""))
+	}
+	return client
+}
+
+func (c *apiClient) closeConnections() { c.transport.CloseIdleConnections() }
+
+// progressReader restarts timer on every read.
+type progressReader struct {
+	io.Reader
+	timer *time.Timer
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(idleTimeout)
+	return r.Reader.Read(buffer)
+}
+
+// readResponse requests path and passes the body of a successful response to consume.
+func (c *apiClient) readResponse(ctx context.Context, path string, consume func(io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("no data for %s", idleTimeout)) })
+	defer timer.Stop()
+	url := c.baseURLs[c.requestCount%len(c.baseURLs)] + path
+	c.requestCount++
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return fmt.Errorf("GET %s: %w", url, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(response.Body, 512)) // The body only adds detail to the error.
+		return fmt.Errorf("GET %s: status %d: %q", url, response.StatusCode, message)
+	}
+	if err := consume(progressReader{response.Body, timer}); err != nil {
+		return fmt.Errorf("GET %s: %w", url, err)
+	}
+	return nil
+}
+
+func (c *apiClient) getJSON(ctx context.Context, path string, result any) error {
+	return c.readResponse(ctx, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(result) })
+}
+
+func (c *apiClient) fetchLateSpanCount(ctx context.Context, timeout time.Duration) (int64, error) {
+	var statistics struct {
+		SpansLate int64 `json:"spans_late"`
+	}
+	err := retryUntil(ctx, timeout, func() error { return c.getJSON(ctx, "/api/v1/stats", &statistics) })
+	return statistics.SpansLate, err
+}
+
+// readRecords calls visit, concurrently, for at most limit records of the bucket that starts at bucketMs. It returns
+// true if it has read all records.
+func (c *apiClient) readRecords(ctx context.Context, bucketMs int64, limit int, visit func(*apiRecord)) (bool, error) {
+	var decoders errgroup.Group
+	decoders.SetLimit(runtime.GOMAXPROCS(0))
+	isAtEnd := false
+	err := c.readResponse(ctx, "/api/v1/buckets/"+formatTime(bucketMs)+"/representatives", func(body io.Reader) error {
+		reader := bufio.NewReaderSize(body, 64<<10)
+		for range limit {
+			line, err := reader.ReadBytes('\n')
+			if isAtEnd = errors.Is(err, io.EOF) && len(line) == 0; isAtEnd {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			decoders.Go(func() error {
+				var record apiRecord
+				if err := json.Unmarshal(line, &record); err != nil {
+					return fmt.Errorf("decode a record of bucket %s: %w", formatTime(bucketMs), err)
+				}
+				visit(&record)
+				return nil
+			})
+		}
+		return nil
+	})
+	return isAtEnd, errors.Join(err, decoders.Wait())
+}
+
+// retryUntil calls operation until it succeeds, timeout has passed or ctx is done, and returns its last error.
+func retryUntil(ctx context.Context, timeout time.Duration, operation func() error) error {
+	for start := time.Now(); ; {
+		err := operation()
+		if err == nil || time.Since(start) >= timeout || loadgen.SleepContext(ctx, retryDelay) != nil {
+			return err
+		}
+	}
+}
+
+func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano) }

@@ -1,0 +1,95 @@
+package verify
+
+import (
+	"maps"
+	"slices"
+
+	"flowdedup/internal/loadgen"
+)
+
+// checkGroup checks the members and the unresolved links of record. A generated group is a star of at most 129
+// traces whose centre is the source of all links, so no limit on the size of a group applies.
+func (v *verifier) checkGroup(record *observedRecord, outcomes outcomeTable) {
+	representative := record.members[0].trace
+	group := v.workload.GetLinkGroup(representative)
+	sourceIndex := findMember(record.members, group.Source)
+	hasLinks := sourceIndex >= 0 && record.members[sourceIndex].spans&rootSpan != 0
+	if record.isTruncated {
+		v.addRecordViolation(RuleContent, record, "a group of %d traces is truncated", group.Source-group.First+1)
+	}
+	for _, member := range record.members[1:] {
+		if !hasLinks || member.trace < group.First || member.trace > group.Source {
+			v.addRecordViolation(RuleContent, record, "no stored link connects member %s", v.getTraceID(member.trace))
+		}
+	}
+	expectedUnresolved, unresolved := map[hexID]bool{}, map[hexID]bool{}
+	for trace := group.First; trace <= group.Source; trace++ {
+		if trace == representative {
+			continue
+		}
+		memberIndex := findMember(record.members, trace)
+		if memberIndex < 0 && hasLinks {
+			expectedUnresolved[v.getTraceID(trace)] = true
+		}
+		if memberIndex < 0 || memberIndex >= record.sealedMemberCount {
+			path := slices.Compact([]loadgen.TraceNumber{representative, group.Source, trace})
+			v.checkAbsentMember(record, path, memberIndex >= 0, outcomes)
+		}
+	}
+	for _, id := range record.unresolvedLinks {
+		unresolved[id] = true
+	}
+	if !maps.Equal(unresolved, expectedUnresolved) {
+		v.addRecordViolation(RuleContent, record, "unresolved_links is %v, expected %v",
+			record.unresolvedLinks, slices.Collect(maps.Keys(expectedUnresolved)))
+	}
+}
+
+// checkAbsentMember checks the last trace of path, which was not a member of record when its bucket was sealed.
+func (v *verifier) checkAbsentMember(
+	record *observedRecord, path []loadgen.TraceNumber, hasJoinedLater bool, outcomes outcomeTable,
+) {
+	isFirstWindow := record.windowStartMs < outcomes[path[0]].firstOpening.Min+v.timing.getReopenGap()
+	if !isFirstWindow || !v.isInGuaranteedReach(path, outcomes) {
+		return
+	}
+	var openings []string
+	isOpenedBeforeEnd := true
+	for _, trace := range path {
+		openingMs := outcomes[trace].firstOpening.Max
+		openings = append(openings, v.getTraceID(trace).String()+" at "+formatTime(openingMs))
+		isOpenedBeforeEnd = isOpenedBeforeEnd && openingMs < record.bucketMs+v.timing.bucket
+	}
+	source := v.getTraceID(v.workload.GetLinkGroup(path[0]).Source)
+	if !hasJoinedLater {
+		v.addRecordViolation(RuleContent, record, "the group lacks the end of path %q (links from %s)", openings, source)
+	} else if isOpenedBeforeEnd {
+		v.addRecordViolation(RuleContent, record, "the end of path %q (links from %s) joined only after sealing",
+			openings, source)
+	}
+}
+
+// isInGuaranteedReach reports whether, in every possible execution, the first windows of the traces on path are
+// linked and satisfy the specification's condition "Guaranteed reach".
+func (v *verifier) isInGuaranteedReach(path []loadgen.TraceNumber, outcomes outcomeTable) bool {
+	source := outcomes[v.workload.GetLinkGroup(path[0]).Source]
+	if source.hasFirstWindow(func(w window) bool { return w.spans&rootSpan == 0 }) {
+		return false
+	}
+	for index, trace := range path {
+		current := outcomes[trace]
+		if current.windowCount.Min == 0 || current.firstOpening.Max-source.firstOpening.Min > v.timing.lookback {
+			return false
+		}
+		// The link means a later window of its target if that one is nearer to the source.
+		if current.windowCount.Max > 1 && 2*(source.firstOpening.Max-current.firstOpening.Min) > v.timing.getReopenGap() {
+			return false
+		}
+		for _, earlier := range path[:index] {
+			if outcomes[earlier].firstOpening.Max-current.firstOpening.Min > v.timing.lookback {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,107 @@
+package verify
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"os"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// ledgerHeader starts a ledger file and states its version. docs/formats/ledger.md describes the format.
+const ledgerHeader = "flowdedup ledger 1\n"
+
+// Totals describes the extent of a check.
+type Totals struct {
+	AcknowledgedSpans int64 `json:"acknowledged_spans"`
+	ExpectedTraces    Range `json:"expected_traces"`
+	ExpectedLateSpans Range `json:"expected_late_spans"`
+	// AmbiguousTraces is the number of traces whose existence, bucket or shape depends on an unknown outcome.
+	AmbiguousTraces int64 `json:"ambiguous_traces"`
+	Records         int64 `json:"records"`
+	OnceOnlyRecords int64 `json:"once_only_records"`
+	LinkedTraces    int64 `json:"linked_traces"`
+	// MaxStoreDelayMs is the longest time from the close of a bucket to the stored_at of a complete record in it.
+	MaxStoreDelayMs int64 `json:"max_store_delay_ms"`
+	// MaxSealDelayMs is the longest time from the close of a bucket to the first poll that showed it sealed.
+	MaxSealDelayMs int64 `json:"max_seal_delay_ms"`
+}
+
+func (t *Totals) addTotals(other Totals) {
+	t.AcknowledgedSpans += other.AcknowledgedSpans
+	t.ExpectedTraces = t.ExpectedTraces.addRange(other.ExpectedTraces)
+	t.ExpectedLateSpans = t.ExpectedLateSpans.addRange(other.ExpectedLateSpans)
+	t.AmbiguousTraces += other.AmbiguousTraces
+	t.Records += other.Records
+	t.OnceOnlyRecords += other.OnceOnlyRecords
+	t.LinkedTraces += other.LinkedTraces
+	t.MaxStoreDelayMs = max(t.MaxStoreDelayMs, other.MaxStoreDelayMs)
+	t.MaxSealDelayMs = max(t.MaxSealDelayMs, other.MaxSealDelayMs)
+}
+
+// ExpectedFlow is a contribution to the occurrence count of a shape in a bucket.
+type ExpectedFlow struct {
+	_                  struct{} `cbor:",toarray"`
+	BucketMs           int64
+	Shape              uint64
+	MinCount, MaxCount int64
+	ExampleID          [16]byte
+}
+
+// StoredFlow is a record of a sealed bucket.
+type StoredFlow struct {
+	_                    struct{} `cbor:",toarray"`
+	BucketMs             int64
+	Shape                uint64
+	OccurrenceCount      int64
+	Fingerprint, TraceID [16]byte
+}
+
+// Ledger is the result of one shard: the violations that it found alone, and the terms of the sums that
+// MergeLedgers checks. Its size is proportional to the distinct flows per bucket.
+type Ledger struct {
+	Seed                   uint64
+	ShardIndex, ShardCount int
+	HasFaults              bool
+	// HasUnsealedBuckets is true if the wait for sealing timed out. The sums are then not final and are not checked.
+	HasUnsealedBuckets bool
+	// LateSpansBefore and LateSpansAfter are the cluster's spans_late before the load and after sealing.
+	LateSpansBefore, LateSpansAfter int64
+	Totals                          Totals
+	Violations                      Violations
+	Expected                        []ExpectedFlow
+	// Stored has the records whose representatives this shard generated.
+	Stored []StoredFlow
+}
+
+// WriteLedger writes ledger to the file at path.
+func WriteLedger(path string, ledger *Ledger) error {
+	body, err := cbor.Marshal(ledger)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append([]byte(ledgerHeader), body...), 0o644)
+}
+
+// ReadLedger reads a file that WriteLedger wrote.
+func ReadLedger(path string) (*Ledger, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	body, hasHeader := bytes.CutPrefix(data, []byte(ledgerHeader))
+	if !hasHeader {
+		return nil, fmt.Errorf("%s is not a ledger of a supported version: it starts with %.19q, expected %q",
+			path, data, ledgerHeader)
+	}
+	decoder, err := cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+	if err != nil {
+		return nil, err
+	}
+	var ledger Ledger
+	if err := decoder.Unmarshal(body, &ledger); err != nil {
+		return nil, fmt.Errorf("decode the ledger %s: %w", path, err)
+	}
+	return &ledger, nil
+}

@@ -1,0 +1,159 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+)
+
+// Report is the result of a check over all shards.
+type Report struct {
+	Totals
+	// CountedTraces is the sum of the records' occurrence counts.
+	CountedTraces int64 `json:"counted_traces"`
+	// CountedLateSpans is the increase of the cluster's spans_late.
+	CountedLateSpans int64 `json:"counted_late_spans"`
+	Violations       `json:"violations"`
+}
+
+func (r *Report) String() string {
+	var violationCount int64
+	for _, violations := range r.Violations {
+		violationCount += violations.Count
+	}
+	return fmt.Sprintf("traces: %d counted, %s expected, %d ambiguous\n"+
+		"late spans: %d counted, %s expected\n"+
+		"records: %d (%d once-only flows), with %d linked traces\n"+
+		"after a bucket closed: last complete record stored in %.1f s, sealed in %.1f s\n"+
+		"violations: %d",
+		r.CountedTraces, r.ExpectedTraces, r.AmbiguousTraces, r.CountedLateSpans, r.ExpectedLateSpans,
+		r.Records, r.OnceOnlyRecords, r.LinkedTraces,
+		float64(r.MaxStoreDelayMs)/1000, float64(r.MaxSealDelayMs)/1000, violationCount)
+}
+
+func (r Range) String() string {
+	if r.Min == r.Max {
+		return strconv.FormatInt(r.Min, 10)
+	}
+	return fmt.Sprintf("%d to %d", r.Min, r.Max)
+}
+
+// MergeLedgers completes the check. It needs exactly one ledger of each shard of a run.
+func MergeLedgers(ledgers []*Ledger) (*Report, error) {
+	if err := validateLedgers(ledgers); err != nil {
+		return nil, err
+	}
+	var report Report
+	var violations violationLog
+	lateBefore, lateAfter := ledgers[0].LateSpansBefore, ledgers[0].LateSpansAfter
+	for _, ledger := range ledgers {
+		report.addTotals(ledger.Totals)
+		violations.mergeViolations(ledger.Violations)
+		lateBefore, lateAfter = min(lateBefore, ledger.LateSpansBefore), max(lateAfter, ledger.LateSpansAfter)
+		for _, stored := range ledger.Stored {
+			report.CountedTraces += stored.OccurrenceCount
+		}
+	}
+	report.CountedLateSpans = lateAfter - lateBefore
+	checkFingerprints(ledgers, &violations)
+	if !slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasUnsealedBuckets }) {
+		checkFlows(ledgers, &violations)
+		report.checkTotals(slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasFaults }), &violations)
+	}
+	report.Violations = violations.Violations
+	return &report, nil
+}
+
+func validateLedgers(ledgers []*Ledger) error {
+	if len(ledgers) == 0 {
+		return errors.New("at least one ledger is required")
+	}
+	isPresent := map[int]bool{}
+	for _, ledger := range ledgers {
+		switch {
+		case ledger.Seed != ledgers[0].Seed:
+			return fmt.Errorf("the ledgers have different seeds: %d and %d", ledgers[0].Seed, ledger.Seed)
+		case ledger.ShardCount != len(ledgers):
+			return fmt.Errorf("the run has %d shards, but there are %d ledgers", ledger.ShardCount, len(ledgers))
+		case isPresent[ledger.ShardIndex]:
+			return fmt.Errorf("there are two ledgers of shard %d", ledger.ShardIndex)
+		}
+		isPresent[ledger.ShardIndex] = true
+	}
+	return nil
+}
+
+// checkTotals checks the sums over all flows, which are exact even where a trace's flow or bucket is ambiguous.
+func (r *Report) checkTotals(hasFaults bool, violations *violationLog) {
+	if !r.ExpectedTraces.containsValue(r.CountedTraces) {
+		violations.addViolation(RuleDurability, "the records count %d traces, but %s were saved",
+			r.CountedTraces, r.ExpectedTraces)
+	}
+	if r.CountedLateSpans < r.ExpectedLateSpans.Min || r.CountedLateSpans > r.ExpectedLateSpans.Max && !hasFaults {
+		violations.addViolation(RuleLateSpans, "spans_late grew by %d, expected %s", r.CountedLateSpans, r.ExpectedLateSpans)
+	}
+}
+
+// checkFingerprints checks that fingerprints and shapes correspond one to one, across buckets.
+func checkFingerprints(ledgers []*Ledger, violations *violationLog) {
+	byShape, byFingerprint := map[uint64]StoredFlow{}, map[hexID]StoredFlow{}
+	for _, ledger := range ledgers {
+		for _, stored := range ledger.Stored {
+			if other, exists := byShape[stored.Shape]; exists && other.Fingerprint != stored.Fingerprint {
+				violations.addViolation(RuleIdentity, "traces %x and %x are one flow but have the fingerprints %x and %x",
+					other.TraceID, stored.TraceID, other.Fingerprint, stored.Fingerprint)
+			}
+			if other, exists := byFingerprint[stored.Fingerprint]; exists && other.Shape != stored.Shape {
+				violations.addViolation(RuleIdentity, "traces %x and %x are different flows but share the fingerprint %x",
+					other.TraceID, stored.TraceID, stored.Fingerprint)
+			}
+			byShape[stored.Shape], byFingerprint[stored.Fingerprint] = stored, stored
+		}
+	}
+}
+
+type flowKey struct {
+	bucketMs int64
+	shape    uint64
+}
+
+// flowTotal is the sum over all shards for one flowKey.
+type flowTotal struct {
+	count     Range
+	exampleID hexID
+	isStored  bool
+}
+
+// checkFlows checks that each shape that occurs in a bucket has exactly one record, with the right count.
+func checkFlows(ledgers []*Ledger, violations *violationLog) {
+	flows := map[flowKey]flowTotal{}
+	for _, ledger := range ledgers {
+		for _, expected := range ledger.Expected {
+			key := flowKey{expected.BucketMs, expected.Shape}
+			count := flows[key].count.addRange(Range{expected.MinCount, expected.MaxCount})
+			flows[key] = flowTotal{count: count, exampleID: expected.ExampleID}
+		}
+	}
+	for _, ledger := range ledgers {
+		for _, stored := range ledger.Stored {
+			key := flowKey{stored.BucketMs, stored.Shape}
+			flow := flows[key]
+			if flow.isStored {
+				violations.addViolation(RuleUniqueness, "bucket %s has two representatives of one flow: %s and %x",
+					formatTime(key.bucketMs), flow.exampleID, stored.TraceID)
+			}
+			if stored.OccurrenceCount < 1 || !flow.count.containsValue(stored.OccurrenceCount) {
+				violations.addViolation(RuleCounts, "record %s/%x (trace %x) has occurrence_count %d, expected %s",
+					formatTime(key.bucketMs), stored.Fingerprint, stored.TraceID, stored.OccurrenceCount, flow.count)
+			}
+			flows[key] = flowTotal{count: flow.count, exampleID: stored.TraceID, isStored: true}
+		}
+	}
+	for key, flow := range flows {
+		if flow.count.Min > 0 && !flow.isStored {
+			violations.addViolation(RuleCoverage, "bucket %s has no representative for a flow with %s traces, such as %s",
+				formatTime(key.bucketMs), flow.count, flow.exampleID)
+		}
+	}
+}

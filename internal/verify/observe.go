@@ -1,0 +1,150 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+// readsPerBucket is the number of sample reads of an unsealed bucket per bucket length.
+const readsPerBucket = 4
+
+// observedBucket is what the API has shown of one bucket.
+type observedBucket struct {
+	startMs  int64
+	isSealed bool
+	// lastUnsealedMs and sealedMs are the cluster times of the polls before and after sealing. 0 means no such poll.
+	lastUnsealedMs, sealedMs int64
+	nextReadTime             time.Time
+	readCount                int
+
+	mutex   sync.Mutex                // protects records during a read
+	records map[hexID]*observedRecord // by fingerprint, only this shard's
+}
+
+func (v *verifier) getPollInterval() time.Duration {
+	return min(v.config.Bucket/readsPerBucket, time.Second)
+}
+
+func (v *verifier) listBuckets() []*observedBucket {
+	var buckets []*observedBucket
+	for _, startMs := range slices.Sorted(maps.Keys(v.buckets)) {
+		buckets = append(buckets, v.buckets[startMs])
+	}
+	return buckets
+}
+
+// pollBuckets updates the states of the run's buckets. It reads a sample of each bucket periodically until it is
+// sealed, and once immediately after that.
+func (v *verifier) pollBuckets(ctx context.Context) error {
+	nowMs, isKnown := v.history.EstimateClusterTime()
+	if !isKnown {
+		return nil
+	}
+	var list struct{ Buckets []apiBucket }
+	if err := v.client.getJSON(ctx, "/api/v1/buckets", &list); err != nil {
+		return err
+	}
+	firstMs, _ := v.history.ConvertInterval(v.startTime)
+	var due []*observedBucket
+	for _, listed := range list.Buckets {
+		startMs := listed.Start.UnixMilli()
+		if startMs < v.timing.getBucketStart(firstMs-clockToleranceMs) {
+			continue
+		}
+		if v.buckets[startMs] == nil {
+			v.buckets[startMs] = &observedBucket{startMs: startMs, records: map[hexID]*observedRecord{}}
+		}
+		if bucket := v.buckets[startMs]; v.updateState(bucket, listed.State, nowMs) {
+			due = append(due, bucket)
+		}
+	}
+	for _, bucket := range due {
+		bucket.nextReadTime = time.Now().Add(v.config.Bucket / readsPerBucket)
+		if err := v.readBucket(ctx, bucket, v.config.SampleSize); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updateState records that bucket had the given state after nowMs, and reports whether a sample read is due.
+func (v *verifier) updateState(bucket *observedBucket, state string, nowMs int64) bool {
+	switch isSealed := state == "sealed"; {
+	case bucket.isSealed:
+		if !isSealed {
+			v.violations.addViolation(RuleUniqueness, "bucket %s was sealed and is now %q", formatTime(bucket.startMs), state)
+		}
+		return false
+	case isSealed:
+		bucket.isSealed, bucket.sealedMs = true, nowMs
+		return true
+	default:
+		bucket.lastUnsealedMs = nowMs
+		return !time.Now().Before(bucket.nextReadTime)
+	}
+}
+
+// observeFinalState waits until all buckets of the run are sealed, and then reads them whole. Buckets that are not
+// sealed by then are removed from v.buckets.
+func (v *verifier) observeFinalState(ctx context.Context) (err error) {
+	_, nowMs := v.history.ConvertInterval(v.startTime)
+	lastStartMs := v.timing.getBucketStart(nowMs + clockToleranceMs)
+	timeToClose := time.Duration(lastStartMs+v.timing.bucket-nowMs) * time.Millisecond
+	v.config.Logger.Info("waiting until the last bucket is sealed", "closes_in", timeToClose.Round(time.Second))
+	err = retryUntil(ctx, timeToClose+v.config.SealTimeout, func() error { return v.checkSealed(ctx, lastStartMs) })
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w while waiting for sealing: %w", ctx.Err(), err)
+	} else if err != nil {
+		v.violations.addViolation(RuleCoverage, "%s after the last bucket closed: %v", v.config.SealTimeout, err)
+		v.ledger.HasUnsealedBuckets = true
+	}
+	maps.DeleteFunc(v.buckets, func(_ int64, bucket *observedBucket) bool { return !bucket.isSealed })
+	for _, bucket := range v.listBuckets() {
+		err := retryUntil(ctx, v.config.SealTimeout, func() error { return v.readBucket(ctx, bucket, math.MaxInt) })
+		if err != nil {
+			return err
+		}
+		v.config.Logger.Info("read a bucket", "start", formatTime(bucket.startMs), "records", len(bucket.records))
+	}
+	v.ledger.LateSpansAfter, err = v.client.fetchLateSpanCount(ctx, v.config.SealTimeout)
+	return err
+}
+
+// checkSealed polls once, and fails unless the bucket at lastStartMs and all earlier ones are sealed.
+func (v *verifier) checkSealed(ctx context.Context, lastStartMs int64) error {
+	if err := v.pollBuckets(ctx); err != nil {
+		return err
+	}
+	for _, bucket := range v.listBuckets() {
+		if !bucket.isSealed {
+			return fmt.Errorf("bucket %s is not sealed", formatTime(bucket.startMs))
+		}
+		if bucket.startMs >= lastStartMs {
+			return nil
+		}
+	}
+	return fmt.Errorf("bucket %s is not listed", formatTime(lastStartMs))
+}
+
+// readBucket reads at most limit records of bucket and compares them with the earlier reads.
+func (v *verifier) readBucket(ctx context.Context, bucket *observedBucket, limit int) error {
+	bucket.readCount++
+	isWhole, err := v.client.readRecords(ctx, bucket.startMs, limit, func(record *apiRecord) {
+		v.observeRecord(bucket, record)
+	})
+	if err != nil || !isWhole {
+		return err
+	}
+	for fingerprint, record := range bucket.records {
+		if record.lastRead != bucket.readCount {
+			v.addRecordViolation(RuleUniqueness, record, "it was readable and has disappeared")
+			delete(bucket.records, fingerprint)
+		}
+	}
+	return nil
+}
