@@ -13,6 +13,7 @@ import (
 // commandLine lists the commands. Each has a file of its own and a method Run(context.Context) error.
 type commandLine struct {
 	Gen     genCommand     `cmd:"" help:"Send synthetic load, and optionally verify the promises."`
+	Send    sendCommand    `cmd:"" help:"Send OTLP trace files over OTLP/gRPC."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
