@@ -25,12 +25,24 @@ type Window struct {
 	LinkTargets []model.TraceID
 }
 
-// Continuation is the index of an item in a time-ordered result: Skip items after the first one at
+// Continuation locates a link in a partition's time-ordered list: Skip links after the first one at
 // Time. The zero value is the start of a result. It stays valid when a partition's owner changes.
 type Continuation struct {
 	_    struct{} `cbor:",toarray"`
 	Time model.Time
 	Skip int
+}
+
+func (c Continuation) isBefore(other Continuation) bool {
+	return c.Time < other.Time || c.Time == other.Time && c.Skip < other.Skip
+}
+
+// advanceTo returns the later of c and the first item at time.
+func (c Continuation) advanceTo(time model.Time) Continuation {
+	if c.Time < time {
+		return Continuation{Time: time}
+	}
+	return c
 }
 
 // LinkQuery selects the links to Target, starting at Next.

@@ -1,0 +1,294 @@
+package assembly
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/stream"
+	"flowdedup/internal/summary"
+)
+
+const (
+	// linkGap separates the periods of a link target. A lookup reads at most this much of the
+	// partition's incoming links for each link that it finds.
+	linkGap = time.Second
+	// prefetchBatchSize is the number of table probes whose cache misses overlap.
+	prefetchBatchSize = 64
+)
+
+// engineConfig is everything except the indexes on which an engine's output depends.
+type engineConfig struct {
+	settings model.Settings
+	// hashSeed is equal on every node of a cluster.
+	hashSeed   uint64
+	firstEpoch model.Epoch
+	// retainedFrom is at least one window and one lookback after the start of firstEpoch, unless no
+	// span arrived before firstEpoch. Windows that seem to open earlier may consist of late spans.
+	retainedFrom model.Time
+	// reportedTo is the start of the first interval whose output is needed.
+	reportedTo model.Time
+	scratch    scratchConfig
+}
+
+// engine assembles one partition. It is not safe for concurrent use, except that lookups only read.
+// After an error, only close may be called.
+type engine struct {
+	engineConfig
+	// nextEpoch is the first epoch that has not been processed.
+	nextEpoch model.Epoch
+
+	// In traces, a period starts with a window. In linkTargets, a period covers incoming links.
+	traces, linkTargets activityTable
+	// cohorts covers consecutive epochs.
+	cohorts []cohort
+	// outputs holds the intervals that have content, in ascending order.
+	outputs []*intervalOutput
+
+	// windows has a record for each closed window, by start and trace ID.
+	windows scratchLog
+	// outgoingLinks has a record for each link of a closed window, by its start and the target.
+	outgoingLinks scratchLog
+	// incomingLinks has a record for each link, by arrival and target. The payload is the source.
+	incomingLinks scratchLog
+}
+
+// epochInput is one epoch of one partition.
+type epochInput struct {
+	epoch  model.Epoch
+	rules  model.EpochRules
+	slices []stream.Slice
+}
+
+func newEngine(config engineConfig) *engine {
+	return &engine{
+		engineConfig:  config,
+		nextEpoch:     config.firstEpoch,
+		traces:        activityTable{gap: uint32(getTraceGap(config.settings).Milliseconds())},
+		linkTargets:   activityTable{gap: uint32(min(linkGap, getTraceGap(config.settings)).Milliseconds())},
+		windows:       newScratchLog(config.scratch, "windows"),
+		outgoingLinks: newScratchLog(config.scratch, "outgoing"),
+		incomingLinks: newScratchLog(config.scratch, "incoming"),
+	}
+}
+
+// getTraceGap returns the time without spans after which a trace ID opens a new window.
+func getTraceGap(settings model.Settings) time.Duration { return settings.Window + settings.Lookback }
+
+// getReadTo returns the time before which every arrival has been processed.
+func (e *engine) getReadTo() model.Time { return e.settings.GetEpochStart(e.nextEpoch) }
+
+// getClosedTo returns the start time before which every window has closed.
+func (e *engine) getClosedTo() model.Time {
+	return e.getReadTo().Add(-e.settings.Window).Truncate(e.settings.EpochLength)
+}
+
+// processEpoch consumes an epoch at or after nextEpoch. The epochs that it skips must be empty.
+func (e *engine) processEpoch(input epochInput, work *workspace) error {
+	if len(input.slices) > 0 {
+		if err := e.advance(input.epoch, work); err != nil {
+			return err
+		}
+		if err := e.classifyRuns(&input, work); err != nil {
+			return err
+		}
+	}
+	return e.advance(input.epoch+1, work)
+}
+
+// classifyRuns passes each run of input, in arrival order, to a cohort, a late count or incomingLinks.
+func (e *engine) classifyRuns(input *epochInput, work *workspace) error {
+	layout, epochStart := summary.GetLayout(input.rules), e.settings.GetEpochStart(input.epoch)
+	epochEnd := epochStart.Add(e.settings.EpochLength)
+	e.traces.advance(epochEnd)
+	e.extendCohorts(input.epoch)
+	output := &intervalOutput{}
+	for batch := range slices.Chunk(work.sortRuns(input.slices, layout, e.hashSeed), prefetchBatchSize) {
+		work.prefetched += e.prefetchRuns(batch)
+		for index := range batch {
+			entry := &batch[index]
+			source := &input.slices[entry.slice]
+			run, arrival := summary.Run(source.Runs[entry.offset:]), epochStart+model.Time(entry.arrivalOffset)
+			if run.GetKind() == summary.IncomingLink {
+				if err := e.addIncomingLink(run, entry.getKey(), arrival, work); err != nil {
+					return err
+				}
+				continue
+			}
+			start := e.traces.observe(entry.getKey(), arrival, work)
+			lateness := arrival.Sub(start) - e.settings.Window
+			if lateness < 0 && start >= e.retainedFrom {
+				e.addToCohort(run, input, source.Stream, start)
+			}
+			if arrival < e.reportedTo || run.GetKind() != summary.Spans {
+				continue
+			}
+			if arrival >= output.interval.To {
+				output = e.getOutput(arrival)
+			}
+			output.spanCount += uint64(run.GetSpanCount())
+			if lateness >= 0 {
+				output.addLateSpans(run, min(lateness, e.settings.Lookback), source.Stream, input.epoch)
+			}
+		}
+	}
+	return nil
+}
+
+func (e *engine) prefetchRuns(batch []indexedRun) (sum uint64) {
+	for index := range batch {
+		sum += e.traces.prefetch(batch[index].getKey())
+	}
+	return sum
+}
+
+// extendCohorts makes epoch that of the last cohort.
+func (e *engine) extendCohorts(epoch model.Epoch) {
+	next := epoch
+	if len(e.cohorts) > 0 {
+		next = e.cohorts[len(e.cohorts)-1].epoch + 1
+	}
+	for ; next <= epoch; next++ {
+		e.cohorts = append(e.cohorts, cohort{epoch: next})
+	}
+}
+
+// addToCohort stores a run of input that is inside the window that opened at start.
+func (e *engine) addToCohort(run summary.Run, input *epochInput, source model.StreamID, start model.Time) {
+	epochLength := uint32(e.settings.EpochLength.Milliseconds())
+	offset := uint32(int64(start) - int64(e.cohorts[0].epoch)*int64(epochLength))
+	target := &e.cohorts[offset/epochLength]
+	target.add(run, summary.GetLayout(input.rules), runOrigin{
+		stream:            source,
+		epochOffset:       uint32(input.epoch - target.epoch),
+		startOffset:       offset % epochLength,
+		usesPreviousLabel: input.rules.Previous != nil && start < input.rules.Current.From,
+	})
+}
+
+func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Time, work *workspace) error {
+	if arrival < e.retainedFrom {
+		return nil
+	}
+	e.linkTargets.advance(arrival)
+	e.linkTargets.observe(key, arrival, work)
+	target, source := run.GetTraceID(), run.GetLinkedTraceID()
+	return e.incomingLinks.add(arrival, &target, source[:])
+}
+
+// getOutput returns the output of the interval that contains time. A missing interval is appended.
+func (e *engine) getOutput(time model.Time) *intervalOutput {
+	for _, output := range slices.Backward(e.outputs) {
+		if output.interval.Contains(time) {
+			return output
+		}
+	}
+	e.outputs = append(e.outputs, newIntervalOutput(e.settings.GetInterval(time)))
+	return e.outputs[len(e.outputs)-1]
+}
+
+// advance sets nextEpoch and closes the cohorts whose windows have all ended before it.
+func (e *engine) advance(nextEpoch model.Epoch, work *workspace) error {
+	e.nextEpoch = nextEpoch
+	for len(e.cohorts) > 0 && e.settings.GetEpochStart(e.cohorts[0].epoch) < e.getClosedTo() {
+		if err := e.closeCohort(&e.cohorts[0], work); err != nil {
+			return err
+		}
+		e.cohorts[0].release()
+		e.cohorts = e.cohorts[1:]
+	}
+	return nil
+}
+
+// closeCohort fingerprints the traces of source, stores their windows and outputs their decisions.
+func (e *engine) closeCohort(source *cohort, work *workspace) error {
+	epochStart, intervalEnd := e.settings.GetEpochStart(source.epoch), model.Time(0)
+	work.decisions = work.decisions[:0]
+	traces := work.groupTraces(source, e.hashSeed)
+	for index := range traces {
+		id, start := &traces[index].id, epochStart+model.Time(traces[index].startOffset)
+		if start < e.retainedFrom {
+			// The trace was released while it was open, so source may lack some of its runs.
+			continue
+		}
+		work.loadTrace(source, &traces[index])
+		shape := work.hasher.Compute(work.spans)
+		work.payload = appendWindow(work.payload[:0], &shape, work.positions, work.linkTargets)
+		if err := e.windows.add(start, id, work.payload); err != nil {
+			return err
+		}
+		for index := range work.linkTargets {
+			if err := e.outgoingLinks.add(start, &work.linkTargets[index], nil); err != nil {
+				return err
+			}
+		}
+		if start < e.reportedTo {
+			continue
+		}
+		if start >= intervalEnd {
+			e.outputDecisions(work)
+			intervalEnd = e.settings.GetInterval(start).To
+		}
+		work.addDecision(id, start, &shape)
+	}
+	e.outputDecisions(work)
+	return nil
+}
+
+// outputDecisions moves work.decisions, which are all of one interval, to that interval's output.
+func (e *engine) outputDecisions(work *workspace) {
+	if len(work.decisions) > 0 {
+		e.getOutput(work.decisions[0].trace.Start).addDecisions(work.decisions, e.settings.ShardCount)
+		work.decisions = work.decisions[:0]
+	}
+}
+
+// takeOutputs removes and returns the outputs of the intervals before completeTo. The other
+// intervals before completeTo are empty or were returned earlier.
+func (e *engine) takeOutputs() (outputs []*intervalOutput, completeTo model.Time) {
+	completeTo = e.settings.GetInterval(e.getClosedTo()).From
+	for _, output := range e.outputs {
+		if output.interval.To <= completeTo {
+			outputs = append(outputs, output)
+		}
+	}
+	e.outputs = slices.Delete(e.outputs, 0, len(outputs))
+	return outputs, completeTo
+}
+
+// release frees what only lookups of times before the given one would need.
+func (e *engine) release(before model.Time, work *workspace) error {
+	e.retainedFrom = max(e.retainedFrom, before)
+	gap := getTraceGap(e.settings)
+	forgottenBefore := min(e.retainedFrom, e.getReadTo().Add(-gap))
+	e.traces.release(forgottenBefore, gap/4, work)
+	e.linkTargets.release(forgottenBefore, gap/4, work)
+	return e.releaseLogs(e.retainedFrom)
+}
+
+func (e *engine) releaseLogs(before model.Time) error {
+	return errors.Join(e.windows.release(before), e.outgoingLinks.release(before), e.incomingLinks.release(before))
+}
+
+// close recycles the engine's memory and deletes its files.
+func (e *engine) close() error {
+	for index := range e.cohorts {
+		e.cohorts[index].release()
+	}
+	return e.releaseLogs(math.MaxInt64)
+}
+
+func (e *engine) getMemorySize() int {
+	size := e.traces.getMemorySize() + e.linkTargets.getMemorySize() +
+		e.windows.getMemorySize() + e.outgoingLinks.getMemorySize() + e.incomingLinks.getMemorySize()
+	for index := range e.cohorts {
+		size += e.cohorts[index].size
+	}
+	return size + getOutputSize(e.outputs)
+}
+
+func (e *engine) getScratchSize() int64 {
+	return e.windows.file.getSize() + e.outgoingLinks.file.getSize() + e.incomingLinks.file.getSize()
+}

@@ -1,0 +1,147 @@
+package assembly
+
+import (
+	"encoding/binary"
+
+	"flowdedup/internal/fingerprint"
+	"flowdedup/internal/model"
+)
+
+// appendWindow appends the payload of a record in engine.windows. The epochs of positions are
+// relative to the epoch in which the window opened.
+func appendWindow(
+	payload []byte, shape *fingerprint.Shape, positions []model.Position, linkTargets []model.TraceID,
+) []byte {
+	payload = append(payload, shape.Fingerprint[:]...)
+	payload = binary.AppendUvarint(payload, uint64(shape.SpanCount<<1|convertToInt(shape.IsComplete)))
+	payload = binary.AppendUvarint(payload, uint64(len(positions)))
+	for _, position := range positions {
+		payload = binary.AppendUvarint(payload, uint64(position.Epoch))
+		payload = binary.AppendUvarint(payload, uint64(position.Stream))
+		payload = binary.AppendUvarint(payload, uint64(position.Ordinal))
+	}
+	for index := range linkTargets {
+		payload = append(payload, linkTargets[index][:]...)
+	}
+	return payload
+}
+
+// decodeWindow is the inverse of appendWindow.
+func (e *engine) decodeWindow(start model.Time, payload []byte) Window {
+	window := Window{Start: start, Fingerprint: model.Fingerprint(payload)}
+	payload = payload[len(window.Fingerprint):]
+	countAndFlag := consumeUvarint(&payload)
+	window.SpanCount, window.IsComplete = int(countAndFlag>>1), countAndFlag&1 != 0
+	window.Positions = make([]model.Position, consumeUvarint(&payload))
+	for index := range window.Positions {
+		window.Positions[index] = model.Position{
+			Epoch:   e.settings.GetEpoch(start) + model.Epoch(consumeUvarint(&payload)),
+			Stream:  model.StreamID(consumeUvarint(&payload)),
+			Ordinal: uint32(consumeUvarint(&payload)),
+		}
+	}
+	window.LinkTargets = appendTraceIDs(nil, payload)
+	return window
+}
+
+// findWindow returns the closed window of id that opened at start, or nil.
+func (e *engine) findWindow(id model.TraceID, start model.Time) (window *Window, err error) {
+	_, err = e.windows.scan(Continuation{Time: start}, start+1, func(entry record) bool {
+		if *entry.id == id {
+			window = new(e.decodeWindow(start, entry.payload))
+		}
+		return window == nil
+	})
+	return window, err
+}
+
+// listWindows returns the windows of id that opened in starts, a part of [retainedFrom, getClosedTo).
+func (e *engine) listWindows(id model.TraceID, starts model.TimeRange) ([]Window, error) {
+	var windows []Window
+	for _, active := range e.traces.listPeriods(getTableKey(&id, e.hashSeed)) {
+		if !starts.Contains(active.first) {
+			continue
+		}
+		window, err := e.findWindow(id, active.first)
+		if err != nil {
+			return nil, err
+		}
+		if window != nil {
+			windows = append(windows, *window)
+		}
+	}
+	return windows, nil
+}
+
+// listIncomingLinks returns one page of links that arrived in arrivals, a part of [retainedFrom, getReadTo).
+func (e *engine) listIncomingLinks(query LinkQuery, arrivals model.TimeRange, pageSize int) (page LinkPage, err error) {
+	for _, active := range e.linkTargets.listPeriods(getTableKey(&query.Target, e.hashSeed)) {
+		start, end := query.Next.advanceTo(max(active.first, arrivals.From)), min(active.last+1, arrivals.To)
+		if start.Time >= end {
+			continue
+		}
+		page.Next, err = e.incomingLinks.scan(start, end, func(entry record) bool {
+			if *entry.id != query.Target {
+				return true
+			}
+			if len(page.Links) == pageSize {
+				return false
+			}
+			page.Links = append(page.Links, IncomingLink{Source: model.TraceID(entry.payload), Arrival: entry.time})
+			return true
+		})
+		if page.Next != nil || err != nil {
+			break
+		}
+	}
+	return page, err
+}
+
+// listLinkTargets returns one page of the link targets of the windows that opened in starts, a part
+// of [retainedFrom, getClosedTo).
+func (e *engine) listLinkTargets(next Continuation, starts model.TimeRange, pageSize int) (page targetPage, err error) {
+	page.Next, err = e.outgoingLinks.scan(next.advanceTo(starts.From), starts.To, func(entry record) bool {
+		if len(page.Targets) == pageSize*len(entry.id) {
+			return false
+		}
+		page.Targets = append(page.Targets, entry.id[:]...)
+		return true
+	})
+	return page, err
+}
+
+// explainTrace returns the open and the retained closed windows of id.
+func (e *engine) explainTrace(id model.TraceID) (TraceState, error) {
+	state := TraceState{Known: model.TimeRange{From: e.retainedFrom, To: e.getReadTo()}}
+	for _, active := range e.traces.listPeriods(getTableKey(&id, e.hashSeed)) {
+		if active.first < e.retainedFrom {
+			continue
+		}
+		described := WindowState{Start: active.first, LastArrival: active.last, IsOpen: active.first >= e.getClosedTo()}
+		if described.IsOpen {
+			described.SpanCount = e.countOpenSpans(id, active.first)
+		} else if window, err := e.findWindow(id, active.first); err != nil {
+			return TraceState{}, err
+		} else if window != nil {
+			described.SpanCount = window.SpanCount
+			described.Fingerprint, described.IsComplete = window.Fingerprint, window.IsComplete
+		}
+		// The period has no span of id if another ID has the same table key.
+		if described.SpanCount > 0 {
+			state.Windows = append(state.Windows, described)
+		}
+	}
+	return state, nil
+}
+
+// countOpenSpans returns the number of spans in the open window of id that opened at start.
+func (e *engine) countOpenSpans(id model.TraceID, start model.Time) (spanCount int) {
+	epoch := e.settings.GetEpoch(start)
+	startOffset := uint32(start - e.settings.GetEpochStart(epoch))
+	for _, run := range e.cohorts[epoch-e.cohorts[0].epoch].iterateRuns() {
+		if *run.getTraceID() == id && run.getStartOffset() == startOffset {
+			spanCount += run.getSpanCount()
+		}
+	}
+	return spanCount
+}

@@ -1,0 +1,120 @@
+package assembly
+
+import (
+	"slices"
+	"time"
+	"unsafe"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/summary"
+)
+
+const (
+	maxLateSamples = 5
+	// lateServiceSize estimates the memory of a lateService with its histogram, samples and map entry.
+	lateServiceSize = 512
+)
+
+// decision is what a report needs of one closed trace.
+type decision struct {
+	fingerprint model.Fingerprint
+	trace       model.TraceKey
+	// duration is the bin of the longest root, if hasRoot.
+	duration                      model.BinIndex
+	isComplete, hasRoot, hasError bool
+}
+
+// decisionBatch holds decisions in the order of their shards.
+type decisionBatch struct {
+	decisions []decision
+	// shardEnds holds the index after each shard's last decision.
+	shardEnds []int32
+}
+
+// lateService counts the late spans of one service. count.Service is empty.
+type lateService struct {
+	count model.LateCount
+	// The index of stream for epoch has the service's name.
+	stream model.StreamID
+	epoch  model.Epoch
+}
+
+// intervalOutput is what one partition found in one report interval. It is immutable once the
+// engine has returned it.
+type intervalOutput struct {
+	interval  model.TimeRange
+	batches   []decisionBatch
+	late      map[summary.ServiceHash]*lateService
+	spanCount uint64
+	// memorySize estimates the bytes that the value references.
+	memorySize int
+}
+
+func newIntervalOutput(interval model.TimeRange) *intervalOutput {
+	return &intervalOutput{interval: interval, memorySize: int(unsafe.Sizeof(intervalOutput{}))}
+}
+
+// addDecisions copies decisions.
+func (o *intervalOutput) addDecisions(decisions []decision, shardCount int) {
+	batch := decisionBatch{decisions: make([]decision, len(decisions)), shardEnds: make([]int32, shardCount)}
+	for index := range decisions {
+		batch.shardEnds[decisions[index].fingerprint.GetShard(shardCount)]++
+	}
+	convertCountsToOffsets(batch.shardEnds)
+	for index := range decisions {
+		end := &batch.shardEnds[decisions[index].fingerprint.GetShard(shardCount)]
+		batch.decisions[*end] = decisions[index]
+		*end++
+	}
+	o.batches = append(o.batches, batch)
+	o.memorySize += len(decisions)*int(unsafe.Sizeof(decision{})) + 4*shardCount
+}
+
+// addLateSpans counts the spans of run, which is in the index of stream for epoch.
+func (o *intervalOutput) addLateSpans(
+	run summary.Run, lateness time.Duration, stream model.StreamID, epoch model.Epoch,
+) {
+	service := o.late[run.GetService()]
+	if service == nil {
+		if o.late == nil {
+			o.late = map[summary.ServiceHash]*lateService{}
+		}
+		service = &lateService{stream: stream, epoch: epoch}
+		o.late[run.GetService()] = service
+		o.memorySize += lateServiceSize
+	}
+	spanCount := uint64(run.GetSpanCount())
+	mergeLateCount(&service.count, &model.LateCount{
+		SpanCount:      spanCount,
+		Lateness:       model.Histogram{{Index: model.GetBinIndex(lateness), Count: spanCount}},
+		MaxLateness:    lateness,
+		SampleTraceIDs: []model.TraceID{run.GetTraceID()},
+	})
+}
+
+func (b *decisionBatch) getDecisions(shard model.Shard) []decision {
+	if shard == 0 {
+		return b.decisions[:b.shardEnds[0]]
+	}
+	return b.decisions[b.shardEnds[shard-1]:b.shardEnds[shard]]
+}
+
+// mergeLateCount adds source to total.
+func mergeLateCount(total, source *model.LateCount) {
+	total.SpanCount += source.SpanCount
+	total.Lateness.Merge(source.Lateness)
+	total.MaxLateness = max(total.MaxLateness, source.MaxLateness)
+	for _, id := range source.SampleTraceIDs {
+		if len(total.SampleTraceIDs) < maxLateSamples && !slices.Contains(total.SampleTraceIDs, id) {
+			total.SampleTraceIDs = append(total.SampleTraceIDs, id)
+		}
+	}
+}
+
+// getOutputSize returns the memory that outputs reference.
+func getOutputSize(outputs []*intervalOutput) (size int) {
+	for _, output := range outputs {
+		size += output.memorySize
+	}
+	return size
+}

@@ -1,0 +1,100 @@
+package assembly
+
+import (
+	"slices"
+	"sync"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+// partition is one attempt of this node to assemble a partition. A replay uses a new value.
+type partition struct {
+	id model.Partition
+
+	// engineMutex guards engine, which is nil after an error and after the partition was discarded.
+	engineMutex sync.RWMutex
+	engine      *engine
+
+	// Service.mutex guards the remaining fields.
+	progress
+	isInStep bool
+	// stepLength is the number of epochs that the next step may read.
+	stepLength model.Epoch
+	// outputs holds the intervals with content that a shard may still need, in ascending order.
+	outputs []*intervalOutput
+	// cursors holds the start of the next report for each shard.
+	cursors []model.Time
+	// failure is the reason for which the scheduler must discard the partition, or nil.
+	failure error
+}
+
+// progress is the state of an engine after its last step.
+type progress struct {
+	nextEpoch model.Epoch
+	// completeTo is the end of the last interval that the engine has output.
+	completeTo  model.Time
+	memorySize  int
+	scratchSize int64
+}
+
+// getRetainedFrom returns the earliest time that a materializer may look up.
+func getRetainedFrom(state *metadata.State) model.Time {
+	return state.Cursor.Add(-getTraceGap(state.Settings))
+}
+
+// newPartition returns a partition that replays from the index watermark of state and whose reports
+// start at reportedTo.
+func newPartition(id model.Partition, state *metadata.State, reportedTo model.Time, scratch scratchConfig) *partition {
+	config := engineConfig{
+		settings:     state.Settings,
+		hashSeed:     state.ClusterID,
+		firstEpoch:   max(state.GetIndexWatermark(), state.Settings.GetEpoch(state.Settings.Origin)),
+		retainedFrom: getRetainedFrom(state),
+		reportedTo:   reportedTo,
+		scratch:      scratch,
+	}
+	return &partition{
+		id:         id,
+		engine:     newEngine(config),
+		progress:   progress{nextEpoch: config.firstEpoch},
+		stepLength: initialStepLength,
+		cursors:    slices.Repeat([]model.Time{reportedTo}, state.Settings.ShardCount),
+	}
+}
+
+// getReportedTo returns the time before which every shard has applied the partition's reports.
+func (p *partition) getReportedTo() model.Time { return slices.Min(p.cursors) }
+
+// setCursor records a shard's cursor and drops the outputs that no shard needs. It returns false if
+// the shard needs an output that was dropped earlier.
+func (p *partition) setCursor(shard model.Shard, cursor model.Time) bool {
+	isAvailable := cursor >= p.getReportedTo()
+	p.cursors[shard] = cursor
+	reportedTo := p.getReportedTo()
+	for len(p.outputs) > 0 && p.outputs[0].interval.To <= reportedTo {
+		p.outputs[0], p.outputs = nil, p.outputs[1:]
+	}
+	return isAvailable
+}
+
+// findOutput returns the first output that starts at or after time, or nil.
+func (p *partition) findOutput(time model.Time) *intervalOutput {
+	index, _ := slices.BinarySearchFunc(p.outputs, time, func(output *intervalOutput, time model.Time) int {
+		return int(output.interval.From - time)
+	})
+	if index == len(p.outputs) {
+		return nil
+	}
+	return p.outputs[index]
+}
+
+// closeEngine frees the engine, if there is one. The caller holds engineMutex.
+func (p *partition) closeEngine() error {
+	closing := p.engine
+	if closing == nil {
+		return nil
+	}
+	p.engine = nil
+	return closing.close()
+}

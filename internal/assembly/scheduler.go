@@ -1,0 +1,147 @@
+package assembly
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/stream"
+)
+
+// defaultMaxOutputSize is the size of one partition's unreported output at which its engine pauses.
+const defaultMaxOutputSize = 16 << 20
+
+// scheduler creates and discards partitions to match the metadata, and starts their steps.
+//
+// Idle partitions with the same next epoch share a step. A replaying partition therefore has steps
+// of its own, and joins the others when it has reached the frontier, at which they wait.
+type scheduler struct {
+	*Service
+	tasks sync.WaitGroup
+	// createdCount makes the scratch file names of each attempt unique.
+	createdCount int
+}
+
+func (s *scheduler) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		state, changed := s.config.View.WatchState()
+		s.mutex.Lock()
+		s.assignPartitions(state)
+		s.startSteps(ctx, state)
+		s.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-s.schedulerWakeup:
+		case <-ctx.Done():
+		}
+	}
+	s.mutex.Lock()
+	for _, p := range s.partitions {
+		s.discardPartition(p)
+	}
+	s.partitions = nil
+	s.mutex.Unlock()
+	s.tasks.Wait()
+}
+
+// assignPartitions makes partitions match state, and replaces the ones that failed.
+func (s *scheduler) assignPartitions(state *metadata.State) {
+	previous := s.partitions
+	s.partitions = make([]*partition, 0, len(previous))
+	for index, assignment := range state.Partitions {
+		id, reportedTo := model.Partition(index), max(state.Reported, s.settings.Origin)
+		isAssigned := assignment.Owner == s.config.Node || assignment.Successor == s.config.Node
+		if len(previous) > 0 && previous[0].id == id {
+			p := previous[0]
+			previous = previous[1:]
+			if p.failure == nil && !p.isInStep && p.nextEpoch < state.GetIndexWatermark() {
+				p.failure = stream.ErrReleased
+			}
+			if isAssigned && p.failure == nil {
+				s.partitions = append(s.partitions, p)
+				continue
+			}
+			s.discardPartition(p)
+			if isAssigned {
+				s.config.Logger.Warn("replaying a partition", "partition", id, "cause", p.failure)
+				s.metrics.restarts.Inc()
+			}
+			if errors.Is(p.failure, errCursorRegressed) {
+				reportedTo = min(reportedTo, p.getReportedTo())
+			}
+		}
+		if isAssigned {
+			s.partitions = append(s.partitions, newPartition(id, state, reportedTo, s.newScratchConfig(id)))
+		}
+	}
+}
+
+func (s *scheduler) newScratchConfig(id model.Partition) scratchConfig {
+	s.createdCount++
+	prefix := s.config.Disk.PathJoin(s.config.Directory, fmt.Sprintf("%d-%d", id, s.createdCount))
+	return scratchConfig{disk: s.config.Disk, prefix: prefix, blockSize: s.blockSize}
+}
+
+// discardPartition frees p in the background, because its disk may hang.
+func (s *scheduler) discardPartition(p *partition) {
+	s.tasks.Go(func() {
+		p.engineMutex.Lock()
+		defer p.engineMutex.Unlock()
+		if err := p.closeEngine(); err != nil {
+			s.config.Logger.Warn("cannot delete scratch files", "partition", p.id, "error", err)
+		}
+	})
+}
+
+// startSteps starts one step for each set of idle partitions that have the same next epoch.
+func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {
+	retainedFrom := max(getRetainedFrom(state), s.settings.Origin)
+	limit := min(state.Frontier, s.settings.GetEpoch(retainedFrom.Add(maxRetainedTime)))
+	groups := map[model.Epoch][]*partition{}
+	for _, p := range s.partitions {
+		if !p.isInStep {
+			groups[p.nextEpoch] = append(groups[p.nextEpoch], p)
+		}
+	}
+	s.hasPausedGroup = false
+	for _, nextEpoch := range slices.Sorted(maps.Keys(groups)) {
+		group := groups[nextEpoch]
+		// A group pauses as a whole, so that it still shares its reads and reports afterwards.
+		isPaused := slices.ContainsFunc(group, func(p *partition) bool { return getOutputSize(p.outputs) >= s.maxOutputSize })
+		s.hasPausedGroup = s.hasPausedGroup || isPaused
+		if nextEpoch > limit || isPaused {
+			continue
+		}
+		first := findContentEpoch(state, nextEpoch, limit)
+		next := &step{Service: s.Service, state: state, partitions: group, first: first, last: limit}
+		for _, p := range group {
+			p.isInStep = true
+			next.last = min(next.last, first+p.stepLength-1)
+		}
+		s.tasks.Go(func() { next.run(ctx) })
+	}
+}
+
+// findContentEpoch returns the first epoch in [first, last] in which a stream may have records, or
+// last if there is none. The range is between the index watermark and the frontier of state.
+func findContentEpoch(state *metadata.State, first, last model.Epoch) model.Epoch {
+	found := last
+	for _, candidate := range state.Streams {
+		if found == first {
+			break
+		}
+		if !candidate.IsSealed {
+			found = min(found, max(candidate.FirstEpoch, first))
+		} else if index := slices.IndexFunc(candidate.Extents, func(e metadata.Extent) bool {
+			return e.Epoch >= first
+		}); index >= 0 {
+			found = min(found, candidate.Extents[index].Epoch)
+		}
+	}
+	return found
+}

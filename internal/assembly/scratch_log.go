@@ -1,0 +1,173 @@
+package assembly
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sort"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/model"
+)
+
+const (
+	defaultBlockSize = 4000
+	// blocksPerWrite makes a write of default-sized blocks fit in a 32 KiB buffer.
+	blocksPerWrite = 8
+	// maxRecordHeaderSize covers a record's time, trace ID and payload length.
+	maxRecordHeaderSize = len(model.TraceID{}) + 2*binary.MaxVarintLen64
+)
+
+// block is the index entry of consecutive records.
+type block struct {
+	firstTime, lastTime model.Time
+	offset              int64
+	size, recordCount   int
+	// checksum is set when the block is written.
+	checksum uint64
+}
+
+// record is an entry of a scratchLog.
+type record struct {
+	time    model.Time
+	id      *model.TraceID
+	payload []byte
+}
+
+// scratchLog stores records in time order. The newest blocks and the index of all blocks are in
+// memory.
+type scratchLog struct {
+	file   segmentedFile
+	blocks []block
+	// tail holds the last tailBlockCount blocks, which follow the end of file.
+	tail           []byte
+	tailBlockCount int
+}
+
+func newScratchLog(config scratchConfig, name string) scratchLog {
+	config.prefix += "-" + name
+	return scratchLog{file: segmentedFile{config: config}}
+}
+
+// add appends a record whose time is not before that of any earlier one.
+func (l *scratchLog) add(time model.Time, id *model.TraceID, payload []byte) error {
+	if l.tailBlockCount == 0 || l.blocks[len(l.blocks)-1].size >= l.file.config.blockSize {
+		if len(l.tail) >= blocksPerWrite*l.file.config.blockSize {
+			if err := l.writeTail(); err != nil {
+				return err
+			}
+		}
+		l.blocks = append(l.blocks, block{firstTime: time, lastTime: time, offset: l.file.end + int64(len(l.tail))})
+		l.tailBlockCount++
+	}
+	last, start := &l.blocks[len(l.blocks)-1], len(l.tail)
+	tail := bufferpool.Resize(l.tail, start+maxRecordHeaderSize+len(payload))[:start]
+	tail = binary.AppendUvarint(tail, uint64(time-last.lastTime))
+	tail = binary.AppendUvarint(append(tail, id[:]...), uint64(len(payload)))
+	l.tail = append(tail, payload...)
+	last.lastTime = time
+	last.size += len(l.tail) - start
+	last.recordCount++
+	return nil
+}
+
+func (l *scratchLog) writeTail() error {
+	for index := len(l.blocks) - l.tailBlockCount; index < len(l.blocks); index++ {
+		l.blocks[index].checksum = xxh3.Hash(l.getTailData(l.blocks[index]))
+	}
+	err := l.file.write(l.tail)
+	l.discardTail()
+	return err
+}
+
+func (l *scratchLog) discardTail() {
+	bufferpool.Put(l.tail)
+	l.tail, l.tailBlockCount = nil, 0
+}
+
+func (l *scratchLog) getTailData(b block) []byte { return l.tail[b.offset-l.file.end:][:b.size] }
+
+// scan calls visit for each record from start on whose time is before end. A record is valid during
+// the call only. If visit returns false, scan returns the continuation of that record.
+func (l *scratchLog) scan(start Continuation, end model.Time, visit func(record) bool) (*Continuation, error) {
+	var buffer []byte
+	defer func() { bufferpool.Put(buffer) }()
+	next := Continuation{Time: start.Time}
+	for index := l.findBlock(start.Time); index < len(l.blocks) && l.blocks[index].firstTime < end; index++ {
+		current := l.blocks[index]
+		if current.firstTime == start.Time && current.lastTime == start.Time && next.Skip+current.recordCount <= start.Skip {
+			next.Skip += current.recordCount
+			continue
+		}
+		data, err := l.readBlock(current, &buffer)
+		if err != nil {
+			return nil, err
+		}
+		for entry := (record{time: current.firstTime}); len(data) > 0; next.Skip++ {
+			if data = entry.decodeNext(data); entry.time >= end {
+				return nil, nil
+			}
+			if entry.time != next.Time {
+				next = Continuation{Time: entry.time}
+			}
+			if !next.isBefore(start) && !visit(entry) {
+				return new(next), nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// readBlock returns the content of b, in the tail or in buffer.
+func (l *scratchLog) readBlock(b block, buffer *[]byte) ([]byte, error) {
+	if b.offset >= l.file.end {
+		return l.getTailData(b), nil
+	}
+	*buffer = bufferpool.Resize((*buffer)[:0], b.size)
+	if err := l.file.read(*buffer, b.offset); err != nil {
+		return nil, err
+	}
+	if xxh3.Hash(*buffer) != b.checksum {
+		return nil, fmt.Errorf("checksum mismatch in %s at offset %d", l.file.config.prefix, b.offset)
+	}
+	return *buffer, nil
+}
+
+// findBlock returns the index of the first block that has a record at or after time.
+func (l *scratchLog) findBlock(time model.Time) int {
+	return sort.Search(len(l.blocks), func(index int) bool { return l.blocks[index].lastTime >= time })
+}
+
+// release frees the memory and the segments that hold only records before the given time.
+func (l *scratchLog) release(before model.Time) error {
+	index := l.findBlock(before)
+	if index == len(l.blocks) {
+		l.blocks = nil
+		l.discardTail()
+		return l.file.deleteBefore(l.file.end)
+	}
+	l.blocks = l.blocks[min(index, len(l.blocks)-l.tailBlockCount):]
+	return l.file.deleteBefore(l.blocks[0].offset)
+}
+
+func (l *scratchLog) getMemorySize() int {
+	return cap(l.tail) + cap(l.blocks)*int(unsafe.Sizeof(block{}))
+}
+
+// decodeNext replaces r with its successor, which is at the start of data, and returns the rest.
+func (r *record) decodeNext(data []byte) []byte {
+	r.time += model.Time(consumeUvarint(&data))
+	r.id, data = (*model.TraceID)(data), data[len(r.id):]
+	size := consumeUvarint(&data)
+	r.payload = data[:size]
+	return data[size:]
+}
+
+// consumeUvarint removes a varint from the start of data, which has passed its checksum.
+func consumeUvarint(data *[]byte) uint64 {
+	value, size := binary.Uvarint(*data)
+	*data = (*data)[size:]
+	return value
+}

@@ -1,0 +1,139 @@
+package assembly
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+// ReportSink delivers reports to the registry.
+type ReportSink interface {
+	// SubmitReport returns the cursor in shard of each of report.Partitions afterwards. A report with
+	// content applies only if all of those cursors equal report.Range.From. An empty report advances
+	// each cursor that is in report.Range.
+	SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) (cursors []model.Time, err error)
+}
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Disk vfs.FS
+	// Directory holds the scratch files. New deletes its content.
+	Directory string
+	Node      model.NodeID
+	// View must already have the cluster's settings.
+	View      metadata.View
+	Indexes   IndexSource
+	Registry  ReportSink
+	Transport *transport.Transport
+	// MemoryBudget is the Status.MemoryBytes at which Status.IsFull becomes true. Zero means no limit.
+	MemoryBudget int64
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
+}
+
+// Status is the progress and the resource use of a Service.
+type Status struct {
+	// Partitions covers the partitions that the node assembles as owner or successor, in ascending order.
+	Partitions   []metadata.PartitionProgress
+	MemoryBytes  int64
+	ScratchBytes int64
+	// IsFull asks admission to refuse spans. Assembly continues, because that is what frees memory.
+	IsFull bool
+}
+
+// Service assembles the partitions that the metadata assigns to one node.
+type Service struct {
+	config   Config
+	settings model.Settings
+	metrics  serviceMetrics
+	// Tests lower blockSize and maxOutputSize.
+	blockSize, maxOutputSize int
+	workspaces               sync.Pool
+	// schedulerWakeup has a value while the scheduler may have work that no new state announces.
+	schedulerWakeup chan struct{}
+
+	mutex sync.Mutex
+	// partitions is in ascending order of ID. The slice is replaced, never modified.
+	partitions []*partition
+	// hasPausedGroup is true while a step waits for reports to be applied.
+	hasPausedGroup bool
+	// progressed is closed and replaced when a step ends.
+	progressed chan struct{}
+}
+
+// New empties the scratch directory and registers the lookup handlers.
+func New(config Config) (*Service, error) {
+	settings := config.View.GetState().Settings
+	if gap := getTraceGap(settings); gap > maxRetainedTime/4 {
+		return nil, fmt.Errorf("window plus lookback is %s, over the limit of %s", gap, maxRetainedTime/4)
+	}
+	if err := config.Disk.RemoveAll(config.Directory); err != nil {
+		return nil, fmt.Errorf("empty the scratch directory: %w", err)
+	}
+	if err := config.Disk.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create the scratch directory: %w", err)
+	}
+	s := &Service{
+		config:          config,
+		settings:        settings,
+		blockSize:       defaultBlockSize,
+		maxOutputSize:   defaultMaxOutputSize,
+		workspaces:      sync.Pool{New: func() any { return new(workspace) }},
+		schedulerWakeup: make(chan struct{}, 1),
+		progressed:      make(chan struct{}),
+	}
+	s.metrics = newServiceMetrics(config.Metrics, s.GetStatus)
+	s.registerHandlers()
+	return s, nil
+}
+
+// Run assembles and reports until ctx ends. A scratch file error does not end it: the partition is
+// replayed.
+func (s *Service) Run(ctx context.Context) error {
+	var reporters sync.WaitGroup
+	for shard := range s.settings.ShardCount {
+		reporters.Go(func() { (&reporter{Service: s, shard: model.Shard(shard)}).run(ctx) })
+	}
+	(&scheduler{Service: s}).run(ctx)
+	reporters.Wait()
+	return nil
+}
+
+// GetStatus returns the status as of each partition's last step. It does not wait for the disk.
+func (s *Service) GetStatus() Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := Status{Partitions: make([]metadata.PartitionProgress, 0, len(s.partitions))}
+	for _, p := range s.partitions {
+		status.Partitions = append(status.Partitions, metadata.PartitionProgress{
+			Partition: p.id, Epoch: p.nextEpoch - 1, Reported: p.getReportedTo(),
+		})
+		status.MemoryBytes += int64(p.memorySize + getOutputSize(p.outputs))
+		status.ScratchBytes += p.scratchSize
+	}
+	status.IsFull = s.config.MemoryBudget > 0 && status.MemoryBytes >= s.config.MemoryBudget
+	return status
+}
+
+func (s *Service) wakeScheduler() {
+	select {
+	case s.schedulerWakeup <- struct{}{}:
+	default:
+	}
+}
+
+// failPartition makes the scheduler discard p and replay it. The caller holds mutex.
+func (s *Service) failPartition(p *partition, cause error) {
+	if p.failure == nil {
+		p.failure = cause
+		s.wakeScheduler()
+	}
+}

@@ -1,0 +1,137 @@
+package assembly
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"flowdedup/internal/host"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+const (
+	// A step reads as many epochs as fit in targetStepSize at the rate of the step before it.
+	targetStepSize    = 32 << 20
+	initialStepLength = 8
+	maxStepLength     = 16
+	// bytesPerWorker is the size of indexes that justifies another goroutine.
+	bytesPerWorker = 256 << 10
+	// scratchRetryDelay is the time between a scratch file error and the replay.
+	scratchRetryDelay = time.Second
+)
+
+// errDiscarded is the result of a step for a partition that was discarded during the step.
+var errDiscarded = errors.New("partition was discarded")
+
+// step reads the epochs in [first, last] and passes them to the engines of partitions. The epochs
+// between the partitions' next epoch and first are empty.
+type step struct {
+	*Service
+	state       *metadata.State
+	partitions  []*partition
+	first, last model.Epoch
+}
+
+// stepResult is the outcome of a step for one partition.
+type stepResult struct {
+	progress
+	outputs []*intervalOutput
+	err     error
+}
+
+func (s *step) run(ctx context.Context) {
+	ids := make([]model.Partition, len(s.partitions))
+	for index, p := range s.partitions {
+		ids[index] = p.id
+	}
+	indexes, err := s.config.Indexes.ReadIndexes(ctx, s.first, s.last, ids)
+	if err != nil {
+		// After stream.ErrReleased, the scheduler restarts the replay once it has the newer watermark.
+		_ = host.Sleep(ctx, retryDelay)
+		s.publish(nil, 0)
+		return
+	}
+	size := indexes.GetSize()
+	s.metrics.indexBytes.Add(float64(size))
+	results := s.processPartitions(indexes, 1+size/bytesPerWorker)
+	indexes.Release()
+	if slices.ContainsFunc(results, func(r stepResult) bool { return r.err != nil && !errors.Is(r.err, errDiscarded) }) {
+		_ = host.Sleep(ctx, scratchRetryDelay)
+	}
+	nextLength := (s.last - s.first + 1) * targetStepSize / model.Epoch(size+1)
+	s.publish(results, min(max(nextLength, 1), maxStepLength))
+}
+
+// processPartitions returns the result of each partition. It uses at most maxWorkers goroutines.
+func (s *step) processPartitions(indexes Indexes, maxWorkers int) []stepResult {
+	var rules []model.EpochRules
+	for epoch := s.first; epoch <= s.last; epoch++ {
+		rules = append(rules, s.state.GetEpochRules(epoch))
+	}
+	results := make([]stepResult, len(s.partitions))
+	var startedCount atomic.Int32
+	runWorker := func() {
+		work := s.workspaces.Get().(*workspace)
+		defer s.workspaces.Put(work)
+		for index := startedCount.Add(1) - 1; int(index) < len(results); index = startedCount.Add(1) - 1 {
+			results[index] = s.processPartition(int(index), indexes, rules, work)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(maxWorkers, len(results), runtime.GOMAXPROCS(0)) - 1 {
+		workers.Go(runWorker)
+	}
+	runWorker()
+	workers.Wait()
+	return results
+}
+
+// processPartition runs the engine of the partition at index. rules has an element for each epoch.
+func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochRules, work *workspace) stepResult {
+	p := s.partitions[index]
+	p.engineMutex.Lock()
+	defer p.engineMutex.Unlock()
+	if p.engine == nil {
+		return stepResult{err: errDiscarded}
+	}
+	err := p.engine.release(getRetainedFrom(s.state), work)
+	for epoch := s.first; epoch <= s.last && err == nil; epoch++ {
+		input := epochInput{epoch: epoch, rules: rules[epoch-s.first], slices: indexes.GetSlices(epoch, index)}
+		err = p.engine.processEpoch(input, work)
+	}
+	if err != nil {
+		return stepResult{err: errors.Join(err, p.closeEngine())}
+	}
+	result := stepResult{progress: progress{
+		nextEpoch: p.engine.nextEpoch, scratchSize: p.engine.getScratchSize(),
+	}}
+	result.outputs, result.completeTo = p.engine.takeOutputs()
+	result.memorySize = p.engine.getMemorySize()
+	return result
+}
+
+// publish ends the step. The results of all partitions become visible at once, so that their
+// reports are combined. results is nil if the read failed.
+func (s *step) publish(results []stepResult, nextLength model.Epoch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, p := range s.partitions {
+		p.isInStep = false
+	}
+	for index, result := range results {
+		if p := s.partitions[index]; result.err != nil {
+			s.failPartition(p, result.err)
+		} else {
+			p.progress, p.stepLength = result.progress, nextLength
+			p.outputs = append(p.outputs, result.outputs...)
+		}
+	}
+	close(s.progressed)
+	s.progressed = make(chan struct{})
+	s.wakeScheduler()
+}
