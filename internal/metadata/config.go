@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"flowdedup/internal/consensus"
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 	"flowdedup/internal/transport"
@@ -29,7 +30,9 @@ type Config struct {
 	TagKeys           []string
 	NameRules         []model.NameRule
 	ExpectedNodeCount int
-	Transport         *transport.Transport
-	Logger            *slog.Logger
-	Metrics           prometheus.Registerer
+	// Consensus hosts the Raft groups. The Service opens the metadata group and places all groups.
+	Consensus *consensus.Service
+	Transport *transport.Transport
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
 }

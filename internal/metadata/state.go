@@ -1,10 +1,11 @@
-// Package metadata holds the cluster's members, settings, streams, placement and time. One Raft
-// group owns the state, and every node follows it through its heartbeats.
 package metadata
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
+	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
 )
 
@@ -25,7 +26,12 @@ type State struct {
 	Settings  model.Settings
 	Limits    model.Limits
 	Identity  model.IdentityHistory
-	Members   map[model.NodeID]*Member
+	// ExpectedNodeCount is the number of members for which a new cluster waits briefly before it
+	// places its shards.
+	ExpectedNodeCount int
+	Members           map[model.NodeID]*Member
+	// Removed lists the most recently removed data directories, which may not join again.
+	Removed []Replica
 	// Streams lists the open streams and the sealed streams that have unreleased extents.
 	Streams      map[model.StreamID]*Stream
 	LastStreamID model.StreamID
@@ -35,10 +41,14 @@ type State struct {
 	MetadataGroup Group
 	// Shards holds the registry's Raft groups, indexed by model.Shard.
 	Shards []Group
+	// Time is the cluster time at which this version was proposed.
+	Time model.Time
 	// Frontier is the epoch at or below which no new stream starts.
 	Frontier model.Epoch
 	// Reported is the time before which every shard has applied every partition's reports.
 	Reported model.Time
+	// CompleteCursor is the window start before which every complete representative is stored.
+	CompleteCursor model.Time
 	// Cursor is the window start before which every shard has finished all of its work.
 	Cursor model.Time
 	// Losses lists the arrival times of spans that may be lost because every copy was declared lost.
@@ -61,6 +71,10 @@ type Member struct {
 	IsDown bool
 	// IsDraining is true while the node hands over its work.
 	IsDraining bool
+	// LastStreamBeforeDrain is State.LastStreamID at the start of the drain.
+	LastStreamBeforeDrain model.StreamID `cbor:",omitempty"`
+	// IsLeaving is true for a drained node that must seal its streams. It is removed once they are copied.
+	IsLeaving bool `cbor:",omitempty"`
 }
 
 // Assignment names the nodes that assemble a partition.
@@ -72,7 +86,8 @@ type Assignment struct {
 
 // Group is the placement of one Raft group.
 type Group struct {
-	// Founders are the replicas that create the group. They never change.
+	// Founders are the replicas that create the group. They are empty until the group is placed, and
+	// change only if every replica is declared lost.
 	Founders []Replica
 	// Desired lists the nodes that should hold the group, the preferred leader first.
 	Desired []model.NodeID
@@ -130,4 +145,73 @@ func (s *State) GetBodyWatermark() model.Epoch {
 // GetIndexWatermark returns the oldest epoch whose index a partition takeover reads.
 func (s *State) GetIndexWatermark() model.Epoch {
 	return s.Settings.GetEpoch(s.Cursor.Add(-2 * (s.Settings.Window + s.Settings.Lookback)))
+}
+
+// groupSize is the number of replicas of a Raft group, and the minimum size of a cluster.
+const groupSize = 3
+
+// isActive reports whether m exists and may be given work.
+func (m *Member) isActive() bool { return m.isLive() && !m.IsDraining }
+
+// isLive reports whether m exists and is not down.
+func (m *Member) isLive() bool { return m != nil && !m.IsDown }
+
+func (m *Member) getReplica() Replica {
+	return Replica{Node: m.Process.Node, StoreID: m.Process.StoreID}
+}
+
+func (s *State) isRegistered(process model.Process) bool {
+	member := s.Members[process.Node]
+	return member != nil && member.Process == process
+}
+
+// listMembers returns the members in ascending order of node ID.
+func (s *State) listMembers() []*Member {
+	return slices.SortedFunc(maps.Values(s.Members), func(a, b *Member) int {
+		return cmp.Compare(a.Process.Node, b.Process.Node)
+	})
+}
+
+// iterateGroups yields the metadata group and then each shard's group.
+func (s *State) iterateGroups(yield func(consensus.GroupID, *Group) bool) {
+	if !yield(consensus.MetadataGroup, &s.MetadataGroup) {
+		return
+	}
+	for shard := range s.Shards {
+		if !yield(consensus.GetShardGroup(model.Shard(shard)), &s.Shards[shard]) {
+			return
+		}
+	}
+}
+
+// clone returns a copy whose fields, map entries, Partitions and Shards may be assigned. Whatever
+// those reference is still shared with s.
+func (s *State) clone() *State {
+	next := *s
+	next.Members, next.Streams = cloneMap(s.Members), cloneMap(s.Streams)
+	next.Partitions, next.Shards = slices.Clone(s.Partitions), slices.Clone(s.Shards)
+	return &next
+}
+
+// cloneMap is maps.Clone with a result that is never nil.
+func cloneMap[Key comparable, Value any](source map[Key]Value) map[Key]Value {
+	if source == nil {
+		return map[Key]Value{}
+	}
+	return maps.Clone(source)
+}
+
+// editMember replaces a member of a cloned state with a copy, which it returns.
+func (s *State) editMember(node model.NodeID) *Member {
+	member := *s.Members[node]
+	s.Members[node] = &member
+	return &member
+}
+
+// editStream replaces a stream of a cloned state with a copy whose Copies may be modified.
+func (s *State) editStream(id model.StreamID) *Stream {
+	stream := *s.Streams[id]
+	stream.Copies = slices.Clone(stream.Copies)
+	s.Streams[id] = &stream
+	return &stream
 }

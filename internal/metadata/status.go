@@ -87,6 +87,7 @@ type MemberStatus struct {
 	LeaderCount  int
 	// StreamCount counts the streams of which the node holds a copy.
 	StreamCount int
-	// IsDrained is true once a draining node holds no partition, replica or stream.
+	// IsDrained is true once a draining node holds no partition or replica, and no stream other than
+	// those that it has opened during the drain.
 	IsDrained bool
 }

@@ -19,8 +19,6 @@ type Stream struct {
 	// Copies lists the nodes that hold the stream or must fetch it. It starts as the writer and the
 	// follower, in that order. While the stream is open, only declare-lost changes it.
 	Copies []Copy
-	// HasLostCopy is true once declare-lost has removed one of Copies.
-	HasLostCopy bool
 }
 
 // Extent is the size of a stream's log for one epoch that has records.
@@ -50,7 +48,6 @@ type StreamCatalog interface {
 	SealStream(ctx context.Context, id model.StreamID, extents []Extent, mayHaveLostData bool) error
 	// ConfirmCopy sets Copy.IsConfirmed for this node.
 	ConfirmCopy(ctx context.Context, id model.StreamID) error
-	// DiscardExtents removes epochs from a sealed stream with HasLostCopy and adds them to
-	// State.Losses.
+	// DiscardExtents removes epochs from a sealed stream and adds them to State.Losses.
 	DiscardExtents(ctx context.Context, id model.StreamID, epochs []model.Epoch) error
 }

@@ -1,0 +1,151 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/model"
+)
+
+type streamSeal struct {
+	Stream          model.StreamID
+	Extents         []Extent
+	MayHaveLostData bool
+}
+
+type extentDiscard struct {
+	Stream model.StreamID
+	Epochs []model.Epoch
+}
+
+// OpenStream implements StreamCatalog.
+func (s *Service) OpenStream(ctx context.Context, follower model.Process) (*Stream, error) {
+	response, err := s.executeOperation(ctx, operation{OpenStream: &follower})
+	if err != nil {
+		return nil, err
+	}
+	return response.Stream, nil
+}
+
+// SealStream implements StreamCatalog.
+func (s *Service) SealStream(ctx context.Context, id model.StreamID, extents []Extent, mayHaveLostData bool) error {
+	_, err := s.executeOperation(ctx, operation{SealStream: &streamSeal{id, extents, mayHaveLostData}})
+	return err
+}
+
+// ConfirmCopy implements StreamCatalog.
+func (s *Service) ConfirmCopy(ctx context.Context, id model.StreamID) error {
+	_, err := s.executeOperation(ctx, operation{ConfirmCopy: &id})
+	return err
+}
+
+// DiscardExtents implements StreamCatalog.
+func (s *Service) DiscardExtents(ctx context.Context, id model.StreamID, epochs []model.Epoch) error {
+	_, err := s.executeOperation(ctx, operation{DiscardExtents: &extentDiscard{id, epochs}})
+	return err
+}
+
+func (s *State) openStream(writer, follower model.Process) (*Stream, error) {
+	if !s.isRegistered(follower) || follower.Node == writer.Node {
+		return nil, fmt.Errorf("follower %q is not the registered process of another node", follower.Node)
+	}
+	if s.Members[writer.Node].IsLeaving || s.Members[follower.Node].IsDraining {
+		return nil, fmt.Errorf("writer %q is being removed or follower %q is draining", writer.Node, follower.Node)
+	}
+	s.LastStreamID++
+	stream := &Stream{
+		ID: s.LastStreamID, Writer: writer, Follower: follower, FirstEpoch: s.Frontier + 1,
+		Copies: []Copy{{Node: writer.Node}, {Node: follower.Node}},
+	}
+	s.Streams[stream.ID] = stream
+	return stream, nil
+}
+
+func (s *State) sealStream(seal *streamSeal) {
+	if stream := s.Streams[seal.Stream]; stream == nil || stream.IsSealed {
+		return
+	}
+	stream := s.editStream(seal.Stream)
+	stream.IsSealed, stream.Extents = true, seal.Extents
+	if seal.MayHaveLostData {
+		s.addLoss(stream.FirstEpoch, s.Settings.GetEpoch(s.Time))
+	}
+}
+
+func (s *State) setCopyConfirmed(id model.StreamID, node model.NodeID, isConfirmed bool) {
+	stream := s.Streams[id]
+	if stream == nil || !stream.IsSealed {
+		return
+	}
+	if index := stream.findCopy(node); index >= 0 && stream.Copies[index].IsConfirmed != isConfirmed {
+		s.editStream(id).Copies[index].IsConfirmed = isConfirmed
+	}
+}
+
+func (s *State) discardExtents(discard *extentDiscard) error {
+	stream := s.Streams[discard.Stream]
+	if stream == nil {
+		return nil
+	}
+	if !stream.IsSealed {
+		return fmt.Errorf("stream %d is not sealed", stream.ID)
+	}
+	s.removeExtents(stream.ID, func(epoch model.Epoch) bool { return slices.Contains(discard.Epochs, epoch) })
+	return nil
+}
+
+// removeExtents moves the extents that isLost selects from a sealed stream to s.Losses.
+func (s *State) removeExtents(id model.StreamID, isLost func(model.Epoch) bool) {
+	stream := s.editStream(id)
+	var remaining []Extent
+	for _, extent := range stream.Extents {
+		if isLost(extent.Epoch) {
+			s.addLoss(extent.Epoch, extent.Epoch)
+		} else {
+			remaining = append(remaining, extent)
+		}
+	}
+	stream.Extents = remaining
+}
+
+// removeLostCopies removes node from every stream. A stream without a copy becomes sealed and empty.
+func (s *State) removeLostCopies(node model.NodeID) {
+	for id, stream := range s.Streams {
+		index := stream.findCopy(node)
+		if index < 0 {
+			continue
+		}
+		stream = s.editStream(id)
+		stream.Copies = slices.Delete(stream.Copies, index, index+1)
+		if len(stream.Copies) == 0 {
+			s.sealStream(&streamSeal{Stream: id, MayHaveLostData: true})
+			s.removeExtents(id, func(model.Epoch) bool { return true })
+		}
+	}
+}
+
+// addLoss adds the unreleased epochs in [first, last] to s.Losses, which stays sorted and disjoint.
+func (s *State) addLoss(first, last model.Epoch) {
+	first = max(first, s.GetIndexWatermark())
+	if first > last {
+		return
+	}
+	added := model.TimeRange{From: s.Settings.GetEpochStart(first), To: s.Settings.GetEpochStart(last + 1)}
+	var losses []model.TimeRange
+	for _, loss := range s.Losses {
+		if loss.To < added.From || added.To < loss.From {
+			losses = append(losses, loss)
+		} else {
+			added = model.TimeRange{From: min(added.From, loss.From), To: max(added.To, loss.To)}
+		}
+	}
+	s.Losses = append(losses, added)
+	slices.SortFunc(s.Losses, func(a, b model.TimeRange) int { return cmp.Compare(a.From, b.From) })
+}
+
+// findCopy returns the index of node in s.Copies, or -1.
+func (s *Stream) findCopy(node model.NodeID) int {
+	return slices.IndexFunc(s.Copies, func(c Copy) bool { return c.Node == node })
+}

@@ -1,0 +1,233 @@
+package metadata
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"flowdedup/internal/consensus"
+	"flowdedup/internal/model"
+)
+
+const (
+	// downTimeout is the heartbeat age at which a member is marked down.
+	downTimeout = 3 * time.Second
+	// reconnectAllowance extends downTimeout after a leader change, because a node first has to time
+	// out on the previous leader.
+	reconnectAllowance = leaderCallTimeout
+	// replacementDelay is how long a member is down before its replicas and copies are recreated.
+	replacementDelay = 20 * time.Second
+
+	// Every node pulls from every other when the frontier advances, so the step grows with the cluster.
+	frontierStepPerNode = 20 * time.Millisecond
+	maxFrontierStep     = 5 * time.Second
+)
+
+// controller holds what one leader has learned from heartbeats, and derives state changes from it.
+// It does no I/O and is not safe for concurrent use. Its times are readings of the monotonic clock.
+type controller struct {
+	logger *slog.Logger
+	nodes  map[model.NodeID]*observedNode
+	shards map[model.Shard]*observedShard
+	groups map[consensus.GroupID]observedGroup
+
+	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
+	detectsFailuresFrom time.Duration
+	lastJoinAt          time.Duration
+	lastOverloadAt      time.Duration
+}
+
+// observedNode describes the registered process of a member.
+type observedNode struct {
+	process model.Process
+	// hasReported is false until the first heartbeat. lastSeenAt is then the time of registration.
+	hasReported bool
+	isStopped   bool
+	lastSeenAt  time.Duration
+	lastLiveAt  time.Duration
+	// clockSkew is the node's wall clock minus cluster time. takeSkews resets uncorrectedSkew.
+	clockSkew, uncorrectedSkew time.Duration
+	// status has its Partitions in ascending order.
+	status         NodeStatus
+	assembly       stallDetector
+	suspendedUntil time.Duration
+}
+
+type observedShard struct {
+	ShardProgress
+	materializer stallDetector
+}
+
+type observedGroup struct {
+	groupReport
+	leader     model.NodeID
+	reportedAt time.Duration
+}
+
+func newController(logger *slog.Logger, now time.Duration) *controller {
+	c := &controller{
+		logger: logger, nodes: map[model.NodeID]*observedNode{}, shards: map[model.Shard]*observedShard{},
+		groups: map[consensus.GroupID]observedGroup{}, lastOverloadAt: now,
+	}
+	c.delayFailureDetection(now)
+	return c
+}
+
+// delayFailureDetection gives the members time to reach a leader that was not receiving heartbeats.
+func (c *controller) delayFailureDetection(now time.Duration) {
+	c.detectsFailuresFrom = now + downTimeout + reconnectAllowance
+}
+
+// observeNode returns the record of a registered process, creating it if necessary.
+func (c *controller) observeNode(process model.Process, now time.Duration) *observedNode {
+	node := c.nodes[process.Node]
+	if node == nil {
+		c.lastJoinAt = now
+	}
+	if node == nil || node.process != process {
+		node = &observedNode{process: process, lastSeenAt: now, lastLiveAt: now}
+		c.nodes[process.Node] = node
+	}
+	return node
+}
+
+func (c *controller) observeShard(shard model.Shard) *observedShard {
+	if c.shards[shard] == nil {
+		c.shards[shard] = &observedShard{}
+	}
+	return c.shards[shard]
+}
+
+// recordHeartbeat stores the heartbeat of a registered process.
+func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duration) {
+	node := c.observeNode(request.Process, now)
+	node.hasReported, node.lastSeenAt = true, now
+	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
+	node.isStopped = node.isStopped || request.IsStopping
+	node.status = request.Status
+	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {
+		return cmp.Compare(a.Partition, b.Partition)
+	})
+	for _, progress := range request.Status.Shards {
+		shard := c.observeShard(progress.Shard)
+		shard.Reported = max(shard.Reported, progress.Reported)
+		shard.CompleteCursor = max(shard.CompleteCursor, progress.CompleteCursor)
+		shard.Cursor = max(shard.Cursor, progress.Cursor)
+	}
+	for _, report := range request.Groups {
+		if known := c.groups[report.Group]; report.Term >= known.Term || now-known.reportedAt > downTimeout {
+			c.groups[report.Group] = observedGroup{groupReport: report, leader: request.Process.Node, reportedAt: now}
+		}
+	}
+}
+
+// findProgress returns the progress that node last reported for partition.
+func (c *controller) findProgress(node model.NodeID, partition model.Partition) (PartitionProgress, bool) {
+	if observed := c.nodes[node]; observed != nil {
+		index, isFound := slices.BinarySearchFunc(observed.status.Partitions, partition,
+			func(progress PartitionProgress, target model.Partition) int {
+				return cmp.Compare(progress.Partition, target)
+			})
+		if isFound {
+			return observed.status.Partitions[index], true
+		}
+	}
+	return PartitionProgress{}, false
+}
+
+// updateState runs one control step on a cloned state whose Time is current.
+func (c *controller) updateState(state *State, now time.Duration) {
+	c.updateLiveness(state, now)
+	advanceFrontier(state)
+	c.advanceCursors(state)
+	c.updateGroupLeaders(state)
+	c.suspendStalledNodes(state, now)
+	c.completeHandovers(state)
+	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }
+	placePartitions(state, newCandidatePool(state, isAssembler, (*Member).isActive, (*Member).isLive))
+	c.placeGroups(state, now)
+	c.maintainStreams(state, now)
+	c.updateRefusal(state, now)
+	state.pruneHistory()
+	state.deleteLeavingMembers()
+}
+
+func (c *controller) updateLiveness(state *State, now time.Duration) {
+	for id := range c.nodes {
+		if state.Members[id] == nil {
+			delete(c.nodes, id)
+		}
+	}
+	for id, member := range state.Members {
+		node := c.observeNode(member.Process, now)
+		isSilent := now-node.lastSeenAt > downTimeout
+		isDown := member.IsDown
+		if isSilent && now >= c.detectsFailuresFrom {
+			isDown = true
+		} else if node.hasReported && !isSilent {
+			isDown = node.isStopped || node.status.IsDiskFailed
+		}
+		if !isDown {
+			node.lastLiveAt = now
+		}
+		if isDown != member.IsDown {
+			c.logger.Info("member liveness changed", "member", id, "is_down", isDown)
+			state.editMember(id).IsDown = isDown
+		}
+	}
+}
+
+// isDeparting reports whether the replicas and stream copies of member must be recreated elsewhere.
+func (c *controller) isDeparting(member *Member, now time.Duration) bool {
+	return member.IsDraining || now-c.nodes[member.Process.Node].lastLiveAt > replacementDelay
+}
+
+// getFrontierStep returns the number of epochs by which the frontier advances at a time.
+func getFrontierStep(state *State) model.Epoch {
+	step := min(time.Duration(len(state.Members))*frontierStepPerNode, maxFrontierStep)
+	return max(1, model.Epoch(step/state.Settings.EpochLength))
+}
+
+// advanceFrontier keeps one whole epoch between the frontier and the current epoch, so that a node
+// whose clock is slightly behind can append to a stream that it has just opened.
+func advanceFrontier(state *State) {
+	if frontier := state.Settings.GetEpoch(state.Time) - 2; frontier >= state.Frontier+getFrontierStep(state) {
+		state.Frontier = frontier
+	}
+}
+
+func (c *controller) advanceCursors(state *State) {
+	lowest := c.observeShard(0).ShardProgress
+	for index := range state.Shards {
+		shard := c.observeShard(model.Shard(index))
+		lowest.Reported = min(lowest.Reported, shard.Reported)
+		lowest.CompleteCursor = min(lowest.CompleteCursor, shard.CompleteCursor)
+		lowest.Cursor = min(lowest.Cursor, shard.Cursor)
+	}
+	state.Reported = max(state.Reported, lowest.Reported)
+	state.CompleteCursor = max(state.CompleteCursor, lowest.CompleteCursor)
+	state.Cursor = max(state.Cursor, lowest.Cursor)
+}
+
+func (c *controller) updateGroupLeaders(state *State) {
+	for id, group := range state.iterateGroups {
+		if observed := c.groups[id]; state.Members[observed.leader] != nil {
+			group.Leader = observed.leader
+			group.Voters = slices.DeleteFunc(sortNodes(observed.Voters), func(node model.NodeID) bool {
+				return state.Members[node] == nil
+			})
+		}
+	}
+}
+
+// takeSkews returns the clock skew that each member has reported since the previous call, or zero,
+// so that no report is corrected for twice.
+func (c *controller) takeSkews() []time.Duration {
+	skews := make([]time.Duration, 0, len(c.nodes))
+	for _, node := range c.nodes {
+		skews = append(skews, node.uncorrectedSkew)
+		node.uncorrectedSkew = 0
+	}
+	return skews
+}

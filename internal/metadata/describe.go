@@ -1,0 +1,90 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"flowdedup/internal/consensus"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+// maxObstacleCount bounds ClusterStatus.WaitingFor.
+const maxObstacleCount = 20
+
+// GetClusterStatus asks the leader for the status of the cluster.
+func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
+	response, err := callLeader(ctx, s, statusMethod, &transport.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return response.Status, nil
+}
+
+func (c *controller) describeCluster(state *State, now time.Duration) *ClusterStatus {
+	status := &ClusterStatus{
+		Refusal: state.Refusal, AssemblyLag: state.getLag(state.Reported), DecisionLag: state.getLag(state.CompleteCursor),
+	}
+	obstacles := append(c.listShardObstacles(state, now), listStreamObstacles(state)...)
+	loads := state.countLoads()
+	for _, member := range state.listMembers() {
+		node, load := c.observeNode(member.Process, now), loads[member.Process.Node]
+		described := MemberStatus{
+			Member: *member, Status: node.status,
+			HeartbeatAge: now - node.lastSeenAt, ClockSkew: node.clockSkew,
+			PartitionCount: load.partitionCount, ReplicaCount: load.replicaCount, LeaderCount: load.leaderCount,
+			StreamCount: load.streamCount, IsDrained: member.IsDraining && load.isDrained(),
+		}
+		described.Status.Partitions, described.Status.Shards = nil, nil
+		status.Nodes = append(status.Nodes, described)
+		if load.partitionCount > 0 && c.isSuspended(member, now) {
+			obstacles = append(obstacles, fmt.Sprintf("partitions are moving off stalled node %q", member.Process.Node))
+		}
+	}
+	slices.Sort(obstacles)
+	obstacles = slices.Compact(obstacles)
+	if excess := len(obstacles) - maxObstacleCount; excess > 0 {
+		obstacles = append(obstacles[:maxObstacleCount], fmt.Sprintf("%d more failures are not listed", excess))
+	}
+	status.WaitingFor = obstacles
+	return status
+}
+
+func (c *controller) listShardObstacles(state *State, now time.Duration) []string {
+	var obstacles []string
+	for shard, group := range state.Shards {
+		observed, isObserved := c.groups[consensus.GetShardGroup(model.Shard(shard))]
+		if len(group.Founders) == 0 {
+			obstacles = append(obstacles, fmt.Sprintf("the shards are not placed yet: %d of %d nodes have joined",
+				len(state.Members), state.ExpectedNodeCount))
+		} else if !isObserved || now-observed.reportedAt > downTimeout {
+			obstacles = append(obstacles, fmt.Sprintf("shard %d has no leader among nodes %q", shard, group.Voters))
+		}
+	}
+	return obstacles
+}
+
+// listStreamObstacles describes the streams that no live node can serve or seal.
+func listStreamObstacles(state *State) []string {
+	var obstacles []string
+	for _, stream := range state.Streams {
+		var downNodes []model.NodeID
+		isAvailable := false
+		for _, streamCopy := range stream.Copies {
+			member := state.Members[streamCopy.Node]
+			if member.IsDown {
+				downNodes = append(downNodes, streamCopy.Node)
+			} else if streamCopy.IsConfirmed || member.Process == stream.Writer || member.Process == stream.Follower {
+				isAvailable = true
+			}
+		}
+		if !isAvailable && len(downNodes) > 0 {
+			obstacles = append(obstacles, fmt.Sprintf(
+				"streams have no complete copy outside down nodes %q: restart them or declare them lost",
+				sortNodes(downNodes)))
+		}
+	}
+	return obstacles
+}

@@ -1,0 +1,101 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"flowdedup/internal/host"
+)
+
+// maxJoinUncertainty is the largest round trip of a heartbeat that sets a joining node's clock well
+// enough. The limit doubles with each heartbeat, so that a node on a slow network can join too.
+const maxJoinUncertainty = 100 * time.Millisecond
+
+// followLeader sends heartbeats and registers this process. It returns when ctx ends or the process
+// must stop.
+func (s *Service) followLeader(ctx context.Context) error {
+	isRegistered, uncertaintyLimit := false, maxJoinUncertainty
+	for ctx.Err() == nil {
+		response, uncertainty := s.sendHeartbeat(ctx)
+		if response == nil {
+			continue
+		}
+		if err := s.receiveDeltas(response.Deltas); err != nil {
+			return err
+		}
+		state := s.GetState()
+		switch {
+		case state.isRegistered(s.config.Self.Process):
+		case slices.Contains(state.Removed, s.config.Self.getReplica()):
+			return ErrRemoved
+		case isRegistered:
+			return ErrSuperseded
+		default:
+			if err := s.registerProcess(ctx, state); err != nil {
+				return err
+			}
+		}
+		isRegistered = isRegistered || s.GetState().isRegistered(s.config.Self.Process)
+		if isRegistered && !isClosed(s.joined) {
+			if uncertainty <= uncertaintyLimit {
+				s.config.Logger.Info("joined the cluster", "member_count", len(s.GetState().Members))
+				close(s.joined)
+			}
+			uncertaintyLimit *= 2
+		}
+	}
+	return nil
+}
+
+// sendHeartbeat exchanges one heartbeat and synchronizes the clock with it. The response is nil if
+// no leader answered within leaderCallTimeout.
+func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatResponse, uncertainty time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+	defer cancel()
+	request := s.buildHeartbeat()
+	sentAt := s.getMonotonicTime()
+	response, err := callLeader(ctx, s, heartbeatMethod, request)
+	if err != nil {
+		return nil, 0
+	}
+	receivedAt := s.getMonotonicTime()
+	uncertainty = max(0, receivedAt-sentAt-response.HoldDuration)
+	s.clock.synchronize(response.ClusterReading, uncertainty, receivedAt)
+	s.contactAt.Store(new(time.Now()))
+	return response, uncertainty
+}
+
+func (s *Service) buildHeartbeat() *heartbeatRequest {
+	request := &heartbeatRequest{
+		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
+	}
+	for _, status := range s.config.Consensus.ListStatuses() {
+		if !status.IsLeader {
+			continue
+		}
+		report := groupReport{Group: status.Group, Term: status.Term}
+		for _, replica := range status.Replicas {
+			if !replica.IsLearner && !slices.Contains(report.Voters, replica.Node) {
+				report.Voters = append(report.Voters, replica.Node)
+			}
+		}
+		request.Groups = append(request.Groups, report)
+	}
+	return request
+}
+
+// registerProcess tries to replace the process that state lists for this node. After a rejection the
+// next heartbeat shows the cause.
+func (s *Service) registerProcess(ctx context.Context, state *State) error {
+	request := &registration{Member: s.config.Self}
+	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
+		request.Replaces = previous.Process.Incarnation
+	}
+	_, err := s.executeOperation(ctx, operation{Register: request})
+	if errors.Is(err, ErrRejected) {
+		return host.Sleep(ctx, retryDelay)
+	}
+	return err
+}

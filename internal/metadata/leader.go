@@ -1,0 +1,266 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"flowdedup/internal/consensus"
+	"flowdedup/internal/host"
+	"flowdedup/internal/transport"
+)
+
+const (
+	// commitTimeout is how long a leader serves heartbeats without being able to commit.
+	commitTimeout = 3 * time.Second
+	// maxHeartbeatHold is how long a heartbeat waits for a new version. It exceeds the longest epoch.
+	maxHeartbeatHold = 1200 * time.Millisecond
+	// maxPendingOperations bounds the queue of operations, and one batch of them.
+	maxPendingOperations = 256
+
+	// Up to promptClusterSize members, every commit is published at once. In a larger cluster a
+	// publication, which costs a heartbeat per member, waits publishIntervalPerNode for each member or
+	// until the next control step, and commits are batchIntervalPerNode apart.
+	promptClusterSize      = 16
+	publishIntervalPerNode = 2 * time.Millisecond
+	batchIntervalPerNode   = 50 * time.Microsecond
+)
+
+var errStaleBase = errors.New("the state changed during the proposal")
+
+// leader is one period in which this node leads the metadata group. One goroutine proposes, with
+// one proposal in flight.
+type leader struct {
+	*Service
+	operations chan *pendingOperation
+	// stopped is closed at the end of the period.
+	stopped     chan struct{}
+	publishedAt time.Duration
+	steppedAt   time.Duration
+
+	mutex      sync.Mutex
+	controller *controller
+	counters   counterTable
+	// changedCounters holds the records of counters that are not yet proposed.
+	changedCounters counterTable
+	// published is closed and replaced when publishedVersion increases.
+	published        chan struct{}
+	publishedVersion uint64
+}
+
+type pendingOperation struct {
+	request  *operation
+	response operationResponse
+	// abandoned is closed when the caller stops waiting, and committed once response is final.
+	abandoned <-chan struct{}
+	committed chan struct{}
+}
+
+// leadGroup acts as the leader until ctx ends, starting again after a failed proposal.
+func (s *Service) leadGroup(ctx context.Context) {
+	for {
+		err := s.prepareLeadership(ctx)
+		if err == nil {
+			err = s.newLeader().run(ctx)
+		}
+		if host.Sleep(ctx, retryDelay) != nil {
+			return
+		}
+		s.config.Logger.Warn("the metadata leader cannot commit", "error", err)
+	}
+}
+
+func (s *Service) newLeader() *leader {
+	now := s.getMonotonicTime()
+	return &leader{
+		Service: s, operations: make(chan *pendingOperation, maxPendingOperations), stopped: make(chan struct{}),
+		steppedAt: now, controller: newController(s.config.Logger, now),
+		counters: s.machine.copyCounters(), changedCounters: counterTable{}, published: make(chan struct{}),
+	}
+}
+
+func (l *leader) run(ctx context.Context) error {
+	if err := l.commitBatch(ctx, nil, true); err != nil {
+		return err
+	}
+	l.config.Logger.Info("leading the metadata group")
+	l.leader.Store(l)
+	defer close(l.stopped)
+	defer l.leader.Store(nil)
+
+	epochLength := l.machine.getState().Settings.EpochLength
+	getStepDelay := func() time.Duration { return epochLength - l.clock.getReading()%epochLength + time.Millisecond }
+	timer := time.NewTimer(getStepDelay())
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			err = l.commitBatch(ctx, nil, true)
+			timer.Reset(getStepDelay())
+		case first := <-l.operations:
+			err = l.commitOperations(ctx, first)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// commitOperations commits first together with the operations that are queued behind it.
+func (l *leader) commitOperations(ctx context.Context, first *pendingOperation) error {
+	if memberCount := len(l.machine.getState().Members); memberCount > promptClusterSize {
+		if err := host.Sleep(ctx, time.Duration(memberCount)*batchIntervalPerNode); err != nil {
+			return err
+		}
+	}
+	batch := []*pendingOperation{first}
+	for range len(l.operations) {
+		batch = append(batch, <-l.operations)
+	}
+	return l.commitBatch(ctx, batch, false)
+}
+
+// commitBatch commits one version with the effects of batch and, if hasStep, of a control step.
+func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, hasStep bool) error {
+	base := l.machine.getState()
+	next := base.clone()
+	next.Version++
+	next.Time = max(next.Time, l.GetTime())
+	for _, pending := range batch {
+		if isClosed(pending.abandoned) {
+			pending.response.IsRedirect = true
+		} else if err := pending.request.applyTo(next, &pending.response); err != nil {
+			pending.response.Rejection = err.Error()
+		}
+		// No version may assign a partition to a node that is not a member.
+		hasStep = hasStep || pending.request.DeclareLost != nil
+	}
+	var proposal entry
+	if hasStep {
+		proposal.Counters = l.runControlStep(next)
+	}
+	proposal.Delta = encodeDelta(base, next)
+	if err := l.proposeEntry(ctx, &proposal); err != nil {
+		return err
+	}
+	for _, pending := range batch {
+		close(pending.committed)
+	}
+	isDue := l.getMonotonicTime()-l.publishedAt >= time.Duration(len(next.Members))*publishIntervalPerNode
+	if hasStep || isDue || len(next.Members) <= promptClusterSize {
+		l.publishVersion(next.Version)
+	}
+	return nil
+}
+
+// runControlStep updates next and cluster time, and returns the counter records to commit.
+func (l *leader) runControlStep(next *State) counterTable {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.getMonotonicTime()
+	if now-l.steppedAt > next.Settings.EpochLength+downTimeout/3 {
+		// This process was paused or starved, so the missing heartbeats say nothing about their senders.
+		l.controller.delayFailureDetection(now)
+	}
+	l.steppedAt = now
+	l.controller.updateState(next, now)
+	l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength)
+	changed := l.changedCounters
+	l.changedCounters = counterTable{}
+	return changed
+}
+
+func (s *Service) proposeEntry(ctx context.Context, proposal *entry) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	result, err := s.group.Propose(ctx, encodeVersioned(proposal))
+	if isApplied, _ := result.(bool); err == nil && !isApplied {
+		return errStaleBase
+	}
+	return err
+}
+
+// publishVersion releases the heartbeats that wait for a version up to version.
+func (l *leader) publishVersion(version uint64) {
+	l.publishedAt = l.getMonotonicTime()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	close(l.published)
+	l.published, l.publishedVersion = make(chan struct{}), version
+}
+
+// handleHeartbeat records request and responds once there is a published version that the node lacks.
+func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest) (*heartbeatResponse, error) {
+	receivedAt := l.getMonotonicTime()
+	l.mutex.Lock()
+	state := l.machine.getState()
+	if state.isRegistered(request.Process) {
+		l.controller.recordHeartbeat(request, receivedAt)
+		if l.counters.updateRecord(request.Process, request.Status.Counters) {
+			l.changedCounters[request.Process.Node] = l.counters[request.Process.Node]
+		}
+	}
+	published, isCurrent := l.published, request.Version >= l.publishedVersion
+	l.mutex.Unlock()
+
+	if request.Version > state.Version {
+		return nil, consensus.ErrNotLeader
+	}
+	if isCurrent && !request.IsStopping {
+		select {
+		case <-published:
+		case <-time.After(maxHeartbeatHold):
+		case <-l.stopped:
+			return nil, consensus.ErrNotLeader
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version)}
+	sentAt := l.getMonotonicTime()
+	response.ClusterReading, response.HoldDuration = l.clock.getReadingAt(sentAt), sentAt-receivedAt
+	return response, nil
+}
+
+func (l *leader) handleOperation(ctx context.Context, request *operation) (*operationResponse, error) {
+	pending := &pendingOperation{request: request, abandoned: ctx.Done(), committed: make(chan struct{})}
+	for queue := l.operations; ; {
+		select {
+		case queue <- pending:
+			queue = nil
+		case <-pending.committed:
+			pending.response.Deltas = l.machine.listDeltas(request.Version)
+			return &pending.response, nil
+		case <-l.stopped:
+			return nil, consensus.ErrOutcomeUnknown
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (l *leader) handleCounters(context.Context, *transport.Empty) (*countersResponse, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return &countersResponse{Records: cloneMap(l.counters)}, nil
+}
+
+func (l *leader) handleStatus(context.Context, *transport.Empty) (*statusResponse, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := l.controller.describeCluster(l.machine.getState(), l.getMonotonicTime())
+	status.Time, status.Leader, status.Counters = l.GetTime(), l.config.Self.Process.Node, l.counters.getTotal()
+	return &statusResponse{Status: status}, nil
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

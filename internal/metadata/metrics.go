@@ -1,0 +1,41 @@
+package metadata
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+func (s *Service) registerMetrics() {
+	addGauge := func(name, help string, getValue func(*State) float64) {
+		promauto.With(s.config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "flowdedup_" + name, Help: help},
+			func() float64 { return getValue(s.GetState()) })
+	}
+	addGauge("cluster_members", "Members of the cluster.",
+		func(state *State) float64 { return float64(len(state.Members)) })
+	addGauge("cluster_members_down", "Members that send no heartbeats or report a failed disk.",
+		func(state *State) (count float64) {
+			for _, member := range state.Members {
+				count += convertToFloat(member.IsDown)
+			}
+			return count
+		})
+	addGauge("cluster_refusing", "1 while the whole cluster refuses spans.",
+		func(state *State) float64 { return convertToFloat(state.Refusal != "") })
+	addGauge("cluster_assembly_lag_seconds", "Time since the close of the oldest unreported window.",
+		func(state *State) float64 { return state.getLag(state.Reported).Seconds() })
+	addGauge("cluster_decision_lag_seconds", "Time since the close of the oldest window that is not fully decided.",
+		func(state *State) float64 { return state.getLag(state.CompleteCursor).Seconds() })
+	addGauge("metadata_is_leader", "1 while this node leads the metadata group.",
+		func(*State) float64 { return convertToFloat(s.leader.Load() != nil) })
+	addGauge("metadata_has_leader", "1 while the metadata leader answers this node's heartbeats.",
+		func(*State) float64 { return convertToFloat(s.hasLeaderContact()) })
+	addGauge("clock_skew_seconds", "This node's wall clock minus cluster time.",
+		func(*State) float64 { return s.getClockSkew().Seconds() })
+}
+
+func convertToFloat(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

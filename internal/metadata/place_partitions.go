@@ -1,0 +1,71 @@
+package metadata
+
+import (
+	"cmp"
+	"slices"
+
+	"flowdedup/internal/model"
+)
+
+// placePartitions balances the partitions over pool, so that loads differ by at most one. A partition
+// moves only if its node has left the pool or has too many.
+func placePartitions(state *State, pool *candidatePool) {
+	if len(pool.candidates) == 0 {
+		return
+	}
+	targets := make([]*candidate, len(state.Partitions))
+	for partition, assignment := range state.Partitions {
+		targets[partition] = cmp.Or(pool.byNode[assignment.Successor], pool.byNode[assignment.Owner])
+		if targets[partition] != nil {
+			targets[partition].load++
+		}
+	}
+	assignTarget := func(partition int) {
+		targets[partition] = pool.chooseCandidate(uint64(partition), nil)
+		targets[partition].load++
+	}
+	for partition, target := range targets {
+		if target == nil {
+			assignTarget(partition)
+		}
+	}
+	// The first pass removes the loads above the upper bound, and the second fills those below the
+	// lower bound.
+	minLoad := len(targets) / len(pool.candidates)
+	isUnderloaded := func(c *candidate) bool { return c.load < minLoad }
+	for _, maxLoad := range []int{minLoad + 1, minLoad} {
+		for partition, target := range targets {
+			if target.load <= maxLoad {
+				continue
+			}
+			if maxLoad == minLoad && !slices.ContainsFunc(pool.candidates, isUnderloaded) {
+				break
+			}
+			target.load--
+			assignTarget(partition)
+		}
+	}
+	for partition, target := range targets {
+		assignment := &state.Partitions[partition]
+		assignment.Successor = target.Process.Node
+		if assignment.Successor == assignment.Owner || !state.Members[assignment.Owner].isLive() {
+			*assignment = Assignment{Owner: assignment.Successor}
+		}
+	}
+}
+
+// completeHandovers makes each successor that has caught up the owner of its partition.
+func (c *controller) completeHandovers(state *State) {
+	// Two nodes that are both current can report epochs one frontier step apart.
+	tolerance := getFrontierStep(state)
+	for index, assignment := range state.Partitions {
+		successor, hasStarted := c.findProgress(assignment.Successor, model.Partition(index))
+		if !hasStarted {
+			continue
+		}
+		owner, _ := c.findProgress(assignment.Owner, model.Partition(index))
+		if successor.Epoch+tolerance >= owner.Epoch {
+			state.Partitions[index] = Assignment{Owner: assignment.Successor}
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/consensus"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+const (
+	// clockSampleSize is the number of members outside the metadata group whose clocks a leader without
+	// cluster time reads.
+	clockSampleSize = 12
+	// recoveryVersionGap puts a recovered state above every version that a lost replica has committed.
+	recoveryVersionGap = 1 << 32
+)
+
+// prepareLeadership makes sure that a new leader has cluster time and a state to continue from.
+func (s *Service) prepareLeadership(ctx context.Context) error {
+	state := s.machine.getState()
+	if state.Version == 0 {
+		record := s.record.Load()
+		if record.Version != 0 {
+			return fmt.Errorf("the metadata group is empty although the cluster has reached version %d", record.Version)
+		}
+		state = record.buildState()
+	}
+	if s.clock.getReading() == 0 {
+		s.startClock(ctx, state)
+	}
+	s.clock.advanceTo(convertToReading(state.Time))
+	if state.Version == 0 {
+		state.setOrigin(s.GetTime())
+	}
+	switch {
+	case s.machine.isRecoveryNeeded():
+		return s.recoverState(ctx, state)
+	case state.Version == 0:
+		state.Version = 1
+		return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
+	}
+	return nil
+}
+
+// setOrigin sets the times of a new cluster's first version.
+func (s *State) setOrigin(now model.Time) {
+	s.Time = now
+	advanceFrontier(s)
+	s.Settings.Origin = s.Settings.GetInterval(s.Settings.GetEpochStart(s.Frontier + 1)).From
+	s.Reported, s.CompleteCursor, s.Cursor = s.Settings.Origin, s.Settings.Origin, s.Settings.Origin
+}
+
+// startClock sets cluster time from the clocks of the metadata group and of some other members.
+func (s *Service) startClock(ctx context.Context, state *State) {
+	sample := state.lookUpMembers(state.MetadataGroup.Voters)
+	others := slices.DeleteFunc(state.listMembers(), func(m *Member) bool { return slices.Contains(sample, m) })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	pings := s.pingMembers(ctx, append(sample, others[:min(len(others), clockSampleSize)]...), peerCallTimeout)
+	now := s.getMonotonicTime()
+	for _, ping := range pings {
+		ping.WallReading += now - ping.receivedAt
+		if ping.ClusterReading != 0 {
+			ping.ClusterReading += now - ping.receivedAt
+		}
+	}
+	if len(pings) == 0 {
+		pings = append(pings, &pingResponse{WallReading: s.clock.getWallReading()})
+	}
+	s.clock.advanceTo(chooseStartReading(convertToReading(state.Time), pings))
+}
+
+// recoverState continues after a forced reconfiguration from the newest version that a reachable
+// member has, so that no stream, seal or frontier on which a survivor has acted is forgotten.
+func (s *Service) recoverState(ctx context.Context, state *State) error {
+	for {
+		pings := s.pingMembers(ctx, state.listMembers(), commitTimeout)
+		if len(pings) == 0 {
+			return errors.New("no member is reachable")
+		}
+		newest := slices.MaxFunc(pings, func(a, b *pingResponse) int { return cmp.Compare(a.Version, b.Version) })
+		if newest.Version <= state.Version {
+			break
+		}
+		fetchContext, cancel := context.WithTimeout(ctx, commitTimeout)
+		address := state.GetAddress(newest.Process.Node)
+		response, err := snapshotMethod.Call(fetchContext, s.config.Transport, address, &transport.Empty{})
+		cancel()
+		if err != nil {
+			return err
+		}
+		if state, err = applyDeltas(state, response.Snapshot); err != nil {
+			return err
+		}
+	}
+	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", state.Version)
+	s.clock.advanceTo(convertToReading(state.Time))
+	state = state.clone()
+	state.Version += recoveryVersionGap
+	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
+}
+
+// DeclareLost removes unreachable nodes together with their data. It needs no quorum, and may be
+// called before this process has joined.
+func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
+	state := s.GetLastKnownState()
+	if err := s.checkNodesLost(ctx, state, nodes); err != nil {
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	if err := s.forceGroup(ctx, state, consensus.MetadataGroup, &state.MetadataGroup, nodes); err != nil {
+		return err
+	}
+	if _, err := s.executeOperation(ctx, operation{DeclareLost: nodes}); err != nil {
+		return err
+	}
+	state = s.GetState()
+	var shards errgroup.Group
+	for shard := range state.Shards {
+		shards.Go(func() error {
+			return s.forceGroup(ctx, state, consensus.GetShardGroup(model.Shard(shard)), &state.Shards[shard], nodes)
+		})
+	}
+	return shards.Wait()
+}
+
+// GetLastKnownState is GetState for a node that may be unable to join because the cluster has no
+// quorum. The result may be stale, or list only the members of the metadata group, or be empty.
+func (s *Service) GetLastKnownState() *State {
+	if state := s.GetState(); state.Version != 0 {
+		return state
+	}
+	state, record := s.machine.getState(), s.record.Load()
+	if state.Version == 0 && record != nil {
+		return record.buildState()
+	}
+	return state
+}
+
+func (s *Service) checkNodesLost(ctx context.Context, state *State, nodes []model.NodeID) error {
+	if len(nodes) == 0 {
+		return errors.New("no node is named")
+	}
+	for _, ping := range s.pingMembers(ctx, state.lookUpMembers(nodes), peerCallTimeout) {
+		if slices.Contains(nodes, ping.Process.Node) {
+			return fmt.Errorf("node %q is running: stop it first, or drain it instead", ping.Process.Node)
+		}
+	}
+	return state.checkNodesKnown(nodes...)
+}
+
+// forceGroup lets group continue on its other replicas if it has no quorum without lost.
+func (s *Service) forceGroup(
+	ctx context.Context, state *State, id consensus.GroupID, group *Group, lost []model.NodeID,
+) error {
+	survivors := slices.DeleteFunc(group.listNodes(), func(node model.NodeID) bool { return slices.Contains(lost, node) })
+	if len(survivors) == 0 {
+		return fmt.Errorf("%w: Raft group %d has no replica outside nodes %q", ErrRejected, id, lost)
+	}
+	if id != consensus.MetadataGroup && len(group.Voters) >= groupSize {
+		return nil
+	}
+	addresses := listAddresses(state.lookUpMembers(survivors))
+	if _, err := s.config.Consensus.ForceReconfiguration(ctx, id, addresses, lost); err != nil {
+		return fmt.Errorf("reconfigure Raft group %d: %w", id, err)
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/consensus"
+	"flowdedup/internal/model"
+)
+
+// lastHeartbeatTimeout limits the heartbeat with which a stopping process reports its final counters.
+const lastHeartbeatTimeout = 300 * time.Millisecond
+
+// Errors with which Run stops the node.
+var (
+	ErrRemoved = errors.New(
+		"this node was removed from the cluster or declared lost: empty its data directory to add it again")
+	ErrSuperseded = errors.New("another process has registered with this node's ID")
+)
+
+// Service is a node's membership in the cluster. It implements StreamCatalog.
+type Service struct {
+	config  Config
+	clock   clusterClock
+	machine *machine
+	group   *consensus.Group
+	client  *consensus.Client
+	// leader is set while this node leads the metadata group.
+	leader       atomic.Pointer[leader]
+	statusSource atomic.Pointer[func() NodeStatus]
+	// joined is closed once this process is registered and has cluster time.
+	joined chan struct{}
+
+	// record is nil until the node belongs to a cluster.
+	record atomic.Pointer[clusterRecord]
+	// adoptionMutex orders the first assignment of record with the answers to a creator.
+	adoptionMutex       sync.Mutex
+	creatorRequestCount atomic.Uint64
+
+	// updateMutex serializes the writers of view.
+	updateMutex sync.Mutex
+	view        atomic.Pointer[stateView]
+	// contactAt is when the last heartbeat response arrived, or nil.
+	contactAt atomic.Pointer[time.Time]
+}
+
+type stateView struct {
+	state *State
+	// replaced is closed when a newer state arrives.
+	replaced chan struct{}
+}
+
+// New validates config, opens the metadata group and registers the peer methods.
+func New(config Config) (*Service, error) {
+	if len(config.Seeds) == 0 {
+		return nil, errors.New("no seed address is given")
+	}
+	if _, err := config.buildConfiguration(); err != nil {
+		return nil, err
+	}
+	s := &Service{
+		config: config, clock: clusterClock{source: config.Host.Clock}, machine: newMachine(), joined: make(chan struct{}),
+	}
+	s.view.Store(&stateView{state: &State{}, replaced: make(chan struct{})})
+	record, err := s.loadRecord()
+	if record != nil {
+		err = s.checkRecord(record)
+		config.Transport.SetClusterID(record.Configuration.ClusterID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.record.Store(record)
+	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
+	s.group = config.Consensus.OpenGroup(consensus.MetadataGroup, s.machine)
+	s.registerHandlers()
+	s.registerMetrics()
+	return s, nil
+}
+
+// Run creates or joins the cluster and follows the metadata until ctx ends, then returns nil.
+// Config.Consensus and Config.Transport must run until it has returned.
+func (s *Service) Run(ctx context.Context) error {
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		if err := s.discoverCluster(taskContext); err != nil {
+			return err
+		}
+		tasks.Go(func() error { return s.maintainRecord(taskContext) })
+		tasks.Go(func() error { return s.followLeader(taskContext) })
+		s.group.RunWhileLeader(taskContext, s.leadGroup)
+		return nil
+	})
+	if err := tasks.Wait(); ctx.Err() == nil {
+		return err
+	}
+	if isClosed(s.joined) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastHeartbeatTimeout)
+		defer cancel()
+		request := s.buildHeartbeat()
+		request.IsStopping = true
+		// Without a leader, the next one notices the missing heartbeats instead.
+		_, _ = callLeader(ctx, s, heartbeatMethod, request)
+	}
+	return nil
+}
+
+func (s *Service) discoverCluster(ctx context.Context) error {
+	if s.record.Load() != nil {
+		return s.rediscoverCluster(ctx)
+	}
+	if err := s.findCluster(ctx); err != nil {
+		return err
+	}
+	s.config.Transport.SetClusterID(s.record.Load().Configuration.ClusterID)
+	s.declareMetadataGroup(s.record.Load(), nil)
+	return nil
+}
+
+// WaitUntilJoined returns nil once this process is a member. The View is valid from then on.
+func (s *Service) WaitUntilJoined(ctx context.Context) error {
+	select {
+	case <-s.joined:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// SetStatusSource sets the function that each heartbeat calls. getStatus must not block, and must be
+// safe for concurrent use.
+func (s *Service) SetStatusSource(getStatus func() NodeStatus) { s.statusSource.Store(&getStatus) }
+
+func (s *Service) getNodeStatus() NodeStatus {
+	if getStatus := s.statusSource.Load(); getStatus != nil {
+		return (*getStatus)()
+	}
+	return NodeStatus{}
+}
+
+// GetState implements View.
+func (s *Service) GetState() *State { return s.view.Load().state }
+
+// WatchState implements View.
+func (s *Service) WatchState() (*State, <-chan struct{}) {
+	view := s.view.Load()
+	return view.state, view.replaced
+}
+
+// GetTime implements View.
+func (s *Service) GetTime() model.Time { return convertToTime(s.clock.getReading()) }
+
+func (s *Service) getMonotonicTime() time.Duration { return s.config.Host.Clock.GetMonotonicTime() }
+
+// getClockSkew returns the wall clock minus cluster time, or zero before this process has joined.
+func (s *Service) getClockSkew() time.Duration {
+	if !isClosed(s.joined) {
+		return 0
+	}
+	return s.clock.getWallReading() - s.clock.getReadingAt(s.getMonotonicTime())
+}
+
+// hasLeaderContact reports whether the leader has answered a heartbeat recently.
+func (s *Service) hasLeaderContact() bool {
+	contactAt := s.contactAt.Load()
+	return contactAt != nil && time.Since(*contactAt) < downTimeout
+}
+
+func (s *Service) waitForState(ctx context.Context, isReached func(*State) bool) error {
+	for {
+		state, replaced := s.WatchState()
+		if isReached(state) {
+			return nil
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// receiveDeltas applies the deltas of a response to this node's state.
+func (s *Service) receiveDeltas(encodedDeltas [][]byte) error {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	previous := s.view.Load()
+	state, err := applyDeltas(previous.state, encodedDeltas...)
+	if err != nil || state == previous.state {
+		return err
+	}
+	s.declarePlacements(state)
+	s.view.Store(&stateView{state: state, replaced: make(chan struct{})})
+	close(previous.replaced)
+	return nil
+}

@@ -1,0 +1,101 @@
+package metadata
+
+import (
+	"time"
+
+	"flowdedup/internal/model"
+)
+
+const (
+	// assemblyStallTimeout and materializerStallTimeout are how long work may make no progress while
+	// the same work on other nodes is ahead.
+	assemblyStallTimeout     = 10 * time.Second
+	materializerStallTimeout = 20 * time.Second
+	// suspensionDuration is how long a stalled node is given no partitions and no shard leadership.
+	suspensionDuration = time.Minute
+	// One node in suspensionDivisor may be suspended at a time, so that overload does not concentrate
+	// the work on fewer nodes.
+	suspensionDivisor = 10
+)
+
+// stallDetector measures for how long a position has been behind without changing.
+type stallDetector struct {
+	position  int64
+	changedAt time.Duration
+}
+
+func (d *stallDetector) measureStall(position int64, isBehind bool, now time.Duration) time.Duration {
+	if position != d.position || !isBehind || d.changedAt == 0 {
+		d.position, d.changedAt = position, now
+	}
+	return now - d.changedAt
+}
+
+// getNormalLag returns the longest time from a window's close until the leader learns that it is
+// reported, in a cluster that keeps up.
+func getNormalLag(state *State) time.Duration {
+	return state.Settings.ReportInterval + time.Duration(getFrontierStep(state)+3)*state.Settings.EpochLength
+}
+
+// suspendStalledNodes suspends the nodes that send heartbeats but make no progress. That others are
+// ahead shows that the inputs are available.
+func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
+	c.suspendStalledAssemblers(state, now)
+	var newest model.Time
+	for _, shard := range c.shards {
+		newest = max(newest, shard.CompleteCursor)
+	}
+	for index, group := range state.Shards {
+		shard := c.observeShard(model.Shard(index))
+		isBehind := shard.CompleteCursor < min(newest, shard.Reported)
+		if shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now) > materializerStallTimeout {
+			shard.materializer.changedAt = now
+			c.suspendNode(state, group.Leader, "materializer", now)
+		}
+	}
+}
+
+func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
+	// A node's position is that of its slowest partition.
+	slowest := map[model.NodeID]PartitionProgress{}
+	var newest model.Time
+	for index, assignment := range state.Partitions {
+		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
+		newest = max(newest, progress.Reported)
+		if known, isKnown := slowest[assignment.Owner]; !isKnown || progress.Reported < known.Reported {
+			slowest[assignment.Owner] = progress
+		}
+	}
+	for id, node := range c.nodes {
+		progress, isOwner := slowest[id]
+		isBehind := isOwner && max(progress.Reported, state.Reported) < newest
+		position := int64(progress.Epoch) + int64(progress.Reported)
+		if progress.Epoch+2*getFrontierStep(state) >= state.Frontier {
+			// The node has read its input, so only delivered reports count as progress.
+			position = int64(progress.Reported)
+		}
+		if node.assembly.measureStall(position, isBehind, now) > assemblyStallTimeout {
+			c.suspendNode(state, id, "assembly", now)
+		}
+	}
+}
+
+func (c *controller) suspendNode(state *State, id model.NodeID, stage string, now time.Duration) {
+	if member := state.Members[id]; !member.isLive() || c.isSuspended(member, now) {
+		return
+	}
+	suspendedCount := 0
+	for _, member := range state.Members {
+		if member.isLive() && c.isSuspended(member, now) {
+			suspendedCount++
+		}
+	}
+	if suspendedCount <= len(state.Members)/suspensionDivisor {
+		c.logger.Warn("moving work off a member that makes no progress", "member", id, "stage", stage)
+		c.nodes[id].suspendedUntil = now + suspensionDuration
+	}
+}
+
+func (c *controller) isSuspended(member *Member, now time.Duration) bool {
+	return now < c.nodes[member.Process.Node].suspendedUntil
+}
