@@ -14,7 +14,7 @@ import (
 // Config configures a Service.
 type Config struct {
 	Host host.Host
-	// Directory holds the file that binds the data directory to its cluster.
+	// Directory must exist. The Service stores in it the file "cluster", which names the cluster.
 	Directory string
 	// Self describes this node. IsDown and IsDraining are ignored.
 	Self Member

@@ -71,7 +71,7 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 	request := &heartbeatRequest{
 		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
 	}
-	for _, status := range s.config.Consensus.ListStatuses() {
+	for _, status := range any(s.config.Consensus).(placer).ListStatuses() {
 		if !status.IsLeader {
 			continue
 		}
