@@ -64,11 +64,7 @@ func (c *Client) getShard(record RecordKey) model.Shard {
 func (c *Client) proposeCommand(
 	ctx context.Context, shard model.Shard, kind commandKind, body any,
 ) (commandResult, error) {
-	result, err := callShard(ctx, c, proposeMethod, shard, encodeCommand(kind, body))
-	if result.Rejection != "" {
-		err = fmt.Errorf("registry shard %d rejected the command: %s", shard, result.Rejection)
-	}
-	return result, err
+	return checkRejection(callShard(ctx, c, proposeMethod, shard, encodeCommand(kind, body)))
 }
 
 // AdvanceExportCursor raises ShardState.ExportCursor to sequence, the first addition not yet exported.

@@ -3,6 +3,8 @@ package registry
 import (
 	"encoding/binary"
 	"errors"
+	"math"
+	"slices"
 
 	"flowdedup/internal/codec"
 	"flowdedup/internal/model"
@@ -93,29 +95,35 @@ func appendVarints(data []byte, values ...uint64) []byte {
 	return data
 }
 
-// appendClaim packs claim, whose trace opened in the report interval that begins at intervalStart.
-func appendClaim(data []byte, claim *model.Claim, intervalStart model.Time) []byte {
-	data = append(append(data, claim.Fingerprint[:]...), claim.Trace.ID[:]...)
-	offsetAndFlag := uint64(claim.Trace.Start-intervalStart) << 1
-	if claim.IsComplete {
-		offsetAndFlag |= 1
+// appendFlaggedTime packs flag together with t, which is at least base.
+func appendFlaggedTime(data []byte, base, t model.Time, flag bool) []byte {
+	value := uint64(t-base) << 1
+	if flag {
+		value |= 1
 	}
-	data = appendVarints(data, offsetAndFlag, claim.TraceCount, claim.ErrorCount, uint64(len(claim.Durations)))
-	for _, bin := range claim.Durations {
+	return binary.AppendUvarint(data, value)
+}
+
+func (d *decoder) readFlaggedTime(base model.Time) (t model.Time, flag bool) {
+	value := d.readVarint()
+	return base + model.Time(value>>1), value&1 != 0
+}
+
+func appendCounts(data []byte, counts *Counts) []byte {
+	data = appendVarints(data, counts.TraceCount, counts.ErrorCount, uint64(len(counts.Durations)))
+	for _, bin := range counts.Durations {
 		data = appendVarints(data, uint64(bin.Index), bin.Count)
 	}
 	return data
 }
 
-// readClaim reads the result of appendClaim. It reuses the array of claim.Durations.
-func (d *decoder) readClaim(claim *model.Claim, intervalStart model.Time) {
-	claim.Fingerprint, claim.Trace.ID = d.readID(), d.readID()
-	offsetAndFlag := d.readVarint()
-	claim.Trace.Start, claim.IsComplete = intervalStart+model.Time(offsetAndFlag>>1), offsetAndFlag&1 != 0
-	claim.TraceCount, claim.ErrorCount = d.readVarint(), d.readVarint()
-	claim.Durations = claim.Durations[:0]
-	for binCount := d.readVarint(); binCount > 0 && d.err == nil; binCount-- {
+// readCounts reads the result of appendCounts. It reuses the array of counts.Durations.
+func (d *decoder) readCounts(counts *Counts) {
+	counts.TraceCount, counts.ErrorCount = d.readVarint(), d.readVarint()
+	binCount := min(d.readVarint(), math.MaxUint8)
+	counts.Durations = slices.Grow(counts.Durations[:0], int(binCount))
+	for range binCount {
 		bin := model.HistogramBin{Index: model.BinIndex(d.readVarint()), Count: d.readVarint()}
-		claim.Durations = append(claim.Durations, bin)
+		counts.Durations = append(counts.Durations, bin)
 	}
 }

@@ -23,6 +23,7 @@ const (
 	memberTable     table = 'm'
 	partitionTable  table = 'p'
 	queueTable      table = 'q'
+	stagingTable    table = 'r'
 	stateTable      table = 's'
 	traceTable      table = 't'
 	unresolvedTable table = 'u'

@@ -1,6 +1,9 @@
 package registry
 
 import (
+	"bytes"
+	"cmp"
+
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 )
@@ -11,6 +14,11 @@ type RecordKey struct {
 	// Bucket is the start of the bucket.
 	Bucket      model.Time
 	Fingerprint model.Fingerprint
+}
+
+// Compare orders keys by bucket and then by fingerprint.
+func (k RecordKey) Compare(other RecordKey) int {
+	return cmp.Or(cmp.Compare(k.Bucket, other.Bucket), bytes.Compare(k.Fingerprint[:], other.Fingerprint[:]))
 }
 
 // Member identifies one trace of one record's group.
@@ -50,7 +58,8 @@ type Header struct {
 	MemberCount     int
 	UnresolvedCount int
 	IsTruncated     bool
-	// Description is the result of otlp.DescribeTrace for the representative, encoded by package codec.
+	// Description is the result of otlp.DescribeTrace for the representative, without Spans, encoded
+	// by package codec.
 	Description []byte
 }
 
@@ -135,12 +144,21 @@ type BucketSummary struct {
 
 // ShardState is the progress and the totals of one shard.
 type ShardState struct {
+	FormatVersion int
 	// A bucket is sealed in this shard once Progress.Cursor is at or after its end.
 	Progress metadata.ShardProgress
 	// LinkCursor is the window start before which links are matched against the stored groups.
 	LinkCursor model.Time
 	// LinkVersion counts the applied values of LinkUpdate.
 	LinkVersion uint64
+	// QueueHeads holds the lowest Anchor in each queue, or the maximum time if the queue is empty.
+	QueueHeads     [queueCount]model.Time
+	NextTaskNumber uint64
+	// ActivatedBefore holds, for each queue of representatives, the lowest Header.Sequence that
+	// LinkUpdate.Activated has not taken from it.
+	ActivatedBefore [queueCount]uint64
+	// FoldCount counts the times that the journal of claims was folded into the counts table.
+	FoldCount uint64
 	// ExpiredBefore is the start of the oldest bucket that retention has not removed.
 	ExpiredBefore model.Time
 	// Totals includes expired buckets.
@@ -174,7 +192,7 @@ type Flow struct {
 	// FirstSeen is the start of the first bucket, which may have expired.
 	FirstSeen model.Time
 	// Runs lists the maximal ranges of consecutive retained buckets, in ascending order.
-	Runs []model.TimeRange
+	Runs Runs
 }
 
 // Addition records that a trace became a readable member of a group.

@@ -1,0 +1,201 @@
+package registry
+
+import (
+	"math"
+	"slices"
+
+	"flowdedup/internal/model"
+)
+
+// Queue is one class of the materializer's work.
+type Queue uint8
+
+// The queues. A claim moves to a queue of representatives when it is stored, and from there to
+// DirectLinks when the link worker activates it.
+const (
+	CompleteClaims Queue = iota
+	IncompleteClaims
+	CompleteRepresentatives
+	IncompleteRepresentatives
+	DirectLinks   // tasks that add traces which are linked to the representative itself
+	IndirectLinks // tasks that add other traces
+	queueCount
+)
+
+// GetClaimQueue returns the queue of the winning claims of complete flows or of incomplete shapes.
+func GetClaimQueue(isComplete bool) Queue {
+	if isComplete {
+		return CompleteClaims
+	}
+	return IncompleteClaims
+}
+
+func getRepresentativeQueue(isComplete bool) Queue {
+	if isComplete {
+		return CompleteRepresentatives
+	}
+	return IncompleteRepresentatives
+}
+
+// Action is what a task in DirectLinks or IndirectLinks does with its members.
+type Action uint8
+
+// The actions.
+const (
+	FollowLinks    Action = iota // add the traces that are linked to or from the member
+	FollowIncoming               // add the traces that opened at or after Anchor and link to the member
+	AddMember                    // add the member itself
+)
+
+const (
+	noAnchor = model.Time(math.MaxInt64)
+	// maxRowMembers limits the members of a task or the watches of a row.
+	maxRowMembers = 1024
+)
+
+// TaskID identifies a task. A queue is ordered by Anchor and Number.
+type TaskID struct {
+	_     struct{} `cbor:",toarray"`
+	Queue Queue
+	// Anchor is the time at which the task holds the shard's cursor, which keeps the traces that
+	// opened up to one lookback earlier available.
+	Anchor model.Time
+	Number uint64
+}
+
+// Task is a unit of work in a queue.
+type Task struct {
+	ID      TaskID
+	Action  Action
+	Members []Member
+}
+
+func getQueuePrefix(queue Queue) key { return append(newKey(queueTable), byte(queue)) }
+
+func (id TaskID) getKey() key {
+	return getQueuePrefix(id.Queue).addTime(id.Anchor).addInteger(id.Number)
+}
+
+// ListTasks returns the first tasks of queue whose anchors are less than before. It stops once they
+// have memberLimit members.
+func (s *Snapshot) ListTasks(queue Queue, before model.Time, memberLimit int) (tasks []Task) {
+	lower, upper := getQueuePrefix(queue).addTime(s.State.QueueHeads[queue]), getQueuePrefix(queue).addTime(before)
+	s.scanRows(lower, upper, func(rowKey, value *decoder) bool {
+		id := TaskID{Queue: Queue(rowKey.readVarint()), Anchor: rowKey.readTime(), Number: rowKey.readInteger()}
+		task := Task{ID: id, Action: Action(value.readVarint()), Members: value.readMembers()}
+		tasks = append(tasks, task)
+		memberLimit -= len(task.Members)
+		return memberLimit > 0
+	})
+	return tasks
+}
+
+// IsActivated reports whether the link worker has begun to follow the links of header's representative.
+func (s *ShardState) IsActivated(header *Header) bool {
+	return header.Sequence < s.ActivatedBefore[getRepresentativeQueue(header.IsComplete)]
+}
+
+// enqueueTasks stores the members of template in tasks with new numbers.
+func (m *machine) enqueueTasks(template Task) {
+	task := template
+	for task.Members = range slices.Chunk(template.Members, maxRowMembers) {
+		task.ID.Number = m.takeTaskNumber()
+		m.putTask(task)
+	}
+}
+
+func (m *machine) takeTaskNumber() uint64 {
+	m.State.NextTaskNumber++
+	return m.State.NextTaskNumber - 1
+}
+
+func (m *machine) putTask(task Task) {
+	m.batch.Set(task.ID.getKey(), appendMembers(key{byte(task.Action)}, task.Members))
+	m.State.QueueHeads[task.ID.Queue] = min(m.State.QueueHeads[task.ID.Queue], task.ID.Anchor)
+}
+
+func (m *machine) deleteTasks(ids []TaskID) {
+	var isChanged [queueCount]bool
+	for _, id := range ids {
+		m.batch.Delete(id.getKey())
+		isChanged[id.Queue] = true
+	}
+	for queue := range queueCount {
+		if isChanged[queue] {
+			head := noAnchor
+			if tasks := m.ListTasks(queue, noAnchor, 1); len(tasks) > 0 {
+				head = tasks[0].ID.Anchor
+			}
+			m.State.QueueHeads[queue] = head
+		}
+	}
+}
+
+// activateTasks moves tasks from a queue of representatives, in which Number is the sequence of
+// the first member, to DirectLinks. It only deletes those that are also in finished.
+func (m *machine) activateTasks(ids, finished []TaskID) {
+	for _, id := range ids {
+		row := decoder{data: m.getRow(id.getKey())}
+		if !row.hasMore() {
+			continue
+		}
+		task := Task{ID: id.GetActivatedID(), Action: Action(row.readVarint()), Members: row.readMembers()}
+		m.recordError(row.err)
+		m.State.ActivatedBefore[id.Queue] = id.Number + uint64(len(task.Members))
+		if !slices.Contains(finished, task.ID) {
+			m.putTask(task)
+		}
+	}
+	m.deleteTasks(ids)
+}
+
+// GetActivatedID returns the ID that a task of representatives has after LinkUpdate.Activated.
+func (id TaskID) GetActivatedID() TaskID {
+	// The high bit separates sequences from the numbers of takeTaskNumber.
+	return TaskID{Queue: DirectLinks, Anchor: id.Anchor, Number: id.Number | 1<<63}
+}
+
+// Watch is a link whose target may still open a window that the link means.
+type Watch struct {
+	_      struct{} `cbor:",toarray"`
+	Record RecordKey
+	Target model.TraceID
+	// Deadline is the latest start of such a window.
+	Deadline model.Time
+	// Queue is DirectLinks if the link's source is the representative, and otherwise IndirectLinks.
+	Queue Queue
+}
+
+func (m *machine) putWatches(watches []Watch) {
+	for row := range slices.Chunk(watches, maxRowMembers) {
+		var value key
+		var deadline model.Time
+		for _, watch := range row {
+			value = append(value.addRecord(watch.Record).addID(watch.Target).addTime(watch.Deadline), byte(watch.Queue))
+			deadline = max(deadline, watch.Deadline)
+		}
+		m.batch.Set(newKey(watchTable).addTime(deadline).addInteger(m.takeTaskNumber()), value)
+	}
+}
+
+// ListWatches returns about limit of the watches whose deadlines are at or after the link cursor.
+// cursor is nil for the first page, and next is nil after the last.
+func (s *Snapshot) ListWatches(cursor []byte, limit int) (watches []Watch, next []byte) {
+	if cursor == nil {
+		cursor = newKey(watchTable).addTime(s.State.LinkCursor)
+	}
+	s.scanRows(cursor, newKey(watchTable).getEnd(), func(rowKey, value *decoder) bool {
+		if len(watches) >= limit {
+			next = append(newKey(watchTable), rowKey.data...)
+			return false
+		}
+		for value.hasMore() {
+			watch := Watch{Record: value.readRecord(), Target: value.readID(), Deadline: value.readTime()}
+			if watch.Queue = Queue(value.readVarint()); watch.Deadline >= s.State.LinkCursor {
+				watches = append(watches, watch)
+			}
+		}
+		return true
+	})
+	return watches, next
+}

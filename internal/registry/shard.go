@@ -1,0 +1,75 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+
+	"flowdedup/internal/consensus"
+	"flowdedup/internal/metadata"
+)
+
+// Shard gives the workers on a shard's leader access to the local replica.
+type Shard struct {
+	view    metadata.View
+	machine *machine
+	group   *consensus.Group
+}
+
+// RunWhileLeader calls lead for each term in which this node leads the shard, until ctx ends.
+func (s *Shard) RunWhileLeader(ctx context.Context, lead func(context.Context)) {
+	s.group.RunWhileLeader(ctx, lead)
+}
+
+// WaitUntil blocks until the shard's state satisfies isReady, and Read observes that state.
+func (s *Shard) WaitUntil(ctx context.Context, isReady func(*ShardState) bool) error {
+	for {
+		state, changed := s.machine.watchState()
+		if isReady(&state) {
+			return s.group.WaitForReadBarrier(ctx)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Read calls read with a snapshot of the local replica, which includes every command that this node
+// has proposed successfully. The snapshot is valid during the call.
+func (s *Shard) Read(read func(*Snapshot)) error {
+	return s.group.ReadLocal(func(reader *consensus.Reader) error {
+		snapshot := s.machine.newSnapshot(reader)
+		read(snapshot)
+		return snapshot.err
+	})
+}
+
+// NewWriter returns an empty Writer.
+func (s *Shard) NewWriter() *Writer { return &Writer{shard: s} }
+
+func (s *Shard) proposeCommand(ctx context.Context, command []byte) (commandResult, error) {
+	// A command of a newer peer must not enter the log, where it would stop every replica.
+	if err := validateCommand(command); err != nil {
+		return commandResult{Rejection: err.Error()}, nil
+	}
+	result, err := s.group.Propose(ctx, command)
+	if err != nil {
+		return commandResult{}, err
+	}
+	return result.(commandResult), nil
+}
+
+func (s *Shard) proposeBody(ctx context.Context, kind commandKind, body any) (commandResult, error) {
+	if err := ctx.Err(); err != nil {
+		return commandResult{}, err
+	}
+	return checkRejection(s.proposeCommand(ctx, encodeCommand(kind, body)))
+}
+
+func checkRejection(result commandResult, err error) (commandResult, error) {
+	if result.Rejection != "" {
+		err = fmt.Errorf("the registry rejected the command: %s", result.Rejection)
+	}
+	return result, err
+}
