@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/host"
 )
 
 var errAppenderClosed = errors.New("appender is closed")
@@ -67,7 +68,7 @@ func (a *Appender) startFile(key Key) error {
 		return err
 	}
 	a.key, a.output, a.size = key, output, 0
-	return a.store.health.trackWrite(func() error { return a.store.syncDirectory(a.store.directory) })
+	return a.store.health.trackWrite(func() error { return host.SyncDirectory(a.store.disk, a.store.directory) })
 }
 
 func (a *Appender) closeFile() {

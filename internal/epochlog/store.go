@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 )
 
@@ -71,7 +72,7 @@ func Open(disk vfs.FS, directory string) (*Store, error) {
 	if err := disk.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := s.syncDirectory(disk.PathDir(directory)); err != nil {
+	if err := host.SyncDirectory(s.disk, disk.PathDir(directory)); err != nil {
 		return nil, err
 	}
 	files, err := s.ListFiles()
@@ -129,14 +130,6 @@ func (s *Store) getPath(file File) string {
 	return s.disk.PathJoin(s.directory, fmt.Sprintf("%d-%d.%s", file.Stream, file.Epoch, file.Kind))
 }
 
-func (s *Store) syncDirectory(path string) error {
-	directory, err := s.disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 func (s *Store) createFile(file File) (output vfs.File, err error) {
 	err = s.health.trackWrite(func() error {
 		output, err = s.disk.Create(s.getPath(file), vfs.WriteCategoryUnspecified)
@@ -172,7 +165,7 @@ func (s *Store) replaceFile(file File, fill func(output vfs.File) error) error {
 				return err
 			}
 			s.storedBytes.Add(-replacedSize)
-			return s.syncDirectory(s.directory)
+			return host.SyncDirectory(s.disk, s.directory)
 		})
 	}
 	if err != nil {

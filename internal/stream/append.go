@@ -81,6 +81,9 @@ func newAppendQueue() *appendQueue { return &appendQueue{nonEmpty: make(chan str
 func (s *Service) Append(
 	ctx context.Context, compression otlp.Compression, payload []byte, batch *summary.Batch,
 ) (model.Time, error) {
+	if batch.SpanCount == 0 {
+		return s.config.Catalog.GetTime(), nil
+	}
 	if status := s.GetStatus(); status.IsDiskFailed {
 		return 0, errDiskFailed
 	} else if !status.IsWritable {

@@ -71,8 +71,13 @@ func (o *outputSet) run(ctx context.Context) {
 }
 
 func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State) {
-	self := o.service.config.Process.Node
-	o.updateStreams(state)
+	self := state.Members[o.service.config.Process.Node]
+	if streams := o.updateStreams(state); self == nil || self.IsLeaving {
+		for _, stream := range streams {
+			stream.stop(errShutdown)
+		}
+		return
+	}
 	selectedCount := 0
 	for _, follower := range o.rankFollowers(state) {
 		if selectedCount == outputCount || o.service.store.GetHealth().IsFailed() {
@@ -86,7 +91,7 @@ func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State)
 	streams := o.updateStreams(state)
 	if len(streams) > outputCount {
 		streams[len(streams)-1].stop(errReplaced)
-	} else if member := state.Members[self]; member != nil && member.IsDraining && len(streams) == outputCount {
+	} else if self.IsDraining && len(streams) == outputCount {
 		oldest := slices.MinFunc(streams, func(a, b *outputStream) int { return a.openedAt.Compare(b.openedAt) })
 		if time.Since(oldest.openedAt) > drainRotationAge {
 			oldest.stop(errReplaced)
