@@ -41,9 +41,9 @@ func newOperation(spec operationSpec) *operation {
 	fields.addAttributes(fieldSpanAttributes, attributes)
 	fields.addAttributes(fieldSpanAttributes, []attribute{
 		{keyRequestID, randomText{"", 32}},
-		{keyUserID, randomText{"u_", 12}},
-		{keyEntityID, randomText{"", 16}},
-		{keyThread, randomText{"pool-", 2}},
+		{keyUserID, randomText{"usr_", 16}},
+		{keyEntityID, randomText{"txn_", 18}},
+		{keyThread, randomText{"io-worker-", 2}},
 	})
 	fields.data = appendBytesField(fields.data, fieldSpanStatus, status)
 	return &operation{name: spec.name, fields: fields}

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -101,12 +102,22 @@ func (t *template) appendInstance(output []byte, key randomKey) []byte {
 	for rangeIndex, randomRange := range t.randomRanges {
 		bits := key.deriveKey(uint64(rangeIndex))
 		digits := output[offset+randomRange.start : offset+randomRange.end]
+		for ; len(digits) >= 8; digits, bits = digits[8:], bits>>4 {
+			binary.LittleEndian.PutUint64(digits, convertToDigits(uint64(bits)))
+		}
 		for index := range digits {
-			digits[index] = "0123456789abcdef"[bits&15]
-			bits >>= 4
+			digits[index] = byte(convertToDigits(uint64(bits)) >> (8 * index))
 		}
 	}
 	return output
+}
+
+// convertToDigits replaces each byte of bits with the hexadecimal ASCII digit of its low four bits.
+func convertToDigits(bits uint64) uint64 {
+	const ones = 0x0101010101010101
+	nibbles := bits & (15 * ones)
+	isLetter := (nibbles + 6*ones) >> 4 & ones
+	return nibbles + '0'*ones + isLetter*('a'-'0'-10)
 }
 
 // appendLengthPrefix appends the tag and the size of a length-delimited field. field must be below 16.

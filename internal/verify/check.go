@@ -9,35 +9,44 @@ import (
 
 // checkRecords compares the final state of this shard's records with outcomes and adds them to v.ledger.
 func (v *verifier) checkRecords(outcomes outcomeTable) {
-	totals := &v.ledger.Totals
 	for _, bucket := range v.listBuckets() {
 		v.checkDeadlines(bucket)
 		for _, record := range bucket.records {
-			if len(record.members) == 0 {
-				continue
-			}
-			representative := record.members[0]
-			shape := v.getShape(representative.trace, representative.spans)
-			if record.isComplete != shape.isComplete {
-				v.addRecordViolation(RuleIdentity, record, "expected complete to be %t", shape.isComplete)
-			}
 			if record.bucketMs != bucket.startMs || v.timing.getBucketStart(record.windowStartMs) != bucket.startMs {
 				v.addRecordViolation(RuleTime, record, "it is listed in bucket %s", formatTime(bucket.startMs))
 			}
-			for index, member := range record.members {
-				v.checkMember(record, index, outcomes[member.trace])
+			if len(record.members) > 0 {
+				v.checkRecord(record, outcomes)
 			}
-			v.checkGroup(record, outcomes)
-			totals.Records++
-			totals.LinkedTraces += int64(len(record.members) - 1)
-			if representative.spans&rootSpan != 0 && v.workload.IsOnceOnly(representative.trace) {
-				totals.OnceOnlyRecords++
-			}
-			v.ledger.Stored = append(v.ledger.Stored, StoredFlow{
-				BucketMs: bucket.startMs, Shape: shape.hash, OccurrenceCount: record.occurrenceCount,
-				Fingerprint: record.fingerprint, TraceID: record.traceID,
-			})
 		}
+	}
+}
+
+func (v *verifier) checkRecord(record *observedRecord, outcomes outcomeTable) {
+	representative := record.members[0]
+	stored := StoredFlow{
+		BucketMs: record.bucketMs, OccurrenceCount: record.occurrenceCount,
+		Fingerprint: record.fingerprint, TraceID: record.traceID,
+	}
+	isMarkedCorrectly := false
+	for _, spans := range v.checkMember(record, 0, outcomes) {
+		shape := v.getShape(representative.trace, spans)
+		stored.Shapes = append(stored.Shapes, shape.hash)
+		isMarkedCorrectly = isMarkedCorrectly || shape.isComplete == record.isComplete
+	}
+	if !isMarkedCorrectly {
+		v.addRecordViolation(RuleIdentity, record, "expected complete to be %t", !record.isComplete)
+	}
+	for index := 1; index < len(record.members); index++ {
+		v.checkMember(record, index, outcomes)
+	}
+	v.checkGroup(record, outcomes)
+	v.ledger.Stored = append(v.ledger.Stored, stored)
+	totals := &v.ledger.Totals
+	totals.Records++
+	totals.LinkedTraces += int64(len(record.members) - 1)
+	if representative.spans&rootSpan != 0 && v.workload.IsOnceOnly(representative.trace) {
+		totals.OnceOnlyRecords++
 	}
 }
 
@@ -69,10 +78,11 @@ func (v *verifier) checkDeadlines(bucket *observedBucket) {
 	}
 }
 
-// checkMember checks that the member of record with memberIndex has exactly the spans of a possible window.
-func (v *verifier) checkMember(record *observedRecord, memberIndex int, expected *outcome) {
+// checkMember checks that the member of record with memberIndex has exactly the spans of a possible window. It
+// returns the possible spans of that window, which differ from the stored ones only if two windows may be stored.
+func (v *verifier) checkMember(record *observedRecord, memberIndex int, outcomes outcomeTable) []loadgen.SpanSet {
 	stored := record.members[memberIndex]
-	id := v.getTraceID(stored.trace)
+	id, expected := v.getTraceID(stored.trace), outcomes[stored.trace]
 	// Links can bring a second window of a trace ID into the group.
 	canHaveTwoWindows := expected.windowCount.Max > 1 && len(record.members) > 1
 	if stored.hasGrown && !canHaveTwoWindows {
@@ -85,10 +95,15 @@ func (v *verifier) checkMember(record *observedRecord, memberIndex int, expected
 		return memberIndex > 0 || w.opening.containsValue(record.windowStartMs)
 	})
 	isStored := func(w window) bool { return w.spans&^stored.spans == 0 }
-	if slices.ContainsFunc(candidates, func(w window) bool { return w.spans == stored.spans }) ||
-		canHaveTwoWindows && slices.ContainsFunc(candidates, isStored) &&
-			uniteSpans(filterWindows(expected.windows, isStored)) == stored.spans {
-		return
+	isUnionOfWindows := canHaveTwoWindows && uniteSpans(filterWindows(expected.windows, isStored)) == stored.spans
+	var matches []loadgen.SpanSet
+	for _, candidate := range candidates {
+		if candidate.spans == stored.spans || isUnionOfWindows && isStored(candidate) {
+			matches = append(matches, candidate.spans)
+		}
+	}
+	if len(matches) > 0 {
+		return matches
 	}
 	rule, problem := RuleContent, "lacks spans that arrived in its window"
 	switch {
@@ -101,6 +116,7 @@ func (v *verifier) checkMember(record *observedRecord, memberIndex int, expected
 	}
 	v.addRecordViolation(rule, record, "member %s %s: it has span set %b, possible windows are %v",
 		id, problem, stored.spans, expected.windows[:min(len(expected.windows), maxExampleCount)])
+	return []loadgen.SpanSet{stored.spans}
 }
 
 func (w window) String() string {

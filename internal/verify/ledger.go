@@ -51,9 +51,11 @@ type ExpectedFlow struct {
 
 // StoredFlow is a record of a sealed bucket.
 type StoredFlow struct {
-	_                    struct{} `cbor:",toarray"`
-	BucketMs             int64
-	Shape                uint64
+	_        struct{} `cbor:",toarray"`
+	BucketMs int64
+	// Shapes has one element, unless the record may hold two windows of the representative's trace ID and unknown
+	// outcomes leave open which spans belong to which.
+	Shapes               []uint64
 	OccurrenceCount      int64
 	Fingerprint, TraceID [16]byte
 }
