@@ -37,7 +37,7 @@ func (m *machine) createRecords(representatives []Representative, isComplete boo
 		header := Header{
 			IsComplete: isComplete, Representative: trace, StoredAt: now, FirstSeen: m.extendFlow(record, isComplete),
 			Sequence:  task.ID.Number + uint64(len(task.Members)),
-			SpanCount: representative.SpanCount, Description: representative.Description,
+			SpanCount: representative.SpanCount, Shape: representative.Shape,
 		}
 		m.addMembers(record, &header, []model.TraceKey{trace})
 		m.batch.Set(headerKey, codec.Encode(&header))

@@ -58,9 +58,8 @@ type Header struct {
 	MemberCount     int
 	UnresolvedCount int
 	IsTruncated     bool
-	// Description is the result of otlp.DescribeTrace for the representative, without Spans, encoded
-	// by package codec.
-	Description []byte
+	// Shape is the encoded shape.Shape of the representative.
+	Shape []byte
 }
 
 // Detail selects which lists a read returns together with a Record. It affects only the number of

@@ -13,11 +13,11 @@ const maxUpdateSize = 2 << 20
 
 // Representative makes the record of a winning claim readable.
 type Representative struct {
-	_           struct{} `cbor:",toarray"`
-	Member      Member
-	IsComplete  bool
-	SpanCount   int
-	Description []byte
+	_          struct{} `cbor:",toarray"`
+	Member     Member
+	IsComplete bool
+	SpanCount  int
+	Shape      []byte
 }
 
 // Growth adds stored traces, none of which is a member yet, to a group.
@@ -82,7 +82,7 @@ func (w *Writer) PutTrace(ctx context.Context, trace model.TraceKey, linkTargets
 
 // PutRepresentative creates a record, unless it exists. Its trace must be stored or passed to PutTrace.
 func (w *Writer) PutRepresentative(ctx context.Context, representative Representative) error {
-	err := w.reserveSpace(ctx, memberSize+len(representative.Description))
+	err := w.reserveSpace(ctx, memberSize+len(representative.Shape))
 	w.pending.Representatives = append(w.pending.Representatives, representative)
 	return err
 }

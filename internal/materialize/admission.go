@@ -1,0 +1,129 @@
+package materialize
+
+import (
+	"context"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+)
+
+// guaranteedGroupSize is the size up to which no limit truncates a group.
+const guaranteedGroupSize = 1000
+
+// group is a record's header with the planned changes applied.
+type group struct {
+	// header is nil if the record has expired.
+	header *registry.Header
+	// storedCount is the member count without the plan.
+	storedCount int
+}
+
+// canGrow reports whether tasks of queue can still add members to the group of header. A truncated
+// group takes only direct links.
+func canGrow(header *registry.Header, queue registry.Queue, limits model.Limits) bool {
+	return header != nil && (!header.IsTruncated || (queue == registry.DirectLinks && !isFull(header, limits)))
+}
+
+func isFull(header *registry.Header, limits model.Limits) bool {
+	return header.MemberCount >= max(limits.MaxGroupTraces, guaranteedGroupSize)
+}
+
+// isOpen is canGrow for the group of v, or true if that group is not loaded.
+func (t *traversal) isOpen(v visit, queue registry.Queue) bool {
+	g := t.groups[v.record]
+	return g == nil || canGrow(g.header, queue, t.limits)
+}
+
+func (t *traversal) loadGroups(members []registry.Member) error {
+	return t.shard.Read(func(snapshot *registry.Snapshot) {
+		for _, member := range members {
+			t.loadGroup(snapshot, member.Record)
+		}
+	})
+}
+
+func (t *traversal) loadGroup(snapshot *registry.Snapshot, record registry.RecordKey) *group {
+	g := t.groups[record]
+	if g == nil {
+		g = &group{header: snapshot.GetHeader(record)}
+		if g.header != nil {
+			g.storedCount, g.header.Shape = g.header.MemberCount, nil
+		}
+		t.groups[record] = g
+	}
+	return g
+}
+
+// admitEdges plans the addition of each edge's neighbors to the groups that visit its node. It
+// commits the plan whenever it is full.
+func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges []edgeSet) error {
+	for visitIndex, neighborIndex := 0, 0; len(edges) > 0; {
+		err := t.shard.Read(func(snapshot *registry.Snapshot) {
+			for len(edges) > 0 && !t.plan.isFull() {
+				n, neighbors := edges[0].node, edges[0].neighbors
+				neighborIndex += t.admitNeighbors(snapshot, queue, n.trace, n.visits[visitIndex], neighbors[neighborIndex:])
+				if neighborIndex == len(neighbors) {
+					visitIndex, neighborIndex = visitIndex+1, 0
+				}
+				if visitIndex == len(n.visits) {
+					edges, visitIndex = edges[1:], 0
+				}
+			}
+		})
+		if err == nil && t.plan.isFull() {
+			err = t.commitPlan(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// admitNeighbors plans the addition of the neighbors of trace to the group of v. It returns the
+// number of neighbors that it handled before the plan was full.
+func (t *traversal) admitNeighbors(
+	snapshot *registry.Snapshot, queue registry.Queue, trace model.TraceKey, v visit, neighbors []neighbor,
+) int {
+	g := t.loadGroup(snapshot, v.record)
+	for index, candidate := range neighbors {
+		if !canGrow(g.header, queue, t.limits) {
+			break
+		}
+		if t.plan.isFull() {
+			return index
+		}
+		if candidate.watchDeadline != 0 {
+			t.plan.addWatch(registry.Watch{
+				Record: v.record, Target: candidate.id, Deadline: candidate.watchDeadline, Queue: queue,
+			})
+		}
+		earliest := max(v.anchor, g.header.Representative.Start, trace.Start).Add(-t.settings.Lookback)
+		if candidate.Window == nil || candidate.Start < earliest {
+			continue
+		}
+		member := registry.Member{Record: v.record, Trace: candidate.getKey()}
+		isMember := member.Trace == g.header.Representative || t.plan.isAdded[member] ||
+			(g.storedCount > 1 && snapshot.IsMember(member))
+		if !isMember {
+			t.admitMember(g.header, queue, addition{window: candidate.window, visit: v})
+		}
+	}
+	return len(neighbors)
+}
+
+// admitMember plans added, or the truncation of its group if a limit excludes it.
+func (t *traversal) admitMember(header *registry.Header, queue registry.Queue, added addition) {
+	added.isBudgeted = queue == registry.IndirectLinks && header.MemberCount >= guaranteedGroupSize
+	if isFull(header, t.limits) || (added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
+		t.truncateGroup(added.record)
+		return
+	}
+	header.MemberCount++
+	t.plan.addMember(added)
+}
+
+func (t *traversal) truncateGroup(record registry.RecordKey) {
+	t.groups[record].header.IsTruncated = true
+	t.plan.editGrowth(record).IsTruncated = true
+}

@@ -1,0 +1,93 @@
+package materialize
+
+import (
+	"context"
+	"slices"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/registry"
+	"flowdedup/internal/shape"
+)
+
+// maxBatchClaims limits the claims that are looked up together.
+const maxBatchClaims = 8192
+
+// runClaims stores the winning claims of one queue. It takes an interval only when every partition
+// has reported it, so all shards fetch from the same requests at about the same time. Incomplete
+// shapes also wait for the interval's complete flows.
+func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
+	queue := registry.GetClaimQueue(isComplete)
+	getLimit := func(state *registry.ShardState) model.Time {
+		if isComplete {
+			return state.Progress.Reported
+		}
+		return state.Progress.CompleteCursor
+	}
+	hasWork := func(state *registry.ShardState) bool { return state.QueueHeads[queue] < getLimit(state) }
+	for {
+		if err := w.shard.WaitUntil(ctx, hasWork); err != nil {
+			return err
+		}
+		var tasks []registry.Task
+		err := w.shard.Read(func(snapshot *registry.Snapshot) {
+			tasks = snapshot.ListTasks(queue, getLimit(&snapshot.State), maxBatchClaims)
+		})
+		if err == nil && len(tasks) > 0 {
+			err = w.storeClaims(ctx, tasks, isComplete)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// storeClaims creates the records of tasks and finishes them. If spans of a claimed trace were
+// declared lost, it marks the bucket instead.
+func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isComplete bool) error {
+	var outcome registry.Outcome
+	var claims []registry.Member
+	for _, task := range tasks {
+		outcome.Finished, claims = append(outcome.Finished, task.ID), append(claims, task.Members...)
+	}
+	table, err := w.lookupMembers(ctx, claims)
+	if err != nil {
+		return err
+	}
+	windows, found := make([]window, 0, len(claims)), claims[:0]
+	for _, claim := range claims {
+		claimed := table.getWindow(claim.Trace)
+		if claimed.Window == nil || claimed.Fingerprint != claim.Record.Fingerprint {
+			w.lostTraces.Inc()
+			w.markLoss(&outcome, claim.Record.Bucket)
+			continue
+		}
+		windows, found = append(windows, claimed), append(found, claim)
+	}
+	writer, identity := w.shard.NewWriter(), w.config.Metadata.GetState().Identity
+	err = w.storeTraces(ctx, writer, windows, func(index int, trace *otlp.Trace) error {
+		claim := found[index]
+		if trace == nil {
+			w.markLoss(&outcome, claim.Record.Bucket)
+			return nil
+		}
+		flowShape, err := shape.Build(trace.Data, identity.GetRules(claim.Trace.Start))
+		if err != nil {
+			return err
+		}
+		return writer.PutRepresentative(ctx, registry.Representative{
+			Member: claim, IsComplete: isComplete, SpanCount: trace.SpanCount, Shape: flowShape.Encode(),
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return writer.Commit(ctx, outcome)
+}
+
+func (w *worker) markLoss(outcome *registry.Outcome, bucket model.Time) {
+	if !slices.Contains(outcome.LossyBuckets, bucket) {
+		outcome.LossyBuckets = append(outcome.LossyBuckets, bucket)
+		w.logger.Warn("bucket may have lost spans", "bucket", bucket)
+	}
+}

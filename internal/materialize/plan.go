@@ -1,0 +1,173 @@
+package materialize
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/registry"
+)
+
+// maxPlanWeight bounds the memory of a plan, and the time for which applying it occupies the shard.
+const maxPlanWeight = 8192
+
+// plan is the part of a traversal that is not committed. It commits atomically.
+type plan struct {
+	registry.Outcome
+	// additions is in breadth-first order.
+	additions []addition
+	// followedCount is the number of additions whose links the plan has already followed.
+	followedCount int
+	isAdded       map[registry.Member]bool
+	growthIndexes map[registry.RecordKey]int
+	// weight counts the additions, their links and the watches.
+	weight int
+}
+
+// addition is a planned member.
+type addition struct {
+	window
+	visit
+	isBudgeted bool
+}
+
+func (a addition) getMember() registry.Member {
+	return registry.Member{Record: a.record, Trace: a.getKey()}
+}
+
+func newPlan() plan {
+	return plan{
+		Outcome: registry.Outcome{Links: &registry.LinkUpdate{}},
+		isAdded: map[registry.Member]bool{}, growthIndexes: map[registry.RecordKey]int{},
+	}
+}
+
+func (p *plan) isFull() bool { return p.weight >= maxPlanWeight }
+
+func (p *plan) addMember(added addition) {
+	p.additions, p.isAdded[added.getMember()] = append(p.additions, added), true
+	p.weight += 1 + len(added.LinkTargets)
+}
+
+func (p *plan) addWatch(watch registry.Watch) {
+	p.Links.Watches = append(p.Links.Watches, watch)
+	p.weight++
+}
+
+// editGrowth returns the growth of record. It is valid until the next call.
+func (p *plan) editGrowth(record registry.RecordKey) *registry.Growth {
+	index, isPresent := p.growthIndexes[record]
+	if !isPresent {
+		index = len(p.Links.Growths)
+		p.growthIndexes[record], p.Links.Growths = index, append(p.Links.Growths, registry.Growth{Record: record})
+	}
+	return &p.Links.Growths[index]
+}
+
+// commitPlan stores the planned traces and members, enqueues those whose links remain to be
+// followed, and starts an empty plan.
+func (t *traversal) commitPlan(ctx context.Context) error {
+	if err := t.enforceBudgets(ctx); err != nil {
+		return err
+	}
+	writer := t.shard.NewWriter()
+	isLost, err := t.storeAdditions(ctx, writer)
+	if err != nil {
+		return err
+	}
+	p, losses := &t.plan, t.config.Metadata.GetState().Losses
+	for index, added := range p.additions {
+		g, trace := t.groups[added.record], added.getKey()
+		arrivals := model.TimeRange{From: trace.Start, To: trace.Start.Add(t.settings.Window)}
+		if isLost[trace] || slices.ContainsFunc(losses, arrivals.Overlaps) {
+			t.markLoss(&p.Outcome, added.record.Bucket)
+		}
+		if isLost[trace] {
+			g.header.MemberCount--
+			continue
+		}
+		g.storedCount++
+		t.filter.addID(trace.ID)
+		growth := p.editGrowth(added.record)
+		growth.Traces = append(growth.Traces, trace)
+		if added.isBudgeted {
+			growth.BudgetedCount++
+		}
+		if index >= p.followedCount && !g.header.IsTruncated {
+			id := registry.TaskID{Queue: registry.IndirectLinks, Anchor: added.anchor}
+			p.Links.Tasks = appendMember(p.Links.Tasks, id, registry.FollowLinks, added.getMember())
+		}
+	}
+	outcome := p.Outcome
+	t.plan = newPlan()
+	t.commitCount++
+	return t.commitOutcome(ctx, writer, outcome)
+}
+
+// enforceBudgets reserves budget for the additions that need it. It removes the last ones, and
+// truncates their groups, if less is granted.
+func (t *traversal) enforceBudgets(ctx context.Context) error {
+	available := map[model.Time]int{}
+	for _, added := range t.plan.additions {
+		if added.isBudgeted {
+			available[added.record.Bucket]++
+		}
+	}
+	for _, bucket := range slices.Sorted(maps.Keys(available)) {
+		var usedCount int
+		err := t.shard.Read(func(snapshot *registry.Snapshot) { usedCount = snapshot.GetBucket(bucket).BudgetedCount })
+		if err != nil {
+			return err
+		}
+		grantedCount, err := t.config.Budget.ReserveBudget(ctx, registry.Reservation{
+			Bucket: bucket, Shard: t.shardID, Count: usedCount + available[bucket], Limit: t.limits.MaxBucketLinkedTraces,
+		})
+		if err != nil {
+			return err
+		}
+		available[bucket] = grantedCount - usedCount
+	}
+	kept, followedCount := t.plan.additions[:0], t.plan.followedCount
+	for index, added := range t.plan.additions {
+		bucket := added.record.Bucket
+		if added.isBudgeted {
+			available[bucket]--
+		}
+		if !added.isBudgeted || available[bucket] >= 0 {
+			kept = append(kept, added)
+			continue
+		}
+		t.isBudgetSpent[bucket] = true
+		t.groups[added.record].header.MemberCount--
+		t.truncateGroup(added.record)
+		if index < followedCount {
+			t.plan.followedCount--
+		}
+	}
+	t.plan.additions = kept
+	return nil
+}
+
+// storeAdditions passes the planned traces that the shard does not have to writer. It returns which
+// of them have lost spans.
+func (t *traversal) storeAdditions(ctx context.Context, writer *registry.Writer) (map[model.TraceKey]bool, error) {
+	isLost := make(map[model.TraceKey]bool, len(t.plan.additions))
+	var missing []window
+	err := t.shard.Read(func(snapshot *registry.Snapshot) {
+		for _, added := range t.plan.additions {
+			if _, isDuplicate := isLost[added.getKey()]; !isDuplicate && !snapshot.HasTrace(added.getKey()) {
+				missing = append(missing, added.window)
+			}
+			isLost[added.getKey()] = false
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return isLost, t.storeTraces(ctx, writer, missing, func(index int, trace *otlp.Trace) error {
+		isLost[missing[index].getKey()] = trace == nil
+		return nil
+	})
+}

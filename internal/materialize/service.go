@@ -1,0 +1,120 @@
+// Package materialize stores the traces that won a claim, and their link groups, in the registry.
+//
+// Four independent workers run on the leader of each shard: one for the claims of complete flows,
+// one for incomplete shapes, one for links and one for retention. A large group therefore never
+// delays a representative. A worker keeps nothing that it cannot read from the shard, so it handles
+// an error, or a change of leader, by starting again.
+//
+// The link worker maintains this invariant: every link between a member and a window that opened
+// before the link cursor has been followed, or the member has a task in a queue. A task with anchor
+// A may add windows that opened at or after A minus the lookback.
+package materialize
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/host"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+	"flowdedup/internal/stream"
+)
+
+const restartDelay = 500 * time.Millisecond
+
+// Index finds windows and links. assembly.Client implements it.
+type Index interface {
+	LookupWindows(ctx context.Context, ids []model.TraceID, starts model.TimeRange) ([][]assembly.Window, error)
+	ListIncomingLinks(
+		ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange, pageSize int,
+	) ([]assembly.LinkPage, error)
+	VisitLinkTargets(ctx context.Context, starts model.TimeRange, visit func([]model.TraceID) error) error
+}
+
+// Streams reads the spans of traces. stream.Service implements it.
+type Streams interface {
+	FetchTraces(ctx context.Context, locations []stream.TraceLocation) ([]stream.FetchedTrace, error)
+}
+
+// Budget grants shares of a bucket's budget of linked traces. registry.Client implements it.
+type Budget interface {
+	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
+}
+
+// Config configures a Service.
+type Config struct {
+	Registry *registry.Service
+	Budget   Budget
+	Index    Index
+	Streams  Streams
+	Metadata metadata.View
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Service runs the workers of the shards that this node leads.
+type Service struct {
+	config       Config
+	settings     model.Settings
+	fetchedBytes prometheus.Counter
+	lostTraces   prometheus.Counter
+	restarts     prometheus.Counter
+}
+
+// New returns a Service. config.Metadata must already be valid.
+func New(config Config) *Service {
+	newCounter := func(name, help string) prometheus.Counter {
+		options := prometheus.CounterOpts{Name: "flowdedup_materialize_" + name, Help: help}
+		return promauto.With(config.Metrics).NewCounter(options)
+	}
+	return &Service{
+		config:       config,
+		settings:     config.Metadata.GetState().Settings,
+		fetchedBytes: newCounter("fetched_bytes_total", "Size of the traces fetched from the streams."),
+		lostTraces:   newCounter("lost_traces_total", "Traces that were not stored because spans were declared lost."),
+		restarts:     newCounter("worker_restarts_total", "Restarts of a worker after an error."),
+	}
+}
+
+// Run works on each shard while this node leads it. It returns nil after ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var shards sync.WaitGroup
+	for id, shard := range s.config.Registry.ListShards() {
+		w := &worker{Service: s, shard: shard, logger: s.config.Logger.With("shard", id)}
+		shards.Go(func() { shard.RunWhileLeader(ctx, w.leadShard) })
+	}
+	shards.Wait()
+	return nil
+}
+
+// worker is what the workers of one shard share. It has no mutable state.
+type worker struct {
+	*Service
+	shard  *registry.Shard
+	logger *slog.Logger
+}
+
+func (w *worker) leadShard(ctx context.Context) {
+	var workers sync.WaitGroup
+	startWorker := func(name string, run func(context.Context) error) {
+		workers.Go(func() {
+			// The delay comes first, so that the end of leadership is not logged as a failure.
+			for err := run(ctx); host.Sleep(ctx, restartDelay) == nil; err = run(ctx) {
+				w.restarts.Inc()
+				w.logger.Warn("restarting materializer worker", "worker", name, "error", err)
+			}
+		})
+	}
+	startWorker("complete", func(ctx context.Context) error { return w.runClaims(ctx, true) })
+	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, false) })
+	startWorker("links", w.runLinks)
+	startWorker("retention", w.runRetention)
+	workers.Wait()
+}

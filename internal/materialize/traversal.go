@@ -1,0 +1,169 @@
+package materialize
+
+import (
+	"context"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+)
+
+// traversal runs one batch of link tasks, breadth first and for all their groups together, so that a
+// trace is looked up once however many groups have it.
+type traversal struct {
+	*linkWorker
+	limits model.Limits
+	groups map[registry.RecordKey]*group
+	// isBudgetSpent is true for the buckets in which a reservation was not granted in full.
+	isBudgetSpent map[model.Time]bool
+	plan          plan
+	commitCount   int
+}
+
+// level is a set of traces whose links are followed together.
+type level struct {
+	queue registry.Queue
+	nodes []*node
+	index map[model.TraceKey]*node
+	// anchor is the lowest anchor of the visits.
+	anchor model.Time
+}
+
+// node is a trace in a level, with the groups that have reached it.
+type node struct {
+	trace  model.TraceKey
+	visits []visit
+	// linkTargets is valid if hasLinkTargets is true. Otherwise they are read from the stored trace.
+	linkTargets    []model.TraceID
+	hasLinkTargets bool
+}
+
+type visit struct {
+	record registry.RecordKey
+	anchor model.Time
+}
+
+func newTraversal(l *linkWorker) *traversal {
+	return &traversal{
+		linkWorker: l, limits: l.config.Metadata.GetState().Limits, plan: newPlan(),
+		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{},
+	}
+}
+
+func (l *level) addVisit(trace model.TraceKey, v visit) *node {
+	if l.index == nil {
+		l.index, l.anchor = map[model.TraceKey]*node{}, v.anchor
+	}
+	n := l.index[trace]
+	if n == nil {
+		n = &node{trace: trace}
+		l.index[trace], l.nodes = n, append(l.nodes, n)
+	}
+	n.visits, l.anchor = append(n.visits, v), min(l.anchor, v.anchor)
+	return n
+}
+
+// runTasks performs and finishes tasks. If they are all the eligible tasks of their groups, which
+// isFrontier states, it continues with the added members until the plan is full. A long chain then
+// costs lookups for each level, but no fetch and no commit.
+func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFrontier bool) error {
+	var finished []registry.TaskID
+	for index := range tasks {
+		if task := &tasks[index]; task.ID.Queue < registry.DirectLinks {
+			t.plan.Links.Activated = append(t.plan.Links.Activated, task.ID)
+			task.ID, isFrontier = task.ID.GetActivatedID(), true
+			for _, member := range task.Members {
+				t.filter.addID(member.Trace.ID)
+			}
+		}
+		finished = append(finished, tasks[index].ID)
+	}
+	for _, queue := range []registry.Queue{registry.DirectLinks, registry.IndirectLinks} {
+		for _, action := range []registry.Action{registry.AddMember, registry.FollowIncoming, registry.FollowLinks} {
+			if err := t.runAction(ctx, tasks, queue, action); err != nil {
+				return err
+			}
+		}
+	}
+	for isFrontier && t.commitCount == 0 && t.plan.followedCount < len(t.plan.additions) {
+		next, end := &level{queue: registry.IndirectLinks}, len(t.plan.additions)
+		for _, added := range t.plan.additions[t.plan.followedCount:] {
+			if t.isOpen(added.visit, next.queue) {
+				n := next.addVisit(added.getKey(), added.visit)
+				n.linkTargets, n.hasLinkTargets = added.LinkTargets, true
+			}
+		}
+		if err := t.followLinks(ctx, next); err != nil {
+			return err
+		}
+		if t.commitCount == 0 {
+			t.plan.followedCount = end
+		}
+	}
+	t.plan.Finished = finished
+	return t.commitPlan(ctx)
+}
+
+// runAction performs those of tasks that are in queue and have action.
+func (t *traversal) runAction(
+	ctx context.Context, tasks []registry.Task, queue registry.Queue, action registry.Action,
+) error {
+	current := &level{queue: queue}
+	for _, task := range tasks {
+		if task.ID.Queue != queue || task.Action != action {
+			continue
+		}
+		// Most representatives have no links, so their headers are read only when one is found.
+		if queue == registry.IndirectLinks {
+			if err := t.loadGroups(task.Members); err != nil {
+				return err
+			}
+		}
+		for _, member := range task.Members {
+			if v := (visit{record: member.Record, anchor: task.ID.Anchor}); t.isOpen(v, queue) {
+				current.addVisit(member.Trace, v)
+			}
+		}
+	}
+	switch {
+	case len(current.nodes) == 0:
+		return nil
+	case action == registry.AddMember:
+		return t.addNodes(ctx, current)
+	case action == registry.FollowIncoming:
+		return t.followIncoming(ctx, current, current.anchor)
+	default:
+		return t.followLinks(ctx, current)
+	}
+}
+
+// getReach returns the starts of the windows that current can add.
+func (t *traversal) getReach(current *level) model.TimeRange {
+	return model.TimeRange{From: current.anchor.Add(-t.settings.Lookback), To: t.cursor}
+}
+
+// addNodes adds each trace of current to the groups that visit it.
+func (t *traversal) addNodes(ctx context.Context, current *level) error {
+	ids := make([]model.TraceID, len(current.nodes))
+	for index, n := range current.nodes {
+		ids[index] = n.trace.ID
+	}
+	table, err := t.lookupWindows(ctx, ids, t.getReach(current))
+	if err != nil {
+		return err
+	}
+	edges := make([]edgeSet, len(current.nodes))
+	for index, n := range current.nodes {
+		edges[index] = edgeSet{node: n, neighbors: []neighbor{{window: table.getWindow(n.trace)}}}
+	}
+	return t.admitEdges(ctx, current.queue, edges)
+}
+
+func (t *traversal) followLinks(ctx context.Context, current *level) error {
+	if len(current.nodes) == 0 {
+		return nil
+	}
+	if err := t.followOutgoing(ctx, current); err != nil {
+		return err
+	}
+	return t.followIncoming(ctx, current, t.getReach(current).From)
+}
