@@ -1,0 +1,148 @@
+package query
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+)
+
+// maxRequestSize also bounds the identity rules, which every node holds.
+const maxRequestSize = 64 << 10
+
+func decodeRequest(request *http.Request, destination any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxRequestSize))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(destination); err != nil {
+		return newError(http.StatusBadRequest, "expected a JSON object of at most %d KiB: %v", maxRequestSize>>10, err)
+	}
+	return nil
+}
+
+func (r *reader) getConfig(context.Context) (any, error) { return describeConfig(r.state, r.getTime()), nil }
+
+func describeConfig(state *metadata.State, now model.Time) *api.Config {
+	current := state.Identity.GetRules(now)
+	config := &api.Config{
+		Window:                api.Duration(state.Settings.Window),
+		Bucket:                api.Duration(state.Settings.Bucket),
+		Lookback:              api.Duration(state.Settings.Lookback),
+		Retention:             api.Duration(state.Limits.Retention),
+		MaxGroupTraces:        state.Limits.MaxGroupTraces,
+		MaxBucketLinkedTraces: state.Limits.MaxBucketLinkedTraces,
+		PartitionCount:        state.Settings.PartitionCount,
+		ShardCount:            state.Settings.ShardCount,
+		TagKeys:               ensureNotNil(current.TagKeys),
+		NameRules:             ensureNotNil(current.NameRules),
+		Scheduled:             []api.Identity{},
+	}
+	for _, rules := range state.Identity {
+		if rules.From > now {
+			config.Scheduled = append(config.Scheduled, api.Identity{
+				From: rules.From.UTC(), TagKeys: ensureNotNil(rules.TagKeys), NameRules: ensureNotNil(rules.NameRules),
+			})
+		}
+	}
+	return config
+}
+
+func (h *Handler) changeConfig(request *http.Request, output *responseStream) error {
+	var change api.ConfigChange
+	if err := decodeRequest(request, &change); err != nil {
+		return err
+	}
+	limits, identity, err := convertChange(&change)
+	if err != nil {
+		return newError(http.StatusBadRequest, "%v", err)
+	}
+	if h.clients.Load() == nil {
+		return errNotJoined
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), adminTimeout)
+	defer cancel()
+	if limits != (model.Limits{}) {
+		if err := h.config.Metadata.SetLimits(ctx, limits); err != nil {
+			return fmt.Errorf("change limits: %w", err)
+		}
+	}
+	if identity != (metadata.IdentityChange{}) {
+		if _, err := h.config.Metadata.ChangeIdentity(ctx, identity); err != nil {
+			return fmt.Errorf("change flow identity: %w", err)
+		}
+	}
+	return output.appendJSON(describeConfig(h.config.Metadata.GetState(), h.config.Metadata.GetTime()))
+}
+
+// convertChange validates change and splits it into the two metadata operations.
+func convertChange(change *api.ConfigChange) (limits model.Limits, identity metadata.IdentityChange, err error) {
+	err = otlp.ValidateRules(&model.IdentityRules{TagKeys: change.TagKeys, NameRules: change.NameRules})
+	limits = model.Limits{
+		Retention:             time.Duration(getPositive("retention", change.Retention, &err)),
+		MaxGroupTraces:        getPositive("max_group_traces", change.MaxGroupTraces, &err),
+		MaxBucketLinkedTraces: getPositive("max_bucket_linked_traces", change.MaxBucketLinkedTraces, &err),
+	}
+	if change.TagKeys != nil {
+		identity.TagKeys = &change.TagKeys
+	}
+	if change.NameRules != nil {
+		identity.NameRules = &change.NameRules
+	}
+	if err == nil && limits == (model.Limits{}) && identity == (metadata.IdentityChange{}) {
+		err = errors.New("the request names no setting to change")
+	}
+	return limits, identity, err
+}
+
+// getPositive returns *value, or zero for nil. It sets *err if *value is not positive.
+func getPositive[Value int | api.Duration](name string, value *Value, err *error) Value {
+	if value == nil {
+		return 0
+	}
+	if *value <= 0 {
+		*err = fmt.Errorf("%s is %v, but must be positive", name, *value)
+	}
+	return *value
+}
+
+func (h *Handler) changeNodes(request *http.Request, output *responseStream) error {
+	var list api.NodeList
+	if err := decodeRequest(request, &list); err != nil {
+		return err
+	}
+	if len(list.Nodes) == 0 {
+		return newError(http.StatusBadRequest, "the request names no node")
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), adminTimeout)
+	defer cancel()
+	if err := h.applyNodeAction(ctx, api.NodeAction(request.PathValue("action")), list.Nodes); err != nil {
+		return err
+	}
+	return output.appendJSON(list)
+}
+
+func (h *Handler) applyNodeAction(ctx context.Context, action api.NodeAction, nodes []model.NodeID) (err error) {
+	if action == api.DeclareNodesLost {
+		return h.config.Metadata.DeclareLost(ctx, nodes)
+	}
+	for _, node := range nodes {
+		switch action {
+		case api.DrainNodes, api.UndrainNodes:
+			err = h.config.Metadata.SetDraining(ctx, node, action == api.DrainNodes)
+		case api.RemoveNodes:
+			err = h.config.Metadata.RemoveNode(ctx, node)
+		default:
+			return newError(http.StatusNotFound, "action %.80q is not drain, undrain, remove or declare-lost", action)
+		}
+		if err != nil {
+			return fmt.Errorf("%s node %q: %w", action, node, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package query
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+)
+
+// storeSummary combines the summaries of all shards.
+type storeSummary struct {
+	// cursor and completeCursor are the lowest of the shards' values, and expiredBefore the highest.
+	cursor, completeCursor, expiredBefore model.Time
+	totals                                registry.Totals
+	// buckets omits the buckets without content.
+	buckets map[model.Time]registry.BucketSummary
+}
+
+// readSummary returns the state of the store with the buckets that start in starts.
+func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*storeSummary, error) {
+	var mutex sync.Mutex
+	summary := &storeSummary{cursor: maxTime, completeCursor: maxTime, buckets: map[model.Time]registry.BucketSummary{}}
+	return summary, r.runOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
+		part, err := r.Registry.GetSummary(ctx, shard, starts)
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		summary.cursor = min(summary.cursor, part.Progress.Cursor)
+		summary.completeCursor = min(summary.completeCursor, part.Progress.CompleteCursor)
+		summary.expiredBefore = max(summary.expiredBefore, part.ExpiredBefore)
+		summary.totals.Add(part.Totals)
+		for _, bucket := range part.Buckets {
+			others := summary.buckets[bucket.Start]
+			bucket.Totals.Add(others.Totals)
+			bucket.MayHaveLostSpans = bucket.MayHaveLostSpans || others.MayHaveLostSpans
+			summary.buckets[bucket.Start] = bucket
+		}
+		return nil
+	})
+}
+
+// getRetainedRange returns the range from the oldest retained bucket to the end of the open one.
+func (r *reader) getRetainedRange(summary *storeSummary) model.TimeRange {
+	from := max(r.state.Settings.Origin, summary.expiredBefore)
+	return alignToBuckets(model.TimeRange{From: from, To: max(from, r.getTime()) + 1}, r.state.Settings)
+}
+
+// confirmRetained fails if retention has removed part of bucket, so that a finished read may be short.
+func (r *reader) confirmRetained(ctx context.Context, bucket model.Time) error {
+	summary, err := r.readSummary(ctx, model.TimeRange{})
+	if err == nil && bucket < summary.expiredBefore {
+		return registry.ErrExpired
+	}
+	return err
+}
+
+// openBucket returns the path parameter "start". It fails if any parameter read so far is invalid, if
+// the bucket has expired, or if a shard is unavailable.
+func (r *reader) openBucket(ctx context.Context) (model.Time, error) {
+	start := r.parameters.getTime("start", 0)
+	if aligned := r.state.Settings.GetBucket(start).From; aligned != start {
+		r.parameters.rejectRequest("%s is not the start of a bucket; its bucket starts at %s", start, aligned)
+	}
+	if r.parameters.err != nil {
+		return 0, r.parameters.err
+	}
+	summary, err := r.readSummary(ctx, model.TimeRange{})
+	if err == nil && start < summary.expiredBefore {
+		err = newError(http.StatusNotFound, "bucket %s is not retained", start)
+	}
+	return start, err
+}
+
+func (r *reader) getBucketList(ctx context.Context) (any, error) {
+	settings := r.state.Settings
+	starts := r.parameters.getBucketRange("", model.TimeRange{To: maxTime}, settings)
+	if r.parameters.err != nil {
+		return nil, r.parameters.err
+	}
+	summary, err := r.readSummary(ctx, starts)
+	if err != nil {
+		return nil, err
+	}
+	retained := r.getRetainedRange(summary)
+	list := api.BucketList{Buckets: []api.Bucket{}}
+	for start := max(starts.From, retained.From); start < min(starts.To, retained.To); start = start.Add(settings.Bucket) {
+		end, totals := start.Add(settings.Bucket), summary.buckets[start].Totals
+		state := api.BucketOpen
+		if end <= summary.cursor {
+			state = api.BucketSealed
+		} else if end < retained.To {
+			state = api.BucketClosing
+		}
+		list.Buckets = append(list.Buckets, api.Bucket{
+			Start: start.UTC(), End: end.UTC(), State: state,
+			FlowCount: totals.CompleteCount, IncompleteCount: totals.IncompleteCount, TraceCount: totals.TraceCount,
+			SpanCount: totals.SpanCount, LateSpanCount: totals.LateSpanCount,
+			MayHaveLostSpans: summary.buckets[start].MayHaveLostSpans || r.Registry.IsAffectedByLoss(start),
+		})
+	}
+	return list, nil
+}
+
+func (r *reader) getStats(ctx context.Context) (any, error) {
+	var counters metadata.Counters
+	var summary *storeSummary
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		counters, err = r.handler.config.Metadata.GetCounters(ctx)
+		return err
+	})
+	group.Go(func() (err error) {
+		summary, err = r.readSummary(ctx, model.TimeRange{})
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return api.Stats{
+		SpansAccepted:         counters.SpansAccepted,
+		SpansLate:             summary.totals.LateSpanCount,
+		RequestsRefused:       counters.RequestsRefused,
+		TracesDecided:         summary.totals.TraceCount,
+		RepresentativesStored: summary.totals.CompleteCount + summary.totals.IncompleteCount,
+		LinksUnresolved:       uint64(summary.totals.UnresolvedCount),
+		GroupsTruncated:       summary.totals.TruncatedCount,
+		DecisionLagSeconds:    max(r.getTime().Sub(summary.completeCursor)-r.state.Settings.Window, 0).Seconds(),
+	}, nil
+}

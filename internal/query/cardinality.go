@@ -1,0 +1,63 @@
+package query
+
+import (
+	"context"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/registry"
+	"flowdedup/internal/shape"
+)
+
+// maxAnalysisSize limits the memory of a cardinality analysis. Fingerprints are hashes and are scanned
+// in order, so the flows before the limit are a uniform sample.
+const maxAnalysisSize = 64 << 20
+
+func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
+	limit := r.parameters.getLimit(20, 10_000)
+	bucket, err := r.openBucket(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report, analysis := &api.CardinalityReport{Bucket: bucket.UTC()}, shape.NewCardinalityAnalysis()
+	err = r.scanBucket(ctx, registry.RecordQuery{Bucket: bucket}, func(record *registry.Record) error {
+		if !record.IsComplete {
+			return nil
+		}
+		if report.IsSampled = analysis.GetSize() > maxAnalysisSize; report.IsSampled {
+			return errScanDone
+		}
+		flow, err := r.decoder.Decode(record.Shape)
+		if err == nil {
+			analysis.AddFlow(flow)
+			report.FlowCount++
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, cause := range analysis.ListCauses() {
+		addCause(report, cause)
+	}
+	report.Services = ensureNotNil(takePrefix(report.Services, limit))
+	report.Names = ensureNotNil(takePrefix(report.Names, limit))
+	report.TagKeys = ensureNotNil(takePrefix(report.TagKeys, limit))
+	return report, nil
+}
+
+func addCause(report *api.CardinalityReport, cause *shape.Cause) {
+	cardinality := api.Cardinality{
+		ValueCount: cause.ValueCount, FlowCount: cause.FlowCount, ExcessFlowCount: cause.ExcessFlowCount,
+		Examples: cause.Examples,
+	}
+	switch cause.Kind {
+	case shape.ServiceCause:
+		report.Services = append(report.Services, api.ServiceCardinality{Service: cause.Service, Cardinality: cardinality})
+	case shape.TemplateCause:
+		report.Names = append(report.Names, api.NameCardinality{
+			Service: cause.Service, Template: cause.Name, SuggestedRule: cause.Rule, Cardinality: cardinality,
+		})
+	case shape.TagCause:
+		report.TagKeys = append(report.TagKeys, api.TagCardinality{Key: cause.Name, Cardinality: cardinality})
+	}
+}

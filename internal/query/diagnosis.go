@@ -1,0 +1,124 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/metadata"
+)
+
+// storeDeadline is the time after a bucket's close within which its flows must be stored.
+const storeDeadline = 2 * time.Minute
+
+func addProblem(status *api.Status, remedy, format string, arguments ...any) {
+	status.Problems = append(status.Problems, api.Problem{Description: fmt.Sprintf(format, arguments...), Remedy: remedy})
+}
+
+// joinNodeIDs returns the IDs of the selected nodes as command arguments.
+func joinNodeIDs(nodes []api.Node, isSelected func(api.Node) bool) string {
+	var ids []string
+	for _, node := range nodes {
+		if isSelected(node) {
+			ids = append(ids, string(node.ID))
+		}
+	}
+	return strings.Join(ids, " ")
+}
+
+func selectState(state api.NodeState) func(api.Node) bool {
+	return func(node api.Node) bool { return node.State == state }
+}
+
+func formatRecoveryRemedy(nodes string) string {
+	return "Restart each with `flowdedup serve`; an old or empty disk is safe. Only if they are gone for good, run " +
+		"`flowdedup node declare-lost " + nodes + "`, which gives up any spans that only they hold."
+}
+
+// diagnoseWithoutQuorum completes status, whose Nodes say which members this node reaches.
+func diagnoseWithoutQuorum(status *api.Status, state *metadata.State) {
+	status.Health = api.HealthUnavailable
+	status.Summary = fmt.Sprintf("Node %s reaches no metadata leader. Until a quorum is back, spans may be refused, "+
+		"reads may fail and flows are not stored on time. No answer is wrong, and no acknowledged span is dropped.",
+		status.Node)
+	isVoter := func(node api.Node) bool {
+		return slices.Contains(state.MetadataGroup.Voters, node.ID) || slices.Contains(state.MetadataGroup.Desired, node.ID)
+	}
+	down := joinNodeIDs(status.Nodes, selectState(api.NodeDown))
+	switch {
+	case len(status.Nodes) == 0:
+		addProblem(status, "Start the other nodes, and check this node's join addresses and log.",
+			"This node has never joined a cluster.")
+	case down == "":
+		addProblem(status, "Run `flowdedup status` again in a few seconds. If this persists, read those nodes' logs.",
+			"Every member answers, but the metadata replicas (%s) have elected no leader.",
+			joinNodeIDs(status.Nodes, isVoter))
+	default:
+		addProblem(status, "Ask another node with --api, in case only this one is cut off. "+formatRecoveryRemedy(down),
+			"The cluster waits for a majority of the metadata replicas (%s). Unreachable nodes: %s.",
+			joinNodeIDs(status.Nodes, isVoter), down)
+	}
+}
+
+// diagnoseCluster sets the Health, Summary and Problems of status from the leader's description.
+func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state *metadata.State) {
+	status.Health = api.HealthOK
+	status.Summary = "All promises hold: acknowledged spans are on two nodes, and every flow is stored on time."
+	addDelays(status, cluster, state)
+	delayCount := len(status.Problems)
+	addNodeFailures(status)
+	switch {
+	case delayCount > 0:
+		status.Health = api.HealthDelayed
+		status.Summary = "The cluster is behind: it may refuse spans, and flows may be stored after the 2-minute " +
+			"deadline. No answer is wrong, and no acknowledged span is dropped."
+	case len(status.Problems) > 0:
+		status.Health = api.HealthDegraded
+		status.Summary = "All promises hold, but another failure could delay decisions."
+	}
+	if len(state.Losses) > 0 {
+		lost := state.Losses[0]
+		for _, loss := range state.Losses {
+			lost.From, lost.To = min(lost.From, loss.From), max(lost.To, loss.To)
+		}
+		status.Summary += " The exception is data that was declared lost."
+		addProblem(status, "`flowdedup buckets` marks the affected buckets until they expire.",
+			"Spans that arrived between %s and %s may be lost.", lost.From, lost.To)
+	}
+}
+
+func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metadata.State) {
+	for _, obstacle := range cluster.WaitingFor {
+		addProblem(status, "", "Decisions wait because %s.", obstacle)
+	}
+	remedy := "Add nodes with `flowdedup serve`. If the number of flows has grown, `flowdedup cardinality` names the cause."
+	if len(cluster.WaitingFor) > 0 {
+		remedy = "This ends by itself once decisions continue."
+	} else if slices.ContainsFunc(cluster.Nodes, func(node metadata.MemberStatus) bool { return node.Status.IsStoreFull }) {
+		remedy = "Add nodes or disk space, or shorten the retention with `flowdedup config set --retention`."
+	}
+	if cluster.Refusal != "" {
+		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)
+	}
+	// A bucket's last window closes one window after the bucket, which leaves the rest of the deadline.
+	if cluster.DecisionLag > max(storeDeadline-state.Settings.Window, storeDeadline/4)/2 {
+		addProblem(status, remedy, "Decisions are %s behind.", cluster.DecisionLag.Round(time.Second))
+	}
+}
+
+func addNodeFailures(status *api.Status) {
+	if nodes := joinNodeIDs(status.Nodes, selectState(api.NodeDown)); nodes != "" {
+		addProblem(status, formatRecoveryRemedy(nodes), "Nodes that are down: %s.", nodes)
+	}
+	if nodes := joinNodeIDs(status.Nodes, selectState(api.NodeDiskFailed)); nodes != "" {
+		addProblem(status, "Repair or replace the disk, then restart the node. It rejoins by itself.",
+			"Nodes with a failed disk: %s.", nodes)
+	}
+	isRefusing := func(node api.Node) bool { return node.State == api.NodeUp && !node.IsWritable }
+	if nodes := joinNodeIDs(status.Nodes, isRefusing); nodes != "" {
+		addProblem(status, "This is normal for a few seconds after a start. Otherwise check disk space and the peer network.",
+			"Nodes that refuse spans because they have no replicated log to append to: %s.", nodes)
+	}
+}

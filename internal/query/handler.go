@@ -1,0 +1,169 @@
+// Package query serves the HTTP read and admin API. Any node answers for the whole cluster.
+//
+// Invariants:
+//   - An answer is complete or it is an error. A failure before the first byte gives 503; a later one
+//     aborts the connection, so that the client sees no end of the body.
+//   - Memory does not grow with the size of a group: records are read and written page by page.
+//   - The status and declare-lost routes need neither a quorum nor a node that has joined.
+package query
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+	"flowdedup/internal/transport"
+)
+
+const (
+	// readTimeout limits the time in which a read makes no progress. It exceeds a leader failover.
+	readTimeout = 8 * time.Second
+	// adminTimeout limits a change, which may include the forced reconfiguration of every Raft group.
+	adminTimeout       = 30 * time.Second
+	maxConcurrentScans = 32
+)
+
+// Metadata is the part of metadata.Service that the API uses.
+type Metadata interface {
+	metadata.View
+	GetLastKnownState() *metadata.State
+	GetClusterStatus(ctx context.Context) (*metadata.ClusterStatus, error)
+	GetCounters(ctx context.Context) (metadata.Counters, error)
+	SetLimits(ctx context.Context, limits model.Limits) error
+	ChangeIdentity(ctx context.Context, change metadata.IdentityChange) (*model.IdentityRules, error)
+	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
+	RemoveNode(ctx context.Context, node model.NodeID) error
+	DeclareLost(ctx context.Context, nodes []model.NodeID) error
+}
+
+// Config holds the dependencies that exist before the node has joined.
+type Config struct {
+	Node      model.NodeID
+	Metadata  Metadata
+	Transport *transport.Transport
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+}
+
+// Clients holds the dependencies that exist once the node has joined.
+type Clients struct {
+	Registry *registry.Client
+	Assembly any
+}
+
+// Handler serves the API and the web page. Requests with method GET only read.
+type Handler struct {
+	config           Config
+	clients          atomic.Pointer[Clients]
+	mux              *http.ServeMux
+	crossOrigin      *http.CrossOriginProtection
+	scanSlots        *semaphore.Weighted
+	requestDurations *prometheus.HistogramVec
+}
+
+// New returns a handler whose reads fail with 503 until SetClients is called.
+func New(config Config) *Handler {
+	h := &Handler{
+		config:      config,
+		mux:         http.NewServeMux(),
+		crossOrigin: http.NewCrossOriginProtection(),
+		scanSlots:   semaphore.NewWeighted(maxConcurrentScans),
+		requestDurations: promauto.With(config.Metrics).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "flowdedup_api_request_duration_seconds",
+			Help: "Duration of API requests. An aborted response has code 503.",
+		}, []string{"route", "code"}),
+	}
+	pingMethod.Handle(config.Transport, func(context.Context, *transport.Empty) (*transport.Empty, error) {
+		return &transport.Empty{}, nil
+	})
+	for pattern, serve := range h.listRoutes() {
+		h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			h.serveRoute(writer, request, serve)
+		})
+	}
+	return h
+}
+
+// SetClients enables the reads.
+func (h *Handler) SetClients(clients Clients) { h.clients.Store(&clients) }
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	h.mux.ServeHTTP(writer, request)
+}
+
+// route writes the body of a 200 response to output, or returns an error.
+type route func(request *http.Request, output *responseStream) error
+
+func (h *Handler) listRoutes() map[string]route {
+	return map[string]route{
+		"GET /api/v1/status":                          h.serveStatus,
+		"GET /api/v1/config":                          h.adaptGetter((*reader).getConfig),
+		"PATCH /api/v1/config":                        h.changeConfig,
+		"POST /api/v1/nodes/{action}":                 h.changeNodes,
+		"GET /api/v1/stats":                           h.adaptGetter((*reader).getStats),
+		"GET /api/v1/buckets":                         h.adaptGetter((*reader).getBucketList),
+		"GET /api/v1/buckets/{start}/representatives": h.adaptStreamer((*reader).streamRepresentatives),
+		"GET /api/v1/buckets/{start}/flows":           h.adaptStreamer((*reader).streamFlows),
+		"GET /api/v1/buckets/{start}/cardinality":     h.adaptGetter((*reader).getCardinalityReport),
+		"GET /api/v1/traces/{trace_id}":               h.adaptStreamer((*reader).streamTrace),
+		"GET /api/v1/late":                            h.adaptStreamer((*reader).streamLateReport),
+	}
+}
+
+func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, serve route) {
+	startTime, output := time.Now(), newResponseStream(writer)
+	err := h.crossOrigin.Check(request)
+	if err != nil {
+		err = newError(http.StatusForbidden, "%v", err)
+	} else if err = serve(request, output); err == nil {
+		err = output.flush()
+	}
+	code := getStatusCode(err)
+	h.requestDurations.WithLabelValues(request.Pattern, strconv.Itoa(code)).Observe(time.Since(startTime).Seconds())
+	switch {
+	case err == nil:
+	case output.hasStarted:
+		h.config.Logger.Debug("aborting an API response", "route", request.Pattern, "error", err)
+		panic(http.ErrAbortHandler)
+	default:
+		if code == http.StatusServiceUnavailable {
+			writer.Header().Set("Retry-After", "1")
+			err = fmt.Errorf("the cluster is unavailable (see `flowdedup status`): %w", err)
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		writer.WriteHeader(code)
+		_ = json.NewEncoder(writer).Encode(api.Error{Message: err.Error()}) // fails only if the client has left
+	}
+}
+
+func getStatusCode(err error) int {
+	var failure *api.Error
+	switch {
+	case err == nil:
+		return http.StatusOK
+	case errors.As(err, &failure):
+		return failure.StatusCode
+	case errors.Is(err, metadata.ErrRejected):
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}
+
+func newError(statusCode int, format string, arguments ...any) error {
+	return &api.Error{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}
+}

@@ -1,0 +1,132 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+	"flowdedup/internal/shape"
+)
+
+// scanConcurrency is the number of shards that one scan reads at a time, each at most two pages ahead.
+const scanConcurrency = 8
+
+var errNotJoined = errors.New("this node has not joined the cluster")
+
+// reader is the state of one read request. Its methods run on the request's goroutine.
+type reader struct {
+	*Clients
+	handler    *Handler
+	parameters *parameters
+	state      *metadata.State
+	// timer cancels the request after readTimeout without progress.
+	timer   *time.Timer
+	decoder shape.Decoder
+}
+
+func (h *Handler) adaptStreamer(stream func(*reader, context.Context, *responseStream) error) route {
+	return func(request *http.Request, output *responseStream) error {
+		clients := h.clients.Load()
+		if clients == nil {
+			return errNotJoined
+		}
+		ctx, cancel := context.WithCancel(request.Context())
+		defer cancel()
+		output.readTimer = time.AfterFunc(readTimeout, cancel)
+		defer output.readTimer.Stop()
+		err := stream(&reader{
+			Clients: clients, handler: h, parameters: newParameters(request),
+			state: h.config.Metadata.GetState(), timer: output.readTimer,
+		}, ctx, output)
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("no answer within %s: %w", readTimeout, err)
+		}
+		return err
+	}
+}
+
+func (h *Handler) adaptGetter(get func(*reader, context.Context) (any, error)) route {
+	return h.adaptStreamer(func(r *reader, ctx context.Context, output *responseStream) error {
+		response, err := get(r, ctx)
+		if err != nil {
+			return err
+		}
+		return output.appendJSON(response)
+	})
+}
+
+func (r *reader) getTime() model.Time { return r.handler.config.Metadata.GetTime() }
+
+func (r *reader) recordProgress() { r.timer.Reset(readTimeout) }
+
+// runOnShards calls run for all shards concurrently and returns the first error.
+func (r *reader) runOnShards(ctx context.Context, run func(context.Context, model.Shard) error) error {
+	defer r.recordProgress()
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range model.Shard(r.state.Settings.ShardCount) {
+		group.Go(func() error { return run(ctx, shard) })
+	}
+	return group.Wait()
+}
+
+// pageSource passes the pages of one shard to emit. It runs on a goroutine of its own.
+type pageSource[Item any] func(ctx context.Context, shard model.Shard, emit func([]Item) error) error
+
+// scanShards passes every item of source to visit, in shard order, on the calling goroutine.
+func scanShards[Item any](ctx context.Context, r *reader, source pageSource[Item], visit func(Item) error) error {
+	if err := r.handler.scanSlots.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("this node is at its limit of %d concurrent scans: %w", maxConcurrentScans, err)
+	}
+	defer r.handler.scanSlots.Release(1)
+	var sources sync.WaitGroup
+	defer sources.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	scans := make([]shardScan[Item], r.state.Settings.ShardCount)
+	startedCount := 0
+	for current := range scans {
+		for ; startedCount < min(current+scanConcurrency, len(scans)); startedCount++ {
+			shard := model.Shard(startedCount)
+			scans[shard].pages = make(chan []Item, 1)
+			sources.Go(func() { scans[shard].readPages(ctx, shard, source) })
+		}
+		for page := range scans[current].pages {
+			for _, item := range page {
+				if err := visit(item); err != nil {
+					return err
+				}
+			}
+			r.recordProgress()
+		}
+		if err := scans[current].err; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// shardScan carries the pages of one shard. err is set before pages is closed.
+type shardScan[Item any] struct {
+	pages chan []Item
+	err   error
+}
+
+func (s *shardScan[Item]) readPages(ctx context.Context, shard model.Shard, source pageSource[Item]) {
+	defer close(s.pages)
+	s.err = source(ctx, shard, func(page []Item) error {
+		select {
+		case s.pages <- page:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+}

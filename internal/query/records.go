@@ -1,0 +1,142 @@
+package query
+
+import (
+	"context"
+	"encoding/hex"
+	"strconv"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/registry"
+)
+
+func (r *reader) streamRepresentatives(ctx context.Context, output *responseStream) error {
+	return r.streamRecords(ctx, output, registry.WithTraces)
+}
+
+func (r *reader) streamFlows(ctx context.Context, output *responseStream) error {
+	if r.parameters.getFlag("summary") {
+		return r.streamRecords(ctx, output, registry.HeaderOnly)
+	}
+	return r.streamRecords(ctx, output, registry.WithMembers)
+}
+
+func (r *reader) streamRecords(ctx context.Context, output *responseStream, detail registry.Detail) error {
+	return r.streamSelection(ctx, output, detail, func(record *registry.Record) error {
+		return r.writeRecord(ctx, output, record, detail)
+	})
+}
+
+// streamSelection starts an NDJSON response and calls write for each record that the request selects.
+func (r *reader) streamSelection(
+	ctx context.Context, output *responseStream, detail registry.Detail, write func(*registry.Record) error,
+) error {
+	selected := parseSelection(r.parameters)
+	selected.newSince = r.state.Settings.GetBucket(selected.newSince).From
+	bucket, err := r.openBucket(ctx)
+	if err != nil {
+		return err
+	}
+	output.setHeader("Content-Type", "application/x-ndjson")
+	if selected.getRank == nil {
+		return r.visitUnsortedPage(ctx, registry.RecordQuery{Bucket: bucket, Detail: detail}, selected, write)
+	}
+	keys, matchCount, err := r.listSortedPage(ctx, bucket, selected)
+	if err != nil {
+		return err
+	}
+	output.setHeader("Flowdedup-Match-Count", strconv.Itoa(matchCount))
+	return r.visitKeys(ctx, keys, detail, write)
+}
+
+func (r *reader) describeRecord(record *registry.Record) (api.Flow, error) {
+	flowShape, err := r.decoder.Decode(record.Shape)
+	if err != nil {
+		return api.Flow{}, err
+	}
+	root := flowShape.GetRoot()
+	return api.Flow{
+		Bucket:          record.Key.Bucket.UTC(),
+		Fingerprint:     record.Key.Fingerprint,
+		IsComplete:      record.IsComplete,
+		TraceID:         record.Representative.ID,
+		WindowStart:     record.Representative.Start.UTC(),
+		StoredAt:        record.StoredAt.UTC(),
+		OccurrenceCount: record.Counts.TraceCount,
+		ErrorCount:      record.Counts.ErrorCount,
+		RootDuration:    convertHistogram(record.Counts.Durations),
+		FirstSeen:       record.FirstSeen.UTC(),
+		IsNew:           isNewFlow(record),
+		RootService:     root.Service,
+		RootName:        root.Name,
+		SpanCount:       flowShape.SpanCount,
+		MemberCount:     record.MemberCount,
+		IsTruncated:     record.IsTruncated,
+	}, nil
+}
+
+// writeRecord writes one line: an api.Record with the lists that detail includes.
+func (r *reader) writeRecord(
+	ctx context.Context, output *responseStream, record *registry.Record, detail registry.Detail,
+) error {
+	flow, err := r.describeRecord(record)
+	if err != nil {
+		return err
+	}
+	if err := output.appendJSON(&flow); err != nil {
+		return err
+	}
+	output.buffer = output.buffer[:len(output.buffer)-len("}")]
+	if detail >= registry.WithMembers {
+		if err := r.writeTraceIDs(ctx, output, record); err != nil {
+			return err
+		}
+	}
+	if detail == registry.WithTraces {
+		if err := r.writeTraces(ctx, output, record); err != nil {
+			return err
+		}
+	}
+	output.appendText("}\n")
+	return output.flushIfFull()
+}
+
+func (r *reader) writeTraceIDs(ctx context.Context, output *responseStream, record *registry.Record) error {
+	output.appendText(`,"trace_ids":[`)
+	getMemberID := func(member model.TraceKey) model.TraceID { return member.ID }
+	if err := r.Registry.VisitMembers(ctx, record, newIDWriter(output, getMemberID)); err != nil {
+		return err
+	}
+	output.appendText(`],"unresolved_links":[`)
+	getTargetID := func(target model.TraceID) model.TraceID { return target }
+	err := r.Registry.VisitUnresolvedLinks(ctx, record, newIDWriter(output, getTargetID))
+	output.appendText("]")
+	return err
+}
+
+// newIDWriter returns a function that appends the trace IDs of a page to the open array of output.
+func newIDWriter[Item any](output *responseStream, getID func(Item) model.TraceID) func([]Item) error {
+	return func(page []Item) error {
+		for _, item := range page {
+			if err := output.beginElement(); err != nil {
+				return err
+			}
+			id := getID(item)
+			output.buffer = append(hex.AppendEncode(append(output.buffer, '"'), id[:]), '"')
+		}
+		return nil
+	}
+}
+
+func (r *reader) writeTraces(ctx context.Context, output *responseStream, record *registry.Record) error {
+	output.appendText(`,"traces":{"resourceSpans":[`)
+	err := r.Registry.VisitTraces(ctx, record, func(data []byte) (err error) {
+		if err = output.beginElement(); err == nil {
+			output.buffer, err = otlp.AppendResourceSpansJSON(output.buffer, data)
+		}
+		return err
+	})
+	output.appendText("]}")
+	return err
+}

@@ -1,0 +1,71 @@
+package query
+
+import (
+	"encoding/json"
+	"net/http"
+	"time"
+)
+
+const (
+	flushSize = 128 << 10
+	// writeTimeout limits the time in which a client must accept one write of at most 2*flushSize bytes.
+	writeTimeout = time.Minute
+)
+
+// responseStream buffers the body of a 200 response. Until hasStarted, an error can replace it.
+type responseStream struct {
+	writer     http.ResponseWriter
+	buffer     []byte
+	hasStarted bool
+	// readTimer, if set, is stopped during writes, so that a slow client does not cause readTimeout.
+	readTimer *time.Timer
+}
+
+func newResponseStream(writer http.ResponseWriter) *responseStream {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	return &responseStream{writer: writer}
+}
+
+func (s *responseStream) setHeader(name, value string) { s.writer.Header().Set(name, value) }
+
+func (s *responseStream) appendText(text string) { s.buffer = append(s.buffer, text...) }
+
+func (s *responseStream) appendJSON(value any) error {
+	encoded, err := json.Marshal(value)
+	s.buffer = append(s.buffer, encoded...)
+	return err
+}
+
+// beginElement starts an element of the innermost open JSON array. It may flush the buffer.
+func (s *responseStream) beginElement() error {
+	if s.buffer[len(s.buffer)-1] != '[' {
+		s.appendText(",")
+	}
+	return s.flushIfFull()
+}
+
+func (s *responseStream) flushIfFull() error {
+	if len(s.buffer) < flushSize {
+		return nil
+	}
+	return s.flush()
+}
+
+func (s *responseStream) flush() error {
+	if s.readTimer != nil && s.readTimer.Stop() {
+		defer s.readTimer.Reset(readTimeout)
+	}
+	// SetWriteDeadline fails only for a writer without a connection, or if Write fails too.
+	controller := http.NewResponseController(s.writer)
+	defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
+	s.hasStarted = true
+	for offset := 0; offset < len(s.buffer); offset += 2 * flushSize {
+		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if _, err := s.writer.Write(s.buffer[offset:min(offset+2*flushSize, len(s.buffer))]); err != nil {
+			return err
+		}
+	}
+	s.buffer = s.buffer[:0]
+	return nil
+}

@@ -1,0 +1,215 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+	"flowdedup/internal/shape"
+)
+
+// lookupBatchSize is the number of records that are read by key at a time.
+const lookupBatchSize = 1024
+
+// errScanDone ends a scan early without failing it.
+var errScanDone = errors.New("scan ended early")
+
+// selection is the filter, order and page of a list of records.
+type selection struct {
+	labels                       shape.Filter
+	isComplete, isNew, hasErrors *bool
+	minCount, maxCount           uint64
+	newSince                     model.Time
+	// after, if set, excludes the fingerprints up to and including it.
+	after *model.Fingerprint
+	// getRank is nil for fingerprint order. Otherwise records are in descending order of rank.
+	getRank func(*registry.Record) int64
+	// limit is math.MaxInt if the request has none.
+	offset, limit int
+}
+
+func parseSelection(p *parameters) *selection {
+	s := &selection{
+		labels: shape.Filter{
+			Service: p.getText("service"), Operation: p.getText("operation"),
+			Tags:  slices.DeleteFunc(p.query["tag"], func(tag string) bool { return tag == "" }),
+			Words: strings.Fields(strings.ToLower(p.getText("search"))),
+		},
+		isComplete: p.getBool("complete"), isNew: p.getBool("new"), hasErrors: p.getBool("errors"),
+		minCount: uint64(p.getCount("min_count", 0)), maxCount: uint64(p.getCount("max_count", math.MaxInt)),
+		newSince: p.getTime("new_since", 0),
+		offset:   p.getCount("offset", 0), limit: cmp.Or(p.getCount("limit", 0), math.MaxInt),
+	}
+	if after := new(model.Fingerprint); p.readValue("after", after) {
+		s.after = after
+	}
+	switch order := p.getText("sort"); order {
+	case "", "fingerprint":
+	case "count":
+		s.getRank = func(record *registry.Record) int64 { return int64(record.Counts.TraceCount) }
+	case "rare":
+		s.getRank = func(record *registry.Record) int64 { return -int64(record.Counts.TraceCount) }
+	case "errors":
+		s.getRank = func(record *registry.Record) int64 { return int64(record.Counts.ErrorCount) }
+	case "slow":
+		s.getRank = func(record *registry.Record) int64 { return int64(getQuantile(record.Counts.Durations, 0.99)) }
+	case "new":
+		s.getRank = func(record *registry.Record) int64 { return int64(record.FirstSeen) }
+	default:
+		p.rejectRequest("sort %.80q is not fingerprint, count, rare, errors, slow or new", order)
+	}
+	if s.after != nil && s.getRank != nil {
+		p.rejectRequest("after requires sort=fingerprint; use offset with other orders")
+	}
+	return s
+}
+
+func isNewFlow(record *registry.Record) bool {
+	return record.IsComplete && record.FirstSeen == record.Key.Bucket
+}
+
+func (s *selection) matchesHeader(record *registry.Record) bool {
+	matchesFlag := func(expected *bool, actual bool) bool { return expected == nil || *expected == actual }
+	return matchesFlag(s.isComplete, record.IsComplete) && matchesFlag(s.isNew, isNewFlow(record)) &&
+		matchesFlag(s.hasErrors, record.Counts.ErrorCount > 0) &&
+		s.minCount <= record.Counts.TraceCount && record.Counts.TraceCount <= s.maxCount &&
+		(s.newSince == 0 || record.IsComplete && record.FirstSeen >= s.newSince) &&
+		(s.after == nil || *s.after != record.Key.Fingerprint)
+}
+
+// matchLabels applies filter to the shape of record. It reads the representative if the stored
+// shape is truncated and does not match.
+func (r *reader) matchLabels(ctx context.Context, filter *shape.Filter, record *registry.Record) (bool, error) {
+	if filter.IsEmpty() {
+		return true, nil
+	}
+	stored, err := r.decoder.Decode(record.Shape)
+	if err != nil {
+		return false, err
+	}
+	if isMatch := filter.MatchesShape(stored); isMatch || !stored.IsTruncated() {
+		return isMatch, nil
+	}
+	data, err := r.readRepresentative(ctx, record)
+	if err != nil {
+		return false, err
+	}
+	whole, err := shape.Build(data, r.state.Identity.GetRules(record.Representative.Start))
+	return err == nil && filter.MatchesShape(whole), err
+}
+
+func (r *reader) readRepresentative(ctx context.Context, record *registry.Record) ([]byte, error) {
+	defer r.recordProgress()
+	return r.Registry.GetTrace(ctx, registry.Member{Record: record.Key, Trace: record.Representative})
+}
+
+// scanBucket passes the records of query to visit in fingerprint order. visit may return errScanDone.
+func (r *reader) scanBucket(ctx context.Context, query registry.RecordQuery, visit func(*registry.Record) error) error {
+	err := scanShards(ctx, r, func(ctx context.Context, shard model.Shard, emit func([]*registry.Record) error) error {
+		return r.Registry.VisitRecords(ctx, shard, query, emit)
+	}, visit)
+	if err != nil && !errors.Is(err, errScanDone) {
+		return err
+	}
+	return r.confirmRetained(ctx, query.Bucket)
+}
+
+// scanMatches is scanBucket for the records that pass the filters of s.
+func (r *reader) scanMatches(
+	ctx context.Context, query registry.RecordQuery, s *selection, visit func(*registry.Record) error,
+) error {
+	return r.scanBucket(ctx, query, func(record *registry.Record) error {
+		if !s.matchesHeader(record) {
+			return nil
+		}
+		if isMatch, err := r.matchLabels(ctx, &s.labels, record); !isMatch {
+			return err
+		}
+		return visit(record)
+	})
+}
+
+// visitUnsortedPage passes the page of s to visit, in fingerprint order.
+func (r *reader) visitUnsortedPage(
+	ctx context.Context, query registry.RecordQuery, s *selection, visit func(*registry.Record) error,
+) error {
+	if s.after != nil {
+		query.From = *s.after
+	}
+	position := -s.offset
+	return r.scanMatches(ctx, query, s, func(record *registry.Record) error {
+		if position++; position <= 0 {
+			return nil
+		}
+		if err := visit(record); err != nil || position < s.limit {
+			return err
+		}
+		return errScanDone
+	})
+}
+
+// listSortedPage returns the keys of the page of s in order of rank, and the number of all matches.
+// It holds 24 bytes for each match.
+func (r *reader) listSortedPage(
+	ctx context.Context, bucket model.Time, s *selection,
+) (keys []registry.RecordKey, matchCount int, err error) {
+	type match struct {
+		rank        int64
+		fingerprint model.Fingerprint
+	}
+	var matches []match
+	err = r.scanMatches(ctx, registry.RecordQuery{Bucket: bucket}, s, func(record *registry.Record) error {
+		matches = append(matches, match{rank: s.getRank(record), fingerprint: record.Key.Fingerprint})
+		return nil
+	})
+	slices.SortFunc(matches, func(left, right match) int {
+		if left.rank != right.rank {
+			return cmp.Compare(right.rank, left.rank)
+		}
+		return bytes.Compare(left.fingerprint[:], right.fingerprint[:])
+	})
+	for _, match := range takePrefix(matches[min(s.offset, len(matches)):], s.limit) {
+		keys = append(keys, registry.RecordKey{Bucket: bucket, Fingerprint: match.fingerprint})
+	}
+	return keys, len(matches), err
+}
+
+// visitKeys passes the record of each of keys, which were stored when they were listed, to visit.
+func (r *reader) visitKeys(
+	ctx context.Context, keys []registry.RecordKey, detail registry.Detail, visit func(*registry.Record) error,
+) error {
+	for batch := range slices.Chunk(keys, lookupBatchSize) {
+		records, err := r.lookUpRecords(ctx, batch, detail)
+		if err != nil {
+			return err
+		}
+		r.recordProgress()
+		for _, record := range records {
+			if err := visit(record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// lookUpRecords fails if one of keys is no longer stored. It is safe for concurrent use.
+func (r *reader) lookUpRecords(
+	ctx context.Context, keys []registry.RecordKey, detail registry.Detail,
+) ([]*registry.Record, error) {
+	records, err := r.Registry.GetRecords(ctx, keys, detail)
+	if err == nil && slices.Contains(records, nil) {
+		err = registry.ErrExpired
+	}
+	return records, err
+}
+
+func takePrefix[Element any](elements []Element, limit int) []Element {
+	return elements[:min(limit, len(elements))]
+}

@@ -1,0 +1,84 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/transport"
+)
+
+const (
+	// leaderTimeout is how long the status route waits for a metadata leader. It exceeds an election.
+	leaderTimeout = 3 * time.Second
+	pingTimeout   = time.Second
+)
+
+var pingMethod = transport.Method[transport.Empty, transport.Empty]{Name: "query.Ping", Lane: transport.ControlLane}
+
+func (h *Handler) serveStatus(request *http.Request, output *responseStream) error {
+	ctx, cancel := context.WithTimeout(request.Context(), leaderTimeout)
+	defer cancel()
+	cluster, err := h.config.Metadata.GetClusterStatus(ctx)
+	state := h.config.Metadata.GetLastKnownState()
+	status := &api.Status{Node: h.config.Node, Nodes: []api.Node{}, Problems: []api.Problem{}}
+	if err != nil {
+		status.Nodes = h.pingMembers(request.Context(), state)
+		diagnoseWithoutQuorum(status, state)
+		return output.appendJSON(status)
+	}
+	status.Time, status.Leader = cluster.Time.UTC(), cluster.Leader
+	status.DecisionLagSeconds = convertToSeconds(cluster.DecisionLag)
+	for _, member := range cluster.Nodes {
+		status.Nodes = append(status.Nodes, describeMember(&member))
+	}
+	diagnoseCluster(status, cluster, state)
+	return output.appendJSON(status)
+}
+
+// pingMembers describes the members of state by whether this node reaches them.
+func (h *Handler) pingMembers(ctx context.Context, state *metadata.State) []api.Node {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	nodes := make([]api.Node, len(state.Members))
+	var pings sync.WaitGroup
+	for index, id := range slices.Sorted(maps.Keys(state.Members)) {
+		pings.Go(func() {
+			member := *state.Members[id]
+			_, err := pingMethod.Call(ctx, h.config.Transport, member.Address, &transport.Empty{})
+			member.IsDown = err != nil && id != h.config.Node
+			nodes[index] = describeMember(&metadata.MemberStatus{Member: member})
+		})
+	}
+	pings.Wait()
+	return nodes
+}
+
+func describeMember(status *metadata.MemberStatus) api.Node {
+	member := &status.Member
+	state := api.NodeUp
+	switch {
+	case status.IsDrained:
+		state = api.NodeDrained
+	case status.Status.IsDiskFailed:
+		state = api.NodeDiskFailed
+	case member.IsDown:
+		state = api.NodeDown
+	case member.IsDraining:
+		state = api.NodeDraining
+	}
+	return api.Node{
+		ID: member.Process.Node, State: state,
+		PeerAddress: member.Address, APIAddress: member.APIAddress, Machine: member.Machine, Zone: member.Zone,
+		IsWritable:     status.Status.IsWritable && !member.IsDown,
+		PartitionCount: status.PartitionCount, ReplicaCount: status.ReplicaCount,
+		LeaderCount: status.LeaderCount, StreamCount: status.StreamCount,
+		StreamBytes: status.Status.StreamBytes, StoreBytes: status.Status.StoreBytes,
+		AssemblyBytes: status.Status.AssemblyBytes, ClockSkewSeconds: convertToSeconds(status.ClockSkew),
+	}
+}

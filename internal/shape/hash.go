@@ -1,0 +1,56 @@
+package shape
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/otlp"
+)
+
+// A label's hash is the sum of one term for the service and name and one for each tag, so that a
+// part can be replaced by an addition. These hashes are never stored.
+
+func hashPair(first, second string) uint64 { return xxh3.HashStringSeed(second, xxh3.HashString(first)) }
+
+func hashTag(tag otlp.Tag) uint64 { return mixBits(hashPair(tag.Key, tag.Value)) }
+
+func (l *Label) hashOperation() uint64 { return hashPair(l.Service, l.Name) }
+
+func (l *Label) hashTags() (sum uint64) {
+	for _, tag := range l.Tags {
+		sum += hashTag(tag)
+	}
+	return sum
+}
+
+// hashLabels returns the hash of each label, in buffer.
+func (s *Shape) hashLabels(buffer []uint64) []uint64 {
+	buffer = buffer[:0]
+	for index := range s.Labels {
+		buffer = append(buffer, s.Labels[index].hashOperation()+s.Labels[index].hashTags())
+	}
+	return buffer
+}
+
+// hashSubtrees returns the hash of each node's subtree, in buffer, and that of the forest. They
+// ignore the order of siblings.
+func (s *Shape) hashSubtrees(labelHashes, buffer []uint64) (subtrees []uint64, forest uint64) {
+	subtrees = append(buffer[:0], make([]uint64, len(s.Nodes))...)
+	for index, node := range slices.Backward(s.Nodes) {
+		subtrees[index] = mixBits(mixBits(labelHashes[node.Label]) + subtrees[index])
+		if node.Parent >= 0 {
+			subtrees[node.Parent] += subtrees[index]
+		} else {
+			forest += subtrees[index]
+		}
+	}
+	return subtrees, forest
+}
+
+// mixBits is the finalizer of SplitMix64.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
