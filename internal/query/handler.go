@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/api"
+	"flowdedup/internal/assembly"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
@@ -62,7 +63,7 @@ type Config struct {
 // Clients holds the dependencies that exist once the node has joined.
 type Clients struct {
 	Registry *registry.Client
-	Assembly any
+	Assembly *assembly.Client
 }
 
 // Handler serves the API and the web page. Requests with method GET only read.
