@@ -12,8 +12,18 @@ import (
 
 // commandLine lists the commands. Each has a file of its own and a method Run(context.Context) error.
 type commandLine struct {
-	Gen     genCommand     `cmd:"" help:"Send synthetic load, and optionally verify the promises."`
-	Send    sendCommand    `cmd:"" help:"Send OTLP trace files over OTLP/gRPC."`
+	Gen  genCommand  `cmd:"" help:"Send synthetic load, and optionally verify the promises."`
+	Send sendCommand `cmd:"" help:"Send OTLP trace files over OTLP/gRPC."`
+
+	Status      statusCommand      `cmd:"" help:"Say whether the promises hold and, if not, what to do."`
+	Buckets     bucketsCommand     `cmd:"" help:"List the retained buckets."`
+	Flows       flowsCommand       `cmd:"" help:"List and search the flows of a bucket."`
+	Trace       traceCommand       `cmd:"" help:"Print a stored trace."`
+	Late        lateCommand        `cmd:"" help:"Show which services send late spans, and by how much."`
+	Cardinality cardinalityCommand `cmd:"" help:"Show what creates the most distinct flows."`
+	Node        nodeCommand        `cmd:"" help:"List and administer the nodes."`
+	Config      configCommand      `cmd:"" help:"Show and change the cluster-wide settings."`
+
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

@@ -26,7 +26,9 @@ func decodeRequest(request *http.Request, destination any) error {
 	return nil
 }
 
-func (r *reader) getConfig(context.Context) (any, error) { return describeConfig(r.state, r.getTime()), nil }
+func (r *reader) getConfig(context.Context) (any, error) {
+	return describeConfig(r.state, r.getTime()), nil
+}
 
 func describeConfig(state *metadata.State, now model.Time) *api.Config {
 	current := state.Identity.GetRules(now)

@@ -41,4 +41,6 @@ func convertHistogram(histogram model.Histogram) api.Histogram {
 }
 
 // convertToSeconds rounds once, unlike Duration.Seconds, so that the result prints with few digits.
-func convertToSeconds(duration time.Duration) float64 { return float64(duration) / float64(time.Second) }
+func convertToSeconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Second)
+}

@@ -12,7 +12,6 @@ import (
 
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
 	"flowdedup/internal/shape"
 )
 

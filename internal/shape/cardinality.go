@@ -70,7 +70,7 @@ type CardinalityAnalysis struct {
 	values    map[causeValue]bool
 	effects   map[uint64][]effect // by label hash
 
-	labelEffects                             [][]effect
+	labelEffects                              [][]effect
 	labelHashes, variantHashes, subtreeHashes []uint64
 }
 

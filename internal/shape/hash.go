@@ -11,7 +11,9 @@ import (
 // A label's hash is the sum of one term for the service and name and one for each tag, so that a
 // part can be replaced by an addition. These hashes are never stored.
 
-func hashPair(first, second string) uint64 { return xxh3.HashStringSeed(second, xxh3.HashString(first)) }
+func hashPair(first, second string) uint64 {
+	return xxh3.HashStringSeed(second, xxh3.HashString(first))
+}
 
 func hashTag(tag otlp.Tag) uint64 { return mixBits(hashPair(tag.Key, tag.Value)) }
 
