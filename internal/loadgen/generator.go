@@ -79,6 +79,8 @@ func (g *Generator) Run(ctx context.Context) error {
 			requests.Go(func() error { return g.processRequest(ctx, request, scheduledTime) })
 		}
 	}
+	// The last sample must not precede the end of Config.Duration, even if the last request does.
+	_ = SleepContext(ctx, g.config.Duration-time.Since(startTime))
 	return requests.Wait()
 }
 

@@ -3,18 +3,13 @@ package loadgen
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
 	"sync/atomic"
 	"time"
 )
-
-// maxResponseBytes limits the part of a response body that is read.
-const maxResponseBytes = 1024
 
 // httpSender sends OTLP/HTTP. Each connection index has its own transport, which opens a further TCP connection
 // only while its requests overlap.
@@ -36,31 +31,12 @@ func newHTTPSender(config *Config, connectionCount int) *httpSender {
 		sender.header.Set("Authorization", "Bearer "+config.Token)
 	}
 	for _, endpoint := range config.Endpoints {
-		sender.urls = append(sender.urls, config.FormatURL(endpoint, "/v1/traces"))
+		sender.urls = append(sender.urls, config.formatURL(endpoint, "/v1/traces"))
 	}
 	for range connectionCount {
 		sender.transports = append(sender.transports, config.NewHTTPTransport())
 	}
 	return sender
-}
-
-// FormatURL returns the URL of path at address (HOST:PORT), with the scheme that c.TLS implies.
-func (c *Config) FormatURL(address, path string) string {
-	if c.TLS != nil {
-		return "https://" + address + path
-	}
-	return "http://" + address + path
-}
-
-// NewHTTPTransport returns a transport that uses c.TLS and c.Dial.
-func (c *Config) NewHTTPTransport() *http.Transport {
-	transport := &http.Transport{TLSClientConfig: c.TLS, DisableCompression: true}
-	if dial := c.Dial; dial != nil {
-		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
-			return dial(ctx, address)
-		}
-	}
-	return transport
 }
 
 func (s *httpSender) closeConnections() {
@@ -93,12 +69,11 @@ func (s *httpSender) Send(ctx context.Context, connection int, body []byte) Resp
 }
 
 func classifyHTTPResponse(response *http.Response) Response {
-	// The status code decides the outcome, even if the body is incomplete.
-	message, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if response.StatusCode == http.StatusOK {
+		_, _ = io.Copy(io.Discard, response.Body) // Reading the body only makes the connection reusable.
 		return newAcknowledgement(response.Header.Values(arrivalHeader))
 	}
-	err := fmt.Errorf("HTTP status %d: %q", response.StatusCode, message)
+	err := readStatusError(response)
 	switch code := response.StatusCode; {
 	case code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests ||
 		code == http.StatusRequestTimeout:

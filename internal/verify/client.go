@@ -2,7 +2,6 @@ package verify
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -71,20 +70,16 @@ type apiRecord struct {
 // apiClient sends each request to the next node in turn, so that the answers of all nodes are compared. It is not
 // safe for concurrent use.
 type apiClient struct {
+	load         *loadgen.Config
 	transport    *http.Transport
-	baseURLs     []string
-	token        string
+	addresses    []string
 	requestCount int
 }
 
 func newAPIClient(load *loadgen.Config, config *Config) *apiClient {
-	client := &apiClient{
-		transport: load.NewHTTPTransport(), token: cmp.Or(load.APIToken, load.Token), requestCount: load.ShardIndex,
+	return &apiClient{
+		load: load, transport: load.NewHTTPTransport(), addresses: config.APIs, requestCount: max(0, load.ShardIndex),
 	}
-	for _, address := range config.APIs {
-		client.baseURLs = append(client.baseURLs, load.FormatURL(address, ""))
-	}
-	return client
 }
 
 func (c *apiClient) closeConnections() { c.transport.CloseIdleConnections() }
@@ -106,26 +101,15 @@ func (c *apiClient) readResponse(ctx context.Context, path string, consume func(
 	defer cancel(nil)
 	timer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("no data for %s", idleTimeout)) })
 	defer timer.Stop()
-	url := c.baseURLs[c.requestCount%len(c.baseURLs)] + path
+	address := c.addresses[c.requestCount%len(c.addresses)]
 	c.requestCount++
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	body, err := c.load.OpenAPIResponse(ctx, c.transport, address, path)
 	if err != nil {
 		return err
 	}
-	if c.token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.token)
-	}
-	response, err := c.transport.RoundTrip(request)
-	if err != nil {
-		return fmt.Errorf("GET %s: %w", url, err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(io.LimitReader(response.Body, 512)) // The body only adds detail to the error.
-		return fmt.Errorf("GET %s: status %d: %q", url, response.StatusCode, message)
-	}
-	if err := consume(progressReader{response.Body, timer}); err != nil {
-		return fmt.Errorf("GET %s: %w", url, err)
+	defer body.Close()
+	if err := consume(progressReader{body, timer}); err != nil {
+		return fmt.Errorf("read %s from %s: %w", path, address, err)
 	}
 	return nil
 }

@@ -34,6 +34,7 @@ type referenceTrace struct {
 	opening, lastArrival time.Time
 	spans, lateSpans     []resolvedSpan
 	links                []hexID
+	linkedMembers        []*referenceTrace // of the last read, since a group only grows
 	fingerprint          hexID
 	isComplete           bool
 }
@@ -154,7 +155,7 @@ func (s *referenceServer) findNearestWindow(source *referenceTrace, target hexID
 }
 
 func (s *referenceServer) listMembers(representative *referenceTrace) []*referenceTrace {
-	members := []*referenceTrace{representative}
+	members := append([]*referenceTrace{representative}, representative.linkedMembers...)
 	addMember := func(trace *referenceTrace) {
 		if trace != nil && s.isClosed(trace) && !slices.Contains(members, trace) {
 			members = append(members, trace)
@@ -171,6 +172,7 @@ func (s *referenceServer) listMembers(representative *referenceTrace) []*referen
 			}
 		}
 	}
+	representative.linkedMembers = slices.Clone(members[1:])
 	return members
 }
 

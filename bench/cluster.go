@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"flowdedup/internal/loadgen"
+	"flowdedup/internal/localcluster"
+	"flowdedup/internal/verify"
+)
+
+// clusterOptions describes the cluster that the benchmark starts.
+type clusterOptions struct {
+	Nodes         int           `default:"3" help:"Number of nodes."`
+	Bucket        time.Duration `default:"1m" help:"Bucket length."`
+	BasePort      int           `default:"14400" help:"First of the 4 ports per node."`
+	Binary        string        `type:"existingfile" help:"flowdedup binary. Default: built from this checkout."`
+	DataDirectory string        `name:"data-dir" type:"existingdir" help:"Parent of the temporary data directory."`
+	ServeFlags    []string      `name:"serve-flag" sep:"none" help:"Extra flag for every node. Repeatable."`
+	CPUProfiles   string        `name:"cpu-profiles" type:"existingdir" help:"Directory for a CPU profile of each node."`
+}
+
+// verifySampleSize keeps the cost of the verifier's reads in the measured interval low.
+const verifySampleSize = 50
+
+func (o *options) runOnLocalCluster(ctx context.Context, meter *meter) (loadgen.Summary, error) {
+	directory, err := os.MkdirTemp(o.Cluster.DataDirectory, "flowdedup-bench-")
+	if err != nil {
+		return loadgen.Summary{}, err
+	}
+	defer os.RemoveAll(directory)
+	cluster, err := o.startCluster(ctx, directory)
+	if err != nil {
+		return loadgen.Summary{}, err
+	}
+	defer cluster.Stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	cluster.WatchExits(ctx, func(node localcluster.Node, process *localcluster.Process) {
+		cancel(fmt.Errorf("%s: %s", node.ID, process.DescribeExit()))
+	})
+	summary, err := o.runVerifiedLoad(ctx, cluster.Nodes, meter)
+	return summary, errors.Join(err, context.Cause(ctx))
+}
+
+func (o *options) startCluster(ctx context.Context, directory string) (*localcluster.Cluster, error) {
+	binary := o.Cluster.Binary
+	if binary == "" {
+		binary = filepath.Join(directory, "flowdedup")
+		build := exec.CommandContext(ctx, "go", "build", "-o", binary, "flowdedup/cmd/flowdedup")
+		build.Env = append(os.Environ(), "CGO_ENABLED=0")
+		if output, err := build.CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("go build: %w\n%s", err, output)
+		}
+	}
+	fmt.Printf("%d nodes, window %s, bucket %s, lookback %s\n",
+		o.Cluster.Nodes, o.Load.Window, o.Cluster.Bucket, o.Load.Lookback)
+	return localcluster.Start(ctx, localcluster.Config{
+		Executable: binary, DataDirectory: directory, NodeCount: o.Cluster.Nodes, BasePort: o.Cluster.BasePort,
+		ServeFlags: append([]string{
+			fmt.Sprint("--window=", o.Load.Window),
+			fmt.Sprint("--bucket=", o.Cluster.Bucket),
+			fmt.Sprint("--lookback=", o.Load.Lookback),
+		}, o.Cluster.ServeFlags...),
+	})
+}
+
+func (o *options) runVerifiedLoad(ctx context.Context, nodes []localcluster.Node, meter *meter) (loadgen.Summary, error) {
+	checks := verify.Config{SampleSize: verifySampleSize, Logger: slog.Default()}
+	for _, node := range nodes {
+		endpoint := node.OTLPHTTP
+		if o.Load.Protocol == loadgen.ProtocolGRPC {
+			endpoint = node.OTLPGRPC
+		}
+		o.Load.Endpoints = append(o.Load.Endpoints, endpoint)
+		checks.APIs = append(checks.APIs, node.API)
+		meter.pids = append(meter.pids, node.PID)
+	}
+	meter.nodes = &nodeProbe{load: &o.Load, addresses: checks.APIs, profileDirectory: o.Cluster.CPUProfiles}
+	generator, err := o.newGenerator(meter)
+	if err != nil {
+		return loadgen.Summary{}, err
+	}
+	if err := o.waitForAlignedStart(ctx, generator.GetWorkload().GetConfig()); err != nil {
+		return loadgen.Summary{}, err
+	}
+	report, err := verify.Run(ctx, generator, checks)
+	if err != nil {
+		return loadgen.Summary{}, err
+	}
+	fmt.Println(report)
+	return generator.GetSummary(), errors.Join(report.GetError(), meter.nodes.profiles.Wait())
+}
+
+// waitForAlignedStart delays the load so that its last request arrives just before a bucket closes. Every run then
+// measures the same phase of a bucket, and the wait for sealing shrinks by the same time.
+func (o *options) waitForAlignedStart(ctx context.Context, load loadgen.Config) error {
+	const margin = 2 * time.Second
+	end := time.Now().Add(load.Duration + load.BatchTimeout + margin)
+	delay := o.Cluster.Bucket - time.Duration(end.UnixNano())%o.Cluster.Bucket
+	slog.Info("aligning the run with a bucket", "delay", delay.Round(time.Second))
+	return loadgen.SleepContext(ctx, delay)
+}

@@ -1,0 +1,128 @@
+// Command bench measures acknowledged spans per server CPU-second at steady state. It runs on Linux.
+//
+// By default it builds flowdedup, starts a local cluster and verifies the run. With --endpoint and --pid it measures
+// any running OTLP receiver under the same load, without verification. docs/load-testing.md describes the method.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"flowdedup/internal/loadgen"
+)
+
+// options is the command line.
+type options struct {
+	Load        loadgen.Config          `embed:"" group:"Load"`
+	Credentials loadgen.CredentialFiles `embed:"" group:"Credentials"`
+	Cluster     clusterOptions          `embed:"" group:"Local cluster"`
+
+	PIDs       []int         `name:"pid" help:"With --endpoint: the processes to measure, comma-separated."`
+	Warmup     time.Duration `help:"Load before the measured --duration (one bucket). Default: 2 windows + lookback + 10s."`
+	MaxP99     time.Duration `name:"max-p99" default:"250ms" help:"Fail above this p99 acknowledgement latency."`
+	TimeSeries string        `placeholder:"FILE" help:"Write one JSON line of counters per second."`
+}
+
+const progressInterval = 20 * time.Second
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var parsed options
+	parser := kong.Parse(&parsed, kong.Name("bench"), kong.Vars{"default_rate": "400000"},
+		kong.Description("Measures acknowledged spans per server CPU-second at steady state."))
+	parser.FatalIfErrorf(parsed.runBenchmark(ctx))
+}
+
+// Validate is called by the command-line parser.
+func (o *options) Validate() error {
+	switch {
+	case (len(o.PIDs) == 0) != (len(o.Load.Endpoints) == 0):
+		return errors.New("--endpoint and --pid must be used together")
+	case o.Load.ShardCount > 1:
+		return errors.New("--shard-count is not supported, because one process must count all spans")
+	}
+	return nil
+}
+
+func (o *options) applyDefaults() {
+	// releaseDelay covers the report interval and the time until stream files are deleted.
+	const releaseDelay = 10 * time.Second
+	load := &o.Load
+	load.Seed = cmp.Or(load.Seed, 1+rand.Uint64N(1<<48))
+	load.Window = cmp.Or(load.Window, 30*time.Second)
+	load.Lookback = cmp.Or(load.Lookback, 5*time.Second)
+	o.Warmup = cmp.Or(o.Warmup, 2*load.Window+load.Lookback+releaseDelay)
+	load.Duration = o.Warmup + cmp.Or(load.Duration, o.Cluster.Bucket)
+}
+
+func (o *options) runBenchmark(ctx context.Context) error {
+	o.applyDefaults()
+	if err := o.Credentials.LoadCredentials(&o.Load); err != nil {
+		return err
+	}
+	samples, err := loadgen.NewSampleWriter(os.Stderr, progressInterval, o.TimeSeries)
+	if err != nil {
+		return err
+	}
+	meter := &meter{pids: o.PIDs, startOffset: o.Warmup, endOffset: o.Load.Duration}
+	o.Load.OnSample = func(sample loadgen.Sample) {
+		meter.addSample(ctx, sample)
+		samples.WriteSample(sample)
+	}
+	runLoad := o.runOnLocalCluster
+	if len(o.PIDs) > 0 {
+		runLoad = o.runOnEndpoints
+	}
+	summary, err := runLoad(ctx, meter)
+	if err := errors.Join(err, meter.err, samples.Close()); err != nil {
+		return err
+	}
+	fmt.Println(summary)
+	fmt.Print(meter.formatResources(o.Load.Window))
+	if err := o.checkSummary(summary); err != nil {
+		return err
+	}
+	fmt.Printf("%.0f spans per server CPU-second\n", meter.getSpansPerCPUSecond())
+	return nil
+}
+
+func (o *options) checkSummary(summary loadgen.Summary) error {
+	if summary.DroppedSpans > 0 {
+		return fmt.Errorf("%d spans were never acknowledged", summary.DroppedSpans)
+	}
+	if summary.Latency.P99Ms > o.MaxP99.Seconds()*1000 {
+		return fmt.Errorf("p99 acknowledgement latency is %.1f ms, above --max-p99 of %s", summary.Latency.P99Ms, o.MaxP99)
+	}
+	return nil
+}
+
+// newGenerator also records the idle state of the servers in meter.
+func (o *options) newGenerator(meter *meter) (*loadgen.Generator, error) {
+	generator, err := loadgen.New(o.Load)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Println(generator.GetWorkload())
+	meter.idle, err = readUsages(meter.pids)
+	return generator, err
+}
+
+func (o *options) runOnEndpoints(ctx context.Context, meter *meter) (loadgen.Summary, error) {
+	generator, err := o.newGenerator(meter)
+	if err != nil {
+		return loadgen.Summary{}, err
+	}
+	err = generator.Run(ctx)
+	fmt.Println("the run is not verified")
+	return generator.GetSummary(), cmp.Or(err, ctx.Err())
+}

@@ -1,0 +1,58 @@
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+)
+
+// formatURL returns the URL of path at address (HOST:PORT), with the scheme that c.TLS implies.
+func (c *Config) formatURL(address, path string) string {
+	if c.TLS != nil {
+		return "https://" + address + path
+	}
+	return "http://" + address + path
+}
+
+// NewHTTPTransport returns a transport that uses c.TLS and c.Dial.
+func (c *Config) NewHTTPTransport() *http.Transport {
+	transport := &http.Transport{TLSClientConfig: c.TLS, DisableCompression: true}
+	if dial := c.Dial; dial != nil {
+		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dial(ctx, address)
+		}
+	}
+	return transport
+}
+
+// OpenAPIResponse sends a GET request for path to the API at address, with the credentials of c. It returns the
+// body, which the caller must close, or an error unless the status is 200.
+func (c *Config) OpenAPIResponse(
+	ctx context.Context, transport http.RoundTripper, address, path string,
+) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.formatURL(address, path), nil)
+	if err != nil {
+		return nil, err
+	}
+	if token := cmp.Or(c.APIToken, c.Token); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("GET %s: %w", request.URL, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, fmt.Errorf("GET %s: %w", request.URL, readStatusError(response))
+	}
+	return response.Body, nil
+}
+
+// readStatusError returns an error with the status code of response and the start of its body.
+func readStatusError(response *http.Response) error {
+	message, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // The body only adds detail to the error.
+	return fmt.Errorf("HTTP status %d: %q", response.StatusCode, message)
+}
