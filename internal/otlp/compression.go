@@ -28,6 +28,7 @@ const (
 
 const (
 	snappyStreamHeader = "\xff\x06\x00\x00sNaPpY"
+	zstdMaxBlockSize   = 128 << 10
 	// typicalRatio sizes the first output buffer for a payload that declares no plausible size.
 	typicalRatio = 8
 	// maxPlausibleRatio bounds the memory that a payload obtains by merely declaring a size.
@@ -149,7 +150,9 @@ func decodeZstd(output, payload []byte) (size int, err error) {
 	}
 	defer zstdDecoders.Put(decoder)
 	decoded, err := decoder.DecodeAll(payload, output[:0])
-	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || len(decoded) > len(output) {
+	// A block that does not fit in output can be reported as corrupt.
+	isNearlyFull := len(decoded)+zstdMaxBlockSize > len(output)
+	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || err != nil && isNearlyFull || len(decoded) > len(output) {
 		return 0, io.ErrShortBuffer
 	}
 	// DecodeAll may move its result to a new array. Otherwise source and destination are equal, and copy is free.

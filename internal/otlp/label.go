@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
@@ -69,8 +70,9 @@ func ValidateRules(rules *model.IdentityRules) error {
 		if key == "" {
 			return errors.New("a tag key is empty")
 		}
-		if !utf8.ValidString(key) {
-			return fmt.Errorf("tag key %q is not valid UTF-8", key)
+		// Attribute keys are matched as sent, so a key must not depend on the replacement of invalid UTF-8.
+		if strings.ContainsRune(key, utf8.RuneError) {
+			return fmt.Errorf("tag key %q has invalid UTF-8 or U+FFFD", key)
 		}
 	}
 	return new(labeler).setRules(rules)
@@ -118,7 +120,7 @@ func (l *labeler) beginResource() {
 	}
 }
 
-// addResourceAttribute takes value in comparison form.
+// addResourceAttribute takes value in label form.
 func (l *labeler) addResourceAttribute(key, value []byte) {
 	if tag := l.claimTag(key); tag != nil {
 		tag.resourceTerm = xxh3.HashSeed(value, tag.seed)
@@ -141,7 +143,7 @@ func (l *labeler) beginSpan() {
 	l.spanSum = l.serviceTerm + l.resourceSum
 }
 
-// addSpanAttribute takes value in comparison form.
+// addSpanAttribute takes value in label form.
 func (l *labeler) addSpanAttribute(key, value []byte) {
 	if tag := l.claimTag(key); tag != nil {
 		l.spanSum += xxh3.HashSeed(value, tag.seed) - tag.resourceTerm

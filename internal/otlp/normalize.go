@@ -2,11 +2,15 @@ package otlp
 
 import (
 	"bytes"
+	"math"
 	"math/bits"
+	"slices"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
+
+const quietNaN = 0x7ff8000000000000
 
 // A form is a deterministic encoding of valid messages.
 type form uint8
@@ -15,9 +19,11 @@ const (
 	// normalForm has fields in ascending order, each singular field at most once, minimal varints and valid UTF-8.
 	// It omits unknown fields, and singular scalars outside a oneof that have the default value.
 	normalForm form = iota
-	// comparisonForm also omits empty singular messages and all-zero IDs, which encoders add and drop freely.
-	// Messages are equal if their comparison forms are.
+	// comparisonForm also omits empty singular messages and all-zero IDs, which encoders add and drop freely,
+	// and has one encoding of NaN. It defines exact copies.
 	comparisonForm
+	// labelForm also sorts the entries of maps by key. It defines the equality of tag values.
+	labelForm
 )
 
 // Normalize validates request and returns it in normal form.
@@ -30,6 +36,9 @@ func Normalize(request []byte) ([]byte, error) {
 
 // appendMessage appends the fields of data, which is a valid message.
 func (f form) appendMessage(output []byte, message messageType, data []byte) []byte {
+	if f == labelForm && message == keyValueListMessage {
+		return appendSortedEntries(output, data)
+	}
 	// data[first:end] spans all occurrences of a field, and data[lastValue:end] is the value of the last one.
 	var extents [maxFieldNumber + 1]struct{ first, lastValue, end uint32 }
 	var presentFields uint32
@@ -67,6 +76,26 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 	return output
 }
 
+// appendSortedEntries appends the label form of a valid KeyValueList.
+func appendSortedEntries(output, list []byte) []byte {
+	type entry struct{ key, attribute []byte }
+	entries := make([]entry, 0, 8)
+	field := keyValueListMessage.findField(tagMapEntry >> 3)
+	for reader := (fieldReader{data: list}); reader.findField(tagMapEntry); {
+		// Entries without a key sort first. They can be as short as two bytes, so they are not buffered.
+		if key := findLastValue(reader.getValue(), tagKey); len(key) == 0 {
+			output = labelForm.appendField(output, tagMapEntry>>3, field, reader.getValue(), true)
+		} else {
+			entries = append(entries, entry{repairUTF8(key), reader.getValue()})
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
+	for _, entry := range entries {
+		output = labelForm.appendField(output, tagMapEntry>>3, field, entry.attribute, true)
+	}
+	return output
+}
+
 // appendField appends one field, unless it has the default value and keepsDefault is false.
 func (f form) appendField(output []byte, number int, field *fieldSchema, value []byte, keepsDefault bool) []byte {
 	originalSize := len(output)
@@ -86,12 +115,15 @@ func (f form) appendField(output []byte, number int, field *fieldSchema, value [
 	case stringKind:
 		output = protowire.AppendBytes(output, repairUTF8(value))
 	case idKind:
-		isDefault = isDefault || f == comparisonForm && len(bytes.TrimLeft(value, "\x00")) == 0
+		isDefault = isDefault || f != normalForm && len(bytes.TrimLeft(value, "\x00")) == 0
 		output = protowire.AppendBytes(output, value)
 	case bytesKind:
 		output = protowire.AppendBytes(output, value)
 	default:
 		decoded := decodeNumber(field.kind, value)
+		if f != normalForm && field.kind == doubleKind && math.IsNaN(math.Float64frombits(decoded)) {
+			decoded = quietNaN
+		}
 		isDefault = decoded == 0
 		output = appendNumber(output, field.kind, decoded)
 	}
@@ -101,13 +133,13 @@ func (f form) appendField(output []byte, number int, field *fieldSchema, value [
 	return output
 }
 
-// isNormalScalarAttribute reports whether findScalarValue recognizes attribute and both forms leave it unchanged.
+// isNormalScalarAttribute reports whether findScalarValue recognizes attribute and all forms leave it unchanged.
 func isNormalScalarAttribute(attribute []byte) bool {
 	offset := findScalarValue(attribute)
 	return offset > 4 && utf8.Valid(attribute[2:offset-2]) && isNormalScalar(attribute[offset:])
 }
 
-// isNormalScalar reports whether both forms leave value, an AnyValue that findScalarValue recognized, unchanged.
+// isNormalScalar reports whether all forms leave value, an AnyValue that findScalarValue recognized, unchanged.
 func isNormalScalar(value []byte) bool {
 	switch value[0] {
 	case tagStringValue:
@@ -117,7 +149,7 @@ func isNormalScalar(value []byte) bool {
 	case tagIntValue:
 		return len(value) == 2 || value[len(value)-1] != 0
 	}
-	return true
+	return !math.IsNaN(math.Float64frombits(decodeNumber(doubleKind, value[1:])))
 }
 
 // mergeOccurrences returns the value of a singular message field: the concatenation of its occurrences in parent.

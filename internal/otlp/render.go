@@ -109,7 +109,7 @@ func appendJSONString(output, text []byte) []byte {
 	return append(append(output, text[start:]...), '"')
 }
 
-// appendValueText appends an AnyValue in comparison form as display text: a string, number or boolean as itself,
+// appendValueText appends an AnyValue in label form as display text: a string, number or boolean as itself,
 // and any other value as OTLP/JSON.
 func appendValueText(output, value []byte) []byte {
 	reader := fieldReader{data: value}

@@ -27,8 +27,9 @@ const (
 
 	tagStatusCode = 3 << 3
 
-	tagKey   = 1<<3 | 2
-	tagValue = 2<<3 | 2
+	tagMapEntry = 1<<3 | 2
+	tagKey      = 1<<3 | 2
+	tagValue    = 2<<3 | 2
 
 	tagStringValue = 1<<3 | 2
 	tagBoolValue   = 2 << 3

@@ -93,14 +93,14 @@ func getAttributeKey(attribute []byte, scalarOffset int) []byte {
 	return findLastValue(attribute, tagKey)
 }
 
-// getAttributeValue returns the AnyValue of a valid attribute in comparison form. The result is valid until the
+// getAttributeValue returns the AnyValue of a valid attribute in label form. The result is valid until the
 // next call. scalarOffset is findScalarValue(attribute).
 func (p *spanParser) getAttributeValue(attribute []byte, scalarOffset int) []byte {
 	if scalarOffset != 0 && isNormalScalar(attribute[scalarOffset:]) {
 		return attribute[scalarOffset:]
 	}
 	value := mergeOccurrences(attribute, tagValue)
-	p.valueBuffer = comparisonForm.appendMessage(p.valueBuffer[:0], anyValueMessage, value)
+	p.valueBuffer = labelForm.appendMessage(p.valueBuffer[:0], anyValueMessage, value)
 	return p.valueBuffer
 }
 

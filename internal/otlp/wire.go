@@ -42,7 +42,7 @@ func (r *fieldReader) readField() bool {
 	default:
 		return r.readAnyField()
 	}
-	if end > len(data) {
+	if end > len(data) || tag < 1<<3 {
 		return r.readAnyField()
 	}
 	r.tag, r.start, r.end = uint64(tag), start, end

@@ -1,0 +1,112 @@
+package otlp_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/loadgen"
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	. "flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/summary"
+)
+
+// benchmarkRequestCount is high enough that the branch predictor cannot learn the requests.
+const benchmarkRequestCount = 64
+
+// measurePerSpan calls process with the index of each of requests, and reports the time per span.
+func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) error) {
+	var spanCount, byteCount int
+	for _, request := range requests {
+		spanCount += len(scanSpans(b, request, newDefaultRules()))
+		byteCount += len(request)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		for index := range requests {
+			if err := process(index); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*spanCount), "ns/span")
+	b.ReportMetric(float64(byteCount)/float64(spanCount), "B/span")
+}
+
+func BenchmarkScan(b *testing.B) {
+	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
+	withNameRule := newDefaultRules()
+	withNameRule.Current.NameRules = []model.NameRule{{Pattern: `\d+`, Replacement: "N"}}
+	for name, rules := range map[string]model.EpochRules{"default": newDefaultRules(), "name rule": withNameRule} {
+		b.Run(name, func(b *testing.B) {
+			var scanner otlp.Scanner
+			var batch summary.Batch
+			measurePerSpan(b, requests, func(index int) error {
+				_, err := scanner.Scan(requests[index], rules, &batch)
+				return err
+			})
+		})
+	}
+}
+
+func BenchmarkExtractTraces(b *testing.B) {
+	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
+	var ids []model.TraceID
+	for _, request := range requests {
+		ids = append(ids, scanSpans(b, request, newDefaultRules())[0].traceID)
+	}
+	measurePerSpan(b, requests, func(index int) error {
+		_, err := otlp.ExtractTraces(requests[index], ids[index:index+1])
+		return err
+	})
+}
+
+func BenchmarkMergeFragments(b *testing.B) {
+	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
+	measurePerSpan(b, requests, func(index int) error {
+		_, err := otlp.MergeFragments(requests[index : index+1])
+		return err
+	})
+}
+
+func BenchmarkAppendJSON(b *testing.B) {
+	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
+	var output []byte
+	measurePerSpan(b, requests, func(index int) (err error) {
+		output, err = otlp.AppendJSON(output[:0], requests[index])
+		return err
+	})
+}
+
+func BenchmarkTranscodeJSON(b *testing.B) {
+	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
+	var documents [][]byte
+	for _, request := range requests {
+		document, err := otlp.AppendJSON(nil, request)
+		require.NoError(b, err)
+		documents = append(documents, document)
+	}
+	var output []byte
+	measurePerSpan(b, requests, func(index int) (err error) {
+		output, err = otlp.TranscodeJSON(output[:0], documents[index])
+		return err
+	})
+}
+
+func BenchmarkDecompress(b *testing.B) {
+	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
+	for _, compression := range []otlp.Compression{otlp.Gzip, otlp.Zstd, otlp.Snappy} {
+		b.Run(compression.String(), func(b *testing.B) {
+			var payloads [][]byte
+			for _, request := range requests {
+				payloads = append(payloads, Compress(b, compression.String(), request))
+			}
+			measurePerSpan(b, requests, func(index int) error {
+				_, release, err := otlp.Decompress(compression, payloads[index])
+				release()
+				return err
+			})
+		})
+	}
+}

@@ -1,0 +1,76 @@
+package otlp_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/otlp"
+	. "flowdedup/internal/otlp/otlptest"
+)
+
+// countingAllocator records the bytes that are allocated and not freed.
+type countingAllocator struct{ size, peakSize int }
+
+func (a *countingAllocator) Allocate(size int) ([]byte, error) {
+	a.size += size
+	a.peakSize = max(a.peakSize, a.size)
+	return make([]byte, size), nil
+}
+
+func (a *countingAllocator) Free(buffer []byte) { a.size -= cap(buffer) }
+
+func runForEachFormat(t *testing.T, check func(*testing.T, otlp.Compression, func([]byte) []byte)) {
+	for _, compression := range []otlp.Compression{otlp.Gzip, otlp.Zstd, otlp.Snappy} {
+		compress := func(data []byte) []byte { return Compress(t, compression.String(), data) }
+		t.Run(compression.String(), func(t *testing.T) { check(t, compression, compress) })
+		t.Run(compression.String()+" concatenated", func(t *testing.T) {
+			check(t, compression, func(data []byte) []byte {
+				return slices.Concat(compress(data[:len(data)/2]), compress(data[len(data)/2:]))
+			})
+		})
+	}
+	t.Run("snappy block", func(t *testing.T) {
+		check(t, otlp.Snappy, func(data []byte) []byte { return snappy.Encode(nil, data) })
+	})
+	t.Run("zstd with content size", func(t *testing.T) {
+		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+		require.NoError(t, err)
+		check(t, otlp.Zstd, func(data []byte) []byte { return encoder.EncodeAll(data, nil) })
+	})
+}
+
+func TestDecompressRestoresDataAndDetectsTruncation(t *testing.T) {
+	random := make([]byte, 100_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	runForEachFormat(t, func(t *testing.T, compression otlp.Compression, compress func([]byte) []byte) {
+		for _, data := range [][]byte{[]byte("ab"), random, bytes.Repeat(random[:64], 1<<14)} {
+			payload := compress(data)
+			request, release, err := otlp.Decompress(compression, payload)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(data, request))
+			release()
+			_, _, err = otlp.Decompress(compression, payload[:len(payload)-1])
+			require.ErrorContains(t, err, "cannot decompress "+compression.String())
+		}
+	})
+}
+
+func TestDecompressEnforcesTheSizeLimitExactly(t *testing.T) {
+	zeros := make([]byte, otlp.MaxRequestSize+1)
+	runForEachFormat(t, func(t *testing.T, compression otlp.Compression, compress func([]byte) []byte) {
+		var allocator countingAllocator
+		_, err := otlp.DecompressWithAllocator(compression, compress(zeros), &allocator)
+		require.ErrorIs(t, err, otlp.ErrTooLarge)
+		require.Zero(t, allocator.size)
+		request, err := otlp.DecompressWithAllocator(compression, compress(zeros[1:]), &allocator)
+		require.NoError(t, err)
+		require.Equal(t, otlp.MaxRequestSize, len(request))
+		require.Equal(t, otlp.MaxRequestSize, allocator.peakSize)
+	})
+}

@@ -1,0 +1,127 @@
+package otlp_test
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	. "flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/summary"
+)
+
+// FuzzScan checks that Scan accepts what both reference decoders accept, and that whatever it accepts is stored and
+// rendered with the content that pdata decodes from the request.
+func FuzzScan(f *testing.F) {
+	for _, requests := range listLabelClasses() {
+		f.Add(slices.Concat(requests...))
+	}
+	for _, request := range listMalformedRequests() {
+		f.Add(request)
+	}
+	for _, span := range listRejectedSpans() {
+		f.Add(EncodeRequest(span, EncodeSpan(2, 2, encodeLink(1))))
+	}
+	f.Add(encodeTagged(EncodeNestedValue(otlp.MaxNesting)))
+	f.Add(transcodeDocument(f, completeDocument))
+	var scanner otlp.Scanner
+	rules := newRules("a", "b", otlp.StatusCodeKey)
+	f.Fuzz(func(t *testing.T, request []byte) {
+		reference, referenceError := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
+		var batch summary.Batch
+		result, err := scanner.Scan(request, rules, &batch)
+		if errors.Is(err, otlp.ErrNeedsNormalization) {
+			var normalized []byte
+			if normalized, err = otlp.Normalize(request); err == nil {
+				request = normalized
+				result, err = scanner.Scan(request, rules, &batch)
+				require.NoError(t, err)
+			}
+		}
+		if err != nil {
+			require.Error(t, errors.Join(referenceError, proto.Unmarshal(request, new(tracepb.TracesData))), err)
+			return
+		}
+		stored := checkStoredTraces(t, request, rules, decodeBatch(&batch, rules))
+		document := checkRendering(t, stored)
+		decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(stored)
+		if err != nil {
+			require.ErrorContains(t, err, "recursion depth", "pdata's limit is below MaxNesting")
+			return
+		}
+		if referenceError == nil {
+			require.Equal(t, reference.SpanCount(), batch.SpanCount+result.RejectedSpans)
+			require.Equal(t, ListSpans(t, reference), ListSpans(t, decoded))
+		}
+		rendered, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(document)
+		require.NoError(t, err)
+		require.Equal(t, ListSpans(t, decoded), ListSpans(t, rendered))
+	})
+}
+
+// checkStoredTraces requires that each stored trace has the scanned span IDs and labels. It returns all traces.
+func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spans []scannedSpan) (stored []byte) {
+	expected := map[model.TraceID]map[[3]uint64]bool{}
+	for _, span := range spans {
+		if expected[span.traceID] == nil {
+			expected[span.traceID] = map[[3]uint64]bool{}
+		}
+		expected[span.traceID][[3]uint64{span.ID, span.ParentID, span.Label}] = true
+	}
+	ids := slices.SortedFunc(maps.Keys(expected), func(a, b model.TraceID) int { return slices.Compare(a[:], b[:]) })
+	fragments, err := otlp.ExtractTraces(request, ids)
+	require.NoError(t, err)
+	for index, fragment := range fragments {
+		trace, err := otlp.MergeFragments([][]byte{fragment})
+		require.NoError(t, err)
+		withCopies, err := otlp.MergeFragments([][]byte{fragment, trace.Data})
+		require.NoError(t, err)
+		require.Equal(t, trace, withCopies)
+		description, err := otlp.DescribeTrace(trace.Data, rules.Current)
+		require.NoError(t, err)
+		actual := map[[3]uint64]bool{}
+		for _, span := range description.Spans {
+			actual[[3]uint64{span.ID, span.ParentID, span.Label}] = true
+		}
+		require.Equal(t, expected[ids[index]], actual)
+		stored = append(stored, trace.Data...)
+	}
+	return stored
+}
+
+// checkRendering requires that stored passes a strict decoder and survives a round trip through OTLP/JSON.
+func checkRendering(t *testing.T, stored []byte) (document []byte) {
+	require.NoError(t, proto.Unmarshal(stored, new(tracepb.TracesData)))
+	document, err := otlp.AppendJSON(nil, stored)
+	require.NoError(t, err)
+	require.True(t, json.Valid(document) && utf8.Valid(document), "%q", document)
+	again, err := otlp.AppendJSON(nil, transcodeDocument(t, string(document)))
+	require.NoError(t, err)
+	require.Equal(t, string(document), string(again))
+	return document
+}
+
+// FuzzTranscodeJSON checks that only valid JSON is accepted, and that the result is well-formed protobuf.
+func FuzzTranscodeJSON(f *testing.F) {
+	f.Add(completeDocument)
+	for document := range listInvalidDocuments() {
+		f.Add(document)
+	}
+	f.Fuzz(func(t *testing.T, document string) {
+		if request, err := otlp.TranscodeJSON(nil, []byte(otlp.ByteOrderMark+document)); err == nil && request != nil {
+			require.True(t, json.Valid([]byte(document)))
+			normalized, err := otlp.Normalize(request)
+			require.NoError(t, err)
+			checkRendering(t, normalized)
+		}
+	})
+}

@@ -1,0 +1,104 @@
+package otlp_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	. "flowdedup/internal/otlp/otlptest"
+)
+
+// storeTrace extracts NewTraceID(traceNumber) from requests and merges the fragments.
+func storeTrace(t *testing.T, traceNumber uint64, requests ...[]byte) otlp.Trace {
+	t.Helper()
+	var fragments [][]byte
+	for _, request := range requests {
+		extracted, err := otlp.ExtractTraces(request, []model.TraceID{NewTraceID(traceNumber)})
+		require.NoError(t, err)
+		fragments = append(fragments, extracted...)
+	}
+	trace, err := otlp.MergeFragments(fragments)
+	require.NoError(t, err)
+	return trace
+}
+
+func TestExtractTracesReturnsOneFragmentPerID(t *testing.T) {
+	request := EncodeRequest(EncodeSpan(1, 1), EncodeSpan(2, 2), EncodeSpan(1, 3))
+	fragments, err := otlp.ExtractTraces(request, []model.TraceID{NewTraceID(1), NewTraceID(9), NewTraceID(1)})
+	require.NoError(t, err)
+	expected := EncodeRequest(EncodeSpan(1, 1), EncodeSpan(1, 3))
+	_, err = otlp.ExtractTraces(request[:len(request)-1], nil)
+	require.Error(t, err)
+	clear(request)
+	require.Equal(t, [][]byte{expected, nil, expected}, fragments)
+}
+
+func TestMergeDropsReencodedAndRebatchedCopies(t *testing.T) {
+	name, attribute := EncodeString(5, "name"), EncodeAttribute(9, "a", EncodeVarint(3, 1))
+	first, second := EncodeSpan(1, 1, EncodeField(4, make([]byte, 8)), name, attribute), EncodeSpan(1, 2)
+	original := EncodeRequest(first, second)
+	traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(original)
+	require.NoError(t, err)
+	reencoded, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+	require.NoError(t, err)
+	require.NotEqual(t, original, reencoded)
+	reordered := EncodeRequest(second, EncodeSpan(1, 1, attribute, EncodeVarint(6, 0), name), EncodeSpan(2, 1))
+
+	require.Equal(t, otlp.Trace{Data: original, SpanCount: 2}, storeTrace(t, 1, original, reencoded, reordered, original))
+}
+
+func TestMergeKeepsSpansThatDifferInAnyField(t *testing.T) {
+	span := EncodeSpan(1, 1)
+	trace := storeTrace(t, 1,
+		EncodeRequest(span),
+		EncodeRequest(EncodeSpan(1, 1, EncodeVarint(10, 1))),
+		EncodeRequest(EncodeSpan(1, 1, EncodeField(11))),
+		EncodeRequest(EncodeField(1, EncodeString(1, "scope")), span),
+		EncodeRequest(span, EncodeString(3, "schema")),
+		EncodeField(1, EncodeResource("shop", EncodeVarint(2, 1)), EncodeField(2, span)))
+	require.Equal(t, 6, trace.SpanCount)
+}
+
+func TestMergeListsDistinctLinkTargets(t *testing.T) {
+	trace := storeTrace(t, 1, EncodeRequest(
+		EncodeSpan(1, 1, encodeLink(3), encodeLink(0), encodeLink(1)), EncodeSpan(1, 2, encodeLink(2), encodeLink(3))))
+	require.Equal(t, []model.TraceID{NewTraceID(3), NewTraceID(2)}, trace.LinkTargets)
+}
+
+func TestTraceOf200000SpansIsMergedWhole(t *testing.T) {
+	var spans [][]byte
+	for index := range uint64(200_000) {
+		spans = append(spans, EncodeSpan(1, index+1))
+	}
+	trace := storeTrace(t, 1, EncodeRequest(spans[:120_000]...), EncodeRequest(spans[80_000:]...))
+	require.Equal(t, len(spans), trace.SpanCount)
+	require.True(t, slices.Equal(EncodeRequest(spans...), trace.Data))
+}
+
+func TestDescribeTrace(t *testing.T) {
+	request := slices.Concat(
+		EncodeField(1, EncodeResource("database", EncodeAttribute(1, "a", EncodeString(1, "resource"))), EncodeField(2,
+			EncodeSpan(1, 2, EncodeString(4, "parentID"), EncodeString(5, "SELECT"), EncodeField(15, EncodeVarint(3, 2))),
+			EncodeSpan(1, 3, EncodeString(4, "parentID"), EncodeString(5, "SELECT"),
+				EncodeAttribute(9, "a", EncodeVarint(3, 503)), EncodeAttribute(9, "a", EncodeVarint(3, 200))))),
+		EncodeRequest(EncodeSpan(1, 1, EncodeString(5, "GET /42"), EncodeFixed64(7, 9))))
+	rules := newRules("a", otlp.StatusCodeKey)
+	rules.Current.NameRules = []model.NameRule{{Pattern: `\d+`, Replacement: "{id}"}}
+	description, err := otlp.DescribeTrace(storeTrace(t, 1, request).Data, rules.Current)
+	require.NoError(t, err)
+	require.Equal(t, []otlp.Tag{{Key: "a", Value: "503"}}, description.Spans[1].Tags)
+	require.Equal(t, otlp.SpanDescription{
+		ID: 1, Service: "shop", Name: "GET /42", Operation: "GET /{id}", StartTime: 9,
+		Label: scanSpans(t, request, rules)[2].Label,
+	}, description.Spans[2])
+	description.Spans = nil
+	require.Equal(t, otlp.Description{
+		RootService: "shop", RootName: "GET /{id}", HasError: true,
+		Services: []string{"database", "shop"}, Operations: []string{"GET /{id}", "SELECT"},
+		Tags: []otlp.Tag{{Key: "a", Value: "503"}, {Key: "a", Value: "resource"}, {Key: otlp.StatusCodeKey, Value: "ERROR"}},
+	}, description)
+}
