@@ -1,0 +1,148 @@
+package consensus_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/consensus"
+	"flowdedup/internal/simhost"
+)
+
+func TestAllReplicasRestartWithoutPlacement(t *testing.T) {
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+		f.placement = consensus.Placement{}
+		for _, node := range f.Nodes {
+			node.Crash()
+			node.Start()
+		}
+		f.writeKeys(5, 10)
+		f.setDesiredNodes(2, 1, 0)
+		f.requireReplicatedState(0)
+	})
+}
+
+func TestReplicaRejoinsAfterRollbackAndWipe(t *testing.T) {
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+		for _, node := range f.Nodes {
+			snapshot := node.Machine.TakeSnapshot()
+			f.requireReplicatedState(0)
+			restartFromSnapshot(node, snapshot)
+			f.requireReplicatedState(0)
+			node.WipeDisk()
+			node.Start()
+			f.requireReplicatedState(0)
+			restartFromSnapshot(node, snapshot)
+			f.requireReplicatedState(0)
+		}
+	})
+}
+
+func TestRolledBackReplicaFormsNoQuorumWithLaggingReplica(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		snapshot := f.Nodes[1].Machine.TakeSnapshot()
+		f.World.Isolate(f.Nodes[2].Machine)
+		f.writeKeys(5, 10)
+		f.Nodes[0].Crash()
+		restartFromSnapshot(f.Nodes[1], snapshot)
+		f.Nodes[2].Machine.ResetConnections()
+		f.World.Heal()
+		f.requireUnavailable()
+		require.Contains(t, f.Nodes[1].GetStatus(testGroup).WaitingFor, "node0")
+
+		// node0 validates node1 and fails again before it can replicate its entries.
+		f.setDesiredNodes(2, 1, 0)
+		f.World.Partition(f.Nodes[0].Machine, f.Nodes[2].Machine)
+		f.Nodes[0].Start()
+		f.WaitUntil("node1 is validated", func() bool {
+			return f.Nodes[1].GetStatus(testGroup).WaitingFor == "log entries that node node0 holds"
+		})
+		f.Nodes[0].Crash()
+		f.requireUnavailable()
+
+		f.World.Heal()
+		f.Nodes[0].Start()
+		f.requireReplicatedState(0)
+	})
+}
+
+func TestMajorityRejoinsFromLastCopy(t *testing.T) {
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+		for index := range f.Nodes {
+			first, second := f.Nodes[index], f.Nodes[(index+1)%3]
+			snapshots := []simhost.Snapshot{first.Machine.TakeSnapshot(), second.Machine.TakeSnapshot()}
+			first.WipeDisk()
+			second.WipeDisk()
+			first.Start()
+			second.Start()
+			f.requireReplicatedState(0)
+			restartFromSnapshot(first, snapshots[0])
+			restartFromSnapshot(second, snapshots[1])
+			f.requireReplicatedState(0)
+		}
+	})
+}
+
+func TestFounderIsWipedDuringFounding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, 3)
+		f.Nodes[0].WipeDisk()
+		f.requireUnavailable()
+		f.Nodes[0].Start()
+		f.requireReplicatedState(0)
+	})
+}
+
+func TestRemovedFoundersDoNotFoundSecondGroup(t *testing.T) {
+	runInVirtualTime(t, 6, func(t *testing.T, f *fixture) {
+		f.setDesiredNodes(3, 4, 5)
+		f.requireReplicatedState(0)
+		for _, founder := range f.Nodes[:3] {
+			founder.Crash()
+			founder.Machine.WipeDisk() // The store ID stays, as after a rollback to before the founding.
+			founder.Start()
+		}
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			require.False(t, f.Nodes[0].GetStatus(testGroup).IsLeader)
+		}
+		f.requireReplicatedState(0)
+	})
+}
+
+func TestCorruptStoreIsQuarantined(t *testing.T) {
+	for _, pattern := range []string{".sst", ".blob", ".log", "/MANIFEST-", "/OPTIONS-"} {
+		t.Run(pattern[1:], func(t *testing.T) {
+			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+				node := f.Nodes[1]
+				f.writeKeys(20, 10<<10)
+				node.Crash()
+				node.Start() // Pebble flushes the recovered writes to tables.
+				f.writeKeys(20, 3<<10)
+				f.waitUntilSettled()
+				node.Crash()
+				for _, file := range node.Machine.ListFiles() {
+					if strings.Contains(file.Path, pattern) && file.Size > 20 {
+						require.NoError(t, node.Machine.FlipBit(file.Path, 20))
+					}
+				}
+				node.Start()
+				time.Sleep(time.Second)
+				if _, err := f.readLocalKeys(node); err != nil && !node.GetStatus(testGroup).HasReplica || pebble.IsCorruptionError(err) {
+					require.Error(t, node.WaitForExit())
+					node.Start()
+				}
+				f.requireReplicatedState(0)
+				isQuarantined := slices.ContainsFunc(node.Machine.ListFiles(), func(file simhost.File) bool {
+					return strings.Contains(file.Path, "quarantine-1")
+				})
+				require.Equal(t, pattern != "/OPTIONS-", isQuarantined, "only the OPTIONS file holds no data")
+			})
+		})
+	}
+}
