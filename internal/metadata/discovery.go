@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -40,7 +41,8 @@ func (s *Service) listFounderAddresses() []string {
 
 // runDiscoveryRound asks the founders, the known metadata nodes and a few others for their records.
 func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
-	addresses := slices.Concat(s.listFounderAddresses(), s.listLeaderAddresses())
+	record := cmp.Or(s.record.Load(), &clusterRecord{})
+	addresses := slices.Concat(s.listFounderAddresses(), listAddresses(record.Members))
 	others := slices.Concat(s.config.Seeds[len(s.listFounderAddresses()):], listAddresses(s.GetState().listMembers()))
 	for _, index := range rand.Perm(len(others))[:min(len(others), extraSeedCount)] {
 		addresses = append(addresses, others[index])
@@ -220,6 +222,9 @@ func (s *Service) maintainRecord(ctx context.Context) error {
 
 // listLeaderAddresses returns the addresses at which to look for the metadata leader.
 func (s *Service) listLeaderAddresses() []string {
+	if s.leader.Load() != nil {
+		return []string{s.config.Self.Address}
+	}
 	state := s.GetState()
 	if record := s.record.Load(); record != nil && (state.Version == 0 || record.Version > state.Version) {
 		return listAddresses(record.Members)

@@ -13,6 +13,9 @@ import (
 // enough. The limit doubles with each heartbeat, so that a node on a slow network can join too.
 const maxJoinUncertainty = 100 * time.Millisecond
 
+// lastHeartbeatTimeout limits the heartbeat with which a stopping process reports its final counters.
+const lastHeartbeatTimeout = 500 * time.Millisecond
+
 // followLeader sends heartbeats and registers this process. It returns when ctx ends or the process
 // must stop.
 func (s *Service) followLeader(ctx context.Context) error {
@@ -67,11 +70,21 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	return response, uncertainty
 }
 
+// sendLastHeartbeat reports the final counters and has the node's work reassigned at once. If it
+// fails, the leader notices the missing heartbeats instead.
+func (s *Service) sendLastHeartbeat(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastHeartbeatTimeout)
+	defer cancel()
+	request := s.buildHeartbeat()
+	request.IsStopping = true
+	_, _ = callLeader(ctx, s, heartbeatMethod, request)
+}
+
 func (s *Service) buildHeartbeat() *heartbeatRequest {
 	request := &heartbeatRequest{
 		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
 	}
-	for _, status := range any(s.config.Consensus).(placer).ListStatuses() {
+	for _, status := range s.config.Consensus.ListStatuses() {
 		if !status.IsLeader {
 			continue
 		}

@@ -135,8 +135,8 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 		} else if err := pending.request.applyTo(next, &pending.response); err != nil {
 			pending.response.Rejection = err.Error()
 		}
-		// No version may assign a partition to a node that is not a member.
-		hasStep = hasStep || pending.request.DeclareLost != nil
+		// DeclareLost needs a step, because no version may assign a partition to a removed node.
+		hasStep = hasStep || pending.request.RunControlStep || pending.request.DeclareLost != nil
 	}
 	var proposal entry
 	if hasStep {
@@ -209,7 +209,11 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	if request.Version > state.Version {
 		return nil, consensus.ErrNotLeader
 	}
-	if isCurrent && !request.IsStopping {
+	if request.IsStopping {
+		_, err := l.handleOperation(ctx, &operation{Version: state.Version, RunControlStep: true})
+		return &heartbeatResponse{}, err
+	}
+	if isCurrent {
 		select {
 		case <-published:
 		case <-time.After(maxHeartbeatHold):

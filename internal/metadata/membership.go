@@ -121,10 +121,9 @@ func (s *State) declareLost(nodes []model.NodeID) error {
 			s.deleteMember(node)
 		}
 	}
-	for shard, group := range s.Shards {
+	for _, group := range s.Shards {
 		if len(group.Voters) == 0 && len(group.Founders) > 0 {
-			// The shard is placed again as a new group, without the records of any earlier bucket.
-			s.Shards[shard] = Group{}
+			// The shard restarts empty, without the records of any earlier bucket.
 			s.Losses = []model.TimeRange{{From: s.Settings.Origin, To: s.Time.Add(s.Settings.EpochLength)}}
 		}
 	}

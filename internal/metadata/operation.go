@@ -18,6 +18,7 @@ type operation struct {
 	// Version is the caller's state version, from which the response's deltas start.
 	Version uint64
 
+	RunControlStep bool            `cbor:",omitempty"`
 	Register       *registration   `cbor:",omitempty"`
 	SetDraining    *drainChange    `cbor:",omitempty"`
 	RemoveNode     *model.NodeID   `cbor:",omitempty"`
@@ -35,6 +36,8 @@ type operation struct {
 // applyTo executes the operation on a cloned state. After an error the state is unchanged.
 func (o *operation) applyTo(state *State, response *operationResponse) (err error) {
 	switch {
+	case o.RunControlStep:
+		return nil
 	case o.Register != nil:
 		return state.registerMember(o.Register)
 	case o.SetDraining != nil:

@@ -90,7 +90,7 @@ func (s *Service) checkRecord(record *clusterRecord) error {
 // declarePlacements tells package consensus where the groups of state belong.
 func (s *Service) declarePlacements(state *State) {
 	for id, group := range state.iterateGroups {
-		any(s.config.Consensus).(placer).SetPlacement(id, group.getPlacement(state.GetAddress))
+		s.config.Consensus.SetPlacement(id, group.getPlacement(state.GetAddress))
 	}
 }
 
@@ -101,5 +101,5 @@ func (s *Service) declareMetadataGroup(record *clusterRecord, responders []*disc
 	for _, responder := range responders {
 		state.Members[responder.Self.Process.Node] = &responder.Self
 	}
-	any(s.config.Consensus).(placer).SetPlacement(consensus.MetadataGroup, state.MetadataGroup.getPlacement(state.GetAddress))
+	s.config.Consensus.SetPlacement(consensus.MetadataGroup, state.MetadataGroup.getPlacement(state.GetAddress))
 }

@@ -23,31 +23,29 @@ const (
 	recoveryVersionGap = 1 << 32
 )
 
+var errNoState = errors.New("the cluster exists, but this leader has no copy of its metadata")
+
 // prepareLeadership makes sure that a new leader has cluster time and a state to continue from.
 func (s *Service) prepareLeadership(ctx context.Context) error {
-	state := s.machine.getState()
+	state, record := s.machine.getState(), s.record.Load()
 	if state.Version == 0 {
-		record := s.record.Load()
-		if record.Version != 0 {
-			return fmt.Errorf("the metadata group is empty although the cluster has reached version %d", record.Version)
-		}
 		state = record.buildState()
 	}
 	if s.clock.getReading() == 0 {
 		s.startClock(ctx, state)
 	}
 	s.clock.advanceTo(convertToReading(state.Time))
-	if state.Version == 0 {
-		state.setOrigin(s.GetTime())
-	}
 	switch {
 	case s.machine.isRecoveryNeeded():
 		return s.recoverState(ctx, state)
-	case state.Version == 0:
-		state.Version = 1
-		return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
+	case state.Version != 0:
+		return nil
+	case record.Version != 0:
+		return errNoState
 	}
-	return nil
+	state.Version = 1
+	state.setOrigin(s.GetTime())
+	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
 }
 
 // setOrigin sets the times of a new cluster's first version.
@@ -80,6 +78,12 @@ func (s *Service) startClock(ctx context.Context, state *State) {
 // recoverState continues after a forced reconfiguration from the newest version that a reachable
 // member has, so that no stream, seal or frontier on which a survivor has acted is forgotten.
 func (s *Service) recoverState(ctx context.Context, state *State) error {
+	if received := s.GetState(); received.Version > state.Version {
+		state = received
+	}
+	if state.Version == 0 {
+		return errNoState
+	}
 	for {
 		pings := s.pingMembers(ctx, state.listMembers(), commitTimeout)
 		if len(pings) == 0 {
@@ -159,16 +163,17 @@ func (s *Service) checkNodesLost(ctx context.Context, state *State, nodes []mode
 func (s *Service) forceGroup(
 	ctx context.Context, state *State, id consensus.GroupID, group *Group, lost []model.NodeID,
 ) error {
-	survivors := slices.DeleteFunc(group.listNodes(), func(node model.NodeID) bool { return slices.Contains(lost, node) })
-	if len(survivors) == 0 {
-		return fmt.Errorf("%w: Raft group %d has no replica outside nodes %q", ErrRejected, id, lost)
-	}
-	if id != consensus.MetadataGroup && len(group.Voters) >= groupSize {
+	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
+	members := state.lookUpMembers(group.listNodes())
+	switch survivorCount := len(slices.DeleteFunc(slices.Clone(group.Voters), isLost)); {
+	case len(group.Founders) == 0 || survivorCount >= groupSize:
 		return nil
+	case survivorCount == 0 && state.Version == 0:
+		return fmt.Errorf("%w: this node has no copy of the metadata: use a node that has kept running", ErrRejected)
+	case survivorCount == 0:
+		members = slices.DeleteFunc(state.listMembers(), func(member *Member) bool { return member.IsDown })
 	}
-	addresses := listAddresses(state.lookUpMembers(survivors))
-	if _, err := s.config.Consensus.ForceReconfiguration(ctx, id, addresses, lost); err != nil {
-		return fmt.Errorf("reconfigure Raft group %d: %w", id, err)
-	}
-	return nil
+	members = slices.DeleteFunc(members, func(member *Member) bool { return isLost(member.Process.Node) })
+	_, err := s.config.Consensus.ForceReconfiguration(ctx, id, listAddresses(members), lost)
+	return err
 }

@@ -13,9 +13,6 @@ import (
 	"flowdedup/internal/model"
 )
 
-// lastHeartbeatTimeout limits the heartbeat with which a stopping process reports its final counters.
-const lastHeartbeatTimeout = 300 * time.Millisecond
-
 // Errors with which Run stops the node.
 var (
 	ErrRemoved = errors.New(
@@ -86,28 +83,28 @@ func New(config Config) (*Service, error) {
 // Run creates or joins the cluster and follows the metadata until ctx ends, then returns nil.
 // Config.Consensus and Config.Transport must run until it has returned.
 func (s *Service) Run(ctx context.Context) error {
-	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.Go(func() error {
-		if err := s.discoverCluster(taskContext); err != nil {
-			return err
-		}
-		tasks.Go(func() error { return s.maintainRecord(taskContext) })
-		tasks.Go(func() error { return s.followLeader(taskContext) })
-		s.group.RunWhileLeader(taskContext, s.leadGroup)
+	err := s.discoverCluster(ctx)
+	if err == nil {
+		err = s.runMembership(ctx)
+	}
+	if ctx.Err() != nil {
 		return nil
+	}
+	return err
+}
+
+func (s *Service) runMembership(ctx context.Context) error {
+	// Leadership outlasts ctx, so that a stopping leader commits its own last heartbeat.
+	leaderContext, stopLeading := context.WithCancel(context.WithoutCancel(ctx))
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.maintainRecord(ctx) })
+	tasks.Go(func() error {
+		defer stopLeading()
+		defer s.sendLastHeartbeat(leaderContext)
+		return s.followLeader(ctx)
 	})
-	if err := tasks.Wait(); ctx.Err() == nil {
-		return err
-	}
-	if isClosed(s.joined) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastHeartbeatTimeout)
-		defer cancel()
-		request := s.buildHeartbeat()
-		request.IsStopping = true
-		// Without a leader, the next one notices the missing heartbeats instead.
-		_, _ = callLeader(ctx, s, heartbeatMethod, request)
-	}
-	return nil
+	s.group.RunWhileLeader(leaderContext, s.leadGroup)
+	return tasks.Wait()
 }
 
 func (s *Service) discoverCluster(ctx context.Context) error {

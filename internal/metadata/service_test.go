@@ -269,6 +269,18 @@ func TestDeclareLostKeepsVersionsThatSurvivingReplicaMissed(t *testing.T) {
 	})
 }
 
+func TestDeclareLostOfWholeMetadataGroup(t *testing.T) {
+	runClusterTest(t, 6, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		stream := c.openStream(c.nodes[3], c.nodes[4])
+		c.requireProgress(c.nodes...)
+		c.crashNodes(c.nodes[:3]...)
+		require.NoError(c, c.nodes[3].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1", "node2"}))
+		c.requireProgress(c.nodes[3:]...)
+		require.Equal(c, stream, c.nodes[5].GetState().Streams[stream.ID])
+	})
+}
+
 func TestPartitionedMajorityStopsAfterItWasDeclaredLost(t *testing.T) {
 	runClusterTest(t, 3, func(c *testCluster) {
 		c.startNodes(c.nodes...)

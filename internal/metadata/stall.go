@@ -68,7 +68,7 @@ func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
 	}
 	for id, node := range c.nodes {
 		progress, isOwner := slowest[id]
-		isBehind := isOwner && max(progress.Reported, state.Reported) < newest
+		isBehind := isOwner && progress.Reported < newest
 		position := int64(progress.Epoch) + int64(progress.Reported)
 		if progress.Epoch+2*getFrontierStep(state) >= state.Frontier {
 			// The node has read its input, so only delivered reports count as progress.

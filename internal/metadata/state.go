@@ -87,7 +87,7 @@ type Assignment struct {
 // Group is the placement of one Raft group.
 type Group struct {
 	// Founders are the replicas that create the group. They are empty until the group is placed, and
-	// change only if every replica is declared lost.
+	// never change afterwards.
 	Founders []Replica
 	// Desired lists the nodes that should hold the group, the preferred leader first.
 	Desired []model.NodeID
