@@ -18,7 +18,7 @@ type timing struct{ window, lookback, bucket int64 }
 func (t timing) getBucketStart(timeMs int64) int64 { return timeMs - timeMs%t.bucket }
 
 // getReopenGap returns the shortest time without arrivals after which a trace ID opens a new window.
-func (t timing) getReopenGap() int64 { return t.window + t.lookback + 1 }
+func (t timing) getReopenGap() int64 { return t.window + t.lookback }
 
 // Range is an inclusive range of counts or of Unix milliseconds.
 type Range struct {

@@ -19,10 +19,10 @@ func TestExactOutcomeAtTheEdges(t *testing.T) {
 		newAcknowledgedDelivery(0b00001, 100),
 		newAcknowledgedDelivery(0b00010, 109),
 		newAcknowledgedDelivery(0b00110, 110),
-		newAcknowledgedDelivery(0b01000, 140),
-		newAcknowledgedDelivery(0b10000, 171),
+		newAcknowledgedDelivery(0b01000, 139),
+		newAcknowledgedDelivery(0b10000, 169),
 	}, nil)
-	require.Equal(t, []window{{Range{100, 100}, 0b00011}, {Range{171, 171}, 0b10000}}, result.windows)
+	require.Equal(t, []window{{Range{100, 100}, 0b00011}, {Range{169, 169}, 0b10000}}, result.windows)
 	require.Equal(t, Range{3, 3}, result.lateSpans)
 }
 
