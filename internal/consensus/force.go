@@ -18,7 +18,7 @@ const (
 	// forcedVersionShift separates the versions after a forced reconfiguration from those that the lost
 	// replicas may have reached or may still reach.
 	forcedVersionShift = 20
-	// forceAttemptCount rounds of probes, one tick apart, give restarted survivors time to load.
+	// forceAttemptCount rounds of probes, one tick apart, give restarted survivors time to load and validate.
 	forceAttemptCount = 5
 )
 
@@ -44,7 +44,7 @@ func (s *Service) ForceReconfiguration(
 	ctx context.Context, id GroupID, addresses []string, lost []model.NodeID,
 ) (isForced bool, err error) {
 	for attempt := 1; ; attempt++ {
-		isForced, err = s.attemptReconfiguration(ctx, id, addresses, lost)
+		isForced, err = s.attemptReconfiguration(ctx, id, addresses, lost, attempt == forceAttemptCount)
 		if err == nil {
 			return isForced, nil
 		}
@@ -55,7 +55,7 @@ func (s *Service) ForceReconfiguration(
 }
 
 func (s *Service) attemptReconfiguration(
-	ctx context.Context, id GroupID, addresses []string, lost []model.NodeID,
+	ctx context.Context, id GroupID, addresses []string, lost []model.NodeID, isLastAttempt bool,
 ) (isForced bool, err error) {
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
 	request := &probeRequest{Group: id, From: s.config.Process, FromAddress: s.config.Address}
@@ -68,6 +68,9 @@ func (s *Service) attemptReconfiguration(
 	}
 	if len(results) == 0 {
 		return false, errors.New("no surviving node responds")
+	}
+	if !isLastAttempt && len(results.listMissingNodes(nil)) == 0 {
+		return false, errors.New("no member is lost, so the group may recover by itself")
 	}
 	survivor := results.selectSurvivor()
 	if survivor.Last.Index == 0 && len(results) < len(slices.Compact(slices.Sorted(slices.Values(addresses)))) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -153,4 +154,26 @@ func TestDiskErrorStopsOnlyItsNode(t *testing.T) {
 	f.Nodes[1].Machine.SetDiskError(nil)
 	f.Nodes[1].Start()
 	f.requireReplicatedState(0)
+}
+
+func TestFollowerBehindTruncatedLogReceivesSnapshot(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.Nodes[2].Crash()
+		command := append([]byte("key0="), make([]byte, 1<<20)...)
+		for range 70 {
+			_, err := f.getGroup(f.Nodes[0]).Propose(t.Context(), command)
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Second)
+		f.Nodes[2].Start()
+		f.requireReplicatedState(0)
+		const name = "flowdedup_raft_snapshots_installed_total"
+		families, err := f.Nodes[2].GetInstance().Metrics.(prometheus.Gatherer).Gather()
+		require.NoError(t, err)
+		counts := map[string]float64{}
+		for _, family := range families {
+			counts[family.GetName()] = family.Metric[0].GetCounter().GetValue()
+		}
+		require.EqualValues(t, 1, counts[name])
+	})
 }

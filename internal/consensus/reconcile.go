@@ -38,7 +38,8 @@ func (l *leadership) getFollower(id uint64) *follower {
 
 func (l *leadership) recordResponse(id uint64) {
 	state := l.getFollower(id)
-	state.hasAnswered, state.silentTicks = true, 0
+	// Only a validated replica responds, so isRolledBack can stem only from a delayed probe.
+	state.hasAnswered, state.silentTicks, state.isRolledBack = true, 0, false
 }
 
 func (l *leadership) isActive(candidate member) bool {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -88,7 +89,7 @@ func (n *Node) Start() {
 	n.startCount++
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.Node)
 	instance := &Instance{Config: consensus.Config{
-		Host: environment, Directory: "/raft", Address: n.Address, Logger: logger,
+		Host: environment, Directory: "/raft", Address: n.Address, Logger: logger, Metrics: prometheus.NewRegistry(),
 		Process:   model.Process{Node: n.Node, StoreID: n.StoreID, Incarnation: n.startCount},
 		Transport: transport.New(environment.Network, logger),
 	}}
