@@ -12,6 +12,9 @@ import (
 
 // commandLine lists the commands. Each has a file of its own and a method Run(context.Context) error.
 type commandLine struct {
+	Up    upCommand    `cmd:"" help:"Run a local cluster in the foreground."`
+	Serve serveCommand `cmd:"" help:"Run one node."`
+
 	Gen  genCommand  `cmd:"" help:"Send synthetic load, and optionally verify the promises."`
 	Send sendCommand `cmd:"" help:"Send OTLP trace files over OTLP/gRPC."`
 

@@ -180,7 +180,11 @@ func (g *Generator) sendAttempt(ctx context.Context, current *transmission) Resp
 	if response.ArrivalMs != 0 || response.Outcome == OutcomeUnknown {
 		g.history.addAttempt(current.sequence, attempt{start, end, response.ArrivalMs})
 	}
-	g.statistics.addAttempt(current.connection%len(g.config.Endpoints), response, end.Sub(start))
+	endpoint := current.connection % len(g.config.Endpoints)
+	g.statistics.addAttempt(endpoint, response, end.Sub(start))
+	if g.config.OnAttempt != nil {
+		g.config.OnAttempt(endpoint, current.body, response, end.Sub(start))
+	}
 	return response
 }
 

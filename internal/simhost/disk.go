@@ -47,6 +47,13 @@ func (m *Machine) TakeSnapshot() Snapshot {
 	return Snapshot{files: m.cloneFiles(m.files, 100)}
 }
 
+// CloneSyncedFiles returns a copy of the data that is certain to survive a Crash.
+func (m *Machine) CloneSyncedFiles() vfs.FS {
+	m.world.mutex.Lock()
+	defer m.world.mutex.Unlock()
+	return m.cloneFiles(m.files, 0)
+}
+
 // RestoreSnapshot rolls the disk back for the next Start.
 func (m *Machine) RestoreSnapshot(snapshot Snapshot) {
 	m.world.applyChange(func() { m.files = m.cloneFiles(snapshot.files, 0) })

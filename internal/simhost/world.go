@@ -74,6 +74,11 @@ func (w *World) Isolate(machine *Machine) {
 	})
 }
 
+// HealOneWay reverts PartitionOneWay.
+func (w *World) HealOneWay(source, destination *Machine) {
+	w.applyChange(func() { delete(w.blocked, route{source, destination}) })
+}
+
 // Heal ends every partition and delivers the stalled data.
 func (w *World) Heal() { w.applyChange(func() { clear(w.blocked) }) }
 

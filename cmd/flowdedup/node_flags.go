@@ -1,0 +1,89 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/model"
+)
+
+// nodeFlagGroup is the kong group in which commands embed nodeFlags.
+const nodeFlagGroup = "Settings"
+
+// nodeFlags are the flags of serve that up passes to every node. A zero value selects the default.
+type nodeFlags struct {
+	Window     time.Duration `help:"Completion window of a trace, fixed at creation. Default: 30s."`
+	Bucket     time.Duration `help:"Bucket length, fixed at creation. Default: 10m."`
+	Lookback   time.Duration `help:"Time for which a closed trace stays recoverable, fixed at creation. Default: 5m."`
+	Partitions int           `help:"Number of trace partitions, fixed at creation. Default: by cluster size."`
+	Shards     int           `help:"Number of registry shards, fixed at creation. Default: by cluster size."`
+
+	TagKeys               *string      `placeholder:"KEY,..." help:"Initial attributes of flow identity. Empty for none."`
+	Retention             api.Duration `help:"Initial time for which buckets are kept. Default: 7d."`
+	MaxGroupTraces        int          `help:"Initial limit on the members of a link group. Default: 100000."`
+	MaxBucketLinkedTraces int          `help:"Initial budget of a bucket for indirect members. Default: 2000000."`
+
+	MemoryBudget byteCount  `placeholder:"SIZE" help:"Memory per node. Default: 75% of the machine or container."`
+	DiskBudget   byteCount  `placeholder:"SIZE" help:"Disk space per node. Default: 90% of the file system."`
+	LogLevel     slog.Level `help:"Lowest level that is logged: debug, info, warn or error. Default: info."`
+	Pprof        bool       `help:"Serve /debug/pprof/ on the API address."`
+}
+
+func (f *nodeFlags) getSettings() model.Settings {
+	return model.Settings{
+		Window: f.Window, Bucket: f.Bucket, Lookback: f.Lookback, PartitionCount: f.Partitions, ShardCount: f.Shards,
+	}
+}
+
+func (f *nodeFlags) getLimits() model.Limits {
+	return model.Limits{
+		Retention:             time.Duration(f.Retention),
+		MaxGroupTraces:        f.MaxGroupTraces,
+		MaxBucketLinkedTraces: f.MaxBucketLinkedTraces,
+	}
+}
+
+// getTagKeys returns nil if the flag is absent, and an empty slice if its value is empty.
+func (f *nodeFlags) getTagKeys() []string {
+	if f.TagKeys == nil {
+		return nil
+	}
+	keys := []string{}
+	for key := range strings.SplitSeq(*f.TagKeys, ",") {
+		if key = strings.TrimSpace(key); key != "" {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// formatNodeFlags returns the arguments that reproduce the nonzero nodeFlags of the parsed command.
+func formatNodeFlags(parsed *kong.Context) []string {
+	var arguments []string
+	for _, flag := range parsed.Flags() {
+		if flag.Group != nil && flag.Group.Key == nodeFlagGroup && !flag.Target.IsZero() {
+			arguments = append(arguments, fmt.Sprintf("--%s=%v", flag.Name, reflect.Indirect(flag.Target)))
+		}
+	}
+	return arguments
+}
+
+// byteCount is a size such as 512MiB or 2GB.
+type byteCount int64
+
+func (c *byteCount) UnmarshalText(text []byte) error {
+	count, err := humanize.ParseBytes(string(text))
+	if err != nil || count > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 512MiB or 2GB", text)
+	}
+	*c = byteCount(count)
+	return nil
+}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"flowdedup/internal/host"
+	"flowdedup/internal/model"
+	"flowdedup/internal/node"
+	"flowdedup/internal/resources"
+)
+
+type serveCommand struct {
+	ID            string   `help:"Name of the node, unique in the cluster. Default: the host name."`
+	DataDirectory string   `name:"data-dir" type:"path" required:"" help:"Directory of this node's data."`
+	Seeds         []string `required:"" placeholder:"HOST:PORT" help:"Peer addresses. The first three create the cluster."`
+
+	OTLPGRPC      string `name:"otlp-grpc" default:"127.0.0.1:4317" help:"Listen address for OTLP/gRPC."`
+	OTLPHTTP      string `name:"otlp-http" default:"127.0.0.1:4318" help:"Listen address for OTLP/HTTP."`
+	API           string `default:"127.0.0.1:4380" help:"Listen address for the API, web page, metrics and probes."`
+	Peer          string `default:"127.0.0.1:4383" help:"Listen address for other nodes."`
+	AdvertiseHost string `help:"Host name or address at which other nodes reach this one. Default: that of --peer."`
+
+	Machine        string `help:"Nodes with the same machine name fail together. Default: the host name."`
+	Zone           string `help:"Availability zone. Copies go to different zones where possible."`
+	ExpectedNodes  int    `help:"Planned cluster size, from which a new cluster derives its partitions and shards."`
+	ColocatedNodes int    `default:"1" help:"Number of nodes that share this machine's cores, memory and disk."`
+
+	nodeFlags `group:"Settings"`
+}
+
+func (c *serveCommand) Validate() error {
+	if c.ColocatedNodes < 1 {
+		return fmt.Errorf("--colocated-nodes is %d, but must be at least 1", c.ColocatedNodes)
+	}
+	peerHost, _, err := net.SplitHostPort(c.Peer)
+	if err != nil {
+		return fmt.Errorf("--peer: %w", err)
+	}
+	if c.AdvertiseHost == "" && (peerHost == "" || net.ParseIP(peerHost).IsUnspecified()) {
+		return fmt.Errorf("--peer %s listens on every interface, so --advertise-host is required", c.Peer)
+	}
+	return nil
+}
+
+func (c *serveCommand) Run(ctx context.Context) error {
+	config, err := c.buildNodeConfig()
+	if err != nil {
+		return err
+	}
+	config.Metrics.MustRegister(
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	resources.ShareCores(c.ColocatedNodes)
+	go resources.TuneGarbageCollector(ctx, config.MemoryBudget)
+	return node.New(config).Run(ctx)
+}
+
+func (c *serveCommand) buildNodeConfig() (node.Config, error) {
+	hostName, err := os.Hostname()
+	config := node.Config{
+		Host:               host.NewSystemHost(),
+		ID:                 model.NodeID(cmp.Or(c.ID, hostName)),
+		Directory:          c.DataDirectory,
+		Machine:            cmp.Or(c.Machine, hostName),
+		Zone:               c.Zone,
+		Listen:             node.Addresses{OTLPGRPC: c.OTLPGRPC, OTLPHTTP: c.OTLPHTTP, API: c.API, Peer: c.Peer},
+		AdvertiseHost:      c.AdvertiseHost,
+		Seeds:              c.Seeds,
+		Settings:           c.getSettings(),
+		Limits:             c.getLimits(),
+		TagKeys:            c.getTagKeys(),
+		ExpectedNodeCount:  c.ExpectedNodes,
+		MemoryBudget:       int64(c.MemoryBudget),
+		DiskBudget:         int64(c.DiskBudget),
+		IsProfilingEnabled: c.Pprof,
+		Logger:             slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+		Metrics:            prometheus.NewRegistry(),
+	}
+	if err == nil && config.MemoryBudget == 0 {
+		config.MemoryBudget, err = resources.GetMemoryBudget(c.ColocatedNodes)
+	}
+	if err == nil && config.DiskBudget == 0 {
+		config.DiskBudget, err = resources.GetDiskBudget(c.DataDirectory, c.ColocatedNodes)
+	}
+	return config, err
+}

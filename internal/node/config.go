@@ -1,0 +1,43 @@
+package node
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"flowdedup/internal/host"
+	"flowdedup/internal/model"
+)
+
+// Config configures a node.
+type Config struct {
+	Host      host.Host
+	ID        model.NodeID
+	Directory string
+	// Machine and Zone are the failure domains that placement separates.
+	Machine, Zone string
+
+	Listen Addresses
+	// AdvertiseHost, unless empty, replaces the host of the peer and API addresses that other nodes see.
+	AdvertiseHost string
+
+	// These fields are described in metadata.Config.
+	Seeds             []string
+	Settings          model.Settings
+	Limits            model.Limits
+	TagKeys           []string
+	ExpectedNodeCount int
+
+	// MemoryBudget and DiskBudget are in bytes.
+	MemoryBudget, DiskBudget int64
+	// IsProfilingEnabled serves /debug/pprof/ on the API address.
+	IsProfilingEnabled bool
+
+	Logger  *slog.Logger
+	Metrics *prometheus.Registry
+}
+
+// Addresses holds a "host:port" for each listener.
+type Addresses struct {
+	OTLPGRPC, OTLPHTTP, API, Peer string
+}

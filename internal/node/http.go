@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const (
+	apiHeaderTimeout   = 10 * time.Second
+	apiIdleTimeout     = 2 * time.Minute
+	apiShutdownTimeout = time.Second
+)
+
+var (
+	errNotJoined   = errors.New("the node has not joined the cluster")
+	errNotWritable = errors.New("the node has no stream with a working disk and follower")
+	errStopping    = errors.New("the node is shutting down")
+)
+
+// serveAPI serves the probes and metrics of this node, and passes other requests to package query.
+func (n *Node) serveAPI(ctx context.Context, listener net.Listener) error {
+	routes := http.NewServeMux()
+	routes.Handle("/", n.queries)
+	routes.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	routes.Handle("GET /healthz", newProbeHandler(func() error { return nil }))
+	routes.Handle("GET /readyz", newProbeHandler(n.CheckReadiness))
+	if n.IsProfilingEnabled {
+		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
+		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	server := &http.Server{
+		Handler:           routes,
+		ReadHeaderTimeout: apiHeaderTimeout,
+		IdleTimeout:       apiIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
+	}
+	result := make(chan error, 1)
+	go func() { result <- server.Serve(listener) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), apiShutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// CheckReadiness returns nil while the node accepts spans.
+func (n *Node) CheckReadiness() error {
+	running := n.pipeline.Load()
+	switch {
+	case n.isStopping.Load():
+		return errStopping
+	case running == nil:
+		return errNotJoined
+	case !running.streams.GetStatus().IsWritable:
+		return errNotWritable
+	default:
+		return running.checkAdmission()
+	}
+}
+
+func newProbeHandler(check func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(writer, "ok\n")
+	}
+}

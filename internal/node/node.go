@@ -1,0 +1,142 @@
+// Package node wires the pipeline's packages into one server, on a real or a simulated host.Host.
+//
+// A node starts in two phases. The peer transport, Raft, metadata and the API start at once, so that
+// status and declare-lost work without a quorum. The rest starts once the node has joined. Shutdown
+// runs in reverse: receivers answer their requests, then streams are sealed, then Raft stops.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"flowdedup/internal/consensus"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/query"
+	"flowdedup/internal/transport"
+)
+
+// Node is one process of a cluster member.
+type Node struct {
+	Config
+	supervisor
+
+	process   model.Process
+	transport *transport.Transport
+	consensus *consensus.Service
+	metadata  *metadata.Service
+	queries   *query.Handler
+	// pipeline is nil until the node has joined the cluster.
+	pipeline   atomic.Pointer[pipeline]
+	isStopping atomic.Bool
+}
+
+// New returns a node that Run starts.
+func New(config Config) *Node { return &Node{Config: config} }
+
+// GetView returns the node's view of the metadata, or nil until the node has joined the cluster.
+func (n *Node) GetView() metadata.View {
+	if n.pipeline.Load() == nil {
+		return nil
+	}
+	return n.metadata
+}
+
+// Run operates the node until ctx ends or a component fails. It returns nil after a graceful
+// shutdown, and must be called at most once.
+func (n *Node) Run(ctx context.Context) error {
+	storeID, lock, err := openDataDirectory(n.Host.Disk, n.Directory, n.ID)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	n.process = model.Process{Node: n.ID, StoreID: storeID, Incarnation: rand.Uint64()}
+	peerListener, apiListener, err := n.openListeners(n.Listen.Peer, n.Listen.API)
+	if err != nil {
+		return err
+	}
+	defer apiListener.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.requestStop = cancel
+
+	err = n.startControlPlane(peerListener, apiListener)
+	if err == nil && n.metadata.WaitUntilJoined(ctx) == nil {
+		err = n.startPipeline()
+	}
+	if err == nil {
+		<-ctx.Done()
+	}
+	n.isStopping.Store(true)
+	n.Logger.Info("shutting down")
+	return errors.Join(err, n.stopComponents())
+}
+
+func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err error) {
+	self := metadata.Member{
+		Process: n.process, Machine: n.Machine, Zone: n.Zone,
+		Address:    n.getAdvertisedAddress(n.Listen.Peer),
+		APIAddress: n.getAdvertisedAddress(n.Listen.API),
+	}
+	n.Logger.Info("starting", "peer", self.Address, "api", self.APIAddress, "directory", n.Directory,
+		"memory_budget", n.MemoryBudget, "disk_budget", n.DiskBudget)
+	n.startTransport(peerListener)
+	if n.consensus, err = consensus.New(consensus.Config{
+		Host: n.Host, Directory: n.getPath("raft"), Process: n.process, Address: self.Address,
+		Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
+	}); err != nil {
+		return err
+	}
+	n.startComponent("consensus", n.consensus.Run)
+	if n.metadata, err = metadata.New(metadata.Config{
+		Host: n.Host, Directory: n.Directory, Self: self, Seeds: n.Seeds,
+		Settings: n.Settings, Limits: n.Limits, TagKeys: n.TagKeys, ExpectedNodeCount: n.ExpectedNodeCount,
+		Consensus: n.consensus, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
+	}); err != nil {
+		return err
+	}
+	n.startComponent("metadata", n.metadata.Run)
+
+	n.queries = query.New(query.Config{
+		Node: n.ID, Metadata: n.metadata, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
+	})
+	n.startComponent("API", func(ctx context.Context) error { return n.serveAPI(ctx, apiListener) })
+	return nil
+}
+
+func (n *Node) startTransport(listener net.Listener) {
+	n.transport = transport.New(n.Host.Network, n.Logger)
+	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "flowdedup_peer_sent_bytes_total", Help: "Bytes sent on peer connections.",
+	}, func() float64 { return float64(n.transport.GetSentBytes()) })
+	n.startComponent("transport", func(ctx context.Context) error {
+		context.AfterFunc(ctx, n.transport.Close)
+		n.transport.Serve(listener)
+		return nil
+	})
+}
+
+func (n *Node) getPath(name string) string { return n.Host.Disk.PathJoin(n.Directory, name) }
+
+func (n *Node) getAdvertisedAddress(listenAddress string) string {
+	hostName, port, _ := net.SplitHostPort(listenAddress) // Listen has accepted the address.
+	return net.JoinHostPort(cmp.Or(n.AdvertiseHost, hostName), port)
+}
+
+// openListeners listens on both addresses or on neither.
+func (n *Node) openListeners(firstAddress, secondAddress string) (first, second net.Listener, err error) {
+	if first, err = n.Host.Network.Listen(firstAddress); err != nil {
+		return nil, nil, err
+	}
+	if second, err = n.Host.Network.Listen(secondAddress); err != nil {
+		return nil, nil, errors.Join(err, first.Close())
+	}
+	return first, second, nil
+}

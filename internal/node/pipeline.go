@@ -1,0 +1,115 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/ingest"
+	"flowdedup/internal/materialize"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/query"
+	"flowdedup/internal/registry"
+	"flowdedup/internal/stream"
+)
+
+// Shares of the budgets. The remaining memory is for Raft, caches and garbage between collections.
+const (
+	assemblyMemoryDivisor = 2
+	ingestMemoryDivisor   = 8
+	// maxIngestMemory keeps the queueing delay short on large machines.
+	maxIngestMemory  = 512 << 20
+	storeDiskDivisor = 2
+)
+
+// pipeline holds the components that need the cluster's metadata.
+type pipeline struct {
+	node      *Node
+	disk      *diskMonitor
+	registry  *registry.Service
+	streams   *stream.Service
+	assembler *assembly.Service
+	receiver  *ingest.Receiver
+}
+
+func (n *Node) startPipeline() (err error) {
+	p := &pipeline{node: n, disk: newDiskMonitor(&n.Config)}
+	clients := query.Clients{
+		Registry: registry.NewClient(n.transport, n.metadata), Assembly: assembly.NewClient(n.metadata, n.transport),
+	}
+	n.queries.SetClients(clients)
+	p.registry = registry.New(registry.Config{
+		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, Metrics: n.Metrics,
+	})
+	if p.streams, err = stream.New(stream.Config{
+		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: n.metadata,
+		Transport: n.transport, CheckSpace: p.disk.checkReplicaSpace, Logger: n.Logger, Metrics: n.Metrics,
+	}); err != nil {
+		return err
+	}
+	n.startComponent("streams", p.streams.Run)
+	if p.assembler, err = assembly.New(assembly.Config{
+		Disk: n.Host.Disk, Directory: n.getPath("scratch"), Node: n.ID, View: n.metadata,
+		Indexes: assembly.NewStreamSource(p.streams), Registry: clients.Registry, Transport: n.transport,
+		MemoryBudget: n.MemoryBudget / assemblyMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
+	}); err != nil {
+		return err
+	}
+	n.startComponent("assembler", p.assembler.Run)
+	n.startComponent("materializer", materialize.New(materialize.Config{
+		Registry: p.registry, Budget: clients.Registry, Index: clients.Assembly, Streams: p.streams,
+		Metadata: n.metadata, Logger: n.Logger, Metrics: n.Metrics,
+	}).Run)
+	n.startComponent("disk monitor", func(ctx context.Context) error { return p.disk.run(ctx, p.getDiskUsage) })
+	if err := p.startReceiver(); err != nil {
+		return err
+	}
+	n.metadata.SetStatusSource(p.getNodeStatus)
+	n.pipeline.Store(p)
+	return nil
+}
+
+// startReceiver opens the OTLP ports. Until then clients get a connection error, and fail over at once.
+func (p *pipeline) startReceiver() error {
+	n := p.node
+	grpcListener, httpListener, err := n.openListeners(n.Listen.OTLPGRPC, n.Listen.OTLPHTTP)
+	if err != nil {
+		return err
+	}
+	p.receiver = ingest.New(ingest.Config{
+		Appender: p.streams, GRPCListener: grpcListener, HTTPListener: httpListener, Admit: p.checkAdmission,
+		MaxInFlightBytes: min(n.MemoryBudget/ingestMemoryDivisor, maxIngestMemory), Logger: n.Logger, Metrics: n.Metrics,
+	})
+	n.startComponent("receiver", p.receiver.Run)
+	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)
+	return nil
+}
+
+// checkAdmission returns the reason for which the cluster or this node refuses requests, if any.
+func (p *pipeline) checkAdmission() error {
+	if refusal := p.node.metadata.GetState().Refusal; refusal != "" {
+		return errors.New(refusal)
+	}
+	return p.disk.checkRequestSpace()
+}
+
+func (p *pipeline) getDiskUsage() int64 {
+	return p.streams.GetStatus().StoredBytes + p.assembler.GetStatus().ScratchBytes + p.node.consensus.GetStoredBytes()
+}
+
+func (p *pipeline) getNodeStatus() metadata.NodeStatus {
+	streams, assembler, receiver := p.streams.GetStatus(), p.assembler.GetStatus(), p.receiver.GetStatus()
+	storeBytes := p.node.consensus.GetStoredBytes()
+	return metadata.NodeStatus{
+		IsWritable:     streams.IsWritable,
+		IsDiskFailed:   streams.IsDiskFailed,
+		StreamBytes:    streams.StoredBytes,
+		StoreBytes:     storeBytes,
+		IsStoreFull:    storeBytes >= p.node.DiskBudget/storeDiskDivisor,
+		AssemblyBytes:  assembler.MemoryBytes,
+		IsAssemblyFull: assembler.IsFull,
+		Counters:       metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
+		Partitions:     assembler.Partitions,
+		Shards:         p.registry.ListProgress(),
+	}
+}

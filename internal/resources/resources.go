@@ -1,0 +1,95 @@
+// Package resources derives a process's budgets from its machine or container, and fits the Go
+// runtime to them. The environment variables GOMAXPROCS, GOMEMLIMIT and GOGC take precedence.
+package resources
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/host"
+)
+
+const (
+	// memoryPercentage leaves room for the page cache, through which streams are read back.
+	memoryPercentage = 75
+	diskPercentage   = 90
+
+	gcTuningInterval = time.Second
+	minGCPercentage  = 25
+	maxGCPercentage  = 400
+	// maxSmallHeapGrowth bounds the growth between collections that any heap is allowed.
+	maxSmallHeapGrowth = 64 << 20
+)
+
+// GetMemoryBudget returns the default memory budget of one of processCount equal processes.
+func GetMemoryBudget(processCount int) (int64, error) {
+	limit, err := memlimit.FromSystem()
+	if err != nil {
+		return 0, fmt.Errorf("determine the memory size: %w", err)
+	}
+	if containerLimit, err := memlimit.FromCgroup(); err == nil {
+		limit = min(limit, containerLimit)
+	}
+	return int64(limit) / 100 * memoryPercentage / int64(processCount), nil
+}
+
+// GetDiskBudget returns the default disk budget of one of processCount processes that share the file
+// system of directory.
+func GetDiskBudget(directory string, processCount int) (int64, error) {
+	usage, err := vfs.Default.GetDiskUsage(directory)
+	if parent := filepath.Dir(directory); errors.Is(err, fs.ErrNotExist) && parent != directory {
+		return GetDiskBudget(parent, processCount)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("determine the size of the file system of %s: %w", directory, err)
+	}
+	return int64(usage.TotalBytes) / 100 * diskPercentage / int64(processCount), nil
+}
+
+// ShareCores limits one of processCount processes to twice its share of the cores, and to no fewer
+// than two. Idle threads of many processes would otherwise spend CPU time looking for work.
+func ShareCores(processCount int) {
+	coreCount := runtime.GOMAXPROCS(0)
+	if limit := max(2*coreCount/processCount, 2); limit < coreCount && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(limit)
+	}
+}
+
+// TuneGarbageCollector sets the runtime's memory limit to memoryBudget, and adapts the heap growth
+// between collections until ctx ends.
+func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryBudget)
+	}
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	for current := 100; host.Sleep(ctx, gcTuningInterval) == nil; {
+		metrics.Read(samples)
+		next := getGCPercentage(int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), memoryBudget)
+		if next != current {
+			debug.SetGCPercent(next)
+			current = next
+		}
+	}
+}
+
+// getGCPercentage returns a multiple of minGCPercentage. A collection costs time in proportion to
+// scannableBytes, not liveBytes, so a large pointer-free heap need not double between collections.
+func getGCPercentage(liveBytes, scannableBytes, memoryBudget int64) int {
+	growth := max(2*scannableBytes, min(memoryBudget/64, maxSmallHeapGrowth))
+	percentage := int(min(max(100*growth/max(liveBytes, 1), minGCPercentage), maxGCPercentage))
+	return percentage - percentage%minGCPercentage
+}
