@@ -1,0 +1,3 @@
+module diskwrites
+
+go 1.26.0
