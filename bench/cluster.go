@@ -71,7 +71,9 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 	})
 }
 
-func (o *options) runVerifiedLoad(ctx context.Context, nodes []localcluster.Node, meter *meter) (loadgen.Summary, error) {
+func (o *options) runVerifiedLoad(
+	ctx context.Context, nodes []localcluster.Node, meter *meter,
+) (loadgen.Summary, error) {
 	checks := verify.Config{SampleSize: verifySampleSize, Logger: slog.Default()}
 	for _, node := range nodes {
 		endpoint := node.OTLPHTTP

@@ -27,7 +27,7 @@ type options struct {
 	Cluster     clusterOptions          `embed:"" group:"Local cluster"`
 
 	PIDs       []int         `name:"pid" help:"With --endpoint: the processes to measure, comma-separated."`
-	Warmup     time.Duration `help:"Load before the measured --duration (one bucket). Default: 2 windows + lookback + 10s."`
+	Warmup     time.Duration `help:"Load before the measured --duration. Default: 2 windows + lookback + 10s."`
 	MaxP99     time.Duration `name:"max-p99" default:"250ms" help:"Fail above this p99 acknowledgement latency."`
 	TimeSeries string        `placeholder:"FILE" help:"Write one JSON line of counters per second."`
 }

@@ -11,7 +11,7 @@ import (
 // CredentialFiles names a client's credentials. The struct tags define the command-line flags.
 type CredentialFiles struct {
 	TLS          bool   `name:"tls" help:"Use TLS with the system's certificate authorities."`
-	CAFile       string `name:"tls-ca" placeholder:"FILE" help:"Use TLS with the certificate authorities in this PEM file."`
+	CAFile       string `name:"tls-ca" placeholder:"FILE" help:"Use TLS with the authorities in this PEM file."`
 	CertFile     string `name:"tls-cert" placeholder:"FILE" and:"certificate" help:"Client certificate in PEM."`
 	KeyFile      string `name:"tls-key" placeholder:"FILE" and:"certificate" help:"Private key of --tls-cert."`
 	ServerName   string `name:"tls-server-name" help:"Name expected in server certificates. Default: the host."`

@@ -107,7 +107,7 @@ func TestDetectsP4Defects(t *testing.T) {
 		}),
 		"attribute changed": {editSpan: func(span resolvedSpan) { span.Attributes().PutStr("user.id", "other") }},
 		"end time changed":  {editSpan: func(span resolvedSpan) { span.SetEndTimestamp(span.EndTimestamp() + 1) }},
-		"resource changed":  {editSpan: func(span resolvedSpan) { span.resource.Resource().Attributes().Remove("host.name") }},
+		"resource changed":  {editSpan: func(span resolvedSpan) { span.resource.Resource().Attributes().Clear() }},
 		"scope changed":     {editSpan: func(span resolvedSpan) { span.scope.Scope().SetVersion("") }},
 		"incoming links ignored": newRecordDefect(func(record *referenceRecord, _ bool) {
 			record.members = record.members[:min(len(record.members), 1+len(record.members[0].links))]

@@ -161,7 +161,7 @@ func (s *referenceServer) listMembers(representative *referenceTrace) []*referen
 			members = append(members, trace)
 		}
 	}
-	for index := 0; index < len(members); index++ {
+	for index := 0; index < len(members); index++ { //nolint:intrange // The loop extends members.
 		member := members[index]
 		for _, target := range member.links {
 			addMember(s.findNearestWindow(member, target))

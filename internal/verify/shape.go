@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -114,15 +115,15 @@ func formatMultiset(elements []string) string {
 
 func formatLabel(span resolvedSpan, tagKeys []string) string {
 	resource := span.resource.Resource().Attributes()
-	label := fmt.Sprintf("%s %q", formatAttribute("service.name", resource), span.Name())
+	fields := []string{formatAttribute("service.name", resource), strconv.Quote(span.Name())}
 	for _, key := range tagKeys {
 		if key == "otel.status_code" {
-			label += " " + span.Status().Code().String()
+			fields = append(fields, span.Status().Code().String())
 		} else {
-			label += " " + formatAttribute(key, span.Attributes(), resource)
+			fields = append(fields, formatAttribute(key, span.Attributes(), resource))
 		}
 	}
-	return label
+	return strings.Join(fields, " ")
 }
 
 // formatAttribute returns the type and the value of key in the first of sources that has it.

@@ -64,7 +64,7 @@ func (l *violationLog) mergeViolations(added Violations) {
 		l.Violations = Violations{}
 	}
 	for rule, violations := range added {
-		examples := append(l.Violations[rule].Examples, violations.Examples...)
+		examples := slices.Concat(l.Violations[rule].Examples, violations.Examples)
 		l.Violations[rule] = RuleViolations{
 			Count: l.Violations[rule].Count + violations.Count, Examples: examples[:min(len(examples), maxExampleCount)],
 		}

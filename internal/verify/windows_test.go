@@ -46,7 +46,8 @@ func TestUncertainOutcomeIncludesEveryExecution(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var recorded, saved []delivery
 		for range rapid.IntRange(1, 6).Draw(t, "count") {
-			actual := newAcknowledgedDelivery(1<<rapid.IntRange(0, 3).Draw(t, "span"), rapid.Int64Range(100, 140).Draw(t, "time"))
+			spanIndex := rapid.IntRange(0, 3).Draw(t, "span")
+			actual := newAcknowledgedDelivery(1<<spanIndex, rapid.Int64Range(100, 140).Draw(t, "time"))
 			kind := rapid.SampledFrom([]string{"acknowledged", "saved", "not saved"}).Draw(t, "kind")
 			if kind != "not saved" {
 				saved = append(saved, actual)
