@@ -111,11 +111,11 @@ func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail
 	})
 }
 
-// FindTrace returns every membership of every stored window of id, ordered by window start and bucket.
-func (c *Client) FindTrace(ctx context.Context, id model.TraceID) ([]Membership, error) {
+// FindTrace returns every membership of every stored window of ids, ordered by window start and bucket.
+func (c *Client) FindTrace(ctx context.Context, ids ...model.TraceID) ([]Membership, error) {
 	results := make([][]Membership, len(c.shards))
 	err := c.runOnShards(ctx, func(ctx context.Context, shard model.Shard) (err error) {
-		results[shard], err = callShard(ctx, c, findTraceMethod, shard, id)
+		results[shard], err = callShard(ctx, c, findTraceMethod, shard, ids)
 		return err
 	})
 	if err != nil {

@@ -39,7 +39,7 @@ func (m *machine) createRecords(representatives []Representative, isComplete boo
 			Sequence:  task.ID.Number + uint64(len(task.Members)),
 			SpanCount: representative.SpanCount, Shape: representative.Shape,
 		}
-		m.addMembers(record, &header, []model.TraceKey{trace})
+		m.addMembers(record, &header, []model.TraceKey{trace}, now)
 		m.batch.Set(headerKey, codec.Encode(&header))
 		totals := Totals{IncompleteCount: 1, UnresolvedCount: int64(header.UnresolvedCount)}
 		if isComplete {
@@ -66,7 +66,7 @@ func (m *machine) growGroups(growths []Growth, now model.Time) {
 			header.IsTruncated, totals.TruncatedCount = true, 1
 		}
 		if len(growth.Traces) > 0 {
-			m.addMembers(growth.Record, header, growth.Traces)
+			m.addMembers(growth.Record, header, growth.Traces, now)
 		}
 		m.batch.Set(newKey(headerTable).addRecord(growth.Record), codec.Encode(header))
 		totals.UnresolvedCount += int64(header.UnresolvedCount)
@@ -80,7 +80,7 @@ func (m *machine) growGroups(growths []Growth, now model.Time) {
 }
 
 // addMembers appends traces to the group of record, and updates its unresolved links and header.
-func (m *machine) addMembers(record RecordKey, header *Header, traces []model.TraceKey) {
+func (m *machine) addMembers(record RecordKey, header *Header, traces []model.TraceKey, now model.Time) {
 	firstIndex := header.MemberCount
 	getGroupRow := m.getRow
 	if firstIndex == 0 {
@@ -95,7 +95,7 @@ func (m *machine) addMembers(record RecordKey, header *Header, traces []model.Tr
 		segment, isHandled[trace.ID] = segment.addTrace(trace), true
 		indexKey := getIndexKey(record, trace.ID)
 		windows := getGroupRow(indexKey)
-		m.batch.Set(indexKey, appendFlaggedTime(windows, 0, trace.Start, firstIndex+offset == 0))
+		m.batch.Set(indexKey, appendVarints(appendFlaggedTime(windows, 0, trace.Start, firstIndex+offset == 0), uint64(now)))
 		if header.UnresolvedCount > 0 && windows == nil {
 			linkKey := getUnresolvedKey(record, trace.ID)
 			if versions := m.getRow(linkKey); versions != nil {
@@ -122,7 +122,8 @@ func (m *machine) addMembers(record RecordKey, header *Header, traces []model.Tr
 
 // IsMember reports whether member.Trace is in the group of member.Record.
 func (s *Snapshot) IsMember(member Member) bool {
-	for windows := (decoder{data: s.getRow(getIndexKey(member.Record, member.Trace.ID))}); windows.hasMore(); {
+	windows := decoder{data: s.getRow(getIndexKey(member.Record, member.Trace.ID))}
+	for ; windows.hasMore(); windows.readVarint() {
 		if start, _ := windows.readFlaggedTime(0); start == member.Trace.Start {
 			return true
 		}
@@ -138,10 +139,18 @@ func (s *Snapshot) ListMemberships(id model.TraceID) (memberships []Membership) 
 		membership.Member.Trace.ID, membership.Member.Record = rowKey.readID(), rowKey.readRecord()
 		for windows.hasMore() {
 			membership.Member.Trace.Start, membership.IsRepresentative = windows.readFlaggedTime(0)
+			membership.StoredAt = model.Time(windows.readVarint())
 			memberships = append(memberships, membership)
 		}
 		return true
 	})
+	return memberships
+}
+
+func (s *Snapshot) findTraces(ids []model.TraceID) (memberships []Membership) {
+	for _, id := range ids {
+		memberships = append(memberships, s.ListMemberships(id)...)
+	}
 	return memberships
 }
 

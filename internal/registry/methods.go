@@ -23,7 +23,7 @@ var (
 	proposeMethod = method[[]byte, commandResult]{Name: "registry.Propose", Lane: transport.BulkLane}
 
 	getSummaryMethod = method[model.TimeRange, *ShardSummary]{Name: "registry.GetSummary", Lane: transport.BulkLane}
-	findTraceMethod  = method[model.TraceID, []Membership]{Name: "registry.FindTrace", Lane: transport.BulkLane}
+	findTraceMethod  = method[[]model.TraceID, []Membership]{Name: "registry.FindTrace", Lane: transport.BulkLane}
 	getRecordsMethod = method[recordSelection, []*Record]{Name: "registry.GetRecords", Lane: transport.BulkLane}
 	getTracesMethod  = method[[]model.TraceKey, [][]byte]{Name: "registry.GetTraces", Lane: transport.BulkLane}
 

@@ -40,7 +40,7 @@ func New(config Config) *Service {
 	}
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
 	handleRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
-	handleRead(s, t, findTraceMethod, (*Snapshot).ListMemberships)
+	handleRead(s, t, findTraceMethod, (*Snapshot).findTraces)
 	handleRead(s, t, getRecordsMethod, (*Snapshot).getRecords)
 	handleRead(s, t, listRecordsMethod, (*Snapshot).listRecords)
 	handleRead(s, t, listFlowsMethod, (*Snapshot).listFlows)

@@ -32,6 +32,8 @@ type Member struct {
 type Membership struct {
 	Member           Member
 	IsRepresentative bool
+	// StoredAt is the Addition.StoredAt of Member.
+	StoredAt model.Time
 }
 
 // Counts describes all traces of a flow in a bucket. It is final once the bucket is fully reported.

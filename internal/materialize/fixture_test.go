@@ -1,0 +1,124 @@
+package materialize_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/consensus/consensustest"
+	"flowdedup/internal/materialize"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/registry"
+	"flowdedup/internal/registry/registrytest"
+)
+
+// fixture runs the real registry and materializer over a pipeline.
+type fixture struct {
+	registrytest.Cluster
+	t        *testing.T
+	pipeline *pipeline
+	reported model.Time
+}
+
+func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
+	f := &fixture{t: t, pipeline: p, reported: origin}
+	f.Start(t, seed, func(instance *consensustest.Instance, service *registry.Service) {
+		instance.Go(materialize.New(materialize.Config{
+			Registry: service, Budget: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
+			Metadata: f, Logger: instance.Logger,
+		}).Run)
+	})
+	return f
+}
+
+// reportInterval submits the claims of the next interval to every shard.
+func (f *fixture) reportInterval() {
+	starts := model.TimeRange{From: f.reported, To: f.reported + interval}
+	f.Time.Store(int64(starts.To + window))
+	for shard := range model.Shard(registrytest.ShardCount) {
+		report := &model.Report{Partitions: []model.Partition{0, 1}, Range: starts}
+		for _, t := range f.pipeline.traces {
+			if t.flow != 0 && starts.Contains(t.Start) && t.getFingerprint().GetShard(registrytest.ShardCount) == shard {
+				report.Claims = append(report.Claims, model.Claim{
+					Fingerprint: t.getFingerprint(), IsComplete: !t.isIncomplete, Trace: t.TraceKey, TraceCount: 1,
+				})
+			}
+		}
+		cursors, err := f.Client.SubmitReport(f.t.Context(), shard, report)
+		require.NoError(f.t, err)
+		require.Equal(f.t, []model.Time{starts.To, starts.To}, cursors)
+	}
+	f.reported = starts.To
+}
+
+// releaseData sets the metadata's cursor to the lowest cursor of the shards, and returns it.
+func (f *fixture) releaseData() model.Time {
+	cursor := min(f.GetSummary(0).Progress.Cursor, f.GetSummary(1).Progress.Cursor)
+	require.GreaterOrEqual(f.t, cursor, f.GetState().Cursor)
+	f.EditState(func(state *metadata.State) { state.Cursor = cursor })
+	return cursor
+}
+
+func (f *fixture) waitUntilIdle() {
+	f.WaitUntil("all reported work is finished", func() bool { return f.releaseData() == f.reported })
+}
+
+// runUntil reports and finishes each interval before origin+offset.
+func (f *fixture) runUntil(offset model.Time) {
+	for f.reported < origin+offset {
+		f.reportInterval()
+		f.waitUntilIdle()
+	}
+}
+
+func (f *fixture) setLimits(maxGroupTraces, maxBucketLinkedTraces int) {
+	f.EditState(func(state *metadata.State) {
+		state.Limits.MaxGroupTraces, state.Limits.MaxBucketLinkedTraces = maxGroupTraces, maxBucketLinkedTraces
+	})
+}
+
+// readGroups returns the groups by representative. It checks that each has distinct members with
+// their own spans, and lists exactly the link targets that it lacks.
+func (f *fixture) readGroups() map[model.TraceKey]registrytest.Group {
+	inputs := map[model.TraceKey]*trace{}
+	for _, t := range f.pipeline.traces {
+		inputs[t.TraceKey] = t
+	}
+	groups := map[model.TraceKey]registrytest.Group{}
+	for _, group := range f.ReadGroups(registry.WithTraces) {
+		require.Equal(f.t, group.Representative, group.Members[0])
+		require.Len(f.t, makeSet(group.Members), group.MemberCount)
+		expectedLinks := map[model.TraceID]bool{}
+		for index, member := range group.Members {
+			expected, err := otlp.MergeFragments([][]byte{inputs[member].encodeSpans()})
+			require.NoError(f.t, err)
+			require.Equal(f.t, expected.Data, group.Traces[index])
+			for _, target := range inputs[member].links {
+				expectedLinks[target] = true
+			}
+		}
+		for _, member := range group.Members {
+			delete(expectedLinks, member.ID)
+		}
+		require.Len(f.t, group.UnresolvedLinks, len(expectedLinks))
+		require.Equal(f.t, expectedLinks, makeSet(group.UnresolvedLinks))
+		groups[group.Representative] = group
+	}
+	return groups
+}
+
+func (f *fixture) getTotals() registry.Totals {
+	totals := f.GetSummary(0).Totals
+	totals.Add(f.GetSummary(1).Totals)
+	return totals
+}
+
+func makeSet[Item comparable](items []Item) map[Item]bool {
+	set := map[Item]bool{}
+	for _, item := range items {
+		set[item] = true
+	}
+	return set
+}

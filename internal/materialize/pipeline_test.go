@@ -1,0 +1,181 @@
+package materialize_test
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/host"
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry/registrytest"
+	"flowdedup/internal/stream"
+)
+
+const (
+	origin   = registrytest.Origin
+	window   = registrytest.Window
+	bucket   = registrytest.Bucket
+	lookback = registrytest.Lookback
+	interval = registrytest.Interval
+)
+
+// trace is one window of a test's input.
+type trace struct {
+	model.TraceKey
+	// flow is zero for a repeat, which is not reported.
+	flow         int
+	isIncomplete bool
+	isLost       bool
+	links        []model.TraceID
+	// lateLinks arrive at the first millisecond after the window, and links at linkDelay within it.
+	lateLinks []model.TraceID
+	linkDelay model.Time
+}
+
+func makeID(number int) (id model.TraceID) {
+	binary.BigEndian.PutUint64(id[:], uint64(number)+1)
+	return id
+}
+
+func newTrace(number int, offset model.Time, flow int, targets ...int) *trace {
+	result := &trace{TraceKey: model.TraceKey{ID: makeID(number), Start: origin + offset}, flow: flow}
+	for _, target := range targets {
+		result.links = append(result.links, makeID(target))
+	}
+	return result
+}
+
+// getFingerprint puts even flows in shard 0 and odd flows in shard 1.
+func (t *trace) getFingerprint() model.Fingerprint {
+	id := makeID(t.flow)
+	fingerprint := xxh3.Hash128(id[:]).Bytes()
+	fingerprint[0] = byte(t.flow << 7)
+	return fingerprint
+}
+
+func (t *trace) encodeSpans() []byte {
+	traces := ptrace.NewTraces()
+	span := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+	span.SetTraceID(pcommon.TraceID(t.ID))
+	span.SetSpanID(pcommon.SpanID{1})
+	span.SetStartTimestamp(pcommon.Timestamp(t.Start))
+	for _, target := range t.links {
+		span.Links().AppendEmpty().SetTraceID(pcommon.TraceID(target))
+	}
+	data, _ := new(ptrace.ProtoMarshaler).MarshalTraces(traces) // It cannot fail.
+	return data
+}
+
+// pipeline implements materialize.Index and materialize.Streams over a fixed list of traces.
+type pipeline struct {
+	traces   []*trace
+	windows  map[model.TraceID][]assembly.Window
+	incoming map[model.TraceID][]assembly.IncomingLink
+
+	mutex              sync.Mutex
+	random             *rand.Rand
+	failureProbability float64
+	fetchCount         int
+	// blockedID is a trace whose fetch does not return until unblocked is closed.
+	blockedID model.TraceID
+	unblocked chan struct{}
+}
+
+func newPipeline(seed uint64, traces []*trace) *pipeline {
+	p := &pipeline{
+		traces: slices.Clone(traces), random: rand.New(rand.NewPCG(seed, 1)), unblocked: make(chan struct{}),
+		windows: map[model.TraceID][]assembly.Window{}, incoming: map[model.TraceID][]assembly.IncomingLink{},
+	}
+	slices.SortStableFunc(p.traces, func(a, b *trace) int { return cmp.Compare(a.Start, b.Start) })
+	for index, t := range p.traces {
+		p.windows[t.ID] = append(p.windows[t.ID], assembly.Window{
+			Start: t.Start, Fingerprint: t.getFingerprint(), SpanCount: 1, LinkTargets: t.links,
+			Positions: []model.Position{{Ordinal: uint32(index)}},
+		})
+		for _, target := range t.links {
+			p.incoming[target] = append(p.incoming[target], assembly.IncomingLink{Source: t.ID, Arrival: t.Start + t.linkDelay})
+		}
+		for _, target := range t.lateLinks {
+			p.incoming[target] = append(p.incoming[target], assembly.IncomingLink{Source: t.ID, Arrival: t.Start + window})
+		}
+	}
+	return p
+}
+
+func (p *pipeline) injectFault(ctx context.Context) error {
+	p.mutex.Lock()
+	shouldFail, delay := p.random.Float64() < p.failureProbability, time.Duration(p.random.IntN(20))*time.Millisecond
+	p.mutex.Unlock()
+	if shouldFail {
+		return errors.New("injected failure")
+	}
+	return host.Sleep(ctx, delay)
+}
+
+func (p *pipeline) LookupWindows(
+	ctx context.Context, ids []model.TraceID, starts model.TimeRange,
+) (results [][]assembly.Window, err error) {
+	isOutside := func(w assembly.Window) bool { return !starts.Contains(w.Start) }
+	for _, id := range ids {
+		results = append(results, slices.DeleteFunc(slices.Clone(p.windows[id]), isOutside))
+	}
+	return results, p.injectFault(ctx)
+}
+
+func (p *pipeline) ListIncomingLinks(
+	ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange, pageSize int,
+) ([]assembly.LinkPage, error) {
+	pages := make([]assembly.LinkPage, len(queries))
+	for queryIndex, query := range queries {
+		page, links := &pages[queryIndex], p.incoming[query.Target]
+		for index := query.Next.Skip; index < len(links) && page.Next == nil; index++ {
+			if len(page.Links) == pageSize {
+				page.Next = &assembly.Continuation{Skip: index}
+			} else if arrivals.Contains(links[index].Arrival) {
+				page.Links = append(page.Links, links[index])
+			}
+		}
+	}
+	return pages, p.injectFault(ctx)
+}
+
+func (p *pipeline) VisitLinkTargets(
+	ctx context.Context, starts model.TimeRange, visit func([]model.TraceID) error,
+) error {
+	var targets []model.TraceID
+	for _, t := range p.traces {
+		if starts.Contains(t.Start) {
+			targets = append(targets, t.links...)
+		}
+	}
+	return cmp.Or(visit(targets), p.injectFault(ctx))
+}
+
+func (p *pipeline) FetchTraces(
+	ctx context.Context, locations []stream.TraceLocation,
+) (results []stream.FetchedTrace, err error) {
+	for _, location := range locations {
+		if location.ID == p.blockedID {
+			select {
+			case <-p.unblocked:
+			case <-ctx.Done():
+			}
+		}
+		t := p.traces[location.Positions[0].Ordinal]
+		results = append(results, stream.FetchedTrace{Fragments: [][]byte{t.encodeSpans()}, IsLost: t.isLost})
+	}
+	p.mutex.Lock()
+	p.fetchCount += len(locations)
+	p.mutex.Unlock()
+	return results, p.injectFault(ctx)
+}

@@ -1,0 +1,120 @@
+package registry_test
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+	"flowdedup/internal/registry/registrytest"
+)
+
+func TestRacingWritersCannotChangeARecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.submitReport(makeReport(origin, 1, 0, 1))
+		member, expected := makeMember(0, origin), bytes.Repeat([]byte("first"), 1<<20)
+		stale := f.getLeader().NewWriter()
+		f.putRecord(stale, member, bytes.Repeat([]byte("stale"), 1<<20))
+		f.putRecord(stale, makeMember(0, origin+1), []byte("another representative"))
+		require.Nil(t, f.getRecord(member.Record), "a partly written trace is not readable")
+		f.storeClaims(expected)
+		require.NoError(t, stale.Commit(t.Context(), registry.Outcome{}))
+
+		// The read must succeed although the leader has just failed.
+		f.Nodes[0].Crash()
+		groups := f.ReadGroups(registry.WithTraces)
+		require.Len(t, groups, 1)
+		require.Equal(t, []model.TraceKey{member.Trace}, groups[0].Members)
+		require.Zero(t, bytes.Compare(expected, groups[0].Traces[0]))
+		require.EqualValues(t, 1, f.GetSummary(0).Totals.CompleteCount)
+	})
+}
+
+func TestListsOfAGrowingGroupAreConsistent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linkCount = 17_000
+		f, member := startFixture(t), makeMember(0, origin)
+		growth, writer := registry.Growth{Record: member.Record}, f.getLeader().NewWriter()
+		var targets []model.TraceID
+		expectedTraces := [][]byte{[]byte("consumer")}
+		for number := 1; number <= linkCount; number++ {
+			trace := makeMember(number, origin).Trace
+			targets, growth.Traces = append(targets, trace.ID), append(growth.Traces, trace)
+			expectedTraces = append(expectedTraces, bytes.Repeat(trace.ID[:], 10))
+			require.NoError(t, writer.PutTrace(t.Context(), trace, nil, expectedTraces[number]))
+		}
+		f.submitReport(makeReport(origin, 1, 0, 1))
+		f.storeClaims(expectedTraces[0], targets...)
+		recordBeforeGrowth := f.getRecord(member.Record)
+		outcome := registry.Outcome{Links: &registry.LinkUpdate{Growths: []registry.Growth{growth}}}
+		require.NoError(t, writer.Commit(t.Context(), outcome))
+		require.ErrorContains(t, writer.Commit(t.Context(), outcome), "link version is 0, expected 1")
+
+		before := f.ReadGroup(recordBeforeGrowth)
+		require.Len(t, before.Members, 1)
+		require.Equal(t, targets, before.UnresolvedLinks)
+		for _, detail := range []registry.Detail{registry.HeaderOnly, registry.WithMembers, registry.WithTraces} {
+			after := f.ReadGroups(detail)[0]
+			require.Equal(t, growth.Traces, after.Members[1:])
+			require.Equal(t, expectedTraces, after.Traces)
+			require.Empty(t, after.UnresolvedLinks)
+		}
+		require.Zero(t, f.GetSummary(0).Totals.UnresolvedCount)
+		additions, err := f.Client.ListAdditions(t.Context(), 0, linkCount)
+		require.NoError(t, err)
+		last := registry.Member{Record: member.Record, Trace: growth.Traces[linkCount-1]}
+		require.Equal(t, []registry.Addition{{Sequence: linkCount, Member: last, StoredAt: origin}}, additions)
+	})
+}
+
+func TestRetentionTrimsFlowsAndAdditions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flowCount = 5000
+		f := startFixture(t)
+		for index, count := range []int{flowCount, 1, 0, 1} {
+			start := origin + model.Time(index)*bucket
+			f.submitReport(makeReport(start, count, 0, 1))
+			f.storeClaims([]byte("spans"))
+			f.sealBuckets(start + bucket)
+		}
+		require.NoError(t, f.getLeader().ExpireBuckets(t.Context(), origin+2*bucket-1))
+		var flows []registry.Flow
+		require.NoError(t, f.Client.VisitFlows(t.Context(), 0, registrytest.CollectPages(&flows)))
+		runs := registry.Runs{{From: origin + bucket, To: origin + 2*bucket}, {From: origin + 3*bucket, To: origin + 4*bucket}}
+		require.Equal(t, []registry.Flow{{Fingerprint: makeID(0), IsComplete: true, FirstSeen: origin, Runs: runs}}, flows)
+		require.Equal(t, 2, f.GetSummary(0).MemberCount)
+		additions, err := f.Client.ListAdditions(t.Context(), 0, 0)
+		require.NoError(t, err)
+		require.Len(t, additions, 2)
+		require.EqualValues(t, flowCount, additions[0].Sequence)
+		for _, sequence := range []uint64{flowCount + 1, 1} {
+			require.NoError(t, f.Client.AdvanceExportCursor(t.Context(), 0, sequence))
+			require.EqualValues(t, flowCount+1, f.GetSummary(0).ExportCursor)
+		}
+
+		require.NoError(t, f.getLeader().ExpireBuckets(t.Context(), 2*origin))
+		require.Equal(t, origin+4*bucket, f.GetSummary(0).ExpiredBefore, "an unsealed bucket does not expire")
+		flow, err := f.Client.GetFlow(t.Context(), makeID(0))
+		require.NoError(t, err)
+		require.Nil(t, flow)
+	})
+}
+
+func TestBudgetReservationsAreIdempotent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		for _, step := range []struct {
+			shard           model.Shard
+			count, expected int
+		}{{0, 60, 60}, {0, 60, 60}, {1, 50, 40}, {0, 70, 60}, {1, 10, 10}} {
+			reservation := registry.Reservation{Bucket: origin, Shard: step.shard, Count: step.count, Limit: 100}
+			grantedCount, err := f.Client.ReserveBudget(t.Context(), reservation)
+			require.NoError(t, err)
+			require.Equal(t, step.expected, grantedCount)
+		}
+	})
+}
