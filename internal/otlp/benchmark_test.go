@@ -1,7 +1,9 @@
 package otlp_test
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +17,8 @@ import (
 // benchmarkRequestCount is high enough that the branch predictor cannot learn the requests.
 const benchmarkRequestCount = 64
 
-// measurePerSpan calls process with the index of each of requests, and reports the time per span.
+// measurePerSpan calls process with the index of each of requests, and reports the time per span: the mean,
+// and that of the fastest pass, which other load on the machine affects less.
 func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) error) {
 	var spanCount, byteCount int
 	for _, request := range requests {
@@ -23,13 +26,17 @@ func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) err
 		byteCount += len(request)
 	}
 	b.ReportAllocs()
+	fastestPass := time.Duration(math.MaxInt64)
 	for b.Loop() {
+		start := time.Now()
 		for index := range requests {
 			if err := process(index); err != nil {
 				b.Fatal(err)
 			}
 		}
+		fastestPass = min(fastestPass, time.Since(start))
 	}
+	b.ReportMetric(float64(fastestPass.Nanoseconds())/float64(spanCount), "min-ns/span")
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*spanCount), "ns/span")
 	b.ReportMetric(float64(byteCount)/float64(spanCount), "B/span")
 }

@@ -8,11 +8,11 @@ import (
 	"io"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
 	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/inflate"
 )
 
 // Compression identifies the compression of a payload. The values are stored in stream logs.
@@ -129,15 +129,12 @@ func decodePayload(compression Compression, output, payload []byte) (int, error)
 }
 
 func decodeGzip(output, payload []byte) (int, error) {
-	decoder, ok := gzipDecoders.Get().(*gzip.Reader)
+	decoder, ok := gzipDecoders.Get().(*inflate.Decoder)
 	if !ok {
-		decoder = new(gzip.Reader)
+		decoder = new(inflate.Decoder)
 	}
 	defer gzipDecoders.Put(decoder)
-	if err := decoder.Reset(bytes.NewReader(payload)); err != nil {
-		return 0, err
-	}
-	return readToEnd(output, decoder)
+	return decoder.DecodeGzip(output, payload)
 }
 
 func decodeZstd(output, payload []byte) (size int, err error) {

@@ -107,9 +107,13 @@ func (l *labeler) setRules(rules *model.IdentityRules) error {
 // getKeyBit maps an attribute key to one of 64 bits by its length and last byte.
 func getKeyBit(key []byte) uint64 {
 	if len(key) == 0 {
-		return 1
+		return 0
 	}
-	return 1 << ((uint(len(key))*5 + uint(key[len(key)-1])) % 64)
+	return hashKeySuffix(len(key), key[len(key)-1])
+}
+
+func hashKeySuffix(keySize int, lastByte byte) uint64 {
+	return 1 << ((uint(keySize)*5 + uint(lastByte)) % 64)
 }
 
 func (l *labeler) beginResource() {

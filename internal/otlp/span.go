@@ -34,14 +34,13 @@ func (p *spanParser) parseSpan(data []byte) error {
 	for index := range p.labelers {
 		p.labelers[index].beginSpan()
 	}
-	reader := fieldReader{data: data}
+	reader := fieldReader{data: data, end: p.parseLeadingIDs(data)}
 	for reader.readField() {
 		var err error
 		switch value := reader.getValue(); reader.tag {
 		case tagSpanAttribute:
-			if offset := findScalarValue(value); offset == 0 || p.keyFilter&getKeyBit(value[2:offset-2]) != 0 {
-				err = p.parseAttribute(value, offset)
-			}
+			err = p.parseAttribute(value)
+			reader.end = skipPlainAttributes(data, reader.end, tagSpanAttribute, p.keyFilter)
 		case tagTraceID:
 			p.traceID = value
 		case tagSpanID:
@@ -54,6 +53,7 @@ func (p *spanParser) parseSpan(data []byte) error {
 			p.startTime = binary.LittleEndian.Uint64(value)
 		case tagEndTime:
 			p.endTime = binary.LittleEndian.Uint64(value)
+			reader.end = skipPlainAttributes(data, reader.end, tagSpanAttribute, p.keyFilter)
 		case tagStatus:
 			err = p.parseStatus(value)
 		case tagLink:
@@ -69,8 +69,25 @@ func (p *spanParser) parseSpan(data []byte) error {
 	return reader.getError()
 }
 
-// parseAttribute validates attribute and passes it to the labelers. scalarOffset is findScalarValue(attribute).
-func (p *spanParser) parseAttribute(attribute []byte, scalarOffset int) error {
+// parseLeadingIDs decodes the IDs that most encoders write at fixed offsets, and returns the offset of the next field.
+func (p *spanParser) parseLeadingIDs(data []byte) int {
+	const spanIDField, parentIDField = 2 + traceIDSize, 4 + traceIDSize + spanIDSize
+	const end = parentIDField + 2 + spanIDSize
+	if len(data) < end || getLeadingTraceID(data) == nil ||
+		binary.LittleEndian.Uint16(data[spanIDField:]) != tagSpanID|spanIDSize<<8 {
+		return 0
+	}
+	p.traceID, p.spanID = data[2:spanIDField], data[spanIDField+2:parentIDField]
+	if binary.LittleEndian.Uint16(data[parentIDField:]) != tagParentID|spanIDSize<<8 {
+		return parentIDField
+	}
+	p.parentID = data[parentIDField+2 : end]
+	return end
+}
+
+// parseAttribute validates attribute and passes it to the labelers.
+func (p *spanParser) parseAttribute(attribute []byte) error {
+	scalarOffset := findScalarValue(attribute)
 	if scalarOffset == 0 {
 		if err := validateMessage(keyValueMessage, attribute, 0); err != nil {
 			return fmt.Errorf("attributes: %w", err)

@@ -146,11 +146,10 @@ func findScalarValue(attribute []byte) (offset int) {
 	}
 	// The bytes of header are the tag and the length of the AnyValue, the scalar's tag, and its first byte.
 	header, valueSize := binary.LittleEndian.Uint32(attribute[offset-2:]), uint32(size-offset)
-	prefix := tagValue | valueSize<<8
-	if header == prefix|tagStringValue<<16|(valueSize-2)<<24 {
+	if header == encodeStringHeader(valueSize) {
 		return offset
 	}
-	switch (header ^ prefix) & 0xffffff {
+	switch (header ^ tagValue ^ valueSize<<8) & 0xffffff {
 	case tagIntValue << 16, tagBoolValue << 16:
 		if _, varintSize := binary.Uvarint(attribute[offset+1:]); varintSize == int(valueSize)-1 {
 			return offset
@@ -161,6 +160,31 @@ func findScalarValue(attribute []byte) (offset int) {
 		}
 	}
 	return 0
+}
+
+// skipPlainAttributes returns the end of the fields from data[offset] on that have tag, that findScalarValue
+// recognizes, and whose keys are not in keyFilter. Such attributes are most of a request and need no further work.
+func skipPlainAttributes(data []byte, offset int, tag uint32, keyFilter uint64) int {
+	for offset+4 <= len(data) {
+		// The bytes of header are the tag and the length of the KeyValue, and of its key.
+		header := binary.LittleEndian.Uint32(data[offset : offset+4])
+		keyEnd, end := offset+4+int(header>>24), offset+2+int(header>>8&0xff)
+		if header&0xff80ff != tag|tagKey<<16 || keyEnd+4 > end || end > len(data) ||
+			keyFilter&hashKeySuffix(int(header>>24), data[keyEnd-1]) != 0 {
+			break
+		}
+		valueHeader := binary.LittleEndian.Uint32(data[keyEnd : keyEnd+4])
+		if valueHeader != encodeStringHeader(uint32(end-keyEnd-2)) && findScalarValue(data[offset+2:end]) == 0 {
+			break
+		}
+		offset = end
+	}
+	return offset
+}
+
+// encodeStringHeader returns the four bytes that follow the key if the AnyValue has valueSize bytes and is a string.
+func encodeStringHeader(valueSize uint32) uint32 {
+	return tagValue | valueSize<<8 | tagStringValue<<16 | (valueSize-2)<<24
 }
 
 // findLastValue returns the value of the last field of message with the given tag, or nil.
