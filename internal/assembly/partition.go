@@ -71,11 +71,21 @@ func (p *partition) getReportedTo() model.Time { return slices.Min(p.cursors) }
 func (p *partition) setCursor(shard model.Shard, cursor model.Time) bool {
 	isAvailable := cursor >= p.getReportedTo()
 	p.cursors[shard] = cursor
+	p.dropReportedOutputs()
+	return isAvailable
+}
+
+// addOutputs keeps those of outputs that another owner has not already reported to every shard.
+func (p *partition) addOutputs(outputs []*intervalOutput) {
+	p.outputs = append(p.outputs, outputs...)
+	p.dropReportedOutputs()
+}
+
+func (p *partition) dropReportedOutputs() {
 	reportedTo := p.getReportedTo()
 	for len(p.outputs) > 0 && p.outputs[0].interval.To <= reportedTo {
 		p.outputs[0], p.outputs = nil, p.outputs[1:]
 	}
-	return isAvailable
 }
 
 // findOutput returns the first output that starts at or after time, or nil.

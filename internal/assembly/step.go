@@ -128,7 +128,7 @@ func (s *step) publish(results []stepResult, nextLength model.Epoch) {
 			s.failPartition(p, result.err)
 		} else {
 			p.progress, p.stepLength = result.progress, nextLength
-			p.outputs = append(p.outputs, result.outputs...)
+			p.addOutputs(result.outputs)
 		}
 	}
 	close(s.progressed)

@@ -1,0 +1,160 @@
+package assembly
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/stream"
+	"flowdedup/internal/summary"
+)
+
+// loadPeriod is the number of epochs after which a periodicLoad repeats with new trace IDs.
+const loadPeriod = 8
+
+// periodicLoad is an endless input for one partition. It has about 6.7 spans per trace and 2 per run,
+// 32 streams, 40,000 flows with Zipf popularity, and runs that arrive up to 5 seconds apart.
+type periodicLoad struct {
+	settings model.Settings
+	// In the trace ID of each run, byte 1 is the number of periods since its trace began.
+	template, current [loadPeriod][]stream.Slice
+	spansPerEpoch     float64
+}
+
+func newPeriodicLoad(tracesPerSecond int) *periodicLoad {
+	random := rand.New(rand.NewPCG(1, 2))
+	flows := rand.NewZipf(random, 1.1, 1, 40_000)
+	h := newHistory(model.Settings{
+		Window: 30 * time.Second, Lookback: 5 * time.Minute, Bucket: 10 * time.Minute, EpochLength: time.Second,
+		ReportInterval: 5 * time.Second, PartitionCount: 1, ShardCount: 16,
+	})
+	load := &periodicLoad{settings: h.settings}
+	for number := range tracesPerSecond * loadPeriod {
+		flow, idFactor := rand.New(rand.NewPCG(flows.Uint64(), 3)), random.Uint64()|1
+		spans := make([]summary.Span, 1+flow.IntN(11))
+		for index := range spans {
+			parent := uint64(min(index, 1+flow.IntN(index+1)))
+			spans[index] = summary.Span{ID: uint64(index+1) * idFactor, ParentID: parent * idFactor, Label: flow.Uint64()}
+		}
+		load.spansPerEpoch += float64(len(spans)) / loadPeriod
+		for start := random.IntN(1000 * loadPeriod); len(spans) > 0; {
+			count, arrival := min(len(spans), pickElement(random, 1, 2, 2, 4)), start+random.IntN(5000)
+			added := delivery{id: newTraceID(number), arrival: model.Time(arrival % (1000 * loadPeriod)), spans: spans[:count]}
+			added.id[1], added.position.Stream = byte(arrival/(1000*loadPeriod)), model.StreamID(1+random.IntN(32))
+			h.deliveries, spans = append(h.deliveries, added), spans[count:]
+		}
+	}
+	for _, epochs := range []*[loadPeriod][]stream.Slice{&load.template, &load.current} {
+		h.buildIndexes()
+		for epoch := range epochs {
+			epochs[epoch] = h.indexes[model.Epoch(epoch)][0]
+		}
+	}
+	return load
+}
+
+// getInput returns the runs of epoch, which are valid until the next call.
+func (l *periodicLoad) getInput(epoch model.Epoch) epochInput {
+	sources := l.current[epoch%loadPeriod]
+	for index, source := range sources {
+		copy(source.Runs, l.template[epoch%loadPeriod][index].Runs)
+		for run := range summary.IterateRuns(source.Runs, summary.SingleLabel) {
+			binary.LittleEndian.PutUint64(run, uint64(epoch/loadPeriod)-uint64(run[1]))
+		}
+	}
+	return epochInput{epoch: epoch, slices: sources}
+}
+
+// benchmarkNode runs engines and combines their reports on one goroutine.
+type benchmarkNode struct {
+	load       *periodicLoad
+	partitions []*partition
+	work       workspace
+	elapsed    time.Duration
+}
+
+func newBenchmarkNode(b *testing.B, partitionCount, tracesPerSecond int, cursor model.Time) *benchmarkNode {
+	node, directory := &benchmarkNode{load: newPeriodicLoad(tracesPerSecond)}, b.TempDir()
+	for id := range partitionCount {
+		e := newEngine(engineConfig{
+			settings: node.load.settings, hashSeed: uint64(id), reportedTo: cursor,
+			retainedFrom: cursor.Add(-getTraceGap(node.load.settings)),
+			scratch:      scratchConfig{disk: vfs.Default, prefix: fmt.Sprint(directory, "/", id), blockSize: defaultBlockSize},
+		})
+		b.Cleanup(func() { require.NoError(b, e.close()) })
+		node.partitions = append(node.partitions, &partition{id: model.Partition(id), engine: e})
+	}
+	return node
+}
+
+// runEpoch processes the next epoch, with the cursor 10 seconds behind the closed windows.
+func (n *benchmarkNode) runEpoch(b *testing.B) {
+	input, started := n.load.getInput(n.partitions[0].engine.nextEpoch), time.Now()
+	plan := reportPlan{partitions: n.partitions}
+	for _, p := range n.partitions {
+		cursor := p.engine.getClosedTo().Add(-10 * time.Second)
+		require.NoError(b, p.engine.release(cursor.Add(-getTraceGap(n.load.settings)), &n.work))
+		require.NoError(b, p.engine.processEpoch(input, &n.work))
+		outputs, _ := p.engine.takeOutputs()
+		plan.outputs = append(plan.outputs, outputs...)
+	}
+	for shard := 0; shard < n.load.settings.ShardCount && len(plan.outputs) > 0; shard++ {
+		combiner := reporter{Service: &Service{settings: n.load.settings}, shard: model.Shard(shard)}
+		_, err := combiner.buildReport(b.Context(), plan)
+		require.NoError(b, err)
+	}
+	n.elapsed += time.Since(started)
+}
+
+func (n *benchmarkNode) getSpanRate() float64 { return n.load.spansPerEpoch * float64(len(n.partitions)) }
+
+// BenchmarkSteadyState times one epoch of a node's share of 6,000,000 spans per second on 32 nodes,
+// and of 200,000 spans per second on 5 nodes.
+func BenchmarkSteadyState(b *testing.B) {
+	for _, test := range []struct{ partitionCount, tracesPerSecond int }{{8, 3500}, {51, 117}} {
+		b.Run(fmt.Sprintf("partitions=%d/traces=%d", test.partitionCount, test.tracesPerSecond), func(b *testing.B) {
+			node := newBenchmarkNode(b, test.partitionCount, test.tracesPerSecond, 0)
+			initialHeapSize := measureHeapSize()
+			for range 600 {
+				node.runEpoch(b)
+			}
+			for node.elapsed = 0; b.Loop(); {
+				node.runEpoch(b)
+			}
+			inFlightCount := node.getSpanRate() * node.load.settings.Window.Seconds()
+			b.ReportMetric((measureHeapSize()-initialHeapSize)/inFlightCount, "B/in-flight-span")
+			b.ReportMetric(float64(node.elapsed)/float64(b.N)/node.getSpanRate(), "ns/span")
+			b.ReportMetric(node.load.spansPerEpoch/float64(test.tracesPerSecond), "spans/trace")
+		})
+	}
+}
+
+// BenchmarkTakeover times the replay of one of 256 partitions at 6,000,000 spans per second.
+func BenchmarkTakeover(b *testing.B) {
+	var elapsed time.Duration
+	for b.Loop() {
+		const cursor = 660_000
+		node := newBenchmarkNode(b, 1, 3500, cursor)
+		for node.partitions[0].engine.getClosedTo() < cursor+10_000 {
+			node.runEpoch(b)
+		}
+		elapsed += node.elapsed
+	}
+	b.ReportMetric(float64(elapsed)/float64(b.N), "ns/op")
+}
+
+func measureHeapSize() float64 {
+	// The second collection empties the sync.Pool values.
+	runtime.GC()
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapInuse)
+}

@@ -1,0 +1,271 @@
+package assembly
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/simhost"
+	"flowdedup/internal/stream"
+	"flowdedup/internal/summary"
+	"flowdedup/internal/transport"
+)
+
+// testCluster runs services in a synctest bubble. It stands in for metadata, streams and registry.
+type testCluster struct {
+	t        *testing.T
+	history  *history
+	expected *expectation
+	world    *simhost.World
+	client   *Client
+
+	mutex   sync.Mutex
+	state   *metadata.State
+	changed chan struct{}
+	// cursors is indexed by shard and partition.
+	cursors [][]model.Time
+	// applied holds each shard's reports with content.
+	applied [][]*model.Report
+	// reads holds the partitions of each call of ReadIndexes.
+	reads       [][]model.Partition
+	submitCount int
+	// downShards refuse reports. If losesReplies is true, every second reply is an error.
+	downShards   []model.Shard
+	losesReplies bool
+}
+
+func runCluster(t *testing.T, h *history, runTest func(t *testing.T, c *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{
+			t: t, history: h, expected: h.computeExpectation(), world: simhost.NewWorld(1),
+			changed: make(chan struct{}), applied: make([][]*model.Report, h.settings.ShardCount),
+			state: &metadata.State{
+				ClusterID: 7, Settings: h.settings, Identity: h.identity, Frontier: h.settings.GetEpoch(h.settings.Origin) - 1,
+				Members: map[model.NodeID]*metadata.Member{"a": {Address: "a:1"}, "b": {Address: "b:1"}},
+				Streams: map[model.StreamID]*metadata.Stream{1: {ID: 1}},
+			},
+		}
+		for range h.settings.ShardCount {
+			c.cursors = append(c.cursors, slices.Repeat([]model.Time{h.settings.Origin}, h.settings.PartitionCount))
+		}
+		c.assignAll(metadata.Assignment{Owner: "a"})
+		peers := transport.New(c.world.GetMachine("client").Start().Network, slog.New(slog.DiscardHandler))
+		t.Cleanup(peers.Close)
+		c.client = NewClient(c, peers)
+		runTest(t, c)
+	})
+}
+
+func (c *testCluster) startNode(name string, maxOutputSize int) *Service {
+	machine, logger := c.world.GetMachine(name).Start(), slog.New(slog.DiscardHandler)
+	peers := transport.New(machine.Network, logger)
+	listener, err := machine.Network.Listen(name + ":1")
+	require.NoError(c.t, err)
+	service, err := New(Config{
+		Disk: machine.Disk, Directory: "/scratch", Node: model.NodeID(name), View: c, Indexes: c, Registry: c,
+		Transport: peers, MemoryBudget: 1 << 20, Logger: logger,
+	})
+	require.NoError(c.t, err)
+	service.blockSize, service.maxOutputSize = 40, maxOutputSize
+	var tasks sync.WaitGroup
+	tasks.Go(func() { peers.Serve(listener) })
+	tasks.Go(func() {
+		assert.NoError(c.t, service.Run(c.t.Context()))
+		peers.Close()
+	})
+	c.t.Cleanup(tasks.Wait)
+	return service
+}
+
+func (c *testCluster) GetState() *metadata.State {
+	state, _ := c.WatchState()
+	return state
+}
+
+func (c *testCluster) WatchState() (*metadata.State, <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.state, c.changed
+}
+
+func (c *testCluster) GetTime() model.Time { return c.history.settings.GetEpochStart(c.GetState().Frontier + 2) }
+
+// update publishes a new state. change may also modify the other fields that mutex guards.
+func (c *testCluster) update(change func(state *metadata.State)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.state = new(*c.state)
+	c.state.Partitions = slices.Clone(c.state.Partitions)
+	change(c.state)
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+func (c *testCluster) assignAll(assignment metadata.Assignment) {
+	c.update(func(state *metadata.State) {
+		state.Partitions = slices.Repeat([]metadata.Assignment{assignment}, state.Settings.PartitionCount)
+	})
+}
+
+// closeWindows advances the frontier until every window that opened before the given time has closed.
+func (c *testCluster) closeWindows(before model.Time) {
+	c.update(func(state *metadata.State) { state.Frontier = state.Settings.GetEpoch(before.Add(state.Settings.Window)) + 1 })
+	synctest.Wait()
+}
+
+// advanceCursor sets State.Reported from the shards, and State.Cursor to lag before it.
+func (c *testCluster) advanceCursor(lag time.Duration) {
+	c.update(func(state *metadata.State) {
+		state.Reported = slices.Min(slices.Concat(c.cursors...))
+		state.Cursor = max(state.Cursor, state.Reported.Add(-lag))
+	})
+}
+
+// finish closes the remaining windows and compares the applied reports with the expectation.
+func (c *testCluster) finish() {
+	c.closeWindows(max(c.history.getEnd(), c.GetTime()))
+	time.Sleep(5 * time.Minute)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	actual := totals{}
+	for _, report := range slices.Concat(c.applied...) {
+		actual.addReport(report)
+	}
+	require.Equal(c.t, c.expected.totals, actual)
+	require.GreaterOrEqual(c.t, slices.Min(slices.Concat(c.cursors...)), c.history.getEnd())
+}
+
+type testIndexes struct {
+	history    *history
+	partitions []model.Partition
+}
+
+func (x testIndexes) GetSlices(epoch model.Epoch, partitionIndex int) []stream.Slice {
+	return x.history.indexes[epoch][x.partitions[partitionIndex]]
+}
+
+// GetSize returns a size for which a step uses several workers.
+func (testIndexes) GetSize() int { return 2 * bytesPerWorker }
+
+func (testIndexes) Release() {}
+
+func (c *testCluster) ReadIndexes(_ context.Context, first, last model.Epoch, ids []model.Partition) (Indexes, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	assert.LessOrEqual(c.t, last, c.state.Frontier)
+	if first < c.state.GetIndexWatermark() {
+		return nil, stream.ErrReleased
+	}
+	c.reads = append(c.reads, ids)
+	return testIndexes{history: c.history, partitions: ids}, nil
+}
+
+func (c *testCluster) ListServices(context.Context, model.StreamID, model.Epoch) ([]summary.Service, error) {
+	return c.history.services, nil
+}
+
+func (c *testCluster) SubmitReport(_ context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slices.Contains(c.downShards, shard) {
+		return nil, errors.New("shard is down")
+	}
+	stored := c.cursors[shard]
+	isNext := !slices.ContainsFunc(report.Partitions, func(id model.Partition) bool { return stored[id] != report.Range.From })
+	if isNext && !report.IsEmpty() {
+		c.checkReport(shard, report)
+		c.applied[shard] = append(c.applied[shard], report)
+	}
+	var cursors []model.Time
+	for _, id := range report.Partitions {
+		if isNext || report.IsEmpty() && report.Range.Contains(stored[id]) {
+			stored[id] = report.Range.To
+		}
+		cursors = append(cursors, stored[id])
+	}
+	if c.submitCount++; c.losesReplies && c.submitCount%2 == 0 {
+		return nil, errors.New("reply was lost")
+	}
+	return cursors, nil
+}
+
+func (c *testCluster) checkReport(shard model.Shard, report *model.Report) {
+	assert.Equal(c.t, c.history.settings.GetInterval(report.Range.From), report.Range)
+	seen := map[model.Fingerprint]bool{}
+	for _, claim := range report.Claims {
+		assert.Equal(c.t, shard, claim.Fingerprint.GetShard(c.history.settings.ShardCount))
+		seen[claim.Fingerprint] = true
+	}
+	assert.Len(c.t, report.Claims, len(seen))
+	for _, late := range report.Late {
+		assert.NotEmpty(c.t, late.SampleTraceIDs)
+		for _, id := range late.SampleTraceIDs {
+			assert.True(c.t, c.expected.lateTraces[model.TraceKey{ID: id, Start: report.Range.From}])
+		}
+	}
+}
+
+// checkLookups compares every kind of lookup in timeRange with the expectation.
+func (c *testCluster) checkLookups(timeRange model.TimeRange, pageSize int) {
+	var ids, expectedTargets, actualTargets []model.TraceID
+	var expectedWindows [][]Window
+	for id, windows := range c.expected.windows {
+		var selected []Window
+		for _, window := range windows {
+			if timeRange.Contains(window.Start) {
+				selected, expectedTargets = append(selected, window), append(expectedTargets, window.LinkTargets...)
+			}
+		}
+		ids, expectedWindows = append(ids, id), append(expectedWindows, selected)
+	}
+	actualWindows, err := c.client.LookupWindows(c.t.Context(), ids, timeRange)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expectedWindows, actualWindows)
+
+	require.NoError(c.t, c.client.VisitLinkTargets(c.t.Context(), timeRange, func(targets []model.TraceID) error {
+		assert.LessOrEqual(c.t, len(targets), targetPageSize*c.history.settings.PartitionCount)
+		actualTargets = append(actualTargets, targets...)
+		return nil
+	}))
+	slices.SortFunc(expectedTargets, compareTraceIDs)
+	slices.SortFunc(actualTargets, compareTraceIDs)
+	require.Equal(c.t, expectedTargets, actualTargets)
+	c.checkIncomingLinks(timeRange, pageSize)
+}
+
+func (c *testCluster) checkIncomingLinks(arrivals model.TimeRange, pageSize int) {
+	var queries []LinkQuery
+	expected, actual := map[model.TraceID][]IncomingLink{}, map[model.TraceID][]IncomingLink{}
+	for target, links := range c.expected.incomingLinks {
+		queries, expected[target] = append(queries, LinkQuery{Target: target}), nil
+		for _, link := range links {
+			if arrivals.Contains(link.Arrival) {
+				expected[target] = append(expected[target], link)
+			}
+		}
+	}
+	for len(queries) > 0 {
+		pages, err := c.client.ListIncomingLinks(c.t.Context(), queries, arrivals, pageSize)
+		require.NoError(c.t, err)
+		var unfinished []LinkQuery
+		for index, page := range pages {
+			target := queries[index].Target
+			require.LessOrEqual(c.t, len(page.Links), pageSize)
+			if actual[target] = append(actual[target], page.Links...); page.Next != nil {
+				unfinished = append(unfinished, LinkQuery{Target: target, Next: *page.Next})
+			}
+		}
+		queries = unfinished
+	}
+	require.Equal(c.t, expected, actual)
+}

@@ -1,0 +1,276 @@
+package assembly
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"flowdedup/internal/fingerprint"
+	"flowdedup/internal/model"
+	"flowdedup/internal/stream"
+	"flowdedup/internal/summary"
+)
+
+const (
+	testStreamCount  = 3
+	testServiceCount = 3
+)
+
+// delivery is the spans and links of one trace and service in one request.
+type delivery struct {
+	id       model.TraceID
+	arrival  model.Time
+	position model.Position
+	service  string
+	spans    []summary.Span
+	links    []model.TraceID
+}
+
+// history is the whole input of a test, both as deliveries and as epoch indexes.
+type history struct {
+	settings model.Settings
+	identity model.IdentityHistory
+	// deliveries is ordered by arrival and stream once buildIndexes has run.
+	deliveries []delivery
+	indexes    map[model.Epoch]map[model.Partition][]stream.Slice
+	services   []summary.Service
+}
+
+func newTestSettings() model.Settings {
+	return model.Settings{
+		Window: 2 * time.Second, Lookback: 3 * time.Second, Bucket: 5 * time.Second, EpochLength: time.Second,
+		ReportInterval: time.Second, PartitionCount: 4, ShardCount: 3,
+		// Times that follow the origin by 17 seconds wrap around in 32 bits.
+		Origin: model.Time(420 << 32).Add(-15 * time.Second).Truncate(5 * time.Second),
+	}
+}
+
+func newHistory(settings model.Settings) *history {
+	return &history{settings: settings, identity: model.IdentityHistory{{}}}
+}
+
+func newTraceID(number int) model.TraceID {
+	return model.TraceID{0: 1, 13: byte(number >> 16), 14: byte(number >> 8), 15: byte(number)}
+}
+
+func pickElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+// generateHistory returns a minute of traces whose spans often arrive exactly at the end of a window
+// or of the lookback, under settings whose durations are not multiples of each other.
+func generateHistory(seed uint64) *history {
+	const idCount, length, millisecond = 150, time.Minute, time.Millisecond
+	random := rand.New(rand.NewPCG(seed, 0))
+	settings := newTestSettings()
+	settings.Window = pickElement(random, 90*millisecond, time.Second, 2350*millisecond)
+	settings.Lookback = pickElement(random, 300*millisecond, 3*time.Second, 4321*millisecond)
+	settings.EpochLength = pickElement(random, 250*millisecond, 333*millisecond, time.Second)
+	settings.ReportInterval = pickElement(random, 400*millisecond, time.Second, 3*time.Second)
+	h := newHistory(settings)
+	for from := 10 * time.Second; from < length; from += 15 * time.Second {
+		h.identity = append(h.identity, &model.IdentityRules{From: settings.Origin.Add(from)})
+	}
+	gap := getTraceGap(settings)
+	for number := range idCount {
+		arrival := settings.Origin + model.Time(random.Int64N(length.Milliseconds()))
+		arrival = arrival.Truncate(pickElement(random, millisecond, time.Second))
+		for count := random.IntN(30); count >= 0 && arrival.Sub(settings.Origin) < length; count-- {
+			added := delivery{id: newTraceID(number), arrival: arrival, spans: generateSpans(random)}
+			added.position.Stream = model.StreamID(1 + random.IntN(testStreamCount))
+			added.service = fmt.Sprint("service-", random.IntN(testServiceCount))
+			for range random.IntN(3) {
+				added.links = append(added.links, newTraceID(pickElement(random, idCount, random.IntN(idCount))))
+			}
+			h.deliveries = append(h.deliveries, added)
+			arrival = arrival.Add(pickElement(random, 0, 0, millisecond, settings.Window/3, settings.Window/2,
+				settings.Window-millisecond, settings.Window, gap-millisecond, gap-millisecond, gap))
+		}
+	}
+	h.buildIndexes()
+	return h
+}
+
+func generateSpans(random *rand.Rand) []summary.Span {
+	spans := make([]summary.Span, pickElement(random, 1, 1, 1, 2, 3, 1+299*convertToInt(random.IntN(30) == 0)))
+	for index := range spans {
+		span := &spans[index]
+		span.ID, span.Label, span.PreviousLabel = 1+random.Uint64N(3), random.Uint64N(2), 2+random.Uint64N(2)
+		span.ParentID, span.HasError = span.ID-1, random.IntN(10) == 0
+		if span.ParentID == 0 {
+			span.DurationNanos = 1 << random.IntN(40)
+		}
+	}
+	return spans
+}
+
+// addRoot adds a delivery of one root span on stream 1.
+func (h *history) addRoot(id model.TraceID, arrival model.Time, links ...model.TraceID) {
+	h.deliveries = append(h.deliveries, delivery{
+		id: id, arrival: arrival, position: model.Position{Stream: 1}, spans: []summary.Span{{ID: 1}}, links: links,
+	})
+}
+
+// buildIndexes makes one request of the deliveries with equal arrival and stream, and encodes it.
+func (h *history) buildIndexes() {
+	slices.SortStableFunc(h.deliveries, func(a, b delivery) int {
+		return cmp.Or(cmp.Compare(a.arrival, b.arrival), cmp.Compare(a.position.Stream, b.position.Stream))
+	})
+	h.indexes = map[model.Epoch]map[model.Partition][]stream.Slice{}
+	var batch summary.Batch
+	for index := range h.deliveries {
+		d := &h.deliveries[index]
+		epoch := h.settings.GetEpoch(d.arrival)
+		arrivalOffset, rules := int(d.arrival-h.settings.GetEpochStart(epoch)), h.identity.GetEpochRules(h.settings, epoch)
+		d.position.Epoch, d.position.Ordinal = epoch, uint32(arrivalOffset*(summary.MaxOrdinal/1000))
+		d.links = slices.DeleteFunc(d.links, func(target model.TraceID) bool { return target == d.id })
+		batch.Reset(rules)
+		batch.SetService([]byte(d.service))
+		for _, span := range d.spans {
+			batch.AddSpan(d.id, &span)
+		}
+		for _, target := range d.links {
+			batch.AddLink(d.id, target)
+		}
+		if !slices.Contains(h.services, batch.Services[0]) {
+			h.services = append(h.services, batch.Services[0])
+		}
+		for run := range summary.IterateRuns(batch.Runs, summary.GetLayout(rules)) {
+			run.SetRequest(d.position.Ordinal, arrivalOffset)
+			h.addRun(d.position, run)
+		}
+	}
+}
+
+func (h *history) addRun(position model.Position, run summary.Run) {
+	if h.indexes[position.Epoch] == nil {
+		h.indexes[position.Epoch] = map[model.Partition][]stream.Slice{}
+	}
+	partition := run.GetTraceID().GetPartition(h.settings.PartitionCount)
+	sources := h.indexes[position.Epoch][partition]
+	index, isFound := slices.BinarySearchFunc(sources, position.Stream,
+		func(source stream.Slice, id model.StreamID) int { return cmp.Compare(source.Stream, id) })
+	if !isFound {
+		sources = slices.Insert(sources, index, stream.Slice{Stream: position.Stream})
+	}
+	sources[index].Runs = append(sources[index].Runs, run...)
+	h.indexes[position.Epoch][partition] = sources
+}
+
+// getEnd returns the end of the interval of the last delivery.
+func (h *history) getEnd() model.Time {
+	return h.settings.GetInterval(h.deliveries[len(h.deliveries)-1].arrival).To
+}
+
+// intervalTotals is the sum of all reports for one interval, without sample trace IDs.
+type intervalTotals struct {
+	Claims    map[model.Fingerprint]model.Claim
+	Late      map[string]model.LateCount
+	SpanCount uint64
+}
+
+// totals maps the start of each interval with content to that content.
+type totals map[model.Time]*intervalTotals
+
+func (t totals) addReport(report *model.Report) {
+	total := cmp.Or(t[report.Range.From],
+		&intervalTotals{Claims: map[model.Fingerprint]model.Claim{}, Late: map[string]model.LateCount{}})
+	t[report.Range.From] = total
+	total.SpanCount += report.SpanCount
+	for _, claim := range report.Claims {
+		sum, isKnown := total.Claims[claim.Fingerprint]
+		if !isKnown || fmt.Sprint(int64(claim.Trace.Start), claim.Trace.ID) < fmt.Sprint(int64(sum.Trace.Start), sum.Trace.ID) {
+			sum.Trace, sum.IsComplete = claim.Trace, claim.IsComplete
+		}
+		sum.TraceCount += claim.TraceCount
+		sum.ErrorCount += claim.ErrorCount
+		sum.Durations.Merge(claim.Durations)
+		total.Claims[claim.Fingerprint] = sum
+	}
+	for _, late := range report.Late {
+		sum := total.Late[late.Service]
+		sum.SpanCount, sum.MaxLateness = sum.SpanCount+late.SpanCount, max(sum.MaxLateness, late.MaxLateness)
+		sum.Lateness.Merge(late.Lateness)
+		total.Late[late.Service] = sum
+	}
+}
+
+// expectation is the result of applying the definitions of windows and late spans to a history,
+// without hashing, expiry or batching.
+type expectation struct {
+	totals        totals
+	windows       map[model.TraceID][]Window
+	incomingLinks map[model.TraceID][]IncomingLink
+	// lateTraces holds the trace ID and the start of the interval of each late span.
+	lateTraces map[model.TraceKey]bool
+}
+
+func (h *history) computeExpectation() *expectation {
+	expected := &expectation{
+		totals: totals{}, windows: map[model.TraceID][]Window{},
+		incomingLinks: map[model.TraceID][]IncomingLink{}, lateTraces: map[model.TraceKey]bool{},
+	}
+	var traces []*[]delivery
+	latestTraces, lastArrivals := map[model.TraceID]*[]delivery{}, map[model.TraceID]model.Time{}
+	for _, d := range h.deliveries {
+		if d.arrival.Sub(lastArrivals[d.id]) >= h.settings.Window+h.settings.Lookback {
+			latestTraces[d.id] = new([]delivery)
+			traces = append(traces, latestTraces[d.id])
+		}
+		lastArrivals[d.id] = d.arrival
+		for _, target := range d.links {
+			link := IncomingLink{Source: d.id, Arrival: d.arrival}
+			expected.incomingLinks[target] = append(expected.incomingLinks[target], link)
+		}
+		report := &model.Report{Range: h.settings.GetInterval(d.arrival), SpanCount: uint64(len(d.spans))}
+		if trace := latestTraces[d.id]; len(*trace) == 0 || d.arrival.Sub((*trace)[0].arrival) < h.settings.Window {
+			*trace = append(*trace, d)
+		} else {
+			lateness := min(d.arrival.Sub((*trace)[0].arrival)-h.settings.Window, h.settings.Lookback)
+			report.Late = []model.LateCount{{Service: d.service, SpanCount: report.SpanCount, MaxLateness: lateness}}
+			report.Late[0].Lateness.Add(model.GetBinIndex(lateness), report.SpanCount)
+			expected.lateTraces[model.TraceKey{ID: d.id, Start: report.Range.From}] = true
+		}
+		expected.totals.addReport(report)
+	}
+	for _, trace := range traces {
+		expected.addTrace(h, *trace)
+	}
+	return expected
+}
+
+func (e *expectation) addTrace(h *history, trace []delivery) {
+	key := model.TraceKey{ID: trace[0].id, Start: trace[0].arrival}
+	window, claim := Window{Start: key.Start}, model.Claim{Trace: key, TraceCount: 1}
+	var spans []summary.Span
+	var rootDurations []time.Duration
+	for _, d := range trace {
+		if !slices.Contains(window.Positions, d.position) {
+			window.Positions = append(window.Positions, d.position)
+		}
+		window.LinkTargets = append(window.LinkTargets, d.links...)
+		for _, span := range d.spans {
+			if h.identity.GetRules(key.Start) != h.identity.GetEpochRules(h.settings, d.position.Epoch).Current {
+				span.Label = span.PreviousLabel
+			}
+			if span.HasError {
+				claim.ErrorCount = 1
+			}
+			if span.ParentID == 0 {
+				rootDurations = append(rootDurations, time.Duration(span.DurationNanos))
+			}
+			spans = append(spans, span)
+		}
+	}
+	if len(rootDurations) > 0 {
+		claim.Durations.Add(model.GetBinIndex(slices.Max(rootDurations)), 1)
+	}
+	shape := new(fingerprint.Hasher).Compute(spans)
+	claim.Fingerprint, claim.IsComplete = shape.Fingerprint, shape.IsComplete
+	window.Fingerprint, window.IsComplete, window.SpanCount = shape.Fingerprint, shape.IsComplete, shape.SpanCount
+	window.LinkTargets = slices.Compact(slices.SortedFunc(slices.Values(window.LinkTargets), compareTraceIDs))
+	e.windows[key.ID] = append(e.windows[key.ID], window)
+	e.totals.addReport(&model.Report{Range: h.settings.GetInterval(key.Start), Claims: []model.Claim{claim}})
+}

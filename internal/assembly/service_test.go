@@ -1,0 +1,275 @@
+package assembly
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+func runSeeds(t *testing.T, seedCount uint64, runTest func(t *testing.T, seed uint64)) {
+	for seed := range seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runTest(t, seed)
+		})
+	}
+}
+
+func getRestartCount(t *testing.T, service *Service) float64 {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(service.metrics.restarts)
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	return families[0].GetMetric()[0].GetCounter().GetValue()
+}
+
+func TestReportsAndLookupsMatchTheModelWhilePartitionsMove(t *testing.T) {
+	runSeeds(t, 40, func(t *testing.T, seed uint64) {
+		runCluster(t, generateHistory(seed), func(t *testing.T, c *testCluster) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			c.losesReplies = seed%2 == 0
+			c.startNode("a", defaultMaxOutputSize)
+			c.startNode("b", 1)
+			for now := c.history.settings.Origin; now < c.history.getEnd(); now += model.Time(random.IntN(4000)) {
+				c.closeWindows(now)
+				c.advanceCursor(pickElement(random, 0, 0, 10*time.Second))
+				c.update(func(state *metadata.State) {
+					state.Partitions[random.IntN(len(state.Partitions))] = pickElement(random,
+						metadata.Assignment{Owner: "a"}, metadata.Assignment{Owner: "a", Successor: "b"},
+						metadata.Assignment{Owner: "b"}, metadata.Assignment{Owner: "b", Successor: "a"})
+				})
+				c.checkLookups(model.TimeRange{From: getRetainedFrom(c.GetState()), To: now}, 1+random.IntN(40))
+			}
+			c.finish()
+		})
+	})
+}
+
+// collectReports runs h with the frontier advancing by stride. If movesPartitions is true, another
+// node takes every partition over after each advance.
+func collectReports(t *testing.T, h *history, stride time.Duration, movesPartitions bool) (reports [][]*model.Report) {
+	runCluster(t, h, func(_ *testing.T, c *testCluster) {
+		c.startNode("a", defaultMaxOutputSize)
+		c.startNode("b", defaultMaxOutputSize)
+		owners := []model.NodeID{"a", "b"}
+		for now := h.settings.Origin; now < h.getEnd(); now = now.Add(stride) {
+			c.closeWindows(now)
+			c.advanceCursor(0)
+			if movesPartitions {
+				slices.Reverse(owners)
+				c.assignAll(metadata.Assignment{Owner: owners[0]})
+			}
+		}
+		c.finish()
+		reports = c.applied
+	})
+	return reports
+}
+
+func TestReportsAreIdenticalForAnyBatchingAndTakeover(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		h := generateHistory(seed)
+		expected := collectReports(t, h, time.Hour, false)
+		require.Equal(t, expected, collectReports(t, h, h.settings.EpochLength, false))
+		require.Equal(t, expected, collectReports(t, h, h.settings.EpochLength, true))
+	})
+}
+
+func TestAcquiredPartitionJoinsTheOthersAfterItsReplay(t *testing.T) {
+	runCluster(t, generateHistory(1), func(t *testing.T, c *testCluster) {
+		c.update(func(state *metadata.State) { state.Partitions[2].Owner = "b" })
+		service := c.startNode("a", defaultMaxOutputSize)
+		c.closeWindows(c.history.settings.Origin.Add(30 * time.Second))
+		c.update(func(state *metadata.State) { state.Partitions[2].Owner, c.reads = "a", nil })
+		synctest.Wait()
+		require.Equal(t, [][]model.Partition{{2}}, slices.CompactFunc(c.reads, slices.Equal))
+		c.reads = nil
+		c.finish()
+		require.Equal(t, [][]model.Partition{{0, 1, 2, 3}}, slices.CompactFunc(c.reads, slices.Equal))
+		expected := metadata.PartitionProgress{Partition: 2, Epoch: c.GetState().Frontier, Reported: c.cursors[0][2]}
+		require.Equal(t, expected, service.GetStatus().Partitions[2])
+	})
+}
+
+func TestDownShardDelaysOthersOnlyAtTheOutputBound(t *testing.T) {
+	for _, maxOutputSize := range []int{1, defaultMaxOutputSize} {
+		runCluster(t, generateHistory(2), func(t *testing.T, c *testCluster) {
+			c.downShards = []model.Shard{1}
+			c.startNode("a", maxOutputSize)
+			c.closeWindows(c.history.getEnd())
+			require.Greater(t, slices.Min(c.cursors[0]), c.history.settings.Origin)
+			require.Equal(t, maxOutputSize > 1, slices.Min(c.cursors[0]) >= c.history.getEnd())
+			c.update(func(*metadata.State) { c.downShards = nil })
+			c.finish()
+		})
+	}
+}
+
+func TestShardThatLostReportsGetsThemAgain(t *testing.T) {
+	runCluster(t, generateHistory(3), func(_ *testing.T, c *testCluster) {
+		c.startNode("a", defaultMaxOutputSize)
+		c.closeWindows(c.history.settings.Origin.Add(20 * time.Second))
+		cursors, applied := slices.Clone(c.cursors[0]), c.applied[0]
+		c.closeWindows(c.history.settings.Origin.Add(30 * time.Second))
+		c.advanceCursor(15 * time.Second)
+		c.update(func(*metadata.State) { c.cursors[0], c.applied[0] = cursors, applied })
+		c.finish()
+	})
+}
+
+func TestOwnerBelowTheWatermarkReplays(t *testing.T) {
+	runCluster(t, generateHistory(4), func(t *testing.T, c *testCluster) {
+		c.assignAll(metadata.Assignment{Owner: "a", Successor: "b"})
+		c.startNode("a", defaultMaxOutputSize)
+		successor := c.startNode("b", defaultMaxOutputSize)
+		c.world.GetMachine("b").SetDiskHung(true)
+		c.closeWindows(c.history.settings.Origin.Add(50 * time.Second))
+		c.advanceCursor(0)
+		c.assignAll(metadata.Assignment{Owner: "b"})
+		c.world.GetMachine("b").SetDiskHung(false)
+		c.finish()
+		require.Positive(t, getRestartCount(t, successor))
+	})
+}
+
+func TestScratchErrorsCauseAReplay(t *testing.T) {
+	runCluster(t, generateHistory(5), func(t *testing.T, c *testCluster) {
+		service, machine := c.startNode("a", defaultMaxOutputSize), c.world.GetMachine("a")
+		machine.SetDiskError(syscall.EIO)
+		c.closeWindows(c.history.getEnd())
+		time.Sleep(10 * time.Second)
+		machine.SetDiskError(nil)
+		c.finish()
+		restartCount := getRestartCount(t, service)
+		require.Positive(t, restartCount)
+
+		for _, file := range machine.ListFiles() {
+			require.NoError(t, machine.FlipBit(file.Path, file.Size/2))
+		}
+		c.checkLookups(model.TimeRange{To: c.history.getEnd()}, 100)
+		require.Greater(t, getRestartCount(t, service), restartCount)
+
+		c.assignAll(metadata.Assignment{Owner: "b"})
+		synctest.Wait()
+		require.Empty(t, machine.ListFiles())
+	})
+}
+
+func TestLookupsOutsideTheAssembledRangeGiveNoAnswer(t *testing.T) {
+	runCluster(t, generateHistory(6), func(t *testing.T, c *testCluster) {
+		c.startNode("a", defaultMaxOutputSize)
+		now, ids := c.history.settings.Origin.Add(30*time.Second), []model.TraceID{newTraceID(1)}
+		c.closeWindows(now)
+		c.advanceCursor(0)
+		c.closeWindows(now.Add(time.Second))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := c.client.LookupWindows(ctx, ids, model.TimeRange{From: getRetainedFrom(c.GetState()) - 1, To: now})
+		require.ErrorIs(t, err, ErrReleased)
+		readTo := c.history.settings.GetEpochStart(c.GetState().Frontier + 1)
+		_, err = c.client.LookupWindows(ctx, ids, model.TimeRange{From: now, To: readTo.Add(-c.history.settings.Window) + 2})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestLookupFollowsAnOwnerChange(t *testing.T) {
+	runCluster(t, generateHistory(7), func(_ *testing.T, c *testCluster) {
+		c.startNode("a", defaultMaxOutputSize)
+		c.startNode("b", defaultMaxOutputSize)
+		c.closeWindows(c.history.getEnd())
+		c.world.Isolate(c.world.GetMachine("a"))
+		time.AfterFunc(time.Second, func() { c.assignAll(metadata.Assignment{Owner: "b"}) })
+		c.checkLookups(model.TimeRange{To: c.history.getEnd()}, 100)
+	})
+}
+
+func TestExplainTraceListsClosedAndOpenWindows(t *testing.T) {
+	h, id := newHistory(newTestSettings()), newTraceID(1)
+	first, late, second := h.settings.Origin+5, h.settings.Origin+3000, h.settings.Origin+9000
+	for _, arrival := range []model.Time{first, late, second, second + 1} {
+		h.addRoot(id, arrival)
+	}
+	h.buildIndexes()
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		c.startNode("a", defaultMaxOutputSize)
+		c.update(func(state *metadata.State) { state.Frontier = h.settings.GetEpoch(second) })
+		synctest.Wait()
+		state, err := c.client.ExplainTrace(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, []WindowState{
+			{Start: first, LastArrival: late, SpanCount: 1, Fingerprint: c.expected.windows[id][0].Fingerprint, IsComplete: true},
+			{Start: second, LastArrival: second + 1, SpanCount: 2, IsOpen: true},
+		}, state.Windows)
+		state, err = c.client.ExplainTrace(t.Context(), newTraceID(2))
+		require.NoError(t, err)
+		require.Empty(t, state.Windows)
+		require.Equal(t, second.Add(time.Second), state.Known.To)
+	})
+}
+
+func TestHubIsPagedAndItsMemoryIsReleased(t *testing.T) {
+	h := newHistory(newTestSettings())
+	for number := range 60_000 {
+		h.addRoot(newTraceID(1+number), h.settings.Origin+model.Time(number/25_000), newTraceID(0))
+	}
+	h.buildIndexes()
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		service := c.startNode("a", defaultMaxOutputSize)
+		c.finish()
+		c.checkLookups(model.TimeRange{To: h.getEnd()}, 1000)
+		require.True(t, service.GetStatus().IsFull)
+		require.Positive(t, service.GetStatus().ScratchBytes)
+		for range 4 {
+			c.advanceCursor(0)
+			c.closeWindows(c.GetTime())
+		}
+		require.False(t, service.GetStatus().IsFull)
+		require.Empty(t, c.world.GetMachine("a").ListFiles())
+	})
+}
+
+func TestEmptyEpochsOfALongOutageAreSkipped(t *testing.T) {
+	h := newHistory(newTestSettings())
+	sealed := &metadata.Stream{ID: 1, IsSealed: true}
+	// The second arrival of the trace equals the first one modulo 2^32.
+	for _, arrival := range []model.Time{h.settings.Origin, h.settings.Origin + 1<<32} {
+		h.addRoot(newTraceID(1), arrival, newTraceID(2))
+		sealed.Extents = append(sealed.Extents, metadata.Extent{Epoch: h.settings.GetEpoch(arrival), Size: 1})
+	}
+	h.buildIndexes()
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		c.update(func(state *metadata.State) { state.Streams = map[model.StreamID]*metadata.Stream{1: sealed} })
+		c.startNode("a", defaultMaxOutputSize)
+		for range 2 {
+			c.closeWindows(h.getEnd())
+			c.advanceCursor(0)
+		}
+		c.finish()
+		c.checkLookups(model.TimeRange{From: getRetainedFrom(c.GetState()), To: h.getEnd()}, 10)
+		require.Less(t, len(c.reads), 10)
+		require.Less(t, c.submitCount, 10*h.settings.ShardCount)
+	})
+}
+
+func TestEndlessTraceStaysLateBeyondTheRangeOfSlotTimes(t *testing.T) {
+	const gap = 24 * time.Hour
+	table, key, origin := activityTable{gap: uint32(gap.Milliseconds())}, tableKey{hash: 1}, newTestSettings().Origin
+	var work workspace
+	for now := origin; now < origin+3<<32; now = now.Add(time.Hour) {
+		table.release(now.Add(-gap), gap/4, &work)
+		table.advance(now)
+		require.GreaterOrEqual(t, now.Sub(table.observe(key, now, &work)), min(gap, now.Sub(origin)))
+		require.Len(t, table.listPeriods(key), 1)
+	}
+}
