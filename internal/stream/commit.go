@@ -132,7 +132,9 @@ func (c *committer) commit(ctx context.Context, group *commitGroup) error {
 }
 
 // runAttempts starts an attempt on another stream whenever the last one fails or its follower is slow.
-func (c *committer) runAttempts(ctx context.Context, group *commitGroup) (attempts []*attempt, winner *attempt, err error) {
+func (c *committer) runAttempts(
+	ctx context.Context, group *commitGroup,
+) (attempts []*attempt, winner *attempt, err error) {
 	results := make(chan syncResult)
 	hedge := time.NewTicker(min(minHedgeDelay+4*c.averageLatency, maxHedgeDelay))
 	defer hedge.Stop()

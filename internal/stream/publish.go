@@ -61,7 +61,9 @@ func (s *Service) publishEpoch(closed closedEpoch) {
 		if stream.publishThrough(closed.through) != nil {
 			continue
 		}
-		request := &publishRequest{Stream: stream.id, Incarnation: stream.follower.Process.Incarnation, Through: closed.through}
+		request := &publishRequest{
+			Stream: stream.id, Incarnation: stream.follower.Process.Incarnation, Through: closed.through,
+		}
 		if index := indexes[stream]; index != nil {
 			request.IndexEpoch, request.Parts = closed.logs[stream].epoch, [][]byte{index}
 		}

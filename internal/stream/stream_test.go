@@ -135,10 +135,10 @@ func TestLogsAreReleasedBeforeIndexes(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		c.appendRequests()
 		settings, end := c.metadata.GetState().Settings, c.metadata.GetTime()
-		advanceCursor := func(periodCount time.Duration) {
+		advanceCursor := func(periodCount int) {
 			time.Sleep(settleTime)
 			c.metadata.updateState(func(state *metadata.State) {
-				state.Cursor = end.Add(periodCount*(settings.Window+settings.Lookback) + settings.EpochLength)
+				state.Cursor = end.Add(time.Duration(periodCount)*(settings.Window+settings.Lookback) + settings.EpochLength)
 			})
 			time.Sleep(settleTime)
 		}

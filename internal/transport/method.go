@@ -31,7 +31,7 @@ type Method[Request, Response any] struct {
 // Empty is a message without content.
 type Empty struct{}
 
-// Attachment, embedded in a message, carries bytes that bypass the codec.
+// Attachment is embedded in a message to carry bytes that bypass the codec.
 type Attachment struct {
 	// Parts is set by the sender and written without a copy. The parts of a response are passed to
 	// bufferpool.Put afterwards; the parts of a request remain the caller's.
