@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/klauspost/compress/s2"
+
 	"flowdedup/internal/codec"
 	"flowdedup/internal/model"
 )
@@ -11,7 +13,9 @@ import (
 // formatVersion is the first byte of every stored or replicated value. See docs/formats/metadata.md.
 const formatVersion = 1
 
-func encodeVersioned(value any) []byte { return append([]byte{formatVersion}, codec.Encode(value)...) }
+func encodeVersioned(value any) []byte {
+	return append([]byte{formatVersion}, s2.Encode(nil, codec.Encode(value))...)
+}
 
 func decodeVersioned(data []byte, destination any) error {
 	if len(data) == 0 {
@@ -20,7 +24,11 @@ func decodeVersioned(data []byte, destination any) error {
 	if data[0] != formatVersion {
 		return fmt.Errorf("unsupported metadata format version %d: this build supports version %d", data[0], formatVersion)
 	}
-	return codec.Decode(data[1:], destination)
+	encoded, err := s2.Decode(nil, data[1:])
+	if err != nil {
+		return fmt.Errorf("decompress %T: %w", destination, err)
+	}
+	return codec.Decode(encoded, destination)
 }
 
 // delta is the difference between two versions of the state. With a BaseVersion of zero it is a

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -31,6 +30,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 		state := s.GetState()
 		switch {
 		case state.isRegistered(s.config.Self.Process):
+			isRegistered = true
 		case slices.Contains(state.Removed, s.config.Self.getReplica()):
 			return ErrRemoved
 		case isRegistered:
@@ -40,10 +40,9 @@ func (s *Service) followLeader(ctx context.Context) error {
 				return err
 			}
 		}
-		isRegistered = isRegistered || s.GetState().isRegistered(s.config.Self.Process)
 		if isRegistered && !isClosed(s.joined) {
 			if uncertainty <= uncertaintyLimit {
-				s.config.Logger.Info("joined the cluster", "member_count", len(s.GetState().Members))
+				s.config.Logger.Info("joined the cluster", "member_count", len(state.Members))
 				close(s.joined)
 			}
 			uncertaintyLimit *= 2
@@ -99,15 +98,15 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 	return request
 }
 
-// registerProcess tries to replace the process that state lists for this node. After a rejection the
-// next heartbeat shows the cause.
+// registerProcess tries to replace the process that state lists for this node. The next heartbeat
+// shows the outcome.
 func (s *Service) registerProcess(ctx context.Context, state *State) error {
 	request := &registration{Member: s.config.Self}
 	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
 		request.Replaces = previous.Process.Incarnation
 	}
-	_, err := s.executeOperation(ctx, operation{Register: request})
-	if errors.Is(err, ErrRejected) {
+	response, err := s.sendOperation(ctx, operation{Register: request})
+	if err == nil && response.Rejection != "" {
 		return host.Sleep(ctx, retryDelay)
 	}
 	return err

@@ -89,7 +89,7 @@ func (l *leader) run(ctx context.Context) error {
 	defer close(l.stopped)
 	defer l.leader.Store(nil)
 
-	epochLength := l.machine.getState().Settings.EpochLength
+	epochLength := l.record.Load().Configuration.Settings.EpochLength
 	getStepDelay := func() time.Duration { return epochLength - l.clock.getReading()%epochLength + time.Millisecond }
 	timer := time.NewTimer(getStepDelay())
 	for {
@@ -126,6 +126,9 @@ func (l *leader) commitOperations(ctx context.Context, first *pendingOperation) 
 // commitBatch commits one version with the effects of batch and, if hasStep, of a control step.
 func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, hasStep bool) error {
 	base := l.machine.getState()
+	if base.Version == 0 {
+		return errNoState
+	}
 	next := base.clone()
 	next.Version++
 	next.Time = max(next.Time, l.GetTime())
@@ -147,6 +150,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 		return err
 	}
 	for _, pending := range batch {
+		pending.response.Version = next.Version
 		close(pending.committed)
 	}
 	isDue := l.getMonotonicTime()-l.publishedAt >= time.Duration(len(next.Members))*publishIntervalPerNode
@@ -210,7 +214,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 		return nil, consensus.ErrNotLeader
 	}
 	if request.IsStopping {
-		_, err := l.handleOperation(ctx, &operation{Version: state.Version, RunControlStep: true})
+		_, err := l.handleOperation(ctx, &operation{RunControlStep: true})
 		return &heartbeatResponse{}, err
 	}
 	if isCurrent {
@@ -230,13 +234,15 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 }
 
 func (l *leader) handleOperation(ctx context.Context, request *operation) (*operationResponse, error) {
+	if request.Version > l.machine.getState().Version {
+		return nil, consensus.ErrNotLeader
+	}
 	pending := &pendingOperation{request: request, abandoned: ctx.Done(), committed: make(chan struct{})}
 	for queue := l.operations; ; {
 		select {
 		case queue <- pending:
 			queue = nil
 		case <-pending.committed:
-			pending.response.Deltas = l.machine.listDeltas(request.Version)
 			return &pending.response, nil
 		case <-l.stopped:
 			return nil, consensus.ErrOutcomeUnknown

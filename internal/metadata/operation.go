@@ -15,7 +15,7 @@ var ErrRejected = errors.New("rejected")
 // operation is a request to change the state. Exactly one of its optional fields is set.
 type operation struct {
 	Caller model.Process
-	// Version is the caller's state version, from which the response's deltas start.
+	// Version is the caller's state version. A leader that is behind it has been replaced.
 	Version uint64
 
 	RunControlStep bool            `cbor:",omitempty"`
@@ -69,14 +69,18 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 	}
 }
 
+func (s *Service) sendOperation(ctx context.Context, request operation) (*operationResponse, error) {
+	request.Caller, request.Version = s.config.Self.Process, s.GetState().Version
+	return callLeader(ctx, s, operationMethod, &request)
+}
+
 // executeOperation runs request on the leader. When it returns, GetState reflects the outcome.
 func (s *Service) executeOperation(ctx context.Context, request operation) (*operationResponse, error) {
-	request.Caller, request.Version = s.config.Self.Process, s.GetState().Version
-	response, err := callLeader(ctx, s, operationMethod, &request)
+	response, err := s.sendOperation(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.receiveDeltas(response.Deltas); err != nil {
+	if err := s.waitForState(ctx, func(state *State) bool { return state.Version >= response.Version }); err != nil {
 		return nil, err
 	}
 	if response.Rejection != "" {

@@ -90,7 +90,8 @@ type heartbeatResponse struct {
 
 type operationResponse struct {
 	consensus.Redirect
-	Deltas    [][]byte
+	// Version is the first version that reflects the outcome.
+	Version   uint64
 	Rejection string `cbor:",omitempty"`
 	// Stream is the result of OpenStream, and Rules that of ChangeIdentity.
 	Stream *Stream              `cbor:",omitempty"`

@@ -21,6 +21,8 @@ const (
 	clockSampleSize = 12
 	// recoveryVersionGap puts a recovered state above every version that a lost replica has committed.
 	recoveryVersionGap = 1 << 32
+	// recoveryStreamIDGap does the same for stream IDs, which are never reused.
+	recoveryStreamIDGap = 1 << 20
 )
 
 var errNoState = errors.New("the cluster exists, but this leader has no copy of its metadata")
@@ -108,6 +110,7 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 	s.clock.advanceTo(convertToReading(state.Time))
 	state = state.clone()
 	state.Version += recoveryVersionGap
+	state.LastStreamID += recoveryStreamIDGap
 	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
 }
 
