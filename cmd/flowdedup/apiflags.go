@@ -13,13 +13,18 @@ import (
 	"flowdedup/internal/display"
 )
 
-// apiFlags are the flags of every command that calls the HTTP API.
-type apiFlags struct {
-	API  string `default:"127.0.0.1:4380" env:"FLOWDEDUP_API" help:"API address or URL of any node."`
-	JSON bool   `help:"Print JSON instead of tables."`
+// addressFlag is part of every command that calls the HTTP API.
+type addressFlag struct {
+	API string `default:"127.0.0.1:4380" env:"FLOWDEDUP_API" help:"API address or URL of any node."`
 }
 
-func (f *apiFlags) newClient() *api.Client { return api.NewClient(f.API) }
+func (f *addressFlag) newClient() *api.Client { return api.NewClient(f.API) }
+
+// apiFlags are the flags of the commands that print tables or JSON.
+type apiFlags struct {
+	addressFlag
+	JSON bool `help:"Print JSON instead of tables."`
+}
 
 // printResult prints result to standard output, as JSON or with printTables.
 func printResult[Result any](flags *apiFlags, result Result, printTables func(*display.Printer, Result)) error {
@@ -59,12 +64,16 @@ func (f *bucketFlag) findBucket(ctx context.Context, client *api.Client) (api.Bu
 
 // rangeFlags select the buckets that overlap a range of time.
 type rangeFlags struct {
-	From time.Time `placeholder:"TIME" help:"Start of the time range, in RFC 3339."`
-	To   time.Time `placeholder:"TIME" help:"End of the time range, exclusive."`
+	Last api.Duration `xor:"from" placeholder:"DURATION" help:"Start the time range this long ago, such as 30m."`
+	From time.Time    `xor:"from" placeholder:"TIME" help:"Start of the time range, in RFC 3339."`
+	To   time.Time    `placeholder:"TIME" help:"End of the time range, exclusive."`
 }
 
 func (f *rangeFlags) getParameters() url.Values {
 	parameters := url.Values{}
+	if f.Last != 0 {
+		setTimeParameter(parameters, "from", time.Now().Add(-time.Duration(f.Last)))
+	}
 	setTimeParameter(parameters, "from", f.From)
 	setTimeParameter(parameters, "to", f.To)
 	return parameters

@@ -22,6 +22,11 @@ type commandLine struct {
 	Buckets     bucketsCommand     `cmd:"" help:"List the retained buckets."`
 	Flows       flowsCommand       `cmd:"" help:"List and search the flows of a bucket."`
 	Trace       traceCommand       `cmd:"" help:"Print a stored trace."`
+	Explain     explainCommand     `cmd:"" help:"Say what has become of a trace ID."`
+	History     historyCommand     `cmd:"" help:"Show a flow's counts and durations in each bucket."`
+	Changes     changesCommand     `cmd:"" help:"List new and vanished flows."`
+	Diff        diffCommand        `cmd:"" help:"Show how a flow differs from the nearest known flow."`
+	Dump        dumpCommand        `cmd:"" help:"Write a bucket's traces to standard output as OTLP JSON Lines."`
 	Late        lateCommand        `cmd:"" help:"Show which services send late spans, and by how much."`
 	Cardinality cardinalityCommand `cmd:"" help:"Show what creates the most distinct flows."`
 	Node        nodeCommand        `cmd:"" help:"List and administer the nodes."`

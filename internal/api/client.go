@@ -71,14 +71,14 @@ func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 
 // ListFlows streams the records of bucket that match parameters, without Record.Traces.
 func (c *Client) ListFlows(ctx context.Context, bucket time.Time, parameters url.Values) iter.Seq2[*Record, error] {
-	return c.streamRecords(ctx, formatBucketPath(bucket, "flows"), parameters)
+	return streamLines[Record](ctx, c, formatBucketPath(bucket, "flows"), parameters)
 }
 
 // ListRepresentatives streams the records of bucket that match parameters.
 func (c *Client) ListRepresentatives(
 	ctx context.Context, bucket time.Time, parameters url.Values,
 ) iter.Seq2[*Record, error] {
-	return c.streamRecords(ctx, formatBucketPath(bucket, "representatives"), parameters)
+	return streamLines[Record](ctx, c, formatBucketPath(bucket, "representatives"), parameters)
 }
 
 // GetTrace returns a stored trace as OTLP/JSON.
@@ -110,9 +110,9 @@ func formatBucketPath(bucket time.Time, resource string) string {
 	return "buckets/" + FormatTime(bucket) + "/" + resource
 }
 
-// streamRecords ends with an error if the server aborts the response.
-func (c *Client) streamRecords(ctx context.Context, path string, parameters url.Values) iter.Seq2[*Record, error] {
-	return func(yield func(*Record, error) bool) {
+// streamLines decodes an NDJSON response. It ends with an error if the server aborts the response.
+func streamLines[Line any](ctx context.Context, c *Client, path string, parameters url.Values) iter.Seq2[*Line, error] {
+	return func(yield func(*Line, error) bool) {
 		body, err := c.sendRequest(ctx, http.MethodGet, path, parameters, nil)
 		if err != nil {
 			yield(nil, err)
@@ -120,14 +120,14 @@ func (c *Client) streamRecords(ctx context.Context, path string, parameters url.
 		}
 		defer body.Close()
 		for decoder := json.NewDecoder(body); ; {
-			record := new(Record)
-			if err := decoder.Decode(record); err != nil {
+			line := new(Line)
+			if err := decoder.Decode(line); err != nil {
 				if !errors.Is(err, io.EOF) {
 					yield(nil, fmt.Errorf("the response of %s is incomplete: %w", path, err))
 				}
 				return
 			}
-			if !yield(record, nil) {
+			if !yield(line, nil) {
 				return
 			}
 		}

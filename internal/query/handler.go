@@ -112,17 +112,29 @@ type route func(request *http.Request, output *responseStream) error
 
 func (h *Handler) listRoutes() map[string]route {
 	return map[string]route{
-		"GET /api/v1/status":                          h.serveStatus,
-		"GET /api/v1/config":                          h.adaptGetter((*reader).getConfig),
-		"PATCH /api/v1/config":                        h.changeConfig,
-		"POST /api/v1/nodes/{action}":                 h.changeNodes,
-		"GET /api/v1/stats":                           h.adaptGetter((*reader).getStats),
-		"GET /api/v1/buckets":                         h.adaptGetter((*reader).getBucketList),
-		"GET /api/v1/buckets/{start}/representatives": h.adaptStreamer((*reader).streamRepresentatives),
-		"GET /api/v1/buckets/{start}/flows":           h.adaptStreamer((*reader).streamFlows),
-		"GET /api/v1/buckets/{start}/cardinality":     h.adaptGetter((*reader).getCardinalityReport),
-		"GET /api/v1/traces/{trace_id}":               h.adaptStreamer((*reader).streamTrace),
-		"GET /api/v1/late":                            h.adaptStreamer((*reader).streamLateReport),
+		"GET /api/v1/status":                              h.serveStatus,
+		"GET /api/v1/config":                              h.adaptGetter((*reader).getConfig),
+		"PATCH /api/v1/config":                            h.changeConfig,
+		"POST /api/v1/nodes/{action}":                     h.changeNodes,
+		"GET /api/v1/stats":                               h.adaptGetter((*reader).getStats),
+		"GET /api/v1/buckets":                             h.adaptGetter((*reader).getBucketList),
+		"GET /api/v1/buckets/{start}/representatives":     h.adaptStreamer((*reader).streamRepresentatives),
+		"GET /api/v1/buckets/{start}/flows":               h.adaptStreamer((*reader).streamFlows),
+		"GET /api/v1/buckets/{start}/cardinality":         h.adaptGetter((*reader).getCardinalityReport),
+		"GET /api/v1/traces/{trace_id}":                   h.adaptStreamer((*reader).streamTrace),
+		"GET /api/v1/late":                                h.adaptStreamer((*reader).streamLateReport),
+		"GET /api/v1/buckets/{start}/traces":              h.adaptStreamer((*reader).streamDump),
+		"GET /api/v1/buckets/{start}/flows/{fingerprint}": h.adaptStreamer((*reader).streamOneFlow),
+		"GET /api/v1/flows/{fingerprint}":                 h.adaptGetter((*reader).getFlowHistory),
+		"GET /api/v1/flows/{fingerprint}/difference":      h.adaptGetter((*reader).getDifference),
+		"GET /api/v1/changes":                             h.adaptGetter((*reader).getChanges),
+		"GET /api/v1/traces/{trace_id}/explanation":       h.adaptGetter((*reader).getExplanation),
+
+		"GET /api/services":                      h.adaptGetter((*reader).getJaegerServices),
+		"GET /api/services/{service}/operations": h.adaptGetter((*reader).getJaegerOperations),
+		"GET /api/traces":                        h.adaptStreamer((*reader).streamJaegerSearch),
+		"GET /api/traces/{trace_id}":             h.adaptGetter((*reader).getJaegerTrace),
+		"GET /api/dependencies":                  h.adaptGetter((*reader).getJaegerDependencies),
 	}
 }
 

@@ -3,12 +3,14 @@ package query
 import (
 	"context"
 	"encoding/hex"
+	"net/http"
 	"strconv"
 
 	"flowdedup/internal/api"
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
+	"flowdedup/internal/shape"
 )
 
 func (r *reader) streamRepresentatives(ctx context.Context, output *responseStream) error {
@@ -20,6 +22,22 @@ func (r *reader) streamFlows(ctx context.Context, output *responseStream) error 
 		return r.streamRecords(ctx, output, registry.HeaderOnly)
 	}
 	return r.streamRecords(ctx, output, registry.WithMembers)
+}
+
+func (r *reader) streamOneFlow(ctx context.Context, output *responseStream) (err error) {
+	var key registry.RecordKey
+	r.parameters.readValue("fingerprint", &key.Fingerprint)
+	if key.Bucket, err = r.openBucket(ctx); err != nil {
+		return err
+	}
+	records, err := r.Registry.GetRecords(ctx, []registry.RecordKey{key}, registry.WithMembers)
+	if err != nil {
+		return err
+	}
+	if records[0] == nil {
+		return newError(http.StatusNotFound, "bucket %s has no flow %s", key.Bucket, key.Fingerprint)
+	}
+	return r.writeRecord(ctx, output, records[0], registry.WithMembers)
 }
 
 func (r *reader) streamRecords(ctx context.Context, output *responseStream, detail registry.Detail) error {
@@ -55,6 +73,10 @@ func (r *reader) describeRecord(record *registry.Record) (api.Flow, error) {
 	if err != nil {
 		return api.Flow{}, err
 	}
+	return convertRecord(record, flowShape), nil
+}
+
+func convertRecord(record *registry.Record, flowShape *shape.Shape) api.Flow {
 	root := flowShape.GetRoot()
 	return api.Flow{
 		Bucket:          record.Key.Bucket.UTC(),
@@ -73,7 +95,7 @@ func (r *reader) describeRecord(record *registry.Record) (api.Flow, error) {
 		SpanCount:       flowShape.SpanCount,
 		MemberCount:     record.MemberCount,
 		IsTruncated:     record.IsTruncated,
-	}, nil
+	}
 }
 
 // writeRecord writes one line: an api.Record with the lists that detail includes.

@@ -44,3 +44,50 @@ func (r *reader) readTrace(
 	data, err = r.Registry.GetTrace(ctx, memberships[index].Member)
 	return memberships[index].Member, data, err
 }
+
+// maxDumpLineSize limits the protobuf size of one line of a dump, unless it is a single span. JSON is at
+// most 6 times larger in strings, which keeps a line below the 1 MiB that the Collector reads by default.
+const maxDumpLineSize = 128 << 10
+
+// streamDump writes each trace of the selected records once, as OTLP JSON Lines. It holds the key of
+// every trace written.
+func (r *reader) streamDump(ctx context.Context, output *responseStream) error {
+	isWritten := map[model.TraceKey]bool{}
+	return r.streamSelection(ctx, output, registry.WithTraces, func(record *registry.Record) error {
+		var isRepeated []bool
+		err := r.Registry.VisitMembers(ctx, record, func(members []model.TraceKey) error {
+			for _, member := range members {
+				isRepeated, isWritten[member] = append(isRepeated, isWritten[member]), true
+			}
+			return nil
+		})
+		if r.recordProgress(); err != nil || !slices.Contains(isRepeated, false) {
+			return err
+		}
+		index := -1
+		return r.Registry.VisitTraces(ctx, record, func(data []byte) error {
+			if index++; isRepeated[index] {
+				r.recordProgress()
+				return nil
+			}
+			return writeDumpLines(output, data)
+		})
+	})
+}
+
+func writeDumpLines(output *responseStream, data []byte) error {
+	parts, err := otlp.SplitTrace(data, maxDumpLineSize)
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		if output.buffer, err = otlp.AppendJSON(output.buffer, part); err != nil {
+			return err
+		}
+		output.appendText("\n")
+		if err := output.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

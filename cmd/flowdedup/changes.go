@@ -1,0 +1,28 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"flowdedup/internal/display"
+)
+
+type changesCommand struct {
+	apiFlags
+	rangeFlags
+	BaselineFrom time.Time `placeholder:"TIME" help:"Start of the range to compare with. Default: the oldest bucket."`
+	BaselineTo   time.Time `placeholder:"TIME" help:"End of the range to compare with. Default: --from."`
+	Limit        uint      `default:"50" help:"Number of flows in each list."`
+}
+
+func (c *changesCommand) Run(ctx context.Context) error {
+	parameters := c.getParameters()
+	setTimeParameter(parameters, "baseline_from", c.BaselineFrom)
+	setTimeParameter(parameters, "baseline_to", c.BaselineTo)
+	setParameter(parameters, "limit", c.Limit)
+	changes, err := c.newClient().GetChanges(ctx, parameters)
+	if err != nil {
+		return err
+	}
+	return printResult(&c.apiFlags, changes, (*display.Printer).PrintChanges)
+}

@@ -1,0 +1,21 @@
+package main
+
+import (
+	"context"
+
+	"flowdedup/internal/display"
+	"flowdedup/internal/model"
+)
+
+type explainCommand struct {
+	apiFlags
+	TraceID model.TraceID `arg:"" help:"The trace ID, as 32 hex digits."`
+}
+
+func (c *explainCommand) Run(ctx context.Context) error {
+	explanation, err := c.newClient().ExplainTrace(ctx, c.TraceID)
+	if err != nil {
+		return err
+	}
+	return printResult(&c.apiFlags, explanation, (*display.Printer).PrintExplanation)
+}

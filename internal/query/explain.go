@@ -1,0 +1,125 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/host"
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+)
+
+const maxExplainedRecordCount = 20
+
+// windowEvidence is what assembly and the registry know of one window.
+type windowEvidence struct {
+	// assembled is the zero value once assembly has forgotten the window.
+	assembled assembly.WindowState
+	// groups lists the records that store the trace, its own first.
+	groups []registry.RecordKey
+}
+
+func (r *reader) getExplanation(ctx context.Context) (any, error) {
+	var id model.TraceID
+	if r.parameters.readValue("trace_id", &id); r.parameters.err != nil {
+		return nil, r.parameters.err
+	}
+	// A span that was acknowledged before this request may not have reached its assembler yet.
+	requestTime := r.getTime()
+	windows, known, err := r.collectEvidence(ctx, id)
+	for err == nil && len(windows) == 0 && known.To <= requestTime {
+		if host.Sleep(ctx, r.state.Settings.EpochLength/8) != nil {
+			return nil, fmt.Errorf("the trace is not stored, and its partition is assembled only up to %s", known.To)
+		}
+		windows, known, err = r.collectEvidence(ctx, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	explanation := api.Explanation{
+		TraceID: id, Status: api.TraceUnknown, Windows: []api.TraceWindow{},
+		Summary: fmt.Sprintf("The trace is not stored, and opened no window since %s. "+
+			"Either it never arrived, or it was dropped as a repeat before then.", known.From),
+	}
+	for _, start := range slices.Sorted(maps.Keys(windows)) {
+		window, err := r.explainWindow(ctx, model.TraceKey{ID: id, Start: start}, windows[start])
+		if err != nil {
+			return nil, err
+		}
+		explanation.Status, explanation.Summary = window.Status, window.Summary
+		explanation.Windows = append(explanation.Windows, window)
+	}
+	return explanation, nil
+}
+
+// collectEvidence returns the windows of id by start, and the window starts that assembly has covered.
+func (r *reader) collectEvidence(
+	ctx context.Context, id model.TraceID,
+) (windows map[model.Time]windowEvidence, known model.TimeRange, err error) {
+	state, err := r.Assembly.ExplainTrace(ctx, id)
+	if err != nil {
+		return nil, known, err
+	}
+	windows = map[model.Time]windowEvidence{}
+	for _, window := range state.Windows {
+		windows[window.Start] = windowEvidence{assembled: window}
+	}
+	memberships, err := r.Registry.FindTrace(ctx, id)
+	for _, membership := range memberships {
+		evidence := windows[membership.Member.Trace.Start]
+		position := len(evidence.groups)
+		if membership.IsRepresentative {
+			position = 0
+		}
+		evidence.groups = slices.Insert(evidence.groups, position, membership.Member.Record)
+		windows[membership.Member.Trace.Start] = evidence
+	}
+	return windows, state.Known, err
+}
+
+func (r *reader) explainWindow(
+	ctx context.Context, trace model.TraceKey, evidence windowEvidence,
+) (api.TraceWindow, error) {
+	settings := r.state.Settings
+	window := api.TraceWindow{
+		WindowStart: trace.Start.UTC(), Fingerprint: evidence.assembled.Fingerprint,
+		HasLateSpans: evidence.assembled.LastArrival >= trace.Start.Add(settings.Window),
+	}
+	keys := takePrefix(evidence.groups, maxExplainedRecordCount)
+	if len(keys) == 0 && !evidence.assembled.IsOpen {
+		own := []registry.RecordKey{{Bucket: settings.GetBucket(trace.Start).From, Fingerprint: window.Fingerprint}}
+		if records, err := r.Registry.GetRecords(ctx, own, registry.HeaderOnly); err != nil {
+			return window, err
+		} else if records[0] != nil {
+			keys = own
+		}
+	}
+	records, err := r.describeKeys(ctx, keys)
+	switch window.Records = records; {
+	case len(records) == 0 && evidence.assembled.IsOpen:
+		window.Status = api.TraceOpen
+		window.Summary = fmt.Sprintf("The trace is still open. Its window closes at %s.", trace.Start.Add(settings.Window))
+	case len(records) == 0:
+		window.Status = api.TracePending
+		window.Summary = fmt.Sprintf("The trace is closed. Its flow %s has no stored representative yet.", window.Fingerprint)
+	case records[0].TraceID == trace.ID && records[0].WindowStart.Equal(window.WindowStart):
+		window.Status, window.Fingerprint = api.TraceRepresentative, records[0].Fingerprint
+		window.Summary = fmt.Sprintf("The trace is stored as the representative of flow %s in bucket %s.",
+			window.Fingerprint, api.FormatTime(records[0].Bucket))
+	case len(evidence.groups) > 0:
+		window.Status = api.TraceLinked
+		window.Summary = fmt.Sprintf("The trace is stored as a linked trace of representative %s.", records[0].TraceID)
+	default:
+		window.Status = api.TraceRepeat
+		window.Summary = fmt.Sprintf("The trace was dropped as a repeat of flow %s, whose representative is trace %s.",
+			window.Fingerprint, records[0].TraceID)
+	}
+	if window.HasLateSpans {
+		window.Summary += " Some of its spans arrived after the window."
+	}
+	return window, err
+}

@@ -1,0 +1,108 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"flowdedup/internal/jaeger"
+	"flowdedup/internal/model"
+	"flowdedup/internal/shape"
+)
+
+// jaegerDefaultRange is the recent time that the Jaeger routes cover when a request names no range.
+const jaegerDefaultRange = 24 * time.Hour
+
+// scanShapes is scanNewestRecords with each record's shape, which is valid during the call.
+func (r *reader) scanShapes(ctx context.Context, buckets model.TimeRange, visit func(flowRecord, *shape.Shape)) error {
+	return r.scanNewestRecords(ctx, buckets, func(item flowRecord) error {
+		decoded, err := r.decoder.Decode(item.record.Shape)
+		if err == nil {
+			visit(item, decoded)
+		}
+		return err
+	})
+}
+
+// listRecentNames returns the distinct results of getName, other than "", for the labels of recent flows.
+func (r *reader) listRecentNames(ctx context.Context, getName func(*shape.Label) string) (any, error) {
+	buckets := alignToBuckets(model.TimeRange{From: r.getTime().Add(-jaegerDefaultRange), To: maxTime}, r.state.Settings)
+	names := map[string]bool{}
+	err := r.scanShapes(ctx, buckets, func(_ flowRecord, flow *shape.Shape) {
+		for index := range flow.Labels {
+			if name := getName(&flow.Labels[index]); name != "" && !names[name] {
+				names[strings.Clone(name)] = true
+			}
+		}
+	})
+	return jaeger.NewResponse(slices.Sorted(maps.Keys(names))...), err
+}
+
+func (r *reader) getJaegerServices(ctx context.Context) (any, error) {
+	return r.listRecentNames(ctx, func(label *shape.Label) string { return label.Service })
+}
+
+func (r *reader) getJaegerOperations(ctx context.Context) (any, error) {
+	service := r.parameters.getText("service")
+	return r.listRecentNames(ctx, func(label *shape.Label) string {
+		if label.Service != service {
+			return ""
+		}
+		return label.Name
+	})
+}
+
+func (r *reader) getJaegerTrace(ctx context.Context) (any, error) {
+	// Jaeger's trace IDs may omit leading zeros.
+	var id model.TraceID
+	if err := id.UnmarshalText(fmt.Appendf(nil, "%032s", r.parameters.getText("trace_id"))); err != nil {
+		return nil, newError(http.StatusBadRequest, "%v", err)
+	}
+	_, data, err := r.readTrace(ctx, id, 0)
+	if err != nil {
+		return nil, err
+	}
+	trace, err := jaeger.ConvertTrace(data)
+	return jaeger.NewResponse(trace), err
+}
+
+// getJaegerDependencies returns the calls between services. It estimates a flow's traces as those of
+// its newest bucket times its number of buckets, which is exact for a range of one bucket.
+func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
+	end := model.Time(r.parameters.getCount("endTs", int(r.getTime())))
+	length := model.Time(r.parameters.getCount("lookback", int(jaegerDefaultRange.Milliseconds())))
+	if r.parameters.err != nil {
+		return nil, r.parameters.err
+	}
+	buckets := alignToBuckets(model.TimeRange{From: max(end-length, 0), To: end}, r.state.Settings)
+	indexes := map[[2]string]int{}
+	var dependencies []jaeger.Dependency
+	err := r.scanShapes(ctx, buckets, func(item flowRecord, flow *shape.Shape) {
+		traceCount := item.record.Counts.TraceCount * uint64(r.getPresence(item.flow, buckets).bucketCount)
+		for _, node := range flow.Nodes {
+			if node.Parent < 0 {
+				continue
+			}
+			parent, child := flow.Labels[flow.Nodes[node.Parent].Label].Service, flow.Labels[node.Label].Service
+			if parent == child {
+				continue
+			}
+			index, isKnown := indexes[[2]string{parent, child}]
+			if !isKnown {
+				index, parent, child = len(dependencies), strings.Clone(parent), strings.Clone(child)
+				indexes[[2]string{parent, child}] = index
+				dependencies = append(dependencies, jaeger.Dependency{Parent: parent, Child: child})
+			}
+			dependencies[index].CallCount += traceCount
+		}
+	})
+	slices.SortFunc(dependencies, func(left, right jaeger.Dependency) int {
+		return cmp.Or(strings.Compare(left.Parent, right.Parent), strings.Compare(left.Child, right.Child))
+	})
+	return jaeger.NewResponse(dependencies...), err
+}

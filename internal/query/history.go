@@ -1,0 +1,135 @@
+package query
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"slices"
+	"time"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
+)
+
+// presence describes a flow within a range of buckets.
+type presence struct {
+	// newest is valid if bucketCount is not zero.
+	newest      registry.RecordKey
+	bucketCount int
+}
+
+func (r *reader) getPresence(flow *registry.Flow, buckets model.TimeRange) presence {
+	result := presence{newest: registry.RecordKey{Fingerprint: flow.Fingerprint}}
+	var length time.Duration
+	for _, run := range flow.Runs {
+		if from, to := max(run.From, buckets.From), min(run.To, buckets.To); from < to {
+			length, result.newest.Bucket = length+to.Sub(from), to.Add(-r.state.Settings.Bucket)
+		}
+	}
+	result.bucketCount = int(length / r.state.Settings.Bucket)
+	return result
+}
+
+// listKeysNewestFirst yields the keys of the records of flow in buckets.
+func (r *reader) listKeysNewestFirst(flow *registry.Flow, buckets model.TimeRange) iter.Seq[registry.RecordKey] {
+	step := -r.state.Settings.Bucket
+	return func(yield func(registry.RecordKey) bool) {
+		for _, run := range slices.Backward(flow.Runs) {
+			for start := min(run.To, buckets.To).Add(step); start >= max(run.From, buckets.From); start = start.Add(step) {
+				if !yield(registry.RecordKey{Bucket: start, Fingerprint: flow.Fingerprint}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// readFlow returns the flow that the parameter name identifies. It fails if any parameter read so far
+// is invalid.
+func (r *reader) readFlow(ctx context.Context, name string) (*registry.Flow, error) {
+	var fingerprint model.Fingerprint
+	if r.parameters.readValue(name, &fingerprint); r.parameters.err != nil {
+		return nil, r.parameters.err
+	}
+	flow, err := r.Registry.GetFlow(ctx, fingerprint)
+	if err == nil && flow == nil {
+		err = newError(http.StatusNotFound, "no retained bucket has flow %s", fingerprint)
+	}
+	return flow, err
+}
+
+func (r *reader) getFlowHistory(ctx context.Context) (any, error) {
+	buckets := r.parameters.getBucketRange("", model.TimeRange{To: maxTime}, r.state.Settings)
+	limit := r.parameters.getLimit(2000, 10_000)
+	flow, err := r.readFlow(ctx, "fingerprint")
+	if err != nil {
+		return nil, err
+	}
+	var keys []registry.RecordKey
+	for key := range r.listKeysNewestFirst(flow, buckets) {
+		if keys = append(keys, key); len(keys) == limit {
+			break
+		}
+	}
+	slices.Reverse(keys)
+	flows, err := r.describeKeys(ctx, keys)
+	return api.FlowHistory{
+		Fingerprint: flow.Fingerprint,
+		FirstSeen:   flow.FirstSeen.UTC(),
+		LastSeen:    r.getPresence(flow, model.TimeRange{To: maxTime}).newest.Bucket.UTC(),
+		BucketCount: r.getPresence(flow, buckets).bucketCount,
+		Buckets:     flows,
+	}, err
+}
+
+func (r *reader) describeKeys(ctx context.Context, keys []registry.RecordKey) ([]api.Flow, error) {
+	flows := make([]api.Flow, 0, len(keys))
+	err := r.visitKeys(ctx, keys, registry.HeaderOnly, func(record *registry.Record) error {
+		flow, err := r.describeRecord(record)
+		flows = append(flows, flow)
+		return err
+	})
+	return flows, err
+}
+
+// flowRecord is a flow with its newest record in a range of buckets.
+type flowRecord struct {
+	flow   *registry.Flow
+	record *registry.Record
+}
+
+// scanNewestRecords passes each flow that has a record in buckets to visit. Its cost depends on the number
+// of distinct flows, not on the number of buckets.
+func (r *reader) scanNewestRecords(ctx context.Context, buckets model.TimeRange, visit func(flowRecord) error) error {
+	return scanShards(ctx, r, func(ctx context.Context, shard model.Shard, emit func([]flowRecord) error) error {
+		return r.Registry.VisitFlows(ctx, shard, func(flows []registry.Flow) error {
+			for batch := range slices.Chunk(flows, 2*lookupBatchSize) {
+				page, err := r.lookUpNewestRecords(ctx, batch, buckets)
+				if err == nil {
+					err = emit(page)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}, visit)
+}
+
+func (r *reader) lookUpNewestRecords(
+	ctx context.Context, flows []registry.Flow, buckets model.TimeRange,
+) (page []flowRecord, err error) {
+	var keys []registry.RecordKey
+	for index := range flows {
+		if found := r.getPresence(&flows[index], buckets); found.bucketCount > 0 {
+			keys, page = append(keys, found.newest), append(page, flowRecord{flow: &flows[index]})
+		}
+	}
+	records, err := r.lookUpRecords(ctx, keys, registry.HeaderOnly)
+	for index, record := range records {
+		page[index].record = record
+	}
+	return page, err
+}
