@@ -1,0 +1,157 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/test/harness"
+)
+
+// ampleLookback exceeds the duration of a test, even on a loaded machine.
+const ampleLookback = 5 * time.Minute
+
+func TestLinkShapesAcrossNodesAndBuckets(t *testing.T) {
+	t.Parallel()
+	g := startLinkGraph(t, harness.Options{Lookback: ampleLookback})
+	// Traces 1x link backward, 2x forward, 3x form a chain, 4x a diamond and 5x a cycle.
+	for _, spans := range [][]harness.Span{
+		{g.makeRare(10), g.makeRare(20, 21), g.makeRare(30, 31), g.makeRepeat(31), g.makeRare(40), g.makeRare(50, 51)},
+		{g.makeRare(11, 10), g.makeRepeat(32, 31, 33), g.makeRepeat(41, 40), g.makeRepeat(42, 40), g.makeRepeat(51, 52)},
+		{g.makeRare(21), g.makeRepeat(33), g.makeRare(34, 33), g.makeRare(43, 41, 42), g.makeRare(52, 50)},
+	} {
+		g.WaitForNextBucket()
+		for _, span := range spans {
+			g.sendSpans(span)
+		}
+	}
+	for _, members := range [][]int{{10, 11}, {20, 21}, {30, 31, 32, 33, 34}, {40, 41, 42, 43}, {50, 51, 52}} {
+		g.requireWholeGroup(members[0], members...)
+		g.requireWholeGroup(members[len(members)-1], members...)
+	}
+	require.Zero(t, g.GetStats().LinksUnresolved)
+}
+
+func TestLinkRecoversDecidedRepeat(t *testing.T) {
+	t.Parallel()
+	g := startLinkGraph(t, harness.Options{Lookback: ampleLookback})
+	g.sendSpans(g.makeRepeat(1), g.makeRepeat(2))
+	records := g.ReadSealedRecords(g.lastArrival, g.lastArrival)
+	require.Len(t, records, 1)
+	dropped := 3 - g.numbers[records[0].TraceID]
+	g.Nodes[0].Kill()
+	g.sendSpans(g.makeRare(3, dropped))
+	g.requireWholeGroup(3, dropped, 3)
+}
+
+func TestLinkToStoredTraceAfterLookback(t *testing.T) {
+	t.Parallel()
+	g := startLinkGraph(t, harness.Options{Lookback: 3 * time.Second})
+	g.sendSpans(g.makeRare(1, 2), g.makeRepeat(2))
+	g.WaitUntilSealed(g.lastArrival.Add(2 * (g.Window + g.Lookback)))
+	g.Restart()
+	g.sendSpans(g.makeRepeat(3, 1), g.makeRepeat(4, 2, 5), g.makeRare(5))
+	g.requireWholeGroup(1, 1, 2, 3, 4, 5)
+	require.Equal(t, []int{2}, g.requireWholeGroup(5, 4, 5).unresolved, "trace 2 is beyond the reach of trace 5")
+}
+
+func TestLinksThatJoinNothing(t *testing.T) {
+	t.Parallel()
+	g := startLinkGraph(t, harness.Options{Lookback: ampleLookback})
+	g.sendSpans(g.makeRare(1, 99), g.makeRare(2))
+	selfLinked := g.makeRare(3, 3, 0)
+	selfLinked.Links[1] = [16]byte{}
+	g.sendSpans(selfLinked)
+	g.WaitUntilTime(g.lastArrival.Add(g.Window + time.Second))
+	lateSpan := g.makeRare(2, 1)
+	lateSpan.ID, lateSpan.Parent = 2, 1
+	g.sendSpans(lateSpan)
+
+	require.Equal(t, []int{99}, g.requireWholeGroup(1, 1).unresolved)
+	g.requireWholeGroup(2, 2)
+	require.Len(t, g.findRecord(3).TraceIDs, 1)
+	require.Empty(t, g.findRecord(3).UnresolvedLinks)
+	require.EqualValues(t, 1, g.GetStats().LinksUnresolved)
+}
+
+func TestLinksOfBatchConsumer(t *testing.T) {
+	t.Parallel()
+	const consumer, linkCount = 0, 5000
+	g := startLinkGraph(t, harness.Options{Lookback: ampleLookback})
+	for first := 1; first <= linkCount; first += 1000 {
+		producers := []harness.Span{g.makeRare(first)}
+		for _, number := range listNumbers(first+1, 999) {
+			producers = append(producers, g.makeRepeat(number))
+		}
+		g.sendSpans(producers...)
+	}
+	g.sendSpans(g.makeRare(consumer, listNumbers(1, linkCount)...))
+	g.waitUntilStored(consumer)
+	g.Nodes[1].Kill()
+	g.requireWholeGroup(consumer, listNumbers(0, linkCount+1)...)
+	g.requireWholeGroup(1, listNumbers(0, linkCount+1)...)
+}
+
+func TestUnboundedLinkGroupsAreTruncated(t *testing.T) {
+	t.Parallel()
+	const roundCount, roundSize, firstProbe = 5, 600, 1_000_000
+	for name, listTargets := range map[string]func(number int) []int{
+		"endless chain": func(number int) []int { return []int{number - 1} },
+		"hub":           func(int) []int { return []int{0} },
+		// Every 50th trace is a batch of 100 messages, which overlaps two of the other consumer.
+		"two batch consumers": func(number int) (targets []int) {
+			for message := max(number-100, 0); number%50 == 49 && message < number; message++ {
+				if message%50 != 49 {
+					targets = append(targets, message)
+				}
+			}
+			return targets
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := startLinkGraph(t, harness.Options{Lookback: ampleLookback, Flags: []string{"--max-group-traces=1500"}})
+			g.sendSpans(g.makeRare(0))
+			for round := range roundCount {
+				spans := []harness.Span{g.makeRare(firstProbe + round)}
+				for _, number := range listNumbers(1+round*roundSize, roundSize) {
+					spans = append(spans, g.makeRepeat(number, listTargets(number)...))
+				}
+				g.sendSpans(spans...)
+				g.WaitUntilTime(g.lastArrival.Add(time.Second))
+			}
+			group := g.readGroup(0)
+			require.True(t, group.IsTruncated)
+			require.Len(t, group.members, 1500)
+			require.Positive(t, g.GetStats().GroupsTruncated)
+			for _, probe := range listNumbers(firstProbe, roundCount) {
+				g.requireWholeGroup(probe, probe)
+			}
+		})
+	}
+}
+
+func TestLinkBudgetOfBucket(t *testing.T) {
+	t.Parallel()
+	g := startLinkGraph(t, harness.Options{Flags: []string{"--max-bucket-linked-traces=700"}})
+	spans := []harness.Span{g.makeRare(0)}
+	for _, number := range listNumbers(1, 2000) {
+		spans = append(spans, g.makeRepeat(number, 0))
+		if number <= 5 {
+			spans[number] = g.makeRare(number, 0)
+		}
+	}
+	g.sendSpans(spans...)
+	g.requireWholeGroup(0, listNumbers(0, len(spans))...)
+	budgetedCount := 0
+	for _, record := range g.ReadRecords(g.lastArrival) {
+		if record.TraceID != g.getID(0) {
+			require.True(t, record.IsTruncated)
+			require.GreaterOrEqual(t, len(record.TraceIDs), 1000)
+			budgetedCount += len(record.TraceIDs) - 1000
+		}
+	}
+	require.Equal(t, 700, budgetedCount)
+	require.EqualValues(t, 6, g.GetStats().GroupsTruncated)
+}
