@@ -2,6 +2,8 @@ package simhost
 
 import (
 	"cmp"
+	"io"
+	"net/url"
 	"path"
 	"slices"
 	"syscall"
@@ -113,12 +115,21 @@ type disk struct {
 	vfs.FS
 	process *process
 	files   *vfs.MemFS
+	// locks holds the lock files, so that the locks end with the process.
+	locks *vfs.MemFS
 }
 
 func newDisk(owner *process, files *vfs.MemFS) *disk {
-	d := &disk{process: owner, files: files}
+	d := &disk{process: owner, files: files, locks: vfs.NewMem()}
 	d.FS = errorfs.Wrap(files, errorfs.InjectorFunc(d.injectFault))
 	return d
+}
+
+func (d *disk) Lock(name string) (io.Closer, error) {
+	if _, err := d.Stat(path.Dir(name)); err != nil {
+		return nil, err
+	}
+	return d.locks.Lock(url.PathEscape(name))
 }
 
 func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {

@@ -1,0 +1,94 @@
+//go:build simulation
+
+package simulation
+
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// substitution replaces the only occurrence of original in a source file, for one build.
+type substitution struct{ path, original, replacement string }
+
+func insertBefore(path, anchor, text string) substitution {
+	return substitution{path: path, original: anchor, replacement: text + "\n" + anchor}
+}
+
+// listRuntimeSubstitutions returns the changes that make the runtime in directory deterministic. They
+// call the functions of testdata/runtime_simulation.go.
+func listRuntimeSubstitutions(directory string) []substitution {
+	proc, random, timers := directory+"/proc.go", directory+"/rand.go", directory+"/time.go"
+	return []substitution{
+		// Hash keys are constant. The seed determines map order, select and package math/rand.
+		insertBefore(random, "globalRand.state.Init(*seed)", "clear(seed[:])"),
+		{random, "func rand() uint64 {", "func rand() uint64 {\nif true { return nextSimulationRandom() }"},
+		{directory + "/select.go", "j := cheaprandn(", "j := randn("},
+		// A goroutine runs until it blocks, and the seed selects the next one.
+		{proc, `const haveSysmon = GOARCH != "wasm"`, "const haveSysmon = false"},
+		insertBefore(proc, "atomic.StoreRel(&pp.runqtail, t+1)", "shuffleRunQueue(pp, h, t)"),
+		// When no goroutine is runnable, time jumps to the next timer without a thread switch.
+		insertBefore(proc, "gp, otherReady := beforeIdle(now, pollUntil)",
+			"if pollUntil != 0 { advanceSimulationTime(pp, pollUntil); goto top }"),
+		// Goroutines and timers belong to simulated processes, which can be stopped.
+		insertBefore(directory+"/runtime2.go", "gcAssistBytes int64", "simulatedProcess uint16"),
+		insertBefore(timers, "isFake bool ", "simulatedProcess uint16"),
+		insertBefore(timers, "t.timer.init(nil, nil)", "t.simulatedProcess = getSimulatedProcess()"),
+		insertBefore(timers, "\tf(arg, seq, delay)\n", "simulation.timerProcess = t.simulatedProcess"),
+		insertBefore(proc, "newg.gopc = callerpc", "newg.simulatedProcess = getSimulatedProcess()"),
+		insertBefore(proc, "if sched.disable.user && !schedEnabled(gp) {\n\t\t// Scheduling of this goroutine is disabled. Put",
+			"if deferIfStopped(gp) { goto top }"),
+		insertBefore(directory+"/panic.go", "preprintpanics(&p)",
+			"if gp.simulatedProcess != 0 { simulation.panicHandler(gp.simulatedProcess) }"),
+		// Output has no playback headers.
+		{directory + "/time_fake.go", "if !(fd == 1 || fd == 2) {", "if true {"},
+	}
+}
+
+// buildSimulator returns the path of a simulator binary. The paths of bugs are relative to the module.
+func buildSimulator(t *testing.T, bugs ...substitution) string {
+	t.Helper()
+	runtimeDirectory := runGo(t, "list", "-f", "{{.Dir}}", "runtime")
+	moduleDirectory := runGo(t, "list", "-m", "-f", "{{.Dir}}")
+	substitutions := listRuntimeSubstitutions(runtimeDirectory)
+	for _, bug := range bugs {
+		bug.path = filepath.Join(moduleDirectory, bug.path)
+		substitutions = append(substitutions, bug)
+	}
+	directory := t.ArtifactDir()
+	replacements := map[string]string{
+		runtimeDirectory + "/simulation.go": moduleDirectory + "/test/simulation/testdata/runtime_simulation.go",
+	}
+	for index, change := range substitutions {
+		source, err := os.ReadFile(cmp.Or(replacements[change.path], change.path))
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(source), change.original),
+			"occurrences of %q in %s; adapt the substitution to the changed source", change.original, change.path)
+		replacements[change.path] = filepath.Join(directory, strconv.Itoa(index)+".overlay")
+		modified := strings.Replace(string(source), change.original, change.replacement, 1)
+		require.NoError(t, os.WriteFile(replacements[change.path], []byte(modified), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "simulator")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	runGo(t, "build", "-tags=simulation,faketime", "-buildvcs=false", "-overlay", overlayPath, "-o", binary, "./simulator")
+	return binary
+}
+
+func runGo(t *testing.T, arguments ...string) string {
+	t.Helper()
+	var stderr strings.Builder
+	command := exec.CommandContext(t.Context(), "go", arguments...)
+	command.Env, command.Stderr = append(os.Environ(), "CGO_ENABLED=0"), &stderr
+	output, err := command.Output()
+	require.NoError(t, err, "go %v\n%s", arguments, &stderr)
+	return strings.TrimSpace(string(output))
+}

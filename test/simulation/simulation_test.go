@@ -1,0 +1,111 @@
+//go:build simulation
+
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+// runTimeout, in real time, ends a run in which a busy loop has stopped virtual time.
+const runTimeout = 5 * time.Minute
+
+var (
+	firstSeed = flag.Int("first-seed", 1, "first seed of TestSeeds")
+	seedCount = flag.Int("seed-count", 100, "number of seeds of TestSeeds")
+)
+
+// runResult is the outcome of one seed.
+type runResult struct {
+	seed int
+	// history holds the faults, the clients' results and the nodes' debug logs, in virtual time.
+	history []byte
+	// failure is empty if every check passed.
+	failure string
+	cpuTime time.Duration
+}
+
+func (r runResult) getHistoryHash() string { return fmt.Sprintf("%.8x", sha256.Sum256(r.history)) }
+
+func runSeed(ctx context.Context, binary string, seed int) runResult {
+	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	defer cancel()
+	var stderr bytes.Buffer
+	command := exec.CommandContext(ctx, binary)
+	command.Args = []string{"simulator", strconv.Itoa(seed)}
+	command.Env = []string{"GOMAXPROCS=1", "GOGC=off"}
+	command.Stderr = &stderr
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
+	history, err := command.Output()
+	result := runResult{seed: seed, history: history}
+	if err != nil {
+		result.failure = fmt.Sprintf("%s%v", &stderr, err)
+	}
+	if state := command.ProcessState; state != nil {
+		result.cpuTime = state.UserTime() + state.SystemTime()
+	}
+	return result
+}
+
+// runSeeds runs GOMAXPROCS seeds at a time, and passes the results to visit, concurrently. It starts
+// no further seed after visit has returned false.
+func runSeeds(t *testing.T, binary string, first, count int, visit func(runResult) bool) {
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	var isDone atomic.Bool
+	for seed := first; seed < first+count && !isDone.Load(); seed++ {
+		runs.Go(func() error {
+			if !visit(runSeed(t.Context(), binary, seed)) {
+				isDone.Store(true)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, runs.Wait())
+}
+
+func TestSeeds(t *testing.T) {
+	binary, directory := buildSimulator(t), t.ArtifactDir()
+	var cpuTime atomic.Int64
+	runSeeds(t, binary, *firstSeed, *seedCount, func(result runResult) bool {
+		cpuTime.Add(int64(result.cpuTime))
+		if result.failure != "" {
+			t.Errorf("seed %d failed: %.2000s", result.seed, result.failure)
+		}
+		if result.failure != "" || *seedCount == 1 {
+			t.Logf("seed %d has history hash %s", result.seed, result.getHistoryHash())
+			path := filepath.Join(directory, fmt.Sprintf("seed-%d.log", result.seed))
+			if err := os.WriteFile(path, append(result.history, result.failure...), 0o600); err != nil {
+				t.Error(err)
+			}
+		}
+		return true
+	})
+	t.Logf("ran %d seeds in %s of CPU time", *seedCount, time.Duration(cpuTime.Load()).Round(time.Millisecond))
+}
+
+func TestSeedReplaysItsRun(t *testing.T) {
+	binary := buildSimulator(t)
+	var hashes []string
+	for seed := 1; seed <= 8; seed++ {
+		first, second := runSeed(t.Context(), binary, seed), runSeed(t.Context(), binary, seed)
+		require.Equal(t, first.getHistoryHash(), second.getHistoryHash(), "seed %d", seed)
+		require.NotContains(t, hashes, first.getHistoryHash())
+		hashes = append(hashes, first.getHistoryHash())
+	}
+}

@@ -1,0 +1,163 @@
+//go:build simulation
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/host"
+	"flowdedup/internal/loadgen"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/simhost"
+)
+
+const (
+	invariantCheckInterval = 100 * time.Millisecond
+	maxClockDifference     = 100 * time.Millisecond
+	// maxHealthyLatency bounds a request to a working node while one other machine has failed.
+	maxHealthyLatency = time.Second
+	// One in durabilitySampleInterval acknowledgements is checked against the disks.
+	durabilitySampleInterval = 16
+)
+
+// checkAttempt records a client's result, and checks its availability and durability.
+func (c *cluster) checkAttempt(endpoint int, body []byte, response loadgen.Response, latency time.Duration) {
+	target, startTime := c.servers[endpoint], time.Now().Add(-latency)
+	c.logger.Debug("attempt", "target", target.id, "arrival", response.ArrivalMs, "latency", latency, "error", response.Err)
+	isPrompt := response.Outcome == loadgen.OutcomeAcknowledged && latency <= maxHealthyLatency
+	if c.ConcurrentFaultCount == 1 && !isPrompt && target.isHealthySince(startTime) {
+		failRun("availability: a request to the working node %s took %s: %v", target.id, latency, response.Err)
+	}
+	if !isPrompt || rand.N(durabilitySampleInterval) != 0 {
+		return
+	}
+	copyCount := 0
+	for _, s := range c.servers {
+		if s.isDamaged || s.lastDataLoss.After(startTime) || s.hasSyncedCopy(body) {
+			copyCount++
+		}
+	}
+	if copyCount < 2 {
+		failRun("durability: %s acknowledged a request that is synced on %d machines", target.id, copyCount)
+	}
+}
+
+// isHealthySince allows a client requestTimeout to notice that a connection from before a fault is broken.
+func (s *server) isHealthySince(moment time.Time) bool {
+	return !s.hasFault && s.lastFaultEnd.Add(2*requestTimeout).Before(moment)
+}
+
+func (s *server) hasSyncedCopy(body []byte) bool {
+	synced := s.CloneSyncedFiles()
+	return slices.ContainsFunc(s.listStreamFiles(), func(file simhost.File) bool {
+		content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
+		return bytes.Contains(content, body)
+	})
+}
+
+func (s *server) listStreamFiles() []simhost.File {
+	return slices.DeleteFunc(s.ListFiles(), func(file simhost.File) bool {
+		return !strings.HasPrefix(file.Path, streamDirectory)
+	})
+}
+
+// getView returns nil unless a node runs and has joined the cluster.
+func (s *server) getView() metadata.View {
+	if s.process == nil {
+		return nil
+	}
+	return s.process.GetView()
+}
+
+// watchInvariants compares every node's metadata with the newest state that any node has had.
+func (c *cluster) watchInvariants() {
+	newest := &metadata.State{}
+	for range time.Tick(invariantCheckInterval) {
+		for _, s := range c.servers {
+			view := s.getView()
+			if view == nil {
+				continue
+			}
+			older := view.GetState()
+			if older.Version > newest.Version {
+				older, newest = newest, older
+			}
+			if err := checkSuccession(older, newest); err != nil {
+				failRun("invariant: from metadata version %d to %d, seen on %s: %v", older.Version, newest.Version, s.id, err)
+			}
+		}
+	}
+}
+
+// checkSuccession fails if no history of the metadata leads from older to newer.
+func checkSuccession(older, newer *metadata.State) error {
+	switch {
+	case older.ClusterID != 0 && older.ClusterID != newer.ClusterID:
+		return errors.New("a second cluster was created")
+	case newer.Frontier < older.Frontier || newer.Cursor < older.Cursor || newer.Reported < older.Reported:
+		return errors.New("the frontier or a cursor decreased")
+	case len(newer.Losses) > 0:
+		return fmt.Errorf("losses %v are reported, although one copy of everything survived", newer.Losses)
+	}
+	for id, stream := range newer.Streams {
+		previous := older.Streams[id]
+		if previous == nil && stream.FirstEpoch <= older.Frontier {
+			return fmt.Errorf("stream %d starts at epoch %d, not after frontier %d", id, stream.FirstEpoch, older.Frontier)
+		}
+		if previous == nil || !previous.IsSealed {
+			continue
+		}
+		isReleased := func(extent metadata.Extent) bool { return extent.Epoch < newer.GetIndexWatermark() }
+		expected := slices.DeleteFunc(slices.Clone(previous.Extents), isReleased)
+		if !stream.IsSealed || !slices.Equal(expected, slices.DeleteFunc(slices.Clone(stream.Extents), isReleased)) {
+			return fmt.Errorf("the content of sealed stream %d changed from %v to %v", id, previous.Extents, stream.Extents)
+		}
+	}
+	return nil
+}
+
+// checkHealth fails unless every member accepts spans and the cluster reports no problem.
+func (c *cluster) checkHealth() error {
+	members := c.listMembers()
+	for _, s := range members {
+		if s.process == nil {
+			return fmt.Errorf("%s is not running", s.id)
+		}
+		if err := s.process.CheckReadiness(); err != nil {
+			return fmt.Errorf("%s is not ready: %w", s.id, err)
+		}
+	}
+	status, err := drawElement(members...).client.GetStatus(context.Background())
+	if err == nil && status.Health != api.HealthOK {
+		return fmt.Errorf("the cluster is %s: %+v", status.Health, status.Problems)
+	}
+	return err
+}
+
+// checkQuiescence fails unless the members agree on cluster time and have released all stream files.
+func (c *cluster) checkQuiescence() error {
+	var times []model.Time
+	for _, s := range c.listMembers() {
+		view := s.getView()
+		if view == nil {
+			return fmt.Errorf("%s has not joined", s.id)
+		}
+		if files := s.listStreamFiles(); len(files) > 0 {
+			return fmt.Errorf("%s has not released %s", s.id, files[0].Path)
+		}
+		times = append(times, view.GetTime())
+	}
+	if difference := slices.Max(times).Sub(slices.Min(times)); difference > maxClockDifference {
+		return fmt.Errorf("the members' cluster times differ by %s", difference)
+	}
+	return nil
+}

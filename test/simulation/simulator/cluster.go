@@ -1,0 +1,203 @@
+//go:build simulation
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/host"
+	"flowdedup/internal/loadgen"
+	"flowdedup/internal/model"
+	"flowdedup/internal/node"
+	"flowdedup/internal/simhost"
+)
+
+const (
+	dataDirectory   = "/data"
+	streamDirectory = dataDirectory + "/streams/"
+	apiTimeout      = 15 * time.Second
+)
+
+// cluster is the simulated system. It needs no lock, because a goroutine runs until it blocks.
+type cluster struct {
+	scenario
+	logger        *slog.Logger
+	world         *simhost.World
+	clientNetwork host.Network
+	servers       []*server
+	lastProcessID uint16
+
+	// unreliable is the only server whose disk may currently lose synced data.
+	unreliable *server
+	// isResizing is true during a change of the membership.
+	isResizing bool
+}
+
+// server is a machine with a service manager that restarts its node after a failure.
+type server struct {
+	*simhost.Machine
+	cluster   *cluster
+	id        model.NodeID
+	zone      string
+	addresses node.Addresses
+	client    *api.Client
+	// process is nil while no node runs.
+	process *process
+
+	// hasFault is true during a fault, which then has the exclusive right to stop and start the node.
+	hasFault     bool
+	lastFaultEnd time.Time
+	// lastDataLoss is when the disk last lost or damaged synced data.
+	lastDataLoss time.Time
+	// hasDiskFault and isDamaged permit the node to exit with an error.
+	hasDiskFault, isDamaged bool
+	// isRetired is true once the server is being removed from the cluster.
+	isRetired bool
+}
+
+type process struct {
+	*node.Node
+	id     uint16
+	cancel context.CancelFunc
+	exited chan struct{}
+	// mayFail is true if a disk operation of the process may have failed.
+	mayFail bool
+}
+
+func startCluster(parameters scenario, logger *slog.Logger) *cluster {
+	c := &cluster{scenario: parameters, logger: logger, world: simhost.NewWorld(rand.Uint64())}
+	c.world.SetNetworkLatency(c.NetworkLatency)
+	c.clientNetwork = c.world.GetMachine("client").Start().Network
+	setPanicHandler(c.handlePanic)
+	for range c.NodeCount {
+		c.addServer()
+		time.Sleep(rand.N(100 * time.Millisecond))
+	}
+	c.unreliable = drawElement(c.servers...)
+	return c
+}
+
+func (c *cluster) addServer() *server {
+	name := fmt.Sprint("n", len(c.servers))
+	added := &server{
+		Machine: c.world.GetMachine(name), cluster: c, id: model.NodeID(name),
+		zone:      fmt.Sprint("zone", len(c.servers)%c.ZoneCount),
+		addresses: node.Addresses{OTLPGRPC: name + ":1", OTLPHTTP: name + ":2", API: name + ":3", Peer: name + ":4"},
+	}
+	added.client = api.NewClient(added.addresses.API)
+	added.client.HTTPClient = &http.Client{Timeout: apiTimeout, Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return c.clientNetwork.Dial(ctx, address)
+		},
+	}}
+	added.SetSyncLatency(c.SyncLatency)
+	c.servers = append(c.servers, added)
+	added.startNode()
+	return added
+}
+
+// listMembers returns the servers that are not retired.
+func (c *cluster) listMembers() []*server {
+	return slices.DeleteFunc(slices.Clone(c.servers), func(s *server) bool { return s.isRetired })
+}
+
+func (s *server) getOTLPAddress(protocol string) string {
+	if protocol == loadgen.ProtocolGRPC {
+		return s.addresses.OTLPGRPC
+	}
+	return s.addresses.OTLPHTTP
+}
+
+// startNode starts a process unless one is running or the server is retired.
+func (s *server) startNode() {
+	if s.process != nil || s.isRetired {
+		return
+	}
+	c := s.cluster
+	c.lastProcessID++
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &process{id: c.lastProcessID, cancel: cancel, exited: make(chan struct{}), mayFail: s.hasDiskFault}
+	started.Node = node.New(node.Config{
+		Host: s.Start(), ID: s.id, Directory: dataDirectory, Machine: string(s.id), Zone: s.zone, Listen: s.addresses,
+		Seeds: []string{"n0:4", "n1:4", "n2:4"}, Settings: c.Settings, ExpectedNodeCount: c.NodeCount,
+		MemoryBudget: 1 << 30, DiskBudget: 1 << 34,
+		Logger: c.logger.With("on", s.id), Metrics: prometheus.NewRegistry(),
+	})
+	s.process = started
+	go pprof.Do(ctx, pprof.Labels("process", fmt.Sprint(s.id, "/", started.id)), func(ctx context.Context) {
+		enterProcess(started.id)
+		started.Logger.Info("process started", "process", started.id)
+		err := started.Run(ctx)
+		enterProcess(0)
+		s.handleExit(started, err, ctx.Err() != nil)
+	})
+}
+
+func (s *server) handleExit(exited *process, err error, isRequested bool) {
+	exited.Logger.Info("process exited", "error", err)
+	if isExpected := isRequested && err == nil || exited.mayFail || s.isDamaged || s.isRetired; !isExpected {
+		failRun("node %s exited without a disk fault: %v", s.id, err)
+	}
+	s.killNode()
+	if !isRequested {
+		time.Sleep(drawDuration(500*time.Millisecond, 2*time.Second))
+		for s.hasFault && !s.hasDiskFault {
+			time.Sleep(time.Second)
+		}
+		s.startNode()
+	}
+}
+
+// handlePanic ends only the process if one of Pebble's own goroutines panics, which is how Pebble
+// reports some disk errors. Without a disk fault, handleExit then fails the run.
+func (c *cluster) handlePanic(processID uint16) {
+	stack := string(debug.Stack())
+	for _, s := range c.servers {
+		if s.process != nil && s.process.id == processID && strings.Contains(stack, "created by github.com/cockroachdb/") {
+			enterProcess(0)
+			s.handleExit(s.process, fmt.Errorf("panic in Pebble: %s", stack), false)
+			select {}
+		}
+	}
+}
+
+// killNode is SIGKILL: no goroutine of the process runs again.
+func (s *server) killNode() {
+	s.discardProcess()
+	s.Kill()
+}
+
+func (s *server) cutPower() {
+	s.discardProcess()
+	s.Crash()
+}
+
+// stopNode is SIGTERM. It waits until the process has exited.
+func (s *server) stopNode() {
+	if running := s.process; running != nil {
+		running.cancel()
+		<-running.exited
+	}
+}
+
+func (s *server) discardProcess() {
+	if s.process != nil {
+		setProcessStopped(s.process.id, true)
+		close(s.process.exited)
+		s.process = nil
+	}
+}

@@ -1,0 +1,99 @@
+//go:build simulation
+
+// Command simulator runs one seed of the deterministic simulation: a whole cluster under verified
+// load and faults, in virtual time. It writes the history to standard output, and a violation to
+// standard error. It links only against the runtime overlay that package simulation builds.
+package main
+
+import (
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"strconv"
+	"time"
+	_ "unsafe" // for go:linkname
+)
+
+// collectionInterval is not a round number, so that no other goroutine is runnable during a collection.
+const collectionInterval = 10*time.Second + 7919*time.Nanosecond
+
+// setRuntimeSeed seeds scheduling, select, map iteration and package math/rand.
+//
+//go:linkname setRuntimeSeed
+func setRuntimeSeed(seed uint64)
+
+// enterProcess assigns the calling goroutine, and those that it starts, to a simulated process.
+//
+//go:linkname enterProcess
+func enterProcess(id uint16)
+
+// setProcessStopped stops or resumes the scheduling of a simulated process's goroutines.
+//
+//go:linkname setProcessStopped
+func setProcessStopped(id uint16, isStopped bool)
+
+// setPanicHandler makes a goroutine of a simulated process call handle when it panics without recovery.
+// The panic ends the run if handle returns.
+//
+//go:linkname setPanicHandler
+func setPanicHandler(handle func(processID uint16))
+
+func main() {
+	seed, err := strconv.ParseUint(os.Args[len(os.Args)-1], 10, 64)
+	if err != nil || os.Getenv("GOMAXPROCS") != "1" || os.Getenv("GOGC") != "off" {
+		fmt.Fprintln(os.Stderr, "usage: GOMAXPROCS=1 GOGC=off simulator SEED")
+		os.Exit(2)
+	}
+	setRuntimeSeed(seed)
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	cryptorand.Reader = rand.NewChaCha8(key) // Raft draws its election timeouts from it.
+	go func() {
+		for range time.Tick(collectionInterval) {
+			runtime.GC()
+		}
+	}()
+	runScenario(drawScenario(), newHistoryLogger())
+}
+
+// failRun ends the run with a violation. The history ends with the stacks of all goroutines.
+func failRun(format string, arguments ...any) {
+	_ = pprof.Lookup("goroutine").WriteTo(os.Stdout, 1)
+	fmt.Fprintf(os.Stderr, format+"\n", arguments...)
+	os.Exit(1)
+}
+
+func newHistoryLogger() *slog.Logger {
+	startTime := time.Now()
+	return slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				return slog.Float64(slog.TimeKey, time.Since(startTime).Seconds())
+			}
+			return attribute
+		},
+	}))
+}
+
+// waitUntil polls check until it returns nil, and fails the run after timeout.
+func waitUntil(timeout time.Duration, check func() error) {
+	for startTime := time.Now(); ; time.Sleep(drawDuration(200*time.Millisecond, 400*time.Millisecond)) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Since(startTime) > timeout {
+			failRun("no progress within %s: %v", timeout, err)
+		}
+	}
+}
+
+func drawDuration(low, high time.Duration) time.Duration { return low + rand.N(high-low) }
+
+func drawElement[Element any](elements ...Element) Element { return elements[rand.N(len(elements))] }

@@ -1,0 +1,105 @@
+//go:build simulation
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"flowdedup/internal/loadgen"
+	"flowdedup/internal/model"
+	"flowdedup/internal/simhost"
+	"flowdedup/internal/verify"
+)
+
+const (
+	loadDuration   = 40 * time.Second
+	requestTimeout = 10 * time.Second
+	// progressTimeout bounds every wait for a cluster whose faults have ended.
+	progressTimeout = 2 * time.Minute
+)
+
+// scenario holds the parameters that a seed selects.
+type scenario struct {
+	NodeCount, ZoneCount        int
+	Settings                    model.Settings
+	NetworkLatency, SyncLatency simhost.Latency
+	// ConcurrentFaultCount is the number of faults that can be active at once. If it is 1, each fault
+	// affects one machine and the cluster recovers before the next.
+	ConcurrentFaultCount int
+}
+
+func drawScenario() scenario {
+	const millisecond = time.Millisecond
+	window := drawElement(time.Second, 2*time.Second, 2500*millisecond)
+	return scenario{
+		NodeCount: drawElement(3, 3, 3, 4, 4, 5, 6),
+		ZoneCount: drawElement(1, 1, 2, 3),
+		Settings: model.Settings{
+			Window:         window,
+			Bucket:         drawElement(3*time.Second, 5*time.Second, 7*time.Second),
+			Lookback:       window * drawElement[time.Duration](2, 3, 5),
+			PartitionCount: drawElement(4, 7, 16),
+			ShardCount:     drawElement(1, 2, 3),
+		},
+		NetworkLatency:       simhost.Latency{Min: millisecond / 20, Max: drawElement[time.Duration](1, 3, 15) * millisecond},
+		SyncLatency:          simhost.Latency{Min: millisecond / 10, Max: drawElement[time.Duration](1, 5, 20) * millisecond},
+		ConcurrentFaultCount: drawElement(1, 2, 2, 3),
+	}
+}
+
+func drawLoad(settings model.Settings) loadgen.Config {
+	return loadgen.Config{
+		Seed: rand.Uint64(), Duration: loadDuration, Window: settings.Window, Lookback: settings.Lookback,
+		Rate: 60, Flows: drawElement(3, 10, 30), Hosts: drawElement(3, 6), BatchSize: 32,
+		Protocol:          drawElement(loadgen.ProtocolGRPC, loadgen.ProtocolHTTP),
+		Compression:       drawElement("none", "none", "gzip", "snappy"),
+		OnceOnlyFraction:  drawElement(0.02, 0.2),
+		StragglerFraction: drawElement(0, 0.15),
+		LateFraction:      drawElement(0, 0.02),
+		DuplicateFraction: drawElement(0, 0.1),
+		PairLinkFraction:  drawElement(0, 0.2, 0.4),
+		BatchLinkFraction: drawElement(0, 0, 0.4),
+		RequestTimeout:    requestTimeout,
+		RetryTimeout:      drawElement(time.Second, 5*time.Second, 20*time.Second),
+	}
+}
+
+func runScenario(parameters scenario, logger *slog.Logger) {
+	load := drawLoad(parameters.Settings)
+	logger.Info("scenario", "cluster", fmt.Sprintf("%+v", parameters), "load", fmt.Sprintf("%+v", load))
+	c := startCluster(parameters, logger)
+	go c.watchInvariants()
+	waitUntil(progressTimeout, c.checkHealth)
+
+	verification := verify.Config{HasFaults: true, SealTimeout: progressTimeout, MaxSaveDelay: 2 * maxFaultDuration}
+	if parameters.ConcurrentFaultCount > 1 {
+		verification.Deadline = -1
+	}
+	for _, server := range c.servers {
+		load.Endpoints = append(load.Endpoints, server.getOTLPAddress(load.Protocol))
+		verification.APIs = append(verification.APIs, server.addresses.API)
+	}
+	load.Dial, load.OnAttempt = c.clientNetwork.Dial, c.checkAttempt
+	generator, err := loadgen.New(load)
+	if err != nil {
+		failRun("create the load: %v", err)
+	}
+	var faults sync.WaitGroup
+	faults.Go(c.injectFaults)
+	report, err := verify.Run(context.Background(), generator, verification)
+	if err == nil {
+		err = report.GetError()
+	}
+	if err != nil {
+		failRun("verifier: %v", err)
+	}
+	faults.Wait()
+	waitUntil(progressTimeout, c.checkHealth)
+	waitUntil(progressTimeout, c.checkQuiescence)
+	logger.Info("passed", "totals", fmt.Sprintf("%+v", report.Totals))
+}
