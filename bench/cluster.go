@@ -67,6 +67,7 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 			fmt.Sprint("--window=", o.Load.Window),
 			fmt.Sprint("--bucket=", o.Cluster.Bucket),
 			fmt.Sprint("--lookback=", o.Load.Lookback),
+			fmt.Sprint("--pprof=", o.Cluster.CPUProfiles != ""),
 		}, o.Cluster.ServeFlags...),
 	})
 }

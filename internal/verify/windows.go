@@ -108,7 +108,11 @@ func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window)
 		}
 	}
 	earliest, latest := windows[0].opening.Min, windows[len(windows)-1].opening.Max
-	result := outcome{windows: windows, windowCount: Range{0, t.getMaxWindowCount(Range{earliest, latest})}}
+	acknowledged := slices.DeleteFunc(slices.Clone(deliveries), func(d delivery) bool { return !d.isAcknowledged })
+	// Each delivery that is not acknowledged adds at most one window.
+	maxWindowCount := t.computeExactOutcome(acknowledged, nil).windowCount.Max + int64(len(deliveries)-len(acknowledged))
+	result := outcome{windows: windows}
+	result.windowCount.Max = min(maxWindowCount, t.getMaxWindowCount(Range{earliest, latest}))
 	for _, current := range deliveries {
 		if current.arrival.Max >= earliest+t.window {
 			result.lateSpans.Max += countSpans(current.spans)
@@ -119,9 +123,9 @@ func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window)
 			result.lateSpans.Min += countSpans(current.spans)
 		}
 	}
-	if index := slices.IndexFunc(deliveries, func(d delivery) bool { return d.isAcknowledged }); index >= 0 {
+	if len(acknowledged) > 0 {
 		result.windowCount.Min = 1
-		result.firstOpening = Range{earliest, deliveries[index].arrival.Min}
+		result.firstOpening = Range{earliest, acknowledged[0].arrival.Min}
 		if !result.hasFirstWindow(func(w window) bool {
 			return w.spans != windows[0].spans || t.getBucketStart(w.opening.Min) != t.getBucketStart(earliest)
 		}) {
