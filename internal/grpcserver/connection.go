@@ -116,7 +116,7 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 		}
 		count, err := c.socket.Read(buffer)
 		switch {
-		case count > 0 || !c.hasSettings || !errors.Is(err, os.ErrDeadlineExceeded):
+		case count > 0 || !c.hasSettings || deadline.IsZero() || !os.IsTimeout(err):
 			return count, err
 		case len(c.requests) > 0:
 			c.failRequest(c.requests[0], status.Errorf(codes.DeadlineExceeded,

@@ -1,0 +1,304 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"flowdedup/internal/host"
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/stream"
+	"flowdedup/internal/summary"
+)
+
+const testArrival = model.Time(1_700_000_000_123)
+
+// appendCall is a call of Append that waits for its result.
+type appendCall struct {
+	compression  otlp.Compression
+	payload      []byte
+	rulesVersion uint64
+	result       chan error
+}
+
+// fixture is a running Receiver whose appends the test answers.
+type fixture struct {
+	*Receiver
+	client      otlptest.Client
+	calls       chan appendCall
+	rulesFrom   atomic.Int64
+	cancel      context.CancelFunc
+	waitForExit func() error
+}
+
+func (f *fixture) GetRules() model.EpochRules {
+	return model.EpochRules{Current: &model.IdentityRules{From: model.Time(f.rulesFrom.Load())}}
+}
+
+func (f *fixture) Append(
+	ctx context.Context, compression otlp.Compression, payload []byte, batch *summary.Batch,
+) (model.Time, error) {
+	call := appendCall{compression, bytes.Clone(payload), batch.RulesVersion, make(chan error, 1)}
+	f.calls <- call
+	select {
+	case err := <-call.result:
+		return testArrival, err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+func startFixture(t *testing.T, contentType string, config Config, serverTLS *tls.Config) *fixture {
+	listener, err := host.NewSystemHost().Network.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	field, protocol := &config.HTTPListener, "http/1.1"
+	if contentType == otlptest.GRPC {
+		field, protocol = &config.GRPCListener, "h2"
+	}
+	if *field = listener; serverTLS != nil {
+		*field = tls.NewListener(listener, &tls.Config{Certificates: serverTLS.Certificates, NextProtos: []string{protocol}})
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	f := &fixture{calls: make(chan appendCall, 100), cancel: cancel}
+	f.client = otlptest.Client{Address: listener.Addr().String(), ContentType: contentType}
+	config.Appender, config.Metrics = f, prometheus.NewRegistry()
+	f.Receiver = New(config)
+	done := make(chan error, 1)
+	go func() { done <- f.Run(ctx) }()
+	f.waitForExit = sync.OnceValue(func() error { return <-done })
+	t.Cleanup(func() {
+		require.NoError(t, f.waitForExit())
+		require.Zero(t, f.GetStatus().InFlightBytes)
+		require.False(t, f.budget.hasExemptRequest.Load())
+	})
+	return f
+}
+
+func runForEachProtocol(t *testing.T, config Config, check func(*testing.T, *fixture)) {
+	t.Parallel()
+	for _, contentType := range []string{otlptest.GRPC, otlptest.Protobuf} {
+		t.Run(contentType, func(t *testing.T) { check(t, startFixture(t, contentType, config, nil)) })
+	}
+}
+
+// sendAndSave requires that payload is appended and acknowledged, and returns the call of Append.
+func (f *fixture) sendAndSave(t *testing.T, encoding string, payload []byte) appendCall {
+	waitForResponse := f.client.StartRequest(t, encoding, payload)
+	call := <-f.calls
+	call.result <- nil
+	response := waitForResponse()
+	response.RequireStatus(t, codes.OK, http.StatusOK, "")
+	require.EqualValues(t, testArrival, response.Arrival.UnixMilli())
+	return call
+}
+
+// encodeRequest returns a request with one span and paddingSize more bytes.
+func encodeRequest(paddingSize int) []byte {
+	return otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, otlptest.EncodeField(5, make([]byte, 1+paddingSize))))
+}
+
+func TestPayloadIsAppendedAsReceived(t *testing.T) {
+	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
+		for _, compression := range []otlp.Compression{otlp.None, otlp.Gzip, otlp.Zstd, otlp.Snappy} {
+			payload := otlptest.Compress(t, compression.String(), encodeRequest(3<<20))
+			call := f.sendAndSave(t, compression.String(), payload)
+			require.Equal(t, compression, call.compression)
+			require.True(t, bytes.Equal(payload, call.payload))
+		}
+		require.Equal(t, Status{SpansAccepted: 4}, f.GetStatus())
+	})
+}
+
+func TestJSONIsAppendedAsProtobuf(t *testing.T) {
+	document, err := otlp.AppendJSON(nil, encodeRequest(0))
+	require.NoError(t, err)
+	call := startFixture(t, otlptest.JSON, Config{}, nil).sendAndSave(t, "GZIP", otlptest.Compress(t, "gzip", document))
+	require.Equal(t, otlp.None, call.compression)
+	require.Equal(t, encodeRequest(0), call.payload)
+}
+
+func TestRequestWithOverriddenTraceIDIsAppendedInNormalForm(t *testing.T) {
+	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
+		override := otlptest.NewTraceID(2)
+		request := otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, otlptest.EncodeField(1, override[:])))
+		call := f.sendAndSave(t, "identity", request)
+		require.Equal(t, otlptest.EncodeRequest(otlptest.EncodeSpan(2, 1)), call.payload)
+	})
+}
+
+func TestOnlyAnUnsavedRequestIsRefused(t *testing.T) {
+	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
+		failAppends := func(results ...error) otlptest.Response {
+			waitForResponse := f.client.StartRequest(t, "identity", encodeRequest(0))
+			for _, result := range results {
+				(<-f.calls).result <- result
+			}
+			return waitForResponse()
+		}
+		failAppends(fmt.Errorf("100%% full: %w", stream.ErrRefused)).RequireStatus(t, codes.Unavailable, 503, "100% full")
+		stale := stream.ErrStaleRules
+		failAppends(stale, stale, stale).RequireStatus(t, codes.Unavailable, 503, "")
+		failAppends(errors.New("disk \xff\nerror")).RequireStatus(t, codes.DeadlineExceeded, 504, "disk ?\nerror")
+		require.Equal(t, Status{RequestsRefused: 2}, f.GetStatus())
+	})
+}
+
+func TestStaleRulesCauseAnotherScan(t *testing.T) {
+	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
+		waitForResponse := f.client.StartRequest(t, "gzip", otlptest.Compress(t, "gzip", encodeRequest(0)))
+		first := <-f.calls
+		f.rulesFrom.Store(1000)
+		first.result <- stream.ErrStaleRules
+		second := <-f.calls
+		second.result <- nil
+		require.Equal(t, f.GetRules().GetVersion(), second.rulesVersion)
+		require.Equal(t, first.payload, second.payload)
+		waitForResponse().RequireStatus(t, codes.OK, 200, "")
+	})
+}
+
+func TestAppendTimeout(t *testing.T) {
+	runForEachProtocol(t, Config{AppendTimeout: time.Millisecond}, func(t *testing.T, f *fixture) {
+		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.DeadlineExceeded, 504, "may not be saved")
+	})
+}
+
+func TestAdmissionPrecedesDecoding(t *testing.T) {
+	runForEachProtocol(t, Config{Admit: func() error { return errors.New("disk full") }}, func(t *testing.T, f *fixture) {
+		f.client.Send(t, "gzip", make([]byte, 8<<20)).RequireStatus(t, codes.Unavailable, 503, "disk full")
+		require.Empty(t, f.calls)
+	})
+}
+
+func TestMemoryBudget(t *testing.T) {
+	const limit = 512 << 10
+	runForEachProtocol(t, Config{MaxInFlightBytes: limit}, func(t *testing.T, f *fixture) {
+		var calls []appendCall
+		var responses []func() otlptest.Response
+		startAppend := func(paddingSize int) {
+			responses = append(responses, f.client.StartRequest(t, "identity", encodeRequest(paddingSize)))
+			calls = append(calls, <-f.calls)
+		}
+		// One request may exceed the budget. It excludes a second one, but no ordinary request.
+		startAppend(4 * limit)
+		f.client.Send(t, "identity", encodeRequest(4*limit)).RequireStatus(t, codes.Unavailable, 503, "memory budget")
+		for f.GetStatus().InFlightBytes+requestOverhead <= limit/4*3 {
+			startAppend(8 << 10)
+		}
+		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.Unavailable, 503, "memory budget")
+		require.LessOrEqual(t, f.GetStatus().InFlightBytes, int64(limit))
+		require.Empty(t, f.calls)
+		for index, call := range calls {
+			call.result <- nil
+			responses[index]().RequireStatus(t, codes.OK, 200, "")
+		}
+		f.sendAndSave(t, "identity", encodeRequest(4*limit))
+	})
+}
+
+func TestShutdownFinishesRequestsInProgress(t *testing.T) {
+	runForEachProtocol(t, Config{ShutdownTimeout: time.Hour}, func(t *testing.T, f *fixture) {
+		waitForResponse := f.client.StartRequest(t, "identity", encodeRequest(0))
+		call := <-f.calls
+		f.cancel()
+		require.Eventually(t, func() bool {
+			socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.client.Address)
+			return err != nil || socket.Close() != nil
+		}, time.Minute, time.Millisecond)
+		call.result <- nil
+		waitForResponse().RequireStatus(t, codes.OK, 200, "")
+	})
+}
+
+func TestShutdownTimeoutCancelsAppends(t *testing.T) {
+	runForEachProtocol(t, Config{ShutdownTimeout: 1, AppendTimeout: time.Hour}, func(t *testing.T, f *fixture) {
+		f.client.StartRequest(t, "identity", encodeRequest(0))
+		<-f.calls
+		f.cancel()
+		require.NoError(t, f.waitForExit())
+		require.EqualValues(t, 1, f.counters.requests[unconfirmed].Load())
+	})
+}
+
+func TestAuthorizationOverTLS(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	config := Config{Authorize: func(authorization string, state *tls.ConnectionState) error {
+		switch {
+		case authorization == "Bearer ingest" && state.HandshakeComplete:
+			return nil
+		case authorization == "Bearer read":
+			return status.Error(codes.PermissionDenied, "no ingest right")
+		}
+		return errors.New("unknown token")
+	}}
+	for _, contentType := range []string{otlptest.GRPC, otlptest.Protobuf} {
+		f := startFixture(t, contentType, config, certificateSource.TLS)
+		f.client.TLS = certificateSource.Client().Transport.(*http.Transport).TLSClientConfig
+		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.Unauthenticated, 401, "unknown token")
+		f.client.Authorization = "Bearer read"
+		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.PermissionDenied, 403, "no ingest right")
+		f.client.Authorization = "Bearer ingest"
+		f.sendAndSave(t, "identity", encodeRequest(0))
+	}
+}
+
+// readUntilClosed writes request on a new connection and returns all that the server sends before it closes it.
+func readUntilClosed(t *testing.T, address, request string) string {
+	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = io.WriteString(socket, request)
+	require.NoError(t, err)
+	response, err := io.ReadAll(socket)
+	require.NoError(t, err)
+	return string(response)
+}
+
+func TestConnectionWithoutInputIsClosed(t *testing.T) {
+	runForEachProtocol(t, Config{HandshakeTimeout: 10 * time.Millisecond}, func(t *testing.T, f *fixture) {
+		readUntilClosed(t, f.client.Address, "")
+	})
+}
+
+const httpRequestHead = "POST /v1/traces HTTP/1.1\r\nHost: test\r\nContent-Type: Application/JSON; charset=utf-8\r\n"
+
+func TestStalledHTTPBodyTimesOut(t *testing.T) {
+	f := startFixture(t, otlptest.JSON, Config{TransferTimeout: 10 * time.Millisecond}, nil)
+	require.Contains(t, readUntilClosed(t, f.client.Address, httpRequestHead+"Content-Length: 9\r\n\r\n{"), " 503 ")
+}
+
+func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
+	f := startFixture(t, otlptest.JSON, Config{Admit: func() error { return errors.New("disk full") }}, nil)
+	refusedRequest := httpRequestHead + "Content-Length: 1000000\r\n\r\n" + string(make([]byte, 1_000_000))
+	lastRequest := "GET /v1/traces HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n"
+	responses := readUntilClosed(t, f.client.Address, refusedRequest+refusedRequest+lastRequest)
+	require.Regexp(t, `(?s) 503 .* 503 .* 405 `, responses)
+}
+
+func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
+	receiver := New(Config{})
+	export, err := receiver.admitExport("", nil, "")
+	require.NoError(t, err)
+	require.NoError(t, export.setDeclaredSize(otlp.MaxRequestSize))
+	require.NoError(t, export.appendPayload([]byte{0}))
+	require.EqualValues(t, requestOverhead+minPayloadCapacity, receiver.GetStatus().InFlightBytes)
+}
