@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func newPeriodicLoad(tracesPerSecond int) *periodicLoad {
 	load := &periodicLoad{settings: h.settings}
 	for number := range tracesPerSecond * loadPeriod {
 		flow, idFactor := rand.New(rand.NewPCG(flows.Uint64(), 3)), random.Uint64()|1
-		spans := make([]summary.Span, 1+flow.IntN(11))
+		spans := make([]summary.Span, 1+flow.IntN(25)/2)
 		for index := range spans {
 			parent := uint64(min(index, 1+flow.IntN(index+1)))
 			spans[index] = summary.Span{ID: uint64(index+1) * idFactor, ParentID: parent * idFactor, Label: flow.Uint64()}
@@ -96,7 +97,7 @@ func newBenchmarkNode(b *testing.B, partitionCount, tracesPerSecond int, cursor 
 
 // runEpoch processes the next epoch, with the cursor 10 seconds behind the closed windows.
 func (n *benchmarkNode) runEpoch(b *testing.B) {
-	input, started := n.load.getInput(n.partitions[0].engine.nextEpoch), time.Now()
+	input, started := n.load.getInput(n.partitions[0].engine.nextEpoch), getCPUTime(b)
 	plan := reportPlan{partitions: n.partitions}
 	for _, p := range n.partitions {
 		cursor := p.engine.getClosedTo().Add(-10 * time.Second)
@@ -110,10 +111,12 @@ func (n *benchmarkNode) runEpoch(b *testing.B) {
 		_, err := combiner.buildReport(b.Context(), plan)
 		require.NoError(b, err)
 	}
-	n.elapsed += time.Since(started)
+	n.elapsed += getCPUTime(b) - started
 }
 
-func (n *benchmarkNode) getSpanRate() float64 { return n.load.spansPerEpoch * float64(len(n.partitions)) }
+func (n *benchmarkNode) getSpanRate() float64 {
+	return n.load.spansPerEpoch * float64(len(n.partitions))
+}
 
 // BenchmarkSteadyState times one epoch of a node's share of 6,000,000 spans per second on 32 nodes,
 // and of 200,000 spans per second on 5 nodes.
@@ -148,6 +151,13 @@ func BenchmarkTakeover(b *testing.B) {
 		elapsed += node.elapsed
 	}
 	b.ReportMetric(float64(elapsed)/float64(b.N), "ns/op")
+}
+
+// getCPUTime returns the process's CPU time, which includes the garbage collector and file writes.
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func measureHeapSize() float64 {

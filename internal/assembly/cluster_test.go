@@ -73,7 +73,7 @@ func (c *testCluster) startNode(name string, maxOutputSize int) *Service {
 	require.NoError(c.t, err)
 	service, err := New(Config{
 		Disk: machine.Disk, Directory: "/scratch", Node: model.NodeID(name), View: c, Indexes: c, Registry: c,
-		Transport: peers, MemoryBudget: 1 << 20, Logger: logger,
+		Transport: peers, MemoryBudget: 256 << 10, Logger: logger,
 	})
 	require.NoError(c.t, err)
 	service.blockSize, service.maxOutputSize = 40, maxOutputSize
@@ -98,7 +98,9 @@ func (c *testCluster) WatchState() (*metadata.State, <-chan struct{}) {
 	return c.state, c.changed
 }
 
-func (c *testCluster) GetTime() model.Time { return c.history.settings.GetEpochStart(c.GetState().Frontier + 2) }
+func (c *testCluster) GetTime() model.Time {
+	return c.history.settings.GetEpochStart(c.GetState().Frontier + 2)
+}
 
 // update publishes a new state. change may also modify the other fields that mutex guards.
 func (c *testCluster) update(change func(state *metadata.State)) {
@@ -119,7 +121,9 @@ func (c *testCluster) assignAll(assignment metadata.Assignment) {
 
 // closeWindows advances the frontier until every window that opened before the given time has closed.
 func (c *testCluster) closeWindows(before model.Time) {
-	c.update(func(state *metadata.State) { state.Frontier = state.Settings.GetEpoch(before.Add(state.Settings.Window)) + 1 })
+	c.update(func(state *metadata.State) {
+		state.Frontier = state.Settings.GetEpoch(before.Add(state.Settings.Window)) + 1
+	})
 	synctest.Wait()
 }
 

@@ -220,8 +220,8 @@ func TestExplainTraceListsClosedAndOpenWindows(t *testing.T) {
 
 func TestHubIsPagedAndItsMemoryIsReleased(t *testing.T) {
 	h := newHistory(newTestSettings())
-	for number := range 60_000 {
-		h.addRoot(newTraceID(1+number), h.settings.Origin+model.Time(number/25_000), newTraceID(0))
+	for number := range 20_000 {
+		h.addRoot(newTraceID(1+number), h.settings.Origin+model.Time(number/1_500), newTraceID(0))
 	}
 	h.buildIndexes()
 	runCluster(t, h, func(t *testing.T, c *testCluster) {

@@ -1,0 +1,155 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/api"
+	"flowdedup/test/harness"
+)
+
+type lateKey struct {
+	Bucket  int64
+	Service string
+}
+
+type lateTotal struct {
+	Count              uint64
+	MaxLatenessSeconds float64
+}
+
+// lateLedger holds the late spans that a test expects, given the arrival times that it was told.
+type lateLedger struct {
+	cluster *harness.Cluster
+	totals  map[lateKey]lateTotal
+	count   uint64
+}
+
+// addSpan records a span of the window that opened at start, and reports whether it is late.
+func (l *lateLedger) addSpan(service string, start, arrival time.Time) bool {
+	lateness := arrival.Sub(start) - l.cluster.Window
+	if lateness >= 0 {
+		key := lateKey{Bucket: l.cluster.GetBucketStart(arrival).UnixMilli(), Service: service}
+		l.totals[key] = lateTotal{l.totals[key].Count + 1, max(l.totals[key].MaxLatenessSeconds,
+			min(lateness, l.cluster.Lookback).Seconds())}
+		l.count++
+	}
+	return lateness >= 0
+}
+
+func (l *lateLedger) requireReported(t *testing.T) {
+	var report *api.LateReport
+	harness.WaitUntil(t, func(ctx context.Context) (err error) {
+		report, err = l.cluster.GetLiveNode().Client.GetLateReport(ctx, nil)
+		return err
+	})
+	actual := map[lateKey]lateTotal{}
+	for _, late := range report.Late {
+		actual[lateKey{late.Bucket.UnixMilli(), late.Service}] = lateTotal{late.Count, late.MaxLatenessSeconds}
+		require.NotEmpty(t, late.SampleTraceIDs)
+	}
+	require.Equal(t, l.totals, actual)
+	require.Equal(t, l.count, l.cluster.GetStats().SpansLate)
+}
+
+// Each request opens one trace of a unique flow and one of a common flow, and has a span for the
+// traces whose windows are about to close. The test sends until several spans have arrived in the
+// last millisecond of a window and several in the first millisecond after one.
+func TestLatenessIsExactAtTheEndOfTheWindow(t *testing.T) {
+	t.Parallel()
+	const margin, minEdgeCount = 200 * time.Millisecond, 5
+	cluster := harness.Start(t, harness.Options{Lookback: 10 * time.Minute})
+	ledger := lateLedger{cluster: cluster, totals: map[lateKey]lateTotal{}}
+	var arrivals []time.Time
+	expectedSpans, offsetCounts := map[int][]harness.Span{}, map[time.Duration]int{}
+	for min(offsetCounts[cluster.Window-time.Millisecond], offsetCounts[cluster.Window]) < minEdgeCount {
+		request := len(arrivals)
+		numbers := []int{request}
+		for number, start := range arrivals {
+			if (arrivals[request-1].Sub(start) - cluster.Window).Abs() < margin {
+				numbers = append(numbers, number)
+			}
+		}
+		var spans []harness.Span
+		for _, number := range numbers {
+			// The spans of a common trace are copies, so their number does not change its flow.
+			spans = append(spans, harness.Span{Trace: harness.NewTraceID(-1 - number), Service: "common"}, harness.Span{
+				Trace: harness.NewTraceID(number), Service: "unique", Name: fmt.Sprint(number), ID: uint64(request + 1),
+			})
+		}
+		arrivals = append(arrivals, cluster.Nodes[request%len(cluster.Nodes)].SendSpans(spans...))
+		for index, number := range numbers {
+			offsetCounts[arrivals[request].Sub(arrivals[number])]++
+			ledger.addSpan("common", arrivals[number], arrivals[request])
+			if !ledger.addSpan("unique", arrivals[number], arrivals[request]) {
+				expectedSpans[number] = append(expectedSpans[number], spans[2*index+1])
+			}
+		}
+		time.Sleep(time.Duration(request%17) * time.Millisecond)
+	}
+
+	var commonCount uint64
+	for _, record := range cluster.ReadSealedRecords(arrivals[0].Add(-time.Second), slices.MaxFunc(arrivals, time.Time.Compare)) {
+		if record.RootService == "common" {
+			commonCount += record.OccurrenceCount
+			continue
+		}
+		var number int
+		_, err := fmt.Sscan(record.RootName, &number)
+		require.NoError(t, err)
+		require.Equal(t, arrivals[number], record.WindowStart)
+		require.Equal(t, formatSortedSpans(harness.BuildTraces(expectedSpans[number]...)),
+			formatSortedSpans(cluster.DecodeTraces(record.Traces)))
+		delete(expectedSpans, number)
+	}
+	require.Empty(t, expectedSpans)
+	require.EqualValues(t, len(arrivals), commonCount)
+	ledger.requireReported(t)
+}
+
+// The traces send for longer than a takeover replays, so the new owners never see their first spans.
+func TestTracesThatKeepSendingStayLateUntilTheyPause(t *testing.T) {
+	t.Parallel()
+	const traceCount = 40
+	cluster := harness.Start(t, harness.Options{Window: time.Second, Bucket: 2 * time.Second, Lookback: 3 * time.Second})
+	ledger, gap := lateLedger{cluster: cluster, totals: map[lateKey]lateTotal{}}, cluster.Window+cluster.Lookback
+	var starts []time.Time
+	var lastArrival time.Time
+	sendFor := func(duration time.Duration) {
+		var spans []harness.Span
+		for number := range traceCount {
+			spans = append(spans, harness.Span{Trace: harness.NewTraceID(number), Service: "endless"})
+		}
+		for deadline := time.Now().Add(duration); ; time.Sleep(250 * time.Millisecond) {
+			arrival := cluster.Nodes[0].SendSpans(spans...)
+			if arrival.Sub(lastArrival) >= gap {
+				starts = append(starts, arrival)
+			}
+			for range traceCount {
+				ledger.addSpan("endless", starts[len(starts)-1], arrival)
+			}
+			if lastArrival = arrival; time.Now().After(deadline) {
+				return
+			}
+		}
+	}
+	sendFor(3 * gap)
+	cluster.Nodes[2].Stop()
+	sendFor(gap)
+	cluster.WaitUntilTime(lastArrival.Add(gap + time.Second/4))
+	sendFor(0)
+
+	require.Equal(t, lastArrival, starts[len(starts)-1])
+	var actualStarts []time.Time
+	for _, record := range cluster.ReadSealedRecords(starts[0], lastArrival) {
+		require.EqualValues(t, traceCount, record.OccurrenceCount)
+		actualStarts = append(actualStarts, record.WindowStart)
+	}
+	require.Equal(t, starts, actualStarts)
+	ledger.requireReported(t)
+}
