@@ -79,8 +79,8 @@ type Config struct {
 	Sender Sender `kong:"-"`
 	// OnSample is called once a second during the run and once at its end, never concurrently.
 	OnSample func(Sample) `kong:"-"`
-	// OnAttempt is called concurrently after each attempt, with an index into Endpoints. It must not retain body.
-	OnAttempt func(endpoint int, body []byte, response Response, latency time.Duration) `kong:"-"`
+	// WrapSender, if not nil, returns the Sender to use in place of its argument.
+	WrapSender func(Sender) Sender `kong:"-"`
 }
 
 const maxShardCount = 1 << (64 - traceIndexBits)

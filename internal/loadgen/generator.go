@@ -64,7 +64,9 @@ func (g *Generator) Run(ctx context.Context) error {
 		return err
 	}
 	defer closeSender()
-	g.sender = sender
+	if g.sender = sender; g.config.WrapSender != nil {
+		g.sender = g.config.WrapSender(sender)
+	}
 	startTime := time.Now()
 	defer g.startSampling(startTime)()
 
@@ -182,9 +184,6 @@ func (g *Generator) sendAttempt(ctx context.Context, current *transmission) Resp
 	}
 	endpoint := current.connection % len(g.config.Endpoints)
 	g.statistics.addAttempt(endpoint, response, end.Sub(start))
-	if g.config.OnAttempt != nil {
-		g.config.OnAttempt(endpoint, current.body, response, end.Sub(start))
-	}
 	return response
 }
 

@@ -20,6 +20,8 @@ import (
 const (
 	// startTimeout limits the retries of the reads that precede the load.
 	startTimeout = 15 * time.Second
+	// unresponsiveSkipCount keeps a dead machine from costing idleTimeout in every sequence of reads.
+	unresponsiveSkipCount = 1000
 	// idleTimeout limits the time for which a response may make no progress.
 	idleTimeout = 20 * time.Second
 	retryDelay  = 250 * time.Millisecond
@@ -74,15 +76,29 @@ type apiClient struct {
 	transport    *http.Transport
 	addresses    []string
 	requestCount int
+	// skipCounts holds, by address, the number of turns that an unresponsive node still misses.
+	skipCounts map[string]int
 }
 
 func newAPIClient(load *loadgen.Config, config *Config) *apiClient {
 	return &apiClient{
 		load: load, transport: load.NewHTTPTransport(), addresses: config.APIs, requestCount: max(0, load.ShardIndex),
+		skipCounts: map[string]int{},
 	}
 }
 
 func (c *apiClient) closeConnections() { c.transport.CloseIdleConnections() }
+
+func (c *apiClient) selectAddress() string {
+	for {
+		address := c.addresses[c.requestCount%len(c.addresses)]
+		c.requestCount++
+		if c.skipCounts[address] == 0 {
+			return address
+		}
+		c.skipCounts[address]--
+	}
+}
 
 // progressReader restarts timer on every read.
 type progressReader struct {
@@ -100,9 +116,12 @@ func (c *apiClient) readResponse(ctx context.Context, path string, consume func(
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("no data for %s", idleTimeout)) })
-	defer timer.Stop()
-	address := c.addresses[c.requestCount%len(c.addresses)]
-	c.requestCount++
+	address := c.selectAddress()
+	defer func() {
+		if !timer.Stop() {
+			c.skipCounts[address] = unresponsiveSkipCount
+		}
+	}()
 	body, err := c.load.OpenAPIResponse(ctx, c.transport, address, path)
 	if err != nil {
 		return err

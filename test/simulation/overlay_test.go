@@ -47,6 +47,9 @@ func listRuntimeSubstitutions(directory string) []substitution {
 			"if deferIfStopped(gp) { goto top }"),
 		insertBefore(directory+"/panic.go", "preprintpanics(&p)",
 			"if gp.simulatedProcess != 0 { simulation.panicHandler(gp.simulatedProcess) }"),
+		// Growing small stacks would take 15% of the CPU time.
+		{directory + "/stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10"},
+		{directory + "/stack.go", "startingStackSize = uint32(round2(int32(avg)))", ""},
 		// Output has no playback headers.
 		{directory + "/time_fake.go", "if !(fd == 1 || fd == 2) {", "if true {"},
 	}

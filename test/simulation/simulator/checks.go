@@ -3,18 +3,14 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
 	"flowdedup/internal/api"
-	"flowdedup/internal/host"
-	"flowdedup/internal/loadgen"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/simhost"
@@ -23,46 +19,7 @@ import (
 const (
 	invariantCheckInterval = 100 * time.Millisecond
 	maxClockDifference     = 100 * time.Millisecond
-	// maxHealthyLatency bounds a request to a working node while one other machine has failed.
-	maxHealthyLatency = time.Second
-	// One in durabilitySampleInterval acknowledgements is checked against the disks.
-	durabilitySampleInterval = 16
 )
-
-// checkAttempt records a client's result, and checks its availability and durability.
-func (c *cluster) checkAttempt(endpoint int, body []byte, response loadgen.Response, latency time.Duration) {
-	target, startTime := c.servers[endpoint], time.Now().Add(-latency)
-	c.logger.Debug("attempt", "target", target.id, "arrival", response.ArrivalMs, "latency", latency, "error", response.Err)
-	isPrompt := response.Outcome == loadgen.OutcomeAcknowledged && latency <= maxHealthyLatency
-	if c.ConcurrentFaultCount == 1 && !isPrompt && target.isHealthySince(startTime) {
-		failRun("availability: a request to the working node %s took %s: %v", target.id, latency, response.Err)
-	}
-	if !isPrompt || rand.N(durabilitySampleInterval) != 0 {
-		return
-	}
-	copyCount := 0
-	for _, s := range c.servers {
-		if s.isDamaged || s.lastDataLoss.After(startTime) || s.hasSyncedCopy(body) {
-			copyCount++
-		}
-	}
-	if copyCount < 2 {
-		failRun("durability: %s acknowledged a request that is synced on %d machines", target.id, copyCount)
-	}
-}
-
-// isHealthySince allows a client requestTimeout to notice that a connection from before a fault is broken.
-func (s *server) isHealthySince(moment time.Time) bool {
-	return !s.hasFault && s.lastFaultEnd.Add(2*requestTimeout).Before(moment)
-}
-
-func (s *server) hasSyncedCopy(body []byte) bool {
-	synced := s.CloneSyncedFiles()
-	return slices.ContainsFunc(s.listStreamFiles(), func(file simhost.File) bool {
-		content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
-		return bytes.Contains(content, body)
-	})
-}
 
 func (s *server) listStreamFiles() []simhost.File {
 	return slices.DeleteFunc(s.ListFiles(), func(file simhost.File) bool {
@@ -88,6 +45,9 @@ func (c *cluster) watchInvariants() {
 				continue
 			}
 			older := view.GetState()
+			if len(older.Losses) > 0 && !c.mayReportLoss {
+				failRun("invariant: losses %v are reported, although a copy of everything survived", older.Losses)
+			}
 			if older.Version > newest.Version {
 				older, newest = newest, older
 			}
@@ -105,8 +65,6 @@ func checkSuccession(older, newer *metadata.State) error {
 		return errors.New("a second cluster was created")
 	case newer.Frontier < older.Frontier || newer.Cursor < older.Cursor || newer.Reported < older.Reported:
 		return errors.New("the frontier or a cursor decreased")
-	case len(newer.Losses) > 0:
-		return fmt.Errorf("losses %v are reported, although one copy of everything survived", newer.Losses)
 	}
 	for id, stream := range newer.Streams {
 		previous := older.Streams[id]

@@ -44,6 +44,11 @@ type cluster struct {
 	unreliable *server
 	// isResizing is true during a change of the membership.
 	isResizing bool
+	// mayReportLoss is true once a disk has lost data while other faults were possible. It may have held
+	// the only copy of a request that was never acknowledged, which the cluster cannot know.
+	mayReportLoss bool
+	// requestStarts receives a value when a request is sent, if a goroutine is waiting.
+	requestStarts chan struct{}
 }
 
 // server is a machine with a service manager that restarts its node after a failure.
@@ -65,7 +70,8 @@ type server struct {
 	// hasDiskFault and isDamaged permit the node to exit with an error.
 	hasDiskFault, isDamaged bool
 	// isRetired is true once the server is being removed from the cluster.
-	isRetired bool
+	isRetired   bool
+	isDestroyed bool
 }
 
 type process struct {
@@ -74,11 +80,13 @@ type process struct {
 	cancel context.CancelFunc
 	exited chan struct{}
 	// mayFail is true if a disk operation of the process may have failed.
-	mayFail bool
+	mayFail  bool
+	isPaused bool
 }
 
 func startCluster(parameters scenario, logger *slog.Logger) *cluster {
 	c := &cluster{scenario: parameters, logger: logger, world: simhost.NewWorld(rand.Uint64())}
+	c.requestStarts = make(chan struct{})
 	c.world.SetNetworkLatency(c.NetworkLatency)
 	c.clientNetwork = c.world.GetMachine("client").Start().Network
 	setPanicHandler(c.handlePanic)
@@ -100,9 +108,7 @@ func (c *cluster) addServer() *server {
 	added.client = api.NewClient(added.addresses.API)
 	added.client.HTTPClient = &http.Client{Timeout: apiTimeout, Transport: &http.Transport{
 		DisableKeepAlives: true,
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return c.clientNetwork.Dial(ctx, address)
-		},
+		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return c.dialServer(ctx, address) },
 	}}
 	added.SetSyncLatency(c.SyncLatency)
 	c.servers = append(c.servers, added)
@@ -122,9 +128,9 @@ func (s *server) getOTLPAddress(protocol string) string {
 	return s.addresses.OTLPHTTP
 }
 
-// startNode starts a process unless one is running or the server is retired.
+// startNode starts a process unless one is running or the server is destroyed.
 func (s *server) startNode() {
-	if s.process != nil || s.isRetired {
+	if s.process != nil || s.isDestroyed {
 		return
 	}
 	c := s.cluster
@@ -192,6 +198,12 @@ func (s *server) stopNode() {
 		running.cancel()
 		<-running.exited
 	}
+}
+
+// recordDataLoss must be called when the disk loses or damages synced data.
+func (s *server) recordDataLoss() {
+	s.lastDataLoss = time.Now()
+	s.cluster.mayReportLoss = s.cluster.mayReportLoss || s.cluster.ConcurrentFaultCount > 1 || s.isDamaged
 }
 
 func (s *server) discardProcess() {

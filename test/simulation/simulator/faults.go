@@ -42,6 +42,8 @@ func listFaults() []fault {
 		{name: "slow disk", inject: injectSlowDisk},
 		{name: "join", inject: joinServer},
 		{name: "drain", inject: drainServer},
+		{name: "identity change", inject: changeIdentity},
+		{name: "declare-lost", inject: destroyServer, losesData: true},
 		{name: "empty disk", inject: func(s *server) { s.restartNode(s.destroyDisk) }, losesData: true},
 		{name: "rollback", inject: injectRollback, losesData: true},
 		{name: "bit flips", inject: injectBitFlips, losesData: true},
@@ -57,11 +59,12 @@ func (c *cluster) injectFaults() {
 	faults := slices.DeleteFunc(listFaults(), func(f fault) bool { return f.isClusterWide && isSequential })
 	rand.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	faults = faults[:drawElement(2, 4, 8, len(faults))]
-	startTime := time.Now()
+	<-c.requestStarts
+	endTime := time.Now().Add(loadDuration)
 	var injectors sync.WaitGroup
 	for range c.ConcurrentFaultCount {
 		injectors.Go(func() {
-			for time.Sleep(rand.N(4 * time.Second)); time.Since(startTime) < loadDuration; time.Sleep(rand.N(6 * time.Second)) {
+			for time.Sleep(rand.N(4 * time.Second)); time.Now().Before(endTime); time.Sleep(rand.N(6 * time.Second)) {
 				c.injectFault(drawElement(faults...))
 				if isSequential {
 					// A healthy cluster has restored all copies, so it survives the loss of another disk.
@@ -76,6 +79,9 @@ func (c *cluster) injectFaults() {
 }
 
 func (c *cluster) injectFault(selected fault) {
+	if !c.AvoidsFaults {
+		c.waitForRequestInFlight()
+	}
 	target := drawElement(c.listMembers()...)
 	if selected.losesData {
 		target = c.unreliable
@@ -128,7 +134,9 @@ func injectTotalPowerLoss(target *server) {
 func injectPause(s *server) {
 	if paused := s.process; paused != nil {
 		setProcessStopped(paused.id, true)
+		paused.isPaused = true
 		sleepDuringFault()
+		paused.isPaused = false
 		setProcessStopped(paused.id, s.process != paused)
 	}
 }
@@ -212,7 +220,7 @@ func injectRollback(s *server) {
 		s.cluster.logger.Info("FAULT restores the snapshot", "target", s.id)
 		s.cutPower()
 		s.RestoreSnapshot(snapshot)
-		s.lastDataLoss = time.Now()
+		s.recordDataLoss()
 	})
 }
 
@@ -220,6 +228,7 @@ func injectRollback(s *server) {
 // directory: a node that cannot read them refuses to start.
 func injectBitFlips(s *server) {
 	s.isDamaged = true
+	s.recordDataLoss()
 	probability := drawElement(0.05, 0.5)
 	for _, file := range s.ListFiles() {
 		if strings.Count(file.Path, "/") > 2 && file.Size > 0 && rand.Float64() < probability {

@@ -6,10 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
-	"time"
 
 	"flowdedup/internal/api"
+	"flowdedup/internal/model"
 )
 
 const (
@@ -27,23 +28,46 @@ func joinServer(s *server) {
 
 // drainServer drains s, removes it from the cluster and destroys it.
 func drainServer(s *server) {
-	c := s.cluster
-	// The verifier reads from the initial servers, so the first one stays.
-	if c.isResizing || len(c.listMembers()) <= minMemberCount || s == c.servers[0] {
-		return
-	}
-	c.isResizing = true
-	defer func() { c.isResizing = false }()
-	s.startNode()
-	s.changeUntil(api.DrainNodes, func(state api.NodeState) bool { return state == api.NodeDrained })
-	s.isRetired = true
-	s.changeUntil(api.RemoveNodes, func(state api.NodeState) bool { return state == "" })
-	s.destroyDisk()
+	s.shrinkCluster(func() {
+		s.startNode()
+		s.changeUntil(api.DrainNodes, api.NodeDrained)
+		s.isRetired = true
+		s.changeUntil(api.RemoveNodes, "")
+		s.isDestroyed = true
+		s.destroyDisk()
+	})
 }
 
-// changeUntil applies action to s, through any member, until isDone accepts the state of s. The state
+// destroyServer destroys s and then declares it lost.
+func destroyServer(s *server) {
+	s.shrinkCluster(func() {
+		s.isRetired, s.isDestroyed = true, true
+		s.destroyDisk()
+		sleepDuringFault()
+		s.changeUntil(api.DeclareNodesLost, "")
+	})
+}
+
+// shrinkCluster calls remove if the cluster can spare s. The first server always stays, because the
+// clients know only the initial servers.
+func (s *server) shrinkCluster(remove func()) {
+	if c := s.cluster; !c.isResizing && len(c.listMembers()) > minMemberCount && s != c.servers[0] {
+		c.isResizing = true
+		remove()
+		c.isResizing = false
+	}
+}
+
+// changeIdentity schedules name rules that match no span, so the expected flows stay the same.
+func changeIdentity(s *server) {
+	rules := []model.NameRule{{Pattern: fmt.Sprint("^unused-", rand.Uint32()), Replacement: "unused"}}
+	_, err := s.client.ChangeConfig(context.Background(), api.ConfigChange{NameRules: rules})
+	s.cluster.logger.Info("requested an identity change", "error", err)
+}
+
+// changeUntil applies action to s, through any member, until s is in the expected state. The state
 // of a node that is not a member is empty.
-func (s *server) changeUntil(action api.NodeAction, isDone func(api.NodeState) bool) {
+func (s *server) changeUntil(action api.NodeAction, expected api.NodeState) {
 	waitUntil(resizeTimeout, func() error {
 		client := drawElement(s.cluster.listMembers()...).client
 		changeError := client.ChangeNodes(context.Background(), action, s.id)
@@ -55,7 +79,7 @@ func (s *server) changeUntil(action api.NodeAction, isDone func(api.NodeState) b
 		if index := slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.ID == s.id }); index >= 0 {
 			listed = status.Nodes[index]
 		}
-		if status.Health == api.HealthUnavailable || !isDone(listed.State) {
+		if status.Health == api.HealthUnavailable || listed.State != expected {
 			return errors.Join(fmt.Errorf("%s is incomplete: %+v, %+v", action, listed, status.Problems), changeError)
 		}
 		return nil
@@ -65,5 +89,5 @@ func (s *server) changeUntil(action api.NodeAction, isDone func(api.NodeState) b
 func (s *server) destroyDisk() {
 	s.cutPower()
 	s.WipeDisk()
-	s.lastDataLoss = time.Now()
+	s.recordDataLoss()
 }

@@ -31,6 +31,9 @@ type scenario struct {
 	// ConcurrentFaultCount is the number of faults that can be active at once. If it is 1, each fault
 	// affects one machine and the cluster recovers before the next.
 	ConcurrentFaultCount int
+	// AvoidsFaults makes clients skip the servers that have a fault. Requests then rarely have an
+	// unknown outcome, so the verifier knows the counts exactly and not as ranges.
+	AvoidsFaults bool
 }
 
 func drawScenario() scenario {
@@ -49,6 +52,7 @@ func drawScenario() scenario {
 		NetworkLatency:       simhost.Latency{Min: millisecond / 20, Max: drawElement[time.Duration](1, 3, 15) * millisecond},
 		SyncLatency:          simhost.Latency{Min: millisecond / 10, Max: drawElement[time.Duration](1, 5, 20) * millisecond},
 		ConcurrentFaultCount: drawElement(1, 2, 2, 3),
+		AvoidsFaults:         drawElement(false, true),
 	}
 }
 
@@ -76,7 +80,7 @@ func runScenario(parameters scenario, logger *slog.Logger) {
 	go c.watchInvariants()
 	waitUntil(progressTimeout, c.checkHealth)
 
-	verification := verify.Config{HasFaults: true, SealTimeout: progressTimeout, MaxSaveDelay: 2 * maxFaultDuration}
+	verification := verify.Config{HasFaults: true, SealTimeout: progressTimeout, MaxSaveDelay: maxFaultDuration}
 	if parameters.ConcurrentFaultCount > 1 {
 		verification.Deadline = -1
 	}
@@ -84,7 +88,7 @@ func runScenario(parameters scenario, logger *slog.Logger) {
 		load.Endpoints = append(load.Endpoints, server.getOTLPAddress(load.Protocol))
 		verification.APIs = append(verification.APIs, server.addresses.API)
 	}
-	load.Dial, load.OnAttempt = c.clientNetwork.Dial, c.checkAttempt
+	load.Dial, load.WrapSender = c.dialServer, c.wrapSender
 	generator, err := loadgen.New(load)
 	if err != nil {
 		failRun("create the load: %v", err)

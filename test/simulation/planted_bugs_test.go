@@ -1,0 +1,84 @@
+//go:build simulation
+
+package simulation
+
+import (
+	"regexp"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// maxDetectionSeedCount is the number of seeds within which the simulation must find a planted bug.
+const maxDetectionSeedCount = 200
+
+type plantedBug struct {
+	name   string
+	change substitution
+	// expectedFailure is a regular expression.
+	expectedFailure string
+}
+
+func listPlantedBugs() []plantedBug {
+	return []plantedBug{
+		{
+			name: "acknowledging before the follower's fsync",
+			change: substitution{
+				"internal/stream/follower.go",
+				"followed.appender.Append(request.Key, request.Offset, block)",
+				`func() error {
+					go followed.appender.Append(request.Key, request.Offset, append(block[:0:0], block...))
+					return nil
+				}()`,
+			},
+			expectedFailure: "^durability",
+		},
+		{
+			name: "sealing short",
+			change: substitution{
+				"internal/stream/seal.go",
+				"extents := held.stop(cause)",
+				"extents := held.stop(cause); extents = extents[:max(len(extents)-1, 0)]",
+			},
+			expectedFailure: "violations of (P1|P4|counts)",
+		},
+		{
+			name: "releasing early",
+			change: substitution{
+				"internal/metadata/state.go",
+				"s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback)",
+				"s.Cursor",
+			},
+			expectedFailure: "violations of (P2|P4)",
+		},
+		{
+			name: "applying a report twice",
+			change: substitution{
+				"internal/registry/reports.go",
+				"partition.cursor == part.Range.From",
+				"partition.cursor >= part.Range.From",
+			},
+			expectedFailure: "violations of counts",
+		},
+	}
+}
+
+func TestPlantedBugIsCaught(t *testing.T) {
+	correctBinary := buildSimulator(t)
+	for _, bug := range listPlantedBugs() {
+		t.Run(bug.name, func(t *testing.T) {
+			var detection atomic.Pointer[runResult]
+			runSeeds(t, buildSimulator(t, bug.change), 1, maxDetectionSeedCount, func(result runResult) bool {
+				if regexp.MustCompile(bug.expectedFailure).MatchString(result.failure) {
+					detection.CompareAndSwap(nil, &result)
+				}
+				return detection.Load() == nil
+			})
+			result := detection.Load()
+			require.NotNil(t, result, "no seed failed with %q", bug.expectedFailure)
+			require.Empty(t, runSeed(t.Context(), correctBinary, result.seed).failure, "the seed fails without the bug")
+			t.Logf("caught by seed %d: %.300s", result.seed, result.failure)
+		})
+	}
+}

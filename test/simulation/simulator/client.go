@@ -1,0 +1,97 @@
+//go:build simulation
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"flowdedup/internal/host"
+	"flowdedup/internal/loadgen"
+	"flowdedup/internal/simhost"
+)
+
+const (
+	// maxHealthyLatency bounds a request to a working node while one other machine has failed.
+	maxHealthyLatency = time.Second
+	// One in durabilitySampleInterval acknowledgements is checked against the disks.
+	durabilitySampleInterval = 16
+)
+
+// dialServer fails at once for the API of a server that cannot answer, so that the verifier keeps
+// reading from the others during faults.
+func (c *cluster) dialServer(ctx context.Context, address string) (net.Conn, error) {
+	if slices.ContainsFunc(c.servers, func(s *server) bool { return s.addresses.API == address && !s.isScheduled() }) {
+		return nil, syscall.EHOSTUNREACH
+	}
+	return c.clientNetwork.Dial(ctx, address)
+}
+
+// wrapSender sends no request to a server that cannot read it. Its outcome would be unknown, which
+// widens the verifier's expected ranges without exercising the server.
+func (c *cluster) wrapSender(sender loadgen.Sender) loadgen.Sender {
+	return loadgen.SenderFunc(func(ctx context.Context, connection int, body []byte) loadgen.Response {
+		target, startTime := c.servers[connection%c.NodeCount], time.Now()
+		if !target.isScheduled() || target.hasFault && c.AvoidsFaults {
+			return loadgen.Response{Outcome: loadgen.OutcomeNotSent, Err: syscall.EHOSTUNREACH}
+		}
+		select {
+		case c.requestStarts <- struct{}{}:
+		default:
+		}
+		response := sender.Send(ctx, connection, body)
+		c.checkAttempt(target, body, response, time.Since(startTime))
+		return response
+	})
+}
+
+// waitForRequestInFlight returns at a random moment of the next request's commit, or after one second.
+func (c *cluster) waitForRequestInFlight() {
+	select {
+	case <-c.requestStarts:
+		time.Sleep(rand.N(2 * (c.NetworkLatency.Max + c.SyncLatency.Max)))
+	case <-time.After(time.Second):
+	}
+}
+
+func (s *server) isScheduled() bool { return s.process != nil && !s.process.isPaused }
+
+// checkAttempt records a client's result, and checks its availability and durability.
+func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Response, latency time.Duration) {
+	startTime := time.Now().Add(-latency)
+	c.logger.Debug("attempt", "target", target.id, "arrival", response.ArrivalMs, "latency", latency, "error", response.Err)
+	isPrompt := response.Outcome == loadgen.OutcomeAcknowledged && latency <= maxHealthyLatency
+	if c.ConcurrentFaultCount == 1 && !isPrompt && target.isHealthySince(startTime) {
+		failRun("availability: a request to the working node %s took %s: %v", target.id, latency, response.Err)
+	}
+	if !isPrompt || rand.N(durabilitySampleInterval) != 0 {
+		return
+	}
+	copyCount := 0
+	for _, s := range c.servers {
+		if s.isDamaged || s.lastDataLoss.After(startTime) || s.hasSyncedCopy(body) {
+			copyCount++
+		}
+	}
+	if copyCount < 2 {
+		failRun("durability: %s acknowledged a request that is synced on %d machines", target.id, copyCount)
+	}
+}
+
+// isHealthySince allows a client requestTimeout to notice that a connection from before a fault is broken.
+func (s *server) isHealthySince(moment time.Time) bool {
+	return !s.hasFault && s.lastFaultEnd.Add(2*requestTimeout).Before(moment)
+}
+
+func (s *server) hasSyncedCopy(body []byte) bool {
+	synced := s.CloneSyncedFiles()
+	return slices.ContainsFunc(s.listStreamFiles(), func(file simhost.File) bool {
+		content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
+		return bytes.Contains(content, body)
+	})
+}
