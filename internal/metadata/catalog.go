@@ -141,8 +141,9 @@ func (s *State) addLoss(first, last model.Epoch) {
 			added = model.TimeRange{From: min(added.From, loss.From), To: max(added.To, loss.To)}
 		}
 	}
-	s.Losses = append(losses, added)
-	slices.SortFunc(s.Losses, func(a, b model.TimeRange) int { return cmp.Compare(a.From, b.From) })
+	losses = append(losses, added)
+	slices.SortFunc(losses, func(a, b model.TimeRange) int { return cmp.Compare(a.From, b.From) })
+	s.Losses = losses
 }
 
 // findCopy returns the index of node in s.Copies, or -1.

@@ -31,6 +31,8 @@ type controller struct {
 	nodes  map[model.NodeID]*observedNode
 	shards map[model.Shard]*observedShard
 	groups map[consensus.GroupID]observedGroup
+	// copyStalls has an entry for each sealed stream.
+	copyStalls map[model.StreamID]stallDetector
 
 	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
 	detectsFailuresFrom time.Duration
@@ -68,7 +70,7 @@ type observedGroup struct {
 func newController(logger *slog.Logger, now time.Duration) *controller {
 	c := &controller{
 		logger: logger, nodes: map[model.NodeID]*observedNode{}, shards: map[model.Shard]*observedShard{},
-		groups: map[consensus.GroupID]observedGroup{}, lastOverloadAt: now,
+		groups: map[consensus.GroupID]observedGroup{}, copyStalls: map[model.StreamID]stallDetector{}, lastOverloadAt: now,
 	}
 	c.delayFailureDetection(now)
 	return c

@@ -72,6 +72,20 @@ func TestSealedStreamIsCopiedAfterReplacementDelay(t *testing.T) {
 	require.Equal(t, []Copy{{"node1", true}, {"node2", true}}, loop.state.Streams[id].Copies)
 }
 
+func TestUnresponsiveCopyTargetIsSupplemented(t *testing.T) {
+	loop := startControlLoop(t, newTestState(t, 6))
+	id := loop.addSealedStream("node0", "node1")
+	loop.requireOperation(operation{SetDraining: &drainChange{"node0", true}})
+	loop.runSteps(50)
+	require.Len(t, loop.state.Streams[id].Copies, 3)
+	loop.runSteps(150)
+	require.Len(t, loop.state.Streams[id].Copies, 4)
+	target := loop.state.Streams[id].Copies[3].Node
+	loop.confirmCopy(id, target)
+	loop.runSteps(1)
+	require.Equal(t, []Copy{{"node1", true}, {target, true}}, loop.state.Streams[id].Copies)
+}
+
 func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {
 	loop := startControlLoop(t, newTestState(t, 4))
 	node := model.NodeID("node3")

@@ -59,7 +59,7 @@ func (c *controller) placeReplicas(state *State, groups []*Group, pool *candidat
 			holders := state.lookUpMembers(others)
 			best := pool.chooseCandidate(key, holders)
 			if best != nil && (c.isDeparting(member, now) || mayRebalance && pool.isBetter(best, member, holders)) {
-				group.Desired = append(others, best.Process.Node)
+				group.Desired = slices.Insert(others, len(others), best.Process.Node)
 				pool.addLoad(member.Process.Node, -1)
 				best.load++
 				movingCount++

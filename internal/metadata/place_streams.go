@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// streamCopyCount is the number of copies that a stream needs.
-const streamCopyCount = 2
+const (
+	// streamCopyCount is the number of copies that a stream needs.
+	streamCopyCount = 2
+	// copyTimeout is how long a stream with one confirmed copy waits for the second before a further
+	// node is asked, since the first target may have a full disk or no route to the holder.
+	copyTimeout = time.Minute
+)
 
 // maintainStreams deletes the released streams and keeps two copies of the other sealed streams.
 func (c *controller) maintainStreams(state *State, now time.Duration) {
@@ -18,6 +23,7 @@ func (c *controller) maintainStreams(state *State, now time.Duration) {
 		case !stream.IsSealed:
 		case len(stream.Extents) == 0 || stream.Extents[len(stream.Extents)-1].Epoch < watermark:
 			delete(state.Streams, id)
+			delete(c.copyStalls, id)
 		default:
 			c.placeCopies(state, stream, pool, now)
 		}
@@ -38,9 +44,14 @@ func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePo
 			staying = append(staying, member)
 		}
 	}
+	requiredCount, stall := streamCopyCount, c.copyStalls[stream.ID]
+	if stall.measureStall(int64(len(stream.Copies)), len(confirmed) == 1, now) > copyTimeout {
+		requiredCount++
+	}
+	c.copyStalls[stream.ID] = stall
 	if len(confirmed) >= streamCopyCount && len(stream.Copies) > streamCopyCount {
 		state.editStream(stream.ID).Copies = chooseCopyPair(state, confirmed)
-	} else if len(staying) < streamCopyCount {
+	} else if len(staying) < requiredCount {
 		if best := pool.chooseCandidate(uint64(stream.ID), staying); best != nil {
 			stream = state.editStream(stream.ID)
 			stream.Copies = append(stream.Copies, Copy{Node: best.Process.Node})

@@ -156,7 +156,8 @@ func callEach[Response any](
 
 // pingMembers returns the responses of those of members that respond within timeout.
 func (s *Service) pingMembers(ctx context.Context, members []*Member, timeout time.Duration) []*pingResponse {
-	return callEach(ctx, listAddresses(members), timeout, func(ctx context.Context, address string) (*pingResponse, error) {
+	addresses := listAddresses(members)
+	return callEach(ctx, addresses, timeout, func(ctx context.Context, address string) (*pingResponse, error) {
 		response, err := pingMethod.Call(ctx, s.config.Transport, address, &transport.Empty{})
 		if err == nil {
 			response.receivedAt = s.getMonotonicTime()

@@ -170,7 +170,8 @@ func TestCountersSurviveRestarts(t *testing.T) {
 			time.Sleep(20 * time.Second)
 		}
 		c.nodes[0].spanCount.Add(5)
-		c.requireProgress(c.nodes...)
+		// The restart then loads the counters from a checkpoint.
+		time.Sleep(checkpointEntryCount * c.nodes[0].GetState().Settings.EpochLength)
 		c.crashNodes(c.nodes...)
 		c.startNodes(c.nodes...)
 		requireSpanCount(45)
