@@ -11,6 +11,7 @@ import (
 )
 
 func TestNewLeaderWaitsBeforeMarkingMembersDown(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	loop.dropHeartbeats("node2")
 	loop.runSteps(5)
@@ -26,6 +27,7 @@ func TestNewLeaderWaitsBeforeMarkingMembersDown(t *testing.T) {
 }
 
 func TestFailedDiskMarksMemberDown(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
 		request.Status.IsDiskFailed = request.Process.Node == "node1"
@@ -37,6 +39,7 @@ func TestFailedDiskMarksMemberDown(t *testing.T) {
 }
 
 func TestCursorsDoNotDecreaseUnderNewLeader(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	loop.runSteps(60)
 	cursor := loop.state.Cursor
@@ -49,6 +52,7 @@ func TestCursorsDoNotDecreaseUnderNewLeader(t *testing.T) {
 }
 
 func TestFrontierStepGrowsWithCluster(t *testing.T) {
+	t.Parallel()
 	for nodeCount, expectedStep := range map[int]model.Epoch{3: 1, 64: 1, 200: 4, 1000: 5} {
 		state := newTestState(t, nodeCount)
 		for range 20 {
@@ -63,6 +67,7 @@ func TestFrontierStepGrowsWithCluster(t *testing.T) {
 }
 
 func TestStalledNodeLosesPartitionsAndLeadership(t *testing.T) {
+	t.Parallel()
 	for name, stall := range map[string]func(*NodeStatus){
 		"assembly": func(status *NodeStatus) { status.Partitions = nil },
 		"materializer": func(status *NodeStatus) {
@@ -93,6 +98,7 @@ func TestStalledNodeLosesPartitionsAndLeadership(t *testing.T) {
 }
 
 func TestClusterWideStallMovesNothing(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 4))
 	expected := loop.state.Partitions
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
@@ -104,6 +110,7 @@ func TestClusterWideStallMovesNothing(t *testing.T) {
 }
 
 func TestRefusal(t *testing.T) {
+	t.Parallel()
 	editShards := func(edit func(*ShardProgress)) func(*heartbeatRequest) {
 		return func(request *heartbeatRequest) {
 			for index := range request.Status.Shards {
@@ -155,6 +162,7 @@ func (l *controlLoop) delayProgress(delay time.Duration, nodes ...model.NodeID) 
 }
 
 func TestRefusalHasHysteresis(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	for _, phase := range []struct {
 		delay      time.Duration
@@ -167,6 +175,7 @@ func TestRefusalHasHysteresis(t *testing.T) {
 }
 
 func TestTakeoverDelayCausesNoRefusal(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	loop.delayProgress(30*time.Second, "node0")
 	for range 120 {

@@ -32,6 +32,7 @@ func (l *controlLoop) confirmCopy(id model.StreamID, node model.NodeID) {
 }
 
 func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
+	t.Parallel()
 	state := newTestState(t, 3)
 	state.Settings.Lookback = time.Second
 	loop := startControlLoop(t, state)
@@ -48,6 +49,7 @@ func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
 }
 
 func TestRestartSupersedesProcessAndClearsConfirmation(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	id := loop.addSealedStream("node0", "node1")
 	previous, restarted := newTestMember(0), newTestMember(0)
@@ -60,6 +62,7 @@ func TestRestartSupersedesProcessAndClearsConfirmation(t *testing.T) {
 }
 
 func TestSealedStreamIsCopiedAfterReplacementDelay(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	id := loop.addSealedStream("node0", "node1")
 	loop.dropHeartbeats("node0")
@@ -73,6 +76,7 @@ func TestSealedStreamIsCopiedAfterReplacementDelay(t *testing.T) {
 }
 
 func TestUnresponsiveCopyTargetIsSupplemented(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 6))
 	id := loop.addSealedStream("node0", "node1")
 	loop.requireOperation(operation{SetDraining: &drainChange{"node0", true}})
@@ -87,6 +91,7 @@ func TestUnresponsiveCopyTargetIsSupplemented(t *testing.T) {
 }
 
 func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 4))
 	node := model.NodeID("node3")
 	loop.requireRejection(operation{RemoveNode: &node}, "drain it first")
@@ -107,6 +112,7 @@ func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {
 }
 
 func TestDeclareLostRecordsLossOnlyWithoutSurvivingCopy(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 5))
 	sealed := loop.addSealedStream("node0", "node1")
 	sealedEpoch := loop.state.Streams[sealed].FirstEpoch
@@ -134,6 +140,7 @@ func TestDeclareLostRecordsLossOnlyWithoutSurvivingCopy(t *testing.T) {
 }
 
 func TestIdentityChangesAreSpacedAndPruned(t *testing.T) {
+	t.Parallel()
 	state := newTestState(t, 3)
 	state.Settings.Bucket = 5 * time.Second
 	loop := startControlLoop(t, state)
@@ -157,6 +164,7 @@ func TestIdentityChangesAreSpacedAndPruned(t *testing.T) {
 }
 
 func TestResolveSettings(t *testing.T) {
+	t.Parallel()
 	short := model.Settings{Window: 2 * time.Second, Bucket: 5 * time.Second}
 	for _, test := range []struct {
 		specified                             model.Settings
@@ -179,6 +187,7 @@ func TestResolveSettings(t *testing.T) {
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
+	t.Parallel()
 	encoded := encodeSnapshot(newTestState(t, 3))
 	encoded[0]++
 	_, err := applyDeltas(&State{}, encoded)

@@ -30,6 +30,7 @@ func requireBalancedPartitions(t *testing.T, state *State, ownerCount int) {
 }
 
 func TestJoinMovesPartitionsOnlyToNewNode(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	for index := 3; index < 20; index++ {
 		before, member := loop.state.Partitions, newTestMember(index)
@@ -52,6 +53,7 @@ func TestJoinMovesPartitionsOnlyToNewNode(t *testing.T) {
 }
 
 func TestFailureMovesOnlyWorkOfFailedNode(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 7))
 	before := loop.state
 	failed := before.MetadataGroup.Desired[1]
@@ -67,6 +69,7 @@ func TestFailureMovesOnlyWorkOfFailedNode(t *testing.T) {
 }
 
 func TestGroupKeepsFailedNodeWithoutSpare(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	loop.dropHeartbeats("node1")
 	loop.runSteps(60)
@@ -77,6 +80,7 @@ func TestGroupKeepsFailedNodeWithoutSpare(t *testing.T) {
 }
 
 func TestLargeClusterReservesMetadataNodes(t *testing.T) {
+	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 64))
 	requireBalancedPartitions(t, loop.state, 61)
 	for _, node := range loop.state.MetadataGroup.Desired {
@@ -85,6 +89,7 @@ func TestLargeClusterReservesMetadataNodes(t *testing.T) {
 }
 
 func TestShardsWaitForExpectedNodes(t *testing.T) {
+	t.Parallel()
 	state := newTestState(t, 3)
 	state.ExpectedNodeCount = 5
 	loop := startControlLoop(t, state)
@@ -94,6 +99,7 @@ func TestShardsWaitForExpectedNodes(t *testing.T) {
 }
 
 func TestCopiesSpanFailureDomains(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct{ nodes, machines, zones int }{{3, 3, 1}, {12, 3, 1}, {12, 12, 3}, {24, 12, 3}} {
 		state := startControlLoop(t, newZonedState(t, size.nodes, size.machines, size.zones)).state
 		expectedCost := 0
@@ -117,6 +123,7 @@ func TestCopiesSpanFailureDomains(t *testing.T) {
 }
 
 func TestFollowerSharesMachineOnlyInSingleMachineCluster(t *testing.T) {
+	t.Parallel()
 	require.Len(t, newZonedState(t, 3, 1, 1).ListFollowers("node0"), 2)
 	state := newZonedState(t, 3, 2, 1)
 	require.Equal(t, []*Member{state.Members["node1"]}, state.ListFollowers("node0"))

@@ -11,6 +11,7 @@ import (
 )
 
 func TestCreationNeedsAllFounders(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		for _, index := range []int{0, 1, 3} {
 			c.nodes[index].start()
@@ -23,6 +24,7 @@ func TestCreationNeedsAllFounders(t *testing.T) {
 }
 
 func TestEmptiedFoundersDoNotCreateSecondCluster(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		stream := c.openStream(c.nodes[1], c.nodes[2])
@@ -39,6 +41,7 @@ func TestEmptiedFoundersDoNotCreateSecondCluster(t *testing.T) {
 }
 
 func TestNodesRejoinWithOldOrEmptyDisk(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		for round := range 6 {
@@ -59,6 +62,7 @@ func TestNodesRejoinWithOldOrEmptyDisk(t *testing.T) {
 }
 
 func TestSettingsAreAdoptedOrConflict(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 5, func(c *testCluster) {
 		c.nodes[3].settings = model.Settings{}
 		c.startNodes(c.nodes[:4]...)
@@ -70,6 +74,7 @@ func TestSettingsAreAdoptedOrConflict(t *testing.T) {
 }
 
 func TestSupersededProcessStops(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 5, func(c *testCluster) {
 		c.startNodes(c.nodes[:4]...)
 		c.nodes[4].self.Process.Node, c.nodes[4].self.Process.Incarnation = c.nodes[3].getID(), 100
@@ -94,6 +99,7 @@ func (c *testCluster) requireCorrectTime(offset time.Duration, nodes ...*testNod
 }
 
 func TestClusterTimeIgnoresOneWrongClock(t *testing.T) {
+	t.Parallel()
 	for wrongIndex := range 3 {
 		for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 			runClusterTest(t, 3, func(c *testCluster) {
@@ -115,6 +121,7 @@ func TestClusterTimeIgnoresOneWrongClock(t *testing.T) {
 }
 
 func TestClusterTimeFollowsMajorityOfClocks(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		for _, offset := range []time.Duration{300 * time.Millisecond, 0, time.Hour} {
@@ -133,6 +140,7 @@ func TestClusterTimeFollowsMajorityOfClocks(t *testing.T) {
 }
 
 func TestLeaderFailureMarksOnlyLeaderDown(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 6, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		time.Sleep(10 * time.Second)
@@ -154,6 +162,7 @@ func TestLeaderFailureMarksOnlyLeaderDown(t *testing.T) {
 }
 
 func TestCountersSurviveRestarts(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		requireSpanCount := func(expected uint64) {
 			counters, err := c.nodes[1].GetCounters(c.newContext())
@@ -179,6 +188,7 @@ func TestCountersSurviveRestarts(t *testing.T) {
 }
 
 func TestConfigurationChangesReachEveryNode(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		require.ErrorIs(c, c.nodes[3].SetLimits(c.newContext(), model.Limits{Retention: -time.Hour}), ErrRejected)
@@ -197,6 +207,7 @@ func TestConfigurationChangesReachEveryNode(t *testing.T) {
 }
 
 func TestClusterOutlivesItsSeeds(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 7, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		survivors := c.nodes[3:]
@@ -218,6 +229,7 @@ func TestClusterOutlivesItsSeeds(t *testing.T) {
 }
 
 func TestDeclareLostWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	for _, isSurvivorRestarted := range []bool{false, true} {
 		runClusterTest(t, 3, func(c *testCluster) {
 			c.startNodes(c.nodes...)
@@ -254,6 +266,7 @@ func TestDeclareLostWithoutQuorum(t *testing.T) {
 }
 
 func TestDeclareLostKeepsVersionsThatSurvivingReplicaMissed(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 5, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		c.requireProgress(c.nodes...)
@@ -271,6 +284,7 @@ func TestDeclareLostKeepsVersionsThatSurvivingReplicaMissed(t *testing.T) {
 }
 
 func TestDeclareLostOfWholeMetadataGroup(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 6, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		stream := c.openStream(c.nodes[3], c.nodes[4])
@@ -283,6 +297,7 @@ func TestDeclareLostOfWholeMetadataGroup(t *testing.T) {
 }
 
 func TestPartitionedMajorityStopsAfterItWasDeclaredLost(t *testing.T) {
+	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		c.requireProgress(c.nodes...)
