@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -133,7 +134,7 @@ func TestRequestOfExactlyTheSizeLimitIsStored(t *testing.T) {
 	}
 	const sampleSize = 4 << 20 // its length prefixes are as long as those of the limit
 	request := encode(otlp.MaxRequestSize - (len(encode(sampleSize)) - sampleSize))
-	require.Equal(t, otlp.MaxRequestSize, len(request))
+	require.Len(t, request, otlp.MaxRequestSize)
 	first := cluster.Nodes[0].SendSpans()
 	for _, client := range listOTLPClients(cluster.Nodes[0])[:2] {
 		sendUntilAdmitted(t, client, "identity", request).RequireStatus(t, codes.OK, 200, "")
@@ -141,7 +142,7 @@ func TestRequestOfExactlyTheSizeLimitIsStored(t *testing.T) {
 	stored := cluster.DecodeTraces([]byte(readStoredDocuments(cluster, first)[otlptest.NewTraceID(1)]))
 	require.Equal(t, 1, stored.SpanCount())
 	value, _ := stored.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0).Attributes().Get("large")
-	require.True(t, string(encode(strings.Count(value.Str(), "x"))) == string(request))
+	require.True(t, bytes.Equal(request, encode(strings.Count(value.Str(), "x"))))
 }
 
 func TestNodeWithoutFollowerRefusesWithARetryHint(t *testing.T) {

@@ -60,7 +60,7 @@ func (w *responseWriter) closeStreamLocked(streamID uint32) {
 }
 
 func (w *responseWriter) queueResponse(streamID uint32, response Response) {
-	data := make([]byte, prefixSize, prefixSize+len(response.Message))
+	data := append(make([]byte, prefixSize), response.Message...)
 	binary.BigEndian.PutUint32(data[1:], uint32(len(response.Message)))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -72,7 +72,7 @@ func (w *responseWriter) queueResponse(streamID uint32, response Response) {
 		hpack.HeaderField{Name: ":status", Value: "200"},
 		hpack.HeaderField{Name: "content-type", Value: grpcContentType},
 		response.Metadata)
-	stream.blockedData = append(data, response.Message...)
+	stream.blockedData = data
 	w.queueDataLocked(streamID, stream)
 }
 

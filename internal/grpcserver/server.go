@@ -1,7 +1,7 @@
 // Package grpcserver serves unary gRPC calls over HTTP/2.
 //
 // It exists because grpc-go cannot hand over a message that is still compressed, or account for a message's memory
-// while it arrives, and costs several times the CPU (journal/grpc-receiver.md). Framing and HPACK come from
+// while it arrives, and needs more CPU and memory (journal/grpc-receiver.md). Framing and HPACK come from
 // golang.org/x/net/http2.
 //
 // Each connection has one goroutine, which reads frames and passes message bytes to the Call as they arrive. It

@@ -73,7 +73,7 @@ func checkAgainstStandardLibrary(t *testing.T, decoder *Decoder, input []byte) {
 	output := make([]byte, len(expected)+len(input)%2*1000)
 	size, err := decoder.DecodeGzip(output, input)
 	if expectedError != nil {
-		require.Error(t, err, expectedError)
+		require.Error(t, err, "compress/gzip: %v", expectedError)
 		return
 	}
 	require.NoError(t, err)

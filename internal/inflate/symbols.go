@@ -1,6 +1,9 @@
 package inflate
 
-import "io"
+import (
+	"io"
+	"slices"
+)
 
 // chunkSize is the unit in which matches are copied. A copy may write up to two chunks past the match.
 const chunkSize = 16
@@ -50,7 +53,7 @@ func (s *stream) readSymbol(table *huffmanTable, indexBits int) (decoded entry, 
 // buffer, has a long code, is invalid, ends the block, or is a match at a distance below chunkSize. It makes no calls,
 // so that its state stays in registers.
 func (d *Decoder) decodeCommonSymbols(s *stream) {
-	output, size := s.output[:len(s.output):len(s.output)], s.outputSize
+	output, size := slices.Clip(s.output), s.outputSize
 	decoded := d.literals[s.peekBits(literalIndexBits)]
 	buffer, count := s.bitBuffer, s.bitCount
 	for s.inputOffset <= len(s.input)-8 && size < len(output)-maxMatchLength-2*chunkSize {

@@ -79,7 +79,7 @@ func (r *Receiver) recordFailure(err error) *requestError {
 	case isClassified:
 	case errors.Is(err, errMemoryBudget):
 		failure = &requestError{refused, err}
-	case errors.Is(err, otlp.ErrTooLarge):
+	case errors.Is(err, otlp.ErrTooLarge), errors.Is(err, otlp.ErrContextTooLarge):
 		failure = &requestError{tooLarge, err}
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		failure = &requestError{incomplete, err}

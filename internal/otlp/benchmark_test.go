@@ -10,7 +10,7 @@ import (
 	"flowdedup/internal/loadgen"
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	. "flowdedup/internal/otlp/otlptest"
+	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/summary"
 )
 

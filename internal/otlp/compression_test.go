@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/otlp"
-	. "flowdedup/internal/otlp/otlptest"
+	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 )
 
 // countingAllocator records the bytes that are allocated and not freed.
@@ -70,7 +70,7 @@ func TestDecompressEnforcesTheSizeLimitExactly(t *testing.T) {
 		require.Zero(t, allocator.size)
 		request, err := otlp.DecompressWithAllocator(compression, compress(zeros[1:]), &allocator)
 		require.NoError(t, err)
-		require.Equal(t, otlp.MaxRequestSize, len(request))
+		require.True(t, bytes.Equal(zeros[1:], request))
 		require.Equal(t, otlp.MaxRequestSize, allocator.peakSize)
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	. "flowdedup/internal/otlp/otlptest"
+	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/summary"
 )
 
@@ -48,7 +48,8 @@ func FuzzScan(f *testing.F) {
 			}
 		}
 		if err != nil {
-			require.Error(t, errors.Join(referenceError, proto.Unmarshal(request, new(tracepb.TracesData))), err)
+			strictError := proto.Unmarshal(request, new(tracepb.TracesData))
+			require.Error(t, errors.Join(referenceError, strictError), "Scan: %v", err)
 			return
 		}
 		stored := checkStoredTraces(t, request, rules, decodeBatch(&batch, rules))

@@ -13,7 +13,7 @@ import (
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	. "flowdedup/internal/otlp/otlptest"
+	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/summary"
 )
 
@@ -77,8 +77,10 @@ func listLabelClasses() map[string][][]byte {
 			encodeSingleSpan(EncodeField(15, EncodeVarint(3, 2))),
 			encodeSingleSpan(EncodeField(15, EncodeVarint(3, 2)), EncodeField(15, EncodeString(2, "message"))),
 		},
-		"OK":            {encodeSingleSpan(EncodeField(15, EncodeVarint(3, 1)))},
-		"name":          {encodeSingleSpan(EncodeString(5, "1")), encodeSingleSpan(EncodeString(5, "2"), EncodeString(5, "1"))},
+		"OK": {encodeSingleSpan(EncodeField(15, EncodeVarint(3, 1)))},
+		"name": {
+			encodeSingleSpan(EncodeString(5, "1")), encodeSingleSpan(EncodeString(5, "2"), EncodeString(5, "1")),
+		},
 		"invalid name":  {encodeSingleSpan(EncodeString(5, "\xff\"\n")), encodeSingleSpan(EncodeString(5, "\xfe\"\n"))},
 		"no service":    {EncodeField(1, spans), EncodeField(1, EncodeField(1), spans)},
 		"empty service": {EncodeField(1, EncodeResource(""), spans)},

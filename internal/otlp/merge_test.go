@@ -9,7 +9,7 @@ import (
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	. "flowdedup/internal/otlp/otlptest"
+	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 )
 
 // storeTrace extracts NewTraceID(traceNumber) from requests and merges the fragments.

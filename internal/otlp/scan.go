@@ -15,6 +15,9 @@ import (
 // maxRetainedElements bounds the capacity of each buffer of a pooled scanState.
 const maxRetainedElements = 4096
 
+// minFieldOverhead is the size of a short tag and length prefix.
+const minFieldOverhead = 2
+
 // ErrNeedsNormalization is returned by Scan for a span that starts with one trace_id and overrides it with another.
 // That is legal protobuf, but ExtractTraces skips spans by their leading trace ID. The caller scans and logs the
 // result of Normalize instead.
@@ -40,6 +43,12 @@ type scanState struct {
 	isServiceInBatch bool
 	batch            *summary.Batch
 	result           ScanResult
+
+	// traceChanges counts the accepted spans that follow a span of another trace, whose ID is lastTraceID.
+	traceChanges int
+	lastTraceID  model.TraceID
+	// repeatedSize is the request's total toward maxRepeatedSize.
+	repeatedSize int
 }
 
 // Scan validates an ExportTraceServiceRequest and replaces the content of batch with the summaries of its accepted
@@ -57,8 +66,8 @@ func (s *Scanner) Scan(request []byte, rules model.EpochRules, batch *summary.Ba
 	if err := state.setRules(rules); err != nil {
 		return ScanResult{}, err
 	}
-	state.batch, state.result = batch, ScanResult{}
-	err := state.scanRequest(request)
+	state.batch, state.result, state.repeatedSize = batch, ScanResult{}, 0
+	err := state.scanChildren(tracesDataMessage, request, tagResourceSpans, state.scanResourceSpans)
 	return state.result, err
 }
 
@@ -85,10 +94,6 @@ func (s *scanState) setRules(rules model.EpochRules) error {
 	return nil
 }
 
-func (s *scanState) scanRequest(request []byte) error {
-	return scanChildren(tracesDataMessage, request, tagResourceSpans, s.scanResourceSpans)
-}
-
 func (s *scanState) scanResourceSpans(data []byte) error {
 	// The resource may follow the spans whose labels depend on it.
 	resource := mergeOccurrences(data, tagContainerHeader)
@@ -96,27 +101,35 @@ func (s *scanState) scanResourceSpans(data []byte) error {
 		return fmt.Errorf("resource: %w", err)
 	}
 	s.setResource(resource)
-	return scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
+	return s.scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
 }
 
 func (s *scanState) scanScopeSpans(data []byte) error {
-	return scanChildren(scopeSpansMessage, data, tagContainerChild, s.scanSpan)
+	return s.scanChildren(scopeSpansMessage, data, tagContainerChild, s.scanSpan)
 }
 
-// scanChildren calls scanChild for the fields of data that have childTag, and validates the other fields.
-func scanChildren(message messageType, data []byte, childTag uint64, scanChild func([]byte) error) error {
+// scanChildren calls scan for the fields of data that have childTag, and validates the other fields.
+func (s *scanState) scanChildren(message messageType, data []byte, childTag uint64, scan func([]byte) error) error {
 	reader := fieldReader{data: data}
+	contextSize, previousChanges := 0, s.traceChanges
 	for index := 0; reader.readField(); {
 		if reader.tag != childTag {
+			if message.findField(reader.tag>>3) != nil {
+				contextSize += len(reader.getValue()) + minFieldOverhead
+			}
 			if err := reader.validateField(message, 0); err != nil {
 				return err
 			}
 			continue
 		}
-		if err := scanChild(reader.getValue()); err != nil {
+		if err := scan(reader.getValue()); err != nil {
 			return fmt.Errorf("%s[%d]: %w", message.findField(childTag>>3).name, index, err)
 		}
 		index++
+	}
+	s.repeatedSize += max(contextSize-exemptContextSize, 0) * (s.traceChanges - previousChanges)
+	if s.repeatedSize > maxRepeatedSize {
+		return ErrContextTooLarge
 	}
 	return reader.getError()
 }
@@ -163,6 +176,10 @@ func (s *scanState) scanSpan(data []byte) error {
 	if leadingID := getLeadingTraceID(data); leadingID != nil && model.TraceID(leadingID) != traceID {
 		return ErrNeedsNormalization
 	}
+	if s.batch.SpanCount > 0 && traceID != s.lastTraceID {
+		s.traceChanges++
+	}
+	s.lastTraceID = traceID
 	var times [16]byte
 	binary.LittleEndian.PutUint64(times[:], s.startTime)
 	binary.LittleEndian.PutUint64(times[8:], s.endTime)

@@ -8,7 +8,7 @@ import (
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	. "flowdedup/internal/otlp/otlptest"
+	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/summary"
 )
 
@@ -110,6 +110,7 @@ func TestSpanWithInvalidIDIsRejectedAlone(t *testing.T) {
 
 func listMalformedRequests() map[string][]byte {
 	valid, tooDeep := EncodeRequest(EncodeSpan(1, 1)), EncodeNestedValue(otlp.MaxNesting+1)
+	overflowingInteger := []byte("\x18\xff\xff\xff\xff\xff\xff\xff\xff\xff\x7f")
 	encode := func(field []byte) []byte { return EncodeRequest(EncodeSpan(1, 1), EncodeSpan(1, 2, field)) }
 	return map[string][]byte{
 		"malformed protobuf: unexpected EOF":             valid[:len(valid)-1],
@@ -118,7 +119,7 @@ func listMalformedRequests() map[string][]byte {
 		"invalid field number":                           encode([]byte{0, 0}),
 		"reserved wire type":                             encode([]byte{0xff, 1, 0}),
 		"events: attributes: value: malformed":           encode(EncodeField(11, EncodeAttribute(3, "k", []byte{10, 5}))),
-		"overflow":                                       encode(EncodeAttribute(9, "k", []byte("\x18\xff\xff\xff\xff\xff\xff\xff\xff\xff\x7f"))),
+		"overflow":                                       encode(EncodeAttribute(9, "k", overflowingInteger)),
 		"status: malformed":                              encode(EncodeField(15, EncodeString(3, "x"))),
 		"attributes: attribute nesting exceeds":          encode(EncodeAttribute(9, "k", tooDeep)),
 		"links: attribute nesting exceeds":               encode(EncodeField(13, EncodeAttribute(4, "k", tooDeep))),
@@ -143,4 +144,22 @@ func TestOverriddenTraceIDNeedsNormalization(t *testing.T) {
 	normalized, err := otlp.Normalize(request)
 	require.NoError(t, err)
 	require.Equal(t, EncodeRequest(EncodeSpan(2, 1)), normalized)
+}
+
+func TestLargeResourceOrScopeIsRefusedOnlyWithManyTraces(t *testing.T) {
+	var oneTrace, manyTraces []byte
+	for number := range uint64(300) {
+		oneTrace, manyTraces = append(oneTrace, EncodeSpan(1, 1+number)...), append(manyTraces, EncodeSpan(1+number, 1)...)
+	}
+	largeField := EncodeField(1, make([]byte, 1<<20))
+	for _, encode := range []func([]byte) []byte{
+		func(spans []byte) []byte { return EncodeRequest(spans, EncodeField(1, largeField)) },
+		func(spans []byte) []byte {
+			return EncodeField(1, EncodeResource("shop", EncodeAttribute(1, "a", largeField)), EncodeField(2, spans))
+		},
+	} {
+		require.Len(t, scanSpans(t, encode(oneTrace), newRules()), 300)
+		_, err := new(otlp.Scanner).Scan(encode(manyTraces), newRules(), new(summary.Batch))
+		require.ErrorIs(t, err, otlp.ErrContextTooLarge)
+	}
 }

@@ -127,7 +127,7 @@ func (t *transcoder) transcodeField(number int, field *fieldSchema, depth int) e
 func (t *transcoder) readDelimiter(kind jsontext.Kind, expected string) error {
 	token, err := t.decoder.ReadToken()
 	if err == nil && token.Kind() != kind {
-		return fmt.Errorf("%.200q: expected %s", t.decoder.StackPointer(), expected)
+		return fmt.Errorf("%.200q: expected %s, found %s", t.decoder.StackPointer(), expected, token.Kind())
 	}
 	return err
 }
@@ -185,7 +185,7 @@ func appendDecodedText(output []byte, kind fieldKind, text []byte) (extended []b
 	if kind == idKind {
 		decoded, err := hex.AppendDecode(output, text)
 		if err != nil {
-			decoded = append(output, 0)
+			return endValue(append(output, 0), start), true
 		}
 		return endValue(decoded, start), true
 	}

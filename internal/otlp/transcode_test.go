@@ -8,7 +8,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/otlp"
-	. "flowdedup/internal/otlp/otlptest"
+	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 )
 
 // completeDocument has every field of the trace schema.
