@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"flowdedup/internal/api"
 	"flowdedup/internal/display"
@@ -39,18 +38,10 @@ type configSetCommand struct {
 }
 
 func (c *configSetCommand) Run(ctx context.Context) error {
-	change := api.ConfigChange{
+	return changeConfig(ctx, &c.apiFlags, api.ConfigChange{
 		Retention: c.Retention, MaxGroupTraces: c.MaxGroupTraces, MaxBucketLinkedTraces: c.MaxBucketLinkedTraces,
-	}
-	if c.TagKeys != nil {
-		change.TagKeys = []string{}
-		for key := range strings.SplitSeq(*c.TagKeys, ",") {
-			if key = strings.TrimSpace(key); key != "" {
-				change.TagKeys = append(change.TagKeys, key)
-			}
-		}
-	}
-	return changeConfig(ctx, &c.apiFlags, change)
+		TagKeys: parseTagKeys(c.TagKeys),
+	})
 }
 
 type nameRuleAddCommand struct {

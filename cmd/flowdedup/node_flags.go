@@ -51,13 +51,13 @@ func (f *nodeFlags) getLimits() model.Limits {
 	}
 }
 
-// getTagKeys returns nil if the flag is absent, and an empty slice if its value is empty.
-func (f *nodeFlags) getTagKeys() []string {
-	if f.TagKeys == nil {
+// parseTagKeys returns nil if the flag is absent, and an empty slice if its value is empty.
+func parseTagKeys(flag *string) []string {
+	if flag == nil {
 		return nil
 	}
 	keys := []string{}
-	for key := range strings.SplitSeq(*f.TagKeys, ",") {
+	for key := range strings.SplitSeq(*flag, ",") {
 		if key = strings.TrimSpace(key); key != "" {
 			keys = append(keys, key)
 		}

@@ -75,7 +75,7 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		Seeds:              c.Seeds,
 		Settings:           c.getSettings(),
 		Limits:             c.getLimits(),
-		TagKeys:            c.getTagKeys(),
+		TagKeys:            parseTagKeys(c.TagKeys),
 		ExpectedNodeCount:  c.ExpectedNodes,
 		MemoryBudget:       int64(c.MemoryBudget),
 		DiskBudget:         int64(c.DiskBudget),

@@ -132,9 +132,10 @@ type ServiceCardinality struct {
 // NameCardinality covers the span names of one service that differ only in identifiers.
 type NameCardinality struct {
 	Service string `json:"service"`
-	// Template is the common form of the names, with placeholders for the identifiers.
+	// Template is the common form of the names, with placeholders for the identifiers. The template
+	// "*?{query}" stands for all names with a URL query.
 	Template string `json:"template"`
-	// SuggestedRule rewrites each of the names to Template.
+	// SuggestedRule replaces the identifiers with the placeholders.
 	SuggestedRule model.NameRule `json:"suggested_rule"`
 	Cardinality
 }

@@ -127,11 +127,10 @@ func (a *CardinalityAnalysis) listEffects(label *Label) []effect {
 	term := label.hashOperation()
 	service := a.addValue(CauseKey{Kind: ServiceCause, Service: label.Service}, term, label.Name)
 	effects := []effect{{cause: service, delta: mixBits(hashPair(label.Service, "")) - term}}
-	if template, rule := suggestRule(label.Service, label.Name); template != "" {
-		cause := a.addValue(CauseKey{Kind: TemplateCause, Service: label.Service, Name: template}, term, label.Name)
-		rule.Service = cause.Service
-		cause.Rule = rule
-		effects = append(effects, effect{cause: cause, delta: hashPair(label.Service, template) - term})
+	if suggested := suggestRule(service.Service, label.Name); suggested != nil {
+		cause := a.addValue(CauseKey{Kind: TemplateCause, Service: label.Service, Name: suggested.template}, term, label.Name)
+		cause.Rule = suggested.rule
+		effects = append(effects, effect{cause: cause, delta: hashPair(label.Service, suggested.result) - term})
 	}
 	for _, tag := range label.Tags {
 		term := hashTag(tag)

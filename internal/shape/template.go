@@ -8,16 +8,29 @@ import (
 	"flowdedup/internal/model"
 )
 
-// candidatePattern matches a URL query, an email address, a UUID, or a word that contains a digit.
-var candidatePattern = regexp.MustCompile(
-	`\?[^\s=]+=\S*|[\w.+-]+@[\w-]+\.[\w.-]+|[[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}|` +
-		`[[:alpha:]]*\d[[:alnum:]]*`)
+var (
+	queryPattern = regexp.MustCompile(`\?[^\s=]+=\S*`)
+	// candidatePattern matches an email address, a UUID, or a word that contains a digit.
+	candidatePattern = regexp.MustCompile(
+		`[\w.+-]+@[\w-]+\.[\w.-]+|[[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}|[[:alpha:]]*\d[[:alnum:]]*`)
+)
 
-// suggestRule returns name with a placeholder for each identifier, and a rule that gives that result
-// for every name of the same form. template is empty if name has no identifier.
-func suggestRule(service, name string) (template string, rule model.NameRule) {
-	if !strings.ContainsAny(name, "0123456789?@") {
-		return "", rule
+// suggestion is a name rule that removes the identifiers from all names of the form template.
+type suggestion struct {
+	template string
+	rule     model.NameRule
+	// result is what rule makes of the name from which it was derived.
+	result string
+}
+
+// suggestRule returns a rule for the URL query in name or, without one, for its identifiers, or else nil.
+func suggestRule(service, name string) *suggestion {
+	if queryPattern.MatchString(name) {
+		rule := model.NameRule{Service: service, Pattern: queryPattern.String(), Replacement: "?{query}"}
+		return &suggestion{template: "*?{query}", rule: rule, result: queryPattern.ReplaceAllString(name, rule.Replacement)}
+	}
+	if !strings.ContainsAny(name, "0123456789@") {
+		return nil
 	}
 	var pattern string
 	position := 0
@@ -29,14 +42,14 @@ func suggestRule(service, name string) (template string, rule model.NameRule) {
 		}
 	}
 	if position == 0 {
-		return "", rule
+		return nil
 	}
 	template += name[position:]
-	return template, model.NameRule{
+	return &suggestion{template: template, result: template, rule: model.NameRule{
 		Service:     service,
 		Pattern:     "^" + pattern + regexp.QuoteMeta(name[position:]) + "$",
 		Replacement: strings.ReplaceAll(template, "$", "$$"),
-	}
+	}}
 }
 
 // classifyIdentifier returns the placeholder and the expression for a match of candidatePattern, or
@@ -50,8 +63,6 @@ func classifyIdentifier(candidate string) (placeholder, expression string) {
 		}
 	}
 	switch {
-	case candidate[0] == '?':
-		return "?{query}", `\?\S*`
 	case strings.Contains(candidate, "@"):
 		return "{email}", `[\w.+-]+@[\w.-]+`
 	case digitCount == len(candidate),

@@ -1,0 +1,102 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/model"
+	"flowdedup/test/harness"
+)
+
+// waitForStatusText waits until `flowdedup status` matches pattern.
+func waitForStatusText(t *testing.T, cluster *harness.Cluster, pattern string) {
+	t.Helper()
+	harness.WaitUntil(t, func(context.Context) error {
+		result := harness.TryCommand(t, "status", "--api", cluster.GetLiveNode().API)
+		if !regexp.MustCompile("(?s)" + pattern).MatchString(result.Stdout) {
+			return fmt.Errorf("the status does not match %q:\n%s%s", pattern, result.Stdout, result.Stderr)
+		}
+		return nil
+	})
+}
+
+func TestStatusNamesTheCommandThatRestoresAQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	waitForStatusText(t, cluster, "^OK: All promises hold")
+
+	cluster.Nodes[2].Kill()
+	waitForStatusText(t, cluster, "^DEGRADED: All promises hold.*Nodes that are down: "+cluster.Nodes[2].ID)
+	require.NotZero(t, harness.TryCommand(t, "status", "--check", "--api", cluster.Nodes[0].API).ExitCode)
+
+	cluster.Nodes[1].Kill()
+	command := "flowdedup node declare-lost " + cluster.Nodes[1].ID + " " + cluster.Nodes[2].ID
+	waitForStatusText(t, cluster, "^UNAVAILABLE: .*"+command)
+	// After a restart the survivor cannot even join.
+	cluster.Nodes[0].Kill()
+	cluster.Nodes[0].Start()
+	waitForStatusText(t, cluster, "^UNAVAILABLE: .*"+command)
+	response := requestAPI(t, cluster.Nodes[0], http.MethodGet, "/api/v1/buckets", "", nil)
+	require.Equal(t, http.StatusServiceUnavailable, response.statusCode)
+
+	runInspection(t, cluster, strings.Fields(command)[1:]...)
+	require.Len(t, runJSONInspection[[]api.Node](t, cluster, "node", "list"), 1)
+	require.NotEmpty(t, runJSONInspection[[]api.Bucket](t, cluster, "buckets"))
+}
+
+func TestNodeCommandDrainsAndRemoves(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{NodeCount: 4})
+	id := cluster.Nodes[3].ID
+	refused := harness.TryCommand(t, "node", "remove", id, "--api", cluster.Nodes[0].API)
+	require.NotZero(t, refused.ExitCode)
+	require.Contains(t, refused.Stderr, "drain")
+
+	require.Contains(t, runInspection(t, cluster, "node", "drain", id), id+" is drained")
+	require.Regexp(t, id+" +drained", runInspection(t, cluster, "node"))
+	runInspection(t, cluster, "node", "remove", id)
+	require.Len(t, runJSONInspection[[]api.Node](t, cluster, "node", "list"), 3)
+}
+
+func TestConfigCommandChangesSettings(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Bucket: time.Hour})
+	node := cluster.Nodes[0]
+	require.Subset(t, getAPI[map[string]any](t, node, "/api/v1/config"),
+		map[string]any{"window": "2s", "bucket": "1h0m0s", "lookback": "10s", "name_rules": []any{}})
+
+	config := runJSONInspection[api.Config](t, cluster, "config", "set", "--retention", "2d", "--tag-keys", "")
+	require.Equal(t, api.Duration(48*time.Hour), config.Retention)
+	require.Equal(t, []string{}, config.GetLatestIdentity().TagKeys)
+
+	runInspection(t, cluster, "config", "name-rule", "add", "--pattern", "a", "--replacement", "")
+	runInspection(t, cluster, "config", "name-rule", "add", "--pattern", `\d+`, "--replacement", "N")
+	config = runJSONInspection[api.Config](t, cluster, "config", "name-rule", "remove", "1")
+	require.Equal(t, []model.NameRule{{Pattern: `\d+`, Replacement: "N"}}, config.GetLatestIdentity().NameRules)
+	config = runJSONInspection[api.Config](t, cluster, "config", "name-rule", "remove", "1")
+	require.Empty(t, config.GetLatestIdentity().NameRules)
+
+	for body, expectedCause := range map[string]string{
+		`{}`:                               "no setting",
+		`{"window":"1s"}`:                  "window",
+		`{"max_group_traces":0}`:           "must be positive",
+		`{"retention":"soon"}`:             "soon",
+		`{"name_rules":[{"pattern":"("}]}`: "name rule 1",
+	} {
+		response := requestAPI(t, node, http.MethodPatch, "/api/v1/config", body, nil)
+		require.Equal(t, http.StatusBadRequest, response.statusCode, body)
+		require.Contains(t, response.body, expectedCause)
+	}
+	crossSite := requestAPI(t, node, http.MethodPatch, "/api/v1/config", `{"retention":"1d"}`,
+		http.Header{"Sec-Fetch-Site": {"cross-site"}})
+	require.Equal(t, http.StatusForbidden, crossSite.statusCode)
+	require.Regexp(t, "retention +48h", runInspection(t, cluster, "config"))
+}

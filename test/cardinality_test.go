@@ -1,0 +1,48 @@
+package test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/api"
+	"flowdedup/test/harness"
+)
+
+func TestCardinalityReportFindsIDsInSpanNamesAndItsRuleRemovesThem(t *testing.T) {
+	t.Parallel()
+	capture, err := os.ReadFile("../../shared/data/elastic-otel-demo.jsonl")
+	if err != nil {
+		t.Skipf("the capture is absent: %v", err)
+	}
+	cluster := harness.Start(t, harness.Options{})
+	request := ptrace.NewTraces()
+	for line := range bytes.Lines(capture) {
+		cluster.DecodeTraces(line).ResourceSpans().MoveAndAppendTo(request.ResourceSpans())
+	}
+	analyzeRequest := func() api.CardinalityReport {
+		bucket := cluster.WaitUntilSealed(cluster.Nodes[0].SendTraces(request))
+		require.EqualValues(t, 1981, bucket.TraceCount)
+		t.Log(runInspection(t, cluster, "cardinality", "--limit", "3"))
+		// Afterwards the trace IDs are forgotten, so that the same request opens new windows.
+		defer cluster.WaitUntilTime(bucket.End.Add(cluster.Window + cluster.Lookback))
+		return runJSONInspection[api.CardinalityReport](t, cluster, "cardinality")
+	}
+
+	before := analyzeRequest()
+	require.Equal(t, 188, before.FlowCount)
+	require.Equal(t, "frontend", before.Services[0].Service)
+	cause := before.Names[0]
+	require.Equal(t, "*?{query}", cause.Template)
+	require.Greater(t, cause.ExcessFlowCount, before.FlowCount*3/4)
+
+	config := runJSONInspection[api.Config](t, cluster, "config", "name-rule", "add", "--service", cause.Service,
+		"--pattern", cause.SuggestedRule.Pattern, "--replacement", cause.SuggestedRule.Replacement)
+	cluster.WaitUntilTime(config.GetLatestIdentity().From.Add(cluster.Window))
+	after := analyzeRequest()
+	require.Equal(t, before.FlowCount-cause.ExcessFlowCount, after.FlowCount, "the rule removes the predicted flows")
+	require.Contains(t, runInspection(t, cluster, "dump"), "GET /api/cart?sessionId=", "stored spans keep their names")
+}
