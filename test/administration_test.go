@@ -34,11 +34,11 @@ func TestStatusNamesTheCommandThatRestoresAQuorum(t *testing.T) {
 	waitForStatusText(t, cluster, "^OK: All promises hold")
 
 	cluster.Nodes[2].Kill()
-	waitForStatusText(t, cluster, "^DEGRADED: All promises hold.*Nodes that are down: "+cluster.Nodes[2].ID)
+	waitForStatusText(t, cluster, "^DEGRADED: All promises hold.*Nodes that are down: "+string(cluster.Nodes[2].ID))
 	require.NotZero(t, harness.TryCommand(t, "status", "--check", "--api", cluster.Nodes[0].API).ExitCode)
 
 	cluster.Nodes[1].Kill()
-	command := "flowdedup node declare-lost " + cluster.Nodes[1].ID + " " + cluster.Nodes[2].ID
+	command := "flowdedup node declare-lost " + string(cluster.Nodes[1].ID) + " " + string(cluster.Nodes[2].ID)
 	waitForStatusText(t, cluster, "^UNAVAILABLE: .*"+command)
 	// After a restart the survivor cannot even join.
 	cluster.Nodes[0].Kill()
@@ -55,7 +55,7 @@ func TestStatusNamesTheCommandThatRestoresAQuorum(t *testing.T) {
 func TestNodeCommandDrainsAndRemoves(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{NodeCount: 4})
-	id := cluster.Nodes[3].ID
+	id := string(cluster.Nodes[3].ID)
 	refused := harness.TryCommand(t, "node", "remove", id, "--api", cluster.Nodes[0].API)
 	require.NotZero(t, refused.ExitCode)
 	require.Contains(t, refused.Stderr, "drain")

@@ -33,6 +33,8 @@ type serveCommand struct {
 	ExpectedNodes  int    `help:"Planned cluster size, from which a new cluster derives its partitions and shards."`
 	ColocatedNodes int    `default:"1" help:"Number of nodes that share this machine's cores, memory and disk."`
 
+	ExportHeaders map[string]string `env:"FLOWDEDUP_EXPORT_HEADERS" help:"Headers of export requests."`
+
 	nodeFlags `group:"Settings"`
 }
 
@@ -80,6 +82,8 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		MemoryBudget:       int64(c.MemoryBudget),
 		DiskBudget:         int64(c.DiskBudget),
 		IsProfilingEnabled: c.Pprof,
+		ExportEndpoint:     c.ExportEndpoint,
+		ExportHeaders:      c.ExportHeaders,
 		Logger:             slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
 		Metrics:            prometheus.NewRegistry(),
 	}

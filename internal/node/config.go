@@ -32,6 +32,9 @@ type Config struct {
 	MemoryBudget, DiskBudget int64
 	// IsProfilingEnabled serves /debug/pprof/ on the API address.
 	IsProfilingEnabled bool
+	// ExportEndpoint, unless empty, enables the export. See export.NewBackend.
+	ExportEndpoint string
+	ExportHeaders  map[string]string
 
 	Logger  *slog.Logger
 	Metrics *prometheus.Registry

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"flowdedup/internal/assembly"
+	"flowdedup/internal/export"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/materialize"
 	"flowdedup/internal/metadata"
@@ -60,6 +61,9 @@ func (n *Node) startPipeline() (err error) {
 		Registry: p.registry, Budget: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		Metadata: n.metadata, Logger: n.Logger, Metrics: n.Metrics,
 	}).Run)
+	if err := p.startExport(clients.Registry); err != nil {
+		return err
+	}
 	n.startComponent("disk monitor", func(ctx context.Context) error { return p.disk.run(ctx, p.getDiskUsage) })
 	if err := p.startReceiver(); err != nil {
 		return err
@@ -67,6 +71,20 @@ func (n *Node) startPipeline() (err error) {
 	n.metadata.SetStatusSource(p.getNodeStatus)
 	n.pipeline.Store(p)
 	return nil
+}
+
+func (p *pipeline) startExport(client *registry.Client) error {
+	n := p.node
+	if n.ExportEndpoint == "" {
+		return nil
+	}
+	backend, err := export.NewBackend(n.Host.Network, n.ExportEndpoint, n.ExportHeaders)
+	if err == nil {
+		n.startComponent("export", export.New(export.Config{
+			Backend: backend, Registry: p.registry, Client: client, Metadata: n.metadata, Logger: n.Logger, Metrics: n.Metrics,
+		}).Run)
+	}
+	return err
 }
 
 // startReceiver opens the OTLP ports. Until then clients get a connection error, and fail over at once.

@@ -28,6 +28,7 @@ import (
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/transport"
+	"flowdedup/internal/ui"
 )
 
 const (
@@ -96,6 +97,7 @@ func New(config Config) *Handler {
 			h.serveRoute(writer, request, serve)
 		})
 	}
+	ui.RegisterRoutes(h.mux)
 	return h
 }
 

@@ -32,7 +32,7 @@ func suggestRule(service, name string) *suggestion {
 	if !strings.ContainsAny(name, "0123456789@") {
 		return nil
 	}
-	var pattern string
+	var template, pattern string
 	position := 0
 	for _, match := range candidatePattern.FindAllStringIndex(name, -1) {
 		if placeholder, expression := classifyIdentifier(name[match[0]:match[1]]); placeholder != "" {

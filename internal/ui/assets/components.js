@@ -1,0 +1,91 @@
+/** The elements that several views share. */
+
+import { formatRoute } from "./api.js";
+import { createElement, createLink, setAttributes, setStyle } from "./dom.js";
+import { formatCount, formatSeconds, formatTime, getServiceColor } from "./format.js";
+
+/** @import {Child} from "./dom.js" */
+/** @import {Flow} from "./types.js" */
+/** @template Row @typedef {{title: string, isNumber?: boolean, render: (row: Row) => Child | Child[]}} Column */
+
+/** @param {string} title @param {(Child | Child[])[]} children */
+export const createCard = (title, ...children) =>
+  createElement("section.card", createElement("h2", title), ...children);
+
+/** @param {string} label @param {string} value @param {string} note */
+export const createTile = (label, value, note) => createElement("div.card",
+  createElement("div.muted.small", label), createElement("strong", value), createElement("div.muted.small", note));
+
+/** @param {string} colorClass @param {string} text */
+export const createBadge = (colorClass, text) => createElement(`span.badge.${colorClass}`, text);
+
+/** Limits the width of a text from a span, and isolates its direction. @param {string} text */
+export const createClippedText = (text, className = "") =>
+  setAttributes(createElement(`bdi.clipped.${className}`, text || "(empty)"), { title: text });
+
+/** @param {string} service @param {string} name */
+export const createOperation = (service, name) => createElement("span.operation",
+  setStyle(createElement("span.swatch"), { background: getServiceColor(service) }),
+  createClippedText(service, "muted"), createClippedText(name));
+
+/** Indents element to its depth in a tree, up to 20 levels. @param {HTMLElement} element @param {number} depth */
+export const indentElement = (element, depth) => setStyle(element, { marginLeft: `${Math.min(depth, 20) * 14}px` });
+
+/** @param {string} id */
+export const createTraceLink = (id) => createLink(formatRoute("trace", { id }), createElement("code", id));
+
+/** @param {Flow} flow */
+export const formatFlowRoute = (flow) => formatRoute("flow", { fingerprint: flow.fingerprint, bucket: flow.bucket });
+
+/** @param {Flow} flow */
+export const createFlowLink = (flow) =>
+  createLink(formatFlowRoute(flow), createOperation(flow.root_service, flow.root_name));
+
+/** @param {Flow} flow */
+export const createFlowBadges = (flow) => [
+  flow.error_count > 0 && createBadge("bad", "failing"),
+  flow.new && createBadge("accent", "new"),
+  !flow.complete && createBadge("warning", "incomplete"),
+  flow.member_count > 1 && createBadge("muted", `${formatCount(flow.member_count - 1)} linked`),
+  flow.truncated && createBadge("warning", "truncated"),
+];
+
+/** @template Row @param {Row[]} rows @param {string} emptyText @param {Column<Row>[]} columns */
+export function createTable(rows, emptyText, columns) {
+  if (rows.length === 0) return createElement("p.muted", emptyText);
+  /** @param {string} tagName @param {(column: Column<Row>) => Child | Child[]} getContent */
+  const createRow = (tagName, getContent) => createElement("tr",
+    columns.map((column) => createElement(column.isNumber ? `${tagName}.number` : tagName, getContent(column))));
+  return createElement("table",
+    createElement("thead", createRow("th", (column) => column.title)),
+    createElement("tbody", rows.map((row) => createRow("td", (column) => column.render(row)))));
+}
+
+/** @param {Flow[]} flows @param {string} emptyText */
+export const createFlowTable = (flows, emptyText) => createTable(flows, emptyText, [
+  { title: "Root span", render: (flow) => [createFlowLink(flow), ...createFlowBadges(flow)] },
+  { title: "Fingerprint", render: (flow) => createElement("code.muted", flow.fingerprint.slice(0, 8)) },
+  { title: "Spans", isNumber: true, render: (flow) => formatCount(flow.span_count) },
+  { title: "Traces in bucket", isNumber: true, render: (flow) => formatCount(flow.occurrence_count) },
+  { title: "Errors", isNumber: true, render: (flow) => formatCount(flow.error_count) },
+  { title: "p50", isNumber: true, render: (flow) => formatSeconds(flow.root_duration.p50_seconds) },
+  { title: "p99", isNumber: true, render: (flow) => formatSeconds(flow.root_duration.p99_seconds) },
+  { title: "First seen (UTC)", isNumber: true, render: (flow) => formatTime(flow.first_seen) },
+]);
+
+/**
+ * Renders pageSize items at a time, with a button for the next ones.
+ * @template Item @param {Item[]} items @param {number} pageSize @param {(item: Item) => HTMLElement} render
+ */
+export function createIncrementalList(items, pageSize, render) {
+  const list = createElement("div");
+  const button = createElement("button");
+  const appendPage = () => {
+    list.append(...items.slice(list.childElementCount, list.childElementCount + pageSize).map(render));
+    button.textContent = `Show more (${formatCount(items.length - list.childElementCount)} left)`;
+    button.hidden = list.childElementCount === items.length;
+  };
+  button.addEventListener("click", appendPage);
+  appendPage();
+  return createElement("div", list, button);
+}

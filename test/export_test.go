@@ -1,0 +1,127 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/model"
+	"flowdedup/test/harness"
+)
+
+// exportBackend is an OTLP/HTTP server that records the resource attributes of each delivered span.
+type exportBackend struct {
+	isDown     atomic.Bool
+	mutex      sync.Mutex
+	deliveries map[model.TraceID][]map[string]any
+}
+
+func (b *exportBackend) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	body, readError := io.ReadAll(request.Body)
+	traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(body)
+	if readError != nil || err != nil || b.isDown.Load() {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, resource := range traces.ResourceSpans().All() {
+		for _, span := range resource.ScopeSpans().At(0).Spans().All() {
+			id := model.TraceID(span.TraceID())
+			b.deliveries[id] = append(b.deliveries[id], resource.Resource().Attributes().AsRaw())
+		}
+	}
+}
+
+func (b *exportBackend) waitForTraces(t *testing.T, traceCount int) (deliveries map[model.TraceID][]map[string]any) {
+	harness.WaitUntil(t, func(context.Context) error {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if deliveries = maps.Clone(b.deliveries); len(deliveries) != traceCount {
+			return fmt.Errorf("the backend has %d traces, expected %d", len(deliveries), traceCount)
+		}
+		return nil
+	})
+	return deliveries
+}
+
+func startExportingCluster(t *testing.T) (*harness.Cluster, *exportBackend) {
+	backend := &exportBackend{deliveries: map[model.TraceID][]map[string]any{}}
+	server := httptest.NewServer(backend)
+	t.Cleanup(server.Close)
+	return harness.Start(t, harness.Options{Flags: []string{"--export-endpoint", server.URL}}), backend
+}
+
+func TestExportSendsEachStoredTraceOnceIncludingLaterMembers(t *testing.T) {
+	t.Parallel()
+	cluster, backend := startExportingCluster(t)
+	id := harness.NewTraceID
+	// Traces 1 and 2 are representatives, and each is a member of the other's group.
+	arrival := cluster.Nodes[0].SendSpans(harness.Span{Trace: id(1), Name: "publish"},
+		harness.Span{Trace: id(2), Name: "consume", Links: []model.TraceID{id(1)}},
+		harness.Span{Trace: id(3), Name: "list"}, harness.Span{Trace: id(4), Name: "list"})
+	records := cluster.ReadSealedRecords(arrival, arrival)
+	backend.waitForTraces(t, 3)
+	// One of traces 5 and 6 is a repeat that joins three groups.
+	arrival = cluster.Nodes[0].SendSpans(harness.Span{Trace: id(5), Name: "audit", Links: []model.TraceID{id(1)}},
+		harness.Span{Trace: id(6), Name: "audit", Links: []model.TraceID{id(1)}})
+	cluster.WaitUntilSealed(arrival.Add(cluster.Bucket))
+
+	deliveries := backend.waitForTraces(t, 5)
+	for traceID, resources := range deliveries {
+		require.Len(t, resources, 1, traceID)
+	}
+	for _, record := range records {
+		require.Equal(t, map[string]any{
+			"service.name": "service", "flowdedup.role": "representative",
+			"flowdedup.fingerprint": record.Fingerprint.String(), "flowdedup.bucket": api.FormatTime(record.Bucket),
+		}, deliveries[record.TraceID][0])
+	}
+	require.ElementsMatch(t, []any{"representative", "linked"},
+		[]any{deliveries[id(5)][0]["flowdedup.role"], deliveries[id(6)][0]["flowdedup.role"]})
+}
+
+func TestExportResumesAfterBackendOutageAndLeaderFailure(t *testing.T) {
+	t.Parallel()
+	cluster, backend := startExportingCluster(t)
+	const flowCount = 100
+	sendFlows := func(first int) {
+		var spans []harness.Span
+		for number := first; number < first+flowCount; number++ {
+			spans = append(spans, harness.Span{Trace: harness.NewTraceID(number), Name: strconv.Itoa(number)})
+		}
+		require.EqualValues(t, flowCount, cluster.WaitUntilSealed(cluster.Nodes[0].SendSpans(spans...)).FlowCount)
+	}
+	sendFlows(0)
+	backend.waitForTraces(t, flowCount)
+
+	backend.isDown.Store(true)
+	sendFlows(flowCount)
+	harness.WaitUntil(t, func(context.Context) error {
+		for _, node := range cluster.Nodes {
+			metrics := requestAPI(t, node, http.MethodGet, "/metrics", "", nil).body
+			if regexp.MustCompile(`\nflowdedup_export_lag_seconds [1-9]`).MatchString(metrics) {
+				node.Kill()
+				return nil
+			}
+		}
+		return errors.New("no node reports an export lag")
+	})
+	backend.isDown.Store(false)
+	for traceID, resources := range backend.waitForTraces(t, 2*flowCount) {
+		require.Len(t, resources, 1, traceID)
+	}
+}

@@ -1,0 +1,70 @@
+//go:build interop
+
+package interop
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"flowdedup/internal/model"
+	"flowdedup/test/harness"
+)
+
+// markupName would run a script or change the layout if any view parsed it as HTML.
+const markupName = `<img src=x onerror="document.title='injected'"></td></table><script>alert(1)</script>"'&amp;#?/`
+
+// TestWebPage drives Chromium, from PATH or $CHROMIUM. Set $SCREENSHOT_DIRECTORY to keep a picture of each view.
+func TestWebPage(t *testing.T) {
+	t.Parallel()
+	runProgram(t, "browser", nil, "npm", "ci", "--ignore-scripts", "--no-audit")
+	runProgram(t, "browser", nil, "node_modules/.bin/tsc", "--project", "../../../internal/ui")
+	chromium, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
+	if err != nil {
+		t.Skipf("Chromium is not installed: %v", err)
+	}
+	runScript := func(t *testing.T, cluster *harness.Cluster, script string) {
+		runProgram(t, "browser", []string{
+			"CHROMIUM=" + chromium, "PAGE_URL=http://" + cluster.Nodes[1].API + "/", "MARKUP_NAME=" + markupName,
+		}, "node", script)
+	}
+	t.Run("demo", func(t *testing.T) {
+		t.Parallel()
+		runScript(t, harness.Start(t, harness.Options{Flags: []string{"--demo"}}), "demo.js")
+	})
+	t.Run("unusual traces", func(t *testing.T) {
+		t.Parallel()
+		cluster := harness.Start(t, harness.Options{Lookback: 5 * time.Minute})
+		sendUnusualTraces(cluster)
+		runScript(t, cluster, "unusual.js")
+	})
+}
+
+// sendUnusualTraces sends traces 1 and 2, which have markupName in every text and a late span, trace 3, which has
+// a parent cycle, an orphan and a shared span ID, trace 4, a chain of 20,000 spans, and 150 further flows.
+func sendUnusualTraces(cluster *harness.Cluster) {
+	id := harness.NewTraceID
+	spans := []harness.Span{
+		{Trace: id(3), ID: 1, Parent: 2, Name: "cycle"}, {Trace: id(3), ID: 2, Parent: 1, Name: "cycle"},
+		{Trace: id(3), ID: 3, Parent: 9, Name: "orphan"}, {Trace: id(3), ID: 3, Parent: 9, Name: "shared"},
+	}
+	for number := 1; number <= 2; number++ {
+		spans = append(spans, harness.Span{Trace: id(number), Service: markupName, Name: markupName}, harness.Span{
+			Trace: id(number), ID: 2, Parent: 1, Service: markupName, Name: fmt.Sprint(markupName, number), IsError: true,
+			Attributes: map[string]any{"error.type": markupName, markupName: []any{markupName}},
+			Links:      []model.TraceID{id(3)},
+		})
+	}
+	for parent := range uint64(20_000) {
+		spans = append(spans, harness.Span{Trace: id(4), ID: parent + 1, Parent: parent, Name: "chain"})
+	}
+	spans[len(spans)-1].Name = "deepest"
+	for number := range 150 {
+		spans = append(spans, harness.Span{Trace: id(10 + number), Service: fmt.Sprint("service-", number)})
+	}
+	cluster.WaitUntilSealed(cluster.Nodes[0].SendSpans(spans...))
+	cluster.WaitUntilSealed(cluster.Nodes[0].SendSpans(harness.Span{Trace: id(1), ID: 3, Service: markupName}))
+}
