@@ -37,7 +37,8 @@ type cohort struct {
 	epoch  model.Epoch
 	chunks [][]byte
 	// size is the total capacity of chunks.
-	size int
+	size     int
+	runCount int
 }
 
 // runOrigin is what a cohort stores about a run in addition to the run's own content.
@@ -52,6 +53,7 @@ type runOrigin struct {
 
 // add copies a run of kind Spans or OutgoingLink.
 func (c *cohort) add(run summary.Run, layout summary.Layout, origin runOrigin) {
+	c.runCount++
 	var stored storedRun
 	if run.GetKind() == summary.Spans {
 		spans := run.GetSpanData(layout)
@@ -86,15 +88,11 @@ func (c *cohort) allocate(size int) []byte {
 	return (*chunk)[start:]
 }
 
-// iterateRuns yields the runs in the order in which they were added.
-func (c *cohort) iterateRuns() iter.Seq2[runAddress, storedRun] {
-	return func(yield func(runAddress, storedRun) bool) {
-		for index, chunk := range c.chunks {
-			for offset := 0; offset < len(chunk); offset += storedRun(chunk[offset:]).getSize() {
-				if !yield(runAddress{chunk: uint32(index), offset: uint32(offset)}, chunk[offset:]) {
-					return
-				}
-			}
+// iterateStoredRuns yields the runs of a cohort's chunk with their offsets.
+func iterateStoredRuns(chunk []byte) iter.Seq2[int, storedRun] {
+	return func(yield func(int, storedRun) bool) {
+		for offset := 0; offset < len(chunk) && yield(offset, chunk[offset:]); {
+			offset += storedRun(chunk[offset:]).getSize()
 		}
 	}
 }
@@ -108,7 +106,7 @@ func (c *cohort) release() {
 	for _, chunk := range c.chunks {
 		bufferpool.Put(chunk)
 	}
-	c.chunks, c.size = nil, 0
+	*c = cohort{}
 }
 
 func (r storedRun) getTraceID() *model.TraceID { return (*model.TraceID)(r) }

@@ -15,8 +15,6 @@ const (
 	// linkGap separates the periods of a link target. A lookup reads at most this much of the
 	// partition's incoming links for each link that it finds.
 	linkGap = time.Second
-	// prefetchBatchSize is the number of table probes whose cache misses overlap.
-	prefetchBatchSize = 64
 )
 
 // engineConfig is everything except the indexes on which an engine's output depends.
@@ -106,7 +104,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) error {
 	e.extendCohorts(input.epoch)
 	output := &intervalOutput{}
 	for batch := range slices.Chunk(work.sortRuns(input.slices, layout, e.hashSeed), prefetchBatchSize) {
-		work.prefetched += e.prefetchRuns(batch)
+		work.prefetched += e.traces.prefetch(batch)
 		for index := range batch {
 			entry := &batch[index]
 			source := &input.slices[entry.slice]
@@ -135,13 +133,6 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) error {
 		}
 	}
 	return nil
-}
-
-func (e *engine) prefetchRuns(batch []indexedRun) (sum uint64) {
-	for index := range batch {
-		sum += e.traces.prefetch(batch[index].getKey())
-	}
-	return sum
 }
 
 // extendCohorts makes epoch that of the last cohort.

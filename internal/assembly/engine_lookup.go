@@ -138,9 +138,11 @@ func (e *engine) explainTrace(id model.TraceID) (TraceState, error) {
 func (e *engine) countOpenSpans(id model.TraceID, start model.Time) (spanCount int) {
 	epoch := e.settings.GetEpoch(start)
 	startOffset := uint32(start - e.settings.GetEpochStart(epoch))
-	for _, run := range e.cohorts[epoch-e.cohorts[0].epoch].iterateRuns() {
-		if *run.getTraceID() == id && run.getStartOffset() == startOffset {
-			spanCount += run.getSpanCount()
+	for _, chunk := range e.cohorts[epoch-e.cohorts[0].epoch].chunks {
+		for _, run := range iterateStoredRuns(chunk) {
+			if *run.getTraceID() == id && run.getStartOffset() == startOffset {
+				spanCount += run.getSpanCount()
+			}
 		}
 	}
 	return spanCount

@@ -19,6 +19,7 @@ const (
 	maxLoadPercent     = 85
 	rebuiltLoadPercent = 65
 	minSubtableSlots   = 4
+	slotsPerLine       = cacheLineSize / int(unsafe.Sizeof(tableSlot{}))
 )
 
 // tableKey is a 72-bit hash of a trace ID.
@@ -72,15 +73,29 @@ func (t *activityTable) advance(now model.Time) {
 	t.now = now
 }
 
-// prefetch reads the first two cache lines that observe will probe. The caller must keep the result,
-// or the compiler removes the loads.
-func (t *activityTable) prefetch(key tableKey) uint64 {
-	sub := &t.subtables[key.subtable]
-	if len(sub.slots) == 0 {
-		return 0
+// prefetch reads the cache lines that observe will probe for at most prefetchBatchSize runs. The
+// loops have no unpredictable branch, so their cache misses overlap.
+func (t *activityTable) prefetch(runs []indexedRun) (sum uint64) {
+	var misses [prefetchBatchSize]int32
+	missCount := 0
+	for index := range runs {
+		if sub, hash := &t.subtables[runs[index].subtable], runs[index].hash; len(sub.slots) > 0 {
+			sum += sub.slots[sub.getHome(hash)].hash
+		}
 	}
-	home := sub.getHome(key.hash)
-	return sub.slots[home].hash + sub.slots[min(home+4, len(sub.slots)-1)].hash
+	for index := range runs {
+		if sub, hash := &t.subtables[runs[index].subtable], runs[index].hash; len(sub.slots) > 0 {
+			misses[missCount] = int32(index)
+			missCount += convertToInt(sub.slots[sub.getHome(hash)].hash != hash)
+		}
+	}
+	for _, index := range misses[:missCount] {
+		sub := &t.subtables[runs[index].subtable]
+		home, last := sub.getHome(runs[index].hash), len(sub.slots)-1
+		sum += sub.slots[min(home+slotsPerLine, last)].hash + sub.slots[min(home+2*slotsPerLine, last)].hash +
+			sub.slots[min(home+3*slotsPerLine, last)].hash + sub.slots[min(home+4*slotsPerLine, last)].hash
+	}
+	return sum
 }
 
 // observe records an arrival, which is not before any earlier one, and returns the start of its
@@ -90,14 +105,17 @@ func (t *activityTable) observe(key tableKey, arrival model.Time, work *workspac
 	if sub.freeCount == 0 {
 		t.rebuild(sub, work)
 	}
-	for index := sub.getHome(key.hash); ; index = sub.getNext(index) {
+	home := sub.getHome(key.hash)
+	for index := home; ; index = sub.getNext(index) {
 		slot := &sub.slots[index]
 		if slot.hash == key.hash && uint32(arrival)-slot.last < t.gap {
 			slot.last = uint32(arrival)
 			return arrival - model.Time(slot.last-slot.first)
 		}
 		if slot.hash == 0 {
-			*slot = tableSlot{hash: key.hash, first: uint32(arrival), last: uint32(arrival)}
+			// The new period takes the home slot, because its next spans are the likeliest lookups.
+			*slot = sub.slots[home]
+			sub.slots[home] = tableSlot{hash: key.hash, first: uint32(arrival), last: uint32(arrival)}
 			sub.freeCount--
 			return arrival
 		}

@@ -15,6 +15,12 @@ import (
 	"flowdedup/internal/summary"
 )
 
+const (
+	cacheLineSize = 64
+	// prefetchBatchSize is the number of runs whose cache misses overlap.
+	prefetchBatchSize = 64
+)
+
 // indexedRun locates a run in an epoch's slices.
 type indexedRun struct {
 	hash          uint64
@@ -23,29 +29,32 @@ type indexedRun struct {
 	subtable      uint8
 }
 
-// groupedTrace is a trace of a closing cohort. firstRun and lastRun index workspace.chainedRuns.
+// groupedTrace is a trace of a closing cohort. Its runs are workspace.groupedRuns[firstRun:endRun].
 type groupedTrace struct {
-	id                model.TraceID
-	startOffset       uint32
-	firstRun, lastRun int32
+	id               model.TraceID
+	startOffset      uint32
+	firstRun, endRun int32
 }
 
-// chainedRun is an element of a trace's list of runs. next is -1 at the end.
-type chainedRun struct {
+// assignedRun is a run of a closing cohort with the index of its trace.
+type assignedRun struct {
 	address runAddress
-	next    int32
+	trace   int32
 }
 
 // workspace holds the buffers that one goroutine reuses for any engine, so that they stay in the
 // processor's cache.
 type workspace struct {
 	unsortedRuns, sortedRuns []indexedRun
-	// prefetched receives the results of activityTable.prefetch.
+	// prefetched receives the results of the prefetch functions, so that the compiler keeps their loads.
 	prefetched uint64
 	slots      []tableSlot
 
-	traces      []groupedTrace
-	chainedRuns []chainedRun
+	traces       []groupedTrace
+	assignedRuns []assignedRun
+	groupedRuns  []runAddress
+	// prefetchedRunCount is the length of the part of groupedRuns that has been prefetched.
+	prefetchedRunCount int32
 	// traceSlots is an open-addressing table of indexes into traces, plus one.
 	traceSlots []int32
 
@@ -64,12 +73,22 @@ func resize[Element any](buffer []Element, length int) []Element {
 	return slices.Grow(buffer[:0], length)[:length]
 }
 
+// prefetchBytes reads each cache line of data. Parsing alone waits for one line after the other,
+// because each run's address depends on the run before it.
+func prefetchBytes(data []byte) (sum uint64) {
+	for offset := 0; offset < len(data); offset += cacheLineSize {
+		sum += uint64(data[offset])
+	}
+	return sum
+}
+
 func (r *indexedRun) getKey() tableKey { return tableKey{hash: r.hash, subtable: r.subtable} }
 
 // sortRuns returns the runs of one epoch ordered by arrival, then by slice, then by offset.
 func (w *workspace) sortRuns(sources []stream.Slice, layout summary.Layout, seed uint64) []indexedRun {
 	runs := w.unsortedRuns[:0]
 	for index, source := range sources {
+		w.prefetched += prefetchBytes(source.Runs)
 		for offset := 0; offset < len(source.Runs); {
 			run := summary.Run(source.Runs[offset:])
 			id := run.GetTraceID()
@@ -110,38 +129,70 @@ func convertCountsToOffsets(counts []int32) {
 
 // groupTraces returns the traces of source in the order in which they opened.
 func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
-	maxRunCount := source.size / (storedHeaderSize + len(model.TraceID{}))
-	slots := resize(w.traceSlots, 1<<bits.Len(uint(maxRunCount)))
-	clear(slots)
-	traces, runs := w.traces[:0], w.chainedRuns[:0]
-	for address, run := range source.iterateRuns() {
-		id, startOffset, runIndex := run.getTraceID(), run.getStartOffset(), int32(len(runs))
-		runs = append(runs, chainedRun{address: address, next: -1})
-		for hash := xxh3.HashSeed(id[:], seed); ; hash++ {
-			slot := &slots[hash&uint64(len(slots)-1)]
-			if *slot == 0 {
-				traces = append(traces, groupedTrace{})
-				added := &traces[len(traces)-1]
-				added.id, added.startOffset, added.firstRun, added.lastRun = *id, startOffset, runIndex, runIndex
-				*slot = int32(len(traces))
-				break
-			}
-			if trace := &traces[*slot-1]; trace.id == *id && trace.startOffset == startOffset {
-				runs[trace.lastRun].next, trace.lastRun = runIndex, runIndex
-				break
-			}
+	w.traceSlots = resize(w.traceSlots, 1<<bits.Len(uint(source.runCount+source.runCount/4)))
+	clear(w.traceSlots)
+	w.traces, w.assignedRuns = w.traces[:0], w.assignedRuns[:0]
+	for index, chunk := range source.chunks {
+		w.prefetched += prefetchBytes(chunk)
+		for offset, run := range iterateStoredRuns(chunk) {
+			trace := w.findOrAddTrace(run, seed)
+			w.traces[trace].endRun++
+			address := runAddress{chunk: uint32(index), offset: uint32(offset)}
+			w.assignedRuns = append(w.assignedRuns, assignedRun{address: address, trace: trace})
 		}
 	}
-	w.traces, w.chainedRuns, w.traceSlots = traces, runs, slots
-	return traces
+	// This is a counting sort. endRun holds the number of runs at first.
+	firstRun := int32(0)
+	for index := range w.traces {
+		trace := &w.traces[index]
+		trace.firstRun, trace.endRun, firstRun = firstRun, firstRun, firstRun+trace.endRun
+	}
+	w.groupedRuns, w.prefetchedRunCount = resize(w.groupedRuns, source.runCount), 0
+	for _, run := range w.assignedRuns {
+		end := &w.traces[run.trace].endRun
+		w.groupedRuns[*end] = run.address
+		*end++
+	}
+	return w.traces
+}
+
+// findOrAddTrace returns the index in traces of the trace of run.
+func (w *workspace) findOrAddTrace(run storedRun, seed uint64) int32 {
+	id, startOffset := run.getTraceID(), run.getStartOffset()
+	for hash := xxh3.HashSeed(id[:], seed); ; hash++ {
+		slot := &w.traceSlots[hash&uint64(len(w.traceSlots)-1)]
+		if *slot == 0 {
+			w.traces = append(w.traces, groupedTrace{})
+			*slot = int32(len(w.traces))
+			w.traces[*slot-1].id, w.traces[*slot-1].startOffset = *id, startOffset
+			return *slot - 1
+		}
+		if trace := &w.traces[*slot-1]; trace.id == *id && trace.startOffset == startOffset {
+			return *slot - 1
+		}
+	}
+}
+
+// prefetchGroupedRuns reads the first two cache lines of the next batch of groupedRuns.
+func (w *workspace) prefetchGroupedRuns(source *cohort) (sum uint64) {
+	remaining := w.groupedRuns[w.prefetchedRunCount:]
+	w.prefetchedRunCount += prefetchBatchSize
+	for _, address := range remaining[:min(len(remaining), prefetchBatchSize)] {
+		run := source.getRun(address)
+		sum += uint64(run[0]) + uint64(run[min(cacheLineSize, len(run)-1)])
+	}
+	return sum
 }
 
 // loadTrace fills spans, positions and linkTargets with the content of a trace from groupTraces.
 // The epochs of the positions are relative to that of source.
 func (w *workspace) loadTrace(source *cohort, trace *groupedTrace) {
 	w.spans, w.positions, w.linkTargets = w.spans[:0], w.positions[:0], w.linkTargets[:0]
-	for index := trace.firstRun; index >= 0; index = w.chainedRuns[index].next {
-		run := source.getRun(w.chainedRuns[index].address)
+	for w.prefetchedRunCount < trace.endRun {
+		w.prefetched += w.prefetchGroupedRuns(source)
+	}
+	for _, address := range w.groupedRuns[trace.firstRun:trace.endRun] {
+		run := source.getRun(address)
 		spanCount, start := run.getSpanCount(), len(w.spans)
 		if spanCount == 0 {
 			w.linkTargets = append(w.linkTargets, *run.getLinkTarget())

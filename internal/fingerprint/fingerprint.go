@@ -36,14 +36,16 @@ const (
 	sharedLabelDomain = 3
 )
 
-// Values of node.parent that are not node indexes.
+// The first two nodes stand for the parents of the orphans and of the roots. Their pendingChildren
+// starts at zero, so it ends as the negated number of their children.
 const (
-	rootParent   = -1
-	orphanParent = -2
+	orphanParent = iota
+	rootParent
+	firstSpanNode
 )
 
-// hashedNode is the value of node.pendingChildren once the node's hash has been added to its parent.
-const hashedNode = -1
+// minSlotCount makes collisions, which the processor cannot predict, rare in small traces.
+const minSlotCount = 256
 
 // digest is a 128-bit hash, or a sum of hashes modulo 2^128.
 type digest struct{ low, high uint64 }
@@ -62,7 +64,9 @@ type node struct {
 // Hasher holds buffers that Compute reuses. The zero value is ready for use by one goroutine.
 type Hasher struct {
 	nodes []node
-	// slots is an open-addressing table from span ID to node index plus one.
+	// queue holds the indexes of the nodes whose children have all been hashed.
+	queue []int32
+	// slots is an open-addressing table from span ID to node index. Zero marks an empty slot.
 	slots []int32
 	// seed randomizes slots, so that no fixed set of span IDs causes long probe sequences.
 	seed uint64
@@ -78,9 +82,14 @@ func (h *Hasher) Compute(spans []summary.Span) Shape {
 	if len(h.sharers) > 0 {
 		h.mergeSharers(spans)
 	}
-	shape := h.hashForest(spans)
-	shape.SpanCount = len(h.nodes) + len(h.sharers)
-	return shape
+	roots, orphans := &h.nodes[rootParent], &h.nodes[orphanParent]
+	roots.pendingChildren, orphans.pendingChildren = 0, 0
+	fingerprint := h.hashForest(spans)
+	return Shape{
+		Fingerprint: fingerprint,
+		IsComplete:  roots.pendingChildren == -1 && orphans.pendingChildren == 0,
+		SpanCount:   len(h.nodes) - firstSpanNode + len(h.sharers),
+	}
 }
 
 // createNodes creates one node for each span ID and collects the other distinct spans in sharers.
@@ -88,18 +97,19 @@ func (h *Hasher) createNodes(spans []summary.Span) {
 	if h.seed == 0 {
 		h.seed = rand.Uint64()
 	}
-	slotCount := 4 << bits.Len(uint(len(spans)))
+	slotCount, maxNodeCount := max(2<<bits.Len(uint(len(spans))), minSlotCount), firstSpanNode+len(spans)
 	h.slots = slices.Grow(h.slots[:0], slotCount)[:slotCount]
 	clear(h.slots)
-	h.nodes, h.sharers = slices.Grow(h.nodes[:0], len(spans))[:len(spans)], h.sharers[:0]
-	nodeCount := int32(0)
+	h.nodes, h.sharers = slices.Grow(h.nodes[:0], maxNodeCount)[:maxNodeCount], h.sharers[:0]
+	h.nodes[orphanParent], h.nodes[rootParent] = node{}, node{}
+	nodeCount := int32(firstSpanNode)
 	for index := range spans {
 		span := &spans[index]
 		if slot := h.findSlot(span.ID); *slot == 0 {
 			h.nodes[nodeCount] = node{id: span.ID, firstSpan: int32(index)}
-			nodeCount++
 			*slot = nodeCount
-		} else if compareSpans(*span, spans[h.nodes[*slot-1].firstSpan]) != 0 {
+			nodeCount++
+		} else if compareSpans(*span, spans[h.nodes[*slot].firstSpan]) != 0 {
 			h.sharers = append(h.sharers, *span)
 		}
 	}
@@ -110,7 +120,7 @@ func (h *Hasher) createNodes(spans []summary.Span) {
 func (h *Hasher) findSlot(id uint64) *int32 {
 	high, low := bits.Mul64(id^h.seed, 0x9e3779b97f4a7c15)
 	for index := high ^ low>>32; ; index++ {
-		if slot := &h.slots[index&uint64(len(h.slots)-1)]; *slot == 0 || h.nodes[*slot-1].id == id {
+		if slot := &h.slots[index&uint64(len(h.slots)-1)]; *slot == 0 || h.nodes[*slot].id == id {
 			return slot
 		}
 	}
@@ -118,16 +128,15 @@ func (h *Hasher) findSlot(id uint64) *int32 {
 
 // resolveParents sets each node's parent from its first span.
 func (h *Hasher) resolveParents(spans []summary.Span) {
-	for index := range h.nodes {
-		child := &h.nodes[index]
-		if parentID := spans[child.firstSpan].ParentID; parentID == 0 {
-			child.parent = rootParent
-		} else if slot := *h.findSlot(parentID); slot == 0 {
-			child.parent = orphanParent
-		} else {
-			child.parent = slot - 1
-			h.nodes[child.parent].pendingChildren++
+	for index := firstSpanNode; index < len(h.nodes); index++ {
+		parentID := spans[h.nodes[index].firstSpan].ParentID
+		// The value of an empty slot is orphanParent.
+		parent := *h.findSlot(parentID)
+		if parentID == 0 {
+			parent = rootParent
 		}
+		h.nodes[index].parent = parent
+		h.nodes[parent].pendingChildren++
 	}
 }
 
@@ -137,7 +146,7 @@ func (h *Hasher) mergeSharers(spans []summary.Span) {
 	slices.SortFunc(h.sharers, compareSpans)
 	h.sharers = slices.CompactFunc(h.sharers, func(a, b summary.Span) bool { return compareSpans(a, b) == 0 })
 	for _, span := range h.sharers {
-		shared := &h.nodes[*h.findSlot(span.ID)-1]
+		shared := &h.nodes[*h.findSlot(span.ID)]
 		first := &spans[shared.firstSpan]
 		if !shared.isShared {
 			shared.isShared = true
@@ -145,50 +154,42 @@ func (h *Hasher) mergeSharers(spans []summary.Span) {
 		}
 		shared.sum.add(hashWords(sharedLabelDomain, span.Label, digest{}))
 		if span.ParentID != first.ParentID {
-			if shared.parent >= 0 {
-				h.nodes[shared.parent].pendingChildren--
-			}
+			h.nodes[shared.parent].pendingChildren--
 			shared.parent = orphanParent
 		}
 	}
 }
 
-// hashForest hashes every node after its children. It leaves Shape.SpanCount zero.
-func (h *Hasher) hashForest(spans []summary.Span) Shape {
-	var roots, orphans digest
-	rootCount, orphanCount, hashedCount := 0, 0, 0
-	for index := range h.nodes {
-		for current := &h.nodes[index]; current.pendingChildren == 0; {
-			hash := current.computeHash(spans)
-			current.pendingChildren = hashedNode
-			hashedCount++
-			switch current.parent {
-			case rootParent:
-				roots.add(hash)
-				rootCount++
-			case orphanParent:
-				orphans.add(hash)
-				orphanCount++
-			default:
-				current = &h.nodes[current.parent]
-				current.sum.add(hash)
-				current.pendingChildren--
-			}
+// hashForest hashes every node after its children and returns the fingerprint.
+func (h *Hasher) hashForest(spans []summary.Span) model.Fingerprint {
+	// Every candidate is written to the queue, and the length advances only for a ready one. That
+	// compiles without branches, and the hashes of consecutive entries are mostly independent.
+	h.queue = slices.Grow(h.queue[:0], len(h.nodes))
+	nodes, queue, queueLength := h.nodes, h.queue[:len(h.nodes)], 0
+	for index := firstSpanNode; index < len(nodes); index++ {
+		if queue[queueLength] = int32(index); nodes[index].pendingChildren == 0 {
+			queueLength++
+		}
+	}
+	for next := 0; next < queueLength; next++ {
+		child := &nodes[queue[next]]
+		parent := &nodes[child.parent]
+		parent.sum.add(child.computeHash(spans))
+		parent.pendingChildren--
+		if queue[queueLength] = child.parent; parent.pendingChildren == 0 {
+			queueLength++
 		}
 	}
 	// Each remaining node lies on a cycle, and its sum covers its children outside the cycle.
-	for index := 0; hashedCount < len(h.nodes); index++ {
-		if current := &h.nodes[index]; current.pendingChildren != hashedNode {
-			orphans.add(current.computeHash(spans))
-			orphanCount++
-			hashedCount++
+	for index := firstSpanNode; queueLength < len(nodes)-firstSpanNode; index++ {
+		if nodes[index].pendingChildren > 0 {
+			nodes[orphanParent].sum.add(nodes[index].computeHash(spans))
+			nodes[orphanParent].pendingChildren--
+			queueLength++
 		}
 	}
-	forest := hashWords(roots.low, roots.high, orphans)
-	return Shape{
-		Fingerprint: xxh3.Uint128{Hi: forest.high, Lo: forest.low}.Bytes(),
-		IsComplete:  rootCount == 1 && orphanCount == 0,
-	}
+	forest := hashWords(nodes[rootParent].sum.low, nodes[rootParent].sum.high, nodes[orphanParent].sum)
+	return xxh3.Uint128{Hi: forest.high, Lo: forest.low}.Bytes()
 }
 
 func (n *node) computeHash(spans []summary.Span) digest {
