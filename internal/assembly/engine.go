@@ -1,7 +1,6 @@
 package assembly
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -32,7 +31,6 @@ type engineConfig struct {
 }
 
 // engine assembles one partition. It is not safe for concurrent use, except that lookups only read.
-// After an error, only close may be called.
 type engine struct {
 	engineConfig
 	// nextEpoch is the first epoch that has not been processed.
@@ -84,35 +82,29 @@ func (e *engine) getClosedTo() model.Time {
 }
 
 // processEpoch consumes an epoch at or after nextEpoch. The epochs that it skips must be empty.
-func (e *engine) processEpoch(input epochInput, work *workspace) error {
+func (e *engine) processEpoch(input epochInput, work *workspace) {
 	if len(input.slices) > 0 {
-		if err := e.advance(input.epoch, work); err != nil {
-			return err
-		}
-		if err := e.classifyRuns(&input, work); err != nil {
-			return err
-		}
+		e.advance(input.epoch, work)
+		e.classifyRuns(&input, work)
 	}
-	return e.advance(input.epoch+1, work)
+	e.advance(input.epoch+1, work)
 }
 
 // classifyRuns passes each run of input, in arrival order, to a cohort, a late count or incomingLinks.
-func (e *engine) classifyRuns(input *epochInput, work *workspace) error {
+func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	layout, epochStart := summary.GetLayout(input.rules), e.settings.GetEpochStart(input.epoch)
 	epochEnd := epochStart.Add(e.settings.EpochLength)
 	e.traces.advance(epochEnd)
 	e.extendCohorts(input.epoch)
 	output := &intervalOutput{}
 	for batch := range slices.Chunk(work.sortRuns(input.slices, layout, e.hashSeed), prefetchBatchSize) {
-		work.prefetched += e.traces.prefetch(batch)
+		work.prefetched += e.traces.prefetch(batch) + prefetchIndexedRuns(batch, input.slices)
 		for index := range batch {
 			entry := &batch[index]
 			source := &input.slices[entry.slice]
 			run, arrival := summary.Run(source.Runs[entry.offset:]), epochStart+model.Time(entry.arrivalOffset)
 			if run.GetKind() == summary.IncomingLink {
-				if err := e.addIncomingLink(run, entry.getKey(), arrival, work); err != nil {
-					return err
-				}
+				e.addIncomingLink(run, entry.getKey(), arrival, work)
 				continue
 			}
 			start := e.traces.observe(entry.getKey(), arrival, work)
@@ -132,7 +124,6 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) error {
 			}
 		}
 	}
-	return nil
 }
 
 // extendCohorts makes epoch that of the last cohort.
@@ -159,14 +150,14 @@ func (e *engine) addToCohort(run summary.Run, input *epochInput, source model.St
 	})
 }
 
-func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Time, work *workspace) error {
+func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Time, work *workspace) {
 	if arrival < e.retainedFrom {
-		return nil
+		return
 	}
 	e.linkTargets.advance(arrival)
 	e.linkTargets.observe(key, arrival, work)
 	target, source := run.GetTraceID(), run.GetLinkedTraceID()
-	return e.incomingLinks.add(arrival, &target, source[:])
+	e.incomingLinks.add(arrival, &target, source[:])
 }
 
 // getOutput returns the output of the interval that contains time. A missing interval is appended.
@@ -181,20 +172,17 @@ func (e *engine) getOutput(time model.Time) *intervalOutput {
 }
 
 // advance sets nextEpoch and closes the cohorts whose windows have all ended before it.
-func (e *engine) advance(nextEpoch model.Epoch, work *workspace) error {
+func (e *engine) advance(nextEpoch model.Epoch, work *workspace) {
 	e.nextEpoch = nextEpoch
 	for len(e.cohorts) > 0 && e.settings.GetEpochStart(e.cohorts[0].epoch) < e.getClosedTo() {
-		if err := e.closeCohort(&e.cohorts[0], work); err != nil {
-			return err
-		}
+		e.closeCohort(&e.cohorts[0], work)
 		e.cohorts[0].release()
 		e.cohorts = e.cohorts[1:]
 	}
-	return nil
 }
 
 // closeCohort fingerprints the traces of source, stores their windows and outputs their decisions.
-func (e *engine) closeCohort(source *cohort, work *workspace) error {
+func (e *engine) closeCohort(source *cohort, work *workspace) {
 	epochStart, intervalEnd := e.settings.GetEpochStart(source.epoch), model.Time(0)
 	work.decisions = work.decisions[:0]
 	traces := work.groupTraces(source, e.hashSeed)
@@ -207,13 +195,9 @@ func (e *engine) closeCohort(source *cohort, work *workspace) error {
 		work.loadTrace(source, &traces[index])
 		shape := work.hasher.Compute(work.spans)
 		work.payload = appendWindow(work.payload[:0], &shape, work.positions, work.linkTargets)
-		if err := e.windows.add(start, id, work.payload); err != nil {
-			return err
-		}
+		e.windows.add(start, id, work.payload)
 		for index := range work.linkTargets {
-			if err := e.outgoingLinks.add(start, &work.linkTargets[index], nil); err != nil {
-				return err
-			}
+			e.outgoingLinks.add(start, &work.linkTargets[index], nil)
 		}
 		if start < e.reportedTo {
 			continue
@@ -225,7 +209,6 @@ func (e *engine) closeCohort(source *cohort, work *workspace) error {
 		work.addDecision(id, start, &shape)
 	}
 	e.outputDecisions(work)
-	return nil
 }
 
 // outputDecisions moves work.decisions, which are all of one interval, to that interval's output.
@@ -250,25 +233,27 @@ func (e *engine) takeOutputs() (outputs []*intervalOutput, completeTo model.Time
 }
 
 // release frees what only lookups of times before the given one would need.
-func (e *engine) release(before model.Time, work *workspace) error {
+func (e *engine) release(before model.Time, work *workspace) {
 	e.retainedFrom = max(e.retainedFrom, before)
 	gap := getTraceGap(e.settings)
 	forgottenBefore := min(e.retainedFrom, e.getReadTo().Add(-gap))
 	e.traces.release(forgottenBefore, gap/4, work)
 	e.linkTargets.release(forgottenBefore, gap/4, work)
-	return e.releaseLogs(e.retainedFrom)
+	e.releaseLogs(e.retainedFrom)
 }
 
-func (e *engine) releaseLogs(before model.Time) error {
-	return errors.Join(e.windows.release(before), e.outgoingLinks.release(before), e.incomingLinks.release(before))
+func (e *engine) releaseLogs(before model.Time) {
+	e.windows.release(before)
+	e.outgoingLinks.release(before)
+	e.incomingLinks.release(before)
 }
 
 // close recycles the engine's memory and deletes its files.
-func (e *engine) close() error {
+func (e *engine) close() {
 	for index := range e.cohorts {
 		e.cohorts[index].release()
 	}
-	return e.releaseLogs(math.MaxInt64)
+	e.releaseLogs(math.MaxInt64)
 }
 
 func (e *engine) getMemorySize() int {

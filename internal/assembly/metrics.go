@@ -6,7 +6,7 @@ import (
 )
 
 type serviceMetrics struct {
-	indexBytes, restarts, reports, claims prometheus.Counter
+	indexBytes, restarts, scratchErrors, reports, claims prometheus.Counter
 }
 
 func newServiceMetrics(registerer prometheus.Registerer, getStatus func() Status) serviceMetrics {
@@ -24,9 +24,10 @@ func newServiceMetrics(registerer prometheus.Registerer, getStatus func() Status
 		func(s Status) int64 { return s.MemoryBytes })
 	addGauge("scratch_bytes", "Size of the scratch files.", func(s Status) int64 { return s.ScratchBytes })
 	return serviceMetrics{
-		indexBytes: addCounter("index_bytes_total", "Span summaries read, including replays."),
-		restarts:   addCounter("restarts_total", "Partitions discarded and replayed after an error."),
-		reports:    addCounter("reports_total", "Reports submitted to the registry."),
-		claims:     addCounter("claims_total", "Claims in the submitted reports."),
+		indexBytes:    addCounter("index_bytes_total", "Span summaries read, including replays."),
+		restarts:      addCounter("restarts_total", "Partitions discarded and replayed after an error."),
+		scratchErrors: addCounter("scratch_errors_total", "Failed writes and deletions of scratch files."),
+		reports:       addCounter("reports_total", "Reports submitted to the registry."),
+		claims:        addCounter("claims_total", "Claims in the submitted reports."),
 	}
 }

@@ -12,7 +12,7 @@ import (
 type partition struct {
 	id model.Partition
 
-	// engineMutex guards engine, which is nil after an error and after the partition was discarded.
+	// engineMutex guards engine, which is nil after the partition was discarded.
 	engineMutex sync.RWMutex
 	engine      *engine
 
@@ -99,12 +99,9 @@ func (p *partition) findOutput(time model.Time) *intervalOutput {
 	return p.outputs[index]
 }
 
-// closeEngine frees the engine, if there is one. The caller holds engineMutex.
-func (p *partition) closeEngine() error {
-	closing := p.engine
-	if closing == nil {
-		return nil
-	}
+func (p *partition) closeEngine() {
+	p.engineMutex.Lock()
+	defer p.engineMutex.Unlock()
+	p.engine.close()
 	p.engine = nil
-	return closing.close()
 }

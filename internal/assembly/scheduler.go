@@ -84,19 +84,11 @@ func (s *scheduler) assignPartitions(state *metadata.State) {
 func (s *scheduler) newScratchConfig(id model.Partition) scratchConfig {
 	s.createdCount++
 	prefix := s.config.Disk.PathJoin(s.config.Directory, fmt.Sprintf("%d-%d", id, s.createdCount))
-	return scratchConfig{disk: s.config.Disk, prefix: prefix, blockSize: s.blockSize}
+	return scratchConfig{disk: s.config.Disk, prefix: prefix, blockSize: s.blockSize, reportError: s.logScratchError}
 }
 
 // discardPartition frees p in the background, because its disk may hang.
-func (s *scheduler) discardPartition(p *partition) {
-	s.tasks.Go(func() {
-		p.engineMutex.Lock()
-		defer p.engineMutex.Unlock()
-		if err := p.closeEngine(); err != nil {
-			s.config.Logger.Warn("cannot delete scratch files", "partition", p.id, "error", err)
-		}
-	})
-}
+func (s *scheduler) discardPartition(p *partition) { s.tasks.Go(p.closeEngine) }
 
 // startSteps starts one step for each set of idle partitions that have the same next epoch.
 func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {

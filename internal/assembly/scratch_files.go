@@ -18,6 +18,8 @@ type scratchConfig struct {
 	prefix string
 	// A block ends once it has blockSize bytes.
 	blockSize int
+	// reportError receives the errors of writes and deletions, which lose no data.
+	reportError func(error)
 }
 
 // segment is a file that holds the bytes [start, end) of a segmentedFile.
@@ -26,6 +28,8 @@ type segment struct {
 	path       string
 	start, end int64
 	writeCount int
+	// hasFailed is true if the file may have the bytes of a failed write after end.
+	hasFailed bool
 }
 
 // segmentedFile is an append-only sequence of bytes whose beginning can be deleted. It is never
@@ -36,7 +40,7 @@ type segmentedFile struct {
 	end      int64
 }
 
-// write appends data to one segment.
+// write appends data to one segment. After an error, the content is unchanged.
 func (f *segmentedFile) write(data []byte) error {
 	if f.needsSegment() {
 		path := fmt.Sprintf("%s-%d.v1", f.config.prefix, f.end)
@@ -44,14 +48,19 @@ func (f *segmentedFile) write(data []byte) error {
 		if err != nil {
 			return err
 		}
-		f.segments = append(f.segments, segment{file: file, path: path, start: f.end})
+		f.segments = append(f.segments, segment{file: file, path: path, start: f.end, end: f.end})
 	}
 	last := &f.segments[len(f.segments)-1]
+	if _, err := last.file.Write(data); err != nil {
+		if last.hasFailed = true; last.writeCount == 0 {
+			f.deleteSegment(len(f.segments) - 1)
+		}
+		return err
+	}
 	f.end += int64(len(data))
 	last.end = f.end
 	last.writeCount++
-	_, err := last.file.Write(data)
-	return err
+	return nil
 }
 
 // needsSegment limits a segment to a third of the total size, so that the number of open files grows
@@ -61,7 +70,7 @@ func (f *segmentedFile) needsSegment() bool {
 		return true
 	}
 	last := f.segments[len(f.segments)-1]
-	return last.writeCount >= minSegmentWrites && 3*(last.end-last.start) >= f.getSize()
+	return last.hasFailed || last.writeCount >= minSegmentWrites && 3*(last.end-last.start) >= f.getSize()
 }
 
 // read fills data from offset. The range is within one earlier write and has not been deleted.
@@ -74,13 +83,17 @@ func (f *segmentedFile) read(data []byte, offset int64) error {
 }
 
 // deleteBefore deletes the segments that end at or before offset.
-func (f *segmentedFile) deleteBefore(offset int64) error {
-	var err error
+func (f *segmentedFile) deleteBefore(offset int64) {
 	for len(f.segments) > 0 && f.segments[0].end <= offset {
-		err = errors.Join(err, f.segments[0].file.Close(), f.config.disk.Remove(f.segments[0].path))
-		f.segments = slices.Delete(f.segments, 0, 1)
+		f.deleteSegment(0)
 	}
-	return err
+}
+
+func (f *segmentedFile) deleteSegment(index int) {
+	if err := errors.Join(f.segments[index].file.Close(), f.config.disk.Remove(f.segments[index].path)); err != nil {
+		f.config.reportError(err)
+	}
+	f.segments = slices.Delete(f.segments, index, index+1)
 }
 
 func (f *segmentedFile) getSize() int64 {

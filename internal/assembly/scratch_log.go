@@ -37,13 +37,16 @@ type record struct {
 }
 
 // scratchLog stores records in time order. The newest blocks and the index of all blocks are in
-// memory.
+// memory. So are blocks that cannot be written, because a full disk must not stop the work that
+// releases stream data.
 type scratchLog struct {
 	file   segmentedFile
 	blocks []block
 	// tail holds the last tailBlockCount blocks, which follow the end of file.
 	tail           []byte
 	tailBlockCount int
+	// retrySize is added to the length at which the tail is written. It is zero unless a write failed.
+	retrySize int
 }
 
 func newScratchLog(config scratchConfig, name string) scratchLog {
@@ -52,12 +55,10 @@ func newScratchLog(config scratchConfig, name string) scratchLog {
 }
 
 // add appends a record whose time is not before that of any earlier one.
-func (l *scratchLog) add(time model.Time, id *model.TraceID, payload []byte) error {
+func (l *scratchLog) add(time model.Time, id *model.TraceID, payload []byte) {
 	if l.tailBlockCount == 0 || l.blocks[len(l.blocks)-1].size >= l.file.config.blockSize {
-		if len(l.tail) >= blocksPerWrite*l.file.config.blockSize {
-			if err := l.writeTail(); err != nil {
-				return err
-			}
+		if len(l.tail) >= l.retrySize+blocksPerWrite*l.file.config.blockSize {
+			l.writeTail()
 		}
 		l.blocks = append(l.blocks, block{firstTime: time, lastTime: time, offset: l.file.end + int64(len(l.tail))})
 		l.tailBlockCount++
@@ -70,21 +71,24 @@ func (l *scratchLog) add(time model.Time, id *model.TraceID, payload []byte) err
 	last.lastTime = time
 	last.size += len(l.tail) - start
 	last.recordCount++
-	return nil
 }
 
-func (l *scratchLog) writeTail() error {
+func (l *scratchLog) writeTail() {
 	for index := len(l.blocks) - l.tailBlockCount; index < len(l.blocks); index++ {
 		l.blocks[index].checksum = xxh3.Hash(l.getTailData(l.blocks[index]))
 	}
-	err := l.file.write(l.tail)
-	l.discardTail()
-	return err
+	if err := l.file.write(l.tail); err != nil {
+		l.file.config.reportError(err)
+		l.retrySize = len(l.tail) + len(l.tail)/8
+		return
+	}
+	l.replaceTail(nil, 0)
 }
 
-func (l *scratchLog) discardTail() {
-	bufferpool.Put(l.tail)
-	l.tail, l.tailBlockCount = nil, 0
+// replaceTail makes the tail a copy of data, which holds blockCount blocks.
+func (l *scratchLog) replaceTail(data []byte, blockCount int) {
+	defer bufferpool.Put(l.tail)
+	l.tail, l.tailBlockCount, l.retrySize = bufferpool.Append(nil, data), blockCount, 0
 }
 
 func (l *scratchLog) getTailData(b block) []byte { return l.tail[b.offset-l.file.end:][:b.size] }
@@ -141,15 +145,19 @@ func (l *scratchLog) findBlock(time model.Time) int {
 }
 
 // release frees the memory and the segments that hold only records before the given time.
-func (l *scratchLog) release(before model.Time) error {
-	index := l.findBlock(before)
-	if index == len(l.blocks) {
+func (l *scratchLog) release(before model.Time) {
+	l.blocks = l.blocks[l.findBlock(before):]
+	offset := l.file.end + int64(len(l.tail))
+	if len(l.blocks) > 0 {
+		offset = l.blocks[0].offset
+	} else {
 		l.blocks = nil
-		l.discardTail()
-		return l.file.deleteBefore(l.file.end)
 	}
-	l.blocks = l.blocks[min(index, len(l.blocks)-l.tailBlockCount):]
-	return l.file.deleteBefore(l.blocks[0].offset)
+	l.file.deleteBefore(offset)
+	if len(l.blocks) < l.tailBlockCount {
+		l.replaceTail(l.tail[offset-l.file.end:], len(l.blocks))
+		l.file.end = offset
+	}
 }
 
 func (l *scratchLog) getMemorySize() int {

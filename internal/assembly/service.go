@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,7 +60,8 @@ type Service struct {
 	blockSize, maxOutputSize int
 	workspaces               sync.Pool
 	// schedulerWakeup has a value while the scheduler may have work that no new state announces.
-	schedulerWakeup chan struct{}
+	schedulerWakeup   chan struct{}
+	scratchErrorCount atomic.Uint64
 
 	mutex sync.Mutex
 	// partitions is in ascending order of ID. The slice is replaced, never modified.
@@ -95,8 +98,8 @@ func New(config Config) (*Service, error) {
 	return s, nil
 }
 
-// Run assembles and reports until ctx ends. A scratch file error does not end it: the partition is
-// replayed.
+// Run assembles and reports until ctx ends. Disk errors do not end it: records that cannot be
+// written stay in memory, and a partition whose records cannot be read is replayed.
 func (s *Service) Run(ctx context.Context) error {
 	var reporters sync.WaitGroup
 	for shard := range s.settings.ShardCount {
@@ -127,6 +130,14 @@ func (s *Service) wakeScheduler() {
 	select {
 	case s.schedulerWakeup <- struct{}{}:
 	default:
+	}
+}
+
+// logScratchError counts every error, and logs those whose number is a power of two.
+func (s *Service) logScratchError(err error) {
+	s.metrics.scratchErrors.Inc()
+	if count := s.scratchErrorCount.Add(1); bits.OnesCount64(count) == 1 {
+		s.config.Logger.Warn("cannot write or delete a scratch file", "error", err, "error_count", count)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -143,22 +142,33 @@ func TestOwnerBelowTheWatermarkReplays(t *testing.T) {
 	})
 }
 
-func TestScratchErrorsCauseAReplay(t *testing.T) {
+func TestAssemblyContinuesInMemoryWhileWritesFail(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		runCluster(t, generateHistory(seed), func(t *testing.T, c *testCluster) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			service := c.startNode("a", defaultMaxOutputSize)
+			for now := c.history.settings.Origin; now < c.history.getEnd(); now = now.Add(2 * time.Second) {
+				c.world.GetMachine("a").SetDiskCapacity(pickElement[int64](random, 1, 1, 5000, 1<<30))
+				c.closeWindows(now)
+				c.advanceCursor(0)
+				c.checkLookups(model.TimeRange{From: getRetainedFrom(c.GetState()), To: now}, 10)
+			}
+			c.finish()
+			require.Positive(t, service.scratchErrorCount.Load())
+			require.Zero(t, getRestartCount(t, service))
+		})
+	})
+}
+
+func TestCorruptScratchFilesCauseAReplay(t *testing.T) {
 	runCluster(t, generateHistory(5), func(t *testing.T, c *testCluster) {
 		service, machine := c.startNode("a", defaultMaxOutputSize), c.world.GetMachine("a")
-		machine.SetDiskError(syscall.EIO)
-		c.closeWindows(c.history.getEnd())
-		time.Sleep(10 * time.Second)
-		machine.SetDiskError(nil)
 		c.finish()
-		restartCount := getRestartCount(t, service)
-		require.Positive(t, restartCount)
-
 		for _, file := range machine.ListFiles() {
 			require.NoError(t, machine.FlipBit(file.Path, file.Size/2))
 		}
 		c.checkLookups(model.TimeRange{To: c.history.getEnd()}, 100)
-		require.Greater(t, getRestartCount(t, service), restartCount)
+		require.Positive(t, getRestartCount(t, service))
 
 		c.assignAll(metadata.Assignment{Owner: "b"})
 		synctest.Wait()

@@ -2,12 +2,9 @@ package assembly
 
 import (
 	"context"
-	"errors"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
@@ -21,12 +18,7 @@ const (
 	maxStepLength     = 16
 	// bytesPerWorker is the size of indexes that justifies another goroutine.
 	bytesPerWorker = 256 << 10
-	// scratchRetryDelay is the time between a scratch file error and the replay.
-	scratchRetryDelay = time.Second
 )
-
-// errDiscarded is the result of a step for a partition that was discarded during the step.
-var errDiscarded = errors.New("partition was discarded")
 
 // step reads the epochs in [first, last] and passes them to the engines of partitions. The epochs
 // between the partitions' next epoch and first are empty.
@@ -41,7 +33,6 @@ type step struct {
 type stepResult struct {
 	progress
 	outputs []*intervalOutput
-	err     error
 }
 
 func (s *step) run(ctx context.Context) {
@@ -60,9 +51,6 @@ func (s *step) run(ctx context.Context) {
 	s.metrics.indexBytes.Add(float64(size))
 	results := s.processPartitions(indexes, 1+size/bytesPerWorker)
 	indexes.Release()
-	if slices.ContainsFunc(results, func(r stepResult) bool { return r.err != nil && !errors.Is(r.err, errDiscarded) }) {
-		_ = host.Sleep(ctx, scratchRetryDelay)
-	}
 	nextLength := (s.last - s.first + 1) * targetStepSize / model.Epoch(size+1)
 	s.publish(results, min(max(nextLength, 1), maxStepLength))
 }
@@ -97,15 +85,12 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	p.engineMutex.Lock()
 	defer p.engineMutex.Unlock()
 	if p.engine == nil {
-		return stepResult{err: errDiscarded}
+		return stepResult{}
 	}
-	err := p.engine.release(getRetainedFrom(s.state), work)
-	for epoch := s.first; epoch <= s.last && err == nil; epoch++ {
+	p.engine.release(getRetainedFrom(s.state), work)
+	for epoch := s.first; epoch <= s.last; epoch++ {
 		input := epochInput{epoch: epoch, rules: rules[epoch-s.first], slices: indexes.GetSlices(epoch, index)}
-		err = p.engine.processEpoch(input, work)
-	}
-	if err != nil {
-		return stepResult{err: errors.Join(err, p.closeEngine())}
+		p.engine.processEpoch(input, work)
 	}
 	result := stepResult{progress: progress{
 		nextEpoch: p.engine.nextEpoch, scratchSize: p.engine.getScratchSize(),
@@ -124,12 +109,9 @@ func (s *step) publish(results []stepResult, nextLength model.Epoch) {
 		p.isInStep = false
 	}
 	for index, result := range results {
-		if p := s.partitions[index]; result.err != nil {
-			s.failPartition(p, result.err)
-		} else {
-			p.progress, p.stepLength = result.progress, nextLength
-			p.addOutputs(result.outputs)
-		}
+		p := s.partitions[index]
+		p.progress, p.stepLength = result.progress, nextLength
+		p.addOutputs(result.outputs)
 	}
 	close(s.progressed)
 	s.progressed = make(chan struct{})

@@ -82,6 +82,18 @@ func prefetchBytes(data []byte) (sum uint64) {
 	return sum
 }
 
+// prefetchRun reads the first two cache lines of the run at the start of data.
+func prefetchRun(data []byte) uint64 {
+	return uint64(data[0]) + uint64(data[min(cacheLineSize, len(data)-1)])
+}
+
+func prefetchIndexedRuns(runs []indexedRun, sources []stream.Slice) (sum uint64) {
+	for index := range runs {
+		sum += prefetchRun(sources[runs[index].slice].Runs[runs[index].offset:])
+	}
+	return sum
+}
+
 func (r *indexedRun) getKey() tableKey { return tableKey{hash: r.hash, subtable: r.subtable} }
 
 // sortRuns returns the runs of one epoch ordered by arrival, then by slice, then by offset.
@@ -173,13 +185,12 @@ func (w *workspace) findOrAddTrace(run storedRun, seed uint64) int32 {
 	}
 }
 
-// prefetchGroupedRuns reads the first two cache lines of the next batch of groupedRuns.
+// prefetchGroupedRuns prefetches the next batch of groupedRuns.
 func (w *workspace) prefetchGroupedRuns(source *cohort) (sum uint64) {
 	remaining := w.groupedRuns[w.prefetchedRunCount:]
 	w.prefetchedRunCount += prefetchBatchSize
 	for _, address := range remaining[:min(len(remaining), prefetchBatchSize)] {
-		run := source.getRun(address)
-		sum += uint64(run[0]) + uint64(run[min(cacheLineSize, len(run)-1)])
+		sum += prefetchRun(source.getRun(address))
 	}
 	return sum
 }
