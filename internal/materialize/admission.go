@@ -2,6 +2,7 @@ package materialize
 
 import (
 	"context"
+	"slices"
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
@@ -10,12 +11,29 @@ import (
 // guaranteedGroupSize is the size up to which no limit truncates a group.
 const guaranteedGroupSize = 1000
 
+// maxCachedMembers is the size up to which a traversal keeps the members of a group in memory.
+const maxCachedMembers = 256
+
 // group is a record's header with the planned changes applied.
 type group struct {
 	// header is nil if the record has expired.
 	header *registry.Header
-	// storedCount is the member count without the plan.
-	storedCount int
+	// members lists the committed members, or is nil if there are more than maxCachedMembers.
+	members []model.TraceKey
+}
+
+func (g *group) cacheMember(trace model.TraceKey) {
+	if g.members != nil && len(g.members) < maxCachedMembers {
+		g.members = append(g.members, trace)
+	} else {
+		g.members = nil
+	}
+}
+
+// isMember reports whether g has member, committed or planned.
+func (t *traversal) isMember(snapshot *registry.Snapshot, g *group, member registry.Member) bool {
+	return t.plan.isAdded[member] || slices.Contains(g.members, member.Trace) ||
+		(g.members == nil && snapshot.IsMember(member))
 }
 
 // canGrow reports whether tasks of queue can still add members to the group of header. A truncated
@@ -47,7 +65,10 @@ func (t *traversal) loadGroup(snapshot *registry.Snapshot, record registry.Recor
 	if g == nil {
 		g = &group{header: snapshot.GetHeader(record)}
 		if g.header != nil {
-			g.storedCount, g.header.Shape = g.header.MemberCount, nil
+			g.header.Shape = nil
+			if g.header.MemberCount <= maxCachedMembers {
+				g.members = snapshot.ListFirstMembers(record, g.header)
+			}
 		}
 		t.groups[record] = g
 	}
@@ -102,10 +123,7 @@ func (t *traversal) admitNeighbors(
 		if candidate.Window == nil || candidate.Start < earliest {
 			continue
 		}
-		member := registry.Member{Record: v.record, Trace: candidate.getKey()}
-		isMember := member.Trace == g.header.Representative || t.plan.isAdded[member] ||
-			(g.storedCount > 1 && snapshot.IsMember(member))
-		if !isMember {
+		if !t.isMember(snapshot, g, registry.Member{Record: v.record, Trace: candidate.getKey()}) {
 			t.admitMember(g.header, queue, addition{window: candidate.window, visit: v})
 		}
 	}

@@ -77,6 +77,7 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isCompl
 		}
 		return writer.PutRepresentative(ctx, registry.Representative{
 			Member: claim, IsComplete: isComplete, SpanCount: trace.SpanCount, Shape: flowShape.Encode(),
+			HasLinks: len(trace.LinkTargets) > 0,
 		})
 	})
 	if err != nil {

@@ -27,7 +27,10 @@ type edgeSet struct {
 
 // followOutgoing adds the targets of the links of current's traces.
 func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
-	nodes := current.nodes
+	nodes, err := t.listLinkSources(current)
+	if err != nil {
+		return err
+	}
 	// targets holds the remaining link targets of source.
 	var source *node
 	var targets []model.TraceID
@@ -38,7 +41,7 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 			for len(nodes)+len(targets) > 0 && len(ids) < maxBatchLinks {
 				if len(targets) == 0 {
 					source, nodes, targets = nodes[0], nodes[1:], nodes[0].linkTargets
-					if !source.hasLinkTargets {
+					if !current.hasLinkTargets {
 						targets = snapshot.ListLinkTargets(source.trace)
 					}
 					continue
@@ -56,6 +59,25 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 		}
 	}
 	return nil
+}
+
+// listLinkSources returns the nodes of current that may have links.
+func (t *traversal) listLinkSources(current *level) (sources []*node, err error) {
+	if current.hasLinkTargets {
+		return current.nodes, nil
+	}
+	traces := make([]model.TraceKey, len(current.nodes))
+	for index, n := range current.nodes {
+		traces[index] = n.trace
+	}
+	err = t.shard.Read(func(snapshot *registry.Snapshot) {
+		for index, hasLinks := range snapshot.FindLinkSources(traces) {
+			if hasLinks {
+				sources = append(sources, current.nodes[index])
+			}
+		}
+	})
+	return sources, err
 }
 
 // admitTargets resolves ids into the neighbors of edges, in order, and admits them.
@@ -106,9 +128,9 @@ func isNearer(source, start, other model.Time) bool {
 // It stops reading the links to a trace when none of its groups can grow.
 func (t *traversal) followIncoming(ctx context.Context, current *level, from model.Time) error {
 	arrivals, isAvailable := t.clampRange(model.TimeRange{From: from, To: t.cursor.Add(t.settings.Window) - 1})
-	nodes, queries := slices.Clone(current.nodes), make([]assembly.LinkQuery, len(current.nodes))
-	for index, n := range nodes {
-		queries[index].Target = n.trace.ID
+	nodes, queries := slices.Clone(current.nodes), make([]assembly.LinkQuery, 0, len(current.nodes))
+	for _, n := range nodes {
+		queries = append(queries, assembly.LinkQuery{Target: n.trace.ID})
 	}
 	for isAvailable && len(nodes) > 0 {
 		pages, err := t.config.Index.ListIncomingLinks(ctx, queries, arrivals, maxBatchLinks/len(nodes)+1)

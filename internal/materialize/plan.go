@@ -88,10 +88,13 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 			g.header.MemberCount--
 			continue
 		}
-		g.storedCount++
+		g.cacheMember(trace)
 		t.filter.addID(trace.ID)
 		growth := p.editGrowth(added.record)
 		growth.Traces = append(growth.Traces, trace)
+		if len(added.LinkTargets) > 0 {
+			growth.LinkSources = append(growth.LinkSources, trace)
+		}
 		if added.isBudgeted {
 			growth.BudgetedCount++
 		}
@@ -154,13 +157,18 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 // of them have lost spans.
 func (t *traversal) storeAdditions(ctx context.Context, writer *registry.Writer) (map[model.TraceKey]bool, error) {
 	isLost := make(map[model.TraceKey]bool, len(t.plan.additions))
-	var missing []window
+	var distinct, missing []window
+	var traces []model.TraceKey
+	for _, added := range t.plan.additions {
+		if _, isDuplicate := isLost[added.getKey()]; !isDuplicate {
+			isLost[added.getKey()], distinct, traces = false, append(distinct, added.window), append(traces, added.getKey())
+		}
+	}
 	err := t.shard.Read(func(snapshot *registry.Snapshot) {
-		for _, added := range t.plan.additions {
-			if _, isDuplicate := isLost[added.getKey()]; !isDuplicate && !snapshot.HasTrace(added.getKey()) {
-				missing = append(missing, added.window)
+		for index, isStored := range snapshot.FindStoredTraces(traces) {
+			if !isStored {
+				missing = append(missing, distinct[index])
 			}
-			isLost[added.getKey()] = false
 		}
 	})
 	if err != nil {

@@ -26,15 +26,15 @@ type level struct {
 	index map[model.TraceKey]*node
 	// anchor is the lowest anchor of the visits.
 	anchor model.Time
+	// hasLinkTargets is true if node.linkTargets is set. Otherwise they are read from the stored traces.
+	hasLinkTargets bool
 }
 
 // node is a trace in a level, with the groups that have reached it.
 type node struct {
-	trace  model.TraceKey
-	visits []visit
-	// linkTargets is valid if hasLinkTargets is true. Otherwise they are read from the stored trace.
-	linkTargets    []model.TraceID
-	hasLinkTargets bool
+	trace       model.TraceKey
+	visits      []visit
+	linkTargets []model.TraceID
 }
 
 type visit struct {
@@ -85,11 +85,10 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 		}
 	}
 	for isFrontier && t.commitCount == 0 && t.plan.followedCount < len(t.plan.additions) {
-		next, end := &level{queue: registry.IndirectLinks}, len(t.plan.additions)
+		next, end := &level{queue: registry.IndirectLinks, hasLinkTargets: true}, len(t.plan.additions)
 		for _, added := range t.plan.additions[t.plan.followedCount:] {
 			if t.isOpen(added.visit, next.queue) {
-				n := next.addVisit(added.getKey(), added.visit)
-				n.linkTargets, n.hasLinkTargets = added.LinkTargets, true
+				next.addVisit(added.getKey(), added.visit).linkTargets = added.LinkTargets
 			}
 		}
 		if err := t.followLinks(ctx, next); err != nil {

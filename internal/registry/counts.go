@@ -65,6 +65,9 @@ func (s *Snapshot) overlayCounts(records ...*Record) {
 }
 
 func (s *Snapshot) getFoldedCounts(record RecordKey) (counts Counts) {
+	if record.Bucket > s.State.NewestFoldedBucket {
+		return counts
+	}
 	if row := (decoder{data: s.getRow(newKey(countsTable).addRecord(record))}); row.hasMore() {
 		row.readCounts(&counts)
 		s.recordError(row.err)
@@ -144,6 +147,7 @@ func (m *machine) foldJournal() {
 	for _, record := range slices.SortedFunc(maps.Keys(m.counts.flows), RecordKey.Compare) {
 		row = appendCounts(row[:0], m.counts.flows[record])
 		m.batch.Set(newKey(countsTable).addRecord(record), row)
+		m.State.NewestFoldedBucket = max(m.State.NewestFoldedBucket, record.Bucket)
 	}
 	for index := range m.counts.journalLength {
 		m.batch.Delete(newKey(journalTable).addInteger(index))

@@ -87,7 +87,7 @@ func (f *fixture) listTasks(queue registry.Queue) (ids []registry.TaskID, member
 
 func (f *fixture) putRecord(writer *registry.Writer, member registry.Member, data []byte, links ...model.TraceID) {
 	require.NoError(f.t, writer.PutTrace(f.t.Context(), member.Trace, links, data))
-	representative := registry.Representative{Member: member, IsComplete: true}
+	representative := registry.Representative{Member: member, IsComplete: true, HasLinks: len(links) > 0}
 	require.NoError(f.t, writer.PutRepresentative(f.t.Context(), representative))
 }
 

@@ -41,19 +41,31 @@ func (f *Flow) trimRuns(before model.Time) bool {
 	return len(f.Runs) > 0
 }
 
-// extendFlow adds the bucket of record to its flow and returns Flow.FirstSeen. The claims of a flow
-// are in one queue, so its buckets arrive in ascending order.
-func (m *machine) extendFlow(record RecordKey, isComplete bool) model.Time {
-	rowKey, bucket := newKey(flowTable).addID(record.Fingerprint), m.settings.GetBucket(record.Bucket)
-	flow := Flow{Fingerprint: record.Fingerprint, IsComplete: isComplete, FirstSeen: record.Bucket}
-	m.getValue(rowKey, &flow)
+// loadFlows returns the flow of each of representatives, which is new if it is not stored.
+func (m *machine) loadFlows(representatives []Representative) map[model.Fingerprint]*Flow {
+	flows := make([]Flow, len(representatives))
+	for index, representative := range representatives {
+		record := representative.Member.Record
+		flows[index] = Flow{Fingerprint: record.Fingerprint, IsComplete: representative.IsComplete, FirstSeen: record.Bucket}
+	}
+	m.visitRows(len(flows), func(index int) key { return newKey(flowTable).addID(flows[index].Fingerprint) },
+		func(index int, value []byte) { m.decodeValue(value, &flows[index]) })
+	byFingerprint := make(map[model.Fingerprint]*Flow, len(flows))
+	for index := range flows {
+		byFingerprint[flows[index].Fingerprint] = &flows[index]
+	}
+	return byFingerprint
+}
+
+// extendFlow adds bucket to flow and stores it. The claims of a flow are in one queue, so its
+// buckets arrive in ascending order.
+func (m *machine) extendFlow(flow *Flow, bucket model.TimeRange) {
 	if last := len(flow.Runs) - 1; last >= 0 && flow.Runs[last].To >= bucket.From {
 		flow.Runs[last].To = max(flow.Runs[last].To, bucket.To)
 	} else {
 		flow.Runs = append(flow.Runs, bucket)
 	}
-	m.batch.Set(rowKey, codec.Encode(&flow))
-	return flow.FirstSeen
+	m.batch.Set(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
 }
 
 // trimFlow removes the expired buckets from a flow, and deletes it if it has no others.

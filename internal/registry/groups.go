@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"slices"
+
 	"flowdedup/internal/codec"
 	"flowdedup/internal/model"
 )
@@ -27,20 +29,31 @@ func getUnresolvedKey(record RecordKey, target model.TraceID) key {
 func (m *machine) createRecords(representatives []Representative, isComplete bool, now model.Time) {
 	anchor := m.State.QueueHeads[GetClaimQueue(isComplete)]
 	task := Task{ID: TaskID{Queue: getRepresentativeQueue(isComplete), Anchor: anchor, Number: m.State.NextSequence}}
-	for _, representative := range representatives {
-		record, trace := representative.Member.Record, representative.Member.Trace
-		headerKey := newKey(headerTable).addRecord(record)
+	representatives = slices.DeleteFunc(slices.Clone(representatives), func(r Representative) bool {
 		// A claim before anchor is finished. Its record may have expired since.
-		if representative.IsComplete != isComplete || trace.Start < anchor || m.getRow(headerKey) != nil {
+		return r.IsComplete != isComplete || r.Member.Trace.Start < anchor
+	})
+	getHeaderKey := func(index int) key { return newKey(headerTable).addRecord(representatives[index].Member.Record) }
+	isStored, flows := m.findRows(len(representatives), getHeaderKey), m.loadFlows(representatives)
+	isCreated := make(map[RecordKey]bool, len(representatives))
+	for index, representative := range representatives {
+		record, trace := representative.Member.Record, representative.Member.Trace
+		if isStored[index] || isCreated[record] {
 			continue
 		}
+		isCreated[record] = true
+		m.extendFlow(flows[record.Fingerprint], m.settings.GetBucket(record.Bucket))
 		header := Header{
-			IsComplete: isComplete, Representative: trace, StoredAt: now, FirstSeen: m.extendFlow(record, isComplete),
+			IsComplete: isComplete, Representative: trace, StoredAt: now, FirstSeen: flows[record.Fingerprint].FirstSeen,
 			Sequence:  task.ID.Number + uint64(len(task.Members)),
 			SpanCount: representative.SpanCount, Shape: representative.Shape,
 		}
-		m.addMembers(record, &header, []model.TraceKey{trace}, now)
-		m.batch.Set(headerKey, codec.Encode(&header))
+		growth := Growth{Record: record, Traces: []model.TraceKey{trace}}
+		if representative.HasLinks {
+			growth.LinkSources = growth.Traces
+		}
+		m.addMembers(&header, growth, now)
+		m.batch.Set(getHeaderKey(index), codec.Encode(&header))
 		totals := Totals{IncompleteCount: 1, UnresolvedCount: int64(header.UnresolvedCount)}
 		if isComplete {
 			totals.CompleteCount, totals.IncompleteCount = 1, 0
@@ -66,7 +79,7 @@ func (m *machine) growGroups(growths []Growth, now model.Time) {
 			header.IsTruncated, totals.TruncatedCount = true, 1
 		}
 		if len(growth.Traces) > 0 {
-			m.addMembers(growth.Record, header, growth.Traces, now)
+			m.addMembers(header, growth, now)
 		}
 		m.batch.Set(newKey(headerTable).addRecord(growth.Record), codec.Encode(header))
 		totals.UnresolvedCount += int64(header.UnresolvedCount)
@@ -77,47 +90,6 @@ func (m *machine) growGroups(growths []Growth, now model.Time) {
 		}
 	}
 	m.appendAdditions(additions, now)
-}
-
-// addMembers appends traces to the group of record, and updates its unresolved links and header.
-func (m *machine) addMembers(record RecordKey, header *Header, traces []model.TraceKey, now model.Time) {
-	firstIndex := header.MemberCount
-	getGroupRow := m.getRow
-	if firstIndex == 0 {
-		getGroupRow = func(key) []byte { return nil }
-	}
-	header.MemberCount += len(traces)
-	m.State.MemberCount += len(traces)
-	version := key{}.addInteger(uint64(header.MemberCount))
-	isHandled := make(map[model.TraceID]bool, len(traces))
-	var segment key
-	for offset, trace := range traces {
-		segment, isHandled[trace.ID] = segment.addTrace(trace), true
-		indexKey := getIndexKey(record, trace.ID)
-		windows := getGroupRow(indexKey)
-		m.batch.Set(indexKey, appendVarints(appendFlaggedTime(windows, 0, trace.Start, firstIndex+offset == 0), uint64(now)))
-		if header.UnresolvedCount > 0 && windows == nil {
-			linkKey := getUnresolvedKey(record, trace.ID)
-			if versions := m.getRow(linkKey); versions != nil {
-				m.batch.Set(linkKey, append(versions, version...))
-				header.UnresolvedCount--
-			}
-		}
-	}
-	m.batch.Set(newKey(memberTable).addRecord(record).addInteger(uint64(firstIndex)), segment)
-	for _, trace := range traces {
-		for _, target := range m.ListLinkTargets(trace) {
-			if isHandled[target] {
-				continue
-			}
-			isHandled[target] = true
-			linkKey := getUnresolvedKey(record, target)
-			if getGroupRow(getIndexKey(record, target)) == nil && getGroupRow(linkKey) == nil {
-				m.batch.Set(linkKey, version)
-				header.UnresolvedCount++
-			}
-		}
-	}
 }
 
 // IsMember reports whether member.Trace is in the group of member.Record.
@@ -164,6 +136,14 @@ func (s *Snapshot) VisitMemberIDs(visit func(model.TraceID) bool) {
 		}
 		return true
 	})
+}
+
+// ListFirstMembers returns the first page of the members of record.
+func (s *Snapshot) ListFirstMembers(record RecordKey, header *Header) []model.TraceKey {
+	if header.MemberCount == 1 {
+		return []model.TraceKey{header.Representative}
+	}
+	return s.listMembers(memberRange{Record: record, To: header.MemberCount})
 }
 
 func (s *Snapshot) listMembers(selection memberRange) (members []model.TraceKey) {

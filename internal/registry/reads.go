@@ -100,10 +100,7 @@ func (s *Snapshot) prefetchLists(record *Record, detail Detail) (size int) {
 		return 0
 	}
 	lists := &record.Prefetched
-	lists.Members = []model.TraceKey{record.Representative}
-	if record.MemberCount > 1 {
-		lists.Members = s.listMembers(memberRange{Record: record.Key, To: record.MemberCount})
-	}
+	lists.Members = s.ListFirstMembers(record.Key, &record.Header)
 	if record.UnresolvedCount > 0 {
 		lists.UnresolvedLinks = s.listUnresolvedLinks(linkRange{Record: record.Key, MemberCount: record.MemberCount})
 	}

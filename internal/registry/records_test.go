@@ -84,7 +84,9 @@ func TestRetentionTrimsFlowsAndAdditions(t *testing.T) {
 		require.NoError(t, f.getLeader().ExpireBuckets(t.Context(), origin+2*bucket-1))
 		var flows []registry.Flow
 		require.NoError(t, f.Client.VisitFlows(t.Context(), 0, registrytest.CollectPages(&flows)))
-		runs := registry.Runs{{From: origin + bucket, To: origin + 2*bucket}, {From: origin + 3*bucket, To: origin + 4*bucket}}
+		runs := registry.Runs{
+			{From: origin + bucket, To: origin + 2*bucket}, {From: origin + 3*bucket, To: origin + 4*bucket},
+		}
 		require.Equal(t, []registry.Flow{{Fingerprint: makeID(0), IsComplete: true, FirstSeen: origin, Runs: runs}}, flows)
 		require.Equal(t, 2, f.GetSummary(0).MemberCount)
 		additions, err := f.Client.ListAdditions(t.Context(), 0, 0)

@@ -56,6 +56,23 @@ func (s *Snapshot) getRow(rowKey key) []byte {
 	return value
 }
 
+// visitRows calls visit with the index and the value of each of count keys that exists. For many keys
+// it is several times faster than getRow. The value is valid only during the call.
+func (s *Snapshot) visitRows(count int, getKey func(index int) key, visit func(index int, value []byte)) {
+	keys := make([][]byte, count)
+	for index := range keys {
+		keys[index] = getKey(index)
+	}
+	s.recordError(s.reader.VisitValues(keys, visit))
+}
+
+// findRows reports whether each of count keys exists.
+func (s *Snapshot) findRows(count int, getKey func(index int) key) []bool {
+	isPresent := make([]bool, count)
+	s.visitRows(count, getKey, func(index int, _ []byte) { isPresent[index] = true })
+	return isPresent
+}
+
 // getValue decodes the value of rowKey into destination, and reports whether the row exists.
 func (s *Snapshot) getValue(rowKey key, destination any) bool {
 	value := s.getRow(rowKey)

@@ -42,19 +42,31 @@ func encodeTrace(trace model.TraceKey, linkTargets []model.TraceID, data []byte)
 	return append(rows, traceRow{Key: key{}.addTrace(trace), Value: append(head, content...)})
 }
 
+// putTraceRows skips the rows of a trace whose head exists, because that content is final.
 func (m *machine) putTraceRows(rows []traceRow) {
-	for _, row := range rows {
-		rowKey := append(newKey(traceTable), row.Key...)
-		// A head that exists is final, and its chunks are complete.
-		if headKey := rowKey[:1+traceKeySize]; m.getRow(headKey) == nil {
-			m.batch.Set(rowKey, row.Value)
+	isStored := m.findRows(len(rows), func(index int) key {
+		return append(newKey(traceTable), rows[index].Key[:traceKeySize]...)
+	})
+	isWritten := make(map[[traceKeySize]byte]bool, len(rows))
+	for index, row := range rows {
+		if trace := [traceKeySize]byte(row.Key); !isStored[index] && !isWritten[trace] {
+			m.batch.Set(append(newKey(traceTable), row.Key...), row.Value)
+			isWritten[trace] = len(row.Key) == traceKeySize
 		}
 	}
 }
 
-// HasTrace reports whether the content of trace is stored.
-func (s *Snapshot) HasTrace(trace model.TraceKey) bool {
-	return s.getRow(newKey(traceTable).addTrace(trace)) != nil
+// FindStoredTraces reports whether the content of each of traces is stored.
+func (s *Snapshot) FindStoredTraces(traces []model.TraceKey) []bool {
+	return s.findRows(len(traces), func(index int) key { return newKey(traceTable).addTrace(traces[index]) })
+}
+
+// FindLinkSources reports whether each of traces is stored and has links.
+func (s *Snapshot) FindLinkSources(traces []model.TraceKey) []bool {
+	hasLinks := make([]bool, len(traces))
+	s.visitRows(len(traces), func(index int) key { return newKey(traceTable).addTrace(traces[index]) },
+		func(index int, head []byte) { hasLinks[index] = (&decoder{data: head}).readVarint() > 0 })
+	return hasLinks
 }
 
 // readContent returns the packed link targets of trace and, if shouldReadData is set, its

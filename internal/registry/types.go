@@ -160,6 +160,8 @@ type ShardState struct {
 	ActivatedBefore [queueCount]uint64
 	// FoldCount counts the times that the journal of claims was folded into the counts table.
 	FoldCount uint64
+	// NewestFoldedBucket is the last bucket that has rows in the counts table.
+	NewestFoldedBucket model.Time
 	// ExpiredBefore is the start of the oldest bucket that retention has not removed.
 	ExpiredBefore model.Time
 	// Totals includes expired buckets.

@@ -15,6 +15,7 @@ const maxUpdateSize = 2 << 20
 type Representative struct {
 	_          struct{} `cbor:",toarray"`
 	Member     Member
+	HasLinks   bool
 	IsComplete bool
 	SpanCount  int
 	Shape      []byte
@@ -25,6 +26,8 @@ type Growth struct {
 	_      struct{} `cbor:",toarray"`
 	Record RecordKey
 	Traces []model.TraceKey
+	// LinkSources lists those of Traces that have links.
+	LinkSources []model.TraceKey
 	// BudgetedCount is the number of Traces to add to BucketSummary.BudgetedCount.
 	BudgetedCount int
 	IsTruncated   bool

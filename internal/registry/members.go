@@ -1,0 +1,94 @@
+package registry
+
+import (
+	"slices"
+
+	"flowdedup/internal/model"
+)
+
+// maxLoadedRows is the number of members and unresolved links up to which scanning all of them costs
+// about as much as a few point lookups. A large growth raises it by rowsPerLookup for each new member.
+const (
+	maxLoadedRows = 512
+	rowsPerLookup = 32
+)
+
+// groupRows reads the rows that a group had before a growth.
+type groupRows struct {
+	*Snapshot
+	record RecordKey
+	// isLoaded is true if the maps hold all rows. Otherwise each query is a point lookup.
+	isLoaded   bool
+	hasMember  map[model.TraceID]bool
+	unresolved map[model.TraceID][]byte
+}
+
+func (s *Snapshot) loadGroupRows(header *Header, growth Growth) groupRows {
+	rows, rowCount := groupRows{Snapshot: s, record: growth.Record}, header.MemberCount+header.UnresolvedCount
+	rows.isLoaded = rowCount <= min(maxLoadedRows+rowsPerLookup*len(growth.Traces), maxPageItems)
+	if !rows.isLoaded || rowCount == 0 {
+		return rows
+	}
+	rows.hasMember, rows.unresolved = map[model.TraceID]bool{}, map[model.TraceID][]byte{}
+	for _, member := range s.ListFirstMembers(growth.Record, header) {
+		rows.hasMember[member.ID] = true
+	}
+	if header.UnresolvedCount > 0 {
+		s.scanPrefix(newKey(unresolvedTable).addRecord(growth.Record), func(rowKey, value *decoder) bool {
+			rowKey.readRecord()
+			rows.unresolved[rowKey.readID()] = slices.Clone(value.data)
+			return true
+		})
+	}
+	return rows
+}
+
+func (r *groupRows) getIndexRow(id model.TraceID) []byte {
+	if r.isLoaded && !r.hasMember[id] {
+		return nil
+	}
+	return r.getRow(getIndexKey(r.record, id))
+}
+
+func (r *groupRows) getUnresolvedRow(target model.TraceID) []byte {
+	if r.isLoaded {
+		return r.unresolved[target]
+	}
+	return r.getRow(getUnresolvedKey(r.record, target))
+}
+
+// addMembers appends growth.Traces to their group, and updates its unresolved links and header.
+func (m *machine) addMembers(header *Header, growth Growth, now model.Time) {
+	rows, record, firstIndex := m.loadGroupRows(header, growth), growth.Record, header.MemberCount
+	header.MemberCount += len(growth.Traces)
+	m.State.MemberCount += len(growth.Traces)
+	version := key{}.addInteger(uint64(header.MemberCount))
+	isHandled := make(map[model.TraceID]bool, len(growth.Traces))
+	var segment key
+	for offset, trace := range growth.Traces {
+		windows := rows.getIndexRow(trace.ID)
+		if isHandled[trace.ID] {
+			windows = m.getRow(getIndexKey(record, trace.ID))
+		}
+		if header.UnresolvedCount > 0 && windows == nil {
+			if versions := rows.getUnresolvedRow(trace.ID); versions != nil {
+				m.batch.Set(getUnresolvedKey(record, trace.ID), append(versions, version...))
+				header.UnresolvedCount--
+			}
+		}
+		windows = appendFlaggedTime(windows, 0, trace.Start, firstIndex+offset == 0)
+		m.batch.Set(getIndexKey(record, trace.ID), appendVarints(windows, uint64(now)))
+		segment, isHandled[trace.ID] = segment.addTrace(trace), true
+	}
+	m.batch.Set(newKey(memberTable).addRecord(record).addInteger(uint64(firstIndex)), segment)
+	for _, source := range growth.LinkSources {
+		for _, target := range m.ListLinkTargets(source) {
+			isKnown := isHandled[target] || rows.hasMember[target]
+			if !isKnown && rows.getIndexRow(target) == nil && rows.getUnresolvedRow(target) == nil {
+				m.batch.Set(getUnresolvedKey(record, target), version)
+				header.UnresolvedCount++
+			}
+			isHandled[target] = true
+		}
+	}
+}
