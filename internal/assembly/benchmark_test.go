@@ -89,7 +89,7 @@ func newBenchmarkNode(b *testing.B, partitionCount, tracesPerSecond int, cursor 
 			retainedFrom: cursor.Add(-getTraceGap(node.load.settings)),
 			scratch:      scratchConfig{disk: vfs.Default, prefix: fmt.Sprint(directory, "/", id), blockSize: defaultBlockSize},
 		})
-		b.Cleanup(func() { require.NoError(b, e.close()) })
+		b.Cleanup(e.close)
 		node.partitions = append(node.partitions, &partition{id: model.Partition(id), engine: e})
 	}
 	return node
@@ -101,8 +101,8 @@ func (n *benchmarkNode) runEpoch(b *testing.B) {
 	plan := reportPlan{partitions: n.partitions}
 	for _, p := range n.partitions {
 		cursor := p.engine.getClosedTo().Add(-10 * time.Second)
-		require.NoError(b, p.engine.release(cursor.Add(-getTraceGap(n.load.settings)), &n.work))
-		require.NoError(b, p.engine.processEpoch(input, &n.work))
+		p.engine.release(cursor.Add(-getTraceGap(n.load.settings)), &n.work)
+		p.engine.processEpoch(input, &n.work)
 		outputs, _ := p.engine.takeOutputs()
 		plan.outputs = append(plan.outputs, outputs...)
 	}
