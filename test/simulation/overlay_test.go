@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,11 +16,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// substitution replaces the only occurrence of original in a source file, for one build.
-type substitution struct{ path, original, replacement string }
+// substitution replaces the only match of pattern in a source file, for one build. A relative path
+// starts at the module's root.
+type substitution struct {
+	path        string
+	pattern     *regexp.Regexp
+	replacement string
+}
+
+func replaceText(path, original, replacement string) substitution {
+	return substitution{path, regexp.MustCompile(regexp.QuoteMeta(original)), replacement}
+}
 
 func insertBefore(path, anchor, text string) substitution {
-	return substitution{path: path, original: anchor, replacement: text + "\n" + anchor}
+	return replaceText(path, anchor, text+"\n"+anchor)
 }
 
 // listRuntimeSubstitutions returns the changes that make the runtime in directory deterministic. They
@@ -29,10 +39,10 @@ func listRuntimeSubstitutions(directory string) []substitution {
 	return []substitution{
 		// Hash keys are constant. The seed determines map order, select and package math/rand.
 		insertBefore(random, "globalRand.state.Init(*seed)", "clear(seed[:])"),
-		{random, "func rand() uint64 {", "func rand() uint64 {\nif true { return nextSimulationRandom() }"},
-		{directory + "/select.go", "j := cheaprandn(", "j := randn("},
+		replaceText(random, "func rand() uint64 {", "func rand() uint64 {\nif true { return nextSimulationRandom() }"),
+		replaceText(directory+"/select.go", "j := cheaprandn(", "j := randn("),
 		// A goroutine runs until it blocks, and the seed selects the next one.
-		{proc, `const haveSysmon = GOARCH != "wasm"`, "const haveSysmon = false"},
+		replaceText(proc, `const haveSysmon = GOARCH != "wasm"`, "const haveSysmon = false"),
 		insertBefore(proc, "atomic.StoreRel(&pp.runqtail, t+1)", "shuffleRunQueue(pp, h, t)"),
 		// When no goroutine is runnable, time jumps to the next timer without a thread switch.
 		insertBefore(proc, "gp, otherReady := beforeIdle(now, pollUntil)",
@@ -43,40 +53,47 @@ func listRuntimeSubstitutions(directory string) []substitution {
 		insertBefore(timers, "t.timer.init(nil, nil)", "t.simulatedProcess = getSimulatedProcess()"),
 		insertBefore(timers, "\tf(arg, seq, delay)\n", "simulation.timerProcess = t.simulatedProcess"),
 		insertBefore(proc, "newg.gopc = callerpc", "newg.simulatedProcess = getSimulatedProcess()"),
-		insertBefore(proc, "if sched.disable.user && !schedEnabled(gp) {\n\t\t// Scheduling of this goroutine is disabled. Put",
+		insertBefore(proc,
+			"if sched.disable.user && !schedEnabled(gp) {\n\t\t// Scheduling of this goroutine is disabled. Put",
 			"if deferIfStopped(gp) { goto top }"),
 		insertBefore(directory+"/panic.go", "preprintpanics(&p)",
 			"if gp.simulatedProcess != 0 { simulation.panicHandler(gp.simulatedProcess) }"),
 		// Growing small stacks would take 15% of the CPU time.
-		{directory + "/stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10"},
-		{directory + "/stack.go", "startingStackSize = uint32(round2(int32(avg)))", ""},
+		replaceText(directory+"/stack.go", "startingStackSize uint32 = fixedStack", "startingStackSize uint32 = 16 << 10"),
+		replaceText(directory+"/stack.go", "startingStackSize = uint32(round2(int32(avg)))", ""),
 		// Output has no playback headers.
-		{directory + "/time_fake.go", "if !(fd == 1 || fd == 2) {", "if true {"},
+		replaceText(directory+"/time_fake.go", "if !(fd == 1 || fd == 2) {", "if true {"),
 	}
 }
 
-// buildSimulator returns the path of a simulator binary. The paths of bugs are relative to the module.
-func buildSimulator(t *testing.T, bugs ...substitution) string {
+// simulator holds the paths of the binaries for even seeds, with small limits, and for odd seeds.
+type simulator [2]string
+
+func buildSimulator(t *testing.T, bugs ...substitution) simulator {
+	t.Helper()
+	return simulator{buildBinary(t, append(listSmallLimits(), bugs...)), buildBinary(t, bugs)}
+}
+
+func buildBinary(t *testing.T, substitutions []substitution) string {
 	t.Helper()
 	runtimeDirectory := runGo(t, "list", "-f", "{{.Dir}}", "runtime")
 	moduleDirectory := runGo(t, "list", "-m", "-f", "{{.Dir}}")
-	substitutions := listRuntimeSubstitutions(runtimeDirectory)
-	for _, bug := range bugs {
-		bug.path = filepath.Join(moduleDirectory, bug.path)
-		substitutions = append(substitutions, bug)
-	}
-	directory := t.ArtifactDir()
+	directory, err := os.MkdirTemp(t.ArtifactDir(), "build-")
+	require.NoError(t, err)
 	replacements := map[string]string{
 		runtimeDirectory + "/simulation.go": moduleDirectory + "/test/simulation/testdata/runtime_simulation.go",
 	}
-	for index, change := range substitutions {
+	for index, change := range append(listRuntimeSubstitutions(runtimeDirectory), substitutions...) {
+		if !filepath.IsAbs(change.path) {
+			change.path = filepath.Join(moduleDirectory, change.path)
+		}
 		source, err := os.ReadFile(cmp.Or(replacements[change.path], change.path))
 		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(source), change.original),
-			"occurrences of %q in %s; adapt the substitution to the changed source", change.original, change.path)
+		require.Len(t, change.pattern.FindAllIndex(source, -1), 1,
+			"matches of %q in %s; adapt the substitution to the changed source", change.pattern, change.path)
 		replacements[change.path] = filepath.Join(directory, strconv.Itoa(index)+".overlay")
-		modified := strings.Replace(string(source), change.original, change.replacement, 1)
-		require.NoError(t, os.WriteFile(replacements[change.path], []byte(modified), 0o600))
+		modified := change.pattern.ReplaceAllLiteral(source, []byte(change.replacement))
+		require.NoError(t, os.WriteFile(replacements[change.path], modified, 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)

@@ -24,48 +24,48 @@ func listPlantedBugs() []plantedBug {
 	return []plantedBug{
 		{
 			name: "acknowledging before the follower's fsync",
-			change: substitution{
+			change: replaceText(
 				"internal/stream/follower.go",
 				"followed.appender.Append(request.Key, request.Offset, block)",
 				`func() error {
 					go followed.appender.Append(request.Key, request.Offset, append(block[:0:0], block...))
 					return nil
 				}()`,
-			},
+			),
 			expectedFailure: "^durability",
 		},
 		{
 			name: "sealing short",
-			change: substitution{
+			change: replaceText(
 				"internal/stream/seal.go",
 				"extents := held.stop(cause)",
 				"extents := held.stop(cause); extents = extents[:max(len(extents)-1, 0)]",
-			},
+			),
 			expectedFailure: "violations of (P1|P4|counts)",
 		},
 		{
 			name: "releasing early",
-			change: substitution{
+			change: replaceText(
 				"internal/metadata/state.go",
 				"s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback)",
 				"s.Cursor",
-			},
+			),
 			expectedFailure: "violations of (P2|P4)",
 		},
 		{
 			name: "applying a report twice",
-			change: substitution{
+			change: replaceText(
 				"internal/registry/reports.go",
 				"partition.cursor == part.Range.From",
 				"partition.cursor >= part.Range.From",
-			},
+			),
 			expectedFailure: "violations of counts",
 		},
 	}
 }
 
 func TestPlantedBugIsCaught(t *testing.T) {
-	correctBinary := buildSimulator(t)
+	correct := buildSimulator(t)
 	for _, bug := range listPlantedBugs() {
 		t.Run(bug.name, func(t *testing.T) {
 			var detection atomic.Pointer[runResult]
@@ -77,7 +77,7 @@ func TestPlantedBugIsCaught(t *testing.T) {
 			})
 			result := detection.Load()
 			require.NotNil(t, result, "no seed failed with %q", bug.expectedFailure)
-			require.Empty(t, runSeed(t.Context(), correctBinary, result.seed).failure, "the seed fails without the bug")
+			require.Empty(t, runSeed(t.Context(), correct, result.seed).failure, "the seed fails without the bug")
 			t.Logf("caught by seed %d: %.300s", result.seed, result.failure)
 		})
 	}

@@ -42,11 +42,11 @@ type runResult struct {
 
 func (r runResult) getHistoryHash() string { return fmt.Sprintf("%.8x", sha256.Sum256(r.history)) }
 
-func runSeed(ctx context.Context, binary string, seed int) runResult {
+func runSeed(ctx context.Context, binaries simulator, seed int) runResult {
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, binary)
+	command := exec.CommandContext(ctx, binaries[seed%2])
 	command.Args = []string{"simulator", strconv.Itoa(seed)}
 	command.Env = []string{"GOMAXPROCS=1", "GOGC=off"}
 	command.Stderr = &stderr
@@ -64,13 +64,13 @@ func runSeed(ctx context.Context, binary string, seed int) runResult {
 
 // runSeeds runs GOMAXPROCS seeds at a time, and passes the results to visit, concurrently. It starts
 // no further seed after visit has returned false.
-func runSeeds(t *testing.T, binary string, first, count int, visit func(runResult) bool) {
+func runSeeds(t *testing.T, binaries simulator, first, count int, visit func(runResult) bool) {
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	var isDone atomic.Bool
 	for seed := first; seed < first+count && !isDone.Load(); seed++ {
 		runs.Go(func() error {
-			if !visit(runSeed(t.Context(), binary, seed)) {
+			if !visit(runSeed(t.Context(), binaries, seed)) {
 				isDone.Store(true)
 			}
 			return nil
@@ -80,9 +80,9 @@ func runSeeds(t *testing.T, binary string, first, count int, visit func(runResul
 }
 
 func TestSeeds(t *testing.T) {
-	binary, directory := buildSimulator(t), t.ArtifactDir()
+	binaries, directory := buildSimulator(t), t.ArtifactDir()
 	var cpuTime atomic.Int64
-	runSeeds(t, binary, *firstSeed, *seedCount, func(result runResult) bool {
+	runSeeds(t, binaries, *firstSeed, *seedCount, func(result runResult) bool {
 		cpuTime.Add(int64(result.cpuTime))
 		if result.failure != "" {
 			t.Errorf("seed %d failed: %.2000s", result.seed, result.failure)
@@ -100,10 +100,10 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysItsRun(t *testing.T) {
-	binary := buildSimulator(t)
+	binaries := buildSimulator(t)
 	var hashes []string
 	for seed := 1; seed <= 8; seed++ {
-		first, second := runSeed(t.Context(), binary, seed), runSeed(t.Context(), binary, seed)
+		first, second := runSeed(t.Context(), binaries, seed), runSeed(t.Context(), binaries, seed)
 		require.Equal(t, first.getHistoryHash(), second.getHistoryHash(), "seed %d", seed)
 		require.NotContains(t, hashes, first.getHistoryHash())
 		hashes = append(hashes, first.getHistoryHash())

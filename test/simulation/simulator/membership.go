@@ -79,7 +79,7 @@ func (s *server) changeUntil(action api.NodeAction, expected api.NodeState) {
 		if index := slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.ID == s.id }); index >= 0 {
 			listed = status.Nodes[index]
 		}
-		if status.Health == api.HealthUnavailable || listed.State != expected {
+		if changeError != nil || status.Health == api.HealthUnavailable || listed.State != expected {
 			return errors.Join(fmt.Errorf("%s is incomplete: %+v, %+v", action, listed, status.Problems), changeError)
 		}
 		return nil

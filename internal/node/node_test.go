@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"io"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/simhost"
+)
+
+func TestStoreIDSurvivesCrashButNotWipe(t *testing.T) {
+	machine := simhost.NewWorld(1).GetMachine("node")
+	openAndCrash := func() uint64 {
+		defer machine.Crash()
+		storeID, _, err := openDataDirectory(machine.Start().Disk, "/var/lib/data", "node")
+		require.NoError(t, err)
+		return storeID
+	}
+	for range 10 {
+		original := openAndCrash()
+		require.Equal(t, original, openAndCrash())
+		machine.WipeDisk()
+		require.NotEqual(t, original, openAndCrash())
+		machine.WipeDisk()
+	}
+}
+
+func TestRequestsAreRefusedBeforeReplicas(t *testing.T) {
+	for _, test := range []struct {
+		usedBytes                        int64
+		availableBytes                   uint64
+		acceptsRequests, acceptsReplicas bool
+	}{
+		{700, 9000, true, true},
+		{850, 9000, false, true},
+		{950, 9000, false, false},
+		{0, 700, false, true},
+		{0, 300, false, false},
+	} {
+		var monitor diskMonitor
+		monitor.latest.Store(&diskSample{
+			budget: 1000, usedBytes: test.usedBytes,
+			fileSystem: vfs.DiskUsage{TotalBytes: 10_000, AvailBytes: test.availableBytes},
+		})
+		require.Equal(t, test.acceptsRequests, monitor.checkRequestSpace() == nil, "%+v", test)
+		require.Equal(t, test.acceptsReplicas, monitor.checkReplicaSpace() == nil, "%+v", test)
+	}
+}
+
+func TestComponentsStopInReverseOrderAfterFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		components := supervisor{requestStop: cancel}
+		var stopped []string
+		for _, name := range []string{"first", "second"} {
+			components.startComponent(name, func(ctx context.Context) error {
+				<-ctx.Done()
+				stopped = append(stopped, name)
+				return ctx.Err()
+			})
+		}
+		components.startComponent("hung", func(context.Context) error {
+			<-t.Context().Done()
+			return nil
+		})
+		components.startComponent("failing", func(context.Context) error { return io.ErrShortWrite })
+		<-ctx.Done()
+		require.EqualError(t, components.stopComponents(), "failing: short write\nhung did not stop within 15s")
+		require.Equal(t, []string{"second", "first"}, stopped)
+	})
+}

@@ -1,0 +1,28 @@
+package resources
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGCPercentageFollowsScannableBytes(t *testing.T) {
+	const budget = 16 << 30
+	require.Equal(t, maxGCPercentage, getGCPercentage(0, 0, budget), "empty heap")
+	require.Equal(t, 100, getGCPercentage(64<<20, 1<<20, budget), "small heap")
+	require.Equal(t, minGCPercentage, getGCPercentage(4<<30, 32<<20, budget), "large pointer-free heap")
+	require.Equal(t, 100, getGCPercentage(4<<30, 2<<30, budget), "large heap with pointers")
+}
+
+func TestProcessesShareBudgets(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "not", "created")
+	getDiskBudget := func(processCount int) (int64, error) { return GetDiskBudget(directory, processCount) }
+	for _, getBudget := range []func(int) (int64, error){GetMemoryBudget, getDiskBudget} {
+		whole, err := getBudget(1)
+		require.NoError(t, err)
+		share, err := getBudget(4)
+		require.NoError(t, err)
+		require.InEpsilon(t, whole/4, share, 0.01)
+	}
+}

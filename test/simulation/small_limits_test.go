@@ -1,0 +1,46 @@
+//go:build simulation
+
+package simulation
+
+import (
+	"fmt"
+	"regexp"
+)
+
+// listSmallLimits lowers page, batch and cache sizes. The light load of a run then reaches the paging,
+// chunking, eviction and scratch file code that production reaches only under a heavy one.
+func listSmallLimits() []substitution {
+	return []substitution{
+		setConstant("assembly/client.go", "maxRequestQueries", 7),
+		setConstant("assembly/client.go", "targetPageSize", 3),
+		setConstant("assembly/reporter.go", "maxReportEntries", 4),
+		setConstant("assembly/scratch_log.go", "defaultBlockSize", 100),
+		setConstant("assembly/step.go", "targetStepSize", 2000),
+		setConstant("consensus/log.go", "appliedCacheSize", 1000),
+		setConstant("consensus/replica.go", "maxLogSize", 40_000),
+		setConstant("consensus/snapshot.go", "snapshotChunkSize", 20_000),
+		setConstant("consensus/store.go", "memTableSize", 256<<10),
+		setConstant("materialize/claims.go", "maxBatchClaims", 8),
+		setConstant("materialize/fetch.go", "maxFetchSpans", 100),
+		setConstant("materialize/links.go", "maxBatchMembers", 16),
+		setConstant("materialize/neighbors.go", "maxBatchLinks", 30),
+		setConstant("materialize/plan.go", "maxPlanWeight", 50),
+		setConstant("materialize/scan.go", "maxScanMembers", 8),
+		setConstant("registry/client_reads.go", "maxKeysPerCall", 20),
+		setConstant("registry/client_reports.go", "maxReportPartSize", 200),
+		setConstant("registry/counts.go", "maxCachedFlows", 5),
+		setConstant("registry/groups.go", "maxPageItems", 20),
+		setConstant("registry/queues.go", "maxRowMembers", 3),
+		setConstant("registry/reads.go", "maxPageSize", 20_000),
+		setConstant("registry/traces.go", "maxChunkSize", 700),
+		setConstant("registry/traces.go", "maxHeadContentSize", 1000),
+		setConstant("registry/update.go", "maxUpdateSize", 10_000),
+		setConstant("stream/copy.go", "copyChunkSize", 100),
+		setConstant("stream/fetch_client.go", "maxFragmentsPerCall", 20),
+	}
+}
+
+// setConstant multiplies the original expression of the constant by zero and adds value.
+func setConstant(file, name string, value int) substitution {
+	return substitution{"internal/" + file, regexp.MustCompile(`\b` + name + ` += `), fmt.Sprintf("%s = %d + 0*", name, value)}
+}
