@@ -35,6 +35,11 @@ acknowledged spans. Every node holds the whole state, so the new leader takes th
 the reachable members. It then skips 2^32 versions and 2^20 stream IDs, so that nothing that the lost
 replicas committed can be confused with the new history.
 
+I first assumed that forcing the shards once, in the command, was enough. The simulation left shards
+leaderless when the commanding node died midway, or when the survivors restarted before their group had
+removed the lost replica. Each voter now forces a group that stays leaderless with a removed member,
+unless the metadata lists a voter that its own membership lacks, which indicates an old disk.
+
 ## Observed failover
 Six processes at 5,000 verified spans/s with a 2 s window: pausing or killing the metadata leader raised
 the decision lag from 1 s to at most 8 s, of which 5 s is the time that a new leader waits before it

@@ -193,7 +193,8 @@ func (s *Service) rediscoverCluster(ctx context.Context) error {
 // replaceRecord stores a newer record. The previous one still identifies the cluster, so a failed
 // write is not fatal.
 func (s *Service) replaceRecord(record *clusterRecord) {
-	if previous := s.record.Swap(record); record.hasSameContent(previous) {
+	defer s.record.Store(record)
+	if record.hasSameContent(s.record.Load()) {
 		return
 	}
 	if err := s.saveRecord(record); err != nil {

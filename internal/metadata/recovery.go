@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/consensus"
+	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 	"flowdedup/internal/transport"
 )
@@ -23,6 +25,7 @@ const (
 	recoveryVersionGap = 1 << 32
 	// recoveryStreamIDGap does the same for stream IDs, which are never reused.
 	recoveryStreamIDGap = 1 << 20
+	lossCheckInterval   = 5 * time.Second
 )
 
 var errNoState = errors.New("the cluster exists, but this leader has no copy of its metadata")
@@ -134,7 +137,62 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 			return s.forceGroup(ctx, state, consensus.GetShardGroup(model.Shard(shard)), &state.Shards[shard], nodes)
 		})
 	}
-	return shards.Wait()
+	err := shards.Wait()
+	// After a restart without a metadata quorum, resumeLossRecovery finds the declaration in the record.
+	for err == nil && s.record.Load().Version < state.Version {
+		err = host.Sleep(ctx, retryDelay)
+	}
+	return err
+}
+
+// resumeLossRecovery forces the local groups that stay leaderless because of a replica that was declared
+// lost. That happens if DeclareLost was interrupted, or if the survivors restarted before their group had
+// removed the replica. It returns nil when ctx ends.
+func (s *Service) resumeLossRecovery(ctx context.Context) error {
+	var wasBlocked map[consensus.GroupID]bool
+	for host.Sleep(ctx, lossCheckInterval) == nil {
+		state := s.GetLastKnownState()
+		if record := s.record.Load(); record.Version > state.Version {
+			state = record.buildState()
+		}
+		statuses, isBlocked := s.config.Consensus.ListStatuses(), map[consensus.GroupID]bool{}
+		for id, group := range state.iterateGroups {
+			index := slices.IndexFunc(statuses, func(status consensus.GroupStatus) bool { return status.Group == id })
+			isVoter := index >= 0 && slices.Contains(group.Voters, s.config.Self.Process.Node)
+			if !isVoter || id != consensus.MetadataGroup && !s.hasLeaderContact() {
+				continue
+			}
+			lost := state.listBlockingNodes(group, statuses[index])
+			if isBlocked[id] = len(lost) > 0; !isBlocked[id] || !wasBlocked[id] {
+				continue
+			}
+			forceContext, cancel := context.WithTimeout(ctx, 2*lossCheckInterval)
+			if err := s.forceGroup(forceContext, state, id, group, lost); err != nil {
+				s.config.Logger.Warn("cannot continue a Raft group without its lost nodes", "error", err)
+			}
+			cancel()
+		}
+		wasBlocked = isBlocked
+	}
+	return nil
+}
+
+// listBlockingNodes returns the removed nodes in the membership of a leaderless replica of group. It
+// returns none if that membership lacks one of group.Voters: the replica is then from an old disk, and
+// forcing it would split the group.
+func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (lost []model.NodeID) {
+	unknownVoters := group.Voters
+	for _, replica := range status.Replicas {
+		if slices.Contains(s.Removed, Replica{Node: replica.Node, StoreID: replica.StoreID}) {
+			lost = append(lost, replica.Node)
+		} else {
+			unknownVoters = excludeNode(unknownVoters, replica.Node)
+		}
+	}
+	if status.Leader != "" || len(unknownVoters) > 0 {
+		return nil
+	}
+	return lost
 }
 
 // GetLastKnownState is GetState for a node that may be unable to join because the cluster has no

@@ -98,6 +98,7 @@ func (s *Service) runMembership(ctx context.Context) error {
 	leaderContext, stopLeading := context.WithCancel(context.WithoutCancel(ctx))
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.maintainRecord(ctx) })
+	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
 	tasks.Go(func() error {
 		defer stopLeading()
 		defer s.sendLastHeartbeat(leaderContext)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
 )
 
@@ -294,6 +295,54 @@ func TestDeclareLostOfWholeMetadataGroup(t *testing.T) {
 		c.requireProgress(c.nodes[3:]...)
 		require.Equal(c, stream, c.nodes[5].GetState().Streams[stream.ID])
 	})
+}
+
+func TestInterruptedDeclareLostIsCompleted(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		c.crashNodes(c.nodes[:2]...)
+		survivor, lost := c.nodes[2], []model.NodeID{"node0", "node1"}
+		state := survivor.GetState()
+		require.NoError(c, survivor.forceGroup(c.newContext(), state, consensus.MetadataGroup, &state.MetadataGroup, lost))
+		_, err := survivor.executeOperation(c.newContext(), operation{DeclareLost: lost})
+		require.NoError(c, err)
+		c.waitForGroupLeaders(survivor)
+	})
+}
+
+func TestSurvivorsRestartRightAfterDeclareLost(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		c.crashNodes(c.nodes[2])
+		require.NoError(c, c.nodes[1].DeclareLost(c.newContext(), []model.NodeID{"node2"}))
+		c.crashNodes(c.nodes[:2]...)
+		c.startNodes(c.nodes[:2]...)
+		c.waitForGroupLeaders(c.nodes[0])
+	})
+}
+
+func (c *testCluster) waitForGroupLeaders(node *testNode) {
+	c.waitUntil("every group has a leader", func() bool {
+		statuses := node.config.Consensus.ListStatuses()
+		return len(statuses) == 1+testShardCount && !slices.ContainsFunc(statuses, func(s consensus.GroupStatus) bool {
+			return node.GetState().Members[s.Leader] == nil
+		})
+	})
+}
+
+func TestReplicaWithOldMembershipIsNotForced(t *testing.T) {
+	t.Parallel()
+	state := &State{Removed: []Replica{{Node: "node1"}, {Node: "node2"}}}
+	var status consensus.GroupStatus
+	for _, node := range []model.NodeID{"node0", "node1", "node2"} {
+		status.Replicas = append(status.Replicas, consensus.ReplicaStatus{Peer: consensus.Peer{Node: node}})
+	}
+	require.Len(t, state.listBlockingNodes(&Group{Voters: []model.NodeID{"node0"}}, status), 2)
+	require.Empty(t, state.listBlockingNodes(&Group{Voters: []model.NodeID{"node0", "node1"}}, status))
 }
 
 func TestPartitionedMajorityStopsAfterItWasDeclaredLost(t *testing.T) {
