@@ -1,0 +1,125 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/host"
+)
+
+const (
+	tracesPerRequest = 400
+	// One trace in lateDivisor is sent again after its window.
+	lateDivisor = 50
+)
+
+var errBucketMissed = errors.New("a request was refused or arrived after its bucket")
+
+// fillStore adds bucketCount full buckets. A bucket that a busy machine fails to fill stays partial.
+func (b *benchmark) fillStore(ctx context.Context, bucketCount int) error {
+	config, err := b.client.GetConfig(ctx)
+	if err != nil {
+		return err
+	}
+	source, err := newTraffic(b.FlowCount)
+	if err != nil {
+		return err
+	}
+	length := time.Duration(config.Bucket)
+	for bucketCount > 0 {
+		traces, err := source.buildBucket(bucketCount == 1)
+		if err == nil {
+			err = b.waitUntilSealed(ctx, time.Now().Add(-4*length))
+		}
+		if err == nil {
+			err = b.fillNextBucket(ctx, config, traces)
+		}
+		if err == nil {
+			bucketCount--
+		} else if !errors.Is(err, errBucketMissed) {
+			return err
+		}
+		slog.Info("filling the store", "remaining_buckets", bucketCount, "is_repeated", err != nil)
+	}
+	return b.waitUntilSealed(ctx, time.Now())
+}
+
+func (b *benchmark) waitUntilSealed(ctx context.Context, moment time.Time) error {
+	isSealed := func(bucket api.Bucket) bool { return bucket.State == api.BucketSealed && bucket.End.After(moment) }
+	for {
+		buckets, err := b.client.ListBuckets(ctx)
+		if err != nil || slices.ContainsFunc(buckets, isSealed) {
+			return err
+		}
+		if err := host.Sleep(ctx, 250*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// fillNextBucket sends the first trace of each flow, then the other traces, and then the late ones.
+func (b *benchmark) fillNextBucket(ctx context.Context, config *api.Config, traces [][]byte) error {
+	const clockMargin = 100 * time.Millisecond
+	length := time.Duration(config.Bucket)
+	delay := length - time.Duration(time.Now().UnixNano())%length
+	end := time.Now().Add(delay + length).Truncate(time.Millisecond)
+	if err := host.Sleep(ctx, delay+clockMargin); err != nil {
+		return err
+	}
+	late := traces[:b.FlowCount/lateDivisor]
+	if err := b.sendTraces(ctx, late, end); err != nil {
+		return err
+	}
+	windowEnd := time.Now().Add(time.Duration(config.Window) + clockMargin)
+	for _, part := range [][][]byte{traces[len(late):b.FlowCount], traces[b.FlowCount:]} {
+		if err := b.sendTraces(ctx, part, end); err != nil {
+			return err
+		}
+	}
+	if err := host.Sleep(ctx, time.Until(windowEnd)); err != nil {
+		return err
+	}
+	return b.sendTraces(ctx, late, end.Add(length))
+}
+
+// sendTraces fails with errBucketMissed unless every request arrives before end.
+func (b *benchmark) sendTraces(ctx context.Context, traces [][]byte, end time.Time) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8 * len(b.nodes))
+	for index, batch := range slices.Collect(slices.Chunk(traces, tracesPerRequest)) {
+		url := "http://" + b.nodes[index%len(b.nodes)].OTLPHTTP + "/v1/traces"
+		group.Go(func() error { return sendRequest(ctx, url, slices.Concat(batch...), end) })
+	}
+	return group.Wait()
+}
+
+func sendRequest(ctx context.Context, url string, body []byte, end time.Time) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	arrival, err := strconv.ParseInt(response.Header.Get("Flowdedup-Arrival-Ms"), 10, 64)
+	switch {
+	case response.StatusCode == http.StatusServiceUnavailable || arrival >= end.UnixMilli():
+		return errBucketMissed
+	case err != nil:
+		return fmt.Errorf("%s returned HTTP status %d without an arrival time", url, response.StatusCode)
+	}
+	return nil
+}

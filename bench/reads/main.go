@@ -1,0 +1,75 @@
+// Command reads times the read API on a large store, and checks every answer.
+//
+// It fills a running cluster of `flowdedup up` through OTLP, unless an earlier run has done so. The store
+// has the shape of a day at default settings, in short buckets. docs/exploring.md describes the method.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/localcluster"
+)
+
+// benchmark is the command line and the cluster that it names.
+type benchmark struct {
+	DataDirectory string `name:"data-dir" default:"flowdedup-data" help:"Data directory of a running flowdedup up."`
+	BucketCount   int    `name:"buckets" default:"144" help:"Number of full buckets."`
+	FlowCount     int    `name:"flows" default:"40000" help:"Number of flows in a full bucket."`
+	RepeatCount   int    `name:"repeats" default:"9" help:"Number of timed requests of each query."`
+	Only          string `help:"Time only the queries whose names contain this text."`
+
+	nodes  []localcluster.Node
+	client *api.Client
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var parsed benchmark
+	parser := kong.Parse(&parsed, kong.Name("reads"), kong.Description("Times the read API on a large store."))
+	parser.FatalIfErrorf(parsed.runBenchmark(ctx))
+}
+
+// Validate is called by the command-line parser.
+func (b *benchmark) Validate() error {
+	if b.BucketCount < 2 || b.FlowCount < 1000 || b.RepeatCount < 1 {
+		return fmt.Errorf("--buckets, --flows and --repeats are %d, %d and %d, but must be at least 2, 1000 and 1",
+			b.BucketCount, b.FlowCount, b.RepeatCount)
+	}
+	return nil
+}
+
+func (b *benchmark) runBenchmark(ctx context.Context) error {
+	manifest, err := localcluster.ReadManifest(b.DataDirectory)
+	if err != nil {
+		return fmt.Errorf("start `flowdedup up --window 1s --bucket 5s --lookback 10s` first: %w", err)
+	}
+	b.nodes, b.client = manifest.Nodes, api.NewClient(manifest.Nodes[0].API)
+	buckets, err := b.listFullBuckets(ctx)
+	if err == nil && len(buckets) < b.BucketCount {
+		if err = b.fillStore(ctx, b.BucketCount-len(buckets)); err == nil {
+			buckets, err = b.listFullBuckets(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if len(buckets) < b.BucketCount {
+		return fmt.Errorf("%d buckets have %d flows, expected %d buckets", len(buckets), b.FlowCount, b.BucketCount)
+	}
+	fmt.Printf("%d nodes, %d buckets of %d flows\n", len(b.nodes), len(buckets), b.FlowCount)
+	return b.timeQueries(ctx, buckets)
+}
+
+func (b *benchmark) listFullBuckets(ctx context.Context) ([]api.Bucket, error) {
+	buckets, err := b.client.ListBuckets(ctx)
+	return slices.DeleteFunc(buckets, func(bucket api.Bucket) bool { return int(bucket.FlowCount) < b.FlowCount }), err
+}
