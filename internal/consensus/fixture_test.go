@@ -84,7 +84,8 @@ type fixture struct {
 
 func newFixture(t testing.TB, seed uint64, nodeCount int) *fixture {
 	founders := consensustest.ListPeers(0, 1, 2)
-	f := &fixture{t: t, placement: consensus.Placement{Founders: founders, Desired: founders}, expected: map[string]string{}}
+	f := &fixture{t: t, expected: map[string]string{}}
+	f.placement = consensus.Placement{Founders: founders, Desired: founders}
 	f.Cluster = consensustest.NewCluster(t, seed, nodeCount, f.setUpInstance)
 	f.transport = transport.New(f.World.GetMachine("client").Start().Network, f.Nodes[0].GetInstance().Logger)
 	t.Cleanup(f.transport.Close)
@@ -143,7 +144,8 @@ func (f *fixture) setDesiredNodes(indexes ...int) {
 func (f *fixture) callLeader(client *consensus.Client, key, value string, timeout time.Duration) (string, error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 	defer cancel()
-	response, err := consensus.CallLeader(ctx, client, claimMethod, &claimRequest{key, value}, min(timeout/3, 10*time.Second))
+	attemptTimeout := min(timeout/3, 10*time.Second)
+	response, err := consensus.CallLeader(ctx, client, claimMethod, &claimRequest{key, value}, attemptTimeout)
 	if err != nil {
 		return "", err
 	}

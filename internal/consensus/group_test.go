@@ -98,7 +98,7 @@ func TestReplicasMoveWithMultiChunkSnapshots(t *testing.T) {
 		f.setDesiredNodes(3, 4, 5)
 		f.requireReplicatedState(0)
 		f.Nodes[2].Start()
-		f.WaitUntil("the removed replica starts", func() bool { return f.Nodes[2].GetInstance().Service.GetStoredBytes() > 0 })
+		f.WaitUntil("the removed replica runs", func() bool { return f.Nodes[2].GetInstance().Service.GetStoredBytes() > 0 })
 		f.requireReplicatedState(0)
 	})
 }
@@ -108,7 +108,8 @@ func TestReceiverCrashesDuringSnapshot(t *testing.T) {
 		f.writeKeys(12, 300<<10)
 		f.World.SetNetworkLatency(simhost.Latency{Min: 20 * time.Millisecond, Max: 20 * time.Millisecond})
 		f.setDesiredNodes(0, 1, 3)
-		for uptime := 100 * time.Millisecond; f.Nodes[3].GetStatus(testGroup).AppliedIndex == 0; uptime += 100 * time.Millisecond {
+		const step = 100 * time.Millisecond
+		for uptime := step; f.Nodes[3].GetStatus(testGroup).AppliedIndex == 0; uptime += step {
 			f.Nodes[3].Crash()
 			f.Nodes[3].Start()
 			time.Sleep(uptime)
@@ -170,10 +171,10 @@ func TestFollowerBehindTruncatedLogReceivesSnapshot(t *testing.T) {
 		const name = "flowdedup_raft_snapshots_installed_total"
 		families, err := f.Nodes[2].GetInstance().Metrics.(prometheus.Gatherer).Gather()
 		require.NoError(t, err)
-		counts := map[string]float64{}
+		counts := map[string]int{}
 		for _, family := range families {
-			counts[family.GetName()] = family.Metric[0].GetCounter().GetValue()
+			counts[family.GetName()] = int(family.Metric[0].GetCounter().GetValue())
 		}
-		require.EqualValues(t, 1, counts[name])
+		require.Equal(t, 1, counts[name])
 	})
 }

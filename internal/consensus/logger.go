@@ -37,5 +37,5 @@ type pebbleLogger struct {
 }
 
 func (l pebbleLogger) Fatalf(format string, values ...any) {
-	l.store.fail(fmt.Errorf(format, values...))
+	_ = l.store.fail(fmt.Errorf(format, values...))
 }

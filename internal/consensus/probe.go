@@ -135,7 +135,9 @@ func (s *Service) probeGroup(
 }
 
 // sendProbe passes the response of the node at address to responses, or nil if the call fails.
-func (s *Service) sendProbe(ctx context.Context, address string, request *probeRequest, responses chan<- *probeResponse) {
+func (s *Service) sendProbe(
+	ctx context.Context, address string, request *probeRequest, responses chan<- *probeResponse,
+) {
 	callContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	response, err := probeMethod.Call(callContext, s.config.Transport, address, request)

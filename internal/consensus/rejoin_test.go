@@ -1,13 +1,13 @@
 package consensus_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/consensus"
@@ -133,7 +133,9 @@ func TestCorruptStoreIsQuarantined(t *testing.T) {
 				}
 				node.Start()
 				time.Sleep(time.Second)
-				if _, err := f.readLocalKeys(node); err != nil && !node.GetStatus(testGroup).HasReplica || pebble.IsCorruptionError(err) {
+				// Corruption that is detected after the start, by this read or an earlier one, stops the node once.
+				_, err := f.readLocalKeys(node)
+				if err != nil && (!errors.Is(err, consensus.ErrNotLeader) || !node.GetStatus(testGroup).HasReplica) {
 					require.Error(t, node.WaitForExit())
 					node.Start()
 				}

@@ -129,16 +129,19 @@ func (s *store) openDatabase() (err error) {
 		MemTableStopWritesThreshold: 6,
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { s.fail(errors.Join(pebble.ErrCorruption, info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = s.fail(errors.Join(pebble.ErrCorruption, info.Details))
+			},
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					s.fail(err)
+					_ = s.fail(err)
 					time.Sleep(backgroundRetryDelay)
 				}
 			},
 		},
 	}
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.FileCacheShards = 2
 	// Large values, log entries among them, go to blob files, which compactions do not rewrite.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {

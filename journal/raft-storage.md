@@ -1,0 +1,35 @@
+# Raft storage and scheduling
+
+## Problem
+A node runs 17 or more groups. About 120 MB of traces per bucket and 1 MB/s of reports pass through
+them on three replicas, and a slow fsync must not cause an election.
+
+## Scheduling
+A goroutine per group with synchronous `Ready` handling is simpler, but it sends no heartbeat during an
+fsync. It was not built. One event loop with `AsyncStorageWrites` keeps heartbeats independent of disk
+writes, and gives one message batch per peer and one fsync for all groups. 16 idle groups used 1.2% of
+a core per node (`BenchmarkIdleGroups`, one run, with the CPU profiler on). The loop still reads evicted
+log entries from disk, 1 or 2 MiB at a time, when a replica catches up.
+
+Snapshots go to a second key range instead of ingested tables. That writes each byte to the write-ahead
+log too, but installation is one ordinary batch and needs no temporary files.
+
+## Pebble options
+`BenchmarkPropose/262144`, 80 iterations (335 MB under random keys), `GOMAXPROCS=4`, on a shared and
+loaded AMD EPYC machine, variants run alternately. CPU nanoseconds per proposed byte, for all three
+replicas together. `experiments/raft-pebble-options.patch` has the variants.
+
+| Variant | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Base: value separation, Snappy, 8 MiB memtable | 47 | 56 | 49 |
+| No value separation | 66 | 76 | 73 |
+| No compression | 43 | 61 | 54 |
+| 32 MiB memtable, 256 MiB cache | 45 | 47 | 41 |
+| **`DBCompressionFastest`** (chosen) | 35 | 51 | 47 |
+
+Disabling compression was expected to save CPU and did not: system calls are about half of the profile,
+and they grow with the bytes written. The larger memtable saves about 12% but would exceed the memory
+budget of an idle node. At 1.2 MB/s the chosen variant costs about 5% of one core for the whole cluster.
+
+Commands of 4 KiB, proposed one at a time per group, cost 168 ns per byte (one run, profiler on), or
+0.7 ms each. Callers should therefore combine small writes into one command.
