@@ -94,7 +94,8 @@ func TestLatenessIsExactAtTheEndOfTheWindow(t *testing.T) {
 	}
 
 	var commonCount uint64
-	for _, record := range cluster.ReadSealedRecords(arrivals[0].Add(-time.Second), slices.MaxFunc(arrivals, time.Time.Compare)) {
+	lastArrival := slices.MaxFunc(arrivals, time.Time.Compare)
+	for _, record := range cluster.ReadSealedRecords(arrivals[0].Add(-time.Second), lastArrival) {
 		if record.RootService == "common" {
 			commonCount += record.OccurrenceCount
 			continue

@@ -80,10 +80,13 @@ func (c *testCluster) startNode(name string, maxOutputSize int) *Service {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { peers.Serve(listener) })
 	tasks.Go(func() {
-		assert.NoError(c.t, service.Run(c.t.Context()))
+		err = service.Run(c.t.Context())
 		peers.Close()
 	})
-	c.t.Cleanup(tasks.Wait)
+	c.t.Cleanup(func() {
+		tasks.Wait()
+		require.NoError(c.t, err)
+	})
 	return service
 }
 
@@ -185,7 +188,8 @@ func (c *testCluster) SubmitReport(_ context.Context, shard model.Shard, report 
 		return nil, errors.New("shard is down")
 	}
 	stored := c.cursors[shard]
-	isNext := !slices.ContainsFunc(report.Partitions, func(id model.Partition) bool { return stored[id] != report.Range.From })
+	isNext := !slices.ContainsFunc(report.Partitions,
+		func(id model.Partition) bool { return stored[id] != report.Range.From })
 	if isNext && !report.IsEmpty() {
 		c.checkReport(shard, report)
 		c.applied[shard] = append(c.applied[shard], report)

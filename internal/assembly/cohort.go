@@ -78,8 +78,6 @@ func (c *cohort) allocate(size int) []byte {
 	last := len(c.chunks) - 1
 	if last < 0 || len(c.chunks[last])+size > cap(c.chunks[last]) {
 		chunk := bufferpool.Get(max(size, min(c.size/8, maxChunkSize)))
-		// Clearing brings the whole chunk into the cache faster than the stores of single runs do.
-		clear(chunk[:cap(chunk)])
 		c.chunks = append(c.chunks, chunk[:0])
 		c.size += cap(chunk)
 		last++

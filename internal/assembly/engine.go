@@ -98,7 +98,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	e.extendCohorts(input.epoch)
 	output := &intervalOutput{}
 	for batch := range slices.Chunk(work.sortRuns(input.slices, layout, e.hashSeed), prefetchBatchSize) {
-		work.prefetched += e.traces.prefetch(batch) + prefetchIndexedRuns(batch, input.slices)
+		work.prefetched += e.traces.prefetch(batch)
 		for index := range batch {
 			entry := &batch[index]
 			source := &input.slices[entry.slice]

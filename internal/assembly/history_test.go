@@ -181,7 +181,8 @@ func (t totals) addReport(report *model.Report) {
 	total.SpanCount += report.SpanCount
 	for _, claim := range report.Claims {
 		sum, isKnown := total.Claims[claim.Fingerprint]
-		if !isKnown || fmt.Sprint(int64(claim.Trace.Start), claim.Trace.ID) < fmt.Sprint(int64(sum.Trace.Start), sum.Trace.ID) {
+		order := cmp.Or(cmp.Compare(claim.Trace.Start, sum.Trace.Start), compareTraceIDs(claim.Trace.ID, sum.Trace.ID))
+		if !isKnown || order < 0 {
 			sum.Trace, sum.IsComplete = claim.Trace, claim.IsComplete
 		}
 		sum.TraceCount += claim.TraceCount

@@ -19,7 +19,8 @@ func newServiceMetrics(registerer prometheus.Registerer, getStatus func() Status
 	addCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
-	addGauge("partitions", "Partitions that this node assembles.", func(s Status) int64 { return int64(len(s.Partitions)) })
+	addGauge("partitions", "Partitions that this node assembles.",
+		func(s Status) int64 { return int64(len(s.Partitions)) })
 	addGauge("memory_bytes", "Memory of open traces, trace tables and unreported decisions.",
 		func(s Status) int64 { return s.MemoryBytes })
 	addGauge("scratch_bytes", "Size of the scratch files.", func(s Status) int64 { return s.ScratchBytes })

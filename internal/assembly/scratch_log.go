@@ -64,10 +64,10 @@ func (l *scratchLog) add(time model.Time, id *model.TraceID, payload []byte) {
 		l.tailBlockCount++
 	}
 	last, start := &l.blocks[len(l.blocks)-1], len(l.tail)
-	tail := bufferpool.Resize(l.tail, start+maxRecordHeaderSize+len(payload))[:start]
-	tail = binary.AppendUvarint(tail, uint64(time-last.lastTime))
-	tail = binary.AppendUvarint(append(tail, id[:]...), uint64(len(payload)))
-	l.tail = append(tail, payload...)
+	l.tail = bufferpool.Resize(l.tail, start+maxRecordHeaderSize+len(payload))[:start]
+	l.tail = binary.AppendUvarint(l.tail, uint64(time-last.lastTime))
+	l.tail = binary.AppendUvarint(append(l.tail, id[:]...), uint64(len(payload)))
+	l.tail = append(l.tail, payload...)
 	last.lastTime = time
 	last.size += len(l.tail) - start
 	last.recordCount++

@@ -35,7 +35,7 @@ func getRestartCount(t *testing.T, service *Service) float64 {
 
 func TestReportsAndLookupsMatchTheModelWhilePartitionsMove(t *testing.T) {
 	runSeeds(t, 40, func(t *testing.T, seed uint64) {
-		runCluster(t, generateHistory(seed), func(t *testing.T, c *testCluster) {
+		runCluster(t, generateHistory(seed), func(_ *testing.T, c *testCluster) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			c.losesReplies = seed%2 == 0
 			c.startNode("a", defaultMaxOutputSize)
@@ -217,8 +217,9 @@ func TestExplainTraceListsClosedAndOpenWindows(t *testing.T) {
 		synctest.Wait()
 		state, err := c.client.ExplainTrace(t.Context(), id)
 		require.NoError(t, err)
+		fingerprint := c.expected.windows[id][0].Fingerprint
 		require.Equal(t, []WindowState{
-			{Start: first, LastArrival: late, SpanCount: 1, Fingerprint: c.expected.windows[id][0].Fingerprint, IsComplete: true},
+			{Start: first, LastArrival: late, SpanCount: 1, Fingerprint: fingerprint, IsComplete: true},
 			{Start: second, LastArrival: second + 1, SpanCount: 2, IsOpen: true},
 		}, state.Windows)
 		state, err = c.client.ExplainTrace(t.Context(), newTraceID(2))

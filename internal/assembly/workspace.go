@@ -87,13 +87,6 @@ func prefetchRun(data []byte) uint64 {
 	return uint64(data[0]) + uint64(data[min(cacheLineSize, len(data)-1)])
 }
 
-func prefetchIndexedRuns(runs []indexedRun, sources []stream.Slice) (sum uint64) {
-	for index := range runs {
-		sum += prefetchRun(sources[runs[index].slice].Runs[runs[index].offset:])
-	}
-	return sum
-}
-
 func (r *indexedRun) getKey() tableKey { return tableKey{hash: r.hash, subtable: r.subtable} }
 
 // sortRuns returns the runs of one epoch ordered by arrival, then by slice, then by offset.
