@@ -85,7 +85,7 @@ linters:
           deny:
             - {pkg: flowdedup/internal/stream, desc: *direction}
         below-stages:
-          files: [*libraries, *clients, "**/internal/{consensus,metadata,stream,ingest,assembly,registry}/**", "!$test"]
+          files: [*libraries, *clients, "**/internal/{consensus,metadata,stream,ingest,assembly,registry}/*.go", "!$test"]
           deny:
             - {pkg: flowdedup/internal/ingest$, desc: *direction}
             - {pkg: flowdedup/internal/assembly$, desc: *direction}

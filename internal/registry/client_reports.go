@@ -18,6 +18,9 @@ const maxReportPartSize = 4 << 20
 type reportPart struct {
 	Partitions []model.Partition
 	Range      model.TimeRange
+	// Acknowledged is a time before which the metadata has every report as applied, so none is sent
+	// again. A cursor is behind it only after declare-lost, and then skips to it.
+	Acknowledged model.Time
 	// Content is a slice of an encoded reportContent. It is empty in a report without content.
 	Content []byte `cbor:",omitempty"`
 	// Digest is the hash of the whole content, if LastIndex is not zero.
@@ -39,6 +42,7 @@ type reportContent struct {
 func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {
 	var cursors []model.Time
 	for _, part := range splitReport(report) {
+		part.Acknowledged = min(c.view.GetState().Reported, report.Range.From)
 		result, err := c.proposeCommand(ctx, shard, reportCommand, part)
 		if err != nil {
 			return nil, err

@@ -20,10 +20,11 @@ type machine struct {
 	Snapshot
 	batch *consensus.Batch
 
-	partitions         []partitionState
-	arePartitionsDirty bool
-	dirtyBuckets       map[model.Time]*BucketSummary
-	counts             countsCache
+	// cursors holds, for each partition, the time before which its reports are applied.
+	cursors         []model.Time
+	areCursorsDirty bool
+	dirtyBuckets    map[model.Time]*BucketSummary
+	counts          countsCache
 
 	mutex     sync.Mutex
 	published ShardState
@@ -46,7 +47,7 @@ func (m *machine) Load(reader *consensus.Reader) error {
 			m.shard, m.State.FormatVersion, formatVersion)
 	}
 	clear(m.dirtyBuckets)
-	m.loadPartitions()
+	m.loadCursors()
 	m.replayJournal()
 	m.publishState()
 	return m.err
@@ -92,17 +93,11 @@ func applyBody[Body any](m *machine, data []byte, apply func(Body) commandResult
 	return apply(body)
 }
 
-// ApplyLoss implements consensus.StateMachine. Assemblers do not repeat the reports that the lost
-// replicas acknowledged, so the next report of each partition may skip them.
+// ApplyLoss implements consensus.StateMachine. It marks the unsealed buckets, whose spans may have been
+// released on the evidence of work that only the lost replicas had.
 func (m *machine) ApplyLoss(batch *consensus.Batch) error {
 	m.batch, m.reader = batch, &batch.Reader
-	newest := m.State.Progress.Cursor
-	for index := range m.partitions {
-		m.partitions[index].maySkip = true
-		newest = max(newest, m.partitions[index].cursor)
-	}
-	m.arePartitionsDirty = true
-	m.markLoss(model.TimeRange{From: m.State.Progress.Cursor, To: newest + 1})
+	m.markLoss(model.TimeRange{From: m.State.Progress.Cursor, To: slices.Max(m.cursors) + 1})
 	return m.err
 }
 
@@ -114,9 +109,9 @@ func (m *machine) Flush(batch *consensus.Batch) error {
 		}
 	}
 	clear(m.dirtyBuckets)
-	if m.arePartitionsDirty {
-		batch.Set(newKey(partitionTable), m.encodePartitions())
-		m.arePartitionsDirty = false
+	if m.areCursorsDirty {
+		batch.Set(newKey(partitionTable), m.encodeCursors())
+		m.areCursorsDirty = false
 	}
 	batch.Set(newKey(stateTable), codec.Encode(&m.State))
 	m.publishState()

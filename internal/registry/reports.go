@@ -11,66 +11,51 @@ import (
 // maxLateSamples limits model.LateCount.SampleTraceIDs.
 const maxLateSamples = 5
 
-type partitionState struct {
-	// cursor is the time before which the partition's reports are applied.
-	cursor model.Time
-	// maySkip is true from a forced reconfiguration until the partition's next applied report.
-	maySkip bool
-}
-
-func (m *machine) loadPartitions() {
-	m.partitions = make([]partitionState, m.settings.PartitionCount)
+func (m *machine) loadCursors() {
+	m.cursors = slices.Repeat([]model.Time{m.State.Progress.Reported}, m.settings.PartitionCount)
 	row := decoder{data: m.getRow(newKey(partitionTable))}
-	for index := range m.partitions {
-		partition := &m.partitions[index]
-		partition.cursor = m.State.Progress.Reported
-		if row.hasMore() {
-			partition.cursor, partition.maySkip = row.readFlaggedTime(partition.cursor)
-		}
+	for index := 0; index < len(m.cursors) && row.hasMore(); index++ {
+		m.cursors[index] += model.Time(row.readVarint())
 	}
 	m.recordError(row.err)
 }
 
-func (m *machine) encodePartitions() (row []byte) {
-	for _, partition := range m.partitions {
-		row = appendFlaggedTime(row, m.State.Progress.Reported, partition.cursor, partition.maySkip)
+func (m *machine) encodeCursors() (row []byte) {
+	for _, cursor := range m.cursors {
+		row = appendVarints(row, uint64(cursor-m.State.Progress.Reported))
 	}
 	return row
 }
 
 func (m *machine) applyReport(part reportPart) commandResult {
-	isNext := len(part.Partitions) > 0
-	for _, index := range part.Partitions {
-		if int(index) >= len(m.partitions) {
-			return commandResult{Rejection: fmt.Sprintf("partition %d is not below %d", index, len(m.partitions))}
+	for _, partition := range part.Partitions {
+		if int(partition) >= len(m.cursors) {
+			return commandResult{Rejection: fmt.Sprintf("partition %d is not below %d", partition, len(m.cursors))}
 		}
 	}
-	for _, index := range part.Partitions {
-		partition := &m.partitions[index]
-		if partition.maySkip && partition.cursor < part.Range.From {
-			m.markLoss(model.TimeRange{From: partition.cursor, To: part.Range.From})
-			partition.cursor = part.Range.From
+	isNext := len(part.Partitions) > 0
+	for _, partition := range part.Partitions {
+		if m.cursors[partition] < part.Acknowledged {
+			m.markLoss(model.TimeRange{From: m.cursors[partition], To: part.Acknowledged})
+			m.cursors[partition] = part.Acknowledged
 		}
-		isNext = isNext && partition.cursor == part.Range.From
+		isNext = isNext && m.cursors[partition] == part.Range.From
 	}
 	isApplied := len(part.Content) == 0 || (isNext && m.applyContent(&part))
 	cursors := make([]model.Time, 0, len(part.Partitions))
-	for _, index := range part.Partitions {
-		if isApplied && part.Range.Contains(m.partitions[index].cursor) {
-			m.partitions[index] = partitionState{cursor: part.Range.To}
+	for _, partition := range part.Partitions {
+		if isApplied && part.Range.Contains(m.cursors[partition]) {
+			m.cursors[partition] = part.Range.To
 		}
-		cursors = append(cursors, m.partitions[index].cursor)
+		cursors = append(cursors, m.cursors[partition])
 	}
 	m.updateReported()
 	return commandResult{Cursors: cursors}
 }
 
 func (m *machine) updateReported() {
-	previous, reported := m.State.Progress.Reported, m.partitions[0].cursor
-	for _, partition := range m.partitions {
-		reported = min(reported, partition.cursor)
-	}
-	m.State.Progress.Reported, m.arePartitionsDirty = reported, true
+	previous, reported := m.State.Progress.Reported, slices.Min(m.cursors)
+	m.State.Progress.Reported, m.areCursorsDirty = reported, true
 	if reported >= m.settings.GetBucket(previous).To || m.counts.isFull() {
 		m.foldJournal()
 		m.deleteRows(stagingTable, model.TimeRange{To: reported})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/consensus"
+	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/registry/registrytest"
@@ -101,9 +102,11 @@ func TestReportsResumeAfterForcedReconfiguration(t *testing.T) {
 		require.NoError(t, err)
 
 		next := makeReport(origin+3*bucket, 1, 0, 1)
+		require.Equal(t, []model.Time{origin + bucket, origin + bucket}, f.submitReport(next))
+		f.EditState(func(state *metadata.State) { state.Reported = next.Range.From })
 		expectedCursors := []model.Time{next.Range.To, next.Range.To}
 		require.Equal(t, expectedCursors, f.submitReport(next))
-		require.Equal(t, expectedCursors, f.submitReport(makeReport(origin+4*bucket, 1, 0, 1)), "only one gap is allowed")
+		require.Equal(t, expectedCursors, f.submitReport(makeReport(origin+4*bucket, 1, 0, 1)))
 		var flags []bool
 		for _, summary := range f.GetSummary(0).Buckets {
 			flags = append(flags, summary.MayHaveLostSpans)
