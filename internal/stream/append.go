@@ -45,12 +45,13 @@ var (
 
 // commitGroup is the requests of one epoch that are synced together as one block.
 type commitGroup struct {
-	epoch     model.Epoch
-	rules     model.EpochRules
-	block     epochlog.Block
-	summary   epochlog.BlockSummary
-	size      int64
-	createdAt time.Time
+	epoch   model.Epoch
+	rules   model.EpochRules
+	block   epochlog.Block
+	summary epochlog.BlockSummary
+	size    int64
+	// createdAt and updatedAt are the times of the first and the last request.
+	createdAt, updatedAt time.Time
 	// outcome ends with errCommitted, with the reason for a failure, or at appendTimeout.
 	outcome context.Context
 	finish  context.CancelCauseFunc
@@ -58,9 +59,9 @@ type commitGroup struct {
 
 // appendQueue assigns arrival times and collects requests into groups, in arrival order.
 type appendQueue struct {
-	// nonEmpty is signalled when a group is added.
-	nonEmpty chan struct{}
-	size     atomic.Int64
+	// nonEmpty is signalled while the queue has a group, and hasFullGroup while it has several.
+	nonEmpty, hasFullGroup chan struct{}
+	size                   atomic.Int64
 
 	mutex    sync.Mutex
 	groups   []*commitGroup
@@ -73,7 +74,9 @@ type appendQueue struct {
 	epochSummarySize int
 }
 
-func newAppendQueue() *appendQueue { return &appendQueue{nonEmpty: make(chan struct{}, 1)} }
+func newAppendQueue() *appendQueue {
+	return &appendQueue{nonEmpty: make(chan struct{}, 1), hasFullGroup: make(chan struct{}, 1)}
+}
 
 // Append logs a request with its summaries, and returns its arrival time once two nodes have synced
 // it. After an error other than ErrRefused or ErrStaleRules, the request may have been saved.
@@ -127,7 +130,7 @@ func (q *appendQueue) addRecord(
 	group := q.getOpenGroup(rules, size)
 	record.ArrivalOffset = int(arrival - state.Settings.GetEpochStart(q.epoch))
 	group.summary.AddRecord(group.block.AppendRecord(record), record.ArrivalOffset, batch)
-	group.size += size
+	group.size, group.updatedAt = group.size+size, time.Now()
 	q.size.Add(size)
 	q.epochRecords++
 	q.epochSummarySize += len(batch.Runs)
@@ -135,8 +138,7 @@ func (q *appendQueue) addRecord(
 }
 
 func (q *appendQueue) isFull() bool {
-	return q.getSize() > maxQueueSize ||
-		len(q.groups) > 0 && time.Since(q.groups[0].createdAt) > maxQueueDelay ||
+	return q.getSize() > maxQueueSize || q.getDelayLocked() > maxQueueDelay ||
 		q.epochRecords > summary.MaxOrdinal || q.epochSummarySize > maxEpochSummarySize
 }
 
@@ -157,11 +159,34 @@ func (q *appendQueue) getOpenGroup(rules model.EpochRules, size int64) *commitGr
 		finish(cause)
 	}
 	q.groups = append(q.groups, group)
-	select {
-	case q.nonEmpty <- struct{}{}:
-	default:
-	}
+	q.updateSignals()
 	return group
+}
+
+func (q *appendQueue) updateSignals() {
+	for threshold, signal := range []chan struct{}{q.nonEmpty, q.hasFullGroup} {
+		select {
+		case <-signal:
+		default:
+		}
+		if len(q.groups) > threshold {
+			signal <- struct{}{}
+		}
+	}
+}
+
+// getDelay returns the time for which the oldest request has waited.
+func (q *appendQueue) getDelay() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.getDelayLocked()
+}
+
+func (q *appendQueue) getDelayLocked() time.Duration {
+	if len(q.groups) == 0 {
+		return 0
+	}
+	return time.Since(q.groups[0].createdAt)
 }
 
 // takeGroup removes the oldest group, if there is one. No queued or future request, including that
@@ -175,6 +200,7 @@ func (q *appendQueue) takeGroup(view metadata.View) (group *commitGroup, openEpo
 	group, q.groups[0] = q.groups[0], nil
 	q.groups = q.groups[1:]
 	q.size.Add(-group.size)
+	q.updateSignals()
 	q.lastBlockSize = len(group.block)
 	return group, group.epoch
 }

@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// minCommitInterval lets requests accumulate, because a commit has a fixed CPU cost on two nodes.
-	minCommitInterval = 2 * time.Millisecond
+	// A commit has a fixed CPU cost on two nodes, so requests accumulate for up to maxCommitDelay after
+	// each one. Clients that wait for their acknowledgement all send early in that time, and would only
+	// be slowed by the rest. The delay is therefore a multiple of the time until the last request came.
+	maxCommitDelay    = 14 * time.Millisecond
+	commitDelayFactor = 3
 
 	// A block is repeated on the standby stream when its follower has not answered within
 	// minHedgeDelay plus a multiple of the usual commit time, or within maxHedgeDelay.
@@ -34,10 +37,12 @@ type committer struct {
 	closedEpochs chan<- closedEpoch
 
 	// openEpoch is the oldest epoch that can still get blocks, and logs holds its committed ones.
-	openEpoch model.Epoch
-	logs      map[*outputStream]*committedLog
-	// averageLatency is an exponential moving average of the commit time.
-	averageLatency time.Duration
+	openEpoch     model.Epoch
+	logs          map[*outputStream]*committedLog
+	lastCommitEnd time.Time
+	// averageLatency is the time that a commit takes, and averageSpread the time from the end of a commit
+	// to the last request of the next. Both are exponential moving averages.
+	averageLatency, averageSpread time.Duration
 }
 
 // attempt is the write of one block to both copies of one stream.
@@ -61,24 +66,28 @@ func (c *committer) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		group, openEpoch := queue.takeGroup(view)
 		c.closeEpochsBefore(ctx, openEpoch)
-		var nonEmpty <-chan struct{}
+		isReady := queue.hasFullGroup
 		if group == nil {
-			nonEmpty = queue.nonEmpty
+			isReady = queue.nonEmpty
 			timer.Reset(view.GetState().Settings.GetEpochStart(openEpoch + 1).Sub(view.GetTime()))
 		} else {
-			startTime := time.Now()
 			group.finish(c.commit(ctx, group))
-			if queue.getSize() > maxGroupSize/2 {
-				continue
-			}
-			timer.Reset(minCommitInterval - time.Since(startTime))
+			timer.Reset(c.updateCommitDelay(group))
 		}
 		select {
-		case <-nonEmpty:
+		case <-isReady:
 		case <-timer.C:
 		case <-ctx.Done():
 		}
 	}
+}
+
+// updateCommitDelay returns the time to wait after the commit of group.
+func (c *committer) updateCommitDelay(group *commitGroup) time.Duration {
+	spread := min(max(group.updatedAt.Sub(c.lastCommitEnd), 0), maxCommitDelay)
+	c.averageSpread += (spread - c.averageSpread) / 8
+	c.lastCommitEnd = time.Now()
+	return min(commitDelayFactor*c.averageSpread, maxCommitDelay-c.service.queue.getDelay())
 }
 
 func (c *committer) closeEpochsBefore(ctx context.Context, openEpoch model.Epoch) {
