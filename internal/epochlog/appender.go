@@ -48,12 +48,13 @@ func (a *Appender) appendLocked(key Key, offset int64, block Block) error {
 	if key != a.key || offset != a.size {
 		return fmt.Errorf("block for offset %d of %v follows offset %d of %v", offset, key, a.size, a.key)
 	}
-	padded := []byte(block)
-	if paddedSize := int(block.GetPaddedSize()); cap(block) >= paddedSize {
+	padded, paddedSize := []byte(block), int(block.GetPaddedSize())
+	if cap(block) >= paddedSize && getMisalignment(block) == 0 {
 		padded = padded[:paddedSize]
 	} else {
-		padded = bufferpool.Get(paddedSize)
-		defer bufferpool.Put(padded)
+		var buffer []byte
+		padded, buffer = getAlignedBuffer(paddedSize)
+		defer bufferpool.Put(buffer)
 		copy(padded, block)
 	}
 	clear(padded[len(block):])
@@ -67,6 +68,7 @@ func (a *Appender) startFile(key Key) error {
 	if err != nil {
 		return err
 	}
+	host.EnableDirectIO(output)
 	a.key, a.output, a.size = key, output, 0
 	return a.store.health.trackWrite(func() error { return host.SyncDirectory(a.store.disk, a.store.directory) })
 }

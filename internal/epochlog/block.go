@@ -138,5 +138,3 @@ func decodeRecord(encoded []byte) Record {
 }
 
 func getBlockSize(header []byte) int { return int(binary.LittleEndian.Uint32(header[4:])) }
-
-func alignUp(size int64) int64 { return (size + blockAlignment - 1) &^ (blockAlignment - 1) }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/host"
 )
 
 // UseRequest passes the decompressed request at location in the log of key to use. The request is
@@ -18,11 +19,14 @@ func (s *Store) UseRequest(key Key, location RecordLocation, use func(request []
 		return err
 	}
 	defer log.close()
-	encoded := bufferpool.Get(int(location.Size))
-	defer bufferpool.Put(encoded)
-	if err := log.readAt(encoded, location.Offset); err != nil {
+	host.EnableDirectIO(log.file)
+	start := alignDown(location.Offset)
+	pages, buffer := getAlignedBuffer(int(alignUp(location.Offset+int64(location.Size)) - start))
+	defer bufferpool.Put(buffer)
+	if err := log.readAt(pages, start); err != nil {
 		return err
 	}
+	encoded := pages[location.Offset-start:][:location.Size]
 	if !isRecordIntact(encoded, location) {
 		return fmt.Errorf("%w: invalid record at offset %d of %v", ErrMissing, location.Offset, key)
 	}

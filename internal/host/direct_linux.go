@@ -1,0 +1,14 @@
+package host
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// EnableDirectIO makes reads and writes of file bypass the page cache, where the file system allows
+// it. Their offsets, sizes and memory addresses must then be multiples of 4,096.
+func EnableDirectIO(file vfs.File) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	}
+}
