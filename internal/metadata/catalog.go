@@ -15,9 +15,9 @@ type streamSeal struct {
 	MayHaveLostData bool
 }
 
-type extentDiscard struct {
+type extentTruncation struct {
 	Stream model.StreamID
-	Epochs []model.Epoch
+	Extent Extent
 }
 
 // OpenStream implements StreamCatalog.
@@ -41,9 +41,9 @@ func (s *Service) ConfirmCopy(ctx context.Context, id model.StreamID) error {
 	return err
 }
 
-// DiscardExtents implements StreamCatalog.
-func (s *Service) DiscardExtents(ctx context.Context, id model.StreamID, epochs []model.Epoch) error {
-	_, err := s.executeOperation(ctx, operation{DiscardExtents: &extentDiscard{id, epochs}})
+// TruncateExtent implements StreamCatalog.
+func (s *Service) TruncateExtent(ctx context.Context, id model.StreamID, extent Extent) error {
+	_, err := s.executeOperation(ctx, operation{TruncateExtent: &extentTruncation{id, extent}})
 	return err
 }
 
@@ -84,26 +84,34 @@ func (s *State) setCopyConfirmed(id model.StreamID, node model.NodeID, isConfirm
 	}
 }
 
-func (s *State) discardExtents(discard *extentDiscard) error {
-	stream := s.Streams[discard.Stream]
+func (s *State) truncateExtent(truncation *extentTruncation) error {
+	stream := s.Streams[truncation.Stream]
 	if stream == nil {
 		return nil
 	}
 	if !stream.IsSealed {
 		return fmt.Errorf("stream %d is not sealed", stream.ID)
 	}
-	s.removeExtents(stream.ID, func(epoch model.Epoch) bool { return slices.Contains(discard.Epochs, epoch) })
+	s.shrinkExtents(stream.ID, func(extent Extent) int64 {
+		if extent.Epoch == truncation.Extent.Epoch {
+			return truncation.Extent.Size
+		}
+		return extent.Size
+	})
 	return nil
 }
 
-// removeExtents moves the extents that isLost selects from a sealed stream to s.Losses.
-func (s *State) removeExtents(id model.StreamID, isLost func(model.Epoch) bool) {
+// shrinkExtents limits each extent of a sealed stream to getIntactSize, and adds the affected epochs to
+// s.Losses.
+func (s *State) shrinkExtents(id model.StreamID, getIntactSize func(Extent) int64) {
 	stream := s.editStream(id)
 	var remaining []Extent
 	for _, extent := range stream.Extents {
-		if isLost(extent.Epoch) {
+		if size := getIntactSize(extent); size < extent.Size {
+			extent.Size = size
 			s.addLoss(extent.Epoch, extent.Epoch)
-		} else {
+		}
+		if extent.Size > 0 {
 			remaining = append(remaining, extent)
 		}
 	}
@@ -121,7 +129,7 @@ func (s *State) removeLostCopies(node model.NodeID) {
 		stream.Copies = slices.Delete(stream.Copies, index, index+1)
 		if len(stream.Copies) == 0 {
 			s.sealStream(&streamSeal{Stream: id, MayHaveLostData: true})
-			s.removeExtents(id, func(model.Epoch) bool { return true })
+			s.shrinkExtents(id, func(Extent) int64 { return 0 })
 		}
 	}
 }

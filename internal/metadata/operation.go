@@ -27,10 +27,10 @@ type operation struct {
 	ChangeIdentity *IdentityChange `cbor:",omitempty"`
 
 	// OpenStream names the follower.
-	OpenStream     *model.Process  `cbor:",omitempty"`
-	SealStream     *streamSeal     `cbor:",omitempty"`
-	ConfirmCopy    *model.StreamID `cbor:",omitempty"`
-	DiscardExtents *extentDiscard  `cbor:",omitempty"`
+	OpenStream     *model.Process    `cbor:",omitempty"`
+	SealStream     *streamSeal       `cbor:",omitempty"`
+	ConfirmCopy    *model.StreamID   `cbor:",omitempty"`
+	TruncateExtent *extentTruncation `cbor:",omitempty"`
 }
 
 // applyTo executes the operation on a cloned state. After an error the state is unchanged.
@@ -62,8 +62,8 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 	case o.ConfirmCopy != nil:
 		state.setCopyConfirmed(*o.ConfirmCopy, o.Caller.Node, true)
 		return nil
-	case o.DiscardExtents != nil:
-		return state.discardExtents(o.DiscardExtents)
+	case o.TruncateExtent != nil:
+		return state.truncateExtent(o.TruncateExtent)
 	default:
 		return errors.New("the metadata leader does not support this operation")
 	}

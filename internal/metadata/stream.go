@@ -48,6 +48,7 @@ type StreamCatalog interface {
 	SealStream(ctx context.Context, id model.StreamID, extents []Extent, mayHaveLostData bool) error
 	// ConfirmCopy sets Copy.IsConfirmed for this node.
 	ConfirmCopy(ctx context.Context, id model.StreamID) error
-	// DiscardExtents removes epochs from a sealed stream and adds them to State.Losses.
-	DiscardExtents(ctx context.Context, id model.StreamID, epochs []model.Epoch) error
+	// TruncateExtent shrinks an epoch of a sealed stream to extent.Size, which may be zero, and adds it to
+	// State.Losses.
+	TruncateExtent(ctx context.Context, id model.StreamID, extent Extent) error
 }

@@ -111,11 +111,14 @@ func (c catalog) ConfirmCopy(_ context.Context, id model.StreamID) error {
 	return nil
 }
 
-func (c catalog) DiscardExtents(_ context.Context, id model.StreamID, epochs []model.Epoch) error {
+func (c catalog) TruncateExtent(_ context.Context, id model.StreamID, truncated metadata.Extent) error {
 	c.updateStream(id, func(state *metadata.State, damaged *metadata.Stream) {
-		damaged.Extents = slices.DeleteFunc(damaged.Extents, func(extent metadata.Extent) bool {
-			return slices.Contains(epochs, extent.Epoch)
-		})
+		for index, extent := range damaged.Extents {
+			if extent.Epoch == truncated.Epoch {
+				damaged.Extents[index] = truncated
+			}
+		}
+		damaged.Extents = slices.DeleteFunc(damaged.Extents, func(extent metadata.Extent) bool { return extent.Size == 0 })
 		state.Losses = append(state.Losses, model.TimeRange{})
 	})
 	return nil

@@ -13,11 +13,14 @@ import (
 
 const copyChunkSize = 2 << 20
 
-var (
-	errNoCopyLeft = errors.New("every copy is missing or damaged")
+var copyMethod = transport.Method[copyRequest, copyResponse]{Name: "stream.Copy", Lane: transport.BulkLane}
 
-	copyMethod = transport.Method[copyRequest, copyResponse]{Name: "stream.Copy", Lane: transport.BulkLane}
-)
+// lostDataError means that every copy has answered that it lacks a file from offset on.
+type lostDataError struct{ offset int64 }
+
+func (e lostDataError) Error() string {
+	return fmt.Sprintf("every copy is missing or damaged at offset %d", e.offset)
+}
 
 // copyRequest asks for a whole index file, or for the blocks of a log from Offset on.
 type copyRequest struct {
@@ -57,12 +60,12 @@ func (s *Service) copyIndex(
 	return s.store.WriteIndex(derivation.Key, encoded)
 }
 
-// readFromAnyCopy returns errNoCopyLeft only if every copy, including this node's, answers that it
+// readFromAnyCopy returns lostDataError only if every copy, including this node's, answers that it
 // lacks the data. If isOptional, it skips the holders that failed recently.
 func (s *Service) readFromAnyCopy(
 	ctx context.Context, stream *metadata.Stream, request *copyRequest, isOptional bool,
 ) ([]byte, error) {
-	state, failure := s.config.Catalog.GetState(), errNoCopyLeft
+	state, failure := s.config.Catalog.GetState(), error(lostDataError{request.Offset})
 	for _, source := range s.rankCopies(state, stream) {
 		if isOptional && s.failedHolders.hasFailedWithin(source.Node, failurePenalty) {
 			failure = fmt.Errorf("holder %s failed recently", source.Node)

@@ -22,7 +22,7 @@ type TraceLocation struct {
 type FetchedTrace struct {
 	// Fragments has a TracesData message for each position, in order.
 	Fragments [][]byte
-	// IsLost is true if every copy of a position is lost. That position's fragment is nil.
+	// IsLost is true if every copy of a position is lost. That position's fragment is empty.
 	IsLost bool
 }
 
@@ -37,7 +37,7 @@ func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation) ([
 		trace.Fragments = make([][]byte, len(location.Positions))
 		for index, position := range location.Positions {
 			key := fragmentKey{Stream: position.Stream, Epoch: position.Epoch, Ordinal: position.Ordinal, ID: location.ID}
-			read.pending[key.Stream] = append(read.pending[key.Stream], pendingFragment{key, trace, index})
+			read.pending[key.Stream] = append(read.pending[key.Stream], pendingFragment{key, &trace.Fragments[index]})
 			lastStreamID = max(lastStreamID, position.Stream)
 		}
 	}
@@ -49,14 +49,16 @@ func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation) ([
 	if err := s.runRead(ctx, read); err != nil {
 		return nil, err
 	}
+	for index, trace := range traces {
+		traces[index].IsLost = slices.ContainsFunc(trace.Fragments, func(fragment []byte) bool { return len(fragment) == 0 })
+	}
 	return traces, nil
 }
 
 type pendingFragment struct {
-	key   fragmentKey
-	trace *FetchedTrace
-	// index is the fragment's index in trace.Fragments.
-	index int
+	key fragmentKey
+	// result is nil until a holder has answered.
+	result *[]byte
 }
 
 type fragmentRead struct {
@@ -71,12 +73,10 @@ func (r *fragmentRead) listPendingStreams(state *metadata.State) ([]*metadata.St
 		stream, remaining := state.Streams[id], pending[:0]
 		for _, fragment := range pending {
 			switch {
-			case fragment.trace.Fragments[fragment.index] != nil:
+			case *fragment.result != nil:
 			case fragment.key.Epoch < watermark:
 				return nil, ErrReleased
-			case !hasRecords(stream, fragment.key.Epoch, fragment.key.Epoch):
-				fragment.trace.IsLost = true
-			default:
+			case hasRecords(stream, fragment.key.Epoch, fragment.key.Epoch):
 				remaining = append(remaining, fragment)
 			}
 		}
@@ -105,7 +105,9 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, address string, strea
 		data := response.Data
 		for index, size := range response.Sizes {
 			if size > 0 {
-				chunk[index].trace.Fragments[chunk[index].index], data = data[:size:size], data[size:]
+				*chunk[index].result, data = data[:size:size], data[size:]
+			} else if size == lostFragmentSize {
+				*chunk[index].result = []byte{}
 			}
 		}
 	}

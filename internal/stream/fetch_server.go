@@ -23,6 +23,8 @@ const (
 	gatherDivisor    = 20
 	// extractionsPerCall is the number of requests that one call reads in parallel.
 	extractionsPerCall = 4
+	// lostFragmentSize marks a request that was removed from its epoch because every copy is lost.
+	lostFragmentSize = -1
 )
 
 var extractMethod = transport.Method[[]fragmentKey, extractResponse]{Name: "stream.Extract", Lane: transport.BulkLane}
@@ -44,7 +46,8 @@ func (k fragmentKey) comparePosition(other fragmentKey) int {
 // extractResponse has the fragments as its attachment.
 type extractResponse struct {
 	transport.Attachment
-	// Sizes has an entry for each requested fragment, which is zero if the holder cannot provide it.
+	// Sizes has an entry for each requested fragment, which is zero if the holder cannot provide it,
+	// or lostFragmentSize.
 	Sizes []int
 }
 
@@ -73,6 +76,7 @@ type extractionQueue struct {
 type fragmentReference struct {
 	extraction *extraction
 	index      int
+	isLost     bool
 }
 
 func newExtractionQueue() *extractionQueue {
@@ -125,6 +129,9 @@ func (s *Service) handleExtract(ctx context.Context, keys *[]fragmentKey) (*extr
 	response := &extractResponse{Sizes: make([]int, len(references))}
 	var data []byte
 	for index, reference := range references {
+		if reference.isLost {
+			response.Sizes[index] = lostFragmentSize
+		}
 		if reference.extraction == nil {
 			continue
 		}
@@ -155,6 +162,8 @@ func (s *Service) enqueueExtractions(keys []fragmentKey) ([]fragmentReference, [
 		if int(key.Ordinal) < len(locations) {
 			references[index] = s.extractions.addTrace(recordKey{epoch, locations[key.Ordinal]}, key.ID)
 			extractions = append(extractions, references[index].extraction)
+		} else {
+			references[index].isLost = len(locations) > 0
 		}
 	}
 	return references, slices.Compact(extractions)

@@ -138,11 +138,13 @@ func (s *Service) repairExtent(ctx context.Context, key epochlog.Key, isSuspect 
 		return true
 	}
 	err := s.restoreFiles(ctx, state, stream, selectExtents(stream.Extents, key.Epoch, key.Epoch)[0], isSuspect)
-	if errors.Is(err, errNoCopyLeft) && s.config.Catalog.GetState().Streams[key.Stream] == stream {
-		s.config.Logger.Error("every copy of an epoch is lost", "stream", key.Stream, "epoch", key.Epoch)
-		discardContext, cancel := context.WithTimeout(ctx, catalogTimeout)
+	lost, isLost := errors.AsType[lostDataError](err)
+	if isLost && s.config.Catalog.GetState().Streams[stream.ID] == stream {
+		s.config.Logger.Error("stream data is lost", "stream", key.Stream, "epoch", key.Epoch, "error", err)
+		ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 		defer cancel()
-		err = s.config.Catalog.DiscardExtents(discardContext, key.Stream, []model.Epoch{key.Epoch})
+		// The next pass restores the remaining part, or retries this.
+		_ = s.config.Catalog.TruncateExtent(ctx, key.Stream, metadata.Extent{Epoch: key.Epoch, Size: lost.offset})
 	}
 	if err != nil {
 		s.config.Logger.Debug("cannot repair an epoch", "stream", key.Stream, "epoch", key.Epoch, "error", err)

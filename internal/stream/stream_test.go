@@ -3,6 +3,7 @@ package stream_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,6 +106,28 @@ func TestLossOfEveryCopyIsRecorded(t *testing.T) {
 		for _, trace := range traces {
 			require.True(t, trace.IsLost)
 		}
+		require.NotEmpty(t, c.metadata.GetState().Losses)
+	})
+}
+
+func TestBlocksBeforeALostBlockAreKept(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.appendRequests()
+		locations, _ := c.readLocations(c.standby)
+		c.writer.damageFiles(t, ".log", 4096+30)
+		c.follower.damageFiles(t, ".log", 4096+30)
+		traces, err := c.standby.service.FetchTraces(t.Context(), locations)
+		require.NoError(t, err)
+		for index, location := range locations {
+			// Later blocks are readable until the epoch is truncated.
+			if ordinal := location.Positions[0].Ordinal; ordinal <= 1 {
+				require.Equal(t, ordinal == 1, traces[index].IsLost)
+			}
+		}
+		remaining, _ := c.readLocations(c.standby)
+		require.Subset(t, remaining, slices.DeleteFunc(locations, func(location stream.TraceLocation) bool {
+			return location.Positions[0].Ordinal > 0
+		}))
 		require.NotEmpty(t, c.metadata.GetState().Losses)
 	})
 }
