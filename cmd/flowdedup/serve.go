@@ -53,6 +53,7 @@ func (c *serveCommand) Validate() error {
 }
 
 func (c *serveCommand) Run(ctx context.Context) error {
+	resources.CoalesceTimers()
 	config, err := c.buildNodeConfig()
 	if err != nil {
 		return err

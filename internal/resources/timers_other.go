@@ -1,0 +1,6 @@
+//go:build !linux
+
+package resources
+
+// CoalesceTimers has an effect on Linux only.
+func CoalesceTimers() {}
