@@ -84,7 +84,8 @@ func TestDemoShowsReductionAndNodesEndWithUp(t *testing.T) {
 	logFile := filepath.Join(directory, "up.log")
 	basePort := harness.ReservePorts(t, localcluster.MinNodeCount*localcluster.PortsPerNode)
 	up, err := localcluster.StartProcess(
-		[]string{harness.GetBinary(t), "up", "--demo", "--data-dir", directory, fmt.Sprint("--base-port=", basePort)}, logFile)
+		[]string{harness.GetBinary(t), "up", "--demo", "--data-dir", directory, fmt.Sprint("--base-port=", basePort)},
+		logFile)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = up.Stop() })
 	harness.WaitUntil(t, func(context.Context) error {

@@ -34,8 +34,11 @@ func (l raftLogger) Infof(format string, values ...any) {
 type pebbleLogger struct {
 	raftLogger
 	store *store
+	// fatal is signalled after the store has failed.
+	fatal chan struct{}
 }
 
 func (l pebbleLogger) Fatalf(format string, values ...any) {
 	_ = l.store.fail(fmt.Errorf(format, values...))
+	sendSignal(l.fatal)
 }

@@ -119,10 +119,30 @@ func syncAndClose(file vfs.File, openError error) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func (s *store) openDatabase() (err error) {
+// openDatabase also returns if Pebble reports a fatal error, after which pebble.Open may block for ever.
+func (s *store) openDatabase() error {
+	fatal, opened := make(chan struct{}, 1), make(chan struct{})
+	var database *pebble.DB
+	var err error
+	go func() {
+		defer close(opened)
+		defer s.recoverWriteFailure(&err)
+		database, err = pebble.Open(s.getPath(databaseName), s.buildOptions(fatal))
+	}()
+	select {
+	case <-opened:
+		s.database = database
+		return err
+	case <-fatal:
+		// The cause is not wrapped, because a database that may still be open must not be quarantined.
+		return errors.New(s.getFailure().Error())
+	}
+}
+
+func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          s.disk,
-		Logger:                      pebbleLogger{raftLogger{s.logger}, s},
+		Logger:                      pebbleLogger{raftLogger{s.logger}, s, fatal},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   blockCacheSize,
 		MemTableSize:                memTableSize,
@@ -150,9 +170,7 @@ func (s *store) openDatabase() (err error) {
 			RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25,
 		}
 	}
-	defer s.recoverWriteFailure(&err)
-	s.database, err = pebble.Open(s.getPath(databaseName), options)
-	return err
+	return options
 }
 
 // recoverWriteFailure converts the panic with which Pebble reports a failed write into *err.

@@ -56,8 +56,9 @@ func listRuntimeSubstitutions(directory string) []substitution {
 		insertBefore(proc,
 			"if sched.disable.user && !schedEnabled(gp) {\n\t\t// Scheduling of this goroutine is disabled. Put",
 			"if deferIfStopped(gp) { goto top }"),
-		insertBefore(directory+"/panic.go", "preprintpanics(&p)",
-			"if gp.simulatedProcess != 0 { simulation.panicHandler(gp.simulatedProcess) }"),
+		insertBefore(directory+"/panic.go", "preprintpanics(&p)", "reportSimulatedPanic()"),
+		replaceText(directory+"/panic.go", "func internal_sync_fatal(s string) {",
+			"func internal_sync_fatal(s string) { reportSimulatedPanic()"),
 		// Growing small stacks would take 15% of the CPU time.
 		replaceText(directory+"/stack.go", "startingStackSize uint32 = fixedStack", "startingStackSize uint32 = 16 << 10"),
 		replaceText(directory+"/stack.go", "startingStackSize = uint32(round2(int32(avg)))", ""),
@@ -78,8 +79,7 @@ func buildBinary(t *testing.T, substitutions []substitution) string {
 	t.Helper()
 	runtimeDirectory := runGo(t, "list", "-f", "{{.Dir}}", "runtime")
 	moduleDirectory := runGo(t, "list", "-m", "-f", "{{.Dir}}")
-	directory, err := os.MkdirTemp(t.ArtifactDir(), "build-")
-	require.NoError(t, err)
+	directory := t.TempDir()
 	replacements := map[string]string{
 		runtimeDirectory + "/simulation.go": moduleDirectory + "/test/simulation/testdata/runtime_simulation.go",
 	}

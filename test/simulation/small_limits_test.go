@@ -42,5 +42,6 @@ func listSmallLimits() []substitution {
 
 // setConstant multiplies the original expression of the constant by zero and adds value.
 func setConstant(file, name string, value int) substitution {
-	return substitution{"internal/" + file, regexp.MustCompile(`\b` + name + ` += `), fmt.Sprintf("%s = %d + 0*", name, value)}
+	pattern := regexp.MustCompile(`\b` + name + ` += `)
+	return substitution{"internal/" + file, pattern, fmt.Sprintf("%s = %d + 0*", name, value)}
 }

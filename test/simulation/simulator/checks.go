@@ -74,9 +74,13 @@ func checkSuccession(older, newer *metadata.State) error {
 		if previous == nil || !previous.IsSealed {
 			continue
 		}
-		isReleased := func(extent metadata.Extent) bool { return extent.Epoch < newer.GetIndexWatermark() }
-		expected := slices.DeleteFunc(slices.Clone(previous.Extents), isReleased)
-		if !stream.IsSealed || !slices.Equal(expected, slices.DeleteFunc(slices.Clone(stream.Extents), isReleased)) {
+		isExempt := func(extent metadata.Extent) bool {
+			start := newer.Settings.GetEpochStart(extent.Epoch)
+			return extent.Epoch < newer.GetIndexWatermark() ||
+				slices.ContainsFunc(newer.Losses, func(loss model.TimeRange) bool { return loss.Contains(start) })
+		}
+		expected := slices.DeleteFunc(slices.Clone(previous.Extents), isExempt)
+		if !stream.IsSealed || !slices.Equal(expected, slices.DeleteFunc(slices.Clone(stream.Extents), isExempt)) {
 			return fmt.Errorf("the content of sealed stream %d changed from %v to %v", id, previous.Extents, stream.Extents)
 		}
 	}

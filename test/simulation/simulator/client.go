@@ -64,7 +64,8 @@ func (s *server) isScheduled() bool { return s.process != nil && !s.process.isPa
 // checkAttempt records a client's result, and checks its availability and durability.
 func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Response, latency time.Duration) {
 	startTime := time.Now().Add(-latency)
-	c.logger.Debug("attempt", "target", target.id, "arrival", response.ArrivalMs, "latency", latency, "error", response.Err)
+	c.logger.Debug("attempt",
+		"target", target.id, "arrival", response.ArrivalMs, "latency", latency, "error", response.Err)
 	isPrompt := response.Outcome == loadgen.OutcomeAcknowledged && latency <= maxHealthyLatency
 	if c.ConcurrentFaultCount == 1 && !isPrompt && target.isHealthySince(startTime) {
 		failRun("availability: a request to the working node %s took %s: %v", target.id, latency, response.Err)

@@ -9,10 +9,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"regexp"
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -108,7 +108,9 @@ func (c *cluster) addServer() *server {
 	added.client = api.NewClient(added.addresses.API)
 	added.client.HTTPClient = &http.Client{Timeout: apiTimeout, Transport: &http.Transport{
 		DisableKeepAlives: true,
-		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return c.dialServer(ctx, address) },
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return c.dialServer(ctx, address)
+		},
 	}}
 	added.SetSyncLatency(c.SyncLatency)
 	c.servers = append(c.servers, added)
@@ -168,12 +170,13 @@ func (s *server) handleExit(exited *process, err error, isRequested bool) {
 	}
 }
 
-// handlePanic ends only the process if one of Pebble's own goroutines panics, which is how Pebble
-// reports some disk errors. Without a disk fault, handleExit then fails the run.
+// handlePanic ends only the process if Pebble has raised the panic, which is how it reports some disk
+// errors. Without a disk fault, handleExit then fails the run.
 func (c *cluster) handlePanic(processID uint16) {
-	stack := string(debug.Stack())
+	stack := debug.Stack()
+	isFromPebble := regexp.MustCompile(`\npanic\(.*\n.*\ngithub.com/cockroachdb/pebble`).Match(stack)
 	for _, s := range c.servers {
-		if s.process != nil && s.process.id == processID && strings.Contains(stack, "created by github.com/cockroachdb/") {
+		if s.process != nil && s.process.id == processID && isFromPebble {
 			enterProcess(0)
 			s.handleExit(s.process, fmt.Errorf("panic in Pebble: %s", stack), false)
 			select {}

@@ -45,12 +45,12 @@ func drawScenario() scenario {
 		Settings: model.Settings{
 			Window:         window,
 			Bucket:         drawElement(3*time.Second, 5*time.Second, 7*time.Second),
-			Lookback:       window * drawElement[time.Duration](2, 3, 5),
+			Lookback:       drawElement(2*window, 3*window, 5*window),
 			PartitionCount: drawElement(4, 7, 16),
 			ShardCount:     drawElement(1, 2, 3),
 		},
-		NetworkLatency:       simhost.Latency{Min: millisecond / 20, Max: drawElement[time.Duration](1, 3, 15) * millisecond},
-		SyncLatency:          simhost.Latency{Min: millisecond / 10, Max: drawElement[time.Duration](1, 5, 20) * millisecond},
+		NetworkLatency:       simhost.Latency{Max: drawElement(millisecond, 3*millisecond, 15*millisecond)},
+		SyncLatency:          simhost.Latency{Max: drawElement(millisecond, 5*millisecond, 20*millisecond)},
 		ConcurrentFaultCount: drawElement(1, 2, 2, 3),
 		AvoidsFaults:         drawElement(false, true),
 	}

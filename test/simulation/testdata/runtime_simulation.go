@@ -65,6 +65,12 @@ func deferIfStopped(gp *g) bool {
 	return true
 }
 
+func reportSimulatedPanic() {
+	if process := getg().simulatedProcess; process != 0 {
+		simulation.panicHandler(process)
+	}
+}
+
 //go:linkname setRuntimeSeed main.setRuntimeSeed
 func setRuntimeSeed(seed uint64) {
 	simulation.random = seed
