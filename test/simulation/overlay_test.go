@@ -72,10 +72,13 @@ type simulator [2]string
 
 func buildSimulator(t *testing.T, bugs ...substitution) simulator {
 	t.Helper()
-	return simulator{buildBinary(t, append(listSmallLimits(), bugs...)), buildBinary(t, bugs)}
+	return simulator{
+		buildBinary(t, "simulator-even", append(listSmallLimits(), bugs...)),
+		buildBinary(t, "simulator-odd", bugs),
+	}
 }
 
-func buildBinary(t *testing.T, substitutions []substitution) string {
+func buildBinary(t *testing.T, name string, substitutions []substitution) string {
 	t.Helper()
 	runtimeDirectory := runGo(t, "list", "-f", "{{.Dir}}", "runtime")
 	moduleDirectory := runGo(t, "list", "-m", "-f", "{{.Dir}}")
@@ -97,9 +100,10 @@ func buildBinary(t *testing.T, substitutions []substitution) string {
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)
-	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "simulator")
+	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(t.ArtifactDir(), name)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	runGo(t, "build", "-tags=simulation,faketime", "-buildvcs=false", "-overlay", overlayPath, "-o", binary, "./simulator")
+	runGo(t, "build", "-tags=simulation,faketime", "-buildvcs=false", "-ldflags=-w",
+		"-overlay", overlayPath, "-o", binary, "./simulator")
 	return binary
 }
 
