@@ -1,7 +1,9 @@
 package otlp_test
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,9 +73,23 @@ func BenchmarkExtractTraces(b *testing.B) {
 
 func BenchmarkMergeFragments(b *testing.B) {
 	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
+	var fragments [][][]byte
+	for _, request := range requests {
+		ids := map[model.TraceID]bool{}
+		for _, span := range scanSpans(b, request, newDefaultRules()) {
+			ids[span.traceID] = true
+		}
+		extracted, err := otlp.ExtractTraces(request, slices.Collect(maps.Keys(ids)))
+		require.NoError(b, err)
+		fragments = append(fragments, extracted)
+	}
 	measurePerSpan(b, requests, func(index int) error {
-		_, err := otlp.MergeFragments(requests[index : index+1])
-		return err
+		for fragment := range slices.Chunk(fragments[index], 1) {
+			if _, err := otlp.MergeFragments(fragment); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

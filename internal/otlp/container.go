@@ -3,6 +3,7 @@ package otlp
 import (
 	"bytes"
 	"cmp"
+	"slices"
 )
 
 // spanContext has the fields of a span's ResourceSpans and ScopeSpans other than their children.
@@ -83,7 +84,9 @@ func (b *traceBuilder) addSpan(context spanContext, span []byte) {
 	hasNewScope := hasNewResource || !bytes.Equal(b.context.scope, context.scope)
 	b.context = context
 	if hasNewResource {
-		b.output, b.resourceStart = beginValue(append(b.closeContainers(), tagResourceSpans))
+		const prefixesSize = 16 // three tags and lengths
+		b.output = slices.Grow(b.closeContainers(), len(context.resource)+len(context.scope)+len(span)+prefixesSize)
+		b.output, b.resourceStart = beginValue(append(b.output, tagResourceSpans))
 		b.output = append(b.output, context.resource...)
 	} else if hasNewScope {
 		b.output = endValue(b.output, b.scopeStart)
