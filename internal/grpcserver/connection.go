@@ -26,9 +26,13 @@ const (
 
 	maxHeaderListSize    = 16 << 10
 	maxConcurrentStreams = 1024
-	// streamWindowSize also bounds what a client sends of a refused request before the refusal reaches it.
 	streamWindowSize     = 1 << 20
 	connectionWindowSize = 64 << 20
+
+	// For reducedWindowPeriod after a refusal, a stream gets only reducedWindowSize until its call has started. The
+	// client then sends little of each refused message, and an admitted one waits for one more round trip.
+	reducedWindowSize   = 16 << 10
+	reducedWindowPeriod = 10 * time.Second
 )
 
 // connection reads the frames of one client. Apart from writer and calls, only its own goroutine uses it.
@@ -46,7 +50,9 @@ type connection struct {
 	lastStreamID uint32
 	// consumedWindow is the part of the connection's window that is not granted again yet.
 	consumedWindow uint32
-	idleDeadline   time.Time
+	// lastRefusal is zero unless new streams have the reduced window.
+	lastRefusal  time.Time
+	idleDeadline time.Time
 	// isIdle is true once idleDeadline has passed. Only the writer closes the connection after that.
 	isIdle      bool
 	hasSettings bool

@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
@@ -52,8 +53,9 @@ func TestMalformedRequestFailsOnlyItsStream(t *testing.T) {
 			}
 		}
 		client.writeHeaders(11, echoMethod, "application/x-protobuf")
-		client.requireFrames("HEADERS 415 3", "RST_STREAM NO_ERROR")
+		client.requireFrames("HEADERS 415 3", "RST_STREAM NO_ERROR", "SETTINGS")
 		client.writeRequest(13, echoMethod, framedMessage, true)
+		client.requireFrames("WINDOW_UPDATE")
 		client.requireEcho()
 	})
 }
@@ -133,5 +135,22 @@ func TestShutdownAnswersOpenStreamsAndRefusesNewOnes(t *testing.T) {
 		client.requireFrames("RST_STREAM REFUSED_STREAM")
 		client.requireEcho()
 		client.requireFrames("EOF") // the shutdown timeout ends stream 3
+	})
+}
+
+func TestRefusalReducesTheWindowOfNewStreamsForAPeriod(t *testing.T) {
+	runWithClient(t, func(_ *testing.T, client *frameClient) {
+		client.writeHeaders(1, echoMethod, grpcContentType)
+		client.writeHeaders(3, "/test/Other", grpcContentType)
+		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR", "SETTINGS", "WINDOW_UPDATE")
+		client.writeRequest(5, echoMethod, framedMessage, true)
+		client.requireFrames("WINDOW_UPDATE")
+		client.requireEcho()
+		time.Sleep(reducedWindowPeriod)
+		client.writeRequest(7, echoMethod, framedMessage, true)
+		client.requireFrames("SETTINGS")
+		client.requireEcho()
+		client.writeRequest(9, echoMethod, framedMessage, true)
+		client.requireEcho()
 	})
 }

@@ -49,8 +49,10 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	call, err := c.startCall(frame)
 	if err != nil {
 		c.writer.queueError(streamID, err, frame.StreamEnded())
+		c.reduceStreamWindow(now)
 		return nil
 	}
+	c.grantFullWindow(streamID, now)
 	c.requests = append(c.requests, &request{streamID: streamID, call: call, deadline: now.Add(c.config.TransferTimeout)})
 	return nil
 }
@@ -132,14 +134,6 @@ func (c *connection) readPadLength(header http2.FrameHeader) (dataSize, paddingS
 		return 0, 0, http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	return dataSize, paddingSize, nil
-}
-
-// grantWindow adds size to *consumed, and returns that to the client once it reaches half of windowSize.
-func (c *connection) grantWindow(streamID uint32, consumed *uint32, size, windowSize uint32) {
-	if *consumed += size; *consumed >= windowSize/2 {
-		c.writer.queueFrame(func(f *http2.Framer) error { return f.WriteWindowUpdate(streamID, *consumed) })
-		*consumed = 0
-	}
 }
 
 // appendData decodes the next bytes of the stream. It ignores them if the request has failed.
