@@ -1,0 +1,33 @@
+# The gzip decoder
+
+## Problem
+
+The Collector sends gzip by default. With klauspost/compress, inflation takes about 1,400 ns a span, as much as the budget
+for all the rest of the pipeline.
+
+## Options
+
+`go test -bench . ./gzip` in `experiments/ingest`: generated requests of 365-byte spans, compressed by compress/gzip at
+its default level, decoded into a reused buffer with a reused decoder. Three runs on a busy AMD EPYC, in ns a span:
+
+| Decoder | 512-span requests | 32-span requests |
+|---|---|---|
+| compress/gzip | 2,227, 2,360, 2,547 | 1,851, 2,124, 2,353 |
+| klauspost/compress 1.20.5 | 1,333, 1,451, 1,729 | 1,251, 1,311, 1,518 |
+| **internal/inflate** | 490, 490, 544 | 544, 551, 567 |
+
+intel/fastgo was not measured, because the module proxy refused it. Bindings of libdeflate and zlib-ng need cgo.
+
+## Choice
+
+Both libraries stream: they read input byte by byte and write through a 32 KiB window, so reusing buffers leaves their
+inner loop as it is. internal/inflate has both buffers whole and uses the well-known one-shot techniques: 8-byte refills
+without a branch, one table entry for a code and its extra bits, the next lookup before the match copy, and copies in
+16-byte chunks. I wrote them together and did not measure each alone.
+
+It costs about 500 lines that parse untrusted input. So it keeps Go's bounds checks and verifies the CRC. Tests compare it
+with compress/gzip on every truncation and bit flip of a sample, and a million fuzz inputs found no difference.
+
+zstd (280 ns a span) and snappy (210) stay on klauspost/compress. One trap: with `WithDecodeAllCapLimit`, a valid zstd
+frame without a content size that overflows the buffer fails as "output bigger than max block size", not as
+`ErrDecoderSizeExceeded`. My first version answered such requests with 400; a test with highly compressible data found it.

@@ -1,0 +1,45 @@
+# The OTLP scanner
+
+## Problem
+
+Every span is scanned once, with a budget of 200 ns, and whatever passes must later be extracted and rendered without
+fail. pdata's full decode takes about 3,600 ns, fails a whole request for one ID of the wrong length, and stops at 100
+nested messages, below our 64 levels of attribute nesting (up to 192 messages). So pdata is only the test oracle.
+
+One schema table drives validation, normalization, JSON rendering and JSON parsing, and one function decides whether a
+span is accepted, so the steps cannot disagree. Fast paths only recognize an encoding that is certainly valid; anything
+else takes the table-driven path.
+
+## Speed
+
+`BenchmarkScan`, 365-byte spans, fastest pass of each of three alternating runs on a busy AMD EPYC. Means were 230 to 420.
+
+| Step | ns/span |
+|---|---|
+| A field reader, and a fast path for each attribute | 193, 196, 298 |
+| One loop over consecutive attributes whose keys are no tag keys | 167, 172, 184 |
+| The three IDs at fixed offsets | 156, 158, 175 |
+
+- UTF-8 is checked only in strings that enter a label. All others are repaired when a trace is stored.
+- `ExtractTraces` (70 to 100 ns a span of the request) reads 18 bytes of each foreign span. That would be wrong for a span
+  that repeats `trace_id`, where the last one counts. Rather than walk all fields of every span for a case that no encoder
+  produces, the scanner detects it and the receiver logs that request in normal form.
+- `MergeFragments` first hashed every span's comparison form: 4,500 to 5,600 ns a span. Hashing only spans whose ID repeats
+  gives 2,900 to 3,700.
+- JSON is transcoded with the `jsontext` tokenizer in about 5,500 ns a span, within the 7,000 target, so I wrote no
+  tokenizer.
+
+## Semantics
+
+- **Labels are a hashed sum of terms.** Hashing a list of values by key position would change every fingerprint whenever
+  a tag key is added, and announce every flow as new.
+- **Map order** does not count in a label, since encoders iterate hash maps. I first used the same form to detect exact
+  copies; the comparison with pdata showed that it dropped a span that differs, so there are now two forms.
+- **Invalid UTF-8 is U+FFFD in labels too.** Otherwise two representatives could render identically.
+- **Unknown fields are dropped** from stored traces. JSON cannot show them, so spans that differed only there would look
+  like copies that were not removed.
+- **A limit on repeated resources.** A 2 MB request with a 1 MB resource and 30,000 one-span traces extracts to 30 GB, on
+  every node that takes the work over. Fetches are bounded by span count, so the scanner refuses such a request. Storing
+  each resource once would remove the limit, at the price of a stored trace that is no longer a plain `TracesData`.
+
+Fuzzing against pdata and protobuf-go (1.1 million inputs, and 440,000 for JSON) found nothing further.
