@@ -6,8 +6,8 @@ import (
 	"flowdedup/internal/bufferpool"
 )
 
-// Few log bytes are ever read back, so logs bypass the page cache (journal/disk-writes.md). That
-// requires offsets, sizes and memory addresses that are multiples of blockAlignment.
+// Few bytes are ever read back from disk, so writes bypass the page cache (journal/disk-writes.md).
+// That requires offsets, sizes and memory addresses that are multiples of blockAlignment.
 
 func alignDown(offset int64) int64 { return offset &^ (blockAlignment - 1) }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/host"
 )
 
@@ -48,18 +47,8 @@ func (a *Appender) appendLocked(key Key, offset int64, block Block) error {
 	if key != a.key || offset != a.size {
 		return fmt.Errorf("block for offset %d of %v follows offset %d of %v", offset, key, a.size, a.key)
 	}
-	padded, paddedSize := []byte(block), int(block.GetPaddedSize())
-	if cap(block) >= paddedSize && getMisalignment(block) == 0 {
-		padded = padded[:paddedSize]
-	} else {
-		var buffer []byte
-		padded, buffer = getAlignedBuffer(paddedSize)
-		defer bufferpool.Put(buffer)
-		copy(padded, block)
-	}
-	clear(padded[len(block):])
-	a.size += int64(len(padded))
-	return a.store.writeDurably(a.output, padded)
+	a.size += block.GetPaddedSize()
+	return a.store.writeDurably(a.output, block)
 }
 
 func (a *Appender) startFile(key Key) error {
@@ -68,7 +57,6 @@ func (a *Appender) startFile(key Key) error {
 	if err != nil {
 		return err
 	}
-	host.EnableDirectIO(output)
 	a.key, a.output, a.size = key, output, 0
 	return a.store.health.trackWrite(func() error { return host.SyncDirectory(a.store.disk, a.store.directory) })
 }

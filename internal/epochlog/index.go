@@ -78,7 +78,7 @@ func (s *Store) GetIndexedLogSize(key Key, partitionCount int) (int64, error) {
 }
 
 func (s *Store) openIndex(key Key, partitionCount int) (Index, Derivation, error) {
-	input, err := s.openFile(File{key, IndexFile})
+	input, err := s.openCachedIndex(key)
 	if err != nil {
 		return Index{}, Derivation{}, err
 	}

@@ -62,8 +62,8 @@ func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary) {
 	}
 }
 
-// Encode sorts the runs by partition, keeping their order within each, and returns the index file
-// in memory from bufferpool. The builder cannot be used afterwards.
+// Encode sorts the runs by partition, keeping their order within each, and returns the index file.
+// The builder cannot be used afterwards.
 func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout) []byte {
 	services := codec.Encode(b.services)
 	cursors := make([]int, firstPartitionSection+derivation.PartitionCount)
@@ -81,7 +81,7 @@ func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout) []by
 		size += sectionSize
 	}
 
-	encoded := bufferpool.Get(size)
+	encoded := make([]byte, size, alignUp(int64(size)))
 	cursors[locationSection] += copy(encoded[cursors[locationSection]:], b.locations)
 	cursors[serviceSection] += copy(encoded[cursors[serviceSection]:], services)
 	for _, block := range b.blocks {
@@ -120,7 +120,5 @@ func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, scann
 	if err != nil {
 		return err
 	}
-	encoded := builder.Encode(derivation, summary.GetLayout(rules))
-	defer bufferpool.Put(encoded)
-	return s.WriteIndex(derivation.Key, encoded)
+	return s.WriteIndex(derivation.Key, builder.Encode(derivation, summary.GetLayout(rules)))
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 )
@@ -57,9 +58,10 @@ type File struct {
 
 // Store is a directory of log and index files. It is safe for concurrent use.
 type Store struct {
-	disk      vfs.FS
-	directory string
-	health    healthTracker
+	disk          vfs.FS
+	directory     string
+	health        healthTracker
+	recentIndexes indexCache
 
 	lastTemporaryID atomic.Uint64
 	storedBytes     atomic.Int64
@@ -118,6 +120,7 @@ func (s *Store) GetFileSize(file File) int64 {
 
 // RemoveFile deletes file.
 func (s *Store) RemoveFile(file File) error {
+	s.recentIndexes.removeFile(file)
 	size := s.GetFileSize(file)
 	if err := s.disk.Remove(s.getPath(file)); err != nil {
 		return err
@@ -132,16 +135,27 @@ func (s *Store) getPath(file File) string {
 
 func (s *Store) createFile(file File) (output vfs.File, err error) {
 	err = s.health.trackWrite(func() error {
-		output, err = s.disk.Create(s.getPath(file), vfs.WriteCategoryUnspecified)
+		if output, err = s.disk.Create(s.getPath(file), vfs.WriteCategoryUnspecified); err == nil {
+			host.EnableDirectIO(output)
+		}
 		return err
 	})
 	return output, err
 }
 
-// writeDurably appends data to output and syncs it.
+// writeDurably appends data to output, padded with zeros to blockAlignment, and syncs it. It may
+// overwrite the spare capacity of data.
 func (s *Store) writeDurably(output vfs.File, data []byte) error {
+	padded, paddedSize := data, int(alignUp(int64(len(data))))
+	if cap(data) < paddedSize || getMisalignment(data) != 0 {
+		var buffer []byte
+		padded, buffer = getAlignedBuffer(paddedSize)
+		defer bufferpool.Put(buffer)
+		copy(padded, data)
+	}
+	clear(padded[len(data):paddedSize])
 	return s.health.trackWrite(func() error {
-		count, err := output.Write(data)
+		count, err := output.Write(padded[:paddedSize])
 		s.storedBytes.Add(int64(count))
 		s.writtenBytes.Add(int64(count))
 		if err != nil {
@@ -160,6 +174,7 @@ func (s *Store) replaceFile(file File, fill func(output vfs.File) error) error {
 	}
 	if err = errors.Join(fill(output), output.Close()); err == nil {
 		err = s.health.trackWrite(func() error {
+			s.recentIndexes.removeFile(file)
 			replacedSize := s.GetFileSize(file)
 			if err := s.disk.Rename(s.getPath(temporary), s.getPath(file)); err != nil {
 				return err
@@ -176,9 +191,11 @@ func (s *Store) replaceFile(file File, fill func(output vfs.File) error) error {
 
 // inputFile reports an absent or short file as ErrMissing.
 type inputFile struct {
-	store *Store
-	key   Key
-	file  vfs.File
+	store   *Store
+	key     Key
+	content io.ReaderAt
+	// file is nil if content is in memory.
+	file vfs.File
 }
 
 func (s *Store) openFile(file File) (inputFile, error) {
@@ -187,7 +204,7 @@ func (s *Store) openFile(file File) (inputFile, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: no %s file for %v", ErrMissing, file.Kind, file.Key)
 	}
-	return inputFile{store: s, key: file.Key, file: opened}, err
+	return inputFile{store: s, key: file.Key, content: opened, file: opened}, err
 }
 
 func (f inputFile) readAt(destination []byte, offset int64) error {
@@ -195,7 +212,7 @@ func (f inputFile) readAt(destination []byte, offset int64) error {
 		return nil
 	}
 	defer f.store.health.endOperation(f.store.health.beginOperation())
-	count, err := f.file.ReadAt(destination, offset)
+	count, err := f.content.ReadAt(destination, offset)
 	switch {
 	case count == len(destination):
 		return nil
@@ -206,7 +223,11 @@ func (f inputFile) readAt(destination []byte, offset int64) error {
 	}
 }
 
-func (f inputFile) close() { _ = f.file.Close() }
+func (f inputFile) close() {
+	if f.file != nil {
+		_ = f.file.Close()
+	}
+}
 
 func checkVersion(version byte) error {
 	if version != formatVersion {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/epochlog"
 	"flowdedup/internal/model"
 	"flowdedup/internal/summary"
@@ -87,6 +86,8 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 	if err := s.store.WriteIndex(derivation.Key, index); err != nil {
 		// Readers use the follower's copy, or one that is derived from the log.
 		s.config.Logger.Warn("cannot write an epoch index", "stream", id, "epoch", log.epoch, "error", err)
+	} else {
+		s.store.CacheIndex(derivation.Key, index)
 	}
 	return index
 }
@@ -104,9 +105,6 @@ func (s *Service) sendPublications(ctx context.Context, stream *outputStream) {
 			if err != nil {
 				stream.stop(err)
 				return
-			}
-			for _, index := range request.Parts {
-				bufferpool.Put(index)
 			}
 		case <-ctx.Done():
 			return
