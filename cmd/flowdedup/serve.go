@@ -15,6 +15,7 @@ import (
 	"flowdedup/internal/model"
 	"flowdedup/internal/node"
 	"flowdedup/internal/resources"
+	"flowdedup/internal/security"
 )
 
 type serveCommand struct {
@@ -27,6 +28,8 @@ type serveCommand struct {
 	API           string `default:"127.0.0.1:4380" help:"Listen address for the API, web page, metrics and probes."`
 	Peer          string `default:"127.0.0.1:4383" help:"Listen address for other nodes."`
 	AdvertiseHost string `help:"Host name or address at which other nodes reach this one. Default: that of --peer."`
+
+	Insecure bool `help:"Allow listeners outside loopback without TLS or authentication."`
 
 	Machine        string `help:"Nodes with the same machine name fail together. Default: the host name."`
 	Zone           string `help:"Availability zone. Copies go to different zones where possible."`
@@ -48,6 +51,11 @@ func (c *serveCommand) Validate() error {
 	}
 	if c.AdvertiseHost == "" && (peerHost == "" || net.ParseIP(peerHost).IsUnspecified()) {
 		return fmt.Errorf("--peer %s listens on every interface, so --advertise-host is required", c.Peer)
+	}
+	for _, address := range []string{c.OTLPGRPC, c.OTLPHTTP, c.API, c.Peer} {
+		if !c.Insecure && !security.IsLoopback(address) {
+			return fmt.Errorf("listen address %s is not loopback, so it requires --insecure", address)
+		}
 	}
 	return nil
 }
