@@ -81,10 +81,12 @@ func (b *benchmark) fillNextBucket(ctx context.Context, config *api.Config, trac
 		return err
 	}
 	windowEnd := time.Now().Add(time.Duration(config.Window) + clockMargin)
-	for _, part := range [][][]byte{traces[len(late):b.FlowCount], traces[b.FlowCount:]} {
-		if err := b.sendTraces(ctx, part, end); err != nil {
-			return err
-		}
+	if err := b.sendTraces(ctx, traces[len(late):b.FlowCount], end); err != nil {
+		return err
+	}
+	// Repeats only add histogram bins, so those that miss the bucket do not matter.
+	if err := b.sendTraces(ctx, traces[b.FlowCount:], end); err != nil && !errors.Is(err, errBucketMissed) {
+		return err
 	}
 	if err := host.Sleep(ctx, time.Until(windowEnd)); err != nil {
 		return err

@@ -65,7 +65,8 @@ func (b *benchmark) runBenchmark(ctx context.Context) error {
 	if len(buckets) < b.BucketCount {
 		return fmt.Errorf("%d buckets have %d flows, expected %d buckets", len(buckets), b.FlowCount, b.BucketCount)
 	}
-	fmt.Printf("%d nodes, %d buckets of %d flows\n", len(b.nodes), len(buckets), b.FlowCount)
+	fmt.Printf("%d nodes, %d buckets of %d flows, %d traces in the newest\n",
+		len(b.nodes), len(buckets), b.FlowCount, buckets[len(buckets)-1].TraceCount)
 	return b.timeQueries(ctx, buckets)
 }
 

@@ -5,12 +5,18 @@
 package api
 
 import (
+	_ "embed"
 	"fmt"
 	"math"
 	"strconv"
 	"strings"
 	"time"
 )
+
+// OpenAPI is the OpenAPI description of the API.
+//
+//go:embed openapi.yaml
+var OpenAPI string
 
 // Error is the body of every response whose status is not 200.
 type Error struct {

@@ -114,6 +114,7 @@ type route func(request *http.Request, output *responseStream) error
 
 func (h *Handler) listRoutes() map[string]route {
 	return map[string]route{
+		"GET /api/v1/openapi.yaml":                        serveOpenAPI,
 		"GET /api/v1/status":                              h.serveStatus,
 		"GET /api/v1/config":                              h.adaptGetter((*reader).getConfig),
 		"PATCH /api/v1/config":                            h.changeConfig,
@@ -138,6 +139,12 @@ func (h *Handler) listRoutes() map[string]route {
 		"GET /api/traces/{trace_id}":             h.adaptGetter((*reader).getJaegerTrace),
 		"GET /api/dependencies":                  h.adaptGetter((*reader).getJaegerDependencies),
 	}
+}
+
+func serveOpenAPI(_ *http.Request, output *responseStream) error {
+	output.setHeader("Content-Type", "application/yaml")
+	output.appendText(api.OpenAPI)
+	return nil
 }
 
 func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, serve route) {

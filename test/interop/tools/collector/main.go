@@ -1,11 +1,12 @@
-// Command collector is an OpenTelemetry Collector distribution with the stock OTLP receiver, batch processor and
-// OTLP exporters.
+// Command collector is an OpenTelemetry Collector distribution with the stock OTLP and OTLP JSON file receivers,
+// batch processor and OTLP exporters.
 package main
 
 import (
 	"errors"
 	"log"
 
+	"github.com/open-telemetry/opentelemetry-collector-contrib/receiver/otlpjsonfilereceiver"
 	"go.opentelemetry.io/collector/component"
 	"go.opentelemetry.io/collector/confmap"
 	"go.opentelemetry.io/collector/confmap/provider/envprovider"
@@ -32,7 +33,7 @@ func main() {
 }
 
 func listFactories() (otelcol.Factories, error) {
-	receivers, receiverError := otelcol.MakeFactoryMap(otlpreceiver.NewFactory())
+	receivers, receiverError := otelcol.MakeFactoryMap(otlpreceiver.NewFactory(), otlpjsonfilereceiver.NewFactory())
 	processors, processorError := otelcol.MakeFactoryMap(batchprocessor.NewFactory())
 	exporters, exporterError := otelcol.MakeFactoryMap(otlpexporter.NewFactory(), otlphttpexporter.NewFactory())
 	return otelcol.Factories{

@@ -1,0 +1,541 @@
+openapi: 3.0.3
+info:
+  title: flowdedup API
+  version: "1"
+  description: |
+    Any node answers for the whole cluster. Times are RFC 3339, and lists are never null.
+    A read that cannot be complete fails with 503. If it fails after the first byte, the server aborts the connection.
+    An application/x-ndjson response has one JSON value of the given schema on each line.
+paths:
+  /api/v1/buckets:
+    get:
+      operationId: listBuckets
+      summary: List the retained buckets, including empty ones, in ascending order.
+      parameters: [$ref: "#/components/parameters/from", $ref: "#/components/parameters/to"]
+      responses:
+        "200":
+          description: The buckets.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BucketList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/buckets/{start}/representatives:
+    get:
+      operationId: listRepresentatives
+      summary: Stream a bucket's records with the spans of their groups.
+      parameters: &selection
+        - $ref: "#/components/parameters/start"
+        - {name: service, in: query, description: Some span has this service., schema: {type: string}}
+        - {name: operation, in: query, description: That span has this name., schema: {type: string}}
+        - name: tag
+          in: query
+          description: Some span has this identity tag, given as key or key=value.
+          schema: {type: array, items: {type: string}}
+        - name: search
+          in: query
+          description: Each word occurs in some service, span name or tag value, in any case.
+          schema: {type: string}
+        - {name: complete, in: query, schema: {type: boolean}}
+        - {name: errors, in: query, description: Whether error_count is positive., schema: {type: boolean}}
+        - {name: new, in: query, schema: {type: boolean}}
+        - name: new_since
+          in: query
+          description: The flow is complete and was first seen in the bucket of this time or later.
+          schema: {$ref: "#/components/schemas/Time"}
+        - {name: min_count, in: query, description: Lowest occurrence_count., schema: {type: integer, minimum: 0}}
+        - {name: max_count, in: query, description: Highest occurrence_count., schema: {type: integer, minimum: 0}}
+        - name: sort
+          in: query
+          description: With an order other than fingerprint, the header Flowdedup-Match-Count counts all matches.
+          schema: {type: string, default: fingerprint, enum: [fingerprint, count, rare, errors, slow, new]}
+        - name: after
+          in: query
+          description: In fingerprint order, the last fingerprint of the previous page.
+          schema: {$ref: "#/components/schemas/ID"}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, description: Absent or 0 for every record., schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: One record on each line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/buckets/{start}/flows:
+    parameters:
+      - {name: summary, in: query, description: Omit trace_ids and unresolved_links., schema: {type: boolean}}
+    get:
+      operationId: listFlows
+      summary: Stream a bucket's records without traces.
+      parameters: *selection
+      responses:
+        "200":
+          description: One record on each line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/buckets/{start}/flows/{fingerprint}:
+    get:
+      operationId: getRecord
+      summary: Get one record without traces.
+      parameters: [$ref: "#/components/parameters/start", $ref: "#/components/parameters/fingerprint"]
+      responses:
+        "200":
+          description: The record.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/buckets/{start}/traces:
+    get:
+      operationId: listTraces
+      summary: Stream each trace of a bucket's groups once, as OTLP JSON Lines.
+      parameters: *selection
+      responses:
+        "200":
+          description: One trace on each line. A large trace takes several lines.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/TracesData"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/buckets/{start}/cardinality:
+    get:
+      operationId: getCardinalityReport
+      summary: Find the services, span names and tag keys that create the most complete flows.
+      parameters:
+        - $ref: "#/components/parameters/start"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 20}}
+      responses:
+        "200":
+          description: Each list by descending excess_flow_count.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CardinalityReport"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/flows/{fingerprint}:
+    get:
+      operationId: getFlowHistory
+      summary: Get a flow's counts and durations in each bucket.
+      parameters:
+        - $ref: "#/components/parameters/fingerprint"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 2000}}
+      responses:
+        "200":
+          description: The newest buckets up to the limit, in ascending order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FlowHistory"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/flows/{fingerprint}/difference:
+    get:
+      operationId: getDifference
+      summary: Compare a flow with the nearest known flow, or with the flow named by against.
+      parameters:
+        - $ref: "#/components/parameters/fingerprint"
+        - {name: against, in: query, schema: {$ref: "#/components/schemas/ID"}}
+      responses:
+        "200":
+          description: The union of both trees, depth first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Difference"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/changes:
+    get:
+      operationId: getChanges
+      summary: List the complete flows that only one of two ranges has.
+      description: By default the range starts at the newest sealed bucket, and the baseline is all that precedes it.
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: baseline_from, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: baseline_to, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 100}}
+      responses:
+        "200":
+          description: The new and the vanished flows.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/traces/{trace_id}:
+    get:
+      operationId: getTrace
+      summary: Get a stored trace, representative or linked.
+      parameters:
+        - $ref: "#/components/parameters/trace_id"
+        - name: window_start
+          in: query
+          description: Selects a window of an ID that is stored more than once. The default is the earliest.
+          schema: {$ref: "#/components/schemas/Time"}
+      responses:
+        "200":
+          description: The trace. The header Flowdedup-Window-Start names its window.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TracesData"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/traces/{trace_id}/explanation:
+    get:
+      operationId: explainTrace
+      summary: Say what has become of a trace ID.
+      parameters: [$ref: "#/components/parameters/trace_id"]
+      responses:
+        "200":
+          description: The outcome of each window. An ID without one has status unknown.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/late:
+    get:
+      operationId: getLateReport
+      summary: Count late spans per bucket and service.
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: service, in: query, schema: {type: string}}
+        - {name: summary, in: query, description: Leave the list named late empty., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The late spans.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LateReport"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/stats:
+    get:
+      operationId: getStats
+      summary: Get the totals since the cluster was created.
+      responses:
+        "200":
+          description: The totals.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stats"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/status:
+    get:
+      operationId: getStatus
+      summary: Say whether the promises hold. Needs no quorum.
+      responses:
+        "200":
+          description: The health of the cluster and its nodes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/config:
+    get:
+      operationId: getConfig
+      summary: Get the cluster-wide settings.
+      responses:
+        "200":
+          description: The settings.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Config"}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeConfig
+      summary: Change limits at once, and flow identity from a bucket boundary on.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConfigChange"}}}
+      responses:
+        "200":
+          description: The settings after the change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Config"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/nodes/{action}:
+    post:
+      operationId: changeNodes
+      summary: Administer nodes. declare-lost needs no quorum.
+      parameters:
+        - {name: action, in: path, required: true, schema: {type: string, enum: [drain, undrain, remove, declare-lost]}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+      responses:
+        "200":
+          description: The nodes of the request.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  parameters:
+    start: {name: start, in: path, required: true, schema: {$ref: "#/components/schemas/Time"}}
+    fingerprint: {name: fingerprint, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    trace_id: {name: trace_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    from: {name: from, in: query, description: Rounded down to a bucket., schema: {$ref: "#/components/schemas/Time"}}
+    to: {name: to, in: query, description: Exclusive and rounded up., schema: {$ref: "#/components/schemas/Time"}}
+  responses:
+    Error:
+      description: 400 for invalid input, 403 for a cross-origin change, 404 if not stored, 503 if unavailable.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Time: {type: string, format: date-time}
+    ID: {type: string, pattern: "^[0-9a-fA-F]{32}$", description: A trace ID or a fingerprint.}
+    Duration: {type: string, description: A Go duration string. Requests may also use whole days., example: 1m30s}
+    TracesData:
+      type: object
+      description: An opentelemetry.proto.trace.v1.TracesData in OTLP/JSON.
+      required: [resourceSpans]
+      properties:
+        resourceSpans: {type: array, items: {type: object}}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+    Histogram:
+      type: object
+      required: [p50_seconds, p99_seconds, bins]
+      properties:
+        p50_seconds: {type: number}
+        p99_seconds: {type: number}
+        bins: {type: array, items: {$ref: "#/components/schemas/HistogramBin"}}
+    HistogramBin:
+      type: object
+      required: [from_seconds, to_seconds, count]
+      properties:
+        from_seconds: {type: number}
+        to_seconds: {type: number}
+        count: {type: integer, format: int64}
+    BucketList:
+      type: object
+      required: [buckets]
+      properties:
+        buckets: {type: array, items: {$ref: "#/components/schemas/Bucket"}}
+    Bucket:
+      type: object
+      required: [start, end, state, flow_count, incomplete_count, trace_count, span_count, late_span_count,
+        may_have_lost_spans]
+      properties:
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        state: {type: string, enum: [open, closing, sealed]}
+        flow_count: {type: integer, format: int64}
+        incomplete_count: {type: integer, format: int64}
+        trace_count: {type: integer, format: int64}
+        span_count: {type: integer, format: int64}
+        late_span_count: {type: integer, format: int64}
+        may_have_lost_spans: {type: boolean}
+    Flow:
+      type: object
+      required: [bucket, fingerprint, complete, trace_id, window_start, stored_at, occurrence_count, error_count,
+        root_duration, first_seen, new, root_service, root_name, span_count, member_count, truncated]
+      properties:
+        bucket: {$ref: "#/components/schemas/Time"}
+        fingerprint: {$ref: "#/components/schemas/ID"}
+        complete: {type: boolean}
+        trace_id: {$ref: "#/components/schemas/ID"}
+        window_start: {$ref: "#/components/schemas/Time"}
+        stored_at: {$ref: "#/components/schemas/Time"}
+        occurrence_count: {type: integer, format: int64}
+        error_count: {type: integer, format: int64}
+        root_duration: {$ref: "#/components/schemas/Histogram"}
+        first_seen: {$ref: "#/components/schemas/Time"}
+        new: {type: boolean}
+        root_service: {type: string}
+        root_name: {type: string}
+        span_count: {type: integer}
+        member_count: {type: integer}
+        truncated: {type: boolean}
+    Record:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Flow"}]
+      required: [trace_ids, unresolved_links]
+      properties:
+        trace_ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        unresolved_links: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        traces: {$ref: "#/components/schemas/TracesData"}
+    LateReport:
+      type: object
+      required: [window, late, services]
+      properties:
+        window: {$ref: "#/components/schemas/Duration"}
+        late: {type: array, items: {$ref: "#/components/schemas/LateSpans"}}
+        services: {type: array, items: {$ref: "#/components/schemas/LateSpans"}}
+    LateSpans:
+      type: object
+      required: [service, count, lateness, max_lateness_seconds, window_for_p99, window_for_all, beyond_lookback,
+        sample_trace_ids]
+      properties:
+        bucket: {$ref: "#/components/schemas/Time"}
+        service: {type: string}
+        count: {type: integer, format: int64}
+        lateness: {$ref: "#/components/schemas/Histogram"}
+        max_lateness_seconds: {type: number}
+        window_for_p99: {$ref: "#/components/schemas/Duration"}
+        window_for_all: {$ref: "#/components/schemas/Duration"}
+        beyond_lookback: {type: boolean}
+        sample_trace_ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+    CardinalityReport:
+      type: object
+      required: [bucket, flow_count, sampled, services, names, tag_keys]
+      properties:
+        bucket: {$ref: "#/components/schemas/Time"}
+        flow_count: {type: integer}
+        sampled: {type: boolean}
+        services: {type: array, items: {$ref: "#/components/schemas/ServiceCardinality"}}
+        names: {type: array, items: {$ref: "#/components/schemas/NameCardinality"}}
+        tag_keys: {type: array, items: {$ref: "#/components/schemas/TagCardinality"}}
+    Cardinality:
+      type: object
+      required: [value_count, flow_count, excess_flow_count, examples]
+      properties:
+        value_count: {type: integer}
+        flow_count: {type: integer}
+        excess_flow_count: {type: integer}
+        examples: {type: array, items: {type: string}}
+    ServiceCardinality:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Cardinality"}]
+      required: [service]
+      properties:
+        service: {type: string}
+    NameCardinality:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Cardinality"}]
+      required: [service, template, suggested_rule]
+      properties:
+        service: {type: string}
+        template: {type: string}
+        suggested_rule: {$ref: "#/components/schemas/NameRule"}
+    TagCardinality:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Cardinality"}]
+      required: [key]
+      properties:
+        key: {type: string}
+    FlowHistory:
+      type: object
+      required: [fingerprint, first_seen, last_seen, bucket_count, buckets]
+      properties:
+        fingerprint: {$ref: "#/components/schemas/ID"}
+        first_seen: {$ref: "#/components/schemas/Time"}
+        last_seen: {$ref: "#/components/schemas/Time"}
+        bucket_count: {type: integer}
+        buckets: {type: array, items: {$ref: "#/components/schemas/Flow"}}
+    Changes:
+      type: object
+      required: [from, to, baseline_from, baseline_to, final, new_count, vanished_count, new, vanished]
+      properties:
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        baseline_from: {$ref: "#/components/schemas/Time"}
+        baseline_to: {$ref: "#/components/schemas/Time"}
+        final: {type: boolean}
+        new_count: {type: integer}
+        vanished_count: {type: integer}
+        new: {type: array, items: {$ref: "#/components/schemas/ChangedFlow"}}
+        vanished: {type: array, items: {$ref: "#/components/schemas/ChangedFlow"}}
+    ChangedFlow:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Flow"}]
+      required: [bucket_count]
+      properties:
+        bucket_count: {type: integer}
+    Difference:
+      type: object
+      required: [flow, nearest, spans, truncated]
+      properties:
+        flow: {$ref: "#/components/schemas/Flow"}
+        nearest: {nullable: true, allOf: [{$ref: "#/components/schemas/Flow"}]}
+        spans: {type: array, items: {$ref: "#/components/schemas/SpanDifference"}}
+        truncated: {type: boolean}
+    SpanDifference:
+      type: object
+      required: [change, depth, service, name, tags, previous_tags]
+      properties:
+        change: {type: string, enum: [unchanged, added, removed, changed]}
+        depth: {type: integer}
+        service: {type: string}
+        name: {type: string}
+        tags: {type: array, items: {type: string}}
+        previous_tags: {type: array, items: {type: string}}
+    Explanation:
+      type: object
+      required: [trace_id, status, summary, windows]
+      properties:
+        trace_id: {$ref: "#/components/schemas/ID"}
+        status: {type: string, enum: [unknown, open, pending, representative, linked, repeat]}
+        summary: {type: string}
+        windows: {type: array, items: {$ref: "#/components/schemas/TraceWindow"}}
+    TraceWindow:
+      type: object
+      required: [window_start, status, summary, has_late_spans, records]
+      properties:
+        window_start: {$ref: "#/components/schemas/Time"}
+        status: {type: string, enum: [unknown, open, pending, representative, linked, repeat]}
+        summary: {type: string}
+        fingerprint: {$ref: "#/components/schemas/ID"}
+        has_late_spans: {type: boolean}
+        records: {type: array, items: {$ref: "#/components/schemas/Flow"}}
+    Stats:
+      type: object
+      required: [spans_accepted, spans_late, requests_refused, traces_decided, representatives_stored,
+        links_unresolved, groups_truncated, decision_lag_seconds]
+      properties:
+        spans_accepted: {type: integer, format: int64}
+        spans_late: {type: integer, format: int64}
+        requests_refused: {type: integer, format: int64}
+        traces_decided: {type: integer, format: int64}
+        representatives_stored: {type: integer, format: int64}
+        links_unresolved: {type: integer, format: int64}
+        groups_truncated: {type: integer, format: int64}
+        decision_lag_seconds: {type: number}
+    Status:
+      type: object
+      required: [node, health, summary, problems, decision_lag_seconds, nodes]
+      properties:
+        node: {type: string}
+        health: {type: string, enum: [ok, degraded, delayed, unavailable]}
+        summary: {type: string}
+        problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
+        time: {$ref: "#/components/schemas/Time"}
+        leader: {type: string}
+        decision_lag_seconds: {type: number}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Problem:
+      type: object
+      required: [description]
+      properties:
+        description: {type: string}
+        remedy: {type: string}
+    Node:
+      type: object
+      required: [id, state, peer_address, api_address, machine, zone, writable, partition_count, replica_count,
+        leader_count, stream_count, stream_bytes, store_bytes, assembly_bytes, clock_skew_seconds]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [up, down, disk_failed, draining, drained]}
+        peer_address: {type: string}
+        api_address: {type: string}
+        machine: {type: string}
+        zone: {type: string}
+        writable: {type: boolean}
+        partition_count: {type: integer}
+        replica_count: {type: integer}
+        leader_count: {type: integer}
+        stream_count: {type: integer}
+        stream_bytes: {type: integer, format: int64}
+        store_bytes: {type: integer, format: int64}
+        assembly_bytes: {type: integer, format: int64}
+        clock_skew_seconds: {type: number}
+    NodeList:
+      type: object
+      required: [nodes]
+      properties:
+        nodes: {type: array, items: {type: string}}
+    Config:
+      type: object
+      required: [window, bucket, lookback, retention, max_group_traces, max_bucket_linked_traces, partition_count,
+        shard_count, tag_keys, name_rules, scheduled]
+      properties:
+        window: {$ref: "#/components/schemas/Duration"}
+        bucket: {$ref: "#/components/schemas/Duration"}
+        lookback: {$ref: "#/components/schemas/Duration"}
+        retention: {$ref: "#/components/schemas/Duration"}
+        max_group_traces: {type: integer}
+        max_bucket_linked_traces: {type: integer}
+        partition_count: {type: integer}
+        shard_count: {type: integer}
+        tag_keys: {type: array, items: {type: string}}
+        name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
+        scheduled: {type: array, items: {$ref: "#/components/schemas/Identity"}}
+    Identity:
+      type: object
+      required: [from, tag_keys, name_rules]
+      properties:
+        from: {$ref: "#/components/schemas/Time"}
+        tag_keys: {type: array, items: {type: string}}
+        name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
+    ConfigChange:
+      type: object
+      properties:
+        retention: {$ref: "#/components/schemas/Duration"}
+        max_group_traces: {type: integer}
+        max_bucket_linked_traces: {type: integer}
+        tag_keys: {type: array, items: {type: string}}
+        name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
+    NameRule:
+      type: object
+      required: [pattern, replacement]
+      properties:
+        service: {type: string}
+        pattern: {type: string}
+        replacement: {type: string}

@@ -1,0 +1,53 @@
+package test
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/api"
+	"flowdedup/test/harness"
+)
+
+func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Lookback: 5 * time.Minute})
+	bucket, node := sendShopTraffic(cluster), cluster.Nodes[0]
+	sendShopTraffic(cluster) // These spans are late.
+	description, err := openapi3.NewLoader().LoadFromData(
+		[]byte(requestAPI(t, node, http.MethodGet, "/api/v1/openapi.yaml", "", nil).body))
+	require.NoError(t, err)
+	require.NoError(t, description.Validate(t.Context()))
+	// Closing each object makes an undocumented field an error.
+	for _, reference := range description.Components.Schemas {
+		for _, base := range reference.Value.AllOf {
+			maps.Copy(reference.Value.Properties, base.Value.Properties)
+		}
+		reference.Value.WithoutAdditionalProperties().AllOf = nil
+	}
+
+	record := runJSONInspection[api.Record](t, cluster, "flows", "--errors")
+	placeholders := strings.NewReplacer("{start}", api.FormatTime(bucket.Start),
+		"{fingerprint}", record.Fingerprint.String(), "{trace_id}", record.TraceID.String())
+	for path, item := range description.Paths.Map() {
+		if item.Get == nil {
+			continue
+		}
+		response := requestAPI(t, node, http.MethodGet, placeholders.Replace(path+"?from={start}"), "", nil)
+		require.Equal(t, http.StatusOK, response.statusCode, path)
+		require.NotEmpty(t, response.body, path)
+		content := item.Get.Responses.Status(http.StatusOK).Value.Content.Get(response.header.Get("Content-Type"))
+		require.NotNil(t, content, path)
+		for line := range strings.Lines(response.body) {
+			var value any
+			require.NoError(t, json.Unmarshal([]byte(line), &value), path)
+			require.NoError(t, content.Schema.Value.VisitJSON(value), path)
+		}
+	}
+}
