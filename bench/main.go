@@ -38,7 +38,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var parsed options
-	parser := kong.Parse(&parsed, kong.Name("bench"), kong.Vars{"default_rate": "400000"},
+	parser := kong.Parse(&parsed, kong.Name("bench"), kong.Vars{"default_rate": "300000"},
 		kong.Description("Measures acknowledged spans per server CPU-second at steady state."))
 	parser.FatalIfErrorf(parsed.runBenchmark(ctx))
 }
