@@ -33,3 +33,12 @@ budget of an idle node. At 1.2 MB/s the chosen variant costs about 5% of one cor
 
 Commands of 4 KiB, proposed one at a time per group, cost 168 ns per byte (one run, profiler on), or
 0.7 ms each. Callers should therefore combine small writes into one command.
+
+## Disk errors
+Pebble panics when a write to its write-ahead log fails. Recovering that panic looked sufficient and
+passed a scripted test, but the simulation found that a failure during log rotation unwinds through an
+unlock of an unlocked mutex, which Go cannot recover. Blocking the failed operation for ever would leak
+the database. `diskGuard` instead records the error in the store and reports success to Pebble.
+
+Pebble 2.1.7 also panics on a blob file with a corrupt footer ("unknown metadata type"), which would
+repeat at every start. `diskGuard` checks the footer when Pebble opens the file.

@@ -149,12 +149,15 @@ func TestDiskErrorStopsOnlyItsNode(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, 3)
 	f.waitUntilSettled()
-	f.Nodes[1].Machine.SetDiskError(syscall.EIO)
-	f.writeKeys(20, 100<<10)
-	require.ErrorContains(t, f.Nodes[1].WaitForExit(), syscall.EIO.Error())
-	f.Nodes[1].Machine.SetDiskError(nil)
-	f.Nodes[1].Start()
-	f.requireReplicatedState(0)
+	// The larger value makes Pebble rotate its write-ahead log within the failing commit.
+	for _, valueSize := range []int{10, 1 << 20} {
+		f.Nodes[1].Machine.SetDiskError(syscall.EIO)
+		f.writeKeys(1, valueSize)
+		require.ErrorContains(t, f.Nodes[1].WaitForExit(), syscall.EIO.Error())
+		f.Nodes[1].Machine.SetDiskError(nil)
+		f.Nodes[1].Start()
+		f.requireReplicatedState(0)
+	}
 }
 
 func TestFollowerBehindTruncatedLogReceivesSnapshot(t *testing.T) {

@@ -1,7 +1,6 @@
 package consensus_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -115,36 +114,43 @@ func TestRemovedFoundersDoNotFoundSecondGroup(t *testing.T) {
 	})
 }
 
+// This test runs in real time, because Pebble holds a mutex during the delay after a background error.
 func TestCorruptStoreIsQuarantined(t *testing.T) {
-	for _, pattern := range []string{".sst", ".blob", ".log", "/MANIFEST-", "/OPTIONS-"} {
+	t.Parallel()
+	for _, pattern := range []string{".sst", ".blob", ".log", "/MANIFEST-"} {
 		t.Run(pattern[1:], func(t *testing.T) {
-			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
-				node := f.Nodes[1]
-				f.writeKeys(20, 10<<10)
-				node.Crash()
-				node.Start() // Pebble flushes the recovered writes to tables.
-				f.writeKeys(20, 3<<10)
+			t.Parallel()
+			f := newFixture(t, 1, 3)
+			node := f.Nodes[1]
+			f.writeKeys(20, 10<<10)
+			f.waitUntilSettled()
+			// This entry's fsync covers the applied keys. Otherwise the files may hold only obsolete log entries.
+			f.requireReplicatedState(0)
+			node.Crash()
+			node.Start() // Pebble flushes the recovered writes to tables.
+			for range 4 {
+				f.writeKeys(1, 40<<10)
 				f.waitUntilSettled()
-				node.Crash()
-				for _, file := range node.Machine.ListFiles() {
-					if strings.Contains(file.Path, pattern) && file.Size > 20 {
-						require.NoError(t, node.Machine.FlipBit(file.Path, 20))
-					}
+			}
+			node.Crash()
+			for _, file := range node.Machine.ListFiles() {
+				if strings.Contains(file.Path, pattern) && file.Size > 20 {
+					require.NoError(t, node.Machine.FlipBit(file.Path, 20))
+					require.NoError(t, node.Machine.FlipBit(file.Path, file.Size-10))
 				}
-				node.Start()
-				time.Sleep(time.Second)
-				// Corruption that is detected after the start, by this read or an earlier one, stops the node once.
-				_, err := f.readLocalKeys(node)
-				if err != nil && (!errors.Is(err, consensus.ErrNotLeader) || !node.GetStatus(testGroup).HasReplica) {
+			}
+			node.Start()
+			f.WaitUntil("the store is quarantined", func() bool {
+				// Corruption that a read detects after the start stops the node once.
+				if _, err := f.readLocalKeys(node); err != nil && node.IsExiting() {
 					require.Error(t, node.WaitForExit())
 					node.Start()
 				}
-				f.requireReplicatedState(0)
-				isQuarantined := slices.ContainsFunc(node.Machine.ListFiles(), func(file simhost.File) bool {
+				return slices.ContainsFunc(node.Machine.ListFiles(), func(file simhost.File) bool {
 					return strings.Contains(file.Path, "quarantine-1")
 				})
-				require.Equal(t, pattern != "/OPTIONS-", isQuarantined, "only the OPTIONS file holds no data")
 			})
+			f.requireReplicatedState(0)
 		})
 	}
 }

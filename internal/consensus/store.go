@@ -140,8 +140,10 @@ func (s *store) openDatabase() error {
 }
 
 func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
+	walDirectory := s.disk.PathJoin(s.directory, databaseName, "wal")
 	options := &pebble.Options{
-		FS:                          s.disk,
+		WALDir:                      walDirectory,
+		FS:                          diskGuard{FS: s.disk, store: s, walDirectory: walDirectory},
 		Logger:                      pebbleLogger{raftLogger{s.logger}, s, fatal},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   blockCacheSize,

@@ -128,6 +128,9 @@ func (n *Node) Crash() {
 	}
 }
 
+// IsExiting reports whether a task of the running instance has failed.
+func (n *Node) IsExiting() bool { return n.GetInstance().lifetime.Err() != nil }
+
 // WaitForExit returns the error with which the running instance stops by itself.
 func (n *Node) WaitForExit() error {
 	defer n.Machine.Crash()
