@@ -41,6 +41,13 @@ func listRuntimeSubstitutions(directory string) []substitution {
 		insertBefore(random, "globalRand.state.Init(*seed)", "clear(seed[:])"),
 		replaceText(random, "func rand() uint64 {", "func rand() uint64 {\nif true { return nextSimulationRandom() }"),
 		replaceText(directory+"/select.go", "j := cheaprandn(", "j := randn("),
+		// A context cancels its children in map order, which must not depend on their addresses.
+		replaceText(directory+"/alg.go", "func interhash(p unsafe.Pointer, h uintptr) uintptr {",
+			"func interhash(p unsafe.Pointer, h uintptr) uintptr {\n"+
+				"if tab := (*iface)(p).tab; tab != nil && tab.Type.IsDirectIface() { return h }"),
+		// Without a locked main goroutine there is never a second thread, whose start would race.
+		replaceText(proc, "lockOSThread()\n\n\tif mp != &m0 {", "if mp != &m0 {"),
+		replaceText(proc, "needUnlock = false\n\tunlockOSThread()", "needUnlock = false"),
 		// A goroutine runs until it blocks, and the seed selects the next one.
 		replaceText(proc, `const haveSysmon = GOARCH != "wasm"`, "const haveSysmon = false"),
 		insertBefore(proc, "atomic.StoreRel(&pp.runqtail, t+1)", "shuffleRunQueue(pp, h, t)"),

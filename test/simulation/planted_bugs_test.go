@@ -56,8 +56,8 @@ func listPlantedBugs() []plantedBug {
 			name: "applying a report twice",
 			change: replaceText(
 				"internal/registry/reports.go",
-				"partition.cursor == part.Range.From",
-				"partition.cursor >= part.Range.From",
+				"] == part.Range.From",
+				"] >= part.Range.From",
 			),
 			expectedFailure: "violations of counts",
 		},
