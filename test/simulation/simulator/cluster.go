@@ -173,12 +173,11 @@ func (s *server) handleExit(exited *process, err error, isRequested bool) {
 // handlePanic ends only the process if Pebble has raised the panic, which is how it reports some disk
 // errors. Without a disk fault, handleExit then fails the run.
 func (c *cluster) handlePanic(processID uint16) {
-	stack := debug.Stack()
-	isFromPebble := regexp.MustCompile(`\npanic\(.*\n.*\ngithub.com/cockroachdb/pebble`).Match(stack)
+	match := regexp.MustCompile(`\npanic\(.*\n.*\ngithub.com/cockroachdb/pebble(.*)\(`).FindSubmatch(debug.Stack())
 	for _, s := range c.servers {
-		if s.process != nil && s.process.id == processID && isFromPebble {
+		if s.process != nil && s.process.id == processID && match != nil {
 			enterProcess(0)
-			s.handleExit(s.process, fmt.Errorf("panic in Pebble: %s", stack), false)
+			s.handleExit(s.process, fmt.Errorf("panic in pebble%s", match[1]), false)
 			select {}
 		}
 	}
