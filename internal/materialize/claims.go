@@ -64,21 +64,25 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isCompl
 		}
 		windows, found = append(windows, claimed), append(found, claim)
 	}
-	writer, identity := w.shard.NewWriter(), w.config.Metadata.GetState().Identity
-	err = w.storeTraces(ctx, writer, windows, func(index int, trace *otlp.Trace) error {
+	writer := w.shard.NewWriter(getNewestStart(windows), outcome.Finished...)
+	identity, source := w.config.Metadata.GetState().Identity, w.incompleteFetcher
+	if isComplete {
+		source = w.completeFetcher
+	}
+	err = source.storeTraces(ctx, writer, windows, func(index int, trace *otlp.Trace, location registry.Location) error {
 		claim := found[index]
 		if trace == nil {
 			w.markLoss(&outcome, claim.Record.Bucket)
 			return nil
 		}
 		flowShape, err := shape.Build(trace.Data, identity.GetRules(claim.Trace.Start))
-		if err != nil {
-			return err
+		if err == nil {
+			writer.PutRepresentative(registry.Representative{
+				Record: claim.Record, Trace: registry.StoredTrace{TraceKey: claim.Trace, Location: location},
+				IsComplete: isComplete, SpanCount: trace.SpanCount, LinkTargets: trace.LinkTargets, Shape: flowShape.Encode(),
+			})
 		}
-		return writer.PutRepresentative(ctx, registry.Representative{
-			Member: claim, IsComplete: isComplete, SpanCount: trace.SpanCount, Shape: flowShape.Encode(),
-			HasLinks: len(trace.LinkTargets) > 0,
-		})
+		return err
 	})
 	if err != nil {
 		return err

@@ -1,18 +1,20 @@
 package materialize
 
 import (
+	"context"
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
 )
 
 const (
 	maxFilterWords = 4 << 20 // 32 MiB
 	idsPerWord     = 4
 	// scansPerLookup is about how many members a build scans in the time of one index lookup.
-	scansPerLookup = 32
+	scansPerLookup = 128
 )
 
 // memberFilter is a blocked Bloom filter of the trace IDs in a shard's groups. A false positive costs
@@ -25,13 +27,19 @@ type memberFilter struct {
 	falsePositiveCount int
 }
 
-func (f *memberFilter) shouldBuild(memberCount int) bool {
-	return f.idCount >= f.capacity && f.falsePositiveCount*scansPerLookup > memberCount
-}
-
-func newMemberFilter(memberCount int) memberFilter {
-	capacity := 2*memberCount + idsPerWord
-	return memberFilter{words: make([]uint64, min(capacity/idsPerWord, maxFilterWords)), capacity: capacity}
+// recordFalsePositive counts a lookup that found nothing, and builds the filter if that is due.
+func (f *memberFilter) recordFalsePositive(ctx context.Context, snapshot *registry.Snapshot) {
+	f.falsePositiveCount++
+	if f.idCount < f.capacity || f.falsePositiveCount*scansPerLookup <= snapshot.State.MemberCount {
+		return
+	}
+	capacity := 2*snapshot.State.MemberCount + idsPerWord
+	*f = memberFilter{words: make([]uint64, min(capacity/idsPerWord, maxFilterWords)), capacity: capacity}
+	// The filter is incomplete if ctx ends, but then no commit succeeds.
+	snapshot.VisitMemberIDs(func(id model.TraceID) bool {
+		f.addID(id)
+		return ctx.Err() == nil
+	})
 }
 
 func (f *memberFilter) locateID(id model.TraceID) (word *uint64, mask uint64) {

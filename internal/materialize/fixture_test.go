@@ -62,7 +62,9 @@ func (f *fixture) releaseData() model.Time {
 }
 
 func (f *fixture) waitUntilIdle() {
-	f.WaitUntil("all reported work is finished", func() bool { return f.releaseData() == f.reported })
+	// The link cursor stops only at every fourth interval of a bucket.
+	expected := f.reported - f.reported%bucket%(4*interval)
+	f.WaitUntil("the eligible work is finished", func() bool { return f.releaseData() == expected })
 }
 
 // runUntil reports and finishes each interval before origin+offset.

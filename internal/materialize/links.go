@@ -7,8 +7,13 @@ import (
 	"flowdedup/internal/registry"
 )
 
-// maxBatchMembers limits the members of the tasks that one traversal takes.
-const maxBatchMembers = 4096
+const (
+	// maxBatchMembers limits the members of the tasks that one traversal takes.
+	maxBatchMembers = 8192
+	// intervalsPerScan is the usual step of the link cursor. Linked traces are spread over many requests,
+	// and a longer step decompresses each of them fewer times.
+	intervalsPerScan = 4
+)
 
 // linkWorker grows the groups of one shard. It is their only writer: if another has committed, its
 // next commit fails on the version.
@@ -19,8 +24,6 @@ type linkWorker struct {
 	// cursor is registry.ShardState.LinkCursor. A traversal considers the windows that opened before it.
 	cursor model.Time
 	filter memberFilter
-	// isAfterScan is true if the last step advanced the cursor.
-	isAfterScan bool
 }
 
 func (w *worker) runLinks(ctx context.Context) error {
@@ -30,55 +33,66 @@ func (w *worker) runLinks(ctx context.Context) error {
 		links.shardID, links.version, links.cursor = state.Progress.Shard, state.LinkVersion, state.LinkCursor
 	})
 	for err == nil {
-		var step func(context.Context) error
-		err = w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
-			step = links.selectStep(state)
-			return step != nil
-		})
-		if err == nil {
-			err = step(ctx)
-		}
+		err = links.runStep(ctx)
 	}
 	return err
 }
 
-// selectStep returns the most urgent work, or nil. The cursor advances only when every activated
+// runStep waits for work and does one batch of it. The cursor advances only when every activated
 // group is fully traversed. Otherwise a member could be reached first by a task with a later anchor,
 // which would not follow its oldest links.
-func (l *linkWorker) selectStep(state *registry.ShardState) func(context.Context) error {
-	hasTasks := func(queue registry.Queue) bool { return state.QueueHeads[queue] < l.cursor }
-	reported := state.Progress.Reported
-	var queues []registry.Queue
+func (l *linkWorker) runStep(ctx context.Context) error {
+	var hasTasks bool
+	var target model.Time
+	err := l.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
+		heads := &state.QueueHeads
+		head := min(heads[registry.DirectLinks], heads[registry.IndirectLinks], heads[registry.CompleteRepresentatives])
+		// A backlog of incomplete shapes must not delay the groups of complete flows.
+		if target = l.getTarget(state); target <= l.cursor {
+			head = min(head, heads[registry.IncompleteRepresentatives])
+		}
+		hasTasks = head < l.cursor
+		return hasTasks || target > l.cursor
+	})
 	switch {
-	case hasTasks(registry.DirectLinks) || hasTasks(registry.IndirectLinks):
-		queues = []registry.Queue{registry.DirectLinks, registry.IndirectLinks}
-	case hasTasks(registry.CompleteRepresentatives):
-		queues = []registry.Queue{registry.CompleteRepresentatives}
-	case hasTasks(registry.IncompleteRepresentatives) && (l.isAfterScan || l.cursor == reported):
-		queues = []registry.Queue{registry.IncompleteRepresentatives}
-	case l.cursor < reported:
-		return func(ctx context.Context) error { return l.advanceCursor(ctx, reported) }
+	case err != nil:
+		return err
+	case hasTasks:
+		return l.traverseQueues(ctx)
 	default:
-		return nil
+		return l.advanceCursor(ctx, target)
 	}
-	return func(ctx context.Context) error { return l.traverseQueues(ctx, queues) }
 }
 
-func (l *linkWorker) traverseQueues(ctx context.Context, queues []registry.Queue) error {
-	l.isAfterScan = false
+// getTarget returns the time to which the cursor can advance. It follows the stored representatives, so
+// that their groups and the older ones grow in one traversal. It waits for incomplete shapes too, but
+// for one interval at most.
+func (l *linkWorker) getTarget(state *registry.ShardState) model.Time {
+	complete, interval := state.Progress.CompleteCursor, l.settings.ReportInterval
+	stored := min(complete, max(state.QueueHeads[registry.IncompleteClaims], complete.Add(-interval)))
+	bucket := l.settings.GetBucket(stored).From
+	return bucket + (stored - bucket).Truncate(intervalsPerScan*interval)
+}
+
+func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	var tasks []registry.Task
-	remaining := maxBatchMembers
+	remaining, isFrontier := maxBatchMembers, false
 	err := l.shard.Read(func(snapshot *registry.Snapshot) {
-		for index := 0; index < len(queues) && remaining > 0; index++ {
-			for _, task := range snapshot.ListTasks(queues[index], l.cursor, remaining) {
+		takeTasks := func(queue registry.Queue) bool {
+			for _, task := range snapshot.ListTasks(queue, l.cursor, remaining) {
 				tasks, remaining = append(tasks, task), remaining-len(task.Members)
 			}
+			return remaining > 0
+		}
+		isFrontier = takeTasks(registry.DirectLinks) && takeTasks(registry.IndirectLinks)
+		if isFrontier && takeTasks(registry.CompleteRepresentatives) {
+			takeTasks(registry.IncompleteRepresentatives)
 		}
 	})
 	if err != nil {
 		return err
 	}
-	return newTraversal(l).runTasks(ctx, tasks, remaining > 0)
+	return newTraversal(l).runTasks(ctx, tasks, isFrontier)
 }
 
 // commitOutcome commits outcome, whose Links is set, under the worker's version.

@@ -27,10 +27,10 @@ type edgeSet struct {
 
 // followOutgoing adds the targets of the links of current's traces.
 func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
-	nodes, err := t.listLinkSources(current)
-	if err != nil {
+	if err := t.locateNodes(current); err != nil {
 		return err
 	}
+	nodes := current.nodes
 	// targets holds the remaining link targets of source.
 	var source *node
 	var targets []model.TraceID
@@ -42,7 +42,7 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 				if len(targets) == 0 {
 					source, nodes, targets = nodes[0], nodes[1:], nodes[0].linkTargets
 					if !current.hasLinkTargets {
-						targets = snapshot.ListLinkTargets(source.trace)
+						targets = snapshot.ListLinkTargets(source.location)
 					}
 					continue
 				}
@@ -61,23 +61,22 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 	return nil
 }
 
-// listLinkSources returns the nodes of current that may have links.
-func (t *traversal) listLinkSources(current *level) (sources []*node, err error) {
+// locateNodes sets the location of each node of current, if its link targets must be read from there.
+func (t *traversal) locateNodes(current *level) error {
 	if current.hasLinkTargets {
-		return current.nodes, nil
+		return nil
 	}
-	traces := make([]model.TraceKey, len(current.nodes))
+	members := make([]registry.Member, len(current.nodes))
 	for index, n := range current.nodes {
-		traces[index] = n.trace
+		// The newest record is the last to expire.
+		newest := slices.MaxFunc(n.visits, func(a, b visit) int { return a.record.Compare(b.record) })
+		members[index] = registry.Member{Record: newest.record, Trace: n.trace}
 	}
-	err = t.shard.Read(func(snapshot *registry.Snapshot) {
-		for index, hasLinks := range snapshot.FindLinkSources(traces) {
-			if hasLinks {
-				sources = append(sources, current.nodes[index])
-			}
+	return t.shard.Read(func(snapshot *registry.Snapshot) {
+		for index, location := range snapshot.LocateMembers(members) {
+			current.nodes[index].location = location
 		}
 	})
-	return sources, err
 }
 
 // admitTargets resolves ids into the neighbors of edges, in order, and admits them.

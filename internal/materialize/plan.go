@@ -11,7 +11,7 @@ import (
 )
 
 // maxPlanWeight bounds the memory of a plan, and the time for which applying it occupies the shard.
-const maxPlanWeight = 8192
+const maxPlanWeight = 48 << 10
 
 // plan is the part of a traversal that is not committed. It commits atomically.
 type plan struct {
@@ -72,8 +72,7 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	if err := t.enforceBudgets(ctx); err != nil {
 		return err
 	}
-	writer := t.shard.NewWriter()
-	isLost, err := t.storeAdditions(ctx, writer)
+	writer, locations, err := t.storeAdditions(ctx)
 	if err != nil {
 		return err
 	}
@@ -81,20 +80,18 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	for index, added := range p.additions {
 		g, trace := t.groups[added.record], added.getKey()
 		arrivals := model.TimeRange{From: trace.Start, To: trace.Start.Add(t.settings.Window)}
-		if isLost[trace] || slices.ContainsFunc(losses, arrivals.Overlaps) {
+		location, isStored := locations[trace]
+		if !isStored || slices.ContainsFunc(losses, arrivals.Overlaps) {
 			t.markLoss(&p.Outcome, added.record.Bucket)
 		}
-		if isLost[trace] {
+		if !isStored {
 			g.header.MemberCount--
 			continue
 		}
 		g.cacheMember(trace)
 		t.filter.addID(trace.ID)
 		growth := p.editGrowth(added.record)
-		growth.Traces = append(growth.Traces, trace)
-		if len(added.LinkTargets) > 0 {
-			growth.LinkSources = append(growth.LinkSources, trace)
-		}
+		growth.Traces = append(growth.Traces, registry.StoredTrace{TraceKey: trace, Location: location})
 		if added.isBudgeted {
 			growth.BudgetedCount++
 		}
@@ -153,29 +150,38 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 	return nil
 }
 
-// storeAdditions passes the planned traces that the shard does not have to writer. It returns which
-// of them have lost spans.
-func (t *traversal) storeAdditions(ctx context.Context, writer *registry.Writer) (map[model.TraceKey]bool, error) {
-	isLost := make(map[model.TraceKey]bool, len(t.plan.additions))
-	var distinct, missing []window
-	var traces []model.TraceKey
-	for _, added := range t.plan.additions {
-		if _, isDuplicate := isLost[added.getKey()]; !isDuplicate {
-			isLost[added.getKey()], distinct, traces = false, append(distinct, added.window), append(traces, added.getKey())
-		}
-	}
+// storeAdditions returns a writer with the planned traces that the shard does not have, and the
+// location of every planned trace that has no lost spans.
+func (t *traversal) storeAdditions(
+	ctx context.Context,
+) (*registry.Writer, map[model.TraceKey]registry.Location, error) {
+	locations, isSeen := map[model.TraceKey]registry.Location{}, make(map[model.TraceKey]bool, len(t.plan.additions))
+	var missing []window
 	err := t.shard.Read(func(snapshot *registry.Snapshot) {
-		for index, isStored := range snapshot.FindStoredTraces(traces) {
-			if !isStored {
-				missing = append(missing, distinct[index])
+		for _, added := range t.plan.additions {
+			trace := added.getKey()
+			if isSeen[trace] {
+				continue
 			}
+			if isSeen[trace] = true; t.filter.mayContain(trace.ID) {
+				if location, isStored := snapshot.LocateTrace(trace); isStored {
+					locations[trace] = location
+					continue
+				}
+				t.filter.recordFalsePositive(ctx, snapshot)
+			}
+			missing = append(missing, added.window)
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return isLost, t.storeTraces(ctx, writer, missing, func(index int, trace *otlp.Trace) error {
-		isLost[missing[index].getKey()] = trace == nil
+	writer := t.shard.NewWriter(getNewestStart(missing))
+	recordLocation := func(index int, trace *otlp.Trace, location registry.Location) error {
+		if trace != nil {
+			locations[missing[index].getKey()] = location
+		}
 		return nil
-	})
+	}
+	return writer, locations, t.linkFetcher.storeTraces(ctx, writer, missing, recordLocation)
 }

@@ -41,7 +41,7 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 	if err := scan.matchWatches(ctx); err != nil {
 		return err
 	}
-	l.cursor, l.isAfterScan = to, true
+	l.cursor = to
 	return scan.commitTasks(ctx, 0)
 }
 
@@ -70,7 +70,7 @@ func (s *linkScan) matchTarget(ctx context.Context, snapshot *registry.Snapshot,
 		clear(s.seenTargets)
 	}
 	s.seenTargets[target] = true
-	memberships := snapshot.ListMemberships(target)
+	memberships := snapshot.ListMemberships([]model.TraceID{target})
 	for _, membership := range memberships {
 		queue := registry.IndirectLinks
 		if membership.IsRepresentative {
@@ -82,16 +82,8 @@ func (s *linkScan) matchTarget(ctx context.Context, snapshot *registry.Snapshot,
 			s.addTask(queue, registry.FollowIncoming, membership.Member)
 		}
 	}
-	if len(memberships) > 0 {
-		return
-	}
-	if s.filter.falsePositiveCount++; s.filter.shouldBuild(snapshot.State.MemberCount) {
-		s.filter = newMemberFilter(snapshot.State.MemberCount)
-		// The filter is incomplete if ctx ends, but then no commit succeeds.
-		snapshot.VisitMemberIDs(func(id model.TraceID) bool {
-			s.filter.addID(id)
-			return ctx.Err() == nil
-		})
+	if len(memberships) == 0 {
+		s.filter.recordFalsePositive(ctx, snapshot)
 	}
 }
 
@@ -148,5 +140,5 @@ func (s *linkScan) commitTasks(ctx context.Context, minMemberCount int) error {
 	}
 	update := &registry.LinkUpdate{Tasks: s.tasks, Cursor: s.cursor}
 	s.tasks, s.memberCount = nil, 0
-	return s.commitOutcome(ctx, s.shard.NewWriter(), registry.Outcome{Links: update})
+	return s.commitOutcome(ctx, s.shard.NewWriter(s.cursor), registry.Outcome{Links: update})
 }

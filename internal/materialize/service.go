@@ -66,6 +66,8 @@ type Service struct {
 	fetchedBytes prometheus.Counter
 	lostTraces   prometheus.Counter
 	restarts     prometheus.Counter
+
+	completeFetcher, incompleteFetcher, linkFetcher *fetcher
 }
 
 // New returns a Service. config.Metadata must already be valid.
@@ -74,23 +76,28 @@ func New(config Config) *Service {
 		options := prometheus.CounterOpts{Name: "flowdedup_materialize_" + name, Help: help}
 		return promauto.With(config.Metrics).NewCounter(options)
 	}
-	return &Service{
+	s := &Service{
 		config:       config,
 		settings:     config.Metadata.GetState().Settings,
 		fetchedBytes: newCounter("fetched_bytes_total", "Size of the traces fetched from the streams."),
 		lostTraces:   newCounter("lost_traces_total", "Traces that were not stored because spans were declared lost."),
 		restarts:     newCounter("worker_restarts_total", "Restarts of a worker after an error."),
 	}
+	s.completeFetcher, s.incompleteFetcher, s.linkFetcher = newFetcher(s), newFetcher(s), newFetcher(s)
+	return s
 }
 
 // Run works on each shard while this node leads it. It returns nil after ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	var shards sync.WaitGroup
+	var goroutines sync.WaitGroup
+	for _, f := range []*fetcher{s.completeFetcher, s.incompleteFetcher, s.linkFetcher} {
+		goroutines.Go(func() { f.runJobs(ctx) })
+	}
 	for id, shard := range s.config.Registry.ListShards() {
 		w := &worker{Service: s, shard: shard, logger: s.config.Logger.With("shard", id)}
-		shards.Go(func() { shard.RunWhileLeader(ctx, w.leadShard) })
+		goroutines.Go(func() { shard.RunWhileLeader(ctx, w.leadShard) })
 	}
-	shards.Wait()
+	goroutines.Wait()
 	return nil
 }
 

@@ -7,6 +7,9 @@ import (
 	"flowdedup/internal/registry"
 )
 
+// maxPlanDepth limits the levels that a failure makes a traversal repeat.
+const maxPlanDepth = 1024
+
 // traversal runs one batch of link tasks, breadth first and for all their groups together, so that a
 // trace is looked up once however many groups have it.
 type traversal struct {
@@ -35,6 +38,7 @@ type node struct {
 	trace       model.TraceKey
 	visits      []visit
 	linkTargets []model.TraceID
+	location    registry.Location
 }
 
 type visit struct {
@@ -63,14 +67,13 @@ func (l *level) addVisit(trace model.TraceKey, v visit) *node {
 }
 
 // runTasks performs and finishes tasks. If they are all the eligible tasks of their groups, which
-// isFrontier states, it continues with the added members until the plan is full. A long chain then
-// costs lookups for each level, but no fetch and no commit.
+// isFrontier states, it continues with the added members.
 func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFrontier bool) error {
 	var finished []registry.TaskID
 	for index := range tasks {
 		if task := &tasks[index]; task.ID.Queue < registry.DirectLinks {
 			t.plan.Links.Activated = append(t.plan.Links.Activated, task.ID)
-			task.ID, isFrontier = task.ID.GetActivatedID(), true
+			task.ID = task.ID.GetActivatedID()
 			for _, member := range task.Members {
 				t.filter.addID(member.Trace.ID)
 			}
@@ -84,7 +87,19 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 			}
 		}
 	}
-	for isFrontier && t.commitCount == 0 && t.plan.followedCount < len(t.plan.additions) {
+	if isFrontier {
+		if err := t.followAdditions(ctx); err != nil {
+			return err
+		}
+	}
+	t.plan.Finished = finished
+	return t.commitPlan(ctx)
+}
+
+// followAdditions follows the links of the planned members, level by level, until the plan commits. A
+// long chain then costs lookups for each level, but no fetch and no commit.
+func (t *traversal) followAdditions(ctx context.Context) error {
+	for depth := 0; depth < maxPlanDepth && t.commitCount == 0 && t.plan.followedCount < len(t.plan.additions); depth++ {
 		next, end := &level{queue: registry.IndirectLinks, hasLinkTargets: true}, len(t.plan.additions)
 		for _, added := range t.plan.additions[t.plan.followedCount:] {
 			if t.isOpen(added.visit, next.queue) {
@@ -98,8 +113,7 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 			t.plan.followedCount = end
 		}
 	}
-	t.plan.Finished = finished
-	return t.commitPlan(ctx)
+	return nil
 }
 
 // runAction performs those of tasks that are in queue and have action.

@@ -9,6 +9,7 @@ import (
 func (m *machine) appendAdditions(members []Member, now model.Time) {
 	for segment := range slices.Chunk(members, maxRowMembers) {
 		m.batch.Set(newKey(additionTable).addInteger(m.State.NextSequence), appendMembers(key{}.addTime(now), segment))
+		m.State.MemberCount += len(segment)
 		m.State.NextSequence += uint64(len(segment))
 	}
 }

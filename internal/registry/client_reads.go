@@ -176,14 +176,11 @@ func (c *Client) VisitUnresolvedLinks(ctx context.Context, record *Record, visit
 
 // VisitTraces passes the TracesData protobuf of each member to visit, in the order of VisitMembers.
 func (c *Client) VisitTraces(ctx context.Context, record *Record, visit func(data []byte) error) error {
-	if err := visitEach(visit)(record.Prefetched.Traces); err != nil {
-		return err
+	readPage := func(offset int, _ []byte) ([][]byte, error) {
+		members := memberRange{Record: record.Key, From: offset, To: min(offset+maxKeysPerCall, record.MemberCount)}
+		return callShard(ctx, c, listTracesMethod, c.getShard(record.Key), members)
 	}
-	visitedCount := len(record.Prefetched.Traces)
-	return c.VisitMembers(ctx, record, func(members []model.TraceKey) error {
-		members, visitedCount = members[visitedCount:], 0
-		return c.VisitTraceData(ctx, c.getShard(record.Key), members, visit)
-	})
+	return visitList(record.Prefetched.Traces, record.MemberCount, visitEach(visit), readPage)
 }
 
 // ListAdditions returns one page of shard's additions to retained records, starting at sequence from.

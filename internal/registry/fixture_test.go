@@ -86,15 +86,16 @@ func (f *fixture) listTasks(queue registry.Queue) (ids []registry.TaskID, member
 }
 
 func (f *fixture) putRecord(writer *registry.Writer, member registry.Member, data []byte, links ...model.TraceID) {
-	require.NoError(f.t, writer.PutTrace(f.t.Context(), member.Trace, links, data))
-	representative := registry.Representative{Member: member, IsComplete: true, HasLinks: len(links) > 0}
-	require.NoError(f.t, writer.PutRepresentative(f.t.Context(), representative))
+	trace := registry.StoredTrace{TraceKey: member.Trace, Location: writer.PutTrace(links, data)}
+	writer.PutRepresentative(registry.Representative{
+		Record: member.Record, Trace: trace, IsComplete: true, LinkTargets: links, Shape: member.Record.Fingerprint[:],
+	})
 }
 
 // storeClaims stores every queued claim with data and links.
 func (f *fixture) storeClaims(data []byte, links ...model.TraceID) {
 	ids, claims := f.listTasks(registry.CompleteClaims)
-	writer := f.getLeader().NewWriter()
+	writer := f.getLeader().NewWriter(f.GetSummary(0).Progress.Reported, ids...)
 	for _, claim := range claims {
 		f.putRecord(writer, claim, data, links...)
 	}
@@ -110,7 +111,7 @@ func (f *fixture) sealBuckets(to model.Time) {
 	for _, id := range ids {
 		outcome.Finished = append(outcome.Finished, id.GetActivatedID())
 	}
-	require.NoError(f.t, f.getLeader().NewWriter().Commit(f.t.Context(), outcome))
+	require.NoError(f.t, f.getLeader().NewWriter(to).Commit(f.t.Context(), outcome))
 	require.Equal(f.t, to, f.GetSummary(0).Progress.Cursor)
 }
 

@@ -41,39 +41,50 @@ func (f *Flow) trimRuns(before model.Time) bool {
 	return len(f.Runs) > 0
 }
 
-// loadFlows returns the flow of each of representatives, which is new if it is not stored.
-func (m *machine) loadFlows(representatives []Representative) map[model.Fingerprint]*Flow {
-	flows := make([]Flow, len(representatives))
-	for index, representative := range representatives {
-		record := representative.Member.Record
-		flows[index] = Flow{Fingerprint: record.Fingerprint, IsComplete: representative.IsComplete, FirstSeen: record.Bucket}
+// readFlows overwrites each of flows with the stored flow of its fingerprint, if there is one.
+func (s *Snapshot) readFlows(flows []Flow) {
+	s.visitRows(len(flows), func(index int) key { return newKey(flowTable).addID(flows[index].Fingerprint) },
+		func(index int, value []byte) { s.decodeValue(value, &flows[index]) })
+}
+
+// loadFlows returns the flows of records, which are in bucket order. It creates those that are not stored.
+func (s *Snapshot) loadFlows(records []Record) map[model.Fingerprint]*Flow {
+	flows, byFingerprint := make([]Flow, 0, len(records)), make(map[model.Fingerprint]*Flow, len(records))
+	for index := range records {
+		if record := records[index].Key; byFingerprint[record.Fingerprint] == nil {
+			flow := Flow{Fingerprint: record.Fingerprint, IsComplete: records[index].IsComplete, FirstSeen: record.Bucket}
+			flows = append(flows, flow)
+			byFingerprint[record.Fingerprint] = &flows[len(flows)-1]
+		}
 	}
-	m.visitRows(len(flows), func(index int) key { return newKey(flowTable).addID(flows[index].Fingerprint) },
-		func(index int, value []byte) { m.decodeValue(value, &flows[index]) })
-	byFingerprint := make(map[model.Fingerprint]*Flow, len(flows))
-	for index := range flows {
-		byFingerprint[flows[index].Fingerprint] = &flows[index]
-	}
+	s.readFlows(flows)
 	return byFingerprint
 }
 
-// extendFlow adds bucket to flow and stores it. The claims of a flow are in one queue, so its
-// buckets arrive in ascending order.
-func (m *machine) extendFlow(flow *Flow, bucket model.TimeRange) {
-	if last := len(flow.Runs) - 1; last >= 0 && flow.Runs[last].To >= bucket.From {
-		flow.Runs[last].To = max(flow.Runs[last].To, bucket.To)
+// addBucket adds bucket to Runs. The claims of a flow are in one queue, so its buckets arrive in
+// ascending order.
+func (f *Flow) addBucket(bucket model.TimeRange) {
+	if last := len(f.Runs) - 1; last >= 0 && f.Runs[last].To == bucket.From {
+		f.Runs[last].To = bucket.To
 	} else {
-		flow.Runs = append(flow.Runs, bucket)
+		f.Runs = append(f.Runs, bucket)
 	}
-	m.batch.Set(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
 }
 
-// trimFlow removes the expired buckets from a flow, and deletes it if it has no others.
-func (m *machine) trimFlow(fingerprint model.Fingerprint) {
-	rowKey := newKey(flowTable).addID(fingerprint)
-	if flow := new(Flow); m.getValue(rowKey, flow) && flow.trimRuns(m.State.ExpiredBefore) {
-		m.batch.Set(rowKey, codec.Encode(flow))
-	} else {
-		m.batch.Delete(rowKey)
+// trimFlows removes the expired buckets from the flows of members, and deletes those that have no others.
+func (m *machine) trimFlows(members []Member) {
+	var flows []Flow
+	for index, member := range members {
+		if index == 0 || member.Record != members[index-1].Record {
+			flows = append(flows, Flow{Fingerprint: member.Record.Fingerprint})
+		}
+	}
+	m.readFlows(flows)
+	for _, flow := range flows {
+		if rowKey := newKey(flowTable).addID(flow.Fingerprint); flow.trimRuns(m.State.ExpiredBefore) {
+			m.batch.Set(rowKey, codec.Encode(&flow))
+		} else {
+			m.batch.Delete(rowKey)
+		}
 	}
 }

@@ -25,7 +25,7 @@ const (
 	queueTable      table = 'q'
 	stagingTable    table = 'r'
 	stateTable      table = 's'
-	traceTable      table = 't'
+	blockTable      table = 't'
 	unresolvedTable table = 'u'
 	watchTable      table = 'w'
 )

@@ -64,7 +64,7 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	case reportCommand:
 		result = applyBody(m, body, m.applyReport)
 	case updateCommand:
-		result = applyBody(m, body, m.applyUpdate)
+		result = m.applyRows(body)
 	case reserveCommand:
 		result = applyBody(m, body, m.reserveBudget)
 	case exportCommand:
@@ -109,6 +109,7 @@ func (m *machine) Flush(batch *consensus.Batch) error {
 		}
 	}
 	clear(m.dirtyBuckets)
+	m.blocks = nil
 	if m.areCursorsDirty {
 		batch.Set(newKey(partitionTable), m.encodeCursors())
 		m.areCursorsDirty = false

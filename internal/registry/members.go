@@ -26,7 +26,7 @@ type groupRows struct {
 func (s *Snapshot) loadGroupRows(header *Header, growth Growth) groupRows {
 	rows, rowCount := groupRows{Snapshot: s, record: growth.Record}, header.MemberCount+header.UnresolvedCount
 	rows.isLoaded = rowCount <= min(maxLoadedRows+rowsPerLookup*len(growth.Traces), maxPageItems)
-	if !rows.isLoaded || rowCount == 0 {
+	if !rows.isLoaded {
 		return rows
 	}
 	rows.hasMember, rows.unresolved = map[model.TraceID]bool{}, map[model.TraceID][]byte{}
@@ -61,11 +61,9 @@ func (r *groupRows) getUnresolvedRow(target model.TraceID) []byte {
 func (m *machine) addMembers(header *Header, growth Growth, now model.Time) {
 	rows, record, firstIndex := m.loadGroupRows(header, growth), growth.Record, header.MemberCount
 	header.MemberCount += len(growth.Traces)
-	m.State.MemberCount += len(growth.Traces)
 	version := key{}.addInteger(uint64(header.MemberCount))
 	isHandled := make(map[model.TraceID]bool, len(growth.Traces))
-	var segment key
-	for offset, trace := range growth.Traces {
+	for _, trace := range growth.Traces {
 		windows := rows.getIndexRow(trace.ID)
 		if isHandled[trace.ID] {
 			windows = m.getRow(getIndexKey(record, trace.ID))
@@ -76,13 +74,14 @@ func (m *machine) addMembers(header *Header, growth Growth, now model.Time) {
 				header.UnresolvedCount--
 			}
 		}
-		windows = appendFlaggedTime(windows, 0, trace.Start, firstIndex+offset == 0)
-		m.batch.Set(getIndexKey(record, trace.ID), appendVarints(windows, uint64(now)))
-		segment, isHandled[trace.ID] = segment.addTrace(trace), true
+		entry := indexEntry{start: trace.Start, storedAt: now, location: trace.Location}
+		m.batch.Set(getIndexKey(record, trace.ID), appendIndexEntry(windows, entry))
+		isHandled[trace.ID] = true
 	}
+	segment, _ := growth.Traces.MarshalBinary() // It cannot fail.
 	m.batch.Set(newKey(memberTable).addRecord(record).addInteger(uint64(firstIndex)), segment)
-	for _, source := range growth.LinkSources {
-		for _, target := range m.ListLinkTargets(source) {
+	for _, source := range growth.Traces {
+		for _, target := range m.ListLinkTargets(source.Location) {
 			isKnown := isHandled[target] || rows.hasMember[target]
 			if !isKnown && rows.getIndexRow(target) == nil && rows.getUnresolvedRow(target) == nil {
 				m.batch.Set(getUnresolvedKey(record, target), version)

@@ -32,6 +32,7 @@ var (
 	listLateMethod    = method[scan, page[BucketLateCount]]{Name: "registry.ListLate", Lane: transport.BulkLane}
 
 	listMembersMethod    = method[memberRange, []model.TraceKey]{Name: "registry.ListMembers", Lane: transport.BulkLane}
+	listTracesMethod     = method[memberRange, [][]byte]{Name: "registry.ListTraces", Lane: transport.BulkLane}
 	listUnresolvedMethod = method[linkRange, []model.TraceID]{Name: "registry.ListUnresolved", Lane: transport.BulkLane}
 	listAdditionsMethod  = method[uint64, []Addition]{Name: "registry.ListAdditions", Lane: transport.BulkLane}
 )

@@ -30,13 +30,6 @@ func GetClaimQueue(isComplete bool) Queue {
 	return IncompleteClaims
 }
 
-func getRepresentativeQueue(isComplete bool) Queue {
-	if isComplete {
-		return CompleteRepresentatives
-	}
-	return IncompleteRepresentatives
-}
-
 // Action is what a task in DirectLinks or IndirectLinks does with its members.
 type Action uint8
 
@@ -49,7 +42,7 @@ const (
 
 const (
 	noAnchor = model.Time(math.MaxInt64)
-	// maxRowMembers limits the members of a task or the watches of a row.
+	// maxRowMembers limits the members of a new task, and the watches or additions of a row.
 	maxRowMembers = 1024
 )
 
@@ -92,7 +85,8 @@ func (s *Snapshot) ListTasks(queue Queue, before model.Time, memberLimit int) (t
 
 // IsActivated reports whether the link worker has begun to follow the links of header's representative.
 func (s *ShardState) IsActivated(header *Header) bool {
-	return header.Sequence < s.ActivatedBefore[getRepresentativeQueue(header.IsComplete)]
+	last := s.LastActivated[header.task.Queue]
+	return header.task.Anchor < last.Anchor || (header.task.Anchor == last.Anchor && header.task.Number <= last.Number)
 }
 
 // enqueueTasks stores the members of template in tasks with new numbers.
@@ -131,8 +125,8 @@ func (m *machine) deleteTasks(ids []TaskID) {
 	}
 }
 
-// activateTasks moves tasks from a queue of representatives, in which Number is the sequence of
-// the first member, to DirectLinks. It only deletes those that are also in finished.
+// activateTasks moves tasks from a queue of representatives to DirectLinks. It only deletes those that
+// are also in finished.
 func (m *machine) activateTasks(ids, finished []TaskID) {
 	for _, id := range ids {
 		row := decoder{data: m.getRow(id.getKey())}
@@ -141,7 +135,7 @@ func (m *machine) activateTasks(ids, finished []TaskID) {
 		}
 		task := Task{ID: id.GetActivatedID(), Action: Action(row.readVarint()), Members: row.readMembers()}
 		m.recordError(row.err)
-		m.State.ActivatedBefore[id.Queue] = id.Number + uint64(len(task.Members))
+		m.State.LastActivated[id.Queue] = id
 		if !slices.Contains(finished, task.ID) {
 			m.putTask(task)
 		}
@@ -151,8 +145,15 @@ func (m *machine) activateTasks(ids, finished []TaskID) {
 
 // GetActivatedID returns the ID that a task of representatives has after LinkUpdate.Activated.
 func (id TaskID) GetActivatedID() TaskID {
-	// The high bit separates sequences from the numbers of takeTaskNumber.
-	return TaskID{Queue: DirectLinks, Anchor: id.Anchor, Number: id.Number | 1<<63}
+	id.Queue = DirectLinks
+	return id
+}
+
+// getNextID returns the ID of the task of representatives that replaces a batch of claims, of which id
+// is the first task. Both queues therefore have the same order.
+func (id TaskID) getNextID() TaskID {
+	id.Queue += CompleteRepresentatives - CompleteClaims
+	return id
 }
 
 // Watch is a link whose target may still open a window that the link means.

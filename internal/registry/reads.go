@@ -56,9 +56,8 @@ func (s *Snapshot) listLateCounts(rows scan) page[BucketLateCount] {
 
 func (s *Snapshot) listRecords(rows scan) page[*Record] {
 	result := readPage(s, rows, func(rowKey, value *decoder) (*Record, int) {
-		record := &Record{Key: rowKey.readRecord()}
-		s.decodeValue(value.data, &record.Header)
-		return record, len(value.data) + s.prefetchLists(record, rows.Detail)
+		record := &Record{Key: rowKey.readRecord(), Header: value.readHeader()}
+		return record, s.readDetail(record, rows.Detail)
 	})
 	records := result.Items
 	if len(records) == 0 {
@@ -82,11 +81,11 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 
 func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 	records, size := make([]*Record, len(selection.Keys)), 0
-	for index, recordKey := range selection.Keys {
-		if header := s.GetHeader(recordKey); header != nil {
+	for index, header := range s.GetHeaders(selection.Keys) {
+		if recordKey := selection.Keys[index]; header != nil {
 			records[index] = &Record{Key: recordKey, Header: *header, Counts: s.getFoldedCounts(recordKey)}
 			s.overlayCounts(records[index])
-			if size += s.prefetchLists(records[index], selection.Detail); size >= maxPageSize {
+			if size += s.readDetail(records[index], selection.Detail); size >= maxPageSize {
 				selection.Detail = HeaderOnly
 			}
 		}
@@ -94,18 +93,22 @@ func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 	return records
 }
 
-// prefetchLists fills record.Prefetched and returns its size in bytes.
-func (s *Snapshot) prefetchLists(record *Record, detail Detail) (size int) {
+// readDetail fills record.Shape and record.Prefetched, and returns the record's size in bytes.
+func (s *Snapshot) readDetail(record *Record, detail Detail) int {
+	const fixedSize = 128
+	record.Shape = s.readData(record.shapeLocation)
+	size, tracesSize := fixedSize+len(record.Shape), 0
 	if detail == HeaderOnly {
-		return 0
+		return size
 	}
 	lists := &record.Prefetched
-	lists.Members = s.ListFirstMembers(record.Key, &record.Header)
+	members := s.readMembers(memberRange{Record: record.Key, To: record.MemberCount}, &record.Header)
+	lists.Members = members.listKeys()
 	if record.UnresolvedCount > 0 {
 		lists.UnresolvedLinks = s.listUnresolvedLinks(linkRange{Record: record.Key, MemberCount: record.MemberCount})
 	}
 	if detail == WithTraces {
-		lists.Traces, size = s.listTraceData(lists.Members)
+		lists.Traces, tracesSize = s.listTraceData(members)
 	}
-	return size + len(lists.Members)*traceKeySize + len(lists.UnresolvedLinks)*idSize
+	return size + tracesSize + len(lists.Members)*traceKeySize + len(lists.UnresolvedLinks)*idSize
 }

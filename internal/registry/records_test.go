@@ -2,11 +2,13 @@ package registry_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/registry/registrytest"
@@ -16,19 +18,22 @@ func TestRacingWritersCannotChangeARecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t)
 		f.submitReport(makeReport(origin, 1, 0, 1))
-		member, expected := makeMember(0, origin), bytes.Repeat([]byte("first"), 1<<20)
-		stale := f.getLeader().NewWriter()
-		f.putRecord(stale, member, bytes.Repeat([]byte("stale"), 1<<20))
-		f.putRecord(stale, makeMember(0, origin+1), []byte("another representative"))
+		member, expected := makeMember(0, origin), make([]byte, consensus.MaxCommandSize+1)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(expected) // It cannot fail.
+		ids, _ := f.listTasks(registry.CompleteClaims)
+		stale := f.getLeader().NewWriter(origin, ids...)
+		f.putRecord(stale, member, expected[1:3<<20])
+		require.NoError(t, stale.Flush(t.Context()))
 		require.Nil(t, f.getRecord(member.Record), "a partly written trace is not readable")
 		f.storeClaims(expected)
-		require.NoError(t, stale.Commit(t.Context(), registry.Outcome{}))
+		require.ErrorContains(t, stale.Commit(t.Context(), registry.Outcome{Finished: ids}), "already finished")
 
 		// The read must succeed although the leader has just failed.
 		f.Nodes[0].Crash()
 		groups := f.ReadGroups(registry.WithTraces)
 		require.Len(t, groups, 1)
 		require.Equal(t, []model.TraceKey{member.Trace}, groups[0].Members)
+		require.Equal(t, member.Record.Fingerprint[:], groups[0].Shape)
 		require.Zero(t, bytes.Compare(expected, groups[0].Traces[0]))
 		require.EqualValues(t, 1, f.GetSummary(0).Totals.CompleteCount)
 	})
@@ -38,35 +43,37 @@ func TestListsOfAGrowingGroupAreConsistent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const linkCount = 17_000
 		f, member := startFixture(t), makeMember(0, origin)
-		growth, writer := registry.Growth{Record: member.Record}, f.getLeader().NewWriter()
+		growth, writer := registry.Growth{Record: member.Record}, f.getLeader().NewWriter(origin)
+		var members []model.TraceKey
 		var targets []model.TraceID
 		expectedTraces := [][]byte{[]byte("consumer")}
 		for number := 1; number <= linkCount; number++ {
 			trace := makeMember(number, origin).Trace
-			targets, growth.Traces = append(targets, trace.ID), append(growth.Traces, trace)
+			targets, members = append(targets, trace.ID), append(members, trace)
 			expectedTraces = append(expectedTraces, bytes.Repeat(trace.ID[:], 10))
-			require.NoError(t, writer.PutTrace(t.Context(), trace, nil, expectedTraces[number]))
+			location := writer.PutTrace(nil, expectedTraces[number])
+			growth.Traces = append(growth.Traces, registry.StoredTrace{TraceKey: trace, Location: location})
 		}
 		f.submitReport(makeReport(origin, 1, 0, 1))
 		f.storeClaims(expectedTraces[0], targets...)
 		recordBeforeGrowth := f.getRecord(member.Record)
 		outcome := registry.Outcome{Links: &registry.LinkUpdate{Growths: []registry.Growth{growth}}}
 		require.NoError(t, writer.Commit(t.Context(), outcome))
-		require.ErrorContains(t, writer.Commit(t.Context(), outcome), "link version is 0, expected 1")
+		require.ErrorContains(t, f.getLeader().NewWriter(origin).Commit(t.Context(), outcome), "link version is 0, expected 1")
 
 		before := f.ReadGroup(recordBeforeGrowth)
 		require.Len(t, before.Members, 1)
 		require.Equal(t, targets, before.UnresolvedLinks)
 		for _, detail := range []registry.Detail{registry.HeaderOnly, registry.WithMembers, registry.WithTraces} {
 			after := f.ReadGroups(detail)[0]
-			require.Equal(t, growth.Traces, after.Members[1:])
+			require.Equal(t, members, after.Members[1:])
 			require.Equal(t, expectedTraces, after.Traces)
 			require.Empty(t, after.UnresolvedLinks)
 		}
 		require.Zero(t, f.GetSummary(0).Totals.UnresolvedCount)
 		additions, err := f.Client.ListAdditions(t.Context(), 0, linkCount)
 		require.NoError(t, err)
-		last := registry.Member{Record: member.Record, Trace: growth.Traces[linkCount-1]}
+		last := registry.Member{Record: member.Record, Trace: members[linkCount-1]}
 		require.Equal(t, []registry.Addition{{Sequence: linkCount, Member: last, StoredAt: origin}}, additions)
 	})
 }

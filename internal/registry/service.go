@@ -40,7 +40,7 @@ func New(config Config) *Service {
 	}
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
 	handleRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
-	handleRead(s, t, findTraceMethod, (*Snapshot).findTraces)
+	handleRead(s, t, findTraceMethod, (*Snapshot).ListMemberships)
 	handleRead(s, t, getRecordsMethod, (*Snapshot).getRecords)
 	handleRead(s, t, listRecordsMethod, (*Snapshot).listRecords)
 	handleRead(s, t, listFlowsMethod, (*Snapshot).listFlows)
@@ -48,10 +48,8 @@ func New(config Config) *Service {
 	handleRead(s, t, listMembersMethod, (*Snapshot).listMembers)
 	handleRead(s, t, listUnresolvedMethod, (*Snapshot).listUnresolvedLinks)
 	handleRead(s, t, listAdditionsMethod, (*Snapshot).listAdditions)
-	handleRead(s, t, getTracesMethod, func(snapshot *Snapshot, traces []model.TraceKey) [][]byte {
-		results, _ := snapshot.listTraceData(traces)
-		return results
-	})
+	handleRead(s, t, getTracesMethod, (*Snapshot).getTraces)
+	handleRead(s, t, listTracesMethod, (*Snapshot).listMemberTraces)
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(newCollector(s))
 	}

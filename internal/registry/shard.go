@@ -45,9 +45,6 @@ func (s *Shard) Read(read func(*Snapshot)) error {
 	})
 }
 
-// NewWriter returns an empty Writer.
-func (s *Shard) NewWriter() *Writer { return &Writer{shard: s} }
-
 func (s *Shard) proposeCommand(ctx context.Context, command []byte) (commandResult, error) {
 	// A command of a newer peer must not enter the log, where it would stop every replica.
 	if err := validateCommand(command); err != nil {
@@ -60,11 +57,11 @@ func (s *Shard) proposeCommand(ctx context.Context, command []byte) (commandResu
 	return result.(commandResult), nil
 }
 
-func (s *Shard) proposeBody(ctx context.Context, kind commandKind, body any) (commandResult, error) {
+func (s *Shard) proposeOwnCommand(ctx context.Context, command []byte) (commandResult, error) {
 	if err := ctx.Err(); err != nil {
 		return commandResult{}, err
 	}
-	return checkRejection(s.proposeCommand(ctx, encodeCommand(kind, body)))
+	return checkRejection(s.proposeCommand(ctx, command))
 }
 
 func checkRejection(result commandResult, err error) (commandResult, error) {

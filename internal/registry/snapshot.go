@@ -11,10 +11,12 @@ import (
 // Snapshot is a consistent view of one shard. It retains its first error, and after it behaves as if
 // empty. The function that supplied the snapshot returns that error.
 type Snapshot struct {
-	State   ShardState
-	machine *machine
-	reader  *consensus.Reader
-	err     error
+	State      ShardState
+	machine    *machine
+	reader     *consensus.Reader
+	err        error
+	blocks     map[blockID][]byte
+	blockBytes int
 }
 
 // newSnapshot is safe for concurrent use.
@@ -64,13 +66,6 @@ func (s *Snapshot) visitRows(count int, getKey func(index int) key, visit func(i
 		keys[index] = getKey(index)
 	}
 	s.recordError(s.reader.VisitValues(keys, visit))
-}
-
-// findRows reports whether each of count keys exists.
-func (s *Snapshot) findRows(count int, getKey func(index int) key) []bool {
-	isPresent := make([]bool, count)
-	s.visitRows(count, getKey, func(index int, _ []byte) { isPresent[index] = true })
-	return isPresent
 }
 
 // getValue decodes the value of rowKey into destination, and reports whether the row exists.

@@ -52,8 +52,6 @@ type Header struct {
 	StoredAt       model.Time
 	// FirstSeen is Flow.FirstSeen at StoredAt.
 	FirstSeen model.Time
-	// Sequence is the Addition.Sequence of the representative.
-	Sequence uint64
 	// SpanCount counts the spans of the representative.
 	SpanCount int
 	// MemberCount includes the representative.
@@ -62,6 +60,10 @@ type Header struct {
 	IsTruncated     bool
 	// Shape is the encoded shape.Shape of the representative.
 	Shape []byte
+
+	location, shapeLocation Location
+	// task is the task in which the representative waits for the link worker.
+	task TaskID
 }
 
 // Detail selects which lists a read returns together with a Record. It affects only the number of
@@ -155,9 +157,8 @@ type ShardState struct {
 	// QueueHeads holds the lowest Anchor in each queue, or the maximum time if the queue is empty.
 	QueueHeads     [queueCount]model.Time
 	NextTaskNumber uint64
-	// ActivatedBefore holds, for each queue of representatives, the lowest Header.Sequence that
-	// LinkUpdate.Activated has not taken from it.
-	ActivatedBefore [queueCount]uint64
+	// LastActivated holds the last task that LinkUpdate.Activated took from each queue.
+	LastActivated [queueCount]TaskID
 	// FoldCount counts the times that the journal of claims was folded into the counts table.
 	FoldCount uint64
 	// NewestFoldedBucket is the last bucket that has rows in the counts table.
@@ -166,7 +167,7 @@ type ShardState struct {
 	ExpiredBefore model.Time
 	// Totals includes expired buckets.
 	Totals Totals
-	// MemberCount counts the members of all retained groups.
+	// MemberCount counts the members whose index rows retention has not deleted.
 	MemberCount int
 	// NextSequence is the sequence of the next Addition.
 	NextSequence uint64

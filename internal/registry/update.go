@@ -1,33 +1,16 @@
 package registry
 
 import (
-	"context"
 	"fmt"
 
 	"flowdedup/internal/model"
 )
 
-// maxUpdateSize is the size in bytes at which a Writer proposes what it has collected. It bounds the
-// time for which one worker's traces delay the commands of another.
-const maxUpdateSize = 2 << 20
-
-// Representative makes the record of a winning claim readable.
-type Representative struct {
-	_          struct{} `cbor:",toarray"`
-	Member     Member
-	HasLinks   bool
-	IsComplete bool
-	SpanCount  int
-	Shape      []byte
-}
-
 // Growth adds stored traces, none of which is a member yet, to a group.
 type Growth struct {
 	_      struct{} `cbor:",toarray"`
 	Record RecordKey
-	Traces []model.TraceKey
-	// LinkSources lists those of Traces that have links.
-	LinkSources []model.TraceKey
+	Traces StoredTraces
 	// BudgetedCount is the number of Traces to add to BucketSummary.BudgetedCount.
 	BudgetedCount int
 	IsTruncated   bool
@@ -56,66 +39,44 @@ type Outcome struct {
 	Finished []TaskID `cbor:",omitempty"`
 }
 
-// update is the body of an updateCommand.
+// update follows the rows of an updateCommand.
 type update struct {
-	Time            model.Time
-	TraceRows       []traceRow       `cbor:",omitempty"`
-	Representatives []Representative `cbor:",omitempty"`
+	// Required lists the tasks that must exist.
+	Required []TaskID `cbor:",omitempty"`
+	Time     model.Time
+	// Representatives packs the members whose records the rows create, as appendMembers does.
+	Representatives []byte `cbor:",omitempty"`
+	// Created holds the totals of those records.
+	Created []BucketSummary `cbor:",omitempty"`
 	Outcome
 }
 
-// Writer proposes the results of one worker in order, in commands of bounded size. After an error
-// it must be discarded.
-type Writer struct {
-	shard   *Shard
-	pending update
-	size    int
+// applyRows applies the body of an updateCommand: rows, an encoded update and the size of that update.
+func (m *machine) applyRows(body []byte) commandResult {
+	end := max(len(body)-integerSize, 0)
+	start := end - int(min((&decoder{data: body[end:]}).readInteger(), uint64(end)))
+	return applyBody(m, body[start:end], func(u update) commandResult { return m.applyUpdate(body[:start], u) })
 }
 
-// PutTrace stores the content of trace, unless the shard has it already.
-func (w *Writer) PutTrace(ctx context.Context, trace model.TraceKey, linkTargets []model.TraceID, data []byte) error {
-	for _, row := range encodeTrace(trace, linkTargets, data) {
-		if err := w.reserveSpace(ctx, len(row.Key)+len(row.Value)); err != nil {
-			return err
+func (m *machine) applyUpdate(rows []byte, body update) commandResult {
+	for _, id := range body.Required {
+		if m.getRow(id.getKey()) == nil {
+			return commandResult{Rejection: fmt.Sprintf("task %d is already finished", id.Number)}
 		}
-		w.pending.TraceRows = append(w.pending.TraceRows, row)
 	}
-	return nil
-}
-
-// PutRepresentative creates a record, unless it exists. Its trace must be stored or passed to PutTrace.
-func (w *Writer) PutRepresentative(ctx context.Context, representative Representative) error {
-	err := w.reserveSpace(ctx, memberSize+len(representative.Shape))
-	w.pending.Representatives = append(w.pending.Representatives, representative)
-	return err
-}
-
-func (w *Writer) reserveSpace(ctx context.Context, size int) (err error) {
-	if w.size+size > maxUpdateSize {
-		err = w.Commit(ctx, Outcome{})
-	}
-	w.size += size
-	return err
-}
-
-// Commit applies everything that w has collected, and then outcome. It fails if outcome.Links has
-// an old version.
-func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
-	w.pending.Time, w.pending.Outcome = w.shard.view.GetTime(), outcome
-	_, err := w.shard.proposeBody(ctx, updateCommand, &w.pending)
-	w.pending, w.size = update{}, 0
-	return err
-}
-
-func (m *machine) applyUpdate(body update) commandResult {
 	if body.Links != nil && body.Links.Version != m.State.LinkVersion {
 		return commandResult{
 			Rejection: fmt.Sprintf("link version is %d, expected %d", body.Links.Version, m.State.LinkVersion),
 		}
 	}
-	m.putTraceRows(body.TraceRows)
-	m.createRecords(body.Representatives, true, body.Time)
-	m.createRecords(body.Representatives, false, body.Time)
+	m.putRows(rows)
+	if members := (&decoder{data: body.Representatives}).readMembers(); len(members) > 0 {
+		m.putTask(Task{ID: body.Required[0].getNextID(), Members: members})
+		m.appendAdditions(members, body.Time)
+	}
+	for _, bucket := range body.Created {
+		m.addTotals(bucket.Start, bucket.Totals)
+	}
 	if links := body.Links; links != nil {
 		m.State.LinkVersion++
 		m.activateTasks(links.Activated, body.Finished)
@@ -134,4 +95,28 @@ func (m *machine) applyUpdate(body update) commandResult {
 	}
 	m.deleteTasks(body.Finished)
 	return commandResult{}
+}
+
+func (m *machine) putRows(data []byte) {
+	rows := decoder{data: data}
+	for rows.hasMore() {
+		keySize, valueSize := int(rows.readVarint()), int(rows.readVarint())
+		m.batch.Set(rows.readBytes(keySize), rows.readBytes(valueSize))
+	}
+	m.recordError(rows.err)
+}
+
+// addRecord adds a new record to Representatives and Created. Records must be in bucket order.
+func (u *update) addRecord(record *Record) {
+	u.Representatives = key(u.Representatives).addRecord(record.Key).addTrace(record.Representative)
+	if len(u.Created) == 0 || u.Created[len(u.Created)-1].Start != record.Key.Bucket {
+		u.Created = append(u.Created, BucketSummary{Start: record.Key.Bucket})
+	}
+	totals := &u.Created[len(u.Created)-1].Totals
+	totals.UnresolvedCount += int64(record.UnresolvedCount)
+	if record.IsComplete {
+		totals.CompleteCount++
+	} else {
+		totals.IncompleteCount++
+	}
 }

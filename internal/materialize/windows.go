@@ -2,18 +2,12 @@ package materialize
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/model"
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
-	"flowdedup/internal/stream"
 )
-
-// maxFetchSpans limits the spans in one fetch, unless a single trace has more.
-const maxFetchSpans = 32 << 10
 
 // window is one closed window of a trace ID.
 type window struct {
@@ -76,50 +70,9 @@ func (w *worker) lookupMembers(ctx context.Context, members []registry.Member) (
 	return w.lookupWindows(ctx, ids, starts)
 }
 
-// storeTraces fetches windows and passes them to writer. After each, it calls visit with the index
-// in windows and the trace. If spans were declared lost, nothing is stored and trace is nil.
-func (w *worker) storeTraces(
-	ctx context.Context, writer *registry.Writer, windows []window, visit func(index int, trace *otlp.Trace) error,
-) error {
-	for index := 0; index < len(windows); {
-		var locations []stream.TraceLocation
-		for spanCount := 0; spanCount < maxFetchSpans && index+len(locations) < len(windows); {
-			next := windows[index+len(locations)]
-			locations = append(locations, stream.TraceLocation{ID: next.id, Positions: next.Positions})
-			spanCount += next.SpanCount
-		}
-		results, err := w.config.Streams.FetchTraces(ctx, locations)
-		if err != nil {
-			return err
-		}
-		for _, fetched := range results {
-			trace, err := w.storeTrace(ctx, writer, windows[index], fetched)
-			if err != nil {
-				return fmt.Errorf("store trace %s: %w", windows[index].id, err)
-			}
-			if err := visit(index, trace); err != nil {
-				return err
-			}
-			index++
-		}
+func getNewestStart(windows []window) (start model.Time) {
+	for _, w := range windows {
+		start = max(start, w.Start)
 	}
-	return nil
-}
-
-func (w *worker) storeTrace(
-	ctx context.Context, writer *registry.Writer, source window, fetched stream.FetchedTrace,
-) (*otlp.Trace, error) {
-	if fetched.IsLost {
-		w.lostTraces.Inc()
-		return nil, nil
-	}
-	trace, err := otlp.MergeFragments(fetched.Fragments)
-	if err != nil {
-		return nil, err
-	}
-	if trace.SpanCount < source.SpanCount {
-		return nil, fmt.Errorf("fetched %d spans, expected at least %d", trace.SpanCount, source.SpanCount)
-	}
-	w.fetchedBytes.Add(float64(len(trace.Data)))
-	return &trace, writer.PutTrace(ctx, source.getKey(), trace.LinkTargets, trace.Data)
+	return start
 }

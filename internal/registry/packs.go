@@ -1,0 +1,186 @@
+package registry
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"flowdedup/internal/model"
+)
+
+const (
+	// blockSize is the uncompressed size of every block of a pack but the last.
+	blockSize = 32 << 10
+	// maxCachedBlockBytes limits the decompressed blocks that one Snapshot keeps.
+	maxCachedBlockBytes = 4 << 20
+)
+
+// packID identifies a pack: an immutable byte sequence that one Writer stores in compressed blocks.
+type packID struct {
+	// time is at or after the start of every trace in the pack. Retention deletes packs by it.
+	time model.Time
+	// number is random, so writers that race never write the same row.
+	number uint64
+}
+
+type blockID struct {
+	pack  packID
+	index int
+}
+
+func (id blockID) getKey() key {
+	return newKey(blockTable).addTime(id.pack.time).addInteger(id.pack.number).addInteger(uint64(id.index))
+}
+
+// Location is the part of a pack that holds linkCount link targets followed by size bytes of data.
+type Location struct {
+	pack                    packID
+	offset, linkCount, size int
+}
+
+func appendLocation(data key, location Location) key {
+	data = data.addTime(location.pack.time).addInteger(location.pack.number)
+	return appendVarints(data, uint64(location.offset), uint64(location.linkCount), uint64(location.size))
+}
+
+func (d *decoder) readLocation() Location {
+	return Location{
+		pack:   packID{time: d.readTime(), number: d.readInteger()},
+		offset: int(d.readVarint()), linkCount: int(d.readVarint()), size: int(d.readVarint()),
+	}
+}
+
+// StoredTrace is a trace with the location of its link targets and its TracesData.
+type StoredTrace struct {
+	model.TraceKey
+	Location Location
+}
+
+// StoredTraces is a list with a packed encoding.
+type StoredTraces []StoredTrace
+
+// MarshalBinary encodes the key and the location of each trace.
+func (t StoredTraces) MarshalBinary() (data []byte, err error) {
+	const typicalSize = 48
+	data = make([]byte, 0, typicalSize*len(t))
+	for _, trace := range t {
+		data = appendLocation(key(data).addTrace(trace.TraceKey), trace.Location)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary appends the traces that MarshalBinary encoded.
+func (t *StoredTraces) UnmarshalBinary(data []byte) error {
+	packed := decoder{data: data}
+	for packed.hasMore() {
+		*t = append(*t, packed.readStoredTrace())
+	}
+	return packed.err
+}
+
+func (d *decoder) readStoredTrace() StoredTrace {
+	return StoredTrace{TraceKey: d.readTrace(), Location: d.readLocation()}
+}
+
+func (t StoredTraces) listKeys() []model.TraceKey {
+	keys := make([]model.TraceKey, len(t))
+	for index, trace := range t {
+		keys[index] = trace.TraceKey
+	}
+	return keys
+}
+
+// packWriter cuts a pack into blocks and adds them to rows.
+type packWriter struct {
+	rows *rowBuffer
+	// block identifies pending.
+	block               blockID
+	pending, compressed []byte
+}
+
+func newPackWriter(rows *rowBuffer, time model.Time) packWriter {
+	return packWriter{rows: rows, block: blockID{pack: packID{time: time, number: rand.Uint64()}}}
+}
+
+func (p *packWriter) writeContent(linkTargets []model.TraceID, data []byte) Location {
+	offset := p.block.index*blockSize + len(p.pending)
+	for index := range linkTargets {
+		p.writeBytes(linkTargets[index][:])
+	}
+	p.writeBytes(data)
+	return Location{pack: p.block.pack, offset: offset, linkCount: len(linkTargets), size: len(data)}
+}
+
+func (p *packWriter) writeBytes(data []byte) {
+	for len(data) > 0 {
+		size := min(len(data), blockSize-len(p.pending))
+		if p.pending, data = append(p.pending, data[:size]...), data[size:]; len(p.pending) == blockSize {
+			p.finishBlock()
+		}
+	}
+}
+
+func (p *packWriter) finishBlock() {
+	if len(p.pending) > 0 {
+		p.compressed = s2.Encode(p.compressed[:cap(p.compressed)], p.pending)
+		p.rows.addRow(p.block.getKey(), p.compressed)
+		p.pending = p.pending[:0]
+		p.block.index++
+	}
+}
+
+// readBlock returns a decompressed block, or nil if it does not exist.
+func (s *Snapshot) readBlock(id blockID) []byte {
+	if block := s.blocks[id]; block != nil {
+		return block
+	}
+	compressed := s.getRow(id.getKey())
+	if compressed == nil {
+		return nil
+	}
+	block, err := s2.Decode(nil, compressed)
+	s.recordError(err)
+	if s.blocks == nil || s.blockBytes >= maxCachedBlockBytes {
+		s.blocks, s.blockBytes = map[blockID][]byte{}, 0
+	}
+	s.blocks[id] = block
+	s.blockBytes += len(block)
+	return block
+}
+
+// readPack returns size bytes of pack, starting at offset.
+func (s *Snapshot) readPack(pack packID, offset, size int) []byte {
+	data := make([]byte, size)
+	for unread := data; len(unread) > 0; {
+		block := s.readBlock(blockID{pack: pack, index: offset / blockSize})
+		if len(block) <= offset%blockSize {
+			s.recordError(errMalformed)
+			return nil
+		}
+		copiedSize := copy(unread, block[offset%blockSize:])
+		unread, offset = unread[copiedSize:], offset+copiedSize
+	}
+	return data
+}
+
+func (s *Snapshot) readData(location Location) []byte {
+	return s.readPack(location.pack, location.offset+location.linkCount*idSize, location.size)
+}
+
+// ListLinkTargets returns the targets of the links of the trace at location.
+func (s *Snapshot) ListLinkTargets(location Location) (targets []model.TraceID) {
+	for target := range slices.Chunk(s.readPack(location.pack, location.offset, location.linkCount*idSize), idSize) {
+		targets = append(targets, model.TraceID(target))
+	}
+	return targets
+}
+
+// listTraceData returns the TracesData of a prefix of traces, and its total size. It stops once the
+// size reaches maxPageSize.
+func (s *Snapshot) listTraceData(traces StoredTraces) (results [][]byte, size int) {
+	for index := 0; index < len(traces) && size < maxPageSize; index++ {
+		results, size = append(results, s.readData(traces[index].Location)), size+traces[index].Location.size
+	}
+	return results, size
+}
