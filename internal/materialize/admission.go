@@ -64,10 +64,9 @@ func (t *traversal) loadGroup(snapshot *registry.Snapshot, record registry.Recor
 	g := t.groups[record]
 	if g == nil {
 		g = &group{header: snapshot.GetHeader(record)}
-		if g.header != nil {
-			g.header.Shape = nil
-			if g.header.MemberCount <= maxCachedMembers {
-				g.members = snapshot.ListFirstMembers(record, g.header)
+		if g.header != nil && g.header.MemberCount <= maxCachedMembers {
+			if members := snapshot.ListFirstMembers(record, g.header); len(members) == g.header.MemberCount {
+				g.members = members
 			}
 		}
 		t.groups[record] = g
