@@ -25,10 +25,9 @@ const (
 	maxBlockSize     = 256 << 20
 )
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
+// updateChecksum uses the IEEE polynomial, for which Go has wider vector code than for Castagnoli's.
 func updateChecksum(checksum uint32, data []byte) uint32 {
-	return crc32.Update(checksum, castagnoliTable, data)
+	return crc32.Update(checksum, crc32.IEEETable, data)
 }
 
 // Record is one logged request.
