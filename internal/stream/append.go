@@ -45,11 +45,12 @@ var (
 
 // commitGroup is the requests of one epoch that are synced together as one block.
 type commitGroup struct {
-	epoch   model.Epoch
-	rules   model.EpochRules
-	block   epochlog.Block
-	summary epochlog.BlockSummary
-	size    int64
+	epoch                   model.Epoch
+	rules                   model.EpochRules
+	block                   epochlog.Block
+	summary                 epochlog.BlockSummary
+	size                    int64
+	requestCount, spanCount int64
 	// createdAt and updatedAt are the times of the first and the last request.
 	createdAt, updatedAt time.Time
 	// outcome ends with errCommitted, with the reason for a failure, or at appendTimeout.
@@ -131,6 +132,8 @@ func (q *appendQueue) addRecord(
 	record.ArrivalOffset = int(arrival - state.Settings.GetEpochStart(q.epoch))
 	group.summary.AddRecord(group.block.AppendRecord(record), record.ArrivalOffset, batch)
 	group.size, group.updatedAt = group.size+size, time.Now()
+	group.requestCount++
+	group.spanCount += int64(batch.SpanCount)
 	q.size.Add(size)
 	q.epochRecords++
 	q.epochSummarySize += len(batch.Runs)

@@ -14,12 +14,6 @@ import (
 )
 
 const (
-	// A commit has a fixed CPU cost on two nodes, so requests accumulate for up to maxCommitDelay after
-	// each one. Clients that wait for their acknowledgement all send early in that time, and would only
-	// be slowed by the rest. The delay is therefore a multiple of the time until the last request came.
-	maxCommitDelay    = 14 * time.Millisecond
-	commitDelayFactor = 3
-
 	// A block is repeated on the standby stream when its follower has not answered within
 	// minHedgeDelay plus a multiple of the usual commit time, or within maxHedgeDelay.
 	minHedgeDelay = 80 * time.Millisecond
@@ -37,12 +31,11 @@ type committer struct {
 	closedEpochs chan<- closedEpoch
 
 	// openEpoch is the oldest epoch that can still get blocks, and logs holds its committed ones.
-	openEpoch     model.Epoch
-	logs          map[*outputStream]*committedLog
-	lastCommitEnd time.Time
-	// averageLatency is the time that a commit takes, and averageSpread the time from the end of a commit
-	// to the last request of the next. Both are exponential moving averages.
-	averageLatency, averageSpread time.Duration
+	openEpoch model.Epoch
+	logs      map[*outputStream]*committedLog
+	pacer     commitPacer
+	// averageLatency is a moving average of the commit time.
+	averageLatency time.Duration
 }
 
 // attempt is the write of one block to both copies of one stream.
@@ -72,7 +65,7 @@ func (c *committer) run(ctx context.Context) {
 			timer.Reset(view.GetState().Settings.GetEpochStart(openEpoch + 1).Sub(view.GetTime()))
 		} else {
 			group.finish(c.commit(ctx, group))
-			timer.Reset(c.updateCommitDelay(group))
+			timer.Reset(c.pacer.updateDelay(group, queue.getDelay()))
 		}
 		select {
 		case <-isReady:
@@ -80,14 +73,6 @@ func (c *committer) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// updateCommitDelay returns the time to wait after the commit of group.
-func (c *committer) updateCommitDelay(group *commitGroup) time.Duration {
-	spread := min(max(group.updatedAt.Sub(c.lastCommitEnd), 0), maxCommitDelay)
-	c.averageSpread += (spread - c.averageSpread) / 8
-	c.lastCommitEnd = time.Now()
-	return min(commitDelayFactor*c.averageSpread, maxCommitDelay-c.service.queue.getDelay())
 }
 
 func (c *committer) closeEpochsBefore(ctx context.Context, openEpoch model.Epoch) {
@@ -132,7 +117,7 @@ func (c *committer) commit(ctx context.Context, group *commitGroup) error {
 	}
 	c.logs[winner.stream].addGroup(winner.offset, group)
 	latency := time.Since(startTime)
-	c.averageLatency += (latency - c.averageLatency) / 8
+	updateAverage(&c.averageLatency, latency)
 	c.service.metrics.commitSeconds.Observe(latency.Seconds())
 	if winner == attempts[0] { // Otherwise the first attempt may still be reading the block.
 		bufferpool.Put(group.block)
