@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/url"
@@ -10,15 +11,31 @@ import (
 	"time"
 
 	"flowdedup/internal/api"
+	"flowdedup/internal/credential"
 	"flowdedup/internal/display"
 )
 
 // addressFlag is part of every command that calls the HTTP API.
 type addressFlag struct {
 	API string `default:"127.0.0.1:4380" env:"FLOWDEDUP_API" help:"API address or URL of any node."`
+
+	Credentials credential.ClientFlags `embed:"" group:"Credentials"`
+	tlsConfig   *tls.Config
+	token       string
 }
 
-func (f *addressFlag) newClient() *api.Client { return api.NewClient(f.API) }
+// AfterApply is called by the command-line parser.
+func (f *addressFlag) AfterApply() (err error) {
+	f.tlsConfig, f.token, err = f.Credentials.Load()
+	return err
+}
+
+func (f *addressFlag) newClient() *api.Client {
+	if f.tlsConfig == nil {
+		return api.NewClient(f.API)
+	}
+	return api.NewTLSClient(f.API, f.tlsConfig, f.token)
+}
 
 // apiFlags are the flags of the commands that print tables or JSON.
 type apiFlags struct {

@@ -15,6 +15,8 @@ type commandLine struct {
 	Up    upCommand    `cmd:"" help:"Run a local cluster in the foreground."`
 	Serve serveCommand `cmd:"" help:"Run one node."`
 
+	Credentials credentialsCommand `cmd:"" help:"Create and rotate a cluster's certificates and tokens."`
+
 	Gen  genCommand  `cmd:"" help:"Send synthetic load, and optionally verify the promises."`
 	Send sendCommand `cmd:"" help:"Send OTLP trace files over OTLP/gRPC."`
 
@@ -43,6 +45,7 @@ func main() {
 		kong.Name("flowdedup"),
 		kong.Description("Stores one representative trace for each distinct flow and time bucket."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.PostBuild(addServeVariables),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	parsed.FatalIfErrorf(parsed.Run())

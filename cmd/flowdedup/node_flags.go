@@ -26,7 +26,7 @@ type nodeFlags struct {
 	Partitions int           `help:"Number of trace partitions, fixed at creation. Default: by cluster size."`
 	Shards     int           `help:"Number of registry shards, fixed at creation. Default: by cluster size."`
 
-	TagKeys               *string      `placeholder:"KEY,..." help:"Initial attributes of flow identity. Empty for none."`
+	TagKeys               *string      `list:"" placeholder:"KEY,..." help:"Initial tags of flow identity. May be empty."`
 	Retention             api.Duration `help:"Initial time for which buckets are kept. Default: 7d."`
 	MaxGroupTraces        int          `help:"Initial limit on the members of a link group. Default: 100000."`
 	MaxBucketLinkedTraces int          `help:"Initial budget of a bucket for indirect members. Default: 2000000."`
@@ -36,7 +36,8 @@ type nodeFlags struct {
 	MemoryBudget byteCount  `placeholder:"SIZE" help:"Memory per node. Default: 75% of the machine or container."`
 	DiskBudget   byteCount  `placeholder:"SIZE" help:"Disk space per node. Default: 90% of the file system."`
 	LogLevel     slog.Level `help:"Lowest level that is logged: debug, info, warn or error. Default: info."`
-	Pprof        bool       `help:"Serve /debug/pprof/ on the API address."`
+	LogJSON      bool       `name:"log-json" help:"Log one JSON object per line."`
+	Pprof        bool       `help:"Serve /debug/pprof/ on the API address of a node without credentials."`
 }
 
 func (f *nodeFlags) getSettings() model.Settings {

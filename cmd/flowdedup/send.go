@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
+	"flowdedup/internal/credential"
 	"flowdedup/internal/send"
 )
 
@@ -18,14 +21,26 @@ type sendCommand struct {
 	Endpoint string        `default:"127.0.0.1:4317" help:"OTLP/gRPC address (HOST:PORT) of any node."`
 	Timeout  time.Duration `default:"15s" help:"Timeout of each request, including its retries."`
 	Files    []string      `arg:"" name:"file" help:"OTLP JSON, JSON Lines or protobuf, also gzip or zstd. - is stdin."`
+
+	Credentials credential.ClientFlags `embed:"" group:"Credentials"`
 }
 
 func (c *sendCommand) Run(ctx context.Context) error {
 	if _, _, err := net.SplitHostPort(c.Endpoint); err != nil {
 		return fmt.Errorf("--endpoint %q is not HOST:PORT", c.Endpoint)
 	}
-	connection, err := grpc.NewClient("passthrough:///"+c.Endpoint,
-		grpc.WithTransportCredentials(insecure.NewCredentials()))
+	tlsConfig, token, err := c.Credentials.Load()
+	if err != nil {
+		return err
+	}
+	transport := insecure.NewCredentials()
+	if tlsConfig != nil {
+		transport = credentials.NewTLS(tlsConfig)
+	}
+	if token != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+	}
+	connection, err := grpc.NewClient("passthrough:///"+c.Endpoint, grpc.WithTransportCredentials(transport))
 	if err != nil {
 		return err
 	}

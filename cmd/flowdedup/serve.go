@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -19,6 +20,8 @@ import (
 )
 
 type serveCommand struct {
+	Config configFile `placeholder:"FILE" help:"YAML file whose keys are the names of these flags."`
+
 	ID            string   `help:"Name of the node, unique in the cluster. Default: the host name."`
 	DataDirectory string   `name:"data-dir" type:"path" required:"" help:"Directory of this node's data."`
 	Seeds         []string `required:"" placeholder:"HOST:PORT" help:"Peer addresses. The first three create the cluster."`
@@ -29,7 +32,8 @@ type serveCommand struct {
 	Peer          string `default:"127.0.0.1:4383" help:"Listen address for other nodes."`
 	AdvertiseHost string `help:"Host name or address at which other nodes reach this one. Default: that of --peer."`
 
-	Insecure bool `help:"Allow listeners outside loopback without TLS or authentication."`
+	Credentials string `placeholder:"DIR" help:"Node credential directory. Enables TLS and authentication."`
+	Insecure    bool   `help:"Allow listeners outside loopback without TLS or authentication."`
 
 	Machine        string `help:"Nodes with the same machine name fail together. Default: the host name."`
 	Zone           string `help:"Availability zone. Copies go to different zones where possible."`
@@ -52,9 +56,13 @@ func (c *serveCommand) Validate() error {
 	if c.AdvertiseHost == "" && (peerHost == "" || net.ParseIP(peerHost).IsUnspecified()) {
 		return fmt.Errorf("--peer %s listens on every interface, so --advertise-host is required", c.Peer)
 	}
+	if c.Insecure && c.Credentials != "" {
+		return errors.New("--insecure and --credentials exclude each other")
+	}
 	for _, address := range []string{c.OTLPGRPC, c.OTLPHTTP, c.API, c.Peer} {
-		if !c.Insecure && !security.IsLoopback(address) {
-			return fmt.Errorf("listen address %s is not loopback, so it requires --insecure", address)
+		if c.Credentials == "" && !c.Insecure && !security.IsLoopback(address) {
+			return fmt.Errorf("listen address %s is not loopback, so it requires --credentials "+
+				"(see `flowdedup credentials create --help`) or --insecure", address)
 		}
 	}
 	return nil
@@ -90,11 +98,17 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		ExpectedNodeCount:  c.ExpectedNodes,
 		MemoryBudget:       int64(c.MemoryBudget),
 		DiskBudget:         int64(c.DiskBudget),
-		IsProfilingEnabled: c.Pprof,
+		IsProfilingEnabled: c.Pprof || c.Credentials != "",
+		IsInsecure:         c.Insecure,
 		ExportEndpoint:     c.ExportEndpoint,
 		ExportHeaders:      c.ExportHeaders,
-		Logger:             slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+		Logger:             c.newLogger(),
 		Metrics:            prometheus.NewRegistry(),
+	}
+	if err == nil && c.Credentials != "" {
+		config.Guard, err = security.New(security.Config{
+			Directory: c.Credentials, Logger: config.Logger, Metrics: config.Metrics,
+		})
 	}
 	if err == nil && config.MemoryBudget == 0 {
 		config.MemoryBudget, err = resources.GetMemoryBudget(c.ColocatedNodes)
@@ -103,4 +117,12 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		config.DiskBudget, err = resources.GetDiskBudget(c.DataDirectory, c.ColocatedNodes)
 	}
 	return config, err
+}
+
+func (c *serveCommand) newLogger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }

@@ -24,6 +24,7 @@ type upCommand struct {
 }
 
 func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	unsetServeVariables()
 	if c.Demo {
 		c.Window, c.Bucket = cmp.Or(c.Window, demoWindow), cmp.Or(c.Bucket, demoBucket)
 		c.Lookback = cmp.Or(c.Lookback, demoLookback)

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ type Client struct {
 	// HTTPClient sends the requests. It may be replaced before the first call.
 	HTTPClient *http.Client
 	baseURL    string
+	token      string
 }
 
 // NewClient returns a client for address, which is "host:port" or a base URL.
@@ -32,6 +34,18 @@ func NewClient(address string) *Client {
 		address = "http://" + address
 	}
 	return &Client{HTTPClient: http.DefaultClient, baseURL: strings.TrimSuffix(address, "/") + "/api/v1/"}
+}
+
+// NewTLSClient returns a client that uses HTTPS, whatever the scheme of address. token may be empty.
+func NewTLSClient(address string, config *tls.Config, token string) *Client {
+	if _, remainder, hasScheme := strings.Cut(address, "://"); hasScheme {
+		address = remainder
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig = config.Clone()
+	client := NewClient("https://" + address)
+	client.HTTPClient, client.token = &http.Client{Transport: transport}, token
+	return client
 }
 
 // GetStatus returns the health of the cluster and its members.
@@ -168,6 +182,9 @@ func (c *Client) sendRequest(
 	if message != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
 	response, err := c.HTTPClient.Do(request)
 	if err != nil {
 		return nil, err
@@ -177,8 +194,10 @@ func (c *Client) sendRequest(
 	}
 	defer response.Body.Close()
 	failure := &Error{StatusCode: response.StatusCode}
-	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(failure) != nil || failure.Message == "" {
-		failure.Message = fmt.Sprintf("%s %s returned HTTP status %d", method, request.URL.Redacted(), response.StatusCode)
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize)) // The body only adds detail to the error.
+	if json.Unmarshal(text, failure) != nil || failure.Message == "" {
+		failure.Message = fmt.Sprintf("%s %s returned HTTP status %d: %.100q",
+			method, request.URL.Redacted(), response.StatusCode, bytes.TrimSpace(text))
 	}
 	return nil, failure
 }

@@ -53,6 +53,9 @@ func (r *Receiver) serveHTTP(ctx context.Context) error {
 			}
 		},
 	}
+	if r.config.WrapHandler != nil {
+		server.Handler = r.config.WrapHandler(router)
+	}
 	// Serve ends first, because it must not call ConnState during connections.Wait.
 	defer context.AfterFunc(ctx, func() { _ = r.config.HTTPListener.Close() })()
 	err := server.Serve(r.config.HTTPListener)

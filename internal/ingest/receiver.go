@@ -15,6 +15,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -50,6 +51,8 @@ type Config struct {
 	// Authorize checks a request's Authorization header and TLS state, which is nil without TLS. An error is sent
 	// as UNAUTHENTICATED or 401, or as PERMISSION_DENIED or 403 if it has that gRPC status. It must not block.
 	Authorize func(authorization string, state *tls.ConnectionState) error
+	// WrapHandler, unless nil, adds middleware to OTLP/HTTP.
+	WrapHandler func(http.Handler) http.Handler
 	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must
 	// be cheap and must not block.
 	Admit func() error

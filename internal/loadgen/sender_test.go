@@ -45,7 +45,8 @@ func sendOverTLS(t *testing.T, protocol string, handler http.HandlerFunc) Respon
 	server.EnableHTTP2 = protocol == ProtocolGRPC
 	server.StartTLS()
 	defer server.Close()
-	files := CredentialFiles{CAFile: filepath.Join(t.TempDir(), "ca"), TokenFile: filepath.Join(t.TempDir(), "token")}
+	var files CredentialFiles
+	files.CAFile, files.TokenFile = filepath.Join(t.TempDir(), "ca"), filepath.Join(t.TempDir(), "token")
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 	require.NoError(t, os.WriteFile(files.CAFile, certificate, 0o600))
 	require.NoError(t, os.WriteFile(files.TokenFile, []byte("\ufeffsecret\r\n"), 0o600))

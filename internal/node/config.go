@@ -7,6 +7,7 @@ import (
 
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
+	"flowdedup/internal/security"
 )
 
 // Config configures a node.
@@ -20,6 +21,11 @@ type Config struct {
 	Listen Addresses
 	// AdvertiseHost, unless empty, replaces the host of the peer and API addresses that other nodes see.
 	AdvertiseHost string
+
+	// Guard, unless nil, adds TLS and authentication to every listener.
+	Guard *security.Guard
+	// IsInsecure makes a node without a Guard accept any Host header.
+	IsInsecure bool
 
 	// These fields are described in metadata.Config.
 	Seeds             []string

@@ -11,12 +11,21 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"flowdedup/internal/credential"
 )
 
 const (
 	apiHeaderTimeout   = 10 * time.Second
+	apiReadTimeout     = 30 * time.Second
 	apiIdleTimeout     = 2 * time.Minute
 	apiShutdownTimeout = time.Second
+	// apiWriteTimeout bounds a whole response. Streamed reads and profiles set their own deadlines.
+	apiWriteTimeout = 5 * time.Minute
+
+	maxAPIConnections = 4096
+	maxAPIHeaderSize  = 32 << 10
 )
 
 var (
@@ -25,20 +34,30 @@ var (
 	errStopping    = errors.New("the node is shutting down")
 )
 
-// serveAPI serves the probes and metrics of this node, and passes other requests to package query.
-func (n *Node) serveAPI(ctx context.Context, listener net.Listener) error {
+// buildRoutes serves the probes, metrics and profiles of this node, and passes other requests to package query.
+func (n *Node) buildRoutes() http.Handler {
 	routes := http.NewServeMux()
-	routes.Handle("/", n.queries)
-	routes.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	routes.Handle("/", n.requireRight(credential.Admin, n.queries))
+	routes.Handle("GET /", n.requireRight(credential.Read, n.queries))
+	routes.Handle("GET /metrics",
+		n.requireRight(credential.Metrics, promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{})))
 	routes.Handle("GET /healthz", newProbeHandler(func() error { return nil }))
 	routes.Handle("GET /readyz", newProbeHandler(n.CheckReadiness))
 	if n.IsProfilingEnabled {
-		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
-		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+		routes.Handle("GET /debug/pprof/", n.requireRight(credential.Admin, http.HandlerFunc(pprof.Index)))
+		routes.Handle("GET /debug/pprof/profile", n.requireRight(credential.Admin, http.HandlerFunc(pprof.Profile)))
+		routes.Handle("GET /debug/pprof/trace", n.requireRight(credential.Admin, http.HandlerFunc(pprof.Trace)))
 	}
+	return n.restrictHost(routes)
+}
+
+func (n *Node) serveAPI(ctx context.Context, listener net.Listener) error {
+	listener = n.wrapListener(netutil.LimitListener(listener, maxAPIConnections), "http/1.1")
 	server := &http.Server{
-		Handler:           routes,
+		Handler:           n.buildRoutes(),
+		MaxHeaderBytes:    maxAPIHeaderSize,
+		ReadTimeout:       apiReadTimeout,
+		WriteTimeout:      apiWriteTimeout,
 		ReadHeaderTimeout: apiHeaderTimeout,
 		IdleTimeout:       apiIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"flowdedup/internal/consensus"
+	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/query"
@@ -58,7 +59,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	defer lock.Close()
 	n.process = model.Process{Node: n.ID, StoreID: storeID, Incarnation: rand.Uint64()}
-	peerListener, apiListener, err := n.openListeners(n.Listen.Peer, n.Listen.API)
+	peerListener, apiListener, err := n.openListeners(n.getPeerNetwork(), n.Listen.Peer, n.Listen.API)
 	if err != nil {
 		return err
 	}
@@ -87,6 +88,9 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 	}
 	n.Logger.Info("starting", "peer", self.Address, "api", self.APIAddress, "directory", n.Directory,
 		"memory_budget", n.MemoryBudget, "disk_budget", n.DiskBudget)
+	if n.Guard != nil {
+		n.startComponent("credentials", n.Guard.Run)
+	}
 	n.startTransport(peerListener)
 	if n.consensus, err = consensus.New(consensus.Config{
 		Host: n.Host, Directory: n.getPath("raft"), Process: n.process, Address: self.Address,
@@ -112,7 +116,7 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 }
 
 func (n *Node) startTransport(listener net.Listener) {
-	n.transport = transport.New(n.Host.Network, n.Logger)
+	n.transport = transport.New(n.getPeerNetwork(), n.Logger)
 	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "flowdedup_peer_sent_bytes_total", Help: "Bytes sent on peer connections.",
 	}, func() float64 { return float64(n.transport.GetSentBytes()) })
@@ -131,8 +135,10 @@ func (n *Node) getAdvertisedAddress(listenAddress string) string {
 }
 
 // openListeners listens on both addresses or on neither.
-func (n *Node) openListeners(firstAddress, secondAddress string) (first, second net.Listener, err error) {
-	if first, err = n.Host.Network.Listen(firstAddress); err != nil {
+func (n *Node) openListeners(
+	firstNetwork host.Network, firstAddress, secondAddress string,
+) (first, second net.Listener, err error) {
+	if first, err = firstNetwork.Listen(firstAddress); err != nil {
 		return nil, nil, err
 	}
 	if second, err = n.Host.Network.Listen(secondAddress); err != nil {

@@ -90,12 +90,13 @@ func (p *pipeline) startExport(client *registry.Client) error {
 // startReceiver opens the OTLP ports. Until then clients get a connection error, and fail over at once.
 func (p *pipeline) startReceiver() error {
 	n := p.node
-	grpcListener, httpListener, err := n.openListeners(n.Listen.OTLPGRPC, n.Listen.OTLPHTTP)
+	grpcListener, httpListener, err := n.openListeners(n.Host.Network, n.Listen.OTLPGRPC, n.Listen.OTLPHTTP)
 	if err != nil {
 		return err
 	}
 	p.receiver = ingest.New(ingest.Config{
-		Appender: p.streams, GRPCListener: grpcListener, HTTPListener: httpListener, Admit: p.checkAdmission,
+		Appender: p.streams, Admit: p.checkAdmission, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
+		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: min(n.MemoryBudget/ingestMemoryDivisor, maxIngestMemory), Logger: n.Logger, Metrics: n.Metrics,
 	})
 	n.startComponent("receiver", p.receiver.Run)

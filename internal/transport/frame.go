@@ -147,7 +147,7 @@ func (c *frameConn) writeFrame(ctx context.Context, outgoing *frame) error {
 		_ = c.conn.SetWriteDeadline(time.Unix(1, 0))
 		close(interrupted)
 	})
-	_, err := buffers.WriteTo(c.conn)
+	err := writeBuffers(c.conn, buffers)
 	if !stop() {
 		<-interrupted
 		_ = c.conn.SetWriteDeadline(time.Time{})
@@ -155,5 +155,14 @@ func (c *frameConn) writeFrame(ctx context.Context, outgoing *frame) error {
 	if err != nil {
 		c.fail(err)
 	}
+	return err
+}
+
+// writeBuffers prefers a WriteBuffers method of conn, because net.Buffers gathers only on a plain socket.
+func writeBuffers(conn net.Conn, buffers net.Buffers) error {
+	if writer, ok := conn.(interface{ WriteBuffers(net.Buffers) error }); ok {
+		return writer.WriteBuffers(buffers)
+	}
+	_, err := buffers.WriteTo(conn)
 	return err
 }

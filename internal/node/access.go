@@ -1,0 +1,48 @@
+package node
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"flowdedup/internal/credential"
+	"flowdedup/internal/host"
+	"flowdedup/internal/security"
+)
+
+// The methods of this file apply Config.Guard, which is nil on a node without credentials.
+
+func (n *Node) getPeerNetwork() host.Network {
+	if n.Guard == nil {
+		return n.Host.Network
+	}
+	return n.Guard.WrapNetwork(n.Host.Network)
+}
+
+func (n *Node) wrapListener(listener net.Listener, protocol string) net.Listener {
+	if n.Guard == nil {
+		return listener
+	}
+	return n.Guard.WrapListener(listener, protocol)
+}
+
+func (n *Node) requireRight(right credential.Right, handler http.Handler) http.Handler {
+	if n.Guard == nil {
+		return handler
+	}
+	return n.Guard.RequireRight(right, handler)
+}
+
+func (n *Node) authorizeIngest(authorization string, state *tls.ConnectionState) error {
+	if n.Guard == nil {
+		return nil
+	}
+	return n.Guard.Authorize(credential.Ingest, authorization, state)
+}
+
+func (n *Node) restrictHost(handler http.Handler) http.Handler {
+	if n.Guard != nil || n.IsInsecure {
+		return handler
+	}
+	return security.RequireLocalHost(handler)
+}
