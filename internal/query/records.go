@@ -8,7 +8,6 @@ import (
 
 	"flowdedup/internal/api"
 	"flowdedup/internal/model"
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/shape"
 )
@@ -153,12 +152,7 @@ func newIDWriter[Item any](output *responseStream, getID func(Item) model.TraceI
 
 func (r *reader) writeTraces(ctx context.Context, output *responseStream, record *registry.Record) error {
 	output.appendText(`,"traces":{"resourceSpans":[`)
-	err := r.Registry.VisitTraces(ctx, record, func(data []byte) (err error) {
-		if err = output.beginElement(); err == nil {
-			output.buffer, err = otlp.AppendResourceSpansJSON(output.buffer, data)
-		}
-		return err
-	})
+	err := r.Registry.VisitTraces(ctx, record, func(data []byte) error { return writeResourceSpans(output, data) })
 	output.appendText("]}")
 	return err
 }

@@ -22,7 +22,22 @@ func (r *reader) streamTrace(ctx context.Context, output *responseStream) error 
 		return err
 	}
 	output.setHeader("Flowdedup-Window-Start", member.Trace.Start.String())
-	output.buffer, err = otlp.AppendJSON(output.buffer, data)
+	output.appendText(`{"resourceSpans":[`)
+	err = writeResourceSpans(output, data)
+	output.appendText("]}")
+	return err
+}
+
+// writeResourceSpans appends a trace to the open array of output. It converts a large trace in parts,
+// because JSON can be several times larger than protobuf.
+func writeResourceSpans(output *responseStream, data []byte) error {
+	const maxPartSize = 4 << 20
+	parts, err := otlp.SplitTrace(data, maxPartSize)
+	for index := 0; index < len(parts) && err == nil; index++ {
+		if err = output.beginElement(); err == nil {
+			output.buffer, err = otlp.AppendResourceSpansJSON(output.buffer, parts[index])
+		}
+	}
 	return err
 }
 

@@ -6,12 +6,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
 )
 
 const (
 	maxExampleCount = 3
-	// entrySize approximates the bytes of one map entry or effect in a CardinalityAnalysis.
+	// entrySize approximates the bytes of one map entry in a CardinalityAnalysis.
 	entrySize = 48
 )
 
@@ -49,15 +52,16 @@ type Cause struct {
 	lastFlow int
 }
 
-// effect says that ignoring cause adds delta to the hash of a label.
+// effect says that ignoring cause adds delta to the hash of a label. A nil cause has no effect.
 type effect struct {
 	cause *Cause
 	delta uint64
 }
 
-type causeValue struct {
-	cause *Cause
-	term  uint64
+// labelEffect is an effect on the label of the current flow that has index label.
+type labelEffect struct {
+	effect
+	label int
 }
 
 // CardinalityAnalysis finds what creates distinct flows. For each flow and each cause in it, it hashes
@@ -67,10 +71,13 @@ type CardinalityAnalysis struct {
 	byteCount int
 	flows     map[uint64]bool
 	causes    map[CauseKey]*Cause
-	values    map[causeValue]bool
-	effects   map[uint64][]effect // by label hash
+	// operations and tags are keyed by hash. An operation has a ServiceCause and may have a TemplateCause.
+	operations map[uint64][2]effect
+	tags       map[uint64]effect
+	// plainNames has the hashes of the span names without identifiers.
+	plainNames map[uint64]bool
 
-	labelEffects                              [][]effect
+	effects                                   []labelEffect
 	labelHashes, variantHashes, subtreeHashes []uint64
 }
 
@@ -78,33 +85,31 @@ type CardinalityAnalysis struct {
 func NewCardinalityAnalysis() *CardinalityAnalysis {
 	return &CardinalityAnalysis{
 		flows: map[uint64]bool{}, causes: map[CauseKey]*Cause{},
-		values: map[causeValue]bool{}, effects: map[uint64][]effect{},
+		operations: map[uint64][2]effect{}, tags: map[uint64]effect{}, plainNames: map[uint64]bool{},
 	}
 }
 
 // GetSize returns the approximate memory of the analysis in bytes.
-func (a *CardinalityAnalysis) GetSize() int { return a.byteCount }
+func (a *CardinalityAnalysis) GetSize() int {
+	return a.byteCount + entrySize*(len(a.flows)+len(a.operations)+len(a.tags)+len(a.plainNames))
+}
 
 // AddFlow adds one distinct flow. It keeps no reference to flow.
 func (a *CardinalityAnalysis) AddFlow(flow *Shape) {
 	a.flowCount++
-	a.byteCount += entrySize
-	a.labelHashes, a.labelEffects = flow.hashLabels(a.labelHashes), a.labelEffects[:0]
-	a.flows[a.hashVariant(flow, nil)] = true
-	for index, hash := range a.labelHashes {
-		effects, isKnown := a.effects[hash]
-		if !isKnown {
-			effects = a.listEffects(&flow.Labels[index])
-			a.effects[hash] = effects
+	a.labelHashes, a.effects = a.labelHashes[:0], a.effects[:0]
+	for index := range flow.Labels {
+		hash := a.addOperation(index, &flow.Labels[index])
+		for _, tag := range flow.Labels[index].Tags {
+			hash += a.addTag(index, tag)
 		}
-		a.labelEffects = append(a.labelEffects, effects)
+		a.labelHashes = append(a.labelHashes, hash)
 	}
-	for _, effects := range a.labelEffects {
-		for _, effect := range effects {
-			if cause := effect.cause; cause.lastFlow != a.flowCount {
-				cause.lastFlow, cause.variants = a.flowCount, append(cause.variants, a.hashVariant(flow, cause))
-				a.byteCount += 8
-			}
+	a.flows[a.hashVariant(flow, nil)] = true
+	for _, effect := range a.effects {
+		if cause := effect.cause; cause != nil && cause.lastFlow != a.flowCount {
+			cause.lastFlow, cause.variants = a.flowCount, append(cause.variants, a.hashVariant(flow, cause))
+			a.byteCount += 8
 		}
 	}
 }
@@ -112,38 +117,56 @@ func (a *CardinalityAnalysis) AddFlow(flow *Shape) {
 // hashVariant returns the hash of the current flow without ignored.
 func (a *CardinalityAnalysis) hashVariant(flow *Shape, ignored *Cause) (hash uint64) {
 	a.variantHashes = append(a.variantHashes[:0], a.labelHashes...)
-	for index, effects := range a.labelEffects {
-		for _, effect := range effects {
-			if effect.cause == ignored {
-				a.variantHashes[index] += effect.delta
-			}
+	for _, effect := range a.effects {
+		if effect.cause == ignored {
+			a.variantHashes[effect.label] += effect.delta
 		}
 	}
 	a.subtreeHashes, hash = flow.hashSubtrees(a.variantHashes, a.subtreeHashes)
 	return hash
 }
 
-func (a *CardinalityAnalysis) listEffects(label *Label) []effect {
-	term := label.hashOperation()
-	service := a.addValue(CauseKey{Kind: ServiceCause, Service: label.Service}, term, label.Name)
-	effects := []effect{{cause: service, delta: mixBits(hashPair(label.Service, "")) - term}}
-	if suggested := suggestRule(service.Service, label.Name); suggested != nil {
-		cause := a.addValue(CauseKey{Kind: TemplateCause, Service: label.Service, Name: suggested.template}, term, label.Name)
-		cause.Rule = suggested.rule
-		effects = append(effects, effect{cause: cause, delta: hashPair(label.Service, suggested.result) - term})
+// addOperation appends the effects of the service and name of label, and returns their hash.
+func (a *CardinalityAnalysis) addOperation(index int, label *Label) uint64 {
+	hash := label.hashOperation()
+	effects, isKnown := a.operations[hash]
+	if !isKnown {
+		service := a.addValue(CauseKey{Kind: ServiceCause, Service: label.Service}, label.Name)
+		effects[0] = effect{cause: service, delta: mixBits(hashPair(label.Service, "")) - hash}
+		if suggested := a.findSuggestion(service.Service, label.Name); suggested != nil {
+			cause := a.addValue(CauseKey{Kind: TemplateCause, Service: label.Service, Name: suggested.template}, label.Name)
+			cause.Rule = suggested.rule
+			effects[1] = effect{cause: cause, delta: hashPair(label.Service, suggested.result) - hash}
+		}
+		a.operations[hash] = effects
 	}
-	for _, tag := range label.Tags {
-		term := hashTag(tag)
-		cause := a.addValue(CauseKey{Kind: TagCause, Name: tag.Key}, term, tag.Value)
-		effects = append(effects, effect{cause: cause, delta: -term})
-	}
-	a.byteCount += entrySize * (1 + len(effects))
-	return effects
+	a.effects = append(a.effects, labelEffect{effects[0], index}, labelEffect{effects[1], index})
+	return hash
 }
 
-// addValue returns the cause for key after counting value, whose hash is term. It clones the strings
+func (a *CardinalityAnalysis) findSuggestion(service, name string) (suggested *suggestion) {
+	if hash := xxh3.HashString(name); !a.plainNames[hash] {
+		suggested = suggestRule(service, name)
+		a.plainNames[hash] = suggested == nil
+	}
+	return suggested
+}
+
+// addTag appends the effect of tag and returns its hash.
+func (a *CardinalityAnalysis) addTag(index int, tag otlp.Tag) uint64 {
+	hash := hashTag(tag)
+	removal, isKnown := a.tags[hash]
+	if !isKnown {
+		removal = effect{cause: a.addValue(CauseKey{Kind: TagCause, Name: tag.Key}, tag.Value), delta: -hash}
+		a.tags[hash] = removal
+	}
+	a.effects = append(a.effects, labelEffect{removal, index})
+	return hash
+}
+
+// addValue returns the cause for key after counting value, which is new to it. It clones the strings
 // that it keeps, because each refers to a whole encoded shape.
-func (a *CardinalityAnalysis) addValue(key CauseKey, term uint64, value string) *Cause {
+func (a *CardinalityAnalysis) addValue(key CauseKey, value string) *Cause {
 	cause := a.causes[key]
 	if cause == nil {
 		key.Service, key.Name = strings.Clone(key.Service), strings.Clone(key.Name)
@@ -151,12 +174,9 @@ func (a *CardinalityAnalysis) addValue(key CauseKey, term uint64, value string) 
 		a.causes[key] = cause
 		a.byteCount += 6*entrySize + len(key.Service) + 3*len(key.Name)
 	}
-	if !a.values[causeValue{cause, term}] {
-		a.values[causeValue{cause, term}] = true
-		if cause.ValueCount++; cause.ValueCount <= maxExampleCount {
-			cause.Examples = append(cause.Examples, strings.Clone(value))
-			a.byteCount += len(value)
-		}
+	if cause.ValueCount++; cause.ValueCount <= maxExampleCount {
+		cause.Examples = append(cause.Examples, strings.Clone(value))
+		a.byteCount += len(value)
 	}
 	return cause
 }

@@ -1,13 +1,17 @@
 package shape
 
 import (
+	"bytes"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"flowdedup/internal/otlp"
 )
 
-// Filter selects shapes by their labels. An empty field selects every shape.
+// Filter selects shapes by their labels. An empty field selects every shape. It is not safe for
+// concurrent use.
 type Filter struct {
 	// Service and Operation must match the same span.
 	Service, Operation string
@@ -15,6 +19,9 @@ type Filter struct {
 	Tags []string
 	// Words are in lower case. Each must occur in some service, span name or tag value, in any case.
 	Words []string
+
+	// text is the searchable text of the current shape.
+	text []byte
 }
 
 // IsEmpty reports whether f selects every shape.
@@ -34,20 +41,30 @@ func (f *Filter) MatchesShape(s *Shape) bool {
 			return false
 		}
 	}
-	for _, word := range f.Words {
-		if !slices.ContainsFunc(s.Labels, func(label Label) bool { return label.containsWord(word) }) {
-			return false
-		}
+	if len(f.Words) > 0 {
+		f.text = s.appendSearchableText(f.text[:0])
 	}
-	return true
+	return !slices.ContainsFunc(f.Words, func(word string) bool { return !bytes.Contains(f.text, []byte(word)) })
 }
 
 func (f *Filter) matchesOperation(label Label) bool {
 	return (f.Service == "" || f.Service == label.Service) && (f.Operation == "" || f.Operation == label.Name)
 }
 
-func (l *Label) containsWord(word string) bool {
-	hasWord := func(text string) bool { return len(text) >= len(word) && strings.Contains(strings.ToLower(text), word) }
-	return hasWord(l.Service) || hasWord(l.Name) ||
-		slices.ContainsFunc(l.Tags, func(tag otlp.Tag) bool { return hasWord(tag.Value) })
+// appendSearchableText appends the services, names and tag values in lower case, separated by spaces.
+func (s *Shape) appendSearchableText(output []byte) []byte {
+	appendText := func(text string) {
+		for _, character := range text {
+			output = utf8.AppendRune(output, unicode.ToLower(character))
+		}
+		output = append(output, ' ')
+	}
+	for _, label := range s.Labels {
+		appendText(label.Service)
+		appendText(label.Name)
+		for _, tag := range label.Tags {
+			appendText(tag.Value)
+		}
+	}
+	return output
 }
