@@ -54,6 +54,8 @@ type observedNode struct {
 	status         NodeStatus
 	assembly       stallDetector
 	suspendedUntil time.Duration
+	// unverifiedUntil is the time before which a group's report may describe the node's previous process.
+	unverifiedUntil time.Duration
 }
 
 type observedShard struct {
@@ -88,7 +90,11 @@ func (c *controller) observeNode(process model.Process, now time.Duration) *obse
 		c.lastJoinAt = now
 	}
 	if node == nil || node.process != process {
+		isRestart := node != nil
 		node = &observedNode{process: process, lastSeenAt: now, lastLiveAt: now}
+		if isRestart {
+			node.unverifiedUntil = now + downTimeout
+		}
 		c.nodes[process.Node] = node
 	}
 	return node

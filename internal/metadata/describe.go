@@ -26,6 +26,7 @@ func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) 
 func (c *controller) describeCluster(state *State, now time.Duration) *ClusterStatus {
 	status := &ClusterStatus{
 		Refusal: state.Refusal, AssemblyLag: state.getLag(state.Reported), DecisionLag: state.getLag(state.CompleteCursor),
+		DegradedStreamCount: countDegradedStreams(state), DegradedGroupCount: c.countDegradedGroups(state, now),
 	}
 	obstacles := append(c.listShardObstacles(state, now), listStreamObstacles(state)...)
 	loads := state.countLoads()
@@ -76,7 +77,7 @@ func listStreamObstacles(state *State) []string {
 			member := state.Members[streamCopy.Node]
 			if member.IsDown {
 				downNodes = append(downNodes, streamCopy.Node)
-			} else if streamCopy.IsConfirmed || member.Process == stream.Writer || member.Process == stream.Follower {
+			} else if stream.isCopyComplete(streamCopy, member) {
 				isAvailable = true
 			}
 		}
@@ -87,4 +88,35 @@ func listStreamObstacles(state *State) []string {
 		}
 	}
 	return obstacles
+}
+
+// isCopyComplete reports whether holder is known to have every acknowledged request of the stream.
+func (s *Stream) isCopyComplete(streamCopy Copy, holder *Member) bool {
+	return streamCopy.IsConfirmed || holder.Process == s.Writer || holder.Process == s.Follower
+}
+
+func countDegradedStreams(state *State) (degradedCount int) {
+	for _, stream := range state.Streams {
+		completeCount := 0
+		for _, streamCopy := range stream.Copies {
+			if holder := state.Members[streamCopy.Node]; !holder.IsDown && stream.isCopyComplete(streamCopy, holder) {
+				completeCount++
+			}
+		}
+		if completeCount < streamCopyCount {
+			degradedCount++
+		}
+	}
+	return degradedCount
+}
+
+func (c *controller) countDegradedGroups(state *State, now time.Duration) (degradedCount int) {
+	isUnverified := func(id model.NodeID) bool { return c.nodes[id] == nil || now < c.nodes[id].unverifiedUntil }
+	for id := range state.iterateGroups {
+		observed := c.groups[id]
+		if !observed.IsSettled || len(observed.Voters) < groupSize || slices.ContainsFunc(observed.Voters, isUnverified) {
+			degradedCount++
+		}
+	}
+	return degradedCount
 }

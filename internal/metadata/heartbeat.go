@@ -87,7 +87,7 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 		if !status.IsLeader {
 			continue
 		}
-		report := groupReport{Group: status.Group, Term: status.Term}
+		report := groupReport{Group: status.Group, Term: status.Term, IsSettled: status.IsSettled}
 		for _, replica := range status.Replicas {
 			if !replica.IsLearner && !slices.Contains(report.Voters, replica.Node) {
 				report.Voters = append(report.Voters, replica.Node)

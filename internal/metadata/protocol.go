@@ -78,6 +78,8 @@ type groupReport struct {
 	Group  consensus.GroupID
 	Term   uint64
 	Voters []model.NodeID
+	// IsSettled is consensus.GroupStatus.IsSettled.
+	IsSettled bool `cbor:",omitempty"`
 }
 
 type heartbeatResponse struct {

@@ -71,6 +71,9 @@ type ClusterStatus struct {
 	Refusal string
 	// WaitingFor names, in sentences, the failures that block decisions.
 	WaitingFor []string
+	// DegradedStreamCount and DegradedGroupCount count the streams and the Raft groups that are not known
+	// to have all of their copies on live nodes.
+	DegradedStreamCount, DegradedGroupCount int
 }
 
 // MemberStatus describes one member in a ClusterStatus.

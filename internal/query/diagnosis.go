@@ -69,6 +69,10 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 	addDelays(status, cluster, state)
 	delayCount := len(status.Problems)
 	addNodeFailures(status)
+	if cluster.DegradedStreamCount+cluster.DegradedGroupCount > 0 {
+		addProblem(status, "Copies are restored automatically. Stop no other node and replace no other disk until then.",
+			"%d streams and %d Raft groups may lack a copy.", cluster.DegradedStreamCount, cluster.DegradedGroupCount)
+	}
 	switch {
 	case delayCount > 0:
 		status.Health = api.HealthDelayed
@@ -76,7 +80,7 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 			"deadline. No answer is wrong, and no acknowledged span is dropped."
 	case len(status.Problems) > 0:
 		status.Health = api.HealthDegraded
-		status.Summary = "All promises hold, but another failure could delay decisions."
+		status.Summary = "All promises hold, but another failure could delay decisions or destroy a last copy."
 	}
 	if len(state.Losses) > 0 {
 		lost := state.Losses[0]
