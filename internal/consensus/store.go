@@ -251,7 +251,11 @@ func (s *store) readSnapshot(read func(pebble.Reader) error) error {
 	defer s.readers.Done()
 	snapshot := s.database.NewSnapshot()
 	defer func() { _ = s.fail(snapshot.Close()) }()
-	return read(snapshot)
+	err := read(snapshot)
+	if isCorruption(err) { // Pebble raises no DataCorruption event for blob files.
+		return s.fail(err)
+	}
+	return err
 }
 
 func (s *store) close() error {
