@@ -47,8 +47,11 @@ type publishRequest struct {
 	IndexEpoch  model.Epoch
 }
 
-func (s *Service) probeNode(ctx context.Context, address string) (*probeResponse, error) {
-	return probeMethod.CallWithTimeout(ctx, probeTimeout, s.config.Transport, address, &transport.Empty{})
+// probeNode also tests the connection of lane, which may still lead to a machine that has rebooted.
+func (s *Service) probeNode(ctx context.Context, address string, lane transport.Lane) (*probeResponse, error) {
+	method := probeMethod
+	method.Lane = lane
+	return method.CallWithTimeout(ctx, probeTimeout, s.config.Transport, address, &transport.Empty{})
 }
 
 func (s *Service) handleProbe(context.Context, *transport.Empty) (*probeResponse, error) {

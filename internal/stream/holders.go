@@ -91,7 +91,7 @@ func (s *Service) callHolder(
 	watchdog := time.AfterFunc(probeInterval, func() {
 		defer cancel()
 		for {
-			health, err := s.probeNode(callContext, address)
+			health, err := s.probeNode(callContext, address, probeMethod.Lane)
 			if err != nil || !health.CanRead || host.Sleep(callContext, probeInterval) != nil {
 				return
 			}
