@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,6 +64,7 @@ type Store struct {
 	health        healthTracker
 	recentIndexes indexCache
 
+	abandonedFiles  sync.Map // set of File
 	lastTemporaryID atomic.Uint64
 	storedBytes     atomic.Int64
 	writtenBytes    atomic.Int64
@@ -184,9 +186,20 @@ func (s *Store) replaceFile(file File, fill func(output vfs.File) error) error {
 		})
 	}
 	if err != nil {
-		_ = s.RemoveFile(temporary) // Open removes it if this fails.
+		s.abandonedFiles.Store(temporary, nil)
+		s.RemoveAbandonedFiles()
 	}
 	return err
+}
+
+// RemoveAbandonedFiles tries to remove the temporary files of failed writes.
+func (s *Store) RemoveAbandonedFiles() {
+	for key := range s.abandonedFiles.Range {
+		file, _ := key.(File)
+		if err := s.RemoveFile(file); err == nil || errors.Is(err, fs.ErrNotExist) {
+			s.abandonedFiles.Delete(file)
+		}
+	}
 }
 
 // inputFile reports an absent or short file as ErrMissing.

@@ -12,6 +12,7 @@ import (
 // runRelease deletes the files that are below their watermark or belong to a dropped copy.
 func (s *Service) runRelease(ctx context.Context) {
 	for host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval) == nil {
+		s.store.RemoveAbandonedFiles()
 		files, err := s.store.ListFiles()
 		state := s.config.Catalog.GetState()
 		for _, file := range files {

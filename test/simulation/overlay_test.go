@@ -51,6 +51,8 @@ func listRuntimeSubstitutions(directory string) []substitution {
 		// A goroutine runs until it blocks, and the seed selects the next one.
 		replaceText(proc, `const haveSysmon = GOARCH != "wasm"`, "const haveSysmon = false"),
 		insertBefore(proc, "atomic.StoreRel(&pp.runqtail, t+1)", "shuffleRunQueue(pp, h, t)"),
+		replaceText(directory+"/malloc.go", "func newobject(typ *_type) unsafe.Pointer {",
+			"func newobject(typ *_type) unsafe.Pointer { preemptLongInstant()"),
 		// When no goroutine is runnable, time jumps to the next timer without a thread switch.
 		insertBefore(proc, "gp, otherReady := beforeIdle(now, pollUntil)",
 			"if pollUntil != 0 { advanceSimulationTime(pp, pollUntil); goto top }"),

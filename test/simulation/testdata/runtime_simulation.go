@@ -13,7 +13,8 @@ type simulatedProcess struct {
 }
 
 var simulation struct {
-	seed, random uint64
+	seed, random    uint64
+	allocationCount uint64
 	// timerProcess is the process of the timer that is firing.
 	timerProcess uint16
 	panicHandler func(process uint16)
@@ -35,7 +36,7 @@ func nextSimulationRandom() uint64 {
 // consumes, for a garbage collection for example, therefore have no effect on later instants.
 func advanceSimulationTime(pp *p, when int64) {
 	if when > faketime {
-		faketime, pp.schedtick = when, 1
+		faketime, pp.schedtick, simulation.allocationCount = when, 1, 0
 		simulation.random = simulation.seed ^ uint64(when)
 		simulation.random = nextSimulationRandom()
 	}
@@ -46,6 +47,14 @@ func shuffleRunQueue(pp *p, head, tail uint32) {
 	size := uint32(len(pp.runq))
 	last, other := tail%size, (head+randn(tail-head+1))%size
 	pp.runq[last], pp.runq[other] = pp.runq[other], pp.runq[last]
+}
+
+// preemptLongInstant replaces time-based preemption, on which the retry loop of gRPC's client relies.
+func preemptLongInstant() {
+	simulation.allocationCount++
+	if gp := getg(); simulation.allocationCount%(1<<20) == 0 && gp == gp.m.curg && canPreemptM(gp.m) {
+		Gosched()
+	}
 }
 
 func getSimulatedProcess() uint16 {
