@@ -77,23 +77,33 @@ func (s *Store) GetIndexedLogSize(key Key, partitionCount int) (int64, error) {
 	return derivation.LogSize, err
 }
 
-func (s *Store) openIndex(key Key, partitionCount int) (Index, Derivation, error) {
-	input, err := s.openCachedIndex(key)
-	if err != nil {
-		return Index{}, Derivation{}, err
+func (s *Store) openIndex(key Key, partitionCount int) (index Index, derivation Derivation, err error) {
+	derivation = Derivation{Key: key, PartitionCount: partitionCount}
+	index, isCached := s.recentIndexes.findIndex(key)
+	if !isCached {
+		if index, err = s.openIndexFile(key, derivation.getHeaderSize()); err != nil {
+			return Index{}, Derivation{}, err
+		}
 	}
-	derivation := Derivation{Key: key, PartitionCount: partitionCount}
-	header := make([]byte, derivation.getHeaderSize())
+	derivation.LogSize = int64(binary.LittleEndian.Uint64(index.header[5:]))
+	derivation.RulesVersion = binary.LittleEndian.Uint64(index.header[13:])
+	return index, derivation, nil
+}
+
+func (s *Store) openIndexFile(key Key, headerSize int) (Index, error) {
+	input, err := s.openFile(File{key, IndexFile})
+	if err != nil {
+		return Index{}, err
+	}
+	header := make([]byte, headerSize)
 	if err = input.readAt(header, 0); err == nil {
 		err = verifyIndexHeader(key, header)
 	}
 	if err != nil {
 		input.close()
-		return Index{}, Derivation{}, err
+		return Index{}, err
 	}
-	derivation.LogSize = int64(binary.LittleEndian.Uint64(header[5:]))
-	derivation.RulesVersion = binary.LittleEndian.Uint64(header[13:])
-	return Index{inputFile: input, header: header}, derivation, nil
+	return Index{inputFile: input, header: header}, nil
 }
 
 func verifyIndexHeader(key Key, header []byte) error {

@@ -6,26 +6,22 @@ import (
 	"time"
 )
 
-// indexCacheTime covers the time from the end of an epoch until the assemblers have read its index.
-const indexCacheTime = 3 * time.Second
+// indexCache maps a File to an Index with the content that is on disk.
+type indexCache struct{ indexes sync.Map }
 
-// indexCache maps a File to the content that is on disk.
-type indexCache struct{ contents sync.Map }
+func (c *indexCache) removeFile(file File) { c.indexes.Delete(file) }
 
-func (c *indexCache) removeFile(file File) { c.contents.Delete(file) }
-
-// CacheIndex serves the next reads of the index of key from encoded, which WriteIndex has stored and
-// which the caller must not change or recycle.
-func (s *Store) CacheIndex(key Key, encoded []byte) {
-	file := File{key, IndexFile}
-	s.recentIndexes.contents.Store(file, bytes.NewReader(encoded))
-	time.AfterFunc(indexCacheTime, func() { s.recentIndexes.removeFile(file) })
+func (c *indexCache) findIndex(key Key) (Index, bool) {
+	cached, _ := c.indexes.Load(File{key, IndexFile})
+	index, isCached := cached.(Index)
+	return index, isCached
 }
 
-func (s *Store) openCachedIndex(key Key) (inputFile, error) {
-	cached, _ := s.recentIndexes.contents.Load(File{key, IndexFile})
-	if content, isCached := cached.(*bytes.Reader); isCached {
-		return inputFile{store: s, key: key, content: content}, nil
-	}
-	return s.openFile(File{key, IndexFile})
+// CacheIndex serves the reads of the next duration from encoded, which WriteIndex has stored and
+// which the caller must not change or recycle.
+func (s *Store) CacheIndex(derivation Derivation, encoded []byte, duration time.Duration) {
+	file := File{derivation.Key, IndexFile}
+	input := inputFile{store: s, key: derivation.Key, content: bytes.NewReader(encoded)}
+	s.recentIndexes.indexes.Store(file, Index{inputFile: input, header: encoded[:derivation.getHeaderSize()]})
+	time.AfterFunc(duration, func() { s.recentIndexes.removeFile(file) })
 }

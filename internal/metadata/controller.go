@@ -191,16 +191,16 @@ func (c *controller) isDeparting(member *Member, now time.Duration) bool {
 	return member.IsDraining || now-c.nodes[member.Process.Node].lastLiveAt > replacementDelay
 }
 
-// getFrontierStep returns the number of epochs by which the frontier advances at a time.
-func getFrontierStep(state *State) model.Epoch {
-	step := min(time.Duration(len(state.Members))*frontierStepPerNode, maxFrontierStep)
-	return max(1, model.Epoch(step/state.Settings.EpochLength))
+// GetFrontierStep returns the number of epochs by which the frontier advances at a time.
+func (s *State) GetFrontierStep() model.Epoch {
+	step := min(time.Duration(len(s.Members))*frontierStepPerNode, maxFrontierStep)
+	return max(1, model.Epoch(step/s.Settings.EpochLength))
 }
 
 // advanceFrontier keeps one whole epoch between the frontier and the current epoch, so that a node
 // whose clock is slightly behind can append to a stream that it has just opened.
 func advanceFrontier(state *State) {
-	if frontier := state.Settings.GetEpoch(state.Time) - 2; frontier >= state.Frontier+getFrontierStep(state) {
+	if frontier := state.Settings.GetEpoch(state.Time) - 2; frontier >= state.Frontier+state.GetFrontierStep() {
 		state.Frontier = frontier
 	}
 }

@@ -57,7 +57,7 @@ func placePartitions(state *State, pool *candidatePool) {
 // completeHandovers makes each successor that has caught up the owner of its partition.
 func (c *controller) completeHandovers(state *State) {
 	// Two nodes that are both current can report epochs one frontier step apart.
-	tolerance := getFrontierStep(state)
+	tolerance := state.GetFrontierStep()
 	for index, assignment := range state.Partitions {
 		successor, hasStarted := c.findProgress(assignment.Successor, model.Partition(index))
 		if !hasStarted {

@@ -34,7 +34,7 @@ func (d *stallDetector) measureStall(position int64, isBehind bool, now time.Dur
 // getNormalLag returns the longest time from a window's close until the leader learns that it is
 // reported, in a cluster that keeps up.
 func getNormalLag(state *State) time.Duration {
-	return state.Settings.ReportInterval + time.Duration(getFrontierStep(state)+3)*state.Settings.EpochLength
+	return state.Settings.ReportInterval + time.Duration(state.GetFrontierStep()+3)*state.Settings.EpochLength
 }
 
 // suspendStalledNodes suspends the nodes that send heartbeats but make no progress. That others are
@@ -70,7 +70,7 @@ func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
 		progress, isOwner := slowest[id]
 		isBehind := isOwner && progress.Reported < newest
 		position := int64(progress.Epoch) + int64(progress.Reported)
-		if progress.Epoch+2*getFrontierStep(state) >= state.Frontier {
+		if progress.Epoch+2*state.GetFrontierStep() >= state.Frontier {
 			// The node has read its input, so only delivered reports count as progress.
 			position = int64(progress.Reported)
 		}

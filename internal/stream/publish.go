@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"time"
 
 	"flowdedup/internal/epochlog"
 	"flowdedup/internal/model"
@@ -11,6 +12,10 @@ import (
 
 // maxUnpublishedEpochs bounds the indexes that wait for the local disk or for a follower.
 const maxUnpublishedEpochs = 16
+
+// indexReadDelay, plus one frontier step, covers the time from the end of an epoch until the assemblers
+// have read its index.
+const indexReadDelay = 3 * time.Second
 
 var errFollowerBehind = errors.New("follower does not keep up with the epoch indexes")
 
@@ -76,18 +81,20 @@ func (s *Service) publishEpoch(closed closedEpoch) {
 
 // buildIndex writes the index of log to the local disk and returns it.
 func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
+	state := s.config.Catalog.GetState()
 	derivation := epochlog.Derivation{
 		Key:            epochlog.Key{Stream: id, Epoch: log.epoch},
 		LogSize:        log.size,
 		RulesVersion:   log.rules.GetVersion(),
-		PartitionCount: s.config.Catalog.GetState().Settings.PartitionCount,
+		PartitionCount: state.Settings.PartitionCount,
 	}
 	index := log.builder.Encode(derivation, summary.GetLayout(log.rules))
 	if err := s.store.WriteIndex(derivation.Key, index); err != nil {
 		// Readers use the follower's copy, or one that is derived from the log.
 		s.config.Logger.Warn("cannot write an epoch index", "stream", id, "epoch", log.epoch, "error", err)
 	} else {
-		s.store.CacheIndex(derivation.Key, index)
+		cacheTime := time.Duration(state.GetFrontierStep())*state.Settings.EpochLength + indexReadDelay
+		s.store.CacheIndex(derivation, index, cacheTime)
 	}
 	return index
 }
