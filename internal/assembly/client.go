@@ -149,7 +149,7 @@ func (l *lookup[Query, Answer]) routeQueries(ctx context.Context, indexes []int)
 		indexes = nil
 		var mutex sync.Mutex
 		group, groupContext := errgroup.WithContext(ctx)
-		for owner, owned := range indexesByOwner {
+		for owner, owned := range transport.PaceFanOut(groupContext, indexesByOwner) {
 			group.Go(func() error {
 				unanswered, err := l.queryOwner(groupContext, owner, owned)
 				mutex.Lock()

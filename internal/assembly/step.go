@@ -16,6 +16,8 @@ const (
 	targetStepSize    = 32 << 20
 	initialStepLength = 8
 	maxStepLength     = 16
+	// A step calls every member, so in a large cluster it may read an epoch for every membersPerEpoch.
+	membersPerEpoch = 8
 	// bytesPerWorker is the size of indexes that justifies another goroutine.
 	bytesPerWorker = 256 << 10
 )
@@ -52,7 +54,8 @@ func (s *step) run(ctx context.Context) {
 	results := s.processPartitions(indexes, 1+size/bytesPerWorker)
 	indexes.Release()
 	nextLength := (s.last - s.first + 1) * targetStepSize / model.Epoch(size+1)
-	s.publish(results, min(max(nextLength, 1), maxStepLength))
+	lengthLimit := max(maxStepLength, model.Epoch(len(s.state.Members)/membersPerEpoch))
+	s.publish(results, min(max(nextLength, 1), lengthLimit))
 }
 
 // processPartitions returns the result of each partition. It uses at most maxWorkers goroutines.

@@ -9,6 +9,7 @@ import (
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
 )
 
 const (
@@ -57,7 +58,7 @@ func (s *Service) runRead(ctx context.Context, read streamRead) error {
 		}
 		timeout := min(minReadTimeout<<min(round, 8), maxReadTimeout)
 		var calls sync.WaitGroup
-		for holder, streams := range streamsByHolder {
+		for holder, streams := range transport.PaceFanOut(ctx, streamsByHolder) {
 			calls.Go(func() {
 				_ = s.callHolder(ctx, state, holder, timeout, func(ctx context.Context, address string) error {
 					return read.readFromHolder(ctx, address, streams)
