@@ -40,6 +40,9 @@ type outputSet struct {
 	// streams holds an immutable slice, most preferred first.
 	streams         atomic.Pointer[[]*outputStream]
 	failedFollowers failureLog
+	// candidates is the result of ListFollowers, which sorts all members, for candidatesState.
+	candidates      []*metadata.Member
+	candidatesState *metadata.State
 }
 
 func (o *outputSet) listStreams() []*outputStream {
@@ -101,7 +104,10 @@ func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State)
 
 // rankFollowers returns the placement's candidates, with the ones that failed recently last.
 func (o *outputSet) rankFollowers(state *metadata.State) []*metadata.Member {
-	return moveToEnd(state.ListFollowers(o.service.config.Process.Node), func(member *metadata.Member) bool {
+	if o.candidatesState != state {
+		o.candidates, o.candidatesState = state.ListFollowers(o.service.config.Process.Node), state
+	}
+	return moveToEnd(o.candidates, func(member *metadata.Member) bool {
 		return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
 	})
 }
