@@ -75,10 +75,15 @@ func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/heap:bytes"},
+	}
 	for current := 100; host.Sleep(ctx, gcTuningInterval) == nil; {
 		metrics.Read(samples)
-		next := getGCPercentage(int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), memoryBudget)
+		scannableBytes := int64(samples[1].Value.Uint64())
+		// The runtime applies the percentage to stacks and globals too.
+		rootBytes := scannableBytes - int64(samples[2].Value.Uint64())
+		next := getGCPercentage(int64(samples[0].Value.Uint64())+rootBytes, scannableBytes, memoryBudget)
 		if next != current {
 			debug.SetGCPercent(next)
 			current = next
