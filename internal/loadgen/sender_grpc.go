@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -55,6 +56,8 @@ func buildDialOptions(config *Config) []grpc.DialOption {
 		grpc.WithReadBufferSize(4 << 10),
 		// A static window disables the ping that estimates bandwidth after each response.
 		grpc.WithStaticStreamWindowSize(64 << 10),
+		// Timeout also becomes TCP_USER_TIMEOUT, which closes a connection to a machine that no longer exists.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Hour, Timeout: config.RequestTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: minRetryDelay, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: config.RequestTimeout,
