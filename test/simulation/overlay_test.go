@@ -36,6 +36,10 @@ func insertBefore(path, anchor, text string) substitution {
 // call the functions of testdata/runtime_simulation.go.
 func listRuntimeSubstitutions(directory string) []substitution {
 	proc, random, timers := directory+"/proc.go", directory+"/rand.go", directory+"/time.go"
+	stackSize := "16 << 10"
+	if *nodeCount > 0 {
+		stackSize = "2 << 10" // Each pair of nodes has four goroutines that wait for frames.
+	}
 	return []substitution{
 		// Hash keys are constant. The seed determines map order, select and package math/rand.
 		insertBefore(random, "globalRand.state.Init(*seed)", "clear(seed[:])"),
@@ -69,7 +73,7 @@ func listRuntimeSubstitutions(directory string) []substitution {
 		replaceText(directory+"/panic.go", "func internal_sync_fatal(s string) {",
 			"func internal_sync_fatal(s string) { reportSimulatedPanic()"),
 		// Growing small stacks would take 15% of the CPU time.
-		replaceText(directory+"/stack.go", "startingStackSize uint32 = fixedStack", "startingStackSize uint32 = 16 << 10"),
+		replaceText(directory+"/stack.go", "startingStackSize uint32 = fixedStack", "startingStackSize uint32 = "+stackSize),
 		replaceText(directory+"/stack.go", "startingStackSize = uint32(round2(int32(avg)))", ""),
 		// Output has no playback headers.
 		replaceText(directory+"/time_fake.go", "if !(fd == 1 || fd == 2) {", "if true {"),

@@ -28,6 +28,7 @@ const runTimeout = 5 * time.Minute
 var (
 	firstSeed = flag.Int("first-seed", 1, "first seed of TestSeeds")
 	seedCount = flag.Int("seed-count", 100, "number of seeds of TestSeeds")
+	nodeCount = flag.Int("nodes", 0, "number of nodes; 0 draws 3 to 6")
 )
 
 // runResult is the outcome of one seed.
@@ -43,11 +44,11 @@ type runResult struct {
 func (r runResult) getHistoryHash() string { return fmt.Sprintf("%.8x", sha256.Sum256(r.history)) }
 
 func runSeed(ctx context.Context, binaries simulator, seed int) runResult {
-	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	ctx, cancel := context.WithTimeout(ctx, runTimeout*time.Duration(1+*nodeCount/50))
 	defer cancel()
 	var stderr bytes.Buffer
 	command := exec.CommandContext(ctx, binaries[seed%2])
-	command.Args = []string{"simulator", strconv.Itoa(seed)}
+	command.Args = []string{"simulator", "-nodes", strconv.Itoa(*nodeCount), strconv.Itoa(seed)}
 	command.Env = []string{"GOMAXPROCS=1", "GOGC=off"}
 	command.Stderr = &stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }

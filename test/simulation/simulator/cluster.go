@@ -92,7 +92,7 @@ func startCluster(parameters scenario, logger *slog.Logger) *cluster {
 	setPanicHandler(c.handlePanic)
 	for range c.NodeCount {
 		c.addServer()
-		time.Sleep(rand.N(100 * time.Millisecond))
+		time.Sleep(rand.N(min(100*time.Millisecond, 5*time.Second/time.Duration(c.NodeCount))))
 	}
 	c.unreliable = drawElement(c.servers...)
 	return c

@@ -8,6 +8,7 @@ package main
 import (
 	cryptorand "crypto/rand"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -44,9 +45,11 @@ func setProcessStopped(id uint16, isStopped bool)
 func setPanicHandler(handle func(processID uint16))
 
 func main() {
-	seed, err := strconv.ParseUint(os.Args[len(os.Args)-1], 10, 64)
+	nodeCount := flag.Int("nodes", 0, "number of nodes; 0 draws a small cluster")
+	flag.Parse()
+	seed, err := strconv.ParseUint(flag.Arg(0), 10, 64)
 	if err != nil || os.Getenv("GOMAXPROCS") != "1" || os.Getenv("GOGC") != "off" {
-		fmt.Fprintln(os.Stderr, "usage: GOMAXPROCS=1 GOGC=off simulator SEED")
+		fmt.Fprintln(os.Stderr, "usage: GOMAXPROCS=1 GOGC=off simulator [-nodes N] SEED")
 		os.Exit(2)
 	}
 	setRuntimeSeed(seed)
@@ -58,7 +61,11 @@ func main() {
 			runtime.GC()
 		}
 	}()
-	runScenario(drawScenario(), newHistoryLogger())
+	if *nodeCount > 0 {
+		runScenario(newLargeScenario(*nodeCount), newHistoryLogger())
+	} else {
+		runScenario(drawScenario(), newHistoryLogger())
+	}
 }
 
 // failRun ends the run with a violation. The history ends with the stacks of all goroutines.

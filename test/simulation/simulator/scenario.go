@@ -56,6 +56,14 @@ func drawScenario() scenario {
 	}
 }
 
+// newLargeScenario returns a scenario with the default partition and shard counts for nodeCount nodes.
+func newLargeScenario(nodeCount int) scenario {
+	large := drawScenario()
+	large.NodeCount, large.ConcurrentFaultCount = nodeCount, 1
+	large.Settings.PartitionCount, large.Settings.ShardCount = 0, 0
+	return large
+}
+
 func drawLoad(settings model.Settings) loadgen.Config {
 	return loadgen.Config{
 		Seed: rand.Uint64(), Duration: loadDuration, Window: settings.Window, Lookback: settings.Lookback,
