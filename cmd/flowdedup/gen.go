@@ -109,6 +109,12 @@ func (c *genCommand) resolveOptions(ctx context.Context) error {
 
 // verifyLoad returns no report for a sharded run. The first signal ends the load, and the check still completes.
 func (c *genCommand) verifyLoad(ctx context.Context, generator *loadgen.Generator) (*verify.Report, error) {
+	if c.Ledger != "" {
+		// This fails early for an invalid path, and leaves no ledger of an earlier run if this one fails.
+		if err := os.WriteFile(c.Ledger, nil, 0o644); err != nil {
+			return nil, err
+		}
+	}
 	ledger, err := verify.RunShard(context.WithoutCancel(ctx), ctx, generator, c.Checks)
 	if err != nil {
 		return nil, err
