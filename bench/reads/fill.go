@@ -58,7 +58,9 @@ func (b *benchmark) waitUntilSealed(ctx context.Context, moment time.Time) error
 	isSealed := func(bucket api.Bucket) bool { return bucket.State == api.BucketSealed && bucket.End.After(moment) }
 	for {
 		buckets, err := b.client.ListBuckets(ctx)
-		if err != nil || slices.ContainsFunc(buckets, isSealed) {
+		if failure, isAnswer := errors.AsType[*api.Error](err); isAnswer {
+			slog.Warn("waiting for the cluster", "error", failure)
+		} else if err != nil || slices.ContainsFunc(buckets, isSealed) {
 			return err
 		}
 		if err := host.Sleep(ctx, 250*time.Millisecond); err != nil {
