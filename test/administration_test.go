@@ -75,6 +75,7 @@ func TestConfigCommandChangesSettings(t *testing.T) {
 
 	config := runJSONInspection[api.Config](t, cluster, "config", "set", "--retention", "2d", "--tag-keys", "")
 	require.Equal(t, api.Duration(48*time.Hour), config.Retention)
+	require.Equal(t, config.Retention, getAPI[api.Config](t, cluster.Nodes[2], "/api/v1/config").Retention)
 	require.Equal(t, []string{}, config.GetLatestIdentity().TagKeys)
 
 	runInspection(t, cluster, "config", "name-rule", "add", "--pattern", "a", "--replacement", "")

@@ -246,5 +246,6 @@ func TestIncompleteReadsFailInsteadOfEndingEarly(t *testing.T) {
 	require.Less(t, recordCount, flowCount)
 
 	path := "/api/v1/buckets/" + api.FormatTime(bucket.Start) + "/flows"
-	require.Equal(t, http.StatusServiceUnavailable, requestAPI(t, cluster.Nodes[0], http.MethodGet, path, "", nil).statusCode)
+	response := requestAPI(t, cluster.Nodes[0], http.MethodGet, path, "", nil)
+	require.Equal(t, http.StatusServiceUnavailable, response.statusCode)
 }

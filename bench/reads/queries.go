@@ -16,7 +16,7 @@ import (
 	"flowdedup/internal/model"
 )
 
-const lookupCount = 2000
+const lookupCount, lookupName = 2000, "trace by ID"
 
 // query is a request whose response must contain marker at least minCount times.
 type query struct {
@@ -27,7 +27,7 @@ type query struct {
 // listQueries returns the requests that the web page, the commands and Grafana make.
 func (b *benchmark) listQueries(ctx context.Context, buckets []api.Bucket) ([]query, error) {
 	first, newest := buckets[0], buckets[len(buckets)-1]
-	frequent, frequentError := b.readFlows(ctx, newest.Start, url.Values{"sort": {"count"}, "search": {"healthz"}, "new": {"false"}})
+	frequent, frequentError := b.readFlows(ctx, newest.Start, url.Values{"search": {"healthz"}, "new": {"false"}})
 	added, addedError := b.readFlows(ctx, newest.Start, url.Values{"new": {"true"}, "search": {"/v1/"}})
 	if len(frequent) == 0 || len(added) == 0 {
 		return nil, errors.Join(errors.New("the newest bucket lacks a health check or a new flow"), frequentError, addedError)
@@ -75,7 +75,8 @@ func (b *benchmark) listTraceQueries(ctx context.Context, buckets []api.Bucket) 
 			return nil, err
 		}
 		for _, flow := range flows {
-			queries = append(queries, query{"trace by ID", "/api/v1/traces/" + flow.TraceID.String(), `"spanId"`, flow.SpanCount})
+			path := "/api/v1/traces/" + flow.TraceID.String()
+			queries = append(queries, query{lookupName, path, `"spanId"`, flow.SpanCount})
 		}
 	}
 	rand.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
@@ -98,15 +99,16 @@ func (b *benchmark) timeQueries(ctx context.Context, buckets []api.Bucket) error
 		return err
 	}
 	fmt.Printf("%-32s %9s %10s %8s %8s %10s\n", "query", "requests", "median ms", "p99 ms", "max ms", "KiB")
+	isSelected := func(name string) bool { return strings.Contains(name, b.Only) }
 	for _, repeated := range queries {
-		if !strings.Contains(repeated.name, b.Only) {
+		if !isSelected(repeated.name) {
 			continue
 		}
 		if err := b.timeSeries(ctx, slices.Repeat([]query{repeated}, b.RepeatCount)); err != nil {
 			return err
 		}
 	}
-	if !strings.Contains("trace by ID", b.Only) {
+	if !isSelected(lookupName) {
 		return nil
 	}
 	if queries, err = b.listTraceQueries(ctx, buckets); err != nil {

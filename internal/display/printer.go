@@ -51,7 +51,7 @@ func (p *Printer) PrintJSON(value any) error {
 	}
 	for _, character := range string(encoded) {
 		if unicode.IsGraphic(character) {
-			p.output.WriteRune(character)
+			_, _ = p.output.WriteRune(character) // the last write repeats an error
 			continue
 		}
 		for _, unit := range utf16.AppendRune(nil, character) {

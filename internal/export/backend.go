@@ -88,7 +88,9 @@ func NewBackend(network host.Network, endpoint string, headers map[string]string
 		}
 		backend.url = target.String()
 		backend.transport = &http.Transport{
-			DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) },
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return network.Dial(ctx, address)
+			},
 			ForceAttemptHTTP2: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute,
 		}
 		return backend, nil
@@ -164,6 +166,7 @@ func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*export
 	}
 	seconds, _ := strconv.Atoi(reply.Header.Get("Retry-After")) // 0 selects the default delay
 	return nil, throttlingError{
-		error: fmt.Errorf("the backend returned HTTP status %d", reply.StatusCode), retryAfter: time.Duration(seconds) * time.Second,
+		error:      fmt.Errorf("the backend returned HTTP status %d", reply.StatusCode),
+		retryAfter: time.Duration(seconds) * time.Second,
 	}
 }

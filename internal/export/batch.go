@@ -120,5 +120,6 @@ func (s *Service) sendParts(ctx context.Context, parts []*tracepb.TracesData) er
 }
 
 func newAttribute(key, value string) *commonpb.KeyValue {
-	return &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: value}}}
+	text := &commonpb.AnyValue_StringValue{StringValue: value}
+	return &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: text}}
 }

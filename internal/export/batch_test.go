@@ -93,13 +93,13 @@ func TestLargeTraceIsSplitAndOnlyRejectedTracesAreSkipped(t *testing.T) {
 }
 
 func TestMisconfigurationSkipsNothing(t *testing.T) {
-	_, endpointWithoutToken := startGRPCBackend(t)
+	_, grpcEndpoint := startGRPCBackend(t)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Retry-After", "7")
 		writer.WriteHeader(map[string]int{"/v1/traces": 429, "/wrong": 404, "/rejects-all": 400}[request.URL.Path])
 	}))
 	defer server.Close()
-	for _, endpoint := range []string{endpointWithoutToken, server.URL + "/wrong", server.URL + "/rejects-all", server.URL} {
+	for _, endpoint := range []string{grpcEndpoint, server.URL + "/wrong", server.URL + "/rejects-all", server.URL} {
 		service := newTestService(t, endpoint, nil)
 		err := service.sendParts(t.Context(), buildParts(t, []string{"span"}))
 		require.Error(t, err, endpoint)

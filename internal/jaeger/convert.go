@@ -50,7 +50,8 @@ func convertSpan(span *tracepb.Span, scope *commonpb.InstrumentationScope) Span 
 	start := span.GetStartTimeUnixNano()
 	converted := Span{
 		TraceID: hex.EncodeToString(span.GetTraceId()), SpanID: hex.EncodeToString(span.GetSpanId()),
-		OperationName: span.GetName(), StartTime: start / 1000, Duration: (max(span.GetEndTimeUnixNano(), start) - start) / 1000,
+		OperationName: span.GetName(), StartTime: start / 1000,
+		Duration:   (max(span.GetEndTimeUnixNano(), start) - start) / 1000,
 		Tags:       append(convertAttributes(span.GetAttributes()), listFieldTags(span, scope)...),
 		References: []Reference{}, Logs: []Log{},
 	}

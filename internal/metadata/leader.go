@@ -261,9 +261,10 @@ func (l *leader) handleCounters(context.Context, *transport.Empty) (*countersRes
 func (l *leader) handleStatus(context.Context, *transport.Empty) (*statusResponse, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	status := l.controller.describeCluster(l.machine.getState(), l.getMonotonicTime())
+	state := l.machine.getState()
+	status := l.controller.describeCluster(state, l.getMonotonicTime())
 	status.Time, status.Leader, status.Counters = l.GetTime(), l.config.Self.Process.Node, l.counters.getTotal()
-	return &statusResponse{Status: status}, nil
+	return &statusResponse{Status: status, Version: state.Version}, nil
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -103,6 +103,8 @@ type operationResponse struct {
 type statusResponse struct {
 	consensus.Redirect
 	Status *ClusterStatus
+	// Version is the version of the state that Status describes.
+	Version uint64
 }
 
 type countersResponse struct {

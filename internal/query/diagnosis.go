@@ -97,10 +97,11 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 	for _, obstacle := range cluster.WaitingFor {
 		addProblem(status, "", "Decisions wait because %s.", obstacle)
 	}
-	remedy := "Add nodes with `flowdedup serve`. If the number of flows has grown, `flowdedup cardinality` names the cause."
+	isStoreFull := func(node metadata.MemberStatus) bool { return node.Status.IsStoreFull }
+	remedy := "Add nodes with `flowdedup serve`. If the flow count has grown, `flowdedup cardinality` names the cause."
 	if len(cluster.WaitingFor) > 0 {
 		remedy = "This ends by itself once decisions continue."
-	} else if slices.ContainsFunc(cluster.Nodes, func(node metadata.MemberStatus) bool { return node.Status.IsStoreFull }) {
+	} else if slices.ContainsFunc(cluster.Nodes, isStoreFull) {
 		remedy = "Add nodes or disk space, or shorten the retention with `flowdedup config set --retention`."
 	}
 	if cluster.Refusal != "" {

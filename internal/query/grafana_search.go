@@ -44,10 +44,7 @@ func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
 			Service:     p.getText("service"),
 			MinDuration: parseParameter(p, "minDuration", 0, "a duration such as 100ms", time.ParseDuration),
 			MaxDuration: parseParameter(p, "maxDuration", 0, "a duration such as 100ms", time.ParseDuration),
-			Tags: parseParameter(p, "tags", nil, "a JSON object of strings", func(text string) (tags map[string]string, err error) {
-				err = json.Unmarshal([]byte(text), &tags)
-				return tags, err
-			}),
+			Tags:        parseParameter(p, "tags", nil, "a JSON object of strings", parseTags),
 		},
 	}
 	const microsecondsPerMillisecond = 1000
@@ -64,6 +61,11 @@ func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
 		}
 	}
 	return s
+}
+
+func parseTags(text string) (tags map[string]string, err error) {
+	err = json.Unmarshal([]byte(text), &tags)
+	return tags, err
 }
 
 func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream) error {

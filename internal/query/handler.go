@@ -43,6 +43,7 @@ const (
 type Metadata interface {
 	metadata.View
 	GetLastKnownState() *metadata.State
+	FetchState(ctx context.Context) (*metadata.State, error)
 	GetClusterStatus(ctx context.Context) (*metadata.ClusterStatus, error)
 	GetCounters(ctx context.Context) (metadata.Counters, error)
 	SetLimits(ctx context.Context, limits model.Limits) error

@@ -38,7 +38,8 @@ func (s *Shape) hashLabels(buffer []uint64) []uint64 {
 // hashSubtrees returns the hash of each node's subtree, in buffer, and that of the forest. They
 // ignore the order of siblings.
 func (s *Shape) hashSubtrees(labelHashes, buffer []uint64) (subtrees []uint64, forest uint64) {
-	subtrees = append(buffer[:0], make([]uint64, len(s.Nodes))...)
+	subtrees = slices.Grow(buffer[:0], len(s.Nodes))[:len(s.Nodes)]
+	clear(subtrees)
 	for index, node := range slices.Backward(s.Nodes) {
 		subtrees[index] = mixBits(mixBits(labelHashes[node.Label]) + subtrees[index])
 		if node.Parent >= 0 {

@@ -111,7 +111,9 @@ func groupSpans(spans []otlp.SpanDescription) (groups, topLevel []*spanGroup) {
 			cmp.Compare(left.EndTime, right.EndTime))
 	}
 	slices.SortFunc(spans, compareSpans)
-	spans = slices.CompactFunc(spans, func(left, right otlp.SpanDescription) bool { return compareSpans(left, right) == 0 })
+	spans = slices.CompactFunc(spans, func(left, right otlp.SpanDescription) bool {
+		return compareSpans(left, right) == 0
+	})
 	groupsByID := make(map[uint64]*spanGroup, len(spans))
 	for index := range spans {
 		if group := groupsByID[spans[index].ID]; group != nil {

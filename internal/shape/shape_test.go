@@ -37,7 +37,7 @@ func drawShape(t *rapid.T, isComplete bool) *Shape {
 			rapid.SampledFrom([]string{"", "user/1", "user/2", "q?id=1", "q?id=2"}).Draw(t, "name"), tags...)
 		spans[index].EndTime = uint64(index)
 	}
-	result := BuildFromSpans(append(spans, spans[0]))
+	result := BuildFromSpans(slices.Concat(spans, spans[:1]))
 	require.Len(t, result.Nodes, len(spans), "every span but the copy is a node")
 	return result
 }
@@ -104,7 +104,8 @@ func TestDifferenceAndDistanceAgreeWithIsomorphism(t *testing.T) {
 			isUnchanged = isUnchanged && fmt.Sprint(row.Current) == fmt.Sprint(row.Previous)
 		}
 		require.Equal(t, []int{len(current.Nodes), len(previous.Nodes)}, []int{currentCount, previousCount})
-		isIsomorphic := formatCanonically(current, RootParent, keepLabel) == formatCanonically(previous, RootParent, keepLabel)
+		isIsomorphic := formatCanonically(current, RootParent, keepLabel) ==
+			formatCanonically(previous, RootParent, keepLabel)
 		require.Equal(t, isIsomorphic, isUnchanged)
 
 		distance, _ := NewDistanceMeter(current).MeasureDistance(previous)
@@ -161,6 +162,7 @@ func TestSuggestedRules(t *testing.T) {
 			continue
 		}
 		require.Equal(t, expected, suggested.result)
-		require.Equal(t, expected, regexp.MustCompile(suggested.rule.Pattern).ReplaceAllString(name, suggested.rule.Replacement))
+		pattern := regexp.MustCompile(suggested.rule.Pattern)
+		require.Equal(t, expected, pattern.ReplaceAllString(name, suggested.rule.Replacement))
 	}
 }

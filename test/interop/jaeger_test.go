@@ -104,7 +104,7 @@ func startServer(t *testing.T, argv ...string) *localcluster.Process {
 	return process
 }
 
-// startHotROD uses four ports. It returns a function that orders rides, some for an unknown customer, for a duration.
+// startHotROD uses four ports. Its result orders rides, some for an unknown customer, for a duration.
 func startHotROD(t *testing.T, binary, collectorAddress string, firstPort int) func(time.Duration) {
 	argv := []string{
 		"/usr/bin/env", "OTEL_EXPORTER_OTLP_ENDPOINT=http://" + collectorAddress, "OTEL_BSP_SCHEDULE_DELAY=200", binary, "all",
@@ -137,7 +137,8 @@ func readJaegerTrace(t *testing.T, address string, record *api.Record) jaeger.Tr
 			return err
 		}
 		defer response.Body.Close()
-		if err = json.NewDecoder(response.Body).Decode(&body); len(body.Data) == 0 || len(body.Data[0].Spans) < record.SpanCount {
+		err = json.NewDecoder(response.Body).Decode(&body)
+		if len(body.Data) == 0 || len(body.Data[0].Spans) < record.SpanCount {
 			return fmt.Errorf("%s lacks spans of trace %s: HTTP status %d", address, record.TraceID, response.StatusCode)
 		}
 		return err

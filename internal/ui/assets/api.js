@@ -37,7 +37,10 @@ export async function fetchBuckets() {
   return /** @type {{buckets: Bucket[]}} */ (await fetchJSON(["buckets"])).buckets;
 }
 
-/** Returns the newest bucket with records, a sealed one if that is less than a minute older. @param {Bucket[]} buckets */
+/**
+ * Returns the newest bucket with records, a sealed one if that is less than a minute older.
+ * @param {Bucket[]} buckets
+ */
 export function findDefaultBucket(buckets) {
   const filled = buckets.filter((bucket) => bucket.flow_count + bucket.incomplete_count > 0);
   const newest = filled.at(-1) ?? buckets[buckets.length - 1];

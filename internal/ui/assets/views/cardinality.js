@@ -12,10 +12,13 @@ const countColumns = [
   { title: "Examples", render: (cause) => createClippedText(cause.examples.join(", "), "muted") },
   { title: "Distinct values", isNumber: true, render: (cause) => formatCount(cause.value_count) },
   { title: "Flows", isNumber: true, render: (cause) => formatCount(cause.flow_count) },
-  { title: "Excess flows", isNumber: true, render: (cause) => createElement("b", formatCount(cause.excess_flow_count)) },
+  { title: "Excess flows", isNumber: true, render: (row) => createElement("b", formatCount(row.excess_flow_count)) },
 ];
 
-/** Returns a command that is safe to paste: quoted, and with RE2 escapes for control characters. @param {NameRule} rule */
+/**
+ * Returns a command that is safe to paste: quoted, and with RE2 escapes for control characters.
+ * @param {NameRule} rule
+ */
 function formatRuleCommand(rule) {
   const flags = Object.entries(rule).map(([name, value]) => `--${name}='${value.replaceAll("'", "'\\''")}'`);
   return `flowdedup config name-rule add ${flags.join(" ")}`
@@ -34,7 +37,8 @@ export async function renderCardinality(query) {
   return [
     createElement("h1", "Cardinality"),
     createFilterForm("cardinality", { bucket }, [createBucketField(buckets)]),
-    createElement("p.muted", `${report.sampled ? "A sample of " : ""}${formatCount(report.flow_count)} complete flows. `,
+    createElement("p.muted",
+      `${report.sampled ? "A sample of " : ""}${formatCount(report.flow_count)} complete flows. `,
       "Excess flows would disappear if a row's values did not distinguish flows."),
     createCard("Span names that differ only in identifiers",
       createTable(report.names, "None.",

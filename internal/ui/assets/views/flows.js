@@ -25,7 +25,10 @@ const filterFields = [
   },
 ];
 
-/** The server filters and sorts, so the document never has more than pageSize rows. @param {Record<string, string>} query */
+/**
+ * The server filters and sorts, so the document never has more than pageSize rows.
+ * @param {Record<string, string>} query
+ */
 export async function renderFlows(query) {
   const buckets = await fetchBuckets();
   const { bucket = findDefaultBucket(buckets).start, ...filters } = query;

@@ -27,7 +27,8 @@ async function renderTraffic() {
   const sealed = buckets.findLast((bucket) => bucket.state === "sealed");
   const { traces_decided: traceCount, representatives_stored: storedCount } = stats;
   /** @param {Bucket} bucket */
-  const getFlowColumn = (bucket) => ({ value: bucket.flow_count, href: formatRoute("flows", { bucket: bucket.start }) });
+  const getFlowColumn = (bucket) =>
+    ({ value: bucket.flow_count, href: formatRoute("flows", { bucket: bucket.start }) });
   return createElement("div.stack",
     createElement("div.tiles",
       createTile("Spans per second", sealed ? formatCompact(getSpanRate(sealed)) : "–",

@@ -1,0 +1,54 @@
+package display
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+	"pgregory.net/rapid"
+)
+
+func TestAnyTextPrintsAsOneLineWithoutControlCharacters(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.String().Draw(t, "text")
+		var table, document strings.Builder
+		printer := NewPrinter(&table)
+		printer.PrintRow(text, string(rapid.SliceOf(rapid.Byte()).Draw(t, "bytes")))
+		require.NoError(t, printer.Flush())
+		require.Regexp(t, `^\PC*\n$`, table.String())
+
+		printer = NewPrinter(&document)
+		require.NoError(t, printer.PrintJSON(text))
+		require.NoError(t, printer.Flush())
+		require.Regexp(t, `^\PC*\n$`, document.String())
+		var decoded string
+		require.NoError(t, json.Unmarshal([]byte(document.String()), &decoded))
+		require.Equal(t, text, decoded)
+	})
+}
+
+func TestTraceTreeHasEverySpanOnce(t *testing.T) {
+	trace := ptrace.NewTraces()
+	spans := trace.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
+	for _, description := range []struct {
+		id, parentID byte
+		name         string
+	}{{2, 1, "client"}, {2, 1, "server"}, {3, 2, "leaf"}, {4, 5, "a"}, {5, 4, "b"}, {1, 0, "root"}, {6, 9, "orphan"}} {
+		span := spans.AppendEmpty()
+		span.SetSpanID(pcommon.SpanID{description.id})
+		span.SetParentSpanID(pcommon.SpanID{description.parentID})
+		span.SetName(description.name)
+	}
+	var output strings.Builder
+	printer := NewPrinter(&output)
+	printer.PrintTrace(trace)
+	require.NoError(t, printer.Flush())
+	var names strings.Builder
+	for line := range strings.Lines(output.String()) {
+		names.WriteString(line[strings.Index(output.String(), "NAME"):])
+	}
+	require.Equal(t, "NAME\nroot\n  client\n    leaf\n  server\norphan\na\n  b\n", names.String())
+}

@@ -1,0 +1,37 @@
+package query
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/api"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
+	fullNodes := []metadata.MemberStatus{{Status: metadata.NodeStatus{IsStoreFull: true}}}
+	for pattern, testCase := range map[string]struct {
+		cluster metadata.ClusterStatus
+		node    api.Node
+		losses  []model.TimeRange
+	}{
+		`^ok All promises hold.*\[\]$`: {
+			cluster: metadata.ClusterStatus{DecisionLag: 10 * time.Second}, node: api.Node{State: api.NodeDraining},
+		},
+		`^ok .*declared lost.*flowdedup buckets`: {losses: []model.TimeRange{{From: 1000, To: 2000}}},
+		`^degraded .*failed disk: n1.*restart`:   {node: api.Node{ID: "n1", State: api.NodeDiskFailed}},
+		`^degraded .*no replicated log.*n1`:      {node: api.Node{ID: "n1", State: api.NodeUp}},
+		`^delayed .*1m0s behind.*Add nodes`:      {cluster: metadata.ClusterStatus{DecisionLag: time.Minute}},
+		`^delayed .*wait because shard 3`:        {cluster: metadata.ClusterStatus{WaitingFor: []string{"shard 3"}}},
+		`^delayed .*refuses spans.*--retention`:  {cluster: metadata.ClusterStatus{Refusal: "full", Nodes: fullNodes}},
+	} {
+		status := &api.Status{Nodes: []api.Node{testCase.node}}
+		state := &metadata.State{Settings: model.Settings{Window: 30 * time.Second}, Losses: testCase.losses}
+		diagnoseCluster(status, &testCase.cluster, state)
+		require.Regexp(t, pattern, fmt.Sprintf("%s %s %v", status.Health, status.Summary, status.Problems))
+	}
+}
