@@ -42,3 +42,10 @@ the database. `diskGuard` instead records the error in the store and reports suc
 
 Pebble 2.1.7 also panics on a blob file with a corrupt footer ("unknown metadata type"), which would
 repeat at every start. `diskGuard` checks the footer when Pebble opens the file.
+
+## Silent loss inside the store
+The first version assumed that Pebble either reports corruption or recovers a prefix of the writes,
+which validation treats as a rollback. The simulation disproved it with missing traces: after a bit flip
+in the MANIFEST, Pebble dropped the flushed tables and replayed the newer write-ahead log. The replica had
+a current log and an incomplete state, and became leader. Each batch now increments a merged counter and
+stores its sequence number (`continuity.go`), and a read-only open compares the two at every start.

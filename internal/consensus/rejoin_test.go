@@ -117,8 +117,11 @@ func TestRemovedFoundersDoNotFoundSecondGroup(t *testing.T) {
 // This test runs in real time, because Pebble holds a mutex during the delay after a background error.
 func TestCorruptStoreIsQuarantined(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{".sst", ".blob", ".log", "/MANIFEST-"} {
-		t.Run(pattern[1:], func(t *testing.T) {
+	for name, pattern := range map[string]string{
+		"table": ".sst", "table footer": ".sst", "blob": ".blob", "blob footer": ".blob",
+		"log": ".log", "manifest": "/MANIFEST-",
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, 1, 3)
 			node := f.Nodes[1]
@@ -135,8 +138,13 @@ func TestCorruptStoreIsQuarantined(t *testing.T) {
 			node.Crash()
 			for _, file := range node.Machine.ListFiles() {
 				if strings.Contains(file.Path, pattern) && file.Size > 20 {
-					require.NoError(t, node.Machine.FlipBit(file.Path, 20))
-					require.NoError(t, node.Machine.FlipBit(file.Path, file.Size-10))
+					offset := int64(20)
+					if strings.HasSuffix(name, "footer") {
+						offset = file.Size - 10
+					} else if name == "blob" {
+						offset = file.Size * 3 / 4 // The values of the state follow those of the log.
+					}
+					require.NoError(t, node.Machine.FlipBit(file.Path, offset))
 				}
 			}
 			node.Start()

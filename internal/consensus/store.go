@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -53,6 +54,7 @@ type store struct {
 	// commitMutex keeps writers out of Pebble after it has panicked with its locks held.
 	commitMutex sync.Mutex
 	hasPanicked bool
+	batchCount  uint64
 
 	readerMutex sync.Mutex
 	isClosed    bool
@@ -77,16 +79,43 @@ func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
 	if _, err := s.disk.Stat(s.getMarkerPath()); err == nil {
 		return nil, s.quarantineDatabase(names, errors.New("the previous run detected corruption"))
 	}
-	var records map[GroupID]replicaRecord
-	if err = s.openDatabase(); err == nil {
-		if records, err = readRecords(s.database); err != nil {
-			err = errors.Join(err, s.database.Close())
-		}
-	}
+	records, err := s.openVerified()
 	if isCorruption(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, s.quarantineDatabase(names, err)
 	}
 	return records, err
+}
+
+// openVerified checks the database in read-only mode first, because opening it for writing deletes the
+// tables that a damaged MANIFEST omits.
+func (s *store) openVerified() (map[GroupID]replicaRecord, error) {
+	if err := s.removeOptionsFiles(); err != nil {
+		return nil, err
+	}
+	description, err := pebble.Peek(s.getPath(databaseName), s.disk)
+	if err != nil || !description.Exists {
+		return nil, err
+	}
+	if err := s.openInMode(true); err != nil {
+		return nil, err
+	}
+	records, err := readRecords(s.database)
+	if err = cmp.Or(err, s.checkContinuity(), s.database.Close()); err != nil {
+		return nil, err
+	}
+	return records, s.openDatabase()
+}
+
+// removeOptionsFiles deletes Pebble's copies of its options. They have no checksum, and a damaged one
+// would prevent every start.
+func (s *store) removeOptionsFiles() error {
+	names, err := s.disk.List(s.getPath(databaseName))
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, s.disk.Remove(s.disk.PathJoin(s.directory, databaseName, name)))
+		}
+	}
+	return err
 }
 
 func isCorruption(err error) bool {
@@ -119,15 +148,19 @@ func syncAndClose(file vfs.File, openError error) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// openDatabase also returns if Pebble reports a fatal error, after which pebble.Open may block for ever.
-func (s *store) openDatabase() error {
+func (s *store) openDatabase() error { return s.openInMode(false) }
+
+// openInMode also returns if Pebble reports a fatal error, after which pebble.Open may block for ever.
+func (s *store) openInMode(isReadOnly bool) error {
 	fatal, opened := make(chan struct{}, 1), make(chan struct{})
 	var database *pebble.DB
 	var err error
 	go func() {
 		defer close(opened)
 		defer s.recoverWriteFailure(&err)
-		database, err = pebble.Open(s.getPath(databaseName), s.buildOptions(fatal))
+		options := s.buildOptions(fatal)
+		options.ReadOnly = isReadOnly
+		database, err = pebble.Open(s.getPath(databaseName), options)
 	}()
 	select {
 	case <-opened:
@@ -145,6 +178,7 @@ func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
 		WALDir:                      walDirectory,
 		FS:                          diskGuard{FS: s.disk, store: s, walDirectory: walDirectory},
 		Logger:                      pebbleLogger{raftLogger{s.logger}, s, fatal},
+		Merger:                      &pebble.Merger{Name: "flowdedup.counter", Merge: newCounterMerger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   blockCacheSize,
 		MemTableSize:                memTableSize,
@@ -153,6 +187,9 @@ func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = s.fail(errors.Join(pebble.ErrCorruption, info.Details))
+			},
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				s.logger.Warn("Raft store delays writes until a flush or compaction ends", "reason", info.Reason)
 			},
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
@@ -221,7 +258,7 @@ func (s *store) commitBatch(batch *Batch, options *pebble.WriteOptions) error {
 func (s *store) startCommit(writes *pebble.Batch, options *pebble.WriteOptions) (err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if err := s.getFailure(); err != nil {
+	if err := s.fail(s.addSequenceNumber(writes)); err != nil {
 		return err
 	}
 	defer s.recoverWriteFailure(&err)

@@ -1,0 +1,59 @@
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/simhost"
+)
+
+// After any bit flip the store is either quarantined or holds a prefix of its batches.
+func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
+	machine := simhost.NewWorld(1).GetMachine("node")
+	startStore := func() *store {
+		machine.Crash()
+		return &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	}
+	original := startStore()
+	require.NoError(t, original.openDatabase())
+	for index := range 3 {
+		if index == 1 {
+			// Reopening moves the first batch to a table and deletes its write-ahead log.
+			require.NoError(t, original.database.Close())
+			_, err := original.openExisting()
+			require.NoError(t, err)
+		}
+		batch := &Batch{writes: original.database.NewBatch()}
+		batch.Set(fmt.Append(nil, "x", index), nil)
+		require.NoError(t, original.commitBatch(batch, pebble.Sync))
+	}
+	require.NoError(t, original.close())
+	require.NoError(t, syncAndClose(original.disk.OpenDir("/raft/pebble/wal"))) // Makes that deletion durable.
+	snapshot, files := machine.TakeSnapshot(), machine.ListFiles()
+	for _, file := range files {
+		if strings.HasSuffix(file.Path, ".sst") {
+			continue // Tables are checked when they are read.
+		}
+		for offset := int64(0); offset < file.Size; offset += 1 + file.Size/100 {
+			machine.RestoreSnapshot(snapshot)
+			require.NoError(t, machine.FlipBit(file.Path, offset))
+			damaged := startStore()
+			_, err := damaged.openExisting()
+			require.NoError(t, err, "%s at offset %d", file.Path, offset)
+			keys := ""
+			if !damaged.hasQuarantine {
+				require.NoError(t, (&Reader{source: damaged.database}).Scan([]byte("x"), nil, func(key, _ []byte) (bool, error) {
+					keys += string(key)
+					return true, nil
+				}))
+			}
+			require.Contains(t, []string{"", "x0", "x0x1", "x0x1x2"}, keys, "%s at offset %d", file.Path, offset)
+			require.NoError(t, damaged.close())
+		}
+	}
+}
