@@ -33,10 +33,12 @@ type Config struct {
 	Directory string
 	Process   model.Process
 	// Address is this node's peer address.
-	Address   string
-	Transport *transport.Transport
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	Address string
+	// MemoryBudget sizes the memtables and the block cache, in bytes. It is clamped to 64 to 256 MiB.
+	MemoryBudget int64
+	Transport    *transport.Transport
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
 }
 
 // Service hosts the replicas of one node.
@@ -86,6 +88,7 @@ func New(config Config) (*Service, error) {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.store = &store{
 		disk: config.Host.Disk, directory: config.Directory, logger: config.Logger, failed: make(chan struct{}, 1),
+		memoryBudget: config.MemoryBudget,
 	}
 	s.writes = newWorkQueue(&s.workers, s.commitWrites)
 	var err error

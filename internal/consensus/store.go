@@ -27,9 +27,11 @@ const (
 )
 
 const (
-	memTableSize = 8 << 20
-	// blockCacheSize includes the memtables.
-	blockCacheSize = 64 << 20
+	// Every flush overlaps the tables of all groups, so larger memtables save most of the compaction.
+	minMemTableSize = 8 << 20
+	maxMemTableSize = 32 << 20
+	// memTablesPerCache sizes the block cache, which includes the memtables.
+	memTablesPerCache = 8
 	// backgroundRetryDelay slows Pebble's immediate retries of a failed flush or compaction.
 	backgroundRetryDelay = 20 * time.Millisecond
 	usageRefreshInterval = 5 * time.Second
@@ -37,9 +39,10 @@ const (
 
 // store is the node's Pebble database. Its first error is permanent and stops the service.
 type store struct {
-	disk      vfs.FS
-	directory string
-	logger    *slog.Logger
+	memoryBudget int64
+	disk         vfs.FS
+	directory    string
+	logger       *slog.Logger
 	// failed signals that failure may be set.
 	failed chan struct{}
 
@@ -174,14 +177,15 @@ func (s *store) openInMode(isReadOnly bool) error {
 
 func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
 	walDirectory := s.disk.PathJoin(s.directory, databaseName, "wal")
+	memTableSize := min(max(s.memoryBudget/memTablesPerCache, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		WALDir:                      walDirectory,
 		FS:                          diskGuard{FS: s.disk, store: s, walDirectory: walDirectory},
 		Logger:                      pebbleLogger{raftLogger{s.logger}, s, fatal},
 		Merger:                      &pebble.Merger{Name: "flowdedup.counter", Merge: newCounterMerger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   blockCacheSize,
-		MemTableSize:                memTableSize,
+		CacheSize:                   memTablesPerCache * memTableSize,
+		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: 6,
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{

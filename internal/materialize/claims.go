@@ -7,7 +7,6 @@ import (
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
-	"flowdedup/internal/shape"
 )
 
 // maxBatchClaims limits the claims that are looked up together.
@@ -75,11 +74,11 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isCompl
 			w.markLoss(&outcome, claim.Record.Bucket)
 			return nil
 		}
-		flowShape, err := shape.Build(trace.Data, identity.GetRules(claim.Trace.Start))
+		flowShape, err := source.shapes.getShape(claim.Record.Fingerprint, identity.GetRules(claim.Trace.Start), trace.Data)
 		if err == nil {
 			writer.PutRepresentative(registry.Representative{
 				Record: claim.Record, Trace: registry.StoredTrace{TraceKey: claim.Trace, Location: location},
-				IsComplete: isComplete, SpanCount: trace.SpanCount, LinkTargets: trace.LinkTargets, Shape: flowShape.Encode(),
+				IsComplete: isComplete, SpanCount: trace.SpanCount, LinkTargets: trace.LinkTargets, Shape: flowShape,
 			})
 		}
 		return err

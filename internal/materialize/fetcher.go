@@ -30,6 +30,8 @@ type fetcher struct {
 	jobs chan *fetchJob
 	// pending is in the order of compareItems.
 	pending []fetchItem
+	// shapes is for the visitors of the jobs.
+	shapes shapeCache
 }
 
 // traceVisitor receives the index of a window, its trace and the trace's location. trace is valid only

@@ -38,9 +38,9 @@ func (w *worker) runLinks(ctx context.Context) error {
 	return err
 }
 
-// runStep waits for work and does one batch of it. The cursor advances only when every activated
-// group is fully traversed. Otherwise a member could be reached first by a task with a later anchor,
-// which would not follow its oldest links.
+// runStep waits for work and does one batch of it. The cursor advances only when every activated group
+// is fully traversed. Otherwise a member could be reached first by a task with a later anchor, which
+// would not follow its oldest links.
 func (l *linkWorker) runStep(ctx context.Context) error {
 	var hasTasks bool
 	var target model.Time

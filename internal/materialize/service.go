@@ -1,8 +1,9 @@
 // Package materialize stores the traces that won a claim, and their link groups, in the registry.
 //
 // Four independent workers run on the leader of each shard: one for the claims of complete flows,
-// one for incomplete shapes, one for links and one for retention. A large group therefore never
-// delays a representative. A worker keeps nothing that it cannot read from the shard, so it handles
+// one for incomplete shapes, one for links and one for retention. The first three each use a fetcher that
+// the node's shards share. A large group therefore never delays a representative.
+// A worker keeps nothing that it cannot read from the shard, so it handles
 // an error, or a change of leader, by starting again.
 //
 // The link worker maintains this invariant: every link between a member and a window that opened

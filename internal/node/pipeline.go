@@ -18,6 +18,7 @@ import (
 const (
 	assemblyMemoryDivisor = 2
 	ingestMemoryDivisor   = 8
+	storeMemoryDivisor    = 24
 	// maxIngestMemory keeps the queueing delay short on large machines.
 	maxIngestMemory  = 512 << 20
 	storeDiskDivisor = 2
