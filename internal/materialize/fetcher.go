@@ -64,7 +64,9 @@ func newFetcher(service *Service) *fetcher {
 
 // storeTraces passes the traces of windows to writer and to visit, on the fetcher's goroutine. After
 // an error that goroutine may still use both, so the caller must discard what they reference.
-func (f *fetcher) storeTraces(ctx context.Context, writer *registry.Writer, windows []window, visit traceVisitor) error {
+func (f *fetcher) storeTraces(
+	ctx context.Context, writer *registry.Writer, windows []window, visit traceVisitor,
+) error {
 	if len(windows) == 0 {
 		return nil
 	}

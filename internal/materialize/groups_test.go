@@ -3,6 +3,7 @@ package materialize_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,6 +127,29 @@ func TestBlockedGroupDelaysNoRepresentative(t *testing.T) {
 		close(p.unblocked)
 		f.waitUntilIdle()
 		require.EqualValues(t, 1, f.getTotals().LinkedCount)
+	})
+}
+
+func TestDelayedShapeKeepsItsReach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Trace 3 is within reach over 1 and 2, but not over the much later trace 4, which also links to 2.
+		traces := []*trace{
+			newTrace(0, 0, 2, 1), newTrace(1, 0, 0, 2), newTrace(2, 2*bucket, 0, 3), newTrace(3, 0, 0),
+			newTrace(4, 3*bucket, 0, 0, 2),
+		}
+		p := newPipeline(1, traces)
+		traces[0].isIncomplete, p.blockedID, p.scanDelay = true, traces[0].ID, time.Second
+		f := startFixture(t, 1, p)
+		for f.reported < origin+3*bucket+interval {
+			f.reportInterval()
+		}
+		f.WaitUntil("the link cursor passes the shape", func() bool { return f.GetSummary(0).LinkCursor == origin+3*bucket })
+		for f.reported < origin+4*bucket {
+			f.reportInterval()
+		}
+		close(p.unblocked)
+		f.waitUntilIdle()
+		require.ElementsMatch(t, listKeys(traces...), f.readGroups()[traces[0].TraceKey].Members)
 	})
 }
 

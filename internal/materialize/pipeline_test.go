@@ -89,6 +89,8 @@ type pipeline struct {
 	// blockedID is a trace whose fetch does not return until unblocked is closed.
 	blockedID model.TraceID
 	unblocked chan struct{}
+	// scanDelay is the duration of VisitLinkTargets.
+	scanDelay time.Duration
 }
 
 func newPipeline(seed uint64, traces []*trace) *pipeline {
@@ -158,7 +160,7 @@ func (p *pipeline) VisitLinkTargets(
 			targets = append(targets, t.links...)
 		}
 	}
-	return cmp.Or(visit(targets), p.injectFault(ctx))
+	return cmp.Or(host.Sleep(ctx, p.scanDelay), visit(targets), p.injectFault(ctx))
 }
 
 func (p *pipeline) FetchTraces(

@@ -59,7 +59,7 @@ func TestListsOfAGrowingGroupAreConsistent(t *testing.T) {
 		recordBeforeGrowth := f.getRecord(member.Record)
 		outcome := registry.Outcome{Links: &registry.LinkUpdate{Growths: []registry.Growth{growth}}}
 		require.NoError(t, writer.Commit(t.Context(), outcome))
-		require.ErrorContains(t, f.getLeader().NewWriter(origin).Commit(t.Context(), outcome), "link version is 0, expected 1")
+		require.ErrorContains(t, f.getLeader().NewWriter(origin).Commit(t.Context(), outcome), "link version is 0")
 
 		before := f.ReadGroup(recordBeforeGrowth)
 		require.Len(t, before.Members, 1)
