@@ -77,9 +77,16 @@ func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 	}
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/heap:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"},
 	}
+	var cycleCount uint64
 	for current := 100; host.Sleep(ctx, gcTuningInterval) == nil; {
 		metrics.Read(samples)
+		// The scannable size includes all garbage since the last collection, so only the first sample counts.
+		if samples[3].Value.Uint64() == cycleCount {
+			continue
+		}
+		cycleCount = samples[3].Value.Uint64()
 		scannableBytes := int64(samples[1].Value.Uint64())
 		// The runtime applies the percentage to stacks and globals too.
 		rootBytes := scannableBytes - int64(samples[2].Value.Uint64())
