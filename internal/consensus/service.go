@@ -36,9 +36,11 @@ type Config struct {
 	Address string
 	// MemoryBudget sizes the memtables and the block cache, in bytes. It is clamped to 64 to 256 MiB.
 	MemoryBudget int64
-	Transport    *transport.Transport
-	Logger       *slog.Logger
-	Metrics      prometheus.Registerer
+	// DiskBudget is the whole node's disk budget in bytes, or 0 for no limit.
+	DiskBudget int64
+	Transport  *transport.Transport
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Service hosts the replicas of one node.
@@ -88,7 +90,7 @@ func New(config Config) (*Service, error) {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.store = &store{
 		disk: config.Host.Disk, directory: config.Directory, logger: config.Logger, failed: make(chan struct{}, 1),
-		memoryBudget: config.MemoryBudget,
+		memoryBudget: config.MemoryBudget, diskBudget: config.DiskBudget,
 	}
 	s.writes = newWorkQueue(&s.workers, s.commitWrites)
 	var err error

@@ -32,6 +32,9 @@ const (
 	maxMemTableSize = 32 << 20
 	// memTablesPerCache sizes the block cache, which includes the memtables.
 	memTablesPerCache = 8
+	// Pebble keeps up to 8 log files of a memtable's size, even while it is idle. They count against the
+	// disk budget, so a memtable takes at most 1/memTablesPerDiskBudget of that.
+	memTablesPerDiskBudget = 128
 	// backgroundRetryDelay slows Pebble's immediate retries of a failed flush or compaction.
 	backgroundRetryDelay = 20 * time.Millisecond
 	usageRefreshInterval = 5 * time.Second
@@ -40,6 +43,7 @@ const (
 // store is the node's Pebble database. Its first error is permanent and stops the service.
 type store struct {
 	memoryBudget int64
+	diskBudget   int64
 	disk         vfs.FS
 	directory    string
 	logger       *slog.Logger
@@ -175,6 +179,15 @@ func (s *store) openInMode(isReadOnly bool) error {
 	}
 }
 
+// limitMemTableSize reduces size to what the disk budget allows.
+func (s *store) limitMemTableSize(size int64) int64 {
+	const lowestLimit = 256 << 10
+	if s.diskBudget == 0 {
+		return size
+	}
+	return min(size, max(s.diskBudget/memTablesPerDiskBudget, lowestLimit))
+}
+
 func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
 	walDirectory := s.disk.PathJoin(s.directory, databaseName, "wal")
 	memTableSize := min(max(s.memoryBudget/memTablesPerCache, minMemTableSize), maxMemTableSize)
@@ -185,7 +198,7 @@ func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
 		Merger:                      &pebble.Merger{Name: "flowdedup.counter", Merge: newCounterMerger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   memTablesPerCache * memTableSize,
-		MemTableSize:                uint64(memTableSize),
+		MemTableSize:                uint64(s.limitMemTableSize(memTableSize)),
 		MemTableStopWritesThreshold: 6,
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{

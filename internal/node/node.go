@@ -94,7 +94,8 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 	n.startTransport(peerListener)
 	if n.consensus, err = consensus.New(consensus.Config{
 		Host: n.Host, Directory: n.getPath("raft"), Process: n.process, Address: self.Address,
-		MemoryBudget: n.MemoryBudget / storeMemoryDivisor, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
+		MemoryBudget: n.MemoryBudget / storeMemoryDivisor, DiskBudget: n.DiskBudget,
+		Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}
