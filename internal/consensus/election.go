@@ -1,6 +1,9 @@
 package consensus
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"slices"
+)
 
 const (
 	// electionTicks is the minimum election timeout. The timeout is random and less than twice as long.
@@ -53,6 +56,15 @@ func (r *replica) tickElection() {
 		if r.hasReachedVoteFloor() && !r.isStalled {
 			_ = r.node.Campaign()
 		}
+	}
+}
+
+// replaceDownLeader asks for leadership if the placement lists the leader, but not this node, as down.
+func (r *replica) replaceDownLeader() {
+	down := r.group.placement.Down
+	if r.leaderID != 0 && !r.isStalled && slices.Contains(down, r.getPeer(r.leaderID).node) &&
+		!slices.Contains(down, r.service.config.Process.Node) && r.hasReachedVoteFloor() {
+		r.node.TransferLeader(r.id)
 	}
 }
 

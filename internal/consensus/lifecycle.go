@@ -19,6 +19,9 @@ func (g *Group) adoptPlacement() {
 			g.service.getPeer(desired.Node).address = desired.Address
 		}
 	}
+	if g.replica != nil {
+		g.replica.replaceDownLeader()
+	}
 	process := g.service.config.Process
 	isFounder := slices.ContainsFunc(g.placement.Founders, func(founder Peer) bool {
 		return founder.Node == process.Node && founder.StoreID == process.StoreID

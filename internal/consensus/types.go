@@ -41,6 +41,9 @@ type Placement struct {
 	// Desired lists the nodes that should hold a replica, the preferred leader first. Store IDs are
 	// ignored. If it is empty, the group keeps its current nodes.
 	Desired []Peer
+	// Down lists nodes that must not lead. Such a node may be cut off from new placements, so the other
+	// voters ask it for leadership.
+	Down []model.NodeID
 }
 
 // StateMachine is the replicated state of one group. Its methods are called from one goroutine at

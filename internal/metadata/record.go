@@ -90,7 +90,13 @@ func (s *Service) checkRecord(record *clusterRecord) error {
 // declarePlacements tells package consensus where the groups of state belong.
 func (s *Service) declarePlacements(state *State) {
 	for id, group := range state.iterateGroups {
-		s.config.Consensus.SetPlacement(id, group.getPlacement(state.GetAddress))
+		placement := group.getPlacement(state.GetAddress)
+		for _, node := range group.Voters {
+			if member := state.Members[node]; member != nil && member.IsDown {
+				placement.Down = append(placement.Down, node)
+			}
+		}
+		s.config.Consensus.SetPlacement(id, placement)
 	}
 }
 
