@@ -104,8 +104,13 @@ func (s *Stream) isCopyComplete(streamCopy Copy, holder *Member) bool {
 	return streamCopy.IsConfirmed || holder.Process == s.Writer || holder.Process == s.Follower
 }
 
+// countDegradedStreams includes the standby streams that are not open yet.
 func countDegradedStreams(state *State) (degradedCount int) {
+	openCounts := map[model.Process]int{}
 	for _, stream := range state.Streams {
+		if !stream.IsSealed {
+			openCounts[stream.Writer]++
+		}
 		completeCount := 0
 		for _, streamCopy := range stream.Copies {
 			if holder := state.Members[streamCopy.Node]; !holder.IsDown && stream.isCopyComplete(streamCopy, holder) {
@@ -113,6 +118,11 @@ func countDegradedStreams(state *State) (degradedCount int) {
 			}
 		}
 		if completeCount < streamCopyCount {
+			degradedCount++
+		}
+	}
+	for _, member := range state.Members {
+		if member.isActive() && openCounts[member.Process] == 1 {
 			degradedCount++
 		}
 	}

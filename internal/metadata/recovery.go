@@ -227,7 +227,10 @@ func (s *Service) forceGroup(
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
 	members := state.lookUpMembers(group.listNodes())
 	switch survivorCount := len(slices.DeleteFunc(slices.Clone(group.Voters), isLost)); {
-	case len(group.Founders) == 0 || survivorCount >= groupSize:
+	case len(group.Founders) == 0:
+		return nil
+	case survivorCount >= groupSize && id != consensus.MetadataGroup:
+		// The metadata group may have lost its quorum before the state could list a new voter.
 		return nil
 	case survivorCount == 0 && state.Version == 0:
 		return fmt.Errorf("%w: this node has no copy of the metadata: use a node that has kept running", ErrRejected)
