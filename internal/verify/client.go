@@ -20,7 +20,9 @@ import (
 const (
 	// startTimeout limits the retries of the reads that precede the load.
 	startTimeout = 15 * time.Second
-	// unresponsiveSkipCount keeps a dead machine from costing idleTimeout in every sequence of reads.
+	// A node that fails a read misses some turns, so that a dead machine does not fail every sequence of reads.
+	// One that costs idleTimeout misses more.
+	failedSkipCount       = 10
 	unresponsiveSkipCount = 1000
 	// idleTimeout limits the time for which a response may make no progress.
 	idleTimeout = 20 * time.Second
@@ -76,7 +78,7 @@ type apiClient struct {
 	transport    *http.Transport
 	addresses    []string
 	requestCount int
-	// skipCounts holds, by address, the number of turns that an unresponsive node still misses.
+	// skipCounts holds, by address, the number of turns that a failed node still misses.
 	skipCounts map[string]int
 }
 
@@ -124,6 +126,7 @@ func (c *apiClient) readResponse(ctx context.Context, path string, consume func(
 	}()
 	body, err := c.load.OpenAPIResponse(ctx, c.transport, address, path)
 	if err != nil {
+		c.skipCounts[address] = failedSkipCount
 		return err
 	}
 	defer body.Close()

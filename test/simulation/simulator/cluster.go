@@ -43,7 +43,8 @@ type cluster struct {
 	// unreliable is the only server whose disk may currently lose synced data.
 	unreliable *server
 	// isResizing is true during a change of the membership.
-	isResizing bool
+	isResizing    bool
+	hasWrongClock bool
 	// mayReportLoss is true once a disk has lost data while other faults were possible. It may have held
 	// the only copy of a request that was never acknowledged, which the cluster cannot know.
 	mayReportLoss bool

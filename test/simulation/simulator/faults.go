@@ -168,7 +168,14 @@ func injectReordering(s *server) {
 	s.cluster.world.SetNetworkLatency(s.cluster.NetworkLatency)
 }
 
+// injectClockJump changes one clock at a time. Cluster time follows a majority of the clocks, and the
+// verifier cannot follow a jump of cluster time.
 func injectClockJump(s *server) {
+	if s.cluster.hasWrongClock {
+		return
+	}
+	s.cluster.hasWrongClock = true
+	defer func() { s.cluster.hasWrongClock = false }()
 	limit := drawElement(time.Second, time.Minute, time.Hour)
 	s.SetClockOffset(drawDuration(-limit, limit))
 	sleepDuringFault()
