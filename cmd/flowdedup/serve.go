@@ -40,7 +40,7 @@ type serveCommand struct {
 	ExpectedNodes  int    `help:"Planned cluster size, from which a new cluster derives its partitions and shards."`
 	ColocatedNodes int    `default:"1" help:"Number of nodes that share this machine's cores, memory and disk."`
 
-	ExportHeaders map[string]string `env:"FLOWDEDUP_EXPORT_HEADERS" help:"Headers of export requests."`
+	ExportHeaders headerMap `env:"FLOWDEDUP_EXPORT_HEADERS" help:"Headers of export requests."`
 
 	nodeFlags `group:"Settings"`
 }
@@ -65,7 +65,7 @@ func (c *serveCommand) Validate() error {
 				"(see `flowdedup credentials create --help`) or --insecure", address)
 		}
 	}
-	return nil
+	return c.ExportHeaders.checkHeaders()
 }
 
 func (c *serveCommand) Run(ctx context.Context) error {

@@ -2,19 +2,27 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"time"
 
 	"flowdedup/internal/api"
 	"flowdedup/internal/display"
+	"flowdedup/internal/host"
 )
 
 type statusCommand struct {
 	apiFlags
 	Check bool `help:"Exit with a non-zero status unless the cluster is healthy."`
+	Wait  bool `help:"Wait until the cluster is healthy and fully replicated."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	status, err := c.newClient().GetStatus(ctx)
+	status, err := c.fetchStatus(ctx)
+	if _, hasAnswered := errors.AsType[*api.Error](err); hasAnswered || ctx.Err() != nil {
+		return err
+	}
 	if err != nil {
 		return fmt.Errorf("no status from %s; start that node or name another with --api: %w", c.API, err)
 	}
@@ -25,4 +33,21 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the cluster is %s", status.Health)
 	}
 	return nil
+}
+
+func (c *statusCommand) fetchStatus(ctx context.Context) (*api.Status, error) {
+	client, lastHealth := c.newClient(), api.HealthOK
+	for {
+		status, err := client.GetStatus(ctx)
+		if err != nil || !c.Wait || status.Health == api.HealthOK {
+			return status, err
+		}
+		if status.Health != lastHealth {
+			fmt.Fprintf(os.Stderr, "Waiting while the health is %q.\n", status.Health)
+			lastHealth = status.Health
+		}
+		if err := host.Sleep(ctx, time.Second); err != nil {
+			return nil, err
+		}
+	}
 }

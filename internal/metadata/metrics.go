@@ -19,6 +19,10 @@ func (s *Service) registerMetrics() {
 			}
 			return count
 		})
+	addGauge("cluster_degraded_streams", "Streams that lack a copy on a live node.",
+		func(state *State) float64 { return float64(countDegradedStreams(state)) })
+	addGauge("cluster_lost_ranges", "Ranges of arrival time in which acknowledged spans may be lost.",
+		func(state *State) float64 { return float64(len(state.Losses)) })
 	addGauge("cluster_refusing", "1 while the whole cluster refuses spans.",
 		func(state *State) float64 { return convertToFloat(state.Refusal != "") })
 	addGauge("cluster_assembly_lag_seconds", "Time since the close of the oldest unreported window.",

@@ -108,6 +108,7 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 		return err
 	}
 	n.startComponent("metadata", n.metadata.Run)
+	n.registerMetrics()
 
 	n.queries = query.New(query.Config{
 		Node: n.ID, Metadata: n.metadata, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,

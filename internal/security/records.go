@@ -13,7 +13,7 @@ const (
 	// recordSize is the largest plaintext of a TLS record.
 	recordSize = 16 << 10
 	// batchSize bounds the ciphertext of one system call. journal/security.md compares other sizes.
-	batchSize = 256 << 10
+	batchSize = 64 << 10
 )
 
 // WriteBuffers sends parts in full TLS records and few system calls. crypto/tls alone starts a record for each part,

@@ -2,7 +2,9 @@ package harness
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
+	"net/http"
 	"os"
 	"syscall"
 	"testing"
@@ -18,6 +20,8 @@ type Node struct {
 	localcluster.Node
 	// Client calls this node's API.
 	Client *api.Client
+	// TLS is the client configuration for a node with credentials, and otherwise nil.
+	TLS *tls.Config
 
 	t          testing.TB
 	process    *os.Process
@@ -78,8 +82,8 @@ func (n *Node) WaitUntilReady() {
 	n.t.Helper()
 	WaitUntil(n.t, func(ctx context.Context) error {
 		require.True(n.t, n.IsRunning(), "%s has exited", n.ID)
-		if !n.IsReady(ctx) {
-			return fmt.Errorf("%s is not ready", n.ID)
+		if statusCode, reason := n.TryGet(ctx, "/readyz"); statusCode != http.StatusOK {
+			return fmt.Errorf("%s is not ready: %s", n.ID, reason)
 		}
 		return nil
 	})

@@ -110,8 +110,7 @@ func (n *Node) TrySendTraces(ctx context.Context, traces ptrace.Traces) (time.Ti
 		return time.Time{}, err
 	}
 	request.Header.Set("Content-Type", "application/x-protobuf")
-	request.Close = true // A pooled connection would fail after a restart of the node.
-	response, err := http.DefaultClient.Do(request)
+	response, err := n.TryRequest(request)
 	if err != nil {
 		return time.Time{}, err
 	}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"flowdedup/internal/model"
 	"flowdedup/test/harness"
 )
@@ -34,6 +36,16 @@ func TestWebPage(t *testing.T) {
 	t.Run("demo", func(t *testing.T) {
 		t.Parallel()
 		runScript(t, harness.Start(t, harness.Options{Flags: []string{"--demo"}}), "demo.js")
+	})
+	t.Run("token", func(t *testing.T) {
+		t.Parallel()
+		cluster := harness.Start(t, harness.Options{})
+		token, err := os.ReadFile(cluster.EnableTLS() + "/read/token")
+		require.NoError(t, err)
+		cluster.WaitUntilSealed(cluster.Nodes[0].SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "protected"}))
+		runProgram(t, "browser", []string{
+			"CHROMIUM=" + chromium, "PAGE_URL=https://" + cluster.Nodes[1].API + "/", "TOKEN=" + string(token),
+		}, "node", "token.js")
 	})
 	t.Run("unusual traces", func(t *testing.T) {
 		t.Parallel()

@@ -5,11 +5,12 @@ import { chromium } from "playwright-core";
  * Opens the first page and calls test. Any script error, policy violation, failed request or request to
  * another origin fails the run.
  * @param {(page: import("playwright-core").Page) => Promise<void>} test
+ * @param {import("playwright-core").BrowserContextOptions} [options]
  */
-export async function runOnPage(test) {
+export async function runOnPage(test, options) {
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
   try {
-    const page = await browser.newPage({ viewport: { width: 1360, height: 800 } });
+    const page = await browser.newPage({ viewport: { width: 1360, height: 800 }, ...options });
     const problems = [];
     page.on("pageerror", (error) => problems.push(error.message));
     page.on("console", (message) => message.type() === "error" && problems.push(message.text()));

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/stretchr/testify/require"
+)
+
+const requiredKeys = "data-dir: /data\nseeds: [a:1, b:1, c:1]\n"
+
+func parseServeCommand(t *testing.T, content string, flags ...string) (serveCommand, error) {
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	t.Setenv("FLOWDEDUP_SERVE_CONFIG", path)
+	var commands commandLine
+	_, err := kong.Must(&commands, kong.PostBuild(addServeVariables)).Parse(append([]string{"serve"}, flags...))
+	commands.Serve.Config = ""
+	return commands.Serve, err
+}
+
+func TestFlagsOverrideVariablesWhichOverrideTheFile(t *testing.T) {
+	t.Setenv("FLOWDEDUP_SERVE_ID", "variable")
+	t.Setenv("FLOWDEDUP_SERVE_MACHINE", "variable")
+	t.Setenv("FLOWDEDUP_API", "client:1")
+	command, err := parseServeCommand(t, requiredKeys+"id: file\nmachine: file\nzone: file", "--id=flag")
+	require.NoError(t, err)
+	require.Equal(t, []string{"flag", "variable", "file", "127.0.0.1:4380"},
+		[]string{command.ID, command.Machine, command.Zone, command.API})
+}
+
+func TestConfigFileValues(t *testing.T) {
+	const content = requiredKeys + `id: 010
+zone: no
+window: 2s
+memory-budget: 1GiB
+tag-keys: []
+insecure: true
+api: :80
+export-headers: {Authorization: "a=b; c"}
+`
+	command, err := parseServeCommand(t, content)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a:1", "b:1", "c:1"}, command.Seeds)
+	require.Equal(t, []any{"010", "no", 2 * time.Second, byteCount(1 << 30), ":80"},
+		[]any{command.ID, command.Zone, command.Window, command.MemoryBudget, command.API})
+	require.Equal(t, []string{}, parseTagKeys(command.TagKeys))
+	require.Equal(t, headerMap{"Authorization": "a=b; c"}, command.ExportHeaders)
+
+	replacer := strings.NewReplacer("\n", "\r\n\r\n", "memory-budget", "Memory_Budget", "true", "True")
+	variant, err := parseServeCommand(t, "\ufeff"+replacer.Replace(content))
+	require.NoError(t, err)
+	require.Equal(t, command, variant)
+}
+
+func TestConfigFileErrorsNameLineAndValue(t *testing.T) {
+	for line, expected := range map[string]string{
+		"windw: 2s":              `line 3: unknown key "windw"`,
+		"config: other.yaml":     `line 3: unknown key "config"`,
+		"data_dir: /other":       `line 3: duplicate key "data_dir"`,
+		"window: 30":             `line 3: window: .*"30"`,
+		"insecure: perhaps":      `line 3: insecure: .*"perhaps"`,
+		"memory-budget: 8 gigs":  `line 3: memory-budget: "8 gigs" is not a size`,
+		"credentials:":           "line 3: credentials has no value",
+		"zone: [a, b]":           "line 3: zone must be a single value",
+		"export-headers: secret": "line 3: export-headers must be a mapping of distinct names to text$",
+		"zone: a: b":             `(line |L)3`,
+		"---\nzone: a":           "after its first YAML document",
+	} {
+		_, err := parseServeCommand(t, requiredKeys+line)
+		require.Error(t, err, line)
+		require.Regexp(t, "config.yaml: .*"+expected, err.Error())
+	}
+}
+
+func TestMalformedExportHeadersAreNotQuoted(t *testing.T) {
+	t.Setenv("FLOWDEDUP_EXPORT_HEADERS", "Authorization: Bearer secret")
+	_, err := parseServeCommand(t, requiredKeys)
+	require.ErrorContains(t, err, "--export-headers")
+	require.NotContains(t, err.Error(), "secret")
+}

@@ -1,0 +1,46 @@
+# An OpenTelemetry Collector on each application host. It needs a distribution with the file_storage extension, such
+# as otelcol-contrib. Requests stay in the queue on disk until the cluster acknowledges them.
+extensions:
+  file_storage:
+    directory: ${env:QUEUE_DIRECTORY:-/var/lib/otelcol/flowdedup}
+    create_directory: true
+    fsync: true
+
+receivers:
+  otlp:
+    protocols:
+      grpc:
+        endpoint: ${env:OTLP_GRPC_ADDRESS:-127.0.0.1:4317}
+      http:
+        endpoint: ${env:OTLP_HTTP_ADDRESS:-127.0.0.1:4318}
+
+exporters:
+  otlp_grpc:
+    # HOST:PORT. The host name should resolve to several nodes, or to a load balancer.
+    endpoint: dns:///${env:FLOWDEDUP_ENDPOINT}
+    balancer_name: round_robin
+    compression: zstd
+    # This exceeds the 20 s after which a node answers that it could not confirm a request.
+    timeout: 30s
+    tls:
+      ca_file: ${env:FLOWDEDUP_CREDENTIALS}/ca.crt
+      cert_file: ${env:FLOWDEDUP_CREDENTIALS}/tls.crt
+      key_file: ${env:FLOWDEDUP_CREDENTIALS}/tls.key
+      reload_interval: 1m
+    retry_on_failure:
+      # Short intervals keep a retried span inside its trace's window.
+      initial_interval: 500ms
+      max_interval: 2s
+      max_elapsed_time: 0
+    sending_queue:
+      storage: file_storage
+      sizer: bytes
+      queue_size: 1073741824
+
+service:
+  extensions: [file_storage]
+  pipelines:
+    traces:
+      # A batch processor would acknowledge spans that are only in memory.
+      receivers: [otlp]
+      exporters: [otlp_grpc]

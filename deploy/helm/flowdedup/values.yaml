@@ -1,0 +1,27 @@
+# Required: the image built from the repository's Dockerfile, with its tag.
+image: ""
+# Required unless insecure is true: a Secret with the files of the node credential directory.
+credentialsSecret: ""
+# Run without TLS and authentication.
+insecure: false
+
+# At least 3. Drain and remove the highest ordinals before lowering it.
+replicas: 3
+clusterDomain: cluster.local
+
+# Keys of the configuration file, which are the flags of `flowdedup serve`.
+config:
+  log-json: true
+# Further environment variables, such as FLOWDEDUP_EXPORT_HEADERS from a Secret.
+env: []
+
+storage:
+  size: 100Gi
+  className: ""
+resources:
+  requests: {cpu: "2", memory: 8Gi}
+  limits: {memory: 8Gi}
+podAnnotations: {}
+nodeSelector: {}
+tolerations: []
+imagePullSecrets: []

@@ -1,0 +1,120 @@
+# The rules assume one Prometheus job for each cluster, and the default window of 30 s.
+groups:
+  - name: flowdedup
+    rules:
+      - alert: FlowdedupNodeDown
+        expr: max by (job) (flowdedup_cluster_members_down) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node is down or has a failed disk.
+          runbook: docs/operations.md#lost-machine
+      - alert: FlowdedupUnderReplicated
+        expr: max by (job) (flowdedup_cluster_degraded_streams) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Acknowledged requests lack their second copy.
+          runbook: docs/operations.md#lost-machine
+      - alert: FlowdedupNoQuorum
+        expr: max by (job) (flowdedup_metadata_has_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node reaches a metadata leader.
+          runbook: docs/operations.md#lost-quorum
+      - alert: FlowdedupNoMetrics
+        expr: absent(flowdedup_ready)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Prometheus reaches no node.
+          runbook: docs/operations.md#lost-quorum
+      - alert: FlowdedupDeadlineAtRisk
+        expr: min by (job) (flowdedup_cluster_decision_lag_seconds and flowdedup_metadata_has_leader == 1) > 45
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Decisions lag by half of the time that the deadline allows.
+          runbook: docs/operations.md#overload
+      - alert: FlowdedupRefusingSpans
+        expr: |
+          sum by (job) (rate(flowdedup_ingest_requests_total{outcome=~"refused|unconfirmed"}[5m]))
+          / sum by (job) (rate(flowdedup_ingest_requests_total[5m])) > 0.05
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 5% of the requests are refused or unconfirmed.
+          runbook: docs/operations.md#overload
+      - alert: FlowdedupNodeNotReady
+        expr: flowdedup_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node accepts no spans. Its /readyz gives the reason.
+          runbook: docs/operations.md#runbook
+      - alert: FlowdedupDataLost
+        expr: max by (job) (flowdedup_cluster_lost_ranges > flowdedup_cluster_lost_ranges offset 1h)
+        labels: {severity: critical}
+        annotations:
+          summary: Acknowledged spans may have been lost.
+          runbook: docs/operations.md#lost-quorum
+      - alert: FlowdedupDiskFilling
+        expr: |
+          flowdedup_disk_used_bytes / flowdedup_disk_budget_bytes > 0.7
+          or flowdedup_store_bytes / flowdedup_disk_budget_bytes > 0.4
+          or flowdedup_disk_available_bytes < 2 * 2^30 + flowdedup_disk_used_bytes / 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node is near a disk limit at which spans are refused.
+          runbook: docs/operations.md#full-disk
+      - alert: FlowdedupMemoryFilling
+        expr: flowdedup_assembly_memory_bytes / flowdedup_memory_budget_bytes > 0.4
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Assembly is near the memory limit at which spans are refused.
+          runbook: docs/operations.md#overload
+      - alert: FlowdedupLateSpans
+        expr: |
+          sum by (job) (rate(flowdedup_registry_late_spans_total[5m]))
+          / sum by (job) (rate(flowdedup_ingest_spans_accepted_total[5m])) > 0.01
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of the spans are late. Run flowdedup late.
+          runbook: docs/operations.md#runbook
+      - alert: FlowdedupGroupsTruncated
+        expr: sum by (job) (increase(flowdedup_registry_groups_truncated_total[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Link groups have reached a size limit.
+          runbook: docs/operations.md#runbook
+      - alert: FlowdedupExportLagging
+        expr: max by (job) (flowdedup_export_lag_seconds) > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The export backend is over 10 minutes behind.
+          runbook: docs/operations.md#runbook
+      - alert: FlowdedupClockSkew
+        expr: abs(flowdedup_clock_skew_seconds) > 5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A wall clock differs from cluster time by over 5 s.
+          runbook: docs/operations.md#runbook
+      - alert: FlowdedupCertificateExpiring
+        expr: flowdedup_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The node certificate expires within 21 days.
+          runbook: docs/security.md#renew-certificates
+      - alert: FlowdedupCredentialsInvalid
+        expr: flowdedup_credentials_reload_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node cannot load its credential directory. Its log gives the cause.
+          runbook: docs/security.md#rotation

@@ -1,0 +1,152 @@
+# Each input is healthy for 29 minutes and faulty afterwards. Run: promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_cluster_members_down', values: 0+0x29 1+0x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupNodeDown, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupNodeDown", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_cluster_degraded_streams', values: 0+0x29 4+0x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupUnderReplicated, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupUnderReplicated", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_metadata_has_leader', values: 1+0x29 0+0x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupNoQuorum, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupNoQuorum", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_ready', values: 1+0x29}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupNoMetrics, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupNoMetrics", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_cluster_decision_lag_seconds', values: 10+0x29 60+0x30}
+      - {series: 'flowdedup_metadata_has_leader', values: 1+0x60}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupDeadlineAtRisk, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupDeadlineAtRisk", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_ingest_requests_total{outcome="refused"}', values: 0+0x29 10+10x30}
+      - {series: 'flowdedup_ingest_requests_total{outcome="accepted"}', values: 0+100x60}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupRefusingSpans, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupRefusingSpans", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_ready', values: 1+0x29 0+0x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupNodeNotReady, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupNodeNotReady", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_cluster_lost_ranges', values: 0+0x29 1+0x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupDataLost, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupDataLost", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_disk_used_bytes', values: 60+0x29 75+0x30}
+      - {series: 'flowdedup_disk_budget_bytes', values: 100+0x60}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupDiskFilling, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupDiskFilling", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_assembly_memory_bytes', values: 30+0x29 45+0x30}
+      - {series: 'flowdedup_memory_budget_bytes', values: 100+0x60}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupMemoryFilling, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupMemoryFilling", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_registry_late_spans_total', values: 0+0x29 2+2x30}
+      - {series: 'flowdedup_ingest_spans_accepted_total', values: 0+100x60}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupLateSpans, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupLateSpans", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_registry_groups_truncated_total', values: 0+0x29 1+1x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupGroupsTruncated, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupGroupsTruncated", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_export_lag_seconds', values: 5+0x29 700+0x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupExportLagging, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupExportLagging", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_clock_skew_seconds', values: 0+0x29 -9+0x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupClockSkew, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupClockSkew", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_certificate_expiry_timestamp_seconds', values: 1817100+0x60}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupCertificateExpiring, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupCertificateExpiring", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_credentials_reload_failing', values: 0+0x29 1+0x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupCredentialsInvalid, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupCredentialsInvalid", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
