@@ -16,6 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// maxReplayableNodeCount is the largest cluster whose run is fully determined by its seed.
+const maxReplayableNodeCount = 100
+
 // substitution replaces the only match of pattern in a source file, for one build. A relative path
 // starts at the module's root.
 type substitution struct {
@@ -36,9 +39,10 @@ func insertBefore(path, anchor, text string) substitution {
 // call the functions of testdata/runtime_simulation.go.
 func listRuntimeSubstitutions(directory string) []substitution {
 	proc, random, timers := directory+"/proc.go", directory+"/rand.go", directory+"/time.go"
-	stackSize := "16 << 10"
-	if *nodeCount > 0 {
-		stackSize = "2 << 10" // Each pair of nodes has four goroutines that wait for frames.
+	stackSize, pointerHash := "16 << 10", "return h"
+	if *nodeCount > maxReplayableNodeCount {
+		// Each pair of nodes has four goroutines, and a map holds fewer than 900 keys with one hash.
+		stackSize, pointerHash = "2 << 10", ""
 	}
 	return []substitution{
 		// Hash keys are constant. The seed determines map order, select and package math/rand.
@@ -48,7 +52,7 @@ func listRuntimeSubstitutions(directory string) []substitution {
 		// A context cancels its children in map order, which must not depend on their addresses.
 		replaceText(directory+"/alg.go", "func interhash(p unsafe.Pointer, h uintptr) uintptr {",
 			"func interhash(p unsafe.Pointer, h uintptr) uintptr {\n"+
-				"if tab := (*iface)(p).tab; tab != nil && tab.Type.IsDirectIface() { return h }"),
+				"if tab := (*iface)(p).tab; tab != nil && tab.Type.IsDirectIface() {"+pointerHash+"}"),
 		// Without a locked main goroutine there is never a second thread, whose start would race.
 		replaceText(proc, "lockOSThread()\n\n\tif mp != &m0 {", "if mp != &m0 {"),
 		replaceText(proc, "needUnlock = false\n\tunlockOSThread()", "needUnlock = false"),

@@ -56,11 +56,12 @@ func drawScenario() scenario {
 	}
 }
 
-// newLargeScenario returns a scenario with the default partition and shard counts for nodeCount nodes.
+// newLargeScenario returns a scenario for nodeCount nodes with the default shard count. It limits the
+// partitions, because each owner's connection to each node costs the simulator about 50 KB.
 func newLargeScenario(nodeCount int) scenario {
 	large := drawScenario()
 	large.NodeCount, large.ConcurrentFaultCount = nodeCount, 1
-	large.Settings.PartitionCount, large.Settings.ShardCount = 0, 0
+	large.Settings.PartitionCount, large.Settings.ShardCount = 256, 0
 	return large
 }
 
