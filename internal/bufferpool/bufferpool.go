@@ -1,20 +1,34 @@
 // Package bufferpool recycles byte slices in power-of-two size classes.
+//
+// It does not use sync.Pool, which keeps an item where only one processor finds it. On a machine
+// with many cores, most requests for a large buffer would miss (journal/wake-ups.md).
 package bufferpool
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
-	"unsafe"
+	"time"
 )
 
 const (
 	minClass = 9  // 512 B
 	maxClass = 26 // 64 MiB
+	// A buffer that stays unused for a whole trimInterval is left to the garbage collector.
+	trimInterval = 5 * time.Second
 )
 
-// pools[class] holds pointers to the first byte of arrays of 1<<class bytes. Unlike a slice, a
-// pointer fits in an interface value without an allocation.
-var pools [maxClass + 1]sync.Pool
+// freeLists[class] holds buffers of 1<<class bytes.
+var freeLists [maxClass + 1]freeList
+
+// freeList is a stack, so that the buffer which is most likely in a CPU cache is reused first.
+type freeList struct {
+	mutex   sync.Mutex
+	buffers [][]byte
+	// unusedCount is the lowest length of buffers since the last trim.
+	unusedCount     int
+	isTrimScheduled bool
+}
 
 // Get returns a slice of the given length with arbitrary content.
 func Get(length int) []byte {
@@ -22,8 +36,8 @@ func Get(length int) []byte {
 	if class > maxClass {
 		return make([]byte, length, length+length/2)
 	}
-	if first, ok := pools[class].Get().(*byte); ok {
-		return unsafe.Slice(first, 1<<class)[:length]
+	if buffer := freeLists[class].popBuffer(); buffer != nil {
+		return buffer[:length]
 	}
 	return make([]byte, length, 1<<class)
 }
@@ -53,6 +67,39 @@ func Append(buffer, data []byte) []byte {
 func Put(buffer []byte) {
 	class := bits.Len(uint(cap(buffer))) - 1
 	if class >= minClass && class <= maxClass {
-		pools[class].Put(unsafe.SliceData(buffer))
+		freeLists[class].pushBuffer(buffer[: 0 : 1<<class])
 	}
+}
+
+func (l *freeList) popBuffer() []byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	last := len(l.buffers) - 1
+	if last < 0 {
+		return nil
+	}
+	buffer := l.buffers[last]
+	l.buffers, l.unusedCount = slices.Delete(l.buffers, last, last+1), min(l.unusedCount, last)
+	return buffer
+}
+
+func (l *freeList) pushBuffer(buffer []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffers = append(l.buffers, buffer)
+	l.scheduleTrim()
+}
+
+func (l *freeList) scheduleTrim() {
+	if !l.isTrimScheduled && len(l.buffers) > 0 {
+		l.isTrimScheduled, l.unusedCount = true, len(l.buffers)
+		time.AfterFunc(trimInterval, l.trimUnused)
+	}
+}
+
+func (l *freeList) trimUnused() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.buffers, l.isTrimScheduled = slices.Delete(l.buffers, 0, l.unusedCount), false
+	l.scheduleTrim()
 }

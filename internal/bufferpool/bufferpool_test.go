@@ -1,0 +1,33 @@
+package bufferpool_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/bufferpool"
+)
+
+func TestBufferIsReusedUntilItIsTrimmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := bufferpool.Get(3000)
+		bufferpool.Put(first)
+		second := bufferpool.Get(4096)
+		require.Same(t, &first[0], &second[0])
+
+		bufferpool.Put(second)
+		time.Sleep(time.Minute)
+		require.NotSame(t, &first[0], &bufferpool.Get(4096)[0])
+	})
+}
+
+func TestAppendKeepsTheContentWhenItGrows(t *testing.T) {
+	var buffer, expected []byte
+	for index := range 300 {
+		data := []byte{byte(index), 1, 2, 3, 4}
+		buffer, expected = bufferpool.Append(buffer, data), append(expected, data...)
+	}
+	require.Equal(t, expected, buffer)
+}
