@@ -38,6 +38,9 @@ and with 33 injected defects.
 ## Cost of generating
 One core of a shared AMD EPYC, 512-span requests, without the network. Scheduling and encoding from pre-encoded
 templates took 297 ns a span; producing 8 hexadecimal digits per 64-bit operation instead of one made it 242.
+With loopback gRPC to a discarding server, on the same machine at a load average above 100, the whole client took 1,020
+to 1,780 ns a span at 1 million spans/s (1 to 32 Ps), which misses the aim of 500. That profile is flat: encoding 20%,
+gRPC framing and writes 18%, scheduling traces 12%, the Go scheduler 12%, garbage collection 9%.
 
 | gzip encoder | Bytes/span | Compress, ns/span | Inflate, ns/span |
 |---|---|---|---|
