@@ -69,7 +69,7 @@ func (b *benchmark) waitUntilSealed(ctx context.Context, moment time.Time) error
 	}
 }
 
-// fillNextBucket sends the first trace of each flow, then the other traces, and then the late ones.
+// fillNextBucket sends the first trace of each flow, and then late spans and the other traces.
 func (b *benchmark) fillNextBucket(ctx context.Context, config *api.Config, traces [][]byte) error {
 	const clockMargin = 100 * time.Millisecond
 	length := time.Duration(config.Bucket)
@@ -78,22 +78,19 @@ func (b *benchmark) fillNextBucket(ctx context.Context, config *api.Config, trac
 	if err := host.Sleep(ctx, delay+clockMargin); err != nil {
 		return err
 	}
-	late := traces[:b.FlowCount/lateDivisor]
-	if err := b.sendTraces(ctx, late, end); err != nil {
+	if err := b.sendTraces(ctx, traces[:b.FlowCount], end); err != nil {
 		return err
 	}
-	windowEnd := time.Now().Add(time.Duration(config.Window) + clockMargin)
-	if err := b.sendTraces(ctx, traces[len(late):b.FlowCount], end); err != nil {
+	// After a window those traces have won their claims, and their spans are late if sent again.
+	if err := host.Sleep(ctx, time.Duration(config.Window)+clockMargin); err != nil {
 		return err
 	}
 	// Repeats only add histogram bins, so those that miss the bucket do not matter.
-	if err := b.sendTraces(ctx, traces[b.FlowCount:], end); err != nil && !errors.Is(err, errBucketMissed) {
-		return err
+	err := b.sendTraces(ctx, slices.Concat(traces[:b.FlowCount/lateDivisor], traces[b.FlowCount:]), end)
+	if errors.Is(err, errBucketMissed) {
+		return nil
 	}
-	if err := host.Sleep(ctx, time.Until(windowEnd)); err != nil {
-		return err
-	}
-	return b.sendTraces(ctx, late, end.Add(length))
+	return err
 }
 
 // sendTraces fails with errBucketMissed unless every request arrives before end.

@@ -98,7 +98,8 @@ func (b *benchmark) timeQueries(ctx context.Context, buckets []api.Bucket) error
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%-32s %9s %10s %8s %8s %10s\n", "query", "requests", "median ms", "p99 ms", "max ms", "KiB")
+	fmt.Printf("%-32s %9s %10s %8s %8s %14s %8s\n",
+		"query", "requests", "median ms", "p99 ms", "max ms", "server CPU ms", "KiB")
 	isSelected := func(name string) bool { return strings.Contains(name, b.Only) }
 	for _, repeated := range queries {
 		if !isSelected(repeated.name) {
@@ -121,6 +122,10 @@ func (b *benchmark) timeQueries(ctx context.Context, buckets []api.Bucket) error
 func (b *benchmark) timeSeries(ctx context.Context, series []query) error {
 	var milliseconds []float64
 	var body bytes.Buffer
+	startCPU, err := b.readCPUSeconds(ctx)
+	if err != nil {
+		return err
+	}
 	for index, query := range series {
 		body.Reset()
 		start := time.Now()
@@ -132,11 +137,29 @@ func (b *benchmark) timeSeries(ctx context.Context, series []query) error {
 			return fmt.Errorf("%s: %s occurs %d times, expected at least %d", query.name, query.marker, count, query.minCount)
 		}
 	}
+	endCPU, err := b.readCPUSeconds(ctx)
 	slices.Sort(milliseconds)
 	count := len(series)
-	fmt.Printf("%-32s %9d %10.1f %8.1f %8.1f %10d\n", series[0].name, count,
-		milliseconds[count/2], milliseconds[count*99/100], milliseconds[count-1], body.Len()>>10)
-	return nil
+	fmt.Printf("%-32s %9d %10.1f %8.1f %8.1f %14.1f %8d\n", series[0].name, count, milliseconds[count/2],
+		milliseconds[count*99/100], milliseconds[count-1], (endCPU-startCPU)*1000/float64(count), body.Len()>>10)
+	return err
+}
+
+// readCPUSeconds returns the CPU time of all nodes together.
+func (b *benchmark) readCPUSeconds(ctx context.Context) (total float64, err error) {
+	for _, node := range b.nodes {
+		var metrics bytes.Buffer
+		if err := readResponse(ctx, "http://"+node.API+"/metrics", &metrics); err != nil {
+			return 0, err
+		}
+		var seconds float64
+		_, value, _ := strings.Cut(metrics.String(), "\nprocess_cpu_seconds_total ")
+		if _, err := fmt.Sscan(value, &seconds); err != nil {
+			return 0, fmt.Errorf("read the CPU time of %s: %w", node.ID, err)
+		}
+		total += seconds
+	}
+	return total, nil
 }
 
 func readResponse(ctx context.Context, address string, body *bytes.Buffer) error {

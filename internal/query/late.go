@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"flowdedup/internal/api"
@@ -40,22 +39,22 @@ func (r *reader) streamLateReport(ctx context.Context, output *responseStream) e
 	if err != nil {
 		return err
 	}
+	starts.From = max(starts.From, summary.expiredBefore)
 	buckets := slices.DeleteFunc(slices.Sorted(maps.Keys(summary.buckets)), func(bucket model.Time) bool {
-		return bucket < summary.expiredBefore || summary.buckets[bucket].Totals.LateSpanCount == 0
+		return bucket < starts.From || summary.buckets[bucket].Totals.LateSpanCount == 0
 	})
-	totals := lateCounts{}
+	var totals lateCounts
 	output.appendText(`{"window":"` + r.state.Settings.Window.String() + `","late":[`)
-	for _, bucket := range buckets {
-		counts, err := r.readLateCounts(ctx, bucket, service, summary.buckets[bucket].Totals.LateSpanCount)
-		if err == nil && !isSummary {
-			err = r.writeLateCounts(output, bucket.UTC(), counts)
-		}
-		if err != nil {
-			return err
-		}
-		for _, count := range counts {
-			totals.addCount(*count)
-		}
+	if isSummary {
+		totals, err = r.readLateCounts(ctx, starts, service)
+	} else {
+		totals, err = r.writeLateBuckets(ctx, output, buckets, service)
+	}
+	if err == nil && len(buckets) > 0 {
+		err = r.confirmRetained(ctx, buckets[0])
+	}
+	if err != nil {
+		return err
 	}
 	output.appendText(`],"services":[`)
 	err = r.writeLateCounts(output, time.Time{}, totals)
@@ -63,32 +62,38 @@ func (r *reader) streamLateReport(ctx context.Context, output *responseStream) e
 	return err
 }
 
-// readLateCounts returns the counts of bucket for service, or for all services if that is empty. It
-// fails if the bucket no longer has minSpanCount late spans, which means that it is expiring.
-func (r *reader) readLateCounts(
-	ctx context.Context, bucket model.Time, service string, minSpanCount uint64,
+// writeLateBuckets writes the counts of each of buckets and returns their sums.
+func (r *reader) writeLateBuckets(
+	ctx context.Context, output *responseStream, buckets []model.Time, service string,
 ) (lateCounts, error) {
-	var mutex sync.Mutex
-	var spanCount uint64
+	totals := lateCounts{}
+	for _, bucket := range buckets {
+		counts, err := r.readLateCounts(ctx, r.state.Settings.GetBucket(bucket), service)
+		if err == nil {
+			err = r.writeLateCounts(output, bucket.UTC(), counts)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, count := range counts {
+			totals.addCount(*count)
+		}
+	}
+	return totals, nil
+}
+
+// readLateCounts sums the buckets that start in starts, for service or, if that is empty, for each service.
+func (r *reader) readLateCounts(ctx context.Context, starts model.TimeRange, service string) (lateCounts, error) {
 	counts := lateCounts{}
-	addPage := func(page []registry.BucketLateCount) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, count := range page {
-			spanCount += count.SpanCount
-			if service == "" || count.Service == service {
-				counts.addCount(count.LateCount)
-			}
+	source := func(ctx context.Context, shard model.Shard, emit func([]*model.LateCount) error) error {
+		return r.Registry.VisitLateCounts(ctx, shard, starts, emit)
+	}
+	return counts, scanShards(ctx, r, source, func(count *model.LateCount) error {
+		if service == "" || count.Service == service {
+			counts.addCount(*count)
 		}
 		return nil
-	}
-	err := r.runOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
-		return r.Registry.VisitLateCounts(ctx, shard, r.state.Settings.GetBucket(bucket), addPage)
 	})
-	if err == nil && spanCount < minSpanCount {
-		err = registry.ErrExpired
-	}
-	return counts, err
 }
 
 func (r *reader) writeLateCounts(output *responseStream, bucket time.Time, counts lateCounts) error {

@@ -76,10 +76,10 @@ func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (*F
 	return &result.Items[0], nil
 }
 
-// VisitLateCounts passes shard's late counts of the buckets that start in starts to visit, in pages,
-// ordered by bucket and service. MergeLateCount combines the counts of different shards.
+// VisitLateCounts passes shard's late counts of the buckets that start in starts to visit, in pages.
+// A page has one count per service. MergeLateCount combines the counts of different pages and shards.
 func (c *Client) VisitLateCounts(
-	ctx context.Context, shard model.Shard, starts model.TimeRange, visit func([]BucketLateCount) error,
+	ctx context.Context, shard model.Shard, starts model.TimeRange, visit func([]*model.LateCount) error,
 ) error {
 	rows := scan{Lower: newKey(lateTable).addTime(starts.From), Upper: newKey(lateTable).addTime(starts.To)}
 	return visitPages(ctx, c, listLateMethod, shard, rows, visit)

@@ -1,6 +1,9 @@
 package registry
 
 import (
+	"cmp"
+	"slices"
+
 	"flowdedup/internal/model"
 )
 
@@ -46,18 +49,26 @@ func (s *Snapshot) listFlows(rows scan) page[Flow] {
 	})
 }
 
-func (s *Snapshot) listLateCounts(rows scan) page[BucketLateCount] {
-	return readPage(s, rows, func(rowKey, value *decoder) (BucketLateCount, int) {
-		late := BucketLateCount{Bucket: rowKey.readTime()}
-		s.decodeValue(value.data, &late.LateCount)
-		return late, len(value.data)
+// listLateCounts reads a page of rows and sums them by service.
+func (s *Snapshot) listLateCounts(rows scan) page[*model.LateCount] {
+	sums := map[string]*model.LateCount{}
+	var late model.LateCount
+	result := readPage(s, rows, func(_, value *decoder) (added *model.LateCount, size int) {
+		if s.decodeValue(value.data, &late); sums[late.Service] == nil {
+			added = new(model.LateCount)
+			sums[late.Service] = added
+		}
+		MergeLateCount(sums[late.Service], late)
+		return added, len(value.data)
 	})
+	result.Items = slices.DeleteFunc(result.Items, func(added *model.LateCount) bool { return added == nil })
+	return result
 }
 
 func (s *Snapshot) listRecords(rows scan) page[*Record] {
 	result := readPage(s, rows, func(rowKey, value *decoder) (*Record, int) {
 		record := &Record{Key: rowKey.readRecord(), Header: value.readHeader()}
-		return record, s.readDetail(record, rows.Detail)
+		return record, s.prefetchLists(record, rows.Detail)
 	})
 	records := result.Items
 	if len(records) == 0 {
@@ -76,39 +87,59 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 		return true
 	})
 	s.overlayCounts(result.Items...)
+	s.readShapes(slices.Clone(result.Items))
 	return result
 }
 
 func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 	records, size := make([]*Record, len(selection.Keys)), 0
+	stored := make([]*Record, 0, len(records))
 	for index, header := range s.GetHeaders(selection.Keys) {
-		if recordKey := selection.Keys[index]; header != nil {
-			records[index] = &Record{Key: recordKey, Header: *header, Counts: s.getFoldedCounts(recordKey)}
-			s.overlayCounts(records[index])
-			if size += s.readDetail(records[index], selection.Detail); size >= maxPageSize {
+		if header != nil {
+			records[index] = &Record{Key: selection.Keys[index], Header: *header}
+			stored = append(stored, records[index])
+			if size += s.prefetchLists(records[index], selection.Detail); size >= maxPageSize {
 				selection.Detail = HeaderOnly
 			}
 		}
 	}
+	s.visitRows(len(stored), func(index int) key { return newKey(countsTable).addRecord(stored[index].Key) },
+		func(index int, value []byte) {
+			row := decoder{data: value}
+			row.readCounts(&stored[index].Counts)
+			s.recordError(row.err)
+		})
+	s.overlayCounts(stored...)
+	s.readShapes(stored)
 	return records
 }
 
-// readDetail fills record.Shape and record.Prefetched, and returns the record's size in bytes.
-func (s *Snapshot) readDetail(record *Record, detail Detail) int {
+// readShapes fills the Shape of each record. It sorts records by location, so that it decompresses each
+// block once.
+func (s *Snapshot) readShapes(records []*Record) {
+	slices.SortFunc(records, func(a, b *Record) int {
+		return cmp.Or(cmp.Compare(a.shapeLocation.pack.number, b.shapeLocation.pack.number),
+			cmp.Compare(a.shapeLocation.offset, b.shapeLocation.offset))
+	})
+	for _, record := range records {
+		record.Shape = s.readData(record.shapeLocation)
+	}
+}
+
+// prefetchLists fills record.Prefetched, and returns the size in bytes that the record has with its Shape.
+func (s *Snapshot) prefetchLists(record *Record, detail Detail) int {
 	const fixedSize = 128
-	record.Shape = s.readData(record.shapeLocation)
-	size, tracesSize := fixedSize+len(record.Shape), 0
+	size, lists := fixedSize+record.shapeLocation.size, &record.Prefetched
 	if detail == HeaderOnly {
 		return size
 	}
-	lists := &record.Prefetched
 	members := s.readMembers(memberRange{Record: record.Key, To: record.MemberCount}, &record.Header)
 	lists.Members = members.listKeys()
 	if record.UnresolvedCount > 0 {
 		lists.UnresolvedLinks = s.listUnresolvedLinks(linkRange{Record: record.Key, MemberCount: record.MemberCount})
 	}
 	if detail == WithTraces {
-		lists.Traces, tracesSize = s.listTraceData(members)
+		lists.Traces, _ = s.listTraceData(members)
 	}
-	return size + tracesSize + len(lists.Members)*traceKeySize + len(lists.UnresolvedLinks)*idSize
+	return size + lists.getSize()
 }

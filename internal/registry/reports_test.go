@@ -57,13 +57,13 @@ func TestCountsAreExactAcrossRestartsAndFolds(t *testing.T) {
 			}
 			require.Equal(t, expected, f.ReadGroups(registry.HeaderOnly)[1].Counts)
 			require.Equal(t, expected, f.getRecord(makeMember(1, origin).Record).Counts)
-			var late []registry.BucketLateCount
+			var late []*model.LateCount
 			starts := model.TimeRange{To: origin + 1}
 			require.NoError(t, f.Client.VisitLateCounts(t.Context(), 0, starts, registrytest.CollectPages(&late)))
-			require.Equal(t, []registry.BucketLateCount{{Bucket: origin, LateCount: model.LateCount{
+			require.Equal(t, []*model.LateCount{{
 				Service: "ledger", SpanCount: 2 * count, Lateness: model.Histogram{{Index: 3, Count: 2 * count}},
 				MaxLateness: time.Second, SampleTraceIDs: []model.TraceID{makeID(9)},
-			}}}, late)
+			}}, late)
 		}
 		summary := f.GetSummary(0)
 		expected := registry.Totals{TraceCount: 10, ErrorCount: 5, SpanCount: 50, LateSpanCount: 10, CompleteCount: 2}

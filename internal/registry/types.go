@@ -79,7 +79,6 @@ const (
 
 // Record is a stored representative and its group at one moment.
 type Record struct {
-	_   struct{} `cbor:",toarray"`
 	Key RecordKey
 	Header
 	Counts Counts
@@ -89,7 +88,6 @@ type Record struct {
 
 // Prefetched holds a prefix of each list of a record.
 type Prefetched struct {
-	_               struct{} `cbor:",toarray"`
 	Members         []model.TraceKey
 	UnresolvedLinks []model.TraceID
 	Traces          [][]byte
@@ -180,12 +178,6 @@ type ShardSummary struct {
 	ShardState
 	// Buckets is in ascending order. It omits buckets for which the shard has no content.
 	Buckets []BucketSummary
-}
-
-// BucketLateCount is one shard's part of the late spans of one service that arrived in Bucket.
-type BucketLateCount struct {
-	Bucket model.Time
-	model.LateCount
 }
 
 // Flow lists the buckets that have a record of a fingerprint. It expires with the last of them.
