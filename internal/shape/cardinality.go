@@ -16,6 +16,7 @@ const (
 	maxExampleCount = 3
 	// entrySize approximates the bytes of one map entry in a CardinalityAnalysis.
 	entrySize = 48
+	hashSize  = 8
 )
 
 // CauseKind is a part of the span label whose values distinguish flows.
@@ -46,13 +47,15 @@ type Cause struct {
 	ExcessFlowCount int
 	Examples        []string
 
+	// values has the hash of each occurrence of a value. Sorting it once is cheaper than a large set.
+	values []uint64
 	// variants has, for each of those flows, its hash with the values ignored.
 	variants []uint64
 	// lastFlow is the ordinal of the last flow added to variants.
 	lastFlow int
 }
 
-// effect says that ignoring cause adds delta to the hash of a label. A nil cause has no effect.
+// effect says that ignoring cause adds delta to the hash of a label.
 type effect struct {
 	cause *Cause
 	delta uint64
@@ -71,10 +74,9 @@ type CardinalityAnalysis struct {
 	byteCount int
 	flows     map[uint64]bool
 	causes    map[CauseKey]*Cause
-	// operations and tags are keyed by hash. An operation has a ServiceCause and may have a TemplateCause.
-	operations map[uint64][2]effect
-	tags       map[uint64]effect
-	// plainNames has the hashes of the span names without identifiers.
+	// templates has the effect of a TemplateCause by the hash of service and name, and plainNames has the
+	// hashes of the span names without identifiers.
+	templates  map[uint64]effect
 	plainNames map[uint64]bool
 
 	effects                                   []labelEffect
@@ -85,13 +87,13 @@ type CardinalityAnalysis struct {
 func NewCardinalityAnalysis() *CardinalityAnalysis {
 	return &CardinalityAnalysis{
 		flows: map[uint64]bool{}, causes: map[CauseKey]*Cause{},
-		operations: map[uint64][2]effect{}, tags: map[uint64]effect{}, plainNames: map[uint64]bool{},
+		templates: map[uint64]effect{}, plainNames: map[uint64]bool{},
 	}
 }
 
 // GetSize returns the approximate memory of the analysis in bytes.
 func (a *CardinalityAnalysis) GetSize() int {
-	return a.byteCount + entrySize*(len(a.flows)+len(a.operations)+len(a.tags)+len(a.plainNames))
+	return a.byteCount + entrySize*(len(a.flows)+len(a.templates)+len(a.plainNames))
 }
 
 // AddFlow adds one distinct flow. It keeps no reference to flow.
@@ -107,9 +109,9 @@ func (a *CardinalityAnalysis) AddFlow(flow *Shape) {
 	}
 	a.flows[a.hashVariant(flow, nil)] = true
 	for _, effect := range a.effects {
-		if cause := effect.cause; cause != nil && cause.lastFlow != a.flowCount {
+		if cause := effect.cause; cause.lastFlow != a.flowCount {
 			cause.lastFlow, cause.variants = a.flowCount, append(cause.variants, a.hashVariant(flow, cause))
-			a.byteCount += 8
+			a.byteCount += hashSize
 		}
 	}
 }
@@ -129,44 +131,41 @@ func (a *CardinalityAnalysis) hashVariant(flow *Shape, ignored *Cause) (hash uin
 // addOperation appends the effects of the service and name of label, and returns their hash.
 func (a *CardinalityAnalysis) addOperation(index int, label *Label) uint64 {
 	hash := label.hashOperation()
-	effects, isKnown := a.operations[hash]
-	if !isKnown {
-		service := a.addValue(CauseKey{Kind: ServiceCause, Service: label.Service}, label.Name)
-		effects[0] = effect{cause: service, delta: mixBits(hashPair(label.Service, "")) - hash}
-		if suggested := a.findSuggestion(service.Service, label.Name); suggested != nil {
-			cause := a.addValue(CauseKey{Kind: TemplateCause, Service: label.Service, Name: suggested.template}, label.Name)
-			cause.Rule = suggested.rule
-			effects[1] = effect{cause: cause, delta: hashPair(label.Service, suggested.result) - hash}
-		}
-		a.operations[hash] = effects
+	service := a.addValue(CauseKey{Kind: ServiceCause, Service: label.Service}, label.Name, hash)
+	a.effects = append(a.effects, labelEffect{effect{cause: service, delta: xxh3.HashString(label.Service) - hash}, index})
+	if template := a.findTemplate(service.Service, label.Name, hash); template.cause != nil {
+		a.effects = append(a.effects, labelEffect{template, index})
 	}
-	a.effects = append(a.effects, labelEffect{effects[0], index}, labelEffect{effects[1], index})
 	return hash
 }
 
-func (a *CardinalityAnalysis) findSuggestion(service, name string) (suggested *suggestion) {
-	if hash := xxh3.HashString(name); !a.plainNames[hash] {
-		suggested = suggestRule(service, name)
-		a.plainNames[hash] = suggested == nil
+// findTemplate returns the zero value for a name without identifiers. hash is that of service and name.
+func (a *CardinalityAnalysis) findTemplate(service, name string, hash uint64) effect {
+	nameHash := xxh3.HashString(name)
+	if template, isKnown := a.templates[hash]; isKnown || a.plainNames[nameHash] {
+		return template
 	}
-	return suggested
+	if suggested := suggestRule(service, name); suggested == nil {
+		a.plainNames[nameHash] = true
+	} else {
+		cause := a.addValue(CauseKey{Kind: TemplateCause, Service: service, Name: suggested.template}, name, hash)
+		cause.Rule = suggested.rule
+		a.templates[hash] = effect{cause: cause, delta: hashPair(service, suggested.result) - hash}
+	}
+	return a.templates[hash]
 }
 
 // addTag appends the effect of tag and returns its hash.
 func (a *CardinalityAnalysis) addTag(index int, tag otlp.Tag) uint64 {
 	hash := hashTag(tag)
-	removal, isKnown := a.tags[hash]
-	if !isKnown {
-		removal = effect{cause: a.addValue(CauseKey{Kind: TagCause, Name: tag.Key}, tag.Value), delta: -hash}
-		a.tags[hash] = removal
-	}
-	a.effects = append(a.effects, labelEffect{removal, index})
+	cause := a.addValue(CauseKey{Kind: TagCause, Name: tag.Key}, tag.Value, hash)
+	a.effects = append(a.effects, labelEffect{effect{cause: cause, delta: -hash}, index})
 	return hash
 }
 
-// addValue returns the cause for key after counting value, which is new to it. It clones the strings
+// addValue returns the cause for key after adding value, which hash identifies. It clones the strings
 // that it keeps, because each refers to a whole encoded shape.
-func (a *CardinalityAnalysis) addValue(key CauseKey, value string) *Cause {
+func (a *CardinalityAnalysis) addValue(key CauseKey, value string, hash uint64) *Cause {
 	cause := a.causes[key]
 	if cause == nil {
 		key.Service, key.Name = strings.Clone(key.Service), strings.Clone(key.Name)
@@ -174,7 +173,9 @@ func (a *CardinalityAnalysis) addValue(key CauseKey, value string) *Cause {
 		a.causes[key] = cause
 		a.byteCount += 6*entrySize + len(key.Service) + 3*len(key.Name)
 	}
-	if cause.ValueCount++; cause.ValueCount <= maxExampleCount {
+	cause.values = append(cause.values, hash)
+	a.byteCount += hashSize
+	if len(cause.Examples) < maxExampleCount && !slices.Contains(cause.Examples, value) {
 		cause.Examples = append(cause.Examples, strings.Clone(value))
 		a.byteCount += len(value)
 	}
@@ -186,6 +187,8 @@ func (a *CardinalityAnalysis) addValue(key CauseKey, value string) *Cause {
 func (a *CardinalityAnalysis) ListCauses() []*Cause {
 	for key, cause := range a.causes {
 		cause.FlowCount, cause.ExcessFlowCount = len(cause.variants), len(cause.variants)
+		slices.Sort(cause.values)
+		cause.ValueCount = len(slices.Compact(cause.values))
 		slices.Sort(cause.variants)
 		for _, variant := range slices.Compact(cause.variants) {
 			if !a.flows[variant] {
