@@ -39,6 +39,8 @@ func (s *Service) registerHandlers() {
 		lookupHandler[LinkQuery, LinkPage]{s, LinkQuery.getPartition, checkArrivals, answerIncomingLinks}.handle)
 	targetsMethod.Handle(peers,
 		lookupHandler[targetQuery, targetPage]{s, targetQuery.getPartition, checkStarts, answerLinkTargets}.handle)
+	occurrencesMethod.Handle(peers,
+		lookupHandler[occurrenceQuery, Occurrences]{s, occurrenceQuery.getPartition, checkStarts, answerOccurrences}.handle)
 	explainMethod.Handle(peers,
 		lookupHandler[model.TraceID, TraceState]{s, getTracePartition, s.checkReplayed, answerExplain}.handle)
 }

@@ -2,7 +2,6 @@ package materialize
 
 import (
 	"context"
-	"slices"
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
@@ -29,11 +28,13 @@ func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 			return err
 		}
 		var tasks []registry.Task
+		var limit model.Time
 		err := w.shard.Read(func(snapshot *registry.Snapshot) {
-			tasks = snapshot.ListTasks(queue, getLimit(&snapshot.State), maxBatchClaims)
+			limit = getLimit(&snapshot.State)
+			tasks = snapshot.ListTasks(queue, limit, maxBatchClaims)
 		})
 		if err == nil && len(tasks) > 0 {
-			err = w.storeClaims(ctx, tasks, isComplete)
+			err = w.storeClaims(ctx, tasks, isComplete, limit)
 		}
 		if err != nil {
 			return err
@@ -42,10 +43,10 @@ func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 }
 
 // storeClaims creates the records of tasks and finishes them. If spans of a claimed trace were
-// declared lost, it marks the bucket instead.
-func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isComplete bool) error {
+// lost, it marks the bucket and searches the windows that opened before limit for another trace.
+func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isComplete bool, limit model.Time) error {
 	var outcome registry.Outcome
-	var claims []registry.Member
+	var claims, lost []registry.Member
 	for _, task := range tasks {
 		outcome.Finished, claims = append(outcome.Finished, task.ID), append(claims, task.Members...)
 	}
@@ -57,8 +58,10 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isCompl
 	for _, claim := range claims {
 		claimed := table.getWindow(claim.Trace)
 		if claimed.Window == nil || claimed.Fingerprint != claim.Record.Fingerprint {
-			w.lostTraces.Inc()
-			w.markLoss(&outcome, claim.Record.Bucket)
+			if claim.Trace.ID != (model.TraceID{}) {
+				w.lostTraces.Inc()
+			}
+			lost = append(lost, claim)
 			continue
 		}
 		windows, found = append(windows, claimed), append(found, claim)
@@ -71,7 +74,7 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isCompl
 	err = source.storeTraces(ctx, writer, windows, func(index int, trace *otlp.Trace, location registry.Location) error {
 		claim := found[index]
 		if trace == nil {
-			w.markLoss(&outcome, claim.Record.Bucket)
+			lost = append(lost, claim)
 			return nil
 		}
 		flowShape, err := source.shapes.getShape(claim.Record.Fingerprint, identity.GetRules(claim.Trace.Start), trace.Data)
@@ -83,15 +86,11 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isCompl
 		}
 		return err
 	})
+	if err == nil && len(lost) > 0 {
+		err = w.replaceClaims(ctx, &outcome, lost, limit)
+	}
 	if err != nil {
 		return err
 	}
 	return writer.Commit(ctx, outcome)
-}
-
-func (w *worker) markLoss(outcome *registry.Outcome, bucket model.Time) {
-	if !slices.Contains(outcome.LossyBuckets, bucket) {
-		outcome.LossyBuckets = append(outcome.LossyBuckets, bucket)
-		w.logger.Warn("bucket may have lost spans", "bucket", bucket)
-	}
 }

@@ -1,7 +1,6 @@
 package materialize
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -54,9 +53,7 @@ type fetchItem struct {
 	index int
 }
 
-func compareItems(a, b fetchItem) int {
-	return cmp.Or(cmp.Compare(a.Start, b.Start), bytes.Compare(a.id[:], b.id[:]))
-}
+func compareItems(a, b fetchItem) int { return a.getKey().Compare(b.getKey()) }
 
 func newFetcher(service *Service) *fetcher {
 	return &fetcher{Service: service, jobs: make(chan *fetchJob, service.settings.ShardCount)}

@@ -173,6 +173,24 @@ func TestLostSpansMarkTheBucket(t *testing.T) {
 	})
 }
 
+func TestLostClaimIsReplacedByNextIntactTrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost := []*trace{newTrace(0, 0, 2), newTrace(1, 1, 2), newTrace(2, 2, 4)}
+		for _, claimed := range lost {
+			claimed.isLost = true
+		}
+		sameInterval, lastInterval := newTrace(3, 3, 2), newTrace(4, bucket-1, 4, 3)
+		f := startFixture(t, 1, newPipeline(1, append(lost, sameInterval, lastInterval)))
+		f.runUntil(4 * interval)
+		require.Len(t, f.readGroups(), 1)
+		f.runUntil(2 * bucket)
+		groups := f.readGroups()
+		require.Len(t, groups, 2)
+		require.Contains(t, groups, sameInterval.TraceKey)
+		require.Equal(t, listKeys(lastInterval, sameInterval), groups[lastInterval.TraceKey].Members)
+	})
+}
+
 func TestRetentionKeepsSharedTraces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old, recent := newTrace(0, 0, 2), newTrace(1, lookback, 4, 0)

@@ -163,6 +163,19 @@ func (p *pipeline) VisitLinkTargets(
 	return cmp.Or(host.Sleep(ctx, p.scanDelay), visit(targets), p.injectFault(ctx))
 }
 
+func (p *pipeline) FindNextOccurrences(
+	ctx context.Context, after assembly.Occurrences, starts model.TimeRange,
+) (assembly.Occurrences, error) {
+	next := assembly.Occurrences{}
+	for _, t := range slices.Backward(p.traces) {
+		previous, isRequested := after[t.getFingerprint()]
+		if isRequested && starts.Contains(t.Start) && t.Compare(previous) > 0 {
+			next[t.getFingerprint()] = t.TraceKey
+		}
+	}
+	return next, p.injectFault(ctx)
+}
+
 func (p *pipeline) FetchTraces(
 	ctx context.Context, locations []stream.TraceLocation,
 ) (results []stream.FetchedTrace, err error) {

@@ -36,6 +36,9 @@ type Index interface {
 	ListIncomingLinks(
 		ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange, pageSize int,
 	) ([]assembly.LinkPage, error)
+	FindNextOccurrences(
+		ctx context.Context, after assembly.Occurrences, starts model.TimeRange,
+	) (assembly.Occurrences, error)
 	VisitLinkTargets(ctx context.Context, starts model.TimeRange, visit func([]model.TraceID) error) error
 }
 

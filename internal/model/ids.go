@@ -2,6 +2,8 @@
 package model
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -45,6 +47,11 @@ type TraceID [16]byte
 type TraceKey struct {
 	ID    TraceID
 	Start Time
+}
+
+// Compare orders keys by Start and then by ID.
+func (k TraceKey) Compare(other TraceKey) int {
+	return cmp.Or(cmp.Compare(k.Start, other.Start), bytes.Compare(k.ID[:], other.ID[:]))
 }
 
 // Fingerprint identifies a flow.

@@ -35,6 +35,8 @@ type Outcome struct {
 	Links *LinkUpdate `cbor:",omitempty"`
 	// LossyBuckets lists the buckets in which to set MayHaveLostSpans.
 	LossyBuckets []model.Time `cbor:",omitempty"`
+	// Claims are enqueued under new numbers. They replace claims whose traces have lost spans.
+	Claims []Task `cbor:",omitempty"`
 	// Finished lists the tasks to delete.
 	Finished []TaskID `cbor:",omitempty"`
 }
@@ -92,6 +94,9 @@ func (m *machine) applyUpdate(rows []byte, body update) commandResult {
 	}
 	for _, bucket := range body.LossyBuckets {
 		m.editBucket(bucket).MayHaveLostSpans = true
+	}
+	for _, task := range body.Claims {
+		m.enqueueTasks(task)
 	}
 	m.deleteTasks(body.Finished)
 	return commandResult{}

@@ -47,6 +47,7 @@ func listFaults() []fault {
 		{name: "empty disk", inject: func(s *server) { s.restartNode(s.destroyDisk) }, losesData: true},
 		{name: "rollback", inject: injectRollback, losesData: true},
 		{name: "bit flips", inject: injectBitFlips, losesData: true},
+		{name: "lost single copy", inject: injectSingleCopyLoss, losesData: true, isClusterWide: true},
 		{name: "power loss of all", inject: injectTotalPowerLoss, isClusterWide: true},
 		{name: "reordering", inject: injectReordering, isClusterWide: true},
 	}
@@ -229,6 +230,25 @@ func injectRollback(s *server) {
 		s.RestoreSnapshot(snapshot)
 		s.recordDataLoss()
 	})
+}
+
+// injectSingleCopyLoss makes s seal streams with blocks that their writer never synced, and empties the
+// disk of s before the writer returns.
+func injectSingleCopyLoss(s *server) {
+	writer := drawElement(s.cluster.listMembers()...)
+	if writer.hasFault {
+		return
+	}
+	writer.hasFault = true
+	defer func() { writer.hasFault = false }()
+	writer.SetDiskHung(true)
+	time.Sleep(rand.N(time.Second))
+	writer.cutPower()
+	writer.SetDiskHung(false)
+	time.Sleep(drawDuration(3*time.Second, 5*time.Second))
+	s.destroyDisk()
+	s.startNode()
+	writer.startNode()
 }
 
 // injectBitFlips damages stream, Raft and scratch files. It spares the files that identify the data

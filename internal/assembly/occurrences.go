@@ -1,0 +1,60 @@
+package assembly
+
+import (
+	"context"
+	"unsafe"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+// Occurrences holds one trace for each of some flows.
+type Occurrences map[model.Fingerprint]model.TraceKey
+
+type occurrenceQuery struct {
+	Partition model.Partition
+	After     Occurrences
+}
+
+var occurrencesMethod = lookupMethod[occurrenceQuery, Occurrences]{
+	Name: "assembly.Occurrences.v1", Lane: transport.BulkLane,
+}
+
+// FindNextOccurrences returns, for each flow in after, its first trace that opened in starts and
+// follows the given one. It reads every window in starts, and blocks like LookupWindows.
+func (c *Client) FindNextOccurrences(
+	ctx context.Context, after Occurrences, starts model.TimeRange,
+) (Occurrences, error) {
+	request := lookupRequest[occurrenceQuery]{Range: starts}
+	for partition := range c.view.GetState().Settings.PartitionCount {
+		request.Queries = append(request.Queries, occurrenceQuery{Partition: model.Partition(partition), After: after})
+	}
+	answers, err := runLookup(ctx, c, occurrencesMethod, request, occurrenceQuery.getPartition)
+	next := Occurrences{}
+	for _, answer := range answers {
+		for flow, trace := range answer {
+			next.keepEarliest(flow, trace)
+		}
+	}
+	return next, err
+}
+
+func (o Occurrences) keepEarliest(flow model.Fingerprint, trace model.TraceKey) {
+	if known, isKnown := o[flow]; !isKnown || trace.Compare(known) < 0 {
+		o[flow] = trace
+	}
+}
+
+func (q occurrenceQuery) getPartition(int) model.Partition { return q.Partition }
+
+func answerOccurrences(e *engine, query occurrenceQuery, starts model.TimeRange, _ int) (Occurrences, int, error) {
+	next := Occurrences{}
+	_, err := e.windows.scan(Continuation{Time: starts.From}, starts.To, func(entry record) bool {
+		flow, trace := model.Fingerprint(entry.payload), model.TraceKey{ID: *entry.id, Start: entry.time}
+		if after, isRequested := query.After[flow]; isRequested && trace.Compare(after) > 0 {
+			next.keepEarliest(flow, trace)
+		}
+		return true
+	})
+	return next, len(next) * int(unsafe.Sizeof(model.Fingerprint{})+unsafe.Sizeof(model.TraceKey{})), err
+}
