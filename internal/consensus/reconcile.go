@@ -12,7 +12,7 @@ const (
 	// maxLagTicks is how far a follower may be behind the commit index and still count as current.
 	maxLagTicks = 5
 	// A follower must be current for transferDelayTicks before it receives leadership, and for
-	// unreliableTransferDelayTicks if it has been inactive or has failed a transfer during this term.
+	// unreliableTransferDelayTicks if it has been inactive, fallen behind or failed a transfer in this term.
 	transferDelayTicks           = 5
 	unreliableTransferDelayTicks = 50
 )
@@ -98,7 +98,8 @@ func (l *leadership) updateFollowers() {
 		state.currentTicks++
 		state.isUnreliable = state.isUnreliable || state.silentTicks >= electionTicks
 		if !l.isActive(record.Membership.getMember(id)) || progress.Match < requiredIndex {
-			state.currentTicks = 0
+			wasCurrent := state.currentTicks > 1
+			state.currentTicks, state.isUnreliable = 0, state.isUnreliable || wasCurrent
 		}
 	})
 }
@@ -153,14 +154,14 @@ func (l *leadership) selectSurplusVoter() (surplus member) {
 }
 
 // selectTransferee returns the ID of the preferred leader if it is ready for leadership, or zero.
-// A leader on an undesired node accepts any desired node.
+// A leader accepts any desired node if its own node is undesired, or its own disk is behind the quorum.
 func (l *leadership) selectTransferee() uint64 {
 	current, candidates := l.replica.group.record.Membership, l.replica.group.placement.Desired
 	// A new leader would restart the snapshot of an active learner.
 	if slices.ContainsFunc(current.Members, func(m member) bool { return !m.isVoter() && l.isActive(m) }) {
 		return 0
 	}
-	if l.isDesired(current.getMember(l.replica.id)) {
+	if l.isDesired(current.getMember(l.replica.id)) && l.getFollower(l.replica.id).currentTicks > 0 {
 		candidates = candidates[:min(len(candidates), 1)]
 	}
 	for _, peer := range candidates {
