@@ -27,44 +27,8 @@ type SpanDescription struct {
 	HasError           bool
 }
 
-// Description has what flow lists, search and comparison need to know of a trace.
-type Description struct {
-	// RootService and RootName are the Service and Operation of the earliest root, or without a root, of the
-	// earliest span.
-	RootService, RootName string
-	// Services, Operations and Tags are distinct and sorted.
-	Services, Operations []string
-	Tags                 []Tag
-	HasError             bool
-	// Spans are in stored order.
-	Spans []SpanDescription
-}
-
-// DescribeTrace describes data, a Trace.Data, under rules.
-func DescribeTrace(data []byte, rules *model.IdentityRules) (Description, error) {
-	spans, err := describeSpans(data, rules)
-	if err != nil || len(spans) == 0 {
-		return Description{}, err
-	}
-	root := slices.MinFunc(spans, func(a, b SpanDescription) int {
-		return cmp.Or(cmp.Compare(min(a.ParentID, 1), min(b.ParentID, 1)), cmp.Compare(a.StartTime, b.StartTime))
-	})
-	description := Description{RootService: root.Service, RootName: root.Operation, Spans: spans}
-	for _, span := range spans {
-		description.Services = append(description.Services, span.Service)
-		description.Operations = append(description.Operations, span.Operation)
-		description.Tags = append(description.Tags, span.Tags...)
-		description.HasError = description.HasError || span.HasError
-	}
-	description.Services = sortDistinct(description.Services, cmp.Compare)
-	description.Operations = sortDistinct(description.Operations, cmp.Compare)
-	description.Tags = sortDistinct(description.Tags, func(a, b Tag) int {
-		return cmp.Or(compareTagKeys(a, b), cmp.Compare(a.Value, b.Value))
-	})
-	return description, nil
-}
-
-func describeSpans(data []byte, rules *model.IdentityRules) (spans []SpanDescription, err error) {
+// DescribeTrace describes the spans of data, a Trace.Data, under rules and in stored order.
+func DescribeTrace(data []byte, rules *model.IdentityRules) (spans []SpanDescription, err error) {
 	var state scanState
 	err = cmp.Or(state.setRules(model.EpochRules{Current: rules}), validateMessage(tracesDataMessage, data, 0))
 	if err != nil {

@@ -87,10 +87,10 @@ func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spa
 		withCopies, err := otlp.MergeFragments([][]byte{fragment, trace.Data})
 		require.NoError(t, err)
 		require.Equal(t, trace, withCopies)
-		description, err := otlp.DescribeTrace(trace.Data, rules.Current)
+		descriptions, err := otlp.DescribeTrace(trace.Data, rules.Current)
 		require.NoError(t, err)
 		actual := map[[3]uint64]bool{}
-		for _, span := range description.Spans {
+		for _, span := range descriptions {
 			actual[[3]uint64{span.ID, span.ParentID, span.Label}] = true
 		}
 		require.Equal(t, expected[ids[index]], actual)

@@ -88,17 +88,14 @@ func TestDescribeTrace(t *testing.T) {
 		EncodeRequest(EncodeSpan(1, 1, EncodeString(5, "GET /42"), EncodeFixed64(7, 9))))
 	rules := newRules("a", otlp.StatusCodeKey)
 	rules.Current.NameRules = []model.NameRule{{Pattern: `\d+`, Replacement: "{id}"}}
-	description, err := otlp.DescribeTrace(storeTrace(t, 1, request).Data, rules.Current)
+	descriptions, err := otlp.DescribeTrace(storeTrace(t, 1, request).Data, rules.Current)
 	require.NoError(t, err)
-	require.Equal(t, []otlp.Tag{{Key: "a", Value: "503"}}, description.Spans[1].Tags)
+	require.Equal(t, []otlp.Tag{{Key: "a", Value: "503"}}, descriptions[1].Tags)
 	require.Equal(t, otlp.SpanDescription{
 		ID: 1, Service: "shop", Name: "GET /42", Operation: "GET /{id}", StartTime: 9,
 		Label: scanSpans(t, request, rules)[2].Label,
-	}, description.Spans[2])
-	description.Spans = nil
-	require.Equal(t, otlp.Description{
-		RootService: "shop", RootName: "GET /{id}", HasError: true,
-		Services: []string{"database", "shop"}, Operations: []string{"GET /{id}", "SELECT"},
-		Tags: []otlp.Tag{{Key: "a", Value: "503"}, {Key: "a", Value: "resource"}, {Key: otlp.StatusCodeKey, Value: "ERROR"}},
-	}, description)
+	}, descriptions[2])
+	require.Equal(t, "database", descriptions[0].Service)
+	require.Equal(t, []otlp.Tag{{Key: "a", Value: "resource"}, {Key: otlp.StatusCodeKey, Value: "ERROR"}},
+		descriptions[0].Tags)
 }

@@ -147,17 +147,17 @@ func (s *traceSearch) matchTrace(data []byte, rules *model.IdentityRules) (*jaeg
 	if err != nil {
 		return nil, err
 	}
-	var description otlp.Description
+	var descriptions []otlp.SpanDescription
 	for index := range trace.Spans {
 		if !s.spans.MatchesSpan(trace, &trace.Spans[index]) {
 			continue
 		}
-		if s.labels.Operation != "" && description.Spans == nil {
-			if description, err = otlp.DescribeTrace(data, rules); err != nil {
+		if s.labels.Operation != "" && descriptions == nil {
+			if descriptions, err = otlp.DescribeTrace(data, rules); err != nil {
 				return nil, err
 			}
 		}
-		if s.labels.Operation == "" || s.labels.Operation == description.Spans[index].Operation {
+		if s.labels.Operation == "" || s.labels.Operation == descriptions[index].Operation {
 			return trace, nil
 		}
 	}

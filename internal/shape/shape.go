@@ -55,11 +55,11 @@ func (s *Shape) GetRoot() Label {
 
 // Build returns the whole shape of data, an otlp.Trace.Data, under rules.
 func Build(data []byte, rules *model.IdentityRules) (*Shape, error) {
-	description, err := otlp.DescribeTrace(data, rules)
+	spans, err := otlp.DescribeTrace(data, rules)
 	if err != nil {
 		return nil, err
 	}
-	return BuildFromSpans(description.Spans), nil
+	return BuildFromSpans(spans), nil
 }
 
 // spanGroup holds the distinct spans that share a span ID.

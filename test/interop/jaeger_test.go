@@ -107,7 +107,8 @@ func startServer(t *testing.T, argv ...string) *localcluster.Process {
 // startHotROD uses four ports. Its result orders rides, some for an unknown customer, for a duration.
 func startHotROD(t *testing.T, binary, collectorAddress string, firstPort int) func(time.Duration) {
 	argv := []string{
-		"/usr/bin/env", "OTEL_EXPORTER_OTLP_ENDPOINT=http://" + collectorAddress, "OTEL_BSP_SCHEDULE_DELAY=200", binary, "all",
+		"/usr/bin/env", "OTEL_EXPORTER_OTLP_ENDPOINT=http://" + collectorAddress, "OTEL_BSP_SCHEDULE_DELAY=200",
+		binary, "all",
 	}
 	for index, service := range []string{"frontend", "customer", "driver", "route"} {
 		argv = append(argv, "--"+service+"-service-hostname=127.0.0.1",
