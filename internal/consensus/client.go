@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -57,6 +58,10 @@ func HandleOnLeader[Request, Response any, Pointer LeaderResponse[Response]](
 
 // Client finds and remembers the leader of one group. It is safe for concurrent use.
 type Client struct {
+	// GetMaxJitter, if set before the first call, bounds a random delay after each attempt that yields
+	// no leader's address.
+	GetMaxJitter func() time.Duration
+
 	transport     *transport.Transport
 	listAddresses func() []string
 
@@ -80,6 +85,7 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 ) (*Response, error) {
 	lastError := errors.New("no replica address is known")
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		var jitter time.Duration
 		if address := client.selectAddress(); address != "" {
 			attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 			response, err := method.Call(attemptContext, client.transport, address, request)
@@ -93,8 +99,11 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 				hint, lastError = redirect.LeaderAddress, fmt.Errorf("%s is not the leader", address)
 			}
 			client.replaceAddress(address, hint)
+			if hint == "" && client.GetMaxJitter != nil {
+				jitter = rand.N(1 + client.GetMaxJitter())
+			}
 		}
-		if err := host.Sleep(ctx, delay); err != nil {
+		if err := host.Sleep(ctx, delay+jitter); err != nil {
 			return nil, fmt.Errorf("%s reached no leader: %w (last attempt: %w)", method.Name, err, lastError)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	// peerCallTimeout limits a call to a node that may be down.
 	peerCallTimeout = time.Second
 	retryDelay      = 100 * time.Millisecond
+	// retryJitterPerNode keeps the members' search for a leader from overloading the replicas that elect it.
+	retryJitterPerNode = time.Millisecond
 )
 
 // Methods that every node serves.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -74,6 +75,9 @@ func New(config Config) (*Service, error) {
 	}
 	s.record.Store(record)
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
+	s.client.GetMaxJitter = func() time.Duration {
+		return time.Duration(cmp.Or(len(s.GetState().Members), config.ExpectedNodeCount)) * retryJitterPerNode
+	}
 	s.group = config.Consensus.OpenGroup(consensus.MetadataGroup, s.machine)
 	s.registerHandlers()
 	s.registerMetrics()
