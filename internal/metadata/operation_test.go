@@ -173,7 +173,8 @@ func TestResolveSettings(t *testing.T) {
 	}{
 		{model.Settings{}, time.Second, 5 * time.Second, 3, 256, 16},
 		{short, 250 * time.Millisecond, time.Second, 5, 256, 16},
-		{short, time.Second, 5 * time.Second, 200, 512, 16},
+		{model.Settings{}, time.Second, 5 * time.Second, 32, 512, 16},
+		{short, time.Second, 5 * time.Second, 200, 1024, 16},
 		{model.Settings{}, time.Second, 5 * time.Second, 1000, 2048, 64},
 	} {
 		settings, err := ResolveSettings(test.specified, test.nodeCount)

@@ -22,6 +22,11 @@ const (
 	maxPartitionCount = 4096
 	maxShardCount     = 256
 
+	// The new owner's network limits a takeover. A node therefore has enough partitions for
+	// takeoverNodeCount others to share their replay, unless that exceeds maxTakeoverPartitionCount.
+	takeoverNodeCount         = 16
+	maxTakeoverPartitionCount = 1024
+
 	// largeClusterSize is the node count from which epochs keep their full length and the metadata
 	// group's nodes hold no partitions or shards.
 	largeClusterSize = 48
@@ -47,8 +52,9 @@ func ResolveSettings(specified model.Settings, nodeCount int) (model.Settings, e
 	settings.ReportInterval = cmp.Or(settings.ReportInterval, reportInterval)
 
 	roundedNodeCount := 1 << bits.Len(uint(max(nodeCount, 1)-1))
+	minPartitionCount := clamp(takeoverNodeCount*roundedNodeCount, defaultPartitionCount, maxTakeoverPartitionCount)
 	settings.PartitionCount = cmp.Or(settings.PartitionCount,
-		clamp(2*roundedNodeCount, defaultPartitionCount, maxPartitionCount))
+		clamp(2*roundedNodeCount, minPartitionCount, maxPartitionCount))
 	settings.ShardCount = cmp.Or(settings.ShardCount, clamp(roundedNodeCount/16, defaultShardCount, maxShardCount))
 
 	return settings, errors.Join(
