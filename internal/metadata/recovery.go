@@ -183,7 +183,11 @@ func (s *Service) resumeLossRecovery(ctx context.Context) error {
 func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (lost []model.NodeID) {
 	unknownVoters := group.Voters
 	for _, replica := range status.Replicas {
-		if slices.Contains(s.Removed, Replica{Node: replica.Node, StoreID: replica.StoreID}) {
+		// A replica that was added after the founding can lack a store ID.
+		if slices.ContainsFunc(s.Removed, func(removed Replica) bool {
+			return removed.Node == replica.Node &&
+				(removed.StoreID == replica.StoreID || replica.StoreID == 0 && s.Members[replica.Node] == nil)
+		}) {
 			lost = append(lost, replica.Node)
 		} else {
 			unknownVoters = excludeNode(unknownVoters, replica.Node)
