@@ -181,8 +181,10 @@ func (c *apiClient) readRecords(ctx context.Context, bucketMs int64, limit int, 
 // retryUntil calls operation until it succeeds, timeout has passed or ctx is done, and returns its last error.
 func retryUntil(ctx context.Context, timeout time.Duration, operation func() error) error {
 	for start := time.Now(); ; {
+		// A slow attempt can fail on what it read long before the timeout.
+		isLastAttempt := time.Since(start) >= timeout
 		err := operation()
-		if err == nil || time.Since(start) >= timeout || loadgen.SleepContext(ctx, retryDelay) != nil {
+		if err == nil || isLastAttempt || loadgen.SleepContext(ctx, retryDelay) != nil {
 			return err
 		}
 	}
