@@ -72,7 +72,7 @@ linters:
             - {pkg: flowdedup/internal/fingerprint, desc: *black-box}
         below-consensus:
           files:
-            - &libraries "**/internal/{model,codec,host,simhost,bufferpool,summary,otlp,fingerprint,epochlog,transport}/**"
+            - &libraries "**/internal/{model,codec,host,simhost,bufferpool,summary,otlp,fingerprint,epochlog,credential,security,transport}/**"
             - &clients "**/{internal/api,internal/loadgen,internal/verify,internal/localcluster,test/harness}/**"
           deny:
             - {pkg: flowdedup/internal/consensus, desc: &direction imports must follow the data flow}

@@ -21,6 +21,10 @@ that the larger batch would win; it lost, perhaps to cache misses. A `bufio.Writ
 has hundreds of mostly idle connections, so the buffers come from the pool for one write. Reads are not batched, since
 that needs a buffer while the connection waits. That was not measured either.
 
+Whole nodes: three on one overloaded machine, `gen --verify --rate 200000 --flows 500 --duration 12s`, alternating. Server
+CPU-seconds, including the verifier's reads: plaintext 15.4, 12.7, 13.3; TLS 14.4, 15.7, 15.7. That suggests about 1 µs per
+span of 360 bytes, but the ranges overlap.
+
 ## Identity of nodes
 
 | Option | Result |
@@ -43,6 +47,10 @@ links to the API, and a cookie would need a login route. The cross-origin check 
 The directory is read every 2 s. SIGHUP does not arrive when Kubernetes updates a Secret, and inotify needs special cases
 for its symbolic links. A node verifies its own certificate against its own authorities before it accepts a set, which
 rejects half-copied files and a rotation in the wrong order.
+
+The authority was replaced under `gen --verify` at 30,000 spans/s. Three runs had no violation, with 0, 1 and 1,755 refused
+requests. The last of these had a stall of 8 s whose cause was not found; the machine was overloaded. During a fourth run
+every process of the machine stalled for minutes.
 
 ## Stopping a pod
 
