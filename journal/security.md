@@ -50,7 +50,7 @@ rejects half-copied files and a rotation in the wrong order.
 
 The authority was replaced under `gen --verify` at 30,000 spans/s. Three runs had no violation, with 0, 1 and 1,755 refused
 requests. The last of these had a stall of 8 s whose cause was not found; the machine was overloaded. During a fourth run
-every process of the machine stalled for minutes.
+the nodes and unrelated processes stalled for up to 8 minutes, and the verifier reported one violation of P2, the deadline.
 
 ## Stopping a pod
 
