@@ -200,6 +200,7 @@ func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
 		CacheSize:                   memTablesPerCache * memTableSize,
 		MemTableSize:                uint64(s.limitMemTableSize(memTableSize)),
 		MemTableStopWritesThreshold: 6,
+		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -217,7 +218,8 @@ func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
 		},
 	}
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// Most bytes are trace blocks, which the registry has already compressed.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.FileCacheShards = 2
 	// Large values, log entries among them, go to blob files, which compactions do not rewrite.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {

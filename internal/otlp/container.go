@@ -80,7 +80,7 @@ type traceBuilder struct {
 // addSpan appends span, after opening containers for context where needed.
 // bytes.Equal takes constant time for shared memory, so the cost per span is independent of the context's size.
 func (b *traceBuilder) addSpan(context spanContext, span []byte) {
-	hasNewResource := b.output == nil || !bytes.Equal(b.context.resource, context.resource)
+	hasNewResource := len(b.output) == 0 || !bytes.Equal(b.context.resource, context.resource)
 	hasNewScope := hasNewResource || !bytes.Equal(b.context.scope, context.scope)
 	b.context = context
 	if hasNewResource {
@@ -98,10 +98,10 @@ func (b *traceBuilder) addSpan(context spanContext, span []byte) {
 	b.output = appendBytesField(b.output, tagContainerChild, span)
 }
 
-// closeContainers ends the open containers and returns the encoding, which is nil if no span was added.
+// closeContainers ends the open containers and returns the encoding, which is empty if no span was added.
 func (b *traceBuilder) closeContainers() []byte {
-	if b.output == nil {
-		return nil
+	if len(b.output) == 0 {
+		return b.output
 	}
 	return endValue(endValue(b.output, b.scopeStart), b.resourceStart)
 }

@@ -53,6 +53,11 @@ func MergeFragments(fragments [][]byte) (Trace, error) {
 		seenSpans:   map[spanDigest]bool{},
 		seenTargets: map[model.TraceID]bool{{}: true},
 	}
+	size := 0
+	for _, fragment := range fragments {
+		size += len(fragment)
+	}
+	merger.builder.output = make([]byte, 0, size)
 	for index, fragment := range fragments {
 		if err := merger.addFragment(fragment); err != nil {
 			return Trace{}, fmt.Errorf("fragment %d: %w", index, err)

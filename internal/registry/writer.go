@@ -110,20 +110,25 @@ func (w *Writer) addRecordRows(snapshot *Snapshot, body *update) {
 	slices.SortFunc(w.records, func(a, b Record) int { return a.Key.Compare(b.Key) })
 	flows := snapshot.loadFlows(w.records)
 	body.Representatives = make([]byte, 0, len(w.records)*memberSize)
-	var row []byte
+	// Each table gets its own pass, because Pebble inserts adjacent keys faster.
 	for index := range w.records {
-		record, trace := &w.records[index], w.records[index].Representative
+		record := &w.records[index]
 		flow := flows[record.Key.Fingerprint]
 		flow.addBucket(snapshot.machine.settings.GetBucket(record.Key.Bucket))
 		record.StoredAt, record.FirstSeen = body.Time, flow.FirstSeen
 		w.rows.addRow(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
+		body.addRecord(record)
+	}
+	var row []byte
+	for _, record := range w.records {
 		row = appendHeader(row[:0], &record.Header)
 		w.rows.addRow(newKey(headerTable).addRecord(record.Key), row)
+	}
+	for _, record := range w.records {
 		row = appendIndexEntry(row[:0], indexEntry{
-			start: trace.Start, isRepresentative: true, storedAt: body.Time, location: record.location,
+			start: record.Representative.Start, isRepresentative: true, storedAt: body.Time, location: record.location,
 		})
-		w.rows.addRow(getIndexKey(record.Key, trace.ID), row)
-		body.addRecord(record)
+		w.rows.addRow(getIndexKey(record.Key, record.Representative.ID), row)
 	}
 }
 
