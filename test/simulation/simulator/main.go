@@ -16,12 +16,17 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"strconv"
+	"syscall"
 	"time"
 	_ "unsafe" // for go:linkname
 )
 
 // collectionInterval is not a round number, so that no other goroutine is runnable during a collection.
 const collectionInterval = 10*time.Second + 7919*time.Nanosecond
+
+// maxMemorySize ends a run that allocates without bound. No collection happens while virtual time stands
+// still, and a context with about 900 children makes its map, whose keys all hash alike here, split for ever.
+const maxMemorySize = 4 << 30
 
 // setRuntimeSeed seeds scheduling, select, map iteration and package math/rand.
 //
@@ -63,9 +68,11 @@ func main() {
 	}()
 	if *nodeCount > 0 {
 		runScenario(newLargeScenario(*nodeCount), newHistoryLogger())
-	} else {
-		runScenario(drawScenario(), newHistoryLogger())
+		return
 	}
+	// This fails only if a lower limit is already in force.
+	_ = syscall.Setrlimit(syscall.RLIMIT_DATA, &syscall.Rlimit{Cur: maxMemorySize, Max: maxMemorySize})
+	runScenario(drawScenario(), newHistoryLogger())
 }
 
 // failRun ends the run with a violation. The history ends with the stacks of all goroutines.

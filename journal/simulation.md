@@ -1,0 +1,72 @@
+# Deterministic simulation
+
+## The problem
+
+Process-level fault tests cost seconds of real time per fault, cannot drop unsynced writes, and do not replay. The
+bugs that matter need two or three faults in a narrow order.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Protocol cores as state machines under one event loop, as the starting design proposed | Not built. Pebble, the HTTP servers and the wiring would stay outside, and several of the bugs below were there. |
+| `testing/synctest` | Used for unit tests. It does not fix the order of goroutines, `select` or maps, and its clock stops while a goroutine waits for a mutex, so Pebble cannot be given disk latency. |
+| Ordinary goroutines on a patched runtime | Chosen: about twenty checked substitutions through `go build -overlay`. They must be revisited at a Go upgrade. |
+
+Stopping goroutines in the scheduler gives a true SIGKILL and SIGSTOP. Failing a dead process's I/O instead would run
+its error handling, and blocking its I/O would leave its timers running.
+
+## What replay needed
+
+- Seeded randomness, one P and no sysmon were not enough: four runs of one seed gave three histories. Two changes,
+  made together, fixed that: the main goroutine is no longer locked, which started a second thread at a random moment,
+  and pointers in interfaces hash to a constant, because a context cancels its children in map order. Of 12 failing
+  seeds replayed on another machine, 11 then had the same hash; the other failed in the same way, and its log held
+  stack addresses, which have since been removed.
+- The constant hash makes a map of about 900 such keys split for ever. Large clusters do without it, and small ones
+  run under a memory limit.
+- The random state is derived from the seed and the virtual time at every instant, so a garbage collection or a print
+  statement does not change later instants.
+- gRPC's client retries in a loop that relies on preemption (1 seed in 1,200 hung). The runtime yields after 2^20
+  allocations in one instant.
+
+A seed costs 2.2 to 3 CPU-seconds, above the goal of 2. Stack growth was 15% of that until stacks started at 16 KiB;
+the rest of the profile is flat.
+
+## Exact counts
+
+At first, clients sent requests to dead machines. Their outcomes were unknown, and one run expected "182 to 2,082"
+traces. Clients now skip servers that cannot read, and in half of the seeds any server with a fault. In 212 of 593
+passing seeds no trace was ambiguous; the others bound only the flows of the affected traces by ranges.
+
+## Bugs found
+
+| Bug | Effect | Fix |
+|---|---|---|
+| `status` said `ok` while copies were being restored | Replacing a second disk lost acknowledged spans | `degraded` until every stream and group has its copies |
+| A lost unacknowledged block discarded its whole epoch | Acknowledged blocks that one disk still had would go with it | Truncate to the surviving prefix |
+| A trace won a claim with an unacknowledged block whose only copy was then destroyed | A flow of 26 acknowledged traces had no representative | The materializer searches for the flow's next intact trace. Syncing on the writer before sending would also have narrowed this, at one more fsync of latency per request; not built |
+| A group's first page of members was taken for all of them | Members stored twice (only with small limits) | Compare with the member count |
+| Survivors restarted before a lost replica had left its group | A group without a leader for ever | Voters resume the forced reconfiguration |
+| That recovery matched replicas by a store ID that added replicas lack | The same | Match by node |
+| `declare-lost` trusted a stale list of metadata voters | The command never completed | Always probe that group |
+| Pebble raises no corruption event for blob files | A leader failed the same read for ever | A corrupt read fails the store |
+| A flipped bit in Pebble's `OPTIONS` file | The node never started again | Delete those files before opening |
+| A full disk while Pebble opens | The node hung for ever | Stop waiting after a fatal error |
+| A shard leader cut off only from the metadata leader | The whole cluster refused spans | Voters take leadership from a node that is down |
+| A leader with one-second syncs | The same | A leader whose disk is behind its quorum transfers leadership; 48 of 48 seeds with a 44 s slow disk then passed |
+| A standby stream used a connection from before its follower's reboot | Errors on working nodes | Probe on the append connection |
+| Temporary files after a disk error | Leaked until the next start | Retry their removal |
+
+## Corrections to the checks
+
+These failures were the test's, not the product's.
+
+- Pebble panics, in its own goroutines or through a double unlock, on some disk errors. That is a crash of a node with
+  a failed disk, so it ends the simulated process and not the run. Any other panic still fails the run.
+- A reported loss is allowed once a disk has lost data among concurrent faults: the cluster cannot know that the lost
+  block was unacknowledged. In a bucket so marked, the verifier no longer requires the traces that had an
+  unacknowledged request. It still requires every other trace.
+- The verifier returned to a dead node in every sequence of reads, and judged sealing from a listing that a slow poll
+  had made minutes old. I first blamed the second on two wrong clocks at once, wrongly. The limit of one wrong clock at
+  a time stays, because the specification promises no more.
