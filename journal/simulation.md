@@ -27,8 +27,10 @@ its error handling, and blocking its I/O would leave its timers running.
   run under a memory limit.
 - The random state is derived from the seed and the virtual time at every instant, so a garbage collection or a print
   statement does not change later instants.
-- gRPC's client retries in a loop that relies on preemption (1 seed in 1,200 hung). The runtime yields after 2^20
-  allocations in one instant.
+- gRPC's client busy-loops between a failed write and the failed read (1 seed in 1,200 hung). Yielding after 2^20
+  allocations in one instant was not enough, because the simulated reset reached the reader later in virtual time. Two
+  such runs, allocating without a collection, coincided with a 125 GB machine running out of memory. Reads and writes
+  now fail together, as in TCP.
 
 A seed costs 2.2 to 3 CPU-seconds, above the goal of 2. Stack growth was 15% of that until stacks started at 16 KiB;
 the rest of the profile is flat.

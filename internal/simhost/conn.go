@@ -51,7 +51,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 			return 0, net.ErrClosed
 		case hasExpired(c.readDeadline):
 			return 0, os.ErrDeadlineExceeded
-		case len(c.inbound) == 0 || c.machine.isPaused || world.blocked[route{c.peer.machine, c.machine}]:
+		case len(c.inbound) == 0 || !c.canReceive():
 			c.changed.waitUntil(c.readDeadline)
 		case !hasExpired(c.inbound[0].due):
 			c.changed.waitUntil(c.readDeadline, c.inbound[0].due)
@@ -73,10 +73,11 @@ func (c *conn) Write(data []byte) (int, error) {
 			return written, net.ErrClosed
 		case hasExpired(c.writeDeadline):
 			return written, os.ErrDeadlineExceeded
-		case c.isReset:
+		case c.isReset && c.canReceive() && hasExpired(c.inbound[0].due):
 			return written, syscall.ECONNRESET
-		case written == len(data):
-			return written, nil
+		case c.isReset || written == len(data):
+			// As in TCP, writes fail no earlier than reads. gRPC's client busy-loops in between.
+			return len(data), nil
 		case c.peer.isClosed && !c.peer.machine.isPoweredOff && !world.blocked[route{c.machine, c.peer.machine}]:
 			c.reset()
 			return len(data), nil
@@ -88,6 +89,10 @@ func (c *conn) Write(data []byte) (int, error) {
 			written = end
 		}
 	}
+}
+
+func (c *conn) canReceive() bool {
+	return !c.machine.isPaused && !c.machine.world.blocked[route{c.peer.machine, c.machine}]
 }
 
 func (c *conn) Close() error {
