@@ -74,7 +74,7 @@ func (s *step) processPartitions(indexes Indexes, maxWorkers int) []stepResult {
 		}
 	}
 	var workers sync.WaitGroup
-	for range min(maxWorkers, len(results), runtime.GOMAXPROCS(0)) - 1 {
+	for range min(maxWorkers, len(results), runtime.GOMAXPROCS(0)-1) - 1 {
 		workers.Go(runWorker)
 	}
 	runWorker()

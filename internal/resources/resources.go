@@ -25,6 +25,8 @@ const (
 	memoryPercentage = 75
 	diskPercentage   = 90
 
+	minProcessorCount = 2
+
 	gcTuningInterval = time.Second
 	minGCPercentage  = 25
 	maxGCPercentage  = 400
@@ -61,7 +63,7 @@ func GetDiskBudget(directory string, processCount int) (int64, error) {
 // than two. Idle threads of many processes would otherwise spend CPU time looking for work.
 func ShareCores(processCount int) {
 	coreCount := runtime.GOMAXPROCS(0)
-	if limit := max(2*coreCount/processCount, 2); limit < coreCount && os.Getenv("GOMAXPROCS") == "" {
+	if limit := max(2*coreCount/processCount, minProcessorCount); limit < coreCount && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(limit)
 	}
 }
