@@ -8,8 +8,13 @@ import (
 	"flowdedup/internal/registry"
 )
 
-// maxBatchClaims limits the claims that are looked up together.
-const maxBatchClaims = 8192
+const (
+	// maxBatchClaims limits the claims that are looked up together.
+	maxBatchClaims = 8192
+	// maxBacklogBatchClaims limits a batch that covers several intervals. The cursor advances only at the
+	// end of a batch, and refusal, stall detection and the release of streams all follow the cursor.
+	maxBacklogBatchClaims = 256
+)
 
 // runClaims stores the winning claims of one queue. It takes an interval only when every partition
 // has reported it, so all shards fetch from the same requests at about the same time. Incomplete
@@ -31,7 +36,7 @@ func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 		var limit model.Time
 		err := w.shard.Read(func(snapshot *registry.Snapshot) {
 			limit = getLimit(&snapshot.State)
-			tasks = snapshot.ListTasks(queue, limit, maxBatchClaims)
+			tasks = w.selectBatch(snapshot, queue, limit)
 		})
 		if err == nil && len(tasks) > 0 {
 			err = w.storeClaims(ctx, tasks, isComplete, limit)
@@ -40,6 +45,18 @@ func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 			return err
 		}
 	}
+}
+
+// selectBatch returns tasks of queue before limit: those of the oldest interval, or of several small ones.
+func (w *worker) selectBatch(snapshot *registry.Snapshot, queue registry.Queue, limit model.Time) []registry.Task {
+	tasks := snapshot.ListTasks(queue, limit, maxBacklogBatchClaims)
+	if len(tasks) == 0 {
+		return nil
+	}
+	if oldest := w.settings.GetInterval(tasks[0].ID.Anchor); oldest.Contains(tasks[len(tasks)-1].ID.Anchor) {
+		return snapshot.ListTasks(queue, min(limit, oldest.To), maxBatchClaims)
+	}
+	return tasks
 }
 
 // storeClaims creates the records of tasks and finishes them. If spans of a claimed trace were

@@ -1,0 +1,41 @@
+package materialize_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/model"
+)
+
+func TestCursorAdvancesWithinABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const intervalCount, claimsPerInterval = 3, 400
+		var traces []*trace
+		reports := make([]model.Report, intervalCount)
+		for number := range intervalCount * claimsPerInterval {
+			offset, report := model.Time(number/claimsPerInterval)*interval, &reports[number/claimsPerInterval]
+			added := newTrace(number, offset, 2*(number+1))
+			traces = append(traces, added)
+			report.Partitions = []model.Partition{0}
+			report.Range = model.TimeRange{From: added.Start, To: added.Start + interval}
+			report.Claims = append(report.Claims,
+				model.Claim{Fingerprint: added.getFingerprint(), IsComplete: true, Trace: added.TraceKey, TraceCount: 1})
+		}
+		// The other partition's report makes all intervals eligible at once.
+		reports = append(reports, model.Report{
+			Partitions: []model.Partition{1}, Range: model.TimeRange{From: origin, To: origin + intervalCount*interval},
+		})
+		p, last := newPipeline(1, traces), traces[len(traces)-1]
+		p.blockedID = last.ID
+		f := startFixture(t, 1, p)
+		for _, report := range reports {
+			_, err := f.Client.SubmitReport(t.Context(), 0, &report)
+			require.NoError(t, err)
+		}
+		f.WaitUntil("the cursor is at the blocked interval", func() bool {
+			return f.GetSummary(0).Progress.CompleteCursor == last.Start
+		})
+	})
+}
