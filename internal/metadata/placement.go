@@ -143,7 +143,8 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 	slices.SortFunc(ring, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.hash, b.hash))
 	})
-	start := slices.IndexFunc(ring, func(c *candidate) bool { return c.Member == self }) + getRingDistance(ring)
+	distance := getRingDistance(ring)
+	start := slices.IndexFunc(ring, func(c *candidate) bool { return c.Member == self }) + distance
 
 	var otherZone, sameZone []*Member
 	for offset := 0; offset < len(ring) && len(otherZone) < followerCandidateCount; offset++ {
@@ -153,6 +154,15 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 			sameZone = append(sameZone, member)
 		default:
 			otherZone = append(otherZone, member)
+		}
+	}
+	// The second choice is the standby. In a third zone, it survives the outage of the first choice's zone.
+	for offset := 0; offset < len(ring) && len(otherZone) > 1; offset++ {
+		standby := ring[(start+distance+offset)%len(ring)].Member
+		if standby.Zone != self.Zone && standby.Zone != otherZone[0].Zone && isOnOtherMachine(standby) {
+			otherZone = slices.DeleteFunc(otherZone, func(member *Member) bool { return member == standby })
+			otherZone = slices.Insert(otherZone, 1, standby)
+			break
 		}
 	}
 	followers := slices.Concat(otherZone, sameZone)

@@ -131,6 +131,17 @@ func TestFollowerSharesMachineOnlyInSingleMachineCluster(t *testing.T) {
 	require.Empty(t, state.ListFollowers("node0"))
 }
 
+func TestFollowerAndStandbyAreInDifferentZones(t *testing.T) {
+	t.Parallel()
+	for nodeCount := 3; nodeCount <= 20; nodeCount++ {
+		state := newZonedState(t, nodeCount, nodeCount, 3)
+		for writer := range state.Members {
+			followers := state.ListFollowers(writer)
+			require.NotEqual(t, followers[0].Zone, followers[1].Zone, "%s of %d nodes", writer, nodeCount)
+		}
+	}
+}
+
 func BenchmarkListFollowersWith1000Nodes(b *testing.B) {
 	state := newTestState(b, 1000)
 	for b.Loop() {
