@@ -48,6 +48,7 @@ passing seeds no trace was ambiguous; the others bound only the flows of the aff
 | `status` said `ok` while copies were being restored | Replacing a second disk lost acknowledged spans | `degraded` until every stream and group has its copies |
 | A lost unacknowledged block discarded its whole epoch | Acknowledged blocks that one disk still had would go with it | Truncate to the surviving prefix |
 | A trace won a claim with an unacknowledged block whose only copy was then destroyed | A flow of 26 acknowledged traces had no representative | The materializer searches for the flow's next intact trace. Syncing on the writer before sending would also have narrowed this, at one more fsync of latency per request; not built |
+| A trace with a lost request counted as lost although a retry had repeated all of its spans | A once-only flow had no representative | Compare the surviving span count |
 | A group's first page of members was taken for all of them | Members stored twice (only with small limits) | Compare with the member count |
 | Survivors restarted before a lost replica had left its group | A group without a leader for ever | Voters resume the forced reconfiguration |
 | That recovery matched replicas by a store ID that added replicas lack | The same | Match by node |
@@ -69,6 +70,7 @@ These failures were the test's, not the product's.
 - A reported loss is allowed once a disk has lost data among concurrent faults: the cluster cannot know that the lost
   block was unacknowledged. In a bucket so marked, the verifier no longer requires the traces that had an
   unacknowledged request. It still requires every other trace.
+- Flipped bits that are found during another machine's fault are a second fault, so the 1 s bound does not apply then.
 - The verifier returned to a dead node in every sequence of reads, and judged sealing from a listing that a slow poll
   had made minutes old. I first blamed the second on two wrong clocks at once, wrongly. The limit of one wrong clock at
   a time stays, because the specification promises no more.

@@ -150,19 +150,20 @@ func (f *fetcher) fetchBatch(ctx context.Context) {
 	flushes.Wait()
 }
 
-func (f *fetcher) mergeTrace(source window, fetched stream.FetchedTrace) (*otlp.Trace, error) {
-	if fetched.IsLost {
-		f.lostTraces.Inc()
-		return nil, nil
-	}
+// mergeTrace returns nil if spans are lost. None are if a client's retry has repeated the lost request.
+func (s *Service) mergeTrace(source window, fetched stream.FetchedTrace) (*otlp.Trace, error) {
 	trace, err := otlp.MergeFragments(fetched.Fragments)
 	if err != nil {
 		return nil, fmt.Errorf("trace %s: %w", source.id, err)
 	}
+	if fetched.IsLost && trace.SpanCount != source.SpanCount {
+		s.lostTraces.Inc()
+		return nil, nil
+	}
 	if trace.SpanCount < source.SpanCount {
 		return nil, fmt.Errorf("trace %s has %d spans, expected at least %d", source.id, trace.SpanCount, source.SpanCount)
 	}
-	f.fetchedBytes.Add(float64(len(trace.Data)))
+	s.fetchedBytes.Add(float64(len(trace.Data)))
 	return &trace, nil
 }
 

@@ -89,7 +89,9 @@ func (w *worker) moveIntactTraces(
 		if err != nil {
 			return err
 		}
-		if !fetched[0].IsLost {
+		if merged, err := w.mergeTrace(found, fetched[0]); err != nil {
+			return err
+		} else if merged != nil {
 			intact[flow] = trace
 			delete(candidates, flow)
 		}

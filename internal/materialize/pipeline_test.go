@@ -187,7 +187,11 @@ func (p *pipeline) FetchTraces(
 			}
 		}
 		t := p.traces[location.Positions[0].Ordinal]
-		results = append(results, stream.FetchedTrace{Fragments: [][]byte{t.encodeSpans()}, IsLost: t.isLost})
+		fetched := stream.FetchedTrace{Fragments: [][]byte{t.encodeSpans()}, IsLost: t.isLost}
+		if t.isLost {
+			fetched.Fragments[0] = nil
+		}
+		results = append(results, fetched)
 	}
 	p.mutex.Lock()
 	p.fetchCount += len(locations)

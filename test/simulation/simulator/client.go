@@ -67,7 +67,7 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	c.logger.Debug("attempt",
 		"target", target.id, "arrival", response.ArrivalMs, "latency", latency, "error", response.Err)
 	isPrompt := response.Outcome == loadgen.OutcomeAcknowledged && latency <= maxHealthyLatency
-	if c.ConcurrentFaultCount == 1 && !isPrompt && target.isHealthySince(startTime) {
+	if !isPrompt && target.isHealthySince(startTime) && !c.hasSeveralFaults(startTime) {
 		failRun("availability: a request to the working node %s took %s: %v", target.id, latency, response.Err)
 	}
 	if !isPrompt || rand.N(durabilitySampleInterval) != 0 {
@@ -82,6 +82,12 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	if copyCount < 2 {
 		failRun("durability: %s acknowledged a request that is synced on %d machines", target.id, copyCount)
 	}
+}
+
+// hasSeveralFaults counts flipped bits as a fault that never ends, since any later read can find them.
+func (c *cluster) hasSeveralFaults(since time.Time) bool {
+	return c.ConcurrentFaultCount != 1 || slices.ContainsFunc(c.servers, func(s *server) bool { return s.isDamaged }) &&
+		slices.ContainsFunc(c.servers, func(s *server) bool { return !s.isDamaged && !s.isHealthySince(since) })
 }
 
 // isHealthySince allows a client requestTimeout to notice that a connection from before a fault is broken.

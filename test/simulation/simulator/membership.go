@@ -29,7 +29,6 @@ func joinServer(s *server) {
 // drainServer drains s, removes it from the cluster and destroys it.
 func drainServer(s *server) {
 	s.shrinkCluster(func() {
-		s.startNode()
 		s.changeUntil(api.DrainNodes, api.NodeDrained)
 		s.isRetired = true
 		s.changeUntil(api.RemoveNodes, "")
@@ -69,6 +68,7 @@ func changeIdentity(s *server) {
 // of a node that is not a member is empty.
 func (s *server) changeUntil(action api.NodeAction, expected api.NodeState) {
 	waitUntil(resizeTimeout, func() error {
+		s.startNode()
 		client := drawElement(s.cluster.listMembers()...).client
 		changeError := client.ChangeNodes(context.Background(), action, s.id)
 		status, err := client.GetStatus(context.Background())
