@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/host"
 )
 
 // A frame is a header, a body and an attachment. Integers are little-endian.
@@ -19,10 +18,9 @@ import (
 //	version (1) | status (1) | method ID (4) | call ID (8) | cluster ID (8) |
 //	timeout in milliseconds, 0 for none (4) | body size (4) | attachment size (4)
 const (
-	protocolVersion     = 1
-	frameHeaderSize     = 34
-	readBufferSize      = 1024
-	maxReceiveWatermark = 1 << 20
+	protocolVersion = 1
+	frameHeaderSize = 34
+	readBufferSize  = 1024
 
 	// MaxMessageSize bounds an encoded message together with its attachment.
 	MaxMessageSize = 1 << 30
@@ -67,7 +65,6 @@ type frameConn struct {
 	writeLock chan struct{}
 	// receivedBytes distinguishes a slow peer from an unreachable one.
 	receivedBytes atomic.Int64
-	watermark     int
 }
 
 // newFrameConn closes conn when lifetime ends. fail must end lifetime.
@@ -79,12 +76,6 @@ func newFrameConn(lifetime context.Context, fail context.CancelCauseFunc, conn n
 }
 
 func (c *frameConn) Read(buffer []byte) (int, error) {
-	// Only the announced rest of a frame is read into a buffer other than the reader's own. Waiting for
-	// all of it saves a thread wake-up for each packet.
-	if watermark := min(len(buffer)-readBufferSize, maxReceiveWatermark); max(watermark, c.watermark) > 0 {
-		c.watermark = watermark
-		host.SetReceiveWatermark(c.conn, max(watermark, 1))
-	}
 	count, err := c.conn.Read(buffer)
 	c.receivedBytes.Add(int64(count))
 	return count, err
