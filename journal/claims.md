@@ -42,5 +42,5 @@ A shard that continues from a stale replica has cursors that assemblers have alr
 - Chosen: each report carries the metadata's reported time. Nothing before it is ever sent again, so a cursor
   behind it skips to it and marks those buckets. Later reports are recomputed.
 
-A claim whose spans are lost is not reassigned to a later trace of the flow. Its bucket is marked and has no record
-of that flow.
+At first a claim whose spans were lost only marked its bucket. That left a flow without a representative when an
+unacknowledged request on a single disk had won, so another trace of the flow now takes its place.

@@ -64,3 +64,6 @@ crashes, isolation and failing lookups, with data released as early as the curso
 
 No test catches the last one. The Bloom filter lacks those representatives too, so the check matters only for a
 false positive or an ID that another group has.
+
+Over 120 seeds the test found a livelock: with 8% of lookups failing, a deep traversal was discarded at every
+failure and never finished. A traversal now commits the levels that it has followed before it returns the error.

@@ -14,19 +14,26 @@ import (
 )
 
 const (
-	// maxFetchSpans limits the spans in one fetch, unless a single trace has more.
-	maxFetchSpans = 32 << 10
-	// An idle fetcher delays a job of at least minGatherTraces by 1/gatherDivisor of a report interval,
+	// minFetchSpans limits the spans in one fetch, unless a single trace has more or the fetcher's memory
+	// budget allows more, at bytesPerSpan.
+	minFetchSpans = 32 << 10
+	maxFetchSpans = 512 << 10
+	bytesPerSpan  = 1 << 10
+	// An idle fetcher delays a job of at least minGatherTraces by a fraction of a report interval,
 	// because the node's other shards are about to submit jobs for the same requests.
 	minGatherTraces = 32
 	gatherDivisor   = 20
+	// The traversals of large groups end further apart than the lookups of claims.
+	minLongGatherTraces = 4096
+	longGatherDivisor   = 4
 )
 
 // fetcher fetches one class of traces for all shards that a node leads, oldest first. Shards then
 // share the decompression of each request, and a burst occupies one core of the node at most.
 type fetcher struct {
 	*Service
-	jobs chan *fetchJob
+	jobs      chan *fetchJob
+	spanLimit int
 	// pending is in the order of compareItems.
 	pending []fetchItem
 	// shapes is for the visitors of the jobs.
@@ -55,8 +62,11 @@ type fetchItem struct {
 
 func compareItems(a, b fetchItem) int { return a.getKey().Compare(b.getKey()) }
 
-func newFetcher(service *Service) *fetcher {
-	return &fetcher{Service: service, jobs: make(chan *fetchJob, service.settings.ShardCount)}
+func newFetcher(service *Service, memoryBudget int64) *fetcher {
+	return &fetcher{
+		Service: service, jobs: make(chan *fetchJob, service.settings.ShardCount),
+		spanLimit: int(min(max(memoryBudget/bytesPerSpan, minFetchSpans), maxFetchSpans)),
+	}
 }
 
 // storeTraces passes the traces of windows to writer and to visit, on the fetcher's goroutine. After
@@ -88,7 +98,9 @@ func (f *fetcher) runJobs(ctx context.Context) {
 			f.pending = nil
 			select {
 			case job := <-f.jobs:
-				if len(job.windows) >= minGatherTraces {
+				if f == f.linkFetcher && len(job.windows) >= minLongGatherTraces {
+					_ = host.Sleep(ctx, f.settings.ReportInterval/longGatherDivisor)
+				} else if len(job.windows) >= minGatherTraces {
 					_ = host.Sleep(ctx, f.settings.ReportInterval/gatherDivisor)
 				}
 				f.addJob(job)
@@ -111,7 +123,7 @@ func (f *fetcher) addJob(job *fetchJob) {
 
 // takeBatch removes the oldest items from pending. It returns their distinct traces, each with its items.
 func (f *fetcher) takeBatch() (locations []stream.TraceLocation, items [][]fetchItem, jobs []*fetchJob) {
-	for spanCount := 0; spanCount < maxFetchSpans && len(f.pending) > 0; f.pending = f.pending[1:] {
+	for spanCount := 0; spanCount < f.spanLimit && len(f.pending) > 0; f.pending = f.pending[1:] {
 		item := f.pending[0]
 		if item.job.remainingCount == 0 || item.job.lifetime.Err() != nil {
 			continue

@@ -59,8 +59,10 @@ type Config struct {
 	Index    Index
 	Streams  Streams
 	Metadata metadata.View
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// MemoryBudget sizes the fetches of linked traces, in bytes. Larger ones decompress each request fewer times.
+	MemoryBudget int64
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
 }
 
 // Service runs the workers of the shards that this node leads.
@@ -87,7 +89,8 @@ func New(config Config) *Service {
 		lostTraces:   newCounter("lost_traces_total", "Traces that were not stored because spans were declared lost."),
 		restarts:     newCounter("worker_restarts_total", "Restarts of a worker after an error."),
 	}
-	s.completeFetcher, s.incompleteFetcher, s.linkFetcher = newFetcher(s), newFetcher(s), newFetcher(s)
+	s.completeFetcher, s.incompleteFetcher = newFetcher(s, 0), newFetcher(s, 0)
+	s.linkFetcher = newFetcher(s, config.MemoryBudget)
 	return s
 }
 

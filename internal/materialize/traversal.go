@@ -2,12 +2,13 @@ package materialize
 
 import (
 	"context"
+	"errors"
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
 )
 
-// maxPlanDepth limits the levels that a failure makes a traversal repeat.
+// maxPlanDepth limits the levels that a change of leader makes a traversal repeat.
 const maxPlanDepth = 1024
 
 // traversal runs one batch of link tasks, breadth first and for all their groups together, so that a
@@ -87,13 +88,16 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 			}
 		}
 	}
+	var err error
 	if isFrontier {
-		if err := t.followAdditions(ctx); err != nil {
-			return err
-		}
+		err = t.followAdditions(ctx)
 	}
+	if err != nil && t.commitCount > 0 {
+		return err
+	}
+	// A failed lookup leaves the plan valid. Committing it saves the levels that were followed.
 	t.plan.Finished = finished
-	return t.commitPlan(ctx)
+	return errors.Join(err, t.commitPlan(ctx))
 }
 
 // followAdditions follows the links of the planned members, level by level, until the plan commits. A

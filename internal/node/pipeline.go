@@ -18,6 +18,7 @@ import (
 const (
 	assemblyMemoryDivisor = 2
 	ingestMemoryDivisor   = 8
+	fetchMemoryDivisor    = 16
 	storeMemoryDivisor    = 24
 	// maxIngestMemory keeps the queueing delay short on large machines.
 	maxIngestMemory  = 512 << 20
@@ -59,7 +60,8 @@ func (n *Node) startPipeline() (err error) {
 	}
 	n.startComponent("assembler", p.assembler.Run)
 	n.startComponent("materializer", materialize.New(materialize.Config{
-		Registry: p.registry, Budget: clients.Registry, Index: clients.Assembly, Streams: p.streams,
+		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor,
+		Registry:     p.registry, Budget: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		Metadata: n.metadata, Logger: n.Logger, Metrics: n.Metrics,
 	}).Run)
 	if err := p.startExport(clients.Registry); err != nil {
