@@ -13,6 +13,7 @@ import (
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/transport"
 )
 
@@ -207,7 +208,7 @@ func (l *lookup[Query, Answer]) callOwner(
 	state, changed := l.view.WatchState()
 	address := state.GetAddress(owner)
 	watcher.Go(func() {
-		for waitForSignal(ctx, changed) == nil {
+		for notify.Wait(ctx, changed) == nil {
 			state, changed = l.view.WatchState()
 			if slices.ContainsFunc(indexes, func(index int) bool { return l.getOwner(state, index) != owner }) {
 				cancel()
@@ -226,13 +227,4 @@ func (l *lookup[Query, Answer]) getOwner(state *metadata.State, index int) model
 		return ""
 	}
 	return state.Partitions[l.getPartition(l.request.Queries[index], len(state.Partitions))].Owner
-}
-
-// waitForSignal waits until signal is ready. It returns ctx.Err() if ctx ends first.
-func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
-	select {
-	case <-signal:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -13,6 +13,7 @@ import (
 
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/summary"
 )
@@ -46,10 +47,10 @@ type reportPlan struct {
 func (r *reporter) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		r.mutex.Lock()
-		plan, progressed := r.planReport(), r.progressed
+		plan, progressed := r.planReport(), r.progressed.WatchNext()
 		r.mutex.Unlock()
 		if len(plan.partitions) == 0 {
-			_ = waitForSignal(ctx, progressed)
+			_ = notify.Wait(ctx, progressed)
 		} else if err := r.sendReport(ctx, plan); err != nil && host.Sleep(ctx, retryDelay) == nil {
 			r.config.Logger.Debug("retrying a report", "shard", r.shard, "from", plan.timeRange.From, "error", err)
 		}
@@ -110,7 +111,7 @@ func (r *reporter) sendReport(ctx context.Context, plan reportPlan) error {
 		}
 	}
 	if r.hasPausedGroup {
-		r.wakeScheduler()
+		r.schedulerWakeup.NotifyOne()
 	}
 	return nil
 }

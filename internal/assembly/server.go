@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 )
 
 const (
@@ -102,10 +103,10 @@ func (h lookupHandler[Query, Answer]) handle(
 	defer cancel()
 	for {
 		h.mutex.Lock()
-		partitions, progressed := h.partitions, h.progressed
+		partitions, progressed := h.partitions, h.progressed.WatchNext()
 		h.mutex.Unlock()
 		response := h.answerQueries(ctx, request, partitions)
-		if len(response.Answers) > 0 || response.IsReleased || waitForSignal(ctx, progressed) != nil {
+		if len(response.Answers) > 0 || response.IsReleased || notify.Wait(ctx, progressed) != nil {
 			return response, nil
 		}
 	}

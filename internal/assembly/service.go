@@ -13,6 +13,7 @@ import (
 
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/transport"
 )
 
@@ -59,8 +60,8 @@ type Service struct {
 	// Tests lower blockSize and maxOutputSize.
 	blockSize, maxOutputSize int
 	workspaces               sync.Pool
-	// schedulerWakeup has a value while the scheduler may have work that no new state announces.
-	schedulerWakeup   chan struct{}
+	// schedulerWakeup is pending while the scheduler may have work that no new state announces.
+	schedulerWakeup   notify.Signal
 	scratchErrorCount atomic.Uint64
 
 	mutex sync.Mutex
@@ -68,8 +69,8 @@ type Service struct {
 	partitions []*partition
 	// hasPausedGroup is true while a step waits for reports to be applied.
 	hasPausedGroup bool
-	// progressed is closed and replaced when a step ends.
-	progressed chan struct{}
+	// progressed is notified when a step ends.
+	progressed notify.Broadcast
 }
 
 // New empties the scratch directory and registers the lookup handlers.
@@ -90,8 +91,7 @@ func New(config Config) (*Service, error) {
 		blockSize:       defaultBlockSize,
 		maxOutputSize:   defaultMaxOutputSize,
 		workspaces:      sync.Pool{New: func() any { return new(workspace) }},
-		schedulerWakeup: make(chan struct{}, 1),
-		progressed:      make(chan struct{}),
+		schedulerWakeup: notify.NewSignal(),
 	}
 	s.metrics = newServiceMetrics(config.Metrics, s.GetStatus)
 	s.registerHandlers()
@@ -126,13 +126,6 @@ func (s *Service) GetStatus() Status {
 	return status
 }
 
-func (s *Service) wakeScheduler() {
-	select {
-	case s.schedulerWakeup <- struct{}{}:
-	default:
-	}
-}
-
 // logScratchError counts every error, and logs those whose number is a power of two.
 func (s *Service) logScratchError(err error) {
 	s.metrics.scratchErrors.Inc()
@@ -145,6 +138,6 @@ func (s *Service) logScratchError(err error) {
 func (s *Service) failPartition(p *partition, cause error) {
 	if p.failure == nil {
 		p.failure = cause
-		s.wakeScheduler()
+		s.schedulerWakeup.NotifyOne()
 	}
 }

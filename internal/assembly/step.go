@@ -116,7 +116,6 @@ func (s *step) publish(results []stepResult, nextLength model.Epoch) {
 		p.progress, p.stepLength = result.progress, nextLength
 		p.addOutputs(result.outputs)
 	}
-	close(s.progressed)
-	s.progressed = make(chan struct{})
-	s.wakeScheduler()
+	s.progressed.NotifyAll()
+	s.schedulerWakeup.NotifyOne()
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"flowdedup/internal/notify"
+
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 )
@@ -28,9 +30,9 @@ type Group struct {
 	loadedGeneration atomic.Pointer[uint32]
 
 	mutex sync.Mutex
-	// leaderLifetime is that of the latest leadership, or nil. leadershipStarted is closed when it is replaced.
+	// leaderLifetime is that of the latest leadership, or nil. leadershipStarted is notified when it is replaced.
 	leaderLifetime    context.Context
-	leadershipStarted chan struct{}
+	leadershipStarted notify.Broadcast
 
 	// The event loop owns the remaining fields.
 	placement Placement
@@ -42,7 +44,7 @@ type Group struct {
 func newGroup(service *Service, id GroupID, machine StateMachine) *Group {
 	g := &Group{
 		service: service, id: id, machine: machine,
-		proposalBudget: semaphore.NewWeighted(maxProposedBytes), leadershipStarted: make(chan struct{}),
+		proposalBudget: semaphore.NewWeighted(maxProposedBytes),
 	}
 	g.machineTasks = newWorkQueue(&service.workers, g.runMachineTasks)
 	g.status.Store(&GroupStatus{Group: id})
@@ -129,7 +131,7 @@ func (g *Group) readGeneration(generation *uint32, read func(*Reader) error) err
 func (g *Group) RunWhileLeader(ctx context.Context, lead func(context.Context)) {
 	for ctx.Err() == nil {
 		g.mutex.Lock()
-		lifetime, nextStarted := g.leaderLifetime, g.leadershipStarted
+		lifetime, nextStarted := g.leaderLifetime, g.leadershipStarted.WatchNext()
 		g.mutex.Unlock()
 		if lifetime != nil && lifetime.Err() == nil {
 			leaderContext, cancel := context.WithCancel(ctx)
@@ -138,18 +140,15 @@ func (g *Group) RunWhileLeader(ctx context.Context, lead func(context.Context)) 
 			stop()
 			cancel()
 		}
-		select {
-		case <-nextStarted:
-		case <-ctx.Done():
-		}
+		_ = notify.Wait(ctx, nextStarted)
 	}
 }
 
 func (g *Group) announceLeadership(lifetime context.Context) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	close(g.leadershipStarted)
-	g.leaderLifetime, g.leadershipStarted = lifetime, make(chan struct{})
+	g.leaderLifetime = lifetime
+	g.leadershipStarted.NotifyAll()
 }
 
 func (g *Group) getLeadership() *leadership {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+
+	"flowdedup/internal/notify"
 )
 
 // raftLogger implements raft.Logger. The library's information and warnings describe routine
@@ -35,10 +37,10 @@ type pebbleLogger struct {
 	raftLogger
 	store *store
 	// fatal is signalled after the store has failed.
-	fatal chan struct{}
+	fatal notify.Signal
 }
 
 func (l pebbleLogger) Fatalf(format string, values ...any) {
 	_ = l.store.fail(fmt.Errorf(format, values...))
-	sendSignal(l.fatal)
+	l.fatal.NotifyOne()
 }

@@ -13,6 +13,7 @@ import (
 
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/transport"
 )
 
@@ -51,7 +52,7 @@ type Service struct {
 	writes  *workQueue[logWrite]
 	events  chan func()
 	// groupsChanged signals a call of OpenGroup or SetPlacement.
-	groupsChanged chan struct{}
+	groupsChanged notify.Signal
 	// snapshotSlots limits the concurrent outgoing snapshots.
 	snapshotSlots chan struct{}
 
@@ -81,7 +82,7 @@ func New(config Config) (*Service, error) {
 		config:        config,
 		metrics:       newMetrics(config.Metrics),
 		events:        make(chan func(), eventQueueSize),
-		groupsChanged: make(chan struct{}, 1),
+		groupsChanged: notify.NewSignal(),
 		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
 		placements:    map[GroupID]Placement{},
 		startedGroups: map[GroupID]*Group{},
@@ -89,7 +90,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.store = &store{
-		disk: config.Host.Disk, directory: config.Directory, logger: config.Logger, failed: make(chan struct{}, 1),
+		disk: config.Host.Disk, directory: config.Directory, logger: config.Logger, failed: notify.NewSignal(),
 		memoryBudget: config.MemoryBudget, diskBudget: config.DiskBudget,
 	}
 	s.writes = newWorkQueue(&s.workers, s.commitWrites)
@@ -139,7 +140,7 @@ func (s *Service) OpenGroup(id GroupID, machine StateMachine) *Group {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.groups = append(s.groups, group)
-	sendSignal(s.groupsChanged)
+	s.groupsChanged.NotifyOne()
 	return group
 }
 
@@ -149,7 +150,7 @@ func (s *Service) SetPlacement(id GroupID, placement Placement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.placements[id] = placement
-	sendSignal(s.groupsChanged)
+	s.groupsChanged.NotifyOne()
 }
 
 func (s *Service) takePlacement(id GroupID) (placement Placement, isDeclared bool) {
@@ -164,14 +165,6 @@ func (s *Service) listGroups() []*Group {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.groups
-}
-
-// sendSignal fills signal, a channel of capacity 1, without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 func (s *Service) runEventLoop(ctx context.Context) {

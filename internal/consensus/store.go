@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/notify"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,7 +50,7 @@ type store struct {
 	directory    string
 	logger       *slog.Logger
 	// failed signals that failure may be set.
-	failed chan struct{}
+	failed notify.Signal
 
 	// database is set before the first write, which precedes all other uses.
 	database *pebble.DB
@@ -159,7 +161,7 @@ func (s *store) openDatabase() error { return s.openInMode(false) }
 
 // openInMode also returns if Pebble reports a fatal error, after which pebble.Open may block for ever.
 func (s *store) openInMode(isReadOnly bool) error {
-	fatal, opened := make(chan struct{}, 1), make(chan struct{})
+	fatal, opened := notify.NewSignal(), make(chan struct{})
 	var database *pebble.DB
 	var err error
 	go func() {
@@ -188,7 +190,7 @@ func (s *store) limitMemTableSize(size int64) int64 {
 	return min(size, max(s.diskBudget/memTablesPerDiskBudget, lowestLimit))
 }
 
-func (s *store) buildOptions(fatal chan struct{}) *pebble.Options {
+func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
 	walDirectory := s.disk.PathJoin(s.directory, databaseName, "wal")
 	memTableSize := min(max(s.memoryBudget/memTablesPerCache, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
@@ -247,7 +249,7 @@ func (s *store) fail(cause error) error {
 			_ = syncAndClose(s.disk.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified))
 			_ = syncAndClose(s.disk.OpenDir(s.getPath(databaseName)))
 		}
-		sendSignal(s.failed)
+		s.failed.NotifyOne()
 	}
 	return s.getFailure()
 }

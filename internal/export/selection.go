@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/registry"
 )
 
@@ -31,10 +32,8 @@ func (w *worker) waitUntilSettled(ctx context.Context, additions []registry.Addi
 		} else if settledCount > 0 {
 			return additions[:settledCount], nil
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := notify.Wait(ctx, changed); err != nil {
+			return nil, err
 		}
 	}
 }

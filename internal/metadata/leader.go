@@ -8,6 +8,7 @@ import (
 
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/host"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/transport"
 )
 
@@ -44,8 +45,8 @@ type leader struct {
 	counters   counterTable
 	// changedCounters holds the records of counters that are not yet proposed.
 	changedCounters counterTable
-	// published is closed and replaced when publishedVersion increases.
-	published        chan struct{}
+	// published is notified when publishedVersion increases.
+	published        notify.Broadcast
 	publishedVersion uint64
 }
 
@@ -76,7 +77,7 @@ func (s *Service) newLeader() *leader {
 	return &leader{
 		Service: s, operations: make(chan *pendingOperation, maxPendingOperations), stopped: make(chan struct{}),
 		steppedAt: now, controller: newController(s.config.Logger, now),
-		counters: s.machine.copyCounters(), changedCounters: counterTable{}, published: make(chan struct{}),
+		counters: s.machine.copyCounters(), changedCounters: counterTable{},
 	}
 }
 
@@ -192,8 +193,8 @@ func (l *leader) publishVersion(version uint64) {
 	l.publishedAt = l.getMonotonicTime()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	close(l.published)
-	l.published, l.publishedVersion = make(chan struct{}), version
+	l.publishedVersion = version
+	l.published.NotifyAll()
 }
 
 // handleHeartbeat records request and responds once there is a published version that the node lacks.
@@ -207,7 +208,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 			l.changedCounters[request.Process.Node] = l.counters[request.Process.Node]
 		}
 	}
-	published, isCurrent := l.published, request.Version >= l.publishedVersion
+	published, isCurrent := l.published.WatchNext(), request.Version >= l.publishedVersion
 	l.mutex.Unlock()
 
 	if request.Version > state.Version {

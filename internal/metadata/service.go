@@ -12,6 +12,7 @@ import (
 
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 )
 
 // Errors with which Run stops the node.
@@ -126,12 +127,7 @@ func (s *Service) discoverCluster(ctx context.Context) error {
 
 // WaitUntilJoined returns nil once this process is a member. The View is valid from then on.
 func (s *Service) WaitUntilJoined(ctx context.Context) error {
-	select {
-	case <-s.joined:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return notify.Wait(ctx, s.joined)
 }
 
 // SetStatusSource sets the function that each heartbeat calls. getStatus must not block, and must be
@@ -179,10 +175,8 @@ func (s *Service) waitForState(ctx context.Context, isReached func(*State) bool)
 		if isReached(state) {
 			return nil
 		}
-		select {
-		case <-replaced:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := notify.Wait(ctx, replaced); err != nil {
+			return err
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"flowdedup/internal/codec"
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 )
 
 // machine is the consensus.StateMachine of one shard.
@@ -28,14 +29,14 @@ type machine struct {
 
 	mutex     sync.Mutex
 	published ShardState
-	// changed is closed when published is replaced.
-	changed chan struct{}
+	// changed is notified when published is replaced.
+	changed notify.Broadcast
 }
 
 func newMachine(shard model.Shard, settings model.Settings) *machine {
 	return &machine{
 		shard: shard, settings: settings, dirtyBuckets: map[model.Time]*BucketSummary{},
-		published: newShardState(shard, settings.Origin), changed: make(chan struct{}),
+		published: newShardState(shard, settings.Origin),
 	}
 }
 
@@ -122,8 +123,8 @@ func (m *machine) Flush(batch *consensus.Batch) error {
 func (m *machine) publishState() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	close(m.changed)
-	m.published, m.changed = m.State, make(chan struct{})
+	m.published = m.State
+	m.changed.NotifyAll()
 }
 
 // watchState returns the newest applied state, which a Snapshot may not show yet, and a channel
@@ -131,7 +132,7 @@ func (m *machine) publishState() {
 func (m *machine) watchState() (ShardState, <-chan struct{}) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.published, m.changed
+	return m.published, m.changed.WatchNext()
 }
 
 // editBucket returns the summary of the bucket that begins at start. Flush stores it.

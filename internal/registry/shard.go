@@ -6,6 +6,7 @@ import (
 
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/metadata"
+	"flowdedup/internal/notify"
 )
 
 // Shard gives the workers on a shard's leader access to the local replica.
@@ -27,10 +28,8 @@ func (s *Shard) WaitUntil(ctx context.Context, isReady func(*ShardState) bool) e
 		if isReady(&state) {
 			return s.group.WaitForReadBarrier(ctx)
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := notify.Wait(ctx, changed); err != nil {
+			return err
 		}
 	}
 }

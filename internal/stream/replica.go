@@ -13,6 +13,7 @@ import (
 	"flowdedup/internal/epochlog"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 )
 
 var (
@@ -44,12 +45,12 @@ type replicaTable struct {
 	mutex    sync.Mutex
 	replicas map[model.StreamID]*replica
 	isClosed bool
-	// changed is closed and replaced when a replica publishes an epoch or stops.
-	changed chan struct{}
+	// changed is notified when a replica publishes an epoch or stops.
+	changed notify.Broadcast
 }
 
 func newReplicaTable(view metadata.View, store *epochlog.Store) *replicaTable {
-	return &replicaTable{view: view, store: store, replicas: map[model.StreamID]*replica{}, changed: make(chan struct{})}
+	return &replicaTable{view: view, store: store, replicas: map[model.StreamID]*replica{}}
 }
 
 func isSealed(state *metadata.State, id model.StreamID) bool {
@@ -113,12 +114,7 @@ func (t *replicaTable) close() []*replica {
 func (t *replicaTable) watchChanges() <-chan struct{} {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.changed
-}
-
-func (t *replicaTable) notifyLocked() {
-	close(t.changed)
-	t.changed = make(chan struct{})
+	return t.changed.WatchNext()
 }
 
 // getFinalExtents returns the stream's extents in [first, last], if this node knows that they
@@ -181,7 +177,7 @@ func (r *replica) publishThrough(epoch model.Epoch) error {
 	}
 	r.published, r.lastProgress = max(r.published, epoch), time.Now()
 	r.extents = selectExtents(r.extents, r.table.view.GetState().GetIndexWatermark(), math.MaxInt64)
-	r.table.notifyLocked()
+	r.table.changed.NotifyAll()
 	return nil
 }
 
@@ -202,7 +198,7 @@ func (r *replica) stop(cause error) []metadata.Extent {
 func (r *replica) stopLocked(cause error) {
 	if r.stopCause == nil {
 		r.stopCause = cause
-		r.table.notifyLocked()
+		r.table.changed.NotifyAll()
 	}
 }
 
