@@ -2,7 +2,8 @@ package consensus
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"flowdedup/internal/metric"
 )
 
 type metrics struct {
@@ -15,26 +16,14 @@ type metrics struct {
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
-	factory := promauto.With(registerer)
+	factory := metric.NewFactory(registerer, "flowdedup_raft_")
 	return metrics{
-		replicas: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "flowdedup_raft_replicas", Help: "Raft replicas on this node.",
-		}),
-		leaders: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "flowdedup_raft_leaders", Help: "Raft groups that this node leads.",
-		}),
-		electionsWon: factory.NewCounter(prometheus.CounterOpts{
-			Name: "flowdedup_raft_elections_won_total", Help: "Raft elections that this node has won.",
-		}),
-		proposedBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "flowdedup_raft_proposed_bytes_total", Help: "Bytes of commands that this node appended as leader.",
-		}),
-		snapshotsInstalled: factory.NewCounter(prometheus.CounterOpts{
-			Name: "flowdedup_raft_snapshots_installed_total", Help: "Raft snapshots that this node has installed.",
-		}),
-		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "flowdedup_raft_sync_seconds", Help: "Duration of one synchronous write of the Raft logs.",
-			Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),
-		}),
+		replicas:           factory.NewGauge("replicas", "Raft replicas on this node."),
+		leaders:            factory.NewGauge("leaders", "Raft groups that this node leads."),
+		electionsWon:       factory.NewCounter("elections_won_total", "Raft elections that this node has won."),
+		proposedBytes:      factory.NewCounter("proposed_bytes_total", "Bytes of commands that this node appended as leader."),
+		snapshotsInstalled: factory.NewCounter("snapshots_installed_total", "Raft snapshots that this node has installed."),
+		syncSeconds: factory.NewHistogram("sync_seconds", "Duration of one synchronous write of the Raft logs.",
+			prometheus.ExponentialBuckets(0.001, 4, 8)),
 	}
 }

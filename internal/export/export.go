@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
+	"flowdedup/internal/metric"
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
 )
@@ -48,25 +48,20 @@ type Service struct {
 
 // New returns a Service that owns config.Backend.
 func New(config Config) *Service {
-	metrics := promauto.With(config.Metrics)
-	newCounter := func(name, help string) prometheus.Counter {
-		return metrics.NewCounter(prometheus.CounterOpts{Name: "flowdedup_export_" + name, Help: help})
-	}
+	factory := metric.NewFactory(config.Metrics, "flowdedup_export_")
 	s := &Service{
 		config:         config,
-		sentTraces:     newCounter("traces_total", "Traces delivered to the backend."),
-		failures:       newCounter("failures_total", "Failed export attempts. Each is retried."),
-		rejectedSpans:  newCounter("rejected_spans_total", "Spans that the backend rejected through partial success."),
-		rejectedTraces: newCounter("rejected_traces_total", "Traces or parts of one that the backend rejected for good."),
-		expiredTraces:  newCounter("expired_traces_total", "Traces that retention removed before they were exported."),
+		sentTraces:     factory.NewCounter("traces_total", "Traces delivered to the backend."),
+		failures:       factory.NewCounter("failures_total", "Failed export attempts. Each is retried."),
+		rejectedSpans:  factory.NewCounter("rejected_spans_total", "Spans that the backend rejected through partial success."),
+		rejectedTraces: factory.NewCounter("rejected_traces_total", "Traces or parts that the backend rejected permanently."),
+		expiredTraces:  factory.NewCounter("expired_traces_total", "Traces that retention removed before they were exported."),
 	}
 	for id, shard := range config.Registry.ListShards() {
 		s.workers = append(s.workers, &worker{Service: s, id: model.Shard(id), shard: shard})
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "flowdedup_export_lag_seconds",
-		Help: "Time since the oldest unexported trace was stored, over the shards that this node leads.",
-	}, func() float64 { return s.getLag().Seconds() })
+	factory.AddGauge("lag_seconds", "Time since the oldest unexported trace was stored, over the shards that this node leads.",
+		func() float64 { return s.getLag().Seconds() })
 	return s
 }
 

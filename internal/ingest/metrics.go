@@ -3,8 +3,9 @@ package ingest
 import (
 	"sync/atomic"
 
+	"flowdedup/internal/metric"
+
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // Status has a Receiver's totals since it was created, and its current memory use.
@@ -34,29 +35,21 @@ func (r *Receiver) GetStatus() Status {
 }
 
 func (r *Receiver) registerMetrics() {
-	factory := promauto.With(r.config.Metrics)
-	registerCounter := func(name, help string, labels prometheus.Labels, counter *atomic.Uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels},
-			func() float64 { return float64(counter.Load()) })
-	}
+	factory := metric.NewFactory(r.config.Metrics, "flowdedup_ingest_")
 	for outcome, row := range outcomeTable {
-		registerCounter("flowdedup_ingest_requests_total", "OTLP requests by outcome.",
-			prometheus.Labels{"outcome": row.metricLabel}, &r.counters.requests[outcome])
+		factory.AddCounter("requests_total", "OTLP requests by outcome.",
+			prometheus.Labels{"outcome": row.metricLabel}, metric.AdaptInteger(r.counters.requests[outcome].Load))
 	}
-	registerCounter("flowdedup_ingest_spans_accepted_total", "Acknowledged spans.", nil, &r.counters.spansAccepted)
-	registerCounter("flowdedup_ingest_spans_rejected_total", "Spans rejected for an invalid ID.",
-		nil, &r.counters.spansRejected)
-	registerCounter("flowdedup_ingest_payload_bytes_total", "Logged payload bytes of acknowledged requests.",
-		nil, &r.counters.payloadBytes)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "flowdedup_ingest_in_flight_bytes", Help: "Memory charged to unanswered requests.",
-	}, func() float64 { return float64(r.budget.usedBytes.Load()) })
-	factory.NewGauge(prometheus.GaugeOpts{
-		Name: "flowdedup_ingest_in_flight_limit_bytes", Help: "Memory budget for unanswered requests.",
-	}).Set(float64(r.budget.limit))
-	r.counters.latency = factory.NewHistogram(prometheus.HistogramOpts{
-		Name:    "flowdedup_ingest_acknowledgement_seconds",
-		Help:    "Time from the last byte of a request until it is saved.",
-		Buckets: append([]float64{0.001, 0.0025}, prometheus.DefBuckets...),
-	})
+	factory.AddCounter("spans_accepted_total", "Acknowledged spans.",
+		nil, metric.AdaptInteger(r.counters.spansAccepted.Load))
+	factory.AddCounter("spans_rejected_total", "Spans rejected for an invalid ID.",
+		nil, metric.AdaptInteger(r.counters.spansRejected.Load))
+	factory.AddCounter("payload_bytes_total", "Logged payload bytes of acknowledged requests.",
+		nil, metric.AdaptInteger(r.counters.payloadBytes.Load))
+	factory.AddGauge("in_flight_bytes", "Memory charged to unanswered requests.",
+		metric.AdaptInteger(r.budget.usedBytes.Load))
+	factory.NewGauge("in_flight_limit_bytes", "Memory budget for unanswered requests.").Set(float64(r.budget.limit))
+	r.counters.latency = factory.NewHistogram("acknowledgement_seconds",
+		"Time from the last byte of a request until it is saved.",
+		append([]float64{0.001, 0.0025}, prometheus.DefBuckets...))
 }

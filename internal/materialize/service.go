@@ -18,11 +18,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
+	"flowdedup/internal/metric"
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/stream"
@@ -78,16 +78,13 @@ type Service struct {
 
 // New returns a Service. config.Metadata must already be valid.
 func New(config Config) *Service {
-	newCounter := func(name, help string) prometheus.Counter {
-		options := prometheus.CounterOpts{Name: "flowdedup_materialize_" + name, Help: help}
-		return promauto.With(config.Metrics).NewCounter(options)
-	}
+	factory := metric.NewFactory(config.Metrics, "flowdedup_materialize_")
 	s := &Service{
 		config:       config,
 		settings:     config.Metadata.GetState().Settings,
-		fetchedBytes: newCounter("fetched_bytes_total", "Size of the traces fetched from the streams."),
-		lostTraces:   newCounter("lost_traces_total", "Traces that were not stored because spans were declared lost."),
-		restarts:     newCounter("worker_restarts_total", "Restarts of a worker after an error."),
+		fetchedBytes: factory.NewCounter("fetched_bytes_total", "Size of the traces fetched from the streams."),
+		lostTraces:   factory.NewCounter("lost_traces_total", "Traces that were not stored because spans were declared lost."),
+		restarts:     factory.NewCounter("worker_restarts_total", "Restarts of a worker after an error."),
 	}
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, 0), newFetcher(s, 0)
 	s.linkFetcher = newFetcher(s, config.MemoryBudget)

@@ -8,10 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"flowdedup/internal/host"
+	"flowdedup/internal/metric"
 )
 
 const (
@@ -52,16 +51,12 @@ type diskMonitor struct {
 func newDiskMonitor(config *Config) *diskMonitor {
 	monitor := &diskMonitor{config: config}
 	monitor.takeSample(0)
-	factory := promauto.With(config.Metrics)
-	factory.NewGauge(prometheus.GaugeOpts{
-		Name: "flowdedup_disk_budget_bytes", Help: "Disk budget of this node. Requests are refused above 80%.",
-	}).Set(float64(config.DiskBudget))
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "flowdedup_disk_used_bytes", Help: "Disk usage that counts against the budget.",
-	}, func() float64 { return float64(monitor.latest.Load().usedBytes) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "flowdedup_disk_available_bytes", Help: "Free space of the data directory's file system.",
-	}, func() float64 { return float64(monitor.latest.Load().fileSystem.AvailBytes) })
+	factory := metric.NewFactory(config.Metrics, "flowdedup_")
+	factory.NewGauge("disk_budget_bytes", "Disk budget of this node. Requests are refused above 80%.").Set(float64(config.DiskBudget))
+	factory.AddGauge("disk_used_bytes", "Disk usage that counts against the budget.",
+		func() float64 { return float64(monitor.latest.Load().usedBytes) })
+	factory.AddGauge("disk_available_bytes", "Free space of the data directory's file system.",
+		func() float64 { return float64(monitor.latest.Load().fileSystem.AvailBytes) })
 	return monitor
 }
 

@@ -1,24 +1,14 @@
 package node
 
-import (
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-)
+import "flowdedup/internal/metric"
 
 func (n *Node) registerMetrics() {
-	factory := promauto.With(n.Metrics)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "flowdedup_ready", Help: "1 while this node accepts spans.",
-	}, func() float64 {
-		if n.CheckReadiness() != nil {
-			return 0
-		}
-		return 1
-	})
-	factory.NewGauge(prometheus.GaugeOpts{
-		Name: "flowdedup_memory_budget_bytes", Help: "Memory budget of this node.",
-	}).Set(float64(n.MemoryBudget))
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "flowdedup_store_bytes", Help: "Size of this node's Raft replicas, which hold the stored flows.",
-	}, func() float64 { return float64(n.consensus.GetStoredBytes()) })
+	factory := metric.NewFactory(n.Metrics, "flowdedup_")
+	factory.AddGauge("ready", "1 while this node accepts spans.",
+		func() float64 { return metric.ConvertBool(n.CheckReadiness() == nil) })
+	factory.NewGauge("memory_budget_bytes", "Memory budget of this node.").Set(float64(n.MemoryBudget))
+	factory.AddGauge("store_bytes", "Size of this node's Raft replicas, which hold the stored flows.",
+		metric.AdaptInteger(n.consensus.GetStoredBytes))
+	factory.AddCounter("peer_sent_bytes_total", "Bytes sent on peer connections.", nil,
+		metric.AdaptInteger(n.transport.GetSentBytes))
 }

@@ -13,9 +13,6 @@ import (
 	"net"
 	"sync/atomic"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
@@ -119,9 +116,6 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 
 func (n *Node) startTransport(listener net.Listener) {
 	n.transport = transport.New(n.getPeerNetwork(), n.Logger)
-	promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
-		Name: "flowdedup_peer_sent_bytes_total", Help: "Bytes sent on peer connections.",
-	}, func() float64 { return float64(n.transport.GetSentBytes()) })
 	n.startComponent("transport", func(ctx context.Context) error {
 		context.AfterFunc(ctx, n.transport.Close)
 		n.transport.Serve(listener)

@@ -22,10 +22,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"flowdedup/internal/credential"
 	"flowdedup/internal/host"
+	"flowdedup/internal/metric"
 )
 
 const reloadInterval = 2 * time.Second
@@ -55,23 +55,17 @@ func New(config Config) (*Guard, error) {
 	if err != nil {
 		return nil, err
 	}
-	factory := promauto.With(config.Metrics)
+	factory := metric.NewFactory(config.Metrics, "flowdedup_")
 	guard := &Guard{
-		config: config,
-		isReloadFailing: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "flowdedup_credentials_reload_failing", Help: "1 while the credential directory is invalid.",
-		}),
-		deniedRequests: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "flowdedup_denied_requests_total", Help: "Requests without the right that they require.",
-		}, []string{"right"}),
-		handshakeFailures: factory.NewCounter(prometheus.CounterOpts{
-			Name: "flowdedup_peer_handshake_failures_total", Help: "Failed TLS handshakes on peer connections.",
-		}),
+		config:          config,
+		isReloadFailing: factory.NewGauge("credentials_reload_failing", "1 while the credential directory is invalid."),
+		deniedRequests: factory.NewCounterVector(
+			"denied_requests_total", "Requests without the right that they require.", "right"),
+		handshakeFailures: factory.NewCounter("peer_handshake_failures_total", "Failed TLS handshakes on peer connections."),
 	}
 	guard.current.Store(initial)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "flowdedup_certificate_expiry_timestamp_seconds", Help: "Earliest expiry in the node's certificate chain.",
-	}, func() float64 { return float64(guard.current.Load().expiry.Unix()) })
+	factory.AddGauge("certificate_expiry_timestamp_seconds", "Earliest expiry in the node's certificate chain.",
+		func() float64 { return float64(guard.current.Load().expiry.Unix()) })
 	return guard, nil
 }
 

@@ -2,7 +2,8 @@ package stream
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"flowdedup/internal/metric"
 )
 
 type metrics struct {
@@ -13,26 +14,18 @@ type metrics struct {
 }
 
 func newMetrics(s *Service) *metrics {
-	factory := promauto.With(s.config.Metrics)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "flowdedup_stream_stored_bytes", Help: "Size of the stream files on this node.",
-	}, func() float64 { return float64(s.store.GetStoredBytes()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "flowdedup_stream_queued_bytes", Help: "Size of the requests that wait for a group commit.",
-	}, func() float64 { return float64(s.queue.getSize()) })
-	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "flowdedup_stream_written_bytes_total", Help: "Bytes written to stream files.",
-	}, func() float64 { return float64(s.store.GetWrittenBytes()) })
-	newCounter := func(name, help string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
-	}
+	factory := metric.NewFactory(s.config.Metrics, "flowdedup_stream_")
+	factory.AddGauge("stored_bytes", "Size of the stream files on this node.",
+		metric.AdaptInteger(s.store.GetStoredBytes))
+	factory.AddGauge("queued_bytes", "Size of the requests that wait for a group commit.",
+		metric.AdaptInteger(s.queue.getSize))
+	factory.AddCounter("written_bytes_total", "Bytes written to stream files.", nil,
+		metric.AdaptInteger(s.store.GetWrittenBytes))
 	return &metrics{
-		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "flowdedup_stream_commit_seconds", Help: "Time to sync a block on two nodes.",
-			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
-		}),
-		hedgedCommits:  newCounter("flowdedup_stream_hedged_commits_total", "Blocks repeated on a standby stream."),
-		derivedIndexes: newCounter("flowdedup_stream_derived_indexes_total", "Epoch indexes rebuilt from a log."),
-		repairedFiles:  newCounter("flowdedup_stream_repaired_files_total", "Stream files restored from another copy."),
+		commitSeconds: factory.NewHistogram("commit_seconds", "Time to sync a block on two nodes.",
+			prometheus.ExponentialBuckets(0.0005, 2, 14)),
+		hedgedCommits:  factory.NewCounter("hedged_commits_total", "Blocks repeated on a standby stream."),
+		derivedIndexes: factory.NewCounter("derived_indexes_total", "Epoch indexes rebuilt from a log."),
+		repairedFiles:  factory.NewCounter("repaired_files_total", "Stream files restored from another copy."),
 	}
 }
