@@ -6,8 +6,10 @@ package api
 
 import (
 	_ "embed"
+	"encoding/json"
 	"fmt"
 	"math"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +28,13 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// WriteError sends a response with statusCode whose body is an Error with message.
+func WriteError(writer http.ResponseWriter, statusCode int, message string) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(Error{Message: message}) // Encode fails only if the client has disconnected.
+}
 
 // Duration is a time.Duration that is encoded as a Go duration string.
 type Duration time.Duration

@@ -245,8 +245,8 @@ func (c *testCluster) checkLookups(timeRange model.TimeRange, pageSize int) {
 		actualTargets = append(actualTargets, targets...)
 		return nil
 	}))
-	slices.SortFunc(expectedTargets, compareTraceIDs)
-	slices.SortFunc(actualTargets, compareTraceIDs)
+	slices.SortFunc(expectedTargets, model.TraceID.Compare)
+	slices.SortFunc(actualTargets, model.TraceID.Compare)
 	require.Equal(c.t, expectedTargets, actualTargets)
 	c.checkIncomingLinks(timeRange, pageSize)
 }

@@ -181,7 +181,7 @@ func (t totals) addReport(report *model.Report) {
 	total.SpanCount += report.SpanCount
 	for _, claim := range report.Claims {
 		sum, isKnown := total.Claims[claim.Fingerprint]
-		order := cmp.Or(cmp.Compare(claim.Trace.Start, sum.Trace.Start), compareTraceIDs(claim.Trace.ID, sum.Trace.ID))
+		order := cmp.Or(cmp.Compare(claim.Trace.Start, sum.Trace.Start), claim.Trace.ID.Compare(sum.Trace.ID))
 		if !isKnown || order < 0 {
 			sum.Trace, sum.IsComplete = claim.Trace, claim.IsComplete
 		}
@@ -271,7 +271,7 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 	shape := new(fingerprint.Hasher).Compute(spans)
 	claim.Fingerprint, claim.IsComplete = shape.Fingerprint, shape.IsComplete
 	window.Fingerprint, window.IsComplete, window.SpanCount = shape.Fingerprint, shape.IsComplete, shape.SpanCount
-	window.LinkTargets = slices.Compact(slices.SortedFunc(slices.Values(window.LinkTargets), compareTraceIDs))
+	window.LinkTargets = slices.Compact(slices.SortedFunc(slices.Values(window.LinkTargets), model.TraceID.Compare))
 	e.windows[key.ID] = append(e.windows[key.ID], window)
 	e.totals.addReport(&model.Report{Range: h.settings.GetInterval(key.Start), Claims: []model.Claim{claim}})
 }

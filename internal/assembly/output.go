@@ -1,7 +1,6 @@
 package assembly
 
 import (
-	"slices"
 	"time"
 	"unsafe"
 
@@ -9,11 +8,8 @@ import (
 	"flowdedup/internal/summary"
 )
 
-const (
-	maxLateSamples = 5
-	// lateServiceSize estimates the memory of a lateService with its histogram, samples and map entry.
-	lateServiceSize = 512
-)
+// lateServiceSize estimates the memory of a lateService with its histogram, samples and map entry.
+const lateServiceSize = 512
 
 // decision is what a report needs of one closed trace.
 type decision struct {
@@ -84,7 +80,7 @@ func (o *intervalOutput) addLateSpans(
 		o.memorySize += lateServiceSize
 	}
 	spanCount := uint64(run.GetSpanCount())
-	mergeLateCount(&service.count, &model.LateCount{
+	service.count.Merge(&model.LateCount{
 		SpanCount:      spanCount,
 		Lateness:       model.Histogram{{Index: model.GetBinIndex(lateness), Count: spanCount}},
 		MaxLateness:    lateness,
@@ -97,18 +93,6 @@ func (b *decisionBatch) getDecisions(shard model.Shard) []decision {
 		return b.decisions[:b.shardEnds[0]]
 	}
 	return b.decisions[b.shardEnds[shard-1]:b.shardEnds[shard]]
-}
-
-// mergeLateCount adds source to total.
-func mergeLateCount(total, source *model.LateCount) {
-	total.SpanCount += source.SpanCount
-	total.Lateness.Merge(source.Lateness)
-	total.MaxLateness = max(total.MaxLateness, source.MaxLateness)
-	for _, id := range source.SampleTraceIDs {
-		if len(total.SampleTraceIDs) < maxLateSamples && !slices.Contains(total.SampleTraceIDs, id) {
-			total.SampleTraceIDs = append(total.SampleTraceIDs, id)
-		}
-	}
 }
 
 // getOutputSize returns the memory that outputs reference.

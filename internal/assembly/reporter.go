@@ -1,8 +1,6 @@
 package assembly
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -139,7 +137,7 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 		}
 	}
 	report.Claims = claims.claims
-	slices.SortFunc(report.Claims, func(a, b model.Claim) int { return bytes.Compare(a.Fingerprint[:], b.Fingerprint[:]) })
+	slices.SortFunc(report.Claims, func(a, b model.Claim) int { return a.Fingerprint.Compare(b.Fingerprint) })
 	for _, hash := range slices.Sorted(maps.Keys(late)) {
 		service := late[hash]
 		name, err := r.getServiceName(ctx, hash, service)
@@ -158,7 +156,7 @@ func mergeLateServices(totals, sources map[summary.ServiceHash]*lateService) {
 		if totals[hash] == nil {
 			totals[hash] = &lateService{stream: source.stream, epoch: source.epoch}
 		}
-		mergeLateCount(&totals[hash].count, &source.count)
+		totals[hash].count.Merge(&source.count)
 	}
 }
 
@@ -198,8 +196,7 @@ func (s *claimSet) addDecisions(decisions []decision) {
 				model.Claim{Fingerprint: added.fingerprint, IsComplete: added.isComplete, Trace: added.trace})
 		}
 		claim := &s.claims[claimIndex]
-		if added.trace.Start <= claim.Trace.Start &&
-			cmp.Or(int(added.trace.Start-claim.Trace.Start), compareTraceIDs(added.trace.ID, claim.Trace.ID)) < 0 {
+		if added.trace.Start <= claim.Trace.Start && added.trace.Compare(claim.Trace) < 0 {
 			claim.Trace = added.trace
 		}
 		claim.TraceCount++

@@ -1,7 +1,6 @@
 package assembly
 
 import (
-	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -210,7 +209,7 @@ func (w *workspace) loadTrace(source *cohort, trace *groupedTrace) {
 		run.decodeSpans(w.spans[start:])
 	}
 	if len(w.linkTargets) > 1 {
-		slices.SortFunc(w.linkTargets, compareTraceIDs)
+		slices.SortFunc(w.linkTargets, model.TraceID.Compare)
 		w.linkTargets = slices.Compact(w.linkTargets)
 	}
 }
@@ -232,5 +231,3 @@ func (w *workspace) addDecision(id *model.TraceID, start model.Time, shape *fing
 	added.hasError, added.hasRoot = errorCount > 0, rootCount > 0
 	added.duration = model.GetBinIndex(time.Duration(min(longestRootNanos, math.MaxInt64)))
 }
-
-func compareTraceIDs(a, b model.TraceID) int { return bytes.Compare(a[:], b[:]) }

@@ -87,9 +87,7 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		var jitter time.Duration
 		if address := client.selectAddress(); address != "" {
-			attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-			response, err := method.Call(attemptContext, client.transport, address, request)
-			cancel()
+			response, err := method.CallWithTimeout(ctx, attemptTimeout, client.transport, address, request)
 			hint := ""
 			if lastError = err; err == nil {
 				redirect := Pointer(response).getRedirect()

@@ -138,9 +138,7 @@ func (s *Service) probeGroup(
 func (s *Service) sendProbe(
 	ctx context.Context, address string, request *probeRequest, responses chan<- *probeResponse,
 ) {
-	callContext, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	response, err := probeMethod.Call(callContext, s.config.Transport, address, request)
+	response, err := probeMethod.CallWithTimeout(ctx, probeTimeout, s.config.Transport, address, request)
 	if err != nil {
 		s.config.Logger.Debug("Raft probe failed", "group", request.Group, "error", err)
 	}

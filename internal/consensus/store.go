@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/host"
 	"flowdedup/internal/notify"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -147,7 +148,7 @@ func (s *store) quarantineDatabase(existingNames []string, cause error) error {
 	if err := s.disk.Rename(s.getPath(databaseName), s.getPath(name)); err != nil {
 		return err
 	}
-	return syncAndClose(s.disk.OpenDir(s.directory))
+	return host.SyncDirectory(s.disk, s.directory)
 }
 
 func syncAndClose(file vfs.File, openError error) error {
@@ -247,7 +248,7 @@ func (s *store) fail(cause error) error {
 		if isCorruption(cause) {
 			// Without the marker the next run detects the corruption again, so an error here is harmless.
 			_ = syncAndClose(s.disk.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified))
-			_ = syncAndClose(s.disk.OpenDir(s.getPath(databaseName)))
+			_ = host.SyncDirectory(s.disk, s.getPath(databaseName))
 		}
 		s.failed.NotifyOne()
 	}

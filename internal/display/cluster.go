@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"flowdedup/internal/api"
 	"flowdedup/internal/model"
 )
@@ -32,7 +34,7 @@ func (p *Printer) PrintNodes(nodes []api.Node) {
 	p.PrintRow("NODE", "STATE", "API", "MACHINE", "ZONE", "PARTITIONS", "REPLICAS", "STREAMS", "LOG", "STORE")
 	for _, node := range nodes {
 		p.PrintRow(node.ID, node.State, node.APIAddress, node.Machine, cmp.Or(node.Zone, "-"), node.PartitionCount,
-			node.ReplicaCount, node.StreamCount, formatMebibytes(node.StreamBytes), formatMebibytes(node.StoreBytes))
+			node.ReplicaCount, node.StreamCount, humanize.IBytes(uint64(node.StreamBytes)), humanize.IBytes(uint64(node.StoreBytes)))
 	}
 }
 

@@ -95,10 +95,6 @@ func formatSeconds(seconds float64) string {
 	return duration.Round(unit).String()
 }
 
-func formatMebibytes(byteCount int64) string {
-	return fmt.Sprintf("%.1f MiB", float64(byteCount)/(1<<20))
-}
-
 // shortenText limits a table cell to 80 characters.
 func shortenText(text string) string {
 	if prefix := fmt.Sprintf("%.79s", text); len(prefix) < len(text) {

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -25,6 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"flowdedup/internal/host"
+	"flowdedup/internal/otlp"
 )
 
 const (
@@ -123,10 +123,8 @@ func (b *Backend) sendGRPC(ctx context.Context, request *exportRequest) (*export
 	ctx = metadata.NewOutgoingContext(ctx, metadata.New(b.headers))
 	response, err := collectorpb.NewTraceServiceClient(b.connection).Export(ctx, request)
 	failure := status.Convert(err)
-	for _, detail := range failure.Details() {
-		if retryInfo, isRetryInfo := detail.(*errdetails.RetryInfo); isRetryInfo {
-			return nil, throttlingError{error: err, retryAfter: retryInfo.GetRetryDelay().AsDuration()}
-		}
+	if delay, isFound := otlp.FindRetryDelay(failure); isFound {
+		return nil, throttlingError{error: err, retryAfter: delay}
 	}
 	// RESOURCE_EXHAUSTED is also the code of rate limits, which only the message distinguishes.
 	if failure.Code() == codes.InvalidArgument ||

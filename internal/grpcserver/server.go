@@ -12,7 +12,6 @@ package grpcserver
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -22,8 +21,6 @@ import (
 
 	"flowdedup/internal/host"
 )
-
-const acceptRetryDelay = 50 * time.Millisecond
 
 // Header is the part of a request's metadata that a Handler needs.
 type Header struct {
@@ -89,14 +86,12 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	})
 	var connectionCount atomic.Int64
 	for {
-		socket, err := listener.Accept()
+		socket, err := host.AcceptConnection(ctx, listener, func(error) {})
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return nil
-		case errors.Is(err, net.ErrClosed):
+		case err != nil:
 			return err
-		case err != nil: // for example EMFILE
-			_ = host.Sleep(ctx, acceptRetryDelay)
 		case connectionCount.Load() >= int64(config.MaxConnections):
 			_ = socket.Close()
 		default:

@@ -48,7 +48,7 @@ func (s *Service) TruncateExtent(ctx context.Context, id model.StreamID, extent 
 }
 
 func (s *State) openStream(writer, follower model.Process) (*Stream, error) {
-	if !s.isRegistered(follower) || follower.Node == writer.Node {
+	if !s.IsRegistered(follower) || follower.Node == writer.Node {
 		return nil, fmt.Errorf("follower %q is not the registered process of another node", follower.Node)
 	}
 	if s.Members[writer.Node].IsLeaving || s.Members[follower.Node].IsDraining {
@@ -79,7 +79,7 @@ func (s *State) setCopyConfirmed(id model.StreamID, node model.NodeID, isConfirm
 	if stream == nil || !stream.IsSealed {
 		return
 	}
-	if index := stream.findCopy(node); index >= 0 && stream.Copies[index].IsConfirmed != isConfirmed {
+	if index := stream.FindCopy(node); index >= 0 && stream.Copies[index].IsConfirmed != isConfirmed {
 		s.editStream(id).Copies[index].IsConfirmed = isConfirmed
 	}
 }
@@ -121,7 +121,7 @@ func (s *State) shrinkExtents(id model.StreamID, getIntactSize func(Extent) int6
 // removeLostCopies removes node from every stream. A stream without a copy becomes sealed and empty.
 func (s *State) removeLostCopies(node model.NodeID) {
 	for id, stream := range s.Streams {
-		index := stream.findCopy(node)
+		index := stream.FindCopy(node)
 		if index < 0 {
 			continue
 		}
@@ -152,9 +152,4 @@ func (s *State) addLoss(first, last model.Epoch) {
 	losses = append(losses, added)
 	slices.SortFunc(losses, func(a, b model.TimeRange) int { return cmp.Compare(a.From, b.From) })
 	s.Losses = losses
-}
-
-// findCopy returns the index of node in s.Copies, or -1.
-func (s *Stream) findCopy(node model.NodeID) int {
-	return slices.IndexFunc(s.Copies, func(c Copy) bool { return c.Node == node })
 }

@@ -61,7 +61,7 @@ func (s *Service) GetCounters(ctx context.Context) (Counters, error) {
 	state := s.GetState()
 	liveMembers := slices.DeleteFunc(state.listMembers(), func(member *Member) bool { return member.IsDown })
 	for _, ping := range s.pingMembers(ctx, liveMembers, counterPollTimeout) {
-		if state.isRegistered(ping.Process) {
+		if state.IsRegistered(ping.Process) {
 			response.Records.updateRecord(ping.Process, ping.Counters)
 		}
 	}

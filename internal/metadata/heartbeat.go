@@ -29,7 +29,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 		}
 		state := s.GetState()
 		switch {
-		case state.isRegistered(s.config.Self.Process):
+		case state.IsRegistered(s.config.Self.Process):
 			isRegistered = true
 		case slices.Contains(state.Removed, s.config.Self.getReplica()):
 			return ErrRemoved

@@ -202,7 +202,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	receivedAt := l.getMonotonicTime()
 	l.mutex.Lock()
 	state := l.machine.getState()
-	if state.isRegistered(request.Process) {
+	if state.IsRegistered(request.Process) {
 		l.controller.recordHeartbeat(request, receivedAt)
 		if l.counters.updateRecord(request.Process, request.Status.Counters) {
 			l.changedCounters[request.Process.Node] = l.counters[request.Process.Node]

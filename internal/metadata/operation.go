@@ -51,7 +51,7 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 	case o.ChangeIdentity != nil:
 		response.Rules, err = state.changeIdentity(o.ChangeIdentity)
 		return err
-	case !state.isRegistered(o.Caller):
+	case !state.IsRegistered(o.Caller):
 		return fmt.Errorf("the caller is not the registered process of node %q", o.Caller.Node)
 	case o.OpenStream != nil:
 		response.Stream, err = state.openStream(o.Caller, *o.OpenStream)

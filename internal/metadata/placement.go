@@ -43,12 +43,9 @@ func newCandidate(member *Member) *candidate {
 	return &candidate{Member: member, hash: xxh3.HashString(string(member.Process.Node))}
 }
 
-// getScore returns the rendezvous hash of the candidate and key, using the SplitMix64 finalizer.
+// getScore returns the rendezvous hash of the candidate and key.
 func (c *candidate) getScore(key uint64) uint64 {
-	score := c.hash + (key+1)*0x9e3779b97f4a7c15
-	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
-	score = (score ^ score>>27) * 0x94d049bb133111eb
-	return score ^ score>>31
+	return model.MixBits(c.hash + (key+1)*0x9e3779b97f4a7c15)
 }
 
 // candidatePool is the set of members that may receive one kind of item.

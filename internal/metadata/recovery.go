@@ -98,10 +98,8 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 		if newest.Version <= state.Version {
 			break
 		}
-		fetchContext, cancel := context.WithTimeout(ctx, commitTimeout)
 		address := state.GetAddress(newest.Process.Node)
-		response, err := snapshotMethod.Call(fetchContext, s.config.Transport, address, &transport.Empty{})
-		cancel()
+		response, err := snapshotMethod.CallWithTimeout(ctx, commitTimeout, s.config.Transport, address, &transport.Empty{})
 		if err != nil {
 			return err
 		}

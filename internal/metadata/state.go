@@ -160,7 +160,8 @@ func (m *Member) getReplica() Replica {
 	return Replica{Node: m.Process.Node, StoreID: m.Process.StoreID}
 }
 
-func (s *State) isRegistered(process model.Process) bool {
+// IsRegistered reports whether process is the most recently registered run of a member.
+func (s *State) IsRegistered(process model.Process) bool {
 	member := s.Members[process.Node]
 	return member != nil && member.Process == process
 }

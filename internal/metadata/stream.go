@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"slices"
 
 	"flowdedup/internal/model"
 )
@@ -20,6 +21,14 @@ type Stream struct {
 	// follower, in that order. While the stream is open, only declare-lost changes it.
 	Copies []Copy
 }
+
+// FindCopy returns the index of node in s.Copies, or -1.
+func (s *Stream) FindCopy(node model.NodeID) int {
+	return slices.IndexFunc(s.Copies, func(c Copy) bool { return c.Node == node })
+}
+
+// HasCopy reports whether s.Copies lists node.
+func (s *Stream) HasCopy(node model.NodeID) bool { return s.FindCopy(node) >= 0 }
 
 // Extent is the size of a stream's log for one epoch that has records.
 type Extent struct {

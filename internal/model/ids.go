@@ -51,11 +51,17 @@ type TraceKey struct {
 
 // Compare orders keys by Start and then by ID.
 func (k TraceKey) Compare(other TraceKey) int {
-	return cmp.Or(cmp.Compare(k.Start, other.Start), bytes.Compare(k.ID[:], other.ID[:]))
+	return cmp.Or(cmp.Compare(k.Start, other.Start), k.ID.Compare(other.ID))
 }
 
 // Fingerprint identifies a flow.
 type Fingerprint [16]byte
+
+// Compare orders IDs bytewise.
+func (id TraceID) Compare(other TraceID) int { return bytes.Compare(id[:], other[:]) }
+
+// Compare orders fingerprints bytewise.
+func (f Fingerprint) Compare(other Fingerprint) int { return bytes.Compare(f[:], other[:]) }
 
 // GetPartition maps the ID to one of partitionCount partitions. The mapping is part of the epoch
 // index format.

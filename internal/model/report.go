@@ -1,6 +1,12 @@
 package model
 
-import "time"
+import (
+	"slices"
+	"time"
+)
+
+// MaxLateSamples limits the length of LateCount.SampleTraceIDs.
+const MaxLateSamples = 5
 
 // Report is what a set of partitions found for one shard in a range of time. Partitions of one
 // owner are combined, so that a flow costs one claim per node and interval.
@@ -41,3 +47,15 @@ type LateCount struct {
 
 // IsEmpty reports whether r has no content.
 func (r *Report) IsEmpty() bool { return len(r.Claims) == 0 && r.SpanCount == 0 }
+
+// Merge adds the spans of other to c. It does not change c.Service.
+func (c *LateCount) Merge(other *LateCount) {
+	c.SpanCount += other.SpanCount
+	c.Lateness.Merge(other.Lateness)
+	c.MaxLateness = max(c.MaxLateness, other.MaxLateness)
+	for _, id := range other.SampleTraceIDs {
+		if len(c.SampleTraceIDs) < MaxLateSamples && !slices.Contains(c.SampleTraceIDs, id) {
+			c.SampleTraceIDs = append(c.SampleTraceIDs, id)
+		}
+	}
+}

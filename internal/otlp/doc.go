@@ -19,8 +19,6 @@ package otlp
 import "fmt"
 
 const (
-	// ExportMethod is the gRPC method that receives traces.
-	ExportMethod = "/opentelemetry.proto.collector.trace.v1.TraceService/Export"
 	// MaxRequestSize is the limit on a request's size after decompression.
 	MaxRequestSize = 64 << 20
 	// MaxNesting is the limit on the arrays and maps that enclose one another in an attribute value.

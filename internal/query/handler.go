@@ -9,7 +9,6 @@ package query
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -168,9 +167,7 @@ func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, 
 			writer.Header().Set("Retry-After", "1")
 			err = fmt.Errorf("the cluster is unavailable (see `flowdedup status`): %w", err)
 		}
-		writer.Header().Set("Content-Type", "application/json")
-		writer.WriteHeader(code)
-		_ = json.NewEncoder(writer).Encode(api.Error{Message: err.Error()}) // fails only if the client has left
+		api.WriteError(writer, code, err.Error())
 	}
 }
 

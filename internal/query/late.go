@@ -9,7 +9,6 @@ import (
 
 	"flowdedup/internal/api"
 	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
 )
 
 // lateCounts sums late counts by service.
@@ -19,7 +18,7 @@ func (c lateCounts) addCount(count model.LateCount) {
 	if c[count.Service] == nil {
 		c[count.Service] = &model.LateCount{Service: count.Service}
 	}
-	registry.MergeLateCount(c[count.Service], count)
+	c[count.Service].Merge(&count)
 }
 
 func (c lateCounts) listByCount() []*model.LateCount {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/shape"
@@ -69,11 +67,7 @@ func (r *reader) recordProgress() { r.timer.Reset(readTimeout) }
 // runOnShards calls run for all shards concurrently and returns the first error.
 func (r *reader) runOnShards(ctx context.Context, run func(context.Context, model.Shard) error) error {
 	defer r.recordProgress()
-	group, ctx := errgroup.WithContext(ctx)
-	for shard := range model.Shard(r.state.Settings.ShardCount) {
-		group.Go(func() error { return run(ctx, shard) })
-	}
-	return group.Wait()
+	return r.Registry.RunOnShards(ctx, run)
 }
 
 // pageSource passes the pages of one shard to emit. It runs on a goroutine of its own.

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -175,7 +174,7 @@ func (r *reader) listSortedPage(
 		if left.rank != right.rank {
 			return cmp.Compare(right.rank, left.rank)
 		}
-		return bytes.Compare(left.fingerprint[:], right.fingerprint[:])
+		return left.fingerprint.Compare(right.fingerprint)
 	})
 	for _, match := range takePrefix(matches[min(s.offset, len(matches)):], s.limit) {
 		keys = append(keys, registry.RecordKey{Bucket: bucket, Fingerprint: match.fingerprint})

@@ -77,7 +77,7 @@ func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (*F
 }
 
 // VisitLateCounts passes shard's late counts of the buckets that start in starts to visit, in pages.
-// A page has one count per service. MergeLateCount combines the counts of different pages and shards.
+// A page has one count per service. LateCount.Merge combines the counts of different pages and shards.
 func (c *Client) VisitLateCounts(
 	ctx context.Context, shard model.Shard, starts model.TimeRange, visit func([]*model.LateCount) error,
 ) error {
@@ -93,7 +93,7 @@ func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail
 		indexesByShard[shard] = append(indexesByShard[shard], index)
 	}
 	records := make([]*Record, len(keys))
-	return records, c.runOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
+	return records, c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
 		for indexes := range slices.Chunk(indexesByShard[shard], maxKeysPerCall) {
 			selection := recordSelection{Detail: detail}
 			for _, index := range indexes {
@@ -114,7 +114,7 @@ func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail
 // FindTrace returns every membership of every stored window of ids, ordered by window start and bucket.
 func (c *Client) FindTrace(ctx context.Context, ids ...model.TraceID) ([]Membership, error) {
 	results := make([][]Membership, len(c.shards))
-	err := c.runOnShards(ctx, func(ctx context.Context, shard model.Shard) (err error) {
+	err := c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) (err error) {
 		results[shard], err = callShard(ctx, c, findTraceMethod, shard, ids)
 		return err
 	})
@@ -129,7 +129,8 @@ func (c *Client) FindTrace(ctx context.Context, ids ...model.TraceID) ([]Members
 	return memberships, nil
 }
 
-func (c *Client) runOnShards(ctx context.Context, run func(context.Context, model.Shard) error) error {
+// RunOnShards calls run for all shards concurrently and returns the first error.
+func (c *Client) RunOnShards(ctx context.Context, run func(context.Context, model.Shard) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range model.Shard(len(c.shards)) {
 		group.Go(func() error { return run(ctx, shard) })

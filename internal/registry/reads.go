@@ -55,10 +55,10 @@ func (s *Snapshot) listLateCounts(rows scan) page[*model.LateCount] {
 	var late model.LateCount
 	result := readPage(s, rows, func(_, value *decoder) (added *model.LateCount, size int) {
 		if s.decodeValue(value.data, &late); sums[late.Service] == nil {
-			added = new(model.LateCount)
+			added = &model.LateCount{Service: late.Service}
 			sums[late.Service] = added
 		}
-		MergeLateCount(sums[late.Service], late)
+		sums[late.Service].Merge(&late)
 		return added, len(value.data)
 	})
 	result.Items = slices.DeleteFunc(result.Items, func(added *model.LateCount) bool { return added == nil })

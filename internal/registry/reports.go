@@ -8,9 +8,6 @@ import (
 	"flowdedup/internal/model"
 )
 
-// maxLateSamples limits model.LateCount.SampleTraceIDs.
-const maxLateSamples = 5
-
 func (m *machine) loadCursors() {
 	m.cursors = slices.Repeat([]model.Time{m.State.Progress.Reported}, m.settings.PartitionCount)
 	row := decoder{data: m.getRow(newKey(partitionTable))}
@@ -87,9 +84,9 @@ func (m *machine) applyContent(part *reportPart) bool {
 	totals.SpanCount = content.SpanCount
 	for _, late := range content.Late {
 		rowKey := append(newKey(lateTable).addTime(bucket), late.Service...)
-		var sum model.LateCount
+		sum := model.LateCount{Service: late.Service}
 		m.getValue(rowKey, &sum)
-		MergeLateCount(&sum, late)
+		sum.Merge(&late)
 		m.batch.Set(rowKey, codec.Encode(&sum))
 		totals.LateSpanCount += late.SpanCount
 	}
@@ -109,17 +106,4 @@ func (m *machine) applyClaims(intervalStart model.Time, claims []byte) Totals {
 		m.enqueueTasks(Task{ID: TaskID{Queue: Queue(queue), Anchor: intervalStart}, Members: members})
 	}
 	return totals
-}
-
-// MergeLateCount adds other to sum, which is zero or describes the same service.
-func MergeLateCount(sum *model.LateCount, other model.LateCount) {
-	sum.Service = other.Service
-	sum.SpanCount += other.SpanCount
-	sum.Lateness.Merge(other.Lateness)
-	sum.MaxLateness = max(sum.MaxLateness, other.MaxLateness)
-	for _, id := range other.SampleTraceIDs {
-		if len(sum.SampleTraceIDs) < maxLateSamples && !slices.Contains(sum.SampleTraceIDs, id) {
-			sum.SampleTraceIDs = append(sum.SampleTraceIDs, id)
-		}
-	}
 }

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"bytes"
 	"cmp"
 
 	"flowdedup/internal/metadata"
@@ -18,7 +17,7 @@ type RecordKey struct {
 
 // Compare orders keys by bucket and then by fingerprint.
 func (k RecordKey) Compare(other RecordKey) int {
-	return cmp.Or(cmp.Compare(k.Bucket, other.Bucket), bytes.Compare(k.Fingerprint[:], other.Fingerprint[:]))
+	return cmp.Or(cmp.Compare(k.Bucket, other.Bucket), k.Fingerprint.Compare(other.Fingerprint))
 }
 
 // Member identifies one trace of one record's group.

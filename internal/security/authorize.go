@@ -2,7 +2,6 @@ package security
 
 import (
 	"crypto/tls"
-	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
@@ -76,17 +75,11 @@ func (g *Guard) RequireRight(right credential.Right, next http.Handler) http.Han
 		case codes.OK:
 			next.ServeHTTP(writer, request)
 		case codes.PermissionDenied:
-			writeError(writer, http.StatusForbidden, err.Error())
+			api.WriteError(writer, http.StatusForbidden, err.Error())
 		default:
 			writer.Header().Add("WWW-Authenticate", `Basic realm="flowdedup: enter a token as the password"`)
 			writer.Header().Add("WWW-Authenticate", `Bearer realm="flowdedup"`)
-			writeError(writer, http.StatusUnauthorized, err.Error())
+			api.WriteError(writer, http.StatusUnauthorized, err.Error())
 		}
 	})
-}
-
-func writeError(writer http.ResponseWriter, statusCode int, message string) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(statusCode)
-	_ = json.NewEncoder(writer).Encode(api.Error{Message: message}) // fails only if the client has disconnected
 }

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+
+	"flowdedup/internal/api"
 )
 
 // IsLoopback reports whether the host of address is "localhost" or a loopback IP address.
@@ -18,7 +20,7 @@ func IsLoopback(address string) bool {
 func RequireLocalHost(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if name := getHostName(request.Host); name != "" && name != "localhost" && net.ParseIP(name) == nil {
-			writeError(writer, http.StatusForbidden,
+			api.WriteError(writer, http.StatusForbidden,
 				"the Host header must be localhost or an IP address, unless the node has --credentials or --insecure")
 			return
 		}

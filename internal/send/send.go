@@ -12,7 +12,6 @@ import (
 
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -119,12 +118,7 @@ func (s *Sender) sendRequest(ctx context.Context, request []byte) (*collectorpb.
 }
 
 func getRetryHint(failure *status.Status) (delay time.Duration, isRetryable bool) {
-	hasHint := false
-	for _, detail := range failure.Details() {
-		if info, ok := detail.(*errdetails.RetryInfo); ok {
-			delay, hasHint = info.GetRetryDelay().AsDuration(), true
-		}
-	}
+	delay, hasHint := otlp.FindRetryDelay(failure)
 	switch failure.Code() {
 	case codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.OutOfRange, codes.Unavailable, codes.DataLoss:
 		return delay, true

@@ -1,6 +1,10 @@
 package shape
 
-import "slices"
+import (
+	"slices"
+
+	"flowdedup/internal/model"
+)
 
 // A span has three features: its operation (service and name), its operation together with its
 // parent's, and its whole label.
@@ -56,7 +60,7 @@ func (s *Shape) appendFeatures(features []uint64) []uint64 {
 		if node.Parent >= 0 {
 			parentOperation = features[start+featuresPerSpan*node.Parent]
 		}
-		features = append(features, operation, operation+mixBits(parentOperation), mixBits(operation)+label.hashTags())
+		features = append(features, operation, operation+model.MixBits(parentOperation), model.MixBits(operation)+label.hashTags())
 	}
 	return features
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 )
 
@@ -15,7 +16,7 @@ func hashPair(first, second string) uint64 {
 	return xxh3.HashStringSeed(second, xxh3.HashString(first))
 }
 
-func hashTag(tag otlp.Tag) uint64 { return mixBits(hashPair(tag.Key, tag.Value)) }
+func hashTag(tag otlp.Tag) uint64 { return model.MixBits(hashPair(tag.Key, tag.Value)) }
 
 func (l *Label) hashOperation() uint64 { return hashPair(l.Service, l.Name) }
 
@@ -41,7 +42,7 @@ func (s *Shape) hashSubtrees(labelHashes, buffer []uint64) (subtrees []uint64, f
 	subtrees = slices.Grow(buffer[:0], len(s.Nodes))[:len(s.Nodes)]
 	clear(subtrees)
 	for index, node := range slices.Backward(s.Nodes) {
-		subtrees[index] = mixBits(mixBits(labelHashes[node.Label]) + subtrees[index])
+		subtrees[index] = model.MixBits(model.MixBits(labelHashes[node.Label]) + subtrees[index])
 		if node.Parent >= 0 {
 			subtrees[node.Parent] += subtrees[index]
 		} else {
@@ -49,11 +50,4 @@ func (s *Shape) hashSubtrees(labelHashes, buffer []uint64) (subtrees []uint64, f
 		}
 	}
 	return subtrees, forest
-}
-
-// mixBits is the finalizer of SplitMix64.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
 }

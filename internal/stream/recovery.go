@@ -48,7 +48,7 @@ func (s *Service) getPreviousProcess(stream *metadata.Stream) (model.Process, bo
 	self := s.config.Process
 	for _, holder := range []model.Process{stream.Writer, stream.Follower} {
 		if holder.Node == self.Node && holder != self {
-			return holder, hasCopy(stream, self.Node)
+			return holder, stream.HasCopy(self.Node)
 		}
 	}
 	return model.Process{}, false
@@ -56,10 +56,10 @@ func (s *Service) getPreviousProcess(stream *metadata.Stream) (model.Process, bo
 
 func (s *Service) recoverStream(ctx context.Context, state *metadata.State, stream *metadata.Stream) error {
 	other := s.getOtherHolder(stream)
-	isOtherLost := !hasCopy(stream, other.Node)
+	isOtherLost := !stream.HasCopy(other.Node)
 	remote := &inspection{}
 	if !isOtherLost {
-		if isRegistered(state, other) {
+		if state.IsRegistered(other) {
 			return nil // That process seals the stream, or its successor helps to.
 		}
 		err := s.callHolder(ctx, state, other.Node, maxReadTimeout, func(ctx context.Context, address string) (err error) {

@@ -38,7 +38,7 @@ func (s *Service) isFileRetained(state *metadata.State, file epochlog.File) bool
 		return true
 	}
 	stream := state.Streams[file.Stream]
-	return stream != nil && hasCopy(stream, s.config.Process.Node) && file.Epoch >= watermark
+	return stream != nil && stream.HasCopy(s.config.Process.Node) && file.Epoch >= watermark
 }
 
 func (s *Service) releaseFile(state *metadata.State, file epochlog.File) error {

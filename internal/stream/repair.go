@@ -86,7 +86,7 @@ func (s *Service) listUnconfirmedStreams(state *metadata.State) map[model.Stream
 		if !stream.IsSealed {
 			continue
 		}
-		if index := findCopy(stream, s.config.Process.Node); index >= 0 && !stream.Copies[index].IsConfirmed {
+		if index := stream.FindCopy(s.config.Process.Node); index >= 0 && !stream.Copies[index].IsConfirmed {
 			unconfirmed[id] = stream
 		}
 	}
@@ -133,7 +133,7 @@ func (s *Service) completeCopies(
 func (s *Service) repairExtent(ctx context.Context, key epochlog.Key, isSuspect bool) bool {
 	state := s.config.Catalog.GetState()
 	stream := state.Streams[key.Stream]
-	if !hasRecords(stream, key.Epoch, key.Epoch) || !hasCopy(stream, s.config.Process.Node) ||
+	if !hasRecords(stream, key.Epoch, key.Epoch) || !stream.HasCopy(s.config.Process.Node) ||
 		key.Epoch < state.GetIndexWatermark() {
 		return true
 	}

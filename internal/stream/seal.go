@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -87,7 +86,7 @@ func (s *Service) checkProgress(state *metadata.State, stream *metadata.Stream, 
 	if err := held.checkRunning(); err != nil {
 		return err
 	}
-	if other := s.getOtherHolder(stream); !isRegistered(state, other) || !hasCopy(stream, other.Node) {
+	if other := s.getOtherHolder(stream); !state.IsRegistered(other) || !stream.HasCopy(other.Node) {
 		return fmt.Errorf("node %s has restarted or left", other.Node)
 	}
 	published, lastProgress := held.getProgress()
@@ -126,14 +125,3 @@ func (s *Service) getOtherHolder(stream *metadata.Stream) model.Process {
 	}
 	return stream.Writer
 }
-
-func isRegistered(state *metadata.State, process model.Process) bool {
-	member := state.Members[process.Node]
-	return member != nil && member.Process == process
-}
-
-func findCopy(stream *metadata.Stream, node model.NodeID) int {
-	return slices.IndexFunc(stream.Copies, func(listed metadata.Copy) bool { return listed.Node == node })
-}
-
-func hasCopy(stream *metadata.Stream, node model.NodeID) bool { return findCopy(stream, node) >= 0 }

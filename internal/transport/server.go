@@ -16,7 +16,6 @@ const (
 	// maxCallsPerConnection bounds the running handlers. Further requests wait in the socket.
 	maxCallsPerConnection = 1024
 	responseWriteTimeout  = time.Minute
-	acceptRetryDelay      = 50 * time.Millisecond
 )
 
 type handler func(ctx context.Context, request *frame) (*frame, error)
@@ -33,16 +32,13 @@ func (t *Transport) Serve(listener net.Listener) {
 	context.AfterFunc(t.lifetime, func() { _ = listener.Close() })
 	var connections sync.WaitGroup
 	defer connections.Wait()
+	logError := func(err error) { t.logger.Warn("cannot accept a peer connection", "error", err) }
 	for {
-		conn, err := listener.Accept()
-		if err == nil {
-			connections.Go(func() { t.serveConnection(conn) })
-			continue
-		}
-		if errors.Is(err, net.ErrClosed) || host.Sleep(t.lifetime, acceptRetryDelay) != nil {
+		conn, err := host.AcceptConnection(t.lifetime, listener, logError)
+		if err != nil {
 			return
 		}
-		t.logger.Warn("cannot accept a peer connection", "error", err)
+		connections.Go(func() { t.serveConnection(conn) })
 	}
 }
 
