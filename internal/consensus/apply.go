@@ -53,7 +53,6 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 	results = make([]any, len(entries))
 	needsFlush := false
 	for offset, entry := range entries {
-		batch.index = entry.GetIndex()
 		switch {
 		case entry.GetType() == lossEntryType:
 			err = g.machine.ApplyLoss(batch)
@@ -63,15 +62,16 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 			continue
 		}
 		if needsFlush = true; err != nil {
-			return nil, fmt.Errorf("apply entry %d: %w", batch.index, err)
+			return nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 		}
 	}
+	last := entries[len(entries)-1]
 	if needsFlush {
 		if err := g.machine.Flush(batch); err != nil {
-			return nil, fmt.Errorf("flush state at entry %d: %w", batch.index, err)
+			return nil, fmt.Errorf("flush state at entry %d: %w", last.GetIndex(), err)
 		}
 	}
-	applied := logPosition{Term: entries[len(entries)-1].GetTerm(), Index: batch.index}
+	applied := logPosition{Term: last.GetTerm(), Index: last.GetIndex()}
 	if err := writes.Set(makeAppliedKey(g.id, generation), codec.Encode(applied), nil); err != nil {
 		return nil, err
 	}

@@ -86,13 +86,9 @@ func GetPrefixEnd(prefix []byte) []byte {
 type Batch struct {
 	Reader
 	writes *pebble.Batch
-	index  uint64
 	// err holds the write errors, which fail the commit.
 	err error
 }
-
-// GetIndex returns the log index of the entry being applied. It increases with every command.
-func (b *Batch) GetIndex() uint64 { return b.index }
 
 // Set stores value under key.
 func (b *Batch) Set(key, value []byte) { b.setParts(key, nil, value) }

@@ -102,7 +102,6 @@ func New(config Config) (*Service, error) {
 	bulkMethod.Handle(config.Transport, s.handleDelivery)
 	probeMethod.Handle(config.Transport, s.handleProbe)
 	forceMethod.Handle(config.Transport, s.handleForce)
-	statusMethod.Handle(config.Transport, s.handleStatus)
 	return s, nil
 }
 

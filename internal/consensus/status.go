@@ -1,13 +1,8 @@
 package consensus
 
 import (
-	"context"
 	"fmt"
-
-	"flowdedup/internal/transport"
 )
-
-var statusMethod = transport.Method[transport.Empty, []GroupStatus]{Name: "consensus.v1.Status"}
 
 // GetStatus returns this node's view of the group. It is cheap.
 func (g *Group) GetStatus() GroupStatus {
@@ -16,19 +11,6 @@ func (g *Group) GetStatus() GroupStatus {
 		status.AppliedIndex = g.appliedIndex.Load()
 	}
 	return status
-}
-
-// FetchStatuses returns the status of every replica on the node at address. It needs no quorum.
-func (s *Service) FetchStatuses(ctx context.Context, address string) ([]GroupStatus, error) {
-	statuses, err := statusMethod.Call(ctx, s.config.Transport, address, &transport.Empty{})
-	if err != nil {
-		return nil, err
-	}
-	return *statuses, nil
-}
-
-func (s *Service) handleStatus(context.Context, *transport.Empty) (*[]GroupStatus, error) {
-	return new(s.ListStatuses()), nil
 }
 
 // ListStatuses returns the status of every replica on this node. It is cheap.
@@ -54,8 +36,7 @@ func (r *replica) publishStatus() {
 	}
 	for index, m := range record.Membership.Members {
 		m.Address = r.getPeer(m.ID).address
-		isActive := leader != nil && leader.isActive(m)
-		status.Replicas[index] = ReplicaStatus{Peer: m.Peer, IsLearner: !m.isVoter(), IsActive: isActive}
+		status.Replicas[index] = ReplicaStatus{Peer: m.Peer, IsLearner: !m.isVoter()}
 	}
 	r.group.status.Store(status)
 }

@@ -85,6 +85,4 @@ type GroupStatus struct {
 type ReplicaStatus struct {
 	Peer
 	IsLearner bool
-	// IsActive is true if the replica responded recently. Only the leader sets it.
-	IsActive bool
 }

@@ -11,8 +11,6 @@ import (
 // Status has a Receiver's totals since it was created, and its current memory use.
 type Status struct {
 	SpansAccepted uint64
-	// SpansRejected counts the spans with invalid IDs in acknowledged requests.
-	SpansRejected uint64
 	// RequestsRefused counts the requests that admission or the Appender refused.
 	RequestsRefused uint64
 	InFlightBytes   int64
@@ -28,7 +26,6 @@ type counters struct {
 func (r *Receiver) GetStatus() Status {
 	return Status{
 		SpansAccepted:   r.counters.spansAccepted.Load(),
-		SpansRejected:   r.counters.spansRejected.Load(),
 		RequestsRefused: r.counters.requests[refused].Load(),
 		InFlightBytes:   r.budget.usedBytes.Load(),
 	}

@@ -34,7 +34,7 @@ func (s *Service) FetchState(ctx context.Context) (*State, error) {
 
 func (c *controller) describeCluster(state *State, now time.Duration) *ClusterStatus {
 	status := &ClusterStatus{
-		Refusal: state.Refusal, AssemblyLag: state.getLag(state.Reported), DecisionLag: state.getLag(state.CompleteCursor),
+		Refusal: state.Refusal, DecisionLag: state.getLag(state.CompleteCursor),
 		DegradedStreamCount: countDegradedStreams(state), DegradedGroupCount: c.countDegradedGroups(state, now),
 	}
 	obstacles := append(c.listShardObstacles(state, now), listStreamObstacles(state)...)
@@ -43,7 +43,7 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 		node, load := c.observeNode(member.Process, now), loads[member.Process.Node]
 		described := MemberStatus{
 			Member: *member, Status: node.status,
-			HeartbeatAge: now - node.lastSeenAt, ClockSkew: node.clockSkew,
+			ClockSkew:      node.clockSkew,
 			PartitionCount: load.partitionCount, ReplicaCount: load.replicaCount, LeaderCount: load.leaderCount,
 			StreamCount: load.streamCount, IsDrained: member.IsDraining && load.isDrained(),
 		}

@@ -264,7 +264,7 @@ func (l *leader) handleStatus(context.Context, *transport.Empty) (*statusRespons
 	defer l.mutex.Unlock()
 	state := l.machine.getState()
 	status := l.controller.describeCluster(state, l.getMonotonicTime())
-	status.Time, status.Leader, status.Counters = l.GetTime(), l.config.Self.Process.Node, l.counters.getTotal()
+	status.Time, status.Leader = l.GetTime(), l.config.Self.Process.Node
 	return &statusResponse{Status: status, Version: state.Version}, nil
 }
 

@@ -61,11 +61,8 @@ type ClusterStatus struct {
 	Leader model.NodeID
 	// Nodes is in ascending order of node ID.
 	Nodes []MemberStatus
-	// Counters is as old as the last heartbeats. Service.GetCounters returns current values.
-	Counters Counters
-	// AssemblyLag is the time since the close of the oldest window that is not yet reported.
-	AssemblyLag time.Duration
-	// DecisionLag is the same for the oldest window whose complete representative may not be stored.
+	// DecisionLag is the time since the close of the oldest window whose complete representative
+	// may not be stored.
 	DecisionLag time.Duration
 	// Refusal is State.Refusal.
 	Refusal string
@@ -80,8 +77,7 @@ type ClusterStatus struct {
 type MemberStatus struct {
 	Member Member
 	// Status is the last one reported, without Partitions and Shards.
-	Status       NodeStatus
-	HeartbeatAge time.Duration
+	Status NodeStatus
 	// ClockSkew is the node's wall clock minus cluster time.
 	ClockSkew      time.Duration
 	PartitionCount int

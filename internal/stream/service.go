@@ -49,7 +49,6 @@ type Status struct {
 	// IsWritable is true if the disk works and the node has a stream with a follower.
 	IsWritable   bool
 	IsDiskFailed bool
-	QueuedBytes  int64
 	StoredBytes  int64
 }
 
@@ -116,7 +115,6 @@ func (s *Service) GetStatus() Status {
 	return Status{
 		IsWritable:   !isDiskFailed && s.outputs.hasUsableStream(),
 		IsDiskFailed: isDiskFailed,
-		QueuedBytes:  s.queue.getSize(),
 		StoredBytes:  s.store.GetStoredBytes(),
 	}
 }

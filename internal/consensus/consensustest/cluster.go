@@ -173,12 +173,6 @@ func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	c.t.Fatalf("timed out after %v waiting until %s", waitTimeout, description)
 }
 
-// WaitForLeader returns a node that leads the group.
-func (c *Cluster) WaitForLeader(id consensus.GroupID) *Node {
-	c.t.Helper()
-	return c.WaitForNode("the group has a leader", func(node *Node) bool { return node.GetStatus(id).IsLeader })
-}
-
 // WaitForNode returns a node that satisfies condition.
 func (c *Cluster) WaitForNode(description string, condition func(*Node) bool) (found *Node) {
 	c.t.Helper()
