@@ -117,6 +117,37 @@ func (c *Client) GetCardinalityReport(
 	return getJSON[CardinalityReport](ctx, c, formatBucketPath(bucket, "cardinality"), parameters)
 }
 
+// GetFlowHistory returns the counts of a flow in each bucket.
+func (c *Client) GetFlowHistory(
+	ctx context.Context, fingerprint model.Fingerprint, parameters url.Values,
+) (*FlowHistory, error) {
+	return getJSON[FlowHistory](ctx, c, "flows/"+fingerprint.String(), parameters)
+}
+
+// GetDifference compares a flow with the nearest known flow.
+func (c *Client) GetDifference(
+	ctx context.Context, fingerprint model.Fingerprint, parameters url.Values,
+) (*Difference, error) {
+	return getJSON[Difference](ctx, c, "flows/"+fingerprint.String()+"/difference", parameters)
+}
+
+// GetChanges returns the new and the vanished flows between two ranges of time.
+func (c *Client) GetChanges(ctx context.Context, parameters url.Values) (*Changes, error) {
+	return getJSON[Changes](ctx, c, "changes", parameters)
+}
+
+// ExplainTrace returns what has become of a trace ID.
+func (c *Client) ExplainTrace(ctx context.Context, id model.TraceID) (*Explanation, error) {
+	return getJSON[Explanation](ctx, c, "traces/"+id.String()+"/explanation", nil)
+}
+
+// ListTraces streams the stored traces of bucket as OTLP/JSON objects. A large trace is several objects.
+func (c *Client) ListTraces(
+	ctx context.Context, bucket time.Time, parameters url.Values,
+) iter.Seq2[*json.RawMessage, error] {
+	return streamLines[json.RawMessage](ctx, c, formatBucketPath(bucket, "traces"), parameters)
+}
+
 // FormatTime returns t in the form that paths and query parameters use.
 func FormatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 

@@ -1,10 +1,6 @@
 package api
 
 import (
-	"context"
-	"encoding/json"
-	"iter"
-	"net/url"
 	"time"
 
 	"flowdedup/internal/model"
@@ -113,35 +109,4 @@ type TraceWindow struct {
 	// Records has up to 20 records whose groups store the trace, its own first. For a repeat it has
 	// the record of the flow's representative.
 	Records []Flow `json:"records"`
-}
-
-// GetFlowHistory returns the counts of a flow in each bucket.
-func (c *Client) GetFlowHistory(
-	ctx context.Context, fingerprint model.Fingerprint, parameters url.Values,
-) (*FlowHistory, error) {
-	return getJSON[FlowHistory](ctx, c, "flows/"+fingerprint.String(), parameters)
-}
-
-// GetDifference compares a flow with the nearest known flow.
-func (c *Client) GetDifference(
-	ctx context.Context, fingerprint model.Fingerprint, parameters url.Values,
-) (*Difference, error) {
-	return getJSON[Difference](ctx, c, "flows/"+fingerprint.String()+"/difference", parameters)
-}
-
-// GetChanges returns the new and the vanished flows between two ranges of time.
-func (c *Client) GetChanges(ctx context.Context, parameters url.Values) (*Changes, error) {
-	return getJSON[Changes](ctx, c, "changes", parameters)
-}
-
-// ExplainTrace returns what has become of a trace ID.
-func (c *Client) ExplainTrace(ctx context.Context, id model.TraceID) (*Explanation, error) {
-	return getJSON[Explanation](ctx, c, "traces/"+id.String()+"/explanation", nil)
-}
-
-// ListTraces streams the stored traces of bucket as OTLP/JSON objects. A large trace is several objects.
-func (c *Client) ListTraces(
-	ctx context.Context, bucket time.Time, parameters url.Values,
-) iter.Seq2[*json.RawMessage, error] {
-	return streamLines[json.RawMessage](ctx, c, formatBucketPath(bucket, "traces"), parameters)
 }

@@ -72,12 +72,12 @@ func (f *fixture) runClient(ctx context.Context, random *rand.Rand, operations *
 	return nil
 }
 
-// injectFault applies one random fault. Only the node at victimIndex loses synced data.
-func (f *fixture) injectFault(random *rand.Rand, victimIndex int, snapshots [][]simhost.Snapshot) {
+// injectFault applies one random fault. Only the node at dataLossIndex loses synced data.
+func (f *fixture) injectFault(random *rand.Rand, dataLossIndex int, snapshots [][]simhost.Snapshot) {
 	order := random.Perm(len(f.Nodes))
-	node, other, victim := f.Nodes[order[0]], f.Nodes[order[1]], f.Nodes[victimIndex]
+	node, other, dataLossNode := f.Nodes[order[0]], f.Nodes[order[1]], f.Nodes[dataLossIndex]
 	kind := random.IntN(12)
-	f.t.Logf("%s fault %d, nodes %v, victim %d", time.Now().Format(time.StampMilli), kind, order, victimIndex)
+	f.t.Logf("%s fault %d, nodes %v, data loss on node %d", time.Now().Format(time.StampMilli), kind, order, dataLossIndex)
 	snapshots[order[0]] = append(snapshots[order[0]], node.Machine.TakeSnapshot())
 	switch kind {
 	case 0:
@@ -88,10 +88,10 @@ func (f *fixture) injectFault(random *rand.Rand, victimIndex int, snapshots [][]
 			restarted.Start()
 		}
 	case 2, 3, 4:
-		restartFromSnapshot(victim, snapshots[victimIndex][random.IntN(len(snapshots[victimIndex]))])
+		restartFromSnapshot(dataLossNode, snapshots[dataLossIndex][random.IntN(len(snapshots[dataLossIndex]))])
 	case 5:
-		victim.WipeDisk()
-		victim.Start()
+		dataLossNode.WipeDisk()
+		dataLossNode.Start()
 	case 6:
 		f.World.Isolate(node.Machine)
 	case 7:
@@ -128,10 +128,10 @@ func runFaultSchedule(t *testing.T, seed uint64) {
 		clients.Go(func() error { return f.runClient(ctx, rand.New(rand.NewPCG(seed, index+1)), operations) })
 	}
 	for range 5 {
-		victimIndex := random.IntN(len(f.Nodes))
+		dataLossIndex := random.IntN(len(f.Nodes))
 		for range 12 {
 			time.Sleep(time.Duration(random.Int64N(int64(50 * time.Millisecond << random.IntN(8)))))
-			f.injectFault(random, victimIndex, snapshots)
+			f.injectFault(random, dataLossIndex, snapshots)
 		}
 		f.endFaults()
 		f.writeKeys(1, 10)

@@ -30,6 +30,36 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	return append([]byte{}, value...), closer.Close()
 }
 
+// VisitValues calls visit with the index and the value of each of keys that exists, in key order.
+// The value is valid only during the call. It opens each table once, where Get does so for every key.
+func (r *Reader) VisitValues(keys [][]byte, visit func(index int, value []byte)) (err error) {
+	if r.source == nil || len(keys) == 0 {
+		return nil
+	}
+	order := make([]int, len(keys))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for _, index := range order {
+		if iterator.SeekPrefixGE(slices.Concat(r.prefix, keys[index])) {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			visit(index, value)
+		} else if err := iterator.Error(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Scan calls visit for each key in [lower, upper) in ascending order, until visit returns false or
 // an error. A nil upper is unbounded. The arguments of visit are valid only during the call.
 func (r *Reader) Scan(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {

@@ -1,14 +1,9 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +12,6 @@ import (
 	"flowdedup/internal/notify"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -29,19 +23,7 @@ const (
 	quarantinePrefix     = "quarantine-"
 )
 
-const (
-	// Every flush overlaps the tables of all groups, so larger memtables save most of the compaction.
-	minMemTableSize = 8 << 20
-	maxMemTableSize = 32 << 20
-	// memTablesPerCache sizes the block cache, which includes the memtables.
-	memTablesPerCache = 8
-	// Pebble keeps up to 8 log files of a memtable's size, even while it is idle. They count against the
-	// disk budget, so a memtable takes at most 1/memTablesPerDiskBudget of that.
-	memTablesPerDiskBudget = 128
-	// backgroundRetryDelay slows Pebble's immediate retries of a failed flush or compaction.
-	backgroundRetryDelay = 20 * time.Millisecond
-	usageRefreshInterval = 5 * time.Second
-)
+const usageRefreshInterval = 5 * time.Second
 
 // store is the node's Pebble database. Its first error is permanent and stops the service.
 type store struct {
@@ -73,61 +55,6 @@ type store struct {
 
 func (s *store) getPath(name string) string { return s.disk.PathJoin(s.directory, name) }
 
-// openExisting returns the records of the database, if one exists. A corrupt database is renamed
-// and never deleted, and the node continues as with an empty disk.
-func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
-	names, err := s.disk.List(s.directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	s.hasQuarantine = slices.ContainsFunc(names, func(name string) bool {
-		return strings.HasPrefix(name, quarantinePrefix)
-	})
-	if !slices.Contains(names, databaseName) {
-		return nil, nil
-	}
-	if _, err := s.disk.Stat(s.getMarkerPath()); err == nil {
-		return nil, s.quarantineDatabase(names, errors.New("the previous run detected corruption"))
-	}
-	records, err := s.openVerified()
-	if isCorruption(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, s.quarantineDatabase(names, err)
-	}
-	return records, err
-}
-
-// openVerified checks the database in read-only mode first, because opening it for writing deletes the
-// tables that a damaged MANIFEST omits.
-func (s *store) openVerified() (map[GroupID]replicaRecord, error) {
-	if err := s.removeOptionsFiles(); err != nil {
-		return nil, err
-	}
-	description, err := pebble.Peek(s.getPath(databaseName), s.disk)
-	if err != nil || !description.Exists {
-		return nil, err
-	}
-	if err := s.openInMode(true); err != nil {
-		return nil, err
-	}
-	records, err := readRecords(s.database)
-	if err = cmp.Or(err, s.checkContinuity(), s.database.Close()); err != nil {
-		return nil, err
-	}
-	return records, s.openDatabase()
-}
-
-// removeOptionsFiles deletes Pebble's copies of its options. They have no checksum, and a damaged one
-// would prevent every start.
-func (s *store) removeOptionsFiles() error {
-	names, err := s.disk.List(s.getPath(databaseName))
-	for _, name := range names {
-		if strings.HasPrefix(name, "OPTIONS-") {
-			err = errors.Join(err, s.disk.Remove(s.disk.PathJoin(s.directory, databaseName, name)))
-		}
-	}
-	return err
-}
-
 func isCorruption(err error) bool {
 	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrCorruption)
 }
@@ -136,102 +63,11 @@ func (s *store) getMarkerPath() string {
 	return s.disk.PathJoin(s.directory, databaseName, corruptionMarkerName)
 }
 
-func (s *store) quarantineDatabase(existingNames []string, cause error) error {
-	name := quarantinePrefix + "1"
-	for number := 2; slices.Contains(existingNames, name); number++ {
-		name = fmt.Sprint(quarantinePrefix, number)
-	}
-	s.logger.Error("Raft store is corrupt; its replicas will be copied from other nodes",
-		"moved_to", s.getPath(name), "error", cause)
-	s.database, s.hasQuarantine = nil, true
-	s.failure.Store(nil)
-	if err := s.disk.Rename(s.getPath(databaseName), s.getPath(name)); err != nil {
-		return err
-	}
-	return host.SyncDirectory(s.disk, s.directory)
-}
-
 func syncAndClose(file vfs.File, openError error) error {
 	if openError != nil {
 		return openError
 	}
 	return errors.Join(file.Sync(), file.Close())
-}
-
-func (s *store) openDatabase() error { return s.openInMode(false) }
-
-// openInMode also returns if Pebble reports a fatal error, after which pebble.Open may block for ever.
-func (s *store) openInMode(isReadOnly bool) error {
-	fatal, opened := notify.NewSignal(), make(chan struct{})
-	var database *pebble.DB
-	var err error
-	go func() {
-		defer close(opened)
-		defer s.recoverWriteFailure(&err)
-		options := s.buildOptions(fatal)
-		options.ReadOnly = isReadOnly
-		database, err = pebble.Open(s.getPath(databaseName), options)
-	}()
-	select {
-	case <-opened:
-		s.database = database
-		return err
-	case <-fatal:
-		// The cause is not wrapped, because a database that may still be open must not be quarantined.
-		return errors.New(s.getFailure().Error())
-	}
-}
-
-// limitMemTableSize reduces size to what the disk budget allows.
-func (s *store) limitMemTableSize(size int64) int64 {
-	const lowestLimit = 256 << 10
-	if s.diskBudget == 0 {
-		return size
-	}
-	return min(size, max(s.diskBudget/memTablesPerDiskBudget, lowestLimit))
-}
-
-func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
-	walDirectory := s.disk.PathJoin(s.directory, databaseName, "wal")
-	memTableSize := min(max(s.memoryBudget/memTablesPerCache, minMemTableSize), maxMemTableSize)
-	options := &pebble.Options{
-		WALDir:                      walDirectory,
-		FS:                          diskGuard{FS: s.disk, store: s, walDirectory: walDirectory},
-		Logger:                      pebbleLogger{raftLogger{s.logger}, s, fatal},
-		Merger:                      &pebble.Merger{Name: "flowdedup.counter", Merge: newCounterMerger},
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   memTablesPerCache * memTableSize,
-		MemTableSize:                uint64(s.limitMemTableSize(memTableSize)),
-		MemTableStopWritesThreshold: 6,
-		L0CompactionThreshold:       12,
-		L0StopWritesThreshold:       100,
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = s.fail(errors.Join(pebble.ErrCorruption, info.Details))
-			},
-			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
-				s.logger.Warn("Raft store delays writes until a flush or compaction ends", "reason", info.Reason)
-			},
-			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					_ = s.fail(err)
-					time.Sleep(backgroundRetryDelay)
-				}
-			},
-		},
-	}
-	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10)}
-	// Most bytes are trace blocks, which the registry has already compressed.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	options.Experimental.FileCacheShards = 2
-	// Large values, log entries among them, go to blob files, which compactions do not rewrite.
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 64,
-			RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25,
-		}
-	}
-	return options
 }
 
 // recoverWriteFailure converts the panic with which Pebble reports a failed write into *err.

@@ -23,24 +23,6 @@ const (
 	shutdownSealTimeout = time.Second
 )
 
-// repeatOnChange calls step now, after each change of the metadata or of a replica, and at least
-// once per interval, until step returns false or ctx ends.
-func (s *Service) repeatOnChange(ctx context.Context, interval time.Duration, step func(*metadata.State) bool) {
-	for ctx.Err() == nil {
-		replicasChanged := s.replicas.watchChanges()
-		state, stateChanged := s.config.Catalog.WatchState()
-		if !step(state) {
-			return
-		}
-		select {
-		case <-replicasChanged:
-		case <-stateChanged:
-		case <-time.After(interval):
-		case <-ctx.Done():
-		}
-	}
-}
-
 func (s *Service) runSealer(ctx context.Context) {
 	s.repeatOnChange(ctx, sealCheckInterval, func(state *metadata.State) bool {
 		for _, sealed := range s.replicas.removeSealed(state) {

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
@@ -123,4 +124,22 @@ func (s *Service) GetStatus() Status {
 func (s *Service) GetRules() model.EpochRules {
 	state := s.config.Catalog.GetState()
 	return state.GetEpochRules(state.Settings.GetEpoch(s.config.Catalog.GetTime()))
+}
+
+// repeatOnChange calls step now, after each change of the metadata or of a replica, and at least
+// once per interval, until step returns false or ctx ends.
+func (s *Service) repeatOnChange(ctx context.Context, interval time.Duration, step func(*metadata.State) bool) {
+	for ctx.Err() == nil {
+		replicasChanged := s.replicas.watchChanges()
+		state, stateChanged := s.config.Catalog.WatchState()
+		if !step(state) {
+			return
+		}
+		select {
+		case <-replicasChanged:
+		case <-stateChanged:
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+	}
 }

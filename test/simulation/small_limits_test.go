@@ -19,7 +19,7 @@ func listSmallLimits() []substitution {
 		setConstant("consensus/log.go", "appliedCacheSize", 1000),
 		setConstant("consensus/replica.go", "maxLogSize", 40_000),
 		setConstant("consensus/snapshot.go", "snapshotChunkSize", 20_000),
-		setConstant("consensus/store.go", "maxMemTableSize", 256<<10),
+		setConstant("consensus/store_options.go", "maxMemTableSize", 256<<10),
 		setConstant("materialize/claims.go", "maxBatchClaims", 8),
 		setConstant("materialize/fetcher.go", "maxFetchSpans", 100),
 		setConstant("materialize/links.go", "maxBatchMembers", 16),
