@@ -59,44 +59,127 @@ linters:
           msg: server code uses host.Host, so that the simulation can run it
         - pattern: ^net\.(Dial.*|Listen|ListenConfig|ListenTCP)$
           msg: server code uses host.Host, so that the simulation can run it
-    # Imports follow the data flow. Each rule denies its packages the stages that come after them.
+    # Imports follow the data flow: a package may import only from lower layers (docs/architecture.md).
+    # A new package can import nothing from this module until it is listed here.
     depguard:
       rules:
-        independent-of-server:
+        layer-0:
           files:
-            - "**/internal/{api,loadgen,verify,localcluster}/**"
-            - "**/test/harness/**"
-          deny:
-            - {pkg: flowdedup/internal/otlp, desc: &black-box black-box code shares no logic with the server}
-            - {pkg: flowdedup/internal/summary, desc: *black-box}
-            - {pkg: flowdedup/internal/fingerprint, desc: *black-box}
-        below-consensus:
+            - "**/internal/*/*.go"
+            - "!$test"
+            - "!**/internal/{summary,api,simhost,resources,transport,grpcserver}/*.go"
+            - "!**/internal/{otlp,fingerprint,security,consensus}/*.go"
+            - "!**/internal/{epochlog,shape,jaeger,send,display,metadata}/*.go"
+            - "!**/internal/{stream,registry}/*.go"
+            - "!**/internal/{ingest,assembly,export}/*.go"
+            - "!**/internal/{materialize,query}/*.go"
+            - "!**/internal/node/*.go"
+            - "!**/internal/{loadgen,verify,localcluster}/*.go"
+          list-mode: lax
+          deny: &module [{pkg: flowdedup/, desc: see the import layers in .golangci.yml}]
+        layer-1:
           files:
-            - &libraries "**/internal/{model,codec,host,simhost,bufferpool,summary,otlp,fingerprint,epochlog,credential,security,transport}/**"
-            - &clients "**/{internal/api,internal/loadgen,internal/verify,internal/localcluster,test/harness}/**"
-          deny:
-            - {pkg: flowdedup/internal/consensus, desc: &direction imports must follow the data flow}
-        below-metadata:
-          files: [*libraries, *clients, "**/internal/consensus/**"]
-          deny:
-            - {pkg: flowdedup/internal/metadata, desc: *direction}
-        below-stream:
-          files: [*libraries, *clients, "**/internal/{consensus,metadata}/**"]
-          deny:
-            - {pkg: flowdedup/internal/stream, desc: *direction}
-        below-stages:
-          files: [*libraries, *clients, "**/internal/{consensus,metadata,stream,ingest,assembly,registry}/*.go", "!$test"]
-          deny:
-            - {pkg: flowdedup/internal/ingest$, desc: *direction}
-            - {pkg: flowdedup/internal/assembly$, desc: *direction}
-            - {pkg: flowdedup/internal/registry$, desc: *direction}
-        top-level:
-          files: ["**/internal/**", "!**/internal/{node,simulation}/**", "!$test"]
-          deny:
-            - {pkg: flowdedup/internal/materialize$, desc: *direction}
-            - {pkg: flowdedup/internal/query$, desc: *direction}
-            - {pkg: flowdedup/internal/export$, desc: *direction}
-            - {pkg: flowdedup/internal/node$, desc: *direction}
+            - "**/internal/{summary,api,simhost,resources,transport,grpcserver}/*.go"
+            - "!$test"
+          list-mode: lax
+          deny: *module
+          allow: [
+            flowdedup/internal/bufferpool$, flowdedup/internal/codec$, flowdedup/internal/host$,
+            flowdedup/internal/model$,
+          ]
+        layer-2:
+          files:
+            - "**/internal/{otlp,fingerprint,security,consensus}/*.go"
+            - "!$test"
+          list-mode: lax
+          deny: *module
+          allow: [
+            flowdedup/internal/api$, flowdedup/internal/bufferpool$, flowdedup/internal/codec$,
+            flowdedup/internal/credential$, flowdedup/internal/host$, flowdedup/internal/inflate$,
+            flowdedup/internal/metric$, flowdedup/internal/model$, flowdedup/internal/notify$,
+            flowdedup/internal/summary$, flowdedup/internal/transport$,
+          ]
+        layer-3:
+          files:
+            - "**/internal/{epochlog,shape,jaeger,send,display,metadata}/*.go"
+            - "!$test"
+          list-mode: lax
+          deny: *module
+          allow: [
+            flowdedup/internal/api$, flowdedup/internal/bufferpool$, flowdedup/internal/codec$,
+            flowdedup/internal/consensus$, flowdedup/internal/host$, flowdedup/internal/metric$,
+            flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
+            flowdedup/internal/summary$, flowdedup/internal/transport$,
+          ]
+        layer-4:
+          files:
+            - "**/internal/{stream,registry}/*.go"
+            - "!$test"
+          list-mode: lax
+          deny: *module
+          allow: [
+            flowdedup/internal/bufferpool$, flowdedup/internal/codec$, flowdedup/internal/consensus$,
+            flowdedup/internal/epochlog$, flowdedup/internal/host$, flowdedup/internal/metadata$,
+            flowdedup/internal/metric$, flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
+            flowdedup/internal/summary$, flowdedup/internal/transport$,
+          ]
+        layer-5:
+          files:
+            - "**/internal/{ingest,assembly,export}/*.go"
+            - "!$test"
+          list-mode: lax
+          deny: *module
+          allow: [
+            flowdedup/internal/bufferpool$, flowdedup/internal/fingerprint$, flowdedup/internal/grpcserver$,
+            flowdedup/internal/host$, flowdedup/internal/metadata$, flowdedup/internal/metric$,
+            flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
+            flowdedup/internal/registry$, flowdedup/internal/stream$, flowdedup/internal/summary$,
+            flowdedup/internal/transport$,
+          ]
+        layer-6:
+          files:
+            - "**/internal/{materialize,query}/*.go"
+            - "!$test"
+          list-mode: lax
+          deny: *module
+          allow: [
+            flowdedup/internal/api$, flowdedup/internal/assembly$, flowdedup/internal/host$, flowdedup/internal/jaeger$,
+            flowdedup/internal/metadata$, flowdedup/internal/metric$, flowdedup/internal/model$,
+            flowdedup/internal/otlp$, flowdedup/internal/registry$, flowdedup/internal/shape$,
+            flowdedup/internal/stream$, flowdedup/internal/transport$, flowdedup/internal/ui$,
+          ]
+        layer-7:
+          files:
+            - "**/internal/node/*.go"
+            - "!$test"
+          list-mode: lax
+          deny: *module
+          allow: [
+            flowdedup/internal/assembly$, flowdedup/internal/consensus$, flowdedup/internal/credential$,
+            flowdedup/internal/export$, flowdedup/internal/host$, flowdedup/internal/ingest$,
+            flowdedup/internal/materialize$, flowdedup/internal/metadata$, flowdedup/internal/metric$,
+            flowdedup/internal/model$, flowdedup/internal/query$, flowdedup/internal/registry$,
+            flowdedup/internal/security$, flowdedup/internal/stream$, flowdedup/internal/transport$,
+          ]
+        # The generator and the verifier share no logic with the server, even in their tests.
+        verification:
+          files:
+            - "**/internal/{loadgen,verify}/*.go"
+          list-mode: lax
+          deny: *module
+          allow: [
+            flowdedup/internal/credential$, flowdedup/internal/loadgen$,
+          ]
+        black-box:
+          files:
+            - "**/internal/localcluster/*.go"
+            - "**/test/harness/*.go"
+          list-mode: lax
+          deny: *module
+          allow: [
+            flowdedup/internal/api$, flowdedup/internal/credential$, flowdedup/internal/loadgen$,
+            flowdedup/internal/localcluster$, flowdedup/internal/model$, flowdedup/internal/verify$,
+          ]
   exclusions:
     presets: [std-error-handling]
     rules:
