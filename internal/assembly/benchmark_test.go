@@ -101,7 +101,7 @@ func (n *benchmarkNode) runEpoch(b *testing.B) {
 	plan := reportPlan{partitions: n.partitions}
 	for _, p := range n.partitions {
 		cursor := p.engine.getClosedTo().Add(-10 * time.Second)
-		p.engine.release(cursor.Add(-getTraceGap(n.load.settings)), &n.work)
+		p.engine.releaseBefore(cursor.Add(-getTraceGap(n.load.settings)), &n.work)
 		p.engine.processEpoch(input, &n.work)
 		outputs, _ := p.engine.takeOutputs()
 		plan.outputs = append(plan.outputs, outputs...)

@@ -51,17 +51,17 @@ type runOrigin struct {
 	usesPreviousLabel bool
 }
 
-// add copies a run of kind Spans or OutgoingLink.
-func (c *cohort) add(run summary.Run, layout summary.Layout, origin runOrigin) {
+// addRun copies a run of kind Spans or OutgoingLink.
+func (c *cohort) addRun(run summary.Run, layout summary.Layout, origin runOrigin) {
 	c.runCount++
 	var stored storedRun
 	if run.GetKind() == summary.Spans {
 		spans := run.GetSpanData(layout)
-		stored = c.allocate(storedHeaderSize + len(spans))
+		stored = c.allocateBytes(storedHeaderSize + len(spans))
 		stored[storedCountOffset] = byte(run.GetSpanCount())
 		copy(stored[storedHeaderSize:], spans)
 	} else {
-		stored = c.allocate(storedHeaderSize + len(model.TraceID{}))
+		stored = c.allocateBytes(storedHeaderSize + len(model.TraceID{}))
 		stored[storedCountOffset] = 0
 		*stored.getLinkTarget() = run.GetLinkedTraceID()
 	}
@@ -72,9 +72,9 @@ func (c *cohort) add(run summary.Run, layout summary.Layout, origin runOrigin) {
 	binary.LittleEndian.PutUint32(stored[storedRequestOffset:], run.GetOrdinal()<<startOffsetBits|origin.startOffset)
 }
 
-// allocate returns size bytes at the end of the cohort. Chunks grow with the cohort, so that unused
+// allocateBytes returns size bytes at the end of the cohort. Chunks grow with the cohort, so that unused
 // capacity is a small share at any rate.
-func (c *cohort) allocate(size int) []byte {
+func (c *cohort) allocateBytes(size int) []byte {
 	last := len(c.chunks) - 1
 	if last < 0 || len(c.chunks[last])+size > cap(c.chunks[last]) {
 		chunk := bufferpool.Get(max(size, min(c.size/8, maxChunkSize)))
@@ -101,8 +101,8 @@ func (c *cohort) getRun(address runAddress) storedRun {
 	return c.chunks[address.chunk][address.offset:]
 }
 
-// release recycles the chunks.
-func (c *cohort) release() {
+// releaseChunks recycles the chunks.
+func (c *cohort) releaseChunks() {
 	for _, chunk := range c.chunks {
 		bufferpool.Put(chunk)
 	}

@@ -84,21 +84,21 @@ func (e *engine) getClosedTo() model.Time {
 // processEpoch consumes an epoch at or after nextEpoch. The epochs that it skips must be empty.
 func (e *engine) processEpoch(input epochInput, work *workspace) {
 	if len(input.slices) > 0 {
-		e.advance(input.epoch, work)
+		e.advanceToEpoch(input.epoch, work)
 		e.classifyRuns(&input, work)
 	}
-	e.advance(input.epoch+1, work)
+	e.advanceToEpoch(input.epoch+1, work)
 }
 
 // classifyRuns passes each run of input, in arrival order, to a cohort, a late count or incomingLinks.
 func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	layout, epochStart := summary.GetLayout(input.rules), e.settings.GetEpochStart(input.epoch)
 	epochEnd := epochStart.Add(e.settings.EpochLength)
-	e.traces.advance(epochEnd)
+	e.traces.advanceTime(epochEnd)
 	e.extendCohorts(input.epoch)
 	output := &intervalOutput{}
 	for batch := range slices.Chunk(work.sortRuns(input.slices, layout, e.hashSeed), prefetchBatchSize) {
-		work.prefetched += e.traces.prefetch(batch)
+		work.prefetched += e.traces.prefetchSlots(batch)
 		for index := range batch {
 			entry := &batch[index]
 			source := &input.slices[entry.slice]
@@ -107,7 +107,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 				e.addIncomingLink(run, entry.getKey(), arrival, work)
 				continue
 			}
-			start := e.traces.observe(entry.getKey(), arrival, work)
+			start := e.traces.recordArrival(entry.getKey(), arrival, work)
 			lateness := arrival.Sub(start) - e.settings.Window
 			if lateness < 0 && start >= e.retainedFrom {
 				e.addToCohort(run, input, source.Stream, start)
@@ -142,7 +142,7 @@ func (e *engine) addToCohort(run summary.Run, input *epochInput, source model.St
 	epochLength := uint32(e.settings.EpochLength.Milliseconds())
 	offset := uint32(int64(start) - int64(e.cohorts[0].epoch)*int64(epochLength))
 	target := &e.cohorts[offset/epochLength]
-	target.add(run, summary.GetLayout(input.rules), runOrigin{
+	target.addRun(run, summary.GetLayout(input.rules), runOrigin{
 		stream:            source,
 		epochOffset:       uint32(input.epoch - target.epoch),
 		startOffset:       offset % epochLength,
@@ -154,10 +154,10 @@ func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Ti
 	if arrival < e.retainedFrom {
 		return
 	}
-	e.linkTargets.advance(arrival)
-	e.linkTargets.observe(key, arrival, work)
+	e.linkTargets.advanceTime(arrival)
+	e.linkTargets.recordArrival(key, arrival, work)
 	target, source := run.GetTraceID(), run.GetLinkedTraceID()
-	e.incomingLinks.add(arrival, &target, source[:])
+	e.incomingLinks.addRecord(arrival, &target, source[:])
 }
 
 // getOutput returns the output of the interval that contains time. A missing interval is appended.
@@ -171,12 +171,12 @@ func (e *engine) getOutput(time model.Time) *intervalOutput {
 	return e.outputs[len(e.outputs)-1]
 }
 
-// advance sets nextEpoch and closes the cohorts whose windows have all ended before it.
-func (e *engine) advance(nextEpoch model.Epoch, work *workspace) {
+// advanceToEpoch sets nextEpoch and closes the cohorts whose windows have all ended before it.
+func (e *engine) advanceToEpoch(nextEpoch model.Epoch, work *workspace) {
 	e.nextEpoch = nextEpoch
 	for len(e.cohorts) > 0 && e.settings.GetEpochStart(e.cohorts[0].epoch) < e.getClosedTo() {
 		e.closeCohort(&e.cohorts[0], work)
-		e.cohorts[0].release()
+		e.cohorts[0].releaseChunks()
 		e.cohorts = e.cohorts[1:]
 	}
 }
@@ -195,9 +195,9 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 		work.loadTrace(source, &traces[index])
 		shape := work.hasher.Compute(work.spans)
 		work.payload = appendWindow(work.payload[:0], &shape, work.positions, work.linkTargets)
-		e.windows.add(start, id, work.payload)
+		e.windows.addRecord(start, id, work.payload)
 		for index := range work.linkTargets {
-			e.outgoingLinks.add(start, &work.linkTargets[index], nil)
+			e.outgoingLinks.addRecord(start, &work.linkTargets[index], nil)
 		}
 		if start < e.reportedTo {
 			continue
@@ -232,26 +232,26 @@ func (e *engine) takeOutputs() (outputs []*intervalOutput, completeTo model.Time
 	return outputs, completeTo
 }
 
-// release frees what only lookups of times before the given one would need.
-func (e *engine) release(before model.Time, work *workspace) {
+// releaseBefore frees what only lookups of times before the given one would need.
+func (e *engine) releaseBefore(before model.Time, work *workspace) {
 	e.retainedFrom = max(e.retainedFrom, before)
 	gap := getTraceGap(e.settings)
 	forgottenBefore := min(e.retainedFrom, e.getReadTo().Add(-gap))
-	e.traces.release(forgottenBefore, gap/4, work)
-	e.linkTargets.release(forgottenBefore, gap/4, work)
+	e.traces.releaseBefore(forgottenBefore, gap/4, work)
+	e.linkTargets.releaseBefore(forgottenBefore, gap/4, work)
 	e.releaseLogs(e.retainedFrom)
 }
 
 func (e *engine) releaseLogs(before model.Time) {
-	e.windows.release(before)
-	e.outgoingLinks.release(before)
-	e.incomingLinks.release(before)
+	e.windows.releaseBefore(before)
+	e.outgoingLinks.releaseBefore(before)
+	e.incomingLinks.releaseBefore(before)
 }
 
 // close recycles the engine's memory and deletes its files.
 func (e *engine) close() {
 	for index := range e.cohorts {
-		e.cohorts[index].release()
+		e.cohorts[index].releaseChunks()
 	}
 	e.releaseLogs(math.MaxInt64)
 }

@@ -46,7 +46,7 @@ func (e *engine) decodeWindow(start model.Time, payload []byte) Window {
 
 // findWindow returns the closed window of id that opened at start, or nil.
 func (e *engine) findWindow(id model.TraceID, start model.Time) (window *Window, err error) {
-	_, err = e.windows.scan(Continuation{Time: start}, start+1, func(entry record) bool {
+	_, err = e.windows.scanRecords(Continuation{Time: start}, start+1, func(entry record) bool {
 		if *entry.id == id {
 			window = new(e.decodeWindow(start, entry.payload))
 		}
@@ -80,7 +80,7 @@ func (e *engine) listIncomingLinks(query LinkQuery, arrivals model.TimeRange, pa
 		if start.Time >= end {
 			continue
 		}
-		page.Next, err = e.incomingLinks.scan(start, end, func(entry record) bool {
+		page.Next, err = e.incomingLinks.scanRecords(start, end, func(entry record) bool {
 			if *entry.id != query.Target {
 				return true
 			}
@@ -100,7 +100,7 @@ func (e *engine) listIncomingLinks(query LinkQuery, arrivals model.TimeRange, pa
 // listLinkTargets returns one page of the link targets of the windows that opened in starts, a part
 // of [retainedFrom, getClosedTo).
 func (e *engine) listLinkTargets(next Continuation, starts model.TimeRange, pageSize int) (page targetPage, err error) {
-	page.Next, err = e.outgoingLinks.scan(next.advanceTo(starts.From), starts.To, func(entry record) bool {
+	page.Next, err = e.outgoingLinks.scanRecords(next.advanceTo(starts.From), starts.To, func(entry record) bool {
 		if len(page.Targets) == pageSize*len(entry.id) {
 			return false
 		}

@@ -49,7 +49,7 @@ func (q occurrenceQuery) getPartition(int) model.Partition { return q.Partition 
 
 func answerOccurrences(e *engine, query occurrenceQuery, starts model.TimeRange, _ int) (Occurrences, int, error) {
 	next := Occurrences{}
-	_, err := e.windows.scan(Continuation{Time: starts.From}, starts.To, func(entry record) bool {
+	_, err := e.windows.scanRecords(Continuation{Time: starts.From}, starts.To, func(entry record) bool {
 		flow, trace := model.Fingerprint(entry.payload), model.TraceKey{ID: *entry.id, Start: entry.time}
 		if after, isRequested := query.After[flow]; isRequested && trace.Compare(after) > 0 {
 			next.keepEarliest(flow, trace)

@@ -40,8 +40,8 @@ type segmentedFile struct {
 	end      int64
 }
 
-// write appends data to one segment. After an error, the content is unchanged.
-func (f *segmentedFile) write(data []byte) error {
+// appendBytes appends data to one segment. After an error, the content is unchanged.
+func (f *segmentedFile) appendBytes(data []byte) error {
 	if f.needsSegment() {
 		path := fmt.Sprintf("%s-%d.v1", f.config.prefix, f.end)
 		file, err := f.config.disk.Create(path, vfs.WriteCategoryUnspecified)
@@ -73,8 +73,8 @@ func (f *segmentedFile) needsSegment() bool {
 	return last.hasFailed || last.writeCount >= minSegmentWrites && 3*(last.end-last.start) >= f.getSize()
 }
 
-// read fills data from offset. The range is within one earlier write and has not been deleted.
-func (f *segmentedFile) read(data []byte, offset int64) error {
+// readAt fills data from offset. The range is within one earlier write and has not been deleted.
+func (f *segmentedFile) readAt(data []byte, offset int64) error {
 	source := f.segments[slices.IndexFunc(f.segments, func(s segment) bool { return offset < s.end })]
 	if count, err := source.file.ReadAt(data, offset-source.start); count < len(data) {
 		return fmt.Errorf("read %s: %w", source.path, err)

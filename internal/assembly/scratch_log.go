@@ -54,8 +54,8 @@ func newScratchLog(config scratchConfig, name string) scratchLog {
 	return scratchLog{file: segmentedFile{config: config}}
 }
 
-// add appends a record whose time is not before that of any earlier one.
-func (l *scratchLog) add(time model.Time, id *model.TraceID, payload []byte) {
+// addRecord appends a record whose time is not before that of any earlier one.
+func (l *scratchLog) addRecord(time model.Time, id *model.TraceID, payload []byte) {
 	if l.tailBlockCount == 0 || l.blocks[len(l.blocks)-1].size >= l.file.config.blockSize {
 		if len(l.tail) >= l.retrySize+blocksPerWrite*l.file.config.blockSize {
 			l.writeTail()
@@ -77,7 +77,7 @@ func (l *scratchLog) writeTail() {
 	for index := len(l.blocks) - l.tailBlockCount; index < len(l.blocks); index++ {
 		l.blocks[index].checksum = xxh3.Hash(l.getTailData(l.blocks[index]))
 	}
-	if err := l.file.write(l.tail); err != nil {
+	if err := l.file.appendBytes(l.tail); err != nil {
 		l.file.config.reportError(err)
 		l.retrySize = len(l.tail) + len(l.tail)/8
 		return
@@ -93,9 +93,9 @@ func (l *scratchLog) replaceTail(data []byte, blockCount int) {
 
 func (l *scratchLog) getTailData(b block) []byte { return l.tail[b.offset-l.file.end:][:b.size] }
 
-// scan calls visit for each record from start on whose time is before end. A record is valid during
+// scanRecords calls visit for each record from start on whose time is before end. A record is valid during
 // the call only. If visit returns false, scan returns the continuation of that record.
-func (l *scratchLog) scan(start Continuation, end model.Time, visit func(record) bool) (*Continuation, error) {
+func (l *scratchLog) scanRecords(start Continuation, end model.Time, visit func(record) bool) (*Continuation, error) {
 	var buffer []byte
 	defer func() { bufferpool.Put(buffer) }()
 	next := Continuation{Time: start.Time}
@@ -130,7 +130,7 @@ func (l *scratchLog) readBlock(b block, buffer *[]byte) ([]byte, error) {
 		return l.getTailData(b), nil
 	}
 	*buffer = bufferpool.Resize((*buffer)[:0], b.size)
-	if err := l.file.read(*buffer, b.offset); err != nil {
+	if err := l.file.readAt(*buffer, b.offset); err != nil {
 		return nil, err
 	}
 	if xxh3.Hash(*buffer) != b.checksum {
@@ -144,8 +144,8 @@ func (l *scratchLog) findBlock(time model.Time) int {
 	return sort.Search(len(l.blocks), func(index int) bool { return l.blocks[index].lastTime >= time })
 }
 
-// release frees the memory and the segments that hold only records before the given time.
-func (l *scratchLog) release(before model.Time) {
+// releaseBefore frees the memory and the segments that hold only records before the given time.
+func (l *scratchLog) releaseBefore(before model.Time) {
 	l.blocks = l.blocks[l.findBlock(before):]
 	offset := l.file.end + int64(len(l.tail))
 	if len(l.blocks) > 0 {

@@ -35,15 +35,15 @@ type lookupHandler[Query, Answer any] struct {
 func (s *Service) registerHandlers() {
 	peers, getTracePartition := s.config.Transport, model.TraceID.GetPartition
 	windowsMethod.Handle(peers,
-		lookupHandler[model.TraceID, []Window]{s, getTracePartition, checkStarts, answerWindows}.handle)
+		lookupHandler[model.TraceID, []Window]{s, getTracePartition, checkStarts, answerWindows}.handleRequest)
 	incomingMethod.Handle(peers,
-		lookupHandler[LinkQuery, LinkPage]{s, LinkQuery.getPartition, checkArrivals, answerIncomingLinks}.handle)
+		lookupHandler[LinkQuery, LinkPage]{s, LinkQuery.getPartition, checkArrivals, answerIncomingLinks}.handleRequest)
 	targetsMethod.Handle(peers,
-		lookupHandler[targetQuery, targetPage]{s, targetQuery.getPartition, checkStarts, answerLinkTargets}.handle)
+		lookupHandler[targetQuery, targetPage]{s, targetQuery.getPartition, checkStarts, answerLinkTargets}.handleRequest)
 	occurrencesMethod.Handle(peers,
-		lookupHandler[occurrenceQuery, Occurrences]{s, occurrenceQuery.getPartition, checkStarts, answerOccurrences}.handle)
+		lookupHandler[occurrenceQuery, Occurrences]{s, occurrenceQuery.getPartition, checkStarts, answerOccurrences}.handleRequest)
 	explainMethod.Handle(peers,
-		lookupHandler[model.TraceID, TraceState]{s, getTracePartition, s.checkReplayed, answerExplain}.handle)
+		lookupHandler[model.TraceID, TraceState]{s, getTracePartition, s.checkReplayed, answerExplain}.handleRequest)
 }
 
 func checkArrivals(e *engine, arrivals model.TimeRange) error {
@@ -95,8 +95,8 @@ func answerExplain(e *engine, id model.TraceID, _ model.TimeRange, _ int) (Trace
 	return state, len(state.Windows) * int(unsafe.Sizeof(WindowState{})), err
 }
 
-// handle waits until it can answer at least the first query, for at most maxLookupWait.
-func (h lookupHandler[Query, Answer]) handle(
+// handleRequest waits until it can answer at least the first query, for at most maxLookupWait.
+func (h lookupHandler[Query, Answer]) handleRequest(
 	ctx context.Context, request *lookupRequest[Query],
 ) (*lookupResponse[Answer], error) {
 	ctx, cancel := context.WithTimeout(ctx, maxLookupWait)

@@ -278,9 +278,9 @@ func TestEndlessTraceStaysLateBeyondTheRangeOfSlotTimes(t *testing.T) {
 	table, key, origin := activityTable{gap: uint32(gap.Milliseconds())}, tableKey{hash: 1}, newTestSettings().Origin
 	var work workspace
 	for now := origin; now < origin+3<<32; now = now.Add(time.Hour) {
-		table.release(now.Add(-gap), gap/4, &work)
-		table.advance(now)
-		require.GreaterOrEqual(t, now.Sub(table.observe(key, now, &work)), min(gap, now.Sub(origin)))
+		table.releaseBefore(now.Add(-gap), gap/4, &work)
+		table.advanceTime(now)
+		require.GreaterOrEqual(t, now.Sub(table.recordArrival(key, now, &work)), min(gap, now.Sub(origin)))
 		require.Len(t, table.listPeriods(key), 1)
 	}
 }

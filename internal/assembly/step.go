@@ -46,7 +46,7 @@ func (s *step) run(ctx context.Context) {
 	if err != nil {
 		// After stream.ErrReleased, the scheduler restarts the replay once it has the newer watermark.
 		_ = host.Sleep(ctx, retryDelay)
-		s.publish(nil, 0)
+		s.publishResults(nil, 0)
 		return
 	}
 	size := indexes.GetSize()
@@ -55,7 +55,7 @@ func (s *step) run(ctx context.Context) {
 	indexes.Release()
 	nextLength := (s.last - s.first + 1) * targetStepSize / model.Epoch(size+1)
 	lengthLimit := max(maxStepLength, model.Epoch(len(s.state.Members)/membersPerEpoch))
-	s.publish(results, min(max(nextLength, 1), lengthLimit))
+	s.publishResults(results, min(max(nextLength, 1), lengthLimit))
 }
 
 // processPartitions returns the result of each partition. It uses at most maxWorkers goroutines.
@@ -90,7 +90,7 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	if p.engine == nil {
 		return stepResult{}
 	}
-	p.engine.release(getRetainedFrom(s.state), work)
+	p.engine.releaseBefore(getRetainedFrom(s.state), work)
 	for epoch := s.first; epoch <= s.last; epoch++ {
 		input := epochInput{epoch: epoch, rules: rules[epoch-s.first], slices: indexes.GetSlices(epoch, index)}
 		p.engine.processEpoch(input, work)
@@ -103,9 +103,9 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	return result
 }
 
-// publish ends the step. The results of all partitions become visible at once, so that their
+// publishResults ends the step. The results of all partitions become visible at once, so that their
 // reports are combined. results is nil if the read failed.
-func (s *step) publish(results []stepResult, nextLength model.Epoch) {
+func (s *step) publishResults(results []stepResult, nextLength model.Epoch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range s.partitions {

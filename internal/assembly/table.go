@@ -65,17 +65,17 @@ func getTableKey(id *model.TraceID, seed uint64) tableKey {
 	return tableKey{hash: max(hash.Lo, 1), subtable: uint8(hash.Hi)}
 }
 
-// advance prepares the table for arrivals at or before now.
-func (t *activityTable) advance(now model.Time) {
+// advanceTime prepares the table for arrivals at or before now.
+func (t *activityTable) advanceTime(now model.Time) {
 	if t.subtables == nil {
 		t.subtables = new([256]subtable)
 	}
 	t.now = now
 }
 
-// prefetch reads the cache lines that observe will probe for at most prefetchBatchSize runs. The
+// prefetchSlots reads the cache lines that recordArrival probes for at most prefetchBatchSize runs. The
 // loops have no unpredictable branch, so their cache misses overlap.
-func (t *activityTable) prefetch(runs []indexedRun) (sum uint64) {
+func (t *activityTable) prefetchSlots(runs []indexedRun) (sum uint64) {
 	var misses [prefetchBatchSize]int32
 	missCount := 0
 	for index := range runs {
@@ -98,12 +98,12 @@ func (t *activityTable) prefetch(runs []indexedRun) (sum uint64) {
 	return sum
 }
 
-// observe records an arrival, which is not before any earlier one, and returns the start of its
+// recordArrival records an arrival, which is not before any earlier one, and returns the start of its
 // period. A start before releasedBefore may be replaced by a later time before releasedBefore.
-func (t *activityTable) observe(key tableKey, arrival model.Time, work *workspace) model.Time {
+func (t *activityTable) recordArrival(key tableKey, arrival model.Time, work *workspace) model.Time {
 	sub := &t.subtables[key.subtable]
 	if sub.freeCount == 0 {
-		t.rebuild(sub, work)
+		t.rebuildSubtable(sub, work)
 	}
 	home := sub.getHome(key.hash)
 	for index := home; ; index = sub.getNext(index) {
@@ -138,10 +138,10 @@ func (t *activityTable) listPeriods(key tableKey) []period {
 	return periods
 }
 
-// release allows the removal of the periods that ended before the given time, which is at least one
+// releaseBefore allows the removal of the periods that ended before the given time, which is at least one
 // gap before the next arrival. Each subtable is rebuilt once while that time advances by
 // sweepPeriod, so memory shrinks without new arrivals.
-func (t *activityTable) release(before model.Time, sweepPeriod time.Duration, work *workspace) {
+func (t *activityTable) releaseBefore(before model.Time, sweepPeriod time.Duration, work *workspace) {
 	previous := t.releasedBefore
 	t.releasedBefore = max(previous, before)
 	if t.subtables == nil {
@@ -151,13 +151,13 @@ func (t *activityTable) release(before model.Time, sweepPeriod time.Duration, wo
 	from, to := count*previous/period, count*before/period
 	for index := max(from, to-count); index < to; index++ {
 		if sub := &t.subtables[index%count]; len(sub.slots) > 0 {
-			t.rebuild(sub, work)
+			t.rebuildSubtable(sub, work)
 		}
 	}
 }
 
-// rebuild removes the released periods of sub and resizes it.
-func (t *activityTable) rebuild(sub *subtable, work *workspace) {
+// rebuildSubtable removes the released periods of sub and resizes it.
+func (t *activityTable) rebuildSubtable(sub *subtable, work *workspace) {
 	live := slices.Grow(work.slots[:0], len(sub.slots))[:len(sub.slots)]
 	work.slots = live
 	maxAge, liveCount := t.now-t.releasedBefore, 0

@@ -67,8 +67,8 @@ type workspace struct {
 	decisions []decision
 }
 
-// resize returns a slice of the given length with arbitrary content, in buffer if it fits.
-func resize[Element any](buffer []Element, length int) []Element {
+// resizeBuffer returns a slice of the given length with arbitrary content, in buffer if it fits.
+func resizeBuffer[Element any](buffer []Element, length int) []Element {
 	return slices.Grow(buffer[:0], length)[:length]
 }
 
@@ -113,7 +113,7 @@ func (w *workspace) sortRuns(sources []stream.Slice, layout summary.Layout, seed
 		offsets[runs[index].arrivalOffset]++
 	}
 	convertCountsToOffsets(offsets[:])
-	w.sortedRuns = resize(w.sortedRuns, len(runs))
+	w.sortedRuns = resizeBuffer(w.sortedRuns, len(runs))
 	for index := range runs {
 		offset := &offsets[runs[index].arrivalOffset]
 		w.sortedRuns[*offset] = runs[index]
@@ -133,7 +133,7 @@ func convertCountsToOffsets(counts []int32) {
 
 // groupTraces returns the traces of source in the order in which they opened.
 func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
-	w.traceSlots = resize(w.traceSlots, 1<<bits.Len(uint(source.runCount+source.runCount/4)))
+	w.traceSlots = resizeBuffer(w.traceSlots, 1<<bits.Len(uint(source.runCount+source.runCount/4)))
 	clear(w.traceSlots)
 	w.traces, w.assignedRuns = w.traces[:0], w.assignedRuns[:0]
 	for index, chunk := range source.chunks {
@@ -151,7 +151,7 @@ func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
 		trace := &w.traces[index]
 		trace.firstRun, trace.endRun, firstRun = firstRun, firstRun, firstRun+trace.endRun
 	}
-	w.groupedRuns, w.prefetchedRunCount = resize(w.groupedRuns, source.runCount), 0
+	w.groupedRuns, w.prefetchedRunCount = resizeBuffer(w.groupedRuns, source.runCount), 0
 	for _, run := range w.assignedRuns {
 		end := &w.traces[run.trace].endRun
 		w.groupedRuns[*end] = run.address

@@ -19,7 +19,7 @@ func (g *Group) runMachineTasks(tasks []func() error) {
 			return
 		}
 		if err := task(); err != nil {
-			_ = g.service.store.fail(fmt.Errorf("group %d: %w", g.id, err))
+			_ = g.service.store.recordFailure(fmt.Errorf("group %d: %w", g.id, err))
 		}
 	}
 }
@@ -94,7 +94,7 @@ func (r *replica) queueApply(message *raftpb.Message) {
 			r.applyMembership(decodeMembershipEntry(entry))
 		}
 	}
-	r.group.machineTasks.push(func() error {
+	r.group.machineTasks.pushItems(func() error {
 		results, err := r.group.applyEntries(generation, entries)
 		if err != nil {
 			return err

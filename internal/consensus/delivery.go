@@ -121,7 +121,7 @@ func (s *Service) stageMessage(sender *replica, message *raftpb.Message) {
 
 func (s *Service) flushMessages() {
 	for _, box := range s.stagedOutboxes {
-		box.queue.push(box.staged...)
+		box.queue.pushItems(box.staged...)
 		clear(box.staged)
 		box.staged = box.staged[:0]
 	}

@@ -37,7 +37,7 @@ func (g diskGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	if strings.HasSuffix(name, ".blob") {
 		if err := g.checkBlobFooter(name); isCorruption(err) {
 			// The result must not wrap err, or Pebble would recognize it.
-			return nil, errors.New(g.store.fail(err).Error())
+			return nil, errors.New(g.store.recordFailure(err).Error())
 		}
 	}
 	return g.FS.Open(name, options...)
@@ -65,7 +65,7 @@ func (g diskGuard) openGuarded(name string, open func() (vfs.File, error)) (file
 		if file, err = open(); err == nil {
 			return guardedFile{File: file, store: g.store}, nil
 		}
-		_ = g.store.fail(err)
+		_ = g.store.recordFailure(err)
 	}
 	file, err = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified)
 	return guardedFile{File: file, store: g.store}, err
@@ -79,7 +79,7 @@ type guardedFile struct {
 // runGuarded calls operation unless the store has failed. It always returns nil.
 func (f guardedFile) runGuarded(operation func() error) error {
 	if f.store.getFailure() == nil {
-		_ = f.store.fail(operation())
+		_ = f.store.recordFailure(operation())
 	}
 	return nil
 }
@@ -96,6 +96,6 @@ func (f guardedFile) Sync() error { return f.runGuarded(f.File.Sync) }
 func (f guardedFile) SyncData() error { return f.runGuarded(f.File.SyncData) }
 
 func (f guardedFile) Close() error {
-	_ = f.store.fail(f.File.Close())
+	_ = f.store.recordFailure(f.File.Close())
 	return nil
 }

@@ -120,7 +120,7 @@ func (s *Service) handleForce(ctx context.Context, request *forceRequest) (*tran
 			return
 		}
 		group.forceSingleVoter(request.Version)
-		s.writes.push(logWrite{onDurable: func() { reply(&transport.Empty{}, nil) }})
+		s.writes.pushItems(logWrite{onDurable: func() { reply(&transport.Empty{}, nil) }})
 	})
 }
 
@@ -144,6 +144,6 @@ func (g *Group) forceSingleVoter(version uint64) {
 		Truncated: record.Truncated, Generation: record.Generation,
 	}
 	loss := &raftpb.Entry{Type: lossEntryType.Enum(), Term: new(record.Term), Index: new(record.Commit)}
-	g.restart(record, func(batch *Batch) { writeEntry(batch, g.id, loss) })
+	g.restartReplica(record, func(batch *Batch) { writeEntry(batch, g.id, loss) })
 	g.replica.validation.isExempt = true
 }

@@ -63,15 +63,15 @@ func (r *Reader) VisitValues(keys [][]byte, visit func(index int, value []byte))
 // Scan calls visit for each key in [lower, upper) in ascending order, until visit returns false or
 // an error. A nil upper is unbounded. The arguments of visit are valid only during the call.
 func (r *Reader) Scan(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
-	return r.iterate(lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+	return r.visitRange(lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
 }
 
 // ScanReverse is Scan in descending order.
 func (r *Reader) ScanReverse(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
-	return r.iterate(lower, upper, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+	return r.visitRange(lower, upper, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
 }
 
-func (r *Reader) iterate(
+func (r *Reader) visitRange(
 	lower, upper []byte, start, advance func(*pebble.Iterator) bool, visit func(key, value []byte) (bool, error),
 ) (err error) {
 	if r.source == nil || (upper != nil && bytes.Compare(lower, upper) >= 0) {

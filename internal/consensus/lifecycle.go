@@ -45,12 +45,12 @@ func getFoundingPosition() logPosition { return logPosition{Term: 1, Index: 1} }
 func (g *Group) resetReplica(record replicaRecord) {
 	// The generation between the two may hold part of a snapshot.
 	record.Generation = g.record.Generation + 2
-	g.restart(record, func(batch *Batch) { deleteLog(batch, g.id) })
+	g.restartReplica(record, func(batch *Batch) { deleteLog(batch, g.id) })
 }
 
-// restart stops the current replica, stores record together with the optional write, and loads the
+// restartReplica stops the current replica, stores record together with the optional write, and loads the
 // result from disk. Unless record is a tombstone, a new replica then validates it.
-func (g *Group) restart(record replicaRecord, write func(*Batch)) {
+func (g *Group) restartReplica(record replicaRecord, write func(*Batch)) {
 	g.stopReplica()
 	g.record = record
 	r := &replica{
@@ -63,7 +63,7 @@ func (g *Group) restart(record replicaRecord, write func(*Batch)) {
 		r.publishStatus()
 	}
 	g.writeRecord(write, func() {
-		g.machineTasks.push(func() error {
+		g.machineTasks.pushItems(func() error {
 			appliedIndex, err := g.loadState(record)
 			if err != nil {
 				return err

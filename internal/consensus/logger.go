@@ -41,6 +41,6 @@ type pebbleLogger struct {
 }
 
 func (l pebbleLogger) Fatalf(format string, values ...any) {
-	_ = l.store.fail(fmt.Errorf(format, values...))
+	_ = l.store.recordFailure(fmt.Errorf(format, values...))
 	l.fatal.NotifyOne()
 }

@@ -21,7 +21,7 @@ func newWorkQueue[Item any](workers *sync.WaitGroup, process func([]Item)) *work
 	return &workQueue[Item]{workers: workers, process: process}
 }
 
-func (q *workQueue[Item]) push(items ...Item) {
+func (q *workQueue[Item]) pushItems(items ...Item) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.items = append(q.items, items...)

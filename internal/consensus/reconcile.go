@@ -63,8 +63,8 @@ func (l *leadership) isDesired(candidate member) bool {
 	return len(desired) == 0 || slices.ContainsFunc(desired, func(peer Peer) bool { return peer.Node == candidate.Node })
 }
 
-// tick takes at most one step toward the desired placement.
-func (l *leadership) tick() {
+// reconcilePlacement takes at most one step toward the desired placement.
+func (l *leadership) reconcilePlacement() {
 	r := l.replica
 	l.updateFollowers()
 	if r.appliedIndex < l.membershipIndex || r.node.BasicStatus().LeadTransferee != 0 {

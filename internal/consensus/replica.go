@@ -96,11 +96,11 @@ func (r *replica) getPeer(id uint64) *peerState {
 	return peer
 }
 
-func (r *replica) tick() {
+func (r *replica) handleTick() {
 	r.isStalled = r.service.writes.isStalled(writeStallTimeout) || r.group.machineTasks.isStalled(applyStallTimeout)
 	if r.node != nil {
 		if r.leadership != nil {
-			r.leadership.tick()
+			r.leadership.reconcilePlacement()
 			r.node.Tick()
 		} else {
 			r.tickElection()
@@ -217,7 +217,7 @@ func (r *replica) routeAfterWrites(messages []*raftpb.Message) {
 	if r.pendingWriteCount == 0 {
 		r.routeMessages(messages)
 	} else if len(messages) > 0 {
-		r.service.writes.push(logWrite{onDurable: r.trackWrite(func() { r.routeMessages(messages) })})
+		r.service.writes.pushItems(logWrite{onDurable: r.trackWrite(func() { r.routeMessages(messages) })})
 	}
 }
 
@@ -264,7 +264,7 @@ func (r *replica) queueAppend(message *raftpb.Message) {
 		deleteEntries(batch, r.group.id, lastIndex+1, replacedIndex)
 	}, r.trackWrite(func() {
 		if hasSnapshot {
-			r.group.machineTasks.push(loadSnapshot)
+			r.group.machineTasks.pushItems(loadSnapshot)
 		}
 		if len(entries) > 0 {
 			r.log.markDurable(entries[len(entries)-1])

@@ -183,7 +183,7 @@ func (s *Service) runEventLoop(ctx context.Context) {
 			s.refreshGroups()
 		case <-timer.C:
 			timer.Reset(tickInterval)
-			s.visitReplicas((*replica).tick)
+			s.visitReplicas((*replica).handleTick)
 		case event := <-s.events:
 			event()
 			for range len(s.events) {
@@ -199,7 +199,7 @@ func (s *Service) recoverLogReadFailure() {
 	switch value := recover().(type) {
 	case nil:
 	case logReadFailure:
-		_ = s.store.fail(value.err)
+		_ = s.store.recordFailure(value.err)
 	default:
 		panic(value)
 	}
@@ -220,7 +220,7 @@ func (s *Service) refreshGroups() {
 			s.startedGroups[group.id] = group
 			if record, isStored := s.storedRecords[group.id]; isStored {
 				delete(s.storedRecords, group.id)
-				group.restart(record, nil)
+				group.restartReplica(record, nil)
 			}
 		}
 		group.adoptPlacement()

@@ -152,7 +152,7 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 	}
 	r.incoming.nextSequence, r.incoming.idleTicks = chunk.Sequence+1, 0
 	prefix := makeStatePrefix(r.group.id, record.Generation+1)
-	r.service.writes.push(logWrite{onDurable: func() { reply(nil) }, write: func(batch *Batch) {
+	r.service.writes.pushItems(logWrite{onDurable: func() { reply(nil) }, write: func(batch *Batch) {
 		for pair := range slices.Chunk(chunk.fields, 2) {
 			batch.Set(append(prefix, pair[0]...), pair[1])
 		}
@@ -176,7 +176,7 @@ func (r *replica) tickIncomingSnapshot() {
 func (r *replica) discardIncomingSnapshot() {
 	r.incoming = incomingSnapshot{}
 	prefix := makeStatePrefix(r.group.id, r.group.record.Generation+1)
-	r.service.writes.push(logWrite{write: func(batch *Batch) { batch.DeleteRange(prefix, GetPrefixEnd(prefix)) }})
+	r.service.writes.pushItems(logWrite{write: func(batch *Batch) { batch.DeleteRange(prefix, GetPrefixEnd(prefix)) }})
 }
 
 // installSnapshot makes the received generation current in the record. It returns the state machine

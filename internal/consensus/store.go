@@ -74,12 +74,12 @@ func syncAndClose(file vfs.File, openError error) error {
 func (s *store) recoverWriteFailure(err *error) {
 	if value := recover(); value != nil {
 		s.hasPanicked = true
-		*err = s.fail(fmt.Errorf("pebble: %v", value))
+		*err = s.recordFailure(fmt.Errorf("pebble: %v", value))
 	}
 }
 
-// fail records cause unless it is nil, and returns the store's first failure.
-func (s *store) fail(cause error) error {
+// recordFailure records cause unless it is nil, and returns the store's first failure.
+func (s *store) recordFailure(cause error) error {
 	if cause != nil && s.failure.CompareAndSwap(nil, new(fmt.Errorf("raft store in %s: %w", s.directory, cause))) {
 		if isCorruption(cause) {
 			// Without the marker the next run detects the corruption again, so an error here is harmless.
@@ -100,30 +100,30 @@ func (s *store) getFailure() error {
 
 // commitBatch applies and releases batch. Batches become durable in the order of their commits.
 func (s *store) commitBatch(batch *Batch, options *pebble.WriteOptions) error {
-	err := s.fail(batch.err)
+	err := s.recordFailure(batch.err)
 	if err == nil {
 		err = s.startCommit(batch.writes, options)
 	}
 	if err == nil && options.Sync {
-		err = s.fail(batch.writes.SyncWait())
+		err = s.recordFailure(batch.writes.SyncWait())
 	}
 	if err != nil {
 		return err
 	}
-	return s.fail(batch.writes.Close())
+	return s.recordFailure(batch.writes.Close())
 }
 
 func (s *store) startCommit(writes *pebble.Batch, options *pebble.WriteOptions) (err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if err := s.fail(s.addSequenceNumber(writes)); err != nil {
+	if err := s.recordFailure(s.addSequenceNumber(writes)); err != nil {
 		return err
 	}
 	defer s.recoverWriteFailure(&err)
 	if options.Sync {
-		return s.fail(s.database.ApplyNoSyncWait(writes, options))
+		return s.recordFailure(s.database.ApplyNoSyncWait(writes, options))
 	}
-	return s.fail(s.database.Apply(writes, options))
+	return s.recordFailure(s.database.Apply(writes, options))
 }
 
 // refreshUsage updates storedBytes. Only the log writer calls it.
@@ -145,10 +145,10 @@ func (s *store) readSnapshot(read func(pebble.Reader) error) error {
 	s.readerMutex.Unlock()
 	defer s.readers.Done()
 	snapshot := s.database.NewSnapshot()
-	defer func() { _ = s.fail(snapshot.Close()) }()
+	defer func() { _ = s.recordFailure(snapshot.Close()) }()
 	err := read(snapshot)
 	if isCorruption(err) { // Pebble raises no DataCorruption event for blob files.
-		return s.fail(err)
+		return s.recordFailure(err)
 	}
 	return err
 }

@@ -39,14 +39,14 @@ func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = s.fail(errors.Join(pebble.ErrCorruption, info.Details))
+				_ = s.recordFailure(errors.Join(pebble.ErrCorruption, info.Details))
 			},
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				s.logger.Warn("Raft store delays writes until a flush or compaction ends", "reason", info.Reason)
 			},
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					_ = s.fail(err)
+					_ = s.recordFailure(err)
 					time.Sleep(backgroundRetryDelay)
 				}
 			},

@@ -20,7 +20,7 @@ func (s *Service) commitWrites(writes []logWrite) {
 	if s.lifetime.Err() != nil || s.store.getFailure() != nil {
 		return
 	}
-	if s.store.database == nil && s.store.fail(s.store.openDatabase()) != nil {
+	if s.store.database == nil && s.store.recordFailure(s.store.openDatabase()) != nil {
 		return
 	}
 	batch, options := &Batch{writes: s.store.database.NewBatch()}, pebble.NoSync
@@ -53,7 +53,7 @@ func (s *Service) commitWrites(writes []logWrite) {
 func (g *Group) writeRecord(write func(*Batch), onDurable func()) {
 	record := g.record
 	record.FormatVersion = formatVersion
-	g.service.writes.push(logWrite{onDurable: onDurable, write: func(batch *Batch) {
+	g.service.writes.pushItems(logWrite{onDurable: onDurable, write: func(batch *Batch) {
 		if write != nil {
 			write(batch)
 		}

@@ -60,7 +60,7 @@ func (c *grpcCall) Finish() (grpcserver.Response, error) {
 	defer c.releaseMemory()
 	result, err := c.saveRequest()
 	return grpcserver.Response{
-		Metadata: hpack.HeaderField{Name: ArrivalHeader, Value: result.formatArrival()},
+		Metadata: hpack.HeaderField{Name: arrivalHeader, Value: result.formatArrival()},
 		Message:  result.encodeResponse(false),
 	}, c.convertError(err)
 }

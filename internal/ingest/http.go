@@ -77,7 +77,7 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 	isJSON := contentType == jsonContentType
 	result, err := r.receiveHTTPRequest(request, contentType)
 	if err == nil {
-		writer.Header()[ArrivalHeader] = []string{result.formatArrival()}
+		writer.Header()[arrivalHeader] = []string{result.formatArrival()}
 		writeResponse(writer, http.StatusOK, isJSON, result.encodeResponse(isJSON))
 		return
 	}

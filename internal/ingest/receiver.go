@@ -27,8 +27,8 @@ import (
 	"flowdedup/internal/summary"
 )
 
-// ArrivalHeader is the response header that has a request's arrival time in Unix milliseconds.
-const ArrivalHeader = "flowdedup-arrival-ms"
+// arrivalHeader is the response header that has a request's arrival time in Unix milliseconds.
+const arrivalHeader = "flowdedup-arrival-ms"
 
 // shutdownResponseTimeout is the time to answer the requests whose appends were cancelled by a shutdown.
 const shutdownResponseTimeout = time.Second

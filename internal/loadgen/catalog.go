@@ -2,8 +2,8 @@ package loadgen
 
 import "math"
 
-// MaxTraceSpans is the limit on the spans of a generated trace, so that a SpanSet can hold any subset of them.
-const MaxTraceSpans = 64
+// maxTraceSpans is the limit on the spans of a generated trace, so that a SpanSet can hold any subset of them.
+const maxTraceSpans = 64
 
 // healthCheckShare is the fraction of traces that belong to flow 0, the health check.
 const healthCheckShare = 0.22

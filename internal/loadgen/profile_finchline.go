@@ -43,7 +43,7 @@ func buildFinchlineCatalog(flowCount, serviceCount int, key randomKey) *catalog 
 	for flowIndex := 1; flowIndex < flowCount; flowIndex++ {
 		share := result.getTraceShare(flowIndex)
 		size := minFlowSpans + builder.random.ExpFloat64()*(targetSize-minFlowSpans) - excess/share/4
-		size = min(max(math.Round(size), minFlowSpans), MaxTraceSpans)
+		size = min(max(math.Round(size), minFlowSpans), maxTraceSpans)
 		excess += share * (size - targetSize)
 		result.addFlow(builder.buildCallTree(flowIndex, int(size)))
 	}

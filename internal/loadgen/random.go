@@ -19,7 +19,7 @@ func (k randomKey) deriveFraction(index uint64) float64 {
 
 // Indexes of the values derived from a trace's key. A per-span or per-visit value adds the span's index.
 const (
-	saltFlow = iota * MaxTraceSpans
+	saltFlow = iota * maxTraceSpans
 	saltRegression
 	saltOnceOnly
 	saltTraceID

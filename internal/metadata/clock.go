@@ -58,9 +58,9 @@ func (c *clusterClock) getWallReading() time.Duration {
 	return time.Duration(c.source.GetWallTime().UnixNano())
 }
 
-// synchronize makes the smallest correction that puts the clock in [reading, reading+uncertainty]
+// applyLeaderReading makes the smallest correction that puts the clock in [reading, reading+uncertainty]
 // at the monotonic time receivedAt. A delayed sample has a wide range and therefore changes nothing.
-func (c *clusterClock) synchronize(reading, uncertainty, receivedAt time.Duration) {
+func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	lowest := reading - receivedAt

@@ -155,7 +155,7 @@ func (s *Service) createCluster(founders []*Member) error {
 // buildConfiguration returns the configuration of a cluster that this node would create.
 func (c *Config) buildConfiguration() (configuration, error) {
 	nodeCount := max(c.ExpectedNodeCount, len(c.Seeds))
-	settings, err := ResolveSettings(c.Settings, nodeCount)
+	settings, err := resolveSettings(c.Settings, nodeCount)
 	if err != nil {
 		return configuration{}, err
 	}
@@ -230,5 +230,5 @@ func (s *Service) listLeaderAddresses() []string {
 	if record := s.record.Load(); record != nil && (state.Version == 0 || record.Version > state.Version) {
 		return listAddresses(record.Members)
 	}
-	return state.ListGroupAddresses(&state.MetadataGroup)
+	return state.listGroupAddresses(&state.MetadataGroup)
 }

@@ -64,7 +64,7 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	}
 	receivedAt := s.getMonotonicTime()
 	uncertainty = max(0, receivedAt-sentAt-response.HoldDuration)
-	s.clock.synchronize(response.ClusterReading, uncertainty, receivedAt)
+	s.clock.applyLeaderReading(response.ClusterReading, uncertainty, receivedAt)
 	s.contactAt.Store(new(time.Now()))
 	return response, uncertainty
 }

@@ -177,12 +177,12 @@ func TestResolveSettings(t *testing.T) {
 		{short, time.Second, 5 * time.Second, 200, 1024, 16},
 		{model.Settings{}, time.Second, 5 * time.Second, 1000, 2048, 64},
 	} {
-		settings, err := ResolveSettings(test.specified, test.nodeCount)
+		settings, err := resolveSettings(test.specified, test.nodeCount)
 		require.NoError(t, err)
 		require.Equal(t, []any{test.epochLength, test.reportInterval, test.partitionCount, test.shardCount},
 			[]any{settings.EpochLength, settings.ReportInterval, settings.PartitionCount, settings.ShardCount})
 	}
-	_, err := ResolveSettings(model.Settings{Window: -time.Second, Bucket: time.Minute + 1}, 3)
+	_, err := resolveSettings(model.Settings{Window: -time.Second, Bucket: time.Minute + 1}, 3)
 	require.ErrorContains(t, err, "window -1s is not between")
 	require.ErrorContains(t, err, "is not a whole number of milliseconds")
 }

@@ -32,9 +32,9 @@ const (
 	largeClusterSize = 48
 )
 
-// ResolveSettings fills the zero fields of specified with the defaults for a cluster of nodeCount
+// resolveSettings fills the zero fields of specified with the defaults for a cluster of nodeCount
 // nodes, and validates the result.
-func ResolveSettings(specified model.Settings, nodeCount int) (model.Settings, error) {
+func resolveSettings(specified model.Settings, nodeCount int) (model.Settings, error) {
 	settings := specified
 	settings.Window = cmp.Or(settings.Window, defaultWindow)
 	settings.Bucket = cmp.Or(settings.Bucket, defaultBucket)

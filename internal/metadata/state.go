@@ -103,8 +103,8 @@ type Replica struct {
 	StoreID uint64
 }
 
-// ListGroupAddresses returns the peer addresses of the nodes that may lead group, most likely first.
-func (s *State) ListGroupAddresses(group *Group) []string {
+// listGroupAddresses returns the peer addresses of the nodes that may lead group, most likely first.
+func (s *State) listGroupAddresses(group *Group) []string {
 	var live, down []string
 	for _, node := range slices.Concat([]model.NodeID{group.Leader}, group.Voters, group.Desired) {
 		member := s.Members[node]
@@ -121,7 +121,7 @@ func (s *State) ListGroupAddresses(group *Group) []string {
 
 // ListShardAddresses returns the peer addresses of the nodes that may lead shard, most likely first.
 func (s *State) ListShardAddresses(shard model.Shard) []string {
-	return s.ListGroupAddresses(&s.Shards[shard])
+	return s.listGroupAddresses(&s.Shards[shard])
 }
 
 // GetAddress returns the peer address of node, or "" if node is not a member.

@@ -59,7 +59,7 @@ func Build(data []byte, rules *model.IdentityRules) (*Shape, error) {
 	if err != nil {
 		return nil, err
 	}
-	return BuildFromSpans(spans), nil
+	return buildFromSpans(spans), nil
 }
 
 // spanGroup holds the distinct spans that share a span ID.
@@ -71,8 +71,8 @@ type spanGroup struct {
 	isQueued bool
 }
 
-// BuildFromSpans returns the shape of spans, whose elements it overwrites.
-func BuildFromSpans(spans []otlp.SpanDescription) *Shape {
+// buildFromSpans returns the shape of spans, whose elements it overwrites.
+func buildFromSpans(spans []otlp.SpanDescription) *Shape {
 	groups, queue := groupSpans(spans)
 	result := &Shape{Nodes: make([]Node, 0, len(spans))}
 	labelIndexes := map[uint64]int{}

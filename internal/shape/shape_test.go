@@ -37,7 +37,7 @@ func drawShape(t *rapid.T, isComplete bool) *Shape {
 			rapid.SampledFrom([]string{"", "user/1", "user/2", "q?id=1", "q?id=2"}).Draw(t, "name"), tags...)
 		spans[index].EndTime = uint64(index)
 	}
-	result := BuildFromSpans(slices.Concat(spans, spans[:1]))
+	result := buildFromSpans(slices.Concat(spans, spans[:1]))
 	require.Len(t, result.Nodes, len(spans), "every span but the copy is a node")
 	return result
 }
@@ -77,7 +77,7 @@ func TestEncodingOfLargeTraceIsBounded(t *testing.T) {
 	for id := uint64(2); id <= 200_000; id++ {
 		spans = append(spans, otlp.SpanDescription{ID: id, ParentID: id - 1})
 	}
-	encoded := BuildFromSpans(spans).Encode()
+	encoded := buildFromSpans(spans).Encode()
 	require.Less(t, len(encoded), maxEncodedSize+maxStringSize)
 	decoded, err := new(Decoder).Decode(encoded)
 	require.NoError(t, err)

@@ -24,7 +24,7 @@ const (
 	maxQueueDelay = 2 * time.Second
 	// maxEpochSummarySize bounds the memory of an index that is being built.
 	maxEpochSummarySize = 256 << 20
-	// appendTimeout is below the 10 s after which OTLP exporters give up.
+	// appendTimeout is below the default timeout of OTLP exporters, which is 10 s.
 	appendTimeout = 8 * time.Second
 )
 

@@ -64,7 +64,7 @@ func (c *committer) run(ctx context.Context) {
 			isReady = queue.nonEmpty
 			timer.Reset(view.GetState().Settings.GetEpochStart(openEpoch + 1).Sub(view.GetTime()))
 		} else {
-			group.finish(c.commit(ctx, group))
+			group.finish(c.commitBlock(ctx, group))
 			timer.Reset(c.pacer.updateDelay(group, queue.getDelay()))
 		}
 		select {
@@ -89,9 +89,9 @@ func (c *committer) closeEpochsBefore(ctx context.Context, openEpoch model.Epoch
 	c.openEpoch, c.logs = openEpoch, map[*outputStream]*committedLog{}
 }
 
-// commit returns the cause for the group's outcome. The block counts on the first stream that syncs
+// commitBlock returns the cause for the group's outcome. The block counts on the first stream that syncs
 // both copies. Every other stream that it was sent to stops without it.
-func (c *committer) commit(ctx context.Context, group *commitGroup) error {
+func (c *committer) commitBlock(ctx context.Context, group *commitGroup) error {
 	startTime := time.Now()
 	if startTime.Sub(group.createdAt) > appendTimeout/2 {
 		return errQueueFull
@@ -138,7 +138,7 @@ func (c *committer) runAttempts(
 	for {
 		select {
 		case result := <-results:
-			if result.apply(group) {
+			if result.applyToGroup(group) {
 				return attempts, result.attempt, nil
 			}
 			if result.attempt.stream.checkRunning() == nil {
@@ -160,8 +160,8 @@ func (c *committer) runAttempts(
 	}
 }
 
-// apply reports whether the result commits the block. A failure stops the attempt's stream.
-func (r syncResult) apply(group *commitGroup) bool {
+// applyToGroup reports whether the result commits the block. A failure stops the attempt's stream.
+func (r syncResult) applyToGroup(group *commitGroup) bool {
 	if r.err != nil {
 		r.attempt.stream.stop(r.err)
 		return false

@@ -37,8 +37,8 @@ type clientConn struct {
 	silentAtBytes int64
 }
 
-func (t *Transport) call(ctx context.Context, destination route, request *frame) (*frame, error) {
-	client, err := t.connect(ctx, destination)
+func (t *Transport) callPeer(ctx context.Context, destination route, request *frame) (*frame, error) {
+	client, err := t.getConnection(ctx, destination)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
@@ -65,8 +65,8 @@ func (t *Transport) call(ctx context.Context, destination route, request *frame)
 	}
 }
 
-// connect returns the established connection to destination. Concurrent callers share one dial.
-func (t *Transport) connect(ctx context.Context, destination route) (*clientConn, error) {
+// getConnection returns the established connection to destination. Concurrent callers share one dial.
+func (t *Transport) getConnection(ctx context.Context, destination route) (*clientConn, error) {
 	t.mutex.Lock()
 	client := t.clients[destination]
 	if client == nil || client.lifetime.Err() != nil {

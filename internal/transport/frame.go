@@ -22,8 +22,8 @@ const (
 	frameHeaderSize = 34
 	readBufferSize  = 1024
 
-	// MaxMessageSize bounds an encoded message together with its attachment.
-	MaxMessageSize = 1 << 30
+	// maxMessageSize bounds an encoded message together with its attachment.
+	maxMessageSize = 1 << 30
 )
 
 const (
@@ -50,8 +50,8 @@ func (f *frame) getAttachmentSize() int {
 }
 
 func checkMessageSize(size int) error {
-	if size > MaxMessageSize {
-		return fmt.Errorf("peer message of %d bytes exceeds the limit of %d", size, MaxMessageSize)
+	if size > maxMessageSize {
+		return fmt.Errorf("peer message of %d bytes exceeds the limit of %d", size, maxMessageSize)
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func (m Method[Request, Response]) Call(
 ) (*Response, error) {
 	outgoing := encodeMessage(request)
 	outgoing.method = m.getID()
-	incoming, err := t.call(ctx, route{address: address, lane: m.Lane}, outgoing)
+	incoming, err := t.callPeer(ctx, route{address: address, lane: m.Lane}, outgoing)
 	if err != nil {
 		return nil, fmt.Errorf("%s on %s: %w", m.Name, address, err)
 	}

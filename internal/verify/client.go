@@ -20,8 +20,8 @@ import (
 const (
 	// startTimeout limits the retries of the reads that precede the load.
 	startTimeout = 15 * time.Second
-	// A node that fails a read misses some turns, so that a dead machine does not fail every sequence of reads.
-	// One that costs idleTimeout misses more.
+	// A node is skipped after a failed read, so that an unreachable node does not fail every sequence of reads.
+	// It is skipped for longer if the read took idleTimeout.
 	failedSkipCount       = 10
 	unresponsiveSkipCount = 1000
 	// idleTimeout limits the time for which a response may make no progress.
