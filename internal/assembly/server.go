@@ -41,7 +41,9 @@ func (s *Service) registerHandlers() {
 	targetsMethod.Handle(peers,
 		lookupHandler[targetQuery, targetPage]{s, targetQuery.getPartition, checkStarts, answerLinkTargets}.handleRequest)
 	occurrencesMethod.Handle(peers,
-		lookupHandler[occurrenceQuery, Occurrences]{s, occurrenceQuery.getPartition, checkStarts, answerOccurrences}.handleRequest)
+		lookupHandler[occurrenceQuery, Occurrences]{
+			s, occurrenceQuery.getPartition, checkStarts, answerOccurrences,
+		}.handleRequest)
 	explainMethod.Handle(peers,
 		lookupHandler[model.TraceID, TraceState]{s, getTracePartition, s.checkReplayed, answerExplain}.handleRequest)
 }

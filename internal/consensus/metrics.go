@@ -18,10 +18,11 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer) metrics {
 	factory := metric.NewFactory(registerer, "flowdedup_raft_")
 	return metrics{
-		replicas:           factory.NewGauge("replicas", "Raft replicas on this node."),
-		leaders:            factory.NewGauge("leaders", "Raft groups that this node leads."),
-		electionsWon:       factory.NewCounter("elections_won_total", "Raft elections that this node has won."),
-		proposedBytes:      factory.NewCounter("proposed_bytes_total", "Bytes of commands that this node appended as leader."),
+		replicas:     factory.NewGauge("replicas", "Raft replicas on this node."),
+		leaders:      factory.NewGauge("leaders", "Raft groups that this node leads."),
+		electionsWon: factory.NewCounter("elections_won_total", "Raft elections that this node has won."),
+		proposedBytes: factory.NewCounter("proposed_bytes_total",
+			"Bytes of commands that this node appended as leader."),
 		snapshotsInstalled: factory.NewCounter("snapshots_installed_total", "Raft snapshots that this node has installed."),
 		syncSeconds: factory.NewHistogram("sync_seconds", "Duration of one synchronous write of the Raft logs.",
 			prometheus.ExponentialBuckets(0.001, 4, 8)),

@@ -34,7 +34,8 @@ func (p *Printer) PrintNodes(nodes []api.Node) {
 	p.PrintRow("NODE", "STATE", "API", "MACHINE", "ZONE", "PARTITIONS", "REPLICAS", "STREAMS", "LOG", "STORE")
 	for _, node := range nodes {
 		p.PrintRow(node.ID, node.State, node.APIAddress, node.Machine, cmp.Or(node.Zone, "-"), node.PartitionCount,
-			node.ReplicaCount, node.StreamCount, humanize.IBytes(uint64(node.StreamBytes)), humanize.IBytes(uint64(node.StoreBytes)))
+			node.ReplicaCount, node.StreamCount,
+			humanize.IBytes(uint64(node.StreamBytes)), humanize.IBytes(uint64(node.StoreBytes)))
 	}
 }
 

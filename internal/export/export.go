@@ -50,17 +50,20 @@ type Service struct {
 func New(config Config) *Service {
 	factory := metric.NewFactory(config.Metrics, "flowdedup_export_")
 	s := &Service{
-		config:         config,
-		sentTraces:     factory.NewCounter("traces_total", "Traces delivered to the backend."),
-		failures:       factory.NewCounter("failures_total", "Failed export attempts. Each is retried."),
-		rejectedSpans:  factory.NewCounter("rejected_spans_total", "Spans that the backend rejected through partial success."),
+		config:     config,
+		sentTraces: factory.NewCounter("traces_total", "Traces delivered to the backend."),
+		failures:   factory.NewCounter("failures_total", "Failed export attempts. Each is retried."),
+		rejectedSpans: factory.NewCounter("rejected_spans_total",
+			"Spans that the backend rejected through partial success."),
 		rejectedTraces: factory.NewCounter("rejected_traces_total", "Traces or parts that the backend rejected permanently."),
-		expiredTraces:  factory.NewCounter("expired_traces_total", "Traces that retention removed before they were exported."),
+		expiredTraces: factory.NewCounter("expired_traces_total",
+			"Traces that retention removed before they were exported."),
 	}
 	for id, shard := range config.Registry.ListShards() {
 		s.workers = append(s.workers, &worker{Service: s, id: model.Shard(id), shard: shard})
 	}
-	factory.AddGauge("lag_seconds", "Time since the oldest unexported trace was stored, over the shards that this node leads.",
+	factory.AddGauge("lag_seconds",
+		"Time since the oldest unexported trace was stored, over the shards that this node leads.",
 		func() float64 { return s.getLag().Seconds() })
 	return s
 }

@@ -83,8 +83,9 @@ func New(config Config) *Service {
 		config:       config,
 		settings:     config.Metadata.GetState().Settings,
 		fetchedBytes: factory.NewCounter("fetched_bytes_total", "Size of the traces fetched from the streams."),
-		lostTraces:   factory.NewCounter("lost_traces_total", "Traces that were not stored because spans were declared lost."),
-		restarts:     factory.NewCounter("worker_restarts_total", "Restarts of a worker after an error."),
+		lostTraces: factory.NewCounter("lost_traces_total",
+			"Traces that were not stored because spans were declared lost."),
+		restarts: factory.NewCounter("worker_restarts_total", "Restarts of a worker after an error."),
 	}
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, 0), newFetcher(s, 0)
 	s.linkFetcher = newFetcher(s, config.MemoryBudget)

@@ -52,7 +52,8 @@ func newDiskMonitor(config *Config) *diskMonitor {
 	monitor := &diskMonitor{config: config}
 	monitor.takeSample(0)
 	factory := metric.NewFactory(config.Metrics, "flowdedup_")
-	factory.NewGauge("disk_budget_bytes", "Disk budget of this node. Requests are refused above 80%.").Set(float64(config.DiskBudget))
+	factory.NewGauge("disk_budget_bytes", "Disk budget of this node. Requests are refused above 80%.").
+		Set(float64(config.DiskBudget))
 	factory.AddGauge("disk_used_bytes", "Disk usage that counts against the budget.",
 		func() float64 { return float64(monitor.latest.Load().usedBytes) })
 	factory.AddGauge("disk_available_bytes", "Free space of the data directory's file system.",

@@ -60,7 +60,8 @@ func (s *Shape) appendFeatures(features []uint64) []uint64 {
 		if node.Parent >= 0 {
 			parentOperation = features[start+featuresPerSpan*node.Parent]
 		}
-		features = append(features, operation, operation+model.MixBits(parentOperation), model.MixBits(operation)+label.hashTags())
+		features = append(features,
+			operation, operation+model.MixBits(parentOperation), model.MixBits(operation)+label.hashTags())
 	}
 	return features
 }
