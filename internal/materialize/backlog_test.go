@@ -13,7 +13,7 @@ func TestCursorAdvancesWithinABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const intervalCount, claimsPerInterval = 3, 400
 		var traces []*trace
-		reports := make([]model.Report, intervalCount)
+		reports := make([]model.Report, intervalCount+1)
 		for number := range intervalCount * claimsPerInterval {
 			offset, report := model.Time(number/claimsPerInterval)*interval, &reports[number/claimsPerInterval]
 			added := newTrace(number, offset, 2*(number+1))
@@ -24,9 +24,9 @@ func TestCursorAdvancesWithinABacklog(t *testing.T) {
 				model.Claim{Fingerprint: added.getFingerprint(), IsComplete: true, Trace: added.TraceKey, TraceCount: 1})
 		}
 		// The other partition's report makes all intervals eligible at once.
-		reports = append(reports, model.Report{
+		reports[intervalCount] = model.Report{
 			Partitions: []model.Partition{1}, Range: model.TimeRange{From: origin, To: origin + intervalCount*interval},
-		})
+		}
 		p, last := newPipeline(1, traces), traces[len(traces)-1]
 		p.blockedID = last.ID
 		f := startFixture(t, 1, p)
