@@ -52,6 +52,7 @@ passing seeds no trace was ambiguous; the others bound only the flows of the aff
 | A group's first page of members was taken for all of them | Members stored twice (only with small limits) | Compare with the member count |
 | Survivors restarted before a lost replica had left its group | A group without a leader for ever | Voters resume the forced reconfiguration |
 | That recovery matched replicas by a store ID that added replicas lack | The same | Match by node |
+| It also skipped a group that had already gained a fourth voter, or lost an undesired one | The same | Probe in both cases |
 | `declare-lost` trusted a stale list of metadata voters | The command never completed | Always probe that group |
 | Pebble raises no corruption event for blob files | A leader failed the same read for ever | A corrupt read fails the store |
 | A flipped bit in Pebble's `OPTIONS` file | The node never started again | Delete those files before opening |

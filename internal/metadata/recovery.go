@@ -130,7 +130,10 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	}
 	state = s.GetState()
 	var shards errgroup.Group
-	for shard := range state.Shards {
+	for shard, group := range state.Shards {
+		if len(group.Voters) >= groupSize {
+			continue // If a lost node blocks the group nevertheless, resumeLossRecovery forces it.
+		}
 		shards.Go(func() error {
 			return s.forceGroup(ctx, state, consensus.GetShardGroup(model.Shard(shard)), &state.Shards[shard], nodes)
 		})
@@ -179,7 +182,10 @@ func (s *Service) resumeLossRecovery(ctx context.Context) error {
 // returns none if that membership lacks one of group.Voters: the replica is then from an old disk, and
 // forcing it would split the group.
 func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (lost []model.NodeID) {
-	unknownVoters := group.Voters
+	// A live voter that is not desired may have left since the last report. It is probed like the others.
+	unknownVoters := slices.DeleteFunc(slices.Clone(group.Voters), func(node model.NodeID) bool {
+		return !slices.Contains(group.Desired, node) && s.Members[node].isLive()
+	})
 	for _, replica := range status.Replicas {
 		// A replica that was added after the founding can lack a store ID.
 		if slices.ContainsFunc(s.Removed, func(removed Replica) bool {
@@ -230,9 +236,6 @@ func (s *Service) forceGroup(
 	members := state.lookUpMembers(group.listNodes())
 	switch survivorCount := len(slices.DeleteFunc(slices.Clone(group.Voters), isLost)); {
 	case len(group.Founders) == 0:
-		return nil
-	case survivorCount >= groupSize && id != consensus.MetadataGroup:
-		// The metadata group may have lost its quorum before the state could list a new voter.
 		return nil
 	case survivorCount == 0 && state.Version == 0:
 		return fmt.Errorf("%w: this node has no copy of the metadata: use a node that has kept running", ErrRejected)
