@@ -51,7 +51,7 @@ passing seeds no trace was ambiguous; the others bound only the flows of the aff
 | A trace with a lost request counted as lost although a retry had repeated all of its spans | A once-only flow had no representative | Compare the surviving span count |
 | A group's first page of members was taken for all of them | Members stored twice (only with small limits) | Compare with the member count |
 | Survivors restarted before a lost replica had left its group | A group without a leader for ever | Voters resume the forced reconfiguration |
-| That recovery matched replicas by a store ID that added replicas lack | The same | Match by node |
+| That recovery matched replicas by a store ID that added replicas lack and replaced ones inherit | The same | Match by node |
 | It also skipped a group that had already gained a fourth voter, or lost an undesired one | The same | Probe in both cases |
 | `declare-lost` trusted a stale list of metadata voters | The command never completed | Always probe that group |
 | Pebble raises no corruption event for blob files | A leader failed the same read for ever | A corrupt read fails the store |
@@ -75,3 +75,9 @@ These failures were the test's, not the product's.
 - The verifier returned to a dead node in every sequence of reads, and judged sealing from a listing that a slow poll
   had made minutes old. I first blamed the second on two wrong clocks at once, wrongly. The limit of one wrong clock at
   a time stays, because the specification promises no more.
+
+## Runs
+
+About 15,000 seeds ran on successive commits while these bugs were fixed. One failure has no established cause: an
+OTLP/HTTP request to a working node got a connection reset, about 10 s after a fault had made the client open extra
+connections. The server closing an unused connection at its 10 s handshake timeout would explain it.

@@ -187,10 +187,9 @@ func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (l
 		return !slices.Contains(group.Desired, node) && s.Members[node].isLive()
 	})
 	for _, replica := range status.Replicas {
-		// A replica that was added after the founding can lack a store ID.
+		// A replica that was added after the founding has no store ID, or that of the disk that it replaced.
 		if slices.ContainsFunc(s.Removed, func(removed Replica) bool {
-			return removed.Node == replica.Node &&
-				(removed.StoreID == replica.StoreID || replica.StoreID == 0 && s.Members[replica.Node] == nil)
+			return removed.Node == replica.Node && (removed.StoreID == replica.StoreID || s.Members[replica.Node] == nil)
 		}) {
 			lost = append(lost, replica.Node)
 		} else {
