@@ -30,6 +30,8 @@ replicas together. `experiments/raft-pebble-options.patch` has the variants.
 Disabling compression was expected to save CPU and did not: system calls are about half of the profile,
 and they grow with the bytes written. The larger memtable saves about 12% but would exceed the memory
 budget of an idle node. At 1.2 MB/s the chosen variant costs about 5% of one core for the whole cluster.
+Once the registry compressed its own traces, [store-speed.md](store-speed.md) turned this compression off and let the
+memtable grow with the memory budget.
 
 Commands of 4 KiB, proposed one at a time per group, cost 168 ns per byte (one run, profiler on), or
 0.7 ms each. Callers should therefore combine small writes into one command.

@@ -8,9 +8,8 @@ after the decision, and a change of owner while a trace is open.
 
 ## What existing systems do
 
-This summarizes the project's research notes of January 2027, which were made from each system's source and
-documentation: OpenTelemetry Collector contrib v0.167.0, Refinery 16d88e16, Elastic APM Server f15c585b and Tempo
-e206f3b2.
+This is from each system's source and documentation as of January 2027: OpenTelemetry Collector contrib v0.167.0,
+Refinery 16d88e16, Elastic APM Server f15c585b and Tempo e206f3b2.
 
 | System | A span after the decision | A change of membership |
 |---|---|---|

@@ -1,0 +1,29 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, the wrong guesses and the choice.
+Entries describe the code as it was when they were written; [docs/](../README.md#documentation) describes the present.
+"The starting design" is the design that preceded the code, and "the specification" is the required behaviour, which
+[the guarantees](../docs/guarantees.md) summarize.
+
+| Entry | Subject |
+|---|---|
+| [architecture.md](architecture.md) | Where the code departs from the starting design |
+| [tail-samplers.md](tail-samplers.md) | How existing tail samplers treat late spans and rebalancing |
+| [grpc-receiver.md](grpc-receiver.md) | A gRPC server in place of grpc-go, and the memory budget for requests |
+| [gzip-decoder.md](gzip-decoder.md) | A one-shot gzip decoder |
+| [otlp-scanner.md](otlp-scanner.md) | Validating and labelling spans without decoding them |
+| [disk-writes.md](disk-writes.md) | Direct I/O, and why requests are logged as received |
+| [wake-ups.md](wake-ups.md) | Commit pacing, timers, buffers and the processor count |
+| [assembly-engine.md](assembly-engine.md) | The memory layout of open and closed traces |
+| [claims.md](claims.md) | Exact counts, and one winner for each flow |
+| [link-groups.md](link-groups.md) | Following links in time order |
+| [store-speed.md](store-speed.md) | The cost of storing representatives and linked traces |
+| [raft-storage.md](raft-storage.md) | One event loop and one Pebble store for all Raft groups |
+| [raft-rejoining.md](raft-rejoining.md) | Rejoining with an old or empty disk |
+| [metadata-replication.md](metadata-replication.md) | Sending the cluster's state to 1,000 nodes |
+| [placement-and-refusal.md](placement-and-refusal.md) | Placement, cluster time, refusal and node removal |
+| [security.md](security.md) | Node identity, rights, reloading and the cost of TLS |
+| [verifier.md](verifier.md) | Exact verification without memory for each trace |
+| [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |
+
+[experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.
