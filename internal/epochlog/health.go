@@ -17,6 +17,8 @@ type Health struct {
 	IsStalled bool
 	// WriteError is the last write error since ProbeDisk last succeeded.
 	WriteError error
+	// WriteLatency is an exponential moving average of the duration of a synced write.
+	WriteLatency time.Duration
 }
 
 // IsFailed reports whether the disk is unfit for new records.
@@ -25,15 +27,16 @@ func (h Health) IsFailed() bool { return h.IsStalled || h.WriteError != nil }
 type healthTracker struct {
 	mutex sync.Mutex
 	// startTimes holds a time.Time for each running operation, oldest first.
-	startTimes list.List
-	writeError error
+	startTimes   list.List
+	writeError   error
+	writeLatency time.Duration
 }
 
 // GetHealth returns the disk's health without accessing it.
 func (s *Store) GetHealth() Health {
 	s.health.mutex.Lock()
 	defer s.health.mutex.Unlock()
-	health := Health{WriteError: s.health.writeError}
+	health := Health{WriteError: s.health.writeError, WriteLatency: s.health.writeLatency}
 	if oldest := s.health.startTimes.Front(); oldest != nil {
 		startTime, _ := oldest.Value.(time.Time)
 		health.IsStalled = time.Since(startTime) > stallTimeout
@@ -64,11 +67,20 @@ func (t *healthTracker) endOperation(operation *list.Element) {
 
 func (t *healthTracker) trackWrite(write func() error) error {
 	defer t.endOperation(t.beginOperation())
+	startTime := time.Now()
 	err := write()
+	t.addWriteLatency(time.Since(startTime))
 	if err != nil {
 		t.setWriteError(err)
 	}
 	return err
+}
+
+// addWriteLatency caps latency, so that the few writes in progress during a pause move the average little.
+func (t *healthTracker) addWriteLatency(latency time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.writeLatency += (min(latency, time.Second) - t.writeLatency) / 16
 }
 
 func (t *healthTracker) setWriteError(err error) {

@@ -54,6 +54,8 @@ type observedNode struct {
 	status         NodeStatus
 	assembly       stallDetector
 	suspendedUntil time.Duration
+	// slowDiskUntil is the time before which the node's disk counts as slow.
+	slowDiskUntil time.Duration
 	// unverifiedUntil is the time before which a group's report may describe the node's previous process.
 	unverifiedUntil time.Duration
 }
@@ -167,6 +169,7 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 			delete(c.nodes, id)
 		}
 	}
+	slowNode := c.findSlowDisk(state, now)
 	for id, member := range state.Members {
 		node := c.observeNode(member.Process, now)
 		isSilent := now-node.lastSeenAt > downTimeout
@@ -174,7 +177,7 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 		if isSilent && now >= c.detectsFailuresFrom {
 			isDown = true
 		} else if node.hasReported && !isSilent {
-			isDown = node.isStopped || node.status.IsDiskFailed
+			isDown = node.isStopped || node.status.IsDiskFailed || id == slowNode
 		}
 		if !isDown {
 			node.lastLiveAt = now

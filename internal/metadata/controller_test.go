@@ -38,6 +38,26 @@ func TestFailedDiskMarksMemberDown(t *testing.T) {
 	require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
 }
 
+func TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	// isMarkedDown runs stepCount steps in which only the nodes of latencies send heartbeats.
+	isMarkedDown := func(stepCount int, latencies map[model.NodeID]time.Duration) bool {
+		loop.editHeartbeat = func(request *heartbeatRequest) (isSent bool) {
+			request.Status.WriteLatency, isSent = latencies[request.Process.Node]
+			return isSent
+		}
+		loop.runSteps(stepCount)
+		return loop.state.Members["node1"].IsDown
+	}
+	const fast, slow = 5 * time.Millisecond, time.Second
+	require.True(t, isMarkedDown(1, map[model.NodeID]time.Duration{"node0": fast, "node1": slow, "node2": fast}))
+	require.False(t, isMarkedDown(5, map[model.NodeID]time.Duration{"node0": fast, "node1": slow}))
+	require.True(t, isMarkedDown(20, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
+	require.False(t, isMarkedDown(10, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
+	require.False(t, isMarkedDown(5, map[model.NodeID]time.Duration{"node0": slow, "node1": slow, "node2": fast}))
+}
+
 func TestCursorsDoNotDecreaseUnderNewLeader(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))

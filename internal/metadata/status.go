@@ -11,6 +11,8 @@ type NodeStatus struct {
 	// IsWritable is true while the node has a stream to append to.
 	IsWritable   bool `cbor:",omitempty"`
 	IsDiskFailed bool `cbor:",omitempty"`
+	// WriteLatency is the recent average duration of a synced write.
+	WriteLatency time.Duration `cbor:",omitempty"`
 	// StreamBytes is the size of the node's stream files.
 	StreamBytes int64 `cbor:",omitempty"`
 	// StoreBytes is the size of the node's registry replicas, and IsStoreFull is true at its budget.

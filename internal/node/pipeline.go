@@ -125,6 +125,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 	return metadata.NodeStatus{
 		IsWritable:     streams.IsWritable,
 		IsDiskFailed:   streams.IsDiskFailed,
+		WriteLatency:   streams.WriteLatency,
 		StreamBytes:    streams.StoredBytes,
 		StoreBytes:     storeBytes,
 		IsStoreFull:    storeBytes >= p.node.DiskBudget/storeDiskDivisor,

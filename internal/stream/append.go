@@ -88,7 +88,8 @@ func (s *Service) Append(
 	if batch.SpanCount == 0 {
 		return s.config.Catalog.GetTime(), nil
 	}
-	if status := s.GetStatus(); status.IsDiskFailed {
+	if status := s.GetStatus(); status.IsDiskFailed ||
+		!status.IsWritable && status.WriteLatency > metadata.SlowDiskLatency {
 		return 0, errDiskFailed
 	} else if !status.IsWritable {
 		return 0, errNoFollower

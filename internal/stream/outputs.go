@@ -73,11 +73,23 @@ func (o *outputSet) run(ctx context.Context) {
 	})
 }
 
+// checkWriter returns the reason for which self must have no open stream, if any.
+func (o *outputSet) checkWriter(self *metadata.Member) error {
+	switch {
+	case self == nil || self.IsLeaving:
+		return errShutdown
+	case self.IsDown && o.service.store.GetHealth().WriteLatency > metadata.SlowDiskLatency:
+		// Every assembler would wait for this node's indexes.
+		return errDiskFailed
+	}
+	return nil
+}
+
 func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State) {
 	self := state.Members[o.service.config.Process.Node]
-	if streams := o.updateStreams(state); self == nil || self.IsLeaving {
+	if streams, cause := o.updateStreams(state), o.checkWriter(self); cause != nil {
 		for _, stream := range streams {
-			stream.stop(errShutdown)
+			stream.stop(cause)
 		}
 		return
 	}

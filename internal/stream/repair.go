@@ -68,6 +68,9 @@ func (s *Service) runRepair(ctx context.Context) {
 			s.store.ProbeDisk()
 			continue
 		}
+		if s.store.GetHealth().WriteLatency > metadata.SlowDiskLatency {
+			s.store.ProbeDisk() // A node that is marked down has no other writes that could show its recovery.
+		}
 		state := s.config.Catalog.GetState()
 		for key := range s.damage.takeKeys() {
 			if !isSealed(state, key.Stream) || !s.repairExtent(ctx, key, true) {

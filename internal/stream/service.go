@@ -47,6 +47,8 @@ type Config struct {
 
 // Status is a node's ability to log requests.
 type Status struct {
+	// WriteLatency is the recent average duration of a synced write.
+	WriteLatency time.Duration
 	// IsWritable is true if the disk works and the node has a stream with a follower.
 	IsWritable   bool
 	IsDiskFailed bool
@@ -112,10 +114,11 @@ func (s *Service) Run(ctx context.Context) error {
 
 // GetStatus returns the current status without blocking on the disk or the network.
 func (s *Service) GetStatus() Status {
-	isDiskFailed := s.store.GetHealth().IsFailed()
+	health := s.store.GetHealth()
 	return Status{
-		IsWritable:   !isDiskFailed && s.outputs.hasUsableStream(),
-		IsDiskFailed: isDiskFailed,
+		IsWritable:   !health.IsFailed() && s.outputs.hasUsableStream(),
+		IsDiskFailed: health.IsFailed(),
+		WriteLatency: health.WriteLatency,
 		StoredBytes:  s.store.GetStoredBytes(),
 	}
 }

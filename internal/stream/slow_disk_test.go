@@ -1,0 +1,33 @@
+package stream_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/simhost"
+	"flowdedup/internal/stream"
+)
+
+func TestWriterThatIsDownForItsSlowDiskRefusesUntilTheDiskRecovers(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.writer.SetSyncLatency(simhost.Latency{Min: 700 * time.Millisecond, Max: 700 * time.Millisecond})
+		c.appendRequests()
+		require.Greater(t, c.writer.service.GetStatus().WriteLatency, metadata.SlowDiskLatency)
+
+		c.metadata.updateState(func(state *metadata.State) {
+			member := *state.Members[c.writer.process.Node]
+			member.IsDown = true
+			state.Members[c.writer.process.Node] = &member
+		})
+		time.Sleep(settleTime)
+		require.ErrorIs(t, c.appendRequest(), stream.ErrRefused)
+
+		c.writer.SetSyncLatency(simhost.Latency{})
+		time.Sleep(settleTime)
+		c.appendRequests()
+		c.requireAcknowledgedRequests(c.standby)
+	})
+}
