@@ -1,0 +1,121 @@
+# Independent check of the promises under faults
+
+Made by a model that wrote none of the server or the verifier. It made the fixes below itself, so those have had no
+second check.
+
+## Method
+
+Five servers of 2 cores and 8 GiB (AMD EPYC VMs, tunnelled network) labelled as three zones, and 8-core clients. The
+`finchline` profile with 1% linked pairs. The 8 GiB data disks required gzip and a 5 s lookback. The window was 30 s.
+Buckets were 1 minute, so 40,000 flows were stored ten times as often as by default. A takeover at the default lookback
+replays about nine times as many indexes, which these runs do not measure.
+
+Peak rate, from one 100 s run each on different machines: 500,000 spans/s had a p99 of 0.36 s; 750,000 had 1.4 s and no
+refusal; 1,000,000 was refused at the disk budget. I took **750,000** as capacity and ran faults at 525,000. Later builds
+were not measured again.
+
+Three recorders ran together:
+
+- The verifier of `gen --verify`. It checks P1 to P5 and counts, but not latency, status codes, clocks or `/traces/{id}`.
+  It reads only a sample of records repeatedly. Each attempt with an unknown outcome makes counts a range, and the upper
+  bounds are loose, so it finds a lost trace far more reliably than one counted twice.
+- A log of attempts per second and endpoint, with their latency and the offset of their arrival times.
+- A Python probe that shares no code with the product. It sends each node a request with two once-only flows every
+  second, never retries, and concurrently reads traces, buckets and counters from every node.
+
+## Runs
+
+| Run | Faults | Spans acknowledged | Traces counted; expected | Last complete record after close | Violations |
+|---|---|---|---|---|---|
+| A1 | 8: one machine at a time, then a zone | 252 M | 37,628,247; 37,611,902 to 39,364,939 | 33 s | **1,043**, see below |
+| C1 | 65 overlapping: SIGKILL, SIGTERM, pause, clock ±1 h | 171 M | 25,590,405; 25,589,901 to 26,005,707 | 101 s | 0 |
+| A2 | 17: 5 to 10 nodes and back, rolling restart, zone, power loss of all | 192 M | 28,600,717; the same to 29,119,258 | 31 s | 0 |
+| A3 | 16: as C1, and 5 power losses, two at once | 105 M | 15,671,626; the same to 15,849,559 | 32 s | 0 |
+| C3 | 3: first founder's clock ±1 h; destroyed, then declared lost | 105 M | 15,671,626; the same to 15,989,491 | 32 s | 0 |
+| A4 | 1: a disk at 20 IOPS for 115 s | about 75 M | 11,312,454; the same to 11,326,695 | 36 s | 0 |
+| B1 | Overload; the client reached only 2 times capacity | 250 M | 48,494,351; the same to 48,515,132 | 116 s | 0 |
+| B2 | Overload, 3 times capacity | 195 M | 38,054,524; exactly that | 98 s | 0 |
+| Local | 200 on 8 clusters of 3 to 5 processes: 42 SIGKILL, 45 pauses, 26 SIGTERM, 18 kills of all, 27 empty, 17 rolled-back and 25 corrupt disks | about 7 M | All in range | 38 s | 0 |
+
+A1's violations that I read all concern windows that opened in one second, 35 s after a partition between the client and
+two nodes had healed. The attempt log shows that a few TCP connections stayed blocked until that second, and then
+delivered requests that had timed out up to 51 s earlier. I had set `--max-save-delay` to 40 s (default 2 minutes), so
+the verifier excluded an outcome that the specification allows. I attribute the violations to that option. The history
+cannot be verified again. A2 repeated the partition, for 20 s, with a generator that closes blocked connections.
+
+## One failed machine
+
+Normal decision lag is 6 s, and 10 s at the start of a bucket. No request to another node failed in any of these.
+
+| Fault | Slowest request to the other nodes | Highest lag | Late spans |
+|---|---|---|---|
+| Power loss of the first founder | 0.37 s | 15 s | 0 |
+| Pause | 0.42 s | 21 s | 0 |
+| Partition | 0.42 s | 11 s | 0 |
+| One-way partition, outgoing | 0.49 s | 22 s, after the node returned | 0 |
+| One-way partition, incoming | 0.75 s | 17 s, after the node returned | 0 |
+| Full disk; the node refuses, and exits after 9 s | 0.43 s | 14 s | 0 |
+| Rolling restart | 0.31 s | 18 s | 0 |
+| Adding five nodes, draining and removing them | 0.60 s | 10 s | 0 |
+| Destroyed machine | **2.2 s** | 16 s | 0 |
+
+The 1 s target is missed in the last row. That node had taken 1.3 s before the machine was destroyed, but the other three
+also reached 0.95 to 1.2 s while the client resent 10 s of timed-out requests. The added nodes had no clients of their own.
+
+With several failures: a zone outage (2 of 5 nodes) raised the lag to 40 s and the survivors refused some requests. After
+the power loss of all, lag was normal within 30 s. C1's fault every 5.5 s raised it to 121 s, with 80 s of refusal.
+
+## Overload
+
+2,250,000 spans/s for 5 minutes, without retries, on 24 GB disks (B2):
+
+| Target | Result |
+|---|---|
+| Memory and disk within budget | At most 1.8 of about 6 GiB, and 7.6 GiB. In B1, 6.6 of 7.0 GiB. |
+| Nothing acknowledged is lost | Exact counts |
+| Throughput above 80% of capacity | 649,000 spans/s, 87%. **Over one whole refusal cycle, 71%.** |
+| Refusals end within 60 s | After 51 s. **A refusal period lasts 95 to 108 s, so another phase would miss.** |
+
+The cluster accepts about 1,400,000 spans/s for 75 s and then refuses everything. Nodes refuse single requests meanwhile,
+which tears traces: 225,000 records a bucket instead of 40,000. Storing them runs at about half of real time. I left the
+thresholds unchanged: the run at capacity reached a lag of 33 s and single failures 26 s, so much lower ones would
+refuse then. The remedy is cheaper storing, or admission in proportion to the backlog. A run with 10-minute buckets
+also alternated, but its client was saturated and it was not verified.
+
+## Findings
+
+| Finding | State |
+|---|---|
+| One slow disk (A4) made the whole cluster refuse for 20 s and API reads take over 5 s. Lag reached 42 s, and retries made 10,891 spans late. The node was never marked down. | The leader now marks it down: after 7 s in an unverified 55 s repeat, with no refusal elsewhere and a lag of 28 s. It still wrote streams then; that it now stops is tested only in simulation. |
+| One batch of claims could cover a whole backlog. The cursor stood still for 100 s (B1, C1), which pinned streams and prolonged refusal. | Fixed before B2: a batch is one interval, or 256 claims. Other changes lie between the runs, so its own gain is unknown. |
+| With a 64 MiB disk budget, Pebble's recycled logs alone exceeded the store's share, and the cluster refused for good. | Fixed: memtables follow the disk budget. |
+| A node's follower and standby were in one zone, whose outage made that node refuse for 8 s (A1). | Fixed before A2: the standby is in a third zone. |
+| `spans_accepted` decreases after a crash, by 200,000 to 300,000 in the cases read. | Documented. No promise covers it. |
+| Under overload, the stall detector suspends working nodes, which adds partition replays. | Open. It costs time only. |
+
+## Promises
+
+V is the verifier, A the attempt log and P the probe. "Tests only" promises have black-box tests in `test/` or unit
+tests, but no history of these runs exercises them.
+
+| Promise (specification and `docs/`) | Evidence | Result |
+|---|---|---|
+| P1: acknowledged spans survive, including a power loss of all nodes and one destroyed disk | V, P | Kept |
+| P2: a representative for every flow, and sealing, within 2 minutes; incomplete shapes may be later but are never skipped | V, P | Kept. B1 sealed after 188 s, for incomplete shapes. |
+| P3: one representative; records never change or disappear; groups only grow | V; P across nodes | Kept |
+| P4: every in-window span, unchanged; whole groups within reach; `unresolved_links` | V | Kept for linked pairs |
+| P5: late spans are never stored; `spans_late` never undercounts or decreases | V, P | Kept |
+| Sealed buckets and `occurrence_count` are final and exact | V, P | Kept, within the ranges above |
+| Windows, reopening and buckets follow `flowdedup-arrival-ms`; no early close | V | Kept |
+| Fingerprints match flows one to one; copies count once; `complete` is right | V | Kept |
+| Cluster time agrees within 100 ms despite a wrong clock | A | No difference over 4 ms was provable. The resolution is the request latency. |
+| A refused request is never saved; an unknown one is saved whole or not at all | V, P | Kept |
+| Refusal is UNAVAILABLE or 503 with a hint near 1 s, never 500 or partial success | A, P | Kept |
+| A read is complete or fails, on any node | V, P | Kept: only 200, 404, 503 or no answer |
+| `may_have_lost_spans` stays false while a copy survives | P | Kept, also after `declare-lost` |
+| Old, empty and corrupt disks rejoin without an operator; `status` returns to OK | Local | Kept |
+| Several failures cost time only; the work is finished afterwards | V | Kept |
+| `status` names what it waits for; `declare-lost` without a quorum | Tests only | |
+| Group limits and `truncated`; links after the lookback; retention; changes of `tag_keys`; conflicting settings | Tests only | |
+| Shared span IDs, parent cycles, 200,000 spans; stable fingerprints across releases | Tests only | |
+| Other encodings, malformed input and limits; `/late`, filters, export, TLS, commands | Tests only | |
