@@ -35,7 +35,8 @@ func (b *benchmark) listQueries(ctx context.Context, buckets []api.Bucket) ([]qu
 	const record, trace = `"fingerprint"`, `"processes"`
 	bucket, service := "/api/v1/buckets/"+api.FormatTime(newest.Start), frequent[0].RootService
 	page := bucket + "/flows?summary=true&limit=100&sort="
-	recent := api.FormatTime(buckets[max(len(buckets)-6, 0)].Start)
+	recentStart := buckets[max(len(buckets)-6, 0)].Start
+	recent := api.FormatTime(recentStart)
 	search := fmt.Sprintf("/api/traces?limit=20&start=%d&service=", first.Start.UnixMicro())
 	return []query{
 		{"status", "/api/v1/status", `"api_address"`, len(b.nodes)},
@@ -59,6 +60,8 @@ func (b *benchmark) listQueries(ctx context.Context, buckets []api.Bucket) ([]qu
 		{"Grafana search by service", search + service, trace, 20},
 		{"Grafana search for errors", search + service + "&tags=" + url.QueryEscape(`{"error":"true"}`), trace, 1},
 		{"Grafana search without a match", search + added[0].RootService + "&minDuration=1h", `"total":0`, 1},
+		{"the same over 6 buckets", fmt.Sprintf("/api/traces?minDuration=1h&service=%s&start=%d",
+			added[0].RootService, recentStart.UnixMicro()), `"total":0`, 1},
 		{"stream all flows", bucket + "/flows", record, b.FlowCount},
 		{"stream all representatives", bucket + "/representatives", `"resourceSpans"`, b.FlowCount},
 		{"stream a dump", bucket + "/traces", `"resourceSpans"`, b.FlowCount},

@@ -55,11 +55,16 @@ func (r *reader) readNewestRecord(ctx context.Context, name string) (flowRecord,
 	if err != nil {
 		return flowRecord{}, err
 	}
-	page, err := r.lookUpNewestRecords(ctx, []registry.Flow{*flow}, model.TimeRange{To: maxTime})
+	record, err := r.readRecord(ctx, r.getPresence(flow, model.TimeRange{To: maxTime}).newest)
+	return flowRecord{flow: flow, record: record}, err
+}
+
+func (r *reader) readRecord(ctx context.Context, key registry.RecordKey) (*registry.Record, error) {
+	records, err := r.lookUpRecords(ctx, []registry.RecordKey{key}, registry.HeaderOnly)
 	if err != nil {
-		return flowRecord{}, err
+		return nil, err
 	}
-	return page[0], nil
+	return records[0], nil
 }
 
 // findNearestFlow returns the complete flow at the least distance from target, the most frequent on a
@@ -86,6 +91,9 @@ func (r *reader) findNearestFlow(
 			}
 		}
 	})
+	if err == nil && nearest.record != nil {
+		nearest.record, err = r.readRecord(ctx, nearest.record.Key) // A cached group size may be old.
+	}
 	return nearest, err
 }
 

@@ -83,15 +83,15 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 		return err
 	})
 	output.appendText(`{"data":[`)
-	for err == nil {
-		keys := r.listNewestBucketKeys(flows, buckets)
-		if len(keys) == 0 {
-			break
+	for err == nil && buckets.From < buckets.To {
+		// Batches span more buckets as the search goes on, which saves round trips if matches are rare.
+		var keys []registry.RecordKey
+		for len(keys) <= search.searchedCount && buckets.From < buckets.To {
+			keys, buckets.To = r.appendNewestBucket(keys, flows, buckets)
 		}
 		err = r.visitKeys(ctx, keys, registry.WithTraces, func(record *registry.Record) error {
 			return search.examineRecord(ctx, record)
 		})
-		buckets.To = keys[0].Bucket
 	}
 	if err != nil && !errors.Is(err, errScanDone) {
 		return err
@@ -100,19 +100,23 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	return nil
 }
 
-// listNewestBucketKeys returns the keys of flows in the newest of buckets that has any.
-func (r *reader) listNewestBucketKeys(flows []registry.Flow, buckets model.TimeRange) (keys []registry.RecordKey) {
+// appendNewestBucket appends the keys of flows in the newest of buckets that has any. It also returns
+// that bucket's start, or buckets.From if there is none.
+func (r *reader) appendNewestBucket(
+	keys []registry.RecordKey, flows []registry.Flow, buckets model.TimeRange,
+) ([]registry.RecordKey, model.Time) {
+	keptCount := len(keys)
 	for index := range flows {
 		found := r.getPresence(&flows[index], buckets)
 		if found.bucketCount == 0 {
 			continue
 		}
 		if found.newest.Bucket > buckets.From {
-			keys, buckets.From = keys[:0], found.newest.Bucket
+			keys, buckets.From = keys[:keptCount], found.newest.Bucket
 		}
 		keys = append(keys, found.newest)
 	}
-	return keys
+	return keys, buckets.From
 }
 
 // examineRecord writes the representative of record if it matches, and returns errScanDone at the limit.

@@ -74,6 +74,7 @@ type Handler struct {
 	mux              *http.ServeMux
 	crossOrigin      *http.CrossOriginProtection
 	scanSlots        *semaphore.Weighted
+	cache            recordCache
 	requestDurations *prometheus.HistogramVec
 }
 

@@ -93,7 +93,7 @@ func (r *reader) describeKeys(ctx context.Context, keys []registry.RecordKey) ([
 	return flows, err
 }
 
-// flowRecord is a flow with its newest record in a range of buckets.
+// flowRecord is a flow with its newest record in a range of buckets. The record may be from recordCache.
 type flowRecord struct {
 	flow   *registry.Flow
 	record *registry.Record
@@ -127,9 +127,21 @@ func (r *reader) lookUpNewestRecords(
 			keys, page = append(keys, found.newest), append(page, flowRecord{flow: &flows[index]})
 		}
 	}
-	records, err := r.lookUpRecords(ctx, keys, registry.HeaderOnly)
-	for index, record := range records {
-		page[index].record = record
+	var missingKeys []registry.RecordKey
+	var missingIndexes []int
+	for index, record := range r.handler.cache.getRecords(keys) {
+		if page[index].record = record; record == nil {
+			missingKeys, missingIndexes = append(missingKeys, keys[index]), append(missingIndexes, index)
+		}
 	}
-	return page, err
+	records, err := r.lookUpRecords(ctx, missingKeys, registry.HeaderOnly)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range missingIndexes {
+		page[index].record = records[position]
+	}
+	// r.state is older than the lookup, so the buckets before its cursor were sealed when they were read.
+	r.handler.cache.addRecords(records, r.state.Settings.GetBucket(r.state.Cursor).From)
+	return page, nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // scanConcurrency is the number of shards that one scan reads at a time, each at most two pages ahead.
-const scanConcurrency = 8
+const scanConcurrency = 16
 
 var errNotJoined = errors.New("this node has not joined the cluster")
 
