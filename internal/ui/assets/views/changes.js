@@ -14,7 +14,7 @@ const createFlowCard = (kind, totalCount, flows) => createCard(
 /** @param {Record<string, string>} query */
 async function renderComparison(query) {
   /** @type {Changes} */
-  const changes = await fetchJSON(["changes"], query);
+  const changes = await fetchJSON(["changes"], { limit: 50, ...query });
   return createElement("div.stack",
     createElement("p.muted", `${formatTime(changes.from)} to ${formatTime(changes.to)}, compared with `,
       `${formatTime(changes.baseline_from)} to ${formatTime(changes.baseline_to)}.`,

@@ -9,6 +9,7 @@ import { formatCount, formatSeconds } from "../format.js";
 
 /** The default range starts at this many buckets with late spans before the present. */
 const defaultBucketCount = 6;
+const maxRowCount = 50;
 
 /** Lateness is capped at the lookback. @param {LateSpans} late @param {string} text */
 const markLowerBound = (late, text) => (late.beyond_lookback ? `≥ ${text}` : text);
@@ -17,7 +18,10 @@ const markLowerBound = (late, text) => (late.beyond_lookback ? `≥ ${text}` : t
 async function renderServices(query) {
   /** @type {LateReport} */
   const report = await fetchJSON(["late"], { ...query, summary: "true" });
-  return createCard(`Services that miss the ${report.window} window`, createTable(report.services, "None.", [
+  const { services } = report;
+  const title = `Services that miss the ${report.window} window` +
+    (services.length > maxRowCount ? `: the first ${maxRowCount} of ${formatCount(services.length)}` : "");
+  return createCard(title, createTable(services.slice(0, maxRowCount), "None.", [
     { title: "Service", render: (late) => createClippedText(late.service) },
     { title: "Sample trace", render: (late) => late.sample_trace_ids.slice(0, 1).map(createTraceLink) },
     { title: "Late spans", isNumber: true, render: (late) => formatCount(late.count) },
