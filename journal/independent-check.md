@@ -12,7 +12,7 @@ replays about nine times as many indexes, which these runs do not measure.
 
 Peak rate, from one 100 s run each on different machines: 500,000 spans/s had a p99 of 0.36 s; 750,000 had 1.4 s and no
 refusal; 1,000,000 was refused at the disk budget. I took **750,000** as capacity and ran faults at 525,000. Later builds
-were not measured again.
+were not measured again. A4's load overlapped A3's final reads, on the same cluster.
 
 Three recorders ran together:
 
@@ -32,7 +32,7 @@ Three recorders ran together:
 | A2 | 17: 5 to 10 nodes and back, rolling restart, zone, power loss of all | 192 M | 28,600,717; the same to 29,119,258 | 31 s | 0 |
 | A3 | 16: as C1, and 5 power losses, two at once | 105 M | 15,671,626; the same to 15,849,559 | 32 s | 0 |
 | C3 | 3: first founder's clock ±1 h; destroyed, then declared lost | 105 M | 15,671,626; the same to 15,989,491 | 32 s | 0 |
-| A4 | 1: a disk at 20 IOPS for 115 s | about 75 M | 11,312,454; the same to 11,326,695 | 36 s | 0 |
+| A4 | 1: a disk at 20 IOPS for 115 s | not read | 11,312,454; the same to 11,326,695 | 36 s | 0 |
 | B1 | Overload; the client reached only 2 times capacity | 250 M | 48,494,351; the same to 48,515,132 | 116 s | 0 |
 | B2 | Overload, 3 times capacity | 195 M | 38,054,524; exactly that | 98 s | 0 |
 | Local | 200 on 8 clusters of 3 to 5 processes: 42 SIGKILL, 45 pauses, 26 SIGTERM, 18 kills of all, 27 empty, 17 rolled-back and 25 corrupt disks | about 7 M | All in range | 38 s | 0 |
@@ -91,7 +91,7 @@ also alternated, but its client was saturated and it was not verified.
 | With a 64 MiB disk budget, Pebble's recycled logs alone exceeded the store's share, and the cluster refused for good. | Fixed: memtables follow the disk budget. |
 | A node's follower and standby were in one zone, whose outage made that node refuse for 8 s (A1). | Fixed before A2: the standby is in a third zone. |
 | `spans_accepted` decreases after a crash, by 200,000 to 300,000 in the cases read. | Documented. No promise covers it. |
-| Under overload, the stall detector suspends working nodes, which adds partition replays. | Open. It costs time only. |
+| Under overload, the stall detector suspended working nodes, which added partition replays. | Fixed after B2: no suspension while every shard has a backlog. The gain is not measured. |
 
 ## Promises
 

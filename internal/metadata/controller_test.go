@@ -86,6 +86,24 @@ func TestFrontierStepGrowsWithCluster(t *testing.T) {
 	}
 }
 
+func TestBacklogOnEveryShardSuspendsNoNode(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		for index := range request.Status.Shards {
+			shard := &request.Status.Shards[index]
+			if shard.CompleteCursor = shard.Reported.Add(-time.Minute); request.Process.Node == "node1" {
+				shard.CompleteCursor = 0
+			}
+		}
+		return true
+	}
+	for range 150 {
+		loop.runSteps(1)
+		require.NotZero(t, loop.state.countLoads()["node1"].partitionCount)
+	}
+}
+
 func TestStalledNodeLosesPartitionsAndLeadership(t *testing.T) {
 	t.Parallel()
 	for name, stall := range map[string]func(*NodeStatus){

@@ -47,7 +47,9 @@ func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
 	}
 	for index, group := range state.Shards {
 		shard := c.observeShard(model.Shard(index))
-		isBehind := shard.CompleteCursor < min(newest, shard.Reported)
+		// A backlog on every shard is overload, to which moving work would only add replays.
+		isOverloaded := shard.Reported.Sub(newest) > getNormalLag(state)
+		isBehind := !isOverloaded && shard.CompleteCursor < min(newest, shard.Reported)
 		if shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now) > materializerStallTimeout {
 			shard.materializer.changedAt = now
 			c.suspendNode(state, group.Leader, "materializer", now)
