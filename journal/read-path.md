@@ -1,0 +1,80 @@
+# Reading a day of flows in 500 ms
+
+## Problem
+
+A day at default settings is 144 buckets of 40,000 flows: 5.76 million records. Search, new and vanished flows,
+the nearest flow and the cardinality report all need the labels of every flow, and one bucket's spans alone are
+349 MiB of JSON. No query can read spans, or more than about one bucket's worth of records.
+
+## Design
+
+- Each record stores a shape: its label tree, 207 bytes on average (`BenchmarkBuildAndEncode`, 31 to 37 µs on a
+  busy machine). That is 1.5 CPU-seconds per bucket, against 4,800 for the bucket's spans at the target rate. This
+  share is calculated; throughput was not compared with and without shapes or the export.
+- Each flow has one row with its runs of buckets. Ranges are compared on those rows alone.
+- A query over many buckets reads only each flow's newest record.
+- Shards return pages and the API node filters. Filtering in the shards would save the transfer, but would put
+  each new query into the registry's protocol. It was not built.
+
+## Changes, in order
+
+All timings are from three nodes on one 32-core AMD EPYC machine that other jobs kept at a load average of 50 to
+400, with the 10.3 GiB store on tmpfs. Old and new were not run alternately, so only large differences mean much.
+
+| Change | Query | Median before, ms | After |
+|---|---|---|---|
+| Packed records on the wire, batched count lookups, shapes read in block order (measured together) | Page of flows; Grafana services | 367; 1,305 | 126; 607 |
+| Late counts summed in the shard, instead of one call per bucket | Late spans of all buckets | 2,045 | 232 |
+| Cardinality effects cached by operation and tag, not by label (8 to 12 buckets) | Cardinality | 1,203 | 821 |
+| Distinct names counted by sorting, not in one large set (8 buckets) | Cardinality, server CPU | 1,131 | 863 |
+| Cache of each flow's newest sealed record, and 16 shards at a time instead of 8 | Grafana services; nearest flow | 607; 747 | 143; 181 |
+| Search batches that span buckets (together with the cache) | Search without a match | 3,958 | 1,212 |
+
+Wrong guess: that "newest record of each flow" costs about one bucket scan. With 8 buckets it took 1.0 CPU-seconds,
+and with 144 it took 2.2. The 14,400 flows that occurred once lie in different blocks of every bucket, and each
+costs up to three block decompressions. Their records are final, hence the cache. Storing the shape in the flow's row
+would remove the cold cost too, but would rewrite it for every flow in every bucket.
+
+## Result
+
+`go run ./bench/reads`, 145 buckets, 9 requests each, load average 50 to 90. The last column repeats it with 3
+requests each and all three nodes pinned to two shared cores.
+
+| Query | Median ms | Max ms | Median on two cores |
+|---|---|---|---|
+| Status, stats, buckets, explain, history | 3 to 22 | 31 | 2 to 27 |
+| Page of flows: sorted, filtered, text search | 132 to 245 | 280 | 212 to 402 |
+| Changes | 114 to 123 | 215 | 200 to 342 |
+| Nearest flow and difference | 181 | 785 (empty cache) | 1,121 (empty cache) |
+| Cardinality | 317 | 490 | 553 |
+| Late spans: 6 buckets, all | 43, 149 | 238 | 55, 432 |
+| Grafana services, operations, search | 112 to 143 | 194 | 212 to 571 |
+| Grafana dependencies | 284 | 345 | 607 |
+| Grafana search by duration without a match: 6 buckets, all | 195, 1,212 | 1,452 | 421, 3,604 |
+| Stream 40,000 flows (41 MiB) | 454 | 474 | 766 |
+| Stream the whole bucket (349 MiB) | 2,552 | 4,852 | 5,814 |
+| Trace by ID, 2,030 distinct | 5.2 (p99 12.9) | 20 | not run |
+
+`timing.js`, from navigation with no cached script to layout, 9 loads each, load average 74:
+
+| Page | Overview | Flows | Flow | Trace | Changes | Late | Cardinality |
+|---|---|---|---|---|---|---|---|
+| Median ms | 384 | 209 | 209 | 125 | 382 | 234 | 561 |
+| Max ms | 525 | 315 | 620 | 134 | 432 | 273 | 628 |
+
+The late page took 541 ms while it laid out all 1,400 services.
+
+Three cases miss 500 ms: a node's first range query, a search that must read every candidate's spans for a day,
+and the cardinality page. The last is one goroutine's work; analysing shards in parallel and merging is the next step.
+
+## Other decisions
+
+- **Cardinality by counterfactual.** Counting the flows that contain a service ranks `frontend-proxy` first in
+  Elastic's capture (181 of 188), although its names cause 2. Hashing each flow again without the cause ranks
+  `frontend` first (156). One rule per URL path predicted and gave 188 to 96 flows; one rule for all of a service's
+  URL queries gives 39, so that is what the report suggests.
+- **Export each trace once.** The shard's log has one entry per membership, so two linked representatives would
+  each be sent twice. The export asks all shards for a batch's memberships and sends only the preferred one. The
+  price is a delay of 2 s, and a wait for the cluster's cursor.
+- **Rejected exports.** OTLP forbids retrying a 400, but a misconfigured proxy answers 400 to everything, and
+  skipping would then discard the whole backlog. An empty request tells the two cases apart.
