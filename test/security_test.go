@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"flowdedup/internal/credential"
+	"flowdedup/internal/localcluster"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/test/harness"
 )
@@ -155,7 +156,7 @@ func (c secureCluster) requireRights(config *tls.Config, authorization string, r
 			case !slices.Contains(rights, "ingest"):
 				response.RequireStatus(c.t, deniedCode, deniedStatus, "ingest right")
 			case response.Code == codes.Unavailable:
-				return harness.ErrRefused
+				return localcluster.ErrRefused
 			default:
 				response.RequireStatus(c.t, codes.OK, http.StatusOK, "")
 			}

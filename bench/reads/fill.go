@@ -1,20 +1,18 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/api"
 	"flowdedup/internal/host"
+	"flowdedup/internal/localcluster"
 )
 
 const (
@@ -98,29 +96,16 @@ func (b *benchmark) sendTraces(ctx context.Context, traces [][]byte, end time.Ti
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8 * len(b.nodes))
 	for index, batch := range slices.Collect(slices.Chunk(traces, tracesPerRequest)) {
-		url := "http://" + b.nodes[index%len(b.nodes)].OTLPHTTP + "/v1/traces"
-		group.Go(func() error { return sendRequest(ctx, url, slices.Concat(batch...), end) })
+		address := b.nodes[index%len(b.nodes)].OTLPHTTP
+		group.Go(func() error { return sendRequest(ctx, address, slices.Concat(batch...), end) })
 	}
 	return group.Wait()
 }
 
-func sendRequest(ctx context.Context, url string, body []byte, end time.Time) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/x-protobuf")
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	arrival, err := strconv.ParseInt(response.Header.Get("Flowdedup-Arrival-Ms"), 10, 64)
-	switch {
-	case response.StatusCode == http.StatusServiceUnavailable || arrival >= end.UnixMilli():
+func sendRequest(ctx context.Context, address string, body []byte, end time.Time) error {
+	arrival, err := localcluster.PostTraces(ctx, http.DefaultClient.Do, address, body)
+	if errors.Is(err, localcluster.ErrRefused) || !arrival.Before(end) {
 		return errBucketMissed
-	case err != nil:
-		return fmt.Errorf("%s returned HTTP status %d without an arrival time", url, response.StatusCode)
 	}
-	return nil
+	return err
 }

@@ -5,7 +5,7 @@
 // response time is (open loop), and keeps only a History of arrival times per request. Package verify replays the
 // Workload against the History, so nothing is stored per trace.
 //
-// The package imports no server package and relies only on the interfaces of the specification.
+// The package imports no server package and relies only on OTLP and the HTTP API.
 package loadgen
 
 import (

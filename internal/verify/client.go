@@ -79,7 +79,7 @@ type apiClient struct {
 	transport    *http.Transport
 	addresses    []string
 	requestCount int
-	// skipCounts holds, by address, the number of turns that a failed node still misses.
+	// skipCounts holds, by address, the number of times that a failed node is still skipped.
 	skipCounts map[string]int
 }
 

@@ -70,7 +70,7 @@ func (v *verifier) checkAbsentMember(
 }
 
 // isInGuaranteedReach reports whether, in every possible execution, the first windows of the traces on path are
-// linked and satisfy the specification's condition "Guaranteed reach".
+// linked and are within the reach that docs/link-groups.md guarantees.
 func (v *verifier) isInGuaranteedReach(path []loadgen.TraceNumber, outcomes outcomeTable) bool {
 	source := outcomes[v.workload.GetLinkGroup(path[0]).Source]
 	if source.hasFirstWindow(func(w window) bool { return w.spans&rootSpan == 0 }) {

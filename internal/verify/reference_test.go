@@ -57,10 +57,10 @@ type defect struct {
 	windowError, sealDelay             time.Duration
 }
 
-// referenceServer is a direct in-memory implementation of the specification, with injectable defects.
+// referenceServer is a direct in-memory implementation of docs/guarantees.md, with injectable defects.
 type referenceServer struct {
 	defect
-	// Fractions of the attempts that fail in ways that the specification allows.
+	// Fractions of the attempts that fail in ways that the guarantees allow.
 	refusalFraction, unknownFraction float64
 
 	mutex     sync.Mutex

@@ -1,4 +1,4 @@
-// Package verify checks a cluster against the promises P1 to P5 and the exact counts of the specification, using only
+// Package verify checks a cluster against the promises P1 to P5 and the exact counts of docs/guarantees.md, using only
 // OTLP and the read API. It shares no code with the server.
 //
 // A check has three phases. While the load runs, an observer reads records repeatedly and compares them with
@@ -42,7 +42,7 @@ type Config struct {
 	Logger *slog.Logger `kong:"-"`
 }
 
-// clockToleranceMs bounds the difference between the cluster times of two nodes. The specification allows 100 ms on
+// clockToleranceMs bounds the difference between the cluster times of two nodes. It is at most 100 ms on
 // a healthy network.
 const clockToleranceMs = 500
 

@@ -9,7 +9,7 @@ import (
 	"sync"
 )
 
-// Rule names the part of the specification that a violation breaks.
+// Rule names the guarantee that a violation breaks.
 type Rule string
 
 // The rules that the verifier checks.

@@ -59,7 +59,7 @@ type outcome struct {
 	deliveredSpans loadgen.SpanSet
 }
 
-// computeOutcome applies the specification's section "Time" to deliveries, which it sorts. The result's windows
+// computeOutcome applies the window rules of docs/assembly.md to deliveries, which it sorts. The result's windows
 // reuse the memory of buffer.
 func (t timing) computeOutcome(deliveries []delivery, buffer []window) (result outcome) {
 	slices.SortFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.arrival.Min, b.arrival.Min) })

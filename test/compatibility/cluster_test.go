@@ -1,7 +1,6 @@
 package compatibility
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -9,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +19,7 @@ import (
 
 	"flowdedup/internal/api"
 	"flowdedup/internal/host"
+	"flowdedup/internal/localcluster"
 	"flowdedup/internal/model"
 	"flowdedup/internal/node"
 	"flowdedup/internal/simhost"
@@ -101,13 +100,9 @@ func (c *cluster) startNodes() {
 func (c *cluster) sendSpans(spans ...harness.Span) time.Time {
 	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(spans...))
 	require.NoError(c.t, err)
-	response, err := c.client.HTTPClient.Post("http://a:4318/v1/traces", "application/x-protobuf", bytes.NewReader(body))
+	arrival, err := localcluster.PostTraces(c.t.Context(), c.client.HTTPClient.Do, "a:4318", body)
 	require.NoError(c.t, err)
-	defer response.Body.Close()
-	require.Equal(c.t, http.StatusOK, response.StatusCode)
-	milliseconds, err := strconv.ParseInt(response.Header.Get("Flowdedup-Arrival-Ms"), 10, 64)
-	require.NoError(c.t, err)
-	return time.UnixMilli(milliseconds)
+	return arrival
 }
 
 // waitUntilSealed waits until the bucket of arrival is sealed, and returns every bucket that has traces.

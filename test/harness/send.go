@@ -1,28 +1,22 @@
 package harness
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"flowdedup/internal/localcluster"
 	"flowdedup/internal/model"
 )
-
-// ErrRefused matches the error of a request that was answered with 503, and therefore not saved.
-var ErrRefused = errors.New("request refused")
 
 // Span is a short description of a span for BuildTraces.
 type Span struct {
@@ -90,7 +84,7 @@ func (n *Node) SendTraces(traces ptrace.Traces) time.Time {
 	n.t.Helper()
 	var arrival time.Time
 	WaitUntil(n.t, func(ctx context.Context) (err error) {
-		if arrival, err = n.TrySendTraces(ctx, traces); !errors.Is(err, ErrRefused) {
+		if arrival, err = n.TrySendTraces(ctx, traces); !errors.Is(err, localcluster.ErrRefused) {
 			require.NoError(n.t, err)
 		}
 		return err
@@ -104,25 +98,5 @@ func (n *Node) TrySendTraces(ctx context.Context, traces ptrace.Traces) (time.Ti
 	if err != nil {
 		return time.Time{}, err
 	}
-	request, err := http.NewRequestWithContext(
-		ctx, http.MethodPost, "http://"+n.OTLPHTTP+"/v1/traces", bytes.NewReader(body))
-	if err != nil {
-		return time.Time{}, err
-	}
-	request.Header.Set("Content-Type", "application/x-protobuf")
-	response, err := n.TryRequest(request)
-	if err != nil {
-		return time.Time{}, err
-	}
-	defer response.Body.Close()
-	message, _ := io.ReadAll(response.Body) // The status alone decides the outcome.
-	switch response.StatusCode {
-	case http.StatusOK:
-		milliseconds, err := strconv.ParseInt(response.Header.Get("Flowdedup-Arrival-Ms"), 10, 64)
-		return time.UnixMilli(milliseconds).UTC(), err
-	case http.StatusServiceUnavailable:
-		return time.Time{}, fmt.Errorf("%w by %s: %q", ErrRefused, n.ID, message)
-	default:
-		return time.Time{}, fmt.Errorf("%s returned HTTP status %d: %q", n.ID, response.StatusCode, message)
-	}
+	return localcluster.PostTraces(ctx, n.TryRequest, n.OTLPHTTP, body)
 }
