@@ -18,6 +18,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [claims.md](claims.md) | Exact counts, and one winner for each flow |
 | [link-groups.md](link-groups.md) | Following links in time order |
 | [store-speed.md](store-speed.md) | The cost of storing representatives and linked traces |
+| [read-path.md](read-path.md) | Searching and comparing a day of flows |
 | [raft-storage.md](raft-storage.md) | One event loop and one Pebble store for all Raft groups |
 | [raft-rejoining.md](raft-rejoining.md) | Rejoining with an old or empty disk |
 | [metadata-replication.md](metadata-replication.md) | Sending the cluster's state to 1,000 nodes |
@@ -25,5 +26,6 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [security.md](security.md) | Node identity, rights, reloading and the cost of TLS |
 | [verifier.md](verifier.md) | Exact verification without memory for each trace |
 | [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |
+| [independent-check.md](independent-check.md) | The promises under faults and overload, on separate machines |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -42,6 +42,7 @@ type node struct {
 	location    registry.Location
 }
 
+// visit is a group that has reached a trace, with the anchor of the task through which it did.
 type visit struct {
 	record registry.RecordKey
 	anchor model.Time

@@ -24,7 +24,6 @@ type SpanDescription struct {
 	Label uint64
 	// StartTime and EndTime are Unix nanoseconds.
 	StartTime, EndTime uint64
-	HasError           bool
 }
 
 // DescribeTrace describes the spans of data, a Trace.Data, under rules and in stored order.
@@ -61,7 +60,6 @@ func DescribeTrace(data []byte, rules *model.IdentityRules) (spans []SpanDescrip
 			Label:     labeler.combineTerms(hashName(operation), state.statusCode),
 			StartTime: state.startTime,
 			EndTime:   state.endTime,
-			HasError:  state.statusCode == statusCodeError,
 		})
 	}
 	return spans, nil

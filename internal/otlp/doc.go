@@ -15,27 +15,3 @@
 //   - Each byte of invalid UTF-8 in a string stands for U+FFFD, in labels and in stored traces.
 //   - Label hashes are part of the fingerprint, so they never change (docs/formats/labels.md).
 package otlp
-
-import "fmt"
-
-const (
-	// MaxRequestSize is the limit on a request's size after decompression.
-	MaxRequestSize = 64 << 20
-	// MaxNesting is the limit on the arrays and maps that enclose one another in an attribute value.
-	MaxNesting = 64
-
-	// Every extracted trace has its own copy of the resource and the scope, so a small request could expand to
-	// terabytes. maxRepeatedSize bounds the further copies of what exceeds exemptContextSize in each of them.
-	exemptContextSize = 16 << 10
-	maxRepeatedSize   = 256 << 20
-)
-
-// The errors for a request that exceeds a limit.
-var (
-	ErrTooLarge = fmt.Errorf("request exceeds the size limit of %d MiB after decompression", MaxRequestSize>>20)
-	ErrTooDeep  = fmt.Errorf("attribute nesting exceeds the depth limit of %d", MaxNesting)
-
-	ErrContextTooLarge = fmt.Errorf(
-		"resources and scopes over %d KiB exceed the limit of %d MiB when copied to each trace",
-		exemptContextSize>>10, maxRepeatedSize>>20)
-)
