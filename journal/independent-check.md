@@ -37,6 +37,8 @@ Three recorders ran together:
 | B2 | Overload, 3 times capacity | 195 M | 38,054,524; exactly that | 98 s | 0 |
 | Local | 200 on 8 clusters of 3 to 5 processes: 42 SIGKILL, 45 pauses, 26 SIGTERM, 18 kills of all, 27 empty, 17 rolled-back and 25 corrupt disks | about 7 M | All in range | 38 s | 0 |
 
+The local run was repeated twice with fresh seeds, the second time after all fixes below: 400 more faults, no violation.
+
 A1's violations that I read all concern windows that opened in one second, 35 s after a partition between the client and
 two nodes had healed. The attempt log shows that a few TCP connections stayed blocked until that second, and then
 delivered requests that had timed out up to 51 s earlier. I had set `--max-save-delay` to 40 s (default 2 minutes), so
