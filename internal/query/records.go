@@ -105,10 +105,8 @@ func (r *reader) writeRecord(
 	if err != nil {
 		return err
 	}
-	if err := output.appendJSON(&flow); err != nil {
-		return err
-	}
-	output.buffer = output.buffer[:len(output.buffer)-len("}")]
+	output.appendText("{")
+	output.buffer = flow.AppendJSONFields(output.buffer)
 	if detail >= registry.WithMembers {
 		if err := r.writeTraceIDs(ctx, output, record); err != nil {
 			return err

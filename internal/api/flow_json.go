@@ -1,0 +1,62 @@
+package api
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"strconv"
+	"time"
+)
+
+// AppendJSONFields appends what json.Marshal writes between the braces of f. Reflection and the validation
+// of each marshaler's result would be most of the time of listing a bucket.
+func (f *Flow) AppendJSONFields(output []byte) []byte {
+	output = appendTime(append(output, `"bucket":`...), f.Bucket)
+	output = appendID(append(output, `,"fingerprint":`...), f.Fingerprint[:])
+	output = strconv.AppendBool(append(output, `,"complete":`...), f.IsComplete)
+	output = appendID(append(output, `,"trace_id":`...), f.TraceID[:])
+	output = appendTime(append(output, `,"window_start":`...), f.WindowStart)
+	output = appendTime(append(output, `,"stored_at":`...), f.StoredAt)
+	output = strconv.AppendUint(append(output, `,"occurrence_count":`...), f.OccurrenceCount, 10)
+	output = strconv.AppendUint(append(output, `,"error_count":`...), f.ErrorCount, 10)
+	output = f.RootDuration.appendJSON(append(output, `,"root_duration":`...))
+	output = appendTime(append(output, `,"first_seen":`...), f.FirstSeen)
+	output = strconv.AppendBool(append(output, `,"new":`...), f.IsNew)
+	output = appendString(append(output, `,"root_service":`...), f.RootService)
+	output = appendString(append(output, `,"root_name":`...), f.RootName)
+	output = strconv.AppendInt(append(output, `,"span_count":`...), int64(f.SpanCount), 10)
+	output = strconv.AppendInt(append(output, `,"member_count":`...), int64(f.MemberCount), 10)
+	return strconv.AppendBool(append(output, `,"truncated":`...), f.IsTruncated)
+}
+
+// appendJSON writes an empty array for nil Bins.
+func (h *Histogram) appendJSON(output []byte) []byte {
+	output = appendSeconds(append(output, `{"p50_seconds":`...), h.P50Seconds)
+	output = appendSeconds(append(output, `,"p99_seconds":`...), h.P99Seconds)
+	output = append(output, `,"bins":[`...)
+	for index, bin := range h.Bins {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		output = appendSeconds(append(output, `{"from_seconds":`...), bin.FromSeconds)
+		output = appendSeconds(append(output, `,"to_seconds":`...), bin.ToSeconds)
+		output = append(strconv.AppendUint(append(output, `,"count":`...), bin.Count, 10), '}')
+	}
+	return append(output, "]}"...)
+}
+
+func appendSeconds(output []byte, seconds float64) []byte {
+	return strconv.AppendFloat(output, seconds, 'f', -1, 64)
+}
+
+func appendTime(output []byte, value time.Time) []byte {
+	return append(value.AppendFormat(append(output, '"'), time.RFC3339Nano), '"')
+}
+
+func appendID(output, id []byte) []byte {
+	return append(hex.AppendEncode(append(output, '"'), id), '"')
+}
+
+func appendString(output []byte, text string) []byte {
+	encoded, _ := json.Marshal(text) // Every string has an encoding.
+	return append(output, encoded...)
+}
