@@ -14,6 +14,8 @@ import (
 
 const (
 	maxExampleCount = 3
+	// distinctPrefixLength is the number of leading Cause.values that are never appended again.
+	distinctPrefixLength = 16
 	// entrySize approximates the bytes of one map entry in a CardinalityAnalysis.
 	entrySize = 48
 	hashSize  = 8
@@ -47,7 +49,7 @@ type Cause struct {
 	ExcessFlowCount int
 	Examples        []string
 
-	// values has the hash of each occurrence of a value. Sorting it once is cheaper than a large set.
+	// values has the hashes of the values, with repeats. Sorting it once is cheaper than a large set.
 	values []uint64
 	// variants has, for each of those flows, its hash with the values ignored.
 	variants []uint64
@@ -73,7 +75,8 @@ type CardinalityAnalysis struct {
 	flowCount int
 	byteCount int
 	flows     map[uint64]bool
-	causes    map[CauseKey]*Cause
+	// causes is indexed by a hash of CauseKey. Hashing and comparing the struct would be a fifth of the analysis.
+	causes map[uint64]*Cause
 	// templates has the effect of a TemplateCause by the hash of service and name, and plainNames has the
 	// hashes of the span names without identifiers.
 	templates  map[uint64]effect
@@ -86,7 +89,7 @@ type CardinalityAnalysis struct {
 // NewCardinalityAnalysis returns an analysis of no flows.
 func NewCardinalityAnalysis() *CardinalityAnalysis {
 	return &CardinalityAnalysis{
-		flows: map[uint64]bool{}, causes: map[CauseKey]*Cause{},
+		flows: map[uint64]bool{}, causes: map[uint64]*Cause{},
 		templates: map[uint64]effect{}, plainNames: map[uint64]bool{},
 	}
 }
@@ -130,9 +133,9 @@ func (a *CardinalityAnalysis) hashVariant(flow *Shape, ignored *Cause) (hash uin
 
 // addOperation appends the effects of the service and name of label, and returns their hash.
 func (a *CardinalityAnalysis) addOperation(index int, label *Label) uint64 {
-	hash := label.hashOperation()
-	service := a.addValue(CauseKey{Kind: ServiceCause, Service: label.Service}, label.Name, hash)
-	a.effects = append(a.effects, labelEffect{effect{cause: service, delta: xxh3.HashString(label.Service) - hash}, index})
+	hash, serviceHash := label.hashOperation(), xxh3.HashString(label.Service)
+	service := a.addValue(CauseKey{Kind: ServiceCause, Service: label.Service}, serviceHash, label.Name, hash)
+	a.effects = append(a.effects, labelEffect{effect{cause: service, delta: serviceHash - hash}, index})
 	if template := a.findTemplate(service.Service, label.Name, hash); template.cause != nil {
 		a.effects = append(a.effects, labelEffect{template, index})
 	}
@@ -142,13 +145,17 @@ func (a *CardinalityAnalysis) addOperation(index int, label *Label) uint64 {
 // findTemplate returns the zero value for a name without identifiers. hash is that of service and name.
 func (a *CardinalityAnalysis) findTemplate(service, name string, hash uint64) effect {
 	nameHash := xxh3.HashString(name)
-	if template, isKnown := a.templates[hash]; isKnown || a.plainNames[nameHash] {
+	if a.plainNames[nameHash] {
+		return effect{}
+	}
+	if template, isKnown := a.templates[hash]; isKnown {
 		return template
 	}
 	if suggested := suggestRule(service, name); suggested == nil {
 		a.plainNames[nameHash] = true
 	} else {
-		cause := a.addValue(CauseKey{Kind: TemplateCause, Service: service, Name: suggested.template}, name, hash)
+		key := CauseKey{Kind: TemplateCause, Service: service, Name: suggested.template}
+		cause := a.addValue(key, hashPair(service, suggested.template), name, hash)
 		cause.Rule = suggested.rule
 		a.templates[hash] = effect{cause: cause, delta: hashPair(service, suggested.result) - hash}
 	}
@@ -158,20 +165,24 @@ func (a *CardinalityAnalysis) findTemplate(service, name string, hash uint64) ef
 // addTag appends the effect of tag and returns its hash.
 func (a *CardinalityAnalysis) addTag(index int, tag otlp.Tag) uint64 {
 	hash := hashTag(tag)
-	cause := a.addValue(CauseKey{Kind: TagCause, Name: tag.Key}, tag.Value, hash)
+	cause := a.addValue(CauseKey{Kind: TagCause, Name: tag.Key}, xxh3.HashString(tag.Key), tag.Value, hash)
 	a.effects = append(a.effects, labelEffect{effect{cause: cause, delta: -hash}, index})
 	return hash
 }
 
-// addValue returns the cause for key after adding value, which hash identifies. It clones the strings
-// that it keeps, because each refers to a whole encoded shape.
-func (a *CardinalityAnalysis) addValue(key CauseKey, value string, hash uint64) *Cause {
-	cause := a.causes[key]
+// addValue returns the cause for key after adding value, which hash identifies. keyHash identifies key
+// within its Kind. It clones the strings that it keeps, because each refers to a whole encoded shape.
+func (a *CardinalityAnalysis) addValue(key CauseKey, keyHash uint64, value string, hash uint64) *Cause {
+	keyHash += uint64(key.Kind)
+	cause := a.causes[keyHash]
 	if cause == nil {
 		key.Service, key.Name = strings.Clone(key.Service), strings.Clone(key.Name)
 		cause = &Cause{CauseKey: key}
-		a.causes[key] = cause
+		a.causes[keyHash] = cause
 		a.byteCount += 6*entrySize + len(key.Service) + 3*len(key.Name)
+	}
+	if slices.Contains(cause.values[:min(len(cause.values), distinctPrefixLength)], hash) {
+		return cause
 	}
 	cause.values = append(cause.values, hash)
 	a.byteCount += hashSize
@@ -185,7 +196,7 @@ func (a *CardinalityAnalysis) addValue(key CauseKey, value string, hash uint64) 
 // ListCauses ends the analysis. It returns the causes by descending ExcessFlowCount and ValueCount,
 // without the templates that stand for a single name.
 func (a *CardinalityAnalysis) ListCauses() []*Cause {
-	for key, cause := range a.causes {
+	for keyHash, cause := range a.causes {
 		cause.FlowCount, cause.ExcessFlowCount = len(cause.variants), len(cause.variants)
 		slices.Sort(cause.values)
 		cause.ValueCount = len(slices.Compact(cause.values))
@@ -195,8 +206,8 @@ func (a *CardinalityAnalysis) ListCauses() []*Cause {
 				cause.ExcessFlowCount--
 			}
 		}
-		if key.Kind == TemplateCause && cause.ValueCount == 1 {
-			delete(a.causes, key)
+		if cause.Kind == TemplateCause && cause.ValueCount == 1 {
+			delete(a.causes, keyHash)
 		}
 	}
 	return slices.SortedFunc(maps.Values(a.causes), func(left, right *Cause) int {
