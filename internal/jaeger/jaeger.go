@@ -79,12 +79,17 @@ type Query struct {
 	MinDuration, MaxDuration time.Duration
 }
 
+// MatchesDuration reports whether duration, in whole microseconds as in Span, is within the limits of q.
+func (q *Query) MatchesDuration(duration time.Duration) bool {
+	duration = duration.Truncate(time.Microsecond)
+	return duration >= q.MinDuration && (q.MaxDuration <= 0 || duration <= q.MaxDuration)
+}
+
 // MatchesSpan reports whether span, which belongs to trace, satisfies every condition. As in Jaeger, a
 // tag may be on the span, on one of its events or on its resource.
 func (q *Query) MatchesSpan(trace *Trace, span *Span) bool {
 	process, duration := trace.Processes[span.ProcessID], time.Duration(span.Duration)*time.Microsecond
-	if q.Service != "" && q.Service != process.ServiceName ||
-		duration < q.MinDuration || q.MaxDuration > 0 && duration > q.MaxDuration {
+	if q.Service != "" && q.Service != process.ServiceName || !q.MatchesDuration(duration) {
 		return false
 	}
 	for key, value := range q.Tags {

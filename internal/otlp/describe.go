@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"time"
 
 	"flowdedup/internal/model"
 )
@@ -63,6 +64,22 @@ func DescribeTrace(data []byte, rules *model.IdentityRules) (spans []SpanDescrip
 		})
 	}
 	return spans, nil
+}
+
+// HasSpanDuration reports whether matches is true for the duration of a span of data, a Trace.Data. A span
+// that ends before its start has a duration of zero.
+func HasSpanDuration(data []byte, matches func(time.Duration) bool) (bool, error) {
+	var span spanParser
+	iterator := newSpanIterator(data)
+	for iterator.readSpan() {
+		if err := span.parseSpan(iterator.getSpan()); err != nil {
+			return false, err
+		}
+		if matches(time.Duration(max(span.endTime, span.startTime) - span.startTime)) {
+			return true, nil
+		}
+	}
+	return false, iterator.getError()
 }
 
 // listTags returns the first value of each tag key among the attributes of message, which have attributeTag.

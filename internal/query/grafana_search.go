@@ -21,6 +21,8 @@ const (
 	defaultSearchLimit = 100
 	// maxSearchedRecords limits the records that one search examines.
 	maxSearchedRecords = 50_000
+	// maxSearchBatchSize limits the representatives that the shards read for one search at a time.
+	maxSearchBatchSize = 4096
 )
 
 // traceSearch is a Jaeger search over the representatives, newest bucket first.
@@ -89,9 +91,7 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 		for len(keys) <= search.searchedCount && buckets.From < buckets.To {
 			keys, buckets.To = r.appendNewestBucket(keys, flows, buckets)
 		}
-		err = r.visitKeys(ctx, keys, registry.WithTraces, func(record *registry.Record) error {
-			return search.examineRecord(ctx, record)
-		})
+		err = search.searchRecords(ctx, keys)
 	}
 	if err != nil && !errors.Is(err, errScanDone) {
 		return err
@@ -119,21 +119,84 @@ func (r *reader) appendNewestBucket(
 	return keys, buckets.From
 }
 
-// examineRecord writes the representative of record if it matches, and returns errScanDone at the limit.
-func (s *traceSearch) examineRecord(ctx context.Context, record *registry.Record) error {
-	if s.searchedCount++; s.searchedCount > maxSearchedRecords {
-		return newError(http.StatusBadRequest,
-			"the search exceeds the limit of %d examined traces; name an operation or shorten the range", maxSearchedRecords)
+// searchRecords writes the matching representatives of keys, and returns errScanDone at the limit. Its
+// batches double in size, so that a search with many matches reads few representatives beyond them.
+func (s *traceSearch) searchRecords(ctx context.Context, keys []registry.RecordKey) error {
+	for len(keys) > 0 {
+		size := min(len(keys), max(s.limit, s.searchedCount), maxSearchBatchSize, maxSearchedRecords-s.searchedCount)
+		if size == 0 {
+			return newError(http.StatusBadRequest,
+				"the search exceeds the limit of %d examined traces; name an operation or shorten the range",
+				maxSearchedRecords)
+		}
+		matches, err := s.listMatches(ctx, keys[:size])
+		if err != nil {
+			return err
+		}
+		keys, s.searchedCount = keys[size:], s.searchedCount+size
+		writeMatch := func(record *registry.Record) error { return s.writeMatch(ctx, record) }
+		if err := s.visitKeys(ctx, takePrefix(matches, s.limit-s.matchCount), registry.WithTraces, writeMatch); err != nil {
+			return err
+		}
 	}
-	if !s.windowStarts.Contains(record.Representative.Start) {
-		return nil
+	return nil
+}
+
+// listMatches returns those of keys whose representatives match. It keeps no spans, which bounds its memory.
+func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey) ([]registry.RecordKey, error) {
+	defer s.recordProgress()
+	isMatch := make([]bool, len(keys))
+	err := s.Registry.VisitRepresentatives(ctx, keys, func(index int, candidate registry.RepresentativeData) (err error) {
+		isMatch[index], err = s.matchRepresentative(candidate)
+		return err
+	})
+	var matches []registry.RecordKey
+	for index, key := range keys {
+		if isMatch[index] {
+			matches = append(matches, key)
+		}
 	}
+	return matches, err
+}
+
+// matchRepresentative reports whether one span of candidate satisfies the whole search. It is safe for
+// concurrent use.
+func (s *traceSearch) matchRepresentative(candidate registry.RepresentativeData) (bool, error) {
+	if !s.windowStarts.Contains(candidate.Start) {
+		return false, nil
+	}
+	if hasDuration, err := otlp.HasSpanDuration(candidate.Data, s.spans.MatchesDuration); !hasDuration {
+		return false, err
+	}
+	trace, err := jaeger.ConvertTrace(candidate.Data)
+	if err != nil {
+		return false, err
+	}
+	var descriptions []otlp.SpanDescription
+	for index := range trace.Spans {
+		if !s.spans.MatchesSpan(trace, &trace.Spans[index]) {
+			continue
+		}
+		if s.labels.Operation != "" && descriptions == nil {
+			if descriptions, err = otlp.DescribeTrace(candidate.Data, s.state.Identity.GetRules(candidate.Start)); err != nil {
+				return false, err
+			}
+		}
+		if s.labels.Operation == "" || s.labels.Operation == descriptions[index].Operation {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// writeMatch writes the representative of record, and returns errScanDone at the limit.
+func (s *traceSearch) writeMatch(ctx context.Context, record *registry.Record) error {
 	data, err := s.readRepresentative(ctx, record)
 	if err != nil {
 		return err
 	}
-	trace, err := s.matchTrace(data, s.state.Identity.GetRules(record.Representative.Start))
-	if trace == nil {
+	trace, err := jaeger.ConvertTrace(data)
+	if err != nil {
 		return err
 	}
 	if err := cmp.Or(s.output.beginElement(), s.output.appendJSON(trace)); err != nil {
@@ -143,27 +206,4 @@ func (s *traceSearch) examineRecord(ctx context.Context, record *registry.Record
 		return errScanDone
 	}
 	return nil
-}
-
-// matchTrace returns data in Jaeger's model if one of its spans satisfies the whole search, or else nil.
-func (s *traceSearch) matchTrace(data []byte, rules *model.IdentityRules) (*jaeger.Trace, error) {
-	trace, err := jaeger.ConvertTrace(data)
-	if err != nil {
-		return nil, err
-	}
-	var descriptions []otlp.SpanDescription
-	for index := range trace.Spans {
-		if !s.spans.MatchesSpan(trace, &trace.Spans[index]) {
-			continue
-		}
-		if s.labels.Operation != "" && descriptions == nil {
-			if descriptions, err = otlp.DescribeTrace(data, rules); err != nil {
-				return nil, err
-			}
-		}
-		if s.labels.Operation == "" || s.labels.Operation == descriptions[index].Operation {
-			return trace, nil
-		}
-	}
-	return nil, nil
 }

@@ -85,20 +85,31 @@ func (c *Client) VisitLateCounts(
 	return visitPages(ctx, c, listLateMethod, shard, rows, visit)
 }
 
-// GetRecords returns the record of each of keys, or nil where none is stored.
-func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail) ([]*Record, error) {
+// groupByShard returns the indexes of keys for each shard.
+func (c *Client) groupByShard(keys []RecordKey) [][]int {
 	indexesByShard := make([][]int, len(c.shards))
 	for index, record := range keys {
 		shard := c.getShard(record)
 		indexesByShard[shard] = append(indexesByShard[shard], index)
 	}
+	return indexesByShard
+}
+
+func selectKeys(keys []RecordKey, indexes []int) []RecordKey {
+	selected := make([]RecordKey, len(indexes))
+	for position, index := range indexes {
+		selected[position] = keys[index]
+	}
+	return selected
+}
+
+// GetRecords returns the record of each of keys, or nil where none is stored.
+func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail) ([]*Record, error) {
+	indexesByShard := c.groupByShard(keys)
 	records := make([]*Record, len(keys))
 	return records, c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
 		for indexes := range slices.Chunk(indexesByShard[shard], maxKeysPerCall) {
-			selection := recordSelection{Detail: detail}
-			for _, index := range indexes {
-				selection.Keys = append(selection.Keys, keys[index])
-			}
+			selection := recordSelection{Keys: selectKeys(keys, indexes), Detail: detail}
 			results, err := callShard(ctx, c, getRecordsMethod, shard, selection)
 			if err != nil {
 				return err
@@ -106,6 +117,30 @@ func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail
 			for resultIndex, record := range results {
 				records[indexes[resultIndex]] = record
 			}
+		}
+		return nil
+	})
+}
+
+// VisitRepresentatives calls visit with the index and the representative of each of keys, concurrently
+// for different shards. It reads neither counts nor shapes, and fails if a record is not stored.
+func (c *Client) VisitRepresentatives(
+	ctx context.Context, keys []RecordKey, visit func(index int, representative RepresentativeData) error,
+) error {
+	indexesByShard := c.groupByShard(keys)
+	return c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
+		for indexes := indexesByShard[shard]; len(indexes) > 0; {
+			selected := selectKeys(keys, indexes[:min(len(indexes), maxKeysPerCall)])
+			results, err := callShard(ctx, c, getRepresentativesMethod, shard, selected)
+			if len(results) == 0 {
+				return cmp.Or(err, ErrExpired)
+			}
+			for position, result := range results {
+				if err := visit(indexes[position], result); err != nil {
+					return err
+				}
+			}
+			indexes = indexes[len(results):]
 		}
 		return nil
 	})

@@ -27,6 +27,10 @@ var (
 	getRecordsMethod = method[recordSelection, []*Record]{Name: "registry.GetRecords", Lane: transport.BulkLane}
 	getTracesMethod  = method[[]model.TraceKey, [][]byte]{Name: "registry.GetTraces", Lane: transport.BulkLane}
 
+	getRepresentativesMethod = method[[]RecordKey, []RepresentativeData]{
+		Name: "registry.GetRepresentatives", Lane: transport.BulkLane,
+	}
+
 	listRecordsMethod = method[scan, page[*Record]]{Name: "registry.ListRecords", Lane: transport.BulkLane}
 	listFlowsMethod   = method[scan, page[Flow]]{Name: "registry.ListFlows", Lane: transport.BulkLane}
 	listLateMethod    = method[scan, page[*model.LateCount]]{Name: "registry.ListLate", Lane: transport.BulkLane}

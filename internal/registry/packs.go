@@ -39,6 +39,8 @@ type Location struct {
 	offset, linkCount, size int
 }
 
+func (l Location) getDataOffset() int { return l.offset + l.linkCount*idSize }
+
 func appendLocation(data key, location Location) key {
 	data = data.addTime(location.pack.time).addInteger(location.pack.number)
 	return appendVarints(data, uint64(location.offset), uint64(location.linkCount), uint64(location.size))
@@ -165,7 +167,46 @@ func (s *Snapshot) readPack(pack packID, offset, size int) []byte {
 }
 
 func (s *Snapshot) readData(location Location) []byte {
-	return s.readPack(location.pack, location.offset+location.linkCount*idSize, location.size)
+	return s.readPack(location.pack, location.getDataOffset(), location.size)
+}
+
+// blockPart is the part of a location's data that starts at offset in a block.
+type blockPart struct {
+	offset      int
+	destination []byte
+}
+
+// readDataList is readData for many locations. It reads each block once, through one iterator and into
+// one buffer, because scattered locations need a block of their own for a few hundred bytes each.
+func (s *Snapshot) readDataList(locations []Location) [][]byte {
+	results, parts := make([][]byte, len(locations)), map[blockID][]blockPart{}
+	var ids []blockID
+	for index, location := range locations {
+		results[index] = make([]byte, location.size)
+		for unread, offset := results[index], location.getDataOffset(); len(unread) > 0; {
+			id, size := blockID{pack: location.pack, index: offset / blockSize}, min(len(unread), blockSize-offset%blockSize)
+			if parts[id] == nil {
+				ids = append(ids, id)
+			}
+			parts[id] = append(parts[id], blockPart{offset: offset % blockSize, destination: unread[:size]})
+			unread, offset = unread[size:], offset+size
+		}
+	}
+	buffer, foundCount := make([]byte, blockSize), 0
+	s.visitRows(len(ids), func(index int) key { return ids[index].getKey() }, func(index int, compressed []byte) {
+		block, err := s2.Decode(buffer, compressed)
+		s.recordError(err)
+		for _, part := range parts[ids[index]] {
+			if copy(part.destination, block[min(part.offset, len(block)):]) < len(part.destination) {
+				s.recordError(errMalformed)
+			}
+		}
+		foundCount++
+	})
+	if foundCount < len(ids) {
+		s.recordError(errMalformed)
+	}
+	return results
 }
 
 // ListLinkTargets returns the targets of the links of the trace at location.

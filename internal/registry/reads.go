@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"cmp"
 	"slices"
 
 	"flowdedup/internal/model"
@@ -87,7 +86,7 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 		return true
 	})
 	s.overlayCounts(result.Items...)
-	s.readShapes(slices.Clone(result.Items))
+	s.readShapes(result.Items)
 	return result
 }
 
@@ -114,16 +113,33 @@ func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 	return records
 }
 
-// readShapes fills the Shape of each record. It sorts records by location, so that it decompresses each
-// block once.
+// readShapes fills the Shape of each record.
 func (s *Snapshot) readShapes(records []*Record) {
-	slices.SortFunc(records, func(a, b *Record) int {
-		return cmp.Or(cmp.Compare(a.shapeLocation.pack.number, b.shapeLocation.pack.number),
-			cmp.Compare(a.shapeLocation.offset, b.shapeLocation.offset))
-	})
-	for _, record := range records {
-		record.Shape = s.readData(record.shapeLocation)
+	locations := make([]Location, len(records))
+	for index, record := range records {
+		locations[index] = record.shapeLocation
 	}
+	for index, shape := range s.readDataList(locations) {
+		records[index].Shape = shape
+	}
+}
+
+// getRepresentatives returns the representatives of a prefix of records. It stops at a record that is
+// not stored, or once the size reaches maxPageSize.
+func (s *Snapshot) getRepresentatives(records []RecordKey) (results []RepresentativeData) {
+	var locations []Location
+	size := 0
+	for _, header := range s.GetHeaders(records) {
+		if header == nil || size >= maxPageSize {
+			break
+		}
+		results = append(results, RepresentativeData{Start: header.Representative.Start})
+		locations, size = append(locations, header.location), size+header.location.size
+	}
+	for index, data := range s.readDataList(locations) {
+		results[index].Data = data
+	}
+	return results
 }
 
 // prefetchLists fills record.Prefetched, and returns the size in bytes that the record has with its Shape.

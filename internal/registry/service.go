@@ -49,6 +49,7 @@ func New(config Config) *Service {
 	handleRead(s, t, listUnresolvedMethod, (*Snapshot).listUnresolvedLinks)
 	handleRead(s, t, listAdditionsMethod, (*Snapshot).listAdditions)
 	handleRead(s, t, getTracesMethod, (*Snapshot).getTraces)
+	handleRead(s, t, getRepresentativesMethod, (*Snapshot).getRepresentatives)
 	handleRead(s, t, listTracesMethod, (*Snapshot).listMemberTraces)
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(newCollector(s))

@@ -92,6 +92,13 @@ type Prefetched struct {
 	Traces          [][]byte
 }
 
+// RepresentativeData is the window start and the TracesData protobuf of a record's representative.
+type RepresentativeData struct {
+	_     struct{} `cbor:",toarray"`
+	Start model.Time
+	Data  []byte
+}
+
 // RecordQuery selects the records of a bucket whose fingerprints are at least From.
 type RecordQuery struct {
 	Bucket model.Time
