@@ -6,13 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
-	resourcepb "go.opentelemetry.io/proto/otlp/resource/v1"
-	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
-	"google.golang.org/protobuf/proto"
-
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/registry"
 )
 
 // The resource attributes that the export adds.
@@ -23,8 +19,9 @@ const (
 )
 
 const (
-	// batchSize is the size of the stored traces after which the cursor is committed.
-	batchSize = 1 << 20
+	// batchSize is the size of the stored traces after which the cursor is committed. It equals the
+	// registry's page size, so that no trace is read twice.
+	batchSize = 2 << 20
 	// maxPartSize divides large traces, and maxRequestSize is below gRPC's default limit of 4 MiB.
 	maxPartSize    = 256 << 10
 	maxRequestSize = 3 << 20
@@ -33,12 +30,12 @@ const (
 var errBatchFull = errors.New("the batch is full")
 
 // sendPrefix delivers the first of additions, at least one if there are any, and returns their number.
-func (w *worker) sendPrefix(ctx context.Context, additions []selectedAddition) (traceCount int, err error) {
+func (w *worker) sendPrefix(ctx context.Context, additions []registry.Addition) (traceCount int, err error) {
 	keys := make([]model.TraceKey, len(additions))
 	for index, addition := range additions {
 		keys[index] = addition.Member.Trace
 	}
-	var parts []*tracepb.TracesData
+	var parts [][]byte
 	size := 0
 	err = w.config.Client.VisitTraceData(ctx, w.id, keys, func(data []byte) error {
 		annotated, err := annotateTrace(data, &additions[traceCount])
@@ -59,45 +56,30 @@ func (w *worker) sendPrefix(ctx context.Context, additions []selectedAddition) (
 }
 
 // annotateTrace splits data into parts and adds the flowdedup attributes to every resource.
-func annotateTrace(data []byte, addition *selectedAddition) (parts []*tracepb.TracesData, err error) {
+func annotateTrace(data []byte, addition *registry.Addition) (parts [][]byte, err error) {
 	role := "linked"
-	if addition.isRepresentative {
+	if addition.IsRepresentative {
 		role = "representative"
 	}
-	attributes := []*commonpb.KeyValue{
-		newAttribute(fingerprintKey, addition.Member.Record.Fingerprint.String()),
-		newAttribute(bucketKey, addition.Member.Record.Bucket.String()),
-		newAttribute(roleKey, role),
+	attributes := []otlp.Tag{
+		{Key: fingerprintKey, Value: addition.Member.Record.Fingerprint.String()},
+		{Key: bucketKey, Value: addition.Member.Record.Bucket.String()},
+		{Key: roleKey, Value: role},
 	}
-	isReplaced := func(attribute *commonpb.KeyValue) bool {
-		return slices.Contains([]string{fingerprintKey, bucketKey, roleKey}, attribute.GetKey())
-	}
-	encodedParts, err := otlp.SplitTrace(data, maxPartSize)
-	for _, encoded := range encodedParts {
-		part := new(tracepb.TracesData)
-		if err := proto.Unmarshal(encoded, part); err != nil {
-			return nil, fmt.Errorf("decode a stored trace: %w", err)
-		}
-		for _, resourceSpans := range part.GetResourceSpans() {
-			if resourceSpans.GetResource() == nil {
-				resourceSpans.Resource = new(resourcepb.Resource)
-			}
-			resource := resourceSpans.GetResource()
-			resource.Attributes = append(slices.DeleteFunc(resource.Attributes, isReplaced), attributes...)
-		}
-		parts = append(parts, part)
+	parts, err = otlp.SplitTrace(data, maxPartSize)
+	for index, part := range parts {
+		parts[index] = otlp.SetResourceAttributes(part, attributes)
 	}
 	return parts, err
 }
 
 // sendParts sends parts as one request, or in halves if that is too large or the backend rejects its
 // content. A single rejected part is counted and skipped, since OTLP forbids sending it again.
-func (s *Service) sendParts(ctx context.Context, parts []*tracepb.TracesData) error {
-	request := new(exportRequest)
-	for _, part := range parts {
-		request.ResourceSpans = append(request.ResourceSpans, part.GetResourceSpans()...)
-	}
-	if len(parts) == 1 || proto.Size(request) <= maxRequestSize {
+func (s *Service) sendParts(ctx context.Context, parts [][]byte) error {
+	if body := slices.Concat(parts...); len(parts) == 1 || len(body) <= maxRequestSize {
+		// A request has the encoding of TracesData, and unknown fields are marshaled unchanged.
+		request := new(exportRequest)
+		request.ProtoReflect().SetUnknown(body)
 		response, err := s.config.Backend.sendRequest(ctx, request)
 		if !errors.Is(err, errContentRejected) {
 			s.rejectedSpans.Add(float64(max(response.GetPartialSuccess().GetRejectedSpans(), 0)))
@@ -117,9 +99,4 @@ func (s *Service) sendParts(ctx context.Context, parts []*tracepb.TracesData) er
 		return err
 	}
 	return s.sendParts(ctx, parts[len(parts)/2:])
-}
-
-func newAttribute(key, value string) *commonpb.KeyValue {
-	text := &commonpb.AnyValue_StringValue{StringValue: value}
-	return &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: text}}
 }

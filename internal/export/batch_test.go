@@ -65,7 +65,7 @@ func newTestService(t *testing.T, endpoint string, headers map[string]string) *S
 }
 
 // buildParts returns the export form of one trace for each list of span names.
-func buildParts(t *testing.T, traces ...[]string) (parts []*tracepb.TracesData) {
+func buildParts(t *testing.T, traces ...[]string) (parts [][]byte) {
 	for _, names := range traces {
 		scope := new(tracepb.ScopeSpans)
 		for _, name := range names {
@@ -74,7 +74,7 @@ func buildParts(t *testing.T, traces ...[]string) (parts []*tracepb.TracesData) 
 		resource := &tracepb.ResourceSpans{ScopeSpans: []*tracepb.ScopeSpans{scope}}
 		data, err := proto.Marshal(&tracepb.TracesData{ResourceSpans: []*tracepb.ResourceSpans{resource}})
 		require.NoError(t, err)
-		annotated, err := annotateTrace(data, &selectedAddition{})
+		annotated, err := annotateTrace(data, &registry.Addition{})
 		require.NoError(t, err)
 		parts = append(parts, annotated...)
 	}

@@ -38,19 +38,18 @@ func (w *worker) waitUntilSettled(ctx context.Context, additions []registry.Addi
 	}
 }
 
-// selectedAddition is an addition for which its trace is exported.
-type selectedAddition struct {
-	registry.Addition
-	isRepresentative bool
-}
-
-func (w *worker) selectAdditions(ctx context.Context, additions []registry.Addition) ([]selectedAddition, error) {
+// selectAdditions returns the additions for which their traces are exported. Only a linked trace needs a
+// lookup in every shard.
+func (w *worker) selectAdditions(ctx context.Context, additions []registry.Addition) ([]registry.Addition, error) {
 	var ids []model.TraceID
 	isListed := map[model.TraceID]bool{}
 	for _, addition := range additions {
-		if id := addition.Member.Trace.ID; !isListed[id] {
+		if id := addition.Member.Trace.ID; !addition.IsRepresentative && !isListed[id] {
 			ids, isListed[id] = append(ids, id), true
 		}
+	}
+	if len(ids) == 0 {
+		return additions, nil
 	}
 	memberships, err := w.config.Client.FindTrace(ctx, ids...)
 	if err != nil {
@@ -62,10 +61,10 @@ func (w *worker) selectAdditions(ctx context.Context, additions []registry.Addit
 			preferred[membership.Member.Trace] = membership
 		}
 	}
-	var selected []selectedAddition
+	var selected []registry.Addition
 	for _, addition := range additions {
-		if membership := preferred[addition.Member.Trace]; membership.Member == addition.Member {
-			selected = append(selected, selectedAddition{Addition: addition, isRepresentative: membership.IsRepresentative})
+		if addition.IsRepresentative || preferred[addition.Member.Trace].Member == addition.Member {
+			selected = append(selected, addition)
 		}
 	}
 	return selected, nil

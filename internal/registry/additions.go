@@ -25,6 +25,13 @@ func (s *Snapshot) listAdditions(from uint64) (additions []Addition) {
 		}
 		return len(additions) < maxRowMembers
 	})
+	records := make([]RecordKey, len(additions))
+	for index, addition := range additions {
+		records[index] = addition.Member.Record
+	}
+	for index, header := range s.GetHeaders(records) {
+		additions[index].IsRepresentative = header != nil && header.Representative == additions[index].Member.Trace
+	}
 	return additions
 }
 

@@ -68,15 +68,16 @@ func (s *Snapshot) LocateTrace(trace model.TraceKey) (location Location, isFound
 }
 
 // getTraces returns the TracesData of a prefix of traces. It stops at a trace that is not stored.
-func (s *Snapshot) getTraces(traces []model.TraceKey) (results [][]byte) {
+func (s *Snapshot) getTraces(traces []model.TraceKey) [][]byte {
+	var locations []Location
 	for index, size := 0, 0; index < len(traces) && size < maxPageSize; index++ {
 		location, isFound := s.LocateTrace(traces[index])
 		if !isFound {
 			break
 		}
-		results, size = append(results, s.readData(location)), size+location.size
+		locations, size = append(locations, location), size+location.size
 	}
-	return results
+	return s.readDataList(locations)
 }
 
 // ListMemberships returns the memberships of the windows of ids in this shard's retained groups.

@@ -200,7 +200,8 @@ type Flow struct {
 // Addition records that a trace became a readable member of a group.
 type Addition struct {
 	// Sequence numbers the additions of one shard consecutively from zero.
-	Sequence uint64
-	Member   Member
-	StoredAt model.Time
+	Sequence         uint64
+	Member           Member
+	IsRepresentative bool
+	StoredAt         model.Time
 }
