@@ -221,9 +221,10 @@ func TestLateCommandNamesServiceAndSufficientWindow(t *testing.T) {
 
 func TestIncompleteReadsFailInsteadOfEndingEarly(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{})
-	// The bucket is larger than the socket buffers and the server's read-ahead together.
-	const flowCount = 400
+	cluster := harness.Start(t, harness.Options{Flags: []string{"--shards=1"}})
+	// The bucket (24 MB, or 140 MB of JSON) is larger than the server's read-ahead, which is a few pages
+	// of 2 MiB for each shard, and the socket buffers of up to 36 MB together.
+	const flowCount = 1200
 	spans := make([]harness.Span, flowCount)
 	for number := range spans {
 		spans[number] = harness.Span{
