@@ -173,6 +173,9 @@ func (c *testCluster) ReadIndexes(_ context.Context, first, last model.Epoch, id
 	if first < c.state.GetIndexWatermark() {
 		return nil, stream.ErrReleased
 	}
+	if last-first+1 == maxStepLength {
+		return nil, stream.ErrTooLarge
+	}
 	c.reads = append(c.reads, ids)
 	return testIndexes{history: c.history, partitions: ids}, nil
 }

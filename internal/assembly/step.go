@@ -2,6 +2,7 @@ package assembly
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/stream"
 )
 
 const (
@@ -43,6 +45,10 @@ func (s *step) run(ctx context.Context) {
 		ids[index] = p.id
 	}
 	indexes, err := s.config.Indexes.ReadIndexes(ctx, s.first, s.last, ids)
+	if errors.Is(err, stream.ErrTooLarge) {
+		s.last = s.first
+		indexes, err = s.config.Indexes.ReadIndexes(ctx, s.first, s.last, ids)
+	}
 	if err != nil {
 		// After stream.ErrReleased, the scheduler restarts the replay once it has the newer watermark.
 		_ = host.Sleep(ctx, retryDelay)

@@ -3,6 +3,7 @@ package materialize
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -142,15 +143,31 @@ func (f *fetcher) takeBatch() (locations []stream.TraceLocation, items [][]fetch
 
 func (f *fetcher) fetchBatch(ctx context.Context) {
 	locations, items, jobs := f.takeBatch()
+	f.storeBatch(ctx, locations, items, jobs)
+}
+
+// storeBatch fetches and stores a result of takeBatch. The size of a trace is unknown until it is fetched, so
+// it halves a batch of large spans until each part fits in memory.
+func (f *fetcher) storeBatch(
+	ctx context.Context, locations []stream.TraceLocation, items [][]fetchItem, jobs []*fetchJob,
+) {
+	const maxBytesPerSpan = 4 << 10
+	jobs = slices.DeleteFunc(slices.Clone(jobs), func(job *fetchJob) bool { return job.remainingCount == 0 })
 	if len(jobs) == 0 {
 		return
 	}
-	results, fetchError := f.config.Streams.FetchTraces(ctx, locations)
+	results, fetchError := f.config.Streams.FetchTraces(ctx, locations, maxFetchSpans*maxBytesPerSpan)
+	if middle := len(locations) / 2; errors.Is(fetchError, stream.ErrTooLarge) {
+		f.storeBatch(ctx, locations[:middle], items[:middle], jobs)
+		f.storeBatch(ctx, locations[middle:], items[middle:], jobs)
+		return
+	}
 	jobErrors := map[*fetchJob]error{}
 	for index := 0; index < len(results) && fetchError == nil; index++ {
 		trace, err := f.mergeTrace(items[index][0].window, results[index])
 		for _, item := range items[index] {
-			if jobErrors[item.job] = cmp.Or(jobErrors[item.job], err); jobErrors[item.job] == nil {
+			jobErrors[item.job] = cmp.Or(jobErrors[item.job], err)
+			if jobErrors[item.job] == nil && item.job.remainingCount > 0 {
 				jobErrors[item.job] = item.job.storeTrace(item.index, trace)
 			}
 		}

@@ -1,6 +1,7 @@
 package materialize_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -215,5 +216,23 @@ func TestRetentionKeepsSharedTraces(t *testing.T) {
 		require.ErrorIs(t, err, registry.ErrExpired)
 		require.Zero(t, f.GetSummary(0).MemberCount)
 		require.EqualValues(t, 2, f.getTotals().CompleteCount)
+	})
+}
+
+func TestBatchesOfLargeTracesAreStoredInParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flowCount = 50
+		var traces []*trace
+		for number := range flowCount {
+			traces = append(traces, newTrace(number, 0, number+1), newTrace(flowCount+number, 1, 0, number))
+		}
+		p := newPipeline(1, slices.Clone(traces))
+		p.traceSize, p.failureProbability = 1<<30, 0.03
+		f := startFixture(t, 1, p)
+		f.runUntil(2 * bucket)
+		groups := f.readGroups()
+		for pair := range slices.Chunk(traces, 2) {
+			require.Equal(t, listKeys(pair...), groups[pair[0].TraceKey].Members)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package materialize
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"flowdedup/internal/assembly"
@@ -85,7 +86,8 @@ func (w *worker) moveIntactTraces(
 		if found.Window == nil || found.Fingerprint != flow {
 			continue
 		}
-		fetched, err := w.config.Streams.FetchTraces(ctx, []stream.TraceLocation{{ID: trace.ID, Positions: found.Positions}})
+		locations := []stream.TraceLocation{{ID: trace.ID, Positions: found.Positions}}
+		fetched, err := w.config.Streams.FetchTraces(ctx, locations, math.MaxInt)
 		if err != nil {
 			return err
 		}

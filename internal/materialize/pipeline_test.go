@@ -91,6 +91,8 @@ type pipeline struct {
 	unblocked chan struct{}
 	// scanDelay is the duration of VisitLinkTargets.
 	scanDelay time.Duration
+	// traceSize is the size in bytes that FetchTraces assumes for each trace.
+	traceSize int
 }
 
 func newPipeline(seed uint64, traces []*trace) *pipeline {
@@ -177,8 +179,11 @@ func (p *pipeline) FindNextOccurrences(
 }
 
 func (p *pipeline) FetchTraces(
-	ctx context.Context, locations []stream.TraceLocation,
+	ctx context.Context, locations []stream.TraceLocation, maxSize int,
 ) (results []stream.FetchedTrace, err error) {
+	if len(locations) > 1 && len(locations)*p.traceSize > maxSize {
+		return nil, stream.ErrTooLarge
+	}
 	for _, location := range locations {
 		if location.ID == p.blockedID {
 			select {

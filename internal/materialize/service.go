@@ -44,7 +44,7 @@ type Index interface {
 
 // Streams reads the spans of traces. stream.Service implements it.
 type Streams interface {
-	FetchTraces(ctx context.Context, locations []stream.TraceLocation) ([]stream.FetchedTrace, error)
+	FetchTraces(ctx context.Context, locations []stream.TraceLocation, maxSize int) ([]stream.FetchedTrace, error)
 }
 
 // Budget grants shares of a bucket's budget of linked traces. registry.Client implements it.

@@ -25,6 +25,8 @@ import (
 // settleTime is virtual time that is enough for any seal or repair.
 const settleTime = 20 * time.Second
 
+const maxFetchSize = 1 << 20
+
 // testCluster is three stream services in virtual time.
 type testCluster struct {
 	t        *testing.T
@@ -182,7 +184,7 @@ func (c *testCluster) requireAcknowledgedRequests(reader *testNode) {
 	require.Equal(c.t, c.acknowledged, arrivals)
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
-	traces, err := reader.service.FetchTraces(ctx, locations)
+	traces, err := reader.service.FetchTraces(ctx, locations, maxFetchSize)
 	require.NoError(c.t, err)
 	for index, location := range locations {
 		expected, err := otlp.ExtractTraces(encodeRequest(c.t, location.ID), []model.TraceID{location.ID})

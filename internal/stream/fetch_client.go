@@ -2,7 +2,9 @@ package stream
 
 import (
 	"context"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
@@ -27,10 +29,14 @@ type FetchedTrace struct {
 }
 
 // FetchTraces extracts the spans of each location on the nodes that hold them. Holders decompress a
-// request once for all concurrent calls, so large calls are the cheapest. It fails like ReadIndexes.
-func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation) ([]FetchedTrace, error) {
+// request once for all concurrent calls, so large calls are the cheapest. It fails like ReadIndexes:
+// with ErrTooLarge if a fetch of several traces is incomplete after maxSize bytes.
+func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, maxSize int) ([]FetchedTrace, error) {
 	traces := make([]FetchedTrace, len(locations))
 	read := &fragmentRead{transport: s.config.Transport, pending: map[model.StreamID][]pendingFragment{}}
+	if read.maxSize = math.MaxInt64; len(locations) > 1 {
+		read.maxSize = int64(maxSize)
+	}
 	var lastStreamID model.StreamID
 	for traceIndex, location := range locations {
 		trace := &traces[traceIndex]
@@ -62,8 +68,14 @@ type pendingFragment struct {
 }
 
 type fragmentRead struct {
-	transport *transport.Transport
-	pending   map[model.StreamID][]pendingFragment
+	transport    *transport.Transport
+	pending      map[model.StreamID][]pendingFragment
+	maxSize      int64
+	receivedSize atomic.Int64
+}
+
+func (r *fragmentRead) isFull() bool {
+	return r.receivedSize.Load() >= r.maxSize
 }
 
 func (r *fragmentRead) listPendingStreams(state *metadata.State) ([]*metadata.Stream, error) {
@@ -76,6 +88,8 @@ func (r *fragmentRead) listPendingStreams(state *metadata.State) ([]*metadata.St
 			case *fragment.result != nil:
 			case fragment.key.Epoch < watermark:
 				return nil, ErrReleased
+			case r.isFull():
+				return nil, ErrTooLarge
 			case hasRecords(stream, fragment.key.Epoch, fragment.key.Epoch):
 				remaining = append(remaining, fragment)
 			}
@@ -94,22 +108,37 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, address string, strea
 	}
 	slices.SortFunc(fragments, func(a, b pendingFragment) int { return a.key.comparePosition(b.key) })
 	for chunk := range slices.Chunk(fragments, maxFragmentsPerCall) {
-		keys := make([]fragmentKey, len(chunk))
-		for index, fragment := range chunk {
-			keys[index] = fragment.key
-		}
-		response, err := extractMethod.Call(ctx, r.transport, address, &keys)
-		if err != nil {
-			return err
-		}
-		data := response.Data
-		for index, size := range response.Sizes {
-			if size > 0 {
-				*chunk[index].result, data = data[:size:size], data[size:]
-			} else if size == lostFragmentSize {
-				*chunk[index].result = []byte{}
+		for isPartial := true; isPartial && len(chunk) > 0 && !r.isFull(); {
+			var err error
+			if isPartial, err = r.readFragments(ctx, address, chunk); err != nil {
+				return err
 			}
+			chunk = slices.DeleteFunc(chunk, func(fragment pendingFragment) bool { return *fragment.result != nil })
 		}
 	}
 	return nil
+}
+
+// readFragments makes one call and sets the results of the fragments that the holder provides.
+func (r *fragmentRead) readFragments(
+	ctx context.Context, address string, fragments []pendingFragment,
+) (isPartial bool, err error) {
+	keys := make([]fragmentKey, len(fragments))
+	for index, fragment := range fragments {
+		keys[index] = fragment.key
+	}
+	response, err := extractMethod.Call(ctx, r.transport, address, &keys)
+	if err != nil {
+		return false, err
+	}
+	data := response.Data
+	r.receivedSize.Add(int64(len(data)))
+	for index, size := range response.Sizes {
+		if size > 0 {
+			*fragments[index].result, data = data[:size:size], data[size:]
+		} else if size == lostFragmentSize {
+			*fragments[index].result = []byte{}
+		}
+	}
+	return response.IsPartial, nil
 }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/epochlog"
@@ -23,6 +24,8 @@ const (
 	gatherDivisor    = 20
 	// extractionsPerCall is the number of requests that one call reads in parallel.
 	extractionsPerCall = 4
+	// A call with many keys may extract more than maxResponseSize, for the calls that joined its extractions.
+	extractedSizePerKey = 16 << 10
 	// lostFragmentSize marks a request that was removed from its epoch because every copy is lost.
 	lostFragmentSize = -1
 )
@@ -49,6 +52,8 @@ type extractResponse struct {
 	// Sizes has an entry for each requested fragment, which is zero if the holder cannot provide it,
 	// or lostFragmentSize.
 	Sizes []int
+	// IsPartial is true if maxResponseSize may have excluded fragments. At least one is then included.
+	IsPartial bool `cbor:",omitempty"`
 }
 
 type recordKey struct {
@@ -116,19 +121,14 @@ func (s *Service) handleExtract(ctx context.Context, keys *[]fragmentKey) (*extr
 	if len(extractions) >= minGatherRecords {
 		_ = host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval/gatherDivisor)
 	}
-	var workers sync.WaitGroup
-	for range min(len(extractions), extractionsPerCall) {
-		workers.Go(func() {
-			for _, candidate := range extractions {
-				s.runExtraction(ctx, candidate)
-			}
-		})
-	}
-	workers.Wait()
-
-	response := &extractResponse{Sizes: make([]int, len(references))}
+	isPartial := s.runExtractions(ctx, extractions, int64(max(maxResponseSize, len(references)*extractedSizePerKey)))
+	response := &extractResponse{Sizes: make([]int, len(references)), IsPartial: isPartial}
 	var data []byte
 	for index, reference := range references {
+		if len(data) >= maxResponseSize {
+			response.IsPartial = true
+			break
+		}
 		if reference.isLost {
 			response.Sizes[index] = lostFragmentSize
 		}
@@ -169,22 +169,49 @@ func (s *Service) enqueueExtractions(keys []fragmentKey) ([]fragmentReference, [
 	return references, slices.Compact(extractions)
 }
 
-// runExtraction completes candidate unless another goroutine has started it. After ctx has ended, it
-// completes it as a failure, and the calls that joined it retry.
-func (s *Service) runExtraction(ctx context.Context, candidate *extraction) {
+// runExtractions calls runExtraction for each of extractions. It cancels the remaining ones, and returns
+// true, once the fragments reach maxSize.
+func (s *Service) runExtractions(ctx context.Context, extractions []*extraction, maxSize int64) (isPartial bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var size atomic.Int64
+	var workers sync.WaitGroup
+	for range min(len(extractions), extractionsPerCall) {
+		workers.Go(func() {
+			for _, candidate := range extractions {
+				if size.Add(s.runExtraction(ctx, candidate)) >= maxSize {
+					cancel()
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return size.Load() >= maxSize
+}
+
+// runExtraction completes candidate unless another goroutine has started it, and returns the size that it
+// extracted. After ctx has ended, it completes candidate as a failure, and the calls that joined it retry.
+func (s *Service) runExtraction(ctx context.Context, candidate *extraction) (size int64) {
 	if !s.extractions.claimExtraction(candidate) {
-		return
+		return 0
 	}
 	defer close(candidate.done)
+	if ctx.Err() != nil {
+		return 0
+	}
 	select {
 	case s.extractions.slots <- struct{}{}:
 		defer func() { <-s.extractions.slots }()
 	case <-ctx.Done():
-		return
+		return 0
 	}
 	err := s.store.UseRequest(candidate.record.Key, candidate.record.location, func(request []byte) (err error) {
 		candidate.fragments, err = otlp.ExtractTraces(request, candidate.ids)
 		return err
 	})
 	s.reportReadError(candidate.record.Key, err)
+	for _, fragment := range candidate.fragments {
+		size += int64(len(fragment))
+	}
+	return size
 }

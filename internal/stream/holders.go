@@ -21,10 +21,17 @@ const (
 
 	readRetryDelay    = 20 * time.Millisecond
 	maxReadRetryDelay = time.Second
+
+	// maxResponseSize is the size at which a holder adds no further fragment or epoch to a response. One
+	// of those still fits in transport.MaxMessageSize.
+	maxResponseSize = 64 << 20
 )
 
 // ErrReleased means that a read names an epoch below the release watermark.
 var ErrReleased = errors.New("stream data has been released")
+
+// ErrTooLarge means that a read must be repeated in parts. A read of one epoch or one trace never returns it.
+var ErrTooLarge = errors.New("the result of the read is too large")
 
 // streamRead is a read from several streams that any of each stream's copies can answer.
 type streamRead interface {

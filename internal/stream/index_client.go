@@ -54,8 +54,8 @@ func (x *Indexes) Release() {
 }
 
 // ReadIndexes returns the summaries of partitions for the epochs in [first, last], where last is at
-// most the frontier. It retries until every stream has answered, and fails only with ctx's error or
-// ErrReleased.
+// most the frontier. It retries until every stream has answered, and fails only with ctx's error,
+// ErrReleased or ErrTooLarge.
 func (s *Service) ReadIndexes(
 	ctx context.Context, first, last model.Epoch, partitions []model.Partition,
 ) (*Indexes, error) {
@@ -85,12 +85,16 @@ type indexRead struct {
 
 	mutex      sync.Mutex
 	isAnswered map[model.StreamID]bool
+	isTooLarge bool
 	result     Indexes
 }
 
 func (r *indexRead) listPendingStreams(state *metadata.State) ([]*metadata.Stream, error) {
 	if r.request.First < state.GetIndexWatermark() {
 		return nil, ErrReleased
+	}
+	if r.isTooLarge {
+		return nil, ErrTooLarge
 	}
 	var pending []*metadata.Stream
 	for id, stream := range state.Streams {
@@ -110,6 +114,7 @@ func (r *indexRead) readFromHolder(ctx context.Context, address string, streams 
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.isTooLarge = r.isTooLarge || response.IsPartial && request.First < request.Last
 	for _, id := range response.Streams {
 		r.isAnswered[id] = true
 	}

@@ -41,6 +41,10 @@ type readRunsResponse struct {
 	// Streams lists the streams for which the response is complete. It has nothing of the others.
 	Streams []model.StreamID
 	Indexes []indexSizes
+	// IsPartial is true if maxResponseSize has excluded a stream.
+	IsPartial bool `cbor:",omitempty"`
+	// readSize is the size of the runs that the holder has read for this response.
+	readSize int
 }
 
 type indexSizes struct {
@@ -77,17 +81,21 @@ func (s *Service) handleReadRuns(ctx context.Context, request *readRunsRequest) 
 	return response, nil
 }
 
-// appendStreamRuns adds the stream to response, unless one of its extents is unreadable.
+// appendStreamRuns adds the stream to response, unless one of its extents is unreadable or does not fit.
 func (s *Service) appendStreamRuns(
 	response *readRunsResponse, id model.StreamID, extents []metadata.Extent, partitions []model.Partition,
 ) {
 	var indexes []indexSizes
 	var parts [][]byte
 	for _, extent := range extents {
+		if response.readSize >= maxResponseSize {
+			response.IsPartial = true
+			return
+		}
 		err := s.useIndex(id, extent, func(index epochlog.Index) error {
 			runs, sizes, err := index.ReadRuns(partitions)
 			if err == nil {
-				parts = append(parts, runs)
+				parts, response.readSize = append(parts, runs), response.readSize+len(runs)
 				indexes = append(indexes, indexSizes{Stream: id, Epoch: extent.Epoch, Sizes: sizes})
 			}
 			return err

@@ -100,7 +100,7 @@ func TestLossOfEveryCopyIsRecorded(t *testing.T) {
 			node.replaceDisk()
 			c.startNode(node)
 		}
-		traces, err := c.standby.service.FetchTraces(t.Context(), locations)
+		traces, err := c.standby.service.FetchTraces(t.Context(), locations, maxFetchSize)
 		require.NoError(t, err)
 		require.Len(t, traces, len(c.acknowledged))
 		for _, trace := range traces {
@@ -116,7 +116,7 @@ func TestBlocksBeforeALostBlockAreKept(t *testing.T) {
 		locations, _ := c.readLocations(c.standby)
 		c.writer.damageFiles(t, ".log", 4096+30)
 		c.follower.damageFiles(t, ".log", 4096+30)
-		traces, err := c.standby.service.FetchTraces(t.Context(), locations)
+		traces, err := c.standby.service.FetchTraces(t.Context(), locations, maxFetchSize)
 		require.NoError(t, err)
 		for index, location := range locations {
 			// Later blocks are readable until the epoch is truncated.

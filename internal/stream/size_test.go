@@ -1,0 +1,78 @@
+package stream_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/stream"
+	"flowdedup/internal/summary"
+)
+
+// appendCopies appends a request with one span, which edit completes, to each of count successive epochs.
+func (c *testCluster) appendCopies(count int, edit func(ptrace.Span)) (request []byte, epochs []model.Epoch) {
+	traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(encodeRequest(c.t, model.TraceID{1}))
+	require.NoError(c.t, err)
+	edit(traces.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0))
+	request, err = new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+	require.NoError(c.t, err)
+	var batch summary.Batch
+	_, err = new(otlp.Scanner).Scan(request, c.writer.service.GetRules(), &batch)
+	require.NoError(c.t, err)
+	payload, settings := snappy.Encode(nil, request), c.metadata.GetState().Settings
+	for range count {
+		arrival, err := c.writer.service.Append(c.t.Context(), otlp.Snappy, payload, &batch)
+		require.NoError(c.t, err)
+		epochs = append(epochs, settings.GetEpoch(arrival))
+		time.Sleep(settings.EpochLength)
+	}
+	return request, epochs
+}
+
+func TestFetchIsBoundedInBytes(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		request, epochs := c.appendCopies(20, func(span ptrace.Span) { span.SetName(string(make([]byte, 4<<20))) })
+		location := stream.TraceLocation{ID: model.TraceID{1}}
+		partitions := []model.Partition{location.ID.GetPartition(c.metadata.GetState().Settings.PartitionCount)}
+		for _, epoch := range epochs {
+			indexes, err := c.standby.service.ReadIndexes(t.Context(), epoch, epoch, partitions)
+			require.NoError(t, err)
+			position := model.Position{Epoch: epoch, Stream: indexes.GetSlices(epoch, 0)[0].Stream}
+			location.Positions = append(location.Positions, position)
+		}
+		expected, err := otlp.ExtractTraces(request, []model.TraceID{location.ID})
+		require.NoError(t, err)
+
+		_, err = c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location, location}, maxFetchSize)
+		require.ErrorIs(t, err, stream.ErrTooLarge)
+		traces, err := c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location}, maxFetchSize)
+		require.NoError(t, err)
+		require.Len(t, traces[0].Fragments, len(epochs))
+		for _, fragment := range traces[0].Fragments {
+			require.Equal(t, expected[0], fragment)
+		}
+	})
+}
+
+func TestIndexReadIsBoundedInBytes(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		const linkCount = 100_000
+		_, epochs := c.appendCopies(10, func(span ptrace.Span) {
+			for range linkCount {
+				span.Links().AppendEmpty().SetTraceID(pcommon.TraceID{2})
+			}
+		})
+		partitions := []model.Partition{0, 1, 2, 3}
+		_, err := c.standby.service.ReadIndexes(t.Context(), epochs[0], epochs[len(epochs)-1], partitions)
+		require.ErrorIs(t, err, stream.ErrTooLarge)
+		indexes, err := c.standby.service.ReadIndexes(t.Context(), epochs[0], epochs[0], partitions)
+		require.NoError(t, err)
+		require.Greater(t, indexes.GetSize(), linkCount*2*len(model.TraceID{}))
+	})
+}
