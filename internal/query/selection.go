@@ -105,7 +105,7 @@ func (r *reader) matchLabels(ctx context.Context, filter *shape.Filter, record *
 
 func (r *reader) readRepresentative(ctx context.Context, record *registry.Record) ([]byte, error) {
 	defer r.recordProgress()
-	if traces := record.Prefetched.Traces; len(traces) > 0 {
+	if traces := record.Prefetched.Traces; len(traces) > 0 && len(traces[0]) > 0 {
 		return traces[0], nil
 	}
 	return r.Registry.GetTrace(ctx, registry.Member{Record: record.Key, Trace: record.Representative})

@@ -186,7 +186,10 @@ func (c *Client) GetTrace(ctx context.Context, member Member) (data []byte, err 
 func (c *Client) VisitTraceData(
 	ctx context.Context, shard model.Shard, traces []model.TraceKey, visit func(data []byte) error,
 ) error {
-	return visitList(nil, len(traces), visitEach(visit), func(offset int, _ []byte) ([][]byte, error) {
+	visitPage := c.newTraceVisitor(ctx, shard, visit, func(index int) (model.TraceKey, error) {
+		return traces[index], nil
+	})
+	return visitList(nil, len(traces), visitPage, func(offset int, _ []byte) ([][]byte, error) {
 		return callShard(ctx, c, getTracesMethod, shard, traces[offset:min(offset+maxKeysPerCall, len(traces))])
 	})
 }
@@ -216,7 +219,10 @@ func (c *Client) VisitTraces(ctx context.Context, record *Record, visit func(dat
 		members := memberRange{Record: record.Key, From: offset, To: min(offset+maxKeysPerCall, record.MemberCount)}
 		return callShard(ctx, c, listTracesMethod, c.getShard(record.Key), members)
 	}
-	return visitList(record.Prefetched.Traces, record.MemberCount, visitEach(visit), readPage)
+	visitPage := c.newTraceVisitor(ctx, c.getShard(record.Key), visit, func(index int) (model.TraceKey, error) {
+		return c.getMemberKey(ctx, record.Key, index)
+	})
+	return visitList(record.Prefetched.Traces, record.MemberCount, visitPage, readPage)
 }
 
 // ListAdditions returns one page of shard's additions to retained records, starting at sequence from.
@@ -243,15 +249,4 @@ func visitList[Item any](
 		}
 	}
 	return nil
-}
-
-func visitEach(visit func([]byte) error) func([][]byte) error {
-	return func(traces [][]byte) error {
-		for _, data := range traces {
-			if err := visit(data); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
 }

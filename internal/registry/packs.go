@@ -217,11 +217,11 @@ func (s *Snapshot) ListLinkTargets(location Location) (targets []model.TraceID) 
 	return targets
 }
 
-// listTraceData returns the TracesData of a prefix of traces, and its total size. It stops once the
+// listTraceData returns readInlineTrace of a prefix of traces, and its total size. It stops once the
 // size reaches maxPageSize.
 func (s *Snapshot) listTraceData(traces StoredTraces) (results [][]byte, size int) {
 	for index := 0; index < len(traces) && size < maxPageSize; index++ {
-		results, size = append(results, s.readData(traces[index].Location)), size+traces[index].Location.size
+		results, size = append(results, s.readInlineTrace(traces[index].Location)), size+traces[index].Location.size
 	}
 	return results, size
 }

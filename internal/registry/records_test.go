@@ -51,6 +51,9 @@ func TestListsOfAGrowingGroupAreConsistent(t *testing.T) {
 			trace := makeMember(number, origin).Trace
 			targets, members = append(targets, trace.ID), append(members, trace)
 			expectedTraces = append(expectedTraces, bytes.Repeat(trace.ID[:], 10))
+			if number%8000 == 1 { // These traces are read in parts.
+				expectedTraces[number] = bytes.Repeat(trace.ID[:], 300_000)
+			}
 			location := writer.PutTrace(nil, expectedTraces[number])
 			growth.Traces = append(growth.Traces, registry.StoredTrace{TraceKey: trace, Location: location})
 		}
@@ -60,6 +63,13 @@ func TestListsOfAGrowingGroupAreConsistent(t *testing.T) {
 		outcome := registry.Outcome{Links: &registry.LinkUpdate{Growths: []registry.Growth{growth}}}
 		require.NoError(t, writer.Commit(t.Context(), outcome))
 		require.ErrorContains(t, f.getLeader().NewWriter(origin).Commit(t.Context(), outcome), "link version is 0")
+
+		records, err := f.Client.GetRecords(t.Context(), []registry.RecordKey{member.Record}, registry.WithTraces)
+		require.NoError(t, err)
+		require.Empty(t, records[0].Prefetched.Traces[1], "the size of a response does not depend on that of a trace")
+		large, err := f.Client.GetTrace(t.Context(), registry.Member{Record: member.Record, Trace: members[0]})
+		require.NoError(t, err)
+		require.Equal(t, expectedTraces[1], large)
 
 		before := f.ReadGroup(recordBeforeGrowth)
 		require.Len(t, before.Members, 1)

@@ -50,6 +50,7 @@ func New(config Config) *Service {
 	handleRead(s, t, listAdditionsMethod, (*Snapshot).listAdditions)
 	handleRead(s, t, getTracesMethod, (*Snapshot).getTraces)
 	handleRead(s, t, getRepresentativesMethod, (*Snapshot).getRepresentatives)
+	handleRead(s, t, getTracePartMethod, (*Snapshot).getTracePart)
 	handleRead(s, t, listTracesMethod, (*Snapshot).listMemberTraces)
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(newCollector(s))

@@ -85,7 +85,7 @@ type Record struct {
 	Prefetched Prefetched
 }
 
-// Prefetched holds a prefix of each list of a record.
+// Prefetched holds a prefix of each list of a record. A trace above maxInlineTraceSize is empty.
 type Prefetched struct {
 	Members         []model.TraceKey
 	UnresolvedLinks []model.TraceID

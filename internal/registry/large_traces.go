@@ -1,0 +1,92 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+// maxInlineTraceSize limits the part of one trace in a response. Traces have no size limit, but peer messages do.
+const maxInlineTraceSize = 4 << 20
+
+var getTracePartMethod = method[traceOffset, *tracePart]{Name: "registry.GetTracePart", Lane: transport.BulkLane}
+
+type traceOffset struct {
+	Trace  model.TraceKey
+	Offset int
+}
+
+// tracePart is a slice of a TracesData of TotalSize bytes.
+type tracePart struct {
+	Data      []byte
+	TotalSize int
+}
+
+// readInlineTrace returns the TracesData at location, or nil if the client must read it in parts.
+func (s *Snapshot) readInlineTrace(location Location) []byte {
+	if location.size > maxInlineTraceSize {
+		return nil
+	}
+	return s.readData(location)
+}
+
+// getTracePart returns nil if the trace is not stored.
+func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
+	whole, isFound := s.LocateTrace(start.Trace)
+	if !isFound || start.Offset < 0 || start.Offset > whole.size {
+		return nil
+	}
+	part := whole
+	part.offset, part.size = whole.offset+start.Offset, min(whole.size-start.Offset, maxInlineTraceSize)
+	return &tracePart{Data: s.readData(part), TotalSize: whole.size}
+}
+
+// newTraceVisitor returns a function that passes the traces of successive pages to visit. It reads those that
+// readInlineTrace omitted, for which getKey maps an index in the whole list to the key.
+func (c *Client) newTraceVisitor(
+	ctx context.Context, shard model.Shard, visit func([]byte) error, getKey func(index int) (model.TraceKey, error),
+) func([][]byte) error {
+	index := 0
+	return func(page [][]byte) error {
+		for _, data := range page {
+			if len(data) == 0 {
+				trace, err := getKey(index)
+				if err != nil {
+					return err
+				}
+				if data, err = c.readLargeTrace(ctx, shard, trace); err != nil {
+					return err
+				}
+			}
+			if err := visit(data); err != nil {
+				return err
+			}
+			index++
+		}
+		return nil
+	}
+}
+
+func (c *Client) getMemberKey(ctx context.Context, record RecordKey, index int) (model.TraceKey, error) {
+	selection := memberRange{Record: record, From: index, To: index + 1}
+	members, err := callShard(ctx, c, listMembersMethod, c.getShard(record), selection)
+	if len(members) == 0 {
+		return model.TraceKey{}, cmp.Or(err, ErrExpired)
+	}
+	return members[0], nil
+}
+
+func (c *Client) readLargeTrace(ctx context.Context, shard model.Shard, trace model.TraceKey) (data []byte, err error) {
+	for {
+		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: len(data)})
+		if part == nil {
+			return nil, cmp.Or(err, ErrExpired)
+		}
+		if data = append(slices.Grow(data, part.TotalSize-len(data)), part.Data...); len(data) == part.TotalSize {
+			return data, nil
+		}
+	}
+}
