@@ -173,3 +173,17 @@ func TestJoiningAndDrainingUnderLoadRefuseNothing(t *testing.T) {
 	}
 	load.VerifyHistory()
 }
+
+func TestSpansAcceptedSurvivesCrashes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	var arrival time.Time
+	for index, node := range cluster.Nodes {
+		arrival = node.SendSpans(harness.Span{Trace: harness.NewTraceID(index + 1), Name: "request"})
+		node.Kill()
+		node.Start()
+		node.WaitUntilReady()
+	}
+	cluster.WaitUntilSealed(arrival)
+	require.GreaterOrEqual(t, cluster.GetStats().SpansAccepted, uint64(len(cluster.Nodes)))
+}

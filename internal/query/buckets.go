@@ -125,7 +125,8 @@ func (r *reader) getStats(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	return api.Stats{
-		SpansAccepted:         counters.SpansAccepted,
+		// A crash loses the counts since the node's last heartbeat. The registry's count is durable, but a window behind.
+		SpansAccepted:         max(counters.SpansAccepted, summary.totals.SpanCount),
 		SpansLate:             summary.totals.LateSpanCount,
 		RequestsRefused:       counters.RequestsRefused,
 		TracesDecided:         summary.totals.TraceCount,
