@@ -151,12 +151,12 @@ func (f *fetcher) fetchBatch(ctx context.Context) {
 func (f *fetcher) storeBatch(
 	ctx context.Context, locations []stream.TraceLocation, items [][]fetchItem, jobs []*fetchJob,
 ) {
-	const maxBytesPerSpan = 4 << 10
+	const maxBytesPerSpan = 2 * bytesPerSpan
 	jobs = slices.DeleteFunc(slices.Clone(jobs), func(job *fetchJob) bool { return job.remainingCount == 0 })
 	if len(jobs) == 0 {
 		return
 	}
-	results, fetchError := f.config.Streams.FetchTraces(ctx, locations, maxFetchSpans*maxBytesPerSpan)
+	results, fetchError := f.config.Streams.FetchTraces(ctx, locations, f.spanLimit*maxBytesPerSpan)
 	if middle := len(locations) / 2; errors.Is(fetchError, stream.ErrTooLarge) {
 		f.storeBatch(ctx, locations[:middle], items[:middle], jobs)
 		f.storeBatch(ctx, locations[middle:], items[middle:], jobs)
