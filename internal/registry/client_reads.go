@@ -136,6 +136,11 @@ func (c *Client) VisitRepresentatives(
 				return cmp.Or(err, ErrExpired)
 			}
 			for position, result := range results {
+				if len(result.Data) == 0 {
+					if result.Data, err = c.readLargeMember(ctx, selected[position], 0); err != nil {
+						return err
+					}
+				}
 				if err := visit(indexes[position], result); err != nil {
 					return err
 				}
@@ -186,8 +191,8 @@ func (c *Client) GetTrace(ctx context.Context, member Member) (data []byte, err 
 func (c *Client) VisitTraceData(
 	ctx context.Context, shard model.Shard, traces []model.TraceKey, visit func(data []byte) error,
 ) error {
-	visitPage := c.newTraceVisitor(ctx, shard, visit, func(index int) (model.TraceKey, error) {
-		return traces[index], nil
+	visitPage := newTraceVisitor(visit, func(index int) ([]byte, error) {
+		return c.readLargeTrace(ctx, shard, traces[index])
 	})
 	return visitList(nil, len(traces), visitPage, func(offset int, _ []byte) ([][]byte, error) {
 		return callShard(ctx, c, getTracesMethod, shard, traces[offset:min(offset+maxKeysPerCall, len(traces))])
@@ -219,8 +224,8 @@ func (c *Client) VisitTraces(ctx context.Context, record *Record, visit func(dat
 		members := memberRange{Record: record.Key, From: offset, To: min(offset+maxKeysPerCall, record.MemberCount)}
 		return callShard(ctx, c, listTracesMethod, c.getShard(record.Key), members)
 	}
-	visitPage := c.newTraceVisitor(ctx, c.getShard(record.Key), visit, func(index int) (model.TraceKey, error) {
-		return c.getMemberKey(ctx, record.Key, index)
+	visitPage := newTraceVisitor(visit, func(index int) ([]byte, error) {
+		return c.readLargeMember(ctx, record.Key, index)
 	})
 	return visitList(record.Prefetched.Traces, record.MemberCount, visitPage, readPage)
 }

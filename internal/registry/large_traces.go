@@ -25,12 +25,16 @@ type tracePart struct {
 	TotalSize int
 }
 
-// readInlineTrace returns the TracesData at location, or nil if the client must read it in parts.
-func (s *Snapshot) readInlineTrace(location Location) []byte {
-	if location.size > maxInlineTraceSize {
-		return nil
+// getInlinePart returns l, or an empty location if the client must read the trace in parts.
+func (l Location) getInlinePart() Location {
+	if l.size > maxInlineTraceSize {
+		return Location{}
 	}
-	return s.readData(location)
+	return l
+}
+
+func (s *Snapshot) readInlineTrace(location Location) []byte {
+	return s.readData(location.getInlinePart())
 }
 
 // getTracePart returns nil if the trace is not stored.
@@ -44,20 +48,14 @@ func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
 	return &tracePart{Data: s.readData(part), TotalSize: whole.size}
 }
 
-// newTraceVisitor returns a function that passes the traces of successive pages to visit. It reads those that
-// readInlineTrace omitted, for which getKey maps an index in the whole list to the key.
-func (c *Client) newTraceVisitor(
-	ctx context.Context, shard model.Shard, visit func([]byte) error, getKey func(index int) (model.TraceKey, error),
-) func([][]byte) error {
+// newTraceVisitor returns a function that passes the traces of successive pages to visit. For a trace that
+// getInlinePart omitted, it calls readLarge with the index in the whole list.
+func newTraceVisitor(visit func([]byte) error, readLarge func(index int) ([]byte, error)) func([][]byte) error {
 	index := 0
-	return func(page [][]byte) error {
+	return func(page [][]byte) (err error) {
 		for _, data := range page {
 			if len(data) == 0 {
-				trace, err := getKey(index)
-				if err != nil {
-					return err
-				}
-				if data, err = c.readLargeTrace(ctx, shard, trace); err != nil {
+				if data, err = readLarge(index); err != nil {
 					return err
 				}
 			}
@@ -70,13 +68,13 @@ func (c *Client) newTraceVisitor(
 	}
 }
 
-func (c *Client) getMemberKey(ctx context.Context, record RecordKey, index int) (model.TraceKey, error) {
+func (c *Client) readLargeMember(ctx context.Context, record RecordKey, index int) ([]byte, error) {
 	selection := memberRange{Record: record, From: index, To: index + 1}
 	members, err := callShard(ctx, c, listMembersMethod, c.getShard(record), selection)
 	if len(members) == 0 {
-		return model.TraceKey{}, cmp.Or(err, ErrExpired)
+		return nil, cmp.Or(err, ErrExpired)
 	}
-	return members[0], nil
+	return c.readLargeTrace(ctx, c.getShard(record), members[0])
 }
 
 func (c *Client) readLargeTrace(ctx context.Context, shard model.Shard, trace model.TraceKey) (data []byte, err error) {

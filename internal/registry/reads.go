@@ -134,7 +134,7 @@ func (s *Snapshot) getRepresentatives(records []RecordKey) (results []Representa
 			break
 		}
 		results = append(results, RepresentativeData{Start: header.Representative.Start})
-		locations, size = append(locations, header.location), size+header.location.size
+		locations, size = append(locations, header.location.getInlinePart()), size+header.location.size
 	}
 	for index, data := range s.readDataList(locations) {
 		results[index].Data = data

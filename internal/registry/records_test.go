@@ -35,6 +35,13 @@ func TestRacingWritersCannotChangeARecord(t *testing.T) {
 		require.Equal(t, []model.TraceKey{member.Trace}, groups[0].Members)
 		require.Equal(t, member.Record.Fingerprint[:], groups[0].Shape)
 		require.Zero(t, bytes.Compare(expected, groups[0].Traces[0]))
+		var representative []byte
+		require.NoError(t, f.Client.VisitRepresentatives(t.Context(), []registry.RecordKey{member.Record},
+			func(_ int, read registry.RepresentativeData) error {
+				representative = read.Data
+				return nil
+			}))
+		require.Zero(t, bytes.Compare(expected, representative))
 		require.EqualValues(t, 1, f.GetSummary(0).Totals.CompleteCount)
 	})
 }
