@@ -195,3 +195,22 @@ func TestGoSDKExporters(t *testing.T) {
 		require.Equal(t, 2, cluster.DecodeTraces([]byte(documents[id])).SpanCount(), name)
 	}
 }
+
+func TestUnusualProtobufEncodingsAreOneFlow(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	name, finalID := otlptest.EncodeString(5, "request"), otlptest.NewTraceID(5)
+	spans := [][]byte{
+		otlptest.EncodeSpan(1, 1, name),
+		otlptest.EncodeSpan(2, 1, name, otlptest.EncodeField(4, make([]byte, 8))), // a zero parent, out of order
+		otlptest.EncodeSpan(3, 1, otlptest.EncodeString(5, "overridden"), name),
+		otlptest.EncodeSpan(4, 1, otlptest.EncodeString(999, "unknown"), name),
+		otlptest.EncodeSpan(1, 2, name, otlptest.EncodeField(1, finalID[:])),
+	}
+	response := sendUntilAdmitted(t, listOTLPClients(cluster.Nodes[0])[0], "identity", otlptest.EncodeRequest(spans...))
+	response.RequireStatus(t, codes.OK, 200, "")
+	records := cluster.ReadSealedRecords(response.Arrival, response.Arrival)
+	require.Len(t, records, 1)
+	require.True(t, records[0].IsComplete)
+	require.EqualValues(t, len(spans), records[0].OccurrenceCount)
+}

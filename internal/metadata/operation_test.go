@@ -185,6 +185,8 @@ func TestResolveSettings(t *testing.T) {
 	_, err := resolveSettings(model.Settings{Window: -time.Second, Bucket: time.Minute + 1}, 3)
 	require.ErrorContains(t, err, "window -1s is not between")
 	require.ErrorContains(t, err, "is not a whole number of milliseconds")
+	_, err = resolveSettings(model.Settings{Lookback: 7 * 24 * time.Hour}, 3)
+	require.ErrorContains(t, err, "lookback 168h0m0s is not between")
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
