@@ -67,7 +67,7 @@ func (s *Snapshot) LocateTrace(trace model.TraceKey) (location Location, isFound
 	return location, isFound
 }
 
-// getTraces returns the TracesData of a prefix of traces. It stops at a trace that is not stored.
+// getTraces returns the inline parts of a prefix of traces. It stops at a trace that is not stored.
 func (s *Snapshot) getTraces(traces []model.TraceKey) [][]byte {
 	var locations []Location
 	for index, size := 0, 0; index < len(traces) && size < maxPageSize; index++ {
@@ -75,7 +75,7 @@ func (s *Snapshot) getTraces(traces []model.TraceKey) [][]byte {
 		if !isFound {
 			break
 		}
-		locations, size = append(locations, location), size+location.size
+		locations, size = append(locations, location.getInlinePart()), size+location.size
 	}
 	return s.readDataList(locations)
 }
