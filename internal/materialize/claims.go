@@ -18,7 +18,8 @@ const (
 
 // runClaims stores the winning claims of one queue. It takes an interval only when every partition
 // has reported it, so all shards fetch from the same requests at about the same time. Incomplete
-// shapes also wait for the interval's complete flows.
+// shapes also wait for the interval's complete flows, and for all of those while the cluster refuses
+// spans, since only their backlog prolongs the refusal.
 func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 	queue := registry.GetClaimQueue(isComplete)
 	getLimit := func(state *registry.ShardState) model.Time {
@@ -27,7 +28,11 @@ func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 		}
 		return state.Progress.CompleteCursor
 	}
-	hasWork := func(state *registry.ShardState) bool { return state.QueueHeads[queue] < getLimit(state) }
+	hasWork := func(state *registry.ShardState) bool {
+		isDeferred := !isComplete && w.config.Metadata.GetState().Refusal != "" &&
+			state.QueueHeads[registry.GetClaimQueue(true)] < state.Progress.Reported
+		return !isDeferred && state.QueueHeads[queue] < getLimit(state)
+	}
 	for {
 		if err := w.shard.WaitUntil(ctx, hasWork); err != nil {
 			return err
