@@ -52,9 +52,8 @@ func (id hexID) String() string { return hex.EncodeToString(id[:]) }
 
 // apiBucket is an element of GET /api/v1/buckets.
 type apiBucket struct {
-	Start            time.Time `json:"start"`
-	State            string    `json:"state"`
-	MayHaveLostSpans bool      `json:"may_have_lost_spans"`
+	Start time.Time `json:"start"`
+	State string    `json:"state"`
 }
 
 // apiRecord is a line of GET /api/v1/buckets/{start}/representatives.

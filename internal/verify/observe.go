@@ -15,9 +15,8 @@ const readsPerBucket = 4
 
 // observedBucket is what the API has shown of one bucket.
 type observedBucket struct {
-	startMs          int64
-	isSealed         bool
-	mayHaveLostSpans bool
+	startMs  int64
+	isSealed bool
 	// lastUnsealedMs and sealedMs are the cluster times of the polls before and after sealing. 0 means no such poll.
 	lastUnsealedMs, sealedMs int64
 	nextReadTime             time.Time
@@ -60,7 +59,6 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 		if v.buckets[startMs] == nil {
 			v.buckets[startMs] = &observedBucket{startMs: startMs, records: map[hexID]*observedRecord{}}
 		}
-		v.buckets[startMs].mayHaveLostSpans = listed.MayHaveLostSpans
 		if bucket := v.buckets[startMs]; v.updateState(bucket, listed.State, nowMs) {
 			due = append(due, bucket)
 		}

@@ -238,7 +238,7 @@ func (s *referenceServer) serveBuckets(*http.Request) ([]any, error) {
 		if s.isSealed(start) {
 			state = "sealed"
 		}
-		buckets = append(buckets, apiBucket{Start: start, State: state})
+		buckets = append(buckets, apiBucket{start, state})
 	}
 	return []any{map[string]any{"buckets": buckets}}, nil
 }

@@ -113,9 +113,6 @@ func (r *replay) addFragment(fragment loadgen.Fragment, attempts []loadgen.Deliv
 func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 	result := r.timing.computeOutcome(pending.deliveries, r.windows)
 	r.windows = result.windows
-	if r.mayHaveLostOnlyCopy(pending.deliveries, &result) {
-		result.windowCount.Min, result.certainCount = 0, 0
-	}
 	r.countWindows(trace, pending.flow, &result)
 	totals := &r.ledger.Totals
 	totals.ExpectedTraces = totals.ExpectedTraces.addRange(result.windowCount)
@@ -129,17 +126,6 @@ func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 	}
 	delete(r.pending, trace)
 	r.unused = append(r.unused, pending)
-}
-
-// mayHaveLostOnlyCopy reports whether the trace has a request that was not acknowledged, and the cluster reports a loss
-// in its bucket. Such a request can be saved on a single disk. A trace whose requests were all acknowledged is
-// required whatever the cluster reports.
-func (r *replay) mayHaveLostOnlyCopy(deliveries []delivery, result *outcome) bool {
-	return r.config.HasFaults && slices.ContainsFunc(deliveries, func(d delivery) bool { return !d.isAcknowledged }) &&
-		slices.ContainsFunc(result.windows, func(w window) bool {
-			bucket := r.buckets[r.timing.getBucketStart(w.opening.Min)]
-			return bucket != nil && bucket.mayHaveLostSpans
-		})
 }
 
 // countWindows adds one trace ID's contribution to the lower and upper bounds of the occurrence counts.

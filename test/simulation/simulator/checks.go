@@ -40,6 +40,9 @@ func (c *cluster) watchInvariants() {
 	newest := &metadata.State{}
 	for range time.Tick(invariantCheckInterval) {
 		for _, s := range c.servers {
+			if s.hasDamagedFile() {
+				s.lastDamageTime = time.Now()
+			}
 			view := s.getView()
 			if view == nil {
 				continue

@@ -19,6 +19,8 @@ import (
 const (
 	// maxHealthyLatency bounds a request to a working node while one other machine has failed.
 	maxHealthyLatency = time.Second
+	// damageRecoveryTime allows a node to restore the Raft replicas of a quarantined store.
+	damageRecoveryTime = 5 * time.Second
 	// One in durabilitySampleInterval acknowledgements is checked against the disks.
 	durabilitySampleInterval = 16
 )
@@ -75,7 +77,7 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	}
 	copyCount := 0
 	for _, s := range c.servers {
-		if s.isDamaged || s.lastDataLoss.After(startTime) || s.hasSyncedCopy(body) {
+		if s.lastDataLoss.After(startTime) || s.hasSyncedCopy(body) {
 			copyCount++
 		}
 	}
@@ -84,10 +86,12 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	}
 }
 
-// hasSeveralFaults counts flipped bits as a fault that never ends, since any later read can find them.
+// hasSeveralFaults counts flipped bits as a fault until their files are deleted, since any read can find them.
 func (c *cluster) hasSeveralFaults(since time.Time) bool {
-	return c.ConcurrentFaultCount != 1 || slices.ContainsFunc(c.servers, func(s *server) bool { return s.isDamaged }) &&
-		slices.ContainsFunc(c.servers, func(s *server) bool { return !s.isDamaged && !s.isHealthySince(since) })
+	return c.ConcurrentFaultCount != 1 || slices.ContainsFunc(c.servers, func(damaged *server) bool {
+		return damaged.lastDamageTime.Add(damageRecoveryTime).After(since) &&
+			slices.ContainsFunc(c.servers, func(s *server) bool { return s != damaged && !s.isHealthySince(since) })
+	})
 }
 
 // isHealthySince allows a client requestTimeout to notice that a connection from before a fault is broken.

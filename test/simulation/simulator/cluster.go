@@ -43,8 +43,7 @@ type cluster struct {
 	// unreliable is the only server whose disk may currently lose synced data.
 	unreliable *server
 	// isResizing is true during a change of the membership.
-	isResizing    bool
-	hasWrongClock bool
+	isResizing bool
 	// mayReportLoss is true once a disk has lost data while other faults were possible. It may have held
 	// the only copy of a request that was never acknowledged, which the cluster cannot know.
 	mayReportLoss bool
@@ -68,6 +67,9 @@ type server struct {
 	lastFaultEnd time.Time
 	// lastDataLoss is when the disk last lost or damaged synced data.
 	lastDataLoss time.Time
+	// damagedPaths lists the files with a flipped bit. lastDamageTime is when one of them last existed.
+	damagedPaths   []string
+	lastDamageTime time.Time
 	// hasDiskFault and isDamaged permit the node to exit with an error.
 	hasDiskFault, isDamaged bool
 	// isRetired is true once the server is being removed from the cluster.

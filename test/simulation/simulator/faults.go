@@ -169,14 +169,7 @@ func injectReordering(s *server) {
 	s.cluster.world.SetNetworkLatency(s.cluster.NetworkLatency)
 }
 
-// injectClockJump changes one clock at a time. Cluster time follows a majority of the clocks, and the
-// verifier cannot follow a jump of cluster time.
 func injectClockJump(s *server) {
-	if s.cluster.hasWrongClock {
-		return
-	}
-	s.cluster.hasWrongClock = true
-	defer func() { s.cluster.hasWrongClock = false }()
 	limit := drawElement(time.Second, time.Minute, time.Hour)
 	s.SetClockOffset(drawDuration(-limit, limit))
 	sleepDuringFault()
@@ -264,6 +257,13 @@ func injectBitFlips(s *server) {
 			if err := s.FlipBit(file.Path, offset); err != nil {
 				failRun("flip a bit of %s: %v", file.Path, err)
 			}
+			s.damagedPaths, s.lastDamageTime = append(s.damagedPaths, file.Path), time.Now()
 		}
 	}
+}
+
+func (s *server) hasDamagedFile() bool {
+	return s.isDamaged && slices.ContainsFunc(s.ListFiles(), func(file simhost.File) bool {
+		return slices.Contains(s.damagedPaths, file.Path)
+	})
 }
