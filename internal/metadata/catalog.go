@@ -9,12 +9,6 @@ import (
 	"flowdedup/internal/model"
 )
 
-type streamSeal struct {
-	Stream          model.StreamID
-	Extents         []Extent
-	MayHaveLostData bool
-}
-
 type extentTruncation struct {
 	Stream model.StreamID
 	Extent Extent
@@ -30,8 +24,8 @@ func (s *Service) OpenStream(ctx context.Context, follower model.Process) (*Stre
 }
 
 // SealStream implements StreamCatalog.
-func (s *Service) SealStream(ctx context.Context, id model.StreamID, extents []Extent, mayHaveLostData bool) error {
-	_, err := s.executeOperation(ctx, operation{SealStream: &streamSeal{id, extents, mayHaveLostData}})
+func (s *Service) SealStream(ctx context.Context, seal Seal) error {
+	_, err := s.executeOperation(ctx, operation{SealStream: &seal})
 	return err
 }
 
@@ -63,12 +57,15 @@ func (s *State) openStream(writer, follower model.Process) (*Stream, error) {
 	return stream, nil
 }
 
-func (s *State) sealStream(seal *streamSeal) {
+func (s *State) sealStream(seal *Seal) {
 	if stream := s.Streams[seal.Stream]; stream == nil || stream.IsSealed {
 		return
 	}
 	stream := s.editStream(seal.Stream)
-	stream.IsSealed, stream.Extents = true, seal.Extents
+	stream.IsSealed, stream.Extents, stream.Tail = true, seal.Extents, seal.Tail
+	if stream.Tail != nil {
+		s.placeTail(stream, newCandidatePool(s, s.isWorker))
+	}
 	if seal.MayHaveLostData {
 		s.addLoss(stream.FirstEpoch, s.Settings.GetEpoch(s.Time))
 	}
@@ -125,10 +122,11 @@ func (s *State) removeLostCopies(node model.NodeID) {
 		if index < 0 {
 			continue
 		}
+		s.resetTailHolder(id, node)
 		stream = s.editStream(id)
 		stream.Copies = slices.Delete(stream.Copies, index, index+1)
 		if len(stream.Copies) == 0 {
-			s.sealStream(&streamSeal{Stream: id, MayHaveLostData: true})
+			s.sealStream(&Seal{Stream: id, MayHaveLostData: true})
 			s.shrinkExtents(id, func(Extent) int64 { return 0 })
 		}
 	}

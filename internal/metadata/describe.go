@@ -94,6 +94,10 @@ func listStreamObstacles(state *State) []string {
 			obstacles = append(obstacles, fmt.Sprintf(
 				"streams have no complete copy outside down nodes %q: restart them or declare them lost",
 				sortNodes(downNodes)))
+		} else if state.isTailOverdue(stream) {
+			obstacles = append(obstacles, fmt.Sprintf(
+				"the last requests that node %q sent to node %q have no second copy yet",
+				stream.Writer.Node, stream.Follower.Node))
 		}
 	}
 	return obstacles

@@ -10,6 +10,7 @@
 //   - A stream's FirstEpoch is above the frontier of the version that adds it.
 //   - Time, Frontier, Reported, CompleteCursor and Cursor never decrease.
 //   - A sealed stream's extents change only when a loss is recorded.
+//   - Stream.Tail is cleared only if two nodes have synced it or only one node is left.
 //   - A copy leaves Stream.Copies only if two others are confirmed or its node is declared lost.
 //   - Only a node's registered process changes streams.
 package metadata

@@ -57,6 +57,7 @@ func (s *State) registerMember(request *registration) error {
 		member.LastStreamBeforeDrain = previous.LastStreamBeforeDrain
 		for id := range s.Streams {
 			s.setCopyConfirmed(id, node, false)
+			s.resetTailHolder(id, node)
 		}
 	}
 	s.Members[node] = &member

@@ -28,8 +28,9 @@ type operation struct {
 
 	// OpenStream names the follower.
 	OpenStream     *model.Process    `cbor:",omitempty"`
-	SealStream     *streamSeal       `cbor:",omitempty"`
+	SealStream     *Seal             `cbor:",omitempty"`
 	ConfirmCopy    *model.StreamID   `cbor:",omitempty"`
+	ConfirmTail    *model.StreamID   `cbor:",omitempty"`
 	TruncateExtent *extentTruncation `cbor:",omitempty"`
 }
 
@@ -61,6 +62,9 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 		return nil
 	case o.ConfirmCopy != nil:
 		state.setCopyConfirmed(*o.ConfirmCopy, o.Caller.Node, true)
+		return nil
+	case o.ConfirmTail != nil:
+		state.confirmTail(*o.ConfirmTail, o.Caller.Node)
 		return nil
 	case o.TruncateExtent != nil:
 		return state.truncateExtent(o.TruncateExtent)

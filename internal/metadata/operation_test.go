@@ -20,7 +20,7 @@ func (l *controlLoop) openStream(writer, follower model.NodeID) *Stream {
 // addSealedStream adds a stream with one extent and two confirmed copies.
 func (l *controlLoop) addSealedStream(writer, follower model.NodeID) model.StreamID {
 	stream := l.openStream(writer, follower)
-	seal := &streamSeal{Stream: stream.ID, Extents: []Extent{{Epoch: stream.FirstEpoch, Size: 100}}}
+	seal := &Seal{Stream: stream.ID, Extents: []Extent{{Epoch: stream.FirstEpoch, Size: 100}}}
 	l.requireOperation(operation{Caller: stream.Writer, SealStream: seal})
 	l.confirmCopy(stream.ID, writer)
 	l.confirmCopy(stream.ID, follower)
@@ -31,6 +31,18 @@ func (l *controlLoop) confirmCopy(id model.StreamID, node model.NodeID) {
 	l.requireOperation(operation{Caller: l.getProcess(node), ConfirmCopy: &id})
 }
 
+// confirmations holds Copy.IsConfirmed for each copy of a stream.
+type confirmations map[model.NodeID]bool
+
+func (l *controlLoop) getConfirmations(id model.StreamID) confirmations {
+	result := confirmations{}
+	for _, streamCopy := range l.state.Streams[id].Copies {
+		require.NotContains(l, result, streamCopy.Node)
+		result[streamCopy.Node] = streamCopy.IsConfirmed
+	}
+	return result
+}
+
 func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
 	t.Parallel()
 	state := newTestState(t, 3)
@@ -39,7 +51,7 @@ func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
 	id := loop.addSealedStream("node0", "node1")
 	stream := loop.state.Streams[id]
 	require.Equal(t, loop.state.Frontier+1, stream.FirstEpoch)
-	loop.requireOperation(operation{Caller: stream.Follower, SealStream: &streamSeal{Stream: id, MayHaveLostData: true}})
+	loop.requireOperation(operation{Caller: stream.Follower, SealStream: &Seal{Stream: id, MayHaveLostData: true}})
 	require.Empty(t, loop.state.Losses)
 	for loop.state.GetIndexWatermark() <= stream.FirstEpoch {
 		require.Equal(t, stream, loop.state.Streams[id])
@@ -58,7 +70,7 @@ func TestRestartSupersedesProcessAndClearsConfirmation(t *testing.T) {
 	loop.requireRejection(operation{Register: &registration{Member: *previous}}, ErrSuperseded.Error())
 	loop.requireRejection(operation{Caller: previous.Process, ConfirmCopy: &id}, "not the registered process")
 	loop.requireRejection(operation{Caller: loop.getProcess("node1"), OpenStream: &previous.Process}, "follower")
-	require.Equal(t, []Copy{{"node0", false}, {"node1", true}}, loop.state.Streams[id].Copies)
+	require.Equal(t, confirmations{"node0": false, "node1": true}, loop.getConfirmations(id))
 }
 
 func TestSealedStreamIsCopiedAfterReplacementDelay(t *testing.T) {
@@ -69,10 +81,10 @@ func TestSealedStreamIsCopiedAfterReplacementDelay(t *testing.T) {
 	loop.runSteps(15)
 	require.Len(t, loop.state.Streams[id].Copies, 2)
 	loop.runSteps(15)
-	require.Equal(t, []Copy{{"node0", true}, {"node1", true}, {"node2", false}}, loop.state.Streams[id].Copies)
+	require.Equal(t, confirmations{"node0": true, "node1": true, "node2": false}, loop.getConfirmations(id))
 	loop.confirmCopy(id, "node2")
 	loop.runSteps(1)
-	require.Equal(t, []Copy{{"node1", true}, {"node2", true}}, loop.state.Streams[id].Copies)
+	require.Equal(t, confirmations{"node1": true, "node2": true}, loop.getConfirmations(id))
 }
 
 func TestUnresponsiveCopyTargetIsSupplemented(t *testing.T) {
@@ -87,7 +99,7 @@ func TestUnresponsiveCopyTargetIsSupplemented(t *testing.T) {
 	target := loop.state.Streams[id].Copies[3].Node
 	loop.confirmCopy(id, target)
 	loop.runSteps(1)
-	require.Equal(t, []Copy{{"node1", true}, {target, true}}, loop.state.Streams[id].Copies)
+	require.Equal(t, confirmations{"node1": true, target: true}, loop.getConfirmations(id))
 }
 
 func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {

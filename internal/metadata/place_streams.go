@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"flowdedup/internal/model"
 )
 
 const (
@@ -26,6 +28,9 @@ func (c *controller) maintainStreams(state *State, now time.Duration) {
 			delete(c.copyStalls, id)
 		default:
 			c.placeCopies(state, stream, pool, now)
+			if stream.Tail != nil {
+				state.placeTail(state.Streams[id], pool)
+			}
 		}
 	}
 }
@@ -35,7 +40,8 @@ func (c *controller) maintainStreams(state *State, now time.Duration) {
 func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePool, now time.Duration) {
 	var confirmed []Copy
 	var staying []*Member
-	for _, streamCopy := range stream.Copies {
+	fullCopies := slices.DeleteFunc(slices.Clone(stream.Copies), func(listed Copy) bool { return listed.IsTailOnly })
+	for _, streamCopy := range fullCopies {
 		member := state.Members[streamCopy.Node]
 		if streamCopy.IsConfirmed && member.isActive() {
 			confirmed = append(confirmed, streamCopy)
@@ -45,7 +51,7 @@ func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePo
 		}
 	}
 	requiredCount, stall := streamCopyCount, c.copyStalls[stream.ID]
-	if stall.measureStall(int64(len(stream.Copies)), len(confirmed) == 1, now) > copyTimeout {
+	if stall.measureStall(int64(len(fullCopies)), len(confirmed) == 1, now) > copyTimeout {
 		requiredCount++
 	}
 	c.copyStalls[stream.ID] = stall
@@ -53,10 +59,17 @@ func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePo
 		state.editStream(stream.ID).Copies = chooseCopyPair(state, confirmed)
 	} else if len(staying) < requiredCount {
 		if best := pool.chooseCandidate(uint64(stream.ID), staying); best != nil {
-			stream = state.editStream(stream.ID)
-			stream.Copies = append(stream.Copies, Copy{Node: best.Process.Node})
+			state.editStream(stream.ID).addFullCopy(best.Process.Node)
 			best.load++
 		}
+	}
+}
+
+func (s *Stream) addFullCopy(node model.NodeID) {
+	if index := s.FindCopy(node); index >= 0 {
+		s.Copies[index].IsTailOnly = false
+	} else {
+		s.Copies = append(s.Copies, Copy{Node: node})
 	}
 }
 

@@ -20,6 +20,18 @@ type Stream struct {
 	// Copies lists the nodes that hold the stream or must fetch it. It starts as the writer and the
 	// follower, in that order. While the stream is open, only declare-lost changes it.
 	Copies []Copy
+	// Tail is nil unless part of a sealed stream has yet to reach a second disk.
+	Tail *Tail `cbor:",omitempty"`
+}
+
+// Seal is a proposal for the final content of a stream.
+type Seal struct {
+	Stream  model.StreamID
+	Extents []Extent
+	// Tail is nil if two nodes have synced all of Extents.
+	Tail *Tail `cbor:",omitempty"`
+	// MayHaveLostData adds the stream's unreleased lifetime to State.Losses.
+	MayHaveLostData bool
 }
 
 // FindCopy returns the index of node in s.Copies, or -1.
@@ -43,6 +55,8 @@ type Copy struct {
 	// IsConfirmed is true if the node's current process has found every unreleased extent of the
 	// sealed stream on its disk.
 	IsConfirmed bool
+	// IsTailOnly is true if the node was added to hold Stream.Tail, and fetches no other extent.
+	IsTailOnly bool `cbor:",omitempty"`
 }
 
 // StreamCatalog is the part of the metadata that package stream uses. When a method returns nil,
@@ -53,8 +67,9 @@ type StreamCatalog interface {
 	// error or an internal retry, streams other than the returned one may have been registered.
 	OpenStream(ctx context.Context, follower model.Process) (*Stream, error)
 	// SealStream fixes a stream's content. Only the first committed seal has an effect.
-	// mayHaveLostData adds the stream's unreleased lifetime to State.Losses.
-	SealStream(ctx context.Context, id model.StreamID, extents []Extent, mayHaveLostData bool) error
+	SealStream(ctx context.Context, seal Seal) error
+	// ConfirmTail records that this node has synced Stream.Tail. The second node's call clears that field.
+	ConfirmTail(ctx context.Context, id model.StreamID) error
 	// ConfirmCopy sets Copy.IsConfirmed for this node.
 	ConfirmCopy(ctx context.Context, id model.StreamID) error
 	// TruncateExtent shrinks an epoch of a sealed stream to extent.Size, which may be zero, and adds it to

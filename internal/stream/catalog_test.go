@@ -88,16 +88,21 @@ func (c catalog) OpenStream(_ context.Context, follower model.Process) (*metadat
 	return opened, nil
 }
 
-func (c catalog) SealStream(_ context.Context, id model.StreamID, extents []metadata.Extent, mayHaveLost bool) error {
+func (c catalog) SealStream(_ context.Context, seal metadata.Seal) error {
 	if err := c.lifetime.Err(); err != nil {
 		return err
 	}
-	c.updateStream(id, func(state *metadata.State, sealed *metadata.Stream) {
+	c.updateStream(seal.Stream, func(state *metadata.State, sealed *metadata.Stream) {
 		if sealed.IsSealed {
 			return
 		}
-		sealed.IsSealed, sealed.Extents = true, extents
-		if mayHaveLost {
+		sealed.IsSealed, sealed.Extents, sealed.Tail = true, seal.Extents, seal.Tail
+		for node := range state.Members {
+			if seal.Tail != nil && !sealed.HasCopy(node) {
+				sealed.Copies = append(sealed.Copies, metadata.Copy{Node: node, IsTailOnly: true})
+			}
+		}
+		if seal.MayHaveLostData {
 			state.Losses = append(state.Losses, model.TimeRange{})
 		}
 	})
@@ -107,6 +112,17 @@ func (c catalog) SealStream(_ context.Context, id model.StreamID, extents []meta
 func (c catalog) ConfirmCopy(_ context.Context, id model.StreamID) error {
 	c.updateStream(id, func(_ *metadata.State, confirmed *metadata.Stream) {
 		setConfirmed(confirmed, c.process.Node, true)
+	})
+	return nil
+}
+
+func (c catalog) ConfirmTail(_ context.Context, id model.StreamID) error {
+	c.updateStream(id, func(_ *metadata.State, confirmed *metadata.Stream) {
+		if tail := confirmed.Tail; tail != nil && tail.Holder == "" {
+			confirmed.Tail = &metadata.Tail{FirstEpoch: tail.FirstEpoch, Holder: c.process.Node}
+		} else if tail != nil && tail.Holder != c.process.Node {
+			confirmed.Tail = nil
+		}
 	})
 	return nil
 }

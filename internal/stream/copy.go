@@ -36,9 +36,6 @@ type copyResponse struct{ transport.Attachment }
 // copyLog takes each block from any copy that has it, so two copies that are damaged in different
 // blocks repair each other.
 func (s *Service) copyLog(ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation) error {
-	if err := s.checkSpace(); err != nil {
-		return err
-	}
 	err := s.store.RestoreLog(derivation.Key, derivation.LogSize, func(offset int64) ([]byte, error) {
 		return s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.LogFile, offset}, false)
 	})

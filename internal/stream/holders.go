@@ -45,8 +45,17 @@ type streamRead interface {
 // copy of each stream.
 func (s *Service) runRead(ctx context.Context, read streamRead) error {
 	for round := 0; ; round++ {
-		state := s.config.Catalog.GetState()
+		state, stateChanged := s.config.Catalog.WatchState()
 		pending, err := read.listPendingStreams(state)
+		if errors.Is(err, errTailPending) {
+			select {
+			case <-stateChanged:
+				round = -1 // The next attempt starts with the first copy, without a delay.
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
 		if err != nil || len(pending) == 0 {
 			return err
 		}
@@ -76,9 +85,12 @@ func (s *Service) runRead(ctx context.Context, read streamRead) error {
 	}
 }
 
-// rankCopies returns the stream's copies with those on unreachable nodes last.
+// rankCopies returns the stream's copies with the holder of its tail first, and those on unreachable nodes last.
 func (s *Service) rankCopies(state *metadata.State, stream *metadata.Stream) []metadata.Copy {
 	copies := moveToEnd(stream.Copies, func(listed metadata.Copy) bool {
+		return stream.Tail != nil && listed.Node != stream.Tail.Holder
+	})
+	copies = moveToEnd(copies, func(listed metadata.Copy) bool {
 		return s.failedHolders.hasFailedWithin(listed.Node, failurePenalty)
 	})
 	return moveToEnd(copies, func(listed metadata.Copy) bool {

@@ -99,6 +99,9 @@ func (r *indexRead) listPendingStreams(state *metadata.State) ([]*metadata.Strea
 	var pending []*metadata.Stream
 	for id, stream := range state.Streams {
 		if !r.isAnswered[id] && hasRecords(stream, r.request.First, r.request.Last) {
+			if stream.IsTailEpoch(r.request.Last) {
+				return nil, errTailPending
+			}
 			pending = append(pending, stream)
 		}
 	}

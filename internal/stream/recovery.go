@@ -23,6 +23,8 @@ var (
 // inspection is what a restarted holder finds of an open stream on its disk.
 type inspection struct {
 	Extents []metadata.Extent
+	// LastIndexedEpoch is the last epoch with an index, or zero. Two nodes have synced the epochs through it.
+	LastIndexedEpoch model.Epoch
 	// HasOriginalStore is false if the data directory was recreated after the stream was opened.
 	HasOriginalStore bool
 }
@@ -74,9 +76,14 @@ func (s *Service) recoverStream(ctx context.Context, state *metadata.State, stre
 	if err != nil {
 		return err
 	}
-	mayHaveLostData := isOtherLost || !local.HasOriginalStore && !remote.HasOriginalStore
-	extents := mergeExtents(slices.Concat(local.Extents, remote.Extents))
-	s.proposeSeal(ctx, stream.ID, extents, mayHaveLostData, errHoldersRestarted)
+	seal := metadata.Seal{
+		Stream: stream.ID, Extents: mergeExtents(slices.Concat(local.Extents, remote.Extents)),
+		MayHaveLostData: isOtherLost || !local.HasOriginalStore && !remote.HasOriginalStore,
+	}
+	if !slices.Equal(local.Extents, remote.Extents) {
+		seal.Tail = findTail(seal.Extents, max(local.LastIndexedEpoch, remote.LastIndexedEpoch), "")
+	}
+	s.proposeSeal(ctx, seal, errHoldersRestarted)
 	return nil
 }
 
@@ -112,9 +119,12 @@ func (s *Service) handleInspect(_ context.Context, id *model.StreamID) (*inspect
 	epochs = slices.Compact(epochs)
 	result := &inspection{HasOriginalStore: previous.StoreID == s.config.Process.StoreID}
 	for _, epoch := range epochs {
-		size, err := s.measureEpoch(state, epochlog.Key{Stream: *id, Epoch: epoch})
+		size, isIndexed, err := s.measureEpoch(state, epochlog.Key{Stream: *id, Epoch: epoch})
 		if err != nil {
 			return nil, err
+		}
+		if isIndexed {
+			result.LastIndexedEpoch = epoch
 		}
 		if size > 0 {
 			result.Extents = append(result.Extents, metadata.Extent{Epoch: epoch, Size: size})
@@ -125,10 +135,11 @@ func (s *Service) handleInspect(_ context.Context, id *model.StreamID) (*inspect
 
 // measureEpoch returns the size of an epoch's log. An index records the committed size, which spares
 // reading the log.
-func (s *Service) measureEpoch(state *metadata.State, key epochlog.Key) (int64, error) {
-	size, err := s.store.GetIndexedLogSize(key, state.Settings.PartitionCount)
-	if errors.Is(err, epochlog.ErrMissing) {
-		return s.store.MeasureLog(key)
+func (s *Service) measureEpoch(state *metadata.State, key epochlog.Key) (size int64, isIndexed bool, err error) {
+	size, err = s.store.GetIndexedLogSize(key, state.Settings.PartitionCount)
+	if !errors.Is(err, epochlog.ErrMissing) {
+		return size, true, err
 	}
-	return size, err
+	size, err = s.store.MeasureLog(key)
+	return size, false, err
 }

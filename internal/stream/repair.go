@@ -89,7 +89,8 @@ func (s *Service) listUnconfirmedStreams(state *metadata.State) map[model.Stream
 		if !stream.IsSealed {
 			continue
 		}
-		if index := stream.FindCopy(s.config.Process.Node); index >= 0 && !stream.Copies[index].IsConfirmed {
+		index := stream.FindCopy(s.config.Process.Node)
+		if index >= 0 && !stream.Copies[index].IsConfirmed && !stream.Copies[index].IsTailOnly {
 			unconfirmed[id] = stream
 		}
 	}
@@ -141,18 +142,24 @@ func (s *Service) repairExtent(ctx context.Context, key epochlog.Key, isSuspect 
 		return true
 	}
 	err := s.restoreFiles(ctx, state, stream, selectExtents(stream.Extents, key.Epoch, key.Epoch)[0], isSuspect)
-	lost, isLost := errors.AsType[lostDataError](err)
-	if isLost && s.config.Catalog.GetState().Streams[stream.ID] == stream {
-		s.config.Logger.Error("stream data is lost", "stream", key.Stream, "epoch", key.Epoch, "error", err)
-		ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
-		defer cancel()
-		// The next pass restores the remaining part, or retries this.
-		_ = s.config.Catalog.TruncateExtent(ctx, key.Stream, metadata.Extent{Epoch: key.Epoch, Size: lost.offset})
-	}
 	if err != nil {
+		s.truncateIfLost(ctx, stream, key.Epoch, err)
 		s.config.Logger.Debug("cannot repair an epoch", "stream", key.Stream, "epoch", key.Epoch, "error", err)
 	}
 	return err == nil
+}
+
+// truncateIfLost shrinks the extent of epoch if err is a lostDataError and stream is still current.
+func (s *Service) truncateIfLost(ctx context.Context, stream *metadata.Stream, epoch model.Epoch, err error) {
+	lost, isLost := errors.AsType[lostDataError](err)
+	if !isLost || s.config.Catalog.GetState().Streams[stream.ID] != stream {
+		return
+	}
+	s.config.Logger.Error("stream data is lost", "stream", stream.ID, "epoch", epoch, "error", err)
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	// The next pass restores the remaining part, or retries this.
+	_ = s.config.Catalog.TruncateExtent(ctx, stream.ID, metadata.Extent{Epoch: epoch, Size: lost.offset})
 }
 
 func (s *Service) restoreFiles(
@@ -173,6 +180,9 @@ func (s *Service) restoreFiles(
 	logFile := epochlog.File{Key: derivation.Key, Kind: epochlog.LogFile}
 	if needsLog && (isSuspect || !hasIndex || s.store.GetFileSize(logFile) < extent.Size) {
 		if size, _ := s.store.MeasureLog(derivation.Key); size < extent.Size {
+			if err := s.checkSpace(); err != nil {
+				return err
+			}
 			if err := s.copyLog(ctx, stream, derivation); err != nil {
 				return err
 			}

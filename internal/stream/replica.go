@@ -123,6 +123,9 @@ func (t *replicaTable) getFinalExtents(id model.StreamID, first, last model.Epoc
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if stream := t.view.GetState().Streams[id]; stream != nil && stream.IsSealed {
+		if stream.IsTailEpoch(last) {
+			return nil, false
+		}
 		return selectExtents(stream.Extents, first, last), true
 	}
 	if r := t.replicas[id]; r != nil && r.published >= last {

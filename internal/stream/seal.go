@@ -59,7 +59,12 @@ func (s *Service) sealStoppedStreams(ctx context.Context, state *metadata.State)
 			continue
 		}
 		extents := held.stop(cause)
-		seals.Go(func() { s.proposeSeal(ctx, stream.ID, extents, false, cause) })
+		seal := metadata.Seal{Stream: stream.ID, Extents: extents}
+		if stream.Follower == s.config.Process {
+			published, _ := held.getProgress()
+			seal.Tail = findTail(extents, published, s.config.Process.Node)
+		}
+		seals.Go(func() { s.proposeSeal(ctx, seal, cause) })
 	}
 }
 
@@ -87,16 +92,14 @@ func (s *Service) checkProgress(state *metadata.State, stream *metadata.Stream, 
 }
 
 // proposeSeal only logs a failure, since the caller retries while the stream is open.
-func (s *Service) proposeSeal(
-	ctx context.Context, id model.StreamID, extents []metadata.Extent, mayHaveLostData bool, cause error,
-) {
+func (s *Service) proposeSeal(ctx context.Context, seal metadata.Seal, cause error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	err := s.config.Catalog.SealStream(ctx, id, extents, mayHaveLostData)
+	err := s.config.Catalog.SealStream(ctx, seal)
 	if err != nil || errors.Is(cause, errShutdown) || errors.Is(cause, errReplaced) {
-		s.config.Logger.Debug("proposed a seal", "stream", id, "cause", cause, "error", err)
+		s.config.Logger.Debug("proposed a seal", "stream", seal.Stream, "cause", cause, "error", err)
 	} else {
-		s.config.Logger.Info("sealed a stream", "stream", id, "cause", cause)
+		s.config.Logger.Info("sealed a stream", "stream", seal.Stream, "cause", cause)
 	}
 }
 

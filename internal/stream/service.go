@@ -105,6 +105,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.tasks.Go(func() { s.runSealer(ctx) })
 	s.tasks.Go(func() { s.runRecovery(ctx) })
 	s.tasks.Go(func() { s.runRepair(ctx) })
+	s.tasks.Go(func() { s.runTailReplication(ctx) })
 	s.tasks.Go(func() { s.runRelease(ctx) })
 	<-ctx.Done()
 	s.sealAtShutdown(context.WithoutCancel(ctx))

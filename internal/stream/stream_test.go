@@ -95,8 +95,8 @@ func TestLossOfEveryCopyIsRecorded(t *testing.T) {
 		crashNodes(c.writer)
 		time.Sleep(settleTime)
 		locations, _ := c.readLocations(c.standby)
-		crashNodes(c.follower)
-		for _, node := range []*testNode{c.writer, c.follower} {
+		crashNodes(c.follower, c.standby) // The standby holds a copy of the tail.
+		for _, node := range []*testNode{c.writer, c.follower, c.standby} {
 			node.replaceDisk()
 			c.startNode(node)
 		}

@@ -79,7 +79,8 @@ func checkSuccession(older, newer *metadata.State) error {
 		}
 		isExempt := func(extent metadata.Extent) bool {
 			start := newer.Settings.GetEpochStart(extent.Epoch)
-			return extent.Epoch < newer.GetIndexWatermark() ||
+			// Only one disk loses data at a time, so only a tail, which no assembler has read, can shrink.
+			return extent.Epoch < newer.GetIndexWatermark() || previous.IsTailEpoch(extent.Epoch) &&
 				slices.ContainsFunc(newer.Losses, func(loss model.TimeRange) bool { return loss.Contains(start) })
 		}
 		expected := slices.DeleteFunc(slices.Clone(previous.Extents), isExempt)

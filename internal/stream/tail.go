@@ -1,0 +1,73 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+
+	"flowdedup/internal/host"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+// errTailPending means that a read includes a metadata.Tail, and must wait until that is cleared.
+var errTailPending = errors.New("the tail of a sealed stream has no second copy yet")
+
+// findTail returns the tail that holds the extents after lastCommitted, or nil if there are none.
+func findTail(extents []metadata.Extent, lastCommitted model.Epoch, holder model.NodeID) *metadata.Tail {
+	if extents = selectExtents(extents, lastCommitted+1, math.MaxInt64); len(extents) == 0 {
+		return nil
+	}
+	return &metadata.Tail{FirstEpoch: extents[0].Epoch, Holder: holder}
+}
+
+// runTailReplication syncs and confirms the tails of this node's sealed streams. Assembly waits for
+// them, so they do not queue behind runRepair or behind each other.
+func (s *Service) runTailReplication(ctx context.Context) {
+	var activeStreams sync.Map
+	s.repeatOnChange(ctx, repairInterval, func(state *metadata.State) bool {
+		self := s.config.Process.Node
+		for id, stream := range state.Streams {
+			if stream.Tail == nil || stream.Tail.Holder == self || !stream.HasCopy(self) {
+				continue
+			}
+			if _, isActive := activeStreams.LoadOrStore(id, nil); isActive {
+				continue
+			}
+			s.tasks.Go(func() {
+				defer activeStreams.Delete(id)
+				if err := s.replicateTail(ctx, stream); err != nil {
+					s.config.Logger.Debug("cannot replicate a stream's tail", "stream", id, "error", err)
+					_ = host.Sleep(ctx, sealCheckInterval)
+				}
+			})
+		}
+		return true
+	})
+}
+
+// replicateTail ignores the disk budget, because no space is released until the tail has been read.
+func (s *Service) replicateTail(ctx context.Context, stream *metadata.Stream) error {
+	if err := s.store.GetHealth().WriteError; err != nil {
+		return err
+	}
+	for _, extent := range selectExtents(stream.Extents, stream.Tail.FirstEpoch, math.MaxInt64) {
+		state := s.config.Catalog.GetState()
+		if current := state.Streams[stream.ID]; current == nil || current.Tail == nil {
+			return nil
+		}
+		derivation := getDerivation(state, stream.ID, extent)
+		size, err := s.store.MeasureLog(derivation.Key)
+		if err == nil && size < extent.Size && extent.Epoch >= state.GetBodyWatermark() {
+			err = s.copyLog(ctx, stream, derivation)
+		}
+		if err != nil {
+			s.truncateIfLost(ctx, stream, extent.Epoch, err)
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	return s.config.Catalog.ConfirmTail(ctx, stream.ID)
+}

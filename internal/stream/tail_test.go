@@ -1,0 +1,67 @@
+package stream_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/model"
+)
+
+// appendOnFollowerOnly leaves a request that only the follower has synced, and cuts the power of crashed.
+func (c *testCluster) appendOnFollowerOnly(crashed ...*testNode) {
+	c.writer.SetDiskHung(true)
+	result := make(chan error)
+	go func() { result <- c.appendRequest() }()
+	time.Sleep(50 * time.Millisecond)
+	crashNodes(crashed...)
+	c.writer.SetDiskHung(false)
+	require.Error(c.t, <-result)
+}
+
+func TestUnacknowledgedRequestSurvivesDiskLossOnceRead(t *testing.T) {
+	faults := map[string]func(*testCluster){
+		"follower seals": func(c *testCluster) { c.appendOnFollowerOnly(c.writer) },
+		"both holders restart": func(c *testCluster) {
+			c.appendOnFollowerOnly(c.writer, c.follower)
+			c.startNode(c.writer)
+			c.startNode(c.follower)
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *testCluster) {
+				time.Sleep(900 * time.Millisecond) // The request's epoch then ends before the first repair pass.
+				injectFault(c)
+				locations, _ := c.readLocations(c.standby)
+				require.Len(t, locations, 1)
+				crashNodes(c.writer, c.follower)
+				c.follower.replaceDisk()
+				c.startNode(c.writer)
+				c.startNode(c.follower)
+				traces, err := c.standby.service.FetchTraces(t.Context(), locations)
+				require.NoError(t, err)
+				require.False(t, traces[0].IsLost)
+				require.Empty(t, c.metadata.GetState().Losses)
+			})
+		})
+	}
+}
+
+func TestTailIsUnreadableWithoutSecondCopy(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.world.Isolate(c.standby.Machine)
+		epoch := c.metadata.GetState().Settings.GetEpoch(c.metadata.GetTime())
+		c.appendOnFollowerOnly(c.writer)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := c.follower.service.ReadIndexes(ctx, epoch, epoch, []model.Partition{0})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		c.world.Heal()
+		locations, _ := c.readLocations(c.follower)
+		require.Len(t, locations, 1)
+	})
+}
