@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/otlp"
@@ -30,16 +31,16 @@ const (
 func (r *Receiver) serveHTTP(ctx context.Context) error {
 	var connections sync.WaitGroup
 	var connectionCount atomic.Int64
-	router := http.NewServeMux()
-	router.HandleFunc(http.MethodPost+" "+tracesPath, r.handleExport)
 	server := &http.Server{
-		Handler:           router,
-		ReadHeaderTimeout: r.config.HandshakeTimeout,
-		ReadTimeout:       r.config.TransferTimeout,
-		WriteTimeout:      2*r.config.TransferTimeout + r.config.AppendTimeout,
-		IdleTimeout:       r.config.IdleTimeout,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(r.config.Logger.Handler(), slog.LevelWarn),
+		Handler: r.newHTTPHandler(),
+		// This includes the wait for a connection's first request, and clients keep unused connections in their pools.
+		ReadHeaderTimeout: r.config.IdleTimeout,
+		// This bounds the TLS handshake. The handler replaces it for the body.
+		ReadTimeout:    r.config.HandshakeTimeout,
+		WriteTimeout:   2*r.config.TransferTimeout + r.config.AppendTimeout,
+		IdleTimeout:    r.config.IdleTimeout,
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(r.config.Logger.Handler(), slog.LevelWarn),
 		ConnState: func(socket net.Conn, state http.ConnState) {
 			switch state {
 			case http.StateNew:
@@ -52,9 +53,6 @@ func (r *Receiver) serveHTTP(ctx context.Context) error {
 				connections.Done()
 			}
 		},
-	}
-	if r.config.WrapHandler != nil {
-		server.Handler = r.config.WrapHandler(router)
 	}
 	// Serve ends first, because it must not call ConnState during connections.Wait.
 	defer context.AfterFunc(ctx, func() { _ = r.config.HTTPListener.Close() })()
@@ -70,6 +68,20 @@ func (r *Receiver) serveHTTP(ctx context.Context) error {
 		return fmt.Errorf("serve OTLP/HTTP: %w", err)
 	}
 	return nil
+}
+
+func (r *Receiver) newHTTPHandler() http.Handler {
+	router := http.NewServeMux()
+	router.HandleFunc(http.MethodPost+" "+tracesPath, r.handleExport)
+	handler := http.Handler(router)
+	if r.config.WrapHandler != nil {
+		handler = r.config.WrapHandler(router)
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// This fails only on a closed connection.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(r.config.TransferTimeout))
+		handler.ServeHTTP(writer, request)
+	})
 }
 
 func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Request) {

@@ -61,11 +61,11 @@ type Config struct {
 	MaxInFlightBytes int64
 	// MaxConnections bounds the connections of each listener. The default is 32,768.
 	MaxConnections int
-	// HandshakeTimeout bounds connection setup and HTTP request headers. The default is 10 s.
+	// HandshakeTimeout bounds the TLS handshake and the HTTP/2 preface. The default is 10 s.
 	HandshakeTimeout time.Duration
 	// TransferTimeout bounds the transfer of a request or a response. The default is 30 s.
 	TransferTimeout time.Duration
-	// IdleTimeout closes a connection without requests. The default is 5 minutes.
+	// IdleTimeout closes a connection without requests, and bounds HTTP request headers. The default is 5 minutes.
 	IdleTimeout time.Duration
 	// AppendTimeout bounds a call of Append. The default is 20 s.
 	AppendTimeout time.Duration

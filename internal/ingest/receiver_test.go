@@ -274,9 +274,28 @@ func readUntilClosed(t *testing.T, address, request string) string {
 }
 
 func TestConnectionWithoutInputIsClosed(t *testing.T) {
-	runForEachProtocol(t, Config{HandshakeTimeout: 10 * time.Millisecond}, func(t *testing.T, f *fixture) {
+	for _, f := range []*fixture{
+		startFixture(t, otlptest.GRPC, Config{HandshakeTimeout: 10 * time.Millisecond}, nil),
+		startFixture(t, otlptest.JSON, Config{IdleTimeout: 10 * time.Millisecond}, nil),
+	} {
 		readUntilClosed(t, f.client.Address, "")
-	})
+	}
+}
+
+// HTTP clients keep a connection that they have dialed but not needed, and use it later.
+func TestUnusedHTTPConnectionOutlastsHandshakeTimeout(t *testing.T) {
+	f := startFixture(t, otlptest.JSON, Config{HandshakeTimeout: 10 * time.Millisecond}, nil)
+	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.client.Address)
+	require.NoError(t, err)
+	defer socket.Close()
+	for _, part := range []string{httpRequestHead + "Connection: close\r\nContent-Length: 2\r\n\r\n", "{]"} {
+		time.Sleep(200 * time.Millisecond)
+		_, err = io.WriteString(socket, part)
+		require.NoError(t, err)
+	}
+	response, err := io.ReadAll(socket)
+	require.NoError(t, err)
+	require.Contains(t, string(response), " 400 ", "the body must reach the parser")
 }
 
 const httpRequestHead = "POST /v1/traces HTTP/1.1\r\nHost: test\r\nContent-Type: Application/JSON; charset=utf-8\r\n"
