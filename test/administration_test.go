@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -64,6 +65,26 @@ func TestNodeCommandDrainsAndRemoves(t *testing.T) {
 	require.Regexp(t, id+" +drained", runInspection(t, cluster, "node"))
 	runInspection(t, cluster, "node", "remove", id)
 	require.Len(t, runJSONInspection[[]api.Node](t, cluster, "node", "list"), 3)
+}
+
+func TestConcurrentNameRuleCommandsKeepEveryRule(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	var expected []model.NameRule
+	var commands sync.WaitGroup
+	exitCodes := make([]int, 12)
+	for index := range exitCodes {
+		rule := model.NameRule{Pattern: fmt.Sprint("pattern", index), Replacement: "name"}
+		expected = append(expected, rule)
+		commands.Go(func() {
+			exitCodes[index] = harness.TryCommand(t, "config", "name-rule", "add", "--pattern", rule.Pattern,
+				"--replacement", rule.Replacement, "--api", cluster.Nodes[index%3].API).ExitCode
+		})
+	}
+	commands.Wait()
+	require.Equal(t, make([]int, len(exitCodes)), exitCodes)
+	config := getAPI[api.Config](t, cluster.Nodes[0], "/api/v1/config")
+	require.ElementsMatch(t, expected, config.GetLatestIdentity().NameRules)
 }
 
 func TestConfigCommandChangesSettings(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -51,17 +52,28 @@ type nameRuleAddCommand struct {
 	Replacement string `required:"" help:"The text that replaces each match."`
 }
 
+// Run repeats the change while concurrent commands change the list.
 func (c *nameRuleAddCommand) Run(ctx context.Context) error {
-	config, err := c.newClient().GetConfig(ctx)
-	if err != nil {
-		return err
-	}
-	rules := config.GetLatestIdentity().NameRules
 	rule := model.NameRule{Service: c.Service, Pattern: c.Pattern, Replacement: c.Replacement}
-	if !slices.Contains(rules, rule) {
-		rules = append(rules, rule)
+	var change api.ConfigChange
+	var changeError error
+	for {
+		config, err := c.newClient().GetConfig(ctx)
+		if err != nil {
+			return cmp.Or(changeError, err)
+		}
+		rules := config.GetLatestIdentity().NameRules
+		if changeError != nil && slices.Equal(rules, change.ExpectedNameRules) {
+			return changeError
+		}
+		change = api.ConfigChange{NameRules: rules, ExpectedNameRules: rules}
+		if !slices.Contains(rules, rule) {
+			change.NameRules = append(change.NameRules, rule)
+		}
+		if changeError = changeConfig(ctx, &c.apiFlags, change); changeError == nil {
+			return nil
+		}
 	}
-	return changeConfig(ctx, &c.apiFlags, api.ConfigChange{NameRules: rules})
 }
 
 type nameRuleRemoveCommand struct {
@@ -78,7 +90,8 @@ func (c *nameRuleRemoveCommand) Run(ctx context.Context) error {
 	if c.Number < 1 || c.Number > len(rules) {
 		return fmt.Errorf("there is no name rule %d: the cluster has %d", c.Number, len(rules))
 	}
-	return changeConfig(ctx, &c.apiFlags, api.ConfigChange{NameRules: slices.Delete(rules, c.Number-1, c.Number)})
+	remaining := slices.Delete(slices.Clone(rules), c.Number-1, c.Number)
+	return changeConfig(ctx, &c.apiFlags, api.ConfigChange{NameRules: remaining, ExpectedNameRules: rules})
 }
 
 func changeConfig(ctx context.Context, flags *apiFlags, change api.ConfigChange) error {

@@ -138,4 +138,6 @@ type ConfigChange struct {
 	// TagKeys and NameRules replace the whole list. An empty list that is not nil clears it.
 	TagKeys   []string         `json:"tag_keys,omitzero"`
 	NameRules []model.NameRule `json:"name_rules,omitzero"`
+	// ExpectedNameRules makes a change of TagKeys or NameRules fail unless it equals the latest name rules.
+	ExpectedNameRules []model.NameRule `json:"expected_name_rules,omitzero"`
 }

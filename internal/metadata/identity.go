@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 type IdentityChange struct {
 	TagKeys   *[]string
 	NameRules *[]model.NameRule
+	// ExpectedNameRules, unless nil, must equal the latest name rules for the change to apply.
+	ExpectedNameRules *[]model.NameRule
 }
 
 // SetLimits changes the limits whose fields in limits are not zero.
@@ -63,6 +66,9 @@ func (s *State) changeIdentity(change *IdentityChange) (*model.IdentityRules, er
 	}
 	if slices.Equal(rules.TagKeys, latest.TagKeys) && slices.Equal(rules.NameRules, latest.NameRules) {
 		return latest, nil
+	}
+	if change.ExpectedNameRules != nil && !slices.Equal(*change.ExpectedNameRules, latest.NameRules) {
+		return nil, errors.New("the name rules have changed since they were read: check them and repeat the change")
 	}
 	if len(s.Identity) >= maxIdentityCount {
 		return nil, fmt.Errorf("flow identity has changed %d times within the retention, which is the limit",

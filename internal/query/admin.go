@@ -103,6 +103,9 @@ func convertChange(change *api.ConfigChange) (limits model.Limits, identity meta
 	if err == nil && limits == (model.Limits{}) && identity == (metadata.IdentityChange{}) {
 		err = errors.New("the request names no setting to change")
 	}
+	if change.ExpectedNameRules != nil {
+		identity.ExpectedNameRules = &change.ExpectedNameRules
+	}
 	return limits, identity, err
 }
 
