@@ -9,9 +9,9 @@
 // # Invariants
 //
 //  1. A replica's disk may be old or empty at any start, so it processes no Raft message until it
-//     has probed every other member (validate.go). It then adopts the highest term, does not vote
-//     in that term, and supports no candidate, itself included, whose log ends before the most
-//     advanced voter's.
+//     has probed every other member and desired node (validate.go). It then adopts the highest term,
+//     does not vote in that term, and supports no candidate, itself included, whose log ends before
+//     the most advanced voter's.
 //  2. A probe fences the prober's earlier processes: their messages are rejected afterwards.
 //  3. A leader replaces a replica that has lost acknowledged entries with a learner under a new ID.
 //  4. Replica IDs and membership versions only increase. A replica deletes its data only on evidence

@@ -114,6 +114,27 @@ func TestRemovedFoundersDoNotFoundSecondGroup(t *testing.T) {
 	})
 }
 
+func TestRolledBackFormerMembersWaitForDesiredNodes(t *testing.T) {
+	runInVirtualTime(t, 4, func(_ *testing.T, f *fixture) {
+		var snapshots []simhost.Snapshot
+		for _, founder := range f.Nodes[:3] {
+			snapshots = append(snapshots, founder.Machine.TakeSnapshot())
+		}
+		f.setDesiredNodes(0, 1, 3)
+		f.requireReplicatedState(0)
+		for _, node := range f.Nodes {
+			node.Crash()
+		}
+		for index, snapshot := range snapshots {
+			f.Nodes[index].Machine.RestoreSnapshot(snapshot)
+			f.Nodes[index].Start()
+		}
+		f.requireUnavailable()
+		f.Nodes[3].Start()
+		f.requireReplicatedState(0)
+	})
+}
+
 // This test runs in real time, because Pebble holds a mutex during the delay after a background error.
 func TestCorruptStoreIsQuarantined(t *testing.T) {
 	t.Parallel()

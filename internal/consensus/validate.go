@@ -146,12 +146,8 @@ func (r *replica) findObstacle(results probeResults) string {
 	if results.isProberLearner() {
 		return ""
 	}
-	// If no other log exists among the known members, the group may have moved to the desired nodes.
-	var extraPeers []Peer
-	if !slices.ContainsFunc(results[1:], func(response *probeResponse) bool { return response.Last.Index > 0 }) {
-		extraPeers = r.group.placement.Desired
-	}
-	if missing := results.listMissingNodes(extraPeers); len(missing) > 0 {
+	// Every known member may have an old disk, and the group may have moved to the desired nodes since.
+	if missing := results.listMissingNodes(r.group.placement.Desired); len(missing) > 0 {
 		return fmt.Sprintf(" by nodes %v", missing)
 	}
 	return ""
