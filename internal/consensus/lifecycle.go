@@ -19,6 +19,11 @@ func (g *Group) adoptPlacement() {
 			g.service.getPeer(desired.Node).address = desired.Address
 		}
 	}
+	if !slices.Equal(previous.Readded, declared.Readded) {
+		for _, readded := range declared.Readded {
+			g.service.getPeer(readded.Node).address = readded.Address
+		}
+	}
 	if g.replica != nil {
 		g.replica.replaceDownLeader()
 	}

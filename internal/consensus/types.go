@@ -44,6 +44,9 @@ type Placement struct {
 	// Down lists nodes that must not lead. Such a node may be cut off from new placements, so the other
 	// voters ask it for leadership.
 	Down []model.NodeID
+	// Readded lists the nodes that have joined under the ID of a removed node. A membership that still
+	// names such a node has its old address. Store IDs are ignored.
+	Readded []Peer
 }
 
 // StateMachine is the replicated state of one group. Its methods are called from one goroutine at

@@ -89,8 +89,15 @@ func (s *Service) checkRecord(record *clusterRecord) error {
 
 // declarePlacements tells package consensus where the groups of state belong.
 func (s *Service) declarePlacements(state *State) {
+	var readded []consensus.Peer
+	for _, removed := range state.Removed {
+		if member := state.Members[removed.Node]; member != nil {
+			readded = append(readded, consensus.Peer{Node: removed.Node, Address: member.Address})
+		}
+	}
 	for id, group := range state.iterateGroups {
 		placement := group.getPlacement(state.GetAddress)
+		placement.Readded = readded
 		for _, node := range group.Voters {
 			if member := state.Members[node]; member != nil && member.IsDown {
 				placement.Down = append(placement.Down, node)

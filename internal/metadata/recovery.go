@@ -187,10 +187,10 @@ func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (l
 		return !slices.Contains(group.Desired, node) && s.Members[node].isLive()
 	})
 	for _, replica := range status.Replicas {
-		// A replica that was added after the founding has no store ID, or that of the disk that it replaced.
-		if slices.ContainsFunc(s.Removed, func(removed Replica) bool {
-			return removed.Node == replica.Node && (removed.StoreID == replica.StoreID || s.Members[replica.Node] == nil)
-		}) {
+		// A node that has rejoined under a removed ID may hold committed entries. Store IDs cannot
+		// distinguish the two, because a replica inherits that of the replica that it replaces.
+		isRemoved := slices.ContainsFunc(s.Removed, func(removed Replica) bool { return removed.Node == replica.Node })
+		if isRemoved && s.Members[replica.Node] == nil {
 			lost = append(lost, replica.Node)
 		} else {
 			unknownVoters = excludeNode(unknownVoters, replica.Node)

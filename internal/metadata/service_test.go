@@ -345,6 +345,24 @@ func TestReplicaWithOldMembershipIsNotForced(t *testing.T) {
 	require.Empty(t, state.listBlockingNodes(&Group{Voters: []model.NodeID{"node0", "node1"}}, status))
 }
 
+func TestReaddedNodeIsNotTreatedAsLost(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		state := c.nodes[0].GetState().clone()
+		require.NoError(c, state.declareLost([]model.NodeID{"node2"}))
+		// A replica that replaces the lost one on the same node inherits its store ID.
+		status := c.nodes[0].group.GetStatus()
+		status.Leader = ""
+		require.Equal(c, []model.NodeID{"node2"}, state.listBlockingNodes(&state.MetadataGroup, status))
+		readded := c.nodes[2].self
+		readded.Process.StoreID += 1000
+		require.NoError(c, state.registerMember(&registration{Member: readded}))
+		require.Empty(c, state.listBlockingNodes(&state.MetadataGroup, status))
+	})
+}
+
 func TestPartitionedMajorityStopsAfterItWasDeclaredLost(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
