@@ -73,13 +73,17 @@ func (g *Group) restartReplica(record replicaRecord, write func(*Batch)) {
 			if err != nil {
 				return err
 			}
-			log, err := readLog(g, record.Truncated)
+			log, appliedMembership, err := readLog(g, record.Truncated, appliedIndex)
 			if err != nil {
 				return err
 			}
 			r.postEvent(func() {
 				r.log, r.appliedIndex = log, appliedIndex
 				g.record.Commit = max(g.record.Commit, appliedIndex)
+				// The applied index can reach the disk before the record, and Raft does not repeat applied entries.
+				if appliedMembership.Version > g.record.Membership.Version {
+					g.record.Membership = appliedMembership
+				}
 				r.discardIncomingSnapshot()
 				r.startValidation()
 			})

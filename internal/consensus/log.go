@@ -44,16 +44,20 @@ type raftLog struct {
 	durableIndex uint64
 }
 
-// readLog indexes the stored entries after truncated.
-func readLog(group *Group, truncated logPosition) (*raftLog, error) {
-	log := &raftLog{group: group, slots: []logSlot{{term: truncated.Term}}}
-	err := scanEntries(group.service.store.database, group.id, truncated.Index+1, func(entry *raftpb.Entry) bool {
+// readLog indexes the stored entries after truncated. It also returns the membership of the last
+// configuration entry at or below appliedIndex, or the zero membership.
+func readLog(group *Group, truncated logPosition, appliedIndex uint64) (log *raftLog, applied membership, err error) {
+	log = &raftLog{group: group, slots: []logSlot{{term: truncated.Term}}}
+	err = scanEntries(group.service.store.database, group.id, truncated.Index+1, func(entry *raftpb.Entry) bool {
 		log.appendSlot(entry).entry = nil
+		if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() <= appliedIndex {
+			applied = decodeMembershipEntry(entry)
+		}
 		return true
 	})
 	log.durableIndex = truncated.Index + uint64(len(log.slots)-1)
 	log.evictedIndex = log.durableIndex
-	return log, err
+	return log, applied, err
 }
 
 func getEntrySize(entry *raftpb.Entry) int64 { return int64(len(entry.Data)) + entryOverhead }
