@@ -38,8 +38,8 @@ type forceRequest struct {
 // Otherwise the survivor with the most advanced log commits all of it, calls ApplyLoss, and becomes
 // the only voter, to which the desired nodes are then added.
 //
-// addresses should list every surviving node. Each surviving member must respond. If no replica
-// survives, every address must respond, and the group restarts with an empty state.
+// addresses lists the surviving nodes that may hold a replica. Each of them and each surviving member
+// must respond. If no replica survives, the group restarts with an empty state.
 func (s *Service) ForceReconfiguration(
 	ctx context.Context, id GroupID, addresses []string, lost []model.NodeID,
 ) (isForced bool, err error) {
@@ -72,10 +72,12 @@ func (s *Service) attemptReconfiguration(
 	if !isLastAttempt && len(results.listMissingNodes(nil)) == 0 {
 		return false, errors.New("no member is lost, so the group may recover by itself")
 	}
-	survivor := results.selectSurvivor()
-	if survivor.Last.Index == 0 && len(results) < len(slices.Compact(slices.Sorted(slices.Values(addresses)))) {
-		return false, errors.New("no responding node holds a replica, and some nodes do not respond")
+	// The responding replicas may all be from old disks, whose memberships omit the newest replica.
+	if len(results) < len(slices.Compact(slices.Sorted(slices.Values(addresses)))) {
+		return false, fmt.Errorf("nodes at %v may hold replicas, do not respond, and are not declared lost",
+			slices.DeleteFunc(slices.Clone(addresses), results.hasAddress))
 	}
+	survivor := results.selectSurvivor()
 	// The wall clock orders the versions if no survivor knows the previous one.
 	wallTime := uint64(max(s.config.Host.Clock.GetWallTime().UnixMilli(), 0))
 	previous := max(results.getMembership().Version, survivor.Record.ID)

@@ -84,3 +84,21 @@ func TestForceRestartsGroupWithoutSurvivors(t *testing.T) {
 		f.requireReplicatedState(1)
 	})
 }
+
+func TestForceWaitsForReplicaThatOldMembershipOmits(t *testing.T) {
+	runInVirtualTime(t, 5, func(t *testing.T, f *fixture) {
+		snapshot := f.Nodes[0].Machine.TakeSnapshot()
+		f.setDesiredNodes(0, 1, 3)
+		f.requireReplicatedState(0)
+		f.Nodes[1].Crash()
+		f.Nodes[2].Crash()
+		f.Nodes[3].Crash()
+		restartFromSnapshot(f.Nodes[0], snapshot)
+		_, err := f.declareLost(1, 2)
+		require.ErrorContains(t, err, f.Nodes[3].Address)
+		f.Nodes[3].Start()
+		f.requireForced(true, 1, 2)
+		f.setDesiredNodes(3, 0)
+		f.requireReplicatedState(1)
+	})
+}

@@ -152,6 +152,10 @@ func (p probeResults) getResponse(node model.NodeID) *probeResponse {
 	return findFirst(p, func(response *probeResponse) bool { return response.Node == node })
 }
 
+func (p probeResults) hasAddress(address string) bool {
+	return slices.ContainsFunc(p, func(response *probeResponse) bool { return response.Address == address })
+}
+
 func (p probeResults) isProberLearner() bool {
 	return slices.ContainsFunc(p, func(response *probeResponse) bool { return response.IsProberLearner })
 }

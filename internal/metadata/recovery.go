@@ -179,12 +179,12 @@ func (s *Service) resumeLossRecovery(ctx context.Context) error {
 }
 
 // listBlockingNodes returns the removed nodes in the membership of a leaderless replica of group. It
-// returns none if that membership lacks one of group.Voters: the replica is then from an old disk, and
-// forcing it would split the group.
+// returns none if that membership lacks one of group.Voters that is down: the replica may then be from an
+// old disk, and forcing it would split the group.
 func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (lost []model.NodeID) {
-	// A live voter that is not desired may have left since the last report. It is probed like the others.
+	// A live voter may have left since the last report. ForceReconfiguration requires its response.
 	unknownVoters := slices.DeleteFunc(slices.Clone(group.Voters), func(node model.NodeID) bool {
-		return !slices.Contains(group.Desired, node) && s.Members[node].isLive()
+		return s.Members[node].isLive()
 	})
 	for _, replica := range status.Replicas {
 		// A node that has rejoined under a removed ID may hold committed entries. Store IDs cannot

@@ -345,6 +345,18 @@ func TestReplicaWithOldMembershipIsNotForced(t *testing.T) {
 	require.Empty(t, state.listBlockingNodes(&Group{Voters: []model.NodeID{"node0", "node1"}}, status))
 }
 
+func TestVoterThatLeftAndIsDesiredAgainDoesNotPreventForcing(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 4)
+	state.deleteMember("node2")
+	var status consensus.GroupStatus
+	for _, node := range []model.NodeID{"node1", "node2", "node3"} {
+		status.Replicas = append(status.Replicas, consensus.ReplicaStatus{Peer: consensus.Peer{Node: node}})
+	}
+	group := &Group{Voters: []model.NodeID{"node0", "node1"}, Desired: []model.NodeID{"node1", "node3", "node0"}}
+	require.Equal(t, []model.NodeID{"node2"}, state.listBlockingNodes(group, status))
+}
+
 func TestReaddedNodeIsNotTreatedAsLost(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {

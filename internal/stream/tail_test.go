@@ -41,7 +41,7 @@ func TestUnacknowledgedRequestSurvivesDiskLossOnceRead(t *testing.T) {
 				c.follower.replaceDisk()
 				c.startNode(c.writer)
 				c.startNode(c.follower)
-				traces, err := c.standby.service.FetchTraces(t.Context(), locations)
+				traces, err := c.standby.service.FetchTraces(t.Context(), locations, maxFetchSize)
 				require.NoError(t, err)
 				require.False(t, traces[0].IsLost)
 				require.Empty(t, c.metadata.GetState().Losses)
