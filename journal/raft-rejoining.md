@@ -53,7 +53,18 @@ hold the only copy of a committed entry.
 - In 200 runs in virtual time, failover after a power loss took 1.0 to 2.0 s (median 1.6 s), and a
   wiped follower with a small state was a voter again after at most 1.2 s.
 
+## Independent check
+- **Voting before catching up.** A replica below its floor does vote, which departs from the rule that it
+  "catches up before it votes". No unsafe history was found: the floor is at least the last position of a
+  voter that holds each committed entry, so Raft's election restriction applies unchanged. Withholding the
+  vote would leave a group with one intact disk, or with one longest log after a power loss of all,
+  without a leader. Copying the log outside Raft first would follow the rule literally; it is not built.
+- **A second group.** Confirmed. The desired nodes had to answer only if no other member had a log, so three
+  rolled-back former members answered reads while the only current replica was down. They must now always
+  answer (`TestRolledBackFormerMembersWaitForDesiredNodes`). `declare-lost` had the same defect, and
+  continued from a rolled-back replica (`TestForceWaitsForReplicaThatOldMembershipOmits`).
+
 ## Known limit
-A replica finds the current membership through its stored members, their tombstones and the desired
-nodes. If all of those are rolled back or wiped, and the group has moved to other nodes, they can form
-a second group until the placement or a probe names a current member.
+Shards take their desired nodes from the current metadata. The metadata group takes them from the newest
+`cluster` file among its stored members and the seeds that answer. If all three of its former members return
+with disks from before it moved, and no reachable seed has a newer file, they form a second group.

@@ -67,6 +67,7 @@ func (s *Service) replicateTail(ctx context.Context, stream *metadata.Stream) er
 			return err
 		}
 	}
+	s.config.Logger.Debug("synced a stream's tail", "stream", stream.ID)
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	return s.config.Catalog.ConfirmTail(ctx, stream.ID)
