@@ -31,10 +31,10 @@ index case by reading and did not reproduce it on a cluster.
 | Return a prefix of the traces | Each later batch finds the right length again |
 | Holders stop at 64 MiB, and the reader splits its request | Chosen. It is free for ordinary spans, and discards one bounded read for each split. |
 
-That trace is now sealed 7 s after its window closes, below 4.5 GB. So are 4,000 flows of 500 KB each, in 12 s.
+That trace is now sealed 7 s after its window closes, and read back below 6.1 GB. So are 4,000 flows of 500 KB each, in 12 s.
 
 **A stored trace was one peer message**, so one above 1 GiB would have made its bucket unreadable. Traces above 4 MiB
-are read in parts.
+are read in parts. The 1 GiB trace then failed one of two reads at the timeout of 8 s, so each part now restarts it.
 
 **`spans_accepted` lost the counts since a crashed node's last heartbeat:** 121 for 141 spans, below `traces_decided`.
 It is now at least the registry's durable count of assembled spans.
@@ -46,8 +46,8 @@ Reordered, repeated and unknown protobuf fields and a parent of eight zero bytes
 
 ## Open
 
-- One trace must fit in a node's memory several times, and must load within the read timeout of 8 s. Removing that needs
-  merging, shapes and JSON rendering over a stream of spans.
+- One trace must fit in a node's memory several times. Removing that needs merging, shapes and JSON rendering
+  over a stream of spans.
 - A link can join a farther window of its target as well as the nearest ([link-groups.md](link-groups.md)). With
   windows at 0 s and 15 s, links at 5 s and 10 s put all four traces in one group.
 - A span is also rejected for a parent or link ID of the wrong length, and a request for a very large resource that many

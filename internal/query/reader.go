@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
 	"flowdedup/internal/shape"
 )
 
@@ -39,6 +40,7 @@ func (h *Handler) adaptStreamer(stream func(*reader, context.Context, *responseS
 		defer cancel()
 		output.readTimer = time.AfterFunc(readTimeout, cancel)
 		defer output.readTimer.Stop()
+		ctx = registry.WithProgress(ctx, func() { output.readTimer.Reset(readTimeout) })
 		err := stream(&reader{
 			Clients: clients, handler: h, parameters: newParameters(request),
 			state: h.config.Metadata.GetState(), timer: output.readTimer,

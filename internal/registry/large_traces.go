@@ -25,6 +25,14 @@ type tracePart struct {
 	TotalSize int
 }
 
+type progressKey struct{}
+
+// WithProgress returns a context under which reads call recordProgress, possibly concurrently, after each part
+// of a large trace.
+func WithProgress(ctx context.Context, recordProgress func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, recordProgress)
+}
+
 // getInlinePart returns l, or an empty location if the client must read the trace in parts.
 func (l Location) getInlinePart() Location {
 	if l.size > maxInlineTraceSize {
@@ -82,6 +90,9 @@ func (c *Client) readLargeTrace(ctx context.Context, shard model.Shard, trace mo
 		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: len(data)})
 		if part == nil {
 			return nil, cmp.Or(err, ErrExpired)
+		}
+		if recordProgress, isSet := ctx.Value(progressKey{}).(func()); isSet {
+			recordProgress()
 		}
 		if data = append(slices.Grow(data, part.TotalSize-len(data)), part.Data...); len(data) == part.TotalSize {
 			return data, nil

@@ -74,9 +74,12 @@ func TestListsOfAGrowingGroupAreConsistent(t *testing.T) {
 		records, err := f.Client.GetRecords(t.Context(), []registry.RecordKey{member.Record}, registry.WithTraces)
 		require.NoError(t, err)
 		require.Empty(t, records[0].Prefetched.Traces[1], "the size of a response does not depend on that of a trace")
-		large, err := f.Client.GetTrace(t.Context(), registry.Member{Record: member.Record, Trace: members[0]})
+		partCount := 0
+		ctx := registry.WithProgress(t.Context(), func() { partCount++ })
+		large, err := f.Client.GetTrace(ctx, registry.Member{Record: member.Record, Trace: members[0]})
 		require.NoError(t, err)
 		require.Equal(t, expectedTraces[1], large)
+		require.Equal(t, 2, partCount)
 
 		before := f.ReadGroup(recordBeforeGrowth)
 		require.Len(t, before.Members, 1)
