@@ -62,6 +62,8 @@ func (b *benchmark) listQueries(ctx context.Context, buckets []api.Bucket) ([]qu
 		{"Grafana search without a match", search + added[0].RootService + "&minDuration=1h", `"total":0`, 1},
 		{"the same over 6 buckets", fmt.Sprintf("/api/traces?minDuration=1h&service=%s&start=%d",
 			added[0].RootService, recentStart.UnixMicro()), `"total":0`, 1},
+		{"Grafana search for an absent tag",
+			search + added[0].RootService + "&tags=" + url.QueryEscape(`{"user.id":"none"}`), `"total":0`, 1},
 		{"stream all flows", bucket + "/flows", record, b.FlowCount},
 		{"stream all representatives", bucket + "/representatives", `"resourceSpans"`, b.FlowCount},
 		{"stream a dump", bucket + "/traces", `"resourceSpans"`, b.FlowCount},

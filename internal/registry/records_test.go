@@ -147,3 +147,31 @@ func TestBudgetReservationsAreIdempotent(t *testing.T) {
 		}
 	})
 }
+
+func TestRepresentativesAreReadAcrossBlocksAndPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flowCount = 100
+		f, source := startFixture(t), rand.NewChaCha8([32]byte{})
+		f.submitReport(makeReport(origin, flowCount, 0, 1))
+		ids, claims := f.listTasks(registry.CompleteClaims)
+		writer := f.getLeader().NewWriter(origin, ids...)
+		keys, expected := make([]registry.RecordKey, flowCount), make([]registry.RepresentativeData, flowCount)
+		for position, index := range rand.New(source).Perm(flowCount) {
+			data := make([]byte, 1+1000*index)
+			_, _ = source.Read(data) // It cannot fail.
+			f.putRecord(writer, claims[position], data, makeID(flowCount))
+			keys[index], expected[index] = claims[position].Record, registry.RepresentativeData{Start: origin, Data: data}
+		}
+		require.NoError(t, writer.Commit(t.Context(), registry.Outcome{Finished: ids}))
+
+		actual := make([]registry.RepresentativeData, flowCount)
+		saveResult := func(index int, representative registry.RepresentativeData) error {
+			actual[index] = representative
+			return nil
+		}
+		require.NoError(t, f.Client.VisitRepresentatives(t.Context(), keys, saveResult))
+		require.Equal(t, expected, actual)
+		keys[1] = makeMember(flowCount, origin).Record
+		require.ErrorIs(t, f.Client.VisitRepresentatives(t.Context(), keys, saveResult), registry.ErrExpired)
+	})
+}
