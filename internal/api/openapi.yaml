@@ -532,6 +532,7 @@ components:
         max_bucket_linked_traces: {type: integer}
         tag_keys: {type: array, items: {type: string}}
         name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
+        expected_name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
     NameRule:
       type: object
       required: [pattern, replacement]
