@@ -23,13 +23,15 @@ func estimateRecordSize(record *registry.Record) int {
 	return fixedSize + len(record.Shape) + binSize*len(record.Counts.Durations)
 }
 
-// getRecords returns the cached record of each of keys, or nil.
-func (c *recordCache) getRecords(keys []registry.RecordKey) []*registry.Record {
+// getRecords returns the cached record of each of keys, or nil. detail is at most HeaderOnly.
+func (c *recordCache) getRecords(keys []registry.RecordKey, detail registry.Detail) []*registry.Record {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	records := make([]*registry.Record, len(keys))
 	for index, key := range keys {
-		if record := c.records[key.Fingerprint]; record != nil && record.Key == key {
+		// A TraceCount of zero means that the record was read without counts.
+		record := c.records[key.Fingerprint]
+		if record != nil && record.Key == key && (detail == registry.WithoutCounts || record.Counts.TraceCount > 0) {
 			records[index] = record
 		}
 	}

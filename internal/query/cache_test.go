@@ -20,7 +20,10 @@ func TestCacheHoldsOnlySealedRecordsWithinItsLimit(t *testing.T) {
 	replaced, sealed, open := newRecord(0, 1), newRecord(10, 1), newRecord(sealedEnd, 1)
 	cache.addRecords([]*registry.Record{replaced, sealed, open}, sealedEnd)
 	require.Equal(t, []*registry.Record{nil, sealed, nil},
-		cache.getRecords([]registry.RecordKey{replaced.Key, sealed.Key, open.Key}))
+		cache.getRecords([]registry.RecordKey{replaced.Key, sealed.Key, open.Key}, registry.WithoutCounts))
+	require.Nil(t, cache.getRecords([]registry.RecordKey{sealed.Key}, registry.HeaderOnly)[0])
+	sealed.Counts.TraceCount = 1
+	require.Same(t, sealed, cache.getRecords([]registry.RecordKey{sealed.Key}, registry.HeaderOnly)[0])
 	require.Equal(t, estimateRecordSize(sealed), cache.size)
 
 	for flow := range byte(200) {

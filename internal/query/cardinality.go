@@ -19,7 +19,8 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	report, analysis := &api.CardinalityReport{Bucket: bucket.UTC()}, shape.NewCardinalityAnalysis()
-	err = r.scanBucket(ctx, registry.RecordQuery{Bucket: bucket}, func(record *registry.Record) error {
+	query := registry.RecordQuery{Bucket: bucket, Detail: registry.WithoutCounts}
+	err = r.scanBucket(ctx, query, func(record *registry.Record) error {
 		if !record.IsComplete {
 			return nil
 		}

@@ -29,7 +29,7 @@ func (r *reader) getDifference(ctx context.Context) (any, error) {
 	if r.parameters.getText("against") != "" {
 		nearest, err = r.readNewestRecord(ctx, "against")
 	} else {
-		nearest, err = r.findNearestFlow(ctx, target.flow, current)
+		nearest.record, err = r.findNearestFlow(ctx, target.flow, current)
 	}
 	if err != nil {
 		return nil, err
@@ -68,32 +68,41 @@ func (r *reader) readRecord(ctx context.Context, key registry.RecordKey) (*regis
 }
 
 // findNearestFlow returns the complete flow at the least distance from target, the most frequent on a
-// tie, or the zero value. Flows first seen before target are preferred to those that appeared with it.
+// tie, or nil. Flows first seen before target are preferred to those that appeared with it.
 func (r *reader) findNearestFlow(
 	ctx context.Context, target *registry.Flow, targetShape *shape.Shape,
-) (nearest flowRecord, err error) {
+) (nearest *registry.Record, err error) {
 	first := r.state.Settings.GetBucket(target.Runs[0].From)
 	buckets := alignToBuckets(model.TimeRange{From: first.From.Add(-nearestFlowRange), To: first.To}, r.state.Settings)
 	meter := shape.NewDistanceMeter(targetShape)
 	var lowestCosts []int
-	err = r.scanShapes(ctx, buckets, func(candidate flowRecord, candidateShape *shape.Shape) {
+	var tiedKeys []registry.RecordKey
+	err = r.scanShapes(ctx, buckets, registry.WithoutCounts, func(candidate flowRecord, candidateShape *shape.Shape) {
 		if !candidate.flow.IsComplete || candidate.flow.Fingerprint == target.Fingerprint {
 			return
 		}
 		if distance, isRelated := meter.MeasureDistance(candidateShape); isRelated {
-			costs := []int{0, distance, -r.getPresence(candidate.flow, buckets).bucketCount,
-				-int(candidate.record.Counts.TraceCount)}
+			costs := []int{0, distance, -r.getPresence(candidate.flow, buckets).bucketCount}
 			if candidate.flow.FirstSeen >= target.FirstSeen {
 				costs[0] = 1
 			}
 			if lowestCosts == nil || slices.Compare(costs, lowestCosts) < 0 {
-				nearest, lowestCosts = candidate, costs
+				tiedKeys, lowestCosts = tiedKeys[:0], costs
+			}
+			if slices.Equal(costs, lowestCosts) {
+				tiedKeys = append(tiedKeys, candidate.record.Key)
 			}
 		}
 	})
-	if err == nil && nearest.record != nil {
-		nearest.record, err = r.readRecord(ctx, nearest.record.Key) // A cached group size may be old.
+	if err != nil {
+		return nil, err
 	}
+	err = r.visitKeys(ctx, tiedKeys, registry.HeaderOnly, func(record *registry.Record) error {
+		if nearest == nil || record.Counts.TraceCount > nearest.Counts.TraceCount {
+			nearest = record
+		}
+		return nil
+	})
 	return nearest, err
 }
 

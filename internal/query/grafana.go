@@ -12,6 +12,7 @@ import (
 
 	"flowdedup/internal/jaeger"
 	"flowdedup/internal/model"
+	"flowdedup/internal/registry"
 	"flowdedup/internal/shape"
 )
 
@@ -19,8 +20,10 @@ import (
 const jaegerDefaultRange = 24 * time.Hour
 
 // scanShapes is scanNewestRecords with each record's shape, which is valid during the call.
-func (r *reader) scanShapes(ctx context.Context, buckets model.TimeRange, visit func(flowRecord, *shape.Shape)) error {
-	return r.scanNewestRecords(ctx, buckets, func(item flowRecord) error {
+func (r *reader) scanShapes(
+	ctx context.Context, buckets model.TimeRange, detail registry.Detail, visit func(flowRecord, *shape.Shape),
+) error {
+	return r.scanNewestRecords(ctx, buckets, detail, func(item flowRecord) error {
 		decoded, err := r.decoder.Decode(item.record.Shape)
 		if err == nil {
 			visit(item, decoded)
@@ -33,7 +36,7 @@ func (r *reader) scanShapes(ctx context.Context, buckets model.TimeRange, visit 
 func (r *reader) listRecentNames(ctx context.Context, getName func(*shape.Label) string) (any, error) {
 	buckets := alignToBuckets(model.TimeRange{From: r.getTime().Add(-jaegerDefaultRange), To: maxTime}, r.state.Settings)
 	names := map[string]bool{}
-	err := r.scanShapes(ctx, buckets, func(_ flowRecord, flow *shape.Shape) {
+	err := r.scanShapes(ctx, buckets, registry.WithoutCounts, func(_ flowRecord, flow *shape.Shape) {
 		for index := range flow.Labels {
 			if name := getName(&flow.Labels[index]); name != "" && !names[name] {
 				names[strings.Clone(name)] = true
@@ -82,7 +85,7 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 	buckets := alignToBuckets(model.TimeRange{From: max(end-length, 0), To: end}, r.state.Settings)
 	indexes := map[[2]string]int{}
 	var dependencies []jaeger.Dependency
-	err := r.scanShapes(ctx, buckets, func(item flowRecord, flow *shape.Shape) {
+	err := r.scanShapes(ctx, buckets, registry.HeaderOnly, func(item flowRecord, flow *shape.Shape) {
 		traceCount := item.record.Counts.TraceCount * uint64(r.getPresence(item.flow, buckets).bucketCount)
 		for _, node := range flow.Nodes {
 			if node.Parent < 0 {

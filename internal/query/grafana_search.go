@@ -22,7 +22,7 @@ const (
 	// maxSearchedRecords limits the records that one search examines.
 	maxSearchedRecords = 50_000
 	// maxSearchBatchSize limits the representatives that the shards read for one search at a time.
-	maxSearchBatchSize = 4096
+	maxSearchBatchSize = 16 << 10
 )
 
 // traceSearch is a Jaeger search over the representatives, newest bucket first.
@@ -77,7 +77,7 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	}
 	buckets := alignToBuckets(search.windowStarts, r.state.Settings)
 	var flows []registry.Flow
-	err := r.scanNewestRecords(ctx, buckets, func(item flowRecord) error {
+	err := r.scanNewestRecords(ctx, buckets, registry.WithoutCounts, func(item flowRecord) error {
 		isMatch, err := r.matchLabels(ctx, &search.labels, item.record)
 		if isMatch {
 			flows = append(flows, *item.flow)
@@ -88,7 +88,7 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	for err == nil && buckets.From < buckets.To {
 		// Batches span more buckets as the search goes on, which saves round trips if matches are rare.
 		var keys []registry.RecordKey
-		for len(keys) <= search.searchedCount && buckets.From < buckets.To {
+		for len(keys) < search.getBatchSize() && buckets.From < buckets.To {
 			keys, buckets.To = r.appendNewestBucket(keys, flows, buckets)
 		}
 		err = search.searchRecords(ctx, keys)
@@ -119,11 +119,17 @@ func (r *reader) appendNewestBucket(
 	return keys, buckets.From
 }
 
-// searchRecords writes the matching representatives of keys, and returns errScanDone at the limit. Its
-// batches double in size, so that a search with many matches reads few representatives beyond them.
+// getBatchSize grows with the search, so that one with many matches reads few representatives beyond them.
+// A batch is up to twice as large, in order to end with a bucket.
+func (s *traceSearch) getBatchSize() int {
+	const growthFactor = 8
+	return min(max(s.limit, growthFactor*s.searchedCount), maxSearchBatchSize/2)
+}
+
+// searchRecords writes the matching representatives of keys, and returns errScanDone at the limit.
 func (s *traceSearch) searchRecords(ctx context.Context, keys []registry.RecordKey) error {
 	for len(keys) > 0 {
-		size := min(len(keys), max(s.limit, s.searchedCount), maxSearchBatchSize, maxSearchedRecords-s.searchedCount)
+		size := min(len(keys), 2*s.getBatchSize(), maxSearchedRecords-s.searchedCount)
 		if size == 0 {
 			return newError(http.StatusBadRequest,
 				"the search exceeds the limit of %d examined traces; name an operation or shorten the range",

@@ -100,12 +100,14 @@ type flowRecord struct {
 }
 
 // scanNewestRecords passes each flow that has a record in buckets to visit. Its cost depends on the number
-// of distinct flows, not on the number of buckets.
-func (r *reader) scanNewestRecords(ctx context.Context, buckets model.TimeRange, visit func(flowRecord) error) error {
+// of distinct flows, not on the number of buckets. detail is at most HeaderOnly.
+func (r *reader) scanNewestRecords(
+	ctx context.Context, buckets model.TimeRange, detail registry.Detail, visit func(flowRecord) error,
+) error {
 	return scanShards(ctx, r, func(ctx context.Context, shard model.Shard, emit func([]flowRecord) error) error {
 		return r.Registry.VisitFlows(ctx, shard, func(flows []registry.Flow) error {
 			for batch := range slices.Chunk(flows, 2*lookupBatchSize) {
-				page, err := r.lookUpNewestRecords(ctx, batch, buckets)
+				page, err := r.lookUpNewestRecords(ctx, batch, buckets, detail)
 				if err == nil {
 					err = emit(page)
 				}
@@ -119,9 +121,9 @@ func (r *reader) scanNewestRecords(ctx context.Context, buckets model.TimeRange,
 }
 
 func (r *reader) lookUpNewestRecords(
-	ctx context.Context, flows []registry.Flow, buckets model.TimeRange,
-) (page []flowRecord, err error) {
-	var keys []registry.RecordKey
+	ctx context.Context, flows []registry.Flow, buckets model.TimeRange, detail registry.Detail,
+) ([]flowRecord, error) {
+	keys, page := make([]registry.RecordKey, 0, len(flows)), make([]flowRecord, 0, len(flows))
 	for index := range flows {
 		if found := r.getPresence(&flows[index], buckets); found.bucketCount > 0 {
 			keys, page = append(keys, found.newest), append(page, flowRecord{flow: &flows[index]})
@@ -129,12 +131,12 @@ func (r *reader) lookUpNewestRecords(
 	}
 	var missingKeys []registry.RecordKey
 	var missingIndexes []int
-	for index, record := range r.handler.cache.getRecords(keys) {
+	for index, record := range r.handler.cache.getRecords(keys, detail) {
 		if page[index].record = record; record == nil {
 			missingKeys, missingIndexes = append(missingKeys, keys[index]), append(missingIndexes, index)
 		}
 	}
-	records, err := r.lookUpRecords(ctx, missingKeys, registry.HeaderOnly)
+	records, err := r.lookUpRecords(ctx, missingKeys, detail)
 	if err != nil {
 		return nil, err
 	}

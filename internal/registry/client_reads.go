@@ -61,19 +61,28 @@ func (c *Client) VisitRecords(
 
 // VisitFlows passes the flows of shard to visit, in pages, in fingerprint order.
 func (c *Client) VisitFlows(ctx context.Context, shard model.Shard, visit func([]Flow) error) error {
-	rows := scan{Lower: newKey(flowTable), Upper: newKey(flowTable).getEnd()}
-	return visitPages(ctx, c, listFlowsMethod, shard, rows, visit)
+	return c.visitFlowRows(ctx, shard, newKey(flowTable), visit)
 }
 
 // GetFlow returns the flow with fingerprint, or nil if no retained bucket has it.
-func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (*Flow, error) {
-	flowKey := newKey(flowTable).addID(fingerprint)
-	rows := scan{Lower: flowKey, Upper: flowKey.getEnd()}
-	result, err := callShard(ctx, c, listFlowsMethod, fingerprint.GetShard(len(c.shards)), rows)
-	if len(result.Items) == 0 {
-		return nil, err
-	}
-	return &result.Items[0], nil
+func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (flow *Flow, err error) {
+	shard := fingerprint.GetShard(len(c.shards))
+	err = c.visitFlowRows(ctx, shard, newKey(flowTable).addID(fingerprint), func(flows []Flow) error {
+		flow = &flows[0]
+		return nil
+	})
+	return flow, err
+}
+
+func (c *Client) visitFlowRows(ctx context.Context, shard model.Shard, prefix key, visit func([]Flow) error) error {
+	rows := scan{Lower: prefix, Upper: prefix.getEnd()}
+	return visitPages(ctx, c, listFlowsMethod, shard, rows, func(items []flowRows) error {
+		flows, err := items[0].decodeFlows()
+		if len(flows) == 0 {
+			return err
+		}
+		return visit(flows)
+	})
 }
 
 // VisitLateCounts passes shard's late counts of the buckets that start in starts to visit, in pages.

@@ -41,6 +41,26 @@ func (f *Flow) trimRuns(before model.Time) bool {
 	return len(f.Runs) > 0
 }
 
+// flowRows holds values of the flow table as stored, so that only the receiver decodes them.
+type flowRows struct {
+	Values        [][]byte
+	ExpiredBefore model.Time
+}
+
+// decodeFlows returns the flows that have a retained bucket.
+func (r flowRows) decodeFlows() ([]Flow, error) {
+	flows, count := make([]Flow, len(r.Values)), 0
+	for _, value := range r.Values {
+		if err := codec.Decode(value, &flows[count]); err != nil {
+			return nil, err
+		}
+		if flows[count].trimRuns(r.ExpiredBefore) {
+			count++
+		}
+	}
+	return flows[:count], nil
+}
+
 // readFlows overwrites each of flows with the stored flow of its fingerprint, if there is one.
 func (s *Snapshot) readFlows(flows []Flow) {
 	s.visitRows(len(flows), func(index int) key { return newKey(flowTable).addID(flows[index].Fingerprint) },

@@ -32,7 +32,7 @@ var (
 	}
 
 	listRecordsMethod = method[scan, page[*Record]]{Name: "registry.ListRecords", Lane: transport.BulkLane}
-	listFlowsMethod   = method[scan, page[Flow]]{Name: "registry.ListFlows", Lane: transport.BulkLane}
+	listFlowsMethod   = method[scan, page[flowRows]]{Name: "registry.ListFlows", Lane: transport.BulkLane}
 	listLateMethod    = method[scan, page[*model.LateCount]]{Name: "registry.ListLate", Lane: transport.BulkLane}
 
 	listMembersMethod    = method[memberRange, []model.TraceKey]{Name: "registry.ListMembers", Lane: transport.BulkLane}

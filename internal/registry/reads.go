@@ -39,13 +39,11 @@ func readPage[Item any](s *Snapshot, rows scan, decodeRow func(rowKey, value *de
 	return result
 }
 
-func (s *Snapshot) listFlows(rows scan) page[Flow] {
-	return readPage(s, rows, func(_, value *decoder) (flow Flow, size int) {
-		if s.decodeValue(value.data, &flow); flow.trimRuns(s.State.ExpiredBefore) {
-			size = len(value.data)
-		}
-		return flow, size
-	})
+// listFlows returns a page with one item.
+func (s *Snapshot) listFlows(rows scan) page[flowRows] {
+	values := readPage(s, rows, func(_, value *decoder) ([]byte, int) { return slices.Clone(value.data), len(value.data) })
+	item := flowRows{Values: values.Items, ExpiredBefore: s.State.ExpiredBefore}
+	return page[flowRows]{Items: []flowRows{item}, Next: values.Next}
 }
 
 // listLateCounts reads a page of rows and sums them by service.
@@ -70,7 +68,7 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 		return record, s.prefetchLists(record, rows.Detail)
 	})
 	records := result.Items
-	if len(records) == 0 {
+	if s.readShapes(records); len(records) == 0 || rows.Detail == WithoutCounts {
 		return result
 	}
 	// The counts table has the same order, with additional rows for the claims that are not stored.
@@ -86,7 +84,6 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 		return true
 	})
 	s.overlayCounts(result.Items...)
-	s.readShapes(result.Items)
 	return result
 }
 
@@ -98,9 +95,12 @@ func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 			records[index] = &Record{Key: selection.Keys[index], Header: *header}
 			stored = append(stored, records[index])
 			if size += s.prefetchLists(records[index], selection.Detail); size >= maxPageSize {
-				selection.Detail = HeaderOnly
+				selection.Detail = min(selection.Detail, HeaderOnly)
 			}
 		}
+	}
+	if s.readShapes(stored); selection.Detail == WithoutCounts {
+		return records
 	}
 	s.visitRows(len(stored), func(index int) key { return newKey(countsTable).addRecord(stored[index].Key) },
 		func(index int, value []byte) {
@@ -109,7 +109,6 @@ func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 			s.recordError(row.err)
 		})
 	s.overlayCounts(stored...)
-	s.readShapes(stored)
 	return records
 }
 
@@ -146,7 +145,7 @@ func (s *Snapshot) getRepresentatives(records []RecordKey) (results []Representa
 func (s *Snapshot) prefetchLists(record *Record, detail Detail) int {
 	const fixedSize = 128
 	size, lists := fixedSize+record.shapeLocation.size, &record.Prefetched
-	if detail == HeaderOnly {
+	if detail <= HeaderOnly {
 		return size
 	}
 	members := s.readMembers(memberRange{Record: record.Key, To: record.MemberCount}, &record.Header)

@@ -67,11 +67,13 @@ type Header struct {
 
 // Detail selects which lists a read returns together with a Record. It affects only the number of
 // peer calls: the Visit methods of Client read whatever is missing.
-type Detail uint8
+type Detail int8
 
 // Each level includes the previous one.
 const (
-	HeaderOnly Detail = iota
+	// WithoutCounts leaves Record.Counts zero, and no Visit method reads them later.
+	WithoutCounts Detail = iota - 1
+	HeaderOnly
 	WithMembers
 	WithTraces
 )
