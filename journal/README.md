@@ -27,5 +27,6 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [verifier.md](verifier.md) | Exact verification without memory for each trace |
 | [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |
 | [independent-check.md](independent-check.md) | The promises under faults and overload, on separate machines |
+| [contract-check.md](contract-check.md) | The required behaviour checked with a separate client, and the bound on trace size |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

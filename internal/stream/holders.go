@@ -23,7 +23,7 @@ const (
 	maxReadRetryDelay = time.Second
 
 	// maxResponseSize is the size at which a holder adds no further fragment or epoch to a response. One
-	// of those still fits in transport.MaxMessageSize.
+	// of those still fits in a peer message.
 	maxResponseSize = 64 << 20
 )
 
