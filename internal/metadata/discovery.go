@@ -32,7 +32,11 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 		defer s.adoptionMutex.Unlock()
 		s.creatorRequestCount.Add(1)
 	}
-	return &discoverResponse{Self: s.config.Self, Record: s.record.Load()}, nil
+	record := s.record.Load()
+	if record != nil && request.ClusterID == record.Configuration.ClusterID && request.Version > record.Version {
+		s.newerRecordAddress.Store(&request.Address)
+	}
+	return &discoverResponse{Self: s.config.Self, Record: record}, nil
 }
 
 func (s *Service) listFounderAddresses() []string {
@@ -40,22 +44,38 @@ func (s *Service) listFounderAddresses() []string {
 }
 
 // runDiscoveryRound asks the founders, the known metadata nodes and a few others for their records.
+// The leader also asks a few members that are down, which thereby learn its address.
 func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
 	record := cmp.Or(s.record.Load(), &clusterRecord{})
 	addresses := slices.Concat(s.listFounderAddresses(), listAddresses(record.Members))
-	others := slices.Concat(s.config.Seeds[len(s.listFounderAddresses()):], listAddresses(s.GetState().listMembers()))
-	for _, index := range rand.Perm(len(others))[:min(len(others), extraSeedCount)] {
-		addresses = append(addresses, others[index])
+	members := s.GetState().listMembers()
+	others := slices.Concat(s.config.Seeds[len(s.listFounderAddresses()):], listAddresses(members))
+	addresses = append(addresses, sampleAddresses(others)...)
+	if s.leader.Load() != nil {
+		addresses = append(addresses, sampleAddresses(listAddresses(slices.DeleteFunc(members, (*Member).isLive)))...)
+	}
+	if address := s.newerRecordAddress.Swap(nil); address != nil {
+		addresses = append(addresses, *address)
+	}
+	request := &discoverRequest{
+		Address: s.config.Self.Address, ClusterID: record.Configuration.ClusterID, Version: record.Version,
+		IsCreator: isCreator,
 	}
 	slices.Sort(addresses)
 	return callEach(ctx, slices.Compact(addresses), peerCallTimeout,
 		func(ctx context.Context, address string) (*discoverResponse, error) {
-			response, err := discoverMethod.Call(ctx, s.config.Transport, address, &discoverRequest{IsCreator: isCreator})
+			response, err := discoverMethod.Call(ctx, s.config.Transport, address, request)
 			if err == nil {
 				response.calledAddress = address
 			}
 			return response, err
 		})
+}
+
+// sampleAddresses shuffles addresses and returns up to extraSeedCount of them.
+func sampleAddresses(addresses []string) []string {
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(len(addresses), extraSeedCount)]
 }
 
 // findCluster returns once this node has stored the record of an existing or a new cluster.
@@ -209,9 +229,9 @@ func (s *Service) maintainRecord(ctx context.Context) error {
 		if state.Version > s.record.Load().Version {
 			s.replaceRecord(newClusterRecord(state))
 		}
-		// A voter that this leader cannot reach may have continued the cluster without it.
+		// A member that is down may have continued the cluster without this leader, or may not know its address.
 		isSuspect := s.leader.Load() != nil &&
-			slices.ContainsFunc(state.lookUpMembers(state.MetadataGroup.Voters), func(m *Member) bool { return m.IsDown })
+			slices.ContainsFunc(state.listMembers(), func(m *Member) bool { return m.IsDown })
 		if isSuspect || !s.hasLeaderContact() {
 			if err := s.rediscoverCluster(ctx); err != nil {
 				return err

@@ -38,6 +38,9 @@ var (
 )
 
 type discoverRequest struct {
+	// Address is the caller's. ClusterID and Version are those of its record, or zero.
+	Address            string
+	ClusterID, Version uint64
 	// IsCreator is true if the caller creates a cluster unless a response names one.
 	IsCreator bool
 }

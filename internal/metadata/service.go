@@ -40,6 +40,9 @@ type Service struct {
 	// adoptionMutex orders the first assignment of record with the answers to a creator.
 	adoptionMutex       sync.Mutex
 	creatorRequestCount atomic.Uint64
+	// newerRecordAddress is that of the last discovery caller with a newer record. It leads a node with an
+	// old disk to the cluster after all of its seeds and recorded peers have been removed.
+	newerRecordAddress atomic.Pointer[string]
 
 	// updateMutex serializes the writers of view.
 	updateMutex sync.Mutex
