@@ -64,8 +64,9 @@ func buildDialOptions(config *Config) []grpc.DialOption {
 		}),
 	}
 	if config.Compression != compressionNone {
+		encoding := precompressedEncoding(config.Compression)
 		//nolint:staticcheck // The replacement is a process-wide registry, which cannot send precompressed bodies.
-		options = append(options, grpc.WithCompressor(precompressedEncoding(config.Compression)))
+		options = append(options, grpc.WithCompressor(encoding), grpc.WithDecompressor(ignoredEncoding(encoding)))
 	}
 	if config.Dial != nil {
 		options = append(options, grpc.WithContextDialer(config.Dial))
@@ -133,3 +134,11 @@ func (precompressedEncoding) Do(output io.Writer, message []byte) error {
 	_, err := output.Write(message)
 	return err
 }
+
+// ignoredEncoding is a grpc.Decompressor for the response message, which rawCodec ignores. A grpc-go server compresses
+// its response with the request's encoding.
+type ignoredEncoding string
+
+func (e ignoredEncoding) Type() string { return string(e) }
+
+func (ignoredEncoding) Do(io.Reader) ([]byte, error) { return nil, nil }

@@ -91,6 +91,22 @@ func TestGRPCOutcomes(t *testing.T) {
 	}
 }
 
+func TestCompressedGRPCResponseIsAnAcknowledgement(t *testing.T) {
+	const encoding = "zstd"
+	server := grpc.NewServer(
+		//nolint:staticcheck // The replacement would also register the decompressor for the client under test.
+		grpc.RPCCompressor(precompressedEncoding(encoding)), grpc.RPCDecompressor(ignoredEncoding(encoding)),
+		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+			return stream.SendMsg(durationpb.New(time.Second)) // gRPC does not compress an empty message.
+		}))
+	defer server.Stop()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	config := Config{Endpoints: []string{listener.Addr().String()}, Protocol: ProtocolGRPC, Compression: encoding}
+	require.Equal(t, OutcomeAcknowledged, sendEmptyRequest(t, config).Outcome)
+}
+
 func TestConnectionFailureOutcomes(t *testing.T) {
 	for _, protocol := range []string{ProtocolGRPC, ProtocolHTTP} {
 		require.Equal(t, Response{Outcome: OutcomeUnknown},
