@@ -10,7 +10,8 @@ processors:
     decision_wait: 30s
     # num_traces must exceed the 450,000 open traces. Otherwise traces are evicted before their decision, which
     # otelcol_processor_tail_sampling_sampling_trace_dropped_too_early counts.
-    num_traces: 520000
+    num_traces: 600000
+    num_shards: 4
     expected_new_traces_per_sec: 15000
     # The cheapest policy: it hashes the trace ID and reads no span.
     policies:
