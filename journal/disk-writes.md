@@ -43,5 +43,15 @@ In the cluster (method in `wake-ups.md`, ns per span on two machines):
 | 900,000 spans/s | 2,966, 2,004, 1,700 | 2,864, 2,160, 2,094 |
 
 It costs 8% more CPU at the median. The savings in network and disk pay for more than half of the compression, which I
-had not expected, but requests stay as received: a deployment that is short of disk or network can have its clients
-compress, and the Collector does so by default.
+had not expected. So by default requests stay as received.
+
+The first full benchmark then collapsed at 800,000 spans/s, with three nodes on one disk that wrote 680 MB/s and idle
+cores. A node therefore compresses while large commits are slow or its disk is half full. At 1,200,000 spans/s on a busy
+32-vCPU machine (one verified 22 s run each, 2,000 flows, 8 s window):
+
+| | Disk bytes per span | p99 | Refusals | Spans per CPU-second |
+|---|---|---|---|---|
+| Never compress | 805 | 934 ms | Some | 475,000 |
+| Compress under congestion | 348 | 254 ms | None | 518,000 |
+
+The CPU difference is within the noise.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -199,7 +200,25 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 	if batch.SpanCount == 0 {
 		return result, e.replacePayload(nil) // the append only assigns the arrival time
 	}
+	if shouldCompress := e.receiver.config.ShouldCompress; shouldCompress != nil && shouldCompress() {
+		e.compressPayload()
+	}
 	return result, e.memory.reserveBytes(int64(len(batch.Runs)))
+}
+
+// compressPayload replaces an uncompressed payload with its Snappy encoding, if that is smaller.
+func (e *export) compressPayload() {
+	if e.compression != otlp.None {
+		return
+	}
+	buffer, err := e.memory.Allocate(s2.MaxEncodedLen(len(e.payload)))
+	if err != nil {
+		return
+	}
+	defer e.memory.Free(buffer)
+	if compressed := s2.EncodeSnappy(buffer, e.payload); len(compressed) < len(e.payload) {
+		e.payload, e.compression = append(e.payload[:0], compressed...), otlp.Snappy
+	}
 }
 
 func (e *export) transcodeJSON(document []byte) error {

@@ -56,6 +56,8 @@ type Config struct {
 	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must
 	// be cheap and must not block.
 	Admit func() error
+	// ShouldCompress, unless nil, reports whether an uncompressed request is to be compressed before it is appended.
+	ShouldCompress func() bool
 
 	// MaxInFlightBytes is the memory budget for unanswered requests. The default is 256 MiB.
 	MaxInFlightBytes int64

@@ -126,6 +126,19 @@ func TestPayloadIsAppendedAsReceived(t *testing.T) {
 	})
 }
 
+func TestUncompressedPayloadIsCompressedOnDemand(t *testing.T) {
+	runForEachProtocol(t, Config{ShouldCompress: func() bool { return true }}, func(t *testing.T, f *fixture) {
+		request := encodeRequest(1 << 20)
+		call := f.sendAndSave(t, "identity", request)
+		require.Less(t, len(call.payload), len(request)/10)
+		decompressed, release, err := otlp.Decompress(call.compression, call.payload)
+		require.NoError(t, err)
+		defer release()
+		require.True(t, bytes.Equal(request, decompressed))
+		require.Equal(t, otlp.Gzip, f.sendAndSave(t, "gzip", otlptest.Compress(t, "gzip", request)).compression)
+	})
+}
+
 func TestJSONIsAppendedAsProtobuf(t *testing.T) {
 	document, err := otlp.AppendJSON(nil, encodeRequest(0))
 	require.NoError(t, err)

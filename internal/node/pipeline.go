@@ -99,7 +99,8 @@ func (p *pipeline) startReceiver() error {
 	}
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.checkAdmission, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
-		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
+		ShouldCompress: p.shouldCompress,
+		GRPCListener:   n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: min(n.MemoryBudget/ingestMemoryDivisor, maxIngestMemory), Logger: n.Logger, Metrics: n.Metrics,
 	})
 	n.startComponent("receiver", p.receiver.Run)
@@ -114,6 +115,10 @@ func (p *pipeline) checkAdmission() error {
 	}
 	return p.disk.checkRequestSpace()
 }
+
+// shouldCompress reports whether bytes are scarcer than the CPU time that compressing requests takes
+// (journal/disk-writes.md).
+func (p *pipeline) shouldCompress() bool { return p.streams.IsCongested() || p.disk.isFilling() }
 
 func (p *pipeline) getDiskUsage() int64 {
 	return p.streams.GetStatus().StoredBytes + p.assembler.GetStatus().ScratchBytes + p.node.consensus.GetStoredBytes()

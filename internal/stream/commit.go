@@ -118,6 +118,7 @@ func (c *committer) commitBlock(ctx context.Context, group *commitGroup) error {
 	c.logs[winner.stream].addGroup(winner.offset, group)
 	latency := time.Since(startTime)
 	updateAverage(&c.averageLatency, latency)
+	c.service.congestion.observeCommit(len(group.block), latency)
 	c.service.metrics.commitSeconds.Observe(latency.Seconds())
 	if winner == attempts[0] { // Otherwise the first attempt may still be reading the block.
 		bufferpool.Put(group.block)

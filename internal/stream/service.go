@@ -57,12 +57,13 @@ type Status struct {
 
 // Service writes this node's streams, holds copies of other nodes' streams, and reads all streams.
 type Service struct {
-	config   Config
-	store    *epochlog.Store
-	replicas *replicaTable
-	outputs  *outputSet
-	queue    *appendQueue
-	metrics  *metrics
+	config     Config
+	store      *epochlog.Store
+	replicas   *replicaTable
+	outputs    *outputSet
+	queue      *appendQueue
+	metrics    *metrics
+	congestion congestionDetector
 
 	scanner     otlp.Scanner
 	derivations singleflight.Group
