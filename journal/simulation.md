@@ -64,7 +64,7 @@ passing seeds no trace was ambiguous; the others bound only the flows of the aff
 
 ## Corrections to the checks
 
-These failures were the test's, not the product's.
+The author judged these failures to be the test's. The [independent check](#independent-check) reversed some of that.
 
 - Pebble panics, in its own goroutines or through a double unlock, on some disk errors. That is a crash of a node with
   a failed disk, so it ends the simulated process and not the run. Any other panic still fails the run.
@@ -81,3 +81,48 @@ These failures were the test's, not the product's.
 About 15,000 seeds ran on successive commits while these bugs were fixed. One failure has no established cause: an
 OTLP/HTTP request to a working node got a connection reset, about 10 s after a fault had made the client open extra
 connections. The server closing an unused connection at its 10 s handshake timeout would explain it.
+
+## Independent check
+
+Made by a model that wrote neither the server nor the simulation. Its own fixes and stricter checks have had no second
+check.
+
+### Verdicts on the relaxed checks
+
+| Relaxation | Verdict |
+|---|---|
+| A trace with an unacknowledged request is not required in a bucket marked `may_have_lost_spans` | **The test was right; restored.** The trace's acknowledged spans still had copies, so P1, P2 and P4 apply. The system is fixed below. |
+| A loss may be reported after a disk loss among concurrent faults | **Accepted, and narrowed.** The cluster cannot know that a vanished block was unacknowledged, and the specification allows the warning. It now excuses nothing in the verifier, and only an unread tail of a sealed stream may shrink. |
+| A Pebble panic after a disk fault is a crash | **Accepted.** One machine may fail in any way. The panic must start in Pebble, on a node with a disk fault, and every data check still applies. |
+| One wrong clock at a time | **The test was right; restored.** The specification promises no wrong answer with several failures, and the failure blamed on the clocks had another cause. |
+| Flipped bits are a permanent fault for the 1 s bound | **Accepted in principle, but too wide.** They now count until 5 s after the last damaged file is gone. The durability check also counted a damaged disk as a copy without reading it, and now reads it. |
+
+The larger bucket in `TestIncompleteReadsFailInsteadOfEndingEarly` is accepted too. A read that completes before the nodes
+die is correct, so the test's premise was wrong, and its assertions are unchanged. Reading the five fixes in
+[independent-check.md](independent-check.md) found no defect.
+
+### Reading a request that only one disk has
+
+A follower seals at what it has synced, which can include a request that the writer never synced. With the restored
+check and only the fault "lost single copy", 3 of 131 seeds violated P1.
+
+| Option | Outcome |
+|---|---|
+| Sync on the writer before sending | One more fsync of latency for every request, and the writer's copy can then be the only one. Not built. |
+| Store the surviving spans | They are another flow, in another shard, and possibly another window, after counts were committed. Not built. |
+| Wait for the normal re-replication | It starts after 20 s, when the cluster is about to refuse. Not built. |
+| Copy only the unpublished epochs at once, and read them afterwards | Chosen: 200 of 200 such seeds pass. A failover waits for one copy of those epochs and one metadata commit. That delay was not measured on real machines. |
+
+### Other bugs
+
+Each has a regression test.
+
+| Bug | Effect | Found by |
+|---|---|---|
+| The applied index reached the disk before the membership that it covered | After a crash, a leader counted the previous voters for ever | Seed 300100 |
+| Validation and `declare-lost` trusted the membership of rolled-back replicas | A second group answered reads, or replaced the current one; see [raft-rejoining.md](raft-rejoining.md) | Reading |
+| A re-added node's replica inherits the store ID of the lost one | It counted as lost, so a group could be forced without its entries | Reading |
+| A voter had left a group and was desired again | Loss recovery never started | Seed 400331 |
+| A rolled-back node's seeds and recorded peers had all been removed | It never rejoined. Requiring the desired nodes' answers probably widened this | A run of only membership faults |
+| `config name-rule` wrote back the list that it had read | Concurrent commands lost confirmed rules | Reported; reproduced |
+| OTLP/HTTP closed a connection that was unused for 10 s | A pooled connection could be reset at its first request. This fits the unexplained failure above, whose seed was not recorded | Reported; reproduced |
