@@ -101,6 +101,9 @@ The larger bucket in `TestIncompleteReadsFailInsteadOfEndingEarly` is accepted t
 die is correct, so the test's premise was wrong, and its assertions are unchanged. Reading the five fixes in
 [independent-check.md](independent-check.md) found no defect.
 
+Once nodes compressed some requests before logging them, the durability check no longer found their bytes (seeds 800122
+and 800311). It now also looks for the request's exact Snappy encoding.
+
 ### Reading a request that only one disk has
 
 A follower seals at what it has synced, which can include a request that the writer never synced. With the restored

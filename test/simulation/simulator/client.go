@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"flowdedup/internal/host"
 	"flowdedup/internal/loadgen"
 	"flowdedup/internal/simhost"
@@ -99,10 +101,11 @@ func (s *server) isHealthySince(moment time.Time) bool {
 	return !s.hasFault && s.lastFaultEnd.Add(2*requestTimeout).Before(moment)
 }
 
+// hasSyncedCopy looks for body as sent, and in the Snappy encoding that a node applies to save disk space.
 func (s *server) hasSyncedCopy(body []byte) bool {
-	synced := s.CloneSyncedFiles()
+	synced, compressed := s.CloneSyncedFiles(), s2.EncodeSnappy(nil, body)
 	return slices.ContainsFunc(s.listStreamFiles(), func(file simhost.File) bool {
 		content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
-		return bytes.Contains(content, body)
+		return bytes.Contains(content, body) || bytes.Contains(content, compressed)
 	})
 }
