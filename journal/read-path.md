@@ -10,7 +10,7 @@ the nearest flow and the cardinality report all need the labels of every flow, a
 
 - Each record stores a shape: its label tree, 207 bytes on average (`BenchmarkBuildAndEncode`, 31 to 37 µs on a
   busy machine). That is 1.5 CPU-seconds per bucket, against 4,800 for the bucket's spans at the target rate. This
-  share is calculated; throughput was not compared with and without shapes or the export.
+  share is calculated; "The export's cost" below has a profile.
 - Each flow has one row with its runs of buckets. Ranges are compared on those rows alone.
 - A query over many buckets reads only each flow's newest record.
 - Shards return pages and the API node filters. Filtering in the shards would save the transfer, but would put
@@ -35,7 +35,7 @@ and with 144 it took 2.2. The 14,400 flows that occurred once lie in different b
 costs up to three block decompressions. Their records are final, hence the cache. Storing the shape in the flow's row
 would remove the cold cost too, but would rewrite it for every flow in every bucket.
 
-## Result
+## First result
 
 `go run ./bench/reads`, 145 buckets, 9 requests each, load average 50 to 90. The last column repeats it with 3
 requests each and all three nodes pinned to two shared cores.
@@ -64,8 +64,49 @@ requests each and all three nodes pinned to two shared cores.
 
 The late page took 541 ms while it laid out all 1,400 services.
 
-Three cases miss 500 ms: a node's first range query, a search that must read every candidate's spans for a day,
-and the cardinality page. The last is one goroutine's work; analysing shards in parallel and merging is the next step.
+Three cases missed 500 ms: a node's first range query, a search that must read every candidate's spans for a day,
+and the cardinality page.
+
+## The misses
+
+Old and new ran alternately on one store, three times each, with a restart before each run, at a load average of 41
+to 91. Server CPU is the steadier figure. Changes in one row were measured together. docs/benchmarks.md has all
+current figures.
+
+| Query | Change | Median ms before; after | Server CPU ms before; after |
+|---|---|---|---|
+| Search by duration, no match | Read only header and trace, match on one goroutine per shard, test durations before converting, grow batches 8 times | 1,015 1,048 1,046; 231 300 235 | 3,742 3,828 3,820; 974 984 960 |
+| Search for an absent attribute | The same, where the duration test rejects nothing | 1,062 918 925; 356 376 320 | 3,476 3,314 3,586; 1,646 1,486 1,342 |
+| A node's first nearest flow (slowest of 3 nodes, not the median) | Blocks through one iterator and buffer, no counts, flow rows sent as stored | 609 791 656; 451 405 390 | 2,717 2,043 2,693; 1,697 1,503 1,677 |
+| List 40,000 flows | JSON without reflection | 554 400 398; 303 327 252 | 1,002 926 904; 718 722 660 |
+| Cardinality | Causes indexed by hash, common values not appended again, no counts | 283 357 261; 285 316 260 | 808 778 664; 582 626 594 |
+
+- **The cardinality changes saved CPU but no measurable time.** The page took 362 ms before and 340 after in two
+  adjacent runs, so most of its earlier 561 ms was the machine's load. Parallel analyses with a merge were not built:
+  each would repeat the tables of 1,400 services, and an idle node starts a query with two processors.
+- **Wrong guess: batched block reads would fix the first query.** Alone they left it at 2,310 to 2,463 ms of CPU. Of the
+  lookups, headers were 41%, counts 30% and shapes 29%. Only tie breaks and dependencies need counts. The price is that
+  a node's first dependencies request no longer finds the cache filled by another query, and misses the target.
+  The shape's location and the newest count in the flow row would remove both lookups, but change a disk format.
+- **The histogram cannot prune a duration search.** It has root durations, and a child can outlast its root.
+- **A fixed GOMAXPROCS of 21** gave 324 against 479 ms for cardinality and 405 against 611 for the search, in one run each
+  at different loads. Not adopted, because the adaptive value saves CPU in ingest ([wake-ups](wake-ups.md)).
+- The slowest listings (up to 731 ms) did not occur with `curl` (at most 225), so the benchmark's growing buffer is the
+  likely cause.
+
+## The export's cost
+
+The first profile of `go run ./bench --window 5s` with the export on had 37.5 of 116.4 CPU-seconds in the export (one
+run, on disk). Three runs on tmpfs after these changes had 2.4, 2.5 and 2.7.
+
+| Cause | CPU-seconds | Change |
+|---|---|---|
+| Every trace was looked up in all 16 shards, each time with a new Pebble iterator | 27.5 | An addition says whether it is a representative, whose own membership is always the preferred one |
+| Every span was decoded to add three resource attributes | 3.7, and the encoding | Only resources are rewritten, in the encoded form |
+| A batch of 1 MiB was taken from a page of 2 MiB, and the rest read again | not measured alone | Batches of 2 MiB |
+
+A linked trace still costs the lookup in every shard, and the benchmark has no links. One iterator for a batch's
+sorted IDs is the next step. One more run was discarded because the shared disk filled up and the nodes refused requests.
 
 ## Other decisions
 
@@ -74,7 +115,7 @@ and the cardinality page. The last is one goroutine's work; analysing shards in 
   `frontend` first (156). One rule per URL path predicted and gave 188 to 96 flows; one rule for all of a service's
   URL queries gives 39, so that is what the report suggests.
 - **Export each trace once.** The shard's log has one entry per membership, so two linked representatives would
-  each be sent twice. The export asks all shards for a batch's memberships and sends only the preferred one. The
-  price is a delay of 2 s, and a wait for the cluster's cursor.
+  each be sent twice. The export asks all shards for the memberships of a batch's linked traces and sends only
+  the preferred one. The price is a delay of 2 s, and a wait for the cluster's cursor.
 - **Rejected exports.** OTLP forbids retrying a 400, but a misconfigured proxy answers 400 to everything, and
   skipping would then discard the whole backlog. An empty request tells the two cases apart.
