@@ -60,6 +60,8 @@ SCENARIOS = {
     "32-concentrated": Scenario(variants=("present", "routed-batched"), node_count=32, receiver_count=2),
     "32-pause": Scenario(node_count=32, receiver_count=31, fault="pause"),
     "32-disk": Scenario(node_count=32, receiver_count=31, fault="disk"),
+    "32-pause-light": Scenario(node_count=32, receiver_count=31, fault="pause", rate=30_000),
+    "32-disk-light": Scenario(node_count=32, receiver_count=31, fault="disk", rate=30_000),
     "index": Scenario(rate=75_000, **INDEX_OPTIONS),
     "index-gzip": Scenario(compression="gzip", rate=240_000, **INDEX_OPTIONS),
 }
