@@ -58,8 +58,8 @@ func HandleOnLeader[Request, Response any, Pointer LeaderResponse[Response]](
 
 // Client finds and remembers the leader of one group. It is safe for concurrent use.
 type Client struct {
-	// GetMaxJitter, if set before the first call, bounds a random delay after each attempt that yields
-	// no leader's address.
+	// GetMaxJitter, if set before the first call, bounds a random delay of all calls after an attempt
+	// that yields no leader's address.
 	GetMaxJitter func() time.Duration
 
 	transport     *transport.Transport
@@ -68,6 +68,7 @@ type Client struct {
 	mutex         sync.Mutex
 	leaderAddress string
 	nextIndex     int
+	resumeTime    time.Time
 }
 
 // NewClient returns a client for the group whose replicas are among listAddresses(), the most
@@ -85,7 +86,6 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 ) (*Response, error) {
 	lastError := errors.New("no replica address is known")
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		var jitter time.Duration
 		if address := client.selectAddress(); address != "" {
 			response, err := method.CallWithTimeout(ctx, attemptTimeout, client.transport, address, request)
 			hint := ""
@@ -97,21 +97,19 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 				hint, lastError = redirect.LeaderAddress, fmt.Errorf("%s is not the leader", address)
 			}
 			client.replaceAddress(address, hint)
-			if hint == "" && client.GetMaxJitter != nil {
-				jitter = rand.N(1 + client.GetMaxJitter())
-			}
 		}
-		if err := host.Sleep(ctx, delay+jitter); err != nil {
+		if err := host.Sleep(ctx, delay); err != nil {
 			return nil, fmt.Errorf("%s reached no leader: %w (last attempt: %w)", method.Name, err, lastError)
 		}
 	}
 }
 
+// selectAddress returns "" if no replica may be called now.
 func (c *Client) selectAddress() string {
 	c.mutex.Lock()
-	address := c.leaderAddress
+	address, isDelayed := c.leaderAddress, time.Until(c.resumeTime) > 0
 	c.mutex.Unlock()
-	if address != "" {
+	if address != "" || isDelayed {
 		return address
 	}
 	addresses := c.listAddresses()
@@ -130,5 +128,8 @@ func (c *Client) replaceAddress(failed, hint string) {
 	defer c.mutex.Unlock()
 	if c.leaderAddress == failed {
 		c.leaderAddress = hint
+		if hint == "" && c.GetMaxJitter != nil {
+			c.resumeTime = time.Now().Add(rand.N(1 + c.GetMaxJitter()))
+		}
 	}
 }

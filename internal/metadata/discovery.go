@@ -232,7 +232,9 @@ func (s *Service) maintainRecord(ctx context.Context) error {
 		// A member that is down may have continued the cluster without this leader, or may not know its address.
 		isSuspect := s.leader.Load() != nil &&
 			slices.ContainsFunc(state.listMembers(), func(m *Member) bool { return m.IsDown })
-		if isSuspect || !s.hasLeaderContact() {
+		isDue := rand.N(1+time.Duration(len(state.Members))*rediscoveryJitterPerNode) < rediscoveryInterval ||
+			slices.Contains(state.MetadataGroup.listNodes(), s.config.Self.Process.Node)
+		if isSuspect || isDue && !s.hasLeaderContact() {
 			if err := s.rediscoverCluster(ctx); err != nil {
 				return err
 			}

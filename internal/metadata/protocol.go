@@ -18,8 +18,10 @@ const (
 	// peerCallTimeout limits a call to a node that may be down.
 	peerCallTimeout = time.Second
 	retryDelay      = 100 * time.Millisecond
-	// retryJitterPerNode keeps the members' search for a leader from overloading the replicas that elect it.
-	retryJitterPerNode = time.Millisecond
+	// Random delays of up to these times for each member keep the search for a leader from overloading
+	// the replicas that elect it.
+	retryJitterPerNode       = 4 * time.Millisecond
+	rediscoveryJitterPerNode = 40 * time.Millisecond
 )
 
 // Methods that every node serves.
