@@ -170,11 +170,11 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 		}
 	}
 	slowNode := c.findSlowDisk(state, now)
-	// In a large cluster, two random retry delays add seconds to a member's search for a new leader.
+	// In a large cluster, a member whose heartbeat fails waits for seconds before each further attempt.
 	searchTime := (2 * retryJitterPerNode * time.Duration(len(state.Members))).Truncate(time.Second)
 	for id, member := range state.Members {
 		node := c.observeNode(member.Process, now)
-		isSilent := now-node.lastSeenAt > downTimeout
+		isSilent := now-node.lastSeenAt > downTimeout+searchTime
 		isDown := member.IsDown
 		if isSilent && now >= c.detectsFailuresFrom+searchTime {
 			isDown = true

@@ -16,6 +16,8 @@ const (
 	// One node in suspensionDivisor may be suspended at a time, so that overload does not concentrate
 	// the work on fewer nodes.
 	suspensionDivisor = 10
+	// maxSuspendedCount also limits them, because each moved partition is replayed from every member.
+	maxSuspendedCount = 4
 )
 
 // stallDetector measures for how long a position has been behind without changing.
@@ -92,7 +94,7 @@ func (c *controller) suspendNode(state *State, id model.NodeID, stage string, no
 			suspendedCount++
 		}
 	}
-	if suspendedCount <= len(state.Members)/suspensionDivisor {
+	if suspendedCount < min(len(state.Members)/suspensionDivisor+1, maxSuspendedCount) {
 		c.logger.Warn("moving work off a member that makes no progress", "member", id, "stage", stage)
 		c.nodes[id].suspendedUntil = now + suspensionDuration
 	}
