@@ -135,6 +135,33 @@ func TestStalledNodeLosesPartitionsAndLeadership(t *testing.T) {
 	}
 }
 
+func TestLargeClusterSuspendsFewNodesAtOnce(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 100))
+	loop.runSteps(40)
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		if request.Process.Node > "node7" {
+			request.Status.Partitions = nil
+		}
+		return true
+	}
+	loop.runSteps(30)
+	suspended := slices.DeleteFunc(loop.state.listMembers(), func(member *Member) bool {
+		return !loop.controller.isSuspended(member, loop.now)
+	})
+	require.Len(t, suspended, maxSuspendedCount)
+}
+
+func TestLargeClusterAllowsForRetryDelaysBeforeMarkingMembersDown(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 500))
+	loop.dropHeartbeats("node9")
+	loop.runSteps(6)
+	require.False(t, loop.state.Members["node9"].IsDown)
+	loop.runSteps(3)
+	require.True(t, loop.state.Members["node9"].IsDown)
+}
+
 func TestClusterWideStallMovesNothing(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 4))
