@@ -1,0 +1,71 @@
+# Scaling to 64 and to 1,000 machines
+
+The results are in [docs/scale.md](../docs/scale.md). 64 machines worked at the first attempt. 1,000 did not.
+
+## Changes before the runs
+
+Only the first two were measured separately. The others come from reading the code with 1,000 nodes in mind.
+
+| Change | Evidence | Gain |
+|---|---|---|
+| Count stacks and globals in the collector's target | 200 idle nodes: median 49 MB, maximum 64, with a live heap under 4 MB | None: 50 and 68 MB. A wrong guess. |
+| Tune the collector only just after a collection | `/gc/scan/heap` includes garbage, so the target rose as the heap approached it | 43 and 53 MB |
+| List followers once per metadata version | 10% of an idle node's profile at 200 nodes | |
+| Cache an index for a frontier step, with its verified header | The cache lasted 3 s and a step 5 s. Each read copied and checksummed 16 KB. | |
+| Call 32 peers every 30 ms | A call costs about 180 µs over both sides, so 1,000 at once block one core for 180 ms | |
+| 1,024 partitions at 64 nodes, not 256 | One of 256 is 660 MB to replay, or 10 to 35 s on these machines | The takeover took 12 s, so closed-trace checkpoints were not built |
+| `TCP_USER_TIMEOUT` in the generator | A destroyed machine's connections would stay open for 15 minutes | |
+
+1,000 real processes on the shared 32-core machine told little: they were starved. Of two runs, one lost its metadata
+leader repeatedly. I blamed the machine and added only a short retry jitter. It was an early sign of the next failure.
+
+The simulator's constant pointer hash made a map with about 900 keys split without end, at 1 GB/s. Runs above 100 nodes
+hash pointers normally, and so do not replay exactly.
+
+## 64 machines
+
+One server had 21% steal time and a mean commit time of 58 ms against 10 ms. Its requests queued for up to 3 s before it
+refused any, and they were 1.6% of all, so it set the cluster's p99. Refusing after a few hundred milliseconds would move
+them elsewhere sooner. Not tried.
+
+The copies of the destroyed machine's streams come from its few neighbours. One sent 147 MB/s at first.
+
+## 1,000 machines, first attempt: no leader
+
+All nodes joined within 6 s of the cluster's creation. 12 s later, as a million connections were being opened, the leader
+lost its term, and 40 s after that there was no leader. By the code, every node without a leader sent discovery calls to
+all three replicas each second, and its heartbeat and each stream operation retried separately: about 2,000 calls a second
+for each one-core replica. The tunnels of 24 machines had also failed.
+
+Now a node's calls share one random delay of up to 4 ms a member, and other nodes than the replicas run discovery once
+in 40 ms a member. The second attempt formed, and replaced a killed leader in 2 s. But it also had the replicas on larger
+machines, a staggered start and no broken machines, so **the gain of the code change alone is unknown**.
+
+## Second attempt: a feedback loop
+
+| Time under load | Event |
+|---|---|
+| 0 to 60 s | 100 hedged commits a second, each of which seals a stream. The machines are 43% busy. A few nodes miss the 3 s heartbeat timeout every 10 s. |
+| 70 s | The leader suspends 101 nodes within 10 s for stalled assembly. Over 200 partitions are replayed, each from 1,000 nodes. |
+| 80 s | 476 down marks in 10 s, which start more replays. The cluster refuses spans. |
+| 160 s | Only the three killed nodes are down. |
+| 230 s | Refusal ends. The idle cluster still has lags of 25 to 70 s for two more minutes. |
+
+My retry delay made this worse: after one failed heartbeat a node waited up to 4 s, and the timeout was 3 s. The timeout
+now includes two such delays, and at most four nodes are suspended at once. Both have unit tests only.
+
+Still open:
+
+- The stalls' first cause is not known. One slow holder or shard can make many assemblers look stalled.
+- Every step waits for the slowest of 1,000 holders, and a cursor for the slowest of 1,000 assemblers. Relaying indexes
+  through about 32 groups would replace 1,000 calls a step by 64, for twice the bytes. Not built: I had estimated 4% of a
+  core for the calls, which held, but had not counted the tunnels or the slowest machine.
+- The p99 of 545 ms is not explained. The generators shared their machines with two or three nodes.
+- Sending a new binary to the overloaded machines took 5 minutes, which left too little time for the verifier. Stop the
+  nodes first.
+
+## Soak
+
+The first soak ended when the shared machine ran out of memory and froze for 15 minutes. Its nine finished runs, five of
+them after the freeze, had no violation. In the second, the two long-lived nodes' RSS rose by 4 and 11 MB after the
+warm-up. An hour cannot tell that from a slow leak.
