@@ -129,3 +129,15 @@ Each has a regression test.
 | A rolled-back node's seeds and recorded peers had all been removed | It never rejoined. Requiring the desired nodes' answers probably widened this | A run of only membership faults |
 | `config name-rule` wrote back the list that it had read | Concurrent commands lost confirmed rules | Reported; reproduced |
 | OTLP/HTTP closed a connection that was unused for 10 s | A pooled connection could be reset at its first request. This fits the unexplained failure above, whose seed was not recorded | Reported; reproduced |
+
+## 10,200 seeds on one commit
+
+Seeds 1000000 to 1010199 at `0b9c735`: 10,195 passed. None of the five failures reports lost data or a wrong answer. All
+are open, and the causes below come from reading the logs, not from a replay.
+
+| Seed | Failure | Probable cause |
+|---|---|---|
+| 1000929 | A shard has no leader after the faults have ended. | Unknown. A disk error and a hung disk overlapped the end of a `declare-lost`. |
+| 1007452 | The verifier gave up 2 minutes after the last bucket, on a read from a removed node. | Unknown. A drain overlapped a long disk error. |
+| 1000538 | An emptied node never rejoins. | Both of its other seeds had been removed from the cluster. |
+| 1002497, 1007419 | A working node refuses requests. | In a three-node cluster, one follower failed 0.3 s after the other had recovered from a slow disk, before the writer had a new standby. `status` was already `ok`. |

@@ -9,7 +9,7 @@ import (
 // more than congestedCommitLatency, and remain so for congestionDuration. A single stall does not count.
 const (
 	congestedCommitLatency = 25 * time.Millisecond
-	congestedBlockSize     = 1 << 20
+	congestedBlockSize     = 6 << 20
 	congestedCommitCount   = 6
 	congestionDuration     = time.Minute
 )
