@@ -137,7 +137,7 @@ are open, and the causes below come from reading the logs, not from a replay.
 
 | Seed | Failure | Probable cause |
 |---|---|---|
-| 1000929 | A shard has no leader after the faults have ended. | Unknown. A disk error and a hung disk overlapped the end of a `declare-lost`. |
+| 1000929 | A shard has no leader after the faults have ended. | After `declare-lost`, the sole survivor crashed while promoting its second learner. It restarted at commit index 128 as the only voter, while the others had applied the first promotion at 129. Neither voter campaigned again; why is not traced. |
 | 1007452 | The verifier gave up 2 minutes after the last bucket, on a read from a removed node. | Unknown. A drain overlapped a long disk error. |
 | 1000538 | An emptied node never rejoins. | Both of its other seeds had been removed from the cluster. |
 | 1002497, 1007419 | A working node refuses requests. | In a three-node cluster, one follower failed 0.3 s after the other had recovered from a slow disk, before the writer had a new standby. `status` was already `ok`. |
