@@ -121,3 +121,73 @@ tests, but no history of these runs exercises them.
 | Group limits and `truncated`; links after the lookback; retention; changes of `tag_keys`; conflicting settings | Tests only | |
 | Shared span IDs, parent cycles, 200,000 spans; stable fingerprints across releases | Tests only | |
 | Other encodings, malformed input and limits; `/late`, filters, export, TLS, commands | Tests only | |
+
+## Repeat with TLS, on commit 0b9c735
+
+Made by another model, which wrote no product code or test, with the method and recorders above. Nodes used mutual TLS,
+the generator a client certificate, and the verifier and probe tokens. `--max-save-delay` had its default. Each run was
+made once, on its own five servers. Later commits are not covered.
+
+**No run found lost data or a wrong answer. The overload throughput target and the 1 s latency target were missed.**
+
+These machines sustained 1,000,000 spans/s for 145 s (unverified; no refusal, lag at most 21 s). I tried no higher rate
+and took that as capacity, so A5 and B3 ran at no more than 50% of it, not 70%.
+
+| Run | Spans/s, duration | Faults | Spans acknowledged | Traces counted; expected | Last complete record after close | Violations |
+|---|---|---|---|---|---|---|
+| A5 | 500,000, 8 min | 8, one machine at a time | 240 M | 35,820,859; the same to 37,128,126 | 37 s | 0 |
+| B3 | 500,000, 8 min | Rolling restart, and 3 of several machines | 238 M | 35,504,972; the same to 36,587,555 | 42 s | 0 |
+| C4 | 3,000,000, 5 min | Overload, no retries | 72 M | 16,207,730; 16,191,228 to 16,808,890 | 88 s | 0 |
+
+No span was late. The probe's only finding was the documented decrease of `spans_accepted`: once in A5, by 41,000, at a
+partition rather than a crash, and in four reads of B3, by about 460,000 after the power loss.
+
+### One failed machine (A5)
+
+No request to another node failed. **Four of the eight faults missed the 1 s target.**
+
+| Fault | Slowest request to the other nodes | Highest lag |
+|---|---|---|
+| Power loss of the metadata leader, 15 s | 0.60 s | 14 s |
+| Pause, 20 s | **1.15 s** | 26 s |
+| Partition from the other nodes and the client, 20 s | **1.61 s** | 13 s |
+| One-way partition, outgoing, 20 s | 0.60 s | 11 s |
+| Disk at 20 IOPS, 70 s | **1.17 s** | 14 s |
+| Full disk; the node refuses, and exits after about 10 s | 0.51 s | 10 s |
+| Clock +1 h, 20 s; no provable difference in cluster time | 0.42 s | 9 s |
+| Destroyed machine | **1.20 s** | 20 s |
+
+The misses of the pause, the partition and the destroyed machine came while the client resent timed-out requests. The
+slow disk no longer makes the cluster refuse, which confirms the fix for A4. The slow node itself refused most requests,
+but repeatedly admitted some again, and 447 ended with an unknown outcome, after up to 8 s.
+
+### Several failed machines (B3)
+
+| Fault | Effect on the other nodes | Highest lag |
+|---|---|---|
+| Rolling restart, 15 s apart | No error; slowest request 0.47 s | 10 s |
+| A zone (2 nodes) partitioned from the other nodes and the client, 25 s | 2,020 refusals in the 10 s around healing; slowest 3.7 s | 22 s |
+| One disk wiped and a second node killed, 5 s | One node refused 381 requests within 2 s; slowest 1.4 s | 20 s |
+| Power loss of all, 10 s | Refusals ended and lag was normal within 25 s of the restart | 31 s |
+
+The zone partition is the fault of A1, and gave no violation.
+
+### Overload (C4)
+
+| Target | Result |
+|---|---|
+| Memory and disk within budget | At most 1.3 of 5.9 GiB, and 5.5 GiB of disk. Some samples timed out. |
+| Nothing acknowledged is lost | No violation; counts within the range above |
+| Throughput above 80% of capacity | **Missed: 239,000 spans/s, 24%.** By minute: 858,000, 65,000, 112,000, 75,000, 87,000. |
+| Refusals end within 60 s | After 8 s. Cluster-wide refusal lasted **76**, 8, 34, 6 and 25 s, so another phase could miss. |
+
+Throughput stayed low between those periods too. Attempts took up to the 10 s timeout, and nodes refused because the
+append queue was full or no follower was available. Although no node had failed, every node sealed streams whose writer
+had sent nothing for 3 s, the metadata leader lost its leadership, and Raft replicas were replaced. The slowest bucket was
+sealed 264 s after it closed, which the specification allows for incomplete shapes.
+
+The machines had almost no idle CPU. In one sample the server received about 1.05 of its 2 cores; the VM's own processes,
+including its network tunnel, and 18% steal time took most of the rest. My hypothesis is that receiving and refusing
+requests starves the traffic between nodes, and that the resulting failovers add work. The result is far worse than B2's
+649,000 spans/s, but the rate, TLS, machines and code all differ. This run therefore shows neither the cause nor what
+deferring incomplete shapes during refusal gains.
