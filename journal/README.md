@@ -12,8 +12,10 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [grpc-receiver.md](grpc-receiver.md) | A gRPC server in place of grpc-go, and the memory budget for requests |
 | [gzip-decoder.md](gzip-decoder.md) | A one-shot gzip decoder |
 | [otlp-scanner.md](otlp-scanner.md) | Validating and labelling spans without decoding them |
-| [disk-writes.md](disk-writes.md) | Direct I/O, and why requests are logged as received |
+| [disk-writes.md](disk-writes.md) | Direct I/O, and when a node compresses requests |
 | [wake-ups.md](wake-ups.md) | Commit pacing, timers, buffers and the processor count |
+| [routing.md](routing.md) | Routing summaries against routing whole spans |
+| [index-replication.md](index-replication.md) | Sending the epoch index to the follower against rebuilding it |
 | [assembly-engine.md](assembly-engine.md) | The memory layout of open and closed traces |
 | [claims.md](claims.md) | Exact counts, and one winner for each flow |
 | [link-groups.md](link-groups.md) | Following links in time order |
