@@ -19,8 +19,8 @@ type lateKey struct {
 }
 
 type lateTotal struct {
-	Count              uint64
-	MaxLatenessSeconds float64
+	Count       uint64
+	MaxLateness time.Duration
 }
 
 // lateLedger holds the late spans that a test expects, given the arrival times that it was told.
@@ -35,8 +35,8 @@ func (l *lateLedger) addSpan(service string, start, arrival time.Time) bool {
 	lateness := arrival.Sub(start) - l.cluster.Window
 	if lateness >= 0 {
 		key := lateKey{Bucket: l.cluster.GetBucketStart(arrival).UnixMilli(), Service: service}
-		l.totals[key] = lateTotal{l.totals[key].Count + 1, max(l.totals[key].MaxLatenessSeconds,
-			min(lateness, l.cluster.Lookback).Seconds())}
+		l.totals[key] = lateTotal{l.totals[key].Count + 1, max(l.totals[key].MaxLateness,
+			min(lateness, l.cluster.Lookback))}
 		l.count++
 	}
 	return lateness >= 0
@@ -50,7 +50,8 @@ func (l *lateLedger) requireReported(t *testing.T) {
 	})
 	actual := map[lateKey]lateTotal{}
 	for _, late := range report.Late {
-		actual[lateKey{late.Bucket.UnixMilli(), late.Service}] = lateTotal{late.Count, late.MaxLatenessSeconds}
+		maxLateness := time.Duration(late.MaxLatenessSeconds * float64(time.Second)).Round(time.Microsecond)
+		actual[lateKey{late.Bucket.UnixMilli(), late.Service}] = lateTotal{late.Count, maxLateness}
 		require.NotEmpty(t, late.SampleTraceIDs)
 	}
 	require.Equal(t, l.totals, actual)
