@@ -36,10 +36,14 @@ else takes the table-driven path.
 - **Map order** does not count in a label, since encoders iterate hash maps. I first used the same form to detect exact
   copies; the comparison with pdata showed that it dropped a span that differs, so there are now two forms.
 - **Invalid UTF-8 is U+FFFD in labels too.** Otherwise two representatives could render identically.
-- **Unknown fields are dropped** from stored traces. JSON cannot show them, so spans that differed only there would look
-  like copies that were not removed.
+- **Unknown fields are stored.** They were first dropped, because JSON cannot show them. But the export is protobuf and
+  can, and P4 says "unchanged". They distinguish copies, and are no part of a label.
+- **A parent or link ID of the wrong length rejects its span.** Stored unchanged, it makes pdata fail the whole record or
+  export request (`SpanID.UnmarshalProto`), so something acknowledged would fail to decode. Padded or removed, it breaks
+  "unchanged". Reading "an invalid trace or span ID" as any of the span's IDs is the one choice that breaks no promise.
 - **A limit on repeated resources.** A 2 MB request with a 1 MB resource and 30,000 one-span traces extracts to 30 GB, on
   every node that takes the work over. Fetches are bounded by span count, so the scanner refuses such a request. Storing
-  each resource once would remove the limit, at the price of a stored trace that is no longer a plain `TracesData`.
+  each resource once would not remove the need: every record that is read or exported repeats it. The limit first counted
+  changes of trace ID, which refused two interleaved traces too. It now counts distinct IDs, for large resources only.
 
 Fuzzing against pdata and protobuf-go (1.1 million inputs, and 440,000 for JSON) found nothing further.

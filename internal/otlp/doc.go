@@ -11,7 +11,7 @@
 // Invariants:
 //   - If Scan accepts a request, every later step succeeds on it and sees exactly the spans that Scan summarized.
 //   - Every step follows protobuf's rules: fields come in any order, the last occurrence of a scalar or oneof
-//     counts, occurrences of a singular message are merged, and unknown fields are ignored.
+//     counts, occurrences of a singular message are merged, and unknown fields are kept.
 //   - Each byte of invalid UTF-8 in a string stands for U+FFFD, in labels and in stored traces.
 //   - Label hashes are part of the fingerprint, so they never change (docs/formats/labels.md).
 package otlp

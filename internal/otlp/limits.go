@@ -1,6 +1,11 @@
 package otlp
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+
+	"flowdedup/internal/model"
+)
 
 const (
 	// MaxRequestSize is the limit on a request's size after decompression.
@@ -23,3 +28,18 @@ var (
 		"resources and scopes over %d KiB exceed the limit of %d MiB when copied to each trace",
 		exemptContextSize>>10, maxRepeatedSize>>20)
 )
+
+// countTraces returns the number of distinct trace IDs in container, a ResourceSpans or a ScopeSpans.
+func countTraces(message messageType, container []byte) int {
+	iterator := spanIterator{scopes: fieldReader{data: container}}
+	if message == scopeSpansMessage {
+		iterator = spanIterator{spans: fieldReader{data: container}}
+	}
+	var ids []model.TraceID
+	for iterator.readSpan() {
+		if id := findLastValue(iterator.getSpan(), tagTraceID); len(id) == traceIDSize {
+			ids = append(ids, model.TraceID(id))
+		}
+	}
+	return len(sortDistinct(ids, func(a, b model.TraceID) int { return bytes.Compare(a[:], b[:]) }))
+}

@@ -63,6 +63,13 @@ func TestMergeKeepsSpansThatDifferInAnyField(t *testing.T) {
 	require.Equal(t, 6, trace.SpanCount)
 }
 
+func TestMergeKeepsUnknownFields(t *testing.T) {
+	unknown := slices.Concat(EncodeString(99, "\xff"), EncodeVarint(20, 0), EncodeFixed64(99, 7))
+	request := EncodeField(1, EncodeResource("shop", unknown), EncodeField(2, EncodeField(1, unknown), EncodeSpan(1, 1),
+		EncodeSpan(1, 1, unknown), EncodeSpan(1, 2, EncodeAttribute(9, "a", unknown), EncodeField(11, unknown))))
+	require.Equal(t, request, storeTrace(t, 1, request, request).Data)
+}
+
 func TestMergeListsDistinctLinkTargets(t *testing.T) {
 	trace := storeTrace(t, 1, EncodeRequest(
 		EncodeSpan(1, 1, encodeLink(3), encodeLink(0), encodeLink(1)), EncodeSpan(1, 2, encodeLink(2), encodeLink(3))))

@@ -17,12 +17,12 @@ type form uint8
 
 const (
 	// normalForm has fields in ascending order, each singular field at most once, minimal varints and valid UTF-8.
-	// It omits unknown fields, and singular scalars outside a oneof that have the default value.
+	// It omits singular scalars outside a oneof that have the default value. Unknown fields come last, as sent.
 	normalForm form = iota
 	// comparisonForm also omits empty singular messages and all-zero IDs, which encoders add and drop freely,
 	// and has one encoding of NaN. It defines exact copies.
 	comparisonForm
-	// labelForm also sorts the entries of maps by key. It defines the equality of tag values.
+	// labelForm also sorts the entries of maps by key and omits unknown fields. It defines the equality of tag values.
 	labelForm
 )
 
@@ -42,10 +42,12 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 	// data[first:end] spans all occurrences of a field, and data[lastValue:end] is the value of the last one.
 	var extents [maxFieldNumber + 1]struct{ first, lastValue, end uint32 }
 	var presentFields uint32
+	hasUnknownField := false
 	reader := fieldReader{data: data}
 	for offset := 0; reader.readField(); offset = reader.end {
 		number := reader.tag >> 3
 		if message.findField(number) == nil {
+			hasUnknownField = true
 			continue
 		}
 		if message == anyValueMessage {
@@ -71,6 +73,25 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 			output = f.appendField(output, number, field, mergeOccurrences(occurrences, tag), keepsDefault)
 		default:
 			output = f.appendField(output, number, field, data[extent.lastValue:extent.end], message == anyValueMessage)
+		}
+	}
+	if hasUnknownField && f != labelForm {
+		output = appendUnknownFields(output, message, data)
+	}
+	return output
+}
+
+// appendUnknownFields appends the fields of data that the schema lacks and a later one could define. That excludes
+// groups and numbers out of range, on which some decoders fail.
+func appendUnknownFields(output []byte, message messageType, data []byte) []byte {
+	for reader := (fieldReader{data: data}); reader.readField(); {
+		number, wireType := protowire.DecodeTag(reader.tag)
+		switch {
+		case message.findField(reader.tag>>3) != nil || !number.IsValid() || wireType == protowire.StartGroupType:
+		case wireType == protowire.BytesType:
+			output = protowire.AppendBytes(protowire.AppendVarint(output, reader.tag), reader.getValue())
+		default:
+			output = append(protowire.AppendVarint(output, reader.tag), reader.getValue()...)
 		}
 	}
 	return output

@@ -44,9 +44,6 @@ type scanState struct {
 	batch            *summary.Batch
 	result           ScanResult
 
-	// traceChanges counts the accepted spans that follow a span of another trace, whose ID is lastTraceID.
-	traceChanges int
-	lastTraceID  model.TraceID
 	// repeatedSize is the request's total toward maxRepeatedSize.
 	repeatedSize int
 }
@@ -111,7 +108,7 @@ func (s *scanState) scanScopeSpans(data []byte) error {
 // scanChildren calls scan for the fields of data that have childTag, and validates the other fields.
 func (s *scanState) scanChildren(message messageType, data []byte, childTag uint64, scan func([]byte) error) error {
 	reader := fieldReader{data: data}
-	contextSize, previousChanges := 0, s.traceChanges
+	contextSize := 0
 	for index := 0; reader.readField(); {
 		if reader.tag != childTag {
 			if message.findField(reader.tag>>3) != nil {
@@ -127,9 +124,11 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 		}
 		index++
 	}
-	s.repeatedSize += max(contextSize-exemptContextSize, 0) * (s.traceChanges - previousChanges)
-	if s.repeatedSize > maxRepeatedSize {
-		return ErrContextTooLarge
+	if contextSize > exemptContextSize {
+		s.repeatedSize += (contextSize - exemptContextSize) * max(countTraces(message, data)-1, 0)
+		if s.repeatedSize > maxRepeatedSize {
+			return ErrContextTooLarge
+		}
 	}
 	return reader.getError()
 }
@@ -176,10 +175,6 @@ func (s *scanState) scanSpan(data []byte) error {
 	if leadingID := getLeadingTraceID(data); leadingID != nil && model.TraceID(leadingID) != traceID {
 		return ErrNeedsNormalization
 	}
-	if s.batch.SpanCount > 0 && traceID != s.lastTraceID {
-		s.traceChanges++
-	}
-	s.lastTraceID = traceID
 	var times [16]byte
 	binary.LittleEndian.PutUint64(times[:], s.startTime)
 	binary.LittleEndian.PutUint64(times[8:], s.endTime)

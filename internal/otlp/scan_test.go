@@ -147,9 +147,10 @@ func TestOverriddenTraceIDNeedsNormalization(t *testing.T) {
 }
 
 func TestLargeResourceOrScopeIsRefusedOnlyWithManyTraces(t *testing.T) {
-	var oneTrace, manyTraces []byte
+	var twoTraces, manyTraces []byte
 	for number := range uint64(300) {
-		oneTrace, manyTraces = append(oneTrace, EncodeSpan(1, 1+number)...), append(manyTraces, EncodeSpan(1+number, 1)...)
+		twoTraces = append(twoTraces, EncodeSpan(1+number%2, 1+number)...)
+		manyTraces = append(manyTraces, EncodeSpan(1+number, 1)...)
 	}
 	largeField := EncodeField(1, make([]byte, 1<<20))
 	for _, encode := range []func([]byte) []byte{
@@ -158,7 +159,7 @@ func TestLargeResourceOrScopeIsRefusedOnlyWithManyTraces(t *testing.T) {
 			return EncodeField(1, EncodeResource("shop", EncodeAttribute(1, "a", largeField)), EncodeField(2, spans))
 		},
 	} {
-		require.Len(t, scanSpans(t, encode(oneTrace), newRules()), 300)
+		require.Len(t, scanSpans(t, encode(twoTraces), newRules()), 300)
 		_, err := new(otlp.Scanner).Scan(encode(manyTraces), newRules(), new(summary.Batch))
 		require.ErrorIs(t, err, otlp.ErrContextTooLarge)
 	}
