@@ -24,29 +24,38 @@ type clusterOptions struct {
 	DataDirectory string        `name:"data-dir" type:"existingdir" help:"Parent of the temporary data directory."`
 	ServeFlags    []string      `name:"serve-flag" sep:"none" help:"Extra flag for every node. Repeatable."`
 	CPUProfiles   string        `name:"cpu-profiles" type:"existingdir" help:"Directory for a CPU profile of each node."`
+	NodeCPUs      string        `name:"node-cpus" placeholder:"LIST" help:"CPUs that the nodes share, as for taskset -c."`
+	KillNode      bool          `help:"Kill a node after the measured time, and report the others' latency."`
+	Align         bool          `default:"true" negatable:"" help:"Delay the load so that it ends with a bucket."`
+	SealTimeout   time.Duration `default:"10m" help:"Time to wait for sealing after the last bucket closes."`
 }
 
 // verifySampleSize keeps the cost of the verifier's reads in the measured interval low.
 const verifySampleSize = 50
 
-func (o *options) runOnLocalCluster(ctx context.Context, meter *meter) (loadgen.Summary, error) {
+func (o *options) runOnLocalCluster(ctx context.Context, meter *meter) (result, error) {
 	directory, err := os.MkdirTemp(o.Cluster.DataDirectory, "flowdedup-bench-")
 	if err != nil {
-		return loadgen.Summary{}, err
+		return result{}, err
 	}
 	defer os.RemoveAll(directory)
 	cluster, err := o.startCluster(ctx, directory)
 	if err != nil {
-		return loadgen.Summary{}, err
+		return result{}, err
 	}
 	defer cluster.Stop()
+	if o.Cluster.KillNode {
+		meter.killedNode = cluster.Processes[o.Load.Seed%uint64(o.Cluster.Nodes)].Process
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	cluster.WatchExits(ctx, func(node localcluster.Node, process *localcluster.Process) {
-		cancel(fmt.Errorf("%s: %s", node.ID, process.DescribeExit()))
+		if process.Process != meter.killedNode { // The meter fails if that node exits early.
+			cancel(fmt.Errorf("%s: %s", node.ID, process.DescribeExit()))
+		}
 	})
-	summary, err := o.runVerifiedLoad(ctx, cluster.Nodes, meter)
-	return summary, errors.Join(err, context.Cause(ctx))
+	result, err := o.runVerifiedLoad(ctx, cluster.Nodes, meter)
+	return result, errors.Join(err, context.Cause(ctx))
 }
 
 func (o *options) startCluster(ctx context.Context, directory string) (*localcluster.Cluster, error) {
@@ -59,10 +68,19 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 			return nil, fmt.Errorf("go build: %w\n%s", err, output)
 		}
 	}
+	var launcher []string
+	if o.Cluster.NodeCPUs != "" {
+		taskset, err := exec.LookPath("taskset")
+		if err != nil {
+			return nil, err
+		}
+		launcher = []string{taskset, "-c", o.Cluster.NodeCPUs}
+	}
 	fmt.Printf("%d nodes, window %s, bucket %s, lookback %s\n",
 		o.Cluster.Nodes, o.Load.Window, o.Cluster.Bucket, o.Load.Lookback)
 	return localcluster.Start(ctx, localcluster.Config{
 		Executable: binary, DataDirectory: directory, NodeCount: o.Cluster.Nodes, BasePort: o.Cluster.BasePort,
+		Launcher: launcher, TLS: o.Load.TLS,
 		ServeFlags: append([]string{
 			fmt.Sprint("--window=", o.Load.Window),
 			fmt.Sprint("--bucket=", o.Cluster.Bucket),
@@ -72,10 +90,8 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 	})
 }
 
-func (o *options) runVerifiedLoad(
-	ctx context.Context, nodes []localcluster.Node, meter *meter,
-) (loadgen.Summary, error) {
-	checks := verify.Config{SampleSize: verifySampleSize, Logger: slog.Default()}
+func (o *options) runVerifiedLoad(ctx context.Context, nodes []localcluster.Node, meter *meter) (result, error) {
+	checks := verify.Config{SampleSize: verifySampleSize, SealTimeout: o.Cluster.SealTimeout, Logger: slog.Default()}
 	for _, node := range nodes {
 		endpoint := node.OTLPHTTP
 		if o.Load.Protocol == loadgen.ProtocolGRPC {
@@ -87,26 +103,24 @@ func (o *options) runVerifiedLoad(
 	}
 	meter.nodes = &nodeProbe{load: &o.Load, addresses: checks.APIs, profileDirectory: o.Cluster.CPUProfiles}
 	generator, err := o.newGenerator(meter)
-	if err != nil {
-		return loadgen.Summary{}, err
+	if err == nil && o.Cluster.Align {
+		err = o.waitForAlignedStart(ctx, generator.GetWorkload())
 	}
-	if err := o.waitForAlignedStart(ctx, generator.GetWorkload().GetConfig()); err != nil {
-		return loadgen.Summary{}, err
+	if err != nil {
+		return result{}, err
 	}
 	report, err := verify.Run(ctx, generator, checks)
-	if err != nil {
-		return loadgen.Summary{}, err
+	if err == nil {
+		err = errors.Join(report.GetError(), meter.nodes.profiles.Wait())
 	}
-	fmt.Println(report)
-	return generator.GetSummary(), errors.Join(report.GetError(), meter.nodes.profiles.Wait())
+	return result{Load: generator.GetSummary(), Verification: report}, err
 }
 
 // waitForAlignedStart delays the load so that its last request arrives just before a bucket closes. Every run then
 // measures the same phase of a bucket, and the wait for sealing shrinks by the same time.
-func (o *options) waitForAlignedStart(ctx context.Context, load loadgen.Config) error {
-	const margin = 2 * time.Second
-	end := time.Now().Add(load.Duration + load.BatchTimeout + margin)
-	delay := o.Cluster.Bucket - time.Duration(end.UnixNano())%o.Cluster.Bucket
+func (o *options) waitForAlignedStart(ctx context.Context, workload *loadgen.Workload) error {
+	margin := max(2*time.Second, o.Cluster.Bucket/100)
+	delay := o.Cluster.Bucket - getBucketOffset(time.Now().Add(workload.GetMaxOffset()+margin), o.Cluster.Bucket)
 	slog.Info("aligning the run with a bucket", "delay", delay.Round(time.Second))
 	return loadgen.SleepContext(ctx, delay)
 }

@@ -30,6 +30,7 @@ type options struct {
 	Warmup     time.Duration `help:"Load before the measured --duration. Default: 2 windows + lookback + 10s."`
 	MaxP99     time.Duration `name:"max-p99" default:"250ms" help:"Fail above this p99 acknowledgement latency."`
 	TimeSeries string        `placeholder:"FILE" help:"Write one JSON line of counters per second."`
+	JSONFile   string        `name:"json" placeholder:"FILE" help:"Write the result as JSON, also if the run fails."`
 }
 
 const progressInterval = 20 * time.Second
@@ -48,6 +49,8 @@ func (o *options) Validate() error {
 	switch {
 	case (len(o.PIDs) == 0) != (len(o.Load.Endpoints) == 0):
 		return errors.New("--endpoint and --pid must be used together")
+	case len(o.PIDs) > 0 && o.Cluster.KillNode:
+		return errors.New("--kill-node cannot be used with --pid")
 	case o.Load.ShardCount > 1:
 		return errors.New("--shard-count is not supported, because one process must count all spans")
 	}
@@ -75,6 +78,10 @@ func (o *options) runBenchmark(ctx context.Context) error {
 		return err
 	}
 	meter := &meter{pids: o.PIDs, startOffset: o.Warmup, endOffset: o.Load.Duration}
+	if o.Cluster.KillNode {
+		o.Load.Duration += takeoverDuration
+	}
+	o.Load.OnAcknowledgement = meter.addAcknowledgement
 	o.Load.OnSample = func(sample loadgen.Sample) {
 		meter.addSample(ctx, sample)
 		samples.WriteSample(sample)
@@ -83,25 +90,26 @@ func (o *options) runBenchmark(ctx context.Context) error {
 	if len(o.PIDs) > 0 {
 		runLoad = o.runOnEndpoints
 	}
-	summary, err := runLoad(ctx, meter)
-	if err := errors.Join(err, meter.err, samples.Close()); err != nil {
-		return err
+	result, err := runLoad(ctx, meter)
+	result.Measurement = newMeasurement(meter, o.Load.Window, o.Cluster.Bucket)
+	result.printText()
+	if err = cmp.Or(errors.Join(err, meter.err, samples.Close()), o.checkResult(&result)); err == nil {
+		fmt.Printf("%.0f spans per server CPU-second\n", result.Measurement.SpansPerCPUSecond)
 	}
-	fmt.Println(summary)
-	fmt.Print(meter.formatResources(o.Load.Window))
-	if err := o.checkSummary(summary); err != nil {
-		return err
+	if o.JSONFile != "" {
+		err = errors.Join(err, result.writeJSON(o.JSONFile, err))
 	}
-	fmt.Printf("%.0f spans per server CPU-second\n", meter.getSpansPerCPUSecond())
-	return nil
+	return err
 }
 
-func (o *options) checkSummary(summary loadgen.Summary) error {
-	if summary.DroppedSpans > 0 {
-		return fmt.Errorf("%d spans were never acknowledged", summary.DroppedSpans)
-	}
-	if summary.Latency.P99Ms > o.MaxP99.Seconds()*1000 {
-		return fmt.Errorf("p99 acknowledgement latency is %.1f ms, above --max-p99 of %s", summary.Latency.P99Ms, o.MaxP99)
+func (o *options) checkResult(result *result) error {
+	switch load := result.Load; {
+	case load.DroppedSpans > 0:
+		return fmt.Errorf("%d spans were never acknowledged", load.DroppedSpans)
+	case result.Measurement == nil:
+		return errors.New("no span was acknowledged in the measured interval")
+	case load.Latency.P99Ms > o.MaxP99.Seconds()*1000:
+		return fmt.Errorf("p99 acknowledgement latency is %.1f ms, above --max-p99 of %s", load.Latency.P99Ms, o.MaxP99)
 	}
 	return nil
 }
@@ -117,12 +125,11 @@ func (o *options) newGenerator(meter *meter) (*loadgen.Generator, error) {
 	return generator, err
 }
 
-func (o *options) runOnEndpoints(ctx context.Context, meter *meter) (loadgen.Summary, error) {
+func (o *options) runOnEndpoints(ctx context.Context, meter *meter) (result, error) {
 	generator, err := o.newGenerator(meter)
 	if err != nil {
-		return loadgen.Summary{}, err
+		return result{}, err
 	}
 	err = generator.Run(ctx)
-	fmt.Println("the run is not verified")
-	return generator.GetSummary(), cmp.Or(err, ctx.Err())
+	return result{Load: generator.GetSummary()}, cmp.Or(err, ctx.Err())
 }

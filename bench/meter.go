@@ -2,9 +2,9 @@ package main
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"os"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -55,9 +55,10 @@ func sumUsages(usages []usage) (sum usage) {
 
 // snapshot is the cumulative counters at one end of the measured interval.
 type snapshot struct {
-	elapsedSeconds, spanCount, peerBytes float64
-	servers                              []usage
-	client                               usage
+	elapsedSeconds, spanCount float64
+	counters                  map[string]float64 // of flowdedup nodes, by metric name
+	servers                   []usage
+	client                    usage
 }
 
 // meter measures the processes pids between two offsets from the start of the load.
@@ -65,15 +66,22 @@ type meter struct {
 	pids                   []int
 	nodes                  *nodeProbe // nil unless the servers are flowdedup nodes
 	startOffset, endOffset time.Duration
+	killedNode             *os.Process // if not nil, it is killed at endOffset
 
+	loadStartTime    time.Time
+	killOffset       time.Duration
 	idle             []usage
 	start, end       *snapshot
 	spanCount        float64
 	maxResidentBytes float64
 	err              error
+
+	mutex            sync.Mutex
+	acknowledgements []loadgen.Acknowledgement // from startOffset on
 }
 
 func (m *meter) addSample(ctx context.Context, sample loadgen.Sample) {
+	m.loadStartTime = sample.Time.Add(-time.Duration(sample.ElapsedSeconds * float64(time.Second)))
 	m.spanCount += float64(sample.AcknowledgedSpans)
 	if m.err != nil || m.end != nil || sample.ElapsedSeconds < m.startOffset.Seconds() {
 		return
@@ -95,37 +103,32 @@ func (m *meter) addSample(ctx context.Context, sample loadgen.Sample) {
 		return
 	}
 	if m.nodes != nil {
-		current.peerBytes, m.err = m.nodes.readPeerBytes(ctx)
+		current.counters, m.err = m.nodes.readCounters(ctx)
 		if m.end == nil {
 			m.nodes.startProfiles(ctx, m.endOffset-m.startOffset)
 		}
 	}
+	if m.end != nil && m.killedNode != nil {
+		m.killOffset = time.Since(m.loadStartTime)
+		m.err = errors.Join(m.err, m.killedNode.Kill())
+	}
 }
 
-func (m *meter) getSpansPerCPUSecond() float64 {
-	cpuSeconds := sumUsages(m.end.servers).getCPUSeconds() - sumUsages(m.start.servers).getCPUSeconds()
-	return (m.end.spanCount - m.start.spanCount) / cpuSeconds
+func (m *meter) addAcknowledgement(acknowledgement loadgen.Acknowledgement) {
+	if acknowledgement.Offset >= m.startOffset {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.acknowledgements = append(m.acknowledgements, acknowledgement)
+	}
 }
 
-// formatResources describes the measured interval. A span is in flight for window.
-func (m *meter) formatResources(window time.Duration) string {
-	seconds, spanCount := m.end.elapsedSeconds-m.start.elapsedSeconds, m.end.spanCount-m.start.spanCount
-	start, end, idle := sumUsages(m.start.servers), sumUsages(m.end.servers), sumUsages(m.idle)
-	var text strings.Builder
-	fmt.Fprintf(&text, "measured: %.0f s at %.0f spans/s\n", seconds, spanCount/seconds)
-	fmt.Fprintf(&text, "client CPU: %.0f ns/span\n",
-		1e9*(m.end.client.getCPUSeconds()-m.start.client.getCPUSeconds())/spanCount)
-	fmt.Fprintf(&text, "server CPU: %.0f ns/span user, %.0f ns/span system; cores per process:",
-		1e9*(end.userSeconds-start.userSeconds)/spanCount, 1e9*(end.systemSeconds-start.systemSeconds)/spanCount)
-	for index, process := range m.end.servers {
-		fmt.Fprintf(&text, " %.2f", (process.getCPUSeconds()-m.start.servers[index].getCPUSeconds())/seconds)
+// getLatency returns the latency of the selected requests. It must be called after the load has ended.
+func (m *meter) getLatency(isSelected func(loadgen.Acknowledgement) bool) loadgen.Latency {
+	histogram := loadgen.NewLatencyHistogram()
+	for _, acknowledgement := range m.acknowledgements {
+		if isSelected(acknowledgement) {
+			histogram.AddLatency(acknowledgement.Latency)
+		}
 	}
-	inFlightSpans := spanCount / seconds * window.Seconds()
-	fmt.Fprintf(&text, "\nserver RSS: %.0f MB idle, %.0f MB peak, %.0f added bytes per in-flight span\n",
-		idle.residentBytes/1e6, m.maxResidentBytes/1e6, (m.maxResidentBytes-idle.residentBytes)/inFlightSpans)
-	fmt.Fprintf(&text, "disk writes: %.0f bytes/span\n", (end.writtenBytes-start.writtenBytes)/spanCount)
-	if m.end.peerBytes > 0 {
-		fmt.Fprintf(&text, "peer network: %.0f bytes/span\n", (m.end.peerBytes-m.start.peerBytes)/spanCount)
-	}
-	return text.String()
+	return histogram.GetLatency()
 }

@@ -16,8 +16,6 @@ import (
 	"flowdedup/internal/loadgen"
 )
 
-const peerBytesMetric = "flowdedup_peer_sent_bytes_total"
-
 // nodeProbe reads metrics and profiles from the API addresses of flowdedup nodes.
 type nodeProbe struct {
 	load             *loadgen.Config
@@ -37,24 +35,26 @@ func (p *nodeProbe) fetchBody(ctx context.Context, address, path string) (body [
 	return io.ReadAll(reader)
 }
 
-// readPeerBytes returns the bytes that all nodes have sent to their peers.
-func (p *nodeProbe) readPeerBytes(ctx context.Context) (float64, error) {
-	total := 0.0
+// readCounters returns each counter's sum over all nodes and labels, by name.
+func (p *nodeProbe) readCounters(ctx context.Context) (map[string]float64, error) {
+	counters := map[string]float64{}
 	for _, address := range p.addresses {
 		body, err := p.fetchBody(ctx, address, "/metrics")
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
 		if err != nil {
-			return 0, fmt.Errorf("parse the metrics of %s: %w", address, err)
+			return nil, fmt.Errorf("parse the metrics of %s: %w", address, err)
 		}
-		for _, metric := range families[peerBytesMetric].GetMetric() {
-			total += metric.GetCounter().GetValue()
+		for name, family := range families {
+			for _, metric := range family.GetMetric() {
+				counters[name] += metric.GetCounter().GetValue()
+			}
 		}
 	}
-	return total, nil
+	return counters, nil
 }
 
 // startProfiles records a CPU profile of each node for duration, if p.profileDirectory is set.

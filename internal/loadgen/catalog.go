@@ -116,6 +116,9 @@ func (c *catalog) setZipfFlowCount(count int) {
 
 // getTraceShare returns the probability that selectFlow returns flowIndex.
 func (c *catalog) getTraceShare(flowIndex int) float64 {
+	if c.zipfFlowCount == 0 {
+		return 1
+	}
 	if flowIndex == 0 {
 		return healthCheckShare
 	}

@@ -39,7 +39,7 @@ type Config struct {
 	Seed      uint64        `help:"Seed of trace IDs and contents. Default: random."`
 
 	Profile  string `help:"Traffic profile: ${enum}." enum:"finchline,demo" default:"finchline"`
-	Flows    int    `help:"Recurring flows of the finchline profile. Default: 40000."`
+	Flows    int    `help:"Recurring flows of the finchline profile; the first is the health check. Default: 40000."`
 	Services int    `help:"Services of the finchline profile. Default: 1400, fewer for few flows."`
 
 	Hosts        int           `help:"Hosts over all shards, one connection each. Default: 3 full batches/s per host."`
@@ -79,6 +79,8 @@ type Config struct {
 	Sender Sender `kong:"-"`
 	// OnSample is called once a second during the run and once at its end, never concurrently.
 	OnSample func(Sample) `kong:"-"`
+	// OnAcknowledgement is called concurrently, once for each acknowledged request.
+	OnAcknowledgement func(Acknowledgement) `kong:"-"`
 	// WrapSender, if not nil, returns the Sender to use in place of its argument.
 	WrapSender func(Sender) Sender `kong:"-"`
 }
@@ -116,7 +118,7 @@ func (c *Config) validateRanges() error {
 	}
 	checkRange("rate", c.Rate, 1, 1e9)
 	checkRange("duration in seconds", c.Duration.Seconds(), 0, 1e9)
-	checkRange("flows", float64(c.Flows), 2, 1e7)
+	checkRange("flows", float64(c.Flows), 1, 1e7)
 	checkRange("services", float64(c.Services), 2, 1e5)
 	checkRange("hosts", float64(c.Hosts), float64(c.ShardCount), 1e6)
 	checkRange("batch-size", float64(c.BatchSize), 1, 1e5)

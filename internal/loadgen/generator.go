@@ -138,9 +138,13 @@ func (g *Generator) processRequest(ctx context.Context, request *Request, schedu
 		connection: (request.Host + g.config.ShardIndex*g.workload.hostCount) % g.connectionCount,
 		key:        (^g.workload.key).deriveKey(uint64(request.Sequence)),
 	}
+	firstEndpoint := current.connection % len(g.config.Endpoints)
 	response := g.sendWithRetries(ctx, &current)
-	isAcknowledged := response.Outcome == OutcomeAcknowledged
-	g.statistics.finishRequest(request.SpanCount, len(body), isAcknowledged, time.Since(scheduledTime))
+	isAcknowledged, latency := response.Outcome == OutcomeAcknowledged, time.Since(scheduledTime)
+	g.statistics.finishRequest(request.SpanCount, len(body), isAcknowledged, latency)
+	if isAcknowledged && g.config.OnAcknowledgement != nil {
+		g.config.OnAcknowledgement(Acknowledgement{request.Offset, latency, firstEndpoint})
+	}
 	if isAcknowledged && current.drawFraction() < g.config.DuplicateFraction {
 		g.switchEndpoint(&current)
 		response = g.sendWithRetries(ctx, &current)

@@ -67,6 +67,26 @@ func TestRetryGoesToAnotherEndpoint(t *testing.T) {
 	})
 }
 
+func TestAcknowledgementNamesTheFirstEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig(func(ctx context.Context, connection int, body []byte) Response {
+			if connection%3 == 1 {
+				return Response{Outcome: OutcomeNotSent}
+			}
+			return acknowledgeRequest(ctx, connection, body)
+		})
+		var retryCount atomic.Int64
+		config.OnAcknowledgement = func(acknowledgement Acknowledgement) {
+			if acknowledgement.EndpointIndex == 1 && acknowledgement.Latency > 0 {
+				retryCount.Add(1)
+			}
+		}
+		failureCount := runGenerator(t, config).GetSummary().Attempts.NotSent
+		require.Positive(t, failureCount)
+		require.Equal(t, failureCount, retryCount.Load())
+	})
+}
+
 func TestQueueIsBoundedWhileTheServerRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		expected := runGenerator(t, newTestConfig(acknowledgeRequest)).GetSummary().AcknowledgedSpans

@@ -44,5 +44,9 @@ func (w *Workload) getLinkDelay(trace TraceNumber) time.Duration {
 	if trace != group.Source && key.deriveFraction(saltLinkDelay+1) >= 0.25 {
 		return 0
 	}
-	return scaleDuration(min(w.config.Window*3/2, w.config.Lookback/2), key.deriveFraction(saltLinkDelay))
+	return scaleDuration(w.getMaxLinkDelay(), key.deriveFraction(saltLinkDelay))
+}
+
+func (w *Workload) getMaxLinkDelay() time.Duration {
+	return min(w.config.Window*3/2, w.config.Lookback/2)
 }

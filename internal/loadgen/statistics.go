@@ -6,22 +6,7 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/HdrHistogram/hdrhistogram-go"
 )
-
-// Latency holds percentiles of the time from a request's scheduled send time to its acknowledgement, retries
-// included. They are at most 1% too high.
-type Latency struct {
-	P50Ms  float64 `json:"p50_ms"`
-	P99Ms  float64 `json:"p99_ms"`
-	P999Ms float64 `json:"p999_ms"`
-	MaxMs  float64 `json:"max_ms"`
-}
-
-func (l Latency) String() string {
-	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", l.P50Ms, l.P99Ms, l.P999Ms, l.MaxMs)
-}
 
 // AttemptCounts counts attempts by outcome.
 type AttemptCounts struct {
@@ -109,19 +94,15 @@ func (s Summary) String() string {
 	return text.String()
 }
 
-// maxLatency is the highest value that a latency histogram records.
-const maxLatency = time.Hour
-
-// accumulator collects Counters, with latencies in microseconds.
+// accumulator collects Counters.
 type accumulator struct {
 	counters  Counters
-	latencies *hdrhistogram.Histogram
+	latencies LatencyHistogram
 }
 
 func (a *accumulator) getCounters() Counters {
-	getPercentile := func(percentile float64) float64 { return float64(a.latencies.ValueAtQuantile(percentile)) / 1000 }
 	counters := a.counters
-	counters.Latency = Latency{getPercentile(50), getPercentile(99), getPercentile(99.9), getPercentile(100)}
+	counters.Latency = a.latencies.GetLatency()
 	return counters
 }
 
@@ -136,7 +117,7 @@ type statistics struct {
 func newStatistics(endpoints []string) *statistics {
 	s := &statistics{}
 	for _, target := range s.listAccumulators() {
-		target.latencies = hdrhistogram.New(1, maxLatency.Microseconds(), 2)
+		target.latencies = NewLatencyHistogram()
 	}
 	for _, address := range endpoints {
 		s.summary.Endpoints = append(s.summary.Endpoints, EndpointSummary{Address: address})
@@ -172,7 +153,7 @@ func (s *statistics) finishRequest(spanCount, byteCount int, isAcknowledged bool
 		target.counters.AcknowledgedRequests++
 		target.counters.AcknowledgedSpans += int64(spanCount)
 		target.counters.AcknowledgedBytes += int64(byteCount)
-		_ = target.latencies.RecordValue(min(latency, maxLatency).Microseconds()) // The value is in range.
+		target.latencies.AddLatency(latency)
 	}
 }
 
@@ -200,7 +181,7 @@ func (s *statistics) takeSample(startTime time.Time) Sample {
 	s.summary.ElapsedSeconds = time.Since(startTime).Seconds()
 	sample := Sample{time.Now(), s.summary.ElapsedSeconds, s.queuedSpans, s.interval.getCounters()}
 	s.interval.counters = Counters{}
-	s.interval.latencies.Reset()
+	s.interval.latencies.microseconds.Reset()
 	return sample
 }
 

@@ -130,6 +130,21 @@ func (w *Workload) getVisitDelay(traceKey randomKey, visit visit) time.Duration 
 	return scaleDuration(w.config.Window, fraction*maxStragglerDelay)
 }
 
+// GetMaxOffset returns an upper bound of Request.Offset. Config.Duration must not be 0.
+func (w *Workload) GetMaxOffset() time.Duration {
+	config := &w.config
+	offset := config.Duration + config.BatchTimeout
+	if config.PairLinkFraction+config.BatchLinkFraction > 0 {
+		offset += w.getMaxLinkDelay()
+	}
+	if config.LateFraction > 0 {
+		offset += scaleDuration(config.Window, maxLateDelay)
+	} else if config.StragglerFraction > 0 {
+		offset += scaleDuration(config.Window, maxStragglerDelay)
+	}
+	return offset
+}
+
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }

@@ -40,6 +40,28 @@ func TestFinchlineCatalog(t *testing.T) {
 	require.Len(t, distinctFlows, 40_000)
 }
 
+func TestSingleFlowHasOneTracePerSpan(t *testing.T) {
+	traces := map[TraceNumber]bool{}
+	for request := range newTestWorkload(t, Config{Rate: 1000, Duration: time.Second, Flows: 1}).IterateRequests() {
+		for _, fragment := range request.Fragments {
+			require.Zero(t, fragment.Flow)
+			traces[fragment.Trace] = true
+		}
+	}
+	require.Len(t, traces, 1000)
+}
+
+func TestNoRequestFollowsMaxOffset(t *testing.T) {
+	for _, config := range []Config{{}, {StragglerFraction: 1}, {LateFraction: 0.5, PairLinkFraction: 1}} {
+		config.Rate, config.Duration, config.Flows, config.Window = 20_000, time.Second, 10, time.Second
+		workload := newTestWorkload(t, config)
+		requests := slices.Collect(workload.IterateRequests())
+		lastOffset := requests[len(requests)-1].Offset
+		require.LessOrEqual(t, lastOffset, workload.GetMaxOffset())
+		require.Greater(t, lastOffset, workload.GetMaxOffset()-time.Second)
+	}
+}
+
 func TestFinchlineRequests(t *testing.T) {
 	workload := newTestWorkload(t, Config{Rate: 200_000, Seed: 1})
 	var spanCount, attributeCount, rootCount, healthCheckCount, byteCount float64

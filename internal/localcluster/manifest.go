@@ -3,11 +3,13 @@
 package localcluster
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,6 +43,8 @@ type Node struct {
 	DataDirectory string       `json:"data_dir"`
 	LogFile       string       `json:"log_file"`
 	Argv          []string     `json:"argv"`
+
+	tls *tls.Config
 }
 
 // Config describes a local cluster.
@@ -53,6 +57,10 @@ type Config struct {
 	BasePort int
 	// ServeFlags are appended to the command line of every node.
 	ServeFlags []string
+	// Launcher is prepended to it. Its first element is an absolute path, and it must exec its arguments.
+	Launcher []string
+	// TLS configures the readiness probes if ServeFlags give the nodes credentials.
+	TLS *tls.Config
 }
 
 // DescribeNode returns the node at index, which may be NodeCount or greater for a node that joins later.
@@ -67,8 +75,9 @@ func (c Config) DescribeNode(index int) Node {
 		ID: model.NodeID(name), OTLPGRPC: addresses[0], OTLPHTTP: addresses[1], API: addresses[2], Peer: addresses[3],
 		DataDirectory: filepath.Join(c.DataDirectory, name),
 		LogFile:       filepath.Join(c.DataDirectory, name+".log"),
+		tls:           c.TLS,
 	}
-	node.Argv = append([]string{
+	node.Argv = slices.Concat(c.Launcher, []string{
 		c.Executable, "serve",
 		"--id=" + name,
 		"--machine=" + name,
@@ -80,7 +89,7 @@ func (c Config) DescribeNode(index int) Node {
 		"--seeds=" + strings.Join(seeds, ","),
 		"--expected-nodes=" + strconv.Itoa(c.NodeCount),
 		"--colocated-nodes=" + strconv.Itoa(c.NodeCount),
-	}, c.ServeFlags...)
+	}, c.ServeFlags)
 	return node
 }
 

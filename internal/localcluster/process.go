@@ -109,7 +109,10 @@ func (n Node) IsReady(ctx context.Context) bool {
 		return false
 	}
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	if n.tls != nil {
+		request.URL.Scheme = "https"
+	}
+	response, err := (&http.Transport{TLSClientConfig: n.tls}).RoundTrip(request)
 	if err != nil {
 		return false
 	}
