@@ -21,6 +21,7 @@ const (
 	blockAlignment   = 4096
 	blockHeaderSize  = 9
 	recordHeaderSize = 11
+	cancellationSize = blockHeaderSize + 1
 	checksumSize     = 4
 	maxBlockSize     = 256 << 20
 )
@@ -58,6 +59,11 @@ type RecordLocation struct {
 // Block is an encoded block without its padding. The zero value is an empty block.
 type Block []byte
 
+// NewCancellation returns a block that excludes the preceding block's records from the log's index.
+func NewCancellation() Block { return make(Block, cancellationSize) }
+
+func (b Block) isCancellation() bool { return len(b) == cancellationSize }
+
 // AppendRecord copies record into the block, whose memory comes from bufferpool.
 func (b *Block) AppendRecord(record Record) RecordLocation {
 	start := max(len(*b), blockHeaderSize)
@@ -73,10 +79,13 @@ func (b *Block) AppendRecord(record Record) RecordLocation {
 	return RecordLocation{Offset: int64(start), Size: uint32(size), Checksum: checksum}
 }
 
-// SetHeader makes a block with at least one record valid at offset in the log of key.
+// SetHeader makes a cancellation, or a block with at least one record, valid at offset in the log of key.
 func (b Block) SetHeader(key Key, offset int64) {
 	binary.LittleEndian.PutUint32(b[4:], uint32(len(b)))
 	b[8] = formatVersion
+	if b.isCancellation() {
+		b[8] = cancellationVersion
+	}
 	binary.LittleEndian.PutUint32(b, b.computeChecksum(key, offset))
 }
 
@@ -89,7 +98,7 @@ func (b Block) Verify(key Key, offset int64) error {
 		binary.LittleEndian.Uint32(b) != b.computeChecksum(key, offset) {
 		return fmt.Errorf("%w: invalid block at offset %d of %v", ErrMissing, offset, key)
 	}
-	if err := checkVersion(b[8]); err != nil {
+	if err := checkVersion(b[8], cancellationVersion); err != nil {
 		return err
 	}
 	for location := range b.iterateRecords {

@@ -110,7 +110,7 @@ func verifyIndexHeader(key Key, header []byte) error {
 	if binary.LittleEndian.Uint32(header) != computeHeaderChecksum(key, header) {
 		return fmt.Errorf("%w: invalid index header of %v", ErrMissing, key)
 	}
-	return checkVersion(header[4])
+	return checkVersion(header[4], formatVersion)
 }
 
 func computeHeaderChecksum(key Key, header []byte) uint32 {

@@ -101,8 +101,14 @@ func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout) []by
 func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, scanner *otlp.Scanner) error {
 	var builder IndexBuilder
 	var batch summary.Batch
+	// A block is added only once the next one is known not to cancel it.
+	var blockSummary BlockSummary
+	var blockOffset int64
 	err := s.visitBlocks(derivation.Key, 0, derivation.LogSize, func(offset int64, block Block) error {
-		var blockSummary BlockSummary
+		if !block.isCancellation() {
+			builder.AddBlock(blockOffset, &blockSummary)
+		}
+		blockSummary, blockOffset = BlockSummary{}, offset
 		for location := range block.iterateRecords {
 			record := decodeRecord(block.getEncodedRecord(location))
 			err := record.useRequest(func(request []byte) error {
@@ -114,11 +120,11 @@ func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, scann
 			}
 			blockSummary.AddRecord(location, record.ArrivalOffset, &batch)
 		}
-		builder.AddBlock(offset, &blockSummary)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
+	builder.AddBlock(blockOffset, &blockSummary)
 	return s.WriteIndex(derivation.Key, builder.Encode(derivation, summary.GetLayout(rules)))
 }

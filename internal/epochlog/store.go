@@ -23,7 +23,11 @@ import (
 	"flowdedup/internal/model"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// cancellationVersion is the block version that added cancellations. Only they carry it.
+	cancellationVersion = 2
+)
 
 // ErrMissing means that the disk works but lacks the data or holds a damaged copy.
 var ErrMissing = errors.New("data is missing or damaged")
@@ -242,9 +246,9 @@ func (f inputFile) close() {
 	}
 }
 
-func checkVersion(version byte) error {
-	if version != formatVersion {
-		return fmt.Errorf("stream format version %d is not supported: this build reads version %d", version, formatVersion)
+func checkVersion(version, maxVersion byte) error {
+	if version == 0 || version > maxVersion {
+		return fmt.Errorf("stream format version %d is not supported: this build reads version %d", version, maxVersion)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package epochlog
 
 import (
 	"encoding/binary"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,9 +12,10 @@ import (
 )
 
 // A newer file must not count as damaged, because repair would replace it or declare its data lost.
-func requireVersionError(t *testing.T, err error) {
+func requireVersionError(t *testing.T, err error, maxVersion int) {
 	t.Helper()
-	require.ErrorContains(t, err, "stream format version 2 is not supported: this build reads version 1")
+	require.ErrorContains(t, err,
+		fmt.Sprintf("stream format version %d is not supported: this build reads version %d", maxVersion+1, maxVersion))
 	require.NotErrorIs(t, err, ErrMissing)
 }
 
@@ -25,12 +27,12 @@ func TestLogOfNewerVersionIsRefused(t *testing.T) {
 	block.AppendRecord(Record{Payload: []byte("request")})
 	block.SetHeader(key, 0)
 	const versionOffset = 8
-	block[versionOffset]++
+	block[versionOffset] = cancellationVersion + 1
 	binary.LittleEndian.PutUint32(block, block.computeChecksum(key, 0))
 	require.NoError(t, store.NewAppender().Append(key, 0, block))
 
 	_, err = store.MeasureLog(key)
-	requireVersionError(t, err)
+	requireVersionError(t, err, cancellationVersion)
 }
 
 func TestIndexOfNewerVersionIsRefused(t *testing.T) {
@@ -43,5 +45,5 @@ func TestIndexOfNewerVersionIsRefused(t *testing.T) {
 	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(derivation.Key, encoded[:derivation.getHeaderSize()]))
 	require.NoError(t, store.WriteIndex(derivation.Key, encoded))
 
-	requireVersionError(t, store.UseIndex(derivation, func(Index) error { return nil }))
+	requireVersionError(t, store.UseIndex(derivation, func(Index) error { return nil }), formatVersion)
 }

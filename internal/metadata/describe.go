@@ -49,6 +49,10 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 		}
 		described.Status.Partitions, described.Status.Shards = nil, nil
 		status.Nodes = append(status.Nodes, described)
+		// In a large cluster, some node is cancelling a hedged block at any time.
+		if node.status.LacksStandby && member.isActive() && len(state.Members) <= promptClusterSize {
+			status.DegradedStreamCount = max(status.DegradedStreamCount, 1)
+		}
 		if load.partitionCount > 0 && c.isSuspended(member, now) {
 			obstacles = append(obstacles, fmt.Sprintf("partitions are moving off stalled node %q", member.Process.Node))
 		}
@@ -60,6 +64,16 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 	}
 	status.WaitingFor = obstacles
 	return status
+}
+
+// hasReportsSince reports whether every live member has sent a heartbeat since startTime.
+func (c *controller) hasReportsSince(state *State, startTime time.Duration) bool {
+	for id, node := range c.nodes {
+		if state.Members[id].isLive() && node.lastSeenAt < startTime {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *controller) listShardObstacles(state *State, now time.Duration) []string {

@@ -17,6 +17,8 @@ const (
 	commitTimeout = 3 * time.Second
 	// maxHeartbeatHold is how long a heartbeat waits for a new version. It exceeds the longest epoch.
 	maxHeartbeatHold = 1200 * time.Millisecond
+	// refreshTimeout is how long a status request waits for new heartbeats.
+	refreshTimeout = 100 * time.Millisecond
 	// maxPendingOperations bounds the queue of operations, and one batch of them.
 	maxPendingOperations = 256
 
@@ -48,6 +50,8 @@ type leader struct {
 	// published is notified when publishedVersion increases.
 	published        notify.Broadcast
 	publishedVersion uint64
+	// reported is notified at each heartbeat.
+	reported notify.Broadcast
 }
 
 type pendingOperation struct {
@@ -204,6 +208,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	state := l.machine.getState()
 	if state.IsRegistered(request.Process) {
 		l.controller.recordHeartbeat(request, receivedAt)
+		l.reported.NotifyAll()
 		if l.counters.updateRecord(request.Process, request.Status.Counters) {
 			l.changedCounters[request.Process.Node] = l.counters[request.Process.Node]
 		}
@@ -259,7 +264,28 @@ func (l *leader) handleCounters(context.Context, *transport.Empty) (*countersRes
 	return &countersResponse{Records: cloneMap(l.counters)}, nil
 }
 
-func (l *leader) handleStatus(context.Context, *transport.Empty) (*statusResponse, error) {
+// refreshReports releases the held heartbeats of a small cluster and waits for the next ones, so that no report
+// from before a failure makes the status ok.
+func (l *leader) refreshReports(ctx context.Context) {
+	state, startTime := l.machine.getState(), l.getMonotonicTime()
+	if len(state.Members) > promptClusterSize {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.published.NotifyAll()
+	for ctx.Err() == nil && !l.controller.hasReportsSince(state, startTime) {
+		reported := l.reported.WatchNext()
+		l.mutex.Unlock()
+		_ = notify.Wait(ctx, reported)
+		l.mutex.Lock()
+	}
+}
+
+func (l *leader) handleStatus(ctx context.Context, _ *transport.Empty) (*statusResponse, error) {
+	l.refreshReports(ctx)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	state := l.machine.getState()

@@ -11,6 +11,8 @@ type NodeStatus struct {
 	// IsWritable is true while the node has a stream to append to.
 	IsWritable   bool `cbor:",omitempty"`
 	IsDiskFailed bool `cbor:",omitempty"`
+	// LacksStandby is true while the failure of one follower would interrupt the node's appends.
+	LacksStandby bool `cbor:",omitempty"`
 	// WriteLatency is the recent average duration of a synced write.
 	WriteLatency time.Duration `cbor:",omitempty"`
 	// StreamBytes is the size of the node's stream files.

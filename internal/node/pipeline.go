@@ -129,6 +129,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 	storeBytes := p.node.consensus.GetStoredBytes()
 	return metadata.NodeStatus{
 		IsWritable:     streams.IsWritable,
+		LacksStandby:   !streams.HasStandby,
 		IsDiskFailed:   streams.IsDiskFailed,
 		WriteLatency:   streams.WriteLatency,
 		StreamBytes:    streams.StoredBytes,

@@ -54,6 +54,12 @@ func (s *Service) probeNode(ctx context.Context, address string, lane transport.
 	return method.CallWithTimeout(ctx, probeTimeout, s.config.Transport, address, &transport.Empty{})
 }
 
+// isResponsive reports whether the node at address answers a probe, and its disk is not stalled.
+func (s *Service) isResponsive(ctx context.Context, address string) bool {
+	health, err := s.probeNode(ctx, address, probeMethod.Lane)
+	return err == nil && health.CanRead
+}
+
 func (s *Service) handleProbe(context.Context, *transport.Empty) (*probeResponse, error) {
 	health := s.store.GetHealth()
 	return &probeResponse{CanFollow: !health.IsFailed() && s.checkSpace() == nil, CanRead: !health.IsStalled}, nil

@@ -110,11 +110,8 @@ func (s *Service) callHolder(
 	defer cancel()
 	watchdog := time.AfterFunc(probeInterval, func() {
 		defer cancel()
-		for {
-			health, err := s.probeNode(callContext, address, probeMethod.Lane)
-			if err != nil || !health.CanRead || host.Sleep(callContext, probeInterval) != nil {
-				return
-			}
+		for s.isResponsive(callContext, address) {
+			_ = host.Sleep(callContext, probeInterval) // The next probe fails if callContext has ended.
 		}
 	})
 	defer watchdog.Stop()

@@ -30,8 +30,8 @@ type outputStream struct {
 	firstEpoch   model.Epoch
 	openedAt     time.Time
 	publications chan *publishRequest
-	// cancel ends the goroutine that sends publications.
-	cancel context.CancelFunc
+	// isCancelling is true while the stream takes no block, because its last one is being cancelled.
+	isCancelling atomic.Bool
 }
 
 // outputSet keeps streams open with the most preferred followers that work.
@@ -64,6 +64,17 @@ func (o *outputSet) findStream(isSuitable func(*outputStream) bool) *outputStrea
 
 func (o *outputSet) hasUsableStream() bool {
 	return o.findStream(func(*outputStream) bool { return true }) != nil
+}
+
+// hasStandby reports whether a block could be repeated on a second stream now.
+func (o *outputSet) hasStandby() bool {
+	readyCount := 0
+	for _, stream := range o.listStreams() {
+		if !stream.isCancelling.Load() && stream.checkRunning() == nil {
+			readyCount++
+		}
+	}
+	return readyCount >= outputCount
 }
 
 func (o *outputSet) run(ctx context.Context) {
@@ -131,8 +142,7 @@ func (o *outputSet) updateStreams(state *metadata.State, added ...*outputStream)
 		if err == nil {
 			return false
 		}
-		stream.cancel()
-		if !errors.Is(err, errReplaced) && !errors.Is(err, errHedgeUnused) {
+		if !errors.Is(err, errReplaced) {
 			o.failedFollowers.addFailure(stream.follower.Process.Node)
 		}
 		return true
@@ -173,13 +183,13 @@ func (o *outputSet) openStream(ctx context.Context, follower *metadata.Member) b
 	if err != nil {
 		return false
 	}
-	sendContext, cancel := context.WithCancel(ctx)
 	stream := &outputStream{
 		replica: replica, follower: follower, firstEpoch: registered.FirstEpoch, openedAt: time.Now(),
-		publications: make(chan *publishRequest, maxUnpublishedEpochs), cancel: cancel,
+		publications: make(chan *publishRequest, maxUnpublishedEpochs),
 	}
-	s.tasks.Go(func() { s.sendPublications(sendContext, stream) })
+	s.tasks.Go(func() { s.sendPublications(stream) })
 	o.updateStreams(s.config.Catalog.GetState(), stream)
+	s.committerWakeup.NotifyOne()
 	s.config.Logger.Debug("opened a stream", "stream", stream.id, "follower", node)
 	return true
 }

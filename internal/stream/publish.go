@@ -3,6 +3,8 @@ package stream
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/epochlog"
@@ -28,6 +30,8 @@ type committedLog struct {
 	// hasMixedRules is true if this node learned of a rule change during the epoch. The holders then
 	// derive the index from the log.
 	hasMixedRules bool
+	// isCancelling is true while a cancellation may still extend the log.
+	isCancelling atomic.Bool
 }
 
 // closedEpoch announces that no stream gets another block for an epoch at or before through.
@@ -42,40 +46,58 @@ func (l *committedLog) addGroup(offset int64, group *commitGroup) {
 	l.builder.AddBlock(offset, &group.summary)
 }
 
+// publication is one stream's part of a closedEpoch. log is nil if the stream got no block.
+type publication struct {
+	through model.Epoch
+	log     *committedLog
+}
+
 // runPublisher writes the index of each closed epoch and makes the epoch readable on both holders.
 func (s *Service) runPublisher(ctx context.Context, closedEpochs <-chan closedEpoch) {
+	backlogs := map[*outputStream][]publication{}
 	for {
 		select {
 		case closed := <-closedEpochs:
-			s.publishEpoch(closed)
+			s.publishEpoch(closed, backlogs)
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (s *Service) publishEpoch(closed closedEpoch) {
-	indexes := map[*outputStream][]byte{}
+// publishEpoch leaves in backlogs what waits for a cancellation, so that one stream delays no other.
+func (s *Service) publishEpoch(closed closedEpoch, backlogs map[*outputStream][]publication) {
 	for stream, log := range closed.logs {
-		if !log.hasMixedRules {
-			indexes[stream] = s.buildIndex(stream.id, log)
-		}
+		backlogs[stream] = append(backlogs[stream], publication{through: closed.through, log: log})
 	}
 	for _, stream := range s.outputs.listStreams() {
-		if stream.publishThrough(closed.through) != nil {
-			continue
+		if closed.logs[stream] == nil {
+			backlogs[stream] = append(backlogs[stream], publication{through: closed.through})
 		}
-		request := &publishRequest{
-			Stream: stream.id, Incarnation: stream.follower.Process.Incarnation, Through: closed.through,
+	}
+	for stream, backlog := range backlogs {
+		for len(backlog) > 0 && (backlog[0].log == nil || !backlog[0].log.isCancelling.Load()) {
+			s.publishStream(stream, backlog[0])
+			backlog = backlog[1:]
 		}
-		if index := indexes[stream]; index != nil {
-			request.IndexEpoch, request.Parts = closed.logs[stream].epoch, [][]byte{index}
+		if backlogs[stream] = backlog; len(backlog) == 0 {
+			delete(backlogs, stream)
 		}
-		select {
-		case stream.publications <- request:
-		default:
-			stream.stop(errFollowerBehind)
-		}
+	}
+}
+
+func (s *Service) publishStream(stream *outputStream, next publication) {
+	request := &publishRequest{Stream: stream.id, Incarnation: stream.follower.Process.Incarnation, Through: next.through}
+	if log := next.log; log != nil && log.size > 0 && !log.hasMixedRules {
+		request.IndexEpoch, request.Parts = log.epoch, [][]byte{s.buildIndex(stream.id, log)}
+	}
+	if stream.publishThrough(next.through) != nil {
+		return
+	}
+	select {
+	case stream.publications <- request:
+	default:
+		stream.stop(errFollowerBehind)
 	}
 }
 
@@ -99,22 +121,27 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 	return index
 }
 
-// sendPublications forwards the stream's publications to its follower, in order, until ctx ends.
-func (s *Service) sendPublications(ctx context.Context, stream *outputStream) {
+// sendPublications forwards the stream's publications to its follower, in order, until the stream stops.
+func (s *Service) sendPublications(stream *outputStream) {
 	for {
 		select {
 		case request := <-stream.publications:
-			timeout := silenceTimeout
-			if len(request.Parts) > 0 {
-				timeout = maxPublicationLag
-			}
-			_, err := publishMethod.CallWithTimeout(ctx, timeout, s.config.Transport, stream.follower.Address, request)
-			if err != nil {
-				stream.stop(err)
-				return
-			}
-		case <-ctx.Done():
+			s.callFollower(stream, func(ctx context.Context) error {
+				_, err := publishMethod.Call(ctx, s.config.Transport, stream.follower.Address, request)
+				return err
+			})
+		case <-stream.lifetime.Done():
 			return
 		}
+	}
+}
+
+// callFollower stops the stream if call fails, which includes a follower that fails a probe meanwhile.
+func (s *Service) callFollower(stream *outputStream, call func(context.Context) error) {
+	follower := stream.follower.Process.Node
+	err := s.callHolder(stream.lifetime, s.config.Catalog.GetState(), follower, maxPublicationLag,
+		func(ctx context.Context, _ string) error { return call(ctx) })
+	if err != nil {
+		stream.stop(fmt.Errorf("follower %s has failed: %w", follower, err))
 	}
 }

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -26,6 +27,9 @@ type replica struct {
 	id       model.StreamID
 	appender *epochlog.Appender
 	table    *replicaTable
+	// lifetime ends, with a cause, when the replica stops.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
 
 	// The fields below are guarded by table.mutex.
 
@@ -34,7 +38,6 @@ type replica struct {
 	// published is the epoch through which extents is final.
 	published    model.Epoch
 	lastProgress time.Time
-	stopCause    error
 }
 
 // replicaTable holds each replica from its first use until its stream is sealed.
@@ -68,9 +71,12 @@ func (t *replicaTable) getReplica(id model.StreamID) (*replica, error) {
 		return nil, errSealed
 	}
 	if t.replicas[id] == nil {
-		t.replicas[id] = &replica{id: id, appender: t.store.NewAppender(), table: t, lastProgress: time.Now()}
+		lifetime, cancel := context.WithCancelCause(context.Background())
+		t.replicas[id] = &replica{
+			id: id, appender: t.store.NewAppender(), table: t, lifetime: lifetime, cancel: cancel, lastProgress: time.Now(),
+		}
 		if t.isClosed {
-			t.replicas[id].stopCause = errShutdown
+			cancel(errShutdown)
 		}
 	}
 	return t.replicas[id], nil
@@ -159,7 +165,7 @@ func (r *replica) getLogSize(epoch model.Epoch) int64 {
 func (r *replica) extendLog(epoch model.Epoch, size int64) error {
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
-	if err := r.checkRunningLocked(); err != nil {
+	if err := r.checkRunning(); err != nil {
 		return err
 	}
 	if last := len(r.extents) - 1; last >= 0 && r.extents[last].Epoch == epoch {
@@ -175,7 +181,7 @@ func (r *replica) extendLog(epoch model.Epoch, size int64) error {
 func (r *replica) publishThrough(epoch model.Epoch) error {
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
-	if err := r.checkRunningLocked(); err != nil {
+	if err := r.checkRunning(); err != nil {
 		return err
 	}
 	r.published, r.lastProgress = max(r.published, epoch), time.Now()
@@ -199,22 +205,16 @@ func (r *replica) stop(cause error) []metadata.Extent {
 }
 
 func (r *replica) stopLocked(cause error) {
-	if r.stopCause == nil {
-		r.stopCause = cause
+	if r.lifetime.Err() == nil {
+		r.cancel(cause)
 		r.table.changed.NotifyAll()
 	}
 }
 
 // checkRunning returns an error if the replica has stopped.
 func (r *replica) checkRunning() error {
-	r.table.mutex.Lock()
-	defer r.table.mutex.Unlock()
-	return r.checkRunningLocked()
-}
-
-func (r *replica) checkRunningLocked() error {
-	if r.stopCause != nil {
-		return fmt.Errorf("stream %d has stopped: %w", r.id, r.stopCause)
+	if r.lifetime.Err() != nil {
+		return fmt.Errorf("stream %d has stopped: %w", r.id, context.Cause(r.lifetime))
 	}
 	return nil
 }

@@ -7,14 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 )
 
 const (
-	// A follower seals a stream whose writer has sent nothing for silenceTimeout. Either holder seals
-	// one whose last published epoch ended more than maxPublicationLag ago.
-	silenceTimeout    = 3 * time.Second
+	// Either holder seals a stream whose last published epoch ended more than maxPublicationLag ago.
 	maxPublicationLag = 10 * time.Second
 
 	sealCheckInterval = 500 * time.Millisecond
@@ -56,6 +55,7 @@ func (s *Service) sealStoppedStreams(ctx context.Context, state *metadata.State)
 		}
 		cause := s.checkProgress(state, stream, held)
 		if cause == nil {
+			s.probeSilentWriter(state, stream, held)
 			continue
 		}
 		extents := held.stop(cause)
@@ -77,9 +77,6 @@ func (s *Service) checkProgress(state *metadata.State, stream *metadata.Stream, 
 		return fmt.Errorf("node %s has restarted or left", other.Node)
 	}
 	published, lastProgress := held.getProgress()
-	if stream.Follower == s.config.Process && time.Since(lastProgress) > silenceTimeout {
-		return fmt.Errorf("writer %s has sent nothing for %v", stream.Writer.Node, silenceTimeout)
-	}
 	// After downtime a new stream's first epoch is old, so only its age counts until it publishes.
 	lag := time.Since(lastProgress)
 	if published >= stream.FirstEpoch {
@@ -89,6 +86,25 @@ func (s *Service) checkProgress(state *metadata.State, stream *metadata.Stream, 
 		return fmt.Errorf("writer %s is %v behind in publishing epochs", stream.Writer.Node, lag)
 	}
 	return nil
+}
+
+// probeSilentWriter stops a followed stream whose writer has sent nothing for probeInterval and then fails a
+// probe. A writer that is only slow keeps its stream, since a seal makes two more nodes copy and scan its tail.
+func (s *Service) probeSilentWriter(state *metadata.State, stream *metadata.Stream, held *replica) {
+	isSilent := func() bool {
+		_, lastProgress := held.getProgress()
+		return time.Since(lastProgress) > probeInterval
+	}
+	if stream.Follower != s.config.Process || !isSilent() {
+		return
+	}
+	s.writerProbes.startTask(&s.tasks, stream.ID, func() {
+		writer := stream.Writer.Node
+		if !s.isResponsive(held.lifetime, state.GetAddress(writer)) && isSilent() {
+			held.stop(fmt.Errorf("writer %s is silent and has failed a probe", writer))
+		}
+		_ = host.Sleep(held.lifetime, sealCheckInterval)
+	})
 }
 
 // proposeSeal only logs a failure, since the caller retries while the stream is open.

@@ -26,6 +26,7 @@ import (
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/transport"
 )
@@ -50,7 +51,9 @@ type Status struct {
 	// WriteLatency is the recent average duration of a synced write.
 	WriteLatency time.Duration
 	// IsWritable is true if the disk works and the node has a stream with a follower.
-	IsWritable   bool
+	IsWritable bool
+	// HasStandby is true if the node stays writable when one follower fails.
+	HasStandby   bool
 	IsDiskFailed bool
 	StoredBytes  int64
 }
@@ -64,6 +67,9 @@ type Service struct {
 	queue      *appendQueue
 	metrics    *metrics
 	congestion congestionDetector
+	// committerWakeup is pending after an attempt has ended or a stream has become available.
+	committerWakeup notify.Signal
+	writerProbes    streamTasks
 
 	scanner     otlp.Scanner
 	derivations singleflight.Group
@@ -83,6 +89,7 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("open stream directory %s: %w", config.Directory, err)
 	}
 	s := &Service{config: config, store: store, queue: newAppendQueue(), extractions: newExtractionQueue()}
+	s.committerWakeup = notify.NewSignal()
 	s.replicas = newReplicaTable(config.Catalog, store)
 	s.outputs = &outputSet{service: s}
 	s.metrics = newMetrics(s)
@@ -119,6 +126,7 @@ func (s *Service) GetStatus() Status {
 	health := s.store.GetHealth()
 	return Status{
 		IsWritable:   !health.IsFailed() && s.outputs.hasUsableStream(),
+		HasStandby:   s.outputs.hasStandby(),
 		IsDiskFailed: health.IsFailed(),
 		WriteLatency: health.WriteLatency,
 		StoredBytes:  s.store.GetStoredBytes(),

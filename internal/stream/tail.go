@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
 
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
@@ -25,18 +24,14 @@ func findTail(extents []metadata.Extent, lastCommitted model.Epoch, holder model
 // runTailReplication syncs and confirms the tails of this node's sealed streams. Assembly waits for
 // them, so they do not queue behind runRepair or behind each other.
 func (s *Service) runTailReplication(ctx context.Context) {
-	var activeStreams sync.Map
+	var replications streamTasks
 	s.repeatOnChange(ctx, repairInterval, func(state *metadata.State) bool {
 		self := s.config.Process.Node
 		for id, stream := range state.Streams {
 			if stream.Tail == nil || stream.Tail.Holder == self || !stream.HasCopy(self) {
 				continue
 			}
-			if _, isActive := activeStreams.LoadOrStore(id, nil); isActive {
-				continue
-			}
-			s.tasks.Go(func() {
-				defer activeStreams.Delete(id)
+			replications.startTask(&s.tasks, id, func() {
 				if err := s.replicateTail(ctx, stream); err != nil {
 					s.config.Logger.Debug("cannot replicate a stream's tail", "stream", id, "error", err)
 					_ = host.Sleep(ctx, sealCheckInterval)

@@ -1,0 +1,67 @@
+package stream
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
+)
+
+// attempt is the write of one block to both copies of one stream. A failure stops the stream.
+type attempt struct {
+	stream    *outputStream
+	epoch     model.Epoch
+	offset    int64
+	block     epochlog.Block
+	startTime time.Time
+	// isLocalDone is true once this node's disk has answered.
+	isLocalDone   atomic.Bool
+	unsyncedCount atomic.Int32
+	// synced is closed when unsyncedCount reaches zero.
+	synced chan struct{}
+}
+
+// startAttempt writes block at offset, and wakes the committer when both copies are synced or one has failed.
+func (s *Service) startAttempt(stream *outputStream, epoch model.Epoch, offset int64, block epochlog.Block) *attempt {
+	started := &attempt{
+		stream: stream, epoch: epoch, offset: offset, block: block, startTime: time.Now(), synced: make(chan struct{}),
+	}
+	started.unsyncedCount.Store(2)
+	key := epochlog.Key{Stream: stream.id, Epoch: epoch}
+	block.SetHeader(key, offset)
+	finishCopy := func(err error) {
+		switch {
+		case err != nil:
+			stream.stop(err)
+		case started.unsyncedCount.Add(-1) > 0:
+			return
+		default:
+			close(started.synced)
+		}
+		s.committerWakeup.NotifyOne()
+	}
+	s.tasks.Go(func() {
+		err := stream.appender.Append(key, offset, block)
+		started.isLocalDone.Store(true)
+		finishCopy(err)
+	})
+	s.tasks.Go(func() {
+		request := &appendRequest{Key: key, Incarnation: stream.follower.Process.Incarnation, Offset: offset}
+		request.Parts = [][]byte{block}
+		_, err := appendMethod.Call(stream.lifetime, s.config.Transport, stream.follower.Address, request)
+		finishCopy(err)
+	})
+	return started
+}
+
+func (a *attempt) getEnd() int64 { return a.offset + a.block.GetPaddedSize() }
+
+func (a *attempt) waitUntilSynced(ctx context.Context) error { return notify.Wait(ctx, a.synced) }
+
+// tryCommit extends the stream's content through the block, if both copies are synced and the stream runs.
+func (a *attempt) tryCommit() bool {
+	return a.unsyncedCount.Load() == 0 && a.stream.extendLog(a.epoch, a.getEnd()) == nil
+}

@@ -1,0 +1,152 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"flowdedup/internal/epochlog"
+)
+
+const (
+	// A block is repeated on the standby stream when its follower has not answered within minHedgeDelay
+	// plus hedgeLatencyFactor times the expected commit time, or within maxHedgeDelay.
+	minHedgeDelay      = 60 * time.Millisecond
+	maxHedgeDelay      = 500 * time.Millisecond
+	hedgeLatencyFactor = 3
+	// The commit time of a block under minProportionalSize does not depend on its size.
+	minProportionalSize = 1 << 20
+	// standbyUseTime is how long blocks go first to a stream that has won a hedge.
+	standbyUseTime = 10 * time.Second
+)
+
+var errNoStandby = errors.New("the follower failed, and no other stream covers the request's epoch")
+
+// hedgePolicy decides when a block is repeated, and which stream gets it first (journal/failover.md).
+type hedgePolicy struct {
+	// Moving averages over the attempts that won.
+	averageLatency time.Duration
+	averageSize    int64
+
+	lastWinner *outputStream
+	lastWinAt  time.Time
+}
+
+// getDelay exceeds maxHedgeDelay if the average commit does, because overload would otherwise double
+// every write.
+func (p *hedgePolicy) getDelay(blockSize int) time.Duration {
+	sizeRatio := max(1, int64(blockSize)/max(p.averageSize, minProportionalSize))
+	delay := minHedgeDelay + hedgeLatencyFactor*p.averageLatency*time.Duration(sizeRatio)
+	return min(delay, max(maxHedgeDelay, 2*p.averageLatency))
+}
+
+func (p *hedgePolicy) observeWinner(winner *attempt, isHedge bool) {
+	// The cap keeps one pause of this process from disabling the hedges that follow it.
+	updateAverage(&p.averageLatency, min(time.Since(winner.startTime), 2*p.getDelay(len(winner.block))))
+	updateAverage(&p.averageSize, int64(len(winner.block)))
+	if isHedge {
+		p.lastWinner, p.lastWinAt = winner.stream, time.Now()
+	}
+}
+
+func (p *hedgePolicy) isPreferred(stream *outputStream) bool {
+	return stream == p.lastWinner && time.Since(p.lastWinAt) < standbyUseTime
+}
+
+// runAttempts starts an attempt on another stream whenever the last one fails or its follower is slow.
+func (c *committer) runAttempts(
+	ctx context.Context, group *commitGroup,
+) (attempts []*attempt, winner *attempt, err error) {
+	hedge := time.NewTicker(c.hedging.getDelay(len(group.block)))
+	defer hedge.Stop()
+	for needsAttempt := true; ; {
+		if needsAttempt {
+			if stream := c.chooseStream(group, attempts); stream != nil {
+				attempts, needsAttempt = c.addAttempt(attempts, stream, group), false
+			} else if err := c.checkStreams(group, len(attempts) > 0); err != nil {
+				return attempts, nil, err
+			}
+		}
+		select {
+		case <-c.service.committerWakeup:
+		case <-hedge.C:
+			// Another stream cannot help while this node's own disk is the slow one.
+			needsAttempt = needsAttempt || attempts[len(attempts)-1].isLocalDone.Load()
+		case <-group.outcome.Done():
+			return attempts, nil, errAppendTimeout
+		case <-ctx.Done():
+			return attempts, nil, errShutdown
+		}
+		if index := slices.IndexFunc(attempts, (*attempt).tryCommit); index >= 0 {
+			return attempts, attempts[index], nil
+		}
+		if err := c.service.store.GetHealth().WriteError; err != nil {
+			return attempts, nil, fmt.Errorf("write to the local disk: %w", err)
+		}
+		needsAttempt = needsAttempt || attempts[len(attempts)-1].stream.checkRunning() != nil
+	}
+}
+
+// chooseStream returns the best stream that can take the group now and that attempts has not used, or nil.
+func (c *committer) chooseStream(group *commitGroup, attempts []*attempt) (best *outputStream) {
+	for _, stream := range c.service.outputs.listStreams() {
+		isUsed := slices.ContainsFunc(attempts, func(earlier *attempt) bool { return earlier.stream == stream })
+		if isUsed || stream.firstEpoch > group.epoch || stream.isCancelling.Load() || stream.checkRunning() != nil {
+			continue
+		}
+		if best == nil || c.hedging.isPreferred(stream) {
+			best = stream
+		}
+	}
+	return best
+}
+
+// checkStreams returns an error if the group must not wait for a stream. One that was never sent can still
+// be refused. Any other waits for as long as a stream can be opened for its epoch.
+func (c *committer) checkStreams(group *commitGroup, wasSent bool) error {
+	switch {
+	case c.service.outputs.findStream(func(stream *outputStream) bool { return stream.firstEpoch <= group.epoch }) != nil:
+	case !wasSent:
+		return errNoFollower
+	case c.service.config.Catalog.GetState().Frontier >= group.epoch:
+		return errNoStandby
+	}
+	return nil
+}
+
+func (c *committer) addAttempt(attempts []*attempt, stream *outputStream, group *commitGroup) []*attempt {
+	block := group.block
+	if len(attempts) > 0 {
+		block = slices.Clone(block)
+		c.service.metrics.hedgedCommits.Inc()
+	}
+	return append(attempts, c.service.startAttempt(stream, group.epoch, stream.getLogSize(group.epoch), block))
+}
+
+// cancelAttempt appends a cancellation after the block of an attempt that lost, in the background. The stream
+// stays open, because replacing it needs the metadata leader and leaves the writer without a standby meanwhile.
+func (c *committer) cancelAttempt(loser *attempt, log *committedLog) {
+	s, stream := c.service, loser.stream
+	stream.isCancelling.Store(true)
+	log.isCancelling.Store(true)
+	s.tasks.Go(func() {
+		s.callFollower(stream, func(ctx context.Context) error {
+			if err := loser.waitUntilSynced(ctx); err != nil {
+				return err
+			}
+			cancellation := s.startAttempt(stream, loser.epoch, loser.getEnd(), epochlog.NewCancellation())
+			if err := cancellation.waitUntilSynced(ctx); err != nil {
+				return err
+			}
+			if cancellation.tryCommit() {
+				log.size = cancellation.getEnd()
+			}
+			return nil
+		})
+		log.isCancelling.Store(false)
+		stream.isCancelling.Store(false)
+		s.committerWakeup.NotifyOne()
+	})
+}
