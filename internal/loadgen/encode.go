@@ -20,8 +20,10 @@ type encoder struct {
 // EncodeTrace returns all spans of trace as a TracesData message, in the order of their indexes, with the resources
 // and scopes that they have in requests.
 func (w *Workload) EncodeTrace(trace TraceNumber) []byte {
-	e := encoder{workload: w}
+	const typicalSpanBytes = 512 // with a share of the resources
 	flowIndex := w.GetFlow(trace)
+	size := len(w.catalog.flows[flowIndex].spans) * typicalSpanBytes
+	e := encoder{workload: w, output: make([]byte, 0, size), spans: make([]byte, 0, size)}
 	for _, visit := range w.catalog.flows[flowIndex].visits {
 		e.appendFragment(Fragment{Trace: trace, Flow: flowIndex, visit: visit})
 		e.finishResource(visit.service, w.selectHost(w.getTraceKey(trace), visit))

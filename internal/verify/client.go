@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/loadgen"
@@ -58,17 +59,17 @@ type apiBucket struct {
 
 // apiRecord is a line of GET /api/v1/buckets/{start}/representatives.
 type apiRecord struct {
-	Bucket          time.Time       `json:"bucket"`
-	Fingerprint     hexID           `json:"fingerprint"`
-	IsComplete      bool            `json:"complete"`
-	TraceID         hexID           `json:"trace_id"`
-	WindowStart     time.Time       `json:"window_start"`
-	StoredAt        time.Time       `json:"stored_at"`
-	OccurrenceCount int64           `json:"occurrence_count"`
-	TraceIDs        []hexID         `json:"trace_ids"`
-	IsTruncated     bool            `json:"truncated"`
-	UnresolvedLinks []hexID         `json:"unresolved_links"`
-	Traces          json.RawMessage `json:"traces"`
+	Bucket          time.Time      `json:"bucket"`
+	Fingerprint     hexID          `json:"fingerprint"`
+	IsComplete      bool           `json:"complete"`
+	TraceID         hexID          `json:"trace_id"`
+	WindowStart     time.Time      `json:"window_start"`
+	StoredAt        time.Time      `json:"stored_at"`
+	OccurrenceCount int64          `json:"occurrence_count"`
+	TraceIDs        []hexID        `json:"trace_ids"`
+	IsTruncated     bool           `json:"truncated"`
+	UnresolvedLinks []hexID        `json:"unresolved_links"`
+	Traces          jsontext.Value `json:"traces"`
 }
 
 // apiClient sends each request to the next node in turn, so that the answers of all nodes are compared. It is not
@@ -137,7 +138,7 @@ func (c *apiClient) readResponse(ctx context.Context, path string, consume func(
 }
 
 func (c *apiClient) getJSON(ctx context.Context, path string, result any) error {
-	return c.readResponse(ctx, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(result) })
+	return c.readResponse(ctx, path, func(body io.Reader) error { return json.UnmarshalRead(body, result) })
 }
 
 func (c *apiClient) fetchLateSpanCount(ctx context.Context, timeout time.Duration) (int64, error) {

@@ -61,16 +61,16 @@ func compareSpans(workload *loadgen.Workload, id hexID, stored []resolvedSpan) (
 	if !isGenerated {
 		return member{}, errors.New("this shard generates no such trace ID")
 	}
-	result := member{trace: trace}
+	result, encoder, marshaler := member{trace: trace}, newSpanEncoder(), &ptrace.ProtoMarshaler{}
 	expected := slices.Collect(iterateSpans(regenerateTrace(workload, trace)))
 	for _, span := range stored {
 		index := slices.IndexFunc(expected, func(other resolvedSpan) bool { return other.SpanID() == span.SpanID() })
 		if index < 0 {
 			return member{}, fmt.Errorf("span %s was never generated", span.SpanID())
 		}
-		if !bytes.Equal(encodeSpan(span, &ptrace.ProtoMarshaler{}), encodeSpan(expected[index], &ptrace.ProtoMarshaler{})) {
+		if !bytes.Equal(encoder.encodeSpan(span, marshaler), encoder.encodeSpan(expected[index], marshaler)) {
 			return member{}, fmt.Errorf("span %s is stored as %s, expected %s", span.SpanID(),
-				encodeSpan(span, &ptrace.JSONMarshaler{}), encodeSpan(expected[index], &ptrace.JSONMarshaler{}))
+				encoder.encodeSpan(span, &ptrace.JSONMarshaler{}), encoder.encodeSpan(expected[index], &ptrace.JSONMarshaler{}))
 		}
 		result.hasCopies = result.hasCopies || result.spans&(1<<index) != 0
 		result.spans |= 1 << index
@@ -78,26 +78,34 @@ func compareSpans(workload *loadgen.Workload, id hexID, stored []resolvedSpan) (
 	return result, nil
 }
 
-// encodeSpan returns a TracesData message with only span, its scope and its resource.
-func encodeSpan(span resolvedSpan, marshaler ptrace.Marshaler) []byte {
+// spanEncoder encodes a span as a TracesData message with only that span, its scope and its resource.
+type spanEncoder struct {
+	traces ptrace.Traces
+	slot   resolvedSpan // the only span of traces
+}
+
+func newSpanEncoder() spanEncoder {
 	traces := ptrace.NewTraces()
-	appendSpan(traces, span)
-	encoded, err := marshaler.MarshalTraces(traces)
+	resource := traces.ResourceSpans().AppendEmpty()
+	scope := resource.ScopeSpans().AppendEmpty()
+	return spanEncoder{traces, resolvedSpan{scope.Spans().AppendEmpty(), resource, scope}}
+}
+
+// encodeSpan moves span into e.slot and back, which costs much less than a deep copy.
+func (e spanEncoder) encodeSpan(span resolvedSpan, marshaler ptrace.Marshaler) []byte {
+	moveSpan(span, e.slot)
+	defer moveSpan(e.slot, span)
+	encoded, err := marshaler.MarshalTraces(e.traces)
 	if err != nil {
-		panic(fmt.Sprintf("span %s cannot be encoded: %v", span.SpanID(), err))
+		panic(fmt.Sprintf("span %s cannot be encoded: %v", e.slot.SpanID(), err))
 	}
 	return encoded
 }
 
-// appendSpan appends a copy of span, with its scope and its resource, to traces and returns it.
-func appendSpan(traces ptrace.Traces, span resolvedSpan) resolvedSpan {
-	resource := traces.ResourceSpans().AppendEmpty()
-	span.resource.Resource().CopyTo(resource.Resource())
-	resource.SetSchemaUrl(span.resource.SchemaUrl())
-	scope := resource.ScopeSpans().AppendEmpty()
-	span.scope.Scope().CopyTo(scope.Scope())
-	scope.SetSchemaUrl(span.scope.SchemaUrl())
-	copied := scope.Spans().AppendEmpty()
-	span.CopyTo(copied)
-	return resolvedSpan{copied, resource, scope}
+func moveSpan(source, destination resolvedSpan) {
+	source.resource.Resource().MoveTo(destination.resource.Resource())
+	destination.resource.SetSchemaUrl(source.resource.SchemaUrl())
+	source.scope.Scope().MoveTo(destination.scope.Scope())
+	destination.scope.SetSchemaUrl(source.scope.SchemaUrl())
+	source.MoveTo(destination.Span)
 }

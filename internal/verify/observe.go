@@ -45,7 +45,9 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 	if !isKnown {
 		return nil
 	}
-	var list struct{ Buckets []apiBucket }
+	var list struct {
+		Buckets []apiBucket `json:"buckets"`
+	}
 	if err := v.client.getJSON(ctx, "/api/v1/buckets", &list); err != nil {
 		return err
 	}

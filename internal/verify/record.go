@@ -58,6 +58,9 @@ func (v *verifier) observeRecord(bucket *observedBucket, line *apiRecord) {
 		var err error
 		if current.members, err = decodeMembers(v.workload, line); err != nil {
 			v.addRecordViolation(RuleContent, current, "%v", err)
+		} else {
+			// Filling the cache here uses all cores. The replay and checkRecords use one.
+			v.getShape(current.members[0].trace, current.members[0].spans)
 		}
 	}
 	if bucket.isSealed {

@@ -279,3 +279,16 @@ func (s *referenceServer) newHandler() http.Handler {
 	}
 	return mux
 }
+
+// appendSpan appends a copy of span, with its scope and its resource, to traces and returns it.
+func appendSpan(traces ptrace.Traces, span resolvedSpan) resolvedSpan {
+	resource := traces.ResourceSpans().AppendEmpty()
+	span.resource.Resource().CopyTo(resource.Resource())
+	resource.SetSchemaUrl(span.resource.SchemaUrl())
+	scope := resource.ScopeSpans().AppendEmpty()
+	span.scope.Scope().CopyTo(scope.Scope())
+	scope.SetSchemaUrl(span.scope.SchemaUrl())
+	copied := scope.Spans().AppendEmpty()
+	span.CopyTo(copied)
+	return resolvedSpan{copied, resource, scope}
+}

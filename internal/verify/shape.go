@@ -36,10 +36,12 @@ func (v *verifier) getShapeKey(trace loadgen.TraceNumber, flow int32, spans load
 	return key
 }
 
-// getShape returns the shape of the given spans of trace.
+// getShape returns the shape of the given spans of trace. It is safe for concurrent use.
 func (v *verifier) getShape(trace loadgen.TraceNumber, spans loadgen.SpanSet) shape {
 	key := v.getShapeKey(trace, v.workload.GetFlow(trace), spans)
+	v.shapeMutex.Lock()
 	result, isCached := v.shapes[key]
+	v.shapeMutex.Unlock()
 	if !isCached {
 		var selected []resolvedSpan
 		for index, span := range slices.Collect(iterateSpans(regenerateTrace(v.workload, trace))) {
@@ -49,7 +51,9 @@ func (v *verifier) getShape(trace loadgen.TraceNumber, spans loadgen.SpanSet) sh
 		}
 		form, isComplete := formatCanonicalForm(selected, v.config.TagKeys)
 		result = shape{xxh3.HashString(form), isComplete}
+		v.shapeMutex.Lock()
 		v.shapes[key] = result
+		v.shapeMutex.Unlock()
 	}
 	return result
 }

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,8 +59,10 @@ func FetchSettings(ctx context.Context, load *loadgen.Config, config *Config) er
 	client := newAPIClient(load, config)
 	defer client.closeConnections()
 	var settings struct {
-		Window, Bucket, Lookback duration
-		TagKeys                  []string `json:"tag_keys"`
+		Window   duration `json:"window"`
+		Bucket   duration `json:"bucket"`
+		Lookback duration `json:"lookback"`
+		TagKeys  []string `json:"tag_keys"`
 	}
 	err := retryUntil(ctx, startTimeout, func() error { return client.getJSON(ctx, "/api/v1/config", &settings) })
 	if err != nil {
@@ -146,9 +149,11 @@ type verifier struct {
 	timing     timing
 	startTime  time.Time
 	buckets    map[int64]*observedBucket // by start
-	shapes     map[shapeKey]shape
 	violations violationLog
 	ledger     *Ledger
+
+	shapeMutex sync.Mutex
+	shapes     map[shapeKey]shape
 }
 
 // observeLoad runs generator and polls the API until the load ends.
