@@ -42,17 +42,48 @@ links have their own queue, which is what makes them come first across batches a
 - **Retention.** A member is at most one lookback older than its bucket, so content is deleted by time range with
   that margin, without reference counts.
 
-## A wrong guess
+## The nearest window
 
-I expected "a link means its target's nearest window" to be exact. A test with windows of one ID at 0 s and 14 s, a
-link at 7 s and a 10 s lookback failed: when the later window opens, the earlier one is already released, so the link
-joins the later window's group too. Exactness would need two lookbacks of tables. In the other direction, sealing
-would have to wait one lookback for a nearer window. The nearest window is always joined, and
-[the manual](../docs/link-groups.md) states that a farther one may be.
+The first version could join a farther window of a reappearing ID. With W the window, L the lookback and G = W + L,
+a source at s and target windows at a <= s < b, there were three causes.
+
+**The earlier window was already released.** A recoverable source is up to L before the cursor, and a is up to L before
+that. Keeping the trace table for 2L would add about 33 bytes to each in-flight span. Instead the target's partition
+writes the age of the target's newest window into each incoming link (1 to 3 bytes of scratch file). A takeover must
+know whether a span at a opened a window, so indexes are kept for 3L + W instead of 2L + 2W: 930 s instead of 660 s.
+
+**The later window had not opened.** Since b >= a + G, a window within G/2 is final at once. Otherwise it is final at
+2s - a, and the link waits in a deferred task, whose anchor keeps everything behind it recoverable.
+
+| Option | Assessment |
+|---|---|
+| Store the traces behind each waiting link as a hidden group, and merge it when the link is final | Holds no stream data, but the hidden groups of one batch consumer overlap: 5,000 links times 100,000 traces. Not built. |
+| A row for each waiting link | A repeat with 100,000 links in 40,000 groups escapes the bucket's budget. Not built. |
+| A task for each member with waiting links, which follows them again | Chosen. Reading a hub's links stops at the first page that waits. |
+
+A deferred task breaks the time order above: a later path can reach a member first. So while one exists, every visit
+uses the lowest anchor of the shard's link tasks.
+
+**Two old windows were both stored**, perhaps in different shards, and a late link joined both. A link to a window more
+than L old now asks every shard for the target's stored windows. I found this only when the model test got an upper bound.
+
+### What cannot be exact
+
+Take the defaults, a stored window at a = 0, a source at s = 290 s, and a bucket that ends at 291 s. In history 1 the ID
+never returns, so the guaranteed reach requires the two to be joined by 411 s. In history 2 the ID opens again at 500 s,
+which is nearer. The histories are equal until 411 s, so any implementation joins a in history 2 as well, and P3 forbids
+removing it. P2 to P4 win: the link joins a, and then b too. The wait ends 45 s after the bucket, not 120 s, because
+the link cursor moves in steps of 20 s and a failure may add 55 s of lag before the cluster refuses spans.
+
+Two more bounds follow from `lookback` and not from the deadline. Both concern only a link to a stored window more than L
+old. It does not wait for a window more than L after its source, which it would not join: that wait would hold all
+stream data for up to a bucket, whose length has no relation to the disks. And a dropped window that closed more than
+L before the source is no longer recognisable, so the link joins the stored one.
 
 ## Evidence
 
-`TestGroupsCoverGuaranteedReach` compares random graphs with a naive enumeration of paths, on real Raft groups under
+`TestGroupsCoverGuaranteedReach` compares random graphs with a naive enumeration of paths, as a lower and an upper
+bound, on real Raft groups under
 crashes, isolation and failing lookups, with data released as early as the cursors allow. Planted defects:
 
 | Defect | Seeds that fail, of 12 |

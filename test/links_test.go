@@ -1,6 +1,8 @@
 package test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +56,38 @@ func TestLinkToStoredTraceAfterLookback(t *testing.T) {
 	g.sendSpans(g.makeRepeat(3, 1), g.makeRepeat(4, 2, 5), g.makeRare(5))
 	g.requireWholeGroup(1, 1, 2, 3, 4, 5)
 	require.Equal(t, []int{2}, g.requireWholeGroup(5, 4, 5).unresolved, "trace 2 is beyond the reach of trace 5")
+}
+
+func TestLinkMeansNearestWindow(t *testing.T) {
+	t.Parallel()
+	const target = 0
+	g := startLinkGraph(t, harness.Options{})
+	g.sendSpans(g.makeRare(target))
+	earlier, sources := g.lastArrival, listNumbers(1, 14)
+	for _, source := range sources {
+		g.WaitUntilTime(earlier.Add(time.Duration(source) * time.Second))
+		g.sendSpans(g.makeRare(source, target))
+	}
+	g.WaitUntilTime(earlier.Add(17 * time.Second))
+	reappeared := g.makeRare(target)
+	reappeared.Name = "reappeared"
+	g.sendSpans(reappeared)
+	later := g.lastArrival
+	g.Nodes[0].Kill()
+	earlierMembers := g.readGroup(target).members
+	g.arrivals[g.getID(target)] = later
+	laterMembers := g.readGroup(target).members
+	for _, source := range sources {
+		age, delay := g.arrivals[g.getID(source)].Sub(earlier), later.Sub(g.arrivals[g.getID(source)])
+		if min(age, delay) > g.Lookback {
+			continue // A busy machine has delayed the requests, and neither window is within reach.
+		}
+		meansEarlier, traces := age <= delay, string(g.readGroup(source).Traces)
+		require.Equal(t, meansEarlier, slices.Contains(earlierMembers, source), "age %s, delay %s", age, delay)
+		require.Equal(t, meansEarlier && age <= g.Lookback, strings.Contains(traces, `"rare 0"`))
+		require.Equal(t, !meansEarlier, slices.Contains(laterMembers, source), "age %s, delay %s", age, delay)
+		require.Equal(t, !meansEarlier, strings.Contains(traces, reappeared.Name))
+	}
 }
 
 func TestLinksThatJoinNothing(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -134,7 +135,8 @@ func (c *testCluster) closeWindows(before model.Time) {
 func (c *testCluster) advanceCursor(lag time.Duration) {
 	c.update(func(state *metadata.State) {
 		state.Reported = slices.Min(slices.Concat(c.cursors...))
-		state.Cursor = max(state.Cursor, state.Reported.Add(-lag))
+		state.IndexWatermark, state.Cursor = state.GetIndexWatermark(), max(state.Cursor, state.Reported.Add(-lag))
+		state.AdvanceIndexWatermark()
 	})
 }
 
@@ -252,6 +254,35 @@ func (c *testCluster) checkLookups(timeRange model.TimeRange, pageSize int) {
 	slices.SortFunc(actualTargets, model.TraceID.Compare)
 	require.Equal(c.t, expectedTargets, actualTargets)
 	c.checkIncomingLinks(timeRange, pageSize)
+	c.checkNearestStarts(timeRange)
+}
+
+// checkNearestStarts resolves the links of the recoverable windows that opened in starts.
+func (c *testCluster) checkNearestStarts(starts model.TimeRange) {
+	settings := c.history.settings
+	starts.From = max(starts.From, c.GetState().Cursor.Add(-settings.Lookback))
+	arrivals := model.TimeRange{From: starts.From, To: starts.To.Add(settings.Window) - 1}
+	links, expected := []Link{}, []model.Time{}
+	for _, source := range slices.Concat(slices.Collect(maps.Values(c.expected.windows))...) {
+		for index := 0; index < len(source.LinkTargets) && starts.Contains(source.Start); index++ {
+			link, nearest := Link{Target: source.LinkTargets[index], SourceStart: source.Start}, model.Time(0)
+			for _, target := range c.expected.windows[link.Target] {
+				if target.Start < arrivals.To && source.Start.Sub(target.Start).Abs() < source.Start.Sub(nearest).Abs() {
+					nearest = target.Start
+				}
+			}
+			links, expected = append(links, link), append(expected, nearest)
+		}
+	}
+	actual, err := c.client.FindNearestStarts(c.t.Context(), links, arrivals)
+	require.NoError(c.t, err)
+	for index, link := range links {
+		// An engine may or may not have released a window before this time.
+		knownFrom := min(link.SourceStart.Add(-settings.Lookback), getRetainedFrom(c.GetState()))
+		if expected[index] >= knownFrom || expected[index] == 0 {
+			require.Equal(c.t, expected[index], actual[index])
+		}
+	}
 }
 
 func (c *testCluster) checkIncomingLinks(arrivals model.TimeRange, pageSize int) {

@@ -1,6 +1,7 @@
 package assembly
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -47,7 +48,8 @@ type engine struct {
 	windows scratchLog
 	// outgoingLinks has a record for each link of a closed window, by its start and the target.
 	outgoingLinks scratchLog
-	// incomingLinks has a record for each link, by arrival and target. The payload is the source.
+	// incomingLinks has a record for each link, by arrival and target. The payload is the source, and then
+	// the age of the target's newest window if that is less than the trace gap.
 	incomingLinks scratchLog
 }
 
@@ -157,7 +159,18 @@ func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Ti
 	e.linkTargets.advanceTime(arrival)
 	e.linkTargets.recordArrival(key, arrival, work)
 	target, source := run.GetTraceID(), run.GetLinkedTraceID()
-	e.incomingLinks.addRecord(arrival, &target, source[:])
+	work.payload = append(work.payload[:0], source[:]...)
+	// The link outlives the table's entry for that window, which decides whether a later one is nearer.
+	if start := e.traces.findStart(key, arrival); arrival.Sub(start) < getTraceGap(e.settings) && e.isClassified(start) {
+		work.payload = binary.AppendUvarint(work.payload, uint64(arrival-start))
+	}
+	e.incomingLinks.addRecord(arrival, &target, work.payload)
+}
+
+// isClassified reports whether the engine has read enough earlier spans to know if one at arrival opened a window.
+func (e *engine) isClassified(arrival model.Time) bool {
+	readFrom := e.settings.GetEpochStart(e.firstEpoch)
+	return readFrom <= e.settings.Origin || arrival.Sub(readFrom) >= getTraceGap(e.settings)
 }
 
 // getOutput returns the output of the interval that contains time. A missing interval is appended.

@@ -73,28 +73,56 @@ func (e *engine) listWindows(id model.TraceID, starts model.TimeRange) ([]Window
 	return windows, nil
 }
 
-// listIncomingLinks returns one page of links that arrived in arrivals, a part of [retainedFrom, getReadTo).
-func (e *engine) listIncomingLinks(query LinkQuery, arrivals model.TimeRange, pageSize int) (page LinkPage, err error) {
+// scanIncomingLinks is scratchLog.scanRecords for the links of query that arrived in arrivals.
+func (e *engine) scanIncomingLinks(
+	query LinkQuery, arrivals model.TimeRange, visit func(record) bool,
+) (*Continuation, error) {
 	for _, active := range e.linkTargets.listPeriods(getTableKey(&query.Target, e.hashSeed)) {
 		start, end := query.Next.advanceTo(max(active.first, arrivals.From)), min(active.last+1, arrivals.To)
 		if start.Time >= end {
 			continue
 		}
-		page.Next, err = e.incomingLinks.scanRecords(start, end, func(entry record) bool {
-			if *entry.id != query.Target {
-				return true
-			}
-			if len(page.Links) == pageSize {
-				return false
-			}
-			page.Links = append(page.Links, IncomingLink{Source: model.TraceID(entry.payload), Arrival: entry.time})
-			return true
+		next, err := e.incomingLinks.scanRecords(start, end, func(entry record) bool {
+			return *entry.id != query.Target || visit(entry)
 		})
-		if page.Next != nil || err != nil {
-			break
+		if next != nil || err != nil {
+			return next, err
 		}
 	}
+	return nil, nil
+}
+
+// listIncomingLinks returns one page of links that arrived in arrivals, a part of [retainedFrom, getReadTo).
+func (e *engine) listIncomingLinks(query LinkQuery, arrivals model.TimeRange, pageSize int) (page LinkPage, err error) {
+	page.Next, err = e.scanIncomingLinks(query, arrivals, func(entry record) bool {
+		if len(page.Links) == pageSize {
+			return false
+		}
+		page.Links = append(page.Links, IncomingLink{Source: model.TraceID(entry.payload), Arrival: entry.time})
+		return true
+	})
 	return page, err
+}
+
+// findNearestStart answers one query of Client.FindNearestStarts. arrivals is a part of [retainedFrom, getReadTo).
+func (e *engine) findNearestStart(link Link, arrivals model.TimeRange) (nearest model.Time, err error) {
+	arrivals.From = max(arrivals.From, link.SourceStart)
+	// Any link to the target from the source's start on has the age of the same earlier window, or of a nearer one.
+	_, err = e.scanIncomingLinks(LinkQuery{Target: link.Target}, arrivals, func(entry record) bool {
+		if age := entry.payload[len(link.Target):]; len(age) > 0 {
+			nearest = entry.time - model.Time(consumeUvarint(&age))
+		}
+		return false
+	})
+	if link.SourceStart.Sub(nearest) > e.settings.Lookback {
+		nearest = 0
+	}
+	for _, active := range e.traces.listPeriods(getTableKey(&link.Target, e.hashSeed)) {
+		if active.first >= max(e.retainedFrom, nearest) && active.first < arrivals.To {
+			nearest = link.SelectNearer(nearest, active.first)
+		}
+	}
+	return nearest, err
 }
 
 // listLinkTargets returns one page of the link targets of the windows that opened in starts, a part

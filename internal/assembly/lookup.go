@@ -59,6 +59,22 @@ type IncomingLink struct {
 	Arrival model.Time
 }
 
+// Link is a link to Target in the window that opened at SourceStart.
+type Link struct {
+	_           struct{} `cbor:",toarray"`
+	Target      model.TraceID
+	SourceStart model.Time
+}
+
+// SelectNearer returns the one of two window starts that is nearer to SourceStart, and earlier on a tie.
+// earlier is zero if there is no such window.
+func (l Link) SelectNearer(earlier, later model.Time) model.Time {
+	if earlier != 0 && l.SourceStart-earlier <= later-l.SourceStart {
+		return earlier
+	}
+	return later
+}
+
 // LinkPage is a part of a target's incoming links, in arrival order. A link may be repeated.
 type LinkPage struct {
 	_     struct{} `cbor:",toarray"`
@@ -124,5 +140,6 @@ var (
 	windowsMethod  = lookupMethod[model.TraceID, []Window]{Name: "assembly.Windows.v1", Lane: transport.BulkLane}
 	incomingMethod = lookupMethod[LinkQuery, LinkPage]{Name: "assembly.IncomingLinks.v1", Lane: transport.BulkLane}
 	targetsMethod  = lookupMethod[targetQuery, targetPage]{Name: "assembly.LinkTargets.v1", Lane: transport.BulkLane}
+	nearestMethod  = lookupMethod[Link, model.Time]{Name: "assembly.NearestStarts.v1", Lane: transport.BulkLane}
 	explainMethod  = lookupMethod[model.TraceID, TraceState]{Name: "assembly.Explain.v1", Lane: transport.BulkLane}
 )

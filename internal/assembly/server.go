@@ -40,6 +40,8 @@ func (s *Service) registerHandlers() {
 		lookupHandler[LinkQuery, LinkPage]{s, LinkQuery.getPartition, checkArrivals, answerIncomingLinks}.handleRequest)
 	targetsMethod.Handle(peers,
 		lookupHandler[targetQuery, targetPage]{s, targetQuery.getPartition, checkStarts, answerLinkTargets}.handleRequest)
+	nearestMethod.Handle(peers,
+		lookupHandler[Link, model.Time]{s, Link.getPartition, checkArrivals, answerNearestStart}.handleRequest)
 	occurrencesMethod.Handle(peers,
 		lookupHandler[occurrenceQuery, Occurrences]{
 			s, occurrenceQuery.getPartition, checkStarts, answerOccurrences,
@@ -90,6 +92,11 @@ func answerIncomingLinks(e *engine, query LinkQuery, arrivals model.TimeRange, p
 func answerLinkTargets(e *engine, query targetQuery, starts model.TimeRange, pageSize int) (targetPage, int, error) {
 	page, err := e.listLinkTargets(query.Next, starts, pageSize)
 	return page, len(page.Targets), err
+}
+
+func answerNearestStart(e *engine, link Link, arrivals model.TimeRange, _ int) (model.Time, int, error) {
+	start, err := e.findNearestStart(link, arrivals)
+	return start, int(unsafe.Sizeof(start)), err
 }
 
 func answerExplain(e *engine, id model.TraceID, _ model.TimeRange, _ int) (TraceState, int, error) {

@@ -122,6 +122,17 @@ func (t *activityTable) recordArrival(key tableKey, arrival model.Time, work *wo
 	}
 }
 
+// findStart returns the start of the period that an arrival would continue, as recordArrival does, or zero.
+func (t *activityTable) findStart(key tableKey, arrival model.Time) model.Time {
+	sub := &t.subtables[key.subtable]
+	for index := sub.getHome(key.hash); len(sub.slots) > 0 && sub.slots[index].hash != 0; index = sub.getNext(index) {
+		if slot := sub.slots[index]; slot.hash == key.hash && uint32(arrival)-slot.last < t.gap {
+			return t.decodeTime(slot.first)
+		}
+	}
+	return 0
+}
+
 // listPeriods returns the periods of key in ascending order.
 func (t *activityTable) listPeriods(key tableKey) []period {
 	if t.subtables == nil || len(t.subtables[key.subtable].slots) == 0 {

@@ -39,11 +39,11 @@ func (t *traversal) isMember(snapshot *registry.Snapshot, g *group, member regis
 // canGrow reports whether tasks of queue can still add members to the group of header. A truncated
 // group takes only direct links.
 func canGrow(header *registry.Header, queue registry.Queue, limits model.Limits) bool {
-	return header != nil && (!header.IsTruncated || (queue == registry.DirectLinks && !isFull(header, limits)))
+	return header != nil && (!header.IsTruncated || (queue == registry.DirectLinks && !isFull(header.MemberCount, limits)))
 }
 
-func isFull(header *registry.Header, limits model.Limits) bool {
-	return header.MemberCount >= max(limits.MaxGroupTraces, guaranteedGroupSize)
+func isFull(memberCount int, limits model.Limits) bool {
+	return memberCount >= max(limits.MaxGroupTraces, guaranteedGroupSize)
 }
 
 // isOpen is canGrow for the group of v, or true if that group is not loaded.
@@ -81,7 +81,7 @@ func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges 
 		err := t.shard.Read(func(snapshot *registry.Snapshot) {
 			for len(edges) > 0 && !t.plan.isFull() {
 				n, neighbors := edges[0].node, edges[0].neighbors
-				neighborIndex += t.admitNeighbors(snapshot, queue, n.trace, n.visits[visitIndex], neighbors[neighborIndex:])
+				neighborIndex += t.admitNeighbors(snapshot, queue, n.trace, &n.visits[visitIndex], neighbors[neighborIndex:])
 				if neighborIndex == len(neighbors) {
 					visitIndex, neighborIndex = visitIndex+1, 0
 				}
@@ -103,36 +103,48 @@ func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges 
 // admitNeighbors plans the addition of the neighbors of trace to the group of v. It returns the
 // number of neighbors that it handled before the plan was full.
 func (t *traversal) admitNeighbors(
-	snapshot *registry.Snapshot, queue registry.Queue, trace model.TraceKey, v visit, neighbors []neighbor,
+	snapshot *registry.Snapshot, queue registry.Queue, trace model.TraceKey, v *visit, neighbors []neighbor,
 ) int {
-	g := t.loadGroup(snapshot, v.record)
+	g, handledCount := t.loadGroup(snapshot, v.record), len(neighbors)
+	deferred := deferral{member: registry.Member{Record: v.record, Trace: trace}, queue: queue}
 	for index, candidate := range neighbors {
 		if !canGrow(g.header, queue, t.limits) {
 			break
 		}
 		if t.plan.isFull() {
-			return index
+			handledCount = index
+			break
 		}
 		if candidate.watchDeadline != 0 {
 			t.plan.addWatch(registry.Watch{
 				Record: v.record, Target: candidate.id, Deadline: candidate.watchDeadline, Queue: queue,
 			})
 		}
-		earliest := max(v.anchor, g.header.Representative.Start, trace.Start).Add(-t.settings.Lookback)
-		if candidate.Window == nil || candidate.Start < earliest {
+		newest := max(v.anchor, g.header.Representative.Start, trace.Start)
+		if candidate.Window == nil || candidate.Start < newest.Add(-t.settings.Lookback) ||
+			t.isMember(snapshot, g, registry.Member{Record: v.record, Trace: candidate.getKey()}) {
 			continue
 		}
-		if !t.isMember(snapshot, g, registry.Member{Record: v.record, Trace: candidate.getKey()}) {
-			t.admitMember(g.header, queue, addition{window: candidate.window, visit: v})
+		if !t.deferLink(&deferred, v, candidate, max(newest, candidate.Start)) {
+			added := addition{window: candidate.window, visit: visit{record: v.record, anchor: v.anchor}}
+			t.admitMember(snapshot, g.header, queue, added)
 		}
 	}
-	return len(neighbors)
+	if deferred.linkCount > 0 {
+		t.plan.addDeferral(deferred)
+	}
+	return handledCount
 }
 
 // admitMember plans added, or the truncation of its group if a limit excludes it.
-func (t *traversal) admitMember(header *registry.Header, queue registry.Queue, added addition) {
-	added.isBudgeted = queue == registry.IndirectLinks && header.MemberCount >= guaranteedGroupSize
-	if isFull(header, t.limits) || (added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
+func (t *traversal) admitMember(
+	snapshot *registry.Snapshot, header *registry.Header, queue registry.Queue, added addition,
+) {
+	memberCount := header.MemberCount
+	if added.isBudgeted = queue == registry.IndirectLinks && memberCount >= guaranteedGroupSize; added.isBudgeted {
+		memberCount += t.countReserved(snapshot, added.record)
+	}
+	if isFull(memberCount, t.limits) || (added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
 		t.truncateGroup(added.record)
 		return
 	}

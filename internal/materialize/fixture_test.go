@@ -1,6 +1,7 @@
 package materialize_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,9 +25,11 @@ type fixture struct {
 
 func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 	f := &fixture{t: t, pipeline: p, reported: origin}
+	p.view = f
 	f.Start(t, seed, func(instance *consensustest.Instance, service *registry.Service) {
+		f.EditState(func(state *metadata.State) { state.Settings.Lookback = p.lookback.Sub(0) })
 		instance.Go(materialize.New(materialize.Config{
-			Registry: service, Budget: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
+			Registry: service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
 			Metadata: f, Logger: instance.Logger,
 		}).Run)
 	})
@@ -64,7 +67,15 @@ func (f *fixture) releaseData() model.Time {
 func (f *fixture) waitUntilIdle() {
 	// The link cursor stops only at every fourth interval of a bucket.
 	expected := f.reported - f.reported%bucket%(4*interval)
-	f.WaitUntil("the eligible work is finished", func() bool { return f.releaseData() == expected })
+	isIdle := func(shard model.Shard) bool {
+		state := f.GetSummary(shard)
+		deferredFrom := min(state.QueueHeads[registry.DeferredDirectLinks], state.QueueHeads[registry.DeferredIndirectLinks])
+		state.QueueHeads[registry.DeferredDirectLinks], state.QueueHeads[registry.DeferredIndirectLinks] = expected, expected
+		return state.LinkCursor == expected && slices.Min(state.QueueHeads[:]) == expected &&
+			deferredFrom >= expected-f.pipeline.lookback-interval
+	}
+	f.WaitUntil("the eligible work is finished", func() bool { return f.releaseData() > 0 && isIdle(0) && isIdle(1) })
+	f.releaseData()
 }
 
 // runUntil reports and finishes each interval before origin+offset.

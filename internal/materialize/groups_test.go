@@ -28,21 +28,6 @@ func makeSources(first, count int, offset model.Time, target int) (traces []*tra
 	return traces
 }
 
-func TestLinkMeansNearestWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		earlier, later := newTrace(0, 0, 1), newTrace(0, 14_000, 2)
-		tied, afterLater := newTrace(1, 7000, 3, 0), newTrace(2, 15_000, 4, 0)
-		f := startFixture(t, 1, newPipeline(1, []*trace{earlier, later, tied, afterLater}))
-		f.runUntil(4 * bucket)
-		groups := f.readGroups()
-		require.Equal(t, listKeys(earlier, tied), groups[earlier.TraceKey].Members)
-		require.Equal(t, listKeys(tied, earlier), groups[tied.TraceKey].Members)
-		// earlier is released when later opens, so the groups of later cannot rule the link of tied out.
-		require.Equal(t, listKeys(later, tied, afterLater), groups[later.TraceKey].Members)
-		require.Equal(t, listKeys(afterLater, later, tied), groups[afterLater.TraceKey].Members)
-	})
-}
-
 func TestGroupLimitTruncatesOnlyWhenExceeded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub := newTrace(0, 0, 1)
@@ -196,7 +181,7 @@ func TestRetentionKeepsSharedTraces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old, recent := newTrace(0, 0, 2), newTrace(1, lookback, 4, 0)
 		f := startFixture(t, 1, newPipeline(1, []*trace{old, recent}))
-		f.runUntil(3 * bucket)
+		f.runUntil(4 * bucket)
 		expireBuckets := func(before model.Time) []registry.Membership {
 			f.EditState(func(state *metadata.State) { state.Limits.Retention = f.GetTime().Sub(before) })
 			f.WaitUntil("the buckets expire", func() bool { return f.GetSummary(0).ExpiredBefore == before })

@@ -2,6 +2,7 @@ package materialize
 
 import (
 	"context"
+	"slices"
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
@@ -76,8 +77,10 @@ func (l *linkWorker) getTarget(state *registry.ShardState) model.Time {
 
 func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	var tasks []registry.Task
+	var maxAnchor model.Time
 	remaining, isFrontier := maxBatchMembers, false
 	err := l.shard.Read(func(snapshot *registry.Snapshot) {
+		maxAnchor = slices.Min(snapshot.State.QueueHeads[registry.DirectLinks : registry.DeferredIndirectLinks+1])
 		takeTasks := func(queue registry.Queue) bool {
 			for _, task := range snapshot.ListTasks(queue, l.cursor, remaining) {
 				tasks, remaining = append(tasks, task), remaining-len(task.Members)
@@ -92,7 +95,7 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return newTraversal(l).runTasks(ctx, tasks, isFrontier)
+	return newTraversal(l, maxAnchor).runTasks(ctx, tasks, isFrontier)
 }
 
 // commitOutcome commits outcome, whose Links is set, under the worker's version.

@@ -17,6 +17,8 @@ type neighbor struct {
 	window
 	// watchDeadline, if not zero, is the latest start of a future window that the link would mean.
 	watchDeadline model.Time
+	// finalAt, if not zero, is the time before which the link's target can still open a nearer window.
+	finalAt model.Time
 }
 
 // edgeSet joins node with each of neighbors.
@@ -85,48 +87,31 @@ func (t *traversal) admitTargets(ctx context.Context, current *level, edges []ed
 	if err != nil {
 		return err
 	}
+	var ambiguous []assembly.Link
+	var unsettled []*neighbor
 	for _, edge := range edges {
-		for index := range edge.neighbors {
-			edge.neighbors[index], ids = t.resolveLink(edge.node.trace.Start, ids[0], table), ids[1:]
+		for index, id := range ids[:len(edge.neighbors)] {
+			source, target := edge.node.trace.Start, &edge.neighbors[index]
+			if target.window = table.findWindow(id, t.getUnambiguousStarts(source)); target.Window == nil {
+				ambiguous, unsettled = append(ambiguous, assembly.Link{Target: id, SourceStart: source}), append(unsettled, target)
+			}
 		}
+		ids = ids[len(edge.neighbors):]
+	}
+	starts, err := t.findNearestStarts(ctx, ambiguous)
+	if err != nil {
+		return err
+	}
+	for index, start := range starts {
+		*unsettled[index] = t.resolveLink(ambiguous[index], start, table)
 	}
 	return t.admitEdges(ctx, current.queue, edges)
 }
 
-// resolveLink returns the nearest window of target for a link in a trace that opened at source.
-func (t *traversal) resolveLink(source model.Time, target model.TraceID, table windowTable) neighbor {
-	latest := source.Add(t.settings.Lookback)
-	result, nextStart := neighbor{window: window{id: target}, watchDeadline: latest}, t.cursor
-	windows := table[target]
-	for index, candidate := range windows {
-		if result.Window == nil || isNearer(source, candidate.Start, result.Start) {
-			result.Window = &windows[index]
-		}
-	}
-	if result.Window != nil {
-		result.watchDeadline = min(latest, source+(source-result.Start)-1)
-		nextStart = max(nextStart, result.Start.Add(t.settings.Window+t.settings.Lookback))
-		if result.Start > latest {
-			result.Window = nil
-		}
-	}
-	if result.watchDeadline < nextStart {
-		result.watchDeadline = 0
-	}
-	return result
-}
-
-// isNearer reports whether a link in a trace that opened at source prefers the window at start to
-// the one at other.
-func isNearer(source, start, other model.Time) bool {
-	distance, otherDistance := start.Sub(source).Abs(), other.Sub(source).Abs()
-	return distance < otherDistance || (distance == otherDistance && start < other)
-}
-
 // followIncoming adds the traces with a link to one of current's traces that arrived at or after from.
-// It stops reading the links to a trace when none of its groups can grow.
+// It stops reading the links to a trace when none of its groups can take them now.
 func (t *traversal) followIncoming(ctx context.Context, current *level, from model.Time) error {
-	arrivals, isAvailable := t.clampRange(model.TimeRange{From: from, To: t.cursor.Add(t.settings.Window) - 1})
+	arrivals, isAvailable := t.clampRange(model.TimeRange{From: from, To: t.getReadTo()})
 	nodes, queries := slices.Clone(current.nodes), make([]assembly.LinkQuery, 0, len(current.nodes))
 	for _, n := range nodes {
 		queries = append(queries, assembly.LinkQuery{Target: n.trace.ID})
@@ -141,9 +126,10 @@ func (t *traversal) followIncoming(ctx context.Context, current *level, from mod
 		}
 		unfinished := nodes[:0]
 		queries = queries[:0]
-		isOpen := func(v visit) bool { return t.isOpen(v, current.queue) }
 		for index, n := range nodes {
-			if next := pages[index].Next; next != nil && slices.ContainsFunc(n.visits, isOpen) {
+			next := pages[index].Next
+			needsNext := func(v visit) bool { return t.isOpen(v, current.queue) && !t.isDeferredFrom(v, next.Time) }
+			if next != nil && slices.ContainsFunc(n.visits, needsNext) {
 				unfinished = append(unfinished, n)
 				queries = append(queries, assembly.LinkQuery{Target: n.trace.ID, Next: *next})
 			}
@@ -156,16 +142,10 @@ func (t *traversal) followIncoming(ctx context.Context, current *level, from mod
 // admitSources admits the sources of the links in pages, which has one page for each of nodes. A link
 // counts if it arrived in a window of its source, and no other window of its target is nearer.
 func (t *traversal) admitSources(ctx context.Context, current *level, nodes []*node, pages []assembly.LinkPage) error {
-	// Windows of one ID are more than a window and a lookback apart, and a link arrives within a
-	// window of its source's start. Up to this distance, no other window can be nearer.
-	unambiguousDistance := (t.settings.Lookback - t.settings.Window) / 2
 	var ids []model.TraceID
-	for index, page := range pages {
+	for _, page := range pages {
 		for _, link := range page.Links {
 			ids = append(ids, link.Source)
-			if target := nodes[index].trace; link.Arrival.Sub(target.Start).Abs() > unambiguousDistance {
-				ids = append(ids, target.ID)
-			}
 		}
 	}
 	table, err := t.lookupWindows(ctx, ids, t.getReach(current))
@@ -174,18 +154,19 @@ func (t *traversal) admitSources(ctx context.Context, current *level, nodes []*n
 	}
 	var edges []edgeSet
 	for index, page := range pages {
-		edge, target := edgeSet{node: nodes[index]}, nodes[index].trace
+		edge := edgeSet{node: nodes[index]}
 		for _, link := range page.Links {
 			starts := model.TimeRange{From: link.Arrival.Add(-t.settings.Window) + 1, To: link.Arrival + 1}
-			source := table.findWindow(link.Source, starts)
-			isPreferred := func(other assembly.Window) bool { return isNearer(source.Start, other.Start, target.Start) }
-			if source.Window != nil && source.id != target.ID && !slices.ContainsFunc(table[target.ID], isPreferred) {
+			if source := table.findWindow(link.Source, starts); source.Window != nil && source.id != edge.node.trace.ID {
 				edge.neighbors = append(edge.neighbors, neighbor{window: source})
 			}
 		}
 		if len(edge.neighbors) > 0 {
 			edges = append(edges, edge)
 		}
+	}
+	if err := t.confirmSources(ctx, current, edges); err != nil {
+		return err
 	}
 	return t.admitEdges(ctx, current.queue, edges)
 }

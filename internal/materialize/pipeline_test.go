@@ -16,6 +16,7 @@ import (
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/host"
+	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry/registrytest"
 	"flowdedup/internal/stream"
@@ -81,6 +82,8 @@ type pipeline struct {
 	traces   []*trace
 	windows  map[model.TraceID][]assembly.Window
 	incoming map[model.TraceID][]assembly.IncomingLink
+	lookback model.Time
+	view     metadata.View
 
 	mutex              sync.Mutex
 	random             *rand.Rand
@@ -99,6 +102,7 @@ func newPipeline(seed uint64, traces []*trace) *pipeline {
 	p := &pipeline{
 		traces: slices.Clone(traces), random: rand.New(rand.NewPCG(seed, 1)), unblocked: make(chan struct{}),
 		windows: map[model.TraceID][]assembly.Window{}, incoming: map[model.TraceID][]assembly.IncomingLink{},
+		lookback: lookback,
 	}
 	slices.SortStableFunc(p.traces, func(a, b *trace) int { return cmp.Compare(a.Start, b.Start) })
 	for index, t := range p.traces {
@@ -151,6 +155,21 @@ func (p *pipeline) ListIncomingLinks(
 		}
 	}
 	return pages, p.injectFault(ctx)
+}
+
+func (p *pipeline) FindNearestStarts(
+	ctx context.Context, links []assembly.Link, arrivals model.TimeRange,
+) ([]model.Time, error) {
+	starts := make([]model.Time, len(links))
+	for index, link := range links {
+		knownFrom := min(link.SourceStart, p.view.GetState().Cursor-window) - p.lookback
+		for _, w := range p.windows[link.Target] {
+			if arrivals.Contains(link.SourceStart) && w.Start >= knownFrom && w.Start < arrivals.To {
+				starts[index] = link.SelectNearer(starts[index], w.Start)
+			}
+		}
+	}
+	return starts, p.injectFault(ctx)
 }
 
 func (p *pipeline) VisitLinkTargets(

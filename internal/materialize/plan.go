@@ -20,9 +20,13 @@ type plan struct {
 	additions []addition
 	// followedCount is the number of additions whose links the plan has already followed.
 	followedCount int
+	// isAdded is false for an addition that was dropped.
 	isAdded       map[registry.Member]bool
 	growthIndexes map[registry.RecordKey]int
-	// weight counts the additions, their links and the watches.
+	deferrals     []deferral
+	// reservedCounts caches countReserved. Direct links are followed first, so no later deferral changes it.
+	reservedCounts map[registry.RecordKey]int
+	// weight counts the additions, their links, the watches and the deferrals.
 	weight int
 }
 
@@ -56,6 +60,11 @@ func (p *plan) addWatch(watch registry.Watch) {
 	p.weight++
 }
 
+func (p *plan) addDeferral(d deferral) {
+	p.deferrals = append(p.deferrals, d)
+	p.weight += 1 + d.getReservedCount()
+}
+
 // editGrowth returns the growth of record. It is valid until the next call.
 func (p *plan) editGrowth(record registry.RecordKey) *registry.Growth {
 	index, isPresent := p.growthIndexes[record]
@@ -85,7 +94,7 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 			t.markLoss(&p.Outcome, added.record.Bucket)
 		}
 		if !isStored {
-			g.header.MemberCount--
+			t.dropAddition(added)
 			continue
 		}
 		g.cacheMember(trace)
@@ -97,13 +106,19 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 		}
 		if index >= p.followedCount && !g.header.IsTruncated {
 			id := registry.TaskID{Queue: registry.IndirectLinks, Anchor: added.anchor}
-			p.Links.Tasks = appendMember(p.Links.Tasks, id, registry.FollowLinks, added.getMember())
+			p.Links.Tasks = appendMember(p.Links.Tasks, registry.Task{ID: id, Action: registry.FollowLinks}, added.getMember())
 		}
 	}
+	t.enqueueDeferrals()
 	outcome := p.Outcome
 	t.plan = newPlan()
 	t.commitCount++
 	return t.commitOutcome(ctx, writer, outcome)
+}
+
+func (t *traversal) dropAddition(added addition) {
+	t.groups[added.record].header.MemberCount--
+	t.plan.isAdded[added.getMember()] = false
 }
 
 // enforceBudgets reserves budget for the additions that need it. It removes the last ones, and
@@ -121,7 +136,7 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		grantedCount, err := t.config.Budget.ReserveBudget(ctx, registry.Reservation{
+		grantedCount, err := t.config.Shards.ReserveBudget(ctx, registry.Reservation{
 			Bucket: bucket, Shard: t.shardID, Count: usedCount + available[bucket], Limit: t.limits.MaxBucketLinkedTraces,
 		})
 		if err != nil {
@@ -140,7 +155,7 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 			continue
 		}
 		t.isBudgetSpent[bucket] = true
-		t.groups[added.record].header.MemberCount--
+		t.dropAddition(added)
 		t.truncateGroup(added.record)
 		if index < followedCount {
 			t.plan.followedCount--

@@ -3,6 +3,7 @@ package materialize_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -55,29 +56,25 @@ func generateTraces(random *rand.Rand) (traces []*trace) {
 	return traces
 }
 
-// listEdges returns the neighbors of each trace. isJoined decides whether a link of source to the
-// ID of target joins the two.
-func listEdges(traces []*trace, isJoined func(source, target *trace) bool) map[*trace][]*trace {
+// listNearestEdges joins each link with its target's nearest window among those that satisfy isKnown, unless that
+// window opens more than a lookback after the source.
+func listNearestEdges(traces []*trace, isKnown func(source, target *trace) bool) map[*trace][]*trace {
 	edges := map[*trace][]*trace{}
 	for _, source := range traces {
-		for _, target := range traces {
-			if slices.Contains(source.links, target.ID) && isJoined(source, target) {
-				edges[source], edges[target] = append(edges[source], target), append(edges[target], source)
+		for _, id := range source.links {
+			var nearest *trace
+			for _, target := range traces {
+				if target.ID == id && isKnown(source, target) &&
+					(nearest == nil || target.Start.Sub(source.Start).Abs() < nearest.Start.Sub(source.Start).Abs()) {
+					nearest = target
+				}
+			}
+			if nearest != nil && nearest.Start <= source.Start+lookback {
+				edges[source], edges[nearest] = append(edges[source], nearest), append(edges[nearest], source)
 			}
 		}
 	}
 	return edges
-}
-
-func listGuaranteedEdges(traces []*trace) map[*trace][]*trace {
-	return listEdges(traces, func(source, target *trace) bool {
-		distance := target.Start.Sub(source.Start).Abs()
-		return target.Start <= source.Start+lookback && !slices.ContainsFunc(traces, func(other *trace) bool {
-			otherDistance := other.Start.Sub(source.Start).Abs()
-			return other.ID == target.ID &&
-				(otherDistance < distance || (otherDistance == distance && other.Start < target.Start))
-		})
-	})
 }
 
 // findReach returns the ends of the paths from representative whose traces open before end, and at
@@ -103,11 +100,23 @@ func findReach(edges map[*trace][]*trace, representative *trace, maxAge, end mod
 }
 
 // checkReach checks that each group has the guaranteed members whose paths opened before the
-// cursor, and only members that in-window links connect to it.
+// cursor, and only members that links to nearest windows connect to it.
 func (f *fixture) checkReach() (totals registry.Totals) {
 	traces, cursor := f.pipeline.traces, f.releaseData()
-	guaranteedEdges, allEdges := listGuaranteedEdges(traces), listEdges(traces, func(_, _ *trace) bool { return true })
-	groups := f.readGroups()
+	groups, isStored := f.readGroups(), map[model.TraceKey]bool{}
+	for _, group := range groups {
+		maps.Copy(isStored, makeSet(group.Members))
+	}
+	guaranteedEdges := listNearestEdges(traces, func(_, _ *trace) bool { return true })
+	// A dropped window is forgotten a lookback after it has closed, or later.
+	allEdges := map[*trace][]*trace{}
+	for maxAge := window + lookback; maxAge < randomDuration+lookback; maxAge += lookback {
+		for t, neighbors := range listNearestEdges(traces, func(source, target *trace) bool {
+			return target.Start <= source.Start+lookback && (target.Start >= source.Start-maxAge || isStored[target.TraceKey])
+		}) {
+			allEdges[t] = append(allEdges[t], neighbors...)
+		}
+	}
 	for _, t := range traces {
 		if t.flow == 0 {
 			continue

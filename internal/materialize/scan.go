@@ -24,6 +24,8 @@ type linkScan struct {
 	seenTargets map[model.TraceID]bool
 	tasks       []registry.Task
 	memberCount int
+	// finished lists the deferred tasks that tasks replaces.
+	finished []registry.TaskID
 }
 
 // advanceCursor scans the windows that opened between the link cursor and to, and moves the cursor to to.
@@ -40,6 +42,11 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 	}
 	if err := scan.matchWatches(ctx); err != nil {
 		return err
+	}
+	for _, queue := range []registry.Queue{registry.DirectLinks, registry.IndirectLinks} {
+		if err := scan.resumeTasks(ctx, queue); err != nil {
+			return err
+		}
 	}
 	l.cursor = to
 	return scan.commitTasks(ctx, 0)
@@ -115,21 +122,21 @@ func (s *linkScan) matchWatches(ctx context.Context) error {
 }
 
 func (s *linkScan) addTask(queue registry.Queue, action registry.Action, member registry.Member) {
-	s.tasks = appendMember(s.tasks, registry.TaskID{Queue: queue, Anchor: s.starts.From}, action, member)
+	id := registry.TaskID{Queue: queue, Anchor: s.starts.From}
+	s.tasks = appendMember(s.tasks, registry.Task{ID: id, Action: action}, member)
 	s.memberCount++
 }
 
-// appendMember adds member to the task with id and action, which it creates if necessary.
-func appendMember(
-	tasks []registry.Task, id registry.TaskID, action registry.Action, member registry.Member,
-) []registry.Task {
+// appendMember adds member to the task that equals template apart from its members, which it creates if necessary.
+func appendMember(tasks []registry.Task, template registry.Task, member registry.Member) []registry.Task {
 	for index := range tasks {
-		if task := &tasks[index]; task.ID == id && task.Action == action {
+		if task := &tasks[index]; task.ID == template.ID && task.Action == template.Action && task.Due == template.Due {
 			task.Members = append(task.Members, member)
 			return tasks
 		}
 	}
-	return append(tasks, registry.Task{ID: id, Action: action, Members: []registry.Member{member}})
+	template.Members = []registry.Member{member}
+	return append(tasks, template)
 }
 
 // commitTasks commits the collected tasks and the worker's cursor, if the tasks have at least
@@ -138,7 +145,7 @@ func (s *linkScan) commitTasks(ctx context.Context, minMemberCount int) error {
 	if s.memberCount < minMemberCount {
 		return nil
 	}
-	update := &registry.LinkUpdate{Tasks: s.tasks, Cursor: s.cursor}
-	s.tasks, s.memberCount = nil, 0
-	return s.commitOutcome(ctx, s.shard.NewWriter(s.cursor), registry.Outcome{Links: update})
+	outcome := registry.Outcome{Links: &registry.LinkUpdate{Tasks: s.tasks, Cursor: s.cursor}, Finished: s.finished}
+	s.tasks, s.finished, s.memberCount = nil, nil, 0
+	return s.commitOutcome(ctx, s.shard.NewWriter(s.cursor), outcome)
 }

@@ -8,7 +8,8 @@
 //
 // The link worker maintains this invariant: every link between a member and a window that opened
 // before the link cursor has been followed, or the member has a task in a queue. A task with anchor
-// A may add windows that opened at or after A minus the lookback.
+// A may add windows that opened at or after A minus the lookback. A link whose target may still open a
+// nearer window waits in a deferred task.
 package materialize
 
 import (
@@ -36,6 +37,7 @@ type Index interface {
 	ListIncomingLinks(
 		ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange, pageSize int,
 	) ([]assembly.LinkPage, error)
+	FindNearestStarts(ctx context.Context, links []assembly.Link, arrivals model.TimeRange) ([]model.Time, error)
 	FindNextOccurrences(
 		ctx context.Context, after assembly.Occurrences, starts model.TimeRange,
 	) (assembly.Occurrences, error)
@@ -47,15 +49,16 @@ type Streams interface {
 	FetchTraces(ctx context.Context, locations []stream.TraceLocation, maxSize int) ([]stream.FetchedTrace, error)
 }
 
-// Budget grants shares of a bucket's budget of linked traces. registry.Client implements it.
-type Budget interface {
+// Shards reaches the shards that any node leads. registry.Client implements it.
+type Shards interface {
+	FindTrace(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
 }
 
 // Config configures a Service.
 type Config struct {
 	Registry *registry.Service
-	Budget   Budget
+	Shards   Shards
 	Index    Index
 	Streams  Streams
 	Metadata metadata.View

@@ -16,7 +16,10 @@ const maxPlanDepth = 1024
 type traversal struct {
 	*linkWorker
 	limits model.Limits
-	groups map[registry.RecordKey]*group
+	// maxAnchor is the lowest anchor of the shard's link tasks. A member is followed only when it is added, and a
+	// deferred task may reach it later on an older path, so every visit gets the reach of that path.
+	maxAnchor model.Time
+	groups    map[registry.RecordKey]*group
 	// isBudgetSpent is true for the buckets in which a reservation was not granted in full.
 	isBudgetSpent map[model.Time]bool
 	plan          plan
@@ -46,11 +49,13 @@ type node struct {
 type visit struct {
 	record registry.RecordKey
 	anchor model.Time
+	// deferredAnchor, if not zero, is the anchor of a deferral of the trace's incoming links.
+	deferredAnchor model.Time
 }
 
-func newTraversal(l *linkWorker) *traversal {
+func newTraversal(l *linkWorker, maxAnchor model.Time) *traversal {
 	return &traversal{
-		linkWorker: l, limits: l.config.Metadata.GetState().Limits, plan: newPlan(),
+		linkWorker: l, limits: l.config.Metadata.GetState().Limits, maxAnchor: maxAnchor, plan: newPlan(),
 		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{},
 	}
 }
@@ -83,7 +88,9 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 		finished = append(finished, tasks[index].ID)
 	}
 	for _, queue := range []registry.Queue{registry.DirectLinks, registry.IndirectLinks} {
-		for _, action := range []registry.Action{registry.AddMember, registry.FollowIncoming, registry.FollowLinks} {
+		for _, action := range []registry.Action{
+			registry.AddMember, registry.FollowIncoming, registry.FollowLinks, registry.FollowAllIncoming,
+		} {
 			if err := t.runAction(ctx, tasks, queue, action); err != nil {
 				return err
 			}
@@ -125,7 +132,7 @@ func (t *traversal) followAdditions(ctx context.Context) error {
 func (t *traversal) runAction(
 	ctx context.Context, tasks []registry.Task, queue registry.Queue, action registry.Action,
 ) error {
-	current := &level{queue: queue}
+	current, from := &level{queue: queue}, t.cursor
 	for _, task := range tasks {
 		if task.ID.Queue != queue || task.Action != action {
 			continue
@@ -136,8 +143,9 @@ func (t *traversal) runAction(
 				return err
 			}
 		}
+		from = min(from, task.ID.Anchor)
 		for _, member := range task.Members {
-			if v := (visit{record: member.Record, anchor: task.ID.Anchor}); t.isOpen(v, queue) {
+			if v := (visit{record: member.Record, anchor: min(task.ID.Anchor, t.maxAnchor)}); t.isOpen(v, queue) {
 				current.addVisit(member.Trace, v)
 			}
 		}
@@ -148,7 +156,9 @@ func (t *traversal) runAction(
 	case action == registry.AddMember:
 		return t.addNodes(ctx, current)
 	case action == registry.FollowIncoming:
-		return t.followIncoming(ctx, current, current.anchor)
+		return t.followIncoming(ctx, current, from)
+	case action == registry.FollowAllIncoming:
+		return t.followIncoming(ctx, current, t.getReach(current).From)
 	default:
 		return t.followLinks(ctx, current)
 	}

@@ -42,7 +42,8 @@ type delta struct {
 	CompleteCursor model.Time
 	Cursor         model.Time
 	LastStreamID   model.StreamID
-	Refusal        string `cbor:",omitempty"`
+	Refusal        string      `cbor:",omitempty"`
+	IndexWatermark model.Epoch `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
 	Configuration *configuration             `cbor:",omitempty"`
@@ -85,7 +86,7 @@ func encodeDelta(base, next *State) []byte {
 	return encodeVersioned(&delta{
 		BaseVersion: base.Version, Version: next.Version, Time: next.Time, Frontier: next.Frontier,
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
-		LastStreamID: next.LastStreamID, Refusal: next.Refusal,
+		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
 
 		Configuration: diffValues(base.getConfiguration(), next.getConfiguration()),
 		MetadataGroup: diffValues(base.MetadataGroup, next.MetadataGroup),
@@ -122,6 +123,7 @@ func (d *delta) applyTo(state *State) {
 	state.Version, state.Time, state.Frontier = d.Version, d.Time, d.Frontier
 	state.Reported, state.CompleteCursor, state.Cursor = d.Reported, d.CompleteCursor, d.Cursor
 	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
+	state.IndexWatermark = d.IndexWatermark
 	if d.Configuration != nil {
 		state.setConfiguration(*d.Configuration)
 	}

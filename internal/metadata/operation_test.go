@@ -60,6 +60,19 @@ func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
 	require.Empty(t, loop.state.Streams)
 }
 
+func TestIndexWatermarkOfOlderReleaseNeverDecreases(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 3)
+	state.Settings.Window, state.Settings.Lookback, state.IndexWatermark = time.Second, 5*time.Second, 0
+	loop := startControlLoop(t, state)
+	for loop.state.Cursor < state.Settings.Origin.Add(10*time.Second) {
+		previous := loop.state.GetIndexWatermark()
+		loop.runSteps(1)
+		require.GreaterOrEqual(t, loop.state.GetIndexWatermark(), previous)
+	}
+	require.Equal(t, state.Settings.GetEpoch(loop.state.Cursor.Add(-16*time.Second)), loop.state.GetIndexWatermark())
+}
+
 func TestRestartSupersedesProcessAndClearsConfirmation(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
@@ -171,6 +184,7 @@ func TestIdentityChangesAreSpacedAndPruned(t *testing.T) {
 	state.pruneHistory()
 	require.Len(t, state.Identity, 3, "undecided epochs need their rules")
 	state.Cursor = state.Time
+	state.AdvanceIndexWatermark()
 	state.pruneHistory()
 	require.Equal(t, model.IdentityHistory{second}, state.Identity)
 }

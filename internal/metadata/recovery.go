@@ -59,6 +59,7 @@ func (s *State) setOrigin(now model.Time) {
 	advanceFrontier(s)
 	s.Settings.Origin = s.Settings.GetInterval(s.Settings.GetEpochStart(s.Frontier + 1)).From
 	s.Reported, s.CompleteCursor, s.Cursor = s.Settings.Origin, s.Settings.Origin, s.Settings.Origin
+	s.IndexWatermark = s.GetIndexWatermark()
 }
 
 // startClock sets cluster time from the clocks of the metadata group and of some other members.

@@ -51,6 +51,8 @@ type State struct {
 	CompleteCursor model.Time
 	// Cursor is the window start before which every shard has finished all of its work.
 	Cursor model.Time
+	// IndexWatermark is read through GetIndexWatermark. It is zero until every member supports it.
+	IndexWatermark model.Epoch
 	// Losses lists the arrival times of spans that may be lost because every copy was declared lost.
 	Losses []model.TimeRange
 	// Refusal is the reason for which the whole cluster refuses spans, or empty.
@@ -144,7 +146,19 @@ func (s *State) GetBodyWatermark() model.Epoch {
 
 // GetIndexWatermark returns the oldest epoch whose index a partition takeover reads.
 func (s *State) GetIndexWatermark() model.Epoch {
+	if s.IndexWatermark != 0 {
+		return s.IndexWatermark
+	}
 	return s.Settings.GetEpoch(s.Cursor.Add(-2 * (s.Settings.Window + s.Settings.Lookback)))
+}
+
+// AdvanceIndexWatermark keeps the indexes that classify every span on which a lookup can depend. A recoverable trace
+// opened up to a lookback before Cursor, and its link can mean a window that is another lookback older. s must not
+// be published yet.
+func (s *State) AdvanceIndexWatermark() {
+	gap := s.Settings.Window + s.Settings.Lookback
+	oldest := s.Cursor.Add(-max(gap, 2*s.Settings.Lookback))
+	s.IndexWatermark = max(s.GetIndexWatermark(), s.Settings.GetEpoch(oldest.Add(-gap)))
 }
 
 // groupSize is the number of replicas of a Raft group, and the minimum size of a cluster.

@@ -23,6 +23,8 @@ type NodeStatus struct {
 	// AssemblyBytes is the assembler's memory, and IsAssemblyFull is true at its budget.
 	AssemblyBytes  int64 `cbor:",omitempty"`
 	IsAssemblyFull bool  `cbor:",omitempty"`
+	// SupportsIndexWatermark is false for a release that derives the index watermark from State.Cursor.
+	SupportsIndexWatermark bool `cbor:",omitempty"`
 	// Counters counts from the start of this process.
 	Counters Counters
 	// Partitions covers the partitions that the node assembles as owner or successor.

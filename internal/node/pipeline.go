@@ -61,7 +61,7 @@ func (n *Node) startPipeline() (err error) {
 	n.startComponent("assembler", p.assembler.Run)
 	n.startComponent("materializer", materialize.New(materialize.Config{
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor,
-		Registry:     p.registry, Budget: clients.Registry, Index: clients.Assembly, Streams: p.streams,
+		Registry:     p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		Metadata: n.metadata, Logger: n.Logger, Metrics: n.Metrics,
 	}).Run)
 	if err := p.startExport(clients.Registry); err != nil {
@@ -140,5 +140,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		Counters:       metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Partitions:     assembler.Partitions,
 		Shards:         p.registry.ListProgress(),
+
+		SupportsIndexWatermark: true,
 	}
 }

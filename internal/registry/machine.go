@@ -43,8 +43,8 @@ func newMachine(shard model.Shard, settings model.Settings) *machine {
 // Load implements consensus.StateMachine.
 func (m *machine) Load(reader *consensus.Reader) error {
 	m.Snapshot = *m.newSnapshot(reader)
-	if m.err == nil && m.State.FormatVersion != formatVersion {
-		return fmt.Errorf("registry shard %d has format version %d, but this program supports only version %d",
+	if m.err == nil && m.State.FormatVersion > formatVersion {
+		return fmt.Errorf("registry shard %d has format version %d, but this program supports versions up to %d",
 			m.shard, m.State.FormatVersion, formatVersion)
 	}
 	clear(m.dirtyBuckets)
@@ -77,9 +77,9 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 }
 
 func validateCommand(command []byte) error {
-	if len(command) < 2 || command[0] != formatVersion ||
+	if len(command) < 2 || command[0] < baseVersion || command[0] > formatVersion ||
 		commandKind(command[1]) < reportCommand || commandKind(command[1]) > expireCommand {
-		return fmt.Errorf("registry command has unknown version and kind %v; this program supports only version %d",
+		return fmt.Errorf("registry command has unknown version and kind %v; this program supports versions up to %d",
 			command[:min(len(command), 2)], formatVersion)
 	}
 	return nil

@@ -17,10 +17,17 @@ const (
 	IncompleteClaims
 	CompleteRepresentatives
 	IncompleteRepresentatives
-	DirectLinks   // tasks that add traces which are linked to the representative itself
-	IndirectLinks // tasks that add other traces
+	DirectLinks           // tasks that add traces which are linked to the representative itself
+	IndirectLinks         // tasks that add other traces
+	DeferredDirectLinks   // tasks that return to DirectLinks at Task.Due
+	DeferredIndirectLinks // tasks that return to IndirectLinks at Task.Due
 	queueCount
 )
+
+// GetDeferredQueue returns the queue for the deferred tasks of q, which is DirectLinks or IndirectLinks.
+func (q Queue) GetDeferredQueue() Queue { return q + DeferredDirectLinks - DirectLinks }
+
+func (q Queue) isDeferred() bool { return q == DeferredDirectLinks || q == DeferredIndirectLinks }
 
 // GetClaimQueue returns the queue of the winning claims of complete flows or of incomplete shapes.
 func GetClaimQueue(isComplete bool) Queue {
@@ -30,14 +37,15 @@ func GetClaimQueue(isComplete bool) Queue {
 	return IncompleteClaims
 }
 
-// Action is what a task in DirectLinks or IndirectLinks does with its members.
+// Action is what a task in a queue of links does with its members.
 type Action uint8
 
 // The actions.
 const (
-	FollowLinks    Action = iota // add the traces that are linked to or from the member
-	FollowIncoming               // add the traces that opened at or after Anchor and link to the member
-	AddMember                    // add the member itself
+	FollowLinks       Action = iota // add the traces that are linked to or from the member
+	FollowIncoming                  // add the traces that opened at or after Anchor and link to the member
+	AddMember                       // add the member itself
+	FollowAllIncoming               // add the traces that link to the member
 )
 
 const (
@@ -61,6 +69,8 @@ type Task struct {
 	ID      TaskID
 	Action  Action
 	Members []Member
+	// Due is the link cursor that a task in a deferred queue waits for.
+	Due model.Time `cbor:",omitempty"`
 }
 
 func getQueuePrefix(queue Queue) key { return append(newKey(queueTable), byte(queue)) }
@@ -72,15 +82,40 @@ func (id TaskID) getKey() key {
 // ListTasks returns the first tasks of queue whose anchors are less than before. It stops once they
 // have memberLimit members.
 func (s *Snapshot) ListTasks(queue Queue, before model.Time, memberLimit int) (tasks []Task) {
-	lower, upper := getQueuePrefix(queue).addTime(s.State.QueueHeads[queue]), getQueuePrefix(queue).addTime(before)
-	s.scanRows(lower, upper, func(rowKey, value *decoder) bool {
-		id := TaskID{Queue: Queue(rowKey.readVarint()), Anchor: rowKey.readTime(), Number: rowKey.readInteger()}
-		task := Task{ID: id, Action: Action(value.readVarint()), Members: value.readMembers()}
+	s.scanTasks(queue, before, func(task Task, members *decoder) bool {
+		task.Members = members.readMembers()
 		tasks = append(tasks, task)
 		memberLimit -= len(task.Members)
 		return memberLimit > 0
 	})
 	return tasks
+}
+
+// VisitDeferredTasks calls visit with each task of a deferred queue whose Due is at most due, until it returns false.
+func (s *Snapshot) VisitDeferredTasks(queue Queue, due model.Time, visit func(Task) bool) {
+	s.scanTasks(queue, noAnchor, func(task Task, members *decoder) bool {
+		if task.Due > due {
+			return true
+		}
+		task.Members = members.readMembers()
+		return visit(task)
+	})
+}
+
+// scanTasks visits the tasks of queue whose anchors are less than before, with their members still encoded.
+func (s *Snapshot) scanTasks(queue Queue, before model.Time, visit func(task Task, members *decoder) bool) {
+	if s.State.QueueHeads[queue] >= before {
+		return
+	}
+	lower, upper := getQueuePrefix(queue).addTime(s.State.QueueHeads[queue]), getQueuePrefix(queue).addTime(before)
+	s.scanRows(lower, upper, func(rowKey, value *decoder) bool {
+		id := TaskID{Queue: Queue(rowKey.readVarint()), Anchor: rowKey.readTime(), Number: rowKey.readInteger()}
+		task := Task{ID: id, Action: Action(value.readVarint())}
+		if queue.isDeferred() {
+			task.Due = value.readTime()
+		}
+		return visit(task, value)
+	})
 }
 
 // IsActivated reports whether the link worker has begun to follow the links of header's representative.
@@ -104,7 +139,14 @@ func (m *machine) takeTaskNumber() uint64 {
 }
 
 func (m *machine) putTask(task Task) {
-	m.batch.Set(task.ID.getKey(), appendMembers(key{byte(task.Action)}, task.Members))
+	value := key{byte(task.Action)}
+	if task.ID.Queue.isDeferred() {
+		value = value.addTime(task.Due)
+	}
+	if task.ID.Queue > IndirectLinks {
+		m.State.FormatVersion = formatVersion
+	}
+	m.batch.Set(task.ID.getKey(), appendMembers(value, task.Members))
 	m.State.QueueHeads[task.ID.Queue] = min(m.State.QueueHeads[task.ID.Queue], task.ID.Anchor)
 }
 

@@ -25,11 +25,14 @@ func (m *machine) newSnapshot(reader *consensus.Reader) *Snapshot {
 	if !snapshot.getValue(newKey(stateTable), &snapshot.State) {
 		snapshot.State = newShardState(m.shard, m.settings.Origin)
 	}
+	for queue := IndirectLinks + 1; queue < queueCount && snapshot.State.FormatVersion == baseVersion; queue++ {
+		snapshot.State.QueueHeads[queue] = noAnchor
+	}
 	return snapshot
 }
 
 func newShardState(shard model.Shard, origin model.Time) ShardState {
-	state := ShardState{FormatVersion: formatVersion, LinkCursor: origin}
+	state := ShardState{FormatVersion: baseVersion, LinkCursor: origin}
 	state.Progress.Shard, state.Progress.Reported = shard, origin
 	for queue := range state.QueueHeads {
 		state.QueueHeads[queue] = noAnchor
