@@ -202,12 +202,17 @@ func (s *State) GetFrontierStep() model.Epoch {
 	return max(1, model.Epoch(step/s.Settings.EpochLength))
 }
 
+// GetStepEnd returns the first epoch at or after epoch at which the frontier can stop.
+func (s *State) GetStepEnd(epoch model.Epoch) model.Epoch {
+	step := s.GetFrontierStep()
+	return (epoch + step - 1) / step * step
+}
+
 // advanceFrontier keeps one whole epoch between the frontier and the current epoch, so that a node
 // whose clock is slightly behind can append to a stream that it has just opened.
 func advanceFrontier(state *State) {
-	if frontier := state.Settings.GetEpoch(state.Time) - 2; frontier >= state.Frontier+state.GetFrontierStep() {
-		state.Frontier = frontier
-	}
+	limit := state.Settings.GetEpoch(state.Time) - 2
+	state.Frontier = max(state.Frontier, state.GetStepEnd(limit+1)-state.GetFrontierStep())
 }
 
 func (c *controller) advanceCursors(state *State) {

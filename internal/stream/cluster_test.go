@@ -178,10 +178,16 @@ func (c *testCluster) readLocations(reader *testNode) ([]stream.TraceLocation, m
 	return locations, arrivals
 }
 
-// requireAcknowledgedRequests checks that reader finds exactly the acknowledged requests.
-func (c *testCluster) requireAcknowledgedRequests(reader *testNode) {
+// requireAcknowledgedSummaries checks that the indexes list exactly the acknowledged requests.
+func (c *testCluster) requireAcknowledgedSummaries(reader *testNode) []stream.TraceLocation {
 	locations, arrivals := c.readLocations(reader)
 	require.Equal(c.t, c.acknowledged, arrivals)
+	return locations
+}
+
+// requireAcknowledgedRequests checks that reader finds exactly the acknowledged requests.
+func (c *testCluster) requireAcknowledgedRequests(reader *testNode) {
+	locations := c.requireAcknowledgedSummaries(reader)
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
 	traces, err := reader.service.FetchTraces(ctx, locations, maxFetchSize)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/epochlog"
 	"flowdedup/internal/metadata"
@@ -23,9 +25,15 @@ type Slice struct {
 // Indexes holds every stream's summaries for a range of epochs and a list of partitions.
 type Indexes struct {
 	partitionCount int
+	// mutex guards the other fields, and those of each indexRead, while responses arrive.
+	mutex sync.Mutex
 	// slices is indexed by epoch and by the index in the partition list.
 	slices  map[model.Epoch][][]Slice
 	buffers [][]byte
+}
+
+func newIndexes(partitionCount int) *Indexes {
+	return &Indexes{partitionCount: partitionCount, slices: map[model.Epoch][][]Slice{}}
 }
 
 // GetSlices returns the non-empty slices of the partition at partitionIndex, ordered by stream.
@@ -59,34 +67,49 @@ func (x *Indexes) Release() {
 func (s *Service) ReadIndexes(
 	ctx context.Context, first, last model.Epoch, partitions []model.Partition,
 ) (*Indexes, error) {
-	read := &indexRead{
-		transport: s.config.Transport,
-		request: readRunsRequest{
-			First: first, Last: last, Partitions: partitions,
-			RulesVersion: s.config.Catalog.GetState().GetEpochRules(last).GetVersion(),
-		},
-		isAnswered: map[model.StreamID]bool{},
-		result:     Indexes{partitionCount: len(partitions), slices: map[model.Epoch][][]Slice{}},
+	state, result := s.config.Catalog.GetState(), newIndexes(len(partitions))
+	reads, readContext := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentParts)
+	for _, read := range s.planIndexReads(state, first, last, partitions, result) {
+		reads.Go(func() error {
+			s.readFromRelays(readContext, state, read)
+			return s.runRead(readContext, read)
+		})
 	}
-	if err := s.runRead(ctx, read); err != nil {
+	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	for _, partitions := range read.result.slices {
+	for _, partitions := range result.slices {
 		for _, partition := range partitions {
 			slices.SortFunc(partition, func(a, b Slice) int { return cmp.Compare(a.Stream, b.Stream) })
 		}
 	}
-	return &read.result, nil
+	return result, nil
 }
 
 type indexRead struct {
 	transport *transport.Transport
 	request   readRunsRequest
+	result    *Indexes
+	// partitionOffset is the index in result of the first partition of request.
+	partitionOffset int
+	// relays is set for a read that asks relays first. cell is set for a relay's own read, and limits the streams.
+	relays map[metadata.RelayCell]model.NodeID
+	cell   *metadata.RelayCell
 
-	mutex      sync.Mutex
 	isAnswered map[model.StreamID]bool
 	isTooLarge bool
-	result     Indexes
+}
+
+func (s *Service) newIndexRead(
+	state *metadata.State, first, last model.Epoch, partitions []model.Partition, result *Indexes,
+) *indexRead {
+	return &indexRead{
+		transport: s.config.Transport, result: result, isAnswered: map[model.StreamID]bool{},
+		request: readRunsRequest{
+			First: first, Last: last, Partitions: partitions, RulesVersion: state.GetEpochRules(last).GetVersion(),
+		},
+	}
 }
 
 func (r *indexRead) listPendingStreams(state *metadata.State) ([]*metadata.Stream, error) {
@@ -98,7 +121,8 @@ func (r *indexRead) listPendingStreams(state *metadata.State) ([]*metadata.Strea
 	}
 	var pending []*metadata.Stream
 	for id, stream := range state.Streams {
-		if !r.isAnswered[id] && hasRecords(stream, r.request.First, r.request.Last) {
+		isSelected := r.cell == nil || r.cell.HasStream(stream)
+		if isSelected && !r.isAnswered[id] && hasRecords(stream, r.request.First, r.request.Last) {
 			if stream.IsTailEpoch(r.request.Last) {
 				return nil, errTailPending
 			}
@@ -111,13 +135,17 @@ func (r *indexRead) listPendingStreams(state *metadata.State) ([]*metadata.Strea
 func (r *indexRead) readFromHolder(ctx context.Context, address string, streams []model.StreamID) error {
 	request := r.request
 	request.Streams = streams
-	response, err := readRunsMethod.Call(ctx, r.transport, address, &request)
+	return r.addResponse(readRunsMethod.Call(ctx, r.transport, address, &request))
+}
+
+// addResponse takes the results of a call to a holder or a relay, and returns its error.
+func (r *indexRead) addResponse(response *readRunsResponse, err error) error {
 	if err != nil {
 		return err
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.isTooLarge = r.isTooLarge || response.IsPartial && request.First < request.Last
+	r.result.mutex.Lock()
+	defer r.result.mutex.Unlock()
+	r.isTooLarge = r.isTooLarge || response.IsPartial && r.request.First < r.request.Last
 	for _, id := range response.Streams {
 		r.isAnswered[id] = true
 	}
@@ -127,7 +155,7 @@ func (r *indexRead) readFromHolder(ctx context.Context, address string, streams 
 		if r.result.slices[index.Epoch] == nil {
 			r.result.slices[index.Epoch] = make([][]Slice, r.result.partitionCount)
 		}
-		partitions := r.result.slices[index.Epoch]
+		partitions := r.result.slices[index.Epoch][r.partitionOffset:]
 		for partitionIndex, size := range index.Sizes {
 			if size > 0 {
 				partitions[partitionIndex] = append(partitions[partitionIndex], Slice{index.Stream, runs[:size:size]})

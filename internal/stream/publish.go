@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"flowdedup/internal/epochlog"
+	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/summary"
 )
@@ -115,10 +116,13 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		// Readers use the follower's copy, or one that is derived from the log.
 		s.config.Logger.Warn("cannot write an epoch index", "stream", id, "epoch", log.epoch, "error", err)
 	} else {
-		cacheTime := time.Duration(state.GetFrontierStep())*state.Settings.EpochLength + indexReadDelay
-		s.store.CacheIndex(derivation, index, cacheTime)
+		s.store.CacheIndex(derivation, index, getIndexCacheTime(state))
 	}
 	return index
+}
+
+func getIndexCacheTime(state *metadata.State) time.Duration {
+	return time.Duration(state.GetFrontierStep())*state.Settings.EpochLength + indexReadDelay
 }
 
 // sendPublications forwards the stream's publications to its follower, in order, until the stream stops.

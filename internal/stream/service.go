@@ -75,6 +75,7 @@ type Service struct {
 	derivations singleflight.Group
 	extractions *extractionQueue
 	damage      damageSet
+	cells       cellCache
 	// failedHolders holds the nodes that recently failed to answer a read.
 	failedHolders failureLog
 
@@ -93,11 +94,13 @@ func New(config Config) (*Service, error) {
 	s.replicas = newReplicaTable(config.Catalog, store)
 	s.outputs = &outputSet{service: s}
 	s.metrics = newMetrics(s)
+	s.cells.reads = map[relayKey]cellRead{}
 	probeMethod.Handle(config.Transport, s.handleProbe)
 	appendMethod.Handle(config.Transport, s.handleAppend)
 	publishMethod.Handle(config.Transport, s.handlePublish)
 	inspectMethod.Handle(config.Transport, s.handleInspect)
 	readRunsMethod.Handle(config.Transport, s.handleReadRuns)
+	relayRunsMethod.Handle(config.Transport, s.handleRelayRuns)
 	listServicesMethod.Handle(config.Transport, s.handleListServices)
 	extractMethod.Handle(config.Transport, s.handleExtract)
 	copyMethod.Handle(config.Transport, s.handleCopy)

@@ -1,0 +1,71 @@
+package metadata
+
+import (
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/model"
+)
+
+const (
+	// relayClusterSize is the member count from which relays save more calls than they add.
+	relayClusterSize = 128
+	// relayFanOut is the number of partition bands, and the highest mean size of a writer group.
+	relayFanOut = 32
+)
+
+// RelayGrid divides the summaries of an epoch into cells, by their stream's writer and their partition.
+type RelayGrid struct {
+	groupCount, partitionCount int
+	relays                     *candidatePool
+}
+
+// RelayCell selects the streams of one group of writers, and the band of partitions in [From, To).
+type RelayCell struct {
+	_                 struct{} `cbor:",toarray"`
+	Group, GroupCount uint64
+	From, To          model.Partition
+}
+
+// NewRelayGrid returns the grid for state, or nil if the cluster is too small to need relays.
+func NewRelayGrid(state *State) *RelayGrid {
+	if len(state.Members) < relayClusterSize {
+		return nil
+	}
+	// With a power of two, few changes of the member count change the cells.
+	groupCount := 1 << bits.Len(uint((len(state.Members)-1)/relayFanOut))
+	return &RelayGrid{groupCount, state.Settings.PartitionCount, newCandidatePool(state, state.isWorker)}
+}
+
+// ListCells returns the cell of each writer group in the band of partition.
+func (g *RelayGrid) ListCells(partition model.Partition) []RelayCell {
+	bandSize := (g.partitionCount + relayFanOut - 1) / relayFanOut
+	from := int(partition) / bandSize * bandSize
+	cells := make([]RelayCell, g.groupCount)
+	for group := range cells {
+		cells[group] = RelayCell{
+			Group: uint64(group), GroupCount: uint64(g.groupCount),
+			From: model.Partition(from), To: model.Partition(min(from+bandSize, g.partitionCount)),
+		}
+	}
+	return cells
+}
+
+// ChooseRelay returns the node that relays cell, or "" if no member is active.
+func (g *RelayGrid) ChooseRelay(cell RelayCell) model.NodeID {
+	if best := g.relays.chooseCandidate(cell.Group<<32|uint64(cell.From), nil); best != nil {
+		return best.Process.Node
+	}
+	return ""
+}
+
+// HasStream reports whether the writer of stream is in the cell's group.
+func (c RelayCell) HasStream(stream *Stream) bool {
+	return xxh3.HashString(string(stream.Writer.Node))&(c.GroupCount-1) == c.Group
+}
+
+// HasPartition reports whether partition is in the cell's band.
+func (c RelayCell) HasPartition(partition model.Partition) bool {
+	return c.From <= partition && partition < c.To
+}

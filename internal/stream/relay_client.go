@@ -1,0 +1,63 @@
+package stream
+
+import (
+	"context"
+	"sync"
+
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+)
+
+// maxConcurrentParts limits the parts of one read that are in progress.
+const maxConcurrentParts = 8
+
+// planIndexReads divides a read into parts that together fill result.
+//
+// In a large cluster, each part is one band of partitions in one frontier step, and has the band's cells.
+// Other nodes ask for the same cells, so a relay reads each once for all of them. A replay of epochs
+// that every partition has passed is one part without cells, because no other node would share them.
+func (s *Service) planIndexReads(
+	state *metadata.State, first, last model.Epoch, partitions []model.Partition, result *Indexes,
+) []*indexRead {
+	grid := metadata.NewRelayGrid(state)
+	if grid == nil || first+state.GetFrontierStep() < state.Settings.GetEpoch(state.Reported.Add(state.Settings.Window)) {
+		return []*indexRead{s.newIndexRead(state, first, last, partitions, result)}
+	}
+	var reads []*indexRead
+	for start, end := 0, 0; start < len(partitions); start = end {
+		cells := grid.ListCells(partitions[start])
+		for end = start + 1; end < len(partitions) && cells[0].HasPartition(partitions[end]); {
+			end++
+		}
+		relays := map[metadata.RelayCell]model.NodeID{}
+		for _, cell := range cells {
+			relays[cell] = grid.ChooseRelay(cell)
+		}
+		for from := first; from <= last; from = state.GetStepEnd(from) + 1 {
+			read := s.newIndexRead(state, from, min(state.GetStepEnd(from), last), partitions[start:end], result)
+			read.partitionOffset, read.relays = start, relays
+			reads = append(reads, read)
+		}
+	}
+	return reads
+}
+
+// readFromRelays asks each relay of read once. The streams that no relay provides stay pending.
+func (s *Service) readFromRelays(ctx context.Context, state *metadata.State, read *indexRead) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for cell, relay := range read.relays {
+		if relay == "" || s.failedHolders.hasFailedWithin(relay, failurePenalty) {
+			continue
+		}
+		request := &relayRequest{
+			Key:        relayKey{cell, read.request.First, read.request.Last, read.request.RulesVersion},
+			Partitions: read.request.Partitions,
+		}
+		calls.Go(func() {
+			_ = s.callHolder(ctx, state, relay, minReadTimeout, func(ctx context.Context, address string) error {
+				return read.addResponse(relayRunsMethod.Call(ctx, s.config.Transport, address, request))
+			})
+		})
+	}
+}

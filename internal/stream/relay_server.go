@@ -1,0 +1,128 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/epochlog"
+	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+const (
+	// relayTimeout is how long a relay waits for holders before it fails, which makes readers avoid it.
+	relayTimeout = minReadTimeout * 2 / 3
+	// maxCachedCells bounds a relay's memory. A cell is about as large as one node's indexes for a step.
+	maxCachedCells = 32
+)
+
+var relayRunsMethod = transport.Method[relayRequest, readRunsResponse]{
+	Name: "stream.RelayRuns", Lane: transport.BulkLane,
+}
+
+// relayKey identifies the content of a cell in the epochs [First, Last].
+type relayKey struct {
+	Cell         metadata.RelayCell
+	First, Last  model.Epoch
+	RulesVersion uint64
+}
+
+type relayRequest struct {
+	Key relayKey
+	// Partitions are in the band of Key.Cell.
+	Partitions []model.Partition
+}
+
+// cellRead reads a cell on its first call, and returns the same result to every caller.
+type cellRead func() (*indexRead, error)
+
+// cellCache holds the recently requested cells.
+type cellCache struct {
+	mutex sync.Mutex
+	reads map[relayKey]cellRead
+}
+
+// handleRelayRuns answers with the streams of the cell that this node knows. The reader may need others too.
+func (s *Service) handleRelayRuns(ctx context.Context, request *relayRequest) (*readRunsResponse, error) {
+	key, state := request.Key, s.config.Catalog.GetState()
+	if slices.ContainsFunc(request.Partitions, func(p model.Partition) bool { return !key.Cell.HasPartition(p) }) {
+		return nil, fmt.Errorf("partitions must be in [%d, %d)", key.Cell.From, key.Cell.To)
+	}
+	if state.GetEpochRules(key.Last).GetVersion() != key.RulesVersion {
+		return &readRunsResponse{}, nil
+	}
+	read, err := s.getCellRead(ctx, state, key)()
+	if err != nil {
+		return nil, err
+	}
+	return read.buildResponse(request.Partitions), nil
+}
+
+// getCellRead returns the cached read of key. If it must add one to a full cache, the oldest epochs are evicted.
+func (s *Service) getCellRead(ctx context.Context, state *metadata.State, key relayKey) cellRead {
+	s.cells.mutex.Lock()
+	defer s.cells.mutex.Unlock()
+	if read := s.cells.reads[key]; read != nil {
+		return read
+	}
+	if len(s.cells.reads) >= maxCachedCells {
+		compareKeys := func(a, b relayKey) int { return cmp.Compare(a.First, b.First) }
+		delete(s.cells.reads, slices.MinFunc(slices.Collect(maps.Keys(s.cells.reads)), compareKeys))
+	}
+	s.cells.reads[key] = sync.OnceValues(func() (*indexRead, error) {
+		defer time.AfterFunc(getIndexCacheTime(state), func() {
+			s.cells.mutex.Lock()
+			defer s.cells.mutex.Unlock()
+			delete(s.cells.reads, key)
+		})
+		return s.readCell(ctx, state, key)
+	})
+	return s.cells.reads[key]
+}
+
+// readCell reads a cell from the holders. Its buffers are never recycled, because handlers share them.
+func (s *Service) readCell(ctx context.Context, state *metadata.State, key relayKey) (*indexRead, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	var band []model.Partition
+	for partition := key.Cell.From; partition < key.Cell.To; partition++ {
+		band = append(band, partition)
+	}
+	read := s.newIndexRead(state, key.First, key.Last, band, newIndexes(len(band)))
+	read.cell = &key.Cell
+	return read, s.runRead(ctx, read)
+}
+
+// buildResponse returns the runs of partitions from a finished read of a cell.
+func (r *indexRead) buildResponse(partitions []model.Partition) *readRunsResponse {
+	runsByKey := map[epochlog.Key][][]byte{}
+	for epoch := range r.result.slices {
+		for index, partition := range partitions {
+			for _, slice := range r.result.GetSlices(epoch, int(partition-r.cell.From)) {
+				key := epochlog.Key{Stream: slice.Stream, Epoch: epoch}
+				if runsByKey[key] == nil {
+					runsByKey[key] = make([][]byte, len(partitions))
+				}
+				runsByKey[key][index] = slice.Runs
+			}
+		}
+	}
+	response := &readRunsResponse{Streams: slices.Collect(maps.Keys(r.isAnswered))}
+	var data []byte
+	for key, sections := range runsByKey {
+		sizes := make([]int, len(sections))
+		for index, runs := range sections {
+			sizes[index], data = len(runs), bufferpool.Append(data, runs)
+		}
+		response.Indexes = append(response.Indexes, indexSizes{Stream: key.Stream, Epoch: key.Epoch, Sizes: sizes})
+	}
+	response.Parts = [][]byte{data}
+	return response
+}
