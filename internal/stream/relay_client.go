@@ -26,7 +26,7 @@ func (s *Service) planIndexReads(
 	var reads []*indexRead
 	for start, end := 0, 0; start < len(partitions); start = end {
 		cells := grid.ListCells(partitions[start])
-		for end = start + 1; end < len(partitions) && cells[0].HasPartition(partitions[end]); {
+		for end < len(partitions) && cells[0].HasPartition(partitions[end]) {
 			end++
 		}
 		relays := map[metadata.RelayCell]model.NodeID{}
