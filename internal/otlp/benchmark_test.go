@@ -3,6 +3,8 @@ package otlp_test
 import (
 	"maps"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -13,11 +15,33 @@ import (
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/send"
 	"flowdedup/internal/summary"
 )
 
 // benchmarkRequestCount is high enough that the branch predictor cannot learn the requests.
 const benchmarkRequestCount = 64
+
+// runOnEachLoad runs benchmark on generated requests, and on those of the third-party captures that are present.
+func runOnEachLoad(b *testing.B, benchmark func(b *testing.B, requests [][]byte)) {
+	b.Run("generated", func(b *testing.B) { benchmark(b, GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)) })
+	for _, name := range []string{"astronomy-oteltraces.zst", "elastic-otel-demo.jsonl"} {
+		b.Run(name, func(b *testing.B) { benchmark(b, readCapture(b, name)) })
+	}
+}
+
+func readCapture(t testing.TB, name string) (requests [][]byte) {
+	file, err := os.Open(filepath.Join("../../../shared/data", name))
+	if err != nil {
+		t.Skipf("the capture is absent: %v", err)
+	}
+	defer file.Close()
+	require.NoError(t, send.ReadRequests(file, func(request []byte, _ string) error {
+		requests = append(requests, slices.Clone(request))
+		return nil
+	}))
+	return requests
+}
 
 // measurePerSpan calls process with the index of each of requests, and reports the time per span: the mean,
 // and that of the fastest pass, which other load on the machine affects less.
@@ -44,19 +68,22 @@ func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) err
 }
 
 func BenchmarkScan(b *testing.B) {
-	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
-	withNameRule := newDefaultRules()
-	withNameRule.Current.NameRules = []model.NameRule{{Pattern: `\d+`, Replacement: "N"}}
-	for name, rules := range map[string]model.EpochRules{"default": newDefaultRules(), "name rule": withNameRule} {
-		b.Run(name, func(b *testing.B) {
-			var scanner otlp.Scanner
-			var batch summary.Batch
-			measurePerSpan(b, requests, func(index int) error {
-				_, err := scanner.Scan(requests[index], rules, &batch)
-				return err
-			})
-		})
-	}
+	runOnEachLoad(b, func(b *testing.B, requests [][]byte) { measureScan(b, requests, newDefaultRules()) })
+}
+
+func BenchmarkScanWithNameRule(b *testing.B) {
+	rules := newDefaultRules()
+	rules.Current.NameRules = []model.NameRule{{Pattern: `\d+`, Replacement: "N"}}
+	runOnEachLoad(b, func(b *testing.B, requests [][]byte) { measureScan(b, requests, rules) })
+}
+
+func measureScan(b *testing.B, requests [][]byte, rules model.EpochRules) {
+	var scanner otlp.Scanner
+	var batch summary.Batch
+	measurePerSpan(b, requests, func(index int) error {
+		_, err := scanner.Scan(requests[index], rules, &batch)
+		return err
+	})
 }
 
 func BenchmarkExtractTraces(b *testing.B) {
@@ -102,8 +129,9 @@ func BenchmarkAppendJSON(b *testing.B) {
 	})
 }
 
-func BenchmarkTranscodeJSON(b *testing.B) {
-	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
+func BenchmarkTranscodeJSON(b *testing.B) { runOnEachLoad(b, measureTranscoding) }
+
+func measureTranscoding(b *testing.B, requests [][]byte) {
 	var documents [][]byte
 	for _, request := range requests {
 		document, err := otlp.AppendJSON(nil, request)
@@ -117,8 +145,9 @@ func BenchmarkTranscodeJSON(b *testing.B) {
 	})
 }
 
-func BenchmarkDecompress(b *testing.B) {
-	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
+func BenchmarkDecompress(b *testing.B) { runOnEachLoad(b, measureDecompression) }
+
+func measureDecompression(b *testing.B, requests [][]byte) {
 	for _, compression := range []otlp.Compression{otlp.Gzip, otlp.Zstd, otlp.Snappy} {
 		b.Run(compression.String(), func(b *testing.B) {
 			var payloads [][]byte
