@@ -48,6 +48,8 @@ type observedNode struct {
 	isStopped   bool
 	lastSeenAt  time.Duration
 	lastLiveAt  time.Duration
+	// resumedAt is the time of the last heartbeat that followed over downTimeout of silence, or zero.
+	resumedAt time.Duration
 	// clockSkew is the node's wall clock minus cluster time. takeSkews resets uncorrectedSkew.
 	clockSkew, uncorrectedSkew time.Duration
 	// status has its Partitions in ascending order.
@@ -112,6 +114,9 @@ func (c *controller) observeShard(shard model.Shard) *observedShard {
 // recordHeartbeat stores the heartbeat of a registered process.
 func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duration) {
 	node := c.observeNode(request.Process, now)
+	if node.hasReported && now-node.lastSeenAt > downTimeout {
+		node.resumedAt = now
+	}
 	node.hasReported, node.lastSeenAt = true, now
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
 	node.isStopped = node.isStopped || request.IsStopping
@@ -161,39 +166,6 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateRefusal(state, now)
 	state.pruneHistory()
 	state.deleteLeavingMembers()
-}
-
-func (c *controller) updateLiveness(state *State, now time.Duration) {
-	for id := range c.nodes {
-		if state.Members[id] == nil {
-			delete(c.nodes, id)
-		}
-	}
-	slowNode := c.findSlowDisk(state, now)
-	// In a large cluster, a member whose heartbeat fails waits for seconds before each further attempt.
-	searchTime := (2 * retryJitterPerNode * time.Duration(len(state.Members))).Truncate(time.Second)
-	for id, member := range state.Members {
-		node := c.observeNode(member.Process, now)
-		isSilent := now-node.lastSeenAt > downTimeout+searchTime
-		isDown := member.IsDown
-		if isSilent && now >= c.detectsFailuresFrom+searchTime {
-			isDown = true
-		} else if node.hasReported && !isSilent {
-			isDown = node.isStopped || node.status.IsDiskFailed || id == slowNode
-		}
-		if !isDown {
-			node.lastLiveAt = now
-		}
-		if isDown != member.IsDown {
-			c.logger.Info("member liveness changed", "member", id, "is_down", isDown)
-			state.editMember(id).IsDown = isDown
-		}
-	}
-}
-
-// isDeparting reports whether the replicas and stream copies of member must be recreated elsewhere.
-func (c *controller) isDeparting(member *Member, now time.Duration) bool {
-	return member.IsDraining || now-c.nodes[member.Process.Node].lastLiveAt > replacementDelay
 }
 
 // GetFrontierStep returns the number of epochs by which the frontier advances at a time.

@@ -189,7 +189,9 @@ func (s *State) countLoads() map[model.NodeID]*nodeLoad {
 	}
 	for _, assignment := range s.Partitions {
 		getLoad(assignment.Owner).partitionCount++
-		getLoad(assignment.Successor).partitionCount++
+		if s.Members[assignment.Successor].isLive() {
+			getLoad(assignment.Successor).partitionCount++
+		}
 	}
 	for _, group := range s.iterateGroups {
 		getLoad(group.Leader).leaderCount++

@@ -46,12 +46,22 @@ func placePartitions(state *State, pool *candidatePool) {
 		}
 	}
 	for partition, target := range targets {
-		assignment := &state.Partitions[partition]
-		assignment.Successor = target.Process.Node
-		if assignment.Successor == assignment.Owner || !state.Members[assignment.Owner].isLive() {
-			*assignment = Assignment{Owner: assignment.Successor}
+		state.Partitions[partition] = state.moveAssignment(state.Partitions[partition], target.Process.Node)
+	}
+}
+
+// moveAssignment returns the assignment that moves a partition to target. An owner that is down becomes the
+// successor: if it was only slow or cut off, it keeps its state and takes the partition back without a replay.
+func (s *State) moveAssignment(current Assignment, target model.NodeID) Assignment {
+	if current.Owner != target && s.Members[current.Owner].isLive() {
+		return Assignment{Owner: current.Owner, Successor: target}
+	}
+	for _, node := range []model.NodeID{current.Successor, current.Owner} {
+		if member := s.Members[node]; member != nil && member.IsDown && !member.IsDraining {
+			return Assignment{Owner: target, Successor: node}
 		}
 	}
+	return Assignment{Owner: target}
 }
 
 // completeHandovers makes each successor that has caught up the owner of its partition.
@@ -60,7 +70,7 @@ func (c *controller) completeHandovers(state *State) {
 	tolerance := state.GetFrontierStep()
 	for index, assignment := range state.Partitions {
 		successor, hasStarted := c.findProgress(assignment.Successor, model.Partition(index))
-		if !hasStarted {
+		if !hasStarted || !state.Members[assignment.Successor].isLive() {
 			continue
 		}
 		owner, _ := c.findProgress(assignment.Owner, model.Partition(index))

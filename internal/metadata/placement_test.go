@@ -20,7 +20,7 @@ func newZonedState(t testing.TB, nodeCount, machineCount, zoneCount int) *State 
 func requireBalancedPartitions(t *testing.T, state *State, ownerCount int) {
 	counts := map[model.NodeID]int{}
 	for _, assignment := range state.Partitions {
-		require.Empty(t, assignment.Successor)
+		require.False(t, state.Members[assignment.Successor].isLive(), "a handover is in progress")
 		counts[assignment.Owner]++
 	}
 	require.Len(t, counts, ownerCount)

@@ -11,6 +11,8 @@ const (
 	// the same work on other nodes is ahead.
 	assemblyStallTimeout     = 10 * time.Second
 	materializerStallTimeout = 20 * time.Second
+	// stallStepCount is the number of frontier steps that work may miss in addition.
+	stallStepCount = 4
 	// suspensionDuration is how long a stalled node is given no partitions and no shard leadership.
 	suspensionDuration = time.Minute
 	// One node in suspensionDivisor may be suspended at a time, so that overload does not concentrate
@@ -39,10 +41,16 @@ func getNormalLag(state *State) time.Duration {
 	return state.Settings.ReportInterval + time.Duration(state.GetFrontierStep()+3)*state.Settings.EpochLength
 }
 
+// extendStallTimeout allows for the long frontier steps of a large cluster, between which nothing advances.
+func extendStallTimeout(state *State, timeout time.Duration) time.Duration {
+	return timeout + stallStepCount*time.Duration(state.GetFrontierStep()-1)*state.Settings.EpochLength
+}
+
 // suspendStalledNodes suspends the nodes that send heartbeats but make no progress. That others are
 // ahead shows that the inputs are available.
 func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
 	c.suspendStalledAssemblers(state, now)
+	timeout := extendStallTimeout(state, materializerStallTimeout)
 	var newest model.Time
 	for _, shard := range c.shards {
 		newest = max(newest, shard.CompleteCursor)
@@ -52,7 +60,7 @@ func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
 		// A backlog on every shard is overload, to which moving work would only add replays.
 		isOverloaded := shard.Reported.Sub(newest) > getNormalLag(state)
 		isBehind := !isOverloaded && shard.CompleteCursor < min(newest, shard.Reported)
-		if shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now) > materializerStallTimeout {
+		if shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now) > timeout {
 			shard.materializer.changedAt = now
 			c.suspendNode(state, group.Leader, "materializer", now)
 		}
@@ -78,7 +86,7 @@ func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
 			// The node has read its input, so only delivered reports count as progress.
 			position = int64(progress.Reported)
 		}
-		if node.assembly.measureStall(position, isBehind, now) > assemblyStallTimeout {
+		if node.assembly.measureStall(position, isBehind, now) > extendStallTimeout(state, assemblyStallTimeout) {
 			c.suspendNode(state, id, "assembly", now)
 		}
 	}

@@ -82,7 +82,7 @@ type Member struct {
 // Assignment names the nodes that assemble a partition.
 type Assignment struct {
 	Owner model.NodeID
-	// Successor, if set, also assembles the partition and becomes Owner once it has caught up.
+	// Successor, if set, also assembles the partition and becomes Owner once it is up and has caught up.
 	Successor model.NodeID
 }
 
