@@ -22,6 +22,9 @@ func (v *verifier) checkGroup(record *observedRecord, outcomes outcomeTable) {
 			v.addRecordViolation(RuleContent, record, "no stored link connects member %s", v.getTraceID(member.trace))
 		}
 	}
+	if hasLinks {
+		v.checkNearestWindows(record, sourceIndex, outcomes)
+	}
 	expectedUnresolved, unresolved := map[hexID]bool{}, map[hexID]bool{}
 	for trace := group.First; trace <= group.Source; trace++ {
 		if trace == representative {
@@ -43,6 +46,48 @@ func (v *verifier) checkGroup(record *observedRecord, outcomes outcomeTable) {
 		v.addRecordViolation(RuleContent, record, "unresolved_links is %v, expected %v",
 			record.unresolvedLinks, slices.Collect(maps.Keys(expectedUnresolved)))
 	}
+}
+
+// checkNearestWindows checks that the links of the member at sourceIndex have joined no farther window.
+func (v *verifier) checkNearestWindows(record *observedRecord, sourceIndex int, outcomes outcomeTable) {
+	for index, member := range record.members {
+		if index == sourceIndex {
+			continue
+		}
+		windows, isKnown := v.timing.listLinkedWindows(outcomes[record.members[sourceIndex].trace], outcomes[member.trace])
+		isRepresentative := func(w window) bool { return w.opening.Min == record.windowStartMs }
+		if isKnown && (!member.isWithin(windows) || index == 0 && !slices.ContainsFunc(windows, isRepresentative)) {
+			v.addRecordViolation(RuleContent, record, "member %s has span set %b, but the link to it means windows %v",
+				v.getTraceID(member.trace), member.spans, windows)
+		}
+	}
+}
+
+// listLinkedWindows returns the windows of target that a link in the root span of source may join under the rules
+// of docs/link-groups.md. isKnown is false if target has one window, or if a window of either trace is uncertain.
+func (t timing) listLinkedWindows(source, target *outcome) (windows []window, isKnown bool) {
+	const waitAfterBucketMs = 45_000
+	if len(target.windows) < 2 || target.certainCount < len(target.windows) || source.certainCount < len(source.windows) {
+		return nil, false
+	}
+	isLinked := func(startMs int64, candidate window) bool {
+		waitEndMs := min(startMs+t.lookback+1, t.getBucketStart(startMs)+t.bucket+waitAfterBucketMs)
+		return !slices.ContainsFunc(target.windows, func(other window) bool {
+			ownMs, otherMs := candidate.opening.Min, other.opening.Min
+			isNearer := otherMs < ownMs && 2*startMs <= ownMs+otherMs || otherMs > ownMs && 2*startMs > ownMs+otherMs
+			return isNearer && otherMs < waitEndMs && otherMs >= startMs-t.getReopenGap()
+		})
+	}
+	return filterWindows(target.windows, func(candidate window) bool {
+		return slices.ContainsFunc(source.windows, func(w window) bool {
+			return w.spans&rootSpan != 0 && (w.opening.Min < w.opening.Max || isLinked(w.opening.Min, candidate))
+		})
+	}), true
+}
+
+// isWithin reports whether windows can account for the spans of m.
+func (m member) isWithin(windows []window) bool {
+	return m.spans&^uniteSpans(windows) == 0 && (len(windows) > 1 || !m.hasCopies && !m.hasGrown)
 }
 
 // checkAbsentMember checks the last trace of path, which was not a member of record when its bucket was sealed.

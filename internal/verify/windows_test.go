@@ -73,3 +73,28 @@ func TestUncertainOutcomeIncludesEveryExecution(t *testing.T) {
 		}
 	})
 }
+
+func TestLinkMeansNearestKnownWindow(t *testing.T) {
+	settings := timing{window: 30_000, lookback: 300_000, bucket: 600_000}
+	computeOutcome := func(arrivals ...int64) *outcome {
+		var deliveries []delivery
+		for index, arrival := range arrivals {
+			deliveries = append(deliveries, delivery{spans: 1 << index, arrival: Range{arrival, arrival}, isAcknowledged: true})
+		}
+		return new(settings.computeOutcome(deliveries, nil))
+	}
+	for _, test := range []struct {
+		earlier, source, later int64
+		expectedSpans          int
+	}{
+		{0, 200_000, 400_000, 0b01},
+		{0, 200_001, 400_000, 0b10},
+		{300_000, 590_000, 644_999, 0b10},
+		{300_000, 590_000, 645_000, 0b11},
+	} {
+		windows, isKnown := settings.listLinkedWindows(computeOutcome(test.source), computeOutcome(test.earlier, test.later))
+		require.True(t, isKnown)
+		require.EqualValues(t, test.expectedSpans, uniteSpans(windows), test)
+		require.Equal(t, test.expectedSpans == 0b11, member{spans: 0b11}.isWithin(windows), test)
+	}
+}
