@@ -23,13 +23,11 @@ A started replica probes every member of the newest committed membership that an
 of any proposed successor. It then:
 - adopts the highest term and does not vote in it. Each earlier vote went to a candidate whose term is
   at least that of the vote.
-- sets its *vote floor* to the highest last log position among the voters, and supports no candidate
-  below it, itself included. Each acknowledged entry that committed is in another voter's log, unless
-  every copy is lost. So the replica votes exactly as if it had already copied the most advanced log.
-  It cannot wait for the copy itself, since only a leader sends entries. It never leads or answers
-  before it has caught up.
+- sets its *vote floor* to the highest last log position among the voters, and neither votes nor campaigns
+  until its own log has reached it. Each acknowledged entry that committed is in another voter's log, unless
+  every copy is lost.
 
-The floor is recomputed while there is no leader, because the voter that defined it may lose its disk
+The floor is lowered while there is no leader, because the voter that defined it may lose its disk
 too. A learner needs only a leader that a quorum confirms; otherwise a dead member could never be replaced.
 
 Four details came from reading the library and from counterexamples:
@@ -54,17 +52,49 @@ hold the only copy of a committed entry.
   wiped follower with a small state was a voter again after at most 1.2 s.
 
 ## Independent check
-- **Voting before catching up.** A replica below its floor does vote, which departs from the rule that it
-  "catches up before it votes". No unsafe history was found: the floor is at least the last position of a
-  voter that holds each committed entry, so Raft's election restriction applies unchanged. Withholding the
-  vote would leave a group with one intact disk, or with one longest log after a power loss of all,
-  without a leader. Copying the log outside Raft first would follow the rule literally; it is not built.
+- **Voting before catching up.** A replica below its floor voted for a candidate at or above it. No unsafe history
+  was found, but it departed from the rule. [Fixed since](#catching-up-without-a-leader).
 - **A second group.** Confirmed. The desired nodes had to answer only if no other member had a log, so three
   rolled-back former members answered reads while the only current replica was down. They must now always
   answer (`TestRolledBackFormerMembersWaitForDesiredNodes`). `declare-lost` had the same defect, and
   continued from a rolled-back replica (`TestForceWaitsForReplicaThatOldMembershipOmits`).
 
-## Known limit
-Shards take their desired nodes from the current metadata. The metadata group takes them from the newest
-`cluster` file among its stored members and the seeds that answer. If all three of its former members return
-with disks from before it moved, and no reachable seed has a newer file, they form a second group.
+## Catching up without a leader
+In Raft only a leader sends entries. After a power loss of all, or with one intact disk, two of three replicas are
+below their floor and no leader can be elected without one of them.
+
+| Option | Outcome |
+|---|---|
+| Vote below the floor, for a candidate that has reached it | The first design. It breaks the rule, and it deadlocked in seed 1000929: the only log at the floor belonged to a learner, which held its own uncommitted promotion and could not campaign. |
+| Withhold the vote and do nothing else | No leader in both cases above. Not built. |
+| Leave proposed voters out of the floor | Ends that deadlock, but the promotion may have committed on a disk that was then rolled back. Not built. |
+| A voter without a leader copies the most advanced voter's log | Chosen. It reuses the snapshot transfer and the library's append, and adds one peer method. |
+
+A copy is safe for the reason that a vote is. Suppose that the recipient's acknowledgement helps to commit an entry in
+term C. Its log then ends in term C or later, so a more advanced log is a longer prefix of the same leader's log, or a
+prefix of a later leader's. Both hold the entry. The recipient acknowledges the copy to nobody. A copy can replace
+uncommitted entries that a live leader believes to be matched, so the recipient first leaves the last term in which it
+followed a leader.
+
+One failed machine costs nothing more than before: the other two are at their floors. A replica that could vote for a
+current candidate can now copy from it.
+
+## A second metadata group
+Shards take their desired nodes from the current metadata. The metadata group took them from the `cluster` files of the
+seeds and of its stored members, and did not wait even for those. Two former members with disks from before a move,
+and a third that was rolled back too or had missed the move, validated each other and formed a second group. It lasted,
+because nodes that had a leader ignored newer records.
+
+| Option | Outcome |
+|---|---|
+| Wait some seconds for the real leader's call | A timeout would decide safety. Not built. |
+| Every restarted replica waits for every member | One restart beside one dead worker would cost a replica. Not built. |
+| Without a majority that kept running, wait for every member that the replica's state lists as active | Chosen. A move needs a majority, so a running majority would know of it. A full restart now needs every active member or its `declare-lost`, as its streams already did. |
+
+Members that were down or draining are asked but not awaited. Otherwise a machine that was replaced weeks ago would
+block every full restart.
+
+No protocol covers the remaining case. If every node that was active at time T returns with its disk of time T and
+reaches no other node, each sees exactly what it would see after a power loss at T, from which the cluster must restart
+by itself. That second group now ends on contact: a node exits when its leader commits a lower version than one that
+another node has recorded under other voters.

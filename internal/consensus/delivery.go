@@ -43,6 +43,8 @@ type delivery struct {
 	Envelopes    []envelope
 	// Chunk, if set, belongs to the only message, a MsgSnap.
 	Chunk *snapshotChunk `cbor:",omitempty"`
+	// SourceLast, if set, is the sender's last log position, and the only message is part of a log copy.
+	SourceLast *logPosition `cbor:",omitempty"`
 }
 
 type envelope struct {
@@ -167,7 +169,7 @@ func (s *Service) sendDelivery(
 	ctx context.Context, method deliveryMethod, peer *peerState, address string, request *delivery, parts ...[]byte,
 ) error {
 	timeout := deliveryTimeout
-	if request.Chunk != nil {
+	if request.isTransfer() {
 		timeout += 2 * writeStallTimeout
 	}
 	for _, part := range parts {
@@ -203,12 +205,8 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 			return
 		}
 		peer.address = request.FromAddress
-		if request.Chunk != nil {
-			if r := s.resolveRecipient(request.Envelopes[0].Group, peer, messages[0]); r != nil {
-				r.receiveChunk(request.Chunk, messages[0], func(err error) { reply(response, err) })
-			} else {
-				reply(nil, errors.New("replica is not ready for a snapshot"))
-			}
+		if request.isTransfer() {
+			s.receiveTransfer(request, messages[0], func(err error) { reply(response, err) })
 			return
 		}
 		for index, message := range messages {
@@ -221,6 +219,30 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 		reply(response, nil)
 	})
 }
+
+// receiveTransfer handles the only message of request, which an outgoingTransfer has sent.
+func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, reply func(error)) {
+	r := s.resolveRecipient(request.Envelopes[0].Group, s.getPeer(request.From), message)
+	if r == nil {
+		reply(errors.New("replica is not ready for a snapshot or log copy"))
+		return
+	}
+	if request.SourceLast != nil {
+		if err := r.acceptCopyMessage(message, *request.SourceLast); err != nil {
+			reply(err)
+			return
+		}
+	}
+	if request.Chunk != nil {
+		r.receiveChunk(request.Chunk, message, reply)
+		return
+	}
+	r.receiveMessage(message)
+	r.processReady()
+	s.writes.pushItems(logWrite{onDurable: func() { reply(nil) }})
+}
+
+func (d *delivery) isTransfer() bool { return d.Chunk != nil || d.SourceLast != nil }
 
 // decodeMessages parses the attachment. Neither the result nor Chunk references it.
 func (d *delivery) decodeMessages() ([]*raftpb.Message, error) {
@@ -238,11 +260,11 @@ func (d *delivery) decodeMessages() ([]*raftpb.Message, error) {
 		}
 		data = data[header.Size:]
 	}
+	if d.isTransfer() && len(messages) != 1 {
+		return nil, fmt.Errorf("delivery of a snapshot or log copy has %d messages instead of 1", len(messages))
+	}
 	if d.Chunk == nil {
 		return messages, nil
-	}
-	if len(messages) != 1 {
-		return nil, fmt.Errorf("snapshot chunk has %d messages instead of 1", len(messages))
 	}
 	return messages, d.Chunk.decodeFields(data)
 }

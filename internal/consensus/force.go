@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,9 +105,7 @@ func (p probeResults) selectSurvivor() *probeResponse {
 	if len(candidates) == 0 {
 		candidates = p
 	}
-	return slices.MaxFunc(candidates, func(a, b *probeResponse) int {
-		return cmp.Or(a.Last.compare(b.Last), cmp.Compare(b.Node, a.Node))
-	})
+	return candidates.findMostAdvanced()
 }
 
 func (s *Service) handleForce(ctx context.Context, request *forceRequest) (*transport.Empty, error) {

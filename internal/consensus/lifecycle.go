@@ -59,7 +59,7 @@ func (g *Group) restartReplica(record replicaRecord, write func(*Batch)) {
 	g.stopReplica()
 	g.record = record
 	r := &replica{
-		group: g, service: g.service, id: record.ID, senders: map[uint64]model.NodeID{},
+		group: g, service: g.service, id: record.ID, senders: map[uint64]model.NodeID{}, isCopyingTo: map[uint64]bool{},
 		logger: g.service.config.Logger.With("group", g.id, "replica", record.ID),
 	}
 	if !record.IsRemoved {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -187,6 +188,26 @@ func (p probeResults) listMembers() (members []member) {
 		members = append(members, candidate.Members...)
 	}
 	return members
+}
+
+// listVoters returns the responses of the replicas that are voters in one of listMemberships.
+func (p probeResults) listVoters() (voters probeResults) {
+	for _, m := range p.listMembers() {
+		if response := p.getResponse(m.Node); m.isVoter() && response != nil && response.Record.ID == m.ID {
+			voters = append(voters, response)
+		}
+	}
+	return voters
+}
+
+// findMostAdvanced returns the response with the most advanced log, or a zero response if p is empty.
+func (p probeResults) findMostAdvanced() *probeResponse {
+	if len(p) == 0 {
+		return &probeResponse{}
+	}
+	return slices.MaxFunc(p, func(a, b *probeResponse) int {
+		return cmp.Or(a.Last.compare(b.Last), cmp.Compare(b.Node, a.Node))
+	})
 }
 
 // listMissingNodes returns, in order, the nodes of listMembers and of extraPeers that did not respond.

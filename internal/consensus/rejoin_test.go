@@ -87,6 +87,37 @@ func TestMajorityRejoinsFromLastCopy(t *testing.T) {
 	})
 }
 
+func TestVoterCopiesLogOfReplicaThatCannotCampaign(t *testing.T) {
+	runInVirtualTime(t, 4, func(_ *testing.T, f *fixture) {
+		f.setDesiredNodes(0)
+		f.requireReplicatedState(0)
+		// The promotion of node3 reaches node3's disk, but not that of the only voter.
+		f.setDesiredNodes(0, 3)
+		f.WaitUntil("node3 has a snapshot", func() bool { return f.Nodes[3].GetStatus(testGroup).AppliedIndex > 0 })
+		f.Nodes[0].Machine.SetDiskHung(true)
+		time.Sleep(time.Second)
+		f.Nodes[0].Crash()
+		f.Nodes[0].Machine.SetDiskHung(false)
+		f.Nodes[0].Start()
+		f.requireReplicatedState(0)
+	})
+}
+
+func TestLogCopyReplacesConflictingEntries(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.World.Partition(f.Nodes[0].Machine, f.Nodes[1].Machine)
+		f.World.Partition(f.Nodes[0].Machine, f.Nodes[2].Machine)
+		_, err := f.getGroup(f.Nodes[0]).Propose(t.Context(), []byte("key-uncommitted=value"))
+		require.ErrorIs(t, err, consensus.ErrOutcomeUnknown)
+		f.writeKeys(5, 600<<10) // The copy needs several messages.
+		f.Nodes[0].Crash()
+		f.Nodes[1].Crash()
+		f.Nodes[2].WipeDisk()
+		f.endFaults()
+		f.requireReplicatedState(0)
+	})
+}
+
 func TestFounderIsWipedDuringFounding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, 3)

@@ -42,6 +42,8 @@ type replica struct {
 	// leadership is nil unless the replica is the leader.
 	leadership *leadership
 	leaderID   uint64
+	// followedTerm is the last term in which this run has received a leader's message.
+	followedTerm uint64
 
 	appliedIndex uint64
 	// replicatedIndex is the highest index that every member holds, according to the leader.
@@ -50,6 +52,8 @@ type replica struct {
 	isStalled         bool
 	// senders locates the replicas that are missing from an outdated membership.
 	senders map[uint64]model.NodeID
+	// isCopyingTo holds the replicas to which a message of a log copy is in flight.
+	isCopyingTo map[uint64]bool
 
 	validation validation
 	election   electionTimer
@@ -118,11 +122,7 @@ func (r *replica) handleTick() {
 func (r *replica) receiveMessage(message *raftpb.Message) {
 	last := r.log.getLastPosition()
 	switch message.GetType() {
-	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if (logPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}).compare(r.validation.voteFloor) < 0 {
-			return
-		}
-	case raftpb.MsgTimeoutNow:
+	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgTimeoutNow:
 		if !r.hasReachedVoteFloor() {
 			return
 		}
@@ -139,9 +139,13 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	}
 	// Step fails only for a response from a replica that is no longer a member.
 	_ = r.node.Step(message)
-	if r.leadership != nil {
+	switch {
+	case message.GetFrom() == copySenderID:
+		_ = r.node.ForgetLeader() // It returns no errors.
+	case r.leadership != nil:
 		r.leadership.recordResponse(message.GetFrom())
-	} else if isFromLeader(message) && message.GetTerm() == r.node.BasicStatus().GetTerm() {
+	case isFromLeader(message) && message.GetTerm() == r.node.BasicStatus().GetTerm():
+		r.followedTerm = message.GetTerm()
 		r.election.recordLeaderContact(message.GetTerm())
 	}
 }
@@ -202,6 +206,7 @@ func (r *replica) updateRole() {
 func (r *replica) routeMessages(messages []*raftpb.Message) {
 	for _, message := range messages {
 		switch {
+		case message.GetTo() == copySenderID:
 		case message.GetTo() == r.id:
 			_ = r.node.Step(message) // Fails only after this replica's removal.
 		case message.GetType() == raftpb.MsgSnap:

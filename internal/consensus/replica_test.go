@@ -12,17 +12,35 @@ import (
 	"flowdedup/internal/codec"
 )
 
+// startFollower returns replica 1 of three, whose log ends at index 3 in term 2.
+func startFollower() *replica {
+	group := &Group{record: replicaRecord{
+		ID: 1, Term: 2, Commit: 1, Truncated: getFoundingPosition(),
+		Membership: newFoundingMembership([]Peer{{Node: "a"}, {Node: "b"}, {Node: "c"}}),
+	}}
+	r := &replica{
+		group: group, id: 1, logger: slog.New(slog.DiscardHandler),
+		log: &raftLog{group: group, slots: []logSlot{{term: 1}, {term: 2}, {term: 2}}},
+	}
+	r.startRaft()
+	return r
+}
+
+func TestReplicaVotesOnlyAfterCatchingUp(t *testing.T) {
+	for floorIndex, expectedVote := range map[uint64]uint64{3: 2, 4: 0} {
+		r := startFollower()
+		r.validation.voteFloor = logPosition{Term: 2, Index: floorIndex}
+		r.receiveMessage(&raftpb.Message{
+			Type: raftpb.MsgVote.Enum(), From: new(uint64(2)), Term: new(uint64(3)),
+			LogTerm: new(uint64(2)), Index: new(uint64(100)),
+		})
+		require.Equal(t, expectedVote, r.node.BasicStatus().GetVote())
+	}
+}
+
 func TestHeartbeatCommitsOnlyEntriesThatMatchLeader(t *testing.T) {
 	for leaderTerm, expectedCommit := range map[uint64]uint64{2: 3, 3: 1} {
-		group := &Group{record: replicaRecord{
-			ID: 1, Term: 2, Commit: 1, Truncated: getFoundingPosition(),
-			Membership: newFoundingMembership([]Peer{{Node: "a"}, {Node: "b"}, {Node: "c"}}),
-		}}
-		r := &replica{
-			group: group, id: 1, logger: slog.New(slog.DiscardHandler),
-			log: &raftLog{group: group, slots: []logSlot{{term: 1}, {term: 2}, {term: 2}}},
-		}
-		r.startRaft()
+		r := startFollower()
 		r.receiveMessage(&raftpb.Message{
 			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(2)), Term: &leaderTerm, Commit: new(uint64(100)),
 		})

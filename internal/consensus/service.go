@@ -101,6 +101,7 @@ func New(config Config) (*Service, error) {
 	controlMethod.Handle(config.Transport, s.handleDelivery)
 	bulkMethod.Handle(config.Transport, s.handleDelivery)
 	probeMethod.Handle(config.Transport, s.handleProbe)
+	copyMethod.Handle(config.Transport, s.handleCopy)
 	forceMethod.Handle(config.Transport, s.handleForce)
 	return s, nil
 }

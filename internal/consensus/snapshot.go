@@ -40,13 +40,22 @@ func (c *snapshotChunk) decodeFields(data []byte) error {
 	return nil
 }
 
-// outgoingSnapshot is one transfer of a leader's state.
-type outgoingSnapshot struct {
+// outgoingTransfer is a message that is sent outside the outboxes: a snapshot, or part of a log copy.
+type outgoingTransfer struct {
 	group   *Group
 	peer    *peerState
 	address string
 	message *raftpb.Message
 	chunk   snapshotChunk
+	// sourceLast is delivery.SourceLast.
+	sourceLast *logPosition
+}
+
+func (r *replica) newTransfer(peer *peerState, message *raftpb.Message) *outgoingTransfer {
+	return &outgoingTransfer{
+		group: r.group, peer: peer, address: peer.address, message: message,
+		chunk: snapshotChunk{TransferID: rand.Uint64() | 1},
+	}
 }
 
 // startSnapshot streams the state to the addressee of message, a MsgSnap, and reports the outcome to Raft.
@@ -56,10 +65,7 @@ func (r *replica) startSnapshot(message *raftpb.Message) {
 		return
 	}
 	peer := r.getPeer(message.GetTo())
-	transfer := &outgoingSnapshot{
-		group: r.group, peer: peer, address: peer.address, message: message,
-		chunk: snapshotChunk{TransferID: rand.Uint64() | 1},
-	}
+	transfer := r.newTransfer(peer, message)
 	r.service.workers.Go(func() {
 		status := raft.SnapshotFinish
 		if err := transfer.streamSnapshot(leader.lifetime); err != nil {
@@ -74,7 +80,7 @@ func (r *replica) startSnapshot(message *raftpb.Message) {
 	})
 }
 
-func (o *outgoingSnapshot) streamSnapshot(ctx context.Context) error {
+func (o *outgoingTransfer) streamSnapshot(ctx context.Context) error {
 	g := o.group
 	// The metadata is small, and its recovery must not wait for the shards.
 	if g.id != MetadataGroup {
@@ -109,7 +115,7 @@ func (o *outgoingSnapshot) streamSnapshot(ctx context.Context) error {
 	})
 }
 
-func (o *outgoingSnapshot) sendKeys(ctx context.Context, reader *Reader) error {
+func (o *outgoingTransfer) sendKeys(ctx context.Context, reader *Reader) error {
 	var data []byte
 	err := reader.Scan(nil, nil, func(key, value []byte) (shouldContinue bool, err error) {
 		if data = protowire.AppendBytes(protowire.AppendBytes(data, key), value); len(data) >= snapshotChunkSize {
@@ -124,10 +130,17 @@ func (o *outgoingSnapshot) sendKeys(ctx context.Context, reader *Reader) error {
 	return o.sendChunk(ctx, data)
 }
 
-func (o *outgoingSnapshot) sendChunk(ctx context.Context, data []byte) error {
-	message := encodeProto(nil, o.message)
-	request := &delivery{Envelopes: []envelope{{Group: o.group.id, Size: uint32(len(message))}}, Chunk: new(o.chunk)}
+func (o *outgoingTransfer) sendChunk(ctx context.Context, data []byte) error {
+	chunk := o.chunk
 	o.chunk.Sequence++
+	return o.sendMessage(ctx, &chunk, data)
+}
+
+func (o *outgoingTransfer) sendMessage(ctx context.Context, chunk *snapshotChunk, data []byte) error {
+	message := encodeProto(nil, o.message)
+	request := &delivery{
+		Envelopes: []envelope{{Group: o.group.id, Size: uint32(len(message))}}, Chunk: chunk, SourceLast: o.sourceLast,
+	}
 	return o.group.service.sendDelivery(ctx, bulkMethod, o.peer, o.address, request, message, data)
 }
 

@@ -47,6 +47,10 @@ type Placement struct {
 	// Readded lists the nodes that have joined under the ID of a removed node. A membership that still
 	// names such a node has its old address. Store IDs are ignored.
 	Readded []Peer
+	// ListPendingWitnesses, if set, returns the nodes that may know a newer placement than this one. While there
+	// are any, only a majority of current voters validates a restarted replica. It is called after
+	// StateMachine.Load, and must not block.
+	ListPendingWitnesses func() []model.NodeID
 }
 
 // StateMachine is the replicated state of one group. Its methods are called from one goroutine at

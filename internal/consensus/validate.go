@@ -14,7 +14,7 @@ const (
 	unknownVote = math.MaxUint64
 	// reprobeTicks is the interval between the probes of a validated replica that misses a member.
 	reprobeTicks = 10
-	// A replica that awaits validation probes at every tick, and one tick less often after each
+	// A replica that awaits validation or entries probes at every tick, and one tick less often after each
 	// probeBackoffRounds rounds, down to every maxValidationRetryTicks.
 	probeBackoffRounds      = 10
 	maxValidationRetryTicks = 4
@@ -28,8 +28,8 @@ const (
 type validation struct {
 	// isExempt is true for the replica that a forced reconfiguration creates.
 	isExempt bool
-	// voteFloor is the last position of the most advanced voter, voteFloorNode. The replica supports no
-	// candidate whose log ends before it.
+	// voteFloor is the last position of the most advanced voter, voteFloorNode. The replica neither votes
+	// nor campaigns while its log ends before it.
 	voteFloor     logPosition
 	voteFloorNode model.NodeID
 	// obstacle completes the status text with the reason for which the last round failed.
@@ -63,7 +63,7 @@ func (r *replica) tickValidation() {
 		return
 	}
 	interval := reprobeTicks
-	if r.node == nil {
+	if r.node == nil || !r.hasReachedVoteFloor() {
 		interval = min(1+state.roundCount/probeBackoffRounds, maxValidationRetryTicks)
 	}
 	if state.idleTicks++; state.idleTicks >= interval {
@@ -116,19 +116,25 @@ func (r *replica) finishProbes(remote probeResults) {
 		r.group.resetReplica(replicaRecord{ID: r.id, IsRemoved: true, Membership: results.getMembership()})
 		return
 	}
-	if state.obstacle = r.findObstacle(results); state.obstacle != "" {
-		return
+	voters := results.listVoters()
+	source := voters.findMostAdvanced()
+	if state.obstacle = r.findObstacle(results); state.obstacle == "" {
+		r.adoptBounds(source, results.getHighestTerm())
 	}
-	// A later round replaces the floor, since the voter that defined it may have lost its log.
-	state.voteFloor = logPosition{}
-	for _, m := range results.listMembers() {
-		response := results.getResponse(m.Node)
-		if m.isVoter() && response != nil && response.Record.ID == m.ID && response.Last.compare(state.voteFloor) > 0 {
-			state.voteFloor, state.voteFloorNode = response.Last, m.Node
-		}
+	if r.node != nil && slices.Contains(voters, local) {
+		r.requestLogCopy(source)
+	}
+}
+
+// adoptBounds takes the vote floor from mostAdvanced, and starts Raft after the first complete round.
+func (r *replica) adoptBounds(mostAdvanced *probeResponse, term uint64) {
+	record, state := &r.group.record, &r.validation
+	// A later round lowers the floor if the voter that defined it has lost its log.
+	if r.node == nil || mostAdvanced.Last.compare(state.voteFloor) < 0 {
+		state.voteFloor, state.voteFloorNode = mostAdvanced.Last, mostAdvanced.Node
 	}
 	if r.node == nil {
-		if term := results.getHighestTerm(); term > record.Term || record.Vote == 0 {
+		if term > record.Term || record.Vote == 0 {
 			record.Term, record.Vote = term, unknownVote
 		}
 		r.startRaft()
@@ -149,6 +155,12 @@ func (r *replica) findObstacle(results probeResults) string {
 	// Every known member may have an old disk, and the group may have moved to the desired nodes since.
 	if missing := results.listMissingNodes(r.group.placement.Desired); len(missing) > 0 {
 		return fmt.Sprintf(" by nodes %v", missing)
+	}
+	// A change of the membership needs a majority, so one of a current majority would know of it.
+	if listWitnesses := r.group.placement.ListPendingWitnesses; listWitnesses != nil && !results.hasCurrentQuorum() {
+		if pending := listWitnesses(); len(pending) > 0 {
+			return fmt.Sprintf(" by nodes %v, which may know a newer placement", pending)
+		}
 	}
 	return ""
 }

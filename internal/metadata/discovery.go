@@ -32,22 +32,23 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 		defer s.adoptionMutex.Unlock()
 		s.creatorRequestCount.Add(1)
 	}
-	record := s.record.Load()
-	if record != nil && request.ClusterID == record.Configuration.ClusterID && request.Version > record.Version {
+	if request.Version > max(s.getRecord().Version, s.GetState().Version) {
 		s.newerRecordAddress.Store(&request.Address)
 	}
-	return &discoverResponse{Self: s.config.Self, Record: record}, nil
+	s.witnessVersions.LoadOrStore(request.Node, request.Version)
+	return &discoverResponse{Self: s.config.Self, Record: s.record.Load()}, nil
 }
 
 func (s *Service) listFounderAddresses() []string {
 	return s.config.Seeds[:min(groupSize, len(s.config.Seeds))]
 }
 
-// runDiscoveryRound asks the founders, the known metadata nodes and a few others for their records.
+// runDiscoveryRound asks the founders, the known metadata nodes, the witnesses and a few others for their records.
 // The leader also asks a few members that are down, which thereby learn its address.
 func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
-	record := cmp.Or(s.record.Load(), &clusterRecord{})
+	record := s.getRecord()
 	addresses := slices.Concat(s.listFounderAddresses(), listAddresses(record.Members))
+	addresses = append(addresses, listAddresses(s.listUncheckedMembers(record))...)
 	members := s.GetState().listMembers()
 	others := slices.Concat(s.config.Seeds[len(s.listFounderAddresses()):], listAddresses(members))
 	addresses = append(addresses, sampleAddresses(others)...)
@@ -58,8 +59,8 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 		addresses = append(addresses, *address)
 	}
 	request := &discoverRequest{
-		Address: s.config.Self.Address, ClusterID: record.Configuration.ClusterID, Version: record.Version,
-		IsCreator: isCreator,
+		Node: s.config.Self.Process.Node, Address: s.config.Self.Address,
+		ClusterID: record.Configuration.ClusterID, Version: record.Version, IsCreator: isCreator,
 	}
 	slices.Sort(addresses)
 	return callEach(ctx, slices.Compact(addresses), peerCallTimeout,
@@ -67,6 +68,7 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 			response, err := discoverMethod.Call(ctx, s.config.Transport, address, request)
 			if err == nil {
 				response.calledAddress = address
+				s.witnessVersions.LoadOrStore(response.Self.Process.Node, cmp.Or(response.Record, &clusterRecord{}).Version)
 			}
 			return response, err
 		})
@@ -204,9 +206,10 @@ func (s *Service) rediscoverCluster(ctx context.Context) error {
 	if err := s.checkRecord(record); err != nil {
 		return err
 	}
-	if !s.hasLeaderContact() {
-		s.declareMetadataGroup(record, responses)
+	if s.hasLeaderContact() {
+		return s.checkLeaderIsCurrent(ctx, record)
 	}
+	s.declareMetadataGroup(record, responses)
 	return nil
 }
 
@@ -234,7 +237,7 @@ func (s *Service) maintainRecord(ctx context.Context) error {
 			slices.ContainsFunc(state.listMembers(), func(m *Member) bool { return m.IsDown })
 		isDue := rand.N(1+time.Duration(len(state.Members))*rediscoveryJitterPerNode) < rediscoveryInterval ||
 			slices.Contains(state.MetadataGroup.listNodes(), s.config.Self.Process.Node)
-		if isSuspect || isDue && !s.hasLeaderContact() {
+		if isSuspect || s.newerRecordAddress.Load() != nil || isDue && !s.hasLeaderContact() {
 			if err := s.rediscoverCluster(ctx); err != nil {
 				return err
 			}

@@ -40,7 +40,8 @@ var (
 )
 
 type discoverRequest struct {
-	// Address is the caller's. ClusterID and Version are those of its record, or zero.
+	// Node and Address are the caller's. ClusterID and Version are those of its record, or zero.
+	Node               model.NodeID
 	Address            string
 	ClusterID, Version uint64
 	// IsCreator is true if the caller creates a cluster unless a response names one.

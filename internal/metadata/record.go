@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -51,6 +52,9 @@ func (r *clusterRecord) hasSameContent(other *clusterRecord) bool {
 	aligned.Version = r.Version
 	return reflect.DeepEqual(r, &aligned)
 }
+
+// getRecord returns the record, or a zero record if this node belongs to no cluster.
+func (s *Service) getRecord() *clusterRecord { return cmp.Or(s.record.Load(), &clusterRecord{}) }
 
 func (s *Service) getRecordPath() string {
 	return s.config.Host.Disk.PathJoin(s.config.Directory, recordFileName)
@@ -114,5 +118,7 @@ func (s *Service) declareMetadataGroup(record *clusterRecord, responders []*disc
 	for _, responder := range responders {
 		state.Members[responder.Self.Process.Node] = &responder.Self
 	}
-	s.config.Consensus.SetPlacement(consensus.MetadataGroup, state.MetadataGroup.getPlacement(state.GetAddress))
+	placement := state.MetadataGroup.getPlacement(state.GetAddress)
+	placement.ListPendingWitnesses = s.newWitnessLister(record)
+	s.config.Consensus.SetPlacement(consensus.MetadataGroup, placement)
 }

@@ -41,7 +41,8 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 	}
 	s.clock.advanceTo(convertToReading(state.Time))
 	switch {
-	case s.machine.isRecoveryNeeded():
+	// If a witness has a newer version than the first leader, every replica has an old disk.
+	case s.machine.isRecoveryNeeded(), record.Version > state.Version && s.GetState().Version == 0:
 		return s.recoverState(ctx, state)
 	case state.Version != 0:
 		return nil
@@ -119,17 +120,13 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 // DeclareLost removes unreachable nodes together with their data. It needs no quorum, and may be
 // called before this process has joined.
 func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
-	state := s.GetLastKnownState()
-	if err := s.checkNodesLost(ctx, state, nodes); err != nil {
-		return fmt.Errorf("%w: %w", ErrRejected, err)
-	}
-	if err := s.forceGroup(ctx, state, consensus.MetadataGroup, &state.MetadataGroup, nodes); err != nil {
+	if err := s.recoverMetadataGroup(ctx, nodes); err != nil {
 		return err
 	}
 	if _, err := s.executeOperation(ctx, operation{DeclareLost: nodes}); err != nil {
 		return err
 	}
-	state = s.GetState()
+	state := s.GetState()
 	var shards errgroup.Group
 	for shard, group := range state.Shards {
 		if len(group.Voters) >= groupSize {
@@ -145,6 +142,25 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 		err = host.Sleep(ctx, retryDelay)
 	}
 	return err
+}
+
+// recoverMetadataGroup checks that lost are not running, and lets the metadata group continue without them.
+func (s *Service) recoverMetadataGroup(ctx context.Context, lost []model.NodeID) error {
+	state, record, hasState := s.GetLastKnownState(), s.getRecord(), s.GetState().Version != 0
+	if err := s.checkNodesLost(ctx, state, lost); err != nil {
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	if !hasState && record.Version > state.Version {
+		state = record.buildState()
+	}
+	if err := s.forceGroup(ctx, state, consensus.MetadataGroup, &state.MetadataGroup, lost); err != nil || hasState {
+		return err
+	}
+	// The first check may have lacked some of the members.
+	if err := s.waitForState(ctx, func(state *State) bool { return state.Version != 0 }); err != nil {
+		return err
+	}
+	return s.recoverMetadataGroup(ctx, lost)
 }
 
 // resumeLossRecovery forces the local groups that stay leaderless because of a replica that was declared
@@ -225,6 +241,9 @@ func (s *Service) checkNodesLost(ctx context.Context, state *State, nodes []mode
 			return fmt.Errorf("node %q is running: stop it first, or drain it instead", ping.Process.Node)
 		}
 	}
+	if state.Version == 0 && len(state.Members) > 0 {
+		return nil // state lists only the members of the metadata group.
+	}
 	return state.checkNodesKnown(nodes...)
 }
 
@@ -241,6 +260,9 @@ func (s *Service) forceGroup(
 		return fmt.Errorf("%w: this node has no copy of the metadata: use a node that has kept running", ErrRejected)
 	case survivorCount == 0:
 		members = slices.DeleteFunc(state.listMembers(), func(member *Member) bool { return member.IsDown })
+	}
+	if pending := slices.DeleteFunc(s.newWitnessLister(s.getRecord())(), isLost); len(pending) > 0 {
+		return fmt.Errorf("nodes %v may know a newer metadata group, do not respond, and are not declared lost", pending)
 	}
 	members = slices.DeleteFunc(members, func(member *Member) bool { return isLost(member.Process.Node) })
 	_, err := s.config.Consensus.ForceReconfiguration(ctx, id, listAddresses(members), lost)

@@ -20,6 +20,8 @@ var (
 	ErrRemoved = errors.New(
 		"this node was removed from the cluster or declared lost: empty its data directory to add it again")
 	ErrSuperseded = errors.New("another process has registered with this node's ID")
+
+	errOutdatedGroup = errors.New("this node has followed a metadata group that was restored from old disks: restart it")
 )
 
 // Service is a node's membership in the cluster. It implements StreamCatalog.
@@ -41,8 +43,10 @@ type Service struct {
 	adoptionMutex       sync.Mutex
 	creatorRequestCount atomic.Uint64
 	// newerRecordAddress is that of the last discovery caller with a newer record. It leads a node with an
-	// old disk to the cluster after all of its seeds and recorded peers have been removed.
+	// old or empty disk to the cluster after all of its seeds and recorded peers have been removed.
 	newerRecordAddress atomic.Pointer[string]
+	// witnessVersions maps a model.NodeID to the version of that node's record at its first contact with this process.
+	witnessVersions sync.Map
 
 	// updateMutex serializes the writers of view.
 	updateMutex sync.Mutex
@@ -82,6 +86,9 @@ func New(config Config) (*Service, error) {
 	s.client.GetMaxJitter = func() time.Duration {
 		return time.Duration(cmp.Or(len(s.GetState().Members), config.ExpectedNodeCount)) * retryJitterPerNode
 	}
+	config.Consensus.SetPlacement(consensus.MetadataGroup, consensus.Placement{
+		ListPendingWitnesses: s.newWitnessLister(&clusterRecord{}),
+	})
 	s.group = config.Consensus.OpenGroup(consensus.MetadataGroup, s.machine)
 	s.registerHandlers()
 	s.registerMetrics()

@@ -52,12 +52,13 @@ func diagnoseWithoutQuorum(status *api.Status, state *metadata.State) {
 		addProblem(status, "Start the other nodes, and check this node's join addresses and log.",
 			"This node has never joined a cluster.")
 	case down == "":
-		addProblem(status, "Run `flowdedup status` again in a few seconds. If this persists, read those nodes' logs.",
+		addProblem(status, "Run `flowdedup status` again in a few seconds. If this persists, ask those nodes with --api.",
 			"Every member answers, but the metadata replicas (%s) have elected no leader.",
 			joinNodeIDs(status.Nodes, isVoter))
 	default:
 		addProblem(status, "Ask another node with --api, in case only this one is cut off. "+formatRecoveryRemedy(down),
-			"The cluster waits for a majority of the metadata replicas (%s). Unreachable nodes: %s.",
+			"The cluster waits for a majority of the metadata replicas (%s), or for every member if that majority has "+
+				"restarted. Unreachable nodes: %s.",
 			joinNodeIDs(status.Nodes, isVoter), down)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -126,6 +127,12 @@ func (c *apiClient) readResponse(ctx context.Context, path string, consume func(
 		}
 	}()
 	body, err := c.load.OpenAPIResponse(ctx, c.transport, address, path)
+	// A socket error says nothing about the cluster's answer, and a removed node would end every long sequence of reads.
+	for attempt := 1; attempt < len(c.addresses) && errors.As(err, new(syscall.Errno)); attempt++ {
+		c.skipCounts[address] = failedSkipCount
+		address = c.selectAddress()
+		body, err = c.load.OpenAPIResponse(ctx, c.transport, address, path)
+	}
 	if err != nil {
 		c.skipCounts[address] = failedSkipCount
 		return err
