@@ -37,10 +37,19 @@ func (w *worker) sendPrefix(ctx context.Context, additions []registry.Addition) 
 	}
 	var parts [][]byte
 	size := 0
-	err = w.config.Client.VisitTraceData(ctx, w.id, keys, func(data []byte) error {
-		annotated, err := annotateTrace(data, &additions[traceCount])
-		parts, size, traceCount = append(parts, annotated...), size+len(data), traceCount+1
-		if err == nil && size >= batchSize {
+	sendPending := func(ctx context.Context) error { return w.sendParts(ctx, parts) }
+	addPart := func(part []byte) (err error) {
+		// Only a large trace exceeds this size. The cursor cannot point into it, so a failed request is retried here.
+		if size >= 2*batchSize {
+			err = w.retryUntilSuccess(ctx, sendPending)
+			parts, size = nil, 0
+		}
+		parts, size = append(parts, annotatePart(part, &additions[traceCount])), size+len(part)
+		return err
+	}
+	err = w.config.Client.VisitTraceData(ctx, w.id, keys, func(trace otlp.StoredTrace) error {
+		err := trace.VisitParts(maxPartSize, addPart)
+		if traceCount++; err == nil && (size >= batchSize || trace.ReadAt != nil) {
 			return errBatchFull
 		}
 		return err
@@ -48,29 +57,24 @@ func (w *worker) sendPrefix(ctx context.Context, additions []registry.Addition) 
 	if err != nil && !errors.Is(err, errBatchFull) || traceCount == 0 {
 		return 0, err
 	}
-	if err := w.sendParts(ctx, parts); err != nil {
+	if err := w.retryUntilSuccess(ctx, sendPending); err != nil {
 		return 0, err
 	}
 	w.sentTraces.Add(float64(traceCount))
 	return traceCount, nil
 }
 
-// annotateTrace splits data into parts and adds the flowdedup attributes to every resource.
-func annotateTrace(data []byte, addition *registry.Addition) (parts [][]byte, err error) {
+// annotatePart adds the flowdedup attributes to every resource of part.
+func annotatePart(part []byte, addition *registry.Addition) []byte {
 	role := "linked"
 	if addition.IsRepresentative {
 		role = "representative"
 	}
-	attributes := []otlp.Tag{
+	return otlp.SetResourceAttributes(part, []otlp.Tag{
 		{Key: fingerprintKey, Value: addition.Member.Record.Fingerprint.String()},
 		{Key: bucketKey, Value: addition.Member.Record.Bucket.String()},
 		{Key: roleKey, Value: role},
-	}
-	parts, err = otlp.SplitTrace(data, maxPartSize)
-	for index, part := range parts {
-		parts[index] = otlp.SetResourceAttributes(part, attributes)
-	}
-	return parts, err
+	})
 }
 
 // sendParts sends parts as one request, or in halves if that is too large or the backend rejects its

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"flowdedup/internal/host"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 )
 
@@ -74,9 +75,10 @@ func buildParts(t *testing.T, traces ...[]string) (parts [][]byte) {
 		resource := &tracepb.ResourceSpans{ScopeSpans: []*tracepb.ScopeSpans{scope}}
 		data, err := proto.Marshal(&tracepb.TracesData{ResourceSpans: []*tracepb.ResourceSpans{resource}})
 		require.NoError(t, err)
-		annotated, err := annotateTrace(data, &registry.Addition{})
-		require.NoError(t, err)
-		parts = append(parts, annotated...)
+		require.NoError(t, otlp.StoredTrace{Data: data}.VisitParts(maxPartSize, func(part []byte) error {
+			parts = append(parts, annotatePart(part, &registry.Addition{}))
+			return nil
+		}))
 	}
 	return parts
 }

@@ -100,19 +100,21 @@ type worker struct {
 
 func (w *worker) leadShard(ctx context.Context) {
 	defer w.pendingSince.Store(0)
-	for delay := minRetryDelay; ctx.Err() == nil; {
-		err := w.exportPage(ctx)
-		if err == nil {
-			delay = minRetryDelay
-			continue
-		}
-		if host.Sleep(ctx, max(delay/2+rand.N(delay/2), getRetryAfter(err))) != nil {
-			return
+	for ctx.Err() == nil {
+		_ = w.retryUntilSuccess(ctx, w.exportPage)
+	}
+}
+
+// retryUntilSuccess repeats attempt with a backoff. It fails only after ctx has ended.
+func (w *worker) retryUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := attempt(ctx)
+		if err == nil || host.Sleep(ctx, max(delay/2+rand.N(delay/2), getRetryAfter(err))) != nil {
+			return err
 		}
 		if w.failures.Inc(); delay == minRetryDelay {
 			w.config.Logger.Warn("the export failed and is retried until it succeeds", "shard", w.id, "error", err)
 		}
-		delay = min(2*delay, maxRetryDelay)
 	}
 }
 

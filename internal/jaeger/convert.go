@@ -15,15 +15,16 @@ import (
 	"flowdedup/internal/otlp"
 )
 
-// ConvertTrace converts an otlp.Trace.Data. The spans keep their order.
-func ConvertTrace(data []byte) (*Trace, error) {
+// ConvertTrace converts a part of an otlp.StoredTrace whose earlier parts have processCount processes. The spans
+// keep their order.
+func ConvertTrace(data []byte, processCount int) (*Trace, error) {
 	var decoded tracepb.TracesData
 	if err := proto.Unmarshal(data, &decoded); err != nil {
 		return nil, fmt.Errorf("decode a stored trace: %w", err)
 	}
 	trace := &Trace{Processes: map[string]Process{}}
 	for index, resourceSpans := range decoded.GetResourceSpans() {
-		processID := "p" + strconv.Itoa(index+1)
+		processID := "p" + strconv.Itoa(processCount+index+1)
 		trace.Processes[processID] = convertResource(resourceSpans.GetResource().GetAttributes())
 		for _, scopeSpans := range resourceSpans.GetScopeSpans() {
 			for _, span := range scopeSpans.GetSpans() {

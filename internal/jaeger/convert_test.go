@@ -23,7 +23,7 @@ func TestEveryValueTypeHasAJSONEncoding(t *testing.T) {
 	data, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
 	require.NoError(t, err)
 
-	trace, err := ConvertTrace(data)
+	trace, err := ConvertTrace(data, 0)
 	require.NoError(t, err)
 	require.Equal(t, "unknown_service", trace.Processes[trace.Spans[0].ProcessID].ServiceName)
 	require.Zero(t, trace.Spans[0].Duration)

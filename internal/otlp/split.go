@@ -1,22 +1,120 @@
 package otlp
 
-// SplitTrace divides data, a Trace.Data, into TracesData messages of at most maxSize bytes. A part is larger
-// only if its one span, or the resource and scope that its spans share, leave no choice.
-func SplitTrace(data []byte, maxSize int) (parts [][]byte, err error) {
-	if len(data) <= maxSize {
-		return [][]byte{data}, nil
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+var errMalformedTrace = errors.New("malformed stored trace")
+
+// StoredTrace is a TracesData from a Merger, which need not fit in memory.
+type StoredTrace struct {
+	// Data is the whole trace, unless ReadAt is set.
+	Data []byte
+	// ReadAt returns some bytes of the trace from offset on, and the size of the whole trace.
+	ReadAt func(offset int) (data []byte, totalSize int, err error)
+}
+
+// VisitParts divides the trace into TracesData messages of at most maxSize bytes and passes them to visit, which
+// may keep them. A part is larger only if its one span, or the resource and scope of its spans, leave no choice.
+func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) error {
+	if t.ReadAt == nil && len(t.Data) <= maxSize {
+		return visit(t.Data)
 	}
 	const maxFramingSize = 32
 	var builder traceBuilder
-	iterator := newSpanIterator(data)
-	for iterator.readSpan() {
-		context, span := iterator.getContext(), iterator.getSpan()
+	err := t.visitSpans(func(context spanContext, span []byte) (err error) {
 		contextSize := len(context.resource) + len(context.scope) + maxFramingSize
 		// A context is repeated in each part. Raising the limit for a large one keeps the total size linear.
 		if builder.output != nil && len(builder.output)+contextSize+len(span) > max(maxSize, 3*contextSize) {
-			parts, builder = append(parts, builder.closeContainers()), traceBuilder{}
+			err, builder = visit(builder.closeContainers()), traceBuilder{}
 		}
 		builder.addSpan(context, span)
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return append(parts, builder.closeContainers()), iterator.getError()
+	return visit(builder.closeContainers())
+}
+
+// visitSpans never holds a whole container, since one can be as large as the trace. It relies on traceBuilder,
+// which writes a container's children after its other fields.
+func (t StoredTrace) visitSpans(visit func(context spanContext, span []byte) error) error {
+	input := traceInput{readAt: t.ReadAt, unread: t.Data, totalSize: max(len(t.Data), 1)}
+	var context spanContext
+	for resourceEnd, scopeEnd := 0, 0; input.offset < input.totalSize; {
+		headerSize, fieldSize, err := input.peekField()
+		if err != nil {
+			return err
+		}
+		isChild, isInScope := input.unread[0] == tagContainerChild, input.offset < scopeEnd
+		if input.offset >= resourceEnd {
+			resourceEnd, context.resource = input.offset+fieldSize, nil
+			input.takeBytes(headerSize)
+			continue
+		}
+		if isChild && !isInScope {
+			scopeEnd, context.scope = input.offset+fieldSize, nil
+			input.takeBytes(headerSize)
+			continue
+		}
+		if err := input.fillBuffer(fieldSize); err != nil {
+			return err
+		}
+		switch field := input.takeBytes(fieldSize); {
+		case isChild:
+			if err := visit(context, field[headerSize:]); err != nil {
+				return err
+			}
+		case isInScope:
+			context.scope = slices.Concat(context.scope, field)
+		default:
+			context.resource = slices.Concat(context.resource, field)
+		}
+	}
+	return nil
+}
+
+// traceInput buffers a StoredTrace.
+type traceInput struct {
+	readAt func(offset int) ([]byte, int, error)
+	// unread starts at offset. totalSize is a lower bound until the first call of readAt.
+	unread            []byte
+	offset, totalSize int
+}
+
+// fillBuffer extends unread to size bytes, or to the end of the trace.
+func (i *traceInput) fillBuffer(size int) error {
+	for i.readAt != nil && len(i.unread) < min(size, i.totalSize-i.offset) {
+		data, totalSize, err := i.readAt(i.offset + len(i.unread))
+		if err != nil {
+			return err
+		}
+		if len(data) == 0 {
+			return errMalformedTrace
+		}
+		i.unread, i.totalSize = append(slices.Grow(i.unread, size-len(i.unread)+len(data)), data...), totalSize
+	}
+	return nil
+}
+
+// peekField returns the size of the next field's tag and length prefix, which it buffers, and that of the field.
+func (i *traceInput) peekField() (headerSize, fieldSize int, err error) {
+	if err := i.fillBuffer(1 + binary.MaxVarintLen64); err != nil {
+		return 0, 0, err
+	}
+	valueSize, prefixSize := protowire.ConsumeVarint(i.unread[min(1, len(i.unread)):])
+	if prefixSize < 0 || valueSize > uint64(i.totalSize-i.offset-1-prefixSize) {
+		return 0, 0, errMalformedTrace
+	}
+	return 1 + prefixSize, 1 + prefixSize + int(valueSize), nil
+}
+
+func (i *traceInput) takeBytes(size int) (data []byte) {
+	data, i.unread, i.offset = i.unread[:size], i.unread[size:], i.offset+size
+	return data
 }

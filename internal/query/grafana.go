@@ -3,9 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -58,20 +56,6 @@ func (r *reader) getJaegerOperations(ctx context.Context) (any, error) {
 		}
 		return label.Name
 	})
-}
-
-func (r *reader) getJaegerTrace(ctx context.Context) (any, error) {
-	// Jaeger's trace IDs may omit leading zeros.
-	var id model.TraceID
-	if err := id.UnmarshalText(fmt.Appendf(nil, "%032s", r.parameters.getText("trace_id"))); err != nil {
-		return nil, newError(http.StatusBadRequest, "%v", err)
-	}
-	_, data, err := r.readTrace(ctx, id, 0)
-	if err != nil {
-		return nil, err
-	}
-	trace, err := jaeger.ConvertTrace(data)
-	return jaeger.NewResponse(trace), err
 }
 
 // getJaegerDependencies returns the calls between services. It estimates a flow's traces as those of

@@ -152,10 +152,14 @@ func (s *traceSearch) searchRecords(ctx context.Context, keys []registry.RecordK
 func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey) ([]registry.RecordKey, error) {
 	defer s.recordProgress()
 	isMatch := make([]bool, len(keys))
-	err := s.Registry.VisitRepresentatives(ctx, keys, func(index int, candidate registry.RepresentativeData) (err error) {
-		isMatch[index], err = s.matchRepresentative(candidate)
+	matchTrace := func(index int, start model.Time, trace otlp.StoredTrace) (err error) {
+		if s.windowStarts.Contains(start) {
+			rules := s.state.Identity.GetRules(start)
+			isMatch[index], err = hasMatchingPart(trace, func(part []byte) (bool, error) { return s.matchPart(part, rules) })
+		}
 		return err
-	})
+	}
+	err := s.Registry.VisitRepresentatives(ctx, keys, matchTrace)
 	var matches []registry.RecordKey
 	for index, key := range keys {
 		if isMatch[index] {
@@ -165,16 +169,12 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 	return matches, err
 }
 
-// matchRepresentative reports whether one span of candidate satisfies the whole search. It is safe for
-// concurrent use.
-func (s *traceSearch) matchRepresentative(candidate registry.RepresentativeData) (bool, error) {
-	if !s.windowStarts.Contains(candidate.Start) {
-		return false, nil
-	}
-	if hasDuration, err := otlp.HasSpanDuration(candidate.Data, s.spans.MatchesDuration); !hasDuration {
+// matchPart reports whether one span of part satisfies the whole search. It is safe for concurrent use.
+func (s *traceSearch) matchPart(part []byte, rules *model.IdentityRules) (bool, error) {
+	if hasDuration, err := otlp.HasSpanDuration(part, s.spans.MatchesDuration); !hasDuration {
 		return false, err
 	}
-	trace, err := jaeger.ConvertTrace(candidate.Data)
+	trace, err := jaeger.ConvertTrace(part, 0)
 	if err != nil {
 		return false, err
 	}
@@ -184,7 +184,7 @@ func (s *traceSearch) matchRepresentative(candidate registry.RepresentativeData)
 			continue
 		}
 		if s.labels.Operation != "" && descriptions == nil {
-			if descriptions, err = otlp.DescribeTrace(candidate.Data, s.state.Identity.GetRules(candidate.Start)); err != nil {
+			if descriptions, err = otlp.DescribeTrace(part, rules); err != nil {
 				return false, err
 			}
 		}
@@ -197,15 +197,14 @@ func (s *traceSearch) matchRepresentative(candidate registry.RepresentativeData)
 
 // writeMatch writes the representative of record, and returns errScanDone at the limit.
 func (s *traceSearch) writeMatch(ctx context.Context, record *registry.Record) error {
-	data, err := s.readRepresentative(ctx, record)
+	trace, err := s.readRepresentative(ctx, record)
 	if err != nil {
 		return err
 	}
-	trace, err := jaeger.ConvertTrace(data)
-	if err != nil {
+	if err := s.output.beginElement(); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.output.beginElement(), s.output.appendJSON(trace)); err != nil {
+	if err := writeJaegerTrace(s.output, record.Representative.ID, trace); err != nil {
 		return err
 	}
 	if s.matchCount++; s.matchCount == s.limit {

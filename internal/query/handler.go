@@ -137,7 +137,7 @@ func (h *Handler) listRoutes() map[string]route {
 		"GET /api/services":                      h.adaptGetter((*reader).getJaegerServices),
 		"GET /api/services/{service}/operations": h.adaptGetter((*reader).getJaegerOperations),
 		"GET /api/traces":                        h.adaptStreamer((*reader).streamJaegerSearch),
-		"GET /api/traces/{trace_id}":             h.adaptGetter((*reader).getJaegerTrace),
+		"GET /api/traces/{trace_id}":             h.adaptStreamer((*reader).streamJaegerTrace),
 		"GET /api/dependencies":                  h.adaptGetter((*reader).getJaegerDependencies),
 	}
 }

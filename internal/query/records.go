@@ -8,6 +8,7 @@ import (
 
 	"flowdedup/internal/api"
 	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/shape"
 )
@@ -150,7 +151,9 @@ func newIDWriter[Item any](output *responseStream, getID func(Item) model.TraceI
 
 func (r *reader) writeTraces(ctx context.Context, output *responseStream, record *registry.Record) error {
 	output.appendText(`,"traces":{"resourceSpans":[`)
-	err := r.Registry.VisitTraces(ctx, record, func(data []byte) error { return writeResourceSpans(output, data) })
+	err := r.Registry.VisitTraces(ctx, record, func(trace otlp.StoredTrace) error {
+		return writeResourceSpans(output, trace)
+	})
 	output.appendText("]}")
 	return err
 }

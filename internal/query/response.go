@@ -37,9 +37,9 @@ func (s *responseStream) appendJSON(value any) error {
 	return err
 }
 
-// beginElement starts an element of the innermost open JSON array. It may flush the buffer.
+// beginElement starts an element of the innermost open JSON array or object. It may flush the buffer.
 func (s *responseStream) beginElement() error {
-	if s.buffer[len(s.buffer)-1] != '[' {
+	if last := s.buffer[len(s.buffer)-1]; last != '[' && last != '{' {
 		s.appendText(",")
 	}
 	return s.flushIfFull()

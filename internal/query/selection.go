@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/shape"
 )
@@ -95,18 +96,25 @@ func (r *reader) matchLabels(ctx context.Context, filter *shape.Filter, record *
 	if isMatch := filter.MatchesShape(stored); isMatch || !stored.IsTruncated() {
 		return isMatch, nil
 	}
-	data, err := r.readRepresentative(ctx, record)
+	unmatched := filter.RemoveMatched(stored)
+	trace, err := r.readRepresentative(ctx, record)
 	if err != nil {
 		return false, err
 	}
-	whole, err := shape.Build(data, r.state.Identity.GetRules(record.Representative.Start))
-	return err == nil && filter.MatchesShape(whole), err
+	return hasMatchingPart(trace, func(part []byte) (bool, error) {
+		partial, err := shape.Build(part, r.state.Identity.GetRules(record.Representative.Start))
+		if err != nil {
+			return false, err
+		}
+		unmatched = unmatched.RemoveMatched(partial)
+		return unmatched.IsEmpty(), nil
+	})
 }
 
-func (r *reader) readRepresentative(ctx context.Context, record *registry.Record) ([]byte, error) {
+func (r *reader) readRepresentative(ctx context.Context, record *registry.Record) (otlp.StoredTrace, error) {
 	defer r.recordProgress()
 	if traces := record.Prefetched.Traces; len(traces) > 0 && len(traces[0]) > 0 {
-		return traces[0], nil
+		return otlp.StoredTrace{Data: traces[0]}, nil
 	}
 	return r.Registry.GetTrace(ctx, registry.Member{Record: record.Key, Trace: record.Representative})
 }

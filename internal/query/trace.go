@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -10,6 +11,9 @@ import (
 	"flowdedup/internal/registry"
 )
 
+// maxPartSize limits the part of a trace that is converted at a time. The result can be many times larger.
+const maxPartSize = 256 << 10
+
 func (r *reader) streamTrace(ctx context.Context, output *responseStream) error {
 	var id model.TraceID
 	r.parameters.readValue("trace_id", &id)
@@ -17,47 +21,59 @@ func (r *reader) streamTrace(ctx context.Context, output *responseStream) error 
 	if r.parameters.err != nil {
 		return r.parameters.err
 	}
-	member, data, err := r.readTrace(ctx, id, windowStart)
+	member, trace, err := r.readTrace(ctx, id, windowStart)
 	if err != nil {
 		return err
 	}
 	output.setHeader("Flowdedup-Window-Start", member.Trace.Start.String())
 	output.appendText(`{"resourceSpans":[`)
-	err = writeResourceSpans(output, data)
+	err = writeResourceSpans(output, trace)
 	output.appendText("]}")
 	return err
 }
 
-// writeResourceSpans appends a trace to the open array of output. It converts a large trace in parts,
-// because JSON can be several times larger than protobuf.
-func writeResourceSpans(output *responseStream, data []byte) error {
-	const maxPartSize = 4 << 20
-	parts, err := otlp.SplitTrace(data, maxPartSize)
-	for index := 0; index < len(parts) && err == nil; index++ {
+// writeResourceSpans appends trace to the open array of output.
+func writeResourceSpans(output *responseStream, trace otlp.StoredTrace) error {
+	return trace.VisitParts(maxPartSize, func(part []byte) (err error) {
 		if err = output.beginElement(); err == nil {
-			output.buffer, err = otlp.AppendResourceSpansJSON(output.buffer, parts[index])
+			output.buffer, err = otlp.AppendResourceSpansJSON(output.buffer, part)
 		}
+		return err
+	})
+}
+
+// hasMatchingPart reads trace until matches is true for a part.
+func hasMatchingPart(trace otlp.StoredTrace, matches func(part []byte) (bool, error)) (bool, error) {
+	err := trace.VisitParts(maxPartSize, func(part []byte) error {
+		isMatch, err := matches(part)
+		if isMatch {
+			return errScanDone
+		}
+		return err
+	})
+	if errors.Is(err, errScanDone) {
+		return true, nil
 	}
-	return err
+	return false, err
 }
 
 // readTrace returns the window of id that opened at windowStart or, if that is zero, its earliest
 // stored window. Windows are separate traces, so they are never merged.
 func (r *reader) readTrace(
 	ctx context.Context, id model.TraceID, windowStart model.Time,
-) (member registry.Member, data []byte, err error) {
+) (member registry.Member, trace otlp.StoredTrace, err error) {
 	memberships, err := r.Registry.FindTrace(ctx, id)
 	if err != nil {
-		return member, nil, err
+		return member, trace, err
 	}
 	index := slices.IndexFunc(memberships, func(membership registry.Membership) bool {
 		return windowStart == 0 || membership.Member.Trace.Start == windowStart
 	})
 	if index < 0 {
-		return member, nil, newError(http.StatusNotFound, "trace %s is not stored; `flowdedup explain` says why", id)
+		return member, trace, newError(http.StatusNotFound, "trace %s is not stored; `flowdedup explain` says why", id)
 	}
-	data, err = r.Registry.GetTrace(ctx, memberships[index].Member)
-	return memberships[index].Member, data, err
+	trace, err = r.Registry.GetTrace(ctx, memberships[index].Member)
+	return memberships[index].Member, trace, err
 }
 
 // maxDumpLineSize limits the protobuf size of one line of a dump, unless it is a single span. JSON is at
@@ -80,29 +96,22 @@ func (r *reader) streamDump(ctx context.Context, output *responseStream) error {
 			return err
 		}
 		index := -1
-		return r.Registry.VisitTraces(ctx, record, func(data []byte) error {
+		return r.Registry.VisitTraces(ctx, record, func(trace otlp.StoredTrace) error {
 			if index++; isRepeated[index] {
 				r.recordProgress()
 				return nil
 			}
-			return writeDumpLines(output, data)
+			return writeDumpLines(output, trace)
 		})
 	})
 }
 
-func writeDumpLines(output *responseStream, data []byte) error {
-	parts, err := otlp.SplitTrace(data, maxDumpLineSize)
-	if err != nil {
-		return err
-	}
-	for _, part := range parts {
+func writeDumpLines(output *responseStream, trace otlp.StoredTrace) error {
+	return trace.VisitParts(maxDumpLineSize, func(part []byte) (err error) {
 		if output.buffer, err = otlp.AppendJSON(output.buffer, part); err != nil {
 			return err
 		}
 		output.appendText("\n")
-		if err := output.flushIfFull(); err != nil {
-			return err
-		}
-	}
-	return nil
+		return output.flushIfFull()
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
 )
 
 // maxKeysPerCall limits the records or traces that one peer call names.
@@ -131,10 +132,10 @@ func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail
 	})
 }
 
-// VisitRepresentatives calls visit with the index and the representative of each of keys, concurrently
-// for different shards. It reads neither counts nor shapes, and fails if a record is not stored.
+// VisitRepresentatives calls visit with the index, the window start and the representative of each of keys,
+// concurrently for different shards. It reads neither counts nor shapes, and fails if a record is not stored.
 func (c *Client) VisitRepresentatives(
-	ctx context.Context, keys []RecordKey, visit func(index int, representative RepresentativeData) error,
+	ctx context.Context, keys []RecordKey, visit func(index int, start model.Time, trace otlp.StoredTrace) error,
 ) error {
 	indexesByShard := c.groupByShard(keys)
 	return c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
@@ -145,12 +146,8 @@ func (c *Client) VisitRepresentatives(
 				return cmp.Or(err, ErrExpired)
 			}
 			for position, result := range results {
-				if len(result.Data) == 0 {
-					if result.Data, err = c.readLargeMember(ctx, selected[position], 0); err != nil {
-						return err
-					}
-				}
-				if err := visit(indexes[position], result); err != nil {
+				trace := c.openMember(ctx, selected[position], 0, result.Data)
+				if err := visit(indexes[position], result.Start, trace); err != nil {
 					return err
 				}
 			}
@@ -187,21 +184,22 @@ func (c *Client) RunOnShards(ctx context.Context, run func(context.Context, mode
 	return group.Wait()
 }
 
-// GetTrace returns the spans of member as a TracesData protobuf.
-func (c *Client) GetTrace(ctx context.Context, member Member) (data []byte, err error) {
-	err = c.VisitTraceData(ctx, c.getShard(member.Record), []model.TraceKey{member.Trace}, func(trace []byte) error {
-		data = trace
+// GetTrace returns the spans of member. Like every otlp.StoredTrace from c, they are readable until ctx ends.
+func (c *Client) GetTrace(ctx context.Context, member Member) (trace otlp.StoredTrace, err error) {
+	setResult := func(found otlp.StoredTrace) error {
+		trace = found
 		return nil
-	})
-	return data, err
+	}
+	err = c.VisitTraceData(ctx, c.getShard(member.Record), []model.TraceKey{member.Trace}, setResult)
+	return trace, err
 }
 
-// VisitTraceData passes each of the traces, which shard stores, to visit as a TracesData protobuf.
+// VisitTraceData passes each of the traces, which shard stores, to visit.
 func (c *Client) VisitTraceData(
-	ctx context.Context, shard model.Shard, traces []model.TraceKey, visit func(data []byte) error,
+	ctx context.Context, shard model.Shard, traces []model.TraceKey, visit func(otlp.StoredTrace) error,
 ) error {
-	visitPage := newTraceVisitor(visit, func(index int) ([]byte, error) {
-		return c.readLargeTrace(ctx, shard, traces[index])
+	visitPage := newTraceVisitor(visit, func(index int, data []byte) otlp.StoredTrace {
+		return c.openTrace(ctx, shard, traces[index], data)
 	})
 	return visitList(nil, len(traces), visitPage, func(offset int, _ []byte) ([][]byte, error) {
 		return callShard(ctx, c, getTracesMethod, shard, traces[offset:min(offset+maxKeysPerCall, len(traces))])
@@ -227,14 +225,14 @@ func (c *Client) VisitUnresolvedLinks(ctx context.Context, record *Record, visit
 	return visitList(record.Prefetched.UnresolvedLinks, record.UnresolvedCount, visit, readPage)
 }
 
-// VisitTraces passes the TracesData protobuf of each member to visit, in the order of VisitMembers.
-func (c *Client) VisitTraces(ctx context.Context, record *Record, visit func(data []byte) error) error {
+// VisitTraces passes the spans of each member to visit, in the order of VisitMembers.
+func (c *Client) VisitTraces(ctx context.Context, record *Record, visit func(otlp.StoredTrace) error) error {
 	readPage := func(offset int, _ []byte) ([][]byte, error) {
 		members := memberRange{Record: record.Key, From: offset, To: min(offset+maxKeysPerCall, record.MemberCount)}
 		return callShard(ctx, c, listTracesMethod, c.getShard(record.Key), members)
 	}
-	visitPage := newTraceVisitor(visit, func(index int) ([]byte, error) {
-		return c.readLargeMember(ctx, record.Key, index)
+	visitPage := newTraceVisitor(visit, func(index int, data []byte) otlp.StoredTrace {
+		return c.openMember(ctx, record.Key, index, data)
 	})
 	return visitList(record.Prefetched.Traces, record.MemberCount, visitPage, readPage)
 }

@@ -3,9 +3,10 @@ package registry
 import (
 	"cmp"
 	"context"
-	"slices"
+	"sync"
 
 	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/transport"
 )
 
@@ -56,18 +57,13 @@ func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
 	return &tracePart{Data: s.readData(part), TotalSize: whole.size}
 }
 
-// newTraceVisitor returns a function that passes the traces of successive pages to visit. For a trace that
-// getInlinePart omitted, it calls readLarge with the index in the whole list.
-func newTraceVisitor(visit func([]byte) error, readLarge func(index int) ([]byte, error)) func([][]byte) error {
+// newTraceVisitor returns a function that passes the traces of successive pages to visit. open receives the index
+// in the whole list and the inline part.
+func newTraceVisitor(visit func(otlp.StoredTrace) error, open func(int, []byte) otlp.StoredTrace) func([][]byte) error {
 	index := 0
-	return func(page [][]byte) (err error) {
+	return func(page [][]byte) error {
 		for _, data := range page {
-			if len(data) == 0 {
-				if data, err = readLarge(index); err != nil {
-					return err
-				}
-			}
-			if err := visit(data); err != nil {
+			if err := visit(open(index, data)); err != nil {
 				return err
 			}
 			index++
@@ -76,26 +72,39 @@ func newTraceVisitor(visit func([]byte) error, readLarge func(index int) ([]byte
 	}
 }
 
-func (c *Client) readLargeMember(ctx context.Context, record RecordKey, index int) ([]byte, error) {
-	selection := memberRange{Record: record, From: index, To: index + 1}
-	members, err := callShard(ctx, c, listMembersMethod, c.getShard(record), selection)
-	if len(members) == 0 {
-		return nil, cmp.Or(err, ErrExpired)
+// openMember is openTrace for the member of record at index.
+func (c *Client) openMember(ctx context.Context, record RecordKey, index int, inlinePart []byte) otlp.StoredTrace {
+	if len(inlinePart) > 0 {
+		return otlp.StoredTrace{Data: inlinePart}
 	}
-	return c.readLargeTrace(ctx, c.getShard(record), members[0])
+	listMembers := sync.OnceValues(func() ([]model.TraceKey, error) {
+		selection := memberRange{Record: record, From: index, To: index + 1}
+		return callShard(ctx, c, listMembersMethod, c.getShard(record), selection)
+	})
+	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		members, err := listMembers()
+		if len(members) == 0 {
+			return nil, 0, cmp.Or(err, ErrExpired)
+		}
+		return c.openTrace(ctx, c.getShard(record), members[0], nil).ReadAt(offset)
+	}}
 }
 
-func (c *Client) readLargeTrace(ctx context.Context, shard model.Shard, trace model.TraceKey) (data []byte, err error) {
-	for {
-		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: len(data)})
+// openTrace returns a trace that is read on demand, under ctx, if inlinePart is empty.
+func (c *Client) openTrace(
+	ctx context.Context, shard model.Shard, trace model.TraceKey, inlinePart []byte,
+) otlp.StoredTrace {
+	if len(inlinePart) > 0 {
+		return otlp.StoredTrace{Data: inlinePart}
+	}
+	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: offset})
 		if part == nil {
-			return nil, cmp.Or(err, ErrExpired)
+			return nil, 0, cmp.Or(err, ErrExpired)
 		}
 		if recordProgress, isSet := ctx.Value(progressKey{}).(func()); isSet {
 			recordProgress()
 		}
-		if data = append(slices.Grow(data, part.TotalSize-len(data)), part.Data...); len(data) == part.TotalSize {
-			return data, nil
-		}
-	}
+		return part.Data, part.TotalSize, nil
+	}}
 }

@@ -27,7 +27,7 @@ var (
 	getRecordsMethod = method[recordSelection, []*Record]{Name: "registry.GetRecords", Lane: transport.BulkLane}
 	getTracesMethod  = method[[]model.TraceKey, [][]byte]{Name: "registry.GetTraces", Lane: transport.BulkLane}
 
-	getRepresentativesMethod = method[[]RecordKey, []RepresentativeData]{
+	getRepresentativesMethod = method[[]RecordKey, []representativeData]{
 		Name: "registry.GetRepresentatives", Lane: transport.BulkLane,
 	}
 

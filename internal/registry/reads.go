@@ -125,14 +125,14 @@ func (s *Snapshot) readShapes(records []*Record) {
 
 // getRepresentatives returns the representatives of a prefix of records. It stops at a record that is
 // not stored, or once the size reaches maxPageSize.
-func (s *Snapshot) getRepresentatives(records []RecordKey) (results []RepresentativeData) {
+func (s *Snapshot) getRepresentatives(records []RecordKey) (results []representativeData) {
 	var locations []Location
 	size := 0
 	for _, header := range s.GetHeaders(records) {
 		if header == nil || size >= maxPageSize {
 			break
 		}
-		results = append(results, RepresentativeData{Start: header.Representative.Start})
+		results = append(results, representativeData{Start: header.Representative.Start})
 		locations, size = append(locations, header.location.getInlinePart()), size+header.location.size
 	}
 	for index, data := range s.readDataList(locations) {

@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/registry/registrytest"
 )
@@ -37,8 +38,8 @@ func TestRacingWritersCannotChangeARecord(t *testing.T) {
 		require.Zero(t, bytes.Compare(expected, groups[0].Traces[0]))
 		var representative []byte
 		require.NoError(t, f.Client.VisitRepresentatives(t.Context(), []registry.RecordKey{member.Record},
-			func(_ int, read registry.RepresentativeData) error {
-				representative = read.Data
+			func(_ int, _ model.Time, trace otlp.StoredTrace) error {
+				representative = f.ReadTrace(trace)
 				return nil
 			}))
 		require.Zero(t, bytes.Compare(expected, representative))
@@ -78,7 +79,7 @@ func TestListsOfAGrowingGroupAreConsistent(t *testing.T) {
 		ctx := registry.WithProgress(t.Context(), func() { partCount++ })
 		large, err := f.Client.GetTrace(ctx, registry.Member{Record: member.Record, Trace: members[0]})
 		require.NoError(t, err)
-		require.Equal(t, expectedTraces[1], large)
+		require.Equal(t, expectedTraces[1], f.ReadTrace(large))
 		require.Equal(t, 2, partCount)
 
 		before := f.ReadGroup(recordBeforeGrowth)
@@ -155,18 +156,19 @@ func TestRepresentativesAreReadAcrossBlocksAndPages(t *testing.T) {
 		f.submitReport(makeReport(origin, flowCount, 0, 1))
 		ids, claims := f.listTasks(registry.CompleteClaims)
 		writer := f.getLeader().NewWriter(origin, ids...)
-		keys, expected := make([]registry.RecordKey, flowCount), make([]registry.RepresentativeData, flowCount)
+		keys, expected := make([]registry.RecordKey, flowCount), make([][]byte, flowCount)
 		for position, index := range rand.New(source).Perm(flowCount) {
 			data := make([]byte, 1+1000*index)
 			_, _ = source.Read(data) // It cannot fail.
 			f.putRecord(writer, claims[position], data, makeID(flowCount))
-			keys[index], expected[index] = claims[position].Record, registry.RepresentativeData{Start: origin, Data: data}
+			keys[index], expected[index] = claims[position].Record, data
 		}
 		require.NoError(t, writer.Commit(t.Context(), registry.Outcome{Finished: ids}))
 
-		actual := make([]registry.RepresentativeData, flowCount)
-		saveResult := func(index int, representative registry.RepresentativeData) error {
-			actual[index] = representative
+		actual := make([][]byte, flowCount)
+		saveResult := func(index int, start model.Time, trace otlp.StoredTrace) error {
+			require.EqualValues(t, origin, start)
+			actual[index] = trace.Data
 			return nil
 		}
 		require.NoError(t, f.Client.VisitRepresentatives(t.Context(), keys, saveResult))

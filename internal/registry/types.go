@@ -94,8 +94,8 @@ type Prefetched struct {
 	Traces          [][]byte
 }
 
-// RepresentativeData is the window start and the TracesData protobuf of a record's representative.
-type RepresentativeData struct {
+// representativeData is the window start and the TracesData protobuf of a record's representative.
+type representativeData struct {
 	_     struct{} `cbor:",toarray"`
 	Start model.Time
 	Data  []byte

@@ -47,6 +47,21 @@ func (f *Filter) MatchesShape(s *Shape) bool {
 	return !slices.ContainsFunc(f.Words, func(word string) bool { return !bytes.Contains(f.text, []byte(word)) })
 }
 
+// RemoveMatched returns a filter with the conditions of f that s does not satisfy, for matching a trace in parts.
+func (f *Filter) RemoveMatched(s *Shape) *Filter {
+	isMatched := func(condition Filter) bool { return condition.MatchesShape(s) }
+	isTagMatched := func(tag string) bool { return isMatched(Filter{Tags: []string{tag}}) }
+	isWordMatched := func(word string) bool { return isMatched(Filter{Words: []string{word}}) }
+	unmatched := &Filter{
+		Tags:  slices.DeleteFunc(slices.Clone(f.Tags), isTagMatched),
+		Words: slices.DeleteFunc(slices.Clone(f.Words), isWordMatched),
+	}
+	if !slices.ContainsFunc(s.Labels, f.matchesOperation) {
+		unmatched.Service, unmatched.Operation = f.Service, f.Operation
+	}
+	return unmatched
+}
+
 func (f *Filter) matchesOperation(label Label) bool {
 	return (f.Service == "" || f.Service == label.Service) && (f.Operation == "" || f.Operation == label.Name)
 }

@@ -13,6 +13,7 @@ import (
 	"flowdedup/internal/consensus/consensustest"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 )
 
@@ -130,11 +131,23 @@ func (c *Cluster) ReadGroup(record *registry.Record) Group {
 	ctx, group := c.t.Context(), Group{Record: record}
 	require.NoError(c.t, c.Client.VisitMembers(ctx, record, CollectPages(&group.Members)))
 	require.NoError(c.t, c.Client.VisitUnresolvedLinks(ctx, record, CollectPages(&group.UnresolvedLinks)))
-	require.NoError(c.t, c.Client.VisitTraces(ctx, record, func(data []byte) error {
-		group.Traces = append(group.Traces, data)
+	require.NoError(c.t, c.Client.VisitTraces(ctx, record, func(trace otlp.StoredTrace) error {
+		group.Traces = append(group.Traces, c.ReadTrace(trace))
 		return nil
 	}))
 	return group
+}
+
+// ReadTrace returns all bytes of trace.
+func (c *Cluster) ReadTrace(trace otlp.StoredTrace) []byte {
+	data := trace.Data
+	for isComplete := trace.ReadAt == nil; !isComplete; {
+		part, totalSize, err := trace.ReadAt(len(data))
+		require.NoError(c.t, err)
+		data = append(data, part...)
+		isComplete = len(data) == totalSize
+	}
+	return data
 }
 
 // CollectPages returns a visitor that appends each page to items.

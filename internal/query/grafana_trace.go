@@ -1,0 +1,80 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"flowdedup/internal/jaeger"
+	"flowdedup/internal/model"
+	"flowdedup/internal/otlp"
+)
+
+func (r *reader) streamJaegerTrace(ctx context.Context, output *responseStream) error {
+	// Jaeger's trace IDs may omit leading zeros.
+	var id model.TraceID
+	if err := id.UnmarshalText(fmt.Appendf(nil, "%032s", r.parameters.getText("trace_id"))); err != nil {
+		return newError(http.StatusBadRequest, "%v", err)
+	}
+	_, trace, err := r.readTrace(ctx, id, 0)
+	if err != nil {
+		return err
+	}
+	output.appendText(`{"data":[`)
+	err = writeJaegerTrace(output, id, trace)
+	output.appendText(`],"total":1}`)
+	return err
+}
+
+// writeJaegerTrace writes a jaeger.Trace. Its processes follow all its spans and can be as large, so a trace of
+// several parts is read twice.
+func writeJaegerTrace(output *responseStream, id model.TraceID, trace otlp.StoredTrace) error {
+	output.appendText(`{"traceID":"` + id.String() + `","spans":[`)
+	var lastPart *jaeger.Trace
+	partCount := 0
+	err := visitJaegerParts(trace, func(part *jaeger.Trace) (err error) {
+		lastPart, partCount = part, partCount+1
+		for index := 0; index < len(part.Spans) && err == nil; index++ {
+			err = cmp.Or(output.beginElement(), output.appendJSON(&part.Spans[index]))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	output.appendText(`],"processes":{`)
+	defer output.appendText("}}")
+	if partCount == 1 {
+		return writeJaegerProcesses(output, lastPart)
+	}
+	return visitJaegerParts(trace, func(part *jaeger.Trace) error { return writeJaegerProcesses(output, part) })
+}
+
+func writeJaegerProcesses(output *responseStream, part *jaeger.Trace) error {
+	for _, id := range slices.Sorted(maps.Keys(part.Processes)) {
+		if err := output.beginElement(); err != nil {
+			return err
+		}
+		output.appendText(`"` + id + `":`)
+		if err := output.appendJSON(part.Processes[id]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitJaegerParts converts the parts of trace, with process IDs that are distinct in the whole trace.
+func visitJaegerParts(trace otlp.StoredTrace, visit func(*jaeger.Trace) error) error {
+	processCount := 0
+	return trace.VisitParts(maxPartSize, func(data []byte) error {
+		part, err := jaeger.ConvertTrace(data, processCount)
+		if err != nil {
+			return err
+		}
+		processCount += len(part.Processes)
+		return visit(part)
+	})
+}
