@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"flowdedup/internal/model"
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 )
 
@@ -33,18 +32,38 @@ func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 			state.QueueHeads[registry.GetClaimQueue(true)] < state.Progress.Reported
 		return !isDeferred && state.QueueHeads[queue] < getLimit(state)
 	}
+	return w.runBatches(ctx, hasWork, func(snapshot *registry.Snapshot) ([]registry.Task, model.Time) {
+		limit := getLimit(&snapshot.State)
+		return w.selectBatch(snapshot, queue, limit), limit
+	})
+}
+
+// runLargeClaims stores the claims that runClaims has passed on, one at a time. They hold back neither the other
+// claims nor Progress.CompleteCursor, so that a trace which takes minutes causes no refusal and no failover.
+func (w *worker) runLargeClaims(ctx context.Context) error {
+	hasWork := func(state *registry.ShardState) bool {
+		return state.QueueHeads[registry.LargeClaims] < state.Progress.Reported
+	}
+	return w.runBatches(ctx, hasWork, func(snapshot *registry.Snapshot) ([]registry.Task, model.Time) {
+		limit := snapshot.State.Progress.Reported
+		return snapshot.ListTasks(registry.LargeClaims, limit, 1), limit
+	})
+}
+
+// runBatches passes the results of selectTasks to storeClaims whenever hasWork is true, until an error occurs.
+func (w *worker) runBatches(
+	ctx context.Context, hasWork func(*registry.ShardState) bool,
+	selectTasks func(*registry.Snapshot) (tasks []registry.Task, limit model.Time),
+) error {
 	for {
 		if err := w.shard.WaitUntil(ctx, hasWork); err != nil {
 			return err
 		}
 		var tasks []registry.Task
 		var limit model.Time
-		err := w.shard.Read(func(snapshot *registry.Snapshot) {
-			limit = getLimit(&snapshot.State)
-			tasks = w.selectBatch(snapshot, queue, limit)
-		})
+		err := w.shard.Read(func(snapshot *registry.Snapshot) { tasks, limit = selectTasks(snapshot) })
 		if err == nil && len(tasks) > 0 {
-			err = w.storeClaims(ctx, tasks, isComplete, limit)
+			err = w.storeClaims(ctx, tasks, limit)
 		}
 		if err != nil {
 			return err
@@ -66,7 +85,7 @@ func (w *worker) selectBatch(snapshot *registry.Snapshot, queue registry.Queue, 
 
 // storeClaims creates the records of tasks and finishes them. If spans of a claimed trace were
 // lost, it marks the bucket and searches the windows that opened before limit for another trace.
-func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isComplete bool, limit model.Time) error {
+func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit model.Time) error {
 	var outcome registry.Outcome
 	var claims, lost []registry.Member
 	for _, task := range tasks {
@@ -89,25 +108,18 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isCompl
 		windows, found = append(windows, claimed), append(found, claim)
 	}
 	writer := w.shard.NewWriter(getNewestStart(windows), outcome.Finished...)
-	identity, source := w.config.Metadata.GetState().Identity, w.incompleteFetcher
-	if isComplete {
-		source = w.completeFetcher
-	}
-	err = source.storeTraces(ctx, writer, windows, func(index int, trace *otlp.Trace, location registry.Location) error {
-		claim := found[index]
-		if trace == nil {
+	first := tasks[0].ID
+	largeIndexes, err := w.storeClaimedTraces(ctx, first.Queue, writer, windows, func(index int, trace *storedTrace) {
+		if claim := found[index]; trace == nil {
 			lost = append(lost, claim)
-			return nil
+		} else {
+			writer.PutRepresentative(newRepresentative(claim, windows[index], trace))
 		}
-		flowShape, err := source.shapes.getShape(claim.Record.Fingerprint, identity.GetRules(claim.Trace.Start), trace.Data)
-		if err == nil {
-			writer.PutRepresentative(registry.Representative{
-				Record: claim.Record, Trace: registry.StoredTrace{TraceKey: claim.Trace, Location: location},
-				IsComplete: isComplete, SpanCount: trace.SpanCount, LinkTargets: trace.LinkTargets, Shape: flowShape,
-			})
-		}
-		return err
 	})
+	for _, index := range largeIndexes {
+		id := registry.TaskID{Queue: registry.LargeClaims, Anchor: first.Anchor}
+		outcome.Claims = append(outcome.Claims, registry.Task{ID: id, Members: found[index : index+1]})
+	}
 	if err == nil && len(lost) > 0 {
 		err = w.replaceClaims(ctx, &outcome, lost, limit)
 	}
@@ -115,4 +127,31 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, isCompl
 		return err
 	}
 	return writer.Commit(ctx, outcome)
+}
+
+// storeClaimedTraces is fetcher.storeTraces for the claims of queue.
+func (w *worker) storeClaimedTraces(
+	ctx context.Context, queue registry.Queue, writer *registry.Writer, windows []window, visit traceVisitor,
+) (largeIndexes []int, err error) {
+	if queue == registry.CompleteClaims {
+		return w.completeFetcher.storeTraces(ctx, writer, windows, visit)
+	}
+	if queue == registry.IncompleteClaims {
+		return w.incompleteFetcher.storeTraces(ctx, writer, windows, visit)
+	}
+	for index, source := range windows {
+		trace, err := w.storeLargeTrace(ctx, writer, source, new(shapeCache))
+		if err != nil {
+			return nil, err
+		}
+		visit(index, trace)
+	}
+	return nil, nil
+}
+
+func newRepresentative(claim registry.Member, source window, trace *storedTrace) registry.Representative {
+	return registry.Representative{
+		Record: claim.Record, Trace: registry.StoredTrace{TraceKey: claim.Trace, Location: trace.location},
+		IsComplete: source.IsComplete, SpanCount: trace.spanCount, LinkTargets: source.LinkTargets, Shape: trace.shape,
+	}
 }

@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
 	"flowdedup/internal/host"
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/stream"
 )
@@ -20,6 +19,8 @@ const (
 	minFetchSpans = 32 << 10
 	maxFetchSpans = 512 << 10
 	bytesPerSpan  = 1 << 10
+	// minFetchSize is the size limit of a fetch, in bytes, under the smallest memory budget.
+	minFetchSize = 16 << 20
 	// An idle fetcher delays a job of at least minGatherTraces by a fraction of a report interval,
 	// because the node's other shards are about to submit jobs for the same requests.
 	minGatherTraces = 32
@@ -35,23 +36,25 @@ type fetcher struct {
 	*Service
 	jobs      chan *fetchJob
 	spanLimit int
+	sizeLimit int
 	// pending is in the order of compareItems.
 	pending []fetchItem
-	// shapes is for the visitors of the jobs.
-	shapes shapeCache
+	// shapes is nil if the traces need no shapes.
+	shapes *shapeCache
 }
 
-// traceVisitor receives the index of a window, its trace and the trace's location. trace is valid only
-// during the call. If spans were declared lost, it is nil and nothing was stored.
-type traceVisitor func(index int, trace *otlp.Trace, location registry.Location) error
+// traceVisitor receives the index of a window and its trace, which is nil if spans were declared lost.
+// trace is valid only during the call.
+type traceVisitor func(index int, trace *storedTrace)
 
 type fetchJob struct {
 	lifetime context.Context
 	writer   *registry.Writer
-	windows  []window
+	items    []fetchItem
 	visit    traceVisitor
 	// remainingCount counts the windows that are not visited. It is zero after an error.
 	remainingCount int
+	largeIndexes   []int
 	result         chan error
 }
 
@@ -63,32 +66,38 @@ type fetchItem struct {
 
 func compareItems(a, b fetchItem) int { return a.getKey().Compare(b.getKey()) }
 
-func newFetcher(service *Service, memoryBudget int64) *fetcher {
+func newFetcher(service *Service, memoryBudget int64, shapes *shapeCache) *fetcher {
+	spanLimit := int(min(max(memoryBudget/bytesPerSpan, minFetchSpans), maxFetchSpans))
 	return &fetcher{
-		Service: service, jobs: make(chan *fetchJob, service.settings.ShardCount),
-		spanLimit: int(min(max(memoryBudget/bytesPerSpan, minFetchSpans), maxFetchSpans)),
+		Service: service, jobs: make(chan *fetchJob, service.settings.ShardCount), shapes: shapes, spanLimit: spanLimit,
+		sizeLimit: min(2*spanLimit*bytesPerSpan, max(int(service.config.MemoryBudget), minFetchSize)),
 	}
 }
 
 // storeTraces passes the traces of windows to writer and to visit, on the fetcher's goroutine. After
-// an error that goroutine may still use both, so the caller must discard what they reference.
+// an error that goroutine may still use both, so the caller must discard what they reference. It omits
+// the large traces, which would delay the other jobs, and returns their indexes for storeLargeTrace.
 func (f *fetcher) storeTraces(
 	ctx context.Context, writer *registry.Writer, windows []window, visit traceVisitor,
-) error {
-	if len(windows) == 0 {
-		return nil
+) (largeIndexes []int, err error) {
+	job := &fetchJob{lifetime: ctx, writer: writer, visit: visit, result: make(chan error, 1)}
+	for index, source := range windows {
+		if source.SpanCount > maxBatchedTraceSpans {
+			job.largeIndexes = append(job.largeIndexes, index)
+		} else {
+			job.items = append(job.items, fetchItem{window: source, job: job, index: index})
+		}
 	}
-	job := &fetchJob{
-		lifetime: ctx, writer: writer, windows: windows, visit: visit,
-		remainingCount: len(windows), result: make(chan error, 1),
+	if job.remainingCount = len(job.items); job.remainingCount == 0 {
+		return job.largeIndexes, nil
 	}
 	for jobs := f.jobs; ; jobs = nil {
 		select {
 		case jobs <- job:
 		case err := <-job.result:
-			return err
+			return job.largeIndexes, err
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -99,9 +108,9 @@ func (f *fetcher) runJobs(ctx context.Context) {
 			f.pending = nil
 			select {
 			case job := <-f.jobs:
-				if f == f.linkFetcher && len(job.windows) >= minLongGatherTraces {
+				if f == f.linkFetcher && len(job.items) >= minLongGatherTraces {
 					_ = host.Sleep(ctx, f.settings.ReportInterval/longGatherDivisor)
-				} else if len(job.windows) >= minGatherTraces {
+				} else if len(job.items) >= minGatherTraces {
 					_ = host.Sleep(ctx, f.settings.ReportInterval/gatherDivisor)
 				}
 				f.addJob(job)
@@ -116,9 +125,7 @@ func (f *fetcher) runJobs(ctx context.Context) {
 }
 
 func (f *fetcher) addJob(job *fetchJob) {
-	for index, source := range job.windows {
-		f.pending = append(f.pending, fetchItem{window: source, job: job, index: index})
-	}
+	f.pending = append(f.pending, job.items...)
 	slices.SortFunc(f.pending, compareItems)
 }
 
@@ -151,57 +158,68 @@ func (f *fetcher) fetchBatch(ctx context.Context) {
 func (f *fetcher) storeBatch(
 	ctx context.Context, locations []stream.TraceLocation, items [][]fetchItem, jobs []*fetchJob,
 ) {
-	const maxBytesPerSpan = 2 * bytesPerSpan
 	jobs = slices.DeleteFunc(slices.Clone(jobs), func(job *fetchJob) bool { return job.remainingCount == 0 })
 	if len(jobs) == 0 {
 		return
 	}
-	results, fetchError := f.config.Streams.FetchTraces(ctx, locations, f.spanLimit*maxBytesPerSpan)
-	if middle := len(locations) / 2; errors.Is(fetchError, stream.ErrTooLarge) {
+	results, err := f.config.Streams.FetchTraces(ctx, locations, f.sizeLimit)
+	if middle := len(locations) / 2; errors.Is(err, stream.ErrTooLarge) && middle > 0 {
 		f.storeBatch(ctx, locations[:middle], items[:middle], jobs)
 		f.storeBatch(ctx, locations[middle:], items[middle:], jobs)
 		return
+	} else if errors.Is(err, stream.ErrTooLarge) {
+		err = nil
+		for item := range takeItems(items[0]) {
+			item.job.largeIndexes = append(item.job.largeIndexes, item.index)
+		}
 	}
 	jobErrors := map[*fetchJob]error{}
-	for index := 0; index < len(results) && fetchError == nil; index++ {
-		trace, err := f.mergeTrace(items[index][0].window, results[index])
-		for _, item := range items[index] {
-			jobErrors[item.job] = cmp.Or(jobErrors[item.job], err)
-			if jobErrors[item.job] == nil && item.job.remainingCount > 0 {
-				jobErrors[item.job] = item.job.storeTrace(item.index, trace)
+	for index := 0; index < len(results) && err == nil; index++ {
+		if err := f.storeTrace(items[index], results[index]); err != nil {
+			for _, item := range items[index] {
+				jobErrors[item.job] = err
 			}
 		}
 	}
 	var flushes sync.WaitGroup
 	for _, job := range jobs {
-		flushes.Go(func() { job.finishBatch(cmp.Or(fetchError, jobErrors[job])) })
+		flushes.Go(func() { job.finishBatch(cmp.Or(err, jobErrors[job])) })
 	}
 	flushes.Wait()
 }
 
-// mergeTrace returns nil if spans are lost. None are if a client's retry has repeated the lost request.
-func (s *Service) mergeTrace(source window, fetched stream.FetchedTrace) (*otlp.Trace, error) {
-	trace, err := otlp.MergeFragments(fetched.Fragments)
+// storeTrace passes a trace that was fetched in one chunk to the jobs of its items.
+func (f *fetcher) storeTrace(items []fetchItem, fetched stream.FetchedTrace) error {
+	merger := f.newTraceMerger(items[0].window, f.shapes)
+	data, err := merger.mergeChunk(fetched)
 	if err != nil {
-		return nil, fmt.Errorf("trace %s: %w", source.id, err)
+		return err
 	}
-	if fetched.IsLost && trace.SpanCount != source.SpanCount {
-		s.lostTraces.Inc()
-		return nil, nil
+	trace, err := merger.finishTrace()
+	if err != nil {
+		return err
 	}
-	if trace.SpanCount < source.SpanCount {
-		return nil, fmt.Errorf("trace %s has %d spans, expected at least %d", source.id, trace.SpanCount, source.SpanCount)
+	for item := range takeItems(items) {
+		if trace != nil {
+			trace.location = item.job.writer.PutTrace(item.LinkTargets, data)
+		}
+		item.job.visit(item.index, trace)
 	}
-	s.fetchedBytes.Add(float64(len(trace.Data)))
-	return &trace, nil
+	return nil
 }
 
-func (j *fetchJob) storeTrace(index int, trace *otlp.Trace) error {
-	var location registry.Location
-	if j.remainingCount--; trace != nil {
-		location = j.writer.PutTrace(trace.LinkTargets, trace.Data)
+// takeItems yields the items whose jobs have not failed, and counts them as visited.
+func takeItems(items []fetchItem) iter.Seq[fetchItem] {
+	return func(yield func(fetchItem) bool) {
+		for _, item := range items {
+			if item.job.remainingCount == 0 {
+				continue
+			}
+			if item.job.remainingCount--; !yield(item) {
+				return
+			}
+		}
 	}
-	return j.visit(index, trace, location)
 }
 
 // finishBatch delivers the job's result if it is complete or has failed with err. Otherwise it

@@ -105,9 +105,9 @@ func (f *fixture) readGroups() map[model.TraceKey]registrytest.Group {
 		require.Len(f.t, makeSet(group.Members), group.MemberCount)
 		expectedLinks := map[model.TraceID]bool{}
 		for index, member := range group.Members {
-			expected, err := otlp.MergeFragments([][]byte{inputs[member].encodeSpans()})
+			expected, err := new(otlp.Merger).MergeFragments([][]byte{inputs[member].encodeSpans()})
 			require.NoError(f.t, err)
-			require.Equal(f.t, expected.Data, group.Traces[index])
+			require.Equal(f.t, expected, group.Traces[index])
 			for _, target := range inputs[member].links {
 				expectedLinks[target] = true
 			}

@@ -47,7 +47,8 @@ func (l *linkWorker) runStep(ctx context.Context) error {
 	var target model.Time
 	err := l.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
 		heads := &state.QueueHeads
-		head := min(heads[registry.DirectLinks], heads[registry.IndirectLinks], heads[registry.CompleteRepresentatives])
+		head := min(heads[registry.DirectLinks], heads[registry.IndirectLinks], heads[registry.CompleteRepresentatives],
+			heads[registry.LargeRepresentatives])
 		// A backlog of incomplete shapes must not delay the groups of complete flows.
 		if target = l.getTarget(state); target <= l.cursor {
 			head = min(head, heads[registry.IncompleteRepresentatives])
@@ -88,7 +89,7 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 			return remaining > 0
 		}
 		isFrontier = takeTasks(registry.DirectLinks) && takeTasks(registry.IndirectLinks)
-		if isFrontier && takeTasks(registry.CompleteRepresentatives) {
+		if isFrontier && takeTasks(registry.CompleteRepresentatives) && takeTasks(registry.LargeRepresentatives) {
 			takeTasks(registry.IncompleteRepresentatives)
 		}
 	})

@@ -2,13 +2,11 @@ package materialize
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
-	"flowdedup/internal/stream"
 )
 
 // maxSearchedFlows limits the flows in one search, each of which is sent to every partition.
@@ -47,7 +45,7 @@ func (w *worker) replaceClaims(
 			}
 		}
 	}
-	outcome.Claims = []registry.Task{replaced, deferred}
+	outcome.Claims = append(outcome.Claims, replaced, deferred)
 	return nil
 }
 
@@ -86,12 +84,8 @@ func (w *worker) moveIntactTraces(
 		if found.Window == nil || found.Fingerprint != flow {
 			continue
 		}
-		locations := []stream.TraceLocation{{ID: trace.ID, Positions: found.Positions}}
-		fetched, err := w.config.Streams.FetchTraces(ctx, locations, math.MaxInt)
-		if err != nil {
-			return err
-		}
-		if merged, err := w.mergeTrace(found, fetched[0]); err != nil {
+		merger := w.newTraceMerger(found, nil)
+		if merged, err := merger.fetchChunks(ctx, func([]byte) error { return nil }); err != nil {
 			return err
 		} else if merged != nil {
 			intact[flow] = trace

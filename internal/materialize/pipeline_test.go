@@ -37,7 +37,9 @@ type trace struct {
 	flow         int
 	isIncomplete bool
 	isLost       bool
-	links        []model.TraceID
+	// copyCount is the number of further requests that have the same spans.
+	copyCount int
+	links     []model.TraceID
 	// lateLinks arrive at the first millisecond after the window, and links at linkDelay within it.
 	lateLinks []model.TraceID
 	linkDelay model.Time
@@ -94,7 +96,7 @@ type pipeline struct {
 	unblocked chan struct{}
 	// scanDelay is the duration of VisitLinkTargets.
 	scanDelay time.Duration
-	// traceSize is the size in bytes that FetchTraces assumes for each trace.
+	// traceSize is the size in bytes that FetchTraces assumes for each fragment.
 	traceSize int
 }
 
@@ -108,7 +110,7 @@ func newPipeline(seed uint64, traces []*trace) *pipeline {
 	for index, t := range p.traces {
 		p.windows[t.ID] = append(p.windows[t.ID], assembly.Window{
 			Start: t.Start, Fingerprint: t.getFingerprint(), SpanCount: 1, LinkTargets: t.links,
-			Positions: []model.Position{{Ordinal: uint32(index)}},
+			IsComplete: !t.isIncomplete, Positions: slices.Repeat([]model.Position{{Ordinal: uint32(index)}}, 1+t.copyCount),
 		})
 		for _, target := range t.links {
 			p.incoming[target] = append(p.incoming[target], assembly.IncomingLink{Source: t.ID, Arrival: t.Start + t.linkDelay})
@@ -200,7 +202,7 @@ func (p *pipeline) FindNextOccurrences(
 func (p *pipeline) FetchTraces(
 	ctx context.Context, locations []stream.TraceLocation, maxSize int,
 ) (results []stream.FetchedTrace, err error) {
-	if len(locations) > 1 && len(locations)*p.traceSize > maxSize {
+	if count := max(len(locations), len(locations[0].Positions)); count > 1 && count*p.traceSize > maxSize {
 		return nil, stream.ErrTooLarge
 	}
 	for _, location := range locations {

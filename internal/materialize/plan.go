@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"flowdedup/internal/model"
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 )
 
@@ -192,11 +191,16 @@ func (t *traversal) storeAdditions(
 		return nil, nil, err
 	}
 	writer := t.shard.NewWriter(getNewestStart(missing))
-	recordLocation := func(index int, trace *otlp.Trace, location registry.Location) error {
+	recordLocation := func(index int, trace *storedTrace) {
 		if trace != nil {
-			locations[missing[index].getKey()] = location
+			locations[missing[index].getKey()] = trace.location
 		}
-		return nil
 	}
-	return writer, locations, t.linkFetcher.storeTraces(ctx, writer, missing, recordLocation)
+	largeIndexes, err := t.linkFetcher.storeTraces(ctx, writer, missing, recordLocation)
+	for ; err == nil && len(largeIndexes) > 0; largeIndexes = largeIndexes[1:] {
+		var trace *storedTrace
+		trace, err = t.storeLargeTrace(ctx, writer, missing[largeIndexes[0]], nil)
+		recordLocation(largeIndexes[0], trace)
+	}
+	return writer, locations, err
 }

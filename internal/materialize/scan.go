@@ -85,7 +85,7 @@ func (s *linkScan) matchTarget(ctx context.Context, snapshot *registry.Snapshot,
 		}
 		// The traversal of a group that is activated later covers this range itself.
 		header := snapshot.GetHeader(membership.Member.Record)
-		if canGrow(header, queue, s.limits) && snapshot.State.IsActivated(header) {
+		if canGrow(header, queue, s.limits) && snapshot.IsActivated(header) {
 			s.addTask(queue, registry.FollowIncoming, membership.Member)
 		}
 	}

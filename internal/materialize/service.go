@@ -1,8 +1,8 @@
 // Package materialize stores the traces that won a claim, and their link groups, in the registry.
 //
-// Four independent workers run on the leader of each shard: one for the claims of complete flows,
-// one for incomplete shapes, one for links and one for retention. The first three each use a fetcher that
-// the node's shards share. A large group therefore never delays a representative.
+// Five independent workers run on the leader of each shard: for the claims of complete flows, for
+// incomplete shapes, for links, for the claims of large traces and for retention. The first three each use a
+// fetcher that the node's shards share. A large group or trace therefore never delays another representative.
 // A worker keeps nothing that it cannot read from the shard, so it handles
 // an error, or a change of leader, by starting again.
 //
@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/host"
@@ -77,6 +78,8 @@ type Service struct {
 	restarts     prometheus.Counter
 
 	completeFetcher, incompleteFetcher, linkFetcher *fetcher
+	// chunkSlots bounds the chunks of large traces in memory.
+	chunkSlots *semaphore.Weighted
 }
 
 // New returns a Service. config.Metadata must already be valid.
@@ -84,14 +87,15 @@ func New(config Config) *Service {
 	factory := metric.NewFactory(config.Metrics, "flowdedup_materialize_")
 	s := &Service{
 		config:       config,
+		chunkSlots:   semaphore.NewWeighted(maxConcurrentChunks),
 		settings:     config.Metadata.GetState().Settings,
 		fetchedBytes: factory.NewCounter("fetched_bytes_total", "Size of the traces fetched from the streams."),
 		lostTraces: factory.NewCounter("lost_traces_total",
 			"Traces that were not stored because spans were declared lost."),
 		restarts: factory.NewCounter("worker_restarts_total", "Restarts of a worker after an error."),
 	}
-	s.completeFetcher, s.incompleteFetcher = newFetcher(s, 0), newFetcher(s, 0)
-	s.linkFetcher = newFetcher(s, config.MemoryBudget)
+	s.completeFetcher, s.incompleteFetcher = newFetcher(s, 0, new(shapeCache)), newFetcher(s, 0, new(shapeCache))
+	s.linkFetcher = newFetcher(s, config.MemoryBudget, nil)
 	return s
 }
 
@@ -129,6 +133,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	}
 	startWorker("complete", func(ctx context.Context) error { return w.runClaims(ctx, true) })
 	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, false) })
+	startWorker("large", w.runLargeClaims)
 	startWorker("links", w.runLinks)
 	startWorker("retention", w.runRetention)
 	workers.Wait()

@@ -1,9 +1,6 @@
 package materialize
 
-import (
-	"flowdedup/internal/model"
-	"flowdedup/internal/shape"
-)
+import "flowdedup/internal/model"
 
 const (
 	maxShapeCacheSize = 16 << 20
@@ -22,20 +19,9 @@ type shapeKey struct {
 	rulesFrom   model.Time
 }
 
-// getShape returns the encoded shape of the flow of data, which has fingerprint under rules.
-func (c *shapeCache) getShape(fingerprint model.Fingerprint, rules *model.IdentityRules, data []byte) ([]byte, error) {
-	key := shapeKey{fingerprint: fingerprint, rulesFrom: rules.From}
-	if encoded := c.shapes[key]; encoded != nil {
-		return encoded, nil
-	}
-	built, err := shape.Build(data, rules)
-	if err != nil {
-		return nil, err
-	}
+func (c *shapeCache) addShape(key shapeKey, encoded []byte) {
 	if c.shapes == nil || c.size >= maxShapeCacheSize {
 		*c = shapeCache{shapes: map[shapeKey][]byte{}}
 	}
-	encoded := built.Encode()
 	c.shapes[key], c.size = encoded, c.size+cap(encoded)+shapeEntryOverhead
-	return encoded, nil
 }

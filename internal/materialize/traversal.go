@@ -78,7 +78,7 @@ func (l *level) addVisit(trace model.TraceKey, v visit) *node {
 func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFrontier bool) error {
 	var finished []registry.TaskID
 	for index := range tasks {
-		if task := &tasks[index]; task.ID.Queue < registry.DirectLinks {
+		if task := &tasks[index]; task.ID.Queue.HasRepresentatives() {
 			t.plan.Links.Activated = append(t.plan.Links.Activated, task.ID)
 			task.ID = task.ID.GetActivatedID()
 			for _, member := range task.Members {

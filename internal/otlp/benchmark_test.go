@@ -112,7 +112,7 @@ func BenchmarkMergeFragments(b *testing.B) {
 	}
 	measurePerSpan(b, requests, func(index int) error {
 		for fragment := range slices.Chunk(fragments[index], 1) {
-			if _, err := otlp.MergeFragments(fragment); err != nil {
+			if _, err := new(otlp.Merger).MergeFragments(fragment); err != nil {
 				return err
 			}
 		}

@@ -27,7 +27,7 @@ type SpanDescription struct {
 	StartTime, EndTime uint64
 }
 
-// DescribeTrace describes the spans of data, a Trace.Data, under rules and in stored order.
+// DescribeTrace describes the spans of data, a part of a StoredTrace, under rules and in stored order.
 func DescribeTrace(data []byte, rules *model.IdentityRules) (spans []SpanDescription, err error) {
 	var state scanState
 	err = cmp.Or(state.setRules(model.EpochRules{Current: rules}), validateMessage(tracesDataMessage, data, 0))
@@ -66,8 +66,8 @@ func DescribeTrace(data []byte, rules *model.IdentityRules) (spans []SpanDescrip
 	return spans, nil
 }
 
-// HasSpanDuration reports whether matches is true for the duration of a span of data, a Trace.Data. A span
-// that ends before its start has a duration of zero.
+// HasSpanDuration reports whether matches is true for the duration of a span of data, a part of a StoredTrace.
+// A span that ends before its start has a duration of zero.
 func HasSpanDuration(data []byte, matches func(time.Duration) bool) (bool, error) {
 	var span spanParser
 	iterator := newSpanIterator(data)

@@ -5,7 +5,7 @@
 //	Decompress, TranscodeJSON   payload -> ExportTraceServiceRequest
 //	Scanner.Scan                request -> span summaries, before the acknowledgement
 //	ExtractTraces               logged request -> one fragment per trace ID
-//	MergeFragments              fragments -> stored trace, in normal form
+//	Merger.MergeFragments       fragments -> stored trace, in normal form
 //	AppendJSON, DescribeTrace   stored trace -> API responses
 //
 // Invariants:

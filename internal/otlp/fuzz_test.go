@@ -82,11 +82,8 @@ func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spa
 	fragments, err := otlp.ExtractTraces(request, ids)
 	require.NoError(t, err)
 	for index, fragment := range fragments {
-		trace, err := otlp.MergeFragments([][]byte{fragment})
-		require.NoError(t, err)
-		withCopies, err := otlp.MergeFragments([][]byte{fragment, trace.Data})
-		require.NoError(t, err)
-		require.Equal(t, trace, withCopies)
+		trace := mergeFragments(t, fragment)
+		require.Equal(t, trace, mergeFragments(t, fragment, trace.Data))
 		descriptions, err := otlp.DescribeTrace(trace.Data, rules.Current)
 		require.NoError(t, err)
 		actual := map[[3]uint64]bool{}

@@ -1,25 +1,11 @@
 package otlp
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
-
-	"flowdedup/internal/model"
 )
-
-// Trace is the stored form of one trace.
-type Trace struct {
-	// Data is a TracesData in normal form. The concatenation of several is one too.
-	Data      []byte
-	SpanCount int
-	// LinkTargets has the distinct trace IDs that the spans link to, in order of first occurrence, without the
-	// trace's own ID and the zero ID.
-	LinkTargets []model.TraceID
-}
-
-// spanDigest has the hashes of the comparison forms of a span and its context.
-type spanDigest struct{ resource, scope, span xxh3.Uint128 }
 
 // lazyHash is a message whose comparison form is hashed at most once.
 type lazyHash struct {
@@ -28,46 +14,52 @@ type lazyHash struct {
 	isComputed bool
 }
 
-// spanCandidate is the input of a spanDigest.
+// spanCandidate is the input of a span's digest.
 type spanCandidate struct {
 	resource, scope *lazyHash
 	span            []byte
 }
 
-type traceMerger struct {
-	trace   Trace
+// Merger produces the stored form of one trace. It keeps the first of each set of spans with equal resource, scope
+// and content, however they were encoded. The zero value is ready.
+type Merger struct {
+	// SpanCount counts the spans that were kept.
+	SpanCount int
+
 	builder traceBuilder
-	parser  spanParser
-	// firstSpans has the first span of each span ID, or the zero value once that is in seenSpans.
-	firstSpans  map[uint64]spanCandidate
-	seenSpans   map[spanDigest]bool
-	seenTargets map[model.TraceID]bool
-	buffer      []byte
+	// firstSpans has the first span of each span ID, or the zero value once that is in digests. Most traces need
+	// one call and repeat no ID, so they are never hashed. It is nil from the second call on.
+	firstSpans map[uint64]spanCandidate
+	digests    map[[16]byte]struct{}
+	buffer     []byte
 }
 
-// MergeFragments joins the fragments of one trace, in order, and keeps the first of each set of spans with equal
-// resource, scope and content, however they were encoded. The result does not refer to the memory of fragments.
-func MergeFragments(fragments [][]byte) (Trace, error) {
-	merger := traceMerger{
-		firstSpans:  map[uint64]spanCandidate{},
-		seenSpans:   map[spanDigest]bool{},
-		seenTargets: map[model.TraceID]bool{{}: true},
+// MergeFragments returns the spans of fragments that are no copies, in order, as a TracesData in normal form. The
+// results of successive calls concatenate to one too. They do not refer to the memory of fragments.
+func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
+	for _, first := range m.firstSpans {
+		if first.span != nil {
+			m.addDigest(first)
+		}
+	}
+	if m.firstSpans = nil; m.SpanCount == 0 {
+		m.firstSpans = map[uint64]spanCandidate{}
 	}
 	size := 0
 	for _, fragment := range fragments {
 		size += len(fragment)
 	}
-	merger.builder.output = make([]byte, 0, size)
+	m.builder.output = make([]byte, 0, size)
+	defer func() { m.builder = traceBuilder{} }()
 	for index, fragment := range fragments {
-		if err := merger.addFragment(fragment); err != nil {
-			return Trace{}, fmt.Errorf("fragment %d: %w", index, err)
+		if err := m.addFragment(fragment); err != nil {
+			return nil, fmt.Errorf("fragment %d: %w", index, err)
 		}
 	}
-	merger.trace.Data = merger.builder.closeContainers()
-	return merger.trace, nil
+	return m.builder.closeContainers(), nil
 }
 
-func (m *traceMerger) addFragment(fragment []byte) error {
+func (m *Merger) addFragment(fragment []byte) error {
 	normalized, err := Normalize(fragment)
 	if err != nil {
 		return err
@@ -84,56 +76,54 @@ func (m *traceMerger) addFragment(fragment []byte) error {
 			candidate.scope = &lazyHash{data: context.scope}
 		}
 		candidate.span = iterator.getSpan()
-		if err := m.parser.parseSpan(candidate.span); err != nil {
-			return err
-		}
-		if m.registerSpan(decodeSpanID(m.parser.spanID), candidate) {
+		if m.registerSpan(candidate) {
 			m.builder.addSpan(context, candidate.span)
-			m.trace.SpanCount++
-			m.addLinkTargets()
+			m.SpanCount++
 		}
 	}
 	return iterator.getError()
 }
 
-// registerSpan reports whether candidate differs from all earlier spans. It hashes only spans whose ID repeats.
-func (m *traceMerger) registerSpan(spanID uint64, candidate spanCandidate) bool {
-	first, isRepeated := m.firstSpans[spanID]
-	if !isRepeated {
-		m.firstSpans[spanID] = candidate
-		return true
+// registerSpan reports whether candidate differs from all earlier spans.
+func (m *Merger) registerSpan(candidate spanCandidate) bool {
+	reader := fieldReader{data: candidate.span}
+	if m.firstSpans != nil && reader.findField(tagSpanID) {
+		spanID := decodeSpanID(reader.getValue())
+		first, isRepeated := m.firstSpans[spanID]
+		if !isRepeated {
+			m.firstSpans[spanID] = candidate
+			return true
+		}
+		if first.span != nil {
+			m.addDigest(first)
+			m.firstSpans[spanID] = spanCandidate{}
+		}
 	}
-	if first.span != nil {
-		m.seenSpans[m.computeDigest(first)], m.firstSpans[spanID] = true, spanCandidate{}
-	}
-	digest := m.computeDigest(candidate)
-	isNew := !m.seenSpans[digest]
-	m.seenSpans[digest] = true
-	return isNew
+	return m.addDigest(candidate)
 }
 
-func (m *traceMerger) computeDigest(candidate spanCandidate) spanDigest {
-	return spanDigest{
-		resource: m.hashMessage(resourceSpansMessage, candidate.resource),
-		scope:    m.hashMessage(scopeSpansMessage, candidate.scope),
-		span:     m.hashMessage(spanMessage, &lazyHash{data: candidate.span}),
+// addDigest adds the hash of the comparison forms of candidate's span and context, and reports whether it is new.
+func (m *Merger) addDigest(candidate spanCandidate) bool {
+	input := make([]byte, 0, 48)
+	for _, hash := range [...]xxh3.Uint128{
+		m.hashMessage(resourceSpansMessage, candidate.resource),
+		m.hashMessage(scopeSpansMessage, candidate.scope),
+		m.hashMessage(spanMessage, &lazyHash{data: candidate.span}),
+	} {
+		input = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(input, hash.Lo), hash.Hi)
 	}
+	if m.digests == nil {
+		m.digests = map[[16]byte]struct{}{}
+	}
+	previousCount := len(m.digests)
+	m.digests[xxh3.Hash128(input).Bytes()] = struct{}{}
+	return len(m.digests) > previousCount
 }
 
-func (m *traceMerger) hashMessage(message messageType, lazy *lazyHash) xxh3.Uint128 {
+func (m *Merger) hashMessage(message messageType, lazy *lazyHash) xxh3.Uint128 {
 	if !lazy.isComputed {
 		m.buffer = comparisonForm.appendMessage(m.buffer[:0], message, lazy.data)
 		lazy.hash, lazy.isComputed = xxh3.Hash128(m.buffer), true
 	}
 	return lazy.hash
-}
-
-// addLinkTargets adds the links of the span that m.parser holds.
-func (m *traceMerger) addLinkTargets() {
-	for _, target := range m.parser.linkTargets {
-		if !m.seenTargets[target] && string(target[:]) != string(m.parser.traceID) {
-			m.seenTargets[target] = true
-			m.trace.LinkTargets = append(m.trace.LinkTargets, target)
-		}
-	}
 }

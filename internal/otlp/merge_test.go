@@ -12,8 +12,32 @@ import (
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 )
 
+type mergedTrace struct {
+	Data      []byte
+	SpanCount int
+}
+
+// mergeFragments merges fragments in one call, and requires that one call for each keeps the same spans.
+func mergeFragments(t *testing.T, fragments ...[]byte) mergedTrace {
+	t.Helper()
+	var whole, chunked otlp.Merger
+	data, err := whole.MergeFragments(fragments)
+	require.NoError(t, err)
+	var concatenated []byte
+	for chunk := range slices.Chunk(fragments, 1) {
+		part, err := chunked.MergeFragments(chunk)
+		require.NoError(t, err)
+		concatenated = append(concatenated, part...)
+	}
+	require.Equal(t, whole.SpanCount, chunked.SpanCount)
+	regrouped, err := new(otlp.Merger).MergeFragments([][]byte{concatenated})
+	require.NoError(t, err)
+	require.Equal(t, data, regrouped)
+	return mergedTrace{Data: data, SpanCount: whole.SpanCount}
+}
+
 // storeTrace extracts NewTraceID(traceNumber) from requests and merges the fragments.
-func storeTrace(t *testing.T, traceNumber uint64, requests ...[]byte) otlp.Trace {
+func storeTrace(t *testing.T, traceNumber uint64, requests ...[]byte) mergedTrace {
 	t.Helper()
 	var fragments [][]byte
 	for _, request := range requests {
@@ -21,9 +45,7 @@ func storeTrace(t *testing.T, traceNumber uint64, requests ...[]byte) otlp.Trace
 		require.NoError(t, err)
 		fragments = append(fragments, extracted...)
 	}
-	trace, err := otlp.MergeFragments(fragments)
-	require.NoError(t, err)
-	return trace
+	return mergeFragments(t, fragments...)
 }
 
 func TestExtractTracesReturnsOneFragmentPerID(t *testing.T) {
@@ -48,7 +70,7 @@ func TestMergeDropsReencodedAndRebatchedCopies(t *testing.T) {
 	require.NotEqual(t, original, reencoded)
 	reordered := EncodeRequest(second, EncodeSpan(1, 1, attribute, EncodeVarint(6, 0), name), EncodeSpan(2, 1))
 
-	require.Equal(t, otlp.Trace{Data: original, SpanCount: 2}, storeTrace(t, 1, original, reencoded, reordered, original))
+	require.Equal(t, mergedTrace{Data: original, SpanCount: 2}, storeTrace(t, 1, original, reencoded, reordered, original))
 }
 
 func TestMergeKeepsSpansThatDifferInAnyField(t *testing.T) {
@@ -68,12 +90,6 @@ func TestMergeKeepsUnknownFields(t *testing.T) {
 	request := EncodeField(1, EncodeResource("shop", unknown), EncodeField(2, EncodeField(1, unknown), EncodeSpan(1, 1),
 		EncodeSpan(1, 1, unknown), EncodeSpan(1, 2, EncodeAttribute(9, "a", unknown), EncodeField(11, unknown))))
 	require.Equal(t, request, storeTrace(t, 1, request, request).Data)
-}
-
-func TestMergeListsDistinctLinkTargets(t *testing.T) {
-	trace := storeTrace(t, 1, EncodeRequest(
-		EncodeSpan(1, 1, encodeLink(3), encodeLink(0), encodeLink(1)), EncodeSpan(1, 2, encodeLink(2), encodeLink(3))))
-	require.Equal(t, []model.TraceID{NewTraceID(3), NewTraceID(2)}, trace.LinkTargets)
 }
 
 func TestTraceOf200000SpansIsMergedWhole(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strconv"
 )
 
-// AppendJSON appends the OTLP/JSON encoding of data, a TracesData in normal form such as Trace.Data.
+// AppendJSON appends the OTLP/JSON encoding of data, a TracesData in normal form.
 func AppendJSON(output, data []byte) ([]byte, error) {
 	output, err := AppendResourceSpansJSON(append(output, `{"resourceSpans":[`...), data)
 	return append(output, "]}"...), err

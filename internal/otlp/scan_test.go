@@ -104,7 +104,7 @@ func TestSpanWithInvalidIDIsRejectedAlone(t *testing.T) {
 		require.Equal(t, 2, result.RejectedSpans, reason)
 		require.Contains(t, result.RejectionReason, reason)
 		require.Equal(t, 1, batch.SpanCount, reason)
-		require.Equal(t, otlp.Trace{Data: EncodeRequest(EncodeSpan(1, 2)), SpanCount: 1}, storeTrace(t, 1, request))
+		require.Equal(t, mergedTrace{Data: EncodeRequest(EncodeSpan(1, 2)), SpanCount: 1}, storeTrace(t, 1, request))
 	}
 }
 

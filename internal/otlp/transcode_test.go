@@ -50,8 +50,7 @@ func TestJSONRoundTripKeepsEveryField(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, ListSpans(t, expected), ListSpans(t, actual))
 
-	trace, err := otlp.MergeFragments([][]byte{request})
-	require.NoError(t, err)
+	trace := mergeFragments(t, request)
 	rendered, err := otlp.AppendJSON(nil, trace.Data)
 	require.NoError(t, err)
 	require.JSONEq(t, completeDocument, string(rendered))

@@ -21,6 +21,8 @@ const (
 	IndirectLinks         // tasks that add other traces
 	DeferredDirectLinks   // tasks that return to DirectLinks at Task.Due
 	DeferredIndirectLinks // tasks that return to IndirectLinks at Task.Due
+	LargeClaims           // claims of either kind whose traces do not fit in a batch
+	LargeRepresentatives
 	queueCount
 )
 
@@ -35,6 +37,11 @@ func GetClaimQueue(isComplete bool) Queue {
 		return CompleteClaims
 	}
 	return IncompleteClaims
+}
+
+// HasRepresentatives reports whether q holds stored representatives that the link worker has yet to activate.
+func (q Queue) HasRepresentatives() bool {
+	return q == CompleteRepresentatives || q == IncompleteRepresentatives || q == LargeRepresentatives
 }
 
 // Action is what a task in a queue of links does with its members.
@@ -119,8 +126,12 @@ func (s *Snapshot) scanTasks(queue Queue, before model.Time, visit func(task Tas
 }
 
 // IsActivated reports whether the link worker has begun to follow the links of header's representative.
-func (s *ShardState) IsActivated(header *Header) bool {
-	last := s.LastActivated[header.task.Queue]
+func (s *Snapshot) IsActivated(header *Header) bool {
+	// Large claims come from two queues, so they are not stored in the order of their anchors.
+	if header.task.Queue == LargeRepresentatives {
+		return s.getRow(header.task.getKey()) == nil
+	}
+	last := s.State.LastActivated[header.task.Queue]
 	return header.task.Anchor < last.Anchor || (header.task.Anchor == last.Anchor && header.task.Number <= last.Number)
 }
 
@@ -194,6 +205,10 @@ func (id TaskID) GetActivatedID() TaskID {
 // getNextID returns the ID of the task of representatives that replaces a batch of claims, of which id
 // is the first task. Both queues therefore have the same order.
 func (id TaskID) getNextID() TaskID {
-	id.Queue += CompleteRepresentatives - CompleteClaims
+	if id.Queue == LargeClaims {
+		id.Queue = LargeRepresentatives
+	} else {
+		id.Queue += CompleteRepresentatives - CompleteClaims
+	}
 	return id
 }

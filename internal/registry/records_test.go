@@ -167,7 +167,7 @@ func TestRepresentativesAreReadAcrossBlocksAndPages(t *testing.T) {
 
 		actual := make([][]byte, flowCount)
 		saveResult := func(index int, start model.Time, trace otlp.StoredTrace) error {
-			require.EqualValues(t, origin, start)
+			require.Equal(t, origin, start)
 			actual[index] = trace.Data
 			return nil
 		}

@@ -35,7 +35,7 @@ type Outcome struct {
 	Links *LinkUpdate `cbor:",omitempty"`
 	// LossyBuckets lists the buckets in which to set MayHaveLostSpans.
 	LossyBuckets []model.Time `cbor:",omitempty"`
-	// Claims are enqueued under new numbers. They replace claims whose traces have lost spans.
+	// Claims are enqueued under new numbers. They replace claims whose traces are large or have lost spans.
 	Claims []Task `cbor:",omitempty"`
 	// Finished lists the tasks to delete.
 	Finished []TaskID `cbor:",omitempty"`

@@ -66,6 +66,18 @@ func (w *Writer) PutTrace(linkTargets []model.TraceID, data []byte) Location {
 	return w.traces.writeContent(linkTargets, data)
 }
 
+// ExtendTrace appends data to the trace at location, which is the writer's last, and flushes the writer.
+func (w *Writer) ExtendTrace(ctx context.Context, location *Location, data []byte) error {
+	for part := range slices.Chunk(data, maxRowsSize) {
+		w.traces.writeBytes(part)
+		if err := w.Flush(ctx); err != nil {
+			return err
+		}
+	}
+	location.size += len(data)
+	return nil
+}
+
 // PutRepresentative adds the record of a claim that is in one of the writer's required tasks.
 func (w *Writer) PutRepresentative(r Representative) {
 	for _, target := range r.LinkTargets {
@@ -134,7 +146,8 @@ func (w *Writer) addRecordRows(snapshot *Snapshot, body *update) {
 
 func (w *Writer) proposeRows(ctx context.Context, rows []byte, body *update) error {
 	body.Required = w.required
-	if body.Links != nil && slices.ContainsFunc(body.Links.Tasks, func(t Task) bool { return t.ID.Queue.isDeferred() }) {
+	isNewer := func(task Task) bool { return task.ID.Queue > IndirectLinks }
+	if slices.ContainsFunc(body.Claims, isNewer) || body.Links != nil && slices.ContainsFunc(body.Links.Tasks, isNewer) {
 		rows[0] = formatVersion
 	}
 	encoded := codec.Encode(body)

@@ -53,7 +53,7 @@ func (s *Shape) GetRoot() Label {
 	return s.Labels[0]
 }
 
-// Build returns the whole shape of data, an otlp.Trace.Data, under rules.
+// Build returns the whole shape of data, a part of an otlp.StoredTrace, under rules.
 func Build(data []byte, rules *model.IdentityRules) (*Shape, error) {
 	spans, err := otlp.DescribeTrace(data, rules)
 	if err != nil {

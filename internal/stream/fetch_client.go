@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -30,13 +31,12 @@ type FetchedTrace struct {
 
 // FetchTraces extracts the spans of each location on the nodes that hold them. Holders decompress a
 // request once for all concurrent calls, so large calls are the cheapest. It fails like ReadIndexes:
-// with ErrTooLarge if a fetch of several traces is incomplete after maxSize bytes.
+// with ErrTooLarge if several fragments exceed maxSize bytes, or those of one holder their share of it. It never
+// holds more than twice maxSize, or than one fragment.
 func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, maxSize int) ([]FetchedTrace, error) {
 	traces := make([]FetchedTrace, len(locations))
 	read := &fragmentRead{transport: s.config.Transport, pending: map[model.StreamID][]pendingFragment{}}
-	if read.maxSize = math.MaxInt64; len(locations) > 1 {
-		read.maxSize = int64(maxSize)
-	}
+	read.maxSize = maxSize
 	var lastStreamID model.StreamID
 	for traceIndex, location := range locations {
 		trace := &traces[traceIndex]
@@ -44,6 +44,7 @@ func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, ma
 		for index, position := range location.Positions {
 			key := fragmentKey{Stream: position.Stream, Epoch: position.Epoch, Ordinal: position.Ordinal, ID: location.ID}
 			read.pending[key.Stream] = append(read.pending[key.Stream], pendingFragment{key, &trace.Fragments[index]})
+			read.fragmentCount++
 			lastStreamID = max(lastStreamID, position.Stream)
 		}
 	}
@@ -68,14 +69,19 @@ type pendingFragment struct {
 }
 
 type fragmentRead struct {
-	transport    *transport.Transport
-	pending      map[model.StreamID][]pendingFragment
-	maxSize      int64
-	receivedSize atomic.Int64
+	transport     *transport.Transport
+	pending       map[model.StreamID][]pendingFragment
+	maxSize       int
+	fragmentCount int
+	isTooLarge    atomic.Bool
 }
 
-func (r *fragmentRead) isFull() bool {
-	return r.receivedSize.Load() >= r.maxSize
+// getSizeShare returns the size limit for fragmentCount fragments from streamCount streams.
+func (r *fragmentRead) getSizeShare(streamCount, fragmentCount int) int {
+	if r.fragmentCount == 1 {
+		return math.MaxInt
+	}
+	return max(r.maxSize*fragmentCount/r.fragmentCount, r.maxSize*streamCount/len(r.pending))
 }
 
 func (r *fragmentRead) listPendingStreams(state *metadata.State) ([]*metadata.Stream, error) {
@@ -88,7 +94,7 @@ func (r *fragmentRead) listPendingStreams(state *metadata.State) ([]*metadata.St
 			case *fragment.result != nil:
 			case fragment.key.Epoch < watermark:
 				return nil, ErrReleased
-			case r.isFull():
+			case r.isTooLarge.Load():
 				return nil, ErrTooLarge
 			case hasRecords(stream, fragment.key.Epoch, fragment.key.Epoch):
 				remaining = append(remaining, fragment)
@@ -107,10 +113,11 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, address string, strea
 		fragments = append(fragments, r.pending[id]...)
 	}
 	slices.SortFunc(fragments, func(a, b pendingFragment) int { return a.key.comparePosition(b.key) })
+	remainingSize := r.getSizeShare(len(streams), len(fragments))
 	for chunk := range slices.Chunk(fragments, maxFragmentsPerCall) {
-		for isPartial := true; isPartial && len(chunk) > 0 && !r.isFull(); {
+		for isPartial := true; isPartial && len(chunk) > 0 && !r.isTooLarge.Load(); {
 			var err error
-			if isPartial, err = r.readFragments(ctx, address, chunk); err != nil {
+			if isPartial, err = r.readFragments(ctx, address, chunk, &remainingSize); err != nil {
 				return err
 			}
 			chunk = slices.DeleteFunc(chunk, func(fragment pendingFragment) bool { return *fragment.result != nil })
@@ -119,20 +126,25 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, address string, strea
 	return nil
 }
 
-// readFragments makes one call and sets the results of the fragments that the holder provides.
+// readFragments makes one call and sets the results of the fragments that the holder provides. It
+// subtracts their size from remainingSize.
 func (r *fragmentRead) readFragments(
-	ctx context.Context, address string, fragments []pendingFragment,
+	ctx context.Context, address string, fragments []pendingFragment, remainingSize *int,
 ) (isPartial bool, err error) {
 	keys := make([]fragmentKey, len(fragments))
 	for index, fragment := range fragments {
 		keys[index] = fragment.key
 	}
-	response, err := extractMethod.Call(ctx, r.transport, address, &keys)
+	request := &extractRequest{keys: keys}
+	request.Parts = [][]byte{binary.AppendUvarint(nil, uint64(max(*remainingSize, 1)))}
+	response, err := extractMethod.Call(ctx, r.transport, address, request)
 	if err != nil {
 		return false, err
 	}
 	data := response.Data
-	r.receivedSize.Add(int64(len(data)))
+	if *remainingSize -= len(data); response.IsTooLarge || *remainingSize < 0 {
+		r.isTooLarge.Store(true)
+	}
 	for index, size := range response.Sizes {
 		if size > 0 {
 			*fragments[index].result, data = data[:size:size], data[size:]

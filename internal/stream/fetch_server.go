@@ -3,12 +3,15 @@ package stream
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/codec"
 	"flowdedup/internal/epochlog"
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
@@ -24,13 +27,13 @@ const (
 	gatherDivisor    = 20
 	// extractionsPerCall is the number of requests that one call reads in parallel.
 	extractionsPerCall = 4
-	// A call with many keys may extract more than maxResponseSize, for the calls that joined its extractions.
-	extractedSizePerKey = 16 << 10
+	// A call with many keys may extract more than it can return, for the calls that joined its extractions.
+	extractedSizePerKey = 4 << 10
 	// lostFragmentSize marks a request that was removed from its epoch because every copy is lost.
 	lostFragmentSize = -1
 )
 
-var extractMethod = transport.Method[[]fragmentKey, extractResponse]{Name: "stream.Extract", Lane: transport.BulkLane}
+var extractMethod = transport.Method[extractRequest, extractResponse]{Name: "stream.Extract", Lane: transport.BulkLane}
 
 // fragmentKey names the spans of one trace in one request.
 type fragmentKey struct {
@@ -46,6 +49,21 @@ func (k fragmentKey) comparePosition(other fragmentKey) int {
 		cmp.Compare(k.Ordinal, other.Ordinal))
 }
 
+// extractRequest is encoded as its keys. Its optional attachment is the size limit of the response, as a varint.
+type extractRequest struct {
+	transport.Attachment
+	keys []fragmentKey
+}
+
+func (r *extractRequest) MarshalCBOR() ([]byte, error) { return codec.Encode(r.keys), nil }
+
+func (r *extractRequest) UnmarshalCBOR(data []byte) error { return codec.Decode(data, &r.keys) }
+
+func (r *extractRequest) getMaxSize() int {
+	maxSize, _ := binary.Uvarint(r.Data)
+	return int(min(cmp.Or(maxSize, math.MaxInt32), math.MaxInt32))
+}
+
 // extractResponse has the fragments as its attachment.
 type extractResponse struct {
 	transport.Attachment
@@ -54,6 +72,8 @@ type extractResponse struct {
 	Sizes []int
 	// IsPartial is true if maxResponseSize may have excluded fragments. At least one is then included.
 	IsPartial bool `cbor:",omitempty"`
+	// IsTooLarge is true, and the response otherwise empty, if the fragments exceed the request's size limit.
+	IsTooLarge bool `cbor:",omitempty"`
 }
 
 type recordKey struct {
@@ -116,12 +136,14 @@ func (q *extractionQueue) claimExtraction(candidate *extraction) bool {
 }
 
 // handleExtract expects keys in the order of comparePosition.
-func (s *Service) handleExtract(ctx context.Context, keys *[]fragmentKey) (*extractResponse, error) {
-	references, extractions := s.enqueueExtractions(*keys)
+func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*extractResponse, error) {
+	references, extractions := s.enqueueExtractions(request.keys)
 	if len(extractions) >= minGatherRecords {
 		_ = host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval/gatherDivisor)
 	}
-	isPartial := s.runExtractions(ctx, extractions, int64(max(maxResponseSize, len(references)*extractedSizePerKey)))
+	maxSize := request.getMaxSize()
+	maxExtractedSize := max(min(maxSize+1, maxResponseSize), len(references)*extractedSizePerKey)
+	isPartial := s.runExtractions(ctx, extractions, int64(maxExtractedSize))
 	response := &extractResponse{Sizes: make([]int, len(references)), IsPartial: isPartial}
 	var data []byte
 	for index, reference := range references {
@@ -137,6 +159,10 @@ func (s *Service) handleExtract(ctx context.Context, keys *[]fragmentKey) (*extr
 		}
 		if <-reference.extraction.done; reference.extraction.fragments != nil {
 			fragment := reference.extraction.fragments[reference.index]
+			if len(data)+len(fragment) > maxSize {
+				bufferpool.Put(data)
+				return &extractResponse{IsTooLarge: true}, nil
+			}
 			response.Sizes[index], data = len(fragment), bufferpool.Append(data, fragment)
 		}
 	}

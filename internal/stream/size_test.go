@@ -49,14 +49,18 @@ func TestFetchIsBoundedInBytes(t *testing.T) {
 		expected, err := otlp.ExtractTraces(request, []model.TraceID{location.ID})
 		require.NoError(t, err)
 
-		_, err = c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location, location}, maxFetchSize)
+		_, err = c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location}, 40<<20)
 		require.ErrorIs(t, err, stream.ErrTooLarge)
-		traces, err := c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location}, maxFetchSize)
+		traces, err := c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location}, 100<<20)
 		require.NoError(t, err)
 		require.Len(t, traces[0].Fragments, len(epochs))
 		for _, fragment := range traces[0].Fragments {
 			require.Equal(t, expected[0], fragment)
 		}
+		location.Positions = location.Positions[:1]
+		traces, err = c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location}, 1)
+		require.NoError(t, err, "one fragment has no size limit")
+		require.Equal(t, expected, traces[0].Fragments)
 	})
 }
 

@@ -1,0 +1,59 @@
+package materialize_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newLargeTrace(t *trace) *trace {
+	t.copyCount = 20
+	return t
+}
+
+func TestLargeTraceDelaysNoOtherRecordOfItsShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		large, target := newLargeTrace(newTrace(1, 1, 2, 2)), newTrace(2, 0, 0)
+		complete, incomplete, linked := newTrace(3, 1, 4), newTrace(4, interval, 6), newLargeTrace(newTrace(5, 2, 0, 3))
+		incomplete.isIncomplete = true
+		p := newPipeline(1, []*trace{large, target, complete, incomplete, linked})
+		p.traceSize, p.blockedID = 1<<30, large.ID
+		f := startFixture(t, 1, p)
+		for f.reported < origin+2*bucket {
+			f.reportInterval()
+		}
+		f.WaitUntil("all other work is finished", func() bool {
+			shard := f.GetSummary(0)
+			return shard.Progress.CompleteCursor == f.reported && shard.Totals.IncompleteCount+shard.Totals.LinkedCount == 2
+		})
+		require.LessOrEqual(t, f.releaseData(), large.Start, "the bucket is not sealed")
+		require.Equal(t, listKeys(complete, linked), f.readGroups()[complete.TraceKey].Members)
+
+		close(p.unblocked)
+		f.waitUntilIdle()
+		group := f.readGroups()[large.TraceKey]
+		require.True(t, group.IsComplete)
+		require.Equal(t, listKeys(large, target), group.Members)
+	})
+}
+
+func TestGroupsOfLargeTracesGrowWhateverTheOrderOfStoring(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		blocked, older, newer := newTrace(1, 0, 2), newLargeTrace(newTrace(2, 1, 4)), newLargeTrace(newTrace(3, interval, 6))
+		blocked.isIncomplete, older.isIncomplete = true, true
+		olderSource, newerSource := newTrace(4, 3*bucket, 0, 2), newTrace(5, 3*bucket, 0, 3)
+		p := newPipeline(1, []*trace{blocked, older, newer, olderSource, newerSource})
+		p.traceSize, p.blockedID = 1<<30, blocked.ID
+		f := startFixture(t, 1, p)
+		for f.reported < origin+2*bucket {
+			f.reportInterval()
+		}
+		f.WaitUntil("the newer trace is stored", func() bool { return f.GetSummary(0).Totals.CompleteCount == 1 })
+		close(p.unblocked)
+		f.runUntil(5 * bucket)
+		groups := f.readGroups()
+		require.Equal(t, listKeys(older, olderSource), groups[older.TraceKey].Members)
+		require.Equal(t, listKeys(newer, newerSource), groups[newer.TraceKey].Members)
+	})
+}
