@@ -2,6 +2,7 @@ package assembly
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"flowdedup/internal/fingerprint"
 	"flowdedup/internal/model"
@@ -107,20 +108,25 @@ func (e *engine) listIncomingLinks(query LinkQuery, arrivals model.TimeRange, pa
 // findNearestStart answers one query of Client.FindNearestStarts. arrivals is a part of [retainedFrom, getReadTo).
 func (e *engine) findNearestStart(link Link, arrivals model.TimeRange) (nearest model.Time, err error) {
 	arrivals.From = max(arrivals.From, link.SourceStart)
-	// Any link to the target from the source's start on has the age of the same earlier window, or of a nearer one.
+	var starts []model.Time
+	// The first link from the source's start on has the age of the window that may have been released. If
+	// window exceeds lookback, it may instead have that of a later one, which is not always nearer.
 	_, err = e.scanIncomingLinks(LinkQuery{Target: link.Target}, arrivals, func(entry record) bool {
 		if age := entry.payload[len(link.Target):]; len(age) > 0 {
-			nearest = entry.time - model.Time(consumeUvarint(&age))
+			if start := entry.time - model.Time(consumeUvarint(&age)); link.SourceStart.Sub(start) <= e.settings.Lookback {
+				starts = append(starts, start)
+			}
 		}
 		return false
 	})
-	if link.SourceStart.Sub(nearest) > e.settings.Lookback {
-		nearest = 0
-	}
 	for _, active := range e.traces.listPeriods(getTableKey(&link.Target, e.hashSeed)) {
-		if active.first >= max(e.retainedFrom, nearest) && active.first < arrivals.To {
-			nearest = link.SelectNearer(nearest, active.first)
+		if active.first >= e.retainedFrom && active.first < arrivals.To {
+			starts = append(starts, active.first)
 		}
+	}
+	slices.Sort(starts)
+	for _, start := range starts {
+		nearest = link.SelectNearer(nearest, start)
 	}
 	return nearest, err
 }
@@ -163,15 +169,7 @@ func (e *engine) explainTrace(id model.TraceID) (TraceState, error) {
 }
 
 // countOpenSpans returns the number of spans in the open window of id that opened at start.
-func (e *engine) countOpenSpans(id model.TraceID, start model.Time) (spanCount int) {
+func (e *engine) countOpenSpans(id model.TraceID, start model.Time) int {
 	epoch := e.settings.GetEpoch(start)
-	startOffset := uint32(start - e.settings.GetEpochStart(epoch))
-	for _, chunk := range e.cohorts[epoch-e.cohorts[0].epoch].chunks {
-		for _, run := range iterateStoredRuns(chunk) {
-			if *run.getTraceID() == id && run.getStartOffset() == startOffset {
-				spanCount += run.getSpanCount()
-			}
-		}
-	}
-	return spanCount
+	return e.cohorts[epoch-e.cohorts[0].epoch].countSpans(id, int(start-e.settings.GetEpochStart(epoch)))
 }
