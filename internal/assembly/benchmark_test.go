@@ -66,7 +66,7 @@ func (l *periodicLoad) getInput(epoch model.Epoch) epochInput {
 	sources := l.current[epoch%loadPeriod]
 	for index, source := range sources {
 		copy(source.Runs, l.template[epoch%loadPeriod][index].Runs)
-		for run := range summary.IterateRuns(source.Runs, summary.SingleLabel) {
+		for _, run := range (summary.Section{Runs: source.Runs, Layout: summary.SingleLabel}).IterateRuns() {
 			binary.LittleEndian.PutUint64(run, uint64(epoch/loadPeriod)-uint64(run[1]))
 		}
 	}

@@ -1,152 +1,106 @@
 package assembly
 
 import (
-	"encoding/binary"
-	"iter"
+	"slices"
+	"unsafe"
 
-	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/model"
 	"flowdedup/internal/summary"
 )
 
-// The layout of a storedRun's header.
-const (
-	storedStreamOffset = 16
-	storedEpochOffset  = 20
-	// The word at storedRequestOffset is the request's ordinal<<startOffsetBits + the start offset.
-	storedRequestOffset = 24
-	storedCountOffset   = 28
-	storedLayoutOffset  = 29
-	storedHeaderSize    = 30
-
-	startOffsetBits   = 10
-	previousLabelFlag = 0x80
-
-	maxChunkSize = 32 << 10
-)
-
-// storedRun is an in-window run in a cohort: a header, then its spans or the target of its link. It
-// may extend past the end of that run.
-type storedRun []byte
-
-// runAddress locates a storedRun in a cohort.
-type runAddress struct{ chunk, offset uint32 }
-
-// cohort holds, in arrival order, the in-window runs of the traces that opened in one epoch.
-type cohort struct {
-	epoch  model.Epoch
-	chunks [][]byte
-	// size is the total capacity of chunks.
-	size     int
-	runCount int
-}
-
-// runOrigin is what a cohort stores about a run in addition to the run's own content.
-type runOrigin struct {
+// runAddress locates a run in a retainedEpoch.
+type runAddress struct {
+	offset uint32
 	stream model.StreamID
-	// epochOffset is the run's epoch minus the cohort's.
-	epochOffset uint32
-	// startOffset is the start of the run's window in milliseconds after the start of the cohort's epoch.
-	startOffset       uint32
-	usesPreviousLabel bool
 }
 
-// addRun copies a run of kind Spans or OutgoingLink.
-func (c *cohort) addRun(run summary.Run, layout summary.Layout, origin runOrigin) {
-	c.runCount++
-	var stored storedRun
-	if run.GetKind() == summary.Spans {
-		spans := run.GetSpanData(layout)
-		stored = c.allocateBytes(storedHeaderSize + len(spans))
-		stored[storedCountOffset] = byte(run.GetSpanCount())
-		copy(stored[storedHeaderSize:], spans)
-	} else {
-		stored = c.allocateBytes(storedHeaderSize + len(model.TraceID{}))
-		stored[storedCountOffset] = 0
-		*stored.getLinkTarget() = run.GetLinkedTraceID()
+// retainedEpoch is a copy of one epoch's slices, which is kept until the last window that it can
+// belong to has closed. In each in-window run, the arrival offset is replaced by the start of the
+// run's window, in milliseconds after the start of the epoch in which that window opened.
+type retainedEpoch struct {
+	summary.Section
+	epoch model.Epoch
+	// A window that opened before previousLabelsTo uses summary.Span.PreviousLabel.
+	previousLabelsTo model.Time
+	// addresses is the memory of the cohortPart values that refer to the epoch.
+	addresses []runAddress
+}
+
+// cohortPart lists the runs that a cohort has in one epoch, in arrival order.
+type cohortPart struct {
+	source    *retainedEpoch
+	addresses []runAddress
+}
+
+// cohort lists the in-window runs of the traces that opened in one epoch.
+type cohort struct {
+	epoch model.Epoch
+	// retained is the copy of epoch, or nil if that has no in-window run.
+	retained *retainedEpoch
+	parts    []cohortPart
+	// newRunCount is the number of classified runs that are not yet in parts.
+	newRunCount int
+}
+
+// copyInput replaces the content of r with input, of whose runs runCount are in a window. It appends
+// the offset of each slice to sliceOffsets.
+func (r *retainedEpoch) copyInput(input *epochInput, runCount int, sliceOffsets []uint32) []uint32 {
+	size := 0
+	for _, slice := range input.slices {
+		sliceOffsets = append(sliceOffsets, uint32(size))
+		size += len(slice.Runs)
 	}
-	stored[storedLayoutOffset] = byte(layout) | byte(convertToInt(origin.usesPreviousLabel)*previousLabelFlag)
-	*stored.getTraceID() = run.GetTraceID()
-	binary.LittleEndian.PutUint32(stored[storedStreamOffset:], uint32(origin.stream))
-	binary.LittleEndian.PutUint32(stored[storedEpochOffset:], origin.epochOffset)
-	binary.LittleEndian.PutUint32(stored[storedRequestOffset:], run.GetOrdinal()<<startOffsetBits|origin.startOffset)
-}
-
-// allocateBytes returns size bytes at the end of the cohort. Chunks grow with the cohort, so that unused
-// capacity is a small share at any rate.
-func (c *cohort) allocateBytes(size int) []byte {
-	last := len(c.chunks) - 1
-	if last < 0 || len(c.chunks[last])+size > cap(c.chunks[last]) {
-		chunk := bufferpool.Get(max(size, min(c.size/8, maxChunkSize)))
-		c.chunks = append(c.chunks, chunk[:0])
-		c.size += cap(chunk)
-		last++
+	r.Runs, r.addresses = fitBuffer(r.Runs, size), fitBuffer(r.addresses, runCount)
+	for index, slice := range input.slices {
+		copy(r.Runs[sliceOffsets[index]:], slice.Runs)
 	}
-	chunk := &c.chunks[last]
-	start := len(*chunk)
-	*chunk = (*chunk)[:start+size]
-	return (*chunk)[start:]
+	r.Layout, r.epoch, r.previousLabelsTo = summary.GetLayout(input.rules), input.epoch, 0
+	if input.rules.Previous != nil {
+		r.previousLabelsTo = input.rules.Current.From
+	}
+	return sliceOffsets
 }
 
-// iterateStoredRuns yields the runs of a cohort's chunk with their offsets.
-func iterateStoredRuns(chunk []byte) iter.Seq2[int, storedRun] {
-	return func(yield func(int, storedRun) bool) {
-		for offset := 0; offset < len(chunk) && yield(offset, chunk[offset:]); {
-			offset += storedRun(chunk[offset:]).getSize()
+// fitBuffer returns a slice of the given length with arbitrary content. It reuses buffer only if
+// that leaves little capacity unused.
+func fitBuffer[Element any](buffer []Element, length int) []Element {
+	if cap(buffer) < length || cap(buffer) > length+length/6 {
+		buffer = slices.Grow([]Element(nil), length+length/32)
+	}
+	return buffer[:length]
+}
+
+func (r *retainedEpoch) getRun(address runAddress) summary.Run { return r.Runs[address.offset:] }
+
+// addRun appends one of the newRunCount runs, all of which are in source. The first call takes the
+// memory for all from the start of freeAddresses. It returns the rest of freeAddresses.
+func (c *cohort) addRun(source *retainedEpoch, address runAddress, freeAddresses []runAddress) []runAddress {
+	if c.newRunCount > 0 {
+		c.parts = append(c.parts, cohortPart{source: source, addresses: freeAddresses[:0:c.newRunCount]})
+		freeAddresses, c.newRunCount = freeAddresses[c.newRunCount:], 0
+	}
+	part := &c.parts[len(c.parts)-1]
+	part.addresses = append(part.addresses, address)
+	return freeAddresses
+}
+
+// countSpans returns the number of spans in the window of id that opened startOffset milliseconds
+// after the start of the cohort's epoch.
+func (c *cohort) countSpans(id model.TraceID, startOffset int) (spanCount int) {
+	for _, part := range c.parts {
+		for _, address := range part.addresses {
+			if run := part.source.getRun(address); *run.GetTraceID() == id && run.GetArrivalOffset() == startOffset {
+				spanCount += run.GetSpanCount()
+			}
 		}
 	}
+	return spanCount
 }
 
-func (c *cohort) getRun(address runAddress) storedRun {
-	return c.chunks[address.chunk][address.offset:]
-}
-
-// releaseChunks recycles the chunks.
-func (c *cohort) releaseChunks() {
-	for _, chunk := range c.chunks {
-		bufferpool.Put(chunk)
+func (c *cohort) getMemorySize() int {
+	size := cap(c.parts) * int(unsafe.Sizeof(cohortPart{}))
+	if c.retained != nil {
+		size += cap(c.retained.Runs) + cap(c.retained.addresses)*int(unsafe.Sizeof(runAddress{}))
 	}
-	*c = cohort{}
-}
-
-func (r storedRun) getTraceID() *model.TraceID { return (*model.TraceID)(r) }
-
-func (r storedRun) getStartOffset() uint32 {
-	return binary.LittleEndian.Uint32(r[storedRequestOffset:]) & (1<<startOffsetBits - 1)
-}
-
-// getRelativePosition returns the position of the request, with the cohort's epoch as epoch zero.
-func (r storedRun) getRelativePosition() model.Position {
-	return model.Position{
-		Epoch:   model.Epoch(binary.LittleEndian.Uint32(r[storedEpochOffset:])),
-		Stream:  model.StreamID(binary.LittleEndian.Uint32(r[storedStreamOffset:])),
-		Ordinal: binary.LittleEndian.Uint32(r[storedRequestOffset:]) >> startOffsetBits,
-	}
-}
-
-// getSpanCount returns zero for a link.
-func (r storedRun) getSpanCount() int { return int(r[storedCountOffset]) }
-
-func (r storedRun) getLayout() summary.Layout {
-	return summary.Layout(r[storedLayoutOffset] &^ previousLabelFlag)
-}
-
-func (r storedRun) getLinkTarget() *model.TraceID { return (*model.TraceID)(r[storedHeaderSize:]) }
-
-func (r storedRun) getSize() int {
-	// A link target is shorter than one span.
-	return storedHeaderSize + max(r.getSpanCount()*int(r.getLayout()), len(model.TraceID{}))
-}
-
-// decodeSpans fills spans, which has getSpanCount elements. Label is the label under the rules of
-// the run's trace.
-func (r storedRun) decodeSpans(spans []summary.Span) {
-	layout, usesPreviousLabel := r.getLayout(), r[storedLayoutOffset]&previousLabelFlag != 0
-	for index := range spans {
-		span := &spans[index]
-		summary.DecodeSpan(r[storedHeaderSize+index*int(layout):], layout, span)
-		if usesPreviousLabel {
-			span.Label = span.PreviousLabel
-		}
-	}
+	return size
 }

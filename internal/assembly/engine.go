@@ -98,33 +98,39 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	epochEnd := epochStart.Add(e.settings.EpochLength)
 	e.traces.advanceTime(epochEnd)
 	e.extendCohorts(input.epoch)
-	output := &intervalOutput{}
-	for batch := range slices.Chunk(work.sortRuns(input.slices, layout, e.hashSeed), prefetchBatchSize) {
-		work.prefetched += e.traces.prefetchSlots(batch)
-		for index := range batch {
-			entry := &batch[index]
-			source := &input.slices[entry.slice]
-			run, arrival := summary.Run(source.Runs[entry.offset:]), epochStart+model.Time(entry.arrivalOffset)
-			if run.GetKind() == summary.IncomingLink {
-				e.addIncomingLink(run, entry.getKey(), arrival, work)
-				continue
-			}
-			start := e.traces.recordArrival(entry.getKey(), arrival, work)
-			lateness := arrival.Sub(start) - e.settings.Window
-			if lateness < 0 && start >= e.retainedFrom {
-				e.addToCohort(run, input, source.Stream, start)
-			}
-			if arrival < e.reportedTo || run.GetKind() != summary.Spans {
-				continue
-			}
-			if arrival >= output.interval.To {
-				output = e.getOutput(arrival)
-			}
-			output.spanCount += uint64(run.GetSpanCount())
-			if lateness >= 0 {
-				output.addLateSpans(run, min(lateness, e.settings.Lookback), source.Stream, input.epoch)
-			}
+	output, inWindowCount := &intervalOutput{}, 0
+	runs := work.sortRuns(input.slices, layout, e.hashSeed)
+	for index := range runs {
+		if index%prefetchBatchSize == 0 {
+			work.prefetched += e.traces.prefetchSlots(runs[index:min(index+prefetchBatchSize, len(runs))])
 		}
+		entry := &runs[index]
+		source := &input.slices[entry.slice]
+		run, arrival := summary.Run(source.Runs[entry.offset:]), epochStart+model.Time(entry.arrivalOffset)
+		if run.GetKind() == summary.IncomingLink {
+			e.addIncomingLink(run, entry.getKey(), arrival, work)
+			continue
+		}
+		start := e.traces.recordArrival(entry.getKey(), arrival, work)
+		lateness := arrival.Sub(start) - e.settings.Window
+		if lateness < 0 && start >= e.retainedFrom {
+			e.assignCohort(entry, start)
+			inWindowCount++
+		}
+		if arrival < e.reportedTo || run.GetKind() != summary.Spans {
+			continue
+		}
+		if arrival >= output.interval.To {
+			output = e.getOutput(arrival)
+		}
+		output.spanCount += uint64(run.GetSpanCount())
+		if lateness >= 0 {
+			service := summary.Section{Runs: source.Runs, Layout: layout}.GetService(int(entry.offset))
+			output.addLateSpans(run, service, min(lateness, e.settings.Lookback), source.Stream, input.epoch)
+		}
+	}
+	if inWindowCount > 0 {
+		e.retainEpoch(input, runs, inWindowCount, work)
 	}
 }
 
@@ -139,17 +145,28 @@ func (e *engine) extendCohorts(epoch model.Epoch) {
 	}
 }
 
-// addToCohort stores a run of input that is inside the window that opened at start.
-func (e *engine) addToCohort(run summary.Run, input *epochInput, source model.StreamID, start model.Time) {
+// assignCohort marks run as inside the window that opened at start.
+func (e *engine) assignCohort(run *indexedRun, start model.Time) {
 	epochLength := uint32(e.settings.EpochLength.Milliseconds())
 	offset := uint32(int64(start) - int64(e.cohorts[0].epoch)*int64(epochLength))
-	target := &e.cohorts[offset/epochLength]
-	target.addRun(run, summary.GetLayout(input.rules), runOrigin{
-		stream:            source,
-		epochOffset:       uint32(input.epoch - target.epoch),
-		startOffset:       offset % epochLength,
-		usesPreviousLabel: input.rules.Previous != nil && start < input.rules.Current.From,
-	})
+	run.isInWindow, run.cohort, run.startOffset = true, offset/epochLength, uint16(offset%epochLength)
+	e.cohorts[run.cohort].newRunCount++
+}
+
+// retainEpoch copies input, and adds the inWindowCount of its runs that assignCohort marked to their cohorts.
+func (e *engine) retainEpoch(input *epochInput, runs []indexedRun, inWindowCount int, work *workspace) {
+	retained := new(work.spareEpoch)
+	work.spareEpoch, e.cohorts[len(e.cohorts)-1].retained = retainedEpoch{}, retained
+	work.sliceOffsets = retained.copyInput(input, inWindowCount, work.sliceOffsets[:0])
+	freeAddresses := retained.addresses
+	for index := range runs {
+		if entry := &runs[index]; entry.isInWindow {
+			address := runAddress{work.sliceOffsets[entry.slice] + entry.offset, input.slices[entry.slice].Stream}
+			run := retained.getRun(address)
+			run.SetRequest(run.GetOrdinal(), int(entry.startOffset))
+			freeAddresses = e.cohorts[entry.cohort].addRun(retained, address, freeAddresses)
+		}
+	}
 }
 
 func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Time, work *workspace) {
@@ -158,13 +175,13 @@ func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Ti
 	}
 	e.linkTargets.advanceTime(arrival)
 	e.linkTargets.recordArrival(key, arrival, work)
-	target, source := run.GetTraceID(), run.GetLinkedTraceID()
+	source := run.GetLinkedTraceID()
 	work.payload = append(work.payload[:0], source[:]...)
 	// The link outlives the table's entry for that window, which decides whether a later one is nearer.
 	if start := e.traces.findStart(key, arrival); arrival.Sub(start) < getTraceGap(e.settings) && e.isClassified(start) {
 		work.payload = binary.AppendUvarint(work.payload, uint64(arrival-start))
 	}
-	e.incomingLinks.addRecord(arrival, &target, work.payload)
+	e.incomingLinks.addRecord(arrival, run.GetTraceID(), work.payload)
 }
 
 // isClassified reports whether the engine has read enough earlier spans to know if one at arrival opened a window.
@@ -189,8 +206,10 @@ func (e *engine) advanceToEpoch(nextEpoch model.Epoch, work *workspace) {
 	e.nextEpoch = nextEpoch
 	for len(e.cohorts) > 0 && e.settings.GetEpochStart(e.cohorts[0].epoch) < e.getClosedTo() {
 		e.closeCohort(&e.cohorts[0], work)
-		e.cohorts[0].releaseChunks()
-		e.cohorts = e.cohorts[1:]
+		if retained := e.cohorts[0].retained; retained != nil {
+			work.spareEpoch = *retained
+		}
+		e.cohorts[0], e.cohorts = cohort{}, e.cohorts[1:]
 	}
 }
 
@@ -205,7 +224,7 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 			// The trace was released while it was open, so source may lack some of its runs.
 			continue
 		}
-		work.loadTrace(source, &traces[index])
+		work.loadTrace(source, &traces[index], start)
 		shape := work.hasher.Compute(work.spans)
 		work.payload = appendWindow(work.payload[:0], &shape, work.positions, work.linkTargets)
 		e.windows.addRecord(start, id, work.payload)
@@ -261,19 +280,14 @@ func (e *engine) releaseLogs(before model.Time) {
 	e.incomingLinks.releaseBefore(before)
 }
 
-// close recycles the engine's memory and deletes its files.
-func (e *engine) close() {
-	for index := range e.cohorts {
-		e.cohorts[index].releaseChunks()
-	}
-	e.releaseLogs(math.MaxInt64)
-}
+// close deletes the engine's files.
+func (e *engine) close() { e.releaseLogs(math.MaxInt64) }
 
 func (e *engine) getMemorySize() int {
 	size := e.traces.getMemorySize() + e.linkTargets.getMemorySize() +
 		e.windows.getMemorySize() + e.outgoingLinks.getMemorySize() + e.incomingLinks.getMemorySize()
 	for index := range e.cohorts {
-		size += e.cohorts[index].size
+		size += e.cohorts[index].getMemorySize()
 	}
 	return size + getOutputSize(e.outputs)
 }

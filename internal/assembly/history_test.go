@@ -26,6 +26,8 @@ type delivery struct {
 	service  string
 	spans    []summary.Span
 	links    []model.TraceID
+	// rootDuration is the duration of each root among spans.
+	rootDuration time.Duration
 }
 
 // history is the whole input of a test, both as deliveries and as epoch indexes.
@@ -80,6 +82,7 @@ func generateHistory(seed uint64) *history {
 		for count := random.IntN(30); count >= 0 && arrival.Sub(settings.Origin) < length; count-- {
 			added := delivery{id: newTraceID(number), arrival: arrival, spans: generateSpans(random)}
 			added.position.Stream = model.StreamID(1 + random.IntN(testStreamCount))
+			added.rootDuration = 1 << random.IntN(40)
 			added.service = fmt.Sprint("service-", random.IntN(testServiceCount))
 			for range random.IntN(3) {
 				added.links = append(added.links, newTraceID(pickElement(random, idCount, random.IntN(idCount))))
@@ -99,9 +102,6 @@ func generateSpans(random *rand.Rand) []summary.Span {
 		span := &spans[index]
 		span.ID, span.Label, span.PreviousLabel = 1+random.Uint64N(3), random.Uint64N(2), 2+random.Uint64N(2)
 		span.ParentID, span.HasError = span.ID-1, random.IntN(10) == 0
-		if span.ParentID == 0 {
-			span.DurationNanos = 1 << random.IntN(40)
-		}
 	}
 	return spans
 }
@@ -129,18 +129,34 @@ func (h *history) buildIndexes() {
 		batch.Reset(rules)
 		batch.SetService([]byte(d.service))
 		for _, span := range d.spans {
-			batch.AddSpan(d.id, &span)
+			batch.AddSpan(&d.id, span, uint64(d.rootDuration))
 		}
 		for _, target := range d.links {
 			batch.AddLink(d.id, target)
 		}
+		batch.EndRun()
 		if !slices.Contains(h.services, batch.Services[0]) {
 			h.services = append(h.services, batch.Services[0])
 		}
-		for run := range summary.IterateRuns(batch.Runs, summary.GetLayout(rules)) {
+		for _, run := range batch.IterateRuns() {
 			run.SetRequest(d.position.Ordinal, arrivalOffset)
 			h.addRun(d.position, run)
 		}
+	}
+	for epoch, partitions := range h.indexes {
+		for _, sources := range partitions {
+			shareTemplates(sources, summary.GetLayout(h.identity.GetEpochRules(h.settings, epoch)))
+		}
+	}
+}
+
+func shareTemplates(sources []stream.Slice, layout summary.Layout) {
+	for index, source := range sources {
+		var writer summary.SectionWriter
+		for _, run := range (summary.Section{Runs: source.Runs, Layout: layout}).IterateRuns() {
+			writer.AppendRun(run)
+		}
+		sources[index].Runs = writer.Output
 	}
 }
 
@@ -260,7 +276,7 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 				claim.ErrorCount = 1
 			}
 			if span.ParentID == 0 {
-				rootDurations = append(rootDurations, time.Duration(span.DurationNanos))
+				rootDurations = append(rootDurations, d.rootDuration)
 			}
 			spans = append(spans, span)
 		}

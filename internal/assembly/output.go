@@ -68,15 +68,15 @@ func (o *intervalOutput) addDecisions(decisions []decision, shardCount int) {
 
 // addLateSpans counts the spans of run, which is in the index of stream for epoch.
 func (o *intervalOutput) addLateSpans(
-	run summary.Run, lateness time.Duration, stream model.StreamID, epoch model.Epoch,
+	run summary.Run, hash summary.ServiceHash, lateness time.Duration, stream model.StreamID, epoch model.Epoch,
 ) {
-	service := o.late[run.GetService()]
+	service := o.late[hash]
 	if service == nil {
 		if o.late == nil {
 			o.late = map[summary.ServiceHash]*lateService{}
 		}
 		service = &lateService{stream: stream, epoch: epoch}
-		o.late[run.GetService()] = service
+		o.late[hash] = service
 		o.memorySize += lateServiceSize
 	}
 	spanCount := uint64(run.GetSpanCount())
@@ -84,7 +84,7 @@ func (o *intervalOutput) addLateSpans(
 		SpanCount:      spanCount,
 		Lateness:       model.Histogram{{Index: model.GetBinIndex(lateness), Count: spanCount}},
 		MaxLateness:    lateness,
-		SampleTraceIDs: []model.TraceID{run.GetTraceID()},
+		SampleTraceIDs: []model.TraceID{*run.GetTraceID()},
 	})
 }
 

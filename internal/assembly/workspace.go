@@ -1,7 +1,6 @@
 package assembly
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -26,6 +25,10 @@ type indexedRun struct {
 	slice, offset uint32
 	arrivalOffset uint16
 	subtable      uint8
+	// If isInWindow, the run's window opened at startOffset in the epoch of engine.cohorts[cohort].
+	isInWindow  bool
+	startOffset uint16
+	cohort      uint32
 }
 
 // groupedTrace is a trace of a closing cohort. Its runs are workspace.groupedRuns[firstRun:endRun].
@@ -35,10 +38,10 @@ type groupedTrace struct {
 	firstRun, endRun int32
 }
 
-// assignedRun is a run of a closing cohort with the index of its trace.
-type assignedRun struct {
-	address runAddress
-	trace   int32
+// groupedRun is a run in one of the parts of a closing cohort.
+type groupedRun struct {
+	runAddress
+	part int32
 }
 
 // workspace holds the buffers that one goroutine reuses for any engine, so that they stay in the
@@ -46,21 +49,24 @@ type assignedRun struct {
 type workspace struct {
 	unsortedRuns, sortedRuns []indexedRun
 	// prefetched receives the results of the prefetch functions, so that the compiler keeps their loads.
-	prefetched uint64
-	slots      []tableSlot
+	prefetched   uint64
+	slots        []tableSlot
+	sliceOffsets []uint32
+	// spareEpoch has the buffers of the epoch that was closed last, or is zero.
+	spareEpoch retainedEpoch
 
-	traces       []groupedTrace
-	assignedRuns []assignedRun
-	groupedRuns  []runAddress
-	// prefetchedRunCount is the length of the part of groupedRuns that has been prefetched.
-	prefetchedRunCount int32
+	traces []groupedTrace
+	// runTraces has the index in traces for each run of the closing cohort.
+	runTraces   []int32
+	groupedRuns []groupedRun
 	// traceSlots is an open-addressing table of indexes into traces, plus one.
 	traceSlots []int32
 
 	// The content of one trace.
-	spans       []summary.Span
-	positions   []model.Position
-	linkTargets []model.TraceID
+	spans        []summary.Span
+	positions    []model.Position
+	linkTargets  []model.TraceID
+	rootDuration model.BinIndex
 
 	hasher    fingerprint.Hasher
 	payload   []byte
@@ -81,9 +87,14 @@ func prefetchBytes(data []byte) (sum uint64) {
 	return sum
 }
 
-// prefetchRun reads the first two cache lines of the run at the start of data.
-func prefetchRun(data []byte) uint64 {
-	return uint64(data[0]) + uint64(data[min(cacheLineSize, len(data)-1)])
+// prefetchRuns reads the first three cache lines of each run of part.
+func prefetchRuns(part cohortPart) (sum uint64) {
+	runs := part.source.Runs
+	for _, address := range part.addresses {
+		offset, last := int(address.offset), len(runs)-1
+		sum += uint64(runs[offset] + runs[min(offset+cacheLineSize, last)] + runs[min(offset+2*cacheLineSize, last)])
+	}
+	return sum
 }
 
 func (r *indexedRun) getKey() tableKey { return tableKey{hash: r.hash, subtable: r.subtable} }
@@ -93,22 +104,19 @@ func (w *workspace) sortRuns(sources []stream.Slice, layout summary.Layout, seed
 	runs := w.unsortedRuns[:0]
 	for index, source := range sources {
 		w.prefetched += prefetchBytes(source.Runs)
-		for offset := 0; offset < len(source.Runs); {
-			run := summary.Run(source.Runs[offset:])
-			id := run.GetTraceID()
-			key := getTableKey(&id, seed)
+		for offset, run := range (summary.Section{Runs: source.Runs, Layout: layout}).IterateRuns() {
+			key := getTableKey(run.GetTraceID(), seed)
 			runs = append(runs, indexedRun{})
 			added := &runs[len(runs)-1]
 			added.hash, added.subtable = key.hash, key.subtable
 			added.slice, added.offset, added.arrivalOffset = uint32(index), uint32(offset), uint16(run.GetArrivalOffset())
-			offset += run.GetSize(layout)
 		}
 	}
 	w.unsortedRuns = runs
 	if len(sources) == 1 {
 		return runs
 	}
-	var offsets [1 << startOffsetBits]int32
+	var offsets [model.MaxEpochLength / time.Millisecond]int32
 	for index := range runs {
 		offsets[runs[index].arrivalOffset]++
 	}
@@ -133,16 +141,19 @@ func convertCountsToOffsets(counts []int32) {
 
 // groupTraces returns the traces of source in the order in which they opened.
 func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
-	w.traceSlots = resizeBuffer(w.traceSlots, 1<<bits.Len(uint(source.runCount+source.runCount/4)))
+	runCount := 0
+	for _, part := range source.parts {
+		runCount += len(part.addresses)
+	}
+	w.traceSlots = resizeBuffer(w.traceSlots, 2<<bits.Len(uint(runCount)))
 	clear(w.traceSlots)
-	w.traces, w.assignedRuns = w.traces[:0], w.assignedRuns[:0]
-	for index, chunk := range source.chunks {
-		w.prefetched += prefetchBytes(chunk)
-		for offset, run := range iterateStoredRuns(chunk) {
-			trace := w.findOrAddTrace(run, seed)
+	w.traces, w.runTraces = w.traces[:0], w.runTraces[:0]
+	for _, part := range source.parts {
+		w.prefetched += prefetchRuns(part)
+		for _, address := range part.addresses {
+			trace := w.findOrAddTrace(part.source.getRun(address), seed)
 			w.traces[trace].endRun++
-			address := runAddress{chunk: uint32(index), offset: uint32(offset)}
-			w.assignedRuns = append(w.assignedRuns, assignedRun{address: address, trace: trace})
+			w.runTraces = append(w.runTraces, trace)
 		}
 	}
 	// This is a counting sort. endRun holds the number of runs at first.
@@ -151,18 +162,22 @@ func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
 		trace := &w.traces[index]
 		trace.firstRun, trace.endRun, firstRun = firstRun, firstRun, firstRun+trace.endRun
 	}
-	w.groupedRuns, w.prefetchedRunCount = resizeBuffer(w.groupedRuns, source.runCount), 0
-	for _, run := range w.assignedRuns {
-		end := &w.traces[run.trace].endRun
-		w.groupedRuns[*end] = run.address
-		*end++
+	w.groupedRuns = resizeBuffer(w.groupedRuns, runCount)
+	runTraces := w.runTraces
+	for partIndex, part := range source.parts {
+		for index, address := range part.addresses {
+			end := &w.traces[runTraces[index]].endRun
+			w.groupedRuns[*end] = groupedRun{runAddress: address, part: int32(partIndex)}
+			*end++
+		}
+		runTraces = runTraces[len(part.addresses):]
 	}
 	return w.traces
 }
 
 // findOrAddTrace returns the index in traces of the trace of run.
-func (w *workspace) findOrAddTrace(run storedRun, seed uint64) int32 {
-	id, startOffset := run.getTraceID(), run.getStartOffset()
+func (w *workspace) findOrAddTrace(run summary.Run, seed uint64) int32 {
+	id, startOffset := run.GetTraceID(), uint32(run.GetArrivalOffset())
 	for hash := xxh3.HashSeed(id[:], seed); ; hash++ {
 		slot := &w.traceSlots[hash&uint64(len(w.traceSlots)-1)]
 		if *slot == 0 {
@@ -177,36 +192,29 @@ func (w *workspace) findOrAddTrace(run storedRun, seed uint64) int32 {
 	}
 }
 
-// prefetchGroupedRuns prefetches the next batch of groupedRuns.
-func (w *workspace) prefetchGroupedRuns(source *cohort) (sum uint64) {
-	remaining := w.groupedRuns[w.prefetchedRunCount:]
-	w.prefetchedRunCount += prefetchBatchSize
-	for _, address := range remaining[:min(len(remaining), prefetchBatchSize)] {
-		sum += prefetchRun(source.getRun(address))
-	}
-	return sum
-}
-
-// loadTrace fills spans, positions and linkTargets with the content of a trace from groupTraces.
-// The epochs of the positions are relative to that of source.
-func (w *workspace) loadTrace(source *cohort, trace *groupedTrace) {
-	w.spans, w.positions, w.linkTargets = w.spans[:0], w.positions[:0], w.linkTargets[:0]
-	for w.prefetchedRunCount < trace.endRun {
-		w.prefetched += w.prefetchGroupedRuns(source)
-	}
-	for _, address := range w.groupedRuns[trace.firstRun:trace.endRun] {
-		run := source.getRun(address)
-		spanCount, start := run.getSpanCount(), len(w.spans)
-		if spanCount == 0 {
-			w.linkTargets = append(w.linkTargets, *run.getLinkTarget())
+// loadTrace sets spans, positions, linkTargets and rootDuration to the content of a trace from groupTraces,
+// whose window opened at start. The epochs of the positions are relative to that of source.
+func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.Time) {
+	w.spans, w.positions, w.linkTargets, w.rootDuration = w.spans[:0], w.positions[:0], w.linkTargets[:0], 0
+	for _, grouped := range w.groupedRuns[trace.firstRun:trace.endRun] {
+		retained := source.parts[grouped.part].source
+		run, firstSpan := retained.getRun(grouped.runAddress), len(w.spans)
+		if run.GetKind() != summary.Spans {
+			w.linkTargets = append(w.linkTargets, run.GetLinkedTraceID())
 			continue
 		}
 		// The runs of one request are consecutive.
-		if position := run.getRelativePosition(); start == 0 || w.positions[len(w.positions)-1] != position {
+		position := model.Position{Epoch: retained.epoch - source.epoch, Stream: grouped.stream, Ordinal: run.GetOrdinal()}
+		if firstSpan == 0 || w.positions[len(w.positions)-1] != position {
 			w.positions = append(w.positions, position)
 		}
-		w.spans = slices.Grow(w.spans, spanCount)[:start+spanCount]
-		run.decodeSpans(w.spans[start:])
+		w.spans = retained.AppendSpans(w.spans, int(grouped.offset))
+		w.rootDuration = max(w.rootDuration, run.GetRootDuration())
+		if start < retained.previousLabelsTo {
+			for index := firstSpan; index < len(w.spans); index++ {
+				w.spans[index].Label = w.spans[index].PreviousLabel
+			}
+		}
 	}
 	if len(w.linkTargets) > 1 {
 		slices.SortFunc(w.linkTargets, model.TraceID.Compare)
@@ -221,13 +229,11 @@ func (w *workspace) addDecision(id *model.TraceID, start model.Time, shape *fing
 	added.trace.ID, added.trace.Start = *id, start
 	added.fingerprint, added.isComplete = shape.Fingerprint, shape.IsComplete
 	var errorCount, rootCount int
-	var longestRootNanos uint64
 	for index := range w.spans {
 		span := &w.spans[index]
 		errorCount += convertToInt(span.HasError)
 		rootCount += convertToInt(span.ParentID == 0)
-		longestRootNanos = max(longestRootNanos, span.DurationNanos)
 	}
 	added.hasError, added.hasRoot = errorCount > 0, rootCount > 0
-	added.duration = model.GetBinIndex(time.Duration(min(longestRootNanos, math.MaxInt64)))
+	added.duration = w.rootDuration
 }

@@ -21,6 +21,8 @@ import (
 //
 // The header's checksum covers the Key and the rest of the header.
 const (
+	indexVersion       = 2
+	indexVersionOffset = 4
 	sectionTableOffset = 21
 	sectionEntrySize   = 8
 	locationSize       = 16
@@ -86,7 +88,7 @@ func (s *Store) openIndex(key Key, partitionCount int) (index Index, derivation 
 		}
 	}
 	derivation.LogSize = int64(binary.LittleEndian.Uint64(index.header[5:]))
-	derivation.RulesVersion = binary.LittleEndian.Uint64(index.header[13:])
+	derivation.RulesVersion = index.getRulesVersion()
 	return index, derivation, nil
 }
 
@@ -110,7 +112,7 @@ func verifyIndexHeader(key Key, header []byte) error {
 	if binary.LittleEndian.Uint32(header) != computeHeaderChecksum(key, header) {
 		return fmt.Errorf("%w: invalid index header of %v", ErrMissing, key)
 	}
-	return checkVersion(header[4], formatVersion)
+	return checkVersion(header[indexVersionOffset], indexVersion)
 }
 
 func computeHeaderChecksum(key Key, header []byte) uint32 {
@@ -120,7 +122,7 @@ func computeHeaderChecksum(key Key, header []byte) uint32 {
 // setIndexHeader fills the header of encoded, whose sections end at sectionEnds.
 func setIndexHeader(encoded []byte, derivation Derivation, sectionEnds []int) {
 	header := encoded[:derivation.getHeaderSize()]
-	header[4] = formatVersion
+	header[indexVersionOffset] = indexVersion
 	binary.LittleEndian.PutUint64(header[5:], uint64(derivation.LogSize))
 	binary.LittleEndian.PutUint64(header[13:], derivation.RulesVersion)
 	start := len(header)
@@ -148,8 +150,33 @@ func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int,
 			return nil, nil, err
 		}
 	}
+	if x.header[indexVersionOffset] == 1 {
+		return x.convertVersion1Runs(runs, sizes)
+	}
 	return runs, sizes, nil
 }
+
+// convertVersion1Runs converts the result of ReadRuns for an index of version 1. Such an index cannot
+// be derived again instead, because an index outlives its log.
+func (x Index) convertVersion1Runs(runs []byte, sizes []int) ([]byte, []int, error) {
+	defer bufferpool.Put(runs)
+	services, err := x.readServices()
+	hashes := map[summary.ServiceHash]summary.ServiceHash{}
+	for _, service := range services {
+		hashes[service.Hash] = summary.NewService(service.Name).Hash
+	}
+	layout := []summary.Layout{summary.SingleLabel, summary.DualLabel}[x.getRulesVersion()%2]
+	var writer summary.SectionWriter
+	for index, size := range sizes {
+		start := len(writer.Output)
+		writer.BeginSection()
+		writer.AppendVersion1Runs(runs[:size], layout, hashes)
+		runs, sizes[index] = runs[size:], len(writer.Output)-start
+	}
+	return writer.Output, sizes, err
+}
+
+func (x Index) getRulesVersion() uint64 { return binary.LittleEndian.Uint64(x.header[13:]) }
 
 // ListRecordLocations returns the location of each record, indexed by ordinal.
 func (x Index) ListRecordLocations() ([]RecordLocation, error) {
@@ -175,6 +202,14 @@ func appendLocation(section []byte, location RecordLocation) []byte {
 
 // ListServices returns the services that the runs refer to.
 func (x Index) ListServices() ([]summary.Service, error) {
+	services, err := x.readServices()
+	for index, service := range services {
+		services[index] = summary.NewService(service.Name) // Version 1 stores shorter hashes.
+	}
+	return services, err
+}
+
+func (x Index) readServices() ([]summary.Service, error) {
 	section, err := x.appendSection(nil, serviceSection)
 	defer bufferpool.Put(section)
 	var services []summary.Service

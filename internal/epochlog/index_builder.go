@@ -13,40 +13,50 @@ import (
 // BlockSummary collects the summaries of one block's records. It does not depend on where the
 // block is written. The zero value is empty.
 type BlockSummary struct {
-	// Offsets in locations and ordinals in runs are relative to the block.
+	// Offsets in locations are relative to the block.
 	locations []RecordLocation
+	records   []recordSummary
 	runs      []byte
 	services  []summary.Service
 }
 
+// recordSummary describes a record whose runs are BlockSummary.runs[start:end].
+type recordSummary struct{ start, end, arrivalOffset int }
+
 // AddRecord copies the summaries of the block's next record.
 func (s *BlockSummary) AddRecord(location RecordLocation, arrivalOffset int, batch *summary.Batch) {
-	start := len(s.runs)
-	s.runs = bufferpool.Append(s.runs, batch.Runs)
-	for run := range summary.IterateRuns(s.runs[start:], batch.Layout) {
-		run.SetRequest(uint32(len(s.locations)), arrivalOffset)
-	}
 	s.locations = append(s.locations, location)
+	s.records = append(s.records, recordSummary{len(s.runs), len(s.runs) + len(batch.Runs), arrivalOffset})
+	s.runs = bufferpool.Append(s.runs, batch.Runs)
 	s.services = append(s.services, batch.Services...)
 }
 
 // IndexBuilder builds the index of one log. The zero value is empty.
 type IndexBuilder struct {
-	blocks        []indexedBlock
+	// records is indexed by ordinal. Its runs are in buffers.
+	records       []indexedRecord
+	buffers       [][]byte
+	runsSize      int
 	locations     []byte
 	services      []summary.Service
 	knownServices map[summary.ServiceHash]bool
 }
 
-type indexedBlock struct {
-	firstOrdinal uint32
-	runs         []byte
+type indexedRecord struct {
+	runs          []byte
+	arrivalOffset int
 }
+
+// runLocation locates a run in IndexBuilder.records.
+type runLocation struct{ ordinal, start, end uint32 }
 
 // AddBlock adds the log's next block, which starts at offset. The builder takes over the memory of
 // block.
 func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary) {
-	b.blocks = append(b.blocks, indexedBlock{firstOrdinal: uint32(len(b.locations) / locationSize), runs: block.runs})
+	b.buffers, b.runsSize = append(b.buffers, block.runs), b.runsSize+len(block.runs)
+	for _, record := range block.records {
+		b.records = append(b.records, indexedRecord{block.runs[record.start:record.end], record.arrivalOffset})
+	}
 	for _, location := range block.locations {
 		location.Offset += offset
 		b.locations = appendLocation(b.locations, location)
@@ -65,36 +75,45 @@ func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary) {
 // Encode sorts the runs by partition, keeping their order within each, and returns the index file.
 // The builder cannot be used afterwards.
 func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout) []byte {
-	services := codec.Encode(b.services)
-	cursors := make([]int, firstPartitionSection+derivation.PartitionCount)
-	cursors[locationSection], cursors[serviceSection] = len(b.locations), len(services)
-	partitionCursors := cursors[firstPartitionSection:]
-	for _, block := range b.blocks {
-		for run := range summary.IterateRuns(block.runs, layout) {
-			partitionCursors[run.GetTraceID().GetPartition(derivation.PartitionCount)] += len(run)
+	services, headerSize := codec.Encode(b.services), derivation.getHeaderSize()
+	maxSize := alignUp(int64(headerSize + len(b.locations) + len(services) + b.runsSize))
+	writer := summary.SectionWriter{Output: make([]byte, headerSize, maxSize)}
+	sectionEnds := make([]int, 0, firstPartitionSection+derivation.PartitionCount)
+	for _, section := range [...][]byte{locationSection: b.locations, serviceSection: services} {
+		writer.Output = append(writer.Output, section...)
+		sectionEnds = append(sectionEnds, len(writer.Output))
+	}
+	for _, locations := range b.partitionRuns(derivation.PartitionCount, layout) {
+		writer.BeginSection()
+		for _, location := range locations {
+			record := &b.records[location.ordinal]
+			writer.AppendRun(record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
 		}
+		sectionEnds = append(sectionEnds, len(writer.Output))
 	}
-	// Turn the sections' sizes into their start offsets. Copying advances those to their ends.
-	size := derivation.getHeaderSize()
-	for section, sectionSize := range cursors {
-		cursors[section] = size
-		size += sectionSize
+	for _, buffer := range b.buffers {
+		bufferpool.Put(buffer)
 	}
+	setIndexHeader(writer.Output, derivation, sectionEnds)
+	return writer.Output
+}
 
-	encoded := make([]byte, size, alignUp(int64(size)))
-	cursors[locationSection] += copy(encoded[cursors[locationSection]:], b.locations)
-	cursors[serviceSection] += copy(encoded[cursors[serviceSection]:], services)
-	for _, block := range b.blocks {
-		for run := range summary.IterateRuns(block.runs, layout) {
-			cursor := &partitionCursors[run.GetTraceID().GetPartition(derivation.PartitionCount)]
-			sorted := summary.Run(encoded[*cursor:])
-			*cursor += copy(sorted, run)
-			sorted.SetRequest(block.firstOrdinal+run.GetOrdinal(), run.GetArrivalOffset())
-		}
-		bufferpool.Put(block.runs)
+// partitionRuns returns the locations of each partition's runs, in order.
+func (b *IndexBuilder) partitionRuns(partitionCount int, layout summary.Layout) [][]runLocation {
+	// A partition's list grows beyond its initial capacity only if its runs are unusually many or small.
+	const smallRunSize = 64
+	capacity := b.runsSize / smallRunSize / partitionCount
+	partitions, storage := make([][]runLocation, partitionCount), make([]runLocation, capacity*partitionCount)
+	for index := range partitions {
+		partitions[index] = storage[index*capacity:][:0:capacity]
 	}
-	setIndexHeader(encoded, derivation, cursors)
-	return encoded
+	for ordinal, record := range b.records {
+		for start, run := range (summary.Section{Runs: record.runs, Layout: layout}).IterateRuns() {
+			locations := &partitions[run.GetTraceID().GetPartition(partitionCount)]
+			*locations = append(*locations, runLocation{uint32(ordinal), uint32(start), uint32(start + len(run))})
+		}
+	}
+	return partitions
 }
 
 // DeriveIndex scans a log under rules and writes its index.

@@ -45,5 +45,5 @@ func TestIndexOfNewerVersionIsRefused(t *testing.T) {
 	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(derivation.Key, encoded[:derivation.getHeaderSize()]))
 	require.NoError(t, store.WriteIndex(derivation.Key, encoded))
 
-	requireVersionError(t, store.UseIndex(derivation, func(Index) error { return nil }), formatVersion)
+	requireVersionError(t, store.UseIndex(derivation, func(Index) error { return nil }), indexVersion)
 }

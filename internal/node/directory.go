@@ -15,7 +15,7 @@ import (
 )
 
 // directoryVersion is the version of the layout in docs/formats/data-directory.md.
-const directoryVersion = 1
+const directoryVersion = 2
 
 // directoryIdentity is the content of node.json.
 type directoryIdentity struct {
@@ -67,11 +67,14 @@ func loadStoreID(disk vfs.FS, path string, node model.NodeID) (uint64, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case identity.Version != directoryVersion:
+	case identity.Version < 1 || identity.Version > directoryVersion:
 		return 0, fmt.Errorf("the data directory has format version %d, but this build supports version %d",
 			identity.Version, directoryVersion)
 	case identity.Node != node:
 		return 0, fmt.Errorf("the data directory belongs to node %q, not %q", identity.Node, node)
+	case identity.Version < directoryVersion:
+		// An earlier build must refuse the directory before this one writes newer formats to it.
+		return identity.StoreID, writeIdentity(disk, path, identity)
 	default:
 		// The previous process may have ended between a rename and the sync of the directory.
 		return identity.StoreID, host.SyncDirectory(disk, disk.PathDir(path))
@@ -84,10 +87,16 @@ func createStoreID(disk vfs.FS, path string, node model.NodeID) (uint64, error) 
 	if err != nil && !errors.Is(err, fs.ErrPermission) {
 		return 0, err
 	}
-	identity := directoryIdentity{Version: directoryVersion, Node: node, StoreID: rand.Uint64()}
+	identity := directoryIdentity{Node: node, StoreID: rand.Uint64()}
+	return identity.StoreID, writeIdentity(disk, path, identity)
+}
+
+// writeIdentity replaces the file at path with identity, at the current version.
+func writeIdentity(disk vfs.FS, path string, identity directoryIdentity) error {
+	identity.Version = directoryVersion
 	data, err := json.Marshal(identity)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return identity.StoreID, host.WriteFile(disk, path, append(data, '\n'))
+	return host.WriteFile(disk, path, append(data, '\n'))
 }

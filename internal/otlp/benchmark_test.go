@@ -3,8 +3,6 @@ package otlp_test
 import (
 	"maps"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -15,33 +13,11 @@ import (
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
-	"flowdedup/internal/send"
 	"flowdedup/internal/summary"
 )
 
 // benchmarkRequestCount is high enough that the branch predictor cannot learn the requests.
 const benchmarkRequestCount = 64
-
-// runOnEachLoad runs benchmark on generated requests, and on those of the third-party captures that are present.
-func runOnEachLoad(b *testing.B, benchmark func(b *testing.B, requests [][]byte)) {
-	b.Run("generated", func(b *testing.B) { benchmark(b, GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)) })
-	for _, name := range []string{"astronomy-oteltraces.zst", "elastic-otel-demo.jsonl"} {
-		b.Run(name, func(b *testing.B) { benchmark(b, readCapture(b, name)) })
-	}
-}
-
-func readCapture(t testing.TB, name string) (requests [][]byte) {
-	file, err := os.Open(filepath.Join("../../../shared/data", name))
-	if err != nil {
-		t.Skipf("the capture is absent: %v", err)
-	}
-	defer file.Close()
-	require.NoError(t, send.ReadRequests(file, func(request []byte, _ string) error {
-		requests = append(requests, slices.Clone(request))
-		return nil
-	}))
-	return requests
-}
 
 // measurePerSpan calls process with the index of each of requests, and reports the time per span: the mean,
 // and that of the fastest pass, which other load on the machine affects less.
@@ -68,13 +44,15 @@ func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) err
 }
 
 func BenchmarkScan(b *testing.B) {
-	runOnEachLoad(b, func(b *testing.B, requests [][]byte) { measureScan(b, requests, newDefaultRules()) })
+	RunOnEachLoad(b, benchmarkRequestCount, func(b *testing.B, requests [][]byte) {
+		measureScan(b, requests, newDefaultRules())
+	})
 }
 
 func BenchmarkScanWithNameRule(b *testing.B) {
 	rules := newDefaultRules()
 	rules.Current.NameRules = []model.NameRule{{Pattern: `\d+`, Replacement: "N"}}
-	runOnEachLoad(b, func(b *testing.B, requests [][]byte) { measureScan(b, requests, rules) })
+	RunOnEachLoad(b, benchmarkRequestCount, func(b *testing.B, requests [][]byte) { measureScan(b, requests, rules) })
 }
 
 func measureScan(b *testing.B, requests [][]byte, rules model.EpochRules) {
@@ -129,7 +107,9 @@ func BenchmarkAppendJSON(b *testing.B) {
 	})
 }
 
-func BenchmarkTranscodeJSON(b *testing.B) { runOnEachLoad(b, measureTranscoding) }
+func BenchmarkTranscodeJSON(b *testing.B) {
+	RunOnEachLoad(b, benchmarkRequestCount, measureTranscoding)
+}
 
 func measureTranscoding(b *testing.B, requests [][]byte) {
 	var documents [][]byte
@@ -145,7 +125,7 @@ func measureTranscoding(b *testing.B, requests [][]byte) {
 	})
 }
 
-func BenchmarkDecompress(b *testing.B) { runOnEachLoad(b, measureDecompression) }
+func BenchmarkDecompress(b *testing.B) { RunOnEachLoad(b, benchmarkRequestCount, measureDecompression) }
 
 func measureDecompression(b *testing.B, requests [][]byte) {
 	for _, compression := range []otlp.Compression{otlp.Gzip, otlp.Zstd, otlp.Snappy} {

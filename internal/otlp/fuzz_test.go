@@ -52,7 +52,7 @@ func FuzzScan(f *testing.F) {
 			require.Error(t, errors.Join(referenceError, strictError), "Scan: %v", err)
 			return
 		}
-		stored := checkStoredTraces(t, request, rules, decodeBatch(&batch, rules))
+		stored := checkStoredTraces(t, request, rules, decodeBatch(&batch))
 		document := checkRendering(t, stored)
 		decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(stored)
 		if err != nil {

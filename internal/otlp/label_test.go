@@ -101,7 +101,7 @@ func TestLabelsAreEqualExactlyForEqualValues(t *testing.T) {
 		_, err := scanner.Scan(slices.Concat(requests...), reordered, &batch)
 		require.NoError(t, err, class)
 		require.Equal(t, len(requests), batch.SpanCount)
-		for index, span := range decodeBatch(&batch, reordered) {
+		for index, span := range decodeBatch(&batch) {
 			require.Equal(t, expected, span.Label, "%s, request %d", class, index)
 		}
 	}

@@ -65,6 +65,7 @@ func (s *Scanner) Scan(request []byte, rules model.EpochRules, batch *summary.Ba
 	}
 	state.batch, state.result, state.repeatedSize = batch, ScanResult{}, 0
 	err := state.scanChildren(tracesDataMessage, request, tagResourceSpans, state.scanResourceSpans)
+	batch.EndRun()
 	return state.result, err
 }
 
@@ -179,12 +180,11 @@ func (s *scanState) scanSpan(data []byte) error {
 	binary.LittleEndian.PutUint64(times[:], s.startTime)
 	binary.LittleEndian.PutUint64(times[8:], s.endTime)
 	span := summary.Span{
-		ID:            decodeSpanID(s.spanID),
-		ParentID:      decodeSpanID(s.parentID),
-		Label:         s.labelers[0].computeLabel(s.name, s.statusCode),
-		DurationNanos: max(s.endTime, s.startTime) - s.startTime,
-		TimeDigest:    uint32(xxh3.Hash(times[:])),
-		HasError:      s.statusCode == statusCodeError,
+		ID:         decodeSpanID(s.spanID),
+		ParentID:   decodeSpanID(s.parentID),
+		Label:      s.labelers[0].computeLabel(s.name, s.statusCode),
+		TimeDigest: uint32(xxh3.Hash(times[:])),
+		HasError:   s.statusCode == statusCodeError,
 	}
 	if len(s.labelers) > 1 {
 		span.PreviousLabel = s.labelers[1].computeLabel(s.name, s.statusCode)
@@ -193,7 +193,7 @@ func (s *scanState) scanSpan(data []byte) error {
 		s.batch.SetService(s.serviceName)
 		s.isServiceInBatch = true
 	}
-	s.batch.AddSpan(traceID, &span)
+	s.batch.AddSpan(&traceID, span, max(s.endTime, s.startTime)-s.startTime)
 	for _, target := range s.linkTargets {
 		s.batch.AddLink(traceID, target)
 	}

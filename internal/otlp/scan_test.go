@@ -1,8 +1,8 @@
 package otlp_test
 
 import (
-	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,16 +23,13 @@ func newRules(tagKeys ...string) model.EpochRules {
 
 func newDefaultRules() model.EpochRules { return newRules(model.GetDefaultTagKeys()...) }
 
-func decodeBatch(batch *summary.Batch, rules model.EpochRules) (spans []scannedSpan) {
-	layout := summary.GetLayout(rules)
-	for run := range summary.IterateRuns(batch.Runs, layout) {
+func decodeBatch(batch *summary.Batch) (spans []scannedSpan) {
+	for offset, run := range batch.IterateRuns() {
 		if run.GetKind() != summary.Spans {
 			continue
 		}
-		for data := range slices.Chunk(run.GetSpanData(layout), int(layout)) {
-			span := scannedSpan{traceID: run.GetTraceID()}
-			summary.DecodeSpan(data, layout, &span.Span)
-			spans = append(spans, span)
+		for _, span := range batch.AppendSpans(nil, offset) {
+			spans = append(spans, scannedSpan{*run.GetTraceID(), span})
 		}
 	}
 	return spans
@@ -43,7 +40,7 @@ func scanSpans(t testing.TB, request []byte, rules model.EpochRules) []scannedSp
 	var batch summary.Batch
 	_, err := new(otlp.Scanner).Scan(request, rules, &batch)
 	require.NoError(t, err)
-	return decodeBatch(&batch, rules)
+	return decodeBatch(&batch)
 }
 
 func encodeLink(traceNumber uint64) []byte {
@@ -53,7 +50,7 @@ func encodeLink(traceNumber uint64) []byte {
 
 func TestScanSummarizesSpansAndLinks(t *testing.T) {
 	request := EncodeRequest(
-		EncodeSpan(1, 10, EncodeFixed64(7, 100), EncodeFixed64(8, 350), EncodeField(4, make([]byte, 8))),
+		EncodeSpan(1, 10, EncodeFixed64(7, 100), EncodeFixed64(8, 250_100), EncodeField(4, make([]byte, 8))),
 		EncodeSpan(1, 11, EncodeString(4, "\x00\x00\x00\x00\x00\x00\x00\x0a"), EncodeField(15, EncodeVarint(3, 2)),
 			encodeLink(2), encodeLink(1), encodeLink(0), EncodeField(13)),
 		EncodeSpan(3, 12, EncodeFixed64(7, 350), EncodeFixed64(8, 100)))
@@ -63,22 +60,26 @@ func TestScanSummarizesSpansAndLinks(t *testing.T) {
 	require.Zero(t, result)
 	require.Equal(t, "shop", batch.Services[0].Name)
 
-	spans := decodeBatch(&batch, newRules())
+	spans := decodeBatch(&batch)
 	require.NotEqual(t, spans[0].TimeDigest, spans[2].TimeDigest)
 	for index := range spans {
 		spans[index].Label, spans[index].TimeDigest = 0, 0
 	}
 	require.Equal(t, []scannedSpan{
-		{NewTraceID(1), summary.Span{ID: 10, DurationNanos: 250}},
+		{NewTraceID(1), summary.Span{ID: 10}},
 		{NewTraceID(1), summary.Span{ID: 11, ParentID: 10, HasError: true}},
 		{NewTraceID(3), summary.Span{ID: 12}},
 	}, spans)
 	var targets []model.TraceID
-	for run := range summary.IterateRuns(batch.Runs, summary.SingleLabel) {
+	var durations []model.BinIndex
+	for _, run := range batch.IterateRuns() {
 		if run.GetKind() == summary.OutgoingLink {
 			targets = append(targets, run.GetLinkedTraceID())
+		} else if run.GetKind() == summary.Spans {
+			durations = append(durations, run.GetRootDuration())
 		}
 	}
+	require.Equal(t, []model.BinIndex{model.GetBinIndex(250 * time.Microsecond), 0}, durations)
 	require.Equal(t, []model.TraceID{NewTraceID(2)}, targets)
 }
 

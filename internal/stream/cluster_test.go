@@ -165,8 +165,8 @@ func (c *testCluster) readLocations(reader *testNode) ([]stream.TraceLocation, m
 	for epoch := first; epoch <= last; epoch++ {
 		for partition := range state.Settings.PartitionCount {
 			for _, slice := range indexes.GetSlices(epoch, partition) {
-				for run := range summary.IterateRuns(slice.Runs, summary.SingleLabel) {
-					id, position := run.GetTraceID(), model.Position{Epoch: epoch, Stream: slice.Stream, Ordinal: run.GetOrdinal()}
+				for _, run := range (summary.Section{Runs: slice.Runs, Layout: summary.SingleLabel}).IterateRuns() {
+					id, position := *run.GetTraceID(), model.Position{Epoch: epoch, Stream: slice.Stream, Ordinal: run.GetOrdinal()}
 					require.EqualValues(c.t, partition, id.GetPartition(state.Settings.PartitionCount))
 					require.NotContains(c.t, arrivals, id, "request is logged twice")
 					arrivals[id] = state.Settings.GetEpochStart(epoch) + model.Time(run.GetArrivalOffset())

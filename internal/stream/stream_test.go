@@ -148,7 +148,8 @@ func TestBatchScannedUnderOtherRulesIsNotSaved(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		var batch summary.Batch
 		batch.Reset(model.EpochRules{Current: &model.IdentityRules{From: 1}})
-		batch.AddSpan(model.TraceID{1}, &summary.Span{ID: 1})
+		batch.AddSpan(&model.TraceID{1}, summary.Span{ID: 1}, 0)
+		batch.EndRun()
 		_, err := c.writer.service.Append(t.Context(), otlp.None, nil, &batch)
 		require.ErrorIs(t, err, stream.ErrStaleRules)
 	})

@@ -1,33 +1,50 @@
 // Package summary encodes the few dozen bytes per span that assembly needs.
 //
-// Summaries are stored in runs. A run holds consecutive spans of one trace, service and request,
-// or one end of a link. Integers are little-endian.
+// Summaries are stored in runs. A run holds consecutive spans of one trace, service and request, or
+// one end of a link. Its template is the part that recurs in other traces of the same flow, so a run
+// may refer to that of an earlier one. Integers are little-endian.
 //
-//	run:  trace ID (16) | service hash (4) | ordinal<<10 + arrival offset (4) |
-//	      span count, or the Kind of a link (1) | spans, or the trace ID at the other end (16)
-//	span: span ID (8) | parent ID, or a root's duration (8) | label (8) |
-//	      time digest<<2 + error<<1 + root (4) | previous label (8, DualLabel only)
+//	run:      header | span IDs, then the parent IDs that are not among them (8 each) |
+//	          time digests (4 each) | template, or the distance back to an equal one (2)
+//	link:     header | trace ID at the other end (16)
+//	header:   trace ID (16) | ordinal<<10 + arrival offset (4) |
+//	          parent ID count<<4 + span count, or the Kind of a link (1) |
+//	          sharedTemplateFlag + duration bin of the longest root (1)
+//	template: service hash (6) | parent codes (1 each) | labels (8 each) |
+//	          previous labels (8 each, DualLabel only)
 package summary
 
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"flowdedup/internal/model"
 )
 
 const (
-	serviceOffset = 16
-	requestOffset = 20
-	countOffset   = 24
-	headerSize    = 25
-	maxRunSpans   = 253
-	linkSize      = len(model.TraceID{})
+	requestOffset  = 16
+	countsOffset   = 20
+	durationOffset = 21
+	headerSize     = 22
 
-	arrivalBits = 10
-	rootFlag    = 1
-	errorFlag   = 2
-	flagBits    = 2
+	idSize          = 8
+	digestSize      = 4
+	labelSize       = 8
+	serviceHashSize = 6
+	distanceSize    = 2
+	linkSize        = headerSize + len(model.TraceID{})
+
+	arrivalBits        = 10
+	spanCountBits      = 4
+	maxRunSpans        = 1<<spanCountBits - 1
+	digestMask         = 1<<30 - 1
+	sharedTemplateFlag = 0x80
+
+	// A parent code is the index of the parent among the run's IDs, plus flags.
+	parentIndexMask = 0x1f
+	hasParentFlag   = 0x40
+	errorFlag       = 0x80
 
 	// MaxOrdinal is the highest request ordinal that a run can hold.
 	MaxOrdinal = 1<<(32-arrivalBits) - 1
@@ -38,18 +55,18 @@ type Kind byte
 
 // A link is summarized twice: for its source's partition and for its target's.
 const (
-	Spans        Kind = 0
-	OutgoingLink Kind = maxRunSpans + 1
-	IncomingLink Kind = maxRunSpans + 2
+	Spans Kind = iota << spanCountBits
+	OutgoingLink
+	IncomingLink
 )
 
-// Layout is the encoded size of a span.
+// Layout is the size of a span in a template.
 type Layout int
 
 // The layouts for epochs without and with model.EpochRules.Previous.
 const (
-	SingleLabel Layout = 28
-	DualLabel   Layout = 36
+	SingleLabel Layout = 1 + labelSize
+	DualLabel   Layout = 1 + 2*labelSize
 )
 
 // GetLayout returns the layout of summaries labelled under rules.
@@ -60,8 +77,7 @@ func GetLayout(rules model.EpochRules) Layout {
 	return SingleLabel
 }
 
-// ServiceHash stands for a service.name in late-span counts. It is not part of flow identity.
-type ServiceHash uint32
+func (l Layout) getTemplateSize(spanCount int) int { return serviceHashSize + spanCount*int(l) }
 
 // Span is the decoded summary of a span.
 type Span struct {
@@ -71,8 +87,6 @@ type Span struct {
 	// Label and PreviousLabel are hashes under model.EpochRules.Current and Previous.
 	Label         uint64
 	PreviousLabel uint64
-	// DurationNanos is encoded for roots only.
-	DurationNanos uint64
 	// TimeDigest is a hash of the start and end times. Its low 30 bits are encoded.
 	TimeDigest uint32
 	// HasError is true if the status code is ERROR.
@@ -82,26 +96,8 @@ type Span struct {
 // Run is encoded data that starts with a run. It may extend past the end of that run.
 type Run []byte
 
-// IterateRuns yields each run of runs, cut to its size.
-func IterateRuns(runs []byte, layout Layout) iter.Seq[Run] {
-	return func(yield func(Run) bool) {
-		for remaining := Run(runs); len(remaining) > 0; {
-			size := remaining.GetSize(layout)
-			if !yield(remaining[:size]) {
-				return
-			}
-			remaining = remaining[size:]
-		}
-	}
-}
-
-// GetTraceID returns the trace ID by which the run is routed.
-func (r Run) GetTraceID() model.TraceID { return model.TraceID(r) }
-
-// GetService returns the service of the spans.
-func (r Run) GetService() ServiceHash {
-	return ServiceHash(binary.LittleEndian.Uint32(r[serviceOffset:]))
-}
+// GetTraceID returns the trace ID by which the run is routed, in the run's memory.
+func (r Run) GetTraceID() *model.TraceID { return (*model.TraceID)(r) }
 
 // GetArrivalOffset returns the request's arrival time in milliseconds after the epoch's start.
 func (r Run) GetArrivalOffset() int {
@@ -118,60 +114,99 @@ func (r Run) SetRequest(ordinal uint32, arrivalOffset int) {
 
 // GetKind returns what the run holds.
 func (r Run) GetKind() Kind {
-	if r[countOffset] <= maxRunSpans {
+	if r.GetSpanCount() > 0 {
 		return Spans
 	}
-	return Kind(r[countOffset])
+	return Kind(r[countsOffset])
 }
 
-// GetSize returns the run's length in bytes.
-func (r Run) GetSize(layout Layout) int {
-	if r.GetKind() != Spans {
-		return headerSize + linkSize
-	}
-	return headerSize + r.GetSpanCount()*int(layout)
+// GetSpanCount returns the number of spans, which is zero for a link.
+func (r Run) GetSpanCount() int { return int(r[countsOffset] & maxRunSpans) }
+
+// GetRootDuration returns the duration of the run's longest root, or zero if it has no root.
+func (r Run) GetRootDuration() model.BinIndex {
+	return model.BinIndex(r[durationOffset] &^ sharedTemplateFlag)
 }
-
-// GetSpanCount returns the number of spans in a run of kind Spans.
-func (r Run) GetSpanCount() int { return int(r[countOffset]) }
-
-// GetSpanData returns the encoded spans in a run of kind Spans, for DecodeSpan.
-func (r Run) GetSpanData(layout Layout) []byte { return r[headerSize:r.GetSize(layout)] }
 
 // GetLinkedTraceID returns the target of an OutgoingLink or the source of an IncomingLink.
 func (r Run) GetLinkedTraceID() model.TraceID { return model.TraceID(r[headerSize:]) }
 
-// DecodeSpan decodes the span at the start of data into span.
-func DecodeSpan(data []byte, layout Layout, span *Span) {
-	flags := binary.LittleEndian.Uint32(data[24:])
-	span.ID = binary.LittleEndian.Uint64(data)
-	span.ParentID, span.DurationNanos = binary.LittleEndian.Uint64(data[8:]), 0
-	span.Label, span.PreviousLabel = binary.LittleEndian.Uint64(data[16:]), 0
-	span.TimeDigest = flags >> flagBits
-	span.HasError = flags&errorFlag != 0
-	if flags&rootFlag != 0 {
-		span.ParentID, span.DurationNanos = 0, span.ParentID
+// getSize returns the run's length in bytes.
+func (r Run) getSize(layout Layout) int {
+	if r.GetSpanCount() == 0 {
+		return linkSize
 	}
-	if layout == DualLabel {
-		span.PreviousLabel = binary.LittleEndian.Uint64(data[SingleLabel:])
+	templateSize := layout.getTemplateSize(r.GetSpanCount())
+	return r.getTemplateOffset() + templateSize + r.getSharedMask()&(distanceSize-templateSize)
+}
+
+// getTemplateOffset returns the offset of the template or of its distance.
+func (r Run) getTemplateOffset() int {
+	return headerSize + r.GetSpanCount()*(idSize+digestSize) + int(r[countsOffset]>>spanCountBits)*idSize
+}
+
+// getSharedMask returns -1 if the run refers to an earlier template, and otherwise 0. A branch on
+// that flag would be unpredictable.
+func (r Run) getSharedMask() int { return int(int8(r[durationOffset]) >> 7) }
+
+// Section is a sequence of runs that holds all of their templates. Methods identify a run by its offset.
+type Section struct {
+	Runs   []byte
+	Layout Layout
+}
+
+// IterateRuns yields the offset of each run, and the run cut to its size.
+func (s Section) IterateRuns() iter.Seq2[int, Run] {
+	return func(yield func(int, Run) bool) {
+		for offset := 0; offset < len(s.Runs); {
+			end := offset + Run(s.Runs[offset:]).getSize(s.Layout)
+			if !yield(offset, s.Runs[offset:end]) {
+				return
+			}
+			offset = end
+		}
 	}
 }
 
-func appendSpan(data []byte, layout Layout, span *Span) []byte {
-	parentOrDuration, flags := span.ParentID, span.TimeDigest<<flagBits
-	if span.ParentID == 0 {
-		parentOrDuration = span.DurationNanos
-		flags |= rootFlag
+// getTemplate returns data that starts with the template of a run of kind Spans.
+func (s Section) getTemplate(offset int) []byte {
+	run := Run(s.Runs[offset:])
+	offset += run.getTemplateOffset()
+	return s.Runs[offset-run.getSharedMask()&int(binary.LittleEndian.Uint16(s.Runs[offset:])):]
+}
+
+// GetService returns the service of a run of kind Spans.
+func (s Section) GetService(offset int) ServiceHash {
+	return ServiceHash(binary.LittleEndian.Uint64(s.getTemplate(offset))) & serviceHashMask
+}
+
+// AppendSpans decodes a run of kind Spans and appends its spans to spans.
+func (s Section) AppendSpans(spans []Span, offset int) []Span {
+	run, template := Run(s.Runs[offset:]), s.getTemplate(offset)
+	start, count := len(spans), run.GetSpanCount()
+	spans = slices.Grow(spans, count)[:start+count]
+	digestOffset, labels := run.getTemplateOffset()-count*digestSize, template[serviceHashSize+count:]
+	ids, added := run[headerSize:], spans[start:]
+	for index := range added {
+		span, code := &added[index], template[serviceHashSize+index]
+		span.ID = getWord(ids, index)
+		span.ParentID = getWord(ids, int(code&parentIndexMask)) * uint64(code/hasParentFlag&1)
+		span.Label, span.PreviousLabel = getWord(labels, index), 0
+		span.TimeDigest = binary.LittleEndian.Uint32(run[digestOffset : digestOffset+digestSize])
+		span.HasError = code&errorFlag != 0
+		digestOffset += digestSize
+		if s.Layout == DualLabel {
+			span.PreviousLabel = getWord(labels, count+index)
+		}
 	}
-	if span.HasError {
-		flags |= errorFlag
-	}
-	data = binary.LittleEndian.AppendUint64(data, span.ID)
-	data = binary.LittleEndian.AppendUint64(data, parentOrDuration)
-	data = binary.LittleEndian.AppendUint64(data, span.Label)
-	data = binary.LittleEndian.AppendUint32(data, flags)
-	if layout == DualLabel {
-		data = binary.LittleEndian.AppendUint64(data, span.PreviousLabel)
-	}
-	return data
+	return spans
+}
+
+// getWord returns an element of an array of 64-bit integers.
+func getWord(words []byte, index int) uint64 {
+	return binary.LittleEndian.Uint64(words[8*index : 8*index+8])
+}
+
+func setWord(words []byte, index int, value uint64) {
+	binary.LittleEndian.PutUint64(words[8*index:8*index+8], value)
 }

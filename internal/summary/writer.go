@@ -1,0 +1,41 @@
+package summary
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+)
+
+const templateTableBits = 10
+
+// SectionWriter appends sections to Output, and shares the equal templates within each.
+type SectionWriter struct {
+	Output       []byte
+	sectionStart int
+	// templates is a direct-mapped table from a template's hash to its last location in Output.
+	templates [1 << templateTableBits]struct{ offset, size uint32 }
+}
+
+// BeginSection starts a section at the end of Output.
+func (w *SectionWriter) BeginSection() { w.sectionStart = len(w.Output) }
+
+// AppendRun appends a run of a Batch, cut to its size, and returns the copy.
+func (w *SectionWriter) AppendRun(run Run) Run {
+	start := len(w.Output)
+	w.Output = append(w.Output, run...)
+	if run.GetKind() != Spans {
+		return w.Output[start:]
+	}
+	template, offset := run[run.getTemplateOffset():], start+run.getTemplateOffset()
+	// The hash covers the service, the first parent codes and the last label.
+	hash := (getWord(template, 0) + getWord(template[len(template)-labelSize:], 0)) * 0x9e3779b97f4a7c15
+	entry := &w.templates[hash>>(64-templateTableBits)]
+	if earlier := int(entry.offset); earlier > max(w.sectionStart, offset-math.MaxUint16) &&
+		bytes.Equal(w.Output[earlier:earlier+int(entry.size)], template) {
+		w.Output[start+durationOffset] |= sharedTemplateFlag
+		w.Output = binary.LittleEndian.AppendUint16(w.Output[:offset], uint16(offset-earlier))
+	} else {
+		entry.offset, entry.size = uint32(offset), uint32(len(template))
+	}
+	return w.Output[start:]
+}
