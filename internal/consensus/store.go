@@ -130,7 +130,10 @@ func (s *store) startCommit(writes *pebble.Batch, options *pebble.WriteOptions) 
 func (s *store) refreshUsage() {
 	if time.Since(s.usageReadAt) >= usageRefreshInterval {
 		s.usageReadAt = time.Now()
-		s.storedBytes.Store(int64(s.database.Metrics().DiskSpaceUsage()))
+		metrics := s.database.Metrics()
+		// Pebble v2.1 starts this counter at zero when it opens existing blob files. All files here are local.
+		metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
+		s.storedBytes.Store(int64(metrics.DiskSpaceUsage()))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/simhost"
@@ -56,4 +57,21 @@ func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
 			require.NoError(t, damaged.close())
 		}
 	}
+}
+
+func TestUsageIncludesBlobFilesAfterRestart(t *testing.T) {
+	const valueSize = 1 << 20
+	s := &store{disk: vfs.NewMem(), directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	require.NoError(t, s.database.Set([]byte("x"), make([]byte, valueSize), pebble.Sync))
+	require.NoError(t, s.database.Flush())
+	// The first restart deletes the write-ahead log that also holds the value.
+	for range 2 {
+		require.NoError(t, s.database.Close())
+		_, err := s.openExisting()
+		require.NoError(t, err)
+	}
+	s.refreshUsage()
+	require.InEpsilon(t, valueSize, s.storedBytes.Load(), 0.1)
+	require.NoError(t, s.close())
 }
