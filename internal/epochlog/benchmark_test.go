@@ -7,13 +7,13 @@ import (
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/otlp/capturetest"
 	"flowdedup/internal/summary"
 )
 
 // BenchmarkBuildIndex builds the index of one epoch. The generated one has about 150,000 spans.
 func BenchmarkBuildIndex(b *testing.B) {
-	otlptest.RunOnEachLoad(b, 300, func(b *testing.B, requests [][]byte) {
+	capturetest.RunOnEachLoad(b, 300, func(b *testing.B, requests [][]byte) {
 		rules := model.EpochRules{Current: &model.IdentityRules{TagKeys: model.GetDefaultTagKeys()}}
 		batches, spanCount, size := make([]summary.Batch, len(requests)), 0, 0
 		for index, request := range requests {

@@ -12,12 +12,17 @@ import (
 	"flowdedup/internal/loadgen"
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/capturetest"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/summary"
 )
 
 // benchmarkRequestCount is high enough that the branch predictor cannot learn the requests.
 const benchmarkRequestCount = 64
+
+func runOnEachLoad(b *testing.B, benchmark func(b *testing.B, requests [][]byte)) {
+	capturetest.RunOnEachLoad(b, benchmarkRequestCount, benchmark)
+}
 
 // measurePerSpan calls process with the index of each of requests, and reports the time per span: the mean,
 // and that of the fastest pass, which other load on the machine affects less.
@@ -44,7 +49,7 @@ func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) err
 }
 
 func BenchmarkScan(b *testing.B) {
-	RunOnEachLoad(b, benchmarkRequestCount, func(b *testing.B, requests [][]byte) {
+	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
 		measureScan(b, requests, newDefaultRules())
 	})
 }
@@ -52,7 +57,7 @@ func BenchmarkScan(b *testing.B) {
 func BenchmarkScanWithNameRule(b *testing.B) {
 	rules := newDefaultRules()
 	rules.Current.NameRules = []model.NameRule{{Pattern: `\d+`, Replacement: "N"}}
-	RunOnEachLoad(b, benchmarkRequestCount, func(b *testing.B, requests [][]byte) { measureScan(b, requests, rules) })
+	runOnEachLoad(b, func(b *testing.B, requests [][]byte) { measureScan(b, requests, rules) })
 }
 
 func measureScan(b *testing.B, requests [][]byte, rules model.EpochRules) {
@@ -108,7 +113,7 @@ func BenchmarkAppendJSON(b *testing.B) {
 }
 
 func BenchmarkTranscodeJSON(b *testing.B) {
-	RunOnEachLoad(b, benchmarkRequestCount, measureTranscoding)
+	runOnEachLoad(b, measureTranscoding)
 }
 
 func measureTranscoding(b *testing.B, requests [][]byte) {
@@ -125,7 +130,7 @@ func measureTranscoding(b *testing.B, requests [][]byte) {
 	})
 }
 
-func BenchmarkDecompress(b *testing.B) { RunOnEachLoad(b, benchmarkRequestCount, measureDecompression) }
+func BenchmarkDecompress(b *testing.B) { runOnEachLoad(b, measureDecompression) }
 
 func measureDecompression(b *testing.B, requests [][]byte) {
 	for _, compression := range []otlp.Compression{otlp.Gzip, otlp.Zstd, otlp.Snappy} {

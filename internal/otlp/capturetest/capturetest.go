@@ -1,4 +1,5 @@
-package otlptest
+// Package capturetest runs benchmarks on real captures as well as on generated requests.
+package capturetest
 
 import (
 	"os"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/loadgen"
+	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/send"
 )
 
@@ -17,7 +19,9 @@ const captureDirectory = "../../../shared/data"
 
 // RunOnEachLoad runs benchmark on generatedCount generated requests, and on each capture that is present.
 func RunOnEachLoad(b *testing.B, generatedCount int, benchmark func(b *testing.B, requests [][]byte)) {
-	b.Run("generated", func(b *testing.B) { benchmark(b, GenerateRequests(b, loadgen.Config{}, generatedCount)) })
+	b.Run("generated", func(b *testing.B) {
+		benchmark(b, otlptest.GenerateRequests(b, loadgen.Config{}, generatedCount))
+	})
 	for _, name := range []string{"astronomy-oteltraces.zst", "elastic-otel-demo.jsonl"} {
 		b.Run(name, func(b *testing.B) { benchmark(b, readCapture(b, name)) })
 	}
