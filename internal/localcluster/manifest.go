@@ -22,14 +22,16 @@ const (
 	// MinNodeCount is the size of the smallest cluster, and the number of nodes that create one.
 	MinNodeCount = 3
 
-	manifestName = "cluster.json"
+	manifestName    = "cluster.json"
+	manifestVersion = 1
 	// Without a base port, node 0 uses the standard ports and the others count from defaultBasePort.
 	defaultBasePort = 4380
 )
 
 // Manifest is the content of cluster.json.
 type Manifest struct {
-	Nodes []Node `json:"nodes"`
+	Version int    `json:"version"`
+	Nodes   []Node `json:"nodes"`
 }
 
 // Node describes how to reach and to restart one node.
@@ -121,10 +123,15 @@ func ReadManifest(dataDirectory string) (*Manifest, error) {
 	if err := json.Unmarshal(data, manifest); err != nil {
 		return nil, fmt.Errorf("parse %s in %s: %w", manifestName, dataDirectory, err)
 	}
+	if manifest.Version > manifestVersion {
+		return nil, fmt.Errorf("%s in %s has version %d, but this build supports version %d",
+			manifestName, dataDirectory, manifest.Version, manifestVersion)
+	}
 	return manifest, nil
 }
 
 func writeManifest(dataDirectory string, manifest Manifest) error {
+	manifest.Version = manifestVersion
 	data, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return err
