@@ -30,11 +30,26 @@ whose representative is not yet activated, since their own traversal covers the 
 The breadth-first queue is replicated, so memory is bounded by a batch and a new leader continues mid-group. Direct
 links have their own queue, which is what makes them come first across batches and scans.
 
+## Deep chains
+
+A fetch and a Raft commit for each level would take tens of minutes for 100,000 levels, so window lookups return link
+targets and a traversal descends on lookups alone. That still took three sequential round trips a level. Following the
+chain at the partitions' owners would not help, because each level is at another node.
+
+A traversal now reads an ID's windows and incoming links together, and caches them until the cursor moves. When it has
+spent as long on sequential lookups as a bulk read would take, it reads up to 262,144 links that arrived near its
+frontier, searches them locally, and looks up the next 8,192 IDs at once. The guess only fills the cache.
+
+| `TestLinkChainOfMaximumDepthIsStoredWhole`, 3 nodes on 3 cores, alternating | Seconds from the last request to sealing |
+|---|---|
+| Three round trips a level | 93, 87, 90 |
+| Cache and prediction | 12, 10, 14 |
+
+Up to 7 s of each is the rest of the bucket and the window. Not measured: a chain among hundreds of unrelated links for
+each level, where a sample reaches fewer levels and the cost approaches one round trip a level.
+
 ## Smaller decisions
 
-- **Deep chains.** A fetch and a Raft commit for each level would take tens of minutes for 100,000 levels. Window
-  lookups therefore return link targets, and a traversal descends up to 1,024 levels on lookups alone. Each level
-  still costs up to three sequential lookups.
 - **The bucket budget.** An equal share per shard is simple, but with 64 shards it cuts a lone group at 31,250 while
   the budget is unused. One shard per bucket instead grants cumulative reservations, which is exact and idempotent.
 - **Unresolved links** are never deleted. Each row has the member counts at which it appeared and was resolved, so a

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -129,7 +130,7 @@ func TestLinksOfBatchConsumer(t *testing.T) {
 
 func TestUnboundedLinkGroupsAreTruncated(t *testing.T) {
 	t.Parallel()
-	const roundCount, roundSize, firstProbe = 5, 600, 1_000_000
+	const roundCount, roundSize, firstProbe = 5, 10_000, 1_000_000
 	for name, listTargets := range map[string]func(number int) []int{
 		"endless chain": func(number int) []int { return []int{number - 1} },
 		"hub":           func(int) []int { return []int{0} },
@@ -162,8 +163,32 @@ func TestUnboundedLinkGroupsAreTruncated(t *testing.T) {
 			for _, probe := range listNumbers(firstProbe, roundCount) {
 				g.requireWholeGroup(probe, probe)
 			}
+			// The input has at least 100,000 traces and links.
+			histogram := regexp.MustCompile(`traversal_entries_bucket\{le="(?:65536|\+Inf)"\} (\d+)`)
+			for _, node := range g.Nodes {
+				_, metrics := node.TryGet(t.Context(), "/metrics")
+				counts := histogram.FindAllStringSubmatch(metrics, -1)
+				require.Equal(t, counts[1][1], counts[0][1], "every traversal must hold at most 65,536 entries")
+			}
 		})
 	}
+}
+
+func TestLinkChainOfMaximumDepthIsStoredWhole(t *testing.T) {
+	t.Parallel()
+	const depth, requestSize = 100_000, 1000
+	g := startLinkGraph(t, harness.Options{Lookback: ampleLookback})
+	for numbers := range slices.Chunk(listNumbers(1, depth-1), requestSize) {
+		// An unlinked trace is the representative of the repeats, unless a bucket ends between the two requests.
+		g.sendSpans(g.makeRepeat(depth + numbers[0]))
+		var spans []harness.Span
+		for _, number := range numbers {
+			spans = append(spans, g.makeRepeat(number, number-1))
+		}
+		g.sendSpans(spans...)
+	}
+	g.sendSpans(g.makeRare(depth, depth-1))
+	g.requireWholeGroup(depth, listNumbers(1, depth)...)
 }
 
 func TestLinkBudgetOfBucket(t *testing.T) {

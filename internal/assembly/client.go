@@ -68,10 +68,7 @@ func (c *Client) FindNearestStarts(ctx context.Context, links []Link, arrivals m
 func (c *Client) VisitLinkTargets(
 	ctx context.Context, starts model.TimeRange, visit func(targets []model.TraceID) error,
 ) error {
-	request := lookupRequest[targetQuery]{Range: starts, PageSize: targetPageSize}
-	for partition := range c.view.GetState().Settings.PartitionCount {
-		request.Queries = append(request.Queries, targetQuery{Partition: model.Partition(partition)})
-	}
+	request := lookupRequest[targetQuery]{Range: starts, PageSize: targetPageSize, Queries: c.listPartitionQueries()}
 	for len(request.Queries) > 0 {
 		pages, err := runLookup(ctx, c, targetsMethod, request, targetQuery.getPartition)
 		if err != nil {
@@ -93,6 +90,26 @@ func (c *Client) VisitLinkTargets(
 		request.Queries = unfinished
 	}
 	return nil
+}
+
+// SampleLinks returns the target and the source, alternately, of the links that arrived in arrivals. Each partition
+// contributes at most its share of limit. It blocks like ListIncomingLinks.
+func (c *Client) SampleLinks(ctx context.Context, arrivals model.TimeRange, limit int) ([]model.TraceID, error) {
+	queries := c.listPartitionQueries()
+	request := lookupRequest[targetQuery]{Range: arrivals, PageSize: limit / len(queries), Queries: queries}
+	pages, err := runLookup(ctx, c, sampleMethod, request, targetQuery.getPartition)
+	var ends []model.TraceID
+	for _, page := range pages {
+		ends = appendTraceIDs(ends, page)
+	}
+	return ends, err
+}
+
+func (c *Client) listPartitionQueries() (queries []targetQuery) {
+	for partition := range c.view.GetState().Settings.PartitionCount {
+		queries = append(queries, targetQuery{Partition: model.Partition(partition)})
+	}
+	return queries
 }
 
 // ExplainTrace returns the windows of id that its owner still knows. It waits only for an owner

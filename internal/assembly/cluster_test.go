@@ -310,4 +310,12 @@ func (c *testCluster) checkIncomingLinks(arrivals model.TimeRange, pageSize int)
 		queries = unfinished
 	}
 	require.Equal(c.t, expected, actual)
+
+	ends, err := c.client.SampleLinks(c.t.Context(), arrivals, maxPageSize)
+	require.NoError(c.t, err)
+	for link := range slices.Chunk(ends, 2) {
+		require.Equal(c.t, actual[link[0]][0].Source, link[1])
+		actual[link[0]] = actual[link[0]][1:]
+	}
+	require.Empty(c.t, slices.Concat(slices.Collect(maps.Values(actual))...))
 }

@@ -144,6 +144,15 @@ func (e *engine) listLinkTargets(next Continuation, starts model.TimeRange, page
 	return page, err
 }
 
+// sampleLinks returns the concatenated target and source of the first limit links that arrived in arrivals.
+func (e *engine) sampleLinks(arrivals model.TimeRange, limit int) (ends []byte, err error) {
+	_, err = e.incomingLinks.scanRecords(Continuation{Time: arrivals.From}, arrivals.To, func(entry record) bool {
+		ends = append(append(ends, entry.id[:]...), entry.payload[:len(entry.id)]...)
+		return len(ends) < 2*limit*len(entry.id)
+	})
+	return ends, err
+}
+
 // explainTrace returns the open and the retained closed windows of id.
 func (e *engine) explainTrace(id model.TraceID) (TraceState, error) {
 	state := TraceState{Known: model.TimeRange{From: e.retainedFrom, To: e.getReadTo()}}

@@ -141,5 +141,6 @@ var (
 	incomingMethod = lookupMethod[LinkQuery, LinkPage]{Name: "assembly.IncomingLinks.v1", Lane: transport.BulkLane}
 	targetsMethod  = lookupMethod[targetQuery, targetPage]{Name: "assembly.LinkTargets.v1", Lane: transport.BulkLane}
 	nearestMethod  = lookupMethod[Link, model.Time]{Name: "assembly.NearestStarts.v1", Lane: transport.BulkLane}
+	sampleMethod   = lookupMethod[targetQuery, []byte]{Name: "assembly.SampleLinks.v1", Lane: transport.BulkLane}
 	explainMethod  = lookupMethod[model.TraceID, TraceState]{Name: "assembly.Explain.v1", Lane: transport.BulkLane}
 )

@@ -42,6 +42,8 @@ func (s *Service) registerHandlers() {
 		lookupHandler[targetQuery, targetPage]{s, targetQuery.getPartition, checkStarts, answerLinkTargets}.handleRequest)
 	nearestMethod.Handle(peers,
 		lookupHandler[Link, model.Time]{s, Link.getPartition, checkArrivals, answerNearestStart}.handleRequest)
+	sampleMethod.Handle(peers,
+		lookupHandler[targetQuery, []byte]{s, targetQuery.getPartition, checkArrivals, answerSample}.handleRequest)
 	occurrencesMethod.Handle(peers,
 		lookupHandler[occurrenceQuery, Occurrences]{
 			s, occurrenceQuery.getPartition, checkStarts, answerOccurrences,
@@ -97,6 +99,11 @@ func answerLinkTargets(e *engine, query targetQuery, starts model.TimeRange, pag
 func answerNearestStart(e *engine, link Link, arrivals model.TimeRange, _ int) (model.Time, int, error) {
 	start, err := e.findNearestStart(link, arrivals)
 	return start, int(unsafe.Sizeof(start)), err
+}
+
+func answerSample(e *engine, _ targetQuery, arrivals model.TimeRange, pageSize int) ([]byte, int, error) {
+	ends, err := e.sampleLinks(arrivals, pageSize)
+	return ends, len(ends), err
 }
 
 func answerExplain(e *engine, id model.TraceID, _ model.TimeRange, _ int) (TraceState, int, error) {

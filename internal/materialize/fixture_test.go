@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/consensus/consensustest"
@@ -21,6 +22,7 @@ type fixture struct {
 	t        *testing.T
 	pipeline *pipeline
 	reported model.Time
+	metrics  []*prometheus.Registry
 }
 
 func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
@@ -28,9 +30,11 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 	p.view = f
 	f.Start(t, seed, func(instance *consensustest.Instance, service *registry.Service) {
 		f.EditState(func(state *metadata.State) { state.Settings.Lookback = p.lookback.Sub(0) })
+		metrics := prometheus.NewRegistry()
+		f.metrics = append(f.metrics, metrics)
 		instance.Go(materialize.New(materialize.Config{
 			Registry: service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
-			Metadata: f, Logger: instance.Logger,
+			Metadata: f, Logger: instance.Logger, Metrics: metrics,
 		}).Run)
 	})
 	return f

@@ -23,8 +23,10 @@ type linkWorker struct {
 	shardID model.Shard
 	version uint64
 	// cursor is registry.ShardState.LinkCursor. A traversal considers the windows that opened before it.
-	cursor model.Time
-	filter memberFilter
+	cursor    model.Time
+	filter    memberFilter
+	cache     lookupCache
+	predictor predictor
 }
 
 func (w *worker) runLinks(ctx context.Context) error {

@@ -83,7 +83,7 @@ func (t *traversal) locateNodes(current *level) error {
 
 // admitTargets resolves ids into the neighbors of edges, in order, and admits them.
 func (t *traversal) admitTargets(ctx context.Context, current *level, edges []edgeSet, ids []model.TraceID) error {
-	table, err := t.lookupWindows(ctx, ids, t.getReach(current))
+	table, err := t.lookupNeighbors(ctx, ids, t.getReach(current))
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,10 @@ func (t *traversal) admitTargets(ctx context.Context, current *level, edges []ed
 	for _, edge := range edges {
 		for index, id := range ids[:len(edge.neighbors)] {
 			source, target := edge.node.trace.Start, &edge.neighbors[index]
-			if target.window = table.findWindow(id, t.getUnambiguousStarts(source)); target.Window == nil {
+			target.window = table.findWindow(id, t.getUnambiguousStarts(source))
+			if len(table[id]) == 0 && source >= current.anchor {
+				*target = t.resolveLink(assembly.Link{Target: id, SourceStart: source}, 0, table)
+			} else if target.Window == nil {
 				ambiguous, unsettled = append(ambiguous, assembly.Link{Target: id, SourceStart: source}), append(unsettled, target)
 			}
 		}
@@ -117,7 +120,7 @@ func (t *traversal) followIncoming(ctx context.Context, current *level, from mod
 		queries = append(queries, assembly.LinkQuery{Target: n.trace.ID})
 	}
 	for isAvailable && len(nodes) > 0 {
-		pages, err := t.config.Index.ListIncomingLinks(ctx, queries, arrivals, maxBatchLinks/len(nodes)+1)
+		pages, err := t.listIncomingLinks(ctx, queries, arrivals)
 		if err == nil {
 			err = t.admitSources(ctx, current, nodes, pages)
 		}
@@ -148,7 +151,7 @@ func (t *traversal) admitSources(ctx context.Context, current *level, nodes []*n
 			ids = append(ids, link.Source)
 		}
 	}
-	table, err := t.lookupWindows(ctx, ids, t.getReach(current))
+	table, err := t.lookupNeighbors(ctx, ids, t.getReach(current))
 	if err != nil {
 		return err
 	}

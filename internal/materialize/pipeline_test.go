@@ -87,10 +87,10 @@ type pipeline struct {
 	lookback model.Time
 	view     metadata.View
 
-	mutex              sync.Mutex
-	random             *rand.Rand
-	failureProbability float64
-	fetchCount         int
+	mutex                 sync.Mutex
+	random                *rand.Rand
+	failureProbability    float64
+	fetchCount, callCount int
 	// blockedID is a trace whose fetch does not return until unblocked is closed.
 	blockedID model.TraceID
 	unblocked chan struct{}
@@ -124,6 +124,7 @@ func newPipeline(seed uint64, traces []*trace) *pipeline {
 
 func (p *pipeline) injectFault(ctx context.Context) error {
 	p.mutex.Lock()
+	p.callCount++
 	shouldFail, delay := p.random.Float64() < p.failureProbability, time.Duration(p.random.IntN(20))*time.Millisecond
 	p.mutex.Unlock()
 	if shouldFail {
@@ -172,6 +173,18 @@ func (p *pipeline) FindNearestStarts(
 		}
 	}
 	return starts, p.injectFault(ctx)
+}
+
+func (p *pipeline) SampleLinks(ctx context.Context, arrivals model.TimeRange, limit int) ([]model.TraceID, error) {
+	var ends []model.TraceID
+	for _, t := range p.traces {
+		for _, target := range t.links {
+			if arrivals.Contains(t.Start+t.linkDelay) && len(ends) < 2*limit {
+				ends = append(ends, target, t.ID)
+			}
+		}
+	}
+	return ends, p.injectFault(ctx)
 }
 
 func (p *pipeline) VisitLinkTargets(

@@ -77,6 +77,7 @@ func (p *plan) editGrowth(record registry.RecordKey) *registry.Growth {
 // commitPlan stores the planned traces and members, enqueues those whose links remain to be
 // followed, and starts an empty plan.
 func (t *traversal) commitPlan(ctx context.Context) error {
+	t.traversalSizes.Observe(float64(t.plan.weight + t.cache.entryCount))
 	if err := t.enforceBudgets(ctx); err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 			return err
 		}
 	}
-	l.cursor = to
+	l.cursor, l.cache = to, lookupCache{}
 	return scan.commitTasks(ctx, 0)
 }
 

@@ -39,6 +39,7 @@ type Index interface {
 		ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange, pageSize int,
 	) ([]assembly.LinkPage, error)
 	FindNearestStarts(ctx context.Context, links []assembly.Link, arrivals model.TimeRange) ([]model.Time, error)
+	SampleLinks(ctx context.Context, arrivals model.TimeRange, limit int) ([]model.TraceID, error)
 	FindNextOccurrences(
 		ctx context.Context, after assembly.Occurrences, starts model.TimeRange,
 	) (assembly.Occurrences, error)
@@ -71,11 +72,12 @@ type Config struct {
 
 // Service runs the workers of the shards that this node leads.
 type Service struct {
-	config       Config
-	settings     model.Settings
-	fetchedBytes prometheus.Counter
-	lostTraces   prometheus.Counter
-	restarts     prometheus.Counter
+	config         Config
+	settings       model.Settings
+	fetchedBytes   prometheus.Counter
+	lostTraces     prometheus.Counter
+	restarts       prometheus.Counter
+	traversalSizes prometheus.Histogram
 
 	completeFetcher, incompleteFetcher, linkFetcher *fetcher
 	// chunkSlots bounds the chunks of large traces in memory.
@@ -93,6 +95,9 @@ func New(config Config) *Service {
 		lostTraces: factory.NewCounter("lost_traces_total",
 			"Traces that were not stored because spans were declared lost."),
 		restarts: factory.NewCounter("worker_restarts_total", "Restarts of a worker after an error."),
+		traversalSizes: factory.NewHistogram("traversal_entries",
+			"Traces and links that a link traversal had in memory when it committed.",
+			prometheus.ExponentialBuckets(1<<10, 4, 6)),
 	}
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, 0, new(shapeCache)), newFetcher(s, 0, new(shapeCache))
 	s.linkFetcher = newFetcher(s, config.MemoryBudget, nil)

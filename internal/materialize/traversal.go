@@ -8,8 +8,8 @@ import (
 	"flowdedup/internal/registry"
 )
 
-// maxPlanDepth limits the levels that a change of leader makes a traversal repeat.
-const maxPlanDepth = 1024
+// maxPlanLookups limits the sequential lookups that a change of leader makes a traversal repeat.
+const maxPlanLookups = 4096
 
 // traversal runs one batch of link tasks, breadth first and for all their groups together, so that a
 // trace is looked up once however many groups have it.
@@ -109,14 +109,22 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 }
 
 // followAdditions follows the links of the planned members, level by level, until the plan commits. A
-// long chain then costs lookups for each level, but no fetch and no commit.
+// level of a long chain then costs no fetch and no commit, and no lookup if it was predicted.
 func (t *traversal) followAdditions(ctx context.Context) error {
-	for depth := 0; depth < maxPlanDepth && t.commitCount == 0 && t.plan.followedCount < len(t.plan.additions); depth++ {
+	firstLookup, predictedAt := t.cache.missCount, t.cache.missCount
+	for t.cache.missCount-firstLookup < maxPlanLookups && t.commitCount == 0 &&
+		t.plan.followedCount < len(t.plan.additions) {
 		next, end := &level{queue: registry.IndirectLinks, hasLinkTargets: true}, len(t.plan.additions)
 		for _, added := range t.plan.additions[t.plan.followedCount:] {
 			if t.isOpen(added.visit, next.queue) {
 				next.addVisit(added.getKey(), added.visit).linkTargets = added.LinkTargets
 			}
+		}
+		if len(next.nodes) > 0 && t.cache.missCount-predictedAt >= t.getPredictionCost() {
+			if err := t.prefetchLevels(ctx, next); err != nil {
+				return err
+			}
+			predictedAt = t.cache.missCount
 		}
 		if err := t.followLinks(ctx, next); err != nil {
 			return err
