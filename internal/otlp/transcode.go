@@ -4,14 +4,11 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"math/big"
 	"strconv"
 
-	"github.com/go-json-experiment/json/jsontext"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -26,10 +23,8 @@ const (
 )
 
 type transcoder struct {
-	decoder *jsontext.Decoder
-	output  []byte
-	// textBuffer holds the last string that had escape sequences.
-	textBuffer []byte
+	jsonReader
+	output []byte
 }
 
 // TranscodeJSON appends the protobuf encoding of an OTLP/JSON request to output. Like the OpenTelemetry Collector,
@@ -39,16 +34,13 @@ func TranscodeJSON(output, document []byte) ([]byte, error) {
 	if document = bytes.TrimPrefix(document, []byte(ByteOrderMark)); len(bytes.TrimSpace(document)) == 0 {
 		return output, nil
 	}
-	// The decoder reads a bytes.Buffer in place.
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(document),
-		jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	transcoder := transcoder{decoder: decoder, output: output}
-	if err := transcoder.transcodeMessage(tracesDataMessage, 0); err != nil {
-		return nil, fmt.Errorf("invalid OTLP/JSON: %w", err)
+	transcoder := transcoder{jsonReader: jsonReader{input: document}, output: output}
+	err := transcoder.transcodeMessage(tracesDataMessage, 0)
+	if transcoder.peekByte(); err == nil && transcoder.offset < len(document) {
+		err = transcoder.newSyntaxError()
 	}
-	end := decoder.InputOffset()
-	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("invalid OTLP/JSON: unexpected data after the request, which ends at offset %d", end)
+	if err != nil {
+		return nil, fmt.Errorf("invalid OTLP/JSON: %w", err)
 	}
 	return transcoder.output, nil
 }
@@ -59,18 +51,21 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 			return ErrTooDeep
 		}
 	}
-	if err := t.readDelimiter('{', "an object"); err != nil {
-		return err
+	if !t.skipByte('{') {
+		return t.newKindError("an object")
 	}
-	for t.decoder.PeekKind() != '}' {
-		key, _, err := t.readText()
-		if err != nil {
-			return err
+	for isFirst := true; !t.skipByte('}'); isFirst = false {
+		if !isFirst && !t.skipByte(',') {
+			return t.newSyntaxError()
+		}
+		key, isString, err := t.readText()
+		if err != nil || !isString || !t.skipByte(':') {
+			return t.newSyntaxError()
 		}
 		number := message.findJSONField(key)
 		switch field := &schema[message][number]; {
-		case number == 0 || t.decoder.PeekKind() == 'n':
-			err = t.decoder.SkipValue()
+		case number == 0 || t.peekByte() == 'n':
+			_, _, err = t.readText()
 		case field.isRepeated:
 			err = t.transcodeRepeatedField(number, field, depth)
 		default:
@@ -80,21 +75,51 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 			return err
 		}
 	}
-	_, err := t.decoder.ReadToken()
-	return err
+	return nil
 }
 
 func (t *transcoder) transcodeRepeatedField(number int, field *fieldSchema, depth int) error {
-	if err := t.readDelimiter('[', "an array"); err != nil {
-		return err
+	if !t.skipByte('[') {
+		return t.newKindError("an array")
 	}
-	for t.decoder.PeekKind() != ']' {
+	for isFirst := true; !t.skipByte(']'); isFirst = false {
+		if !isFirst && !t.skipByte(',') {
+			return t.newSyntaxError()
+		}
+		if field.message == keyValueMessage && t.transcodePlainAttribute(number) {
+			continue
+		}
 		if err := t.transcodeField(number, field, depth); err != nil {
 			return err
 		}
 	}
-	_, err := t.decoder.ReadToken()
-	return err
+	return nil
+}
+
+// transcodePlainAttribute recognizes what most of a document consists of: a short string attribute without
+// white space or escape sequences. For any other value it returns false and changes nothing.
+func (t *transcoder) transcodePlainAttribute(number int) bool {
+	const prefix, separator, suffix = `{"key":"`, `","value":{"stringValue":"`, `"}}`
+	rest := t.input[t.offset:]
+	if len(rest) < len(prefix) || string(rest[:len(prefix)]) != prefix {
+		return false
+	}
+	key := rest[len(prefix):][:measurePlainText(rest[len(prefix):])]
+	if rest = rest[len(prefix)+len(key):]; len(rest) < len(separator) || string(rest[:len(separator)]) != separator {
+		return false
+	}
+	value := rest[len(separator):][:measurePlainText(rest[len(separator):])]
+	size := 3*minFieldOverhead + len(key) + len(value)
+	rest = rest[len(separator)+len(value):]
+	if size >= 0x80 || len(rest) < len(suffix) || string(rest[:len(suffix)]) != suffix {
+		return false
+	}
+	output := t.output
+	output = append(append(output, byte(number<<3)|byte(protowire.BytesType), byte(size), tagKey, byte(len(key))), key...)
+	output = append(output, tagValue, byte(minFieldOverhead+len(value)), tagStringValue, byte(len(value)))
+	output = append(output, value...)
+	t.output, t.offset = output, len(t.input)-len(rest)+len(suffix)
+	return true
 }
 
 func (t *transcoder) transcodeField(number int, field *fieldSchema, depth int) error {
@@ -119,31 +144,9 @@ func (t *transcoder) transcodeField(number int, field *fieldSchema, depth int) e
 		t.output, isValid = appendDecodedText(t.output, field.kind, text)
 	}
 	if !isValid {
-		return fmt.Errorf("%.200q: %.40q is not a valid %s", t.decoder.StackPointer(), text, field.name)
+		return t.newValueError(t.offset, fmt.Sprintf("%.40q is not a valid %s", text, field.name))
 	}
 	return nil
-}
-
-func (t *transcoder) readDelimiter(kind jsontext.Kind, expected string) error {
-	token, err := t.decoder.ReadToken()
-	if err == nil && token.Kind() != kind {
-		return fmt.Errorf("%.200q: expected %s, found %s", t.decoder.StackPointer(), expected, token.Kind())
-	}
-	return err
-}
-
-// readText reads a value. It returns a string's content, or the source text of any other value.
-func (t *transcoder) readText() (text []byte, isString bool, err error) {
-	value, err := t.decoder.ReadValue()
-	if err != nil || value[0] != '"' {
-		return value, false, err
-	}
-	if bytes.IndexByte(value, '\\') < 0 {
-		return value[1 : len(value)-1], true, nil
-	}
-	// The syntax is valid, so an error only reports that invalid UTF-8 was replaced with U+FFFD.
-	t.textBuffer, _ = jsontext.AppendUnquote(t.textBuffer[:0], value)
-	return t.textBuffer, true, nil
 }
 
 // findJSONField returns the number of the field with a lowerCamelCase or snake_case key, or zero.

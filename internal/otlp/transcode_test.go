@@ -1,6 +1,8 @@
 package otlp_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"strings"
 	"testing"
 
@@ -105,5 +107,25 @@ func TestTranscodeNamesTheCauseOfAnInvalidDocument(t *testing.T) {
 	for document, expected := range listInvalidDocuments() {
 		_, err := otlp.TranscodeJSON(nil, []byte(document))
 		require.ErrorContains(t, err, expected, document)
+	}
+}
+
+// A one-byte change of a compact document must have the same result as with white space, which no fast path accepts.
+func TestEditedDocumentsAreValidatedLikeIndentedOnes(t *testing.T) {
+	document := wrapSpanMembers(`"name":"a\nb","kind":2,"flags":10,"links":null,"new":[1,{}],` +
+		`"attributes":[{"key":"k","value":{"stringValue":"0123456789"}},{"key":"","value":{"boolValue":true}}]`)
+	for index := range document {
+		for _, replacement := range append(strings.Split("\"\\{}[],: \t01.e-nx\x00\x1f\x7f\xff", ""), "", ",,", "},") {
+			edited := []byte(document[:index] + replacement + document[index+1:])
+			actual, err := otlp.TranscodeJSON(nil, edited)
+			var indented bytes.Buffer
+			if json.Indent(&indented, edited, "", " ") != nil {
+				require.Error(t, err, "%q", edited)
+				continue
+			}
+			expected, expectedError := otlp.TranscodeJSON(nil, indented.Bytes())
+			require.Equal(t, expectedError, err, "%q", edited)
+			require.Equal(t, expected, actual, "%q", edited)
+		}
 	}
 }
