@@ -36,6 +36,7 @@ func FuzzScan(f *testing.F) {
 	var scanner otlp.Scanner
 	rules := newRules("a", "b", otlp.StatusCodeKey)
 	f.Fuzz(func(t *testing.T, request []byte) {
+		request = slices.Grow(request, 512) // The fast path for attributes needs spare capacity.
 		reference, referenceError := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
 		var batch summary.Batch
 		result, err := scanner.Scan(request, rules, &batch)

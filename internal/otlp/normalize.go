@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -157,14 +156,14 @@ func (f form) appendField(output []byte, number int, field *fieldSchema, value [
 // isNormalScalarAttribute reports whether findScalarValue recognizes attribute and all forms leave it unchanged.
 func isNormalScalarAttribute(attribute []byte) bool {
 	offset := findScalarValue(attribute)
-	return offset > 4 && utf8.Valid(attribute[2:offset-2]) && isNormalScalar(attribute[offset:])
+	return offset > 4 && isValidUTF8(attribute[2:offset-2]) && isNormalScalar(attribute[offset:])
 }
 
 // isNormalScalar reports whether all forms leave value, an AnyValue that findScalarValue recognized, unchanged.
 func isNormalScalar(value []byte) bool {
 	switch value[0] {
 	case tagStringValue:
-		return utf8.Valid(value[2:])
+		return isValidUTF8(value[2:])
 	case tagBoolValue:
 		return value[1] <= 1
 	case tagIntValue:
@@ -188,7 +187,7 @@ func mergeOccurrences(parent []byte, tag uint64) (merged []byte) {
 
 // repairUTF8 replaces each invalid byte of text with U+FFFD. It returns text itself if that is valid.
 func repairUTF8(text []byte) []byte {
-	if utf8.Valid(text) {
+	if isValidUTF8(text) {
 		return text
 	}
 	return bytes.Map(func(character rune) rune { return character }, text)

@@ -141,8 +141,10 @@ func (s *scanState) setResource(resource []byte) {
 	}
 	s.serviceName, s.isServiceInBatch = append(s.serviceName[:0], UnknownService...), false
 	var serviceTerm uint64
+	keyFilter := s.keyFilter | getKeyBit([]byte(serviceNameKey))
 	for reader := (fieldReader{data: resource}); reader.findField(tagResourceAttribute); {
 		attribute := reader.getValue()
+		reader.end = skipPlainAttributes(resource, reader.end, tagResourceAttribute, keyFilter)
 		scalarOffset := findScalarValue(attribute)
 		key := getAttributeKey(attribute, scalarOffset)
 		isService := serviceTerm == 0 && string(key) == serviceNameKey

@@ -12,6 +12,7 @@ const (
 	tagContainerSchemaURL = 3<<3 | 2
 
 	tagResourceAttribute = 1<<3 | 2
+	tagEventAttribute    = 3<<3 | 2
 
 	tagTraceID       = 1<<3 | 2 // in Span and Link
 	tagSpanID        = 2<<3 | 2 // in Span and Link
@@ -67,6 +68,17 @@ const (
 
 // isCollection reports whether the message counts toward MaxNesting.
 func (m messageType) isCollection() bool { return m == arrayMessage || m == keyValueListMessage }
+
+// getAttributeTag returns the tag of the attributes of a resource or an event, and zero for other messages.
+func (m messageType) getAttributeTag() uint32 {
+	switch m {
+	case resourceMessage:
+		return tagResourceAttribute
+	case eventMessage:
+		return tagEventAttribute
+	}
+	return 0
+}
 
 type fieldKind uint8
 

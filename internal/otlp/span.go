@@ -34,13 +34,12 @@ func (p *spanParser) parseSpan(data []byte) error {
 	for index := range p.labelers {
 		p.labelers[index].beginSpan()
 	}
-	reader := fieldReader{data: data, end: p.parseLeadingIDs(data)}
-	for reader.readField() {
+	reader := fieldReader{data: data, end: p.parseCommonFields(data, p.parseLeadingIDs(data))}
+	for ; reader.end < len(data) && reader.readField(); reader.end = p.parseCommonFields(data, reader.end) {
 		var err error
 		switch value := reader.getValue(); reader.tag {
 		case tagSpanAttribute:
 			err = p.parseAttribute(value)
-			reader.end = skipPlainAttributes(data, reader.end, tagSpanAttribute, p.keyFilter)
 		case tagTraceID:
 			p.traceID = value
 		case tagSpanID:
@@ -53,12 +52,10 @@ func (p *spanParser) parseSpan(data []byte) error {
 			p.startTime = binary.LittleEndian.Uint64(value)
 		case tagEndTime:
 			p.endTime = binary.LittleEndian.Uint64(value)
-			reader.end = skipPlainAttributes(data, reader.end, tagSpanAttribute, p.keyFilter)
 		case tagStatus:
 			err = p.parseStatus(value)
 		case tagLink:
 			err = p.parseLink(value)
-		case tagSpanKind, tagSpanFlags:
 		default:
 			err = reader.validateField(spanMessage, 0)
 		}
@@ -83,6 +80,38 @@ func (p *spanParser) parseLeadingIDs(data []byte) int {
 	}
 	p.parentID = data[parentIDField+2 : end]
 	return end
+}
+
+// parseCommonFields decodes the fields from data[offset] on that have a frequent and certainly valid encoding, and
+// returns the offset of the first other field.
+func (p *spanParser) parseCommonFields(data []byte, offset int) int {
+	for offset+2 <= len(data) {
+		field := data[offset:]
+		tag, first := field[0], int(field[1])
+		switch {
+		case tag == tagSpanAttribute:
+			end := skipPlainAttributes(data, offset, tagSpanAttribute, p.keyFilter)
+			if end == len(data) || data[end] == tagSpanAttribute {
+				return end
+			}
+			offset = end
+		case tag == tagStartTime && len(field) >= 18 && field[9] == tagEndTime:
+			p.startTime, p.endTime = binary.LittleEndian.Uint64(field[1:9]), binary.LittleEndian.Uint64(field[10:18])
+			offset += 18
+		case first >= 0x80:
+			return offset
+		case tag == tagSpanName && 2+first <= len(field):
+			p.name = field[2 : 2+first]
+			offset += 2 + first
+		case tag == tagSpanKind, tag == tagStatus && first == 0:
+			offset += 2
+		case tag == tagSpanFlags&0x7f|0x80 && first == tagSpanFlags>>7 && len(field) >= 6:
+			offset += 6
+		default:
+			return offset
+		}
+	}
+	return offset
 }
 
 // parseAttribute validates attribute and passes it to the labelers.

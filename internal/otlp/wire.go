@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -123,10 +124,13 @@ func validateMessage(message messageType, data []byte, depth int) error {
 			return ErrTooDeep
 		}
 	}
-	reader := fieldReader{data: data}
+	reader, attributeTag := fieldReader{data: data}, message.getAttributeTag()
 	for reader.readField() {
 		if err := reader.validateField(message, depth); err != nil {
 			return err
+		}
+		if attributeTag != 0 {
+			reader.end = skipPlainAttributes(data, reader.end, attributeTag, 0)
 		}
 	}
 	return reader.getError()
@@ -162,29 +166,45 @@ func findScalarValue(attribute []byte) (offset int) {
 	return 0
 }
 
-// skipPlainAttributes returns the end of the fields from data[offset] on that have tag, that findScalarValue
-// recognizes, and whose keys are not in keyFilter. Such attributes are most of a request and need no further work.
+// skipPlainAttributes skips fields from data[offset] on that have tag, that findScalarValue recognizes, and whose keys
+// are not in keyFilter. Such attributes are most of a request and need no further work. It stops early near the end
+// of data's capacity.
 func skipPlainAttributes(data []byte, offset int, tag uint32, keyFilter uint64) int {
-	for offset+4 <= len(data) {
-		// The bytes of header are the tag and the length of the KeyValue, and of its key.
-		header := binary.LittleEndian.Uint32(data[offset : offset+4])
-		keyEnd, end := offset+4+int(header>>24), offset+2+int(header>>8&0xff)
-		if header&0xff80ff != tag|tagKey<<16 || keyEnd+4 > end || end > len(data) ||
-			keyFilter&hashKeySuffix(int(header>>24), data[keyEnd-1]) != 0 {
+	// An array that holds any offset computed from one length byte needs no bounds checks.
+	const windowSize = 264
+	for offset+4 <= len(data) && offset+windowSize <= cap(data) {
+		field := (*[windowSize]byte)(data[offset : offset+windowSize])
+		// The field starts with the tag and the length of the KeyValue, and of its key.
+		size, keySize := int(field[1]), int(field[3])
+		valueSize := size - keySize - 4
+		if binary.LittleEndian.Uint32(field[:])&0xff80ff != tag|tagKey<<16 || valueSize < 2 || offset+2+size > len(data) ||
+			keyFilter&hashKeySuffix(keySize, field[keySize+3]) != 0 {
 			break
 		}
-		valueHeader := binary.LittleEndian.Uint32(data[keyEnd : keyEnd+4])
-		if valueHeader != encodeStringHeader(uint32(end-keyEnd-2)) && findScalarValue(data[offset+2:end]) == 0 {
+		valueHeader := binary.LittleEndian.Uint32(field[keySize+4 : keySize+8])
+		if valueHeader != encodeStringHeader(uint32(valueSize)) && findScalarValue(field[2:2+size]) == 0 {
 			break
 		}
-		offset = end
+		offset += 2 + size
 	}
 	return offset
 }
 
 // encodeStringHeader returns the four bytes that follow the key if the AnyValue has valueSize bytes and is a string.
 func encodeStringHeader(valueSize uint32) uint32 {
-	return tagValue | valueSize<<8 | tagStringValue<<16 | (valueSize-2)<<24
+	return valueSize*(1<<8|1<<24) + (tagValue | tagStringValue<<16) - 2<<24
+}
+
+// isValidUTF8 is utf8.Valid without a loop over single bytes for ASCII text of at least 8 bytes.
+func isValidUTF8(text []byte) bool {
+	if len(text) < 8 {
+		return utf8.Valid(text)
+	}
+	union := binary.LittleEndian.Uint64(text[len(text)-8:])
+	for offset := 0; offset+8 < len(text); offset += 8 {
+		union |= binary.LittleEndian.Uint64(text[offset : offset+8])
+	}
+	return union&0x8080808080808080 == 0 || utf8.Valid(text)
 }
 
 // findLastValue returns the value of the last field of message with the given tag, or nil.
