@@ -135,6 +135,8 @@ func BenchmarkSteadyState(b *testing.B) {
 			b.ReportMetric((measureHeapSize()-initialHeapSize)/inFlightCount, "B/in-flight-span")
 			b.ReportMetric(float64(node.elapsed)/float64(b.N)/node.getSpanRate(), "ns/span")
 			b.ReportMetric(node.load.spansPerEpoch/float64(test.tracesPerSecond), "spans/trace")
+			tableSize := test.partitionCount * node.partitions[0].engine.traces.getMemorySize()
+			b.ReportMetric(float64(tableSize)/inFlightCount, "table-B/in-flight-span")
 		})
 	}
 }

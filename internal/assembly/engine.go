@@ -107,7 +107,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 		entry := &runs[index]
 		source := &input.slices[entry.slice]
 		run, arrival := summary.Run(source.Runs[entry.offset:]), epochStart+model.Time(entry.arrivalOffset)
-		if run.GetKind() == summary.IncomingLink {
+		if entry.kind == summary.IncomingLink {
 			e.addIncomingLink(run, entry.getKey(), arrival, work)
 			continue
 		}
@@ -117,13 +117,13 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 			e.assignCohort(entry, start)
 			inWindowCount++
 		}
-		if arrival < e.reportedTo || run.GetKind() != summary.Spans {
+		if arrival < e.reportedTo || entry.kind != summary.Spans {
 			continue
 		}
 		if arrival >= output.interval.To {
 			output = e.getOutput(arrival)
 		}
-		output.spanCount += uint64(run.GetSpanCount())
+		output.spanCount += uint64(entry.spanCount)
 		if lateness >= 0 {
 			service := summary.Section{Runs: source.Runs, Layout: layout}.GetService(int(entry.offset))
 			output.addLateSpans(run, service, min(lateness, e.settings.Lookback), source.Stream, input.epoch)

@@ -16,10 +16,11 @@ const (
 	maxRetainedTime = 24 * 24 * time.Hour
 
 	// A subtable is rebuilt when it is fuller than maxLoadPercent, with room to reach it again.
-	maxLoadPercent     = 85
-	rebuiltLoadPercent = 65
-	minSubtableSlots   = 4
-	slotsPerLine       = cacheLineSize / int(unsafe.Sizeof(tableSlot{}))
+	maxLoadPercent     = 93
+	rebuiltLoadPercent = 80
+	// minOverflowSlots is the lowest number of slots after the last home.
+	minOverflowSlots = 4
+	slotsPerLine     = cacheLineSize / int(unsafe.Sizeof(tableSlot{}))
 )
 
 // tableKey is a 72-bit hash of a trace ID.
@@ -35,10 +36,13 @@ type tableSlot struct {
 	first, last uint32
 }
 
-// subtable is an open-addressing table with linear probing and at least one empty slot.
+// subtable is an open-addressing table with linear probing that keeps its hashes in descending order,
+// and does not wrap around. So the search for an absent hash is short even at a high load, and a rebuild
+// is sequential. The last slot is empty.
 type subtable struct {
-	slots     []tableSlot
-	freeCount int
+	slots []tableSlot
+	// A search starts in one of the first homeCount slots.
+	homeCount, freeCount int32
 }
 
 // period is a sequence of arrivals of one trace ID, each less than a gap after the one before.
@@ -73,27 +77,15 @@ func (t *activityTable) advanceTime(now model.Time) {
 	t.now = now
 }
 
-// prefetchSlots reads the cache lines that recordArrival probes for at most prefetchBatchSize runs. The
-// loops have no unpredictable branch, so their cache misses overlap.
+// prefetchSlots reads the first cache lines that recordArrival probes for runs. The loop has no
+// unpredictable branch, so its cache misses overlap.
 func (t *activityTable) prefetchSlots(runs []indexedRun) (sum uint64) {
-	var misses [prefetchBatchSize]int32
-	missCount := 0
 	for index := range runs {
-		if sub, hash := &t.subtables[runs[index].subtable], runs[index].hash; len(sub.slots) > 0 {
-			sum += sub.slots[sub.getHome(hash)].hash
+		if sub := &t.subtables[runs[index].subtable]; len(sub.slots) > 0 {
+			home, last := sub.getHome(runs[index].hash), len(sub.slots)-1
+			sum += sub.slots[home].hash + sub.slots[min(home+slotsPerLine, last)].hash +
+				sub.slots[min(home+2*slotsPerLine, last)].hash
 		}
-	}
-	for index := range runs {
-		if sub, hash := &t.subtables[runs[index].subtable], runs[index].hash; len(sub.slots) > 0 {
-			misses[missCount] = int32(index)
-			missCount += convertToInt(sub.slots[sub.getHome(hash)].hash != hash)
-		}
-	}
-	for _, index := range misses[:missCount] {
-		sub := &t.subtables[runs[index].subtable]
-		home, last := sub.getHome(runs[index].hash), len(sub.slots)-1
-		sum += sub.slots[min(home+slotsPerLine, last)].hash + sub.slots[min(home+2*slotsPerLine, last)].hash +
-			sub.slots[min(home+3*slotsPerLine, last)].hash + sub.slots[min(home+4*slotsPerLine, last)].hash
 	}
 	return sum
 }
@@ -102,50 +94,52 @@ func (t *activityTable) prefetchSlots(runs []indexedRun) (sum uint64) {
 // period. A start before releasedBefore may be replaced by a later time before releasedBefore.
 func (t *activityTable) recordArrival(key tableKey, arrival model.Time, work *workspace) model.Time {
 	sub := &t.subtables[key.subtable]
-	if sub.freeCount == 0 {
+	if sub.freeCount <= 0 {
 		t.rebuildSubtable(sub, work)
 	}
-	home := sub.getHome(key.hash)
-	for index := home; ; index = sub.getNext(index) {
-		slot := &sub.slots[index]
-		if slot.hash == key.hash && uint32(arrival)-slot.last < t.gap {
-			slot.last = uint32(arrival)
-			return arrival - model.Time(slot.last-slot.first)
-		}
-		if slot.hash == 0 {
-			// The new period takes the home slot, because its next spans are the likeliest lookups.
-			*slot = sub.slots[home]
-			sub.slots[home] = tableSlot{hash: key.hash, first: uint32(arrival), last: uint32(arrival)}
-			sub.freeCount--
-			return arrival
-		}
+	slots := sub.findSlots(key.hash)
+	// The newest period comes first, and no other can continue.
+	if newest := &slots[0]; newest.hash == key.hash && uint32(arrival)-newest.last < t.gap {
+		newest.last = uint32(arrival)
+		return arrival - model.Time(newest.last-newest.first)
 	}
+	// The following periods move up, as far as the first slot that is empty or released.
+	moved, index := tableSlot{hash: key.hash, first: uint32(arrival), last: uint32(arrival)}, 0
+	for ; moved.hash != 0 && !t.isReleased(moved); index++ {
+		moved, slots[index] = slots[index], moved
+	}
+	sub.freeCount -= int32(convertToInt(moved.hash == 0))
+	if index == len(slots) {
+		t.rebuildSubtable(sub, work)
+	}
+	return arrival
+}
+
+func (t *activityTable) isReleased(slot tableSlot) bool {
+	return t.decodeTime(slot.last) < t.releasedBefore
 }
 
 // findStart returns the start of the period that an arrival would continue, as recordArrival does, or zero.
 func (t *activityTable) findStart(key tableKey, arrival model.Time) model.Time {
-	sub := &t.subtables[key.subtable]
-	for index := sub.getHome(key.hash); len(sub.slots) > 0 && sub.slots[index].hash != 0; index = sub.getNext(index) {
-		if slot := sub.slots[index]; slot.hash == key.hash && uint32(arrival)-slot.last < t.gap {
-			return t.decodeTime(slot.first)
-		}
+	slots := t.subtables[key.subtable].findSlots(key.hash)
+	if len(slots) > 0 && slots[0].hash == key.hash && uint32(arrival)-slots[0].last < t.gap {
+		return t.decodeTime(slots[0].first)
 	}
 	return 0
 }
 
 // listPeriods returns the periods of key in ascending order.
-func (t *activityTable) listPeriods(key tableKey) []period {
-	if t.subtables == nil || len(t.subtables[key.subtable].slots) == 0 {
+func (t *activityTable) listPeriods(key tableKey) (periods []period) {
+	if t.subtables == nil {
 		return nil
 	}
-	var periods []period
-	sub := &t.subtables[key.subtable]
-	for index := sub.getHome(key.hash); sub.slots[index].hash != 0; index = sub.getNext(index) {
-		if slot := sub.slots[index]; slot.hash == key.hash {
-			periods = append(periods, period{first: t.decodeTime(slot.first), last: t.decodeTime(slot.last)})
+	for _, slot := range t.subtables[key.subtable].findSlots(key.hash) {
+		if slot.hash != key.hash {
+			break
 		}
+		periods = append(periods, period{first: t.decodeTime(slot.first), last: t.decodeTime(slot.last)})
 	}
-	slices.SortFunc(periods, func(a, b period) int { return int(a.first - b.first) })
+	slices.Reverse(periods)
 	return periods
 }
 
@@ -169,31 +163,41 @@ func (t *activityTable) releaseBefore(before model.Time, sweepPeriod time.Durati
 
 // rebuildSubtable removes the released periods of sub and resizes it.
 func (t *activityTable) rebuildSubtable(sub *subtable, work *workspace) {
-	live := slices.Grow(work.slots[:0], len(sub.slots))[:len(sub.slots)]
-	work.slots = live
-	maxAge, liveCount := t.now-t.releasedBefore, 0
+	work.slots = resizeBuffer(work.slots, len(sub.slots))
+	live, liveCount := work.slots, 0
 	for _, slot := range sub.slots {
 		// Clamping keeps the start of an endless period within the range of 32 bits.
 		slot.first = uint32(max(t.decodeTime(slot.first), t.releasedBefore-1))
 		live[liveCount] = slot
-		liveCount += convertToInt(slot.hash != 0) & convertToInt(model.Time(uint32(t.now)-slot.last) <= maxAge)
+		liveCount += convertToInt(slot.hash != 0) &^ convertToInt(t.isReleased(slot))
 	}
-	size := liveCount*100/rebuiltLoadPercent + minSubtableSlots
-	if current := len(sub.slots); current < size-size/16 || current > size+size/4 {
-		// Grow rounds the capacity up to the allocator's size class.
-		sub.slots = slices.Grow([]tableSlot(nil), size)
-		sub.slots = sub.slots[:cap(sub.slots)]
-		t.slotCount += len(sub.slots) - current
+	t.slotCount -= len(sub.slots)
+	homeCount := liveCount*100/rebuiltLoadPercent + 2
+	for overflowCount := minOverflowSlots + homeCount/128; !sub.setSlots(live[:liveCount], homeCount, overflowCount); {
+		overflowCount *= 2
 	}
-	clear(sub.slots)
-	sub.freeCount = len(sub.slots)*maxLoadPercent/100 - liveCount
-	for _, slot := range live[:liveCount] {
-		index := sub.getHome(slot.hash)
-		for sub.slots[index].hash != 0 {
-			index = sub.getNext(index)
+	t.slotCount += len(sub.slots)
+}
+
+// setSlots replaces the content with live, which is in descending order. It reports whether that leaves
+// at least half of the overflowCount slots after the last home empty.
+func (s *subtable) setSlots(live []tableSlot, minHomeCount, overflowCount int) bool {
+	s.slots = fitBuffer(s.slots, minHomeCount+overflowCount)
+	s.slots = s.slots[:cap(s.slots)]
+	clear(s.slots)
+	s.homeCount = int32(len(s.slots) - overflowCount)
+	s.freeCount = int32(int(s.homeCount)*maxLoadPercent/100 - len(live))
+	usable, next := s.slots[:len(s.slots)-overflowCount/2], 0
+	for _, slot := range live {
+		// Unlike max, this compiles without a branch, which would be unpredictable.
+		distance := s.getHome(slot.hash) - next
+		if next += distance &^ (distance >> 63); next >= len(usable) {
+			return false
 		}
-		sub.slots[index] = slot
+		usable[next] = slot
+		next++
 	}
+	return true
 }
 
 func (t *activityTable) decodeTime(stored uint32) model.Time {
@@ -202,13 +206,15 @@ func (t *activityTable) decodeTime(stored uint32) model.Time {
 
 func (t *activityTable) getMemorySize() int { return t.slotCount * int(unsafe.Sizeof(tableSlot{})) }
 
-func (s *subtable) getHome(hash uint64) int { return int((hash >> 32) * uint64(len(s.slots)) >> 32) }
+func (s *subtable) getHome(hash uint64) int { return int((^hash >> 32) * uint64(s.homeCount) >> 32) }
 
-func (s *subtable) getNext(index int) int {
-	if index+1 == len(s.slots) {
-		return 0
+// findSlots returns the slots from the first that has hash, or from where hash belongs.
+func (s *subtable) findSlots(hash uint64) []tableSlot {
+	index := s.getHome(hash)
+	for index < len(s.slots) && s.slots[index].hash > hash {
+		index++
 	}
-	return index + 1
+	return s.slots[index:]
 }
 
 // convertToInt returns 1 for true and 0 for false. It compiles without a branch.

@@ -25,6 +25,8 @@ type indexedRun struct {
 	slice, offset uint32
 	arrivalOffset uint16
 	subtable      uint8
+	kind          summary.Kind
+	spanCount     uint8
 	// If isInWindow, the run's window opened at startOffset in the epoch of engine.cohorts[cohort].
 	isInWindow  bool
 	startOffset uint16
@@ -59,6 +61,8 @@ type workspace struct {
 	// runTraces has the index in traces for each run of the closing cohort.
 	runTraces   []int32
 	groupedRuns []groupedRun
+	// prefetchedRunCount is the length of the part of groupedRuns that has been prefetched.
+	prefetchedRunCount int32
 	// traceSlots is an open-addressing table of indexes into traces, plus one.
 	traceSlots []int32
 
@@ -87,12 +91,18 @@ func prefetchBytes(data []byte) (sum uint64) {
 	return sum
 }
 
-// prefetchRuns reads the first three cache lines of each run of part.
-func prefetchRuns(part cohortPart) (sum uint64) {
-	runs := part.source.Runs
+// prefetchRun reads the first three cache lines of a run.
+func prefetchRun(source *retainedEpoch, address runAddress) uint64 {
+	runs, offset := source.Runs, int(address.offset)
+	if offset+2*cacheLineSize >= len(runs) {
+		return 0
+	}
+	return uint64(runs[offset] + runs[offset+cacheLineSize] + runs[offset+2*cacheLineSize])
+}
+
+func prefetchPart(part cohortPart) (sum uint64) {
 	for _, address := range part.addresses {
-		offset, last := int(address.offset), len(runs)-1
-		sum += uint64(runs[offset] + runs[min(offset+cacheLineSize, last)] + runs[min(offset+2*cacheLineSize, last)])
+		sum += prefetchRun(part.source, address)
 	}
 	return sum
 }
@@ -109,6 +119,7 @@ func (w *workspace) sortRuns(sources []stream.Slice, layout summary.Layout, seed
 			runs = append(runs, indexedRun{})
 			added := &runs[len(runs)-1]
 			added.hash, added.subtable = key.hash, key.subtable
+			added.kind, added.spanCount = run.GetKind(), uint8(run.GetSpanCount())
 			added.slice, added.offset, added.arrivalOffset = uint32(index), uint32(offset), uint16(run.GetArrivalOffset())
 		}
 	}
@@ -149,7 +160,7 @@ func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
 	clear(w.traceSlots)
 	w.traces, w.runTraces = w.traces[:0], w.runTraces[:0]
 	for _, part := range source.parts {
-		w.prefetched += prefetchRuns(part)
+		w.prefetched += prefetchPart(part)
 		for _, address := range part.addresses {
 			trace := w.findOrAddTrace(part.source.getRun(address), seed)
 			w.traces[trace].endRun++
@@ -162,7 +173,7 @@ func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
 		trace := &w.traces[index]
 		trace.firstRun, trace.endRun, firstRun = firstRun, firstRun, firstRun+trace.endRun
 	}
-	w.groupedRuns = resizeBuffer(w.groupedRuns, runCount)
+	w.groupedRuns, w.prefetchedRunCount = resizeBuffer(w.groupedRuns, runCount), 0
 	runTraces := w.runTraces
 	for partIndex, part := range source.parts {
 		for index, address := range part.addresses {
@@ -192,10 +203,23 @@ func (w *workspace) findOrAddTrace(run summary.Run, seed uint64) int32 {
 	}
 }
 
+// prefetchGroupedRuns prefetches the next batch of groupedRuns. A large cohort does not stay in the cache.
+func (w *workspace) prefetchGroupedRuns(source *cohort) (sum uint64) {
+	remaining := w.groupedRuns[w.prefetchedRunCount:]
+	w.prefetchedRunCount += prefetchBatchSize
+	for _, grouped := range remaining[:min(len(remaining), prefetchBatchSize)] {
+		sum += prefetchRun(source.parts[grouped.part].source, grouped.runAddress)
+	}
+	return sum
+}
+
 // loadTrace sets spans, positions, linkTargets and rootDuration to the content of a trace from groupTraces,
 // whose window opened at start. The epochs of the positions are relative to that of source.
 func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.Time) {
 	w.spans, w.positions, w.linkTargets, w.rootDuration = w.spans[:0], w.positions[:0], w.linkTargets[:0], 0
+	for w.prefetchedRunCount < trace.endRun {
+		w.prefetched += w.prefetchGroupedRuns(source)
+	}
 	for _, grouped := range w.groupedRuns[trace.firstRun:trace.endRun] {
 		retained := source.parts[grouped.part].source
 		run, firstSpan := retained.getRun(grouped.runAddress), len(w.spans)
