@@ -122,6 +122,7 @@ linters:
             flowdedup/internal/epochlog$, flowdedup/internal/host$, flowdedup/internal/metadata$,
             flowdedup/internal/metric$, flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
             flowdedup/internal/summary$, flowdedup/internal/transport$,
+            flowdedup/internal/priority$,
           ]
         layer-5:
           files:
@@ -135,6 +136,7 @@ linters:
             flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
             flowdedup/internal/registry$, flowdedup/internal/stream$, flowdedup/internal/summary$,
             flowdedup/internal/transport$,
+            flowdedup/internal/priority$,
           ]
         layer-6:
           files:
@@ -147,6 +149,7 @@ linters:
             flowdedup/internal/metadata$, flowdedup/internal/metric$, flowdedup/internal/model$,
             flowdedup/internal/otlp$, flowdedup/internal/registry$, flowdedup/internal/shape$,
             flowdedup/internal/stream$, flowdedup/internal/transport$, flowdedup/internal/ui$,
+            flowdedup/internal/priority$,
           ]
         layer-7:
           files:

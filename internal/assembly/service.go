@@ -14,6 +14,7 @@ import (
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/notify"
+	"flowdedup/internal/priority"
 	"flowdedup/internal/transport"
 )
 
@@ -38,6 +39,7 @@ type Config struct {
 	Transport *transport.Transport
 	// MemoryBudget is the Status.MemoryBytes at which Status.IsFull becomes true. Zero means no limit.
 	MemoryBudget int64
+	Gate         *priority.Gate
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer
 }

@@ -170,6 +170,8 @@ func (e *export) saveRequest() (result acknowledgement, err error) {
 // scanPayload fills batch, and leaves in payload what is to be logged. It frees the decompressed request, so that the
 // next request reuses that buffer while it is in the CPU's cache.
 func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err error) {
+	e.receiver.config.Gate.BeginScan()
+	defer e.receiver.config.Gate.EndScan()
 	request := e.payload
 	if e.compression != otlp.None && len(e.payload) > 0 {
 		if request, err = otlp.DecompressWithAllocator(e.compression, e.payload, &e.memory); err != nil {

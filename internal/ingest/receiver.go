@@ -24,6 +24,7 @@ import (
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/priority"
 	"flowdedup/internal/summary"
 )
 
@@ -74,6 +75,7 @@ type Config struct {
 	// ShutdownTimeout is the time that requests get to finish after the context of Run ends. The default is 5 s.
 	ShutdownTimeout time.Duration
 
+	Gate    *priority.Gate
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }

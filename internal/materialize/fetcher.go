@@ -190,6 +190,7 @@ func (f *fetcher) storeBatch(
 
 // storeTrace passes a trace that was fetched in one chunk to the jobs of its items.
 func (f *fetcher) storeTrace(items []fetchItem, fetched stream.FetchedTrace) error {
+	f.config.Gate.Yield()
 	merger := f.newTraceMerger(items[0].window, f.shapes)
 	data, err := merger.mergeChunk(fetched)
 	if err != nil {

@@ -26,6 +26,7 @@ import (
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/metric"
 	"flowdedup/internal/model"
+	"flowdedup/internal/priority"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/stream"
 )
@@ -66,6 +67,7 @@ type Config struct {
 	Metadata metadata.View
 	// MemoryBudget sizes the fetches of linked traces, in bytes. Larger ones decompress each request fewer times.
 	MemoryBudget int64
+	Gate         *priority.Gate
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer
 }

@@ -52,7 +52,7 @@ func (n *Node) startPipeline() (err error) {
 	}
 	n.startComponent("streams", p.streams.Run)
 	if p.assembler, err = assembly.New(assembly.Config{
-		Disk: n.Host.Disk, Directory: n.getPath("scratch"), Node: n.ID, View: n.metadata,
+		Disk: n.Host.Disk, Directory: n.getPath("scratch"), Node: n.ID, View: n.metadata, Gate: p.streams.GetGate(),
 		Indexes: assembly.NewStreamSource(p.streams), Registry: clients.Registry, Transport: n.transport,
 		MemoryBudget: n.MemoryBudget / assemblyMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
@@ -62,7 +62,7 @@ func (n *Node) startPipeline() (err error) {
 	n.startComponent("materializer", materialize.New(materialize.Config{
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor,
 		Registry:     p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
-		Metadata: n.metadata, Logger: n.Logger, Metrics: n.Metrics,
+		Metadata: n.metadata, Gate: p.streams.GetGate(), Logger: n.Logger, Metrics: n.Metrics,
 	}).Run)
 	if err := p.startExport(clients.Registry); err != nil {
 		return err
@@ -99,8 +99,8 @@ func (p *pipeline) startReceiver() error {
 	}
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.checkAdmission, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
-		ShouldCompress: p.shouldCompress,
-		GRPCListener:   n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
+		ShouldCompress: p.shouldCompress, Gate: p.streams.GetGate(),
+		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: min(n.MemoryBudget/ingestMemoryDivisor, maxIngestMemory), Logger: n.Logger, Metrics: n.Metrics,
 	})
 	n.startComponent("receiver", p.receiver.Run)

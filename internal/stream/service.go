@@ -28,6 +28,7 @@ import (
 	"flowdedup/internal/model"
 	"flowdedup/internal/notify"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/priority"
 	"flowdedup/internal/transport"
 )
 
@@ -65,6 +66,7 @@ type Service struct {
 	replicas   *replicaTable
 	outputs    *outputSet
 	queue      *appendQueue
+	gate       *priority.Gate
 	metrics    *metrics
 	congestion congestionDetector
 	// committerWakeup is pending after an attempt has ended or a stream has become available.
@@ -91,6 +93,7 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{config: config, store: store, queue: newAppendQueue(), extractions: newExtractionQueue()}
 	s.committerWakeup = notify.NewSignal()
+	s.gate = priority.NewGate(s.queue.getDelay)
 	s.replicas = newReplicaTable(config.Catalog, store)
 	s.outputs = &outputSet{service: s}
 	s.metrics = newMetrics(s)
@@ -135,6 +138,9 @@ func (s *Service) GetStatus() Status {
 		StoredBytes:  s.store.GetStoredBytes(),
 	}
 }
+
+// GetGate returns the gate with which the node's other components give priority to commits.
+func (s *Service) GetGate() *priority.Gate { return s.gate }
 
 // GetRules returns the identity rules for a scan that starts now.
 func (s *Service) GetRules() model.EpochRules {

@@ -1,0 +1,117 @@
+// Package priority orders a node's CPU work during a burst of requests, which the Go scheduler cannot do: first
+// commits and heartbeats, then the requests in arrival order, then the work that no client waits for
+// (journal/failover.md).
+package priority
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	minScanSlots = 2
+
+	// Background work pauses while a request has been queued for over maxRequestDelay, for pauseStep at a time.
+	maxRequestDelay = 60 * time.Millisecond
+	pauseStep       = 20 * time.Millisecond
+	// The pauses add up to at most maxPauseBudget plus 1/pauseDivisor of the elapsed time. A longer backlog is
+	// overload, which admission ends.
+	maxPauseBudget = 2 * time.Second
+	pauseDivisor   = 4
+	// checkInterval limits the cost of Yield in short loops.
+	checkInterval = time.Millisecond
+)
+
+// Gate is safe for concurrent use. A nil Gate delays nothing.
+type Gate struct {
+	getAppendDelay func() time.Duration
+	scanSlots      chan struct{}
+
+	mutex        sync.Mutex
+	waitingCount int
+	// queuedAt is when the oldest waiting scan, or the one before it, was queued.
+	queuedAt               time.Time
+	pauseBudget            time.Duration
+	checkedAt, pausedUntil time.Time
+}
+
+// NewGate returns a Gate. getAppendDelay returns the time for which the oldest request has waited for its commit.
+func NewGate(getAppendDelay func() time.Duration) *Gate {
+	return &Gate{getAppendDelay: getAppendDelay, scanSlots: make(chan struct{}, max(runtime.NumCPU(), minScanSlots))}
+}
+
+// BeginScan waits, in call order, until fewer requests are being scanned than there are cores. The others stay out
+// of the run queue, in which every step of a commit would wait for all of them.
+func (g *Gate) BeginScan() {
+	if g == nil {
+		return
+	}
+	select {
+	case g.scanSlots <- struct{}{}:
+		return
+	default:
+	}
+	startTime := time.Now()
+	g.updateQueue(1, startTime)
+	g.scanSlots <- struct{}{}
+	if isPaused := g.updateQueue(-1, startTime); isPaused {
+		runtime.Gosched() // A goroutine that a channel wakes would run before all others.
+	}
+}
+
+// EndScan must follow each BeginScan.
+func (g *Gate) EndScan() {
+	if g != nil {
+		<-g.scanSlots
+	}
+}
+
+func (g *Gate) updateQueue(change int, queuedAt time.Time) (isPaused bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.waitingCount == 0 || change < 0 {
+		g.queuedAt = queuedAt
+	}
+	g.waitingCount += change
+	return time.Now().Before(g.pausedUntil)
+}
+
+// GetScanDelay returns the time for which the oldest request has waited in BeginScan.
+func (g *Gate) GetScanDelay() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.getScanDelayLocked()
+}
+
+func (g *Gate) getScanDelayLocked() time.Duration {
+	if g.waitingCount == 0 {
+		return 0
+	}
+	return time.Since(g.queuedAt)
+}
+
+// Yield sleeps while requests are queued. Background work calls it about once per millisecond of CPU time.
+func (g *Gate) Yield() {
+	for g != nil {
+		pause := g.updatePause()
+		if pause <= 0 {
+			return
+		}
+		time.Sleep(pause)
+	}
+}
+
+// updatePause returns the remainder of the current pause, which it starts if necessary.
+func (g *Gate) updatePause() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	if elapsed := now.Sub(g.checkedAt); elapsed >= checkInterval && !now.Before(g.pausedUntil) {
+		g.pauseBudget, g.checkedAt = min(g.pauseBudget+elapsed/pauseDivisor, maxPauseBudget), now
+		if g.pauseBudget >= pauseStep && g.getScanDelayLocked()+g.getAppendDelay() > maxRequestDelay {
+			g.pauseBudget, g.pausedUntil = g.pauseBudget-pauseStep, now.Add(pauseStep)
+		}
+	}
+	return g.pausedUntil.Sub(now)
+}

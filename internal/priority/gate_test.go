@@ -1,0 +1,58 @@
+package priority
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func measureYield(gate *Gate) time.Duration {
+	startTime := time.Now()
+	gate.Yield()
+	return time.Since(startTime)
+}
+
+func TestQueuedScansRunInOrderBeforeBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(func() time.Duration { return 0 })
+		for range cap(gate.scanSlots) {
+			gate.BeginScan()
+		}
+		require.Zero(t, measureYield(gate))
+
+		const scanCount, scanTime = 10, 10 * time.Millisecond
+		var order []int
+		var scans sync.WaitGroup
+		for index := range scanCount {
+			scans.Go(func() {
+				gate.BeginScan()
+				defer gate.EndScan()
+				order = append(order, index)
+				time.Sleep(scanTime)
+			})
+			time.Sleep(scanTime)
+		}
+		require.Equal(t, scanCount*scanTime, gate.GetScanDelay())
+		gate.EndScan()
+		require.Equal(t, scanCount*scanTime, measureYield(gate))
+		scans.Wait()
+		require.True(t, slices.IsSorted(order), "order %v", order)
+		require.Zero(t, gate.GetScanDelay())
+	})
+}
+
+func TestLastingBacklogDoesNotStarveBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(func() time.Duration { return time.Second })
+		require.Greater(t, measureYield(gate), maxPauseBudget)
+		var pausedTime time.Duration
+		for startTime := time.Now(); time.Since(startTime) < time.Minute; time.Sleep(checkInterval) {
+			pausedTime += measureYield(gate)
+		}
+		require.InDelta(t, time.Minute.Seconds()/pauseDivisor, pausedTime.Seconds(), 0.1)
+	})
+}
