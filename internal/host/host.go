@@ -58,9 +58,30 @@ func (c systemClock) GetMonotonicTime() time.Duration { return time.Since(c.orig
 type tcpNetwork struct{}
 
 func (tcpNetwork) Listen(address string) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &tcpListener{Listener: listener, wrapConnection: wrapConnection}, nil
 }
 
 func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if socket, ok := conn.(*net.TCPConn); ok {
+		return wrapConnection(socket), nil
+	}
+	return conn, err
+}
+
+type tcpListener struct {
+	net.Listener
+	wrapConnection func(*net.TCPConn) net.Conn
+}
+
+func (l *tcpListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if socket, ok := conn.(*net.TCPConn); ok {
+		return l.wrapConnection(socket), nil
+	}
+	return conn, err
 }

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package host
-
-import "github.com/cockroachdb/pebble/v2/vfs"
-
-// EnableDirectIO has an effect on Linux only.
-func EnableDirectIO(vfs.File) {}
