@@ -169,6 +169,7 @@ func (c *connection) finishRequest(request *request) {
 		c.writer.queueError(request.streamID, status.Error(codes.InvalidArgument, "the message is truncated"), true)
 		return
 	}
+	call.EndMessage()
 	c.calls.Go(func() {
 		if response, err := call.Finish(); err != nil {
 			c.writer.queueError(request.streamID, err, true)

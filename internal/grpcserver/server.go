@@ -43,7 +43,9 @@ type Call interface {
 	BeginMessage(size int, isCompressed bool) error
 	// AppendData copies the next bytes of the message. It must not block.
 	AppendData(data []byte) error
-	// Finish handles the complete message. It may block. Cancellation by the client does not interrupt it.
+	// EndMessage follows the last byte, on the connection's goroutine. It may wait only for CPU time.
+	EndMessage()
+	// Finish follows EndMessage, on a new goroutine. Cancellation by the client does not interrupt it.
 	Finish() (Response, error)
 	// Abort releases a call that failed, timed out or was cancelled before its message was complete.
 	Abort()

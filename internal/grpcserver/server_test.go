@@ -52,6 +52,8 @@ func (c *echoCall) AppendData(data []byte) error {
 	return nil
 }
 
+func (c *echoCall) EndMessage() {}
+
 func (c *echoCall) Finish() (Response, error) {
 	defer c.Abort()
 	if c.method == slowEchoMethod {

@@ -12,3 +12,13 @@ import (
 func EnableDirectIO(vfs.File) {}
 
 func wrapConnection(conn *net.TCPConn) net.Conn { return conn }
+
+// poller leaves all connections to the Go runtime.
+type poller struct{}
+
+func newPoller(*ReadBatcher) *poller { return new(poller) }
+
+func (*poller) addConnection(conn *net.TCPConn) net.Conn { return conn }
+func (*poller) setDeferring(bool)                        {}
+func (*poller) wakeReadySockets()                        {}
+func (*poller) close()                                   {}

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/summary"
@@ -24,6 +24,9 @@ const (
 	// client cannot take memory by only declaring a size.
 	minPayloadCapacity  = 16 << 10
 	payloadGrowthFactor = 16
+
+	// A payload buffer larger than maxBatchedSize is filled without waiting for read batches.
+	maxBatchedSize = 512 << 10
 
 	maxPooledBatchSize = 1 << 20
 	// maxScanAttempts bounds the scans of a request whose rules change before it is appended.
@@ -38,8 +41,18 @@ type export struct {
 	isJSON      bool
 	// declaredSize is the size of the complete payload, or negative if it is unknown.
 	declaredSize int
-	// payload is what Append gets. Its buffer comes from memory.
+	// payload is what StartAppend gets. Its buffer comes from memory.
 	payload []byte
+	// hasBypass is true while the request holds a bypass of the ReadBatcher.
+	hasBypass bool
+
+	receivedAt time.Time
+	// submitRequest sets scanResult, and either waitForCommit or submitError.
+	scanResult    otlp.ScanResult
+	spanCount     int
+	payloadSize   int
+	waitForCommit stream.CommitWaiter
+	submitError   error
 }
 
 // admitExport decides on a request from its headers.
@@ -110,7 +123,18 @@ func (e *export) growPayload(count int) error {
 	buffer = append(buffer[:0], e.payload...)
 	e.memory.Free(e.payload)
 	e.payload = buffer
+	if capacity > maxBatchedSize && !e.hasBypass && e.receivedAt.IsZero() {
+		e.hasBypass = true
+		e.receiver.config.ReadBatcher.BeginBypass()
+	}
 	return nil
+}
+
+func (e *export) endBypass() {
+	if e.hasBypass {
+		e.hasBypass = false
+		e.receiver.config.ReadBatcher.EndBypass()
+	}
 }
 
 func (e *export) appendPayload(data []byte) error {
@@ -129,42 +153,65 @@ func (e *export) replacePayload(request []byte) error {
 }
 
 func (e *export) releaseMemory() {
+	e.endBypass()
 	e.memory.Free(e.payload)
 	e.memory.releaseAll()
 }
 
-// saveRequest scans and appends the complete payload.
-func (e *export) saveRequest() (result acknowledgement, err error) {
-	receiver, start := e.receiver, time.Now()
+// endTransfer follows the last byte of the payload. The caller must then call submitRequest.
+func (e *export) endTransfer() {
+	e.receivedAt = time.Now()
+	e.endBypass()
+	e.receiver.config.ReadBatcher.BeginTask()
+}
+
+// submitRequest scans the payload and starts its append.
+func (e *export) submitRequest() {
+	receiver := e.receiver
+	defer receiver.config.ReadBatcher.EndTask()
 	batch := receiver.batches.Get().(*summary.Batch)
-	defer func() {
-		if cap(batch.Runs) <= maxPooledBatchSize {
-			receiver.batches.Put(batch)
-		}
-	}()
-	ctx, cancel := context.WithTimeout(receiver.appendContext, receiver.config.AppendTimeout)
-	defer cancel()
+	e.submitError = e.startAppend(batch)
+	e.spanCount, e.payloadSize = batch.SpanCount, len(e.payload)
+	if cap(batch.Runs) <= maxPooledBatchSize {
+		receiver.batches.Put(batch)
+	}
+	// The next request reuses the buffer while it is in the CPU's cache. Its charge remains, for the Appender's copy.
+	bufferpool.Put(e.payload)
+	e.payload = nil
+}
+
+func (e *export) startAppend(batch *summary.Batch) (err error) {
 	for range maxScanAttempts {
-		if result.ScanResult, err = e.scanPayload(batch); err != nil {
-			return result, err
+		if e.scanResult, err = e.scanPayload(batch); err != nil {
+			return err
 		}
-		result.arrival, err = receiver.config.Appender.Append(ctx, e.compression, e.payload, batch)
-		if !errors.Is(err, stream.ErrStaleRules) {
+		if e.waitForCommit, err = e.receiver.config.Appender.StartAppend(e.compression, e.payload, batch); err == nil {
+			return nil
+		} else if !errors.Is(err, stream.ErrStaleRules) {
 			break
 		}
 	}
-	if errors.Is(err, stream.ErrRefused) || errors.Is(err, stream.ErrStaleRules) {
-		return result, &requestError{refused, err}
-	} else if err != nil {
-		return result, &requestError{unconfirmed, fmt.Errorf("the request may or may not be saved: %w", err)}
+	return &requestError{refused, err}
+}
+
+// waitForResult follows submitRequest.
+func (e *export) waitForResult() (acknowledgement, error) {
+	if e.submitError != nil {
+		return acknowledgement{}, e.submitError
 	}
-	counters := &receiver.counters
+	arrival, err := e.waitForCommit(e.receiver.appendContext)
+	if errors.Is(err, stream.ErrRefused) {
+		return acknowledgement{}, &requestError{refused, err}
+	} else if err != nil {
+		return acknowledgement{}, &requestError{unconfirmed, fmt.Errorf("the request may or may not be saved: %w", err)}
+	}
+	counters := &e.receiver.counters
 	counters.requests[accepted].Add(1)
-	counters.spansAccepted.Add(uint64(batch.SpanCount))
-	counters.spansRejected.Add(uint64(result.RejectedSpans))
-	counters.payloadBytes.Add(uint64(len(e.payload)))
-	counters.latency.Observe(time.Since(start).Seconds())
-	return result, nil
+	counters.spansAccepted.Add(uint64(e.spanCount))
+	counters.spansRejected.Add(uint64(e.scanResult.RejectedSpans))
+	counters.payloadBytes.Add(uint64(e.payloadSize))
+	counters.latency.Observe(time.Since(e.receivedAt).Seconds())
+	return acknowledgement{arrival: arrival, ScanResult: e.scanResult}, nil
 }
 
 // scanPayload fills batch, and leaves in payload what is to be logged. It frees the decompressed request, so that the

@@ -11,10 +11,14 @@ import (
 	"flowdedup/internal/otlp"
 )
 
+// An uncompressed request of up to maxInlineSize is scanned on its connection's goroutine, which has it in the CPU's
+// cache. Others can take long and get their own goroutine, so that one connection can use several cores.
+const maxInlineSize = 512 << 10
+
 // grpcCall adapts an export to grpcserver.Call.
 type grpcCall struct {
 	*export
-	hasFailed bool
+	isSubmitted, hasFailed bool
 }
 
 func (r *Receiver) serveGRPC(ctx context.Context) error {
@@ -56,9 +60,19 @@ func (c *grpcCall) BeginMessage(size int, isCompressed bool) error {
 
 func (c *grpcCall) AppendData(data []byte) error { return c.convertError(c.appendPayload(data)) }
 
+func (c *grpcCall) EndMessage() {
+	c.endTransfer()
+	if c.isSubmitted = c.compression == otlp.None && len(c.payload) <= maxInlineSize; c.isSubmitted {
+		c.submitRequest()
+	}
+}
+
 func (c *grpcCall) Finish() (grpcserver.Response, error) {
 	defer c.releaseMemory()
-	result, err := c.saveRequest()
+	if !c.isSubmitted {
+		c.submitRequest()
+	}
+	result, err := c.waitForResult()
 	return grpcserver.Response{
 		Metadata: hpack.HeaderField{Name: arrivalHeader, Value: result.formatArrival()},
 		Message:  result.encodeResponse(false),

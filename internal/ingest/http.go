@@ -26,6 +26,9 @@ const (
 	// maxDiscardedSize bounds what is read of a failed request's body before its connection is closed.
 	maxDiscardedSize  = 4 * otlp.MaxRequestSize
 	discardBufferSize = 32 << 10
+
+	// maxSaveTime exceeds the time for a scan plus the timeout of the Appender.
+	maxSaveTime = 20 * time.Second
 )
 
 func (r *Receiver) serveHTTP(ctx context.Context) error {
@@ -37,7 +40,7 @@ func (r *Receiver) serveHTTP(ctx context.Context) error {
 		ReadHeaderTimeout: r.config.IdleTimeout,
 		// This bounds the TLS handshake. The handler replaces it for the body.
 		ReadTimeout:    r.config.HandshakeTimeout,
-		WriteTimeout:   2*r.config.TransferTimeout + r.config.AppendTimeout,
+		WriteTimeout:   2*r.config.TransferTimeout + maxSaveTime,
 		IdleTimeout:    r.config.IdleTimeout,
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(r.config.Logger.Handler(), slog.LevelWarn),
@@ -127,7 +130,9 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 	if err := export.readPayload(request.Body); err != nil {
 		return acknowledgement{}, err
 	}
-	return export.saveRequest()
+	export.endTransfer()
+	export.submitRequest()
+	return export.waitForResult()
 }
 
 func (e *export) readPayload(body io.Reader) error {

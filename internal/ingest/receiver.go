@@ -22,9 +22,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/priority"
+	"flowdedup/internal/stream"
 	"flowdedup/internal/summary"
 )
 
@@ -36,16 +38,18 @@ const shutdownResponseTimeout = time.Second
 
 // Appender saves requests. *stream.Service implements it.
 type Appender interface {
-	// Append does not refer to its arguments after it returns. After stream.ErrRefused or stream.ErrStaleRules the
-	// request is not saved. After any other error it may be.
-	Append(ctx context.Context, compression otlp.Compression, payload []byte, batch *summary.Batch) (model.Time, error)
+	// StartAppend does not block, and does not refer to its arguments after it returns. If it fails, or if the
+	// waiter returns stream.ErrRefused, the request is not saved. The waiter has its own timeout.
+	StartAppend(compression otlp.Compression, payload []byte, batch *summary.Batch) (stream.CommitWaiter, error)
 	// GetRules returns the rules for a scan that starts now.
 	GetRules() model.EpochRules
 }
 
-// Config configures a Receiver. Only Appender is required.
+// Config configures a Receiver. Only Appender and ReadBatcher are required.
 type Config struct {
 	Appender Appender
+	// ReadBatcher is the one that has wrapped the listeners.
+	ReadBatcher *host.ReadBatcher
 	// Run closes the listeners. A nil listener disables its protocol. For TLS, pass a tls.NewListener whose
 	// NextProtos is "h2" for gRPC and "http/1.1" for HTTP.
 	GRPCListener, HTTPListener net.Listener
@@ -70,8 +74,6 @@ type Config struct {
 	TransferTimeout time.Duration
 	// IdleTimeout closes a connection without requests, and bounds HTTP request headers. The default is 5 minutes.
 	IdleTimeout time.Duration
-	// AppendTimeout bounds a call of Append. The default is 20 s.
-	AppendTimeout time.Duration
 	// ShutdownTimeout is the time that requests get to finish after the context of Run ends. The default is 5 s.
 	ShutdownTimeout time.Duration
 
@@ -100,7 +102,6 @@ func New(config Config) *Receiver {
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 10*time.Second)
 	config.TransferTimeout = cmp.Or(config.TransferTimeout, 30*time.Second)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 5*time.Minute)
-	config.AppendTimeout = cmp.Or(config.AppendTimeout, 20*time.Second)
 	config.ShutdownTimeout = cmp.Or(config.ShutdownTimeout, 5*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}

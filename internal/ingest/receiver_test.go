@@ -30,7 +30,7 @@ import (
 
 const testArrival = model.Time(1_700_000_000_123)
 
-// appendCall is a call of Append that waits for its result.
+// appendCall is a call of StartAppend that waits for its result.
 type appendCall struct {
 	compression  otlp.Compression
 	payload      []byte
@@ -46,28 +46,48 @@ type fixture struct {
 	rulesFrom   atomic.Int64
 	cancel      context.CancelFunc
 	waitForExit func() error
+	// ruleChangeCount is the number of coming appends that a change of the rules precedes.
+	ruleChangeCount atomic.Int64
 }
 
 func (f *fixture) GetRules() model.EpochRules {
 	return model.EpochRules{Current: &model.IdentityRules{From: model.Time(f.rulesFrom.Load())}}
 }
 
-func (f *fixture) Append(
-	ctx context.Context, compression otlp.Compression, payload []byte, batch *summary.Batch,
-) (model.Time, error) {
+func (f *fixture) StartAppend(
+	compression otlp.Compression, payload []byte, batch *summary.Batch,
+) (stream.CommitWaiter, error) {
+	if f.ruleChangeCount.Add(-1) >= 0 {
+		f.rulesFrom.Add(1000)
+		return nil, stream.ErrStaleRules
+	}
 	call := appendCall{compression, bytes.Clone(payload), batch.RulesVersion, make(chan error, 1)}
 	f.calls <- call
-	select {
-	case err := <-call.result:
-		return testArrival, err
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
+	return func(ctx context.Context) (model.Time, error) {
+		select {
+		case err := <-call.result:
+			return testArrival, err
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}, nil
+}
+
+// startBatcher returns a batcher that defers reads, and runs until the later cleanups of t have ended.
+func startBatcher(t *testing.T) *host.ReadBatcher {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
+	t.Cleanup(cancel)
+	batcher := host.NewReadBatcher()
+	batcher.SetInterval(time.Millisecond)
+	go func() { _ = batcher.Run(ctx) }()
+	return batcher
 }
 
 func startFixture(t *testing.T, contentType string, config Config, serverTLS *tls.Config) *fixture {
 	listener, err := host.NewSystemHost().Network.Listen("127.0.0.1:0")
 	require.NoError(t, err)
+	batcher := startBatcher(t)
+	listener = batcher.WrapListener(listener)
 	field, protocol := &config.HTTPListener, "http/1.1"
 	if contentType == otlptest.GRPC {
 		field, protocol = &config.GRPCListener, "h2"
@@ -78,7 +98,7 @@ func startFixture(t *testing.T, contentType string, config Config, serverTLS *tl
 	ctx, cancel := context.WithCancel(t.Context())
 	f := &fixture{calls: make(chan appendCall, 100), cancel: cancel}
 	f.client = otlptest.Client{Address: listener.Addr().String(), ContentType: contentType}
-	config.Appender, config.Metrics = f, prometheus.NewRegistry()
+	config.Appender, config.ReadBatcher, config.Metrics = f, batcher, prometheus.NewRegistry()
 	f.Receiver = New(config)
 	done := make(chan error, 1)
 	go func() { done <- f.Run(ctx) }()
@@ -166,8 +186,8 @@ func TestOnlyAnUnsavedRequestIsRefused(t *testing.T) {
 			return waitForResponse()
 		}
 		failAppends(fmt.Errorf("100%% full: %w", stream.ErrRefused)).RequireStatus(t, codes.Unavailable, 503, "100% full")
-		stale := stream.ErrStaleRules
-		failAppends(stale, stale, stale).RequireStatus(t, codes.Unavailable, 503, "")
+		f.ruleChangeCount.Store(maxScanAttempts)
+		failAppends().RequireStatus(t, codes.Unavailable, 503, "")
 		failAppends(errors.New("disk \xff\nerror")).RequireStatus(t, codes.DeadlineExceeded, 504, "disk ?\nerror")
 		require.Equal(t, Status{RequestsRefused: 2}, f.GetStatus())
 	})
@@ -175,21 +195,11 @@ func TestOnlyAnUnsavedRequestIsRefused(t *testing.T) {
 
 func TestStaleRulesCauseAnotherScan(t *testing.T) {
 	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
-		waitForResponse := f.client.StartRequest(t, "gzip", otlptest.Compress(t, "gzip", encodeRequest(0)))
-		first := <-f.calls
-		f.rulesFrom.Store(1000)
-		first.result <- stream.ErrStaleRules
-		second := <-f.calls
-		second.result <- nil
-		require.Equal(t, f.GetRules().GetVersion(), second.rulesVersion)
-		require.Equal(t, first.payload, second.payload)
-		waitForResponse().RequireStatus(t, codes.OK, 200, "")
-	})
-}
-
-func TestAppendTimeout(t *testing.T) {
-	runForEachProtocol(t, Config{AppendTimeout: time.Millisecond}, func(t *testing.T, f *fixture) {
-		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.DeadlineExceeded, 504, "may not be saved")
+		f.ruleChangeCount.Store(1)
+		payload := otlptest.Compress(t, "gzip", encodeRequest(0))
+		call := f.sendAndSave(t, "gzip", payload)
+		require.Equal(t, f.GetRules().GetVersion(), call.rulesVersion)
+		require.Equal(t, payload, call.payload)
 	})
 }
 
@@ -241,7 +251,7 @@ func TestShutdownFinishesRequestsInProgress(t *testing.T) {
 }
 
 func TestShutdownTimeoutCancelsAppends(t *testing.T) {
-	runForEachProtocol(t, Config{ShutdownTimeout: 1, AppendTimeout: time.Hour}, func(t *testing.T, f *fixture) {
+	runForEachProtocol(t, Config{ShutdownTimeout: 1}, func(t *testing.T, f *fixture) {
 		f.client.StartRequest(t, "identity", encodeRequest(0))
 		<-f.calls
 		f.cancel()

@@ -6,6 +6,7 @@ import (
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/export"
+	"flowdedup/internal/host"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/materialize"
 	"flowdedup/internal/metadata"
@@ -29,6 +30,7 @@ const (
 type pipeline struct {
 	node      *Node
 	disk      *diskMonitor
+	batcher   *host.ReadBatcher
 	registry  *registry.Service
 	streams   *stream.Service
 	assembler *assembly.Service
@@ -44,9 +46,12 @@ func (n *Node) startPipeline() (err error) {
 	p.registry = registry.New(registry.Config{
 		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, Metrics: n.Metrics,
 	})
+	p.batcher = host.NewReadBatcher()
+	n.startComponent("read batcher", p.batcher.Run)
 	if p.streams, err = stream.New(stream.Config{
 		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: n.metadata,
-		Transport: n.transport, CheckSpace: p.disk.checkReplicaSpace, Logger: n.Logger, Metrics: n.Metrics,
+		Transport: n.transport, ReadBatcher: p.batcher, CheckSpace: p.disk.checkReplicaSpace,
+		Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}
@@ -97,9 +102,10 @@ func (p *pipeline) startReceiver() error {
 	if err != nil {
 		return err
 	}
+	grpcListener, httpListener = p.batcher.WrapListener(grpcListener), p.batcher.WrapListener(httpListener)
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.checkAdmission, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
-		ShouldCompress: p.shouldCompress, Gate: p.streams.GetGate(),
+		ShouldCompress: p.shouldCompress, Gate: p.streams.GetGate(), ReadBatcher: p.batcher,
 		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: min(n.MemoryBudget/ingestMemoryDivisor, maxIngestMemory), Logger: n.Logger, Metrics: n.Metrics,
 	})

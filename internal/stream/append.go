@@ -79,35 +79,42 @@ func newAppendQueue() *appendQueue {
 	return &appendQueue{nonEmpty: make(chan struct{}, 1), hasFullGroup: make(chan struct{}, 1)}
 }
 
-// Append logs a request with its summaries, and returns its arrival time once two nodes have synced
-// it. After an error other than ErrRefused or ErrStaleRules, the request may have been saved.
-// Append does not reference its arguments after it returns.
-func (s *Service) Append(
-	ctx context.Context, compression otlp.Compression, payload []byte, batch *summary.Batch,
-) (model.Time, error) {
+// CommitWaiter returns a request's arrival time once two nodes have synced it. After an error other than
+// ErrRefused, the request may have been saved.
+type CommitWaiter func(ctx context.Context) (model.Time, error)
+
+// StartAppend queues a copy of a request and its summaries for the next commit. It does not block. Its errors are
+// ErrRefused and ErrStaleRules.
+func (s *Service) StartAppend(
+	compression otlp.Compression, payload []byte, batch *summary.Batch,
+) (CommitWaiter, error) {
 	if batch.SpanCount == 0 {
-		return s.config.Catalog.GetTime(), nil
+		return func(context.Context) (model.Time, error) { return s.config.Catalog.GetTime(), nil }, nil
 	}
 	if status := s.GetStatus(); status.IsDiskFailed ||
 		!status.IsWritable && status.WriteLatency > metadata.SlowDiskLatency {
-		return 0, errDiskFailed
+		return nil, errDiskFailed
 	} else if !status.IsWritable {
-		return 0, errNoFollower
+		return nil, errNoFollower
 	}
 	record := epochlog.Record{Compression: compression, Payload: payload}
 	group, arrival, err := s.queue.addRecord(s.config.Catalog, record, batch)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
+	return func(ctx context.Context) (model.Time, error) { return arrival, group.waitForCommit(ctx) }, nil
+}
+
+func (g *commitGroup) waitForCommit(ctx context.Context) error {
 	select {
-	case <-group.outcome.Done():
+	case <-g.outcome.Done():
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return ctx.Err()
 	}
-	if err := context.Cause(group.outcome); !errors.Is(err, errCommitted) {
-		return 0, err
+	if err := context.Cause(g.outcome); !errors.Is(err, errCommitted) {
+		return err
 	}
-	return arrival, nil
+	return nil
 }
 
 func (q *appendQueue) addRecord(

@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
@@ -79,13 +80,15 @@ func (c *testCluster) startNode(node *testNode) {
 	peers := transport.New(machine.Network, logger)
 	listener, err := machine.Network.Listen(address)
 	require.NoError(c.t, err)
+	batcher := host.NewReadBatcher()
 	service, err := stream.New(stream.Config{
 		Host: machine, Directory: "/streams", Process: node.process, Transport: peers, Logger: logger,
-		Catalog: catalog{sharedState: c.metadata, process: node.process, lifetime: ctx},
+		Catalog: catalog{sharedState: c.metadata, process: node.process, lifetime: ctx}, ReadBatcher: batcher,
 	})
 	require.NoError(c.t, err)
 	var running sync.WaitGroup
 	running.Go(func() { peers.Serve(listener) })
+	running.Go(func() { _ = batcher.Run(ctx) })
 	running.Go(func() { _ = service.Run(ctx) })
 	node.service, node.stop = service, func() {
 		cancel()
@@ -130,6 +133,16 @@ func encodeRequest(t *testing.T, id model.TraceID) []byte {
 	return request
 }
 
+func (c *testCluster) appendPayload(
+	compression otlp.Compression, payload []byte, batch *summary.Batch,
+) (model.Time, error) {
+	waitForCommit, err := c.writer.service.StartAppend(compression, payload, batch)
+	if err != nil {
+		return 0, err
+	}
+	return waitForCommit(c.t.Context())
+}
+
 func (c *testCluster) appendRequest() error {
 	c.requestCount++
 	id := model.TraceID{c.requestCount}
@@ -137,7 +150,7 @@ func (c *testCluster) appendRequest() error {
 	var batch summary.Batch
 	_, err := new(otlp.Scanner).Scan(request, c.writer.service.GetRules(), &batch)
 	require.NoError(c.t, err)
-	arrival, err := c.writer.service.Append(c.t.Context(), otlp.None, request, &batch)
+	arrival, err := c.appendPayload(otlp.None, request, &batch)
 	if err == nil {
 		c.acknowledged[id] = arrival
 	}

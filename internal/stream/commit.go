@@ -24,20 +24,32 @@ type committer struct {
 func (c *committer) run(ctx context.Context) {
 	view, queue := c.service.config.Catalog, c.service.queue
 	defer queue.close()
+	batcher := c.service.config.ReadBatcher
 	timer := time.NewTimer(0)
 	for ctx.Err() == nil {
 		group, openEpoch := queue.takeGroup(view)
 		c.closeEpochsBefore(ctx, openEpoch)
 		isReady := queue.hasFullGroup
+		var delay time.Duration
+		var isBatched bool
 		if group == nil {
-			isReady = queue.nonEmpty
-			timer.Reset(view.GetState().Settings.GetEpochStart(openEpoch + 1).Sub(view.GetTime()))
+			isReady, delay = queue.nonEmpty, view.GetState().Settings.GetEpochStart(openEpoch+1).Sub(view.GetTime())
 		} else {
 			group.finish(c.commitBlock(ctx, group))
-			timer.Reset(c.pacer.updateDelay(group, queue.getDelay()))
+			delay, isBatched = c.pacer.updateDelay(group, queue.getDelay())
+		}
+		var batchEnds <-chan struct{}
+		if isBatched {
+			batcher.SetInterval(delay)
+			batchEnds = batcher.WatchBatchEnds()
+			timer.Stop()
+		} else {
+			batcher.SetInterval(0)
+			timer.Reset(delay)
 		}
 		select {
 		case <-isReady:
+		case <-batchEnds:
 		case <-timer.C:
 		case <-ctx.Done():
 		}

@@ -40,6 +40,8 @@ type Config struct {
 	// Catalog must have a state by the time New is called.
 	Catalog   metadata.StreamCatalog
 	Transport *transport.Transport
+	// ReadBatcher reads the clients' connections. The committer sets its interval.
+	ReadBatcher *host.ReadBatcher
 	// CheckSpace, if set, returns an error while the disk has no room for other nodes' records. It is
 	// called for each block, so it must not block.
 	CheckSpace func() error

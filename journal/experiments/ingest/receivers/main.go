@@ -14,9 +14,11 @@ import (
 	"syscall"
 	"time"
 
+	"flowdedup/internal/host"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/stream"
 	"flowdedup/internal/summary"
 )
 
@@ -37,8 +39,13 @@ func (a *appender) Append(_ context.Context, _ otlp.Compression, _ []byte, batch
 	return model.Time(time.Now().UnixMilli()), nil
 }
 
+func (a *appender) StartAppend(_ otlp.Compression, _ []byte, batch *summary.Batch) (stream.CommitWaiter, error) {
+	counted := &summary.Batch{SpanCount: batch.SpanCount}
+	return func(ctx context.Context) (model.Time, error) { return a.Append(ctx, otlp.None, nil, counted) }, nil
+}
+
 func serve(kind string, listener net.Listener, appender *appender) error {
-	config := ingest.Config{Appender: appender}
+	config := ingest.Config{Appender: appender, ReadBatcher: host.NewReadBatcher()}
 	switch kind {
 	case "grpc-go":
 		return serveWithGRPCGo(listener, appender)
