@@ -68,7 +68,7 @@ linters:
             - "**/internal/*/*.go"
             - "!$test"
             - "!**/internal/{summary,api,simhost,resources,transport,grpcserver}/*.go"
-            - "!**/internal/{otlp,fingerprint,security,consensus}/*.go"
+            - "!**/internal/{otlp,fingerprint,security,consensus,admission}/*.go"
             - "!**/internal/{epochlog,shape,jaeger,send,display,metadata}/*.go"
             - "!**/internal/{stream,registry}/*.go"
             - "!**/internal/{ingest,assembly,export}/*.go"
@@ -90,7 +90,7 @@ linters:
           ]
         layer-2:
           files:
-            - "**/internal/{otlp,fingerprint,security,consensus}/*.go"
+            - "**/internal/{otlp,fingerprint,security,consensus,admission}/*.go"
             - "!$test"
           list-mode: lax
           deny: *module
@@ -159,11 +159,12 @@ linters:
           list-mode: lax
           deny: *module
           allow: [
-            flowdedup/internal/assembly$, flowdedup/internal/consensus$, flowdedup/internal/credential$,
-            flowdedup/internal/export$, flowdedup/internal/host$, flowdedup/internal/ingest$,
-            flowdedup/internal/materialize$, flowdedup/internal/metadata$, flowdedup/internal/metric$,
-            flowdedup/internal/model$, flowdedup/internal/query$, flowdedup/internal/registry$,
-            flowdedup/internal/security$, flowdedup/internal/stream$, flowdedup/internal/transport$,
+            flowdedup/internal/admission$, flowdedup/internal/assembly$, flowdedup/internal/consensus$,
+            flowdedup/internal/credential$, flowdedup/internal/export$, flowdedup/internal/host$,
+            flowdedup/internal/ingest$, flowdedup/internal/materialize$, flowdedup/internal/metadata$,
+            flowdedup/internal/metric$, flowdedup/internal/model$, flowdedup/internal/query$,
+            flowdedup/internal/registry$, flowdedup/internal/security$, flowdedup/internal/stream$,
+            flowdedup/internal/transport$,
           ]
         # The generator and the verifier share no logic with the server, even in their tests.
         verification:

@@ -31,7 +31,7 @@ const (
 
 	// For reducedWindowPeriod after a refusal, a stream gets only reducedWindowSize until its call has started. The
 	// client then sends little of each refused message, and an admitted one waits for one more round trip.
-	reducedWindowSize   = 16 << 10
+	reducedWindowSize   = 1 << 10
 	reducedWindowPeriod = 10 * time.Second
 )
 
@@ -45,6 +45,7 @@ type connection struct {
 	writer *responseWriter
 	calls  sync.WaitGroup
 
+	clientAddress string
 	// requests are the streams whose messages are still arriving, oldest first.
 	requests     []*request
 	lastStreamID uint32
@@ -60,6 +61,7 @@ type connection struct {
 
 func newConnection(socket net.Conn, config *Config) *connection {
 	c := &connection{config: config, socket: socket, writer: newResponseWriter(socket, config)}
+	c.clientAddress = socket.RemoteAddr().String()
 	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
 	c.input.readSocket = c.readSocket
 	c.framer = http2.NewFramer(nil, &c.input)

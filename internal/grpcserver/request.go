@@ -58,7 +58,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 }
 
 func (c *connection) startCall(frame *http2.MetaHeadersFrame) (Call, error) {
-	header := Header{Method: frame.PseudoValue("path"), TLS: c.tls}
+	header := Header{Method: frame.PseudoValue("path"), ClientAddress: c.clientAddress, TLS: c.tls}
 	var contentType string
 	for _, field := range frame.RegularFields() {
 		switch field.Name {

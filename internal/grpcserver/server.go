@@ -29,6 +29,8 @@ type Header struct {
 	// Encoding is the grpc-encoding header.
 	Encoding      string
 	Authorization string
+	// ClientAddress is the remote address of the connection.
+	ClientAddress string
 	// TLS is nil on a plaintext connection.
 	TLS *tls.ConnectionState
 }

@@ -56,7 +56,9 @@ type export struct {
 }
 
 // admitExport decides on a request from its headers.
-func (r *Receiver) admitExport(authorization string, state *tls.ConnectionState, encoding string) (*export, error) {
+func (r *Receiver) admitExport(
+	clientAddress, authorization string, state *tls.ConnectionState, encoding string,
+) (*export, error) {
 	if r.config.Authorize != nil {
 		if err := r.config.Authorize(authorization, state); status.Code(err) == codes.PermissionDenied {
 			return nil, &requestError{forbidden, err}
@@ -69,7 +71,7 @@ func (r *Receiver) admitExport(authorization string, state *tls.ConnectionState,
 		return nil, &requestError{unsupported, err}
 	}
 	if r.config.Admit != nil {
-		if err := r.config.Admit(); err != nil {
+		if err := r.config.Admit(clientAddress); err != nil {
 			return nil, &requestError{refused, err}
 		}
 	}

@@ -42,7 +42,7 @@ func (r *Receiver) startCall(header grpcserver.Header) (grpcserver.Call, error) 
 		cause := fmt.Errorf("method %.100q is not supported: the only method is %s", header.Method, otlp.ExportMethod)
 		return nil, r.recordFailure(&requestError{unsupported, cause})
 	}
-	export, err := r.admitExport(header.Authorization, header.TLS, header.Encoding)
+	export, err := r.admitExport(header.ClientAddress, header.Authorization, header.TLS, header.Encoding)
 	if err != nil {
 		return nil, r.recordFailure(err)
 	}

@@ -115,7 +115,8 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 }
 
 func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string) (acknowledgement, error) {
-	export, err := r.admitExport(request.Header.Get("Authorization"), request.TLS, request.Header.Get("Content-Encoding"))
+	export, err := r.admitExport(
+		request.RemoteAddr, request.Header.Get("Authorization"), request.TLS, request.Header.Get("Content-Encoding"))
 	if err != nil {
 		return acknowledgement{}, err
 	}

@@ -60,7 +60,7 @@ type Config struct {
 	WrapHandler func(http.Handler) http.Handler
 	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must
 	// be cheap and must not block.
-	Admit func() error
+	Admit func(clientAddress string) error
 	// ShouldCompress, unless nil, reports whether an uncompressed request is to be compressed before it is appended.
 	ShouldCompress func() bool
 

@@ -204,7 +204,8 @@ func TestStaleRulesCauseAnotherScan(t *testing.T) {
 }
 
 func TestAdmissionPrecedesDecoding(t *testing.T) {
-	runForEachProtocol(t, Config{Admit: func() error { return errors.New("disk full") }}, func(t *testing.T, f *fixture) {
+	config := Config{Admit: func(string) error { return errors.New("disk full") }}
+	runForEachProtocol(t, config, func(t *testing.T, f *fixture) {
 		f.client.Send(t, "gzip", make([]byte, 8<<20)).RequireStatus(t, codes.Unavailable, 503, "disk full")
 		require.Empty(t, f.calls)
 	})
@@ -329,7 +330,7 @@ func TestStalledHTTPBodyTimesOut(t *testing.T) {
 }
 
 func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
-	f := startFixture(t, otlptest.JSON, Config{Admit: func() error { return errors.New("disk full") }}, nil)
+	f := startFixture(t, otlptest.JSON, Config{Admit: func(string) error { return errors.New("disk full") }}, nil)
 	refusedRequest := httpRequestHead + "Content-Length: 1000000\r\n\r\n" + string(make([]byte, 1_000_000))
 	lastRequest := "GET /v1/traces HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n"
 	responses := readUntilClosed(t, f.client.Address, refusedRequest+refusedRequest+lastRequest)
@@ -338,7 +339,7 @@ func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
 
 func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
 	receiver := New(Config{})
-	export, err := receiver.admitExport("", nil, "")
+	export, err := receiver.admitExport("", "", nil, "")
 	require.NoError(t, err)
 	require.NoError(t, export.setDeclaredSize(otlp.MaxRequestSize))
 	require.NoError(t, export.appendPayload([]byte{0}))

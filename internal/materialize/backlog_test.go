@@ -3,9 +3,11 @@ package materialize_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 )
 
@@ -37,5 +39,25 @@ func TestCursorAdvancesWithinABacklog(t *testing.T) {
 		f.WaitUntil("the cursor is at the blocked interval", func() bool {
 			return f.GetSummary(0).Progress.CompleteCursor == last.Start
 		})
+	})
+}
+
+func TestDeferredIncompleteShapesAreStoredAfterwards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		complete, incomplete := newTrace(0, 0, 2), newTrace(1, 0, 4)
+		incomplete.isIncomplete = true
+		f := startFixture(t, 1, newPipeline(1, []*trace{complete, incomplete}))
+		f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = true })
+		for range 3 {
+			f.reportInterval()
+			f.WaitUntil("the complete flow is stored", func() bool {
+				return f.GetSummary(0).Progress.CompleteCursor == f.reported
+			})
+			time.Sleep(time.Second)
+		}
+		require.Len(t, f.readGroups(), 1)
+		f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = false })
+		f.runUntil(4 * interval)
+		require.Contains(t, f.readGroups(), incomplete.TraceKey)
 	})
 }

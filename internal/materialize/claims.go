@@ -17,8 +17,7 @@ const (
 
 // runClaims stores the winning claims of one queue. It takes an interval only when every partition
 // has reported it, so all shards fetch from the same requests at about the same time. Incomplete
-// shapes also wait for the interval's complete flows, and for all of those while the cluster refuses
-// spans, since only their backlog prolongs the refusal.
+// shapes also wait for the interval's complete flows.
 func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 	queue := registry.GetClaimQueue(isComplete)
 	getLimit := func(state *registry.ShardState) model.Time {
@@ -28,9 +27,7 @@ func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 		return state.Progress.CompleteCursor
 	}
 	hasWork := func(state *registry.ShardState) bool {
-		isDeferred := !isComplete && w.config.Metadata.GetState().Refusal != "" &&
-			state.QueueHeads[registry.GetClaimQueue(true)] < state.Progress.Reported
-		return !isDeferred && state.QueueHeads[queue] < getLimit(state)
+		return (isComplete || !w.shouldDeferIncompleteShapes(state)) && state.QueueHeads[queue] < getLimit(state)
 	}
 	return w.runBatches(ctx, hasWork, func(snapshot *registry.Snapshot) ([]registry.Task, model.Time) {
 		limit := getLimit(&snapshot.State)
@@ -69,6 +66,14 @@ func (w *worker) runBatches(
 			return err
 		}
 	}
+}
+
+// shouldDeferIncompleteShapes is also true while the cluster refuses spans and complete flows wait, since only their
+// backlog prolongs the refusal. Each interval's reports change shard, so a waiting worker calls it again.
+func (w *worker) shouldDeferIncompleteShapes(shard *registry.ShardState) bool {
+	cluster := w.config.Metadata.GetState()
+	return cluster.DefersIncompleteShapes ||
+		cluster.Refusal != "" && shard.QueueHeads[registry.GetClaimQueue(true)] < shard.Progress.Reported
 }
 
 // selectBatch returns tasks of queue before limit: those of the oldest interval, or of several small ones.

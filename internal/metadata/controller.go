@@ -37,7 +37,7 @@ type controller struct {
 	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
 	detectsFailuresFrom time.Duration
 	lastJoinAt          time.Duration
-	lastOverloadAt      time.Duration
+	lastFullBudgetAt    time.Duration
 }
 
 // observedNode describes the registered process of a member.
@@ -76,7 +76,8 @@ type observedGroup struct {
 func newController(logger *slog.Logger, now time.Duration) *controller {
 	c := &controller{
 		logger: logger, nodes: map[model.NodeID]*observedNode{}, shards: map[model.Shard]*observedShard{},
-		groups: map[consensus.GroupID]observedGroup{}, copyStalls: map[model.StreamID]stallDetector{}, lastOverloadAt: now,
+		groups: map[consensus.GroupID]observedGroup{}, copyStalls: map[model.StreamID]stallDetector{},
+		lastFullBudgetAt: now,
 	}
 	c.delayFailureDetection(now)
 	return c
@@ -164,6 +165,7 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.placeGroups(state, now)
 	c.maintainStreams(state, now)
 	c.updateRefusal(state, now)
+	c.updateDeferral(state)
 	state.pruneHistory()
 	state.deleteLeavingMembers()
 }

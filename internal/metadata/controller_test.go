@@ -226,17 +226,47 @@ func (l *controlLoop) delayProgress(delay time.Duration, nodes ...model.NodeID) 
 	}
 }
 
-func TestRefusalHasHysteresis(t *testing.T) {
+func TestAdmittedShareFollowsLag(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
-	for _, phase := range []struct {
-		delay      time.Duration
-		isRefusing bool
-	}{{18 * time.Second, false}, {28 * time.Second, true}, {18 * time.Second, true}, {8 * time.Second, false}} {
-		loop.delayProgress(phase.delay, "node0", "node1", "node2")
+	measurePercent := func(delay time.Duration) int {
+		loop.delayProgress(delay, "node0", "node1", "node2")
 		loop.runSteps(60)
-		require.Equal(t, phase.isRefusing, loop.state.Refusal != "", "delay %v", phase.delay)
+		return loop.state.AdmittedPercent
 	}
+	measurePercent(18 * time.Second)
+	require.Empty(t, loop.state.Refusal)
+	const delay = 30 * time.Second
+	percent := measurePercent(delay)
+	require.InDelta(t, 60, percent, 30)
+	require.False(t, loop.state.IsRefusingAll())
+	require.Equal(t, percent/2, measurePercent(delay+admissionHalvingLag))
+	measurePercent(delay + maxExcessLag)
+	require.True(t, loop.state.IsRefusingAll())
+	require.Equal(t, percent, measurePercent(delay))
+	measurePercent(18 * time.Second)
+	require.Empty(t, loop.state.Refusal)
+}
+
+func TestIncompleteShapesAreDeferredWhileOverloadedNodesHaveRoom(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	isDeferred := func(lastOverloaded, filling model.NodeID) bool {
+		loop.editHeartbeat = func(r *heartbeatRequest) bool {
+			r.Status.IsOverloaded, r.Status.IsFilling = r.Process.Node <= lastOverloaded, r.Process.Node == filling
+			return true
+		}
+		loop.runSteps(4)
+		return loop.state.DefersIncompleteShapes
+	}
+	require.False(t, isDeferred("node0", ""))
+	require.False(t, isDeferred("node1", "node2"))
+	require.True(t, isDeferred("node1", ""))
+
+	state := loop.state.clone()
+	state.Time = state.Time.Add(2 * maxDeferralLag)
+	loop.controller.updateDeferral(state)
+	require.False(t, state.DefersIncompleteShapes)
 }
 
 func TestTakeoverDelayCausesNoRefusal(t *testing.T) {

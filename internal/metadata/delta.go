@@ -42,8 +42,11 @@ type delta struct {
 	CompleteCursor model.Time
 	Cursor         model.Time
 	LastStreamID   model.StreamID
-	Refusal        string      `cbor:",omitempty"`
 	IndexWatermark model.Epoch `cbor:",omitempty"`
+
+	Refusal                string `cbor:",omitempty"`
+	AdmittedPercent        int    `cbor:",omitempty"`
+	DefersIncompleteShapes bool   `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
 	Configuration *configuration             `cbor:",omitempty"`
@@ -87,6 +90,7 @@ func encodeDelta(base, next *State) []byte {
 		BaseVersion: base.Version, Version: next.Version, Time: next.Time, Frontier: next.Frontier,
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
+		AdmittedPercent: next.AdmittedPercent, DefersIncompleteShapes: next.DefersIncompleteShapes,
 
 		Configuration: diffValues(base.getConfiguration(), next.getConfiguration()),
 		MetadataGroup: diffValues(base.MetadataGroup, next.MetadataGroup),
@@ -124,6 +128,7 @@ func (d *delta) applyTo(state *State) {
 	state.Reported, state.CompleteCursor, state.Cursor = d.Reported, d.CompleteCursor, d.Cursor
 	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
 	state.IndexWatermark = d.IndexWatermark
+	state.AdmittedPercent, state.DefersIncompleteShapes = d.AdmittedPercent, d.DefersIncompleteShapes
 	if d.Configuration != nil {
 		state.setConfiguration(*d.Configuration)
 	}

@@ -2,44 +2,72 @@ package metadata
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"flowdedup/internal/model"
 )
 
-// Limits on the lag beyond getNormalLag. While the cluster refuses, half of each applies.
+// Limits on the lag beyond getNormalLag, above which the cluster refuses a share of the requests.
 //
 // A failed machine delays all work for a few seconds and its own share for up to 30 s, whereas
 // overload delays most of the work. So the median has a low limit and the maximum a high one.
 const (
 	maxMedianPartitionLag = 20 * time.Second
 	// maxMedianShardLag allows for a takeover, because every shard waits for the slowest partition.
-	maxMedianShardLag = 35 * time.Second
-	maxTotalLag       = 55 * time.Second
+	maxMedianShardLag = 30 * time.Second
+	maxTotalLag       = 40 * time.Second
+
+	// The admitted share halves with each admissionHalvingLag above a limit, and is zero from maxExcessLag on. With an
+	// exponential curve, the gain of the control loop does not depend on the offered load (journal/overload.md).
+	admissionHalvingLag = 5 * time.Second
+	maxExcessLag        = 20 * time.Second
 )
 
-// minRefusalDuration is how long refusal continues after its cause has ended.
-const minRefusalDuration = 2 * time.Second
+const (
+	// minRefusalDuration is how long refusal continues after a budget was full.
+	minRefusalDuration = 2 * time.Second
+	// maxDeferralLag bounds the backlog of deferred incomplete shapes, all of which a takeover replays.
+	maxDeferralLag = 10 * time.Minute
+)
 
 // getLag returns the time since the close of a window that opened at cursor.
 func (s *State) getLag(cursor model.Time) time.Duration {
 	return max(0, s.Time.Sub(cursor)-s.Settings.Window)
 }
 
+// IsRefusingAll reports whether the cluster admits no request.
+func (s *State) IsRefusingAll() bool { return s.Refusal != "" && s.AdmittedPercent == 0 }
+
 func (c *controller) updateRefusal(state *State, now time.Duration) {
-	reason := c.findFullBudget(state)
-	if reason == "" {
-		reason = c.findExcessiveLag(state)
-	}
-	if reason != "" {
-		c.lastOverloadAt = now
-	} else if now-c.lastOverloadAt < minRefusalDuration {
+	reason, admittedPercent := c.findFullBudget(state), 0
+	switch {
+	case reason != "":
+		c.lastFullBudgetAt = now
+	case now-c.lastFullBudgetAt < minRefusalDuration:
 		return
+	default:
+		reason, admittedPercent = c.findExcessiveLag(state)
 	}
 	if reason != state.Refusal {
 		c.logger.Info("cluster-wide refusal changed", "is_refusing", reason != "", "reason", reason)
-		state.Refusal = reason
 	}
+	state.Refusal, state.AdmittedPercent = reason, admittedPercent
+}
+
+// updateDeferral gives the CPU time of incomplete shapes to new requests while most nodes are overloaded. Their
+// backlog delays the release of streams and of closed traces, so every node must have room for it.
+func (c *controller) updateDeferral(state *State) {
+	liveCount, overloadedCount, hasRoom := 0, 0, state.getLag(state.Cursor) < maxDeferralLag
+	for id, node := range c.nodes {
+		if state.Members[id].isLive() {
+			liveCount, hasRoom = liveCount+1, hasRoom && !node.status.IsFilling
+			if node.status.IsOverloaded {
+				overloadedCount++
+			}
+		}
+	}
+	state.DefersIncompleteShapes = hasRoom && (state.Refusal != "" || 2*overloadedCount > liveCount)
 }
 
 // findFullBudget returns the reason for refusal if a byte budget is exhausted, or "".
@@ -68,15 +96,9 @@ func (c *controller) findFullBudget(state *State) string {
 	return ""
 }
 
-// findExcessiveLag returns the reason for refusal if decisions are too far behind, or "". It ignores
-// State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
-func (c *controller) findExcessiveLag(state *State) string {
-	isExcessive := func(cursor model.Time, limit time.Duration) bool {
-		if state.Refusal != "" {
-			limit /= 2
-		}
-		return state.getLag(cursor) > getNormalLag(state)+limit
-	}
+// findExcessiveLag returns the reason for refusal and the share to admit if decisions are too far behind, or "".
+// It ignores State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
+func (c *controller) findExcessiveLag(state *State) (reason string, admittedPercent int) {
 	reported := make([]model.Time, len(state.Partitions))
 	for index, assignment := range state.Partitions {
 		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
@@ -86,11 +108,20 @@ func (c *controller) findExcessiveLag(state *State) string {
 	for index := range stored {
 		stored[index] = max(c.observeShard(model.Shard(index)).CompleteCursor, state.CompleteCursor)
 	}
-	switch {
-	case isExcessive(getLowerMedian(reported), maxMedianPartitionLag) || isExcessive(state.Reported, maxTotalLag):
-		return "trace assembly is too far behind"
-	case isExcessive(getLowerMedian(stored), maxMedianShardLag) || isExcessive(state.CompleteCursor, maxTotalLag):
-		return "storing representatives is too far behind"
+	getExcess := func(median model.Time, medianLimit time.Duration, lowest model.Time) time.Duration {
+		return max(state.getLag(median)-medianLimit, state.getLag(lowest)-maxTotalLag) - getNormalLag(state)
 	}
-	return ""
+	reason = "trace assembly is too far behind"
+	excess := getExcess(getLowerMedian(reported), maxMedianPartitionLag, state.Reported)
+	if excess <= 0 {
+		reason = "storing representatives is too far behind"
+	}
+	switch excess = max(excess, getExcess(getLowerMedian(stored), maxMedianShardLag, state.CompleteCursor)); {
+	case excess <= 0:
+		return "", 0
+	case excess >= maxExcessLag:
+		return reason, 0
+	default:
+		return reason, int(100 * math.Exp2(-excess.Seconds()/admissionHalvingLag.Seconds()))
+	}
 }

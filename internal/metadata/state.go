@@ -57,6 +57,10 @@ type State struct {
 	Losses []model.TimeRange
 	// Refusal is the reason for which the whole cluster refuses spans, or empty.
 	Refusal string
+	// AdmittedPercent is the share of requests that each node still admits while Refusal is set.
+	AdmittedPercent int
+	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because of overload.
+	DefersIncompleteShapes bool
 }
 
 // Member is a node of the cluster.

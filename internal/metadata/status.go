@@ -25,6 +25,10 @@ type NodeStatus struct {
 	IsAssemblyFull bool  `cbor:",omitempty"`
 	// SupportsIndexWatermark is false for a release that derives the index watermark from State.Cursor.
 	SupportsIndexWatermark bool `cbor:",omitempty"`
+	// IsFilling is true while over half of the disk space or of the assembler's memory is in use.
+	IsFilling bool `cbor:",omitempty"`
+	// IsOverloaded is true if the node has recently refused requests for lack of CPU time or bandwidth.
+	IsOverloaded bool `cbor:",omitempty"`
 	// Counters counts from the start of this process.
 	Counters Counters
 	// Partitions covers the partitions that the node assembles as owner or successor.

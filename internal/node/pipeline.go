@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"flowdedup/internal/admission"
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/export"
 	"flowdedup/internal/host"
@@ -34,6 +35,8 @@ type pipeline struct {
 	registry  *registry.Service
 	streams   *stream.Service
 	assembler *assembly.Service
+	ranker    admission.Ranker
+	admission *admission.Controller
 	receiver  *ingest.Receiver
 }
 
@@ -103,8 +106,9 @@ func (p *pipeline) startReceiver() error {
 		return err
 	}
 	grpcListener, httpListener = p.batcher.WrapListener(grpcListener), p.batcher.WrapListener(httpListener)
+	p.admission = admission.New(p.streams.GetQueueDelay, n.Metrics)
 	p.receiver = ingest.New(ingest.Config{
-		Appender: p.streams, Admit: p.checkAdmission, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
+		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		ShouldCompress: p.shouldCompress, Gate: p.streams.GetGate(), ReadBatcher: p.batcher,
 		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: min(n.MemoryBudget/ingestMemoryDivisor, maxIngestMemory), Logger: n.Logger, Metrics: n.Metrics,
@@ -114,12 +118,24 @@ func (p *pipeline) startReceiver() error {
 	return nil
 }
 
-// checkAdmission returns the reason for which the cluster or this node refuses requests, if any.
+// checkAdmission returns the reason for which the cluster or this node refuses every request, if any.
 func (p *pipeline) checkAdmission() error {
-	if refusal := p.node.metadata.GetState().Refusal; refusal != "" {
-		return errors.New(refusal)
+	if state := p.node.metadata.GetState(); state.IsRefusingAll() {
+		return errors.New(state.Refusal)
 	}
 	return p.disk.checkRequestSpace()
+}
+
+// admitRequest returns the reason for which one request is refused, if any.
+func (p *pipeline) admitRequest(clientAddress string) error {
+	rank := p.ranker.RankRequest(clientAddress)
+	if state := p.node.metadata.GetState(); state.Refusal != "" && int(100*rank) >= state.AdmittedPercent {
+		return errors.New(state.Refusal)
+	}
+	if err := p.disk.checkRequestSpace(); err != nil {
+		return err
+	}
+	return p.admission.AdmitRequest(rank)
 }
 
 // shouldCompress reports whether bytes are scarcer than the CPU time that compressing requests takes
@@ -143,6 +159,8 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		IsStoreFull:    storeBytes >= p.node.DiskBudget/storeDiskDivisor,
 		AssemblyBytes:  assembler.MemoryBytes,
 		IsAssemblyFull: assembler.IsFull,
+		IsFilling:      p.disk.isFilling() || 2*assembler.MemoryBytes > p.node.MemoryBudget/assemblyMemoryDivisor,
+		IsOverloaded:   p.admission.IsOverloaded(),
 		Counters:       metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Partitions:     assembler.Partitions,
 		Shards:         p.registry.ListProgress(),

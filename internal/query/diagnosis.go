@@ -105,7 +105,9 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 	} else if slices.ContainsFunc(cluster.Nodes, isStoreFull) {
 		remedy = "Add nodes or disk space, or shorten the retention with `flowdedup config set --retention`."
 	}
-	if cluster.Refusal != "" {
+	if cluster.Refusal != "" && state.AdmittedPercent > 0 {
+		addProblem(status, remedy, "Every node refuses %d%% of the requests: %s.", 100-state.AdmittedPercent, cluster.Refusal)
+	} else if cluster.Refusal != "" {
 		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)
 	}
 	// A bucket's last window closes one window after the bucket, which leaves the rest of the deadline.

@@ -19,9 +19,8 @@ import (
 const (
 	// maxGroupSize ends a group; a larger request forms a group of its own.
 	maxGroupSize = 8 << 20
-	// Requests are refused while the queue exceeds maxQueueSize or its oldest group maxQueueDelay.
-	maxQueueSize  = 128 << 20
-	maxQueueDelay = 2 * time.Second
+	// Requests are refused while the queue exceeds maxQueueSize. Package admission bounds its delay.
+	maxQueueSize = 128 << 20
 	// maxEpochSummarySize bounds the memory of an index that is being built.
 	maxEpochSummarySize = 256 << 20
 	// appendTimeout is below the default timeout of OTLP exporters, which is 10 s.
@@ -149,7 +148,7 @@ func (q *appendQueue) addRecord(
 }
 
 func (q *appendQueue) isFull() bool {
-	return q.getSize() > maxQueueSize || q.getDelayLocked() > maxQueueDelay ||
+	return q.getSize() > maxQueueSize ||
 		q.epochRecords > summary.MaxOrdinal || q.epochSummarySize > maxEpochSummarySize
 }
 
@@ -190,10 +189,6 @@ func (q *appendQueue) updateSignals() {
 func (q *appendQueue) getDelay() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.getDelayLocked()
-}
-
-func (q *appendQueue) getDelayLocked() time.Duration {
 	if len(q.groups) == 0 {
 		return 0
 	}

@@ -34,5 +34,8 @@ func (d *congestionDetector) isCongested() bool {
 	return detection != nil && time.Since(*detection) < congestionDuration
 }
 
+// GetQueueDelay returns the time that a request waits for the start of its scan and of its commit.
+func (s *Service) GetQueueDelay() time.Duration { return s.gate.GetScanDelay() + s.queue.getDelay() }
+
 // IsCongested reports whether smaller payloads would be committed sooner.
 func (s *Service) IsCongested() bool { return s.congestion.isCongested() }

@@ -1,0 +1,48 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// In each adaptationTime the allowance is divided by the control error.
+	adaptationTime = 2 * time.Second
+	minAllowance   = 1.0 / 64
+	// At maxAllowance the limiter becomes inactive.
+	maxAllowance = 16
+	// maxSampleDuration bounds the time that one high delay stands for. A pause of the process is not overload.
+	maxSampleDuration = 250 * time.Millisecond
+)
+
+// delayLimiter is a proportional-integral controller. It works on the logarithm of the admitted share, so that its
+// gain does not depend on the offered load.
+type delayLimiter struct {
+	// allowance is the share that is admitted at the target delay, or zero while the limiter is inactive.
+	allowance float64
+	updatedAt time.Time
+}
+
+func (l *delayLimiter) startLimiting(now time.Time) {
+	if l.allowance == 0 {
+		l.allowance, l.updatedAt = 1, now
+	}
+}
+
+// updateShare takes the current delay divided by its target, and returns the share of requests to admit, in (0, 1].
+func (l *delayLimiter) updateShare(now time.Time, delayRatio float64) float64 {
+	if l.allowance == 0 {
+		return 1
+	}
+	// Each commit empties the append queue, which with this offset only doubles the share.
+	controlError, elapsed := (1+delayRatio)/2, now.Sub(l.updatedAt)
+	if controlError > 1 {
+		elapsed = min(elapsed, maxSampleDuration)
+	}
+	l.allowance = max(l.allowance/math.Pow(controlError, elapsed.Seconds()/adaptationTime.Seconds()), minAllowance)
+	if l.updatedAt = now; l.allowance >= maxAllowance {
+		l.allowance = 0
+		return 1
+	}
+	return min(l.allowance/controlError, 1)
+}
