@@ -22,6 +22,9 @@ const (
 	// Every node pulls from every other when the frontier advances, so the step grows with the cluster.
 	frontierStepPerNode = 20 * time.Millisecond
 	maxFrontierStep     = 5 * time.Second
+	// frontierDelay keeps one whole epoch between the frontier and the current epoch, so that a node
+	// whose clock is slightly behind can append to a stream that it has just opened.
+	frontierDelay = 2
 )
 
 // controller holds what one leader has learned from heartbeats, and derives state changes from it.
@@ -182,10 +185,8 @@ func (s *State) GetStepEnd(epoch model.Epoch) model.Epoch {
 	return (epoch + step - 1) / step * step
 }
 
-// advanceFrontier keeps one whole epoch between the frontier and the current epoch, so that a node
-// whose clock is slightly behind can append to a stream that it has just opened.
 func advanceFrontier(state *State) {
-	limit := state.Settings.GetEpoch(state.Time) - 2
+	limit := state.Settings.GetEpoch(state.Time) - frontierDelay
 	state.Frontier = max(state.Frontier, state.GetStepEnd(limit+1)-state.GetFrontierStep())
 }
 

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"math/bits"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -58,6 +59,14 @@ func (g *RelayGrid) ChooseRelay(cell RelayCell) model.NodeID {
 		return best.Process.Node
 	}
 	return ""
+}
+
+// GetRelayReadTime returns when reader asks for cell in the step that ends with last. The times cover the first
+// half of a step, so that the calls and the reports that follow them do not delay appends on all nodes at once.
+func (s *State) GetRelayReadTime(cell RelayCell, last model.Epoch, reader model.NodeID) model.Time {
+	quarter := uint64(s.GetFrontierStep()) * uint64(s.Settings.EpochLength) / 4
+	delay := quarter*cell.Group/cell.GroupCount + xxh3.HashString(string(reader))%quarter
+	return s.Settings.GetEpochStart(last + frontierDelay).Add(time.Duration(delay))
 }
 
 // HasStream reports whether the writer of stream is in the cell's group.

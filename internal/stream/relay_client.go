@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 )
@@ -55,6 +56,8 @@ func (s *Service) readFromRelays(ctx context.Context, state *metadata.State, rea
 			Partitions: read.request.Partitions,
 		}
 		calls.Go(func() {
+			readTime := state.GetRelayReadTime(cell, read.request.Last, s.config.Process.Node)
+			_ = host.Sleep(ctx, readTime.Sub(s.config.Catalog.GetTime())) // The call reports the end of ctx.
 			_ = s.callHolder(ctx, state, relay, minReadTimeout, func(ctx context.Context, address string) error {
 				return read.addResponse(relayRunsMethod.Call(ctx, s.config.Transport, address, request))
 			})
