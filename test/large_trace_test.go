@@ -11,7 +11,6 @@ import (
 	"os"
 	"regexp"
 	"strconv"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -25,10 +24,10 @@ import (
 )
 
 var (
-	largeSpanCount = flag.Int("large-span-count", 24_000, "spans of the trace in TestTraceLargerThanMemory")
+	largeSpanCount = flag.Int("large-span-count", 12_000, "spans in the LargerThanMemory tests")
 	largeSpanSize  = flag.Int("large-span-size", 32<<10, "attribute size of each of those spans")
-	largeBudget    = flag.Int("large-memory-budget", 192<<20, "memory budget of each node in that test")
-	largeWindow    = flag.Duration("large-window", 15*time.Second, "window in that test")
+	largeBudget    = flag.Int("large-memory-budget", 96<<20, "memory budget of each node in those tests")
+	largeWindow    = flag.Duration("large-window", 10*time.Second, "window in those tests")
 )
 
 // spanMarker starts the attribute value of each large span. The span's number follows it.
@@ -64,34 +63,52 @@ func (s *spanTally) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// sendLargeTrace sends a root with many children, and one request twice. It returns the spans in the window.
-func sendLargeTrace(t *testing.T, cluster *harness.Cluster) (start time.Time, expected *spanTally) {
+// encodeLargeSpan returns a span of a root with many children. The roots link to the first trace.
+func encodeLargeSpan(number, spansPerTrace int) []byte {
+	firstID, spanID := otlptest.NewTraceID(1), uint64(1+number%spansPerTrace)
+	relation := otlptest.EncodeString(4, "\x00\x00\x00\x00\x00\x00\x00\x01")
+	if spanID == 1 {
+		relation = otlptest.EncodeField(13, otlptest.EncodeField(1, firstID[:]))
+	}
+	value := otlptest.EncodeField(1, fmt.Appendf(nil, "%s%0*d", spanMarker, spanNumberSize, number),
+		bytes.Repeat([]byte("x"), *largeSpanSize))
+	return otlptest.EncodeSpan(uint64(1+number/spansPerTrace), spanID, relation, otlptest.EncodeAttribute(9, "v", value))
+}
+
+// sendLargeTraces divides the spans among traceCount traces, and sends the first request of each twice. It returns
+// the start of each window and the spans in the windows.
+func sendLargeTraces(t *testing.T, cluster *harness.Cluster, traceCount int) (starts []time.Time, expected *spanTally) {
 	const requestSize = 2 << 20
-	padding, rootID := strings.Repeat("x", *largeSpanSize), otlptest.EncodeString(4, "\x00\x00\x00\x00\x00\x00\x00\x01")
-	expected = newSpanTally()
-	for number, requestIndex := 0, 0; number < *largeSpanCount; requestIndex++ {
-		if requestIndex == 1 {
-			number, expected = 0, newSpanTally()
-		}
-		var spans []byte
-		for ; len(spans) < requestSize && number < *largeSpanCount; number++ {
-			value := otlptest.EncodeString(1, fmt.Sprintf("%s%0*d%s", spanMarker, spanNumberSize, number, padding))
-			spans = append(spans, otlptest.EncodeSpan(1, uint64(number+1), bytes.Repeat(rootID, min(number, 1)),
-				otlptest.EncodeAttribute(9, "value", value))...)
-		}
-		client := listOTLPClients(cluster.Nodes[requestIndex%len(cluster.Nodes)])[1]
+	spansPerTrace, requestCount := *largeSpanCount/traceCount, 0
+	sendSpans := func(spans []byte) time.Time {
+		requestCount++
+		client := listOTLPClients(cluster.Nodes[requestCount%len(cluster.Nodes)])[1]
 		response := sendUntilAdmitted(t, client, "snappy", otlptest.Compress(t, "snappy", otlptest.EncodeRequest(spans)))
 		response.RequireStatus(t, codes.OK, 200, "")
-		if requestIndex == 0 {
-			start = response.Arrival
+		return response.Arrival
+	}
+	expected = newSpanTally()
+	var spans []byte
+	for number := range traceCount * spansPerTrace {
+		spans = append(spans, encodeLargeSpan(number, spansPerTrace)...)
+		if len(spans) < requestSize && (number+1)%spansPerTrace != 0 {
+			continue
 		}
-		if response.Arrival.Sub(start) < cluster.Window {
+		if number/spansPerTrace == len(starts) {
+			starts = append(starts, sendSpans(spans))
+		}
+		if sendSpans(spans).Sub(starts[len(starts)-1]) < cluster.Window {
 			_, err := expected.Write(spans)
 			require.NoError(t, err)
 		}
+		spans = spans[:0]
 	}
-	t.Logf("%d spans are in the window, sent in %s", bytes.Count(expected.counts, []byte{1}), time.Since(start))
-	return start, expected
+	t.Logf("%d spans are in their windows, sent in %s", bytes.Count(expected.counts, []byte{1}), time.Since(starts[0]))
+	return starts, expected
+}
+
+func formatBucketPath(cluster *harness.Cluster, arrival time.Time) string {
+	return "/api/v1/buckets/" + api.FormatTime(cluster.GetBucketStart(arrival))
 }
 
 // findNumber returns the first group of pattern in text, or zero.
@@ -161,14 +178,14 @@ func TestTraceLargerThanMemory(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Window: *largeWindow, IsCPUIntensive: true, Flags: []string{
 		fmt.Sprint("--memory-budget=", *largeBudget), "--export-endpoint", backend.URL,
 	}})
-	start, expected := sendLargeTrace(t, cluster)
+	starts, expected := sendLargeTraces(t, cluster, 1)
 	storingNode := findStoringNode(t, cluster)
 	requireBoundedMemory(t, storingNode)
 	storingNode.Restart()
-	cluster.WaitUntilSealed(start)
-	t.Logf("sealed %s after the window closed", time.Since(start)-cluster.Window)
+	cluster.WaitUntilSealed(starts[0])
+	t.Logf("sealed %s after the window closed", time.Since(starts[0])-cluster.Window)
 
-	id, bucket := otlptest.NewTraceID(1).String(), "/api/v1/buckets/"+api.FormatTime(cluster.GetBucketStart(start))
+	id, bucket := otlptest.NewTraceID(1).String(), formatBucketPath(cluster, starts[0])
 	for index, path := range []string{
 		"/api/v1/traces/" + id, bucket + "/representatives", bucket + "/traces", "/api/traces/" + id,
 		"/api/traces?service=shop",
@@ -185,6 +202,20 @@ func TestTraceLargerThanMemory(t *testing.T) {
 		}
 		return nil
 	})
+	for _, node := range cluster.Nodes {
+		requireBoundedMemory(t, node)
+	}
+}
+
+func TestGroupLargerThanMemory(t *testing.T) {
+	t.Parallel()
+	const traceCount = 40
+	cluster := harness.Start(t, harness.Options{
+		Lookback: harness.Timeout, IsCPUIntensive: true, Flags: []string{fmt.Sprint("--memory-budget=", *largeBudget)},
+	})
+	starts, expected := sendLargeTraces(t, cluster, traceCount)
+	cluster.WaitUntilSealed(starts[traceCount-1])
+	requireSpansInResponse(t, cluster.Nodes[0], formatBucketPath(cluster, starts[0])+"/representatives?limit=1", expected)
 	for _, node := range cluster.Nodes {
 		requireBoundedMemory(t, node)
 	}

@@ -18,8 +18,8 @@ type StoredTrace struct {
 	ReadAt func(offset int) (data []byte, totalSize int, err error)
 }
 
-// VisitParts divides the trace into TracesData messages of at most maxSize bytes and passes them to visit, which
-// may keep them. A part is larger only if its one span, or the resource and scope of its spans, leave no choice.
+// VisitParts divides the trace into TracesData messages of at most maxSize bytes and passes them to visit. A part is
+// valid during the call. It is larger only if its one span, or the resource and scope of its spans, leave no choice.
 func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) error {
 	if t.ReadAt == nil && len(t.Data) <= maxSize {
 		return visit(t.Data)
@@ -29,8 +29,9 @@ func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) erro
 	err := t.visitSpans(func(context spanContext, span []byte) (err error) {
 		contextSize := len(context.resource) + len(context.scope) + maxFramingSize
 		// A context is repeated in each part. Raising the limit for a large one keeps the total size linear.
-		if builder.output != nil && len(builder.output)+contextSize+len(span) > max(maxSize, 3*contextSize) {
-			err, builder = visit(builder.closeContainers()), traceBuilder{}
+		if len(builder.output) > 0 && len(builder.output)+contextSize+len(span) > max(maxSize, 3*contextSize) {
+			part := builder.closeContainers()
+			err, builder.output = visit(part), part[:0]
 		}
 		builder.addSpan(context, span)
 		return err
@@ -82,8 +83,8 @@ func (t StoredTrace) visitSpans(visit func(context spanContext, span []byte) err
 // traceInput buffers a StoredTrace.
 type traceInput struct {
 	readAt func(offset int) ([]byte, int, error)
-	// unread starts at offset. totalSize is a lower bound until the first call of readAt.
-	unread            []byte
+	// unread starts at offset, and is the end of buffer. totalSize is a lower bound until the first call of readAt.
+	buffer, unread    []byte
 	offset, totalSize int
 }
 
@@ -97,7 +98,8 @@ func (i *traceInput) fillBuffer(size int) error {
 		if len(data) == 0 {
 			return errMalformedTrace
 		}
-		i.unread, i.totalSize = append(slices.Grow(i.unread, size-len(i.unread)+len(data)), data...), totalSize
+		i.buffer = append(append(slices.Grow(i.buffer[:0], size+len(data)), i.unread...), data...)
+		i.unread, i.totalSize = i.buffer, totalSize
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func TestPartsOfAStoredTraceAreBoundedAndComplete(t *testing.T) {
 		var parts [][]byte
 		require.NoError(t, trace.VisitParts(maxSize, func(part []byte) error {
 			require.LessOrEqual(t, len(part), maxSize)
-			parts = append(parts, part)
+			parts = append(parts, slices.Clone(part))
 			return nil
 		}))
 		require.Equal(t, data, mergeFragments(t, parts...).Data)

@@ -54,7 +54,7 @@ func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
 	}
 	part := whole
 	part.offset, part.size = whole.offset+start.Offset, min(whole.size-start.Offset, maxInlineTraceSize)
-	return &tracePart{Data: s.readData(part), TotalSize: whole.size}
+	return &tracePart{Data: s.readDataList([]Location{part})[0], TotalSize: whole.size}
 }
 
 // newTraceVisitor returns a function that passes the traces of successive pages to visit. open receives the index

@@ -28,16 +28,14 @@ type Builder struct {
 func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
 	return otlp.StoredTrace{Data: data}.VisitParts(maxPartSize, func(part []byte) error {
 		spans, err := otlp.DescribeTrace(part, rules)
-		for index := range spans {
-			b.size += shortenStrings(&spans[index])
-		}
 		if b.spans == nil {
-			b.spans = spans
-		} else {
-			b.spans = append(b.spans, spans...)
+			b.spans = spans[:0]
 		}
-		if b.size > 2*maxSampleSize {
-			b.trimSpans()
+		for _, span := range spans {
+			b.size += shortenStrings(&span)
+			if b.spans = append(b.spans, span); b.size > 2*maxSampleSize {
+				b.trimSpans()
+			}
 		}
 		return err
 	})
