@@ -8,6 +8,13 @@ import (
 	"flowdedup/internal/summary"
 )
 
+const (
+	// maxOrdinaryItems is the size of a cohort up to which closing it needs no reserved memory.
+	maxOrdinaryItems = 256 << 10
+	// closingSizePerItem is the size in bytes of the workspace for each span or run of a trace.
+	closingSizePerItem = 104
+)
+
 // runAddress locates a run in a retainedEpoch.
 type runAddress struct {
 	offset uint32
@@ -40,6 +47,8 @@ type cohort struct {
 	parts    []cohortPart
 	// newRunCount is the number of classified runs that are not yet in parts.
 	newRunCount int
+	// itemCount counts the runs and their spans.
+	itemCount int
 }
 
 // copyInput replaces the content of r with input, of whose runs runCount are in a window. It appends
@@ -103,4 +112,12 @@ func (c *cohort) getMemorySize() int {
 		size += cap(c.retained.Runs) + cap(c.retained.addresses)*int(unsafe.Sizeof(runAddress{}))
 	}
 	return size
+}
+
+func (c *cohort) isLarge() bool { return c.itemCount > maxOrdinaryItems }
+
+// getClosingSize returns the memory to reserve for closing c. A large cohort may be a single trace, whose
+// fingerprint needs several times the size of its runs.
+func (c *cohort) getClosingSize() int {
+	return convertToInt(c.isLarge()) * c.itemCount * closingSizePerItem
 }

@@ -114,7 +114,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 		start := e.traces.recordArrival(entry.getKey(), arrival, work)
 		lateness := arrival.Sub(start) - e.settings.Window
 		if lateness < 0 && start >= e.retainedFrom {
-			e.assignCohort(entry, start)
+			e.assignCohort(entry, run.GetSpanCount(), start)
 			inWindowCount++
 		}
 		if arrival < e.reportedTo || entry.kind != summary.Spans {
@@ -146,11 +146,13 @@ func (e *engine) extendCohorts(epoch model.Epoch) {
 }
 
 // assignCohort marks run as inside the window that opened at start.
-func (e *engine) assignCohort(run *indexedRun, start model.Time) {
+func (e *engine) assignCohort(run *indexedRun, spanCount int, start model.Time) {
 	epochLength := uint32(e.settings.EpochLength.Milliseconds())
 	offset := uint32(int64(start) - int64(e.cohorts[0].epoch)*int64(epochLength))
 	run.isInWindow, run.cohort, run.startOffset = true, offset/epochLength, uint16(offset%epochLength)
-	e.cohorts[run.cohort].newRunCount++
+	target := &e.cohorts[run.cohort]
+	target.newRunCount++
+	target.itemCount += 1 + spanCount
 }
 
 // retainEpoch copies input, and adds the inWindowCount of its runs that assignCohort marked to their cohorts.
@@ -217,6 +219,11 @@ func (e *engine) advanceToEpoch(nextEpoch model.Epoch, work *workspace) {
 func (e *engine) closeCohort(source *cohort, work *workspace) {
 	epochStart, intervalEnd := e.settings.GetEpochStart(source.epoch), model.Time(0)
 	work.decisions = work.decisions[:0]
+	if source.isLarge() {
+		// Growing would need a second copy.
+		work.spans = make([]summary.Span, 0, source.itemCount)
+		defer func() { *work = workspace{} }()
+	}
 	traces := work.groupTraces(source, e.hashSeed)
 	for index := range traces {
 		id, start := &traces[index].id, epochStart+model.Time(traces[index].startOffset)
@@ -286,10 +293,11 @@ func (e *engine) close() { e.releaseLogs(math.MaxInt64) }
 func (e *engine) getMemorySize() int {
 	size := e.traces.getMemorySize() + e.linkTargets.getMemorySize() +
 		e.windows.getMemorySize() + e.outgoingLinks.getMemorySize() + e.incomingLinks.getMemorySize()
+	closingSize := 0
 	for index := range e.cohorts {
-		size += e.cohorts[index].getMemorySize()
+		size, closingSize = size+e.cohorts[index].getMemorySize(), max(closingSize, e.cohorts[index].getClosingSize())
 	}
-	return size + getOutputSize(e.outputs)
+	return size + closingSize + getOutputSize(e.outputs)
 }
 
 func (e *engine) getScratchSize() int64 {

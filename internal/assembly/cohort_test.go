@@ -1,0 +1,35 @@
+package assembly
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/summary"
+)
+
+func TestMemoryForClosingALargeTraceIsReservedAndReleased(t *testing.T) {
+	h, id := newHistory(newTestSettings()), newTraceID(1)
+	h.addRoot(id, h.settings.Origin)
+	for number := range uint64(2 * maxOrdinaryItems) {
+		h.deliveries[0].spans = append(h.deliveries[0].spans, summary.Span{ID: number + 2, ParentID: number + 1})
+	}
+	h.buildIndexes()
+	epoch, work := h.settings.GetEpoch(h.settings.Origin), new(workspace)
+	e := newEngine(engineConfig{
+		settings: h.settings, firstEpoch: epoch, scratch: scratchConfig{disk: vfs.NewMem(), blockSize: defaultBlockSize},
+	})
+	e.processEpoch(epochInput{epoch: epoch, slices: h.indexes[epoch][id.GetPartition(h.settings.PartitionCount)]}, work)
+	reservedSize := e.getMemorySize()
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	e.processEpoch(epochInput{epoch: epoch + model.Epoch(h.settings.Window/h.settings.EpochLength)}, work)
+	runtime.ReadMemStats(&after)
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), reservedSize)
+	require.Less(t, e.getMemorySize(), reservedSize/100)
+	require.Zero(t, cap(work.spans))
+}
