@@ -1,6 +1,7 @@
 package otlp_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -121,4 +122,28 @@ func TestDescribeTrace(t *testing.T) {
 	require.Equal(t, "database", descriptions[0].Service)
 	require.Equal(t, []otlp.Tag{{Key: "a", Value: "resource"}, {Key: otlp.StatusCodeKey, Value: "ERROR"}},
 		descriptions[0].Tags)
+}
+
+func TestMergerRetainsAFewDozenBytesPerSpan(t *testing.T) {
+	const chunkCount, spansPerChunk = 300, 1000
+	measureHeap := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	var merger otlp.Merger
+	initialSize, name := measureHeap(), EncodeField(5, make([]byte, 300))
+	for chunk := range uint64(chunkCount) {
+		var spans []byte
+		for index := range uint64(spansPerChunk) {
+			spans = append(spans, EncodeSpan(1, 1+chunk*spansPerChunk+index, name)...)
+		}
+		_, err := merger.MergeFragments([][]byte{EncodeRequest(spans)})
+		require.NoError(t, err)
+	}
+	sizePerSpan := (measureHeap() - initialSize) / (chunkCount * spansPerChunk)
+	t.Logf("%d bytes per span", sizePerSpan)
+	require.Less(t, sizePerSpan, 64)
+	runtime.KeepAlive(&merger)
 }

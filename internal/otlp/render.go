@@ -2,9 +2,13 @@ package otlp
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/hex"
 	"math"
 	"strconv"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // AppendJSON appends the OTLP/JSON encoding of data, a TracesData in normal form.
@@ -16,49 +20,64 @@ func AppendJSON(output, data []byte) ([]byte, error) {
 // AppendResourceSpansJSON is like AppendJSON, but appends only the comma-separated elements of the resourceSpans
 // array, so that a caller can stream many traces as one TracesData.
 func AppendResourceSpansJSON(output, data []byte) ([]byte, error) {
-	if err := validateMessage(tracesDataMessage, data, 0); err != nil {
-		return output, err
+	reader, isValid := fieldReader{data: data}, true
+	for separator := ""; isValid && reader.findField(tagResourceSpans); separator = "," {
+		output, isValid = appendJSONObject(append(output, separator...), resourceSpansMessage, reader.getValue())
 	}
-	reader := fieldReader{data: data}
-	for separator := ""; reader.findField(tagResourceSpans); separator = "," {
-		output = appendJSONObject(append(output, separator...), resourceSpansMessage, reader.getValue())
+	if !isValid {
+		return output, errMalformedTrace
 	}
-	return output, nil
+	return output, reader.getError()
 }
 
-// appendJSONObject requires a valid message in which the occurrences of each field are adjacent.
-func appendJSONObject(output []byte, message messageType, data []byte) []byte {
-	output = append(output, '{')
+// appendJSONObject requires a message in which the occurrences of each field are adjacent.
+func appendJSONObject(output []byte, message messageType, data []byte) (extended []byte, isValid bool) {
+	if message == keyValueMessage {
+		if offset := findScalarValue(data); offset != 0 && data[offset] == tagStringValue {
+			output = appendJSONString(append(output, `{"key":`...), data[2:offset-2])
+			return append(appendJSONString(append(output, `,"value":{"stringValue":`...), data[offset+2:]), "}}"...), true
+		}
+	}
+	output, isValid = append(output, '{'), true
 	var previous *fieldSchema
-	for reader := (fieldReader{data: data}); reader.readField(); {
+	reader := fieldReader{data: data}
+	for isValid && reader.readField() {
 		field := message.findField(reader.tag >> 3)
 		if field == nil {
 			continue
 		}
-		if field == previous && field.isRepeated {
-			output[len(output)-1] = ',' // replaces the closing bracket
-		} else {
-			if previous != nil {
-				output = append(output, ',')
-			}
-			output = append(append(append(output, '"'), field.name...), '"', ':')
-			if field.isRepeated {
-				output = append(output, '[')
-			}
+		switch output = beginJSONValue(output, field, previous); {
+		case protowire.Type(reader.tag&7) != field.kind.getWireType():
+			isValid = false
+		case field.kind == messageKind:
+			output, isValid = appendJSONObject(output, field.message, reader.getValue())
+		default:
+			output = appendJSONScalar(output, field, reader.getValue())
 		}
-		output = appendJSONValue(output, field, reader.getValue())
-		if field.isRepeated {
+		if previous = field; field.isRepeated {
 			output = append(output, ']')
 		}
-		previous = field
 	}
-	return append(output, '}')
+	return append(output, '}'), isValid && reader.errorCode == 0
 }
 
-func appendJSONValue(output []byte, field *fieldSchema, value []byte) []byte {
+// beginJSONValue appends what precedes a value of field in an object whose last field is previous.
+func beginJSONValue(output []byte, field, previous *fieldSchema) []byte {
+	if field == previous && field.isRepeated {
+		output[len(output)-1] = ',' // replaces the closing bracket
+		return output
+	}
+	if previous != nil {
+		output = append(output, ',')
+	}
+	if output = append(append(append(output, '"'), field.name...), '"', ':'); field.isRepeated {
+		output = append(output, '[')
+	}
+	return output
+}
+
+func appendJSONScalar(output []byte, field *fieldSchema, value []byte) []byte {
 	switch field.kind {
-	case messageKind:
-		return appendJSONObject(output, field.message, value)
 	case stringKind:
 		return appendJSONString(output, value)
 	case bytesKind:
@@ -92,7 +111,34 @@ func appendJSONDouble(output []byte, number float64) []byte {
 	return strconv.AppendFloat(output, number, 'g', -1, 64)
 }
 
+// isPlainText reports whether text is ASCII that JSON does not escape. It tests eight bytes at a time.
+func isPlainText(text []byte) bool {
+	if len(text) < 8 {
+		for _, character := range text {
+			if character < ' ' || character == '"' || character == '\\' || character >= utf8.RuneSelf {
+				return false
+			}
+		}
+		return true
+	}
+	special := markSpecialBytes(binary.LittleEndian.Uint64(text[len(text)-8:]))
+	for ; len(text) > 8; text = text[8:] {
+		special |= markSpecialBytes(binary.LittleEndian.Uint64(text))
+	}
+	return special == 0
+}
+
+// markSpecialBytes returns zero if the bytes of word are plain text. A subtraction sets the high bit of a byte
+// that is less than the subtrahend.
+func markSpecialBytes(word uint64) uint64 {
+	const ones = 0x0101010101010101
+	return (word | (word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)) & (ones * 0x80)
+}
+
 func appendJSONString(output, text []byte) []byte {
+	if isPlainText(text) {
+		return append(append(append(output, '"'), text...), '"')
+	}
 	output, text = append(output, '"'), repairUTF8(text)
 	start := 0
 	for index, character := range text {
@@ -126,5 +172,6 @@ func appendValueText(output, value []byte) []byte {
 	case tagDoubleValue:
 		return strconv.AppendFloat(output, math.Float64frombits(decodeNumber(doubleKind, scalar)), 'g', -1, 64)
 	}
-	return appendJSONObject(output, anyValueMessage, value)
+	output, _ = appendJSONObject(output, anyValueMessage, value)
+	return output
 }
