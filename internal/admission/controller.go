@@ -29,13 +29,13 @@ const (
 
 var (
 	errSchedulerDelay = errors.New("the node is overloaded: requests wait too long for a CPU")
-	errQueueDelay    = errors.New("the node is overloaded: requests wait too long to be scanned and saved")
+	errQueueDelay     = errors.New("the node is overloaded: requests wait too long to be scanned and saved")
 )
 
 // Controller is safe for concurrent use. It does nothing while no requests arrive.
 type Controller struct {
 	getQueueDelay func() time.Duration
-	probe          schedulerProbe
+	probe         schedulerProbe
 
 	mutex       sync.Mutex
 	limiter     delayLimiter

@@ -8,7 +8,9 @@ import (
 const (
 	// In each adaptationTime the allowance is divided by the control error.
 	adaptationTime = 2 * time.Second
-	minAllowance   = 1.0 / 64
+	// maxAdaptationFactor keeps the long queue at the start of an overload from lowering the allowance too far.
+	maxAdaptationFactor = 2
+	minAllowance        = 1.0 / 64
 	// At maxAllowance the limiter becomes inactive.
 	maxAllowance = 16
 	// maxSampleDuration bounds the time that one high delay stands for. A pause of the process is not overload.
@@ -39,7 +41,8 @@ func (l *delayLimiter) updateShare(now time.Time, delayRatio float64) float64 {
 	if controlError > 1 {
 		elapsed = min(elapsed, maxSampleDuration)
 	}
-	l.allowance = max(l.allowance/math.Pow(controlError, elapsed.Seconds()/adaptationTime.Seconds()), minAllowance)
+	divisor := math.Pow(min(controlError, maxAdaptationFactor), elapsed.Seconds()/adaptationTime.Seconds())
+	l.allowance = max(l.allowance/divisor, minAllowance)
 	if l.updatedAt = now; l.allowance >= maxAllowance {
 		l.allowance = 0
 		return 1
