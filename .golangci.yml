@@ -86,7 +86,7 @@ linters:
           deny: *module
           allow: [
             flowdedup/internal/bufferpool$, flowdedup/internal/codec$, flowdedup/internal/host$,
-            flowdedup/internal/model$,
+            flowdedup/internal/model$, flowdedup/internal/prefetch$,
           ]
         layer-2:
           files:
@@ -110,7 +110,7 @@ linters:
             flowdedup/internal/api$, flowdedup/internal/bufferpool$, flowdedup/internal/codec$,
             flowdedup/internal/consensus$, flowdedup/internal/host$, flowdedup/internal/metric$,
             flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
-            flowdedup/internal/summary$, flowdedup/internal/transport$,
+            flowdedup/internal/prefetch$, flowdedup/internal/summary$, flowdedup/internal/transport$,
           ]
         layer-4:
           files:
@@ -136,8 +136,7 @@ linters:
             flowdedup/internal/host$, flowdedup/internal/metadata$, flowdedup/internal/metric$,
             flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
             flowdedup/internal/registry$, flowdedup/internal/stream$, flowdedup/internal/summary$,
-            flowdedup/internal/transport$,
-            flowdedup/internal/priority$,
+            flowdedup/internal/prefetch$, flowdedup/internal/priority$, flowdedup/internal/transport$,
           ]
         layer-6:
           files:

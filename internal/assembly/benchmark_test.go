@@ -20,8 +20,17 @@ import (
 // loadPeriod is the number of epochs after which a periodicLoad repeats with new trace IDs.
 const loadPeriod = 8
 
+// loadConfig describes the input of one node. The runs of a trace arrive within spreadMilliseconds.
+type loadConfig struct {
+	partitionCount, tracesPerSecond, streamCount, spreadMilliseconds int
+	lookback                                                         time.Duration
+}
+
+// getPeakConfig returns a node's share of 6,000,000 spans per second on 32 nodes.
+func getPeakConfig() loadConfig { return loadConfig{8, 3500, 32, 5000, 5 * time.Minute} }
+
 // periodicLoad is an endless input for one partition. It has about 6.7 spans per trace and 2 per run,
-// 32 streams, 40,000 flows with Zipf popularity, and runs that arrive up to 5 seconds apart.
+// and 40,000 flows with Zipf popularity.
 type periodicLoad struct {
 	settings model.Settings
 	// In the trace ID of each run, byte 1 is the number of periods since its trace began.
@@ -29,15 +38,15 @@ type periodicLoad struct {
 	spansPerEpoch     float64
 }
 
-func newPeriodicLoad(tracesPerSecond int) *periodicLoad {
+func newPeriodicLoad(config loadConfig) *periodicLoad {
 	random := rand.New(rand.NewPCG(1, 2))
 	flows := rand.NewZipf(random, 1.1, 1, 40_000)
 	h := newHistory(model.Settings{
-		Window: 30 * time.Second, Lookback: 5 * time.Minute, Bucket: 10 * time.Minute, EpochLength: time.Second,
+		Window: 30 * time.Second, Lookback: config.lookback, Bucket: 10 * time.Minute, EpochLength: time.Second,
 		ReportInterval: 5 * time.Second, PartitionCount: 1, ShardCount: 16,
 	})
 	load := &periodicLoad{settings: h.settings}
-	for number := range tracesPerSecond * loadPeriod {
+	for number := range config.tracesPerSecond * loadPeriod {
 		flow, idFactor := rand.New(rand.NewPCG(flows.Uint64(), 3)), random.Uint64()|1
 		spans := make([]summary.Span, 1+flow.IntN(25)/2)
 		for index := range spans {
@@ -46,9 +55,10 @@ func newPeriodicLoad(tracesPerSecond int) *periodicLoad {
 		}
 		load.spansPerEpoch += float64(len(spans)) / loadPeriod
 		for start := random.IntN(1000 * loadPeriod); len(spans) > 0; {
-			count, arrival := min(len(spans), pickElement(random, 1, 2, 2, 4)), start+random.IntN(5000)
+			count, arrival := min(len(spans), pickElement(random, 1, 2, 2, 4)), start+random.IntN(config.spreadMilliseconds)
 			added := delivery{id: newTraceID(number), arrival: model.Time(arrival % (1000 * loadPeriod)), spans: spans[:count]}
-			added.id[1], added.position.Stream = byte(arrival/(1000*loadPeriod)), model.StreamID(1+random.IntN(32))
+			added.id[1] = byte(arrival / (1000 * loadPeriod))
+			added.position.Stream = model.StreamID(1 + random.IntN(config.streamCount))
 			h.deliveries, spans = append(h.deliveries, added), spans[count:]
 		}
 	}
@@ -81,9 +91,9 @@ type benchmarkNode struct {
 	elapsed    time.Duration
 }
 
-func newBenchmarkNode(b *testing.B, partitionCount, tracesPerSecond int, cursor model.Time) *benchmarkNode {
-	node, directory := &benchmarkNode{load: newPeriodicLoad(tracesPerSecond)}, b.TempDir()
-	for id := range partitionCount {
+func newBenchmarkNode(b *testing.B, config loadConfig, cursor model.Time) *benchmarkNode {
+	node, directory := &benchmarkNode{load: newPeriodicLoad(config)}, b.TempDir()
+	for id := range config.partitionCount {
 		e := newEngine(engineConfig{
 			settings: node.load.settings, hashSeed: uint64(id), reportedTo: cursor,
 			retainedFrom: cursor.Add(-getTraceGap(node.load.settings)),
@@ -119,13 +129,15 @@ func (n *benchmarkNode) getSpanRate() float64 {
 }
 
 // BenchmarkSteadyState times one epoch of a node's share of 6,000,000 spans per second on 32 nodes,
-// and of 200,000 spans per second on 5 nodes.
+// of 200,000 on 5 nodes, and of 1,000,000 on 3 nodes with the settings of ./bench.
 func BenchmarkSteadyState(b *testing.B) {
-	for _, test := range []struct{ partitionCount, tracesPerSecond int }{{8, 3500}, {51, 117}} {
+	for _, test := range []loadConfig{
+		getPeakConfig(), {51, 117, 5, 5000, 5 * time.Minute}, {85, 585, 3, 300, 5 * time.Second},
+	} {
 		b.Run(fmt.Sprintf("partitions=%d/traces=%d", test.partitionCount, test.tracesPerSecond), func(b *testing.B) {
-			node := newBenchmarkNode(b, test.partitionCount, test.tracesPerSecond, 0)
+			node := newBenchmarkNode(b, test, 0)
 			initialHeapSize := measureHeapSize()
-			for range 600 {
+			for range 100 + int(1.5*test.lookback.Seconds()) {
 				node.runEpoch(b)
 			}
 			for node.elapsed = 0; b.Loop(); {
@@ -146,7 +158,9 @@ func BenchmarkTakeover(b *testing.B) {
 	var elapsed time.Duration
 	for b.Loop() {
 		const cursor = 660_000
-		node := newBenchmarkNode(b, 1, 3500, cursor)
+		config := getPeakConfig()
+		config.partitionCount = 1
+		node := newBenchmarkNode(b, config, cursor)
 		for node.partitions[0].engine.getClosedTo() < cursor+10_000 {
 			node.runEpoch(b)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/model"
+	"flowdedup/internal/prefetch"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/summary"
 )
@@ -97,13 +98,12 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	layout, epochStart := summary.GetLayout(input.rules), e.settings.GetEpochStart(input.epoch)
 	epochEnd := epochStart.Add(e.settings.EpochLength)
 	e.traces.advanceTime(epochEnd)
+	e.traces.prefetchSubtables()
 	e.extendCohorts(input.epoch)
 	output, inWindowCount := &intervalOutput{}, 0
 	runs := work.sortRuns(input.slices, layout, e.hashSeed)
 	for index := range runs {
-		if index%prefetchBatchSize == 0 {
-			work.prefetched += e.traces.prefetchSlots(runs[index:min(index+prefetchBatchSize, len(runs))])
-		}
+		e.traces.prefetchSlots(runs[min(index+prefetch.Distance, len(runs)-1)].getKey())
 		entry := &runs[index]
 		source := &input.slices[entry.slice]
 		run, arrival := summary.Run(source.Runs[entry.offset:]), epochStart+model.Time(entry.arrivalOffset)
@@ -276,8 +276,8 @@ func (e *engine) releaseBefore(before model.Time, work *workspace) {
 	e.retainedFrom = max(e.retainedFrom, before)
 	gap := getTraceGap(e.settings)
 	forgottenBefore := min(e.retainedFrom, e.getReadTo().Add(-gap))
-	e.traces.releaseBefore(forgottenBefore, gap/4, work)
-	e.linkTargets.releaseBefore(forgottenBefore, gap/4, work)
+	e.traces.releaseBefore(forgottenBefore, gap, work)
+	e.linkTargets.releaseBefore(forgottenBefore, gap, work)
 	e.releaseLogs(e.retainedFrom)
 }
 

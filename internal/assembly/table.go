@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/model"
+	"flowdedup/internal/prefetch"
 )
 
 const (
@@ -20,7 +21,8 @@ const (
 	rebuiltLoadPercent = 80
 	// minOverflowSlots is the lowest number of slots after the last home.
 	minOverflowSlots = 4
-	slotsPerLine     = cacheLineSize / int(unsafe.Sizeof(tableSlot{}))
+	// typicalProbeSize is the number of bytes from the home slot on that a typical insertion moves.
+	typicalProbeSize = 256
 )
 
 // tableKey is a 72-bit hash of a trace ID.
@@ -77,17 +79,14 @@ func (t *activityTable) advanceTime(now model.Time) {
 	t.now = now
 }
 
-// prefetchSlots reads the first cache lines that recordArrival probes for runs. The loop has no
-// unpredictable branch, so its cache misses overlap.
-func (t *activityTable) prefetchSlots(runs []indexedRun) (sum uint64) {
-	for index := range runs {
-		if sub := &t.subtables[runs[index].subtable]; len(sub.slots) > 0 {
-			home, last := sub.getHome(runs[index].hash), len(sub.slots)-1
-			sum += sub.slots[home].hash + sub.slots[min(home+slotsPerLine, last)].hash +
-				sub.slots[min(home+2*slotsPerLine, last)].hash
-		}
-	}
-	return sum
+func (t *activityTable) prefetchSubtables() {
+	prefetch.LoadBytes(t.subtables[:], int(unsafe.Sizeof(*t.subtables)))
+}
+
+// prefetchSlots starts to load the slots that recordArrival reads for key.
+func (t *activityTable) prefetchSlots(key tableKey) {
+	sub := &t.subtables[key.subtable]
+	prefetch.LoadBytes(sub.slots[sub.getHome(key.hash):], typicalProbeSize)
 }
 
 // recordArrival records an arrival, which is not before any earlier one, and returns the start of its

@@ -9,15 +9,13 @@ import (
 
 	"flowdedup/internal/fingerprint"
 	"flowdedup/internal/model"
+	"flowdedup/internal/prefetch"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/summary"
 )
 
-const (
-	cacheLineSize = 64
-	// prefetchBatchSize is the number of runs whose cache misses overlap.
-	prefetchBatchSize = 64
-)
+// slicePrefetchSize is the part of a slice that is read before the processor's own prefetcher starts.
+const slicePrefetchSize = 4096
 
 // indexedRun locates a run in an epoch's slices.
 type indexedRun struct {
@@ -50,10 +48,8 @@ type groupedRun struct {
 // processor's cache.
 type workspace struct {
 	unsortedRuns, sortedRuns []indexedRun
-	// prefetched receives the results of the prefetch functions, so that the compiler keeps their loads.
-	prefetched   uint64
-	slots        []tableSlot
-	sliceOffsets []uint32
+	slots                    []tableSlot
+	sliceOffsets             []uint32
 	// spareEpoch has the buffers of the epoch that was closed last, or is zero.
 	spareEpoch retainedEpoch
 
@@ -61,8 +57,6 @@ type workspace struct {
 	// runTraces has the index in traces for each run of the closing cohort.
 	runTraces   []int32
 	groupedRuns []groupedRun
-	// prefetchedRunCount is the length of the part of groupedRuns that has been prefetched.
-	prefetchedRunCount int32
 	// traceSlots is an open-addressing table of indexes into traces, plus one.
 	traceSlots []int32
 
@@ -82,38 +76,13 @@ func resizeBuffer[Element any](buffer []Element, length int) []Element {
 	return slices.Grow(buffer[:0], length)[:length]
 }
 
-// prefetchBytes reads each cache line of data. Parsing alone waits for one line after the other,
-// because each run's address depends on the run before it.
-func prefetchBytes(data []byte) (sum uint64) {
-	for offset := 0; offset < len(data); offset += cacheLineSize {
-		sum += uint64(data[offset])
-	}
-	return sum
-}
-
-// prefetchRun reads the first three cache lines of a run.
-func prefetchRun(source *retainedEpoch, address runAddress) uint64 {
-	runs, offset := source.Runs, int(address.offset)
-	if offset+2*cacheLineSize >= len(runs) {
-		return 0
-	}
-	return uint64(runs[offset] + runs[offset+cacheLineSize] + runs[offset+2*cacheLineSize])
-}
-
-func prefetchPart(part cohortPart) (sum uint64) {
-	for _, address := range part.addresses {
-		sum += prefetchRun(part.source, address)
-	}
-	return sum
-}
-
 func (r *indexedRun) getKey() tableKey { return tableKey{hash: r.hash, subtable: r.subtable} }
 
 // sortRuns returns the runs of one epoch ordered by arrival, then by slice, then by offset.
 func (w *workspace) sortRuns(sources []stream.Slice, layout summary.Layout, seed uint64) []indexedRun {
 	runs := w.unsortedRuns[:0]
 	for index, source := range sources {
-		w.prefetched += prefetchBytes(source.Runs)
+		prefetch.LoadBytes(source.Runs, min(len(source.Runs), slicePrefetchSize))
 		for offset, run := range (summary.Section{Runs: source.Runs, Layout: layout}).IterateRuns() {
 			key := getTableKey(run.GetTraceID(), seed)
 			runs = append(runs, indexedRun{})
@@ -160,8 +129,8 @@ func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
 	clear(w.traceSlots)
 	w.traces, w.runTraces = w.traces[:0], w.runTraces[:0]
 	for _, part := range source.parts {
-		w.prefetched += prefetchPart(part)
-		for _, address := range part.addresses {
+		for index, address := range part.addresses {
+			part.source.getRun(part.addresses[min(index+2*prefetch.Distance, len(part.addresses)-1)]).Prefetch()
 			trace := w.findOrAddTrace(part.source.getRun(address), seed)
 			w.traces[trace].endRun++
 			w.runTraces = append(w.runTraces, trace)
@@ -173,7 +142,7 @@ func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
 		trace := &w.traces[index]
 		trace.firstRun, trace.endRun, firstRun = firstRun, firstRun, firstRun+trace.endRun
 	}
-	w.groupedRuns, w.prefetchedRunCount = resizeBuffer(w.groupedRuns, runCount), 0
+	w.groupedRuns = resizeBuffer(w.groupedRuns, runCount)
 	runTraces := w.runTraces
 	for partIndex, part := range source.parts {
 		for index, address := range part.addresses {
@@ -203,24 +172,14 @@ func (w *workspace) findOrAddTrace(run summary.Run, seed uint64) int32 {
 	}
 }
 
-// prefetchGroupedRuns prefetches the next batch of groupedRuns. A large cohort does not stay in the cache.
-func (w *workspace) prefetchGroupedRuns(source *cohort) (sum uint64) {
-	remaining := w.groupedRuns[w.prefetchedRunCount:]
-	w.prefetchedRunCount += prefetchBatchSize
-	for _, grouped := range remaining[:min(len(remaining), prefetchBatchSize)] {
-		sum += prefetchRun(source.parts[grouped.part].source, grouped.runAddress)
-	}
-	return sum
-}
-
 // loadTrace sets spans, positions, linkTargets and rootDuration to the content of a trace from groupTraces,
 // whose window opened at start. The epochs of the positions are relative to that of source.
 func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.Time) {
 	w.spans, w.positions, w.linkTargets, w.rootDuration = w.spans[:0], w.positions[:0], w.linkTargets[:0], 0
-	for w.prefetchedRunCount < trace.endRun {
-		w.prefetched += w.prefetchGroupedRuns(source)
-	}
-	for _, grouped := range w.groupedRuns[trace.firstRun:trace.endRun] {
+	for index := int(trace.firstRun); index < int(trace.endRun); index++ {
+		// A large cohort does not stay in the cache after groupTraces.
+		grouped, ahead := w.groupedRuns[index], w.groupedRuns[min(index+prefetch.Distance, len(w.groupedRuns)-1)]
+		source.parts[ahead.part].source.getRun(ahead.runAddress).Prefetch()
 		retained := source.parts[grouped.part].source
 		run, firstSpan := retained.getRun(grouped.runAddress), len(w.spans)
 		if run.GetKind() != summary.Spans {

@@ -7,6 +7,7 @@ import (
 	"flowdedup/internal/codec"
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/prefetch"
 	"flowdedup/internal/summary"
 )
 
@@ -85,7 +86,9 @@ func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout) []by
 	}
 	for _, locations := range b.partitionRuns(derivation.PartitionCount, layout) {
 		writer.BeginSection()
-		for _, location := range locations {
+		for index, location := range locations {
+			ahead := locations[min(index+prefetch.Distance, len(locations)-1)]
+			summary.Run(b.records[ahead.ordinal].runs[ahead.start:]).Prefetch()
 			record := &b.records[location.ordinal]
 			writer.AppendRun(record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
 		}

@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/model"
+	"flowdedup/internal/prefetch"
 )
 
 const (
@@ -95,6 +96,9 @@ type Span struct {
 
 // Run is encoded data that starts with a run. It may extend past the end of that run.
 type Run []byte
+
+// Prefetch starts to load the run into the processor's cache. Three cache lines hold most runs.
+func (r Run) Prefetch() { prefetch.LoadBytes(r, 192) }
 
 // GetTraceID returns the trace ID by which the run is routed, in the run's memory.
 func (r Run) GetTraceID() *model.TraceID { return (*model.TraceID)(r) }
