@@ -28,7 +28,8 @@ const (
 	minProcessorCount = 2
 
 	gcTuningInterval = time.Second
-	minGCPercentage  = 25
+	minGCPercentage  = 8
+	gcPercentageStep = 4
 	maxGCPercentage  = 400
 	// maxSmallHeapGrowth bounds the growth between collections that any heap is allowed.
 	maxSmallHeapGrowth = 64 << 20
@@ -100,10 +101,10 @@ func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 	}
 }
 
-// getGCPercentage returns a multiple of minGCPercentage. A collection costs time in proportion to
-// scannableBytes, not liveBytes, so a large pointer-free heap need not double between collections.
+// getGCPercentage returns a multiple of gcPercentageStep. A collection costs time in proportion to
+// scannableBytes, not liveBytes, so a large pointer-free heap needs to grow little between collections.
 func getGCPercentage(liveBytes, scannableBytes, memoryBudget int64) int {
 	growth := max(2*scannableBytes, min(memoryBudget/64, maxSmallHeapGrowth))
-	percentage := int(min(max(100*growth/max(liveBytes, 1), minGCPercentage), maxGCPercentage))
-	return percentage - percentage%minGCPercentage
+	percentage := int(min(minGCPercentage+100*growth/max(liveBytes, 1), maxGCPercentage))
+	return percentage - percentage%gcPercentageStep
 }

@@ -10,9 +10,9 @@ import (
 func TestGCPercentageFollowsScannableBytes(t *testing.T) {
 	const budget = 16 << 30
 	require.Equal(t, maxGCPercentage, getGCPercentage(0, 0, budget), "empty heap")
-	require.Equal(t, 100, getGCPercentage(64<<20, 1<<20, budget), "small heap")
+	require.Equal(t, 100+minGCPercentage, getGCPercentage(64<<20, 1<<20, budget), "small heap")
 	require.Equal(t, minGCPercentage, getGCPercentage(4<<30, 32<<20, budget), "large pointer-free heap")
-	require.Equal(t, 100, getGCPercentage(4<<30, 2<<30, budget), "large heap with pointers")
+	require.Equal(t, 100+minGCPercentage, getGCPercentage(4<<30, 2<<30, budget), "large heap with pointers")
 }
 
 func TestProcessesShareBudgets(t *testing.T) {
