@@ -48,8 +48,8 @@ func (s *Snapshot) listMembers(selection memberRange) []model.TraceKey {
 }
 
 func (s *Snapshot) listMemberTraces(selection memberRange) [][]byte {
-	results, _ := s.listTraceData(s.readMembers(selection, s.GetHeader(selection.Record)))
-	return results
+	parts, _ := s.readMembers(selection, s.GetHeader(selection.Record)).listInlineParts()
+	return s.readDataList(parts)
 }
 
 // readMembers returns one page of selection. header is nil if the record has expired.

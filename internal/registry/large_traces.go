@@ -42,10 +42,6 @@ func (l Location) getInlinePart() Location {
 	return l
 }
 
-func (s *Snapshot) readInlineTrace(location Location) []byte {
-	return s.readData(location.getInlinePart())
-}
-
 // getTracePart returns nil if the trace is not stored.
 func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
 	whole, isFound := s.LocateTrace(start.Trace)

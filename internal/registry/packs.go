@@ -166,17 +166,13 @@ func (s *Snapshot) readPack(pack packID, offset, size int) []byte {
 	return data
 }
 
-func (s *Snapshot) readData(location Location) []byte {
-	return s.readPack(location.pack, location.getDataOffset(), location.size)
-}
-
 // blockPart is the part of a location's data that starts at offset in a block.
 type blockPart struct {
 	offset      int
 	destination []byte
 }
 
-// readDataList is readData for many locations. It reads each block once, through one iterator and into
+// readDataList returns the data of locations. It reads each block once, through one iterator and into
 // one buffer, because scattered locations need a block of their own for a few hundred bytes each.
 func (s *Snapshot) readDataList(locations []Location) [][]byte {
 	results, parts := make([][]byte, len(locations)), map[blockID][]blockPart{}
@@ -217,11 +213,12 @@ func (s *Snapshot) ListLinkTargets(location Location) (targets []model.TraceID) 
 	return targets
 }
 
-// listTraceData returns readInlineTrace of a prefix of traces, and its total size. It stops once the
-// size reaches maxPageSize.
-func (s *Snapshot) listTraceData(traces StoredTraces) (results [][]byte, size int) {
-	for index := 0; index < len(traces) && size < maxPageSize; index++ {
-		results, size = append(results, s.readInlineTrace(traces[index].Location)), size+traces[index].Location.size
+// listInlineParts returns getInlinePart for a prefix of t, and their total size. It stops once the size of the
+// whole traces reaches maxPageSize.
+func (t StoredTraces) listInlineParts() (parts []Location, inlineSize int) {
+	for index, size := 0, 0; index < len(t) && size < maxPageSize; index++ {
+		part := t[index].Location.getInlinePart()
+		parts, size, inlineSize = append(parts, part), size+t[index].Location.size, inlineSize+part.size
 	}
-	return results, size
+	return parts, inlineSize
 }

@@ -68,7 +68,7 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 		return record, s.prefetchLists(record, rows.Detail)
 	})
 	records := result.Items
-	if s.readShapes(records); len(records) == 0 || rows.Detail == WithoutCounts {
+	if s.readContents(records); len(records) == 0 || rows.Detail == WithoutCounts {
 		return result
 	}
 	// The counts table has the same order, with additional rows for the claims that are not stored.
@@ -99,7 +99,7 @@ func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 			}
 		}
 	}
-	if s.readShapes(stored); selection.Detail == WithoutCounts {
+	if s.readContents(stored); selection.Detail == WithoutCounts {
 		return records
 	}
 	s.visitRows(len(stored), func(index int) key { return newKey(countsTable).addRecord(stored[index].Key) },
@@ -112,14 +112,16 @@ func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 	return records
 }
 
-// readShapes fills the Shape of each record.
-func (s *Snapshot) readShapes(records []*Record) {
-	locations := make([]Location, len(records))
-	for index, record := range records {
-		locations[index] = record.shapeLocation
+// readContents fills the Shape and the Prefetched.Traces of each record.
+func (s *Snapshot) readContents(records []*Record) {
+	locations := make([]Location, 0, len(records))
+	for _, record := range records {
+		locations = append(append(locations, record.shapeLocation), record.Prefetched.traceLocations...)
 	}
-	for index, shape := range s.readDataList(locations) {
-		records[index].Shape = shape
+	contents := s.readDataList(locations)
+	for _, record := range records {
+		end := 1 + len(record.Prefetched.traceLocations)
+		record.Shape, record.Prefetched.Traces, contents = contents[0], contents[1:end], contents[end:]
 	}
 }
 
@@ -141,7 +143,7 @@ func (s *Snapshot) getRepresentatives(records []RecordKey) (results []representa
 	return results
 }
 
-// prefetchLists fills record.Prefetched, and returns the size in bytes that the record has with its Shape.
+// prefetchLists fills record.Prefetched, and returns the size in bytes that the record has after readContents.
 func (s *Snapshot) prefetchLists(record *Record, detail Detail) int {
 	const fixedSize = 128
 	size, lists := fixedSize+record.shapeLocation.size, &record.Prefetched
@@ -154,7 +156,9 @@ func (s *Snapshot) prefetchLists(record *Record, detail Detail) int {
 		lists.UnresolvedLinks = s.listUnresolvedLinks(linkRange{Record: record.Key, MemberCount: record.MemberCount})
 	}
 	if detail == WithTraces {
-		lists.Traces, _ = s.listTraceData(members)
+		var inlineSize int
+		lists.traceLocations, inlineSize = members.listInlineParts()
+		size += inlineSize
 	}
 	return size + lists.getSize()
 }

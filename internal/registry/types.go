@@ -92,6 +92,8 @@ type Prefetched struct {
 	Members         []model.TraceKey
 	UnresolvedLinks []model.TraceID
 	Traces          [][]byte
+
+	traceLocations []Location
 }
 
 // representativeData is the window start and the TracesData protobuf of a record's representative.
