@@ -20,6 +20,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [claims.md](claims.md) | Exact counts, and one winner for each flow |
 | [link-groups.md](link-groups.md) | Following links in time order |
 | [store-speed.md](store-speed.md) | The cost of storing representatives and linked traces |
+| [large-traces.md](large-traces.md) | Storing and reading a trace that is larger than memory |
 | [read-path.md](read-path.md) | Searching and comparing a day of flows |
 | [raft-storage.md](raft-storage.md) | One event loop and one Pebble store for all Raft groups |
 | [raft-rejoining.md](raft-rejoining.md) | Rejoining with an old or empty disk |

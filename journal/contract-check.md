@@ -47,7 +47,7 @@ Reordered, repeated and unknown protobuf fields and a parent of eight zero bytes
 ## Open
 
 - One trace must fit in a node's memory several times. Removing that needs merging, shapes and JSON rendering
-  over a stream of spans.
+  over a stream of spans (since done: [large-traces.md](large-traces.md)).
 - A link can join a farther window of its target as well as the nearest ([link-groups.md](link-groups.md)). With
   windows at 0 s and 15 s, links at 5 s and 10 s put all four traces in one group.
 - A span is also rejected for a parent or link ID of the wrong length, and a request for a very large resource that many

@@ -94,6 +94,22 @@ current figures.
 - The slowest listings (up to 731 ms) did not occur with `curl` (at most 225), so the benchmark's growing buffer is the
   likely cause.
 
+## Streaming a bucket
+
+`go run ./bench/reads --buckets 4 --only 'all repr' --repeats 7`, 348 MiB, with three nodes and the client on three cores.
+Builds ran alternately on one store. Each row adds one change.
+
+| Build | Median ms | Server CPU ms |
+|---|---|---|
+| Before | 1,891 1,681 1,887 | 4,137 3,927 4,104 |
+| JSON in one pass, with strings tested eight bytes at a time | 1,821 1,819 1,799 | 3,614 3,611 3,703 |
+| The traces of a page read in block order, through one buffer | 1,165 1,130 1,263 | 2,489 2,331 2,636 |
+
+Wrong guess: that rendering was the bottleneck. `BenchmarkAppendJSON` went from 2,571, 2,103 and 1,761 ns a span to
+1,117, 967 and 877, and the stream was no faster. Traces are packed by time and listed by fingerprint, so each 3 KB trace
+cost a lookup and a 32 KiB block. 500 ms is still missed. A block is still decompressed once for each page that needs it,
+and one goroutine renders.
+
 ## The export's cost
 
 The first profile of `go run ./bench --window 5s` with the export on had 37.5 of 116.4 CPU-seconds in the export (one

@@ -168,10 +168,15 @@ func requireSpansInResponse(t *testing.T, node *harness.Node, path string, expec
 func TestTraceLargerThanMemory(t *testing.T) {
 	t.Parallel()
 	var mutex sync.Mutex
-	exported := newSpanTally()
-	backend := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	exported, requestCount := newSpanTally(), 0
+	backend := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		mutex.Lock()
 		defer mutex.Unlock()
+		// An export that restarted the trace after a failure would never end.
+		if requestCount++; requestCount%50 == 0 {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		_, _ = io.Copy(exported, request.Body) // The exporter repeats a request that fails.
 	}))
 	t.Cleanup(backend.Close)
