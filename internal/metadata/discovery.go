@@ -35,7 +35,7 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 	if request.Version > max(s.getRecord().Version, s.GetState().Version) {
 		s.newerRecordAddress.Store(&request.Address)
 	}
-	s.witnessVersions.LoadOrStore(request.Node, request.Version)
+	s.recordWitness(request.Node, request.Version)
 	return &discoverResponse{Self: s.config.Self, Record: s.record.Load()}, nil
 }
 
@@ -68,7 +68,7 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 			response, err := discoverMethod.Call(ctx, s.config.Transport, address, request)
 			if err == nil {
 				response.calledAddress = address
-				s.witnessVersions.LoadOrStore(response.Self.Process.Node, cmp.Or(response.Record, &clusterRecord{}).Version)
+				s.recordWitness(response.Self.Process.Node, cmp.Or(response.Record, &clusterRecord{}).Version)
 			}
 			return response, err
 		})

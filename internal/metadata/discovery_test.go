@@ -167,3 +167,25 @@ func TestMissingWitnessIsDeclaredLostThroughAnyNode(t *testing.T) {
 		})
 	}
 }
+
+func TestWitnessThatLosesItsNewerRecordIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		// Joining again stores a newer record on the witness alone.
+		witness := c.nodes[3]
+		c.crashNodes(witness)
+		witness.wipeDisk()
+		c.startNodes(witness)
+		time.Sleep(10 * time.Second)
+		c.crashNodes(c.nodes...)
+		for _, node := range c.nodes {
+			node.start()
+			time.Sleep(rediscoveryInterval / 10)
+		}
+		c.crashNodes(witness)
+		witness.wipeDisk()
+		c.startNodes(witness)
+	})
+}

@@ -45,7 +45,7 @@ type Service struct {
 	// newerRecordAddress is that of the last discovery caller with a newer record. It leads a node with an
 	// old or empty disk to the cluster after all of its seeds and recorded peers have been removed.
 	newerRecordAddress atomic.Pointer[string]
-	// witnessVersions maps a model.NodeID to the version of that node's record at its first contact with this process.
+	// witnessVersions maps a model.NodeID to the lowest record version that the node has reported to this process.
 	witnessVersions sync.Map
 
 	// updateMutex serializes the writers of view.

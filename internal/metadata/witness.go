@@ -12,6 +12,14 @@ import (
 // group has moved. The other members can: they are witnesses. Unless a majority of its group has kept
 // running, a restarted replica therefore waits until it has compared its record with every live member's.
 
+// recordWitness keeps the lowest version that node reports. A running node's version increases constantly, and a
+// node can lose its disk before its record has been fetched.
+func (s *Service) recordWitness(node model.NodeID, version uint64) {
+	if previous, isKnown := s.witnessVersions.LoadOrStore(node, version); isKnown && version < previous.(uint64) {
+		s.witnessVersions.Store(node, version)
+	}
+}
+
 // listUncheckedMembers returns the members of the local replica's state whose record may be newer than record.
 // There are none once a leader has answered this process.
 func (s *Service) listUncheckedMembers(record *clusterRecord) []*Member {
