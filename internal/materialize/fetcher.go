@@ -173,9 +173,9 @@ func (f *fetcher) storeBatch(
 			item.job.largeIndexes = append(item.job.largeIndexes, item.index)
 		}
 	}
-	jobErrors := map[*fetchJob]error{}
+	jobErrors, merger := map[*fetchJob]error{}, &traceMerger{Service: f.Service, shapes: f.shapes}
 	for index := 0; index < len(results) && err == nil; index++ {
-		if err := f.storeTrace(items[index], results[index]); err != nil {
+		if err := merger.storeTrace(items[index], results[index]); err != nil {
 			for _, item := range items[index] {
 				jobErrors[item.job] = err
 			}
@@ -189,14 +189,14 @@ func (f *fetcher) storeBatch(
 }
 
 // storeTrace passes a trace that was fetched in one chunk to the jobs of its items.
-func (f *fetcher) storeTrace(items []fetchItem, fetched stream.FetchedTrace) error {
-	f.config.Gate.Yield()
-	merger := f.newTraceMerger(items[0].window, f.shapes)
-	data, err := merger.mergeChunk(fetched)
+func (m *traceMerger) storeTrace(items []fetchItem, fetched stream.FetchedTrace) error {
+	m.config.Gate.Yield()
+	m.beginTrace(items[0].window)
+	data, err := m.mergeChunk(fetched)
 	if err != nil {
 		return err
 	}
-	trace, err := merger.finishTrace()
+	trace, err := m.finishTrace()
 	if err != nil {
 		return err
 	}

@@ -42,13 +42,21 @@ type traceMerger struct {
 	builder shape.Builder
 }
 
-func (s *Service) newTraceMerger(source window, shapes *shapeCache) traceMerger {
-	m := traceMerger{Service: s, source: source, shapes: shapes}
-	if shapes != nil {
-		m.rules = s.config.Metadata.GetState().Identity.GetRules(source.Start)
-		m.shape = shapes.shapes[m.getShapeKey()]
-	}
+func (s *Service) newTraceMerger(source window, shapes *shapeCache) *traceMerger {
+	m := &traceMerger{Service: s, shapes: shapes}
+	m.beginTrace(source)
 	return m
+}
+
+// beginTrace reuses the memory of the previous trace.
+func (m *traceMerger) beginTrace(source window) {
+	m.source, m.isLost = source, false
+	m.spans.Reset()
+	m.builder.Reset()
+	if m.shapes != nil {
+		m.rules = m.config.Metadata.GetState().Identity.GetRules(source.Start)
+		m.shape = m.shapes.shapes[m.getShapeKey()]
+	}
 }
 
 func (m *traceMerger) getShapeKey() shapeKey {

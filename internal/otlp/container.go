@@ -45,10 +45,10 @@ func (i *spanIterator) hasNewScope() bool { return i.context.scope == nil }
 // getContext returns the context of the current span. Spans of one container share the returned memory.
 func (i *spanIterator) getContext() spanContext {
 	if i.hasNewResource() {
-		i.context.resource = copyContainerFields(i.scopes.data)
+		i.context.resource = getContainerFields(i.scopes.data)
 	}
 	if i.hasNewScope() {
-		i.context.scope = copyContainerFields(i.spans.data)
+		i.context.scope = getContainerFields(i.spans.data)
 	}
 	return i.context
 }
@@ -57,13 +57,18 @@ func (i *spanIterator) getError() error {
 	return cmp.Or(i.spans.getError(), i.scopes.getError(), i.resources.getError())
 }
 
-// copyContainerFields returns the header and schema URL fields of container. The result is not nil.
-func copyContainerFields(container []byte) []byte {
+// getContainerFields returns the header and schema URL fields of container. The result is not nil, and is a copy
+// only if there are several.
+func getContainerFields(container []byte) []byte {
 	fields := []byte{}
 	reader := fieldReader{data: container}
 	for offset := 0; reader.readField(); offset = reader.end {
-		if reader.tag == tagContainerHeader || reader.tag == tagContainerSchemaURL {
-			fields = append(fields, container[offset:reader.end]...)
+		switch field := container[offset:reader.end:reader.end]; {
+		case reader.tag != tagContainerHeader && reader.tag != tagContainerSchemaURL:
+		case len(fields) == 0:
+			fields = field
+		default:
+			fields = append(fields, field...)
 		}
 	}
 	return fields

@@ -28,9 +28,19 @@ type SpanDescription struct {
 }
 
 // DescribeTrace describes the spans of data, a part of a StoredTrace, under rules and in stored order.
-func DescribeTrace(data []byte, rules *model.IdentityRules) (spans []SpanDescription, err error) {
-	var state scanState
-	err = cmp.Or(state.setRules(model.EpochRules{Current: rules}), validateMessage(tracesDataMessage, data, 0))
+func DescribeTrace(data []byte, rules *model.IdentityRules) ([]SpanDescription, error) {
+	return new(Describer).AppendDescriptions(nil, data, rules)
+}
+
+// Describer keeps the compiled rules between traces. The zero value is ready.
+type Describer struct{ state scanState }
+
+// AppendDescriptions appends the result of DescribeTrace to spans.
+func (d *Describer) AppendDescriptions(
+	spans []SpanDescription, data []byte, rules *model.IdentityRules,
+) ([]SpanDescription, error) {
+	state := &d.state
+	err := cmp.Or(state.setRules(model.EpochRules{Current: rules}), validateMessage(tracesDataMessage, data, 0))
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +98,7 @@ func (s *scanState) listTags(message []byte, attributeTag uint64) (tags []Tag) {
 		attribute := reader.getValue()
 		scalarOffset := findScalarValue(attribute)
 		if tag := s.labelers[0].findTag(getAttributeKey(attribute, scalarOffset)); tag != nil {
-			text := appendValueText(nil, s.getAttributeValue(attribute, scalarOffset))
+			text := appendValueText(make([]byte, 0, 32), s.getAttributeValue(attribute, scalarOffset))
 			tags = append(tags, Tag{Key: tag.key, Value: string(text)})
 		}
 	}

@@ -1,7 +1,9 @@
 package otlp
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"flowdedup/internal/model"
 )
@@ -28,7 +30,7 @@ func ExtractTraces(request []byte, ids []model.TraceID) (fragments [][]byte, err
 		*word |= mask
 		indexes[id] = index
 	}
-	builders := make([]traceBuilder, len(ids))
+	builders := fragmentBuilders{traces: make([]fragmentBuilder, len(ids)), pending: make([]extractedSpan, 0, 4*len(ids))}
 	var parser spanParser
 	iterator := newSpanIterator(request)
 	for iterator.readSpan() {
@@ -50,15 +52,55 @@ func ExtractTraces(request []byte, ids []model.TraceID) (fragments [][]byte, err
 			return nil, err
 		}
 		if parser.getRejection() == "" {
-			builders[index].addSpan(iterator.getContext(), span)
+			builders.addSpan(extractedSpan{&builders.traces[index], iterator.getContext(), span})
 		}
 	}
 	fragments = make([][]byte, len(ids))
-	for index := range builders {
-		fragments[index] = builders[index].closeContainers()
+	builders.flushSpans()
+	for index := range builders.traces {
+		fragments[index] = builders.traces[index].closeContainers()
 	}
 	for index, id := range ids {
 		fragments[index] = fragments[indexes[id]] // ids may have duplicates
 	}
 	return fragments, iterator.getError()
+}
+
+// fragmentBuilders delays the copying of spans until it knows how much each fragment grows.
+type fragmentBuilders struct {
+	traces  []fragmentBuilder
+	pending []extractedSpan
+}
+
+type fragmentBuilder struct {
+	traceBuilder
+	pendingSize     int
+	pendingResource []byte
+}
+
+type extractedSpan struct {
+	builder *fragmentBuilder
+	context spanContext
+	span    []byte
+}
+
+func (f *fragmentBuilders) addSpan(added extractedSpan) {
+	const maxPendingSpans, prefixesSize = 1024, 16
+	b := added.builder
+	if b.pendingSize += len(added.span) + prefixesSize; !bytes.Equal(b.pendingResource, added.context.resource) {
+		b.pendingSize += len(added.context.resource) + len(added.context.scope)
+	}
+	b.pendingResource = added.context.resource
+	if f.pending = append(f.pending, added); len(f.pending) == maxPendingSpans {
+		f.flushSpans()
+	}
+}
+
+func (f *fragmentBuilders) flushSpans() {
+	for _, added := range f.pending {
+		b := added.builder
+		b.output, b.pendingSize = slices.Grow(b.output, b.pendingSize), 0
+		b.addSpan(added.context, added.span)
+	}
+	f.pending = f.pending[:0]
 }

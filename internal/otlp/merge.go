@@ -3,6 +3,7 @@ package otlp
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -32,6 +33,13 @@ type Merger struct {
 	firstSpans map[uint64]spanCandidate
 	digests    map[[16]byte]struct{}
 	buffer     []byte
+	// normalized holds the fragments of the last call, and result its result. spare is the result that Reset freed.
+	normalized, result, spare []byte
+}
+
+// Reset prepares m for another trace, and invalidates the last result of MergeFragments.
+func (m *Merger) Reset() {
+	*m = Merger{buffer: m.buffer, normalized: m.normalized, spare: m.result[:0]}
 }
 
 // MergeFragments returns the spans of fragments that are no copies, in order, as a TracesData in normal form. The
@@ -49,23 +57,25 @@ func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 	for _, fragment := range fragments {
 		size += len(fragment)
 	}
-	m.builder.output = make([]byte, 0, size)
+	m.builder.output, m.normalized, m.spare = slices.Grow(m.spare, size), slices.Grow(m.normalized[:0], size), nil
 	defer func() { m.builder = traceBuilder{} }()
 	for index, fragment := range fragments {
 		if err := m.addFragment(fragment); err != nil {
 			return nil, fmt.Errorf("fragment %d: %w", index, err)
 		}
 	}
-	return m.builder.closeContainers(), nil
+	m.result = m.builder.closeContainers()
+	return m.result, nil
 }
 
 func (m *Merger) addFragment(fragment []byte) error {
-	normalized, err := Normalize(fragment)
-	if err != nil {
+	if err := validateMessage(tracesDataMessage, fragment, 0); err != nil {
 		return err
 	}
+	start := len(m.normalized)
+	m.normalized = normalForm.appendMessage(m.normalized, tracesDataMessage, fragment)
 	var candidate spanCandidate
-	iterator := newSpanIterator(normalized)
+	iterator := newSpanIterator(m.normalized[start:])
 	for iterator.readSpan() {
 		hasNewResource, hasNewScope := iterator.hasNewResource(), iterator.hasNewScope()
 		context := iterator.getContext()

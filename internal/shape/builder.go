@@ -22,16 +22,19 @@ type Builder struct {
 	spans     []otlp.SpanDescription
 	size      int
 	isTrimmed bool
+	describer otlp.Describer
+	// part is the buffer of describer.
+	part []otlp.SpanDescription
 }
+
+// Reset prepares b for another trace.
+func (b *Builder) Reset() { b.spans, b.size, b.isTrimmed = b.spans[:0], 0, false }
 
 // AddSpans adds the spans of data, a result of otlp.Merger, under rules.
 func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
-	return otlp.StoredTrace{Data: data}.VisitParts(maxPartSize, func(part []byte) error {
-		spans, err := otlp.DescribeTrace(part, rules)
-		if b.spans == nil {
-			b.spans = spans[:0]
-		}
-		for _, span := range spans {
+	return otlp.StoredTrace{Data: data}.VisitParts(maxPartSize, func(part []byte) (err error) {
+		b.part, err = b.describer.AppendDescriptions(b.part[:0], part, rules)
+		for _, span := range b.part {
 			b.size += shortenStrings(&span)
 			if b.spans = append(b.spans, span); b.size > 2*maxSampleSize {
 				b.trimSpans()

@@ -21,8 +21,10 @@ var errMalformed = errors.New("malformed shape")
 
 // Encode returns the stored form of s. It omits the nodes that start after maxEncodedSize bytes.
 func (s *Shape) Encode() []byte {
-	output := binary.AppendUvarint([]byte{encodingVersion}, uint64(s.SpanCount))
-	stringIndexes := map[string]int{}
+	const typicalNodeSize = 64
+	output := make([]byte, 0, min(typicalNodeSize*len(s.Nodes), maxEncodedSize))
+	output = binary.AppendUvarint(append(output, encodingVersion), uint64(s.SpanCount))
+	stringIndexes := make(map[string]int, min(3*len(s.Labels), maxEncodedSize/typicalNodeSize))
 	appendString := func(text string) {
 		if index, isKnown := stringIndexes[text]; isKnown {
 			output = binary.AppendUvarint(output, uint64(index)<<1|1)

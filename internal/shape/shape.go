@@ -74,7 +74,7 @@ type spanGroup struct {
 // buildFromSpans returns the shape of spans, whose elements it overwrites.
 func buildFromSpans(spans []otlp.SpanDescription) *Shape {
 	groups, queue := groupSpans(spans)
-	result := &Shape{Nodes: make([]Node, 0, len(spans))}
+	result := &Shape{Nodes: make([]Node, 0, len(spans)), Labels: make([]Label, 0, min(len(spans), 64))}
 	labelIndexes := map[uint64]int{}
 	for len(groups) > 0 {
 		if len(queue) == 0 {
