@@ -113,19 +113,23 @@ func (f *fetcher) runJobs(ctx context.Context) {
 				} else if len(job.items) >= minGatherTraces {
 					_ = host.Sleep(ctx, f.settings.ReportInterval/gatherDivisor)
 				}
-				f.addJob(job)
+				f.addJobs(job)
 			case <-ctx.Done():
 			}
 		}
-		for len(f.jobs) > 0 {
-			f.addJob(<-f.jobs)
+		if len(f.jobs) > 0 {
+			f.addJobs(<-f.jobs)
 		}
 		f.fetchBatch(ctx)
 	}
 }
 
-func (f *fetcher) addJob(job *fetchJob) {
-	f.pending = append(f.pending, job.items...)
+// addJobs adds the items of first and of the queued jobs to pending.
+func (f *fetcher) addJobs(first *fetchJob) {
+	f.pending = append(f.pending, first.items...)
+	for len(f.jobs) > 0 {
+		f.pending = append(f.pending, (<-f.jobs).items...)
+	}
 	slices.SortFunc(f.pending, compareItems)
 }
 
@@ -185,6 +189,7 @@ func (f *fetcher) storeBatch(
 			}
 		}
 	}
+	stream.ReleaseTraces(results)
 	var flushes sync.WaitGroup
 	for _, job := range jobs {
 		flushes.Go(func() { job.finishBatch(cmp.Or(err, jobErrors[job])) })

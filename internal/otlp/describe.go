@@ -29,19 +29,21 @@ type SpanDescription struct {
 
 // DescribeTrace describes the spans of data, a part of a StoredTrace, under rules and in stored order.
 func DescribeTrace(data []byte, rules *model.IdentityRules) ([]SpanDescription, error) {
+	if err := validateMessage(tracesDataMessage, data, 0); err != nil {
+		return nil, err
+	}
 	return new(Describer).AppendDescriptions(nil, data, rules)
 }
 
 // Describer keeps the compiled rules between traces. The zero value is ready.
 type Describer struct{ state scanState }
 
-// AppendDescriptions appends the result of DescribeTrace to spans.
+// AppendDescriptions appends the result of DescribeTrace to spans. data must be valid, as a result of Merger is.
 func (d *Describer) AppendDescriptions(
 	spans []SpanDescription, data []byte, rules *model.IdentityRules,
 ) ([]SpanDescription, error) {
 	state := &d.state
-	err := cmp.Or(state.setRules(model.EpochRules{Current: rules}), validateMessage(tracesDataMessage, data, 0))
-	if err != nil {
+	if err := state.setRules(model.EpochRules{Current: rules}); err != nil {
 		return nil, err
 	}
 	labeler := &state.labelers[0]

@@ -35,11 +35,17 @@ type Merger struct {
 	buffer     []byte
 	// normalized holds the fragments of the last call, and result its result. spare is the result that Reset freed.
 	normalized, result, spare []byte
+	spareSpans                map[uint64]spanCandidate
 }
 
 // Reset prepares m for another trace, and invalidates the last result of MergeFragments.
 func (m *Merger) Reset() {
-	*m = Merger{buffer: m.buffer, normalized: m.normalized, spare: m.result[:0]}
+	const maxReusedSpans = 64 // Clearing a map takes time in proportion to its capacity.
+	if len(m.firstSpans) > maxReusedSpans {
+		m.firstSpans = nil
+	}
+	clear(m.firstSpans)
+	*m = Merger{buffer: m.buffer, normalized: m.normalized, spare: m.result[:0], spareSpans: m.firstSpans}
 }
 
 // MergeFragments returns the spans of fragments that are no copies, in order, as a TracesData in normal form. The
@@ -50,7 +56,7 @@ func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 			m.addDigest(first)
 		}
 	}
-	if m.firstSpans = nil; m.SpanCount == 0 {
+	if m.firstSpans, m.spareSpans = m.spareSpans, nil; m.SpanCount == 0 && m.firstSpans == nil {
 		m.firstSpans = map[uint64]spanCandidate{}
 	}
 	size := 0

@@ -31,7 +31,8 @@ func mergeFragments(t *testing.T, fragments ...[]byte) mergedTrace {
 		concatenated = append(concatenated, part...)
 	}
 	require.Equal(t, whole.SpanCount, chunked.SpanCount)
-	regrouped, err := new(otlp.Merger).MergeFragments([][]byte{concatenated})
+	chunked.Reset()
+	regrouped, err := chunked.MergeFragments([][]byte{concatenated})
 	require.NoError(t, err)
 	require.Equal(t, data, regrouped)
 	return mergedTrace{Data: data, SpanCount: whole.SpanCount}

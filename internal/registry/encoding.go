@@ -87,6 +87,7 @@ func (d *decoder) readMembers() []Member {
 }
 
 func appendMembers(data key, members []Member) []byte {
+	data = slices.Grow(data, len(members)*memberSize)
 	for _, member := range members {
 		data = data.addRecord(member.Record).addTrace(member.Trace)
 	}

@@ -83,6 +83,9 @@ func (w *Writer) PutRepresentative(r Representative) {
 	for _, target := range r.LinkTargets {
 		w.rows.addRow(getUnresolvedKey(r.Record, target), key{}.addInteger(1))
 	}
+	if len(w.records) == cap(w.records) {
+		w.records = slices.Grow(w.records, len(w.records))
+	}
 	w.records = append(w.records, Record{Key: r.Record, Header: Header{
 		IsComplete: r.IsComplete, Representative: r.Trace.TraceKey, SpanCount: r.SpanCount,
 		MemberCount: 1, UnresolvedCount: len(r.LinkTargets),

@@ -208,7 +208,7 @@ func (c *testCluster) requireAcknowledgedRequests(reader *testNode) {
 	for index, location := range locations {
 		expected, err := otlp.ExtractTraces(encodeRequest(c.t, location.ID), []model.TraceID{location.ID})
 		require.NoError(c.t, err)
-		require.Equal(c.t, stream.FetchedTrace{Fragments: expected}, traces[index])
+		require.EqualExportedValues(c.t, stream.FetchedTrace{Fragments: expected}, traces[index])
 	}
 	require.Empty(c.t, c.metadata.GetState().Losses)
 }

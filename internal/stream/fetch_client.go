@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
+	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 	"flowdedup/internal/transport"
@@ -27,6 +29,18 @@ type FetchedTrace struct {
 	Fragments [][]byte
 	// IsLost is true if every copy of a position is lost. That position's fragment is empty.
 	IsLost bool
+	// buffers, in the first trace of a result, hold the fragments of all.
+	buffers [][]byte
+}
+
+// ReleaseTraces recycles the memory of a result of FetchTraces. The call is optional.
+func ReleaseTraces(traces []FetchedTrace) {
+	for _, trace := range traces {
+		for _, buffer := range trace.buffers {
+			bufferpool.Put(buffer)
+		}
+	}
+	clear(traces)
 }
 
 // FetchTraces extracts the spans of each location on the nodes that hold them. Holders decompress a
@@ -58,6 +72,7 @@ func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, ma
 	}
 	for index, trace := range traces {
 		traces[index].IsLost = slices.ContainsFunc(trace.Fragments, func(fragment []byte) bool { return len(fragment) == 0 })
+		traces[index].buffers, read.buffers = read.buffers, nil
 	}
 	return traces, nil
 }
@@ -74,6 +89,9 @@ type fragmentRead struct {
 	maxSize       int
 	fragmentCount int
 	isTooLarge    atomic.Bool
+
+	mutex   sync.Mutex
+	buffers [][]byte
 }
 
 // getSizeShare returns the size limit for fragmentCount fragments from streamCount streams.
@@ -142,6 +160,9 @@ func (r *fragmentRead) readFragments(
 		return false, err
 	}
 	data := response.Data
+	r.mutex.Lock()
+	r.buffers = append(r.buffers, data)
+	r.mutex.Unlock()
 	if *remainingSize -= len(data); response.IsTooLarge || *remainingSize < 0 {
 		r.isTooLarge.Store(true)
 	}

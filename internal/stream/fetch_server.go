@@ -145,9 +145,9 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 	maxExtractedSize := max(min(maxSize+1, maxResponseSize), len(references)*extractedSizePerKey)
 	isPartial := s.runExtractions(ctx, extractions, int64(maxExtractedSize))
 	response := &extractResponse{Sizes: make([]int, len(references)), IsPartial: isPartial}
-	var data []byte
+	fragments, size := make([][]byte, 0, len(references)), 0
 	for index, reference := range references {
-		if len(data) >= maxResponseSize {
+		if size >= maxResponseSize {
 			response.IsPartial = true
 			break
 		}
@@ -159,12 +159,15 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 		}
 		if <-reference.extraction.done; reference.extraction.fragments != nil {
 			fragment := reference.extraction.fragments[reference.index]
-			if len(data)+len(fragment) > maxSize {
-				bufferpool.Put(data)
+			if size += len(fragment); size > maxSize {
 				return &extractResponse{IsTooLarge: true}, nil
 			}
-			response.Sizes[index], data = len(fragment), bufferpool.Append(data, fragment)
+			response.Sizes[index], fragments = len(fragment), append(fragments, fragment)
 		}
+	}
+	data := bufferpool.Get(size)[:0]
+	for _, fragment := range fragments {
+		data = append(data, fragment...)
 	}
 	response.Parts = [][]byte{data}
 	return response, nil
