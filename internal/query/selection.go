@@ -74,6 +74,11 @@ func isNewFlow(record *registry.Record) bool {
 	return record.IsComplete && record.FirstSeen == record.Key.Bucket
 }
 
+func (s *selection) hasFilter() bool {
+	return !s.labels.IsEmpty() || cmp.Or(s.isComplete, s.isNew, s.hasErrors) != nil ||
+		s.minCount > 0 || s.maxCount < math.MaxInt || s.newSince != 0
+}
+
 func (s *selection) matchesHeader(record *registry.Record) bool {
 	matchesFlag := func(expected *bool, actual bool) bool { return expected == nil || *expected == actual }
 	return matchesFlag(s.isComplete, record.IsComplete) && matchesFlag(s.isNew, isNewFlow(record)) &&
@@ -151,6 +156,10 @@ func (r *reader) visitUnsortedPage(
 ) error {
 	if s.after != nil {
 		query.From = *s.after
+	}
+	if s.limit < lookupBatchSize && s.offset == 0 && !s.hasFilter() {
+		// The scan reads ahead in several shards, and full pages of them would far exceed the response.
+		query.FirstPageSize = 1 + s.limit/scanConcurrency
 	}
 	position := -s.offset
 	return r.scanMatches(ctx, query, s, func(record *registry.Record) error {

@@ -42,7 +42,7 @@ func visitPages[Item any](
 		if err != nil {
 			return err
 		}
-		rows.Lower = result.Next
+		rows.Lower, rows.PageSize = result.Next, 2*min(rows.PageSize, maxPageSize)
 	}
 	return nil
 }
@@ -55,7 +55,7 @@ func (c *Client) VisitRecords(
 	return visitPages(ctx, c, listRecordsMethod, shard, scan{
 		Lower:    newKey(headerTable).addTime(query.Bucket).addID(query.From),
 		Upper:    newKey(headerTable).addTime(query.Bucket + 1),
-		PageSize: query.PageSize,
+		PageSize: query.FirstPageSize,
 		Detail:   query.Detail,
 	}, visit)
 }

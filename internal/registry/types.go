@@ -108,8 +108,9 @@ type RecordQuery struct {
 	Bucket model.Time
 	From   model.Fingerprint
 	Detail Detail
-	// PageSize limits the records per page. With zero, only the page's size in bytes is limited.
-	PageSize int
+	// FirstPageSize limits the records of the first page, and the limit doubles with each page. With zero,
+	// only a page's size in bytes is limited.
+	FirstPageSize int
 }
 
 // Totals are the sums of one shard, over one bucket or over the life of the cluster.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"runtime"
 	"syscall"
@@ -162,7 +163,11 @@ func (c *apiClient) readRecords(ctx context.Context, bucketMs int64, limit int, 
 	var decoders errgroup.Group
 	decoders.SetLimit(runtime.GOMAXPROCS(0))
 	isAtEnd := false
-	err := c.readResponse(ctx, "/api/v1/buckets/"+formatTime(bucketMs)+"/representatives", func(body io.Reader) error {
+	path := "/api/v1/buckets/" + formatTime(bucketMs) + "/representatives"
+	if limit < math.MaxInt {
+		path += fmt.Sprint("?limit=", limit)
+	}
+	err := c.readResponse(ctx, path, func(body io.Reader) error {
 		reader := bufio.NewReaderSize(body, 64<<10)
 		for range limit {
 			line, err := reader.ReadBytes('\n')

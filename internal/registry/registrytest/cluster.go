@@ -114,7 +114,7 @@ func (c *Cluster) GetSummary(shard model.Shard) *registry.ShardSummary {
 func (c *Cluster) ReadGroups(detail registry.Detail) (groups []Group) {
 	for shard := range model.Shard(ShardCount) {
 		for _, bucket := range c.GetSummary(shard).Buckets {
-			query := registry.RecordQuery{Bucket: bucket.Start, Detail: detail, PageSize: 100}
+			query := registry.RecordQuery{Bucket: bucket.Start, Detail: detail, FirstPageSize: 25}
 			require.NoError(c.t, c.Client.VisitRecords(c.t.Context(), shard, query, func(records []*registry.Record) error {
 				for _, record := range records {
 					groups = append(groups, c.ReadGroup(record))
