@@ -27,6 +27,7 @@ const (
 type Gate struct {
 	getAppendDelay func() time.Duration
 	scanSlots      chan struct{}
+	runQueue       runQueue
 
 	mutex        sync.Mutex
 	waitingCount int
@@ -49,15 +50,15 @@ func (g *Gate) BeginScan() {
 	}
 	select {
 	case g.scanSlots <- struct{}{}:
+		g.runQueue.detectBacklog()
 		return
 	default:
 	}
 	startTime := time.Now()
 	g.updateQueue(1, startTime)
 	g.scanSlots <- struct{}{}
-	if isPaused := g.updateQueue(-1, startTime); isPaused {
-		runtime.Gosched() // A goroutine that a channel wakes would run before all others.
-	}
+	g.updateQueue(-1, startTime)
+	g.runQueue.yieldProcessor()
 }
 
 // EndScan must follow each BeginScan.
@@ -67,14 +68,13 @@ func (g *Gate) EndScan() {
 	}
 }
 
-func (g *Gate) updateQueue(change int, queuedAt time.Time) (isPaused bool) {
+func (g *Gate) updateQueue(change int, queuedAt time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.waitingCount == 0 || change < 0 {
 		g.queuedAt = queuedAt
 	}
 	g.waitingCount += change
-	return time.Now().Before(g.pausedUntil)
 }
 
 // GetScanDelay returns the time for which the oldest request has waited in BeginScan.

@@ -1,8 +1,10 @@
 package priority
 
 import (
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,4 +57,27 @@ func TestLastingBacklogDoesNotStarveBackgroundWork(t *testing.T) {
 		}
 		require.InDelta(t, time.Minute.Seconds()/pauseDivisor, pausedTime.Seconds(), 0.1)
 	})
+}
+
+func TestScansThatNeverBlockLeaveTheRunQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	gate := NewGate(func() time.Duration { return 0 })
+	// Preemptions alone do not fill this many slots.
+	gate.scanSlots = make(chan struct{}, 64)
+	var hasQueued atomic.Bool
+	var scans sync.WaitGroup
+	for range 1000 {
+		scans.Go(func() {
+			gate.BeginScan()
+			defer gate.EndScan()
+			hasQueued.CompareAndSwap(false, gate.GetScanDelay() > 0)
+			for startTime := time.Now(); !hasQueued.Load(); {
+				if time.Since(startTime) > time.Millisecond {
+					break
+				}
+			}
+		})
+	}
+	scans.Wait()
+	require.True(t, hasQueued.Load())
 }
