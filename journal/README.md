@@ -26,6 +26,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [raft-rejoining.md](raft-rejoining.md) | Rejoining with an old or empty disk |
 | [metadata-replication.md](metadata-replication.md) | Sending the cluster's state to 1,000 nodes |
 | [placement-and-refusal.md](placement-and-refusal.md) | Placement, cluster time, refusal and node removal |
+| [failover.md](failover.md) | Latency while a node fails, and failover that adds no work under overload |
 | [security.md](security.md) | Node identity, rights, reloading and the cost of TLS |
 | [verifier.md](verifier.md) | Exact verification without memory for each trace |
 | [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |

@@ -10,7 +10,7 @@ before the code was written, and the alternative was not built.
 | One log per stream, with the index as a record in it | A log file and an index file per epoch | Indexes must live twice as long as bodies, and in one log they would pin them: at 6 million gzip spans/s, about 1.2 TB instead of 0.8 TB (calculated). Release, repair and derivation become whole-file operations. |
 | An idle epoch commits an empty index | An idle epoch writes nothing | The writer knows that it sent nothing, and a sealed stream holds only what was sent, so "empty" needs no fsync. Idle nodes and standby streams do no disk I/O. |
 | A seal is one length | A seal lists every epoch's size | With a file per epoch, a missing file could mean an empty epoch or a rolled-back disk. With the list, any copy can be checked, and the list of holders is only a hint. It costs about 10 bytes an epoch in the metadata. |
-| A hedged append exists on both streams, and readers collapse the copies | The stream that loses the race is sealed without the block | Two deliveries of a late span can have the same arrival millisecond, so collapsing needs a request ID in every summary. Sealing needs nothing in the readers. A copy survives only if the follower's seal beats the writer's, which takes a fault, and then `spans_late` may overcount. The cost is a new standby stream after each hedge. |
+| A hedged append exists on both streams, and readers collapse the copies | The stream that loses the race is sealed without the block | Two deliveries of a late span can have the same arrival millisecond, so collapsing needs a request ID in every summary. Sealing needs nothing in the readers. A copy survives only if the follower's seal beats the writer's, which takes a fault, and then `spans_late` may overcount. The cost is a new standby stream after each hedge, so a cancellation block later [replaced the seal](failover.md). |
 | One report per partition | One report per node, applied only if all its partitions are at that interval | With Zipf traffic over 256 partitions, I estimated that nearly half of all traces would become a registry entry at 1 million spans/s. Combined over a fifth of the partitions, about an eighth do. |
 | Open traces spill to disk | They stay in memory | An assembler that falls behind leaves the backlog in the streams, so its memory is bounded by rate × window. Refusal at the memory budget bounds the rate. |
 | A link is summarized for its target only | For its source as well | With the target's copy alone, a link's source is known to be closed only one window after the link arrives, which would seal buckets two windows after their end. |

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -117,6 +118,9 @@ func (s *Service) callHolder(
 	defer watchdog.Stop()
 	err := call(callContext, address)
 	if err != nil && ctx.Err() == nil {
+		if errors.Is(callContext.Err(), context.Canceled) {
+			err = fmt.Errorf("no answer to a probe within %v, or a stalled disk: %w", probeTimeout, err)
+		}
 		s.failedHolders.addFailure(holder)
 		s.config.Logger.Debug("stream read failed", "holder", holder, "error", err)
 	}

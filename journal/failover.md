@@ -1,0 +1,76 @@
+# Failover: latency, and not adding work under overload
+
+## Problem
+
+In the [independent check](independent-check.md), requests to working nodes took up to 1.6 s in 4 of 8 faults. Under
+overload, live nodes sealed about 130 of each other's streams. At [1,000 nodes](scale.md), 100 hedges a second each sealed
+a stream. Two simulation seeds found a writer without a standby while the status was `ok`.
+
+I suspected the hedge delay, a blocked write to the dead follower, or a standby that needed the metadata leader. The
+attempt log refutes all three: in the seconds after each pause, partition or destruction, no request took 0.5 s. Those
+misses came 10 or 20 s later, when the client resent 10 s of the failed node's requests at once.
+
+## Method
+
+Three nodes with TLS on one shared, busy machine, with data on tmpfs, a 10 s window and lookback, 20 s buckets and 4,000
+flows. Two survivors had one core each, with GOMAXPROCS=2. The first founder got a fifth of the load, as in a five-node
+cluster, and failed: SIGKILL, SIGSTOP, or a silent partition between network namespaces. The load was 400,000 gzip spans/s.
+The generator needs two cores for that, so a small client replayed recorded requests; **these runs are not verified**. It
+closes a connection at the first 10 s timeout, which gives each survivor 400,000 extra spans within 0.3 s.
+
+My first client used grpc-go and showed 10 s latencies with idle servers. It was itself saturated by the resend.
+
+## The burst
+
+An execution trace showed no acknowledgement for a second. Hundreds of scans were in Go's run queue, and each step of a
+commit (committer, socket write, follower's read, response) waited for all of them. The blocks were then committed one by
+one, in competition with replay and storing. Heartbeats wait in the same queue, which explains the seals under overload.
+
+| Build | Slowest request to a survivor, ms, one figure per run |
+|---|---|
+| Before | 2,184 |
+| With cancellations and probes (below) | 1,954; 1,478 on a later base |
+| FIFO scan slots, and pauses of background work | 869, 806, 1,168, 1,104 |
+| Also a run-queue probe, and a yield after every wait for a slot | 624, 587, 698 |
+| The probe without that yield | 791, 938, 636; 1,110 at GOMAXPROCS=1 |
+| **Kept:** the probe, and the yield for at most half of the time | 702, 823, 557; 572 at GOMAXPROCS=1 |
+
+- Slots alone worked only by luck. A scan runs to completion, so two processors never ask for a third slot unless one is
+  preempted. I found that in a second trace, after taking the first good run as proof. The third row is therefore mostly
+  the gain of the pauses.
+- Yielding after every wait would let any long-running goroutine limit a processor to two scans per time slice.
+- The pauses are bounded, so that they cannot starve assembly under lasting overload.
+- The first three rows also differ by other work on the data path. The last three have one base.
+- The rest is the burst's own CPU time: half inflating and scanning, and most of the remainder TLS and the two copies.
+
+Not tried: threads of lower operating-system priority. A descheduled one would hold up the collector and any lock.
+
+## Slow is not dead
+
+| Before | Now |
+|---|---|
+| A hedge sealed the losing stream: four metadata operations, and no standby meanwhile. | The loser gets a cancellation block and stays open. |
+| The hedge delay was at most 600 ms, so overload doubled the writes. | It grows with the block's size, and with the average commit. |
+| 3 s without a block or publication sealed a stream. | The holder must also fail a probe on the control connection. |
+| A node marked down discarded its partitions and replayed others on return. | It stays their successor and keeps its state. |
+| Heartbeat and stall timeouts were fixed. | They grow after false suspicions, and with the frontier step. Unit tests only. |
+| The status counted open streams, which a stalled leader could not update. | Up to 16 members, it asks for new heartbeats, which report a missing standby. |
+
+Other ways to keep the losing stream, none of them built:
+
+| Option | Why not |
+|---|---|
+| Count the block on both streams | Exact late counts would need a request ID in every summary. |
+| Overwrite the block | After a crash, the holders could have different valid blocks at one offset. |
+| Omit it from the writer's index only | An index derived from the log would differ. |
+| Use the loser again only in the next epoch | No standby for up to a second. |
+
+Seven busy loops on each survivor's core for 18 s, which left a node a quarter of a core. One run each, both without
+proportional admission; the second has the third row's slots and pauses too, so the gains are not separated.
+
+| | Before | After |
+|---|---|---|
+| Seals logged | 18 | 0 |
+| Failed attempts on the starved nodes | 45,182 | 0 |
+| Slowest attempt | 20 s | 3.5 s |
+| Decision lag 16 s after the loops ended | 35 s | 2 s |
