@@ -31,6 +31,8 @@ type nodeFlags struct {
 	MaxGroupTraces        int          `help:"Initial limit on the members of a link group. Default: 100000."`
 	MaxBucketLinkedTraces int          `help:"Initial budget of a bucket for indirect members. Default: 2000000."`
 
+	MaxCommitDelay time.Duration `help:"Time for which requests may accumulate before a commit. Default: 50ms."`
+
 	ExportEndpoint string `placeholder:"URL" help:"Export stored traces over OTLP: grpc[s]:// or http[s]://HOST:PORT."`
 
 	MemoryBudget byteCount  `placeholder:"SIZE" help:"Memory per node. Default: 75% of the machine or container."`

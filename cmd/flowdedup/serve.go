@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,6 +19,9 @@ import (
 	"flowdedup/internal/resources"
 	"flowdedup/internal/security"
 )
+
+// commitDelayLimit is well below the queueing delay that admission takes for overload.
+const commitDelayLimit = 200 * time.Millisecond
 
 type serveCommand struct {
 	Config configFile `placeholder:"FILE" help:"YAML file whose keys are the names of these flags."`
@@ -48,6 +52,9 @@ type serveCommand struct {
 func (c *serveCommand) Validate() error {
 	if c.ColocatedNodes < 1 {
 		return fmt.Errorf("--colocated-nodes is %d, but must be at least 1", c.ColocatedNodes)
+	}
+	if c.MaxCommitDelay < 0 || c.MaxCommitDelay > commitDelayLimit {
+		return fmt.Errorf("--max-commit-delay is %v, but must be positive and at most %v", c.MaxCommitDelay, commitDelayLimit)
 	}
 	peerHost, _, err := net.SplitHostPort(c.Peer)
 	if err != nil {
@@ -99,6 +106,7 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		ExpectedNodeCount:  c.ExpectedNodes,
 		MemoryBudget:       int64(c.MemoryBudget),
 		DiskBudget:         int64(c.DiskBudget),
+		MaxCommitDelay:     c.MaxCommitDelay,
 		IsProfilingEnabled: c.Pprof || c.Credentials != "",
 		IsInsecure:         c.Insecure,
 		ExportEndpoint:     c.ExportEndpoint,

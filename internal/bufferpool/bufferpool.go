@@ -15,7 +15,7 @@ const (
 	minClass = 9  // 512 B
 	maxClass = 26 // 64 MiB
 	// A buffer that stays unused for a whole trimInterval is left to the garbage collector.
-	trimInterval = 5 * time.Second
+	trimInterval = 30 * time.Second
 )
 
 // freeLists[class] holds buffers of 1<<class bytes.

@@ -3,11 +3,17 @@ package host
 import (
 	"context"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/notify"
+)
+
+// A connection that delivers backlogSize bytes at once may have been limited by its socket buffer or flow-control
+// window. The batch then polls again after backlogDelay.
+const (
+	backlogSize  = 256 << 10
+	backlogDelay = 2 * time.Millisecond
 )
 
 // ReadBatcher wakes the readers of many connections together, once per interval, instead of once per TCP segment.
@@ -20,9 +26,10 @@ type ReadBatcher struct {
 	taskCount                           atomic.Int64
 	tasksEnded, batchEnded, intervalSet notify.Signal
 
-	mutex       sync.Mutex
-	interval    time.Duration
-	bypassCount int
+	interval atomic.Int64
+	// hasBacklog is true if a connection has delivered backlogSize bytes since it was woken.
+	hasBacklog  atomic.Bool
+	lastArrival atomic.Pointer[time.Time]
 }
 
 // NewReadBatcher returns a batcher with an interval of zero. The caller must call Run.
@@ -49,28 +56,49 @@ func (b *ReadBatcher) Run(ctx context.Context) error {
 		_ = Sleep(ctx, b.getInterval())
 		for interval := b.getInterval(); interval > 0 && ctx.Err() == nil; interval = b.getInterval() {
 			timer.Reset(interval)
-			b.runBatch(timer.C)
+			hasTimeLeft := b.runBatch(timer.C)
+			if b.batchEnded.NotifyOne(); hasTimeLeft {
+				<-timer.C
+			}
 		}
 	}
 	return nil
 }
 
-func (b *ReadBatcher) runBatch(intervalEnd <-chan time.Time) {
-	b.poller.wakeReadySockets()
-	for b.taskCount.Load() > 0 {
+// runBatch reports whether the input was processed before intervalEnd.
+func (b *ReadBatcher) runBatch(intervalEnd <-chan time.Time) bool {
+	for {
+		if arrival := b.poller.startBatch(); !arrival.IsZero() {
+			b.lastArrival.Store(&arrival)
+		}
+		for b.taskCount.Load() > 0 {
+			select {
+			case <-b.tasksEnded:
+			case <-intervalEnd:
+				return false
+			}
+		}
+		if !b.hasBacklog.Swap(false) {
+			return true
+		}
 		select {
-		case <-b.tasksEnded:
+		case <-time.After(backlogDelay):
 		case <-intervalEnd:
-			b.batchEnded.NotifyOne()
-			return
+			return false
 		}
 	}
-	b.batchEnded.NotifyOne()
-	<-intervalEnd
 }
 
 // WatchBatchEnds returns a channel that has a value once a batch's input is processed or its interval has passed.
 func (b *ReadBatcher) WatchBatchEnds() <-chan struct{} { return b.batchEnded }
+
+// GetArrivalTime returns when the last input reached its socket, given that it was read at readTime.
+func (b *ReadBatcher) GetArrivalTime(readTime time.Time) time.Time {
+	if arrival := b.lastArrival.Load(); arrival != nil && b.getInterval() > 0 && arrival.Before(readTime) {
+		return *arrival
+	}
+	return readTime
+}
 
 // BeginTask extends the current batch until EndTask, for work that continues while the reader waits again.
 func (b *ReadBatcher) BeginTask() { b.taskCount.Add(1) }
@@ -82,39 +110,18 @@ func (b *ReadBatcher) EndTask() {
 	}
 }
 
-// SetInterval sets the time between batches. With zero, readers wake as soon as they have input.
+// SetInterval sets the time between batches. With zero, readers wake as soon as they have input. It must not
+// be called concurrently.
 func (b *ReadBatcher) SetInterval(interval time.Duration) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.interval == 0 && interval > 0 {
+	if b.interval.Swap(int64(interval)) == 0 && interval > 0 {
 		select {
 		case <-b.batchEnded:
 		default:
 		}
+		b.lastArrival.Store(nil)
 		b.intervalSet.NotifyOne()
 	}
-	b.interval = interval
-	b.updatePoller()
+	b.poller.setDeferring(interval > 0)
 }
 
-func (b *ReadBatcher) getInterval() time.Duration {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.interval
-}
-
-// BeginBypass makes readers wake as soon as they have input, until EndBypass. A transfer that exceeds its socket
-// buffer or flow-control window would otherwise take many intervals.
-func (b *ReadBatcher) BeginBypass() { b.addBypasses(1) }
-
-// EndBypass ends a call of BeginBypass.
-func (b *ReadBatcher) EndBypass() { b.addBypasses(-1) }
-
-func (b *ReadBatcher) addBypasses(count int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.bypassCount += count
-	b.updatePoller()
-}
-
-func (b *ReadBatcher) updatePoller() { b.poller.setDeferring(b.interval > 0 && b.bypassCount == 0) }
+func (b *ReadBatcher) getInterval() time.Duration { return time.Duration(b.interval.Load()) }

@@ -48,8 +48,7 @@ func TestConnectionsConformToNetConn(t *testing.T) {
 
 func TestDeferredInputWakesItsReaderOnceDeferringEnds(t *testing.T) {
 	for name, wakeReaders := range map[string]func(*ReadBatcher){
-		"batch":         func(b *ReadBatcher) { b.poller.wakeReadySockets() },
-		"bypass":        (*ReadBatcher).BeginBypass,
+		"batch":         func(b *ReadBatcher) { b.poller.startBatch() },
 		"zero interval": func(b *ReadBatcher) { b.SetInterval(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,7 +58,7 @@ func TestDeferredInputWakesItsReaderOnceDeferringEnds(t *testing.T) {
 			client, server := openPipe(t, batcher)
 			attempts := make(chan struct{}, 2)
 			go func() {
-				_ = server.(*tcpConn).waiter.Read(func(uintptr) bool {
+				_ = server.(*polledConn).waiter.Read(func(uintptr) bool {
 					attempts <- struct{}{}
 					return false
 				})
@@ -73,6 +72,23 @@ func TestDeferredInputWakesItsReaderOnceDeferringEnds(t *testing.T) {
 			<-batcher.tasksEnded
 		})
 	}
+}
+
+func TestBatchPollsAgainAfterALargeRead(t *testing.T) {
+	batcher := NewReadBatcher()
+	t.Cleanup(batcher.poller.close)
+	client, server := openPipe(t, batcher)
+	_, err := client.Write([]byte("xy"))
+	require.NoError(t, err)
+	_, err = server.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.False(t, batcher.hasBacklog.Load())
+	server.(*polledConn).socket.taskReadSize.Store(backlogSize - 1)
+	_, err = server.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.True(t, batcher.hasBacklog.Load())
+	require.True(t, batcher.runBatch(nil))
+	require.False(t, batcher.hasBacklog.Load())
 }
 
 func TestExtendedDeadlineStillExpires(t *testing.T) {

@@ -4,6 +4,7 @@ package host
 
 import (
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,5 +21,5 @@ func newPoller(*ReadBatcher) *poller { return new(poller) }
 
 func (*poller) addConnection(conn *net.TCPConn) net.Conn { return conn }
 func (*poller) setDeferring(bool)                        {}
-func (*poller) wakeReadySockets()                        {}
+func (*poller) startBatch() time.Time                    { return time.Time{} }
 func (*poller) close()                                   {}

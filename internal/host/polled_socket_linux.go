@@ -4,15 +4,33 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// polledConn is a connection of a ReadBatcher.
+type polledConn struct {
+	*tcpConn
+	socket *polledSocket
+}
+
+func (c *polledConn) Read(buffer []byte) (int, error) {
+	count, err := c.tcpConn.Read(buffer)
+	if c.socket.taskReadSize.Add(int64(count)) >= backlogSize {
+		c.socket.poller.batcher.hasBacklog.Store(true)
+	}
+	return count, err
+}
 
 // polledSocket implements socket and readinessWaiter for a descriptor that a poller watches.
 type polledSocket struct {
 	poller     *poller
 	descriptor int
+	// taskReadSize counts the bytes read since an event last woke the reader.
+	taskReadSize atomic.Int64
 
 	// mutex is held during system calls, so that no event is missed and no closed descriptor is used.
 	mutex            sync.Mutex
@@ -72,10 +90,24 @@ func (s *polledSocket) reportReadiness() {
 	s.mutex.Lock()
 	if s.reading.isWaiting && !s.isTask && !s.isClosed {
 		s.isTask = true
+		s.taskReadSize.Store(0)
 		s.poller.batcher.BeginTask()
 	}
 	s.mutex.Unlock()
 	s.changed.Broadcast()
+}
+
+// getLastArrival returns when the kernel last received data, to within its tick, or zero after Close.
+func (s *polledSocket) getLastArrival() (arrival time.Time) {
+	_ = s.runIfOpen(func() error {
+		var info unix.TCPInfo
+		size := uint32(unsafe.Sizeof(info))
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		arrival = time.Now().Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
+		return nil
+	})
+	return arrival
 }
 
 func (s *polledSocket) endTask() {

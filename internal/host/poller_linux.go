@@ -47,7 +47,7 @@ func (p *poller) addConnection(conn *net.TCPConn) net.Conn {
 		return wrapConnection(conn)
 	}
 	_ = conn.Close()
-	return newTCPConn(socket, socket)
+	return &polledConn{tcpConn: newTCPConn(socket, socket), socket: socket}
 }
 
 func (p *poller) addSocket(socket *polledSocket) error {
@@ -127,7 +127,8 @@ func (p *poller) updateMembership(operation int) error {
 	return unix.EpollCtl(p.outer, operation, p.inner, &event)
 }
 
-func (p *poller) wakeReadySockets() {
+// wakeReadySockets returns the socket that became ready last, or nil.
+func (p *poller) wakeReadySockets() (last *polledSocket) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for hasMore := p.outerFile != nil; hasMore; {
@@ -135,13 +136,23 @@ func (p *poller) wakeReadySockets() {
 		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
 			uintptr(p.inner), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
 		if errno != 0 {
-			return
+			break
 		}
 		for _, event := range p.events[:count] {
 			if socket := p.sockets[event.Fd]; socket != nil {
 				socket.reportReadiness()
+				last = socket
 			}
 		}
 		hasMore = int(count) == len(p.events)
 	}
+	return last
+}
+
+// startBatch wakes the ready sockets, and estimates when the last input arrived. It returns zero if none did.
+func (p *poller) startBatch() (lastArrival time.Time) {
+	if socket := p.wakeReadySockets(); socket != nil {
+		return socket.getLastArrival()
+	}
+	return time.Time{}
 }

@@ -25,9 +25,6 @@ const (
 	minPayloadCapacity  = 16 << 10
 	payloadGrowthFactor = 16
 
-	// A payload buffer larger than maxBatchedSize is filled without waiting for read batches.
-	maxBatchedSize = 512 << 10
-
 	maxPooledBatchSize = 1 << 20
 	// maxScanAttempts bounds the scans of a request whose rules change before it is appended.
 	maxScanAttempts = 3
@@ -43,8 +40,6 @@ type export struct {
 	declaredSize int
 	// payload is what StartAppend gets. Its buffer comes from memory.
 	payload []byte
-	// hasBypass is true while the request holds a bypass of the ReadBatcher.
-	hasBypass bool
 
 	receivedAt time.Time
 	// submitRequest sets scanResult, and either waitForCommit or submitError.
@@ -125,18 +120,7 @@ func (e *export) growPayload(count int) error {
 	buffer = append(buffer[:0], e.payload...)
 	e.memory.Free(e.payload)
 	e.payload = buffer
-	if capacity > maxBatchedSize && !e.hasBypass && e.receivedAt.IsZero() {
-		e.hasBypass = true
-		e.receiver.config.ReadBatcher.BeginBypass()
-	}
 	return nil
-}
-
-func (e *export) endBypass() {
-	if e.hasBypass {
-		e.hasBypass = false
-		e.receiver.config.ReadBatcher.EndBypass()
-	}
 }
 
 func (e *export) appendPayload(data []byte) error {
@@ -155,7 +139,6 @@ func (e *export) replacePayload(request []byte) error {
 }
 
 func (e *export) releaseMemory() {
-	e.endBypass()
 	e.memory.Free(e.payload)
 	e.memory.releaseAll()
 }
@@ -163,7 +146,6 @@ func (e *export) releaseMemory() {
 // endTransfer follows the last byte of the payload. The caller must then call submitRequest.
 func (e *export) endTransfer() {
 	e.receivedAt = time.Now()
-	e.endBypass()
 	e.receiver.config.ReadBatcher.BeginTask()
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -36,6 +37,8 @@ type Config struct {
 
 	// MemoryBudget and DiskBudget are in bytes.
 	MemoryBudget, DiskBudget int64
+	// MaxCommitDelay is described in stream.Config.
+	MaxCommitDelay time.Duration
 	// IsProfilingEnabled serves /debug/pprof/ on the API address.
 	IsProfilingEnabled bool
 	// ExportEndpoint, unless empty, enables the export. See export.NewBackend.

@@ -54,7 +54,7 @@ func (n *Node) startPipeline() (err error) {
 	if p.streams, err = stream.New(stream.Config{
 		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: n.metadata,
 		Transport: n.transport, ReadBatcher: p.batcher, CheckSpace: p.disk.checkReplicaSpace,
-		Logger: n.Logger, Metrics: n.Metrics,
+		MaxCommitDelay: n.MaxCommitDelay, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}

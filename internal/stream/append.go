@@ -52,6 +52,8 @@ type commitGroup struct {
 	requestCount, spanCount int64
 	// createdAt and updatedAt are the times of the first and the last request.
 	createdAt, updatedAt time.Time
+	// hasSuccessor is true if the next group started while this one was queued.
+	hasSuccessor bool
 	// outcome ends with errCommitted, with the reason for a failure, or at appendTimeout.
 	outcome context.Context
 	finish  context.CancelCauseFunc
@@ -159,6 +161,7 @@ func (q *appendQueue) getOpenGroup(rules model.EpochRules, size int64) *commitGr
 		if last.epoch == q.epoch && last.rules.GetVersion() == rules.GetVersion() && last.size+size <= maxGroupSize {
 			return last
 		}
+		last.hasSuccessor = true
 	}
 	group := &commitGroup{epoch: q.epoch, rules: rules, createdAt: time.Now()}
 	group.block = bufferpool.Get(min(2*q.lastBlockSize, maxGroupSize))[:0]

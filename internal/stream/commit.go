@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -24,6 +25,7 @@ type committer struct {
 func (c *committer) run(ctx context.Context) {
 	view, queue := c.service.config.Catalog, c.service.queue
 	defer queue.close()
+	c.pacer.maxDelay = cmp.Or(c.service.config.MaxCommitDelay, defaultMaxCommitDelay)
 	batcher := c.service.config.ReadBatcher
 	timer := time.NewTimer(0)
 	for ctx.Err() == nil {
@@ -35,6 +37,7 @@ func (c *committer) run(ctx context.Context) {
 		if group == nil {
 			isReady, delay = queue.nonEmpty, view.GetState().Settings.GetEpochStart(openEpoch+1).Sub(view.GetTime())
 		} else {
+			group.updatedAt = batcher.GetArrivalTime(group.updatedAt)
 			group.finish(c.commitBlock(ctx, group))
 			delay, isBatched = c.pacer.updateDelay(group, queue.getDelay())
 		}

@@ -5,11 +5,13 @@ import (
 	"time"
 )
 
-// The streams are congested after congestedCommitCount consecutive commits of large blocks that each took
-// more than congestedCommitLatency, and remain so for congestionDuration. A single stall does not count.
+// The streams are congested after congestedCommitCount consecutive slow commits of large blocks, and remain so for
+// congestionDuration. A commit is slow if it takes more than congestedCommitLatency, and more than
+// congestedBusyRatio times the committer's wait before it. A single stall does not count.
 const (
 	congestedCommitLatency = 25 * time.Millisecond
-	congestedBlockSize     = 6 << 20
+	congestedBusyRatio     = 3
+	congestedBlockSize     = 3 << 20
 	congestedCommitCount   = 6
 	congestionDuration     = time.Minute
 )
@@ -17,12 +19,16 @@ const (
 // congestionDetector finds out whether a disk or the network limits the commits.
 type congestionDetector struct {
 	slowCommitCount int
+	lastCommitEnd   time.Time
 	lastDetection   atomic.Pointer[time.Time]
 }
 
 // observeCommit must not be called concurrently.
 func (d *congestionDetector) observeCommit(blockSize int, latency time.Duration) {
-	if d.slowCommitCount++; blockSize < congestedBlockSize || latency <= congestedCommitLatency {
+	waitTime := time.Since(d.lastCommitEnd) - latency
+	d.lastCommitEnd = time.Now()
+	isSlow := blockSize >= congestedBlockSize && latency > congestedCommitLatency && latency/congestedBusyRatio > waitTime
+	if d.slowCommitCount++; !isSlow {
 		d.slowCommitCount = 0
 	} else if d.slowCommitCount >= congestedCommitCount {
 		d.lastDetection.Store(new(time.Now()))

@@ -8,6 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestLargeCommitsWithIdleTimeBetweenThemAreNoCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var detector congestionDetector
+		for range 2 * congestedCommitCount {
+			time.Sleep(2 * time.Second)
+			detector.observeCommit(congestedBlockSize, time.Second)
+		}
+		require.False(t, detector.isCongested())
+	})
+}
+
 func TestCongestionNeedsConsecutiveSlowCommitsAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var detector congestionDetector

@@ -3,33 +3,28 @@ package stream
 import "time"
 
 // A commit has a fixed CPU cost on two nodes, so requests accumulate after each one: for the time in
-// which targetGroupSpans arrive, within [minCommitDelay, maxCommitDelay] (journal/wake-ups.md).
+// which targetGroupSpans arrive, within [minCommitDelay, Config.MaxCommitDelay] (journal/wake-ups.md).
 const (
-	targetGroupSpans = 4096
-	minCommitDelay   = 8 * time.Millisecond
-	maxCommitDelay   = 40 * time.Millisecond
+	targetGroupSpans      = 12288
+	minCommitDelay        = 8 * time.Millisecond
+	defaultMaxCommitDelay = 50 * time.Millisecond
 
-	// Clients that wait for each acknowledgement all send early in the delay, and the rest of it would
-	// only slow them. The delay is therefore at most spreadFactor times the time until the last request.
-	spreadFactor = 3
 	// There is no delay if no two requests have overlapped for concurrencyTimeout.
 	concurrencyTimeout = time.Second
-
-	// After a group whose requests were spread over the full delay, client sockets are read only once per commit.
-	// That hides when requests are sent, so it ends after batchedCommitCount commits.
-	batchedCommitCount = 64
 )
 
 // commitPacer decides how long the committer waits between groups.
 type commitPacer struct {
+	maxDelay        time.Duration
 	lastCommitEnd   time.Time
 	lastConcurrency time.Time
-	// Moving averages over groups, of the time from the previous commit's end to the group's last request,
-	// of the time between commits, and of the span count.
-	averageSpread, averagePeriod time.Duration
-	averageSpanCount             int64
-	// remainingBatchCount is positive if the next group's requests are read in one batch.
-	remainingBatchCount int
+	isBatched       bool
+	// usefulDelay estimates for how long after a commit requests keep arriving. Clients that wait for
+	// acknowledgements all send early, and a longer delay would only slow them.
+	usefulDelay time.Duration
+	// Moving averages over groups, of the time between commits and of the span count.
+	averagePeriod    time.Duration
+	averageSpanCount int64
 }
 
 // updateDelay returns the time to wait after the commit of group or, if isBatched, the interval between read
@@ -39,28 +34,39 @@ func (p *commitPacer) updateDelay(group *commitGroup, queueDelay time.Duration) 
 	if group.requestCount > 1 || queueDelay > 0 {
 		p.lastConcurrency = now
 	}
-	var spread time.Duration
-	if p.remainingBatchCount > 0 {
-		p.remainingBatchCount--
-	} else {
-		spread = min(max(group.updatedAt.Sub(p.lastCommitEnd), 0), maxCommitDelay)
-		updateAverage(&p.averageSpread, spread)
-	}
-	updateAverage(&p.averagePeriod, min(now.Sub(p.lastCommitEnd), 2*maxCommitDelay))
+	p.updateUsefulDelay(group)
+	updateAverage(&p.averagePeriod, min(now.Sub(p.lastCommitEnd), 2*p.maxDelay))
 	updateAverage(&p.averageSpanCount, group.spanCount)
 	p.lastCommitEnd = now
 	if now.Sub(p.lastConcurrency) > concurrencyTimeout {
+		p.isBatched = false
 		return 0, false
 	}
 	fillTime := p.averagePeriod * targetGroupSpans / time.Duration(max(p.averageSpanCount, 1))
-	fullDelay := min(max(fillTime, minCommitDelay), maxCommitDelay)
-	if spreadFactor*min(spread, p.averageSpread) >= fullDelay {
-		p.remainingBatchCount = batchedCommitCount
+	fullDelay := min(max(fillTime, minCommitDelay), p.maxDelay)
+	remainingDelay := fullDelay - queueDelay
+	if p.isBatched { // An interval includes the time to read and commit its batch.
+		remainingDelay = fullDelay - now.Sub(group.createdAt)
 	}
-	if p.remainingBatchCount > 0 {
-		return min(spreadFactor*p.averageSpread, fullDelay), true
+	if p.isBatched = p.usefulDelay >= remainingDelay; p.isBatched {
+		return fullDelay, true
 	}
-	return min(spreadFactor*p.averageSpread, fullDelay-queueDelay), false
+	return min(p.usefulDelay, remainingDelay), false
+}
+
+// updateUsefulDelay follows a decrease faster than an increase, because waiting clients build a backlog meanwhile.
+func (p *commitPacer) updateUsefulDelay(group *commitGroup) {
+	spread := min(group.updatedAt.Sub(p.lastCommitEnd), p.maxDelay)
+	if spread <= 0 || group.hasSuccessor { // The group was not open for the whole delay.
+		return
+	}
+	// The next request is due one mean gap after the last. The margin lets the delay grow.
+	nextArrival := spread + spread/time.Duration(group.requestCount)
+	if sample := nextArrival * 3 / 2; sample < p.usefulDelay {
+		p.usefulDelay -= (p.usefulDelay - sample) / 2
+	} else {
+		p.usefulDelay += (sample - p.usefulDelay) / 4
+	}
 }
 
 // updateAverage adds sample to an exponential moving average.

@@ -42,6 +42,8 @@ type Config struct {
 	Transport *transport.Transport
 	// ReadBatcher reads the clients' connections. The committer sets its interval.
 	ReadBatcher *host.ReadBatcher
+	// MaxCommitDelay bounds the time for which requests accumulate between commits. The default is 50 ms.
+	MaxCommitDelay time.Duration
 	// CheckSpace, if set, returns an error while the disk has no room for other nodes' records. It is
 	// called for each block, so it must not block.
 	CheckSpace func() error
