@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// rotationPeriod is the time in which each client passes through all ranks.
-	rotationPeriod = 30 * time.Second
+	// rotationPeriod is the time in which each client passes through all ranks. A shorter one tears traces into
+	// more shapes. A longer one would outlast the retries of the OpenTelemetry Collector.
+	rotationPeriod = 2 * time.Minute
 	// Above maxRepeatShare, so few clients send the requests that refusing one of them can leave the node idle.
 	maxRepeatShare = 0.05
 	// repeatSampleCount is the number of requests over which Ranker.repeatShare is averaged.

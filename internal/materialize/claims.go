@@ -28,7 +28,9 @@ func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 		return state.Progress.CompleteCursor
 	}
 	hasWork := func(state *registry.ShardState) bool {
-		return (isComplete || !w.shouldDeferIncompleteShapes(state)) && state.QueueHeads[queue] < getLimit(state)
+		// The reports of each interval change state, so a worker notices the end of a deferral.
+		isDeferred := !isComplete && w.config.Metadata.GetState().DefersIncompleteShapes
+		return !isDeferred && state.QueueHeads[queue] < getLimit(state)
 	}
 	return w.runBatches(ctx, hasWork, func(snapshot *registry.Snapshot) ([]registry.Task, model.Time) {
 		limit := getLimit(&snapshot.State)
@@ -67,14 +69,6 @@ func (w *worker) runBatches(
 			return err
 		}
 	}
-}
-
-// shouldDeferIncompleteShapes is also true while the cluster refuses spans and complete flows wait, since only their
-// backlog prolongs the refusal. Each interval's reports change shard, so a waiting worker calls it again.
-func (w *worker) shouldDeferIncompleteShapes(shard *registry.ShardState) bool {
-	cluster := w.config.Metadata.GetState()
-	return cluster.DefersIncompleteShapes ||
-		cluster.Refusal != "" && shard.QueueHeads[registry.GetClaimQueue(true)] < shard.Progress.Reported
 }
 
 // selectBatch returns tasks of queue before limit: those of the oldest interval, or of several small ones.

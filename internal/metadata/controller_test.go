@@ -267,6 +267,9 @@ func TestIncompleteShapesAreDeferredWhileOverloadedNodesHaveRoom(t *testing.T) {
 	state.Time = state.Time.Add(2 * maxDeferralLag)
 	loop.controller.updateDeferral(state)
 	require.False(t, state.DefersIncompleteShapes)
+	state.Reported = state.Time
+	loop.controller.updateDeferral(state)
+	require.True(t, state.DefersIncompleteShapes, "complete flows have a backlog")
 }
 
 func TestTakeoverDelayCausesNoRefusal(t *testing.T) {

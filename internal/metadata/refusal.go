@@ -27,6 +27,8 @@ const (
 const (
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
+	// Above maxCompleteBacklog, complete flows are stored alone.
+	maxCompleteBacklog = maxMedianShardLag / 3
 	// maxDeferralLag bounds the backlog of deferred incomplete shapes, all of which a takeover replays.
 	maxDeferralLag = 10 * time.Minute
 )
@@ -55,8 +57,9 @@ func (c *controller) updateRefusal(state *State, now time.Duration) {
 	state.Refusal, state.AdmittedPercent = reason, admittedPercent
 }
 
-// updateDeferral gives the CPU time of incomplete shapes to new requests while most nodes are overloaded. Their
-// backlog delays the release of streams and of closed traces, so every node must have room for it.
+// updateDeferral gives the CPU time of incomplete shapes to a backlog of complete flows, before that causes refusal,
+// and to new requests while most nodes are overloaded. Deferred shapes delay the release of streams and of closed
+// traces, so the latter needs room on every node.
 func (c *controller) updateDeferral(state *State) {
 	liveCount, overloadedCount, hasRoom := 0, 0, state.getLag(state.Cursor) < maxDeferralLag
 	for id, node := range c.nodes {
@@ -67,7 +70,8 @@ func (c *controller) updateDeferral(state *State) {
 			}
 		}
 	}
-	state.DefersIncompleteShapes = hasRoom && (state.Refusal != "" || 2*overloadedCount > liveCount)
+	hasCompleteBacklog := state.Reported.Sub(state.CompleteCursor) > maxCompleteBacklog
+	state.DefersIncompleteShapes = hasCompleteBacklog || hasRoom && 2*overloadedCount > liveCount
 }
 
 // findFullBudget returns the reason for refusal if a byte budget is exhausted, or "".

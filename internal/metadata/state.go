@@ -59,7 +59,7 @@ type State struct {
 	Refusal string
 	// AdmittedPercent is the share of requests that each node still admits while Refusal is set.
 	AdmittedPercent int
-	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because of overload.
+	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because other work is more urgent.
 	DefersIncompleteShapes bool
 }
 

@@ -127,7 +127,12 @@ func (p *pipeline) checkAdmission() error {
 }
 
 // admitRequest returns the reason for which one request is refused, if any.
-func (p *pipeline) admitRequest(clientAddress string) error {
+func (p *pipeline) admitRequest(clientAddress string) (err error) {
+	defer func() {
+		if err != nil {
+			p.streams.GetGate().ClearPauseBudget()
+		}
+	}()
 	rank := p.ranker.RankRequest(clientAddress)
 	if state := p.node.metadata.GetState(); state.Refusal != "" && int(100*rank) >= state.AdmittedPercent {
 		return errors.New(state.Refusal)

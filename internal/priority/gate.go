@@ -102,6 +102,13 @@ func (g *Gate) Yield() {
 	}
 }
 
+// ClearPauseBudget follows a refusal. A node that refuses requests must not delay the work that ends its backlog.
+func (g *Gate) ClearPauseBudget() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.pauseBudget, g.checkedAt = 0, time.Now()
+}
+
 // updatePause returns the remainder of the current pause, which it starts if necessary.
 func (g *Gate) updatePause() time.Duration {
 	g.mutex.Lock()

@@ -56,6 +56,9 @@ func TestLastingBacklogDoesNotStarveBackgroundWork(t *testing.T) {
 			pausedTime += measureYield(gate)
 		}
 		require.InDelta(t, time.Minute.Seconds()/pauseDivisor, pausedTime.Seconds(), 0.1)
+		time.Sleep(time.Minute)
+		gate.ClearPauseBudget()
+		require.Zero(t, measureYield(gate))
 	})
 }
 
