@@ -1,8 +1,10 @@
 package registry
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"flowdedup/internal/model"
@@ -24,7 +26,11 @@ type traceOffset struct {
 type tracePart struct {
 	Data      []byte
 	TotalSize int
+	// Copy identifies the stored bytes. A shard can hold several copies of a trace, which may be encoded differently.
+	Copy []byte
 }
+
+var errCopyChanged = errors.New("another copy of the trace was stored or expired during the read")
 
 type progressKey struct{}
 
@@ -50,7 +56,7 @@ func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
 	}
 	part := whole
 	part.offset, part.size = whole.offset+start.Offset, min(whole.size-start.Offset, maxInlineTraceSize)
-	return &tracePart{Data: s.readDataList([]Location{part})[0], TotalSize: whole.size}
+	return &tracePart{Data: s.readDataList([]Location{part})[0], TotalSize: whole.size, Copy: appendLocation(nil, whole)}
 }
 
 // newTraceVisitor returns a function that passes the traces of successive pages to visit. open receives the index
@@ -73,16 +79,20 @@ func (c *Client) openMember(ctx context.Context, record RecordKey, index int, in
 	if len(inlinePart) > 0 {
 		return otlp.StoredTrace{Data: inlinePart}
 	}
-	listMembers := sync.OnceValues(func() ([]model.TraceKey, error) {
+	openOnce := sync.OnceValues(func() (otlp.StoredTrace, error) {
 		selection := memberRange{Record: record, From: index, To: index + 1}
-		return callShard(ctx, c, listMembersMethod, c.getShard(record), selection)
+		members, err := callShard(ctx, c, listMembersMethod, c.getShard(record), selection)
+		if len(members) == 0 {
+			return otlp.StoredTrace{}, cmp.Or(err, ErrExpired)
+		}
+		return c.openTrace(ctx, c.getShard(record), members[0], nil), nil
 	})
 	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
-		members, err := listMembers()
-		if len(members) == 0 {
-			return nil, 0, cmp.Or(err, ErrExpired)
+		trace, err := openOnce()
+		if err != nil {
+			return nil, 0, err
 		}
-		return c.openTrace(ctx, c.getShard(record), members[0], nil).ReadAt(offset)
+		return trace.ReadAt(offset)
 	}}
 }
 
@@ -93,11 +103,16 @@ func (c *Client) openTrace(
 	if len(inlinePart) > 0 {
 		return otlp.StoredTrace{Data: inlinePart}
 	}
+	var previousCopy []byte
 	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
 		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: offset})
 		if part == nil {
 			return nil, 0, cmp.Or(err, ErrExpired)
 		}
+		if offset > 0 && !bytes.Equal(part.Copy, previousCopy) {
+			return nil, 0, errCopyChanged
+		}
+		previousCopy = part.Copy
 		if recordProgress, isSet := ctx.Value(progressKey{}).(func()); isSet {
 			recordProgress()
 		}

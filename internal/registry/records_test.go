@@ -177,3 +177,33 @@ func TestRepresentativesAreReadAcrossBlocksAndPages(t *testing.T) {
 		require.ErrorIs(t, f.Client.VisitRepresentatives(t.Context(), keys, saveResult), registry.ErrExpired)
 	})
 }
+
+func TestReadInPartsNeverMixesCopiesOfATrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, trace := startFixture(t), makeMember(0, origin).Trace
+		storeCopy := func(flow int, start model.Time) []byte {
+			report := makeReport(start, flow+1, 0, 1)
+			report.Claims = report.Claims[flow:]
+			f.submitReport(report)
+			ids, claims := f.listTasks(registry.CompleteClaims)
+			writer, data := f.getLeader().NewWriter(start, ids...), bytes.Repeat([]byte{byte(flow)}, 5<<20)
+			f.putRecord(writer, registry.Member{Record: claims[0].Record, Trace: trace}, data)
+			require.NoError(t, writer.Commit(t.Context(), registry.Outcome{Finished: ids}))
+			return data
+		}
+		storeCopy(1, origin)
+		record := f.getRecord(makeMember(1, origin).Record)
+		var opened otlp.StoredTrace
+		require.NoError(t, f.Client.VisitTraces(t.Context(), record, func(stored otlp.StoredTrace) error {
+			opened = stored
+			return nil
+		}))
+		firstPart, _, err := opened.ReadAt(0)
+		require.NoError(t, err)
+
+		expected := storeCopy(0, origin+interval)
+		_, _, err = opened.ReadAt(len(firstPart))
+		require.ErrorContains(t, err, "another copy of the trace")
+		require.Zero(t, bytes.Compare(expected, f.ReadTrace(opened)), "a read from the start succeeds")
+	})
+}
