@@ -19,10 +19,10 @@ const publicationWait = time.Second
 
 var (
 	readRunsMethod = transport.Method[readRunsRequest, readRunsResponse]{
-		Name: "stream.ReadRuns.v2", Lane: transport.BulkLane,
+		Name: "stream.ReadRuns", Lane: transport.BulkLane,
 	}
 	listServicesMethod = transport.Method[epochlog.Key, []summary.Service]{
-		Name: "stream.ListServices.v2", Lane: transport.BulkLane,
+		Name: "stream.ListServices", Lane: transport.BulkLane,
 	}
 )
 

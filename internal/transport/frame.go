@@ -18,7 +18,7 @@ import (
 //	version (1) | status (1) | method ID (4) | call ID (8) | cluster ID (8) |
 //	timeout in milliseconds, 0 for none (4) | body size (4) | attachment size (4)
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	frameHeaderSize = 34
 	readBufferSize  = 1024
 
