@@ -74,3 +74,19 @@ proportional admission; the second has the third row's slots and pauses too, so 
 | Failed attempts on the starved nodes | 45,182 | 0 |
 | Slowest attempt | 20 s | 3.5 s |
 | Decision lag 16 s after the loops ended | 35 s | 2 s |
+
+## Result
+
+At c32526b, with proportional admission and the other changes to the data path, alternating with aff8c3d:
+
+| Fault | Slowest request before, ms | After |
+|---|---|---|
+| Pause | 1,378 | 794 |
+| Partition | 1,815 | 537 |
+| Pause | 2,337 | 994 |
+
+No request to a survivor failed, and the decision lag stayed within 15 s. **The margin under 1 s is small**, and p99 during
+a resend is 500 to 860 ms. Until the resend it is 105 to 127 ms. After SIGKILL, which causes no burst, p99 was 154 ms and
+the maximum 220 ms (one run). The busy loops again sealed no stream; admission refused 4,495 attempts.
+
+Not measured: separate machines, a failed node other than the first founder, and a takeover at the default lookback.
