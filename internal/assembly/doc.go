@@ -7,8 +7,8 @@
 //
 //   - An activityTable, the only per-trace memory after a window closes, maps a trace ID's hash to
 //     the start of its window and its last arrival. It classifies each run as in-window or late.
-//   - A cohort holds the in-window runs of the traces that opened in one epoch. Appending is
-//     sequential, and the runs are grouped by trace only when the whole cohort closes.
+//   - A retainedEpoch keeps an epoch's runs as they were read. A cohort lists those of the traces that
+//     opened in one epoch, and they are grouped by trace only when the whole cohort closes.
 //   - A scratchLog holds closed windows or links on disk, in time order, until the watermark passes.
 //
 // The Service's scheduler feeds the engines, and one goroutine for each shard combines their
