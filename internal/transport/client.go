@@ -38,13 +38,14 @@ type clientConn struct {
 }
 
 func (t *Transport) callPeer(ctx context.Context, destination route, request *frame) (*frame, error) {
+	if t.ownAddress != "" && destination == (route{address: t.ownAddress, lane: BulkLane}) {
+		return t.callLocally(ctx, request)
+	}
 	client, err := t.getConnection(ctx, destination)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		request.timeout = max(time.Until(deadline), time.Millisecond)
-	}
+	request.setTimeout(ctx)
 	responses := make(chan *frame, 1)
 	request.callID = client.addCall(responses)
 	defer client.removeCall(request.callID)
@@ -53,16 +54,28 @@ func (t *Transport) callPeer(ctx context.Context, destination route, request *fr
 	}
 	select {
 	case response := <-responses:
-		if response.status != statusOK {
-			return nil, errors.New(string(response.body))
-		}
-		return response, nil
+		return response, response.getError()
 	case <-client.lifetime.Done():
 		return nil, context.Cause(client.lifetime)
 	case <-ctx.Done():
 		client.failIfSilent()
 		return nil, ctx.Err()
 	}
+}
+
+// setTimeout copies the remaining time of ctx to a request.
+func (f *frame) setTimeout(ctx context.Context) {
+	if deadline, ok := ctx.Deadline(); ok {
+		f.timeout = max(time.Until(deadline), time.Millisecond)
+	}
+}
+
+// getError returns the error that a response carries, or nil.
+func (f *frame) getError() error {
+	if f.status != statusOK {
+		return errors.New(string(f.body))
+	}
+	return nil
 }
 
 // getConnection returns the established connection to destination. Concurrent callers share one dial.

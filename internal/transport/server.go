@@ -32,6 +32,7 @@ func (t *Transport) Serve(listener net.Listener) {
 	context.AfterFunc(t.lifetime, func() { _ = listener.Close() })
 	var connections sync.WaitGroup
 	defer connections.Wait()
+	connections.Go(t.serveLocalCalls)
 	logError := func(err error) { t.logger.Warn("cannot accept a peer connection", "error", err) }
 	for {
 		conn, err := host.AcceptConnection(t.lifetime, listener, logError)
@@ -65,15 +66,21 @@ func (t *Transport) serveConnection(accepted net.Conn) {
 	}
 }
 
-func (t *Transport) serveCall(ctx context.Context, conn *frameConn, request *frame) {
+// answerRequest runs the handler of request and returns its response or its error as a frame.
+func (t *Transport) answerRequest(ctx context.Context, request *frame) *frame {
 	response, err := t.runHandler(ctx, request)
 	bufferpool.Put(request.attachment.Data)
 	if err == nil {
 		err = checkMessageSize(len(response.body) + response.getAttachmentSize())
 	}
 	if err != nil {
-		response = &frame{status: statusError, body: []byte(err.Error())}
+		return &frame{status: statusError, body: []byte(err.Error())}
 	}
+	return response
+}
+
+func (t *Transport) serveCall(ctx context.Context, conn *frameConn, request *frame) {
+	response := t.answerRequest(ctx, request)
 	response.callID = request.callID
 	ctx, cancel := context.WithTimeout(ctx, responseWriteTimeout)
 	defer cancel()

@@ -35,13 +35,16 @@ type Transport struct {
 
 	sentBytes atomic.Int64
 
+	ownAddress string
+	localCalls chan localCall
+
 	mutex   sync.Mutex
 	clients map[route]*clientConn
 }
 
 // New returns a transport that dials through network. Call Serve to accept calls.
 func New(network host.Network, logger *slog.Logger) *Transport {
-	t := &Transport{network: network, logger: logger, clients: map[route]*clientConn{}}
+	t := &Transport{network: network, logger: logger, clients: map[route]*clientConn{}, localCalls: make(chan localCall)}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	return t
 }

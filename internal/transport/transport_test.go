@@ -106,3 +106,25 @@ func TestTimeoutInterruptsBlockedWrite(t *testing.T) {
 		require.Equal(t, "healed", response.Text)
 	})
 }
+
+func TestBulkCallsToOwnAddressBypassTheNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, _, server := startTransports(t)
+		server.SetOwnAddress(serverAddress)
+		splitMethod := transport.Method[echoMessage, echoMessage]{Name: "test.Split", Lane: transport.BulkLane}
+		splitMethod.Handle(server, func(_ context.Context, request *echoMessage) (*echoMessage, error) {
+			request.Parts = [][]byte{nil, []byte("<"), bytes.Clone(request.Data), []byte(">")}
+			return request, nil
+		})
+		request := &echoMessage{Text: "local", Attachment: transport.Attachment{Parts: [][]byte{{'a'}, {'b'}}}}
+		response, err := splitMethod.Call(t.Context(), server, serverAddress, request)
+		require.NoError(t, err)
+		require.Equal(t, "local <ab>", response.Text+" "+string(response.Data))
+
+		_, err = echoMethod.Call(t.Context(), server, serverAddress, &echoMessage{Text: "fail"})
+		require.ErrorContains(t, err, "requested failure")
+		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, server, serverAddress, &echoMessage{Delay: time.Hour})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Zero(t, server.GetSentBytes())
+	})
+}
