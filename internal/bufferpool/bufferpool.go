@@ -39,7 +39,7 @@ func Get(length int) []byte {
 	if buffer := freeLists[class].popBuffer(); buffer != nil {
 		return buffer[:length]
 	}
-	return make([]byte, length, 1<<class)
+	return allocateBuffer(1 << class)[:length]
 }
 
 // Resize returns buffer with the given length. Added bytes have arbitrary content. If the capacity
