@@ -5,33 +5,32 @@ import (
 	"time"
 )
 
-// The streams are congested after congestedCommitCount consecutive slow commits of large blocks, and remain so for
-// congestionDuration. A commit is slow if it takes more than congestedCommitLatency, and more than
-// congestedBusyRatio times the committer's wait before it. A single stall does not count.
+// The streams are congested once slow commits of large blocks fill congestedBusyShare of the committer's time, on
+// average over commits, so that a single stall does not count. They remain so for congestionDuration, which is long
+// because finding the limit again delays requests.
 const (
-	congestedCommitLatency = 25 * time.Millisecond
-	congestedBusyRatio     = 3
+	congestedCommitLatency = 15 * time.Millisecond
 	congestedBlockSize     = 3 << 20
-	congestedCommitCount   = 6
-	congestionDuration     = time.Minute
+	congestedBusyShare     = 0.5
+	congestionDuration     = 5 * time.Minute
 )
 
 // congestionDetector finds out whether a disk or the network limits the commits.
 type congestionDetector struct {
-	slowCommitCount int
-	lastCommitEnd   time.Time
-	lastDetection   atomic.Pointer[time.Time]
+	averageBusyShare float64
+	lastCommitEnd    time.Time
+	lastDetection    atomic.Pointer[time.Time]
 }
 
 // observeCommit must not be called concurrently.
 func (d *congestionDetector) observeCommit(blockSize int, latency time.Duration) {
-	waitTime := time.Since(d.lastCommitEnd) - latency
+	busyShare := 0.0
+	if blockSize >= congestedBlockSize && latency > congestedCommitLatency {
+		busyShare = float64(latency) / float64(max(time.Since(d.lastCommitEnd), latency))
+	}
 	d.lastCommitEnd = time.Now()
-	isSlow := blockSize >= congestedBlockSize && latency > congestedCommitLatency && latency/congestedBusyRatio > waitTime
-	if d.slowCommitCount++; !isSlow {
-		d.slowCommitCount = 0
-	} else if d.slowCommitCount >= congestedCommitCount {
-		d.lastDetection.Store(new(time.Now()))
+	if updateAverage(&d.averageBusyShare, busyShare); d.averageBusyShare > congestedBusyShare {
+		d.lastDetection.Store(new(d.lastCommitEnd))
 	}
 }
 

@@ -70,4 +70,6 @@ func (p *commitPacer) updateUsefulDelay(group *commitGroup) {
 }
 
 // updateAverage adds sample to an exponential moving average.
-func updateAverage[Value ~int64](average *Value, sample Value) { *average += (sample - *average) / 8 }
+func updateAverage[Value ~int64 | float64](average *Value, sample Value) {
+	*average += (sample - *average) / 8
+}
