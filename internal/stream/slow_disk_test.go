@@ -31,3 +31,15 @@ func TestWriterThatIsDownForItsSlowDiskRefusesUntilTheDiskRecovers(t *testing.T)
 		c.requireAcknowledgedRequests(c.standby)
 	})
 }
+
+func TestHungCommitTimesOutAndIsNotReportedAsRefused(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.writer.SetDiskHung(true)
+		defer c.writer.SetDiskHung(false)
+		startTime := time.Now()
+		err := c.appendRequest()
+		require.ErrorContains(t, err, "not synced on two nodes within 8s")
+		require.NotErrorIs(t, err, stream.ErrRefused)
+		require.Equal(t, 8*time.Second, time.Since(startTime), "virtual time")
+	})
+}
