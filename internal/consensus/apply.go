@@ -48,12 +48,7 @@ func (g *Group) loadState(record replicaRecord) (appliedIndex uint64, err error)
 // applyEntries executes entries in one batch and returns their results. The batch needs no fsync,
 // because the log is truncated only by a later batch.
 func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (results []any, err error) {
-	// Commands mostly consist of the rows that they write, and a batch that grows copies them several times.
-	size := 0
-	for _, entry := range entries {
-		size += int(getEntrySize(entry))
-	}
-	writes := g.service.store.database.NewIndexedBatchWithSize(size + size/8)
+	writes := g.service.store.database.NewIndexedBatch()
 	batch := &Batch{Reader: Reader{source: writes, prefix: makeMachinePrefix(g.id, generation)}, writes: writes}
 	results = make([]any, len(entries))
 	needsFlush := false

@@ -23,9 +23,7 @@ func (s *Service) commitWrites(writes []logWrite) {
 	if s.store.database == nil && s.store.recordFailure(s.store.openDatabase()) != nil {
 		return
 	}
-	const maxRetainedSize = 8 << 20
-	batch := &Batch{writes: s.store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedSize))}
-	options := pebble.NoSync
+	batch, options := &Batch{writes: s.store.database.NewBatch()}, pebble.NoSync
 	for _, item := range writes {
 		if item.write != nil {
 			item.write(batch)
