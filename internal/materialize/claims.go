@@ -2,7 +2,6 @@ package materialize
 
 import (
 	"context"
-	"slices"
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
@@ -91,7 +90,6 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	for _, task := range tasks {
 		outcome.Finished, claims = append(outcome.Finished, task.ID), append(claims, task.Members...)
 	}
-	slices.SortFunc(claims, func(a, b registry.Member) int { return a.Record.Compare(b.Record) })
 	table, err := w.lookupMembers(ctx, claims)
 	if err != nil {
 		return err

@@ -141,17 +141,13 @@ func (f *fetcher) takeBatch() (locations []stream.TraceLocation, items [][]fetch
 			continue
 		}
 		if len(items) == 0 || compareItems(item, items[len(items)-1][0]) != 0 {
+			locations = append(locations, stream.TraceLocation{ID: item.id, Positions: item.Positions})
 			items, spanCount = append(items, nil), spanCount+item.SpanCount
 		}
 		items[len(items)-1] = append(items[len(items)-1], item)
 		if !slices.Contains(jobs, item.job) {
 			jobs = append(jobs, item.job)
 		}
-	}
-	// Jobs list their traces in the order of reading, so that a reader finds several in each block.
-	slices.SortFunc(items, func(a, b []fetchItem) int { return a[0].index - b[0].index })
-	for _, equal := range items {
-		locations = append(locations, stream.TraceLocation{ID: equal[0].id, Positions: equal[0].Positions})
 	}
 	return locations, items, jobs
 }
