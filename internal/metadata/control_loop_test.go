@@ -115,7 +115,7 @@ func (l *controlLoop) buildHeartbeats() []*heartbeatRequest {
 
 // buildCurrentStatus returns the status of a node that has done all of its work up to the frontier.
 func buildCurrentStatus(state *State, node model.NodeID) NodeStatus {
-	status := NodeStatus{SupportsIndexWatermark: true}
+	var status NodeStatus
 	cursor := state.Settings.GetInterval(state.Settings.GetEpochStart(state.Frontier).Add(-state.Settings.Window)).From
 	cursor = max(cursor, state.Settings.Origin)
 	for index, assignment := range state.Partitions {

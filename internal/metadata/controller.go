@@ -201,18 +201,7 @@ func (c *controller) advanceCursors(state *State) {
 	state.Reported = max(state.Reported, lowest.Reported)
 	state.CompleteCursor = max(state.CompleteCursor, lowest.CompleteCursor)
 	state.Cursor = max(state.Cursor, lowest.Cursor)
-	if state.IndexWatermark != 0 || c.supportsIndexWatermark(state) {
-		state.AdvanceIndexWatermark()
-	}
-}
-
-func (c *controller) supportsIndexWatermark(state *State) bool {
-	for id := range state.Members {
-		if node := c.nodes[id]; node == nil || !node.status.SupportsIndexWatermark {
-			return false
-		}
-	}
-	return true
+	state.AdvanceIndexWatermark()
 }
 
 func (c *controller) updateGroupLeaders(state *State) {

@@ -23,8 +23,6 @@ type NodeStatus struct {
 	// AssemblyBytes is the assembler's memory, and IsAssemblyFull is true at its budget.
 	AssemblyBytes  int64 `cbor:",omitempty"`
 	IsAssemblyFull bool  `cbor:",omitempty"`
-	// SupportsIndexWatermark is false for a release that derives the index watermark from State.Cursor.
-	SupportsIndexWatermark bool `cbor:",omitempty"`
 	// IsFilling is true while over half of the disk space or of the assembler's memory is in use.
 	IsFilling bool `cbor:",omitempty"`
 	// IsOverloaded is true if the node has recently refused requests for lack of CPU time or bandwidth.

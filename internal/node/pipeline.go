@@ -169,7 +169,5 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		Counters:       metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Partitions:     assembler.Partitions,
 		Shards:         p.registry.ListProgress(),
-
-		SupportsIndexWatermark: true,
 	}
 }

@@ -10,8 +10,7 @@ import (
 	"flowdedup/internal/model"
 )
 
-// A format version is the first byte of every command, and is stored in the state row. Both have the oldest version
-// that can express their content, so that a replica of an older release runs for as long as it is correct.
+// A format version is the first byte of every command, and is stored in the state row.
 const (
 	baseVersion = 1
 	// formatVersion adds the queues after IndirectLinks.
@@ -32,7 +31,7 @@ const (
 var errMalformed = errors.New("registry value is truncated or malformed")
 
 func encodeCommand(kind commandKind, body any) []byte {
-	return append([]byte{baseVersion, byte(kind)}, codec.Encode(body)...)
+	return append([]byte{formatVersion, byte(kind)}, codec.Encode(body)...)
 }
 
 // decoder reads the fields of a key or a packed value. After an error it returns zero values.

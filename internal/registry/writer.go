@@ -34,7 +34,7 @@ type rowBuffer struct {
 func (b *rowBuffer) addRow(rowKey key, value []byte) {
 	if !b.isAtomic && len(b.current)+len(rowKey)+len(value) > maxRowsSize {
 		b.full = append(b.full, b.current)
-		b.current = append(make([]byte, 0, maxRowsSize+blockSize), baseVersion, byte(updateCommand))
+		b.current = append(make([]byte, 0, maxRowsSize+blockSize), formatVersion, byte(updateCommand))
 	}
 	if size := 2*integerSize + len(rowKey) + len(value); cap(b.current)-len(b.current) < size {
 		// Growing by append alone would copy a large buffer about five times.
@@ -56,7 +56,7 @@ type Writer struct {
 // NewWriter returns a Writer for traces that opened at or before newestStart. Its commands fail
 // unless the required tasks exist, so of two writers for the same task, only one takes effect.
 func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
-	w := &Writer{shard: s, required: required, rows: rowBuffer{current: []byte{baseVersion, byte(updateCommand)}}}
+	w := &Writer{shard: s, required: required, rows: rowBuffer{current: []byte{formatVersion, byte(updateCommand)}}}
 	w.traces, w.shapes = newPackWriter(&w.rows, newestStart), newPackWriter(&w.rows, newestStart)
 	return w
 }
@@ -149,10 +149,6 @@ func (w *Writer) addRecordRows(snapshot *Snapshot, body *update) {
 
 func (w *Writer) proposeRows(ctx context.Context, rows []byte, body *update) error {
 	body.Required = w.required
-	isNewer := func(task Task) bool { return task.ID.Queue > IndirectLinks }
-	if slices.ContainsFunc(body.Claims, isNewer) || body.Links != nil && slices.ContainsFunc(body.Links.Tasks, isNewer) {
-		rows[0] = formatVersion
-	}
 	encoded := codec.Encode(body)
 	_, err := w.shard.proposeOwnCommand(ctx, key(append(rows, encoded...)).addInteger(uint64(len(encoded))))
 	return err
