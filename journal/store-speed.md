@@ -74,3 +74,56 @@ group order, so a request was inflated up to 80 times.
 
 Extraction is still 27% of the CPU in that run. A cache of inflated requests was not built: covering one window
 needs hundreds of megabytes per holder at this rate, and with 10-minute buckets few requests are read twice.
+
+## Second pass: allocation (shared)
+
+Three nodes and the generator on three cores, data on tmpfs, load average 25 to 45, not verified:
+`gen --rate 100000 --duration 20s --flows 20 --once-only 0.3` with a 10 s window, which stores 86,000 new flows. CPU time
+is the sum of the nodes' profiles. The same traffic without new flows takes 6.0 to 7.8 CPU-s, and 6.9 is subtracted for
+the last column. Runs alternated, and each row adds to the one before.
+
+| Change | CPU-s | Allocated, GB | µs a record, median |
+|---|---|---|---|
+| Before (b162fa4) | 24.8, 24.1, 24.8 | 6.9 | 207 |
+| Presized and retained Pebble batches (reverted) | 26.6, 24.7, 23.9 | 6.9 | 206 |
+| One merger and shape builder for a batch, rules compiled once, fragments sized before copying | 22.0, 23.9, 20.7 | 5.5 | 175 |
+| Responses sized once and recycled, one sort for all queued jobs, no second validation | 20.1, 21.5, 19.6 | 4.9 | 153 |
+
+The last two rows are several small changes each, which I did not time apart. With `--flows 3000 --batch-links 0.2`,
+together they took the cost of links from 151-160 to 101-143 µs for each stored trace.
+
+| Step | µs a record | Estimated floor | Why it stays |
+|---|---|---|---|
+| Flush and compaction, three replicas | 19 | 5 | The Raft log is flushed as well as the rows, and Pebble copies each blob block twice |
+| Applying, three replicas | 19 | 10 | Four rows, each inserted into the batch's index and into the memtable |
+| Garbage collection | 18 | 0 | 52 kB allocated a record, about half of it inside Pebble and Raft |
+| Extraction | 17 | 8 | A whole request is read for a few traces |
+| Write-ahead log and Raft | 16 | 8 | |
+| Normalizing | 14 | 7 | Validating and rewriting are two passes |
+| Shape | 15 | 3 | Only for a flow that is not cached |
+| Lookups, claims and links | 16 | 4 | CBOR, and a scratch block for each trace |
+| Packing | 10 | 4 | |
+| The rest | 9 | | |
+
+A bucket keeps 70% of normal throughput if its extra work is at most 3/7 of the normal work. For 1,000,000 flows at
+153 µs, that needs 357 CPU-s of normal work in the bucket: 360,000 spans/s at 600,000 spans per CPU-second. This is
+calculated; the 10-minute rows were not run in this pass.
+
+Writing a batch's traces in fingerprint order was reverted too. Once listings read blocks in order themselves, streaming
+43,000 records took 1.0-1.3 s with and without it.
+
+### Spreading the burst
+
+The first interval of a bucket has a winner in nearly every request, so the holders read all of them at once.
+[paced-extraction.patch](experiments/paced-extraction.patch) spreads those reads over the following interval, which
+makes a record readable up to 4 s later. It is not applied, because its gain did not exceed the noise of a shared machine.
+
+| Acknowledgement p99 in ms, 25 s buckets | Load average | At once | Paced |
+|---|---|---|---|
+| 100,000 spans/s, disk, 3 cores | 28-35 | 85, 77, 93 | 78, 82, 87 |
+| 220,000 spans/s, disk, 3 cores | 26-59 | 109, 109, 134 | 125, 99, 154 |
+| 220,000 spans/s, tmpfs, 6 cores | 27-130 | 68, 61, 60 | 59, 75, 53 |
+| 220,000 spans/s, tmpfs, 3 contended cores | 64-115 | 2,916, 397, 1,245, 175 | 688, 451, 868, 217 |
+
+With 20 flows, and so no burst, the third row gave 67, 50 and 47 ms. The patch may still pay at a rate where the burst
+saturates the disk, which was not tested.
