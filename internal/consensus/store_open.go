@@ -48,14 +48,26 @@ func (s *store) openVerified() (map[GroupID]replicaRecord, error) {
 	if err != nil || !description.Exists {
 		return nil, err
 	}
-	if err := s.openInMode(true); err != nil {
+	if _, err := s.loadRecords(true); err != nil {
+		return nil, err
+	}
+	if err := s.database.Close(); err != nil {
+		return nil, err
+	}
+	// New damage can make the second replay of the write-ahead log end before the first one did.
+	return s.loadRecords(false)
+}
+
+// loadRecords opens the database, checks it and returns its records. After an error the database is closed.
+func (s *store) loadRecords(isReadOnly bool) (map[GroupID]replicaRecord, error) {
+	if err := s.openInMode(isReadOnly); err != nil {
 		return nil, err
 	}
 	records, err := readRecords(s.database)
-	if err = cmp.Or(err, s.checkContinuity(), s.database.Close()); err != nil {
-		return nil, err
+	if err = cmp.Or(err, s.checkContinuity()); err != nil {
+		return nil, cmp.Or(err, s.database.Close())
 	}
-	return records, s.openDatabase()
+	return records, nil
 }
 
 // removeOptionsFiles deletes Pebble's copies of its options. They have no checksum, and a damaged one

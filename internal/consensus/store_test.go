@@ -2,14 +2,17 @@ package consensus
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/codec"
 	"flowdedup/internal/simhost"
 )
 
@@ -73,5 +76,40 @@ func TestUsageIncludesBlobFilesAfterRestart(t *testing.T) {
 	}
 	s.refreshUsage()
 	require.InEpsilon(t, valueSize, s.storedBytes.Load(), 0.1)
+	require.NoError(t, s.close())
+}
+
+// lockObserver calls onLock whenever Pebble opens a database.
+type lockObserver struct {
+	vfs.FS
+	onLock func()
+}
+
+func (o lockObserver) Lock(name string) (io.Closer, error) {
+	o.onLock()
+	return o.FS.Lock(name)
+}
+
+func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
+	machine := simhost.NewWorld(1).GetMachine("node")
+	s := &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	batch := &Batch{writes: s.database.NewBatch()}
+	batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{ID: 1}))
+	require.NoError(t, s.commitBatch(batch, pebble.Sync))
+	snapshot := machine.TakeSnapshot()
+	require.NoError(t, s.database.Close())
+	machine.Crash()
+	machine.RestoreSnapshot(snapshot)
+	openCount := 0
+	s.disk = lockObserver{FS: machine.Start().Disk, onLock: func() {
+		if openCount++; openCount == 2 {
+			assert.NoError(t, machine.FlipBit("/raft/pebble/wal/000002.log", 40))
+		}
+	}}
+	records, err := s.openExisting()
+	require.NoError(t, err)
+	require.Empty(t, records)
+	require.Zero(t, s.batchCount)
 	require.NoError(t, s.close())
 }
