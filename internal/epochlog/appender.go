@@ -3,7 +3,6 @@ package epochlog
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,7 +15,8 @@ var errAppenderClosed = errors.New("appender is closed")
 type Appender struct {
 	store *Store
 
-	mutex  sync.Mutex
+	// lock is a channel, because it is held during disk I/O and virtual time stops while a sync.Mutex is awaited.
+	lock   chan struct{}
 	key    Key
 	output vfs.File
 	size   int64
@@ -25,13 +25,13 @@ type Appender struct {
 }
 
 // NewAppender returns an appender for a stream that has no files in the store.
-func (s *Store) NewAppender() *Appender { return &Appender{store: s} }
+func (s *Store) NewAppender() *Appender { return &Appender{store: s, lock: make(chan struct{}, 1)} }
 
 // Append makes block durable at offset, which must be the current size of the log of key. It may
 // overwrite the spare capacity of block.
 func (a *Appender) Append(key Key, offset int64, block Block) error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	a.lock <- struct{}{}
+	defer func() { <-a.lock }()
 	if a.err == nil {
 		a.err = a.appendLocked(key, offset, block)
 	}
@@ -70,8 +70,8 @@ func (a *Appender) closeFile() {
 
 // Close waits for a running Append and makes later ones fail.
 func (a *Appender) Close() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	a.lock <- struct{}{}
+	defer func() { <-a.lock }()
 	a.closeFile()
 	a.err = errAppenderClosed
 }
