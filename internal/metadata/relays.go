@@ -14,6 +14,8 @@ const (
 	relayClusterSize = 128
 	// relayFanOut is the number of partition bands, and the highest mean size of a writer group.
 	relayFanOut = 32
+	// Readers of one phase report at the same time, so that a shard commits their reports together.
+	readerPhaseCount = 3
 )
 
 // RelayGrid divides the summaries of an epoch into cells, by their stream's writer and their partition.
@@ -65,7 +67,8 @@ func (g *RelayGrid) ChooseRelay(cell RelayCell) model.NodeID {
 // half of a step, so that the calls and the reports that follow them do not delay appends on all nodes at once.
 func (s *State) GetRelayReadTime(cell RelayCell, last model.Epoch, reader model.NodeID) model.Time {
 	quarter := uint64(s.GetFrontierStep()) * uint64(s.Settings.EpochLength) / 4
-	delay := quarter*cell.Group/cell.GroupCount + xxh3.HashString(string(reader))%quarter
+	phase := xxh3.HashString(string(reader)) % readerPhaseCount
+	delay := quarter*cell.Group/cell.GroupCount + quarter*phase/readerPhaseCount
 	return s.Settings.GetEpochStart(last + frontierDelay).Add(time.Duration(delay))
 }
 
