@@ -14,6 +14,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [otlp-scanner.md](otlp-scanner.md) | Validating and labelling spans without decoding them |
 | [disk-writes.md](disk-writes.md) | Direct I/O, and when a node compresses requests |
 | [wake-ups.md](wake-ups.md) | Commit pacing, timers, buffers and the processor count |
+| [read-batching.md](read-batching.md) | Reading client sockets once per commit, group size and huge pages |
 | [routing.md](routing.md) | Routing summaries against routing whole spans |
 | [index-replication.md](index-replication.md) | Sending the epoch index to the follower against rebuilding it |
 | [assembly-engine.md](assembly-engine.md) | The memory layout of open and closed traces |

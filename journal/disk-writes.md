@@ -57,4 +57,5 @@ cores. A node therefore compresses while large commits are slow or its disk is h
 The CPU difference is within the noise.
 
 That version counted slow commits of 1 MiB. A later profile at 400,000 spans/s, on a disk shared with a second cluster,
-showed it compressing without need, so only blocks of 6 MiB count now: they show a real backlog.
+showed it compressing without need, so only large blocks count: they show a real backlog.
+[read-batching.md](read-batching.md#latency) has the current rule.

@@ -43,5 +43,4 @@ noted, the first three are at 400,000 spans/s and the last three at 900,000.
 | Profile-guided optimization (all at 400,000) | 2,144 2,484 2,237 3,104 1,783 2,646 | 2,004 2,415 2,407 3,380 1,515 2,461 | Within the noise, and every dependency compiles a second time. |
 | Transparent huge pages set to `always` (600,000) | 2,619 3,642 | 2,367 3,463 | 7%, but it is a system setting. |
 
-Not tried: polling client sockets only once per commit, and asynchronous disk I/O. Both would bypass the Go runtime's
-poller. The GOMAXPROCS=1 row suggests that they could gain 10 to 20%.
+[read-batching.md](read-batching.md) continues this work.
