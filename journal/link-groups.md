@@ -82,6 +82,10 @@ uses the lowest anchor of the shard's link tasks.
 **Two old windows were both stored**, perhaps in different shards, and a late link joined both. A link to a window more
 than L old now asks every shard for the target's stored windows. I found this only when the model test got an upper bound.
 
+The first version of this fix lost links, in about one simulation seed of 3,000 (2460259 at 788a555). I had assumed that
+every source opens before the link cursor, but a batch of claims from a backlog is activated by its oldest interval. Such
+a representative's links are now deferred until the cursor has passed it.
+
 ### What cannot be exact
 
 Take the defaults, a stored window at a = 0, a source at s = 290 s, and a bucket that ends at 291 s. In history 1 the ID

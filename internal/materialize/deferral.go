@@ -53,6 +53,18 @@ func (t *traversal) deferLink(d *deferral, v *visit, candidate neighbor, newest 
 	return true
 }
 
+// deferSource defers the linkCount links of a representative that opened after the cursor until the cursor has passed
+// it, since even the windows before it are not all known. A batch of claims from a backlog can have such traces.
+func (t *traversal) deferSource(queue registry.Queue, source *node, linkCount int) {
+	start := source.trace.Start
+	for _, v := range source.visits {
+		t.plan.addDeferral(deferral{
+			member: registry.Member{Record: v.record, Trace: source.trace}, queue: queue, linkCount: linkCount,
+			anchor: t.settings.GetInterval(start).From, finalAt: start.Add(t.settings.Window),
+		})
+	}
+}
+
 // isDeferredFrom reports whether a deferral covers the incoming links of v that arrived at or after arrival.
 func (t *traversal) isDeferredFrom(v visit, arrival model.Time) bool {
 	return v.deferredAnchor != 0 && v.deferredAnchor <= max(v.anchor, arrival.Add(-t.settings.Window))

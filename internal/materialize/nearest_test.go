@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -81,5 +82,23 @@ func TestDeferredLinkKeepsItsReach(t *testing.T) {
 		f := startFixture(t, 1, newPipeline(1, traces))
 		f.runUntil(3 * lookback)
 		require.ElementsMatch(t, listKeys(traces...), f.readGroups()[traces[0].TraceKey].Members)
+	})
+}
+
+func TestBackloggedRepresentativeWaitsForTheLinkCursor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// One batch stores the claims at 9 s and 12.5 s, and is activated while the link cursor is at 10 s.
+		blocked, target, source := newTrace(0, 8000, 2), newTrace(1, 4000, 0), newTrace(2, 12_500, 4, 1)
+		p := newPipeline(1, []*trace{blocked, target, source, newTrace(3, 9000, 6)})
+		p.blockedID = blocked.ID
+		f := startFixture(t, 1, p)
+		for f.reported <= source.Start {
+			f.reportInterval()
+			time.Sleep(time.Second)
+		}
+		close(p.unblocked)
+		f.waitUntilIdle()
+		f.runUntil(3 * lookback)
+		require.Equal(t, listKeys(source, target), f.readGroups()[source.TraceKey].Members)
 	})
 }

@@ -46,6 +46,10 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 					if !current.hasLinkTargets {
 						targets = snapshot.ListLinkTargets(source.location)
 					}
+					if source.trace.Start >= t.cursor && len(targets) > 0 {
+						t.deferSource(current.queue, source, len(targets))
+						targets = nil
+					}
 					continue
 				}
 				count := min(len(targets), maxBatchLinks-len(ids))
