@@ -17,6 +17,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [read-batching.md](read-batching.md) | Reading client sockets once per commit, group size and huge pages |
 | [routing.md](routing.md) | Routing summaries against routing whole spans |
 | [index-replication.md](index-replication.md) | Sending the epoch index to the follower against rebuilding it |
+| [index-encoding.md](index-encoding.md) | A smaller index, and where each span's bytes go |
 | [assembly-engine.md](assembly-engine.md) | The memory layout of open and closed traces |
 | [claims.md](claims.md) | Exact counts, and one winner for each flow |
 | [link-groups.md](link-groups.md) | Following links in time order |

@@ -59,6 +59,36 @@ The live heap is 92 bytes for each in-flight span with 8 large partitions, and 1
 about half of the first figure is open traces and half is the table. Replaying one of 256 partitions at 6 million spans a
 second (`-bench Takeover`) takes 2.4 CPU-seconds without the network, so closed-trace checkpoints were not built.
 
+## A second pass for memory
+
+RSS was 193 bytes for each in-flight span against a target of 128. Separate runs of one binary differed by 30%, so the
+variants of a comparison shared one core at the same time. Each percentage is one such run, against the row above;
+several cells have fewer than three. "Peak" is the benchmark's case with 8 partitions, "bench" that with 85, and
+"small" that with 51.
+
+| Change | Live heap at peak, bytes | CPU time |
+|---|---|---|
+| Before | 92 | |
+| Keep each epoch's runs in the [index's encoding](index-encoding.md); a cohort holds only addresses | Not isolated | Small: +17%, +13%, +13% |
+| Keep the table in hash order, at 80 to 93% load instead of 65 to 85% | 85, of which the table is 40 | Small: -3%, -1%, -4%. Both changes together, bench: -3%, -1%, -1%; peak: +3% |
+| The prefetch instruction, 8 runs ahead, in place of batches of loads | 85 | Bench: -4%, -9%, -12%. Peak: -6%. Small: +5% |
+| One sweep of the table for each `window + lookback` instead of four, since released slots are reused | 85 | Bench: -5%, -5%, -7%. Peak: +2% |
+
+In all, the bench case takes 11 to 19% less time, the peak case about the same, and nearly idle partitions about 15%
+more. I expected the first change to save time, because it copies a slice at once instead of each run. It only moved
+the cache misses to the close of the window. It stays for its memory, and because it removed a second run format.
+Replaying a partition takes 1.9 CPU-seconds, as before.
+
+At peak, 29% of the samples are now on the prefetch instruction. Prefetching two lines of the table instead of five
+changed nothing, which suggests page walks. Huge pages gave -3% and -25% in the small case and +12% at peak, including
+the time to collapse them, and are not used.
+
+The heap's growth between collections changed from the larger of 25% and 64 MiB to 8% plus 64 MiB. Its gain alone was not
+measured. The rest of RSS does not depend on the rate: about 350 MB on a node with shard replicas, for Pebble's cache
+and memtables, that growth and the storing path. By calculation, the target is within reach only above about 350,000
+spans/s a node. It was not measured with the default lookback. Slots of 12 bytes would save 10 more bytes, but have no
+room for both the 72-bit key and two exact times.
+
 ## Mistakes
 
 - The first version discarded and replayed a partition after any scratch error. On a full disk the replay would fail in the

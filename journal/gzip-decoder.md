@@ -31,3 +31,9 @@ with compress/gzip on every truncation and bit flip of a sample, and a million f
 zstd (280 ns a span) and snappy (210) stay on klauspost/compress. One trap: with `WithDecodeAllCapLimit`, a valid zstd
 frame without a content size that overflows the buffer fails as "output bigger than max block size", not as
 `ErrDecoderSizeExceeded`. My first version answered such requests with 400; a test with highly compressible data found it.
+
+## No further gain
+
+Inflation is still a quarter of a gzip cluster's CPU time. `GOAMD64=v3`, which removes the register moves around each
+shift, changed nothing: 434 to 595 ns a span in five runs, against 421 to 583. The loop appears to wait for each table
+lookup and for mispredicted branches, so I did not write it in assembly. Building the tables is 9% of the time.

@@ -47,3 +47,30 @@ else takes the table-driven path.
   changes of trace ID, which refused two interleaved traces too. It now counts distinct IDs, for large resources only.
 
 Fuzzing against pdata and protobuf-go (1.1 million inputs, and 440,000 for JSON) found nothing further.
+
+## A second pass for speed
+
+The same binary scans a span in 160 or in 300 ns from one second to the next, apparently depending on the core's other
+hardware thread. So the instruction count matters more than cache misses. The cells are the fastest pass in each of
+four alternating runs, sorted.
+
+| Scanner | Generated | astronomy |
+|---|---|---|
+| With [index version 2](index-encoding.md), which cost about 10 ns | 171, 304, 312, 313 | 302, 437, 523, 541 |
+| Name, kind, times, flags and an empty status without the field reader; plain attributes of events and resources skipped | 140, 147, 240, 255 | 267, 287, 479, 487 |
+| Attributes without bounds checks; ASCII checked in words | 124, 152, 224, 226 | 262, 263, 463, 503 |
+
+The old and the new scanner gave equal results on 930,000 captured requests with one changed byte.
+
+Not writing a JSON tokenizer was the wrong choice: transcoding was half of a JSON cluster's user time. The transcoder
+now reads delimiters, plain strings, plain integers and whole string attributes itself. `jsontext` still reads every
+other value and describes errors. I did not measure those parts separately. Both versions agreed on 500,000 edited
+documents.
+
+| Mean ns a span, three alternating runs | Generated | astronomy | elastic-otel-demo |
+|---|---|---|---|
+| `jsontext` | 3,568, 5,241, 5,566 | 5,033, 7,427, 7,097 | 5,205, 7,490, 7,825 |
+| Own tokens | 1,657, 1,900, 1,827 | 2,490, 2,850, 2,740 | 2,501, 2,797, 2,710 |
+
+Three nodes and the generator on two cores, at 40,000 JSON spans/s, went from 50,600, 51,900 and 55,500 spans per
+CPU-second at aff8c3d to 78,600, 89,000 and 73,900. That includes the other changes up to 8cd524c.
