@@ -74,7 +74,7 @@ several cells have fewer than three. "Peak" is the benchmark's case with 8 parti
 | The prefetch instruction, 8 runs ahead, in place of batches of loads | 85 | Bench: -4%, -9%, -12%. Peak: -6%. Small: +5% |
 | One sweep of the table for each `window + lookback` instead of four, since released slots are reused | 85 | Bench: -5%, -5%, -7%. Peak: +2% |
 
-In all, the bench case takes 11 to 19% less time, the peak case about the same, and nearly idle partitions about 15%
+In all, the bench case takes 11 to 19% less time, the peak case about the same, and nearly idle partitions 3 to 13%
 more. I expected the first change to save time, because it copies a slice at once instead of each run. It only moved
 the cache misses to the close of the window. It stays for its memory, and because it removed a second run format.
 Replaying a partition takes 1.9 CPU-seconds, as before.

@@ -73,4 +73,5 @@ documents.
 | Own tokens | 1,657, 1,900, 1,827 | 2,490, 2,850, 2,740 | 2,501, 2,797, 2,710 |
 
 Three nodes and the generator on two cores, at 40,000 JSON spans/s, went from 50,600, 51,900 and 55,500 spans per
-CPU-second at aff8c3d to 78,600, 89,000 and 73,900. That includes the other changes up to 8cd524c.
+CPU-second at aff8c3d to 78,600, 89,000 and 73,900. That includes the other changes up to 8cd524c. One run at
+100,000 spans/s, which saturated the cores (p99 0.9 s), gave 114,000.
