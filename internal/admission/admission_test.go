@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -16,11 +17,12 @@ const serviceTime = 10 * time.Millisecond
 
 // modelNode is a Controller in front of a FIFO queue, on the virtual time of package synctest.
 type modelNode struct {
-	controller   *Controller
-	ranker       Ranker
-	clientCount  int
-	random       *rand.Rand
-	arrivalTimes []time.Time
+	controller     *Controller
+	ranker         Ranker
+	maxQueueLength int
+	clientCount    int
+	random         *rand.Rand
+	arrivalTimes   []time.Time
 }
 
 type loadResult struct {
@@ -29,8 +31,8 @@ type loadResult struct {
 }
 
 func newModelNode(clientCount int) *modelNode {
-	node := &modelNode{clientCount: clientCount, random: rand.New(rand.NewPCG(1, 1))}
-	node.controller = New(node.getDelay, nil)
+	node := &modelNode{maxQueueLength: math.MaxInt, clientCount: clientCount, random: rand.New(rand.NewPCG(1, 1))}
+	node.controller = New(node.getDelay, func() bool { return len(node.arrivalTimes) >= node.maxQueueLength }, nil)
 	return node
 }
 
@@ -80,6 +82,17 @@ func TestOverloadKeepsThroughputAndEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFullMemoryIsOverloadBelowTheTargetDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newModelNode(100)
+		node.maxQueueLength = 20
+		result := node.runLoad(3, time.Minute)
+		require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.15)
+		require.LessOrEqual(t, result.maxDelay, 20*serviceTime)
+		require.True(t, node.controller.IsOverloaded())
+	})
 }
 
 // After a machine has failed, its clients resend all of their timed-out requests to the others at once.

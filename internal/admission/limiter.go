@@ -11,8 +11,7 @@ const (
 	// maxAdaptationFactor keeps the long queue at the start of an overload from lowering the allowance too far.
 	maxAdaptationFactor = 2
 	minAllowance        = 1.0 / 64
-	// At maxAllowance the limiter becomes inactive.
-	maxAllowance = 16
+	maxAllowance        = 4
 	// maxSampleDuration bounds the time that one high delay stands for. A pause of the process is not overload.
 	maxSampleDuration = 250 * time.Millisecond
 )
@@ -42,10 +41,6 @@ func (l *delayLimiter) updateShare(now time.Time, delayRatio float64) float64 {
 		elapsed = min(elapsed, maxSampleDuration)
 	}
 	divisor := math.Pow(min(controlError, maxAdaptationFactor), elapsed.Seconds()/adaptationTime.Seconds())
-	l.allowance = max(l.allowance/divisor, minAllowance)
-	if l.updatedAt = now; l.allowance >= maxAllowance {
-		l.allowance = 0
-		return 1
-	}
+	l.allowance, l.updatedAt = min(max(l.allowance/divisor, minAllowance), maxAllowance), now
 	return min(l.allowance/controlError, 1)
 }

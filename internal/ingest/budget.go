@@ -36,8 +36,15 @@ type reservation struct {
 	isExempt bool
 }
 
+func (b *memoryBudget) getAdmissionLimit() int64 { return max(b.limit/4*3, requestOverhead) }
+
+// IsMemoryFull reports whether the memory budget has room only for the requests that are already admitted.
+func (r *Receiver) IsMemoryFull() bool {
+	return r.budget.usedBytes.Load()+requestOverhead > r.budget.getAdmissionLimit()
+}
+
 func (b *memoryBudget) admitRequest() (reservation, error) {
-	if !b.acquireBytes(requestOverhead, max(b.limit/4*3, requestOverhead)) {
+	if !b.acquireBytes(requestOverhead, b.getAdmissionLimit()) {
 		return reservation{}, errMemoryBudget
 	}
 	return reservation{budget: b, size: requestOverhead}, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/net/http2/hpack"
 
@@ -14,6 +15,9 @@ import (
 // An uncompressed request of up to maxInlineSize is scanned on its connection's goroutine, which has it in the CPU's
 // cache. Others can take long and get their own goroutine, so that one connection can use several cores.
 const maxInlineSize = 512 << 10
+
+// maxInlineDelay is the longest that a connection's goroutine is expected to wait for a scan.
+const maxInlineDelay = 10 * time.Millisecond
 
 // grpcCall adapts an export to grpcserver.Call.
 type grpcCall struct {
@@ -62,7 +66,9 @@ func (c *grpcCall) AppendData(data []byte) error { return c.convertError(c.appen
 
 func (c *grpcCall) EndMessage() {
 	c.endTransfer()
-	if c.isSubmitted = c.compression == otlp.None && len(c.payload) <= maxInlineSize; c.isSubmitted {
+	// A connection that waited behind other scans would keep its backlog in the socket, where admission cannot see it.
+	hasBacklog := c.receiver.config.Gate.GetScanDelay() > maxInlineDelay
+	if c.isSubmitted = c.compression == otlp.None && len(c.payload) <= maxInlineSize && !hasBacklog; c.isSubmitted {
 		c.submitRequest()
 	}
 }

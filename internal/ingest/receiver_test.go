@@ -20,10 +20,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"flowdedup/internal/grpcserver"
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/priority"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/summary"
 )
@@ -144,6 +146,27 @@ func TestPayloadIsAppendedAsReceived(t *testing.T) {
 		}
 		require.Equal(t, Status{SpansAccepted: 4}, f.GetStatus())
 	})
+}
+
+func TestConnectionIsReadDuringABacklogOfScans(t *testing.T) {
+	t.Parallel()
+	gate, scansEnd := priority.NewGate(nil), make(chan struct{})
+	for gate.GetScanDelay() <= maxInlineDelay {
+		go func() {
+			gate.BeginScan()
+			defer gate.EndScan()
+			<-scansEnd
+		}()
+		time.Sleep(time.Millisecond)
+	}
+	f := startFixture(t, otlptest.GRPC, Config{Gate: gate}, nil)
+	call, err := f.startCall(grpcserver.Header{Method: otlp.ExportMethod})
+	require.NoError(t, err)
+	call.EndMessage() // The connection's goroutine makes this call, so it must not wait for the other scans.
+	close(scansEnd)
+	go func() { (<-f.calls).result <- nil }()
+	_, err = call.Finish()
+	require.NoError(t, err)
 }
 
 func TestUncompressedPayloadIsCompressedOnDemand(t *testing.T) {

@@ -262,6 +262,7 @@ func TestIncompleteShapesAreDeferredWhileOverloadedNodesHaveRoom(t *testing.T) {
 	require.False(t, isDeferred("node0", ""))
 	require.False(t, isDeferred("node1", "node2"))
 	require.True(t, isDeferred("node1", ""))
+	require.True(t, isDeferred("node0", ""))
 
 	state := loop.state.clone()
 	state.Time = state.Time.Add(2 * maxDeferralLag)

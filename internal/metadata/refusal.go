@@ -71,7 +71,9 @@ func (c *controller) updateDeferral(state *State) {
 		}
 	}
 	hasCompleteBacklog := state.Reported.Sub(state.CompleteCursor) > maxCompleteBacklog
-	state.DefersIncompleteShapes = hasCompleteBacklog || hasRoom && 2*overloadedCount > liveCount
+	// A node that is still limiting its requests would refuse more of them once the shapes are being stored.
+	isOverloaded := 2*overloadedCount > liveCount || state.DefersIncompleteShapes && 4*overloadedCount > liveCount
+	state.DefersIncompleteShapes = hasCompleteBacklog || hasRoom && isOverloaded
 }
 
 // findFullBudget returns the reason for refusal if a byte budget is exhausted, or "".

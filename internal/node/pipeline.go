@@ -106,7 +106,7 @@ func (p *pipeline) startReceiver() error {
 		return err
 	}
 	grpcListener, httpListener = p.batcher.WrapListener(grpcListener), p.batcher.WrapListener(httpListener)
-	p.admission = admission.New(p.streams.GetQueueDelay, n.Metrics)
+	p.admission = admission.New(p.streams.GetQueueDelay, p.isMemoryFull, n.Metrics)
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		ShouldCompress: p.shouldCompress, Gate: p.streams.GetGate(), ReadBatcher: p.batcher,
@@ -142,6 +142,8 @@ func (p *pipeline) admitRequest(clientAddress string) (err error) {
 	}
 	return p.admission.AdmitRequest(rank)
 }
+
+func (p *pipeline) isMemoryFull() bool { return p.receiver.IsMemoryFull() || p.streams.IsQueueFull() }
 
 // shouldCompress reports whether bytes are scarcer than the CPU time that compressing requests takes
 // (journal/disk-writes.md).

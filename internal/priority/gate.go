@@ -79,6 +79,9 @@ func (g *Gate) updateQueue(change int, queuedAt time.Time) {
 
 // GetScanDelay returns the time for which the oldest request has waited in BeginScan.
 func (g *Gate) GetScanDelay() time.Duration {
+	if g == nil {
+		return 0
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.getScanDelayLocked()

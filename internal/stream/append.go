@@ -19,8 +19,9 @@ import (
 const (
 	// maxGroupSize ends a group; a larger request forms a group of its own.
 	maxGroupSize = 8 << 20
-	// Requests are refused while the queue exceeds maxQueueSize. Package admission bounds its delay.
-	maxQueueSize = 128 << 20
+	// Requests are refused while the queue exceeds maxQueueSize. From fullQueueSize on, admission refuses them earlier.
+	maxQueueSize  = 192 << 20
+	fullQueueSize = 128 << 20
 	// maxEpochSummarySize bounds the memory of an index that is being built.
 	maxEpochSummarySize = 256 << 20
 	// appendTimeout is below the default timeout of OTLP exporters, which is 10 s.

@@ -42,5 +42,8 @@ func (d *congestionDetector) isCongested() bool {
 // GetQueueDelay returns the time that a request waits for the start of its scan and of its commit.
 func (s *Service) GetQueueDelay() time.Duration { return s.gate.GetScanDelay() + s.queue.getDelay() }
 
+// IsQueueFull reports whether the append queue has room only for the requests that are already admitted.
+func (s *Service) IsQueueFull() bool { return s.queue.getSize() > fullQueueSize }
+
 // IsCongested reports whether smaller payloads would be committed sooner.
 func (s *Service) IsCongested() bool { return s.congestion.isCongested() }
