@@ -22,7 +22,8 @@ the interval ignores such samples without any filter or threshold.
 With one threshold on the slowest partition, the threshold must exceed a takeover, about 30 s. At three
 times capacity a lag of 55 s is 165 s of work, which misses P2. Overload delays most partitions and a
 failed machine only its share, so the median partition gets a limit of 20 s (60 s of work) and the
-maximum keeps 55 s. [independent-check.md](independent-check.md) has their behaviour under real overload.
+maximum keeps 55 s. [independent-check.md](independent-check.md) has their behaviour under real overload, and
+[overload.md](overload.md) what replaced them.
 
 ## Removal has two phases
 A draining node keeps accepting spans, so it always holds a few recent streams. Removing it at once would

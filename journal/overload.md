@@ -1,0 +1,83 @@
+# Admission under overload
+
+## Problem
+
+At three times capacity, five 2-core machines acknowledged 24% of capacity ([independent-check.md](independent-check.md)).
+A node refused only after scanning a request, once its append queue was 2 s old. Its heartbeats and replication waited
+behind all scans, and the cluster then refused everything for minutes.
+
+## Method
+
+*Local* runs put three nodes on one core and the generator on five, with gzip, TLS, no retries, 4,000 flows, a 10 s window
+and 1-minute buckets. Other work shared the machine. Unless noted they are single and unverified. Runs of about a minute
+overstate the steady state, because nothing is stored during the first window. Capacity is the highest rate without
+refusal or a growing lag. It rose from about 360,000 to 420,000-480,000 spans/s through other changes during this work.
+
+## The node's controller
+
+| Option, local, 1,000,000 spans/s offered for 60-65 s | Acknowledged spans/s | Mean time to acknowledge |
+|---|---|---|
+| Before (900,000 offered, after a slight overload) | 2,000 | timeouts |
+| Share = threshold / delay, separately for the scheduler and the append queue (after 50 s below capacity) | 216,000 | 1.0-1.7 s |
+| The square of that, from a delay of 2 s on, with incomplete shapes deferred | 266,000 | 1.0-1.3 s |
+| One proportional-integral loop on the greater of the two relative delays, random choice | 248,000 | 0.2-0.6 s |
+| **The same, with connections taking turns** (30 s period) | 304,000 | 0.2-0.6 s |
+
+The gain of deferring was not measured alone.
+
+- A failover makes clients resend seconds of requests at once, and that must cause no error. A threshold that sinks
+  whenever the delay is high would refuse them. So the loop starts only at a delay of 2 s.
+- The first queue of an overload drove the integrator so low that the core was a quarter idle 10 s later. Its rate is now
+  limited to a factor of two in 2 s.
+- Uncompressed requests were scanned on their connection's goroutine, so their backlog stayed in the sockets: no refusal
+  for 30 s, and then 7,800 timeouts. With a backlog they now get their own goroutine: 588,000 of 1,700,000 spans/s and no
+  timeout.
+- The scheduler's target was 40 ms in all runs but the last ones. Storing alone caused up to 31 ms on the virtual
+  machines, so I raised it to 100 ms. Neither that nor the 1 KiB stream window (16 KiB before) was measured alone.
+- Refusing 4,000 gRPC requests/s over TLS took 0.39 cores on the virtual machines, about 100 µs each, mostly in system
+  calls and TLS. Caching the encoded status would save 2% of an overloaded node, and was not built.
+
+## Torn traces are the main cost
+
+A trace that loses a subtree still has one root and no orphan. It is a new *complete* flow, and cannot be deferred. I
+counted shapes offline, by admitting a third of the generator's requests:
+
+| Choice of requests | 10,000 flows, 30 s: complete; incomplete | 40,000 flows, 60 s, share between 25 and 41% |
+|---|---|---|
+| No refusal | 10,000; 0 | |
+| Random | 34,000; 54,000 | 127,000; 187,000 |
+| All nodes accept for 1 s of every 3 s | 29,000; 33,000 | |
+| The same, 2 s of 6 s | 24,000; 22,000 | |
+| Hosts take turns, 30 s period | 22,000; 28,000 | 96,000; 123,000 |
+| **2-minute period** | | 62,000; 79,000 |
+| 10-minute period | | 61,000; 81,000 |
+
+Accepting everything for 2 s at three times capacity would queue requests for 4 s.
+
+With one client, turns are an on/off switch, and a model of the queue lost 23% of its throughput. A floor on the rank,
+a triangular rank, jitter, slower adaptation, freezing the integrator and raising it on an idle node each kept that loss
+or gave delays of 3 to 11 s. The rank is now random if over 5% of the requests follow one of the same client.
+
+## The cluster's share
+
+It halves with every 5 s of excess lag. With a linear ramp the loop's gain would grow with the offered load. Storing
+follows admission by a window, so the share still swings, as the run below shows.
+
+## Results
+
+Local, 1,200,000 spans/s for 70 s, alternating: 1,700, 3,200 and 400 spans/s before; 272,000, 383,000 and 289,000 with a
+30 s period, which is 60-85% of 450,000. Single runs at 1,100,000: plaintext HTTP 371,000; clients that retry for 10 s
+315,000; a memory budget of 256 MiB about 300,000, with at most 288 MiB of RSS. With a disk budget of 1 GiB, at most 992 MiB were
+used; 15 appends were unconfirmed. Limited disk bandwidth was tested only in the model.
+
+Three 2-core virtual machines, TLS, 40,000 flows, a 30 s window and 1-minute buckets sustained 560,000 spans/s but not
+700,000. Each server got about one core; the tunnels and steal time took much of the rest. 2,100,000 spans/s were offered:
+
+| Run | Result |
+|---|---|
+| 30 s period, background work pausing for requests, four verifiers reading | Stopped after 140 s, at a lag of 85 s and no admission. Storing was the limit, and the reads took over a fifth of the CPU. |
+| 2-minute period, no pauses after a refusal, unverified | 525,000 spans/s. By minute: 749,000, 384,000, 300,000, 678,000, 513,000. Lag at most 70 s. |
+
+By mistake, the second run had 245,000 spans/s more in its first minute, and only 245,000 after the overload instead of
+490,000. The lag then fell slowly, because incomplete shapes resumed whenever refusal ended. They now wait for any backlog
+of complete flows above 10 s. The machines were 15-24% idle while storing was behind: a node fetches one batch at a time.
