@@ -67,12 +67,10 @@ func (r *jsonReader) readText() (text []byte, isString bool, err error) {
 
 // measurePlainText returns the number of bytes before the first quote, backslash or control character.
 func measurePlainText(text []byte) (size int) {
-	const ones = 0x0101010101010101
 	for ; size+8 <= len(text); size += 8 {
 		word := binary.LittleEndian.Uint64(text[size : size+8])
-		// A subtraction sets the high bit of the first byte that it underflows.
-		underflows := ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones) | (word - ones*' ')
-		if found := underflows &^ word & (ones << 7); found != 0 {
+		// Clearing the bits of word removes the marks of non-ASCII bytes.
+		if found := markSpecialBytes(word) &^ word; found != 0 {
 			return size + bits.TrailingZeros64(found)/8
 		}
 	}

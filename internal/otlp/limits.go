@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"bytes"
 	"fmt"
 
 	"flowdedup/internal/model"
@@ -41,5 +40,5 @@ func countTraces(message messageType, container []byte) int {
 			ids = append(ids, model.TraceID(id))
 		}
 	}
-	return len(sortDistinct(ids, func(a, b model.TraceID) int { return bytes.Compare(a[:], b[:]) }))
+	return len(sortDistinct(ids, model.TraceID.Compare))
 }

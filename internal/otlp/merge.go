@@ -48,7 +48,7 @@ func (m *Merger) Reset() {
 	*m = Merger{buffer: m.buffer, normalized: m.normalized, spare: m.result[:0], spareSpans: m.firstSpans}
 }
 
-// MergeFragments returns the spans of fragments that are no copies, in order, as a TracesData in normal form. The
+// MergeFragments returns the spans of fragments without duplicates, in order, as a TracesData in normal form. The
 // results of successive calls concatenate to one too. They do not refer to the memory of fragments.
 func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 	for _, first := range m.firstSpans {

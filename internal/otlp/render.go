@@ -128,8 +128,8 @@ func isPlainText(text []byte) bool {
 	return special == 0
 }
 
-// markSpecialBytes returns zero if the bytes of word are plain text. A subtraction sets the high bit of a byte
-// that is less than the subtrahend.
+// markSpecialBytes returns the high bit of each quote, backslash, control character and non-ASCII byte of word.
+// The borrow from one of the first three kinds can also mark the bytes above it.
 func markSpecialBytes(word uint64) uint64 {
 	const ones = 0x0101010101010101
 	return (word | (word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)) & (ones * 0x80)
