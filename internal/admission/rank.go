@@ -33,10 +33,12 @@ func (r *Ranker) RankRequest(clientAddress string) float64 {
 	client := xxh3.HashString(clientAddress)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.repeatShare -= r.repeatShare / repeatSampleCount; client == r.lastClient {
+	r.repeatShare -= r.repeatShare / repeatSampleCount
+	if client == r.lastClient {
 		r.repeatShare += 1.0 / repeatSampleCount
 	}
-	if r.lastClient = client; r.repeatShare > maxRepeatShare {
+	r.lastClient = client
+	if r.repeatShare > maxRepeatShare {
 		return rand.Float64()
 	}
 	return float64((client+uint64(time.Now().UnixNano()))%uint64(rotationPeriod)) / float64(rotationPeriod)

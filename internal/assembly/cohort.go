@@ -51,7 +51,7 @@ type cohort struct {
 	itemCount int
 }
 
-// copyInput replaces the content of r with input, of whose runs runCount are in a window. It appends
+// copyInput replaces the content of r with input, which has runCount in-window runs. It appends
 // the offset of each slice to sliceOffsets.
 func (r *retainedEpoch) copyInput(input *epochInput, runCount int, sliceOffsets []uint32) []uint32 {
 	size := 0

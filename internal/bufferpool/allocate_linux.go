@@ -9,7 +9,7 @@ import (
 const hugePageSize = 2 << 20
 
 // allocateBuffer backs a large buffer with transparent huge pages, where the system allows it. A direct write then
-// pins few pages, and copies miss the TLB less (journal/wake-ups.md).
+// pins few pages, and copies miss the TLB less (journal/read-batching.md).
 func allocateBuffer(capacity int) []byte {
 	if capacity < hugePageSize {
 		return make([]byte, capacity)

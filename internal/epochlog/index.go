@@ -165,6 +165,7 @@ func (x Index) convertVersion1Runs(runs []byte, sizes []int) ([]byte, []int, err
 	for _, service := range services {
 		hashes[service.Hash] = summary.NewService(service.Name).Hash
 	}
+	// The low bit of model.EpochRules.GetVersion is set if the epoch has previous rules.
 	layout := []summary.Layout{summary.SingleLabel, summary.DualLabel}[x.getRulesVersion()%2]
 	var writer summary.SectionWriter
 	for index, size := range sizes {

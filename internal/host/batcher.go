@@ -17,7 +17,7 @@ const (
 )
 
 // ReadBatcher wakes the readers of many connections together, once per interval, instead of once per TCP segment.
-// Meanwhile input waits in the socket buffers, and the process's threads sleep (journal/wake-ups.md).
+// Meanwhile input waits in the socket buffers, and the process's threads sleep (journal/read-batching.md).
 //
 // It defers only the operating system's sockets on Linux. Other connections are read as their data arrives.
 type ReadBatcher struct {

@@ -33,7 +33,7 @@ type readinessWaiter interface {
 }
 
 // tcpConn is a net.Conn that makes its system calls without telling the scheduler. They cannot block, and each
-// would otherwise wake the runtime's monitor thread (journal/wake-ups.md).
+// would otherwise wake the runtime's monitor thread (journal/read-batching.md).
 type tcpConn struct {
 	socket
 	waiter         readinessWaiter

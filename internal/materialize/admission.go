@@ -39,10 +39,11 @@ func (t *traversal) isMember(snapshot *registry.Snapshot, g *group, member regis
 // canGrow reports whether tasks of queue can still add members to the group of header. A truncated
 // group takes only direct links.
 func canGrow(header *registry.Header, queue registry.Queue, limits model.Limits) bool {
-	return header != nil && (!header.IsTruncated || (queue == registry.DirectLinks && !isFull(header.MemberCount, limits)))
+	return header != nil &&
+		(!header.IsTruncated || (queue == registry.DirectLinks && !isGroupFull(header.MemberCount, limits)))
 }
 
-func isFull(memberCount int, limits model.Limits) bool {
+func isGroupFull(memberCount int, limits model.Limits) bool {
 	return memberCount >= max(limits.MaxGroupTraces, guaranteedGroupSize)
 }
 
@@ -144,7 +145,7 @@ func (t *traversal) admitMember(
 	if added.isBudgeted = queue == registry.IndirectLinks && memberCount >= guaranteedGroupSize; added.isBudgeted {
 		memberCount += t.countReserved(snapshot, added.record)
 	}
-	if isFull(memberCount, t.limits) || (added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
+	if isGroupFull(memberCount, t.limits) || (added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
 		t.truncateGroup(added.record)
 		return
 	}

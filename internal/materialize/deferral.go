@@ -14,7 +14,7 @@ import (
 const maxWaitAfterBucket = 45 * time.Second
 
 // deferral is a member with links in one direction whose targets can still open a nearer window. Its task follows
-// those links again at due, and until then its anchor keeps the traces behind them recoverable.
+// those links again at Task.Due, and until then its anchor keeps the traces behind them recoverable.
 type deferral struct {
 	member registry.Member
 	queue  registry.Queue
@@ -89,7 +89,7 @@ func (t *traversal) enqueueDeferrals() {
 	}
 }
 
-// getReservedCount returns the number of members for which d keeps room in its group: the targets of the
+// getReservedCount returns the number of members for which d reserves capacity in its group: the targets of the
 // representative's own links. The task lists its member once for each.
 func (d deferral) getReservedCount() int {
 	if d.queue == registry.DirectLinks && d.action == registry.FollowLinks {
@@ -116,7 +116,7 @@ func (t *traversal) countReserved(snapshot *registry.Snapshot, record registry.R
 	return t.plan.reservedCounts[record]
 }
 
-// resumeTasks returns the deferred tasks of queue that are due at the end of the scan to queue.
+// resumeTasks moves the deferred tasks that are due at the end of the scan back to queue.
 func (s *linkScan) resumeTasks(ctx context.Context, queue registry.Queue) error {
 	type step struct {
 		member registry.Member

@@ -73,7 +73,7 @@ func (l *linkWorker) confirmSources(ctx context.Context, current *level, edges [
 			target := edge.node.trace
 			isOld := source.Start.Sub(target.Start) > l.settings.Lookback
 			if isOld && source.Start < current.anchor {
-				// An earlier task has judged this link, and a nearer window may have been released since.
+				// An earlier task has resolved this link, and a nearer window may have been released since.
 				edge.neighbors[index] = neighbor{}
 			} else if !l.getUnambiguousStarts(source.Start).Contains(target.Start) {
 				links = append(links, assembly.Link{Target: target.ID, SourceStart: source.Start})

@@ -91,8 +91,8 @@ func (t *traversal) admitTargets(ctx context.Context, current *level, edges []ed
 	if err != nil {
 		return err
 	}
-	var ambiguous []assembly.Link
-	var unsettled []*neighbor
+	var ambiguousLinks []assembly.Link
+	var ambiguousTargets []*neighbor
 	for _, edge := range edges {
 		for index, id := range ids[:len(edge.neighbors)] {
 			source, target := edge.node.trace.Start, &edge.neighbors[index]
@@ -100,17 +100,18 @@ func (t *traversal) admitTargets(ctx context.Context, current *level, edges []ed
 			if len(table[id]) == 0 && source >= current.anchor {
 				*target = t.resolveLink(assembly.Link{Target: id, SourceStart: source}, 0, table)
 			} else if target.Window == nil {
-				ambiguous, unsettled = append(ambiguous, assembly.Link{Target: id, SourceStart: source}), append(unsettled, target)
+				ambiguousLinks = append(ambiguousLinks, assembly.Link{Target: id, SourceStart: source})
+				ambiguousTargets = append(ambiguousTargets, target)
 			}
 		}
 		ids = ids[len(edge.neighbors):]
 	}
-	starts, err := t.findNearestStarts(ctx, ambiguous)
+	starts, err := t.findNearestStarts(ctx, ambiguousLinks)
 	if err != nil {
 		return err
 	}
 	for index, start := range starts {
-		*unsettled[index] = t.resolveLink(ambiguous[index], start, table)
+		*ambiguousTargets[index] = t.resolveLink(ambiguousLinks[index], start, table)
 	}
 	return t.admitEdges(ctx, current.queue, edges)
 }

@@ -76,7 +76,7 @@ func (t *traversal) searchSample(ends []model.TraceID, next *level) []model.Trac
 	}
 	for index := 0; index < len(queue); index++ { //nolint:intrange // The loop extends queue.
 		for position := queue[index]; position > 0; position = previous[position-1] {
-			if len(found) >= maxBatchLinks || isFull(len(found), t.limits) {
+			if len(found) >= maxBatchLinks || isGroupFull(len(found), t.limits) {
 				return found
 			}
 			if other := ends[(position-1)^1]; heads[other] > 0 && !t.cache.hasID(other) {

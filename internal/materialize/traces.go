@@ -79,7 +79,7 @@ func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) ([]byte, error) {
 	return data, nil
 }
 
-// finishTrace returns nil if spans are lost. None are if a client's retry has repeated the lost request.
+// finishTrace returns nil if spans are lost. A lost request that a client's retry has repeated loses no spans.
 func (m *traceMerger) finishTrace() (*storedTrace, error) {
 	spanCount := m.spans.SpanCount
 	if m.isLost && spanCount != m.source.SpanCount {

@@ -51,7 +51,7 @@ func placePartitions(state *State, pool *candidatePool) {
 }
 
 // moveAssignment returns the assignment that moves a partition to target. An owner that is down becomes the
-// successor: if it was only slow or cut off, it keeps its state and takes the partition back without a replay.
+// successor: if it was only slow or unreachable, it keeps its state and takes the partition back without a replay.
 func (s *State) moveAssignment(current Assignment, target model.NodeID) Assignment {
 	if current.Owner != target && s.Members[current.Owner].isLive() {
 		return Assignment{Owner: current.Owner, Successor: target}

@@ -51,7 +51,7 @@ type State struct {
 	CompleteCursor model.Time
 	// Cursor is the window start before which every shard has finished all of its work.
 	Cursor model.Time
-	// IndexWatermark is read through GetIndexWatermark. It is zero in a state of the first release.
+	// IndexWatermark is read through GetIndexWatermark. It is zero in a state encoded without this field.
 	IndexWatermark model.Epoch
 	// Losses lists the arrival times of spans that may be lost because every copy was declared lost.
 	Losses []model.TimeRange

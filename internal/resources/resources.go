@@ -102,7 +102,7 @@ func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 }
 
 // getGCPercentage returns a multiple of gcPercentageStep. A collection costs time in proportion to
-// scannableBytes, not liveBytes, so a large pointer-free heap needs to grow little between collections.
+// scannableBytes, not liveBytes, so a large pointer-free heap needs little growth between collections.
 func getGCPercentage(liveBytes, scannableBytes, memoryBudget int64) int {
 	growth := max(2*scannableBytes, min(memoryBudget/64, maxSmallHeapGrowth))
 	percentage := int(min(minGCPercentage+100*growth/max(liveBytes, 1), maxGCPercentage))

@@ -44,9 +44,9 @@ func ReleaseTraces(traces []FetchedTrace) {
 }
 
 // FetchTraces extracts the spans of each location on the nodes that hold them. Holders decompress a
-// request once for all concurrent calls, so large calls are the cheapest. It fails like ReadIndexes:
-// with ErrTooLarge if several fragments exceed maxSize bytes, or those of one holder their share of it. It never
-// holds more than twice maxSize, or than one fragment.
+// request once for all concurrent calls, so large calls are the cheapest. Its errors are those of ReadIndexes.
+// A read of several fragments returns ErrTooLarge if they exceed maxSize bytes, or if one holder's fragments exceed
+// their share of maxSize. Its memory is bounded by the larger of twice maxSize and one fragment.
 func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, maxSize int) ([]FetchedTrace, error) {
 	traces := make([]FetchedTrace, len(locations))
 	read := &fragmentRead{transport: s.config.Transport, pending: map[model.StreamID][]pendingFragment{}}

@@ -3,7 +3,7 @@ package stream
 import "time"
 
 // A commit has a fixed CPU cost on two nodes, so requests accumulate after each one: for the time in
-// which targetGroupSpans arrive, within [minCommitDelay, Config.MaxCommitDelay] (journal/wake-ups.md).
+// which targetGroupSpans arrive, within [minCommitDelay, Config.MaxCommitDelay] (journal/read-batching.md).
 const (
 	targetGroupSpans      = 12288
 	minCommitDelay        = 8 * time.Millisecond

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -61,21 +60,6 @@ func (t *Transport) callPeer(ctx context.Context, destination route, request *fr
 		client.failIfSilent()
 		return nil, ctx.Err()
 	}
-}
-
-// setTimeout copies the remaining time of ctx to a request.
-func (f *frame) setTimeout(ctx context.Context) {
-	if deadline, ok := ctx.Deadline(); ok {
-		f.timeout = max(time.Until(deadline), time.Millisecond)
-	}
-}
-
-// getError returns the error that a response carries, or nil.
-func (f *frame) getError() error {
-	if f.status != statusOK {
-		return errors.New(string(f.body))
-	}
-	return nil
 }
 
 // getConnection returns the established connection to destination. Concurrent callers share one dial.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -39,6 +40,21 @@ type frame struct {
 	timeout    time.Duration
 	body       []byte
 	attachment Attachment
+}
+
+// setTimeout copies the remaining time of ctx to a request.
+func (f *frame) setTimeout(ctx context.Context) {
+	if deadline, ok := ctx.Deadline(); ok {
+		f.timeout = max(time.Until(deadline), time.Millisecond)
+	}
+}
+
+// getError returns the error that a response carries, or nil.
+func (f *frame) getError() error {
+	if f.status != statusOK {
+		return errors.New(string(f.body))
+	}
+	return nil
 }
 
 func (f *frame) getAttachmentSize() int {
