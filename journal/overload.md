@@ -81,3 +81,14 @@ Three 2-core virtual machines, TLS, 40,000 flows, a 30 s window and 1-minute buc
 By mistake, the second run had 245,000 spans/s more in its first minute, and only 245,000 after the overload instead of
 490,000. The lag then fell slowly, because incomplete shapes resumed whenever refusal ended. They now wait for any backlog
 of complete flows above 10 s. The machines were 15-24% idle while storing was behind: a node fetches one batch at a time.
+
+The last three local runs had the final controller, and a disk budget of 2.4 GiB, which leaves almost no room for deferring.
+Other jobs ran on the same cores during the first two, and capacity was not measured under that interference.
+
+| Spans/s offered | Result |
+|---|---|
+| 1,400,000 for 100 s (the generator needed 137 s), then 330,000 | 206,000 spans/s. **Refusals had not ended 55 s after the overload.** 330,000 may have been above capacity. |
+| 1,400,000 for 5 minutes, verified | **217,000 spans/s, 48% of 450,000.** No violation, 18,900,154 traces exactly, no unknown outcome, lag at most 24 s, 434 MiB of RSS, 2.0 GiB of disk. |
+| 280,000, then 1,400,000 for 50 s, then 280,000 | 299,000 spans/s. Requests took up to 9 s at the start of the overload. Refusals ended after 7 s. |
+
+Nothing collapses any more, but 80% of capacity is not reached reliably. What remains is the cost of storing torn traces.
