@@ -18,7 +18,7 @@ func TestBufferIsReusedUntilItIsTrimmed(t *testing.T) {
 		require.Same(t, &first[0], &second[0])
 
 		bufferpool.Put(second)
-		time.Sleep(time.Minute)
+		time.Sleep(time.Minute + time.Second) // The second trim, after one minute, is the first to find it unused.
 		require.NotSame(t, &first[0], &bufferpool.Get(4096)[0])
 	})
 }
