@@ -158,3 +158,21 @@ Seeds 1000000 to 1010199 at `0b9c735`: 10,195 passed. None of the five failures 
 | 1007452 | The verifier gave up 2 minutes after the last bucket, on a read from a removed node. | The verifier's. The node was destroyed and answered nothing, and the buckets were sealed 25 s before the limit. But the last poll read 52 buckets, and every 44th request at the latest went to that node. A request that fails with a socket error now goes to the next node; every read must still succeed. |
 | 1000538 | An emptied node never rejoins. | Both of its other seeds had been removed. It now follows the leader's call. |
 | 1002497, 1007419 | A working node refuses requests. | In a three-node cluster, one follower failed 0.3 s after the other had recovered from a slow disk, before the writer had a new standby. `status` was already `ok`. |
+
+## Biased runs
+
+After those fixes, about 6,800 ordinary and 10,000 biased seeds ran on successive commits. The biased builds were temporary:
+one family of faults (restarts, membership, disks or network) or one fault at a time, at a third of the interval, with
+half the load. Three ordinary and six biased seeds failed, for four causes. Each has a regression test.
+
+| Bug | Effect | Seeds |
+|---|---|---|
+| Pebble starts its count of local blob bytes at zero when it opens a store | After a restart the disk budget omitted those files. Once one was deleted, usage could be negative, and the node refused every request | 1 biased |
+| A restarted metadata replica waited for a newer record whose holder had since been emptied. I had just introduced this | No metadata leader for ever | 2260351; probably 2 biased, with the same order of faults, not replayed |
+| The Raft records came from the read-only check, and a bit flip then shortened the second replay of the write-ahead log | A commit index beyond the log, and a panic | 1 biased |
+| A backlogged representative that opened after the link cursor lost its older links; introduced with the nearest-window rule, see [link-groups.md](link-groups.md) | P4 violated | 2460259, 2490530 and 2 biased; all pass with the fix |
+
+Two attempts gave nothing. A seed's profile is still flat, with page faults the largest part at 13%, so seeds are no cheaper.
+In the slowest corner of the scenarios (small limits, most links, slowest network and disks; about 1 seed in 500), 40
+seeds passed with sealing delays of up to 102 s, faults included. Link work took 35 to 90 s in the four that I traced.
+Counting a trace's links once per plan, to need fewer commits, did not shorten that.
