@@ -45,7 +45,7 @@ one, in competition with replay and storing. Heartbeats wait in the same queue, 
 
 Not tried: threads of lower operating-system priority. A descheduled one would hold up the collector and any lock.
 
-## Slow is not dead
+## Distinguishing a slow node from a failed one
 
 | Before | Now |
 |---|---|
