@@ -1,6 +1,6 @@
 # Scaling to 64 and to 1,000 machines
 
-The results are in [docs/scale.md](../docs/scale.md). 64 machines worked at the first attempt. 1,000 did not.
+The results are in [docs/scale.md](../docs/scale.md). 64 machines worked at the first attempt. 1,000 nodes needed relays.
 
 ## Changes before the runs
 
@@ -54,7 +54,7 @@ machines, a staggered start and no broken machines, so **the gain of the code ch
 My retry delay made this worse: after one failed heartbeat a node waited up to 4 s, and the timeout was 3 s. The timeout
 now includes two such delays, and at most four nodes are suspended at once. Both have unit tests only.
 
-Still open:
+Open at that time:
 
 - The stalls' first cause is not known. One slow holder or shard can make many assemblers look stalled.
 - Every step waits for the slowest of 1,000 holders, and a cursor for the slowest of 1,000 assemblers. Relaying indexes
@@ -64,8 +64,46 @@ Still open:
 - Sending a new binary to the overloaded machines took 5 minutes, which left too little time for the verifier. Stop the
   nodes first.
 
+## Relays
+
+Each assembler called every node in each step, which is a million connections at 1,000 nodes.
+
+| Option | Assessment |
+|---|---|
+| Writers push indexes through a tree | A second path beside the pull that takeovers need. Not built. |
+| Longer steps | Lag grows with the cluster, and the connections stay. Not built. |
+| A caching relay for each pair of a writer group and a partition band | Chosen. The reader still lists the streams that it needs, so a relay cannot make a result incomplete. |
+
+Single runs on a shared 32-core machine, with each change by itself:
+
+| Change | Nodes | Before | After |
+|---|---|---|---|
+| Relays | 400, idle | Median 2.0% of a core, 940 descriptors | 1.0%, 390 |
+| Spread the calls over half a step | 500, 100,000 spans/s | p99 293 ms, with a spike every 5 s | 153 ms |
+| Three reader phases instead of one delay per reader | 200, idle | p90 3.5%, maximum 4.6% | 2.3%, 4.0% |
+
+The third row repairs a cost of the second that I had not foreseen: reports no longer arrived together, so each became a
+Raft commit of its own.
+
+At first a relay that could not reach a holder answered with the other streams. Every step then waited 10 s for it. It
+now fails the call, and readers avoid it for 30 s.
+
+1,000 processes on that machine were still starved. Two runs on separate machines followed, which also had the
+[failover changes](failover.md), so they do not isolate the relays. The first (`788a555`, 20 eight-core servers,
+2.4 million spans/s for 60 s, three kills) had a p99 of 155 to 158 ms, a lag of at most 19 s, and passed each client's own
+checks. I released the machines before I saw that the ledgers had not been copied, so its counts are unchecked. The
+second is in the manual. Its kills were 12 s apart instead of 15 s, and its lag reached 44 s; I did not establish why
+it was so much higher.
+
+The simulation passed six seeds at 130 nodes. Its ordinary seeds are too small to use relays.
+
 ## Soak
 
 The first soak ended when the shared machine ran out of memory and froze for 15 minutes. Its nine finished runs, five of
 them after the freeze, had no violation. In the second, the two long-lived nodes' RSS rose by 4 and 11 MB after the
 warm-up. An hour cannot tell that from a slow leak.
+
+A third ran for 72 minutes at `aff8c3d` with heap profiles, and its 24 runs had no violation. The medians of RSS for each
+10 minutes were 173, 185, 181, 185, 186, 187 and 191 MB on one long-lived node, and 178 to 188 MB on the other. The first
+node's live heap grew by 9.9 MB in the last 50 minutes, of which 8.6 MB was the materializer's shape cache. Once-only flows
+fill that cache slowly, and it is emptied at its size limit.
