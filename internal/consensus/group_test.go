@@ -89,6 +89,15 @@ func TestLeadershipFailsOverAndReturns(t *testing.T) {
 	}
 }
 
+func TestLeadershipSkipsUnreachablePreferredNode(t *testing.T) {
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+		f.World.Partition(f.Nodes[0].Machine, f.Nodes[1].Machine)
+		f.setDesiredNodes(1, 2, 0)
+		f.WaitUntil("node0 has handed over", func() bool { return !f.Nodes[0].GetStatus(testGroup).IsLeader })
+		f.writeKeys(1, 10)
+	})
+}
+
 func TestReplicasMoveWithMultiChunkSnapshots(t *testing.T) {
 	runInVirtualTime(t, 6, func(_ *testing.T, f *fixture) {
 		f.writeKeys(12, 300<<10)

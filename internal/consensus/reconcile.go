@@ -15,6 +15,9 @@ const (
 	// unreliableTransferDelayTicks if it has been inactive, fallen behind or failed a transfer in this term.
 	transferDelayTicks           = 5
 	unreliableTransferDelayTicks = 50
+	// A preferred leader that is silent for unreachableTicks is skipped. One that has failed is normally no longer
+	// preferred by then.
+	unreachableTicks = 40
 )
 
 // follower is the leader's view of a member, which may be the leader itself.
@@ -45,6 +48,10 @@ func (l *leadership) recordResponse(id uint64) {
 func (l *leadership) isActive(candidate member) bool {
 	state := l.getFollower(candidate.ID)
 	return candidate.ID == l.replica.id || (state.hasAnswered && state.silentTicks < electionTicks && !state.isRolledBack)
+}
+
+func (l *leadership) isUnreachable(candidate member) bool {
+	return candidate.ID != 0 && l.getFollower(candidate.ID).silentTicks >= unreachableTicks
 }
 
 func (l *leadership) hasInactiveMember() bool {
@@ -153,7 +160,7 @@ func (l *leadership) selectSurplusVoter() (surplus member) {
 	return surplus
 }
 
-// selectTransferee returns the ID of the preferred leader if it is ready for leadership, or zero.
+// selectTransferee returns the ID of the first reachable desired node if it is ready for leadership, or zero.
 // A leader accepts any desired node if its own node is undesired, or its own disk is behind the quorum.
 func (l *leadership) selectTransferee() uint64 {
 	current, candidates := l.replica.group.record.Membership, l.replica.group.placement.Desired
@@ -162,6 +169,9 @@ func (l *leadership) selectTransferee() uint64 {
 		return 0
 	}
 	if l.isDesired(current.getMember(l.replica.id)) && l.getFollower(l.replica.id).currentTicks > 0 {
+		for len(candidates) > 0 && l.isUnreachable(current.getMemberOnNode(candidates[0].Node)) {
+			candidates = candidates[1:]
+		}
 		candidates = candidates[:min(len(candidates), 1)]
 	}
 	for _, peer := range candidates {

@@ -38,7 +38,7 @@ type Placement struct {
 	// IDs, for the life of the cluster. A node whose replica exists already, or that is not a founder,
 	// may omit them.
 	Founders []Peer
-	// Desired lists the nodes that should hold a replica, the preferred leader first. Store IDs are
+	// Desired lists the nodes that should hold a replica, in order of preference as leader. Store IDs are
 	// ignored. If it is empty, the group keeps its current nodes.
 	Desired []Peer
 	// Down lists nodes that must not lead. Such a node may be cut off from new placements, so the other

@@ -96,7 +96,8 @@ func (p *candidatePool) isBetter(replacement *candidate, member *Member, holders
 }
 
 // spreadLeaders changes a group's preferred leader if it is not in pool, or leads at least two groups
-// more than another of the group's nodes.
+// more than another of the group's nodes. Nodes that are not in pool are preferred last, so that a leader
+// among them hands over even if it cannot reach the first.
 func spreadLeaders(groups []*Group, pool *candidatePool) {
 	for _, group := range groups {
 		if len(group.Desired) > 0 {
@@ -109,6 +110,11 @@ func spreadLeaders(groups []*Group, pool *candidatePool) {
 			if other != nil && (current == nil || other.load+1 < current.load) {
 				pool.addLoad(group.Desired[0], -1)
 				other.load++
+				group.preferLeader(node)
+			}
+		}
+		for _, node := range slices.Backward(group.Desired) {
+			if pool.byNode[node] != nil {
 				group.preferLeader(node)
 			}
 		}

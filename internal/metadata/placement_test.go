@@ -148,3 +148,11 @@ func BenchmarkListFollowersWith1000Nodes(b *testing.B) {
 		state.ListFollowers("node0")
 	}
 }
+
+func TestNodeThatMayNotLeadIsPreferredLast(t *testing.T) {
+	t.Parallel()
+	group := &Group{Desired: []model.NodeID{"node0", "node1", "node2"}}
+	mayLead := func(member *Member) bool { return member.Process.Node != "node0" }
+	spreadLeaders([]*Group{group}, newCandidatePool(newTestState(t, 3), mayLead))
+	require.Equal(t, []model.NodeID{"node1", "node2", "node0"}, group.Desired)
+}
