@@ -41,6 +41,9 @@ type controller struct {
 	detectsFailuresFrom time.Duration
 	lastJoinAt          time.Duration
 	lastFullBudgetAt    time.Duration
+	// isLeaderCutOff is true while this leader should hand the metadata group over.
+	isLeaderCutOff bool
+	leaderCutOff   stallDetector
 }
 
 // observedNode describes the registered process of a member.
@@ -57,7 +60,9 @@ type observedNode struct {
 	clockSkew, uncorrectedSkew time.Duration
 	// status has its Partitions in ascending order.
 	status         NodeStatus
+	reachability   *reachability
 	assembly       stallDetector
+	cutOff         stallDetector
 	suspendedUntil time.Duration
 	// slowDiskUntil is the time before which the node's disk counts as slow.
 	slowDiskUntil time.Duration
@@ -124,7 +129,7 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	node.hasReported, node.lastSeenAt = true, now
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
 	node.isStopped = node.isStopped || request.IsStopping
-	node.status = request.Status
+	node.status, node.reachability = request.Status, request.Reachability
 	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {
 		return cmp.Compare(a.Partition, b.Partition)
 	})
@@ -161,6 +166,7 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	advanceFrontier(state)
 	c.advanceCursors(state)
 	c.updateGroupLeaders(state)
+	c.detectCutOffMembers(state, now)
 	c.suspendStalledNodes(state, now)
 	c.completeHandovers(state)
 	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }
