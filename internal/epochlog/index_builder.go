@@ -144,6 +144,10 @@ func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, scann
 		}
 		return nil
 	})
+	if err == nil {
+		// An index shows that its log is durable, but a killed process may have left the log unsynced.
+		err = s.syncLog(derivation.Key)
+	}
 	if err != nil {
 		return err
 	}

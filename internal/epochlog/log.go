@@ -95,12 +95,16 @@ func (s *Store) MeasureLog(key Key) (int64, error) {
 	if size == 0 {
 		return 0, nil
 	}
+	return size, s.syncLog(key)
+}
+
+func (s *Store) syncLog(key Key) error {
 	log, err := s.openFile(File{key, LogFile})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer log.close()
-	return size, s.health.trackWrite(log.file.Sync)
+	return s.health.trackWrite(log.file.Sync)
 }
 
 // RestoreLog replaces the log of key with size bytes that it gets from successive calls of
