@@ -191,3 +191,115 @@ including its network tunnel, and 18% steal time took most of the rest. My hypot
 requests starves the traffic between nodes, and that the resulting failovers add work. The result is far worse than B2's
 649,000 spans/s, but the rate, TLS, machines and code all differ. This run therefore shows neither the cause nor what
 deferring incomplete shapes during refusal gains.
+
+## Third check, with TLS, on commit fa56768
+
+Made by a third model, which wrote no product code or test, with the method and recorders above. Each run was made once.
+Later commits were not run on these machines.
+
+**No run found lost data or a wrong answer. Four targets were missed: the 1 s latency, catching up within 30 s, resizing
+without refusal, and the end of refusals within 60 s of an overload.**
+
+| Run | Servers, bucket | Highest rate sustained for a minute | Spans/s, duration | Spans acknowledged | Traces counted; expected | Last complete record after close | Violations |
+|---|---|---|---|---|---|---|---|
+| A6 | 5 of 2 cores, 1 min | 900,000; 1,080,000 had failed attempts | 630,000, 8 min | 302 M | 45,134,282; the same to 46,710,649 | 35 s | 0 |
+| B4 | The same cluster | | 630,000, 6 min | 166 M | 26,469,918; 26,452,575 to 28,480,139 | 75 s | 0 |
+| C5 | 5 of 1 core, 10 min | 650,000; no higher rate was tried | 1,950,000, 5 min | 178 M | 44,302,326; exactly that | 37 s | 0 |
+
+The probe's only finding was the documented decrease of `spans_accepted`, by about 950,000 after the power loss of all.
+
+### One failed machine (A6)
+
+No request to another node failed, and no span was late. **Three of the nine faults missed the 1 s target.**
+
+| Fault | Slowest request to the other nodes | Highest lag |
+|---|---|---|
+| Power loss of the metadata leader, 15 s | **1.42 s**, on a node that took 1.06 s just before; the others 0.54 s | 20 s |
+| Pause, 20 s | 0.90 s | 13 s |
+| Partition from the other nodes and the client, 20 s | **2.03 s**, while the client resent | 19 s |
+| One-way partition, outgoing, 20 s | 0.68 s | 17 s |
+| One-way partition, incoming, 20 s | 0.86 s | 23 s |
+| Disk at 20 IOPS, 70 s | 0.60 s | 11 s |
+| Full disk; the node refuses, and exits after 6 s | 0.78 s | 12 s |
+| Clock +1 h, 20 s; no provable difference in cluster time | 0.31 s | 11 s |
+| Destroyed machine | **1.26 s** while the client resent; **2.25 s** while four nodes stored the next bucket | 29 s |
+
+After the destruction the lag was normal within 15 s. It then grew with the next bucket until the load ended, 45 s after
+the fault. An empty replacement made the status OK in 30 s.
+
+### Several failed machines (B4)
+
+A6's verifier read 345,000 records from this cluster, from the rolling restart until after the power loss. That was my
+choice, to save machine time, and it makes these figures worse by an unknown amount.
+
+| Fault | Effect | Highest lag |
+|---|---|---|
+| Rolling restart, 15 s apart, without `status --wait` | No error on other nodes; slowest request **1.86 s** | **47 s**, normal 15 s after the last |
+| A zone (2 nodes) partitioned from the other nodes and the client, 25 s | Every node refused from around the healing on; slowest 6.9 s | 63 s |
+| Power loss of all, 10 s, 50 s after that healing | Spans were accepted within 5 s of the restart, but refusals continued | 65 s |
+| Five nodes added 45 s later, then drained in 80 s and removed | **Refusals continued**; for 55 s nothing was accepted | 60 s |
+
+**The cluster did not stop refusing in the 4 minutes from the zone outage to the end of the load.** Clients retried for a
+minute, so their backlog kept the offered load above capacity. Refusals tore traces: up to 194,000 records a bucket
+instead of 40,000. That backlog pinned streams until the disks reached their limit, at up to 7.1 GiB of a 7.0 GiB budget.
+563,382 spans were late, the client gave up on 65 M, and the slowest bucket was sealed after 213 s. The added nodes had no
+clients, and took little of that data. The run does not show whether resizing a healthy cluster refuses anything.
+
+With three zones on five nodes, the node that is alone in its zone holds a replica of every shard. It refused the most,
+here and in C5.
+
+### Overload (C5)
+
+This is not a repeat of C4: the servers have one core, and the bucket has its default length. Only the first step of the
+search for capacity included a bucket's start. Clients did not retry. The load then dropped to 70% of capacity for 2 minutes.
+
+| Target | Result |
+|---|---|
+| Memory and disk within budget | At most 0.9 of 2.9 GiB, and 13.8 GiB of a disk too large to test its budget |
+| Nothing acknowledged is lost | Exact counts, and no unknown outcome |
+| Throughput above 80% of capacity | 590,000 spans/s, 91% of 650,000. By minute: 706,000, 495,000, 711,000, 563,000, 477,000. It is a miss if the true capacity exceeds 737,000. |
+| Refusals end within 60 s | **Missed: 75 s.** They ended within 5 s, and resumed after 30 s, almost all on one node. |
+
+The lag was at most 47 s, and the cluster as a whole never refused. The load after the drop had another seed, so 40,000
+new flows were stored from its 30th second on, which probably caused the second period.
+
+### Promises that earlier checks left to tests
+
+A Python client that shares no code with the product recorded these on five local processes without TLS (window 6 s,
+bucket 10 s, lookback 20 s), beside 5,000 spans/s. One node failed at a time, 34 times: SIGKILL, SIGTERM, pause, empty disk
+or rolled-back disk. The client avoided that node, so every outcome was known. All of these promises were kept.
+
+| Promise | History | Runs |
+|---|---|---|
+| Group limits | A chain of 1,000 is whole. Larger groups are `truncated` at the limit, direct links first, with exact `unresolved_links`. | 4 |
+| Reach | A dropped repeat is recovered, a later target joins, an absent one is listed, and a link after three lookbacks joins. | 4 |
+| Nearest window | 14 sources between two windows of one ID | 4 |
+| Flow identity | 1,500 random traces with shared IDs, cycles, orphans and copies, against the client's own canonical form | 4 |
+| Large traces | 200,000 and 300,000 spans with a repeated request, read back whole | 4 |
+| Encodings and limits | HTTP JSON and reordered protobuf in four compressions; malformed, deep and oversized requests; `partial_success` | 4 |
+| The window's edge and `/late` | 38 spans around the end of a window; exact late counts | 4 |
+| `tag_keys` | Changes at one bucket boundary, with traces that span it | 4 |
+| Retention | An expired bucket and its trace give 404 | 1 |
+| Lost quorum | `status` names the nodes, reads give 503, a conflicting `window` is refused, and `declare-lost` keeps the records | 1 |
+
+The first version of the last history failed on an earlier commit. The error was mine: it counted a bucket marked
+`may_have_lost_spans` as unsealed, and the mark extends `window + lookback` past a loss.
+
+Still covered by tests only: `max_bucket_linked_traces`, name rules, export, Grafana's routes, most filters, refusal and
+rotation of credentials, and snappy over gRPC.
+
+### Review of the changes since aff8c3d
+
+| Finding | State |
+|---|---|
+| The runbook's rolling upgrade failed. Assembly stopped in a mixed cluster, every node refused, and an old node exited on a newer registry command. | The peer protocol has a new version, and this upgrade needs all nodes stopped. Two such upgrades under verified load had exact counts. |
+| A node raises its directory's version before it finds that its peers are older, so a mistaken rolling step cannot be undone. | Documented |
+| A read in parts could continue in another stored copy of a large trace, with other offsets. Found by reading. | Fixed: the read fails. |
+| The test of the 8 s append timeout had been deleted. | Replaced by one as strict |
+
+No other change to an existing fault test, the simulation or the verifier loosens a limit, a workload or a seed. Three
+groups of unit tests follow changed designs: proportional admission replaced hysteresis, a down node may stay a
+partition's successor, and the materializer's tests wait for deferred links. The verifier now asks another node after a
+socket error.
+
+With relays enabled from three members on, 100 random local faults at 788a555 gave no violation.
