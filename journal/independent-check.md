@@ -282,6 +282,8 @@ or rolled-back disk. The client avoided that node, so every outcome was known. A
 | Retention | An expired bucket and its trace give 404 | 1 |
 | Lost quorum | `status` names the nodes, reads give 503, a conflicting `window` is refused, and `declare-lost` keeps the records | 1 |
 
+A repeat on 5b86a29, three server commits later, had 19 faults and also kept all of them.
+
 The first version of the last history failed on an earlier commit. The error was mine: it counted a bucket marked
 `may_have_lost_spans` as unsealed, and the mark extends `window + lookback` past a loss.
 
