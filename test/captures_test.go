@@ -58,10 +58,13 @@ func replayCapture(t *testing.T, paths []string, spanCount, traceCount int, flag
 	last := cluster.Nodes[0].SendSpans()
 	sentSpans := otlptest.ListSpans(t, decodeCapture(t, paths)...)
 
+	records := cluster.ReadSealedRecords(first, last)
+	require.Zero(t, cluster.GetStats().SpansLate, "sending took %s, and the window is %s", last.Sub(first), cluster.Window)
+
 	// The capture may cross a bucket boundary, so a fingerprint may have two records.
 	fingerprints := map[model.Fingerprint]bool{}
 	occurrenceCount := 0
-	for _, record := range cluster.ReadSealedRecords(first, last) {
+	for _, record := range records {
 		fingerprints[record.Fingerprint] = record.IsComplete
 		occurrenceCount += int(record.OccurrenceCount)
 		stored := cluster.DecodeTraces(record.Traces)
