@@ -31,6 +31,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [placement-and-refusal.md](placement-and-refusal.md) | Placement, cluster time, refusal and node removal |
 | [failover.md](failover.md) | Latency while a node fails, and failover that adds no work under overload |
 | [security.md](security.md) | Node identity, rights, reloading and the cost of TLS |
+| [benchmarking.md](benchmarking.md) | Running clusters side by side, tuning the peers, and the cost of the read features |
 | [verifier.md](verifier.md) | Exact verification without memory for each trace |
 | [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |
 | [independent-check.md](independent-check.md) | The promises under faults and overload, on separate machines |

@@ -1,0 +1,63 @@
+# Running the benchmarks
+
+## Problem
+
+Every target needs three runs of two commits, and a third of them last over ten minutes. To finish in an hour on two
+machines, clusters had to run side by side.
+
+## What failed
+
+- **Large data on tmpfs.** Seven clusters with about 100 GB on tmpfs stalled a whole virtual machine: one cluster's cost
+  rose from 2,500 to 155,000 ns a span.
+- **A repeated `--data-dir`.** The first value won, so runs meant for tmpfs filled the disk. Nodes refused requests at
+  their reserve, but other clusters used that space, and some nodes then exited on a failed Raft write.
+- **Cores budgeted without slack.** A gzip generator takes 2,400 ns a span on free cores and about 4,400 on saturated
+  ones. Six clusters on 12 cores fell behind, and each refused generator then held 9 GB of queued requests.
+- **The benchmark's lookback is 5 s**, also with 10-minute buckets, so memory needed runs of its own.
+- **Verifying a million records** takes about 500 CPU-seconds, even after moving spans instead of copying them and a faster
+  JSON decoder, which together took the comparison from 40 to 25-30 µs a span on a busy core.
+
+## Tuning the peers
+
+Both peers trade memory for CPU time. These are single uncompressed runs at 20,000 spans/s on an overloaded machine,
+where the last three had request timeouts:
+
+| Tuning | Spans per CPU-second | Added RSS per in-flight span, bytes |
+|---|---|---|
+| Collector, one shard, default Go runtime | 56,200 | 3,670 |
+| with `GOMAXPROCS=4` | 56,900 | 4,700 |
+| and `GOGC=300` | 82,000 | 8,470 |
+| and `num_shards: 4` | 78,200 | 9,030 |
+| Refinery with default workers, batching, peer compression and Go runtime | 8,900 | 6,030 |
+| with the settings above and `GOMAXPROCS=4` | 20,400 | 6,150 |
+| and `GOGC=300` | 23,300 | 9,720 |
+| and `GOMAXPROCS=2`, without metrics | 26,100 | 11,630 |
+
+With one shard, `GOMAXPROCS=4`, `GOGC=off` and `GOMEMLIMIT=16GiB`, the Collector did not sustain 100,000 spans/s.
+
+## Cost of the read features
+
+This was measured before `aff8c3d`. The limit for the features behind these reads is 5% of server CPU.
+
+```sh
+mkdir profiles
+go run ./bench --window 5s --cpu-profiles profiles --data-dir /dev/shm \
+  --serve-flag=--export-endpoint=http://127.0.0.1:15900    # an HTTP server that discards the body
+go tool pprof -traces -lines profiles/*
+```
+
+The load is 300,000 spans/s in 40,000 flows, on the same machine at a load average of 32 to 49. The window is 5 s
+instead of 30 s, so that the data fits on tmpfs. The table has shares of all samples in three verified runs, which
+gave 224,000, 205,000 and 171,000 spans per server CPU-second.
+
+| Feature | Stacks that contain | 1-minute bucket, % | Scaled to 10 minutes, % |
+|---|---|---|---|
+| Error counts and histograms | `Histogram`, `addDecision`, `readCounts`, `appendCounts` | 1.3, 1.3, 1.1 | 1.5, 1.5, 1.3 |
+| Flow history | `loadFlows`, `addBucket`, encoding of the flow row | 0.3, 0.2, 0.3 | 0.04, 0.03, 0.04 |
+| Shapes | `getShape`, writing of the shape pack | 0.3, 0.3, 0.2 | 0.03, 0.03, 0.02 |
+| Export, which is off by default | package `export`, its HTTP client, `listAdditions`, `getTraces` | 3.2, 3.1, 2.8 | 0.4, 0.4, 0.3 |
+| Total | | 5.0, 4.8, 4.4 | 1.9, 1.9, 1.6 |
+
+The last column is calculated: it divides all work per record by 10, in the total too (history, shapes, export,
+materializer, trace fetches and Pebble). A profile cannot attribute garbage collection or Pebble's writes to a
+feature, so the shares omit them. For the whole server, each is about 6% of the samples.
