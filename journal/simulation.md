@@ -176,3 +176,25 @@ Two attempts gave nothing. A seed's profile is still flat, with page faults the 
 In the slowest corner of the scenarios (small limits, most links, slowest network and disks; about 1 seed in 500), 40
 seeds passed with sealing delays of up to 102 s, faults included. Link work took 35 to 90 s in the four that I traced.
 Counting a trace's links once per plan, to need fewer commits, did not shorten that.
+
+## 10,000 seeds at `fa56768`
+
+Seeds 3000000 to 3009999: 9,998 passed. Both failures pass on replay with their fixes.
+
+| Seed | Failure | Cause and fix |
+|---|---|---|
+| 3005311 | A sealed stream lost an unacknowledged block after its tail had been replicated. | A killed writer left the block unsynced. A read then derived its index, which repair took as proof of a durable log, so the tail's other copy was dropped. A power loss and one emptied disk followed. Deriving an index now syncs its log. The second review had missed this path around `MeasureLog`. |
+| 3001619 | The cluster refused requests while one machine was cut off from two of four others. | The suspended shard leader could not reach its only preferred successor. It now hands over to the next. |
+
+The second was one of a class. A biased run had one partial partition of 36 s in every seed:
+
+| Change | Seeds with a refusal |
+|---|---|
+| Handing over to the next node, alone | 12 of 300. In six, a peer of the cut-off machine was suspended in its place. In six, the machine led the metadata group and marked its peers down. |
+| Members also report whom they reach, while decisions are behind | 2 of 1,000. In both, the machine led the metadata group, and its work had moved after 17 s, too late for the lag limit of 20 s. **Open.** |
+| Relaying calls through a third node | Not built. It would cover clusters of every size, but changes the data path. |
+
+The reports are limited to 16 members, and were not measured under overload.
+
+At `5b86a29`, which has these fixes, 5,488 seeds from 4000000 on passed and none failed. The run was stopped there for
+lack of time, so no commit has yet passed 10,000 seeds.
