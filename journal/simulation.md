@@ -196,5 +196,5 @@ The second was one of a class. A biased run had one partial partition of 36 s in
 
 The reports are limited to 16 members, and were not measured under overload.
 
-At `5b86a29`, which has these fixes, 5,488 seeds from 4000000 on passed and none failed. The run was stopped there for
-lack of time, so no commit has yet passed 10,000 seeds.
+At `5b86a29`, which has these fixes, 10,020 seeds passed and none failed: 5,488 from 4000000 on, 3,599 from 4100000 and
+933 from 4200000. Each run was stopped from outside, so the seeds then in progress have no result.
