@@ -98,7 +98,7 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	}
 	p.engine.releaseBefore(getRetainedFrom(s.state), work)
 	for epoch := s.first; epoch <= s.last; epoch++ {
-		s.config.Gate.Yield()
+		s.config.Gate.YieldToRequests()
 		input := epochInput{epoch: epoch, rules: rules[epoch-s.first], slices: indexes.GetSlices(epoch, index)}
 		p.engine.processEpoch(input, work)
 	}

@@ -195,7 +195,7 @@ func (f *fetcher) storeBatch(
 
 // storeTrace passes a trace that was fetched in one chunk to the jobs of its items.
 func (m *traceMerger) storeTrace(items []fetchItem, fetched stream.FetchedTrace) error {
-	m.config.Gate.Yield()
+	m.config.Gate.YieldToRequests()
 	m.beginTrace(items[0].window)
 	data, err := m.mergeChunk(fetched)
 	if err != nil {

@@ -19,7 +19,7 @@ const (
 	// overload, which admission ends.
 	maxPauseBudget = 2 * time.Second
 	pauseDivisor   = 4
-	// checkInterval limits the cost of Yield in short loops.
+	// checkInterval limits the cost of YieldToRequests in short loops.
 	checkInterval = time.Millisecond
 )
 
@@ -94,8 +94,8 @@ func (g *Gate) getScanDelayLocked() time.Duration {
 	return time.Since(g.queuedAt)
 }
 
-// Yield sleeps while requests are queued. Background work calls it about once per millisecond of CPU time.
-func (g *Gate) Yield() {
+// YieldToRequests sleeps while requests are queued. Background work calls it about once per millisecond of CPU time.
+func (g *Gate) YieldToRequests() {
 	for g != nil {
 		pause := g.updatePause()
 		if pause <= 0 {

@@ -14,7 +14,7 @@ import (
 
 func measureYield(gate *Gate) time.Duration {
 	startTime := time.Now()
-	gate.Yield()
+	gate.YieldToRequests()
 	return time.Since(startTime)
 }
 
