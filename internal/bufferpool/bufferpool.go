@@ -14,6 +14,8 @@ import (
 const (
 	minClass = 9  // 512 B
 	maxClass = 26 // 64 MiB
+	// maxFreeSize bounds the free buffers of a class, except that a class of larger buffers keeps one.
+	maxFreeSize = 32 << 20
 	// A buffer that stays unused for a whole trimInterval is left to the garbage collector.
 	trimInterval = 30 * time.Second
 )
@@ -86,8 +88,10 @@ func (l *freeList) popBuffer() []byte {
 func (l *freeList) pushBuffer(buffer []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.buffers = append(l.buffers, buffer)
-	l.scheduleTrim()
+	if len(l.buffers)*cap(buffer) < maxFreeSize {
+		l.buffers = append(l.buffers, buffer)
+		l.scheduleTrim()
+	}
 }
 
 func (l *freeList) scheduleTrim() {

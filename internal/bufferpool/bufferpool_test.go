@@ -23,6 +23,23 @@ func TestBufferIsReusedUntilItIsTrimmed(t *testing.T) {
 	})
 }
 
+func TestPutKeepsABoundedNumberOfBytes(t *testing.T) {
+	const bufferSize, bufferCount, expectedReuseCount = 1 << 20, 40, 32
+	isRecycled := map[*byte]bool{}
+	for range bufferCount {
+		buffer := make([]byte, bufferSize)
+		isRecycled[&buffer[0]] = true
+		bufferpool.Put(buffer)
+	}
+	reuseCount := 0
+	for range bufferCount {
+		if isRecycled[&bufferpool.Get(bufferSize)[0]] {
+			reuseCount++
+		}
+	}
+	require.Equal(t, expectedReuseCount, reuseCount)
+}
+
 func TestAppendKeepsTheContentWhenItGrows(t *testing.T) {
 	var buffer, expected []byte
 	for index := range 300 {

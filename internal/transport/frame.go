@@ -40,6 +40,8 @@ type frame struct {
 	timeout    time.Duration
 	body       []byte
 	attachment Attachment
+	// isBodyPooled is true if body comes from bufferpool.
+	isBodyPooled bool
 }
 
 // setTimeout copies the remaining time of ctx to a request.
@@ -118,6 +120,7 @@ func (c *frameConn) readFrame() (*frame, error) {
 		return nil, err
 	}
 	_, _ = c.reader.Discard(frameHeaderSize) // Peek has buffered these bytes.
+	incoming.isBodyPooled = true
 	if incoming.body, err = c.readBytes(bodySize); err != nil {
 		return nil, err
 	}

@@ -24,13 +24,12 @@ func (t *Transport) callLocally(ctx context.Context, request *frame) (*frame, er
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	// The caller may reuse its parts while the handler still runs. A receiver recycles what it gets, so buffers
-	// from outside the pool would accumulate there.
+	// The caller may reuse its parts while the handler still runs.
 	var data []byte
 	for _, part := range request.attachment.Parts {
 		data = bufferpool.Append(data, part)
 	}
-	request.body, request.attachment = bufferpool.Append(nil, request.body), Attachment{Data: data}
+	request.attachment = Attachment{Data: data}
 	request.setTimeout(ctx)
 	call := localCall{request: request, responses: make(chan *frame, 1)}
 	select {
@@ -59,7 +58,6 @@ func (t *Transport) serveLocalCalls() {
 		case call := <-t.localCalls:
 			calls.Go(func() error {
 				response := t.answerRequest(t.lifetime, call.request)
-				response.body = bufferpool.Append(nil, response.body)
 				response.attachment = Attachment{Data: joinParts(response.attachment.Parts)}
 				call.responses <- response
 				return nil

@@ -96,7 +96,9 @@ func encodeMessage(message any) *frame {
 }
 
 func decodeMessage[Message any](incoming *frame) (*Message, error) {
-	defer bufferpool.Put(incoming.body)
+	if incoming.isBodyPooled {
+		defer bufferpool.Put(incoming.body)
+	}
 	message := new(Message)
 	if err := codec.Decode(incoming.body, message); err != nil {
 		return nil, err
