@@ -24,7 +24,7 @@ type clusterOptions struct {
 	DataDirectory string        `name:"data-dir" type:"existingdir" help:"Parent of the temporary data directory."`
 	ServeFlags    []string      `name:"serve-flag" sep:"none" help:"Extra flag for every node. Repeatable."`
 	CPUProfiles   string        `name:"cpu-profiles" type:"existingdir" help:"Directory for a CPU profile of each node."`
-	NodeCPUs      string        `name:"node-cpus" placeholder:"LIST" help:"CPUs that the nodes share, as for taskset -c."`
+	NodeCPUs      []string      `name:"node-cpus" sep:"/" help:"CPU list that all nodes share, or one for each: 0/1/2."`
 	KillNode      bool          `help:"Kill a node after the measured time, and report the others' latency."`
 	Align         bool          `default:"true" negatable:"" help:"Delay the load so that it ends with a bucket."`
 	SealTimeout   time.Duration `default:"10m" help:"Time to wait for sealing after the last bucket closes."`
@@ -68,19 +68,15 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 			return nil, fmt.Errorf("go build: %w\n%s", err, output)
 		}
 	}
-	var launcher []string
-	if o.Cluster.NodeCPUs != "" {
-		taskset, err := exec.LookPath("taskset")
-		if err != nil {
-			return nil, err
-		}
-		launcher = []string{taskset, "-c", o.Cluster.NodeCPUs}
+	launchers, err := o.Cluster.buildLaunchers()
+	if err != nil {
+		return nil, err
 	}
 	fmt.Printf("%d nodes, window %s, bucket %s, lookback %s\n",
 		o.Cluster.Nodes, o.Load.Window, o.Cluster.Bucket, o.Load.Lookback)
 	return localcluster.Start(ctx, localcluster.Config{
 		Executable: binary, DataDirectory: directory, NodeCount: o.Cluster.Nodes, BasePort: o.Cluster.BasePort,
-		Launcher: launcher, TLS: o.Load.TLS,
+		Launchers: launchers, TLS: o.Load.TLS,
 		ServeFlags: append([]string{
 			fmt.Sprint("--window=", o.Load.Window),
 			fmt.Sprint("--bucket=", o.Cluster.Bucket),
@@ -88,6 +84,22 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 			fmt.Sprint("--pprof=", o.Cluster.CPUProfiles != ""),
 		}, o.Cluster.ServeFlags...),
 	})
+}
+
+// buildLaunchers returns, by node index, the command prefixes that apply c.NodeCPUs.
+func (c *clusterOptions) buildLaunchers() (map[int][]string, error) {
+	if len(c.NodeCPUs) == 0 {
+		return nil, nil
+	}
+	if len(c.NodeCPUs) != 1 && len(c.NodeCPUs) != c.Nodes {
+		return nil, fmt.Errorf("--node-cpus has %d lists, expected 1 or %d", len(c.NodeCPUs), c.Nodes)
+	}
+	taskset, err := exec.LookPath("taskset")
+	launchers := map[int][]string{}
+	for index := range c.Nodes {
+		launchers[index] = []string{taskset, "-c", c.NodeCPUs[index%len(c.NodeCPUs)]}
+	}
+	return launchers, err
 }
 
 func (o *options) runVerifiedLoad(ctx context.Context, nodes []localcluster.Node, meter *meter) (result, error) {

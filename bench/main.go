@@ -108,7 +108,7 @@ func (o *options) checkResult(result *result) error {
 		return fmt.Errorf("%d spans were never acknowledged", load.DroppedSpans)
 	case result.Measurement == nil:
 		return errors.New("no span was acknowledged in the measured interval")
-	case load.Latency.P99Ms > o.MaxP99.Seconds()*1000:
+	case o.Load.Concurrency == 0 && load.Latency.P99Ms > o.MaxP99.Seconds()*1000:
 		return fmt.Errorf("p99 acknowledgement latency is %.1f ms, above --max-p99 of %s", load.Latency.P99Ms, o.MaxP99)
 	}
 	return nil

@@ -61,6 +61,7 @@ type Config struct {
 	RequestTimeout time.Duration `help:"Timeout of one attempt. Default: 10s."`
 	RetryTimeout   time.Duration `help:"Time after which a request is no longer retried. Default: 1m."`
 	MaxQueuedSpans int           `help:"Unacknowledged spans above which new requests are dropped. Default: 4000000."`
+	Concurrency    int           `help:"Closed loop: unanswered requests at which sending waits. Default: no limit."`
 
 	Window   time.Duration `help:"The cluster's window, which scales all delays. Default: from the API, or 30s."`
 	Lookback time.Duration `help:"The cluster's lookback, which limits link delays. Default: from the API, or 5m."`
@@ -122,6 +123,7 @@ func (c *Config) validateRanges() error {
 	checkRange("services", float64(c.Services), 2, 1e5)
 	checkRange("hosts", float64(c.Hosts), float64(c.ShardCount), 1e6)
 	checkRange("batch-size", float64(c.BatchSize), 1, 1e5)
+	checkRange("concurrency", float64(c.Concurrency), 0, 1e6)
 	checkRange("batch-timeout in seconds", c.BatchTimeout.Seconds(), 0.001, 3600)
 	checkRange("window in seconds", c.Window.Seconds(), 0.001, 3600)
 	checkRange("lookback in seconds", c.Lookback.Seconds(), 0, 1e9)

@@ -71,7 +71,15 @@ func (g *Generator) Run(ctx context.Context) error {
 	defer g.startSampling(startTime)()
 
 	requests, ctx := errgroup.WithContext(ctx)
+	isClosedLoop := g.config.Concurrency > 0
+	if isClosedLoop {
+		requests.SetLimit(g.config.Concurrency)
+	}
 	for request := range g.workload.IterateRequests() {
+		// A closed loop falls behind the schedule, and omits the requests that it has not reached by its end.
+		if isClosedLoop && g.config.Duration > 0 && time.Since(startTime) > g.workload.GetMaxOffset() {
+			break
+		}
 		scheduledTime := startTime.Add(request.Offset)
 		if SleepContext(ctx, time.Until(scheduledTime)) != nil {
 			break

@@ -46,6 +46,20 @@ func TestSlowServerDoesNotReduceTheSendRate(t *testing.T) {
 	})
 }
 
+func TestClosedLoopSendsAtTheRateOfTheServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig(func(ctx context.Context, connection int, body []byte) Response {
+			time.Sleep(100 * time.Millisecond)
+			return acknowledgeRequest(ctx, connection, body)
+		})
+		config.Concurrency, config.Duration = 2, 30*time.Second
+		summary := runGenerator(t, config).GetSummary()
+		require.InEpsilon(t, 30, summary.ElapsedSeconds, 0.02)
+		require.InEpsilon(t, 600, summary.AcknowledgedRequests, 0.02)
+		require.Zero(t, summary.DroppedSpans)
+	})
+}
+
 func TestRetryGoesToAnotherEndpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		generator := runGenerator(t, newTestConfig(func(ctx context.Context, connection int, body []byte) Response {

@@ -59,8 +59,8 @@ type Config struct {
 	BasePort int
 	// ServeFlags are appended to the command line of every node.
 	ServeFlags []string
-	// Launcher is prepended to it. Its first element is an absolute path, and it must exec its arguments.
-	Launcher []string
+	// Launchers are prepended to it, by node index. Each starts with an absolute path, and must exec its arguments.
+	Launchers map[int][]string
 	// TLS configures the readiness probes if ServeFlags give the nodes credentials.
 	TLS *tls.Config
 }
@@ -79,7 +79,7 @@ func (c Config) DescribeNode(index int) Node {
 		LogFile:       filepath.Join(c.DataDirectory, name+".log"),
 		tls:           c.TLS,
 	}
-	node.Argv = slices.Concat(c.Launcher, []string{
+	node.Argv = slices.Concat(c.Launchers[index], []string{
 		c.Executable, "serve",
 		"--id=" + name,
 		"--machine=" + name,
