@@ -54,6 +54,13 @@ These were calculated and not built:
 | Shorter span IDs or time digests | Up to 6 | With 32-bit IDs, a fingerprint would be wrong every few minutes at the peak load. |
 | The follower keeps only trace IDs and arrival times | 24, on one copy | After a failure it would inflate and scan 45 s of logs while it takes over load. [index-replication.md](index-replication.md) measured a similar design. |
 
+## Version 3: longer time digests
+
+Versions 1 and 2 kept 30 bits of the hash of a span's times. Of 200,000 spans with one ID, parent and label, 19 then
+counted as copies, so equal flows got different fingerprints. The digest now has 64 bits, like the label, which adds 4
+bytes a span to each copy of the index. Hashing only where a request has such spans would miss those of different requests.
+Fetching the bodies when summaries are equal would put every client retry on the slow path.
+
 ## What remains
 
 The disk target is missed. Payload, index, padding and scratch files are 273 bytes before anything is stored, and 19 of

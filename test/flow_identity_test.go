@@ -137,6 +137,25 @@ func TestIrregularTracesHaveTheirGoldenFingerprints(t *testing.T) {
 	}
 }
 
+// With a 30-bit hash of the times, about 5 spans of each trace would count as copies.
+func TestSpansThatDifferOnlyInTimeAllCount(t *testing.T) {
+	t.Parallel()
+	const traceCount, spanCount = 3, 100_000
+	cluster := harness.Start(t, harness.Options{IsCPUIntensive: true})
+	request := ptrace.NewTraces()
+	spans := request.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
+	for index := range traceCount * spanCount {
+		span := spans.AppendEmpty()
+		span.SetTraceID(pcommon.TraceID{byte(1 + index/spanCount)})
+		span.SetSpanID(pcommon.SpanID{1})
+		span.SetEndTimestamp(pcommon.Timestamp(index))
+	}
+	arrival := cluster.Nodes[0].SendTraces(request)
+	records := cluster.ReadSealedRecords(arrival, arrival)
+	require.Equal(t, 1, len(records), "flow count") //nolint:testifylint // Len would print every span.
+	require.EqualValues(t, traceCount, records[0].OccurrenceCount)
+}
+
 func TestTraceOf200000SpansIsReadBackWhole(t *testing.T) {
 	t.Parallel()
 	const spanCount, requestCount = 200_000, 4

@@ -21,7 +21,7 @@ import (
 //
 // The header's checksum covers the Key and the rest of the header.
 const (
-	indexVersion       = 2
+	indexVersion       = 3
 	indexVersionOffset = 4
 	sectionTableOffset = 21
 	sectionEntrySize   = 8
@@ -150,15 +150,15 @@ func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int,
 			return nil, nil, err
 		}
 	}
-	if x.header[indexVersionOffset] == 1 {
-		return x.convertVersion1Runs(runs, sizes)
+	if x.header[indexVersionOffset] < indexVersion {
+		return x.convertRuns(runs, sizes)
 	}
 	return runs, sizes, nil
 }
 
-// convertVersion1Runs converts the result of ReadRuns for an index of version 1. Such an index cannot
+// convertRuns converts the result of ReadRuns for an index of an earlier version. Such an index cannot
 // be derived again instead, because an index outlives its log.
-func (x Index) convertVersion1Runs(runs []byte, sizes []int) ([]byte, []int, error) {
+func (x Index) convertRuns(runs []byte, sizes []int) ([]byte, []int, error) {
 	defer bufferpool.Put(runs)
 	services, err := x.readServices()
 	hashes := map[summary.ServiceHash]summary.ServiceHash{}
@@ -171,7 +171,11 @@ func (x Index) convertVersion1Runs(runs []byte, sizes []int) ([]byte, []int, err
 	for index, size := range sizes {
 		start := len(writer.Output)
 		writer.BeginSection()
-		writer.AppendVersion1Runs(runs[:size], layout, hashes)
+		if x.header[indexVersionOffset] == 1 {
+			writer.AppendVersion1Runs(runs[:size], layout, hashes)
+		} else {
+			writer.AppendVersion2Runs(runs[:size], layout)
+		}
 		runs, sizes[index] = runs[size:], len(writer.Output)-start
 	}
 	return writer.Output, sizes, err

@@ -109,7 +109,7 @@ func (h *Hasher) createNodes(spans []summary.Span) {
 			h.nodes[nodeCount] = node{id: span.ID, firstSpan: int32(index)}
 			*slot = nodeCount
 			nodeCount++
-		} else if compareSpans(*span, spans[h.nodes[*slot].firstSpan]) != 0 {
+		} else if !areCopies(*span, spans[h.nodes[*slot].firstSpan]) {
 			h.sharers = append(h.sharers, *span)
 		}
 	}
@@ -144,7 +144,7 @@ func (h *Hasher) resolveParents(spans []summary.Span) {
 // whose spans name different parents becomes an orphan.
 func (h *Hasher) mergeSharers(spans []summary.Span) {
 	slices.SortFunc(h.sharers, compareSpans)
-	h.sharers = slices.CompactFunc(h.sharers, func(a, b summary.Span) bool { return compareSpans(a, b) == 0 })
+	h.sharers = slices.CompactFunc(h.sharers, areCopies)
 	for _, span := range h.sharers {
 		shared := &h.nodes[*h.findSlot(span.ID)]
 		first := &spans[shared.firstSpan]
@@ -216,8 +216,12 @@ func hashWords(first, second uint64, sum digest) digest {
 	return digest{low: hash.Lo, high: hash.Hi}
 }
 
-// compareSpans returns zero if a and b are copies of one span.
+func areCopies(a, b summary.Span) bool {
+	return a.ID == b.ID && a.ParentID == b.ParentID && a.Label == b.Label && a.TimeDigest.Matches(b.TimeDigest)
+}
+
+// compareSpans orders spans so that copies are adjacent.
 func compareSpans(a, b summary.Span) int {
 	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.ParentID, b.ParentID),
-		cmp.Compare(a.Label, b.Label), cmp.Compare(a.TimeDigest, b.TimeDigest))
+		cmp.Compare(a.Label, b.Label), a.TimeDigest.Compare(b.TimeDigest))
 }

@@ -68,7 +68,7 @@ func generateSpans(random *rand.Rand) []summary.Span {
 	spans := make([]summary.Span, 1+random.IntN(8))
 	for index := range spans {
 		spans[index] = summary.Span{ID: uint64(index + 1), ParentID: random.Uint64N(uint64(index + 1))}
-		spans[index].Label, spans[index].TimeDigest = random.Uint64N(3), random.Uint32N(2)
+		spans[index].Label, spans[index].TimeDigest = random.Uint64N(3), summary.TimeDigest(random.Uint32N(2))
 		if random.IntN(4) == 0 {
 			spans[index].ID = 1 + random.Uint64N(uint64(len(spans)))
 		}
@@ -104,13 +104,25 @@ func TestShapeIgnoresOrderIDsTimesAndCopies(t *testing.T) {
 		spans := generateSpans(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
 		copies := rapid.SliceOf(rapid.SampledFrom(spans)).Draw(t, "copies")
 		changed := rapid.Permutation(slices.Concat(spans, copies)).Draw(t, "order")
-		multiplier, timeMask := rapid.Uint64().Draw(t, "multiplier")|1, rapid.Uint32().Draw(t, "timeMask")
+		multiplier, timeMask := rapid.Uint64().Draw(t, "multiplier")|1, rapid.Uint64().Draw(t, "timeMask")
 		for index := range changed {
 			changed[index].ID *= multiplier
 			changed[index].ParentID *= multiplier
-			changed[index].TimeDigest ^= timeMask
+			changed[index].TimeDigest ^= summary.TimeDigest(timeMask)
 		}
 		require.Equal(t, new(Hasher).Compute(spans), new(Hasher).Compute(changed))
+	})
+}
+
+func TestCopyFromAnEarlierIndexVersionCountsOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		spans := buildTraces(20)["shared"]
+		copies := slices.Clone(spans)
+		for index := range copies {
+			copies[index].TimeDigest %= 1 << 30
+		}
+		mixed := rapid.Permutation(slices.Concat(spans, copies)).Draw(t, "order")
+		require.Equal(t, new(Hasher).Compute(spans), new(Hasher).Compute(mixed))
 	})
 }
 
@@ -149,7 +161,7 @@ func buildTraces(spanCount uint64) map[string][]summary.Span {
 		traces["star"] = append(traces["star"], summary.Span{ID: id << 40, ParentID: min(id-1, 1) << 40})
 		traces["tree"] = append(traces["tree"], summary.Span{ID: id, ParentID: id / 2})
 		traces["cycle"] = append(traces["cycle"], summary.Span{ID: id, ParentID: id%spanCount + 1})
-		traces["shared"] = append(traces["shared"], summary.Span{ID: 1, TimeDigest: uint32(id * 2654435761)})
+		traces["shared"] = append(traces["shared"], summary.Span{ID: 1, TimeDigest: summary.NewTimeDigest(id, 2*id)})
 	}
 	return traces
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // directoryVersion is the version of the layout in docs/formats/data-directory.md.
-const directoryVersion = 2
+const directoryVersion = 3
 
 // directoryIdentity is the content of node.json.
 type directoryIdentity struct {

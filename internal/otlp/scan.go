@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -178,14 +177,11 @@ func (s *scanState) scanSpan(data []byte) error {
 	if leadingID := getLeadingTraceID(data); leadingID != nil && model.TraceID(leadingID) != traceID {
 		return ErrNeedsNormalization
 	}
-	var times [16]byte
-	binary.LittleEndian.PutUint64(times[:], s.startTime)
-	binary.LittleEndian.PutUint64(times[8:], s.endTime)
 	span := summary.Span{
 		ID:         decodeSpanID(s.spanID),
 		ParentID:   decodeSpanID(s.parentID),
 		Label:      s.labelers[0].computeLabel(s.name, s.statusCode),
-		TimeDigest: uint32(xxh3.Hash(times[:])),
+		TimeDigest: summary.NewTimeDigest(s.startTime, s.endTime),
 		HasError:   s.statusCode == statusCodeError,
 	}
 	if len(s.labelers) > 1 {

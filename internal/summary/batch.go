@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -118,7 +117,7 @@ func (b *Batch) EndRun() {
 	labels := template[serviceHashSize+len(spans):]
 	setWord(template, 0, uint64(b.service)) // The loop overwrites the bytes after serviceHashSize.
 	for index := range spans {
-		binary.LittleEndian.PutUint32(digests[index*digestSize:(index+1)*digestSize], spans[index].TimeDigest&digestMask)
+		setWord(digests, index, uint64(spans[index].TimeDigest))
 		template[serviceHashSize+index] = codes[index]
 		setWord(labels, index, spans[index].Label)
 		if b.Layout == DualLabel {

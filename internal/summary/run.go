@@ -5,7 +5,7 @@
 // may refer to that of an earlier one. Integers are little-endian.
 //
 //	run:      header | span IDs, then the parent IDs that are not among them (8 each) |
-//	          time digests (4 each) | template, or the distance back to an equal one (2)
+//	          time digests (8 each) | template, or the distance back to an equal one (2)
 //	link:     header | trace ID at the other end (16)
 //	header:   trace ID (16) | ordinal<<10 + arrival offset (4) |
 //	          parent ID count<<4 + span count, or the Kind of a link (1) |
@@ -30,7 +30,7 @@ const (
 	headerSize     = 22
 
 	idSize          = 8
-	digestSize      = 4
+	digestSize      = 8
 	labelSize       = 8
 	serviceHashSize = 6
 	distanceSize    = 2
@@ -39,7 +39,6 @@ const (
 	arrivalBits        = 10
 	spanCountBits      = 4
 	maxRunSpans        = 1<<spanCountBits - 1
-	digestMask         = 1<<30 - 1
 	sharedTemplateFlag = 0x80
 
 	// A parent code is the index of the parent among the run's IDs, plus flags.
@@ -88,8 +87,7 @@ type Span struct {
 	// Label and PreviousLabel are hashes under model.EpochRules.Current and Previous.
 	Label         uint64
 	PreviousLabel uint64
-	// TimeDigest is a hash of the start and end times. Its low 30 bits are encoded.
-	TimeDigest uint32
+	TimeDigest    TimeDigest
 	// HasError is true if the status code is ERROR.
 	HasError bool
 }
@@ -189,16 +187,15 @@ func (s Section) AppendSpans(spans []Span, offset int) []Span {
 	run, template := Run(s.Runs[offset:]), s.getTemplate(offset)
 	start, count := len(spans), run.GetSpanCount()
 	spans = slices.Grow(spans, count)[:start+count]
-	digestOffset, labels := run.getTemplateOffset()-count*digestSize, template[serviceHashSize+count:]
+	digests, labels := run[run.getTemplateOffset()-count*digestSize:], template[serviceHashSize+count:]
 	ids, added := run[headerSize:], spans[start:]
 	for index := range added {
 		span, code := &added[index], template[serviceHashSize+index]
 		span.ID = getWord(ids, index)
 		span.ParentID = getWord(ids, int(code&parentIndexMask)) * uint64(code/hasParentFlag&1)
 		span.Label, span.PreviousLabel = getWord(labels, index), 0
-		span.TimeDigest = binary.LittleEndian.Uint32(run[digestOffset : digestOffset+digestSize])
+		span.TimeDigest = TimeDigest(getWord(digests, index))
 		span.HasError = code&errorFlag != 0
-		digestOffset += digestSize
 		if s.Layout == DualLabel {
 			span.PreviousLabel = getWord(labels, count+index)
 		}

@@ -41,7 +41,7 @@ func fillBatch(batch *Batch, random *rand.Rand) (spans []decodedSpan) {
 		for range 1 + random.IntN(1<<random.IntN(6)) {
 			span := Span{
 				ID: 1 + random.Uint64N(idCount), ParentID: random.Uint64N(idCount), Label: -random.Uint64N(2),
-				TimeDigest: random.Uint32N(digestMask + 1), HasError: random.IntN(9) == 0,
+				TimeDigest: TimeDigest(random.Uint64()), HasError: random.IntN(9) == 0,
 			}
 			if batch.Layout == DualLabel {
 				span.PreviousLabel = random.Uint64N(2)
@@ -88,6 +88,33 @@ func TestManyServicesHaveDistinctHashes(t *testing.T) {
 	require.Zero(t, serviceCount-len(hashes), "collision count")
 }
 
+func encodeFields(fields ...any) (encoded []byte) {
+	for _, field := range fields {
+		encoded, _ = binary.Append(encoded, binary.LittleEndian, field)
+	}
+	return encoded
+}
+
+func TestVersion2RunsKeepEveryField(t *testing.T) {
+	first, second := model.TraceID{1}, model.TraceID{2}
+	template := encodeFields([6]byte{7}, []byte{errorFlag, hasParentFlag + 2}, []uint64{101, 102})
+	link := encodeFields(first, uint32(0), OutgoingLink, byte(0), second)
+	sharingRun := encodeFields(second, uint32(0), []byte{0x12, sharedTemplateFlag}, []uint64{4, 5, 6}, []uint32{10, 11})
+	encoded := encodeFields(first, uint32(5<<10+999), []byte{0x12, 33}, []uint64{1, 2, 3}, []uint32{8, 9}, template,
+		link, sharingRun, uint16(len(template)+len(link)+len(sharingRun)), link)
+
+	var writer SectionWriter
+	writer.AppendVersion2Runs(encoded, SingleLabel)
+	require.Equal(t, []decodedSpan{
+		{Span{ID: 1, Label: 101, TimeDigest: 8, HasError: true}, first, 7},
+		{Span{ID: 2, ParentID: 3, Label: 102, TimeDigest: 9}, first, 7},
+		{Span{ID: 4, Label: 101, TimeDigest: 10, HasError: true}, second, 7},
+		{Span{ID: 5, ParentID: 6, Label: 102, TimeDigest: 11}, second, 7},
+	}, decodeSection(Section{writer.Output, SingleLabel}))
+	require.Equal(t, encoded[:headerSize], writer.Output[:headerSize])
+	require.Equal(t, link, writer.Output[len(writer.Output)-linkSize:])
+}
+
 func TestVersion1RunsKeepEveryField(t *testing.T) {
 	source, target := model.TraceID{1}, model.TraceID{2}
 	for _, layout := range []Layout{SingleLabel, DualLabel} {
@@ -108,13 +135,9 @@ func TestVersion1RunsKeepEveryField(t *testing.T) {
 			expected = append(expected, decodedSpan{span, source, 1 << 40})
 		}
 		fields = append(fields, source, oldHash, request, byte(254), target, target, oldHash, request, byte(255), source)
-		var encoded []byte
-		for _, field := range fields {
-			encoded, _ = binary.Append(encoded, binary.LittleEndian, field)
-		}
 
 		var writer SectionWriter
-		writer.AppendVersion1Runs(encoded, layout, map[ServiceHash]ServiceHash{7: 1 << 40})
+		writer.AppendVersion1Runs(encodeFields(fields...), layout, map[ServiceHash]ServiceHash{7: 1 << 40})
 		section := Section{writer.Output, layout}
 		require.Equal(t, expected, decodeSection(section))
 		require.Equal(t, model.GetBinIndex(time.Second), Run(section.Runs).GetRootDuration())

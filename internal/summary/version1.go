@@ -18,7 +18,7 @@ const (
 // AppendVersion1Runs converts runs from an index of version 1 and appends them. hashes maps that index's
 // service hashes to the current ones.
 func (w *SectionWriter) AppendVersion1Runs(runs []byte, layout Layout, hashes map[ServiceHash]ServiceHash) {
-	spanSize := 2*idSize + digestSize + int(layout) - 1
+	spanSize := 2*idSize + shortDigestSize + int(layout) - 1
 	batch := Batch{Section: Section{Layout: layout}}
 	for len(runs) > 0 {
 		traceID, request, count := model.TraceID(runs), binary.LittleEndian.Uint32(runs[20:]), int(runs[24])
@@ -42,7 +42,8 @@ func (w *SectionWriter) AppendVersion1Runs(runs []byte, layout Layout, hashes ma
 func (b *Batch) addVersion1Span(traceID *model.TraceID, data []byte) {
 	flags, parentOrDuration := binary.LittleEndian.Uint32(data[24:]), getWord(data, 1)
 	span := Span{
-		ID: getWord(data, 0), Label: getWord(data, 2), TimeDigest: flags >> 2, HasError: flags&version1ErrorFlag != 0,
+		ID: getWord(data, 0), Label: getWord(data, 2), TimeDigest: TimeDigest(flags >> 2),
+		HasError: flags&version1ErrorFlag != 0,
 	}
 	if flags&version1RootFlag == 0 {
 		span.ParentID = parentOrDuration

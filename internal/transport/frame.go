@@ -19,7 +19,7 @@ import (
 //	version (1) | status (1) | method ID (4) | call ID (8) | cluster ID (8) |
 //	timeout in milliseconds, 0 for none (4) | body size (4) | attachment size (4)
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	frameHeaderSize = 34
 	readBufferSize  = 1024
 
