@@ -61,3 +61,31 @@ func TestDeferredIncompleteShapesAreStoredAfterwards(t *testing.T) {
 		require.Contains(t, f.readGroups(), incomplete.TraceKey)
 	})
 }
+
+func TestOnlyABacklogIsFetchedInConcurrentBatches(t *testing.T) {
+	for name, test := range map[string]struct {
+		lag                model.Time
+		memoryBudget       int64
+		expectedFetchCount int
+	}{
+		"on schedule":         {memoryBudget: 1 << 30},
+		"behind":              {lag: 2 * interval, memoryBudget: 1 << 30, expectedFetchCount: 1},
+		"behind, with 64 MiB": {lag: 2 * interval, memoryBudget: 64 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				blocked, next := newTrace(0, 0, 2), newTrace(1, 1, 4)
+				p := newPipeline(1, []*trace{blocked, next})
+				p.blockedID, p.memoryBudget = blocked.ID, test.memoryBudget
+				p.windows[blocked.ID][0].SpanCount = 200_000 // This fills a batch.
+				f := startFixture(t, 1, p)
+				f.lag = test.lag
+				f.reportInterval()
+				time.Sleep(10 * time.Second)
+				p.mutex.Lock()
+				defer p.mutex.Unlock()
+				require.Equal(t, test.expectedFetchCount, p.fetchCount)
+			})
+		})
+	}
+}

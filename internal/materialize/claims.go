@@ -139,7 +139,7 @@ func (w *worker) storeClaimedTraces(
 		return w.incompleteFetcher.storeTraces(ctx, writer, windows, visit)
 	}
 	for index, source := range windows {
-		trace, err := w.storeLargeTrace(ctx, writer, source, new(shapeCache))
+		trace, err := w.storeLargeTrace(ctx, writer, source, true)
 		if err != nil {
 			return nil, err
 		}

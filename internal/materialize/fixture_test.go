@@ -23,6 +23,8 @@ type fixture struct {
 	pipeline *pipeline
 	reported model.Time
 	metrics  []*prometheus.Registry
+	// lag is the time from the close of an interval's last window to its report.
+	lag model.Time
 }
 
 func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
@@ -34,7 +36,7 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 		f.metrics = append(f.metrics, metrics)
 		instance.Go(materialize.New(materialize.Config{
 			Registry: service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
-			Metadata: f, Logger: instance.Logger, Metrics: metrics,
+			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
 		}).Run)
 	})
 	return f
@@ -43,7 +45,7 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 // reportInterval submits the claims of the next interval to every shard.
 func (f *fixture) reportInterval() {
 	starts := model.TimeRange{From: f.reported, To: f.reported + interval}
-	f.Time.Store(int64(starts.To + window))
+	f.Time.Store(int64(starts.To + window + f.lag))
 	for shard := range model.Shard(registrytest.ShardCount) {
 		report := &model.Report{Partitions: []model.Partition{0, 1}, Range: starts}
 		for _, t := range f.pipeline.traces {

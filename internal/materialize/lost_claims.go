@@ -84,7 +84,7 @@ func (w *worker) moveIntactTraces(
 		if found.Window == nil || found.Fingerprint != flow {
 			continue
 		}
-		merger := w.newTraceMerger(found, nil)
+		merger := w.newTraceMerger(found, false)
 		if merged, err := merger.fetchChunks(ctx, func([]byte) error { return nil }); err != nil {
 			return err
 		} else if merged != nil {

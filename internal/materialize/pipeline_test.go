@@ -97,7 +97,8 @@ type pipeline struct {
 	// scanDelay is the duration of VisitLinkTargets.
 	scanDelay time.Duration
 	// traceSize is the size in bytes that FetchTraces assumes for each fragment.
-	traceSize int
+	traceSize    int
+	memoryBudget int64
 }
 
 func newPipeline(seed uint64, traces []*trace) *pipeline {

@@ -200,7 +200,7 @@ func (t *traversal) storeAdditions(
 	largeIndexes, err := t.linkFetcher.storeTraces(ctx, writer, missing, recordLocation)
 	for ; err == nil && len(largeIndexes) > 0; largeIndexes = largeIndexes[1:] {
 		var trace *storedTrace
-		trace, err = t.storeLargeTrace(ctx, writer, missing[largeIndexes[0]], nil)
+		trace, err = t.storeLargeTrace(ctx, writer, missing[largeIndexes[0]], false)
 		recordLocation(largeIndexes[0], trace)
 	}
 	return writer, locations, err

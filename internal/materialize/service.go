@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,7 +84,8 @@ type Service struct {
 
 	completeFetcher, incompleteFetcher, linkFetcher *fetcher
 	// chunkSlots bounds the chunks of large traces in memory.
-	chunkSlots *semaphore.Weighted
+	chunkSlots    *semaphore.Weighted
+	ledShardCount atomic.Int32
 }
 
 // New returns a Service. config.Metadata must already be valid.
@@ -101,8 +103,8 @@ func New(config Config) *Service {
 			"Traces and links that a link traversal had in memory when it committed.",
 			prometheus.ExponentialBuckets(1<<10, 4, 6)),
 	}
-	s.completeFetcher, s.incompleteFetcher = newFetcher(s, 0, new(shapeCache)), newFetcher(s, 0, new(shapeCache))
-	s.linkFetcher = newFetcher(s, config.MemoryBudget, nil)
+	s.completeFetcher, s.incompleteFetcher = newFetcher(s, 0, true), newFetcher(s, 0, true)
+	s.linkFetcher = newFetcher(s, config.MemoryBudget, false)
 	return s
 }
 
@@ -128,6 +130,8 @@ type worker struct {
 }
 
 func (w *worker) leadShard(ctx context.Context) {
+	w.ledShardCount.Add(1)
+	defer w.ledShardCount.Add(-1)
 	var workers sync.WaitGroup
 	startWorker := func(name string, run func(context.Context) error) {
 		workers.Go(func() {

@@ -35,15 +35,12 @@ type traceMerger struct {
 	spans  otlp.Merger
 	isLost bool
 
-	// shapes is nil if the trace needs no shape.
-	shapes  *shapeCache
-	rules   *model.IdentityRules
-	shape   []byte
-	builder shape.Builder
+	needsShape bool
+	builder    shape.Builder
 }
 
-func (s *Service) newTraceMerger(source window, shapes *shapeCache) *traceMerger {
-	m := &traceMerger{Service: s, shapes: shapes}
+func (s *Service) newTraceMerger(source window, needsShape bool) *traceMerger {
+	m := &traceMerger{Service: s, needsShape: needsShape}
 	m.beginTrace(source)
 	return m
 }
@@ -53,23 +50,13 @@ func (m *traceMerger) beginTrace(source window) {
 	m.source, m.isLost = source, false
 	m.spans.Reset()
 	m.builder.Reset()
-	if m.shapes != nil {
-		m.rules = m.config.Metadata.GetState().Identity.GetRules(source.Start)
-		m.shape = m.shapes.shapes[m.getShapeKey()]
-	}
 }
-
-func (m *traceMerger) getShapeKey() shapeKey {
-	return shapeKey{fingerprint: m.source.Fingerprint, rulesFrom: m.rules.From}
-}
-
-func (m *traceMerger) needsShape() bool { return m.shapes != nil && m.shape == nil }
 
 // mergeChunk returns the next bytes of the stored trace.
 func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) ([]byte, error) {
 	data, err := m.spans.MergeFragments(chunk.Fragments)
-	if err == nil && m.needsShape() {
-		err = m.builder.AddSpans(data, m.rules)
+	if err == nil && m.needsShape {
+		err = m.builder.AddSpans(data, m.config.Metadata.GetState().Identity.GetRules(m.source.Start))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("trace %s: %w", m.source.id, err)
@@ -89,18 +76,18 @@ func (m *traceMerger) finishTrace() (*storedTrace, error) {
 	if spanCount < m.source.SpanCount {
 		return nil, fmt.Errorf("trace %s has %d spans, expected at least %d", m.source.id, spanCount, m.source.SpanCount)
 	}
-	if m.needsShape() {
-		m.shape = m.builder.Encode(m.source.SpanCount)
-		m.shapes.addShape(m.getShapeKey(), m.shape)
+	trace := &storedTrace{spanCount: spanCount}
+	if m.needsShape {
+		trace.shape = m.builder.Encode(m.source.SpanCount)
 	}
-	return &storedTrace{spanCount: spanCount, shape: m.shape}, nil
+	return trace, nil
 }
 
 // storeLargeTrace passes a trace of any size to writer and flushes it. It returns nil if spans are lost.
 func (s *Service) storeLargeTrace(
-	ctx context.Context, writer *registry.Writer, source window, shapes *shapeCache,
+	ctx context.Context, writer *registry.Writer, source window, needsShape bool,
 ) (*storedTrace, error) {
-	location, merger := writer.PutTrace(source.LinkTargets, nil), s.newTraceMerger(source, shapes)
+	location, merger := writer.PutTrace(source.LinkTargets, nil), s.newTraceMerger(source, needsShape)
 	trace, err := merger.fetchChunks(ctx, func(data []byte) error { return writer.ExtendTrace(ctx, &location, data) })
 	if trace != nil {
 		trace.location = location

@@ -234,7 +234,8 @@ func (s *Service) runExtraction(ctx context.Context, candidate *extraction) (siz
 	case <-ctx.Done():
 		return 0
 	}
-	s.gate.YieldToRequests()
+	s.config.Gate.YieldToRequests()
+	s.metrics.extractedRequests.Inc()
 	err := s.store.UseRequest(candidate.record.Key, candidate.record.location, func(request []byte) (err error) {
 		candidate.fragments, err = otlp.ExtractTraces(request, candidate.ids)
 		return err

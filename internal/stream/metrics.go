@@ -7,10 +7,11 @@ import (
 )
 
 type metrics struct {
-	commitSeconds  prometheus.Histogram
-	hedgedCommits  prometheus.Counter
-	derivedIndexes prometheus.Counter
-	repairedFiles  prometheus.Counter
+	commitSeconds     prometheus.Histogram
+	hedgedCommits     prometheus.Counter
+	derivedIndexes    prometheus.Counter
+	repairedFiles     prometheus.Counter
+	extractedRequests prometheus.Counter
 }
 
 func newMetrics(s *Service) *metrics {
@@ -27,5 +28,7 @@ func newMetrics(s *Service) *metrics {
 		hedgedCommits:  factory.NewCounter("hedged_commits_total", "Blocks repeated on a standby stream."),
 		derivedIndexes: factory.NewCounter("derived_indexes_total", "Epoch indexes rebuilt from a log."),
 		repairedFiles:  factory.NewCounter("repaired_files_total", "Stream files restored from another copy."),
+		extractedRequests: factory.NewCounter("extracted_requests_total",
+			"Reads of a logged request for the spans of traces to store."),
 	}
 }
