@@ -68,8 +68,8 @@ func TestOnlyABacklogIsFetchedInConcurrentBatches(t *testing.T) {
 		memoryBudget       int64
 		expectedFetchCount int
 	}{
-		"on schedule":         {memoryBudget: 1 << 30},
-		"behind":              {lag: 2 * interval, memoryBudget: 1 << 30, expectedFetchCount: 1},
+		"on schedule":         {memoryBudget: 128 << 20},
+		"behind":              {lag: 2 * interval, memoryBudget: 128 << 20, expectedFetchCount: 1},
 		"behind, with 64 MiB": {lag: 2 * interval, memoryBudget: 64 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -88,4 +88,16 @@ func TestOnlyABacklogIsFetchedInConcurrentBatches(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestIncompleteShapesShareTheFetchOfCompleteFlows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		complete, incomplete := newTrace(0, 0, 2), newTrace(1, 0, 4)
+		incomplete.isIncomplete = true
+		f := startFixture(t, 1, newPipeline(1, []*trace{complete, incomplete}))
+		f.runUntil(4 * interval)
+		require.False(t, f.readGroups()[incomplete.TraceKey].IsComplete)
+		require.EqualValues(t, 1, f.getTotals().IncompleteCount)
+		require.Equal(t, 2, f.pipeline.maxFetchSize)
+	})
 }

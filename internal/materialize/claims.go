@@ -2,6 +2,7 @@ package materialize
 
 import (
 	"context"
+	"fmt"
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
@@ -16,8 +17,8 @@ const (
 )
 
 // runClaims stores the winning claims of one queue. It takes an interval only when every partition
-// has reported it, so all shards fetch from the same requests at about the same time. Incomplete
-// shapes also wait for the interval's complete flows.
+// has reported it, so all shards fetch from the same requests at about the same time. The worker for
+// incomplete shapes gets only those that were not stored together with their interval's complete flows.
 func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 	queue := registry.GetClaimQueue(isComplete)
 	getLimit := func(state *registry.ShardState) model.Time {
@@ -33,7 +34,11 @@ func (w *worker) runClaims(ctx context.Context, isComplete bool) error {
 	}
 	return w.runBatches(ctx, hasWork, func(snapshot *registry.Snapshot) ([]registry.Task, model.Time) {
 		limit := getLimit(&snapshot.State)
-		return w.selectBatch(snapshot, queue, limit), limit
+		tasks := w.selectBatch(snapshot, queue, limit)
+		if isComplete && len(tasks) > 0 {
+			tasks = w.appendIncompleteTasks(snapshot, tasks)
+		}
+		return tasks, limit
 	})
 }
 
@@ -82,6 +87,27 @@ func (w *worker) selectBatch(snapshot *registry.Snapshot, queue registry.Queue, 
 	return tasks
 }
 
+// appendIncompleteTasks adds the incomplete shapes of the intervals of tasks, which are in the same requests, unless
+// they are deferred or older ones are still queued.
+func (w *worker) appendIncompleteTasks(snapshot *registry.Snapshot, tasks []registry.Task) []registry.Task {
+	hasOlderShapes := snapshot.State.QueueHeads[registry.IncompleteClaims] < tasks[0].ID.Anchor
+	if hasOlderShapes || w.config.Metadata.GetState().DefersIncompleteShapes {
+		return tasks
+	}
+	return append(tasks, snapshot.ListTasks(registry.IncompleteClaims, tasks[len(tasks)-1].ID.Anchor+1, maxBatchClaims)...)
+}
+
+// waitForOtherShards waits, for half a report interval at most, until all shards have stored the claims before first.
+// Leaders that drifted apart in a backlog would each make the holders decompress every request again.
+func (w *worker) waitForOtherShards(ctx context.Context, first registry.TaskID) {
+	// A failure costs only that sharing.
+	_, _, _ = w.barriers.Do(fmt.Sprint(first.Queue, first.Anchor), func() (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, w.settings.ReportInterval/2)
+		defer cancel()
+		return nil, w.config.Shards.WaitForClaims(ctx, first.Queue, first.Anchor)
+	})
+}
+
 // storeClaims creates the records of tasks and finishes them. If spans of a claimed trace were
 // lost, it marks the bucket and searches the windows that opened before limit for another trace.
 func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit model.Time) error {
@@ -89,6 +115,10 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	var claims, lost []registry.Member
 	for _, task := range tasks {
 		outcome.Finished, claims = append(outcome.Finished, task.ID), append(claims, task.Members...)
+	}
+	first := tasks[0].ID
+	if len(claims) >= maxBacklogBatchClaims {
+		w.waitForOtherShards(ctx, first)
 	}
 	table, err := w.lookupMembers(ctx, claims)
 	if err != nil {
@@ -107,7 +137,6 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 		windows, found = append(windows, claimed), append(found, claim)
 	}
 	writer := w.shard.NewWriter(getNewestStart(windows), outcome.Finished...)
-	first := tasks[0].ID
 	largeIndexes, err := w.storeClaimedTraces(ctx, first.Queue, writer, windows, func(index int, trace *storedTrace) {
 		if claim := found[index]; trace == nil {
 			lost = append(lost, claim)

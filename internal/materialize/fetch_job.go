@@ -50,7 +50,7 @@ func (f *fetcher) storeTraces(
 	job := &fetchJob{
 		lifetime: ctx, items: make([]fetchItem, 0, len(windows)), newestStart: getNewestStart(windows),
 		results: make(chan *fetchResult), windows: windows, writer: writer, visit: visit,
-		merger: traceMerger{Service: f.Service, needsShape: f.needsShapes},
+		merger: traceMerger{Service: f.Service, needsShape: !f.isForLinks},
 	}
 	for index, source := range windows {
 		if source.SpanCount > maxBatchedTraceSpans {

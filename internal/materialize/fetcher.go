@@ -14,15 +14,17 @@ import (
 )
 
 const (
-	// minFetchSpans limits the spans in one fetch, unless a single trace has more or the fetcher's memory
-	// budget allows more, at bytesPerSpan.
+	// minFetchSpans limits the spans in a batch of claims that are on schedule, unless a single trace has more.
+	// Other batches grow with the memory budget, at bytesPerSpan, because larger ones share more requests.
 	minFetchSpans = 32 << 10
 	maxFetchSpans = 512 << 10
 	bytesPerSpan  = 1 << 10
 	// minFetchSize is the size limit of a fetch, in bytes, under the smallest memory budget.
 	minFetchSize = 16 << 20
 	// maxConcurrentBatches limits the batches of a backlog that are in memory, under the largest memory budget.
-	maxConcurrentBatches = 8
+	maxConcurrentBatches = 2
+	// timePerTrace is the approximate time in which one core of a busy node stores a trace.
+	timePerTrace = 200 * time.Microsecond
 	// An idle fetcher delays a job of at least minGatherTraces by up to a fraction of a report interval,
 	// because the node's other shards are about to submit jobs for the same requests.
 	minGatherTraces = 32
@@ -34,18 +36,17 @@ const (
 
 // fetcher fetches one class of traces for all shards that a node leads, oldest first, so that the shards share the
 // decompression of each request. While it is on schedule, it occupies one core of the node at most. A backlog gets
-// as many concurrent batches as the memory budget allows, and a core for each shard.
+// a core for each shard, and its next batch is fetched meanwhile if the memory budget allows.
 type fetcher struct {
 	*Service
 	jobs      chan *fetchJob
 	spanLimit int
-	sizeLimit int
 	// A batch of a backlog takes one of the slotCount slots, and any other batch takes all.
 	slots     *semaphore.Weighted
 	slotCount int64
 	// pending is in the order of compareItems.
-	pending     []fetchItem
-	needsShapes bool
+	pending    []fetchItem
+	isForLinks bool
 }
 
 type fetchItem struct {
@@ -56,13 +57,12 @@ type fetchItem struct {
 
 func compareItems(a, b fetchItem) int { return a.getKey().Compare(b.getKey()) }
 
-func newFetcher(service *Service, memoryBudget int64, needsShapes bool) *fetcher {
-	spanLimit := int(min(max(memoryBudget/bytesPerSpan, minFetchSpans), maxFetchSpans))
-	sizeLimit := min(2*spanLimit*bytesPerSpan, max(int(service.config.MemoryBudget), minFetchSize))
-	slotCount := min(max(service.config.MemoryBudget/int64(sizeLimit), 1), maxConcurrentBatches)
+func newFetcher(service *Service, isForLinks bool) *fetcher {
+	spanLimit := int(min(max(service.config.MemoryBudget/bytesPerSpan, minFetchSpans), maxFetchSpans))
+	slotCount := min(max(service.config.MemoryBudget/(2*minFetchSpans*bytesPerSpan), 1), maxConcurrentBatches)
 	return &fetcher{
-		Service: service, jobs: make(chan *fetchJob, service.settings.ShardCount), needsShapes: needsShapes,
-		spanLimit: spanLimit, sizeLimit: sizeLimit, slots: semaphore.NewWeighted(slotCount), slotCount: slotCount,
+		Service: service, jobs: make(chan *fetchJob, service.settings.ShardCount), isForLinks: isForLinks,
+		spanLimit: spanLimit, slots: semaphore.NewWeighted(slotCount), slotCount: slotCount,
 	}
 }
 
@@ -79,7 +79,7 @@ func (f *fetcher) runJobs(ctx context.Context) {
 				return
 			}
 		}
-		isBehind, weight := f.isBehind(f.pending[0].job), f.slotCount
+		isBehind, weight := f.isBehind(), f.slotCount
 		if isBehind {
 			weight = 1
 		}
@@ -87,7 +87,7 @@ func (f *fetcher) runJobs(ctx context.Context) {
 			return
 		}
 		f.addJobs(nil)
-		items := f.takeBatch()
+		items := f.takeBatch(isBehind)
 		batches.Go(func() {
 			defer f.slots.Release(weight)
 			f.fetchBatch(ctx, items, isBehind)
@@ -95,15 +95,16 @@ func (f *fetcher) runJobs(ctx context.Context) {
 	}
 }
 
-// isBehind reports whether every window of job closed more than a report interval ago, so that the next job is due.
-func (f *fetcher) isBehind(job *fetchJob) bool {
-	return f.config.Metadata.GetTime() > job.newestStart.Add(f.settings.Window+f.settings.ReportInterval)
+// isBehind reports whether the oldest job's successor is due, or more is pending than one core stores before then.
+func (f *fetcher) isBehind() bool {
+	dueAt := f.pending[0].job.newestStart.Add(f.settings.Window + f.settings.ReportInterval)
+	return f.config.Metadata.GetTime().Add(time.Duration(len(f.pending))*timePerTrace) > dueAt
 }
 
 // gatherJobs returns first and the jobs that the node's other shards submit soon after it.
 func (f *fetcher) gatherJobs(ctx context.Context, first *fetchJob) []*fetchJob {
 	var timeout time.Duration
-	if f == f.linkFetcher && len(first.items) >= minLongGatherTraces {
+	if f.isForLinks && len(first.items) >= minLongGatherTraces {
 		timeout = f.settings.ReportInterval / longGatherDivisor
 	} else if len(first.items) >= minGatherTraces {
 		timeout = f.settings.ReportInterval / gatherDivisor
@@ -135,9 +136,12 @@ func (f *fetcher) addJobs(jobs []*fetchJob) {
 }
 
 // takeBatch removes the oldest items from pending and returns them.
-func (f *fetcher) takeBatch() (items []fetchItem) {
-	count := 0
-	for spanCount := 0; spanCount < f.spanLimit && count < len(f.pending); count++ {
+func (f *fetcher) takeBatch(isBehind bool) (items []fetchItem) {
+	count, spanLimit := 0, minFetchSpans
+	if isBehind || f.isForLinks {
+		spanLimit = f.spanLimit
+	}
+	for spanCount := 0; spanCount < spanLimit && count < len(f.pending); count++ {
 		if isNewTrace(f.pending, count) {
 			spanCount += f.pending[count].SpanCount
 		}
@@ -165,7 +169,7 @@ func (f *fetcher) fetchBatch(ctx context.Context, items []fetchItem, isParallel 
 		}
 		traceIndexes[index] = len(locations) - 1
 	}
-	traces, err := f.config.Streams.FetchTraces(ctx, locations, f.sizeLimit)
+	traces, err := f.config.Streams.FetchTraces(ctx, locations, f.getSizeLimit(items))
 	if errors.Is(err, stream.ErrTooLarge) && len(locations) > 1 {
 		middle := slices.Index(traceIndexes, len(locations)/2)
 		f.fetchBatch(ctx, items[:middle], isParallel)
@@ -184,6 +188,16 @@ func (f *fetcher) fetchBatch(ctx context.Context, items []fetchItem, isParallel 
 		result.entries = append(result.entries, resultEntry{windowIndex: item.index, traceIndex: traceIndexes[index]})
 	}
 	deliverResults(results, isParallel)
+}
+
+// getSizeLimit returns the size limit for fetching items. The largest trace does not raise it, so that one which
+// would delay the others is stored apart.
+func (f *fetcher) getSizeLimit(items []fetchItem) int {
+	spanCount, maxSpanCount := 0, 0
+	for _, item := range items {
+		spanCount, maxSpanCount = spanCount+item.SpanCount, max(maxSpanCount, item.SpanCount)
+	}
+	return min(2*max(spanCount-maxSpanCount, minFetchSpans)*bytesPerSpan, max(int(f.config.MemoryBudget), minFetchSize))
 }
 
 func deliverResults(results []*fetchResult, isParallel bool) {

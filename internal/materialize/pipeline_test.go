@@ -91,6 +91,8 @@ type pipeline struct {
 	random                *rand.Rand
 	failureProbability    float64
 	fetchCount, callCount int
+	// maxFetchSize is the highest number of traces in one call of FetchTraces.
+	maxFetchSize int
 	// blockedID is a trace whose fetch does not return until unblocked is closed.
 	blockedID model.TraceID
 	unblocked chan struct{}
@@ -234,7 +236,7 @@ func (p *pipeline) FetchTraces(
 		results = append(results, fetched)
 	}
 	p.mutex.Lock()
-	p.fetchCount += len(locations)
+	p.fetchCount, p.maxFetchSize = p.fetchCount+len(locations), max(p.maxFetchSize, len(locations))
 	p.mutex.Unlock()
 	return results, p.injectFault(ctx)
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/host"
@@ -56,6 +57,7 @@ type Streams interface {
 // Shards reaches the shards that any node leads. registry.Client implements it.
 type Shards interface {
 	FindTrace(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
+	WaitForClaims(ctx context.Context, queue registry.Queue, end model.Time) error
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
 }
 
@@ -86,6 +88,8 @@ type Service struct {
 	// chunkSlots bounds the chunks of large traces in memory.
 	chunkSlots    *semaphore.Weighted
 	ledShardCount atomic.Int32
+	// barriers merges the calls of waitForOtherShards.
+	barriers singleflight.Group
 }
 
 // New returns a Service. config.Metadata must already be valid.
@@ -103,8 +107,8 @@ func New(config Config) *Service {
 			"Traces and links that a link traversal had in memory when it committed.",
 			prometheus.ExponentialBuckets(1<<10, 4, 6)),
 	}
-	s.completeFetcher, s.incompleteFetcher = newFetcher(s, 0, true), newFetcher(s, 0, true)
-	s.linkFetcher = newFetcher(s, config.MemoryBudget, false)
+	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
+	s.linkFetcher = newFetcher(s, true)
 	return s
 }
 

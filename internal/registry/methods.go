@@ -20,7 +20,8 @@ type response[Result any] struct {
 type method[Argument, Result any] = transport.Method[request[Argument], response[Result]]
 
 var (
-	proposeMethod = method[[]byte, commandResult]{Name: "registry.Propose", Lane: transport.BulkLane}
+	proposeMethod      = method[[]byte, commandResult]{Name: "registry.Propose", Lane: transport.BulkLane}
+	waitForQueueMethod = method[TaskID, transport.Empty]{Name: "registry.WaitForQueue", Lane: transport.BulkLane}
 
 	getSummaryMethod = method[model.TimeRange, *ShardSummary]{Name: "registry.GetSummary", Lane: transport.BulkLane}
 	findTraceMethod  = method[[]model.TraceID, []Membership]{Name: "registry.FindTrace", Lane: transport.BulkLane}

@@ -39,6 +39,7 @@ func New(config Config) *Service {
 		s.shards = append(s.shards, shard)
 	}
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
+	handleMethod(s, t, waitForQueueMethod, (*Shard).waitForQueue)
 	handleRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
 	handleRead(s, t, findTraceMethod, (*Snapshot).ListMemberships)
 	handleRead(s, t, getRecordsMethod, (*Snapshot).getRecords)

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -14,8 +13,8 @@ import (
 	"flowdedup/internal/transport"
 )
 
-// maxFragmentsPerCall bounds the work that a failed call to a holder repeats.
-const maxFragmentsPerCall = 16384
+// maxFragmentsPerCall bounds the size of a request to a holder.
+const maxFragmentsPerCall = 256 << 10
 
 // TraceLocation lists the requests that hold spans of one trace.
 type TraceLocation struct {
@@ -56,7 +55,7 @@ func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, ma
 		trace := &traces[traceIndex]
 		trace.Fragments = make([][]byte, len(location.Positions))
 		for index, position := range location.Positions {
-			key := fragmentKey{Stream: position.Stream, Epoch: position.Epoch, Ordinal: position.Ordinal, ID: location.ID}
+			key := fragmentKey{Position: position, ID: location.ID}
 			read.pending[key.Stream] = append(read.pending[key.Stream], pendingFragment{key, &trace.Fragments[index]})
 			read.fragmentCount++
 			lastStreamID = max(lastStreamID, position.Stream)
@@ -130,7 +129,7 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, address string, strea
 	for _, id := range streams {
 		fragments = append(fragments, r.pending[id]...)
 	}
-	slices.SortFunc(fragments, func(a, b pendingFragment) int { return a.key.comparePosition(b.key) })
+	slices.SortFunc(fragments, func(a, b pendingFragment) int { return comparePosition(&a.key, &b.key) })
 	remainingSize := r.getSizeShare(len(streams), len(fragments))
 	for chunk := range slices.Chunk(fragments, maxFragmentsPerCall) {
 		for isPartial := true; isPartial && len(chunk) > 0 && !r.isTooLarge.Load(); {
@@ -149,12 +148,13 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, address string, strea
 func (r *fragmentRead) readFragments(
 	ctx context.Context, address string, fragments []pendingFragment, remainingSize *int,
 ) (isPartial bool, err error) {
-	keys := make([]fragmentKey, len(fragments))
-	for index, fragment := range fragments {
-		keys[index] = fragment.key
+	keys := bufferpool.Get(len(fragments) * fragmentKeySize)[:0]
+	defer bufferpool.Put(keys)
+	for index := range fragments {
+		keys = appendFragmentKey(keys, &fragments[index].key)
 	}
-	request := &extractRequest{keys: keys}
-	request.Parts = [][]byte{binary.AppendUvarint(nil, uint64(max(*remainingSize, 1)))}
+	request := &extractRequest{MaxSize: max(*remainingSize, 1)}
+	request.Parts = [][]byte{keys}
 	response, err := extractMethod.Call(ctx, r.transport, address, request)
 	if err != nil {
 		return false, err
@@ -166,12 +166,6 @@ func (r *fragmentRead) readFragments(
 	if *remainingSize -= len(data); response.IsTooLarge || *remainingSize < 0 {
 		r.isTooLarge.Store(true)
 	}
-	for index, size := range response.Sizes {
-		if size > 0 {
-			*fragments[index].result, data = data[:size:size], data[size:]
-		} else if size == lostFragmentSize {
-			*fragments[index].result = []byte{}
-		}
-	}
-	return response.IsPartial, nil
+	err = visitFragments(data, len(fragments), func(index int, fragment []byte) { *fragments[index].result = fragment })
+	return response.IsPartial, err
 }

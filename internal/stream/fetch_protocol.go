@@ -1,0 +1,90 @@
+package stream
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+const (
+	fragmentKeySize    = 36
+	fragmentHeaderSize = 8
+)
+
+var extractMethod = transport.Method[extractRequest, extractResponse]{Name: "stream.Extract", Lane: transport.BulkLane}
+
+// extractRequest has fragment keys as its attachment, in the order of comparePosition.
+type extractRequest struct {
+	transport.Attachment
+	// MaxSize is the size limit of the response's attachment, in bytes.
+	MaxSize int
+}
+
+// extractResponse has the fragments that the holder can provide as its attachment, in any order and each after a
+// header. The fragment of a request that was removed from its epoch, because every copy is lost, is empty.
+type extractResponse struct {
+	transport.Attachment
+	// IsPartial is true if maxResponseSize or maxExtractionTime may have excluded fragments. At least one is
+	// then included.
+	IsPartial bool `cbor:",omitempty"`
+	// IsTooLarge is true, and the response otherwise empty, if the fragments exceed MaxSize.
+	IsTooLarge bool `cbor:",omitempty"`
+}
+
+// fragmentKey names the spans of one trace in one request.
+type fragmentKey struct {
+	model.Position
+	ID model.TraceID
+}
+
+func comparePosition(a, b *fragmentKey) int {
+	if a.Epoch != b.Epoch {
+		return cmp.Compare(a.Epoch, b.Epoch)
+	}
+	return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Ordinal, b.Ordinal))
+}
+
+func appendFragmentKey(data []byte, key *fragmentKey) []byte {
+	data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, uint64(key.Stream)), uint64(key.Epoch))
+	return append(binary.LittleEndian.AppendUint32(data, key.Ordinal), key.ID[:]...)
+}
+
+func decodeFragmentKeys(data []byte) ([]fragmentKey, error) {
+	if len(data)%fragmentKeySize != 0 {
+		return nil, fmt.Errorf("fragment keys have %d bytes, expected a multiple of %d", len(data), fragmentKeySize)
+	}
+	keys := make([]fragmentKey, 0, len(data)/fragmentKeySize)
+	for key := range slices.Chunk(data, fragmentKeySize) {
+		keys = append(keys, fragmentKey{ID: model.TraceID(key[20:]), Position: model.Position{
+			Stream: model.StreamID(binary.LittleEndian.Uint64(key)), Epoch: model.Epoch(binary.LittleEndian.Uint64(key[8:])),
+			Ordinal: binary.LittleEndian.Uint32(key[16:]),
+		}})
+	}
+	return keys, nil
+}
+
+func appendFragment(data []byte, keyIndex int, fragment []byte) []byte {
+	data = binary.LittleEndian.AppendUint32(data, uint32(keyIndex))
+	return append(binary.LittleEndian.AppendUint32(data, uint32(len(fragment))), fragment...)
+}
+
+// visitFragments decodes the results of appendFragment, whose key indexes must be below keyCount.
+func visitFragments(data []byte, keyCount int, visit func(keyIndex int, fragment []byte)) error {
+	for len(data) >= fragmentHeaderSize {
+		keyIndex, size := int(binary.LittleEndian.Uint32(data)), int(binary.LittleEndian.Uint32(data[4:]))
+		end := fragmentHeaderSize + size
+		if keyIndex >= keyCount || end > len(data) {
+			break
+		}
+		visit(keyIndex, data[fragmentHeaderSize:end:end])
+		data = data[end:]
+	}
+	if len(data) > 0 {
+		return fmt.Errorf("the last %d bytes of the response are not fragments of the %d keys", len(data), keyCount)
+	}
+	return nil
+}
