@@ -41,9 +41,6 @@ type controller struct {
 	detectsFailuresFrom time.Duration
 	lastJoinAt          time.Duration
 	lastFullBudgetAt    time.Duration
-	// isLeaderCutOff is true while this leader should hand the metadata group over.
-	isLeaderCutOff bool
-	leaderCutOff   stallDetector
 }
 
 // observedNode describes the registered process of a member.
@@ -60,9 +57,8 @@ type observedNode struct {
 	clockSkew, uncorrectedSkew time.Duration
 	// status has its Partitions in ascending order.
 	status         NodeStatus
-	reachability   *reachability
+	detours        []string
 	assembly       stallDetector
-	cutOff         stallDetector
 	suspendedUntil time.Duration
 	// slowDiskUntil is the time before which the node's disk counts as slow.
 	slowDiskUntil time.Duration
@@ -129,7 +125,7 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	node.hasReported, node.lastSeenAt = true, now
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
 	node.isStopped = node.isStopped || request.IsStopping
-	node.status, node.reachability = request.Status, request.Reachability
+	node.status, node.detours = request.Status, request.Detours
 	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {
 		return cmp.Compare(a.Partition, b.Partition)
 	})
@@ -166,7 +162,6 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	advanceFrontier(state)
 	c.advanceCursors(state)
 	c.updateGroupLeaders(state)
-	c.detectCutOffMembers(state, now)
 	c.suspendStalledNodes(state, now)
 	c.completeHandovers(state)
 	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }

@@ -82,7 +82,7 @@ func (s *Service) sendLastHeartbeat(ctx context.Context) {
 func (s *Service) buildHeartbeat() *heartbeatRequest {
 	request := &heartbeatRequest{
 		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
-		Reachability: s.reachability.Load(),
+		Detours: s.config.Transport.ListDetours(),
 	}
 	for _, status := range s.config.Consensus.ListStatuses() {
 		if !status.IsLeader {

@@ -21,9 +21,7 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 	metadataGroup := &state.MetadataGroup
 	c.placeReplicas(state, []*Group{metadataGroup}, newCandidatePool(state, (*Member).isActive), now)
 	metadataGroup.preferLeader(metadataGroup.Leader)
-	spreadLeaders([]*Group{metadataGroup}, newCandidatePool(state, func(member *Member) bool {
-		return member.isActive() && (!c.isLeaderCutOff || member.Process.Node != metadataGroup.Leader)
-	}))
+	spreadLeaders([]*Group{metadataGroup}, newCandidatePool(state, (*Member).isActive))
 
 	isFounded := slices.ContainsFunc(state.Shards, func(group Group) bool { return len(group.Founders) > 0 })
 	if !isFounded && len(state.Members) < state.ExpectedNodeCount && now-c.lastJoinAt < foundingDelay {

@@ -78,8 +78,8 @@ type heartbeatRequest struct {
 	Status    NodeStatus
 	// Groups lists the Raft groups that the node leads.
 	Groups []groupReport `cbor:",omitempty"`
-	// Reachability is nil unless decisions are behind.
-	Reachability *reachability `cbor:",omitempty"`
+	// Detours lists the addresses that the node reaches only through another node.
+	Detours []string `cbor:",omitempty"`
 	// IsStopping is true in the last heartbeat of a process.
 	IsStopping bool `cbor:",omitempty"`
 }

@@ -34,7 +34,6 @@ type Service struct {
 	// leader is set while this node leads the metadata group.
 	leader       atomic.Pointer[leader]
 	statusSource atomic.Pointer[func() NodeStatus]
-	reachability atomic.Pointer[reachability]
 	// joined is closed once this process is registered and has cluster time.
 	joined chan struct{}
 
@@ -91,6 +90,7 @@ func New(config Config) (*Service, error) {
 		ListPendingWitnesses: s.newWitnessLister(&clusterRecord{}),
 	})
 	s.group = config.Consensus.OpenGroup(consensus.MetadataGroup, s.machine)
+	config.Transport.EnableDetours(s)
 	s.registerHandlers()
 	s.registerMetrics()
 	return s, nil
@@ -114,7 +114,6 @@ func (s *Service) runMembership(ctx context.Context) error {
 	leaderContext, stopLeading := context.WithCancel(context.WithoutCancel(ctx))
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.maintainRecord(ctx) })
-	tasks.Go(func() error { return s.checkReachability(ctx) })
 	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
 	tasks.Go(func() error {
 		defer stopLeading()

@@ -76,6 +76,8 @@ type ClusterStatus struct {
 	Refusal string
 	// WaitingFor names, in sentences, the failures that block decisions.
 	WaitingFor []string
+	// CutOffNodes lists the nodes that are an end of the most detours.
+	CutOffNodes []model.NodeID
 	// DegradedStreamCount and DegradedGroupCount count the streams and the Raft groups that are not known
 	// to have all of their copies on live nodes.
 	DegradedStreamCount, DegradedGroupCount int

@@ -70,6 +70,10 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 	addDelays(status, cluster, state)
 	delayCount := len(status.Problems)
 	addNodeFailures(status)
+	if len(cluster.CutOffNodes) > 0 {
+		addProblem(status, "Repair the peer network. The nodes' logs name the unreachable peers.",
+			"Nodes %q exchange calls with some peers only through a third node.", cluster.CutOffNodes)
+	}
 	if cluster.DegradedStreamCount+cluster.DegradedGroupCount > 0 {
 		addProblem(status, "Copies are restored automatically. Stop no other node and replace no other disk until then.",
 			"%d streams and %d Raft groups may lack a copy.", cluster.DegradedStreamCount, cluster.DegradedGroupCount)

@@ -17,6 +17,8 @@ const (
 type route struct {
 	address string
 	lane    Lane
+	// isForwarded gives the calls of other nodes their own connections, and so their own limit of handlers.
+	isForwarded bool
 }
 
 // clientConn is the calling side of a connection.
@@ -34,12 +36,22 @@ type clientConn struct {
 	// silentSince is when a call was first abandoned with frames.receivedBytes at silentAtBytes.
 	silentSince   time.Time
 	silentAtBytes int64
+	// watchdog starts a route check. isWatched is true while it runs for a call that has had no response.
+	watchdog  *time.Timer
+	isWatched bool
 }
 
 func (t *Transport) callPeer(ctx context.Context, destination route, request *frame) (*frame, error) {
 	if t.ownAddress != "" && destination == (route{address: t.ownAddress, lane: BulkLane}) {
 		return t.callLocally(ctx, request)
 	}
+	if intermediary := t.findIntermediary(destination); intermediary != nil {
+		return t.callThrough(ctx, *intermediary, destination, request)
+	}
+	return t.callDirectly(ctx, destination, request)
+}
+
+func (t *Transport) callDirectly(ctx context.Context, destination route, request *frame) (*frame, error) {
 	client, err := t.getConnection(ctx, destination)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
@@ -69,6 +81,7 @@ func (t *Transport) getConnection(ctx context.Context, destination route) (*clie
 	if client == nil || client.lifetime.Err() != nil {
 		client = &clientConn{connected: make(chan struct{}), pending: map[uint64]chan *frame{}}
 		client.lifetime, client.fail = context.WithCancelCause(t.lifetime)
+		client.startWatchdog(func() { t.checkRoute(destination.address) })
 		t.clients[destination] = client
 		go t.runClient(destination, client)
 	}
@@ -91,7 +104,7 @@ func (t *Transport) runClient(destination route, client *clientConn) {
 	if err == nil {
 		client.frames = newFrameConn(client.lifetime, client.fail, conn)
 		close(client.connected)
-		err = client.dispatchResponses()
+		err = client.dispatchResponses(func() { t.endRouteCheck(destination.address) })
 	}
 	client.fail(err)
 
@@ -102,13 +115,50 @@ func (t *Transport) runClient(destination route, client *clientConn) {
 	}
 }
 
-func (c *clientConn) dispatchResponses() error {
+// failConnections ends the calls that wait on the connections to address.
+func (t *Transport) failConnections(address string, cause error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for destination, client := range t.clients {
+		if destination.address == address {
+			client.fail(cause)
+		}
+	}
+}
+
+// startWatchdog calls onSilence whenever the dial or a call has gone routeCheckDelay without any response. That
+// includes a dial or a call that has failed meanwhile.
+func (c *clientConn) startWatchdog(onSilence func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isWatched = true
+	c.watchdog = time.AfterFunc(routeCheckDelay, func() {
+		c.restartWatchdog()
+		onSilence()
+	})
+}
+
+// restartWatchdog stops the watchdog if no call is pending.
+func (c *clientConn) restartWatchdog() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isWatched = len(c.pending) > 0; c.isWatched {
+		c.watchdog.Reset(routeCheckDelay)
+	} else {
+		c.watchdog.Stop()
+	}
+}
+
+func (c *clientConn) dispatchResponses(onResponse func()) error {
 	for {
 		response, err := c.frames.readFrame()
 		if err != nil {
 			return err
 		}
-		if responses := c.removeCall(response.callID); responses != nil {
+		responses := c.removeCall(response.callID)
+		c.restartWatchdog()
+		onResponse()
+		if responses != nil {
 			responses <- response
 		}
 	}
@@ -117,6 +167,10 @@ func (c *clientConn) dispatchResponses() error {
 func (c *clientConn) addCall(responses chan *frame) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !c.isWatched {
+		c.isWatched = true
+		c.watchdog.Reset(routeCheckDelay)
+	}
 	c.lastCallID++
 	c.pending[c.lastCallID] = responses
 	return c.lastCallID

@@ -50,9 +50,7 @@ type attachmentCarrier interface{ getAttachment() *Attachment }
 func (m Method[Request, Response]) Call(
 	ctx context.Context, t *Transport, address string, request *Request,
 ) (*Response, error) {
-	outgoing := encodeMessage(request)
-	outgoing.method = m.getID()
-	incoming, err := t.callPeer(ctx, route{address: address, lane: m.Lane}, outgoing)
+	incoming, err := t.callPeer(ctx, route{address: address, lane: m.Lane}, m.encodeRequest(request))
 	if err != nil {
 		return nil, fmt.Errorf("%s on %s: %w", m.Name, address, err)
 	}
@@ -86,6 +84,12 @@ func (m Method[Request, Response]) Handle(t *Transport, handle func(context.Cont
 }
 
 func (m Method[Request, Response]) getID() uint32 { return uint32(xxh3.HashString(m.Name)) }
+
+func (m Method[Request, Response]) encodeRequest(request *Request) *frame {
+	encoded := encodeMessage(request)
+	encoded.method = m.getID()
+	return encoded
+}
 
 func encodeMessage(message any) *frame {
 	encoded := &frame{body: codec.Encode(message)}

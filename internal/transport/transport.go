@@ -38,6 +38,10 @@ type Transport struct {
 	ownAddress string
 	localCalls chan localCall
 
+	// topology is nil until EnableDetours.
+	topology    atomic.Pointer[Topology]
+	routeChecks sync.Map // address to *routeCheck
+
 	mutex   sync.Mutex
 	clients map[route]*clientConn
 }

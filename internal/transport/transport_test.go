@@ -29,10 +29,15 @@ var echoMethod = transport.Method[echoMessage, echoMessage]{Name: "test.Echo", L
 
 func startTransports(t *testing.T) (world *simhost.World, client, server *transport.Transport) {
 	t.Helper()
-	world, logger := simhost.NewWorld(1), slog.New(slog.DiscardHandler)
-	serverNetwork := world.GetMachine("server").Start().Network
-	server = transport.New(serverNetwork, logger)
-	client = transport.New(world.GetMachine("client").Start().Network, logger)
+	world = simhost.NewWorld(1)
+	return world, startServer(t, world, "client"), startServer(t, world, "server")
+}
+
+// startServer serves echoMethod on port 1 of machine.
+func startServer(t *testing.T, world *simhost.World, machine string) *transport.Transport {
+	t.Helper()
+	network := world.GetMachine(machine).Start().Network
+	server := transport.New(network, slog.New(slog.DiscardHandler))
 	echoMethod.Handle(server, func(_ context.Context, request *echoMessage) (*echoMessage, error) {
 		if request.Text == "fail" {
 			return nil, errors.New("requested failure")
@@ -41,16 +46,15 @@ func startTransports(t *testing.T) (world *simhost.World, client, server *transp
 		request.Parts = [][]byte{bytes.Clone(request.Data)}
 		return request, nil
 	})
-	listener, err := serverNetwork.Listen(serverAddress)
+	listener, err := network.Listen(machine + ":1")
 	require.NoError(t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(listener) })
 	t.Cleanup(func() {
-		client.Close()
 		server.Close()
 		serving.Wait()
 	})
-	return world, client, server
+	return server
 }
 
 func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {

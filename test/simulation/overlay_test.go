@@ -84,15 +84,20 @@ func listRuntimeSubstitutions(directory string) []substitution {
 	}
 }
 
-// simulator holds the paths of the binaries for even seeds, with small limits, and for odd seeds.
-type simulator [2]string
+// simulator is a build of the simulator with its arguments.
+type simulator struct {
+	// binaries holds the paths for even seeds, with small limits, and for odd seeds.
+	binaries  [2]string
+	nodeCount int
+	faults    string
+}
 
 func buildSimulator(t *testing.T, bugs ...substitution) simulator {
 	t.Helper()
-	return simulator{
+	return simulator{nodeCount: *nodeCount, faults: *faults, binaries: [2]string{
 		buildBinary(t, "simulator-even", append(listSmallLimits(), bugs...)),
 		buildBinary(t, "simulator-odd", bugs),
-	}
+	}}
 }
 
 func buildBinary(t *testing.T, name string, substitutions []substitution) string {

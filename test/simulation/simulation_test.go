@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 )
@@ -29,6 +30,7 @@ var (
 	firstSeed = flag.Int("first-seed", 1, "first seed of TestSeeds")
 	seedCount = flag.Int("seed-count", 100, "number of seeds of TestSeeds")
 	nodeCount = flag.Int("nodes", 0, "number of nodes; 0 draws 3 to 6")
+	faults    = flag.String("faults", "mixed", "fault schedule of TestSeeds: mixed or partial-partition")
 )
 
 // runResult is the outcome of one seed.
@@ -43,12 +45,14 @@ type runResult struct {
 
 func (r runResult) getHistoryHash() string { return fmt.Sprintf("%.8x", sha256.Sum256(r.history)) }
 
-func runSeed(ctx context.Context, binaries simulator, seed int) runResult {
-	ctx, cancel := context.WithTimeout(ctx, runTimeout*time.Duration(1+*nodeCount/50))
+func runSeed(ctx context.Context, program simulator, seed int) runResult {
+	ctx, cancel := context.WithTimeout(ctx, runTimeout*time.Duration(1+program.nodeCount/50))
 	defer cancel()
 	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, binaries[seed%2])
-	command.Args = []string{"simulator", "-nodes", strconv.Itoa(*nodeCount), strconv.Itoa(seed)}
+	command := exec.CommandContext(ctx, program.binaries[seed%2])
+	command.Args = []string{
+		"simulator", "-nodes", strconv.Itoa(program.nodeCount), "-faults", program.faults, strconv.Itoa(seed),
+	}
 	command.Env = []string{"GOMAXPROCS=1", "GOGC=off"}
 	command.Stderr = &stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
@@ -65,13 +69,13 @@ func runSeed(ctx context.Context, binaries simulator, seed int) runResult {
 
 // runSeeds runs GOMAXPROCS seeds at a time, and passes the results to visit, concurrently. It starts
 // no further seed after visit has returned false.
-func runSeeds(t *testing.T, binaries simulator, first, count int, visit func(runResult) bool) {
+func runSeeds(t *testing.T, program simulator, first, count int, visit func(runResult) bool) {
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	var isDone atomic.Bool
 	for seed := first; seed < first+count && !isDone.Load(); seed++ {
 		runs.Go(func() error {
-			if !visit(runSeed(t.Context(), binaries, seed)) {
+			if !visit(runSeed(t.Context(), program, seed)) {
 				isDone.Store(true)
 			}
 			return nil
@@ -81,9 +85,9 @@ func runSeeds(t *testing.T, binaries simulator, first, count int, visit func(run
 }
 
 func TestSeeds(t *testing.T) {
-	binaries, directory := buildSimulator(t), t.ArtifactDir()
+	program, directory := buildSimulator(t), t.ArtifactDir()
 	var cpuTime atomic.Int64
-	runSeeds(t, binaries, *firstSeed, *seedCount, func(result runResult) bool {
+	runSeeds(t, program, *firstSeed, *seedCount, func(result runResult) bool {
 		cpuTime.Add(int64(result.cpuTime))
 		if result.failure != "" {
 			t.Errorf("seed %d failed: %.2000s", result.seed, result.failure)
@@ -100,11 +104,22 @@ func TestSeeds(t *testing.T) {
 	t.Logf("ran %d seeds in %s of CPU time", *seedCount, time.Duration(cpuTime.Load()).Round(time.Millisecond))
 }
 
+func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
+	program := buildSimulator(t)
+	program.faults = "partial-partition"
+	for _, size := range []struct{ nodeCount, seedCount int }{{0, 12}, {20, 2}} {
+		program.nodeCount = size.nodeCount
+		runSeeds(t, program, 1, size.seedCount, func(result runResult) bool {
+			return assert.Empty(t, result.failure, "seed %d with -nodes %d", result.seed, size.nodeCount)
+		})
+	}
+}
+
 func TestSeedReplaysItsRun(t *testing.T) {
-	binaries := buildSimulator(t)
+	program := buildSimulator(t)
 	var hashes []string
 	for seed := 1; seed <= 8; seed++ {
-		first, second := runSeed(t.Context(), binaries, seed), runSeed(t.Context(), binaries, seed)
+		first, second := runSeed(t.Context(), program, seed), runSeed(t.Context(), program, seed)
 		require.Equal(t, first.getHistoryHash(), second.getHistoryHash(), "seed %d", seed)
 		require.NotContains(t, hashes, first.getHistoryHash())
 		hashes = append(hashes, first.getHistoryHash())

@@ -92,11 +92,15 @@ func (c *cluster) injectFault(selected fault) {
 	if target.hasFault || target.isRetired || selected.losesData && isOtherDamaged {
 		return
 	}
-	c.logger.Info("FAULT starts", "kind", selected.name, "target", target.id)
+	c.runFault(selected.name, target, selected.inject)
+}
+
+func (c *cluster) runFault(name string, target *server, inject func(*server)) {
+	c.logger.Info("FAULT starts", "kind", name, "target", target.id)
 	target.hasFault = true
-	selected.inject(target)
+	inject(target)
 	target.hasFault, target.lastFaultEnd = false, time.Now()
-	c.logger.Info("FAULT ends", "kind", selected.name, "target", target.id)
+	c.logger.Info("FAULT ends", "kind", name, "target", target.id)
 }
 
 // sleepDuringFault draws durations below, near and above the system's timeouts.
@@ -142,14 +146,15 @@ func injectPause(s *server) {
 	}
 }
 
-// injectPartition blocks one or both directions between s and some or all of the other servers.
-// Clients still reach s.
-func injectPartition(s *server) {
+func injectPartition(s *server) { s.runDuringPartition(drawElement(1, 0.5), sleepDuringFault) }
+
+// runDuringPartition blocks one or both directions between s and, with probability, each other server, until run
+// returns. Clients still reach s.
+func (s *server) runDuringPartition(probability float64, run func()) {
 	world := s.cluster.world
 	directions := drawElement([2]bool{true, true}, [2]bool{true, false}, [2]bool{false, true})
-	isPartial := drawElement(false, true)
 	for _, other := range s.cluster.servers {
-		if isPartial && drawElement(false, true) {
+		if rand.Float64() >= probability {
 			continue
 		}
 		for index, route := range [][2]*simhost.Machine{{s.Machine, other.Machine}, {other.Machine, s.Machine}} {
@@ -160,7 +165,7 @@ func injectPartition(s *server) {
 			}
 		}
 	}
-	sleepDuringFault()
+	run()
 }
 
 func injectReordering(s *server) {

@@ -51,10 +51,14 @@ func setPanicHandler(handle func(processID uint16))
 
 func main() {
 	nodeCount := flag.Int("nodes", 0, "number of nodes; 0 draws a small cluster")
+	faults := flag.String("faults", "mixed", "fault schedule: mixed or partial-partition")
 	flag.Parse()
+	injectFaults := map[string]func(*cluster){
+		"mixed": (*cluster).injectFaults, "partial-partition": (*cluster).injectLongPartialPartition,
+	}[*faults]
 	seed, err := strconv.ParseUint(flag.Arg(0), 10, 64)
-	if err != nil || os.Getenv("GOMAXPROCS") != "1" || os.Getenv("GOGC") != "off" {
-		fmt.Fprintln(os.Stderr, "usage: GOMAXPROCS=1 GOGC=off simulator [-nodes N] SEED")
+	if err != nil || injectFaults == nil || os.Getenv("GOMAXPROCS") != "1" || os.Getenv("GOGC") != "off" {
+		fmt.Fprintln(os.Stderr, "usage: GOMAXPROCS=1 GOGC=off simulator [-nodes N] [-faults SCHEDULE] SEED")
 		os.Exit(2)
 	}
 	setRuntimeSeed(seed)
@@ -67,12 +71,12 @@ func main() {
 		}
 	}()
 	if *nodeCount > 0 {
-		runScenario(newLargeScenario(*nodeCount), newHistoryLogger())
+		runScenario(newLargeScenario(*nodeCount), injectFaults, newHistoryLogger())
 		return
 	}
 	// This fails only if a lower limit is already in force.
 	_ = syscall.Setrlimit(syscall.RLIMIT_DATA, &syscall.Rlimit{Cur: maxMemorySize, Max: maxMemorySize})
-	runScenario(drawScenario(), newHistoryLogger())
+	runScenario(drawScenario(), injectFaults, newHistoryLogger())
 }
 
 // failRun ends the run with a violation. The history ends with the stacks of all goroutines.

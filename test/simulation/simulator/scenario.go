@@ -82,7 +82,7 @@ func drawLoad(settings model.Settings) loadgen.Config {
 	}
 }
 
-func runScenario(parameters scenario, logger *slog.Logger) {
+func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.Logger) {
 	load := drawLoad(parameters.Settings)
 	logger.Info("scenario", "cluster", fmt.Sprintf("%+v", parameters), "load", fmt.Sprintf("%+v", load))
 	c := startCluster(parameters, logger)
@@ -103,7 +103,7 @@ func runScenario(parameters scenario, logger *slog.Logger) {
 		failRun("create the load: %v", err)
 	}
 	var faults sync.WaitGroup
-	faults.Go(c.injectFaults)
+	faults.Go(func() { injectFaults(c) })
 	report, err := verify.Run(context.Background(), generator, verification)
 	if err == nil {
 		err = report.GetError()
