@@ -98,7 +98,7 @@ linters:
             flowdedup/internal/api$, flowdedup/internal/bufferpool$, flowdedup/internal/codec$,
             flowdedup/internal/credential$, flowdedup/internal/host$, flowdedup/internal/inflate$,
             flowdedup/internal/metric$, flowdedup/internal/model$, flowdedup/internal/notify$,
-            flowdedup/internal/summary$, flowdedup/internal/transport$,
+            flowdedup/internal/priority$, flowdedup/internal/summary$, flowdedup/internal/transport$,
           ]
         layer-3:
           files:

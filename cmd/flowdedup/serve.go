@@ -16,6 +16,7 @@ import (
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 	"flowdedup/internal/node"
+	"flowdedup/internal/priority"
 	"flowdedup/internal/resources"
 	"flowdedup/internal/security"
 )
@@ -107,6 +108,7 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		MemoryBudget:       int64(c.MemoryBudget),
 		DiskBudget:         int64(c.DiskBudget),
 		MaxCommitDelay:     c.MaxCommitDelay,
+		Gate:               priority.NewGate(),
 		IsProfilingEnabled: c.Pprof || c.Credentials != "",
 		IsInsecure:         c.Insecure,
 		ExportEndpoint:     c.ExportEndpoint,

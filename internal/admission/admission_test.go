@@ -32,7 +32,8 @@ type loadResult struct {
 
 func newModelNode(clientCount int) *modelNode {
 	node := &modelNode{maxQueueLength: math.MaxInt, clientCount: clientCount, random: rand.New(rand.NewPCG(1, 1))}
-	node.controller = New(node.getDelay, func() bool { return len(node.arrivalTimes) >= node.maxQueueLength }, nil)
+	node.controller = New(node.getDelay, func() time.Duration { return 0 },
+		func() bool { return len(node.arrivalTimes) >= node.maxQueueLength }, nil)
 	return node
 }
 
@@ -137,17 +138,5 @@ func TestClientsAreAdmittedInLongTurnsOfEqualLength(t *testing.T) {
 		for _, history := range histories {
 			require.Regexp(t, "t{30}f{70}", history+history)
 		}
-	})
-}
-
-func TestProbeReportsItsWaitAndExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		probe := schedulerProbe{startedAt: time.Now(), isWaiting: true}
-		time.Sleep(time.Second)
-		require.Equal(t, time.Second, probe.measureDelay(time.Now()))
-		probe.runProbe()
-		require.Equal(t, time.Second, probe.lastDelay)
-		time.Sleep(time.Minute)
-		require.Zero(t, probe.measureDelay(time.Now()))
 	})
 }

@@ -36,9 +36,9 @@ var (
 
 // Controller is safe for concurrent use. It does nothing while no requests arrive.
 type Controller struct {
-	getQueueDelay func() time.Duration
-	isMemoryFull  func() bool
-	probe         schedulerProbe
+	getQueueDelay     func() time.Duration
+	isMemoryFull      func() bool
+	getSchedulerDelay func() time.Duration
 
 	mutex       sync.Mutex
 	limiter     delayLimiter
@@ -47,11 +47,13 @@ type Controller struct {
 
 // New returns a Controller. getQueueDelay returns the time that a request waits for its scan and its commit.
 // isMemoryFull reports whether those queues are at their size limit, which counts like a delay above maxDelay.
-func New(getQueueDelay func() time.Duration, isMemoryFull func() bool, registerer prometheus.Registerer) *Controller {
-	c := &Controller{getQueueDelay: getQueueDelay, isMemoryFull: isMemoryFull}
+func New(
+	getQueueDelay, getSchedulerDelay func() time.Duration, isMemoryFull func() bool, registerer prometheus.Registerer,
+) *Controller {
+	c := &Controller{getQueueDelay: getQueueDelay, getSchedulerDelay: getSchedulerDelay, isMemoryFull: isMemoryFull}
 	factory := metric.NewFactory(registerer, "flowdedup_admission_")
 	factory.AddGauge("scheduler_delay_seconds", "Time that a runnable goroutine waits for a CPU.",
-		func() float64 { return c.probe.measureDelay(time.Now()).Seconds() })
+		func() float64 { return getSchedulerDelay().Seconds() })
 	factory.AddGauge("queue_delay_seconds", "Time that a request waits for its scan and its commit.",
 		func() float64 { return getQueueDelay().Seconds() })
 	return c
@@ -66,7 +68,7 @@ func (c *Controller) AdmitRequest(rank float64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	schedulerDelay := c.probe.measureDelay(now)
+	schedulerDelay := c.getSchedulerDelay()
 	isFull := isMemoryFull || max(schedulerDelay, queueDelay) > maxDelay
 	if isFull {
 		c.limiter.startLimiting(now)

@@ -128,6 +128,7 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 		if output == nil {
 			continue
 		}
+		r.config.Gate.YieldToRequests()
 		for _, batch := range output.batches {
 			claims.addDecisions(batch.getDecisions(r.shard))
 		}

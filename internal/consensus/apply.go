@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"flowdedup/internal/codec"
+	"flowdedup/internal/priority"
 )
 
 // lossEntryType marks the entry that a forced reconfiguration appends. Membership changes use
@@ -45,11 +46,20 @@ func (g *Group) loadState(record replicaRecord) (appliedIndex uint64, err error)
 	return appliedIndex, g.service.store.commitBatch(batch, pebble.NoSync)
 }
 
+// getGate returns nil for the metadata group, because failover waits for it.
+func (g *Group) getGate() *priority.Gate {
+	if g.id == MetadataGroup {
+		return nil
+	}
+	return g.service.config.Gate
+}
+
 // applyEntries executes entries in one batch and returns their results. The batch needs no fsync,
 // because the log is truncated only by a later batch.
 func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (results []any, err error) {
 	writes := g.service.store.database.NewIndexedBatch()
 	batch := &Batch{Reader: Reader{source: writes, prefix: makeMachinePrefix(g.id, generation)}, writes: writes}
+	batch.gate = g.getGate()
 	results = make([]any, len(entries))
 	needsFlush := false
 	for offset, entry := range entries {

@@ -122,7 +122,7 @@ func (g *Group) readGeneration(generation *uint32, read func(*Reader) error) err
 		if g.loadedGeneration.Load() != generation {
 			return ErrNotLeader
 		}
-		return read(&Reader{source: source, prefix: makeMachinePrefix(g.id, *generation)})
+		return read(&Reader{source: source, prefix: makeMachinePrefix(g.id, *generation), gate: g.getGate()})
 	})
 }
 

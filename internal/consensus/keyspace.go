@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"flowdedup/internal/priority"
 )
 
 // Reader is a consistent view of one group's keys.
@@ -13,6 +15,8 @@ type Reader struct {
 	// source is nil in an empty Reader.
 	source pebble.Reader
 	prefix []byte
+	// gate, unless nil, makes scans and writes background work.
+	gate *priority.Gate
 }
 
 // Get returns a copy of the value of key, or nil if key is absent. An empty value is not nil.
@@ -47,6 +51,7 @@ func (r *Reader) VisitValues(keys [][]byte, visit func(index int, value []byte))
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for _, index := range order {
+		r.gate.YieldToRequests()
 		if iterator.SeekPrefixGE(slices.Concat(r.prefix, keys[index])) {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
@@ -84,6 +89,7 @@ func (r *Reader) visitRange(
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for isValid := start(iterator); isValid; isValid = advance(iterator) {
+		r.gate.YieldToRequests()
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return err
@@ -125,6 +131,7 @@ func (b *Batch) Set(key, value []byte) { b.setParts(key, nil, value) }
 
 // setParts stores the concatenation of header and body under key.
 func (b *Batch) setParts(key, header, body []byte) {
+	b.gate.YieldToRequests()
 	operation := b.writes.SetDeferred(len(b.prefix)+len(key), len(header)+len(body))
 	copy(operation.Key[copy(operation.Key, b.prefix):], key)
 	copy(operation.Value[copy(operation.Value, header):], body)

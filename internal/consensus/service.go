@@ -14,6 +14,7 @@ import (
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 	"flowdedup/internal/notify"
+	"flowdedup/internal/priority"
 	"flowdedup/internal/transport"
 )
 
@@ -39,6 +40,7 @@ type Config struct {
 	MemoryBudget int64
 	// DiskBudget is the whole node's disk budget in bytes, or 0 for no limit.
 	DiskBudget int64
+	Gate       *priority.Gate
 	Transport  *transport.Transport
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
@@ -90,7 +92,8 @@ func New(config Config) (*Service, error) {
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.store = &store{
-		disk: config.Host.Disk, directory: config.Directory, logger: config.Logger, failed: notify.NewSignal(),
+		disk:      config.Gate.WrapPebbleDisk(config.Host.Disk),
+		directory: config.Directory, logger: config.Logger, failed: notify.NewSignal(),
 		memoryBudget: config.MemoryBudget, diskBudget: config.DiskBudget,
 	}
 	s.writes = newWorkQueue(&s.workers, s.commitWrites)

@@ -111,7 +111,7 @@ func (o *outgoingTransfer) streamSnapshot(ctx context.Context) error {
 			Data:     codec.Encode(current),
 			Metadata: &raftpb.SnapshotMetadata{Index: &applied.Index, Term: &applied.Term, ConfState: current.getConfState()},
 		}
-		return o.sendKeys(ctx, &Reader{source: reader.source, prefix: makeStatePrefix(g.id, *generation)})
+		return o.sendKeys(ctx, &Reader{source: reader.source, prefix: makeStatePrefix(g.id, *generation), gate: g.getGate()})
 	})
 }
 

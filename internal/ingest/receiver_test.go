@@ -150,7 +150,7 @@ func TestPayloadIsAppendedAsReceived(t *testing.T) {
 
 func TestConnectionIsReadDuringABacklogOfScans(t *testing.T) {
 	t.Parallel()
-	gate, scansEnd := priority.NewGate(nil), make(chan struct{})
+	gate, scansEnd := priority.NewGate(), make(chan struct{})
 	for gate.GetScanDelay() <= maxInlineDelay {
 		go func() {
 			gate.BeginScan()

@@ -8,6 +8,7 @@ import (
 
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
+	"flowdedup/internal/priority"
 	"flowdedup/internal/security"
 )
 
@@ -39,6 +40,8 @@ type Config struct {
 	MemoryBudget, DiskBudget int64
 	// MaxCommitDelay is described in stream.Config.
 	MaxCommitDelay time.Duration
+	// Gate, unless nil, gives requests priority over background work.
+	Gate *priority.Gate
 	// IsProfilingEnabled serves /debug/pprof/ on the API address.
 	IsProfilingEnabled bool
 	// ExportEndpoint, unless empty, enables the export. See export.NewBackend.

@@ -91,7 +91,7 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 	n.startTransport(peerListener)
 	if n.consensus, err = consensus.New(consensus.Config{
 		Host: n.Host, Directory: n.getPath("raft"), Process: n.process, Address: self.Address,
-		MemoryBudget: n.MemoryBudget / storeMemoryDivisor, DiskBudget: n.DiskBudget,
+		MemoryBudget: n.MemoryBudget / storeMemoryDivisor, DiskBudget: n.DiskBudget, Gate: n.Gate,
 		Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err

@@ -54,13 +54,13 @@ func (n *Node) startPipeline() (err error) {
 	if p.streams, err = stream.New(stream.Config{
 		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: n.metadata,
 		Transport: n.transport, ReadBatcher: p.batcher, CheckSpace: p.disk.checkReplicaSpace,
-		MaxCommitDelay: n.MaxCommitDelay, Logger: n.Logger, Metrics: n.Metrics,
+		MaxCommitDelay: n.MaxCommitDelay, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}
 	n.startComponent("streams", p.streams.Run)
 	if p.assembler, err = assembly.New(assembly.Config{
-		Disk: n.Host.Disk, Directory: n.getPath("scratch"), Node: n.ID, View: n.metadata, Gate: p.streams.GetGate(),
+		Disk: n.Host.Disk, Directory: n.getPath("scratch"), Node: n.ID, View: n.metadata, Gate: n.Gate,
 		Indexes: assembly.NewStreamSource(p.streams), Registry: clients.Registry, Transport: n.transport,
 		MemoryBudget: n.MemoryBudget / assemblyMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
@@ -70,7 +70,7 @@ func (n *Node) startPipeline() (err error) {
 	n.startComponent("materializer", materialize.New(materialize.Config{
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor,
 		Registry:     p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
-		Metadata: n.metadata, Gate: p.streams.GetGate(), Logger: n.Logger, Metrics: n.Metrics,
+		Metadata: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	}).Run)
 	if err := p.startExport(clients.Registry); err != nil {
 		return err
@@ -106,10 +106,10 @@ func (p *pipeline) startReceiver() error {
 		return err
 	}
 	grpcListener, httpListener = p.batcher.WrapListener(grpcListener), p.batcher.WrapListener(httpListener)
-	p.admission = admission.New(p.streams.GetQueueDelay, p.isMemoryFull, n.Metrics)
+	p.admission = admission.New(p.streams.GetQueueDelay, n.Gate.GetSchedulerDelay, p.isMemoryFull, n.Metrics)
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
-		ShouldCompress: p.shouldCompress, Gate: p.streams.GetGate(), ReadBatcher: p.batcher,
+		ShouldCompress: p.shouldCompress, Gate: n.Gate, ReadBatcher: p.batcher,
 		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: min(n.MemoryBudget/ingestMemoryDivisor, maxIngestMemory), Logger: n.Logger, Metrics: n.Metrics,
 	})
@@ -130,7 +130,7 @@ func (p *pipeline) checkAdmission() error {
 func (p *pipeline) admitRequest(clientAddress string) (err error) {
 	defer func() {
 		if err != nil {
-			p.streams.GetGate().ClearPauseBudget()
+			p.node.Gate.SuspendPriority()
 		}
 	}()
 	rank := p.ranker.RankRequest(clientAddress)

@@ -1,45 +1,27 @@
-// Package priority orders a node's CPU work during a burst of requests, which the Go scheduler cannot do: first
-// commits and heartbeats, then the requests in arrival order, then the work that no client waits for
-// (journal/failover.md).
+// Package priority orders a node's CPU work, which the Go scheduler cannot do: first commits and heartbeats, then the
+// requests in arrival order, then the background work that no exporter waits for (journal/scheduling.md).
 package priority
 
 import (
 	"runtime"
-	"sync"
 	"time"
 )
 
-const (
-	minScanSlots = 2
+const minScanSlots = 2
 
-	// Background work pauses while a request has been queued for over maxRequestDelay, for pauseStep at a time.
-	maxRequestDelay = 60 * time.Millisecond
-	pauseStep       = 20 * time.Millisecond
-	// The pauses add up to at most maxPauseBudget plus 1/pauseDivisor of the elapsed time. A longer backlog is
-	// overload, which admission ends.
-	maxPauseBudget = 2 * time.Second
-	pauseDivisor   = 4
-	// checkInterval limits the cost of YieldToRequests in short loops.
-	checkInterval = time.Millisecond
-)
-
-// Gate is safe for concurrent use. A nil Gate delays nothing.
+// Gate is safe for concurrent use. A nil Gate delays nothing, which suits virtual time.
 type Gate struct {
-	getAppendDelay func() time.Duration
-	scanSlots      chan struct{}
-	runQueue       runQueue
-
-	mutex        sync.Mutex
-	waitingCount int
-	// queuedAt is when the oldest waiting scan, or the one before it, was queued.
-	queuedAt               time.Time
-	pauseBudget            time.Duration
-	checkedAt, pausedUntil time.Time
+	probe      schedulerProbe
+	scans      scanQueue
+	background *backgroundQueue
 }
 
-// NewGate returns a Gate. getAppendDelay returns the time for which the oldest request has waited for its commit.
-func NewGate(getAppendDelay func() time.Duration) *Gate {
-	return &Gate{getAppendDelay: getAppendDelay, scanSlots: make(chan struct{}, max(runtime.NumCPU(), minScanSlots))}
+// NewGate returns the Gate for a process.
+func NewGate() *Gate {
+	return &Gate{
+		scans:      scanQueue{slots: make(chan struct{}, max(runtime.NumCPU(), minScanSlots))},
+		background: newBackgroundQueue(newGoScheduler()),
+	}
 }
 
 // BeginScan waits, in call order, until fewer requests are being scanned than there are cores. The others stay out
@@ -48,33 +30,17 @@ func (g *Gate) BeginScan() {
 	if g == nil {
 		return
 	}
-	select {
-	case g.scanSlots <- struct{}{}:
-		g.runQueue.detectBacklog()
-		return
-	default:
+	// Scans run to completion, so the slots would never fill if their holders did not yield during a backlog.
+	if hasWaited := g.scans.acquireSlot(); !hasWaited && g.probe.hasBacklog() {
+		runtime.Gosched()
 	}
-	startTime := time.Now()
-	g.updateQueue(1, startTime)
-	g.scanSlots <- struct{}{}
-	g.updateQueue(-1, startTime)
-	g.runQueue.yieldProcessor()
 }
 
 // EndScan must follow each BeginScan.
 func (g *Gate) EndScan() {
 	if g != nil {
-		<-g.scanSlots
+		g.scans.releaseSlot()
 	}
-}
-
-func (g *Gate) updateQueue(change int, queuedAt time.Time) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.waitingCount == 0 || change < 0 {
-		g.queuedAt = queuedAt
-	}
-	g.waitingCount += change
 }
 
 // GetScanDelay returns the time for which the oldest request has waited in BeginScan.
@@ -82,46 +48,29 @@ func (g *Gate) GetScanDelay() time.Duration {
 	if g == nil {
 		return 0
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.getScanDelayLocked()
+	return g.scans.getDelay()
 }
 
-func (g *Gate) getScanDelayLocked() time.Duration {
-	if g.waitingCount == 0 {
+// GetSchedulerDelay returns the time for which a runnable goroutine waits for a processor.
+func (g *Gate) GetSchedulerDelay() time.Duration {
+	if g == nil {
 		return 0
 	}
-	return time.Since(g.queuedAt)
+	lastDelay, currentDelay := g.probe.measureDelays()
+	return max(lastDelay, currentDelay)
 }
 
-// YieldToRequests sleeps while requests are queued. Background work calls it about once per millisecond of CPU time.
+// YieldToRequests waits while other goroutines need the caller's processor. Background work calls it at least once per
+// millisecond of CPU time, without a lock that a commit or a heartbeat needs. Most calls only read the clock.
 func (g *Gate) YieldToRequests() {
-	for g != nil {
-		pause := g.updatePause()
-		if pause <= 0 {
-			return
-		}
-		time.Sleep(pause)
+	if g != nil {
+		g.background.waitForTimeSlice()
 	}
 }
 
-// ClearPauseBudget follows a refusal. A node that refuses requests must not delay the work that ends its backlog.
-func (g *Gate) ClearPauseBudget() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.pauseBudget, g.checkedAt = 0, time.Now()
-}
-
-// updatePause returns the remainder of the current pause, which it starts if necessary.
-func (g *Gate) updatePause() time.Duration {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	now := time.Now()
-	if elapsed := now.Sub(g.checkedAt); elapsed >= checkInterval && !now.Before(g.pausedUntil) {
-		g.pauseBudget, g.checkedAt = min(g.pauseBudget+elapsed/pauseDivisor, maxPauseBudget), now
-		if g.pauseBudget >= pauseStep && g.getScanDelayLocked()+g.getAppendDelay() > maxRequestDelay {
-			g.pauseBudget, g.pausedUntil = g.pauseBudget-pauseStep, now.Add(pauseStep)
-		}
+// SuspendPriority follows a refusal. A node that refuses requests must not delay the work that ends its backlog.
+func (g *Gate) SuspendPriority() {
+	if g != nil {
+		g.background.suspendWaiting(suspensionTime)
 	}
-	return g.pausedUntil.Sub(now)
 }

@@ -9,8 +9,30 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
+
+const pollInterval = 10 * time.Millisecond
+
+// fakeScheduler has a backlog until backlogEnd.
+type fakeScheduler struct {
+	backlogEnd time.Time
+	callCount  atomic.Int64
+}
+
+func (s *fakeScheduler) getLoad() schedulerLoad {
+	s.callCount.Add(1)
+	hasBacklog := time.Now().Before(s.backlogEnd)
+	return schedulerLoad{hasBacklog: hasBacklog, hasIdleProcessor: !hasBacklog}
+}
+
+func (*fakeScheduler) waitForNetworkPoll() { time.Sleep(pollInterval) }
+
+func newGateWithBacklog(duration time.Duration) *Gate {
+	return &Gate{background: newBackgroundQueue(&fakeScheduler{backlogEnd: time.Now().Add(duration)})}
+}
 
 func measureYield(gate *Gate) time.Duration {
 	startTime := time.Now()
@@ -18,14 +40,63 @@ func measureYield(gate *Gate) time.Duration {
 	return time.Since(startTime)
 }
 
-func TestQueuedScansRunInOrderBeforeBackgroundWork(t *testing.T) {
+func TestBackgroundWorkWaitsOnlyForABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(func() time.Duration { return 0 })
-		for range cap(gate.scanSlots) {
+		gate := newGateWithBacklog(2 * pollInterval)
+		require.Equal(t, 2*pollInterval, measureYield(gate))
+		time.Sleep(timeSlice)
+		require.Zero(t, measureYield(gate))
+	})
+}
+
+func TestLastingBacklogStarvesNoBackgroundGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, startTime := newGateWithBacklog(time.Hour), time.Now()
+		runTimes := make([]time.Duration, 3)
+		var workers sync.WaitGroup
+		for index := range runTimes {
+			workers.Go(func() {
+				for ; time.Since(startTime) < time.Minute; runTimes[index] += timeSlice {
+					gate.YieldToRequests()
+					time.Sleep(timeSlice)
+				}
+			})
+		}
+		workers.Wait()
+		for _, runTime := range runTimes {
+			require.InDelta(t, time.Minute.Seconds()/(starvationDivisor+1), runTime.Seconds(), 0.1)
+		}
+	})
+}
+
+func TestRefusalSuspendsPriority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newGateWithBacklog(time.Hour)
+		gate.SuspendPriority()
+		require.Zero(t, measureYield(gate))
+		time.Sleep(suspensionTime)
+		require.Equal(t, starvationTimeout, measureYield(gate))
+	})
+}
+
+func TestPebbleYieldsInFlushesButNotInCommits(t *testing.T) {
+	scheduler := &fakeScheduler{}
+	gate := &Gate{background: newBackgroundQueue(scheduler)}
+	database, err := pebble.Open("", &pebble.Options{FS: gate.WrapPebbleDisk(vfs.NewMem())})
+	require.NoError(t, err)
+	defer database.Close()
+	require.NoError(t, database.Set([]byte("key"), []byte("value"), pebble.Sync))
+	require.Zero(t, scheduler.callCount.Load())
+	require.NoError(t, database.Flush())
+	require.Positive(t, scheduler.callCount.Load())
+}
+
+func TestQueuedScansRunInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate()
+		for range cap(gate.scans.slots) {
 			gate.BeginScan()
 		}
-		require.Zero(t, measureYield(gate))
-
 		const scanCount, scanTime = 10, 10 * time.Millisecond
 		var order []int
 		var scans sync.WaitGroup
@@ -40,33 +111,29 @@ func TestQueuedScansRunInOrderBeforeBackgroundWork(t *testing.T) {
 		}
 		require.Equal(t, scanCount*scanTime, gate.GetScanDelay())
 		gate.EndScan()
-		require.Equal(t, scanCount*scanTime, measureYield(gate))
 		scans.Wait()
 		require.True(t, slices.IsSorted(order), "order %v", order)
 		require.Zero(t, gate.GetScanDelay())
 	})
 }
 
-func TestLastingBacklogDoesNotStarveBackgroundWork(t *testing.T) {
+func TestProbeReportsItsWaitAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(func() time.Duration { return time.Second })
-		require.Greater(t, measureYield(gate), maxPauseBudget)
-		var pausedTime time.Duration
-		for startTime := time.Now(); time.Since(startTime) < time.Minute; time.Sleep(checkInterval) {
-			pausedTime += measureYield(gate)
-		}
-		require.InDelta(t, time.Minute.Seconds()/pauseDivisor, pausedTime.Seconds(), 0.1)
+		gate := &Gate{probe: schedulerProbe{startedAt: time.Now(), isWaiting: true}}
+		time.Sleep(time.Second)
+		require.Equal(t, time.Second, gate.GetSchedulerDelay())
+		gate.probe.runProbe()
+		require.Equal(t, time.Second, gate.probe.lastDelay)
 		time.Sleep(time.Minute)
-		gate.ClearPauseBudget()
-		require.Zero(t, measureYield(gate))
+		require.Zero(t, gate.GetSchedulerDelay())
 	})
 }
 
 func TestScansThatNeverBlockLeaveTheRunQueue(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	gate := NewGate(func() time.Duration { return 0 })
+	gate := NewGate()
 	// Preemptions alone do not fill this many slots.
-	gate.scanSlots = make(chan struct{}, 64)
+	gate.scans.slots = make(chan struct{}, 64)
 	var hasQueued atomic.Bool
 	var scans sync.WaitGroup
 	for range 1000 {

@@ -47,6 +47,7 @@ type Config struct {
 	// CheckSpace, if set, returns an error while the disk has no room for other nodes' records. It is
 	// called for each block, so it must not block.
 	CheckSpace func() error
+	Gate       *priority.Gate
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
 }
@@ -97,7 +98,7 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{config: config, store: store, queue: newAppendQueue(), extractions: newExtractionQueue()}
 	s.committerWakeup = notify.NewSignal()
-	s.gate = priority.NewGate(s.queue.getDelay)
+	s.gate = config.Gate
 	s.replicas = newReplicaTable(config.Catalog, store)
 	s.outputs = &outputSet{service: s}
 	s.metrics = newMetrics(s)
@@ -142,9 +143,6 @@ func (s *Service) GetStatus() Status {
 		StoredBytes:  s.store.GetStoredBytes(),
 	}
 }
-
-// GetGate returns the gate with which the node's other components give priority to commits.
-func (s *Service) GetGate() *priority.Gate { return s.gate }
 
 // GetRules returns the identity rules for a scan that starts now.
 func (s *Service) GetRules() model.EpochRules {

@@ -1,4 +1,4 @@
-package admission
+package priority
 
 import (
 	"runtime"
@@ -9,6 +9,9 @@ import (
 // probeInterval is the least time between two probes, each of which can wake a thread.
 const probeInterval = 25 * time.Millisecond
 
+// backlogDelay is the age of a waiting probe from which scans leave the run queue.
+const backlogDelay = 10 * time.Millisecond
+
 // schedulerProbe measures the delay of the Go scheduler's global run queue, in which goroutines wait when their
 // sockets have become readable. The runtime's own latency histogram is dominated by goroutines that bypass that queue.
 type schedulerProbe struct {
@@ -18,23 +21,28 @@ type schedulerProbe struct {
 	lastDelay time.Duration
 }
 
-// measureDelay starts a probe if one is due. It returns the delay of the last probe, or that of the waiting probe if
-// it is already longer.
-func (p *schedulerProbe) measureDelay(now time.Time) time.Duration {
+// measureDelays starts a probe if one is due. It returns the delay of the last finished probe, and the age of the
+// waiting one, if any.
+func (p *schedulerProbe) measureDelays() (lastDelay, currentDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	age := now.Sub(p.startedAt)
+	age := time.Since(p.startedAt)
 	if p.isWaiting {
-		return max(p.lastDelay, age)
+		return p.lastDelay, age
 	}
 	if age > 2*p.lastDelay+probeInterval {
 		p.lastDelay = 0 // The queue that was measured has had time to empty.
 	}
 	if age >= probeInterval {
-		p.startedAt, p.isWaiting = now, true
+		p.startedAt, p.isWaiting = time.Now(), true
 		go p.runProbe()
 	}
-	return p.lastDelay
+	return p.lastDelay, 0
+}
+
+func (p *schedulerProbe) hasBacklog() bool {
+	_, currentDelay := p.measureDelays()
+	return currentDelay > backlogDelay
 }
 
 func (p *schedulerProbe) runProbe() {
