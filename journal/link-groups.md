@@ -94,10 +94,43 @@ which is nearer. The histories are equal until 411 s, so any implementation join
 removing it. P2 to P4 win: the link joins a, and then b too. The wait ends 45 s after the bucket, not 120 s, because
 the link cursor moves in steps of 20 s and a failure may add 55 s of lag before the cluster refuses spans.
 
-Two more bounds follow from `lookback` and not from the deadline. Both concern only a link to a stored window more than L
-old. It does not wait for a window more than L after its source, which it would not join: that wait would hold all
-stream data for up to a bucket, whose length has no relation to the disks. And a dropped window that closed more than
-L before the source is no longer recognisable, so the link joins the stored one.
+### A link to a window more than a lookback old
+
+At first such a link waited for L at most, and then joined a although a nearer b could still open before the deadline.
+That was a wrong answer. The full wait lasts up to a bucket and 45 s, whatever L is, and s must remain recoverable
+together with everything behind it.
+
+| Option | Assessment |
+|---|---|
+| A longer deferred task | One link makes every node keep 645 s more of streams with the defaults, where 370 s is normal |
+| A hidden group for each source | Connected sources each store the same component. Not built. |
+| A hidden group for each record, merged whole | Wrong if only some of its sources are cancelled. Not built. |
+| One provisional group for each shard and bucket, with its edges | Chosen. A trace is stored once, and the edges tell which traces belong to which source. |
+
+The provisional group has a key beyond every bucket, so scans, watches and deferrals grow it like any other. A pending
+link names two windows and no record, so a target in 40,000 groups costs one row. Each scan looks for a nearer window in
+its own range. When the link is final, the target's groups get an ordinary task that adds s, and a traversal follows
+stored edges as well as live links. Pending links hold the sealing of their bucket, but not the release of streams.
+
+Two cases use the longer deferred task, so they cost disk space but no answer. Beyond 100,000 traces the component may be
+all of a topic's traffic, and a copy in each shard would be larger than the streams. And a representative from a backlog
+can find a source whose reach is longer than that with which the provisional members were followed.
+
+### A forgotten window
+
+Suppose that a is stored, b is dropped as a repeat, and s opens more than L after b has closed. The link joins a. The
+specification requires that:
+
+- `lookback` is "how long a trace stays recoverable and recognisable after its window closes". When s opens, b is
+  neither, and the section on time has a word for that state: "A trace ID that reappears after being forgotten opens a
+  new window". The one exception is a stored trace.
+- "A trace that links to a stored trace joins its group however much later it comes, until retention ends." The link
+  names the ID of a, and a is the only window of that ID that is still recognisable.
+- To withhold s from a, the cluster would have to recognise b for up to `retention`, 7 days instead of 5 minutes. The
+  link would then join nothing, since b is not recoverable, and s would be dropped.
+
+"A link means its target's nearest window" therefore ranges over the stored windows and those that closed at most L before
+the source. `TestDroppedWindowIsRecognizedForOneLookback` checks the last millisecond of that.
 
 ## Evidence
 

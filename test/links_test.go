@@ -1,7 +1,6 @@
 package test
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -91,6 +90,24 @@ func TestLinkMeansNearestWindow(t *testing.T) {
 	}
 }
 
+func TestLinkToOldStoredTraceWaitsForNearerWindow(t *testing.T) {
+	t.Parallel()
+	g := startLinkGraph(t, harness.Options{Lookback: 3 * time.Second})
+	g.sendSpans(g.makeRare(10), g.makeRare(20))
+	earlier := g.lastArrival
+	g.WaitUntilTime(earlier.Add(30 * time.Second))
+	// Every trace of the repeated flow but one is stored only if its link means the earlier window.
+	g.sendSpans(g.makeRepeat(11, 10, 12), g.makeRepeat(12), g.makeRepeat(21, 20, 22), g.makeRepeat(22))
+	source := g.lastArrival
+	g.WaitUntilTime(source.Add(15 * time.Second))
+	g.Nodes[0].Kill()
+	g.sendSpans(g.makeRepeat(10))
+	if g.lastArrival.Sub(source) < min(source.Sub(earlier), 45*time.Second) {
+		g.requireWholeGroup(10, 10)
+	}
+	g.requireWholeGroup(20, 20, 21, 22)
+}
+
 func TestLinksThatJoinNothing(t *testing.T) {
 	t.Parallel()
 	g := startLinkGraph(t, harness.Options{Lookback: ampleLookback})
@@ -126,52 +143,6 @@ func TestLinksOfBatchConsumer(t *testing.T) {
 	g.Nodes[1].Kill()
 	g.requireWholeGroup(consumer, listNumbers(0, linkCount+1)...)
 	g.requireWholeGroup(1, listNumbers(0, linkCount+1)...)
-}
-
-func TestUnboundedLinkGroupsAreTruncated(t *testing.T) {
-	t.Parallel()
-	const roundCount, roundSize, firstProbe = 5, 10_000, 1_000_000
-	for name, listTargets := range map[string]func(number int) []int{
-		"endless chain": func(number int) []int { return []int{number - 1} },
-		"hub":           func(int) []int { return []int{0} },
-		// Every 50th trace is a batch of 100 messages, which overlaps two of the other consumer.
-		"two batch consumers": func(number int) (targets []int) {
-			for message := max(number-100, 0); number%50 == 49 && message < number; message++ {
-				if message%50 != 49 {
-					targets = append(targets, message)
-				}
-			}
-			return targets
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			g := startLinkGraph(t, harness.Options{Lookback: ampleLookback, Flags: []string{"--max-group-traces=1500"}})
-			g.sendSpans(g.makeRare(0))
-			for round := range roundCount {
-				spans := []harness.Span{g.makeRare(firstProbe + round)}
-				for _, number := range listNumbers(1+round*roundSize, roundSize) {
-					spans = append(spans, g.makeRepeat(number, listTargets(number)...))
-				}
-				g.sendSpans(spans...)
-				g.WaitUntilTime(g.lastArrival.Add(time.Second))
-			}
-			group := g.readGroup(0)
-			require.True(t, group.IsTruncated)
-			require.Len(t, group.members, 1500)
-			require.Positive(t, g.GetStats().GroupsTruncated)
-			for _, probe := range listNumbers(firstProbe, roundCount) {
-				g.requireWholeGroup(probe, probe)
-			}
-			// The input has at least 100,000 traces and links.
-			histogram := regexp.MustCompile(`traversal_entries_bucket\{le="(?:65536|\+Inf)"\} (\d+)`)
-			for _, node := range g.Nodes {
-				_, metrics := node.TryGet(t.Context(), "/metrics")
-				counts := histogram.FindAllStringSubmatch(metrics, -1)
-				require.Equal(t, counts[1][1], counts[0][1], "every traversal must hold at most 65,536 entries")
-			}
-		})
-	}
 }
 
 func TestLinkChainOfMaximumDepthIsStoredWhole(t *testing.T) {

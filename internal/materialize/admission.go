@@ -121,14 +121,8 @@ func (t *traversal) admitNeighbors(
 				Record: v.record, Target: candidate.id, Deadline: candidate.watchDeadline, Queue: queue,
 			})
 		}
-		newest := max(v.anchor, g.header.Representative.Start, trace.Start)
-		if candidate.Window == nil || candidate.Start < newest.Add(-t.settings.Lookback) ||
-			t.isMember(snapshot, g, registry.Member{Record: v.record, Trace: candidate.getKey()}) {
-			continue
-		}
-		if !t.deferLink(&deferred, v, candidate, max(newest, candidate.Start)) {
-			added := addition{window: candidate.window, visit: visit{record: v.record, anchor: v.anchor}}
-			t.admitMember(snapshot, g.header, queue, added)
+		if candidate.Window != nil {
+			t.admitNeighbor(snapshot, g, v, candidate, &deferred)
 		}
 	}
 	if deferred.linkCount > 0 {
@@ -137,10 +131,42 @@ func (t *traversal) admitNeighbors(
 	return handledCount
 }
 
+// admitNeighbor follows the link between deferred.member and candidate for the group g of v, or makes it wait.
+func (t *traversal) admitNeighbor(
+	snapshot *registry.Snapshot, g *group, v *visit, candidate neighbor, deferred *deferral,
+) {
+	trace := deferred.member.Trace
+	newest := max(g.header.Representative.Start, trace.Start)
+	if !candidate.isStored {
+		newest = max(newest, v.anchor)
+	}
+	if candidate.Start < newest.Add(-t.settings.Lookback) {
+		return
+	}
+	added := addition{window: candidate.window, visit: visit{record: v.record, anchor: v.anchor}}
+	// The members of a provisional group need not be connected, so it records the links between them too.
+	isMember, needsEdge := t.isMember(snapshot, g, added.getMember()), v.record.IsProvisional() && trace != added.getKey()
+	if (isMember && !needsEdge) || t.addPendingLink(snapshot, trace, candidate, v.anchor) ||
+		t.deferLink(deferred, v, candidate, max(newest, candidate.Start)) {
+		return
+	}
+	if needsEdge {
+		edge := registry.Edge{Bucket: v.record.GetBucketStart(), From: trace, To: added.getKey()}
+		t.plan.addEdge(&t.plan.Links.Provisional.Edges, edge)
+	}
+	if !isMember {
+		t.admitMember(snapshot, g.header, deferred.queue, added)
+	}
+}
+
 // admitMember plans added, or the truncation of its group if a limit excludes it.
 func (t *traversal) admitMember(
 	snapshot *registry.Snapshot, header *registry.Header, queue registry.Queue, added addition,
 ) {
+	if added.record.IsProvisional() {
+		t.admitProvisionalMember(header, added)
+		return
+	}
 	memberCount := header.MemberCount
 	if added.isBudgeted = queue == registry.IndirectLinks && memberCount >= guaranteedGroupSize; added.isBudgeted {
 		memberCount += t.countReserved(snapshot, added.record)

@@ -30,6 +30,11 @@ func (w *worker) getWaitLimit(anchor model.Time) model.Time {
 	return w.settings.GetBucket(anchor).To.Add(maxWaitAfterBucket)
 }
 
+// getDueCursor returns the first link cursor at which every arrival before readTo is known.
+func (w *worker) getDueCursor(readTo model.Time) model.Time {
+	return w.settings.GetInterval(readTo.Add(-w.settings.Window)).To
+}
+
 // deferLink adds the link between d.member and candidate to d, unless it must be followed now. newest is the latest
 // start that is known to be on the path.
 func (t *traversal) deferLink(d *deferral, v *visit, candidate neighbor, newest model.Time) (isDeferred bool) {
@@ -81,7 +86,7 @@ func (t *traversal) enqueueDeferrals() {
 		readTo := min(d.finalAt, oldestFinalAt, t.getWaitLimit(d.anchor))
 		task := registry.Task{
 			ID:     registry.TaskID{Queue: d.queue.GetDeferredQueue(), Anchor: d.anchor},
-			Action: d.action, Due: t.settings.GetInterval(readTo.Add(-t.settings.Window)).To,
+			Action: d.action, Due: t.getDueCursor(readTo),
 		}
 		for range max(d.getReservedCount(), 1) {
 			t.plan.Links.Tasks = appendMember(t.plan.Links.Tasks, task, d.member)

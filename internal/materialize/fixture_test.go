@@ -25,10 +25,12 @@ type fixture struct {
 	metrics  []*prometheus.Registry
 	// lag is the time from the close of an interval's last window to its report.
 	lag model.Time
+	// maxReleaseDelay is how long a deferred task may hold the release of stream data.
+	maxReleaseDelay model.Time
 }
 
 func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
-	f := &fixture{t: t, pipeline: p, reported: origin}
+	f := &fixture{t: t, pipeline: p, reported: origin, maxReleaseDelay: p.lookback + interval}
 	p.view = f
 	f.Start(t, seed, func(instance *consensustest.Instance, service *registry.Service) {
 		f.EditState(func(state *metadata.State) { state.Settings.Lookback = p.lookback.Sub(0) })
@@ -70,6 +72,10 @@ func (f *fixture) releaseData() model.Time {
 	return cursor
 }
 
+func (f *fixture) getSealedTo() model.Time {
+	return min(f.GetSummary(0).GetSealedTo(), f.GetSummary(1).GetSealedTo())
+}
+
 func (f *fixture) waitUntilIdle() {
 	// The link cursor stops only at every fourth interval of a bucket.
 	expected := f.reported - f.reported%bucket%(4*interval)
@@ -78,7 +84,7 @@ func (f *fixture) waitUntilIdle() {
 		deferredFrom := min(state.QueueHeads[registry.DeferredDirectLinks], state.QueueHeads[registry.DeferredIndirectLinks])
 		state.QueueHeads[registry.DeferredDirectLinks], state.QueueHeads[registry.DeferredIndirectLinks] = expected, expected
 		return state.LinkCursor == expected && slices.Min(state.QueueHeads[:]) == expected &&
-			deferredFrom >= expected-f.pipeline.lookback-interval
+			deferredFrom >= expected-f.maxReleaseDelay
 	}
 	f.WaitUntil("the eligible work is finished", func() bool { return f.releaseData() > 0 && isIdle(0) && isIdle(1) })
 	f.releaseData()

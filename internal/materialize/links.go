@@ -81,9 +81,11 @@ func (l *linkWorker) getTarget(state *registry.ShardState) model.Time {
 func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	var tasks []registry.Task
 	var maxAnchor model.Time
+	var provisional provisionalState
 	remaining, isFrontier := maxBatchMembers, false
 	err := l.shard.Read(func(snapshot *registry.Snapshot) {
 		maxAnchor = slices.Min(snapshot.State.QueueHeads[registry.DirectLinks : registry.DeferredIndirectLinks+1])
+		provisional = readProvisionalState(snapshot)
 		takeTasks := func(queue registry.Queue) bool {
 			for _, task := range snapshot.ListTasks(queue, l.cursor, remaining) {
 				tasks, remaining = append(tasks, task), remaining-len(task.Members)
@@ -98,7 +100,7 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return newTraversal(l, maxAnchor).runTasks(ctx, tasks, isFrontier)
+	return newTraversal(l, maxAnchor, provisional).runTasks(ctx, tasks, isFrontier)
 }
 
 // commitOutcome commits outcome, whose Links is set, under the worker's version.

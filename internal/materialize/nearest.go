@@ -9,7 +9,9 @@ import (
 )
 
 // getReadTo returns the time before which every arrival is known, since the windows before the cursor have closed.
-func (l *linkWorker) getReadTo() model.Time { return l.cursor.Add(l.settings.Window) - 1 }
+func (l *linkWorker) getReadTo() model.Time { return l.getReadToAt(l.cursor) }
+
+func (w *worker) getReadToAt(cursor model.Time) model.Time { return cursor.Add(w.settings.Window) - 1 }
 
 // getUnambiguousStarts returns the starts at which a window is the one that a link from a trace that opened at source
 // means, whatever other windows its ID has. The windows of one ID are at least a window and a lookback apart.
@@ -18,9 +20,11 @@ func (w *worker) getUnambiguousStarts(source model.Time) model.TimeRange {
 	return model.TimeRange{From: source.Add(-distance), To: source.Add(distance)}
 }
 
-// findNearestStarts is Index.FindNearestStarts over all known arrivals.
-func (l *linkWorker) findNearestStarts(ctx context.Context, links []assembly.Link) ([]model.Time, error) {
-	arrivals := model.TimeRange{From: l.getReadTo(), To: l.getReadTo()}
+// findNearestStarts is Index.FindNearestStarts over the arrivals before readTo.
+func (l *linkWorker) findNearestStarts(
+	ctx context.Context, links []assembly.Link, readTo model.Time,
+) ([]model.Time, error) {
+	arrivals := model.TimeRange{From: readTo, To: readTo}
 	for _, link := range links {
 		arrivals.From = min(arrivals.From, link.SourceStart)
 	}
@@ -31,10 +35,9 @@ func (l *linkWorker) findNearestStarts(ctx context.Context, links []assembly.Lin
 	return l.config.Index.FindNearestStarts(ctx, links, arrivals)
 }
 
-// getFinalAt returns neighbor.finalAt for link, whose nearest known window opened at start. A link does not reach a
-// window that opens more than a lookback after its source, so it does not wait for one.
+// getFinalAt returns neighbor.finalAt for link, whose nearest known window opened at start.
 func (l *linkWorker) getFinalAt(link assembly.Link, start model.Time) model.Time {
-	finalAt := min(link.SourceStart+(link.SourceStart-start), link.SourceStart.Add(l.settings.Lookback)+1)
+	finalAt := link.SourceStart + (link.SourceStart - start)
 	if finalAt <= max(l.getReadTo(), start.Add(l.settings.Window+l.settings.Lookback)) {
 		return 0
 	}
@@ -53,7 +56,7 @@ func (l *linkWorker) resolveLink(link assembly.Link, start model.Time, table win
 	default:
 		target.window = table.getWindow(model.TraceKey{ID: link.Target, Start: start})
 		target.finalAt = l.getFinalAt(link, start)
-		target.watchDeadline = target.finalAt - 1
+		target.watchDeadline = min(target.finalAt-1, latest)
 	}
 	if target.watchDeadline < l.cursor {
 		target.watchDeadline = 0
@@ -84,7 +87,7 @@ func (l *linkWorker) confirmSources(ctx context.Context, current *level, edges [
 			}
 		}
 	}
-	starts, err := l.findNearestStarts(ctx, links)
+	starts, err := l.findNearestStarts(ctx, links, l.getReadTo())
 	if err != nil {
 		return err
 	}
@@ -110,7 +113,7 @@ func (w *worker) findStoredStarts(ctx context.Context, ids []model.TraceID) (map
 	if len(ids) == 0 {
 		return starts, nil
 	}
-	memberships, err := w.config.Shards.FindTrace(ctx, ids...)
+	memberships, err := w.config.Shards.ListMemberships(ctx, ids...)
 	for _, membership := range memberships {
 		if trace := membership.Member.Trace; !slices.Contains(starts[trace.ID], trace.Start) {
 			starts[trace.ID] = append(starts[trace.ID], trace.Start)

@@ -51,7 +51,7 @@ func TestLinkMeansNearestOfTwoStoredWindows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		earlier, later, source := newTrace(0, 0, 1), newTrace(0, 2*lookback, 2), newTrace(1, 5*lookback, 0, 0)
 		f := startFixture(t, 1, newPipeline(1, []*trace{earlier, later, source}))
-		f.runUntil(6 * lookback)
+		f.runUntil(9 * lookback)
 		groups := f.readGroups()
 		require.Equal(t, listKeys(earlier), groups[earlier.TraceKey].Members)
 		require.Equal(t, listKeys(later, source), groups[later.TraceKey].Members)

@@ -19,6 +19,8 @@ type neighbor struct {
 	watchDeadline model.Time
 	// finalAt, if not zero, is the time before which the link's target can still open a nearer window.
 	finalAt model.Time
+	// isStored is true if the window was read from the shard, so that it need not be recoverable from the streams.
+	isStored bool
 }
 
 // edgeSet joins node with each of neighbors.
@@ -32,7 +34,9 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 	if err := t.locateNodes(current); err != nil {
 		return err
 	}
-	nodes := current.nodes
+	// A trace from before the reach was added over a provisional edge, and all its links are such edges.
+	from := t.getReach(current).From
+	nodes := slices.DeleteFunc(slices.Clone(current.nodes), func(n *node) bool { return n.trace.Start < from })
 	// targets holds the remaining link targets of source.
 	var source *node
 	var targets []model.TraceID
@@ -80,6 +84,10 @@ func (t *traversal) locateNodes(current *level) error {
 	}
 	return t.shard.Read(func(snapshot *registry.Snapshot) {
 		for index, location := range snapshot.LocateMembers(members) {
+			if members[index].Record.IsProvisional() {
+				// A task can be older than a provisional group, which is deleted and created again.
+				location, _ = snapshot.LocateTrace(members[index].Trace)
+			}
 			current.nodes[index].location = location
 		}
 	})
@@ -106,7 +114,7 @@ func (t *traversal) admitTargets(ctx context.Context, current *level, edges []ed
 		}
 		ids = ids[len(edge.neighbors):]
 	}
-	starts, err := t.findNearestStarts(ctx, ambiguousLinks)
+	starts, err := t.findNearestStarts(ctx, ambiguousLinks, t.getReadTo())
 	if err != nil {
 		return err
 	}

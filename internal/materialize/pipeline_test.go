@@ -229,6 +229,9 @@ func (p *pipeline) FetchTraces(
 			}
 		}
 		t := p.traces[location.Positions[0].Ordinal]
+		if t.Start < p.view.GetState().Cursor-window-p.lookback {
+			return nil, assembly.ErrReleased
+		}
 		fetched := stream.FetchedTrace{Fragments: [][]byte{t.encodeSpans()}, IsLost: t.isLost}
 		if t.isLost {
 			fetched.Fragments[0] = nil

@@ -25,7 +25,7 @@ type plan struct {
 	deferrals     []deferral
 	// reservedCounts caches countReserved. Direct links are followed first, so no later deferral changes it.
 	reservedCounts map[registry.RecordKey]int
-	// weight counts the additions, their links, the watches and the deferrals.
+	// weight counts the additions, their links, the watches, the edges and the deferrals.
 	weight int
 }
 
@@ -56,6 +56,11 @@ func (p *plan) addMember(added addition) {
 
 func (p *plan) addWatch(watch registry.Watch) {
 	p.Links.Watches = append(p.Links.Watches, watch)
+	p.weight++
+}
+
+func (p *plan) addEdge(edges *[]registry.Edge, edge registry.Edge) {
+	*edges = append(*edges, edge)
 	p.weight++
 }
 
@@ -91,7 +96,7 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 		arrivals := model.TimeRange{From: trace.Start, To: trace.Start.Add(t.settings.Window)}
 		location, isStored := locations[trace]
 		if !isStored || slices.ContainsFunc(losses, arrivals.Overlaps) {
-			t.markLoss(&p.Outcome, added.record.Bucket)
+			t.markLoss(&p.Outcome, added.record.GetBucketStart())
 		}
 		if !isStored {
 			t.dropAddition(added)

@@ -19,11 +19,15 @@ import (
 
 var seedCount = flag.Uint64("seeds", 12, "number of seeds for TestGroupsCoverGuaranteedReach")
 
-const randomDuration = 12 * bucket
+const (
+	randomDuration             = 20 * bucket
+	waitAfterBucket model.Time = 45_000
+)
 
 // generateTraces returns a random link graph with reused trace IDs, late links and absent targets.
 // Starts are multiples of half an interval, or next to one, so that ties and boundaries are common.
-func generateTraces(random *rand.Rand) (traces []*trace) {
+// Of the links between distant traces, one in farLinkOdds is kept.
+func generateTraces(random *rand.Rand, farLinkOdds int) (traces []*trace) {
 	const idCount = 90
 	drawOffset := func(limit model.Time) model.Time {
 		return model.Time(random.Int64N(int64(2*limit/interval)))*interval/2 + model.Time(random.IntN(5)/4)
@@ -35,13 +39,13 @@ func generateTraces(random *rand.Rand) (traces []*trace) {
 				t.flow, t.isIncomplete = len(traces)+1, random.IntN(3) == 0
 			}
 			t.linkDelay = model.Time(random.IntN(2)) * (window - 1)
-			traces, offset = append(traces, t), offset+window+lookback+1+drawOffset(3*lookback)
+			traces, offset = append(traces, t), offset+window+lookback+1+drawOffset(lookback<<random.IntN(4))
 		}
 	}
 	for linkCount := 0; linkCount < len(traces); {
 		source, target := traces[random.IntN(len(traces))], traces[random.IntN(len(traces))]
 		isFar := source.Start.Sub(target.Start).Abs() > (lookback + interval).Sub(0)
-		if source.ID == target.ID || slices.Contains(source.links, target.ID) || (isFar && random.IntN(8) > 0) {
+		if source.ID == target.ID || slices.Contains(source.links, target.ID) || (isFar && random.IntN(farLinkOdds) > 0) {
 			continue
 		}
 		switch linkCount++; random.IntN(12) {
@@ -102,7 +106,7 @@ func findReach(edges map[*trace][]*trace, representative *trace, maxAge, end mod
 // checkReach checks that each group has the guaranteed members whose paths opened before the
 // cursor, and only members that links to nearest windows connect to it.
 func (f *fixture) checkReach() (totals registry.Totals) {
-	traces, cursor := f.pipeline.traces, f.releaseData()
+	traces, cursor := f.pipeline.traces, f.getSealedTo()
 	groups, isStored := f.readGroups(), map[model.TraceKey]bool{}
 	for _, group := range groups {
 		maps.Copy(isStored, makeSet(group.Members))
@@ -112,7 +116,8 @@ func (f *fixture) checkReach() (totals registry.Totals) {
 	allEdges := map[*trace][]*trace{}
 	for maxAge := window + lookback; maxAge < randomDuration+lookback; maxAge += lookback {
 		for t, neighbors := range listNearestEdges(traces, func(source, target *trace) bool {
-			return target.Start <= source.Start+lookback && (target.Start >= source.Start-maxAge || isStored[target.TraceKey])
+			return target.Start < source.Start-source.Start%bucket+bucket+waitAfterBucket &&
+				(target.Start >= source.Start-maxAge || isStored[target.TraceKey])
 		}) {
 			allEdges[t] = append(allEdges[t], neighbors...)
 		}
@@ -154,7 +159,7 @@ func TestGroupsCoverGuaranteedReach(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
-				p := newPipeline(seed, generateTraces(random))
+				p := newPipeline(seed, generateTraces(random, 4+8*int(seed%2)))
 				p.failureProbability = 0.04 * float64(seed%3)
 				f := startFixture(t, seed, p)
 				for f.reported < origin+randomDuration {

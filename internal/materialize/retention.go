@@ -17,7 +17,7 @@ func (w *worker) runRetention(ctx context.Context) error {
 	for {
 		before := w.config.Metadata.GetTime().Add(-w.config.Metadata.GetState().Limits.Retention)
 		err := w.shard.Read(func(snapshot *registry.Snapshot) {
-			before = w.settings.GetBucket(min(before, snapshot.State.Progress.Cursor)).From
+			before = w.settings.GetBucket(min(before, snapshot.State.GetSealedTo())).From
 		})
 		if err == nil && before > expiredBefore {
 			expiredBefore, err = before, w.shard.ExpireBuckets(ctx, before)

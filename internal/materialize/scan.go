@@ -2,6 +2,7 @@ package materialize
 
 import (
 	"context"
+	"iter"
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
@@ -25,7 +26,8 @@ type linkScan struct {
 	tasks       []registry.Task
 	memberCount int
 	// finished lists the deferred tasks that tasks replaces.
-	finished []registry.TaskID
+	finished    []registry.TaskID
+	provisional registry.ProvisionalUpdate
 }
 
 // advanceCursor scans the windows that opened between the link cursor and to, and moves the cursor to to.
@@ -41,6 +43,9 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 		}
 	}
 	if err := scan.matchWatches(ctx); err != nil {
+		return err
+	}
+	if err := scan.decidePendingLinks(ctx); err != nil {
 		return err
 	}
 	for _, queue := range []registry.Queue{registry.DirectLinks, registry.IndirectLinks} {
@@ -78,19 +83,31 @@ func (s *linkScan) matchTarget(ctx context.Context, snapshot *registry.Snapshot,
 	}
 	s.seenTargets[target] = true
 	memberships := snapshot.ListMemberships([]model.TraceID{target})
-	for _, membership := range memberships {
-		queue := registry.IndirectLinks
-		if membership.IsRepresentative {
-			queue = registry.DirectLinks
-		}
-		// The traversal of a group that is activated later covers this range itself.
-		header := snapshot.GetHeader(membership.Member.Record)
-		if canGrow(header, queue, s.limits) && snapshot.IsActivated(header) {
-			s.addTask(queue, registry.FollowIncoming, membership.Member)
-		}
+	for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
+		s.addTask(queue, registry.FollowIncoming, member)
 	}
 	if len(memberships) == 0 {
 		s.filter.recordFalsePositive(ctx, snapshot)
+	}
+}
+
+// selectGrowingGroups yields those of memberships whose groups can take a neighbor now, with the queue for that task.
+func (s *linkScan) selectGrowingGroups(
+	snapshot *registry.Snapshot, memberships []registry.Membership,
+) iter.Seq2[registry.Member, registry.Queue] {
+	return func(yield func(registry.Member, registry.Queue) bool) {
+		for _, membership := range memberships {
+			queue, member := registry.IndirectLinks, membership.Member
+			if membership.IsRepresentative {
+				queue = registry.DirectLinks
+			}
+			// The traversal of a group that is activated later covers this range itself.
+			header := snapshot.GetHeader(member.Record)
+			if canGrow(header, queue, s.limits) && (member.Record.IsProvisional() || snapshot.IsActivated(header)) &&
+				!yield(member, queue) {
+				return
+			}
+		}
 	}
 }
 
@@ -146,6 +163,7 @@ func (s *linkScan) commitTasks(ctx context.Context, minMemberCount int) error {
 		return nil
 	}
 	outcome := registry.Outcome{Links: &registry.LinkUpdate{Tasks: s.tasks, Cursor: s.cursor}, Finished: s.finished}
-	s.tasks, s.finished, s.memberCount = nil, nil, 0
+	outcome.Links.Provisional = s.provisional
+	s.tasks, s.finished, s.provisional, s.memberCount = nil, nil, registry.ProvisionalUpdate{}, 0
 	return s.commitOutcome(ctx, s.shard.NewWriter(s.cursor), outcome)
 }

@@ -9,7 +9,7 @@
 // The link worker maintains this invariant: every link between a member and a window that opened
 // before the link cursor has been followed, or the member has a task in a queue. A task with anchor
 // A may add windows that opened at or after A minus the lookback. A link whose target may still open a
-// nearer window waits in a deferred task.
+// nearer window waits in a deferred task, or as a pending link (see provisional.go).
 package materialize
 
 import (
@@ -56,8 +56,8 @@ type Streams interface {
 
 // Shards reaches the shards that any node leads. registry.Client implements it.
 type Shards interface {
-	FindTrace(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	WaitForClaims(ctx context.Context, queue registry.Queue, end model.Time) error
+	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
 }
 

@@ -51,7 +51,7 @@ func TestGroupsOfLargeTracesGrowWhateverTheOrderOfStoring(t *testing.T) {
 		}
 		f.WaitUntil("the newer trace is stored", func() bool { return f.GetSummary(0).Totals.CompleteCount == 1 })
 		close(p.unblocked)
-		f.runUntil(5 * bucket)
+		f.runUntil(4 * lookback)
 		groups := f.readGroups()
 		require.Equal(t, listKeys(older, olderSource), groups[older.TraceKey].Members)
 		require.Equal(t, listKeys(newer, newerSource), groups[newer.TraceKey].Members)

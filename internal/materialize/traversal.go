@@ -24,6 +24,7 @@ type traversal struct {
 	isBudgetSpent map[model.Time]bool
 	plan          plan
 	commitCount   int
+	provisional   provisionalState
 }
 
 // level is a set of traces whose links are followed together.
@@ -53,10 +54,10 @@ type visit struct {
 	deferredAnchor model.Time
 }
 
-func newTraversal(l *linkWorker, maxAnchor model.Time) *traversal {
+func newTraversal(l *linkWorker, maxAnchor model.Time, provisional provisionalState) *traversal {
 	return &traversal{
 		linkWorker: l, limits: l.config.Metadata.GetState().Limits, maxAnchor: maxAnchor, plan: newPlan(),
-		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{},
+		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{}, provisional: provisional,
 	}
 }
 
@@ -188,8 +189,17 @@ func (t *traversal) addNodes(ctx context.Context, current *level) error {
 		return err
 	}
 	edges := make([]edgeSet, len(current.nodes))
-	for index, n := range current.nodes {
-		edges[index] = edgeSet{node: n, neighbors: []neighbor{{window: table.getWindow(n.trace)}}}
+	err = t.shard.Read(func(snapshot *registry.Snapshot) {
+		for index, n := range current.nodes {
+			added := neighbor{window: table.getWindow(n.trace)}
+			if added.Window == nil {
+				added = readStoredNeighbor(snapshot, n.trace)
+			}
+			edges[index] = edgeSet{node: n, neighbors: []neighbor{added}}
+		}
+	})
+	if err != nil {
+		return err
 	}
 	return t.admitEdges(ctx, current.queue, edges)
 }
@@ -197,6 +207,9 @@ func (t *traversal) addNodes(ctx context.Context, current *level) error {
 func (t *traversal) followLinks(ctx context.Context, current *level) error {
 	if len(current.nodes) == 0 {
 		return nil
+	}
+	if err := t.followProvisionalEdges(ctx, current); err != nil {
+		return err
 	}
 	if err := t.followOutgoing(ctx, current); err != nil {
 		return err

@@ -33,7 +33,7 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		summary.cursor = min(summary.cursor, part.Progress.Cursor)
+		summary.cursor = min(summary.cursor, part.GetSealedTo())
 		summary.completeCursor = min(summary.completeCursor, part.Progress.CompleteCursor)
 		summary.expiredBefore = max(summary.expiredBefore, part.ExpiredBefore)
 		summary.totals.Add(part.Totals)

@@ -157,8 +157,14 @@ func (c *Client) VisitRepresentatives(
 	})
 }
 
-// FindTrace returns every membership of every stored window of ids, ordered by window start and bucket.
+// FindTrace returns every readable membership of every window of ids, ordered by window start and bucket.
 func (c *Client) FindTrace(ctx context.Context, ids ...model.TraceID) ([]Membership, error) {
+	memberships, err := c.ListMemberships(ctx, ids...)
+	return slices.DeleteFunc(memberships, func(m Membership) bool { return m.Member.Record.IsProvisional() }), err
+}
+
+// ListMemberships is FindTrace with the provisional groups.
+func (c *Client) ListMemberships(ctx context.Context, ids ...model.TraceID) ([]Membership, error) {
 	results := make([][]Membership, len(c.shards))
 	err := c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) (err error) {
 		results[shard], err = callShard(ctx, c, findTraceMethod, shard, ids)

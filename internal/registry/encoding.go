@@ -13,8 +13,8 @@ import (
 // A format version is the first byte of every command, and is stored in the state row.
 const (
 	baseVersion = 1
-	// formatVersion adds the queues after IndirectLinks.
-	formatVersion = 2
+	// formatVersion adds provisional groups. Version 2 added the queues after IndirectLinks.
+	formatVersion = 3
 )
 
 // commandKind is the second byte of a command.

@@ -17,7 +17,9 @@ func (m *machine) growGroups(growths []Growth, now model.Time) {
 	}
 	for index, header := range m.GetHeaders(records) {
 		growth := growths[index]
-		if header == nil {
+		if header == nil && growth.Record.IsProvisional() {
+			header = NewProvisionalHeader(growth.Record)
+		} else if header == nil {
 			continue // The record has expired.
 		}
 		totals := Totals{LinkedCount: uint64(len(growth.Traces)), UnresolvedCount: -int64(header.UnresolvedCount)}
@@ -28,6 +30,9 @@ func (m *machine) growGroups(growths []Growth, now model.Time) {
 			m.addMembers(header, growth, now)
 		}
 		m.batch.Set(newKey(headerTable).addRecord(growth.Record), appendHeader(nil, header))
+		if growth.Record.IsProvisional() {
+			continue
+		}
 		totals.UnresolvedCount += int64(header.UnresolvedCount)
 		m.addTotals(growth.Record.Bucket, totals)
 		m.editBucket(growth.Record.Bucket).BudgetedCount += growth.BudgetedCount

@@ -80,7 +80,7 @@ func (s *Snapshot) getTraces(traces []model.TraceKey) [][]byte {
 	return s.readDataList(locations)
 }
 
-// ListMemberships returns the memberships of the windows of ids in this shard's retained groups.
+// ListMemberships returns the memberships of the windows of ids in this shard's retained and provisional groups.
 func (s *Snapshot) ListMemberships(ids []model.TraceID) (memberships []Membership) {
 	for _, id := range ids {
 		s.scanIndex(id, func(rowKey, entries *decoder) bool {
@@ -99,6 +99,7 @@ func (s *Snapshot) ListMemberships(ids []model.TraceID) (memberships []Membershi
 
 // VisitMemberIDs calls visit with the trace ID of each member of each group, until it returns false.
 func (s *Snapshot) VisitMemberIDs(visit func(model.TraceID) bool) {
+	s.visitProvisionalIDs(visit)
 	s.scanPrefix(newKey(additionTable), func(_, segment *decoder) bool {
 		segment.readTime()
 		for _, member := range segment.readMembers() {

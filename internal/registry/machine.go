@@ -98,7 +98,7 @@ func applyBody[Body any](m *machine, data []byte, apply func(Body) commandResult
 // released on the evidence of work that only the lost replicas had.
 func (m *machine) ApplyLoss(batch *consensus.Batch) error {
 	m.batch, m.reader = batch, &batch.Reader
-	m.markLoss(model.TimeRange{From: m.State.Progress.Cursor, To: slices.Max(m.cursors) + 1})
+	m.markLoss(model.TimeRange{From: m.State.GetSealedTo(), To: slices.Max(m.cursors) + 1})
 	return m.err
 }
 

@@ -22,7 +22,7 @@ func (s *Shard) ExpireBuckets(ctx context.Context, before model.Time) error {
 
 func (m *machine) expireBuckets(before model.Time) commandResult {
 	previous := m.State.ExpiredBefore
-	if before = m.settings.GetBucket(min(before, m.State.Progress.Cursor)).From; before > previous {
+	if before = m.settings.GetBucket(min(before, m.State.GetSealedTo())).From; before > previous {
 		m.State.ExpiredBefore = before
 		for _, t := range []table{
 			bucketTable, countsTable, grantTable, headerTable, lateTable, memberTable, unresolvedTable,

@@ -157,7 +157,7 @@ type BucketSummary struct {
 // ShardState is the progress and the totals of one shard.
 type ShardState struct {
 	FormatVersion int
-	// A bucket is sealed in this shard once Progress.Cursor is at or after its end.
+	// Progress.Cursor holds the release of stream data. See also GetSealedTo.
 	Progress metadata.ShardProgress
 	// LinkCursor is the window start before which links are matched against the stored groups.
 	LinkCursor model.Time
@@ -168,6 +168,10 @@ type ShardState struct {
 	NextTaskNumber uint64
 	// LastActivated holds the last task that LinkUpdate.Activated took from each queue.
 	LastActivated [queueCount]TaskID
+	// ProvisionalFrom is the start of the oldest bucket that has a provisional group, or zero.
+	ProvisionalFrom model.Time `cbor:",omitempty"`
+	// ProvisionalAnchor is the highest anchor with which a provisional group has taken a member.
+	ProvisionalAnchor model.Time `cbor:",omitempty"`
 	// FoldCount counts the times that the journal of claims was folded into the counts table.
 	FoldCount uint64
 	// NewestFoldedBucket is the last bucket that has rows in the counts table.

@@ -24,8 +24,9 @@ type LinkUpdate struct {
 	Activated []TaskID `cbor:",omitempty"`
 	Growths   []Growth `cbor:",omitempty"`
 	// Tasks are enqueued under new numbers.
-	Tasks   []Task  `cbor:",omitempty"`
-	Watches []Watch `cbor:",omitempty"`
+	Tasks       []Task            `cbor:",omitempty"`
+	Watches     []Watch           `cbor:",omitempty"`
+	Provisional ProvisionalUpdate `cbor:",omitempty"`
 	// Cursor raises ShardState.LinkCursor.
 	Cursor model.Time `cbor:",omitempty"`
 }
@@ -87,6 +88,7 @@ func (m *machine) applyUpdate(rows []byte, body update) commandResult {
 			m.enqueueTasks(task)
 		}
 		m.putWatches(links.Watches)
+		m.applyProvisionalUpdate(links.Provisional)
 		if links.Cursor > m.State.LinkCursor {
 			m.deleteRows(watchTable, model.TimeRange{From: m.State.LinkCursor, To: links.Cursor})
 			m.State.LinkCursor = links.Cursor
@@ -99,6 +101,9 @@ func (m *machine) applyUpdate(rows []byte, body update) commandResult {
 		m.enqueueTasks(task)
 	}
 	m.deleteTasks(body.Finished)
+	if body.Links != nil {
+		m.deleteProvisionalGroups()
+	}
 	return commandResult{}
 }
 

@@ -71,7 +71,7 @@ func (t timing) listLinkedWindows(source, target *outcome) (windows []window, is
 		return nil, false
 	}
 	isLinked := func(startMs int64, candidate window) bool {
-		waitEndMs := min(startMs+t.lookback+1, t.getBucketStart(startMs)+t.bucket+waitAfterBucketMs)
+		waitEndMs := t.getBucketStart(startMs) + t.bucket + waitAfterBucketMs
 		return !slices.ContainsFunc(target.windows, func(other window) bool {
 			ownMs, otherMs := candidate.opening.Min, other.opening.Min
 			isNearer := otherMs < ownMs && 2*startMs <= ownMs+otherMs || otherMs > ownMs && 2*startMs > ownMs+otherMs
