@@ -1,7 +1,9 @@
 package verify
 
 import (
+	"runtime"
 	"slices"
+	"sync"
 
 	"flowdedup/internal/loadgen"
 )
@@ -26,44 +28,70 @@ type expectedCount struct {
 // outcomeTable has the outcomes of the traces that are, or could be, members of this shard's records.
 type outcomeTable map[loadgen.TraceNumber]*outcome
 
-// replay computes what a correct server makes of the run. Its memory is bounded by the traces in flight, the distinct
-// shapes per bucket and the stored traces.
+// maxReplayCount limits the concurrent replays, because each one regenerates the whole schedule.
+const maxReplayCount = 4
+
+// replay computes what a correct server makes of a subset of the run's traces. Its memory is bounded by the traces in
+// flight, the distinct shapes per bucket and the stored traces.
 type replay struct {
 	*verifier
 	pending  map[loadgen.TraceNumber]*pendingTrace
 	unused   []*pendingTrace
 	windows  []window
 	counts   map[countKey]*expectedCount
-	outcomes outcomeTable
+	totals   Totals
+	outcomes outcomeTable // shared by all replays, each of which writes only the outcomes of its traces
 }
 
 // replayWorkload writes the expected counts to v.ledger and returns the outcomes that checkRecords needs.
 func (v *verifier) replayWorkload() outcomeTable {
-	r := replay{
-		verifier: v, outcomes: v.newOutcomeTable(),
-		pending: map[loadgen.TraceNumber]*pendingTrace{}, counts: map[countKey]*expectedCount{},
-	}
-	requestCount := v.history.GetRequestCount()
-	var attempts []loadgen.Delivery
-	for request := range v.workload.IterateRequests() {
-		if request.Sequence == requestCount {
-			break
+	outcomes := v.newOutcomeTable()
+	replays := make([]replay, min(runtime.GOMAXPROCS(0), maxReplayCount))
+	var workers sync.WaitGroup
+	for index := range replays {
+		replays[index] = replay{
+			verifier: v, outcomes: outcomes,
+			pending: map[loadgen.TraceNumber]*pendingTrace{}, counts: map[countKey]*expectedCount{},
 		}
-		attempts = v.history.AppendDeliveries(attempts[:0], request.Sequence)
-		for _, fragment := range request.Fragments {
-			r.addFragment(fragment, attempts)
+		workers.Go(func() { replays[index].replayTraces(loadgen.TraceNumber(index), loadgen.TraceNumber(len(replays))) })
+	}
+	workers.Wait()
+	for _, r := range replays {
+		v.ledger.Totals.addTotals(r.totals)
+	}
+	sum := &replays[0]
+	for _, r := range replays[1:] {
+		for key, expected := range r.counts {
+			sum.addCount(key, expected.example, expected.count)
 		}
 	}
-	for trace, pending := range r.pending { // Only a run that was ended early has these.
-		r.finishTrace(trace, pending)
-	}
-	for key, expected := range r.counts {
+	for key, expected := range sum.counts {
 		v.ledger.Expected = append(v.ledger.Expected, ExpectedFlow{
 			BucketMs: key.bucketMs, Shape: v.getShape(expected.example, key.shape.spans).hash,
 			MinCount: expected.count.Min, MaxCount: expected.count.Max, ExampleID: v.getTraceID(expected.example),
 		})
 	}
-	return r.outcomes
+	return outcomes
+}
+
+// replayTraces processes the traces whose number modulo divisor is remainder.
+func (r *replay) replayTraces(remainder, divisor loadgen.TraceNumber) {
+	requestCount := r.history.GetRequestCount()
+	var attempts []loadgen.Delivery
+	for request := range r.workload.IterateRequests() {
+		if request.Sequence == requestCount {
+			break
+		}
+		attempts = r.history.AppendDeliveries(attempts[:0], request.Sequence)
+		for _, fragment := range request.Fragments {
+			if fragment.Trace%divisor == remainder {
+				r.addFragment(fragment, attempts)
+			}
+		}
+	}
+	for trace, pending := range r.pending { // Only a run that was ended early has these.
+		r.finishTrace(trace, pending)
+	}
 }
 
 // newOutcomeTable returns an empty outcome for every stored trace and every trace in a representative's link group.
@@ -114,7 +142,7 @@ func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 	result := r.timing.computeOutcome(pending.deliveries, r.windows)
 	r.windows = result.windows
 	r.countWindows(trace, pending.flow, &result)
-	totals := &r.ledger.Totals
+	totals := &r.totals
 	totals.ExpectedTraces = totals.ExpectedTraces.addRange(result.windowCount)
 	totals.ExpectedLateSpans = totals.ExpectedLateSpans.addRange(result.lateSpans)
 	if result.certainCount == 0 && len(result.windows) > 0 {
