@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"slices"
 	"syscall"
 
@@ -24,7 +25,8 @@ type benchmark struct {
 	BucketCount   int    `name:"buckets" default:"144" help:"Number of full buckets."`
 	FlowCount     int    `name:"flows" default:"40000" help:"Number of flows in a full bucket."`
 	RepeatCount   int    `name:"repeats" default:"9" help:"Number of timed requests of each query."`
-	Only          string `help:"Time only the queries whose names contain this text."`
+
+	Only regexp.Regexp `default:"." help:"Time only the queries whose names match this regular expression."`
 
 	nodes  []localcluster.Node
 	client *api.Client

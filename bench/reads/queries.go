@@ -105,16 +105,15 @@ func (b *benchmark) timeQueries(ctx context.Context, buckets []api.Bucket) error
 	}
 	fmt.Printf("%-32s %9s %10s %8s %8s %14s %8s\n",
 		"query", "requests", "median ms", "p99 ms", "max ms", "server CPU ms", "KiB")
-	isSelected := func(name string) bool { return strings.Contains(name, b.Only) }
 	for _, repeated := range queries {
-		if !isSelected(repeated.name) {
+		if !b.Only.MatchString(repeated.name) {
 			continue
 		}
 		if err := b.timeSeries(ctx, slices.Repeat([]query{repeated}, b.RepeatCount)); err != nil {
 			return err
 		}
 	}
-	if !isSelected(lookupName) {
+	if !b.Only.MatchString(lookupName) {
 		return nil
 	}
 	if queries, err = b.listTraceQueries(ctx, buckets); err != nil {
