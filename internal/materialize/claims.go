@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxBatchClaims limits the claims that are looked up together.
-	maxBatchClaims = 8192
+	// maxBatchClaims limits the claims of one queue in a batch, so that the batch's rows fit in one Raft command.
+	maxBatchClaims = 12 << 10
 	// maxBacklogBatchClaims limits a batch that covers several intervals. The cursor advances only at the
 	// end of a batch, and refusal, stall detection and the release of streams all follow the cursor.
 	maxBacklogBatchClaims = 256

@@ -7,6 +7,10 @@ import (
 	"flowdedup/internal/model"
 )
 
+// maxReplicatedRuns limits the runs of a flow row in a command. The rows of a batch of intermittent flows could
+// otherwise exceed consensus.MaxCommandSize.
+const maxReplicatedRuns = 16
+
 // Runs is a list of disjoint ranges in ascending order. It has a packed encoding, because a rare
 // flow has hundreds of them.
 type Runs []model.TimeRange
@@ -68,7 +72,7 @@ func (s *Snapshot) readFlows(flows []Flow) {
 }
 
 // loadFlows returns the flows of records, which are in bucket order. It creates those that are not stored.
-func (s *Snapshot) loadFlows(records []Record) map[model.Fingerprint]*Flow {
+func (s *Snapshot) loadFlows(records []*Record) map[model.Fingerprint]*Flow {
 	flows, byFingerprint := make([]Flow, 0, len(records)), make(map[model.Fingerprint]*Flow, len(records))
 	for index := range records {
 		if record := records[index].Key; byFingerprint[record.Fingerprint] == nil {
@@ -88,6 +92,22 @@ func (f *Flow) addBucket(bucket model.TimeRange) {
 		f.Runs[last].To = bucket.To
 	} else {
 		f.Runs = append(f.Runs, bucket)
+	}
+}
+
+// extendFlows adds the bucket of each of keys, whose records are stored, to its flow.
+func (m *machine) extendFlows(keys []RecordKey) {
+	records := make([]*Record, 0, len(keys))
+	for index, header := range m.GetHeaders(keys) {
+		if header != nil {
+			records = append(records, &Record{Key: keys[index], Header: *header})
+		}
+	}
+	flows := m.loadFlows(records)
+	for _, record := range records {
+		flow := flows[record.Key.Fingerprint]
+		flow.addBucket(m.settings.GetBucket(record.Key.Bucket))
+		m.batch.Set(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
 	}
 }
 

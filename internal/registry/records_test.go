@@ -207,3 +207,21 @@ func TestReadInPartsNeverMixesCopiesOfATrace(t *testing.T) {
 		require.Zero(t, bytes.Compare(expected, f.ReadTrace(opened)), "a read from the start succeeds")
 	})
 }
+
+func TestIntermittentFlowKeepsEveryRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		expected := registry.Flow{Fingerprint: makeID(0), IsComplete: true, FirstSeen: origin}
+		for index := range model.Time(21) {
+			start := origin + 2*index*bucket
+			expected.Runs = append(expected.Runs, model.TimeRange{From: start, To: start + bucket})
+			f.submitReport(makeReport(start, 1, 0, 1))
+			if f.submitEmptyReport(start + 2*bucket); index%3 == 2 {
+				f.storeClaims([]byte("spans"))
+			}
+		}
+		var flows []registry.Flow
+		require.NoError(t, f.Client.VisitFlows(t.Context(), 0, registrytest.CollectPages(&flows)))
+		require.Equal(t, []registry.Flow{expected}, flows)
+	})
+}

@@ -51,6 +51,8 @@ type update struct {
 	Representatives []byte `cbor:",omitempty"`
 	// Created holds the totals of those records.
 	Created []BucketSummary `cbor:",omitempty"`
+	// ExtendedFlows lists those of the records whose flows have over maxReplicatedRuns runs, and are not in the rows.
+	ExtendedFlows []RecordKey `cbor:",omitempty"`
 	Outcome
 }
 
@@ -73,6 +75,7 @@ func (m *machine) applyUpdate(rows []byte, body update) commandResult {
 		}
 	}
 	m.putRows(rows)
+	m.extendFlows(body.ExtendedFlows)
 	if members := (&decoder{data: body.Representatives}).readMembers(); len(members) > 0 {
 		m.putTask(Task{ID: body.Required[0].getNextID(), Members: members})
 		m.appendAdditions(members, body.Time)

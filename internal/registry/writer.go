@@ -50,7 +50,7 @@ type Writer struct {
 	required       []TaskID
 	rows           rowBuffer
 	traces, shapes packWriter
-	records        []Record
+	records        []*Record
 }
 
 // NewWriter returns a Writer for traces that opened at or before newestStart. Its commands fail
@@ -83,10 +83,7 @@ func (w *Writer) PutRepresentative(r Representative) {
 	for _, target := range r.LinkTargets {
 		w.rows.addRow(getUnresolvedKey(r.Record, target), key{}.addInteger(1))
 	}
-	if len(w.records) == cap(w.records) {
-		w.records = slices.Grow(w.records, len(w.records))
-	}
-	w.records = append(w.records, Record{Key: r.Record, Header: Header{
+	w.records = append(w.records, &Record{Key: r.Record, Header: Header{
 		IsComplete: r.IsComplete, Representative: r.Trace.TraceKey, SpanCount: r.SpanCount,
 		MemberCount: 1, UnresolvedCount: len(r.LinkTargets),
 		location: r.Trace.Location, shapeLocation: w.shapes.writeContent(nil, r.Shape), task: w.required[0].getNextID(),
@@ -122,16 +119,19 @@ func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
 
 func (w *Writer) addRecordRows(snapshot *Snapshot, body *update) {
 	w.rows.isAtomic = true
-	slices.SortFunc(w.records, func(a, b Record) int { return a.Key.Compare(b.Key) })
+	slices.SortFunc(w.records, func(a, b *Record) int { return a.Key.Compare(b.Key) })
 	flows := snapshot.loadFlows(w.records)
 	body.Representatives = make([]byte, 0, len(w.records)*memberSize)
 	// Each table gets its own pass, because Pebble inserts adjacent keys faster.
-	for index := range w.records {
-		record := &w.records[index]
+	for _, record := range w.records {
 		flow := flows[record.Key.Fingerprint]
 		flow.addBucket(snapshot.machine.settings.GetBucket(record.Key.Bucket))
 		record.StoredAt, record.FirstSeen = body.Time, flow.FirstSeen
-		w.rows.addRow(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
+		if len(flow.Runs) <= maxReplicatedRuns {
+			w.rows.addRow(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
+		} else {
+			body.ExtendedFlows = append(body.ExtendedFlows, record.Key)
+		}
 		body.addRecord(record)
 	}
 	var row []byte
