@@ -7,20 +7,31 @@ import (
 	"time"
 )
 
-const minScanSlots = 2
+const (
+	minScanSlots = 2
+	// backgroundBurstTimeout covers the burst of requests that clients resend after a node has failed.
+	backgroundBurstTimeout = time.Second
+	backgroundRunTime      = starvationTimeout / 10
+)
 
 // Gate is safe for concurrent use. A nil Gate delays nothing, which suits virtual time.
 type Gate struct {
-	probe      schedulerProbe
-	scans      scanQueue
-	background *backgroundQueue
+	probe                        schedulerProbe
+	scans                        scanQueue
+	scanSlices, backgroundSlices *timeSliceQueue
 }
 
 // NewGate returns the Gate for a process.
-func NewGate() *Gate {
+func NewGate() *Gate { return newGate(newGoScheduler(), newGoScheduler()) }
+
+func newGate(scanScheduler, backgroundScheduler scheduler) *Gate {
+	scanLimits := starvationLimits{burstTimeout: starvationTimeout, runTime: starvationTimeout}
+	backgroundLimits := starvationLimits{burstTimeout: backgroundBurstTimeout, runTime: backgroundRunTime}
+	scanSlices := newTimeSliceQueue(scanScheduler, nil, scanLimits)
 	return &Gate{
-		scans:      scanQueue{slots: make(chan struct{}, max(runtime.NumCPU(), minScanSlots))},
-		background: newBackgroundQueue(newGoScheduler()),
+		scans:            scanQueue{slots: make(chan struct{}, max(runtime.NumCPU(), minScanSlots))},
+		scanSlices:       scanSlices,
+		backgroundSlices: newTimeSliceQueue(backgroundScheduler, scanSlices, backgroundLimits),
 	}
 }
 
@@ -30,9 +41,9 @@ func (g *Gate) BeginScan() {
 	if g == nil {
 		return
 	}
-	// Scans run to completion, so the slots would never fill if their holders did not yield during a backlog.
-	if hasWaited := g.scans.acquireSlot(); !hasWaited && g.probe.hasBacklog() {
-		runtime.Gosched()
+	// Scans run to completion, so the slots would never fill if their holders did not yield during a burst.
+	if isBurst := g.scans.acquireSlot(); isBurst {
+		g.scanSlices.waitForTimeSlice()
 	}
 }
 
@@ -56,21 +67,20 @@ func (g *Gate) GetSchedulerDelay() time.Duration {
 	if g == nil {
 		return 0
 	}
-	lastDelay, currentDelay := g.probe.measureDelays()
-	return max(lastDelay, currentDelay)
+	return g.probe.measureDelay(time.Now())
 }
 
 // YieldToRequests waits while other goroutines need the caller's processor. Background work calls it at least once per
 // millisecond of CPU time, without a lock that a commit or a heartbeat needs. Most calls only read the clock.
 func (g *Gate) YieldToRequests() {
 	if g != nil {
-		g.background.waitForTimeSlice()
+		g.backgroundSlices.waitForTimeSlice()
 	}
 }
 
 // SuspendPriority follows a refusal. A node that refuses requests must not delay the work that ends its backlog.
 func (g *Gate) SuspendPriority() {
 	if g != nil {
-		g.background.suspendWaiting(suspensionTime)
+		g.backgroundSlices.suspendWaiting(suspensionTime)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -31,7 +32,7 @@ func (s *fakeScheduler) getLoad() schedulerLoad {
 func (*fakeScheduler) waitForNetworkPoll() { time.Sleep(pollInterval) }
 
 func newGateWithBacklog(duration time.Duration) *Gate {
-	return &Gate{background: newBackgroundQueue(&fakeScheduler{backlogEnd: time.Now().Add(duration)})}
+	return newGate(&fakeScheduler{}, &fakeScheduler{backlogEnd: time.Now().Add(duration)})
 }
 
 func measureYield(gate *Gate) time.Duration {
@@ -64,7 +65,7 @@ func TestLastingBacklogStarvesNoBackgroundGoroutine(t *testing.T) {
 		}
 		workers.Wait()
 		for _, runTime := range runTimes {
-			require.InDelta(t, time.Minute.Seconds()/(starvationDivisor+1), runTime.Seconds(), 0.1)
+			require.InDelta(t, (time.Minute-backgroundBurstTimeout).Seconds()/11, runTime.Seconds(), 0.1)
 		}
 	})
 }
@@ -75,13 +76,13 @@ func TestRefusalSuspendsPriority(t *testing.T) {
 		gate.SuspendPriority()
 		require.Zero(t, measureYield(gate))
 		time.Sleep(suspensionTime)
-		require.Equal(t, starvationTimeout, measureYield(gate))
+		require.Equal(t, backgroundBurstTimeout, measureYield(gate))
 	})
 }
 
 func TestPebbleYieldsInFlushesButNotInCommits(t *testing.T) {
 	scheduler := &fakeScheduler{}
-	gate := &Gate{background: newBackgroundQueue(scheduler)}
+	gate := newGate(nil, scheduler)
 	database, err := pebble.Open("", &pebble.Options{FS: gate.WrapPebbleDisk(vfs.NewMem())})
 	require.NoError(t, err)
 	defer database.Close()
@@ -93,7 +94,7 @@ func TestPebbleYieldsInFlushesButNotInCommits(t *testing.T) {
 
 func TestQueuedScansRunInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate()
+		gate := newGateWithBacklog(0)
 		for range cap(gate.scans.slots) {
 			gate.BeginScan()
 		}
@@ -114,6 +115,23 @@ func TestQueuedScansRunInOrder(t *testing.T) {
 		scans.Wait()
 		require.True(t, slices.IsSorted(order), "order %v", order)
 		require.Zero(t, gate.GetScanDelay())
+	})
+}
+
+func TestBurstOfScansRunsAfterCommitsAndBeforeBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backlogEnd := time.Now().Add(minBurstTime + 2*pollInterval)
+		gate := newGate(&fakeScheduler{backlogEnd: backlogEnd}, &fakeScheduler{backlogEnd: backlogEnd.Add(-pollInterval)})
+		for startTime := time.Now(); time.Since(startTime) < minBurstTime; gate.EndScan() {
+			gate.BeginScan()
+			time.Sleep(timeSlice)
+		}
+		go func() {
+			gate.BeginScan()
+			assert.Equal(t, backlogEnd, time.Now())
+		}()
+		synctest.Wait()
+		require.InDelta(t, 2*pollInterval, measureYield(gate), float64(timeSlice))
 	})
 }
 

@@ -9,9 +9,6 @@ import (
 // probeInterval is the least time between two probes, each of which can wake a thread.
 const probeInterval = 25 * time.Millisecond
 
-// backlogDelay is the age of a waiting probe from which scans leave the run queue.
-const backlogDelay = 10 * time.Millisecond
-
 // schedulerProbe measures the delay of the Go scheduler's global run queue, in which goroutines wait when their
 // sockets have become readable. The runtime's own latency histogram is dominated by goroutines that bypass that queue.
 type schedulerProbe struct {
@@ -21,28 +18,23 @@ type schedulerProbe struct {
 	lastDelay time.Duration
 }
 
-// measureDelays starts a probe if one is due. It returns the delay of the last finished probe, and the age of the
-// waiting one, if any.
-func (p *schedulerProbe) measureDelays() (lastDelay, currentDelay time.Duration) {
+// measureDelay starts a probe if one is due. It returns the delay of the last probe, or that of the waiting probe if
+// it is already longer.
+func (p *schedulerProbe) measureDelay(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	age := time.Since(p.startedAt)
+	age := now.Sub(p.startedAt)
 	if p.isWaiting {
-		return p.lastDelay, age
+		return max(p.lastDelay, age)
 	}
 	if age > 2*p.lastDelay+probeInterval {
 		p.lastDelay = 0 // The queue that was measured has had time to empty.
 	}
 	if age >= probeInterval {
-		p.startedAt, p.isWaiting = time.Now(), true
+		p.startedAt, p.isWaiting = now, true
 		go p.runProbe()
 	}
-	return p.lastDelay, 0
-}
-
-func (p *schedulerProbe) hasBacklog() bool {
-	_, currentDelay := p.measureDelays()
-	return currentDelay > backlogDelay
+	return p.lastDelay
 }
 
 func (p *schedulerProbe) runProbe() {

@@ -1,58 +1,50 @@
 package priority
 
 import (
-	"runtime"
 	"sync"
 	"time"
+)
+
+// Scans are in a burst once they have run for minBurstTime without a gap of minIdleTime. An ordinary read batch is
+// shorter, so each of its requests is scanned while it is still in the CPU's cache.
+const (
+	minBurstTime = 15 * time.Millisecond
+	minIdleTime  = 2 * time.Millisecond
 )
 
 // scanQueue limits the concurrent scans, and starts the waiting ones in arrival order.
 type scanQueue struct {
 	slots chan struct{}
 
-	mutex        sync.Mutex
-	waitingCount int
+	mutex                     sync.Mutex
+	activeCount, waitingCount int
 	// queuedAt is when the oldest waiting scan, or the one before it, was queued.
-	queuedAt    time.Time
-	nextYieldAt time.Time
+	queuedAt           time.Time
+	busySince, lastEnd time.Time
 }
 
-func (q *scanQueue) acquireSlot() (hasWaited bool) {
-	select {
-	case q.slots <- struct{}{}:
-		return false
-	default:
-	}
+func (q *scanQueue) acquireSlot() (isBurst bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	startTime := time.Now()
-	q.updateQueue(1, startTime)
+	if q.activeCount+q.waitingCount == 0 && startTime.Sub(q.lastEnd) >= minIdleTime {
+		q.busySince = startTime
+	}
+	if q.waitingCount++; q.waitingCount == 1 {
+		q.queuedAt = startTime
+	}
+	q.mutex.Unlock()
 	q.slots <- struct{}{}
-	q.updateQueue(-1, startTime)
-	q.yieldProcessor()
-	return true
+	q.mutex.Lock()
+	q.waitingCount, q.activeCount, q.queuedAt = q.waitingCount-1, q.activeCount+1, startTime
+	return time.Since(q.busySince) >= minBurstTime
 }
 
-func (q *scanQueue) releaseSlot() { <-q.slots }
-
-func (q *scanQueue) updateQueue(change int, queuedAt time.Time) {
+func (q *scanQueue) releaseSlot() {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.waitingCount == 0 || change < 0 {
-		q.queuedAt = queuedAt
-	}
-	q.waitingCount += change
-}
-
-// yieldProcessor follows a wait for a slot, because a goroutine that a channel wakes runs before all others. It yields
-// at most half of the time, so that long-running goroutines cannot starve the scans.
-func (q *scanQueue) yieldProcessor() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if startTime := time.Now(); startTime.After(q.nextYieldAt) {
-		q.mutex.Unlock()
-		runtime.Gosched()
-		q.mutex.Lock()
-		q.nextYieldAt = time.Now().Add(time.Since(startTime))
-	}
+	q.activeCount, q.lastEnd = q.activeCount-1, time.Now()
+	q.mutex.Unlock()
+	<-q.slots
 }
 
 func (q *scanQueue) getDelay() time.Duration {
