@@ -11,6 +11,8 @@ const (
 	// starvationTimeout bounds each wait during a lasting backlog.
 	starvationTimeout = 40 * time.Millisecond
 	suspensionTime    = time.Second
+	// A processor polls the network before it takes goroutines from another, so repeated polls would be a busy wait.
+	maxPollCount = 3
 )
 
 // scheduler is what timeSliceQueue needs of the Go scheduler.
@@ -68,9 +70,9 @@ func (q *timeSliceQueue) waitForTimeSlice() {
 	startTime, load := time.Now(), q.scheduler.getLoad()
 	// Only an idle processor polls the network, so without one a backlog can be hidden in the sockets.
 	mustWait := load.hasBacklog || !load.hasIdleProcessor
-	for mustWait && q.getTime() >= q.suspensionEnd.Load() {
-		if q.higher.hasWaiters() {
-			// Two levels that both polled would each see the other as a backlog.
+	for round := 0; mustWait && q.getTime() >= q.suspensionEnd.Load(); round++ {
+		// Two levels that both polled would each see the other as a backlog.
+		if round >= maxPollCount || q.higher.hasWaiters() {
 			time.Sleep(timeSlice)
 		} else {
 			q.scheduler.waitForNetworkPoll()
