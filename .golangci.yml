@@ -96,7 +96,8 @@ linters:
           deny: *module
           allow: [
             flowdedup/internal/api$, flowdedup/internal/bufferpool$, flowdedup/internal/codec$,
-            flowdedup/internal/credential$, flowdedup/internal/host$, flowdedup/internal/inflate$,
+            flowdedup/internal/credential$, flowdedup/internal/fieldlz$, flowdedup/internal/host$,
+            flowdedup/internal/inflate$,
             flowdedup/internal/metric$, flowdedup/internal/model$, flowdedup/internal/notify$,
             flowdedup/internal/priority$, flowdedup/internal/summary$, flowdedup/internal/transport$,
           ]

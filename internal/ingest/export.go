@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/klauspost/compress/s2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -216,8 +215,7 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 		}
 		request, e.isJSON = e.payload, false
 	}
-	scanner, rules := &e.receiver.scanner, e.receiver.config.Appender.GetRules()
-	result, err = scanner.Scan(request, rules, batch)
+	result, err = e.scanRequest(request, batch)
 	if errors.Is(err, otlp.ErrNeedsNormalization) {
 		if request, err = otlp.Normalize(request); err != nil {
 			return result, err
@@ -225,7 +223,7 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 		if err := e.replacePayload(request); err != nil {
 			return result, err
 		}
-		result, err = scanner.Scan(request, rules, batch)
+		result, err = e.scanRequest(request, batch)
 	}
 	if err != nil {
 		return result, err
@@ -233,25 +231,23 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 	if batch.SpanCount == 0 {
 		return result, e.replacePayload(nil) // the append only assigns the arrival time
 	}
-	if shouldCompress := e.receiver.config.ShouldCompress; shouldCompress != nil && shouldCompress() {
-		e.compressPayload()
-	}
 	return result, e.memory.reserveBytes(int64(len(batch.Runs)))
 }
 
-// compressPayload replaces an uncompressed payload with its Snappy encoding, if that is smaller.
-func (e *export) compressPayload() {
-	if e.compression != otlp.None {
-		return
+// scanRequest scans the content of the payload. It also compresses an uncompressed payload, if memory allows, which
+// takes less CPU time than it saves in replication (journal/field-compression.md).
+func (e *export) scanRequest(request []byte, batch *summary.Batch) (otlp.ScanResult, error) {
+	var buffer []byte
+	if e.compression == otlp.None {
+		buffer, _ = e.memory.Allocate(len(request))
 	}
-	buffer, err := e.memory.Allocate(s2.MaxEncodedLen(len(e.payload)))
-	if err != nil {
-		return
+	rules := e.receiver.config.Appender.GetRules()
+	result, compressed, err := e.receiver.scanner.ScanAndCompress(request, rules, batch, buffer)
+	if compressed != nil && err == nil {
+		buffer, e.payload, e.compression = e.payload, compressed, otlp.FieldLZ
 	}
-	defer e.memory.Free(buffer)
-	if compressed := s2.EncodeSnappy(buffer, e.payload); len(compressed) < len(e.payload) {
-		e.payload, e.compression = append(e.payload[:0], compressed...), otlp.Snappy
-	}
+	e.memory.Free(buffer)
+	return result, err
 }
 
 func (e *export) transcodeJSON(document []byte) error {

@@ -1,7 +1,7 @@
 // Package ingest receives OTLP traces over gRPC and HTTP, and acknowledges a request once an Appender has saved it.
 //
 // Both protocols run the same steps, in type export: authorize and admit from the headers alone, receive the
-// payload, decompress and scan it, and append the payload as it was received.
+// payload, decompress and scan it, and append the payload with the client's compression or the node's.
 //
 // Invariants:
 //   - UNAVAILABLE (503) and every client error mean that the request is not saved. Any failure of an append that
@@ -61,8 +61,6 @@ type Config struct {
 	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must
 	// be cheap and must not block.
 	Admit func(clientAddress string) error
-	// ShouldCompress, unless nil, reports whether an uncompressed request is to be compressed before it is appended.
-	ShouldCompress func() bool
 
 	// MaxInFlightBytes is the memory budget for unanswered requests. The default is 256 MiB.
 	MaxInFlightBytes int64

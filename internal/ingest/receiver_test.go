@@ -136,15 +136,15 @@ func encodeRequest(paddingSize int) []byte {
 	return otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, otlptest.EncodeField(5, make([]byte, 1+paddingSize))))
 }
 
-func TestPayloadIsAppendedAsReceived(t *testing.T) {
+func TestCompressedPayloadIsAppendedAsReceived(t *testing.T) {
 	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
-		for _, compression := range []otlp.Compression{otlp.None, otlp.Gzip, otlp.Zstd, otlp.Snappy} {
+		for _, compression := range []otlp.Compression{otlp.Gzip, otlp.Zstd, otlp.Snappy} {
 			payload := otlptest.Compress(t, compression.String(), encodeRequest(3<<20))
 			call := f.sendAndSave(t, compression.String(), payload)
 			require.Equal(t, compression, call.compression)
 			require.True(t, bytes.Equal(payload, call.payload))
 		}
-		require.Equal(t, Status{SpansAccepted: 4}, f.GetStatus())
+		require.Equal(t, Status{SpansAccepted: 3}, f.GetStatus())
 	})
 }
 
@@ -169,8 +169,9 @@ func TestConnectionIsReadDuringABacklogOfScans(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestUncompressedPayloadIsCompressedOnDemand(t *testing.T) {
-	runForEachProtocol(t, Config{ShouldCompress: func() bool { return true }}, func(t *testing.T, f *fixture) {
+func TestUncompressedPayloadIsCompressed(t *testing.T) {
+	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
+		f.ruleChangeCount.Store(1) // The second scan reads the compressed payload.
 		request := encodeRequest(1 << 20)
 		call := f.sendAndSave(t, "identity", request)
 		require.Less(t, len(call.payload), len(request)/10)
@@ -178,7 +179,6 @@ func TestUncompressedPayloadIsCompressedOnDemand(t *testing.T) {
 		require.NoError(t, err)
 		defer release()
 		require.True(t, bytes.Equal(request, decompressed))
-		require.Equal(t, otlp.Gzip, f.sendAndSave(t, "gzip", otlptest.Compress(t, "gzip", request)).compression)
 	})
 }
 

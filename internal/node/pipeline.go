@@ -109,7 +109,7 @@ func (p *pipeline) startReceiver() error {
 	p.admission = admission.New(p.streams.GetQueueDelay, n.Gate.GetSchedulerDelay, p.isMemoryFull, n.Metrics)
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
-		ShouldCompress: p.shouldCompress, Gate: n.Gate, ReadBatcher: p.batcher,
+		Gate: n.Gate, ReadBatcher: p.batcher,
 		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: min(n.MemoryBudget/ingestMemoryDivisor, maxIngestMemory), Logger: n.Logger, Metrics: n.Metrics,
 	})
@@ -144,10 +144,6 @@ func (p *pipeline) admitRequest(clientAddress string) (err error) {
 }
 
 func (p *pipeline) isMemoryFull() bool { return p.receiver.IsMemoryFull() || p.streams.IsQueueFull() }
-
-// shouldCompress reports whether bytes are scarcer than the CPU time that compressing requests takes
-// (journal/disk-writes.md).
-func (p *pipeline) shouldCompress() bool { return p.streams.IsCongested() || p.disk.isFilling() }
 
 func (p *pipeline) getDiskUsage() int64 {
 	return p.streams.GetStatus().StoredBytes + p.assembler.GetStatus().ScratchBytes + p.node.consensus.GetStoredBytes()

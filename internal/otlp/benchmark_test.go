@@ -1,6 +1,7 @@
 package otlp_test
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -51,6 +52,21 @@ func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) err
 func BenchmarkScan(b *testing.B) {
 	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
 		measureScan(b, requests, newDefaultRules())
+	})
+}
+
+func BenchmarkScanAndCompress(b *testing.B) {
+	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
+		var scanner otlp.Scanner
+		var batch summary.Batch
+		rules, output := newDefaultRules(), make([]byte, otlp.MaxRequestSize)
+		var inputSize, outputSize int
+		measurePerSpan(b, requests, func(index int) error {
+			_, compressed, err := scanner.ScanAndCompress(requests[index], rules, &batch, output)
+			inputSize, outputSize = inputSize+len(requests[index]), outputSize+cmp.Or(len(compressed), len(requests[index]))
+			return err
+		})
+		b.ReportMetric(100*float64(outputSize)/float64(inputSize), "%size")
 	})
 }
 

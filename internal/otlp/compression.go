@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/fieldlz"
 	"flowdedup/internal/inflate"
 )
 
@@ -24,6 +25,8 @@ const (
 	Gzip
 	Zstd
 	Snappy
+	// FieldLZ is what a node applies to an uncompressed request. Clients cannot send it.
+	FieldLZ
 )
 
 const (
@@ -41,10 +44,10 @@ var gzipDecoders, zstdDecoders, snappyDecoders sync.Pool
 
 // String returns the name that the Content-Encoding and grpc-encoding headers use.
 func (c Compression) String() string {
-	if c > Snappy {
+	if c > FieldLZ {
 		return fmt.Sprintf("compression %d", uint8(c))
 	}
-	return [...]string{None: "identity", Gzip: "gzip", Zstd: "zstd", Snappy: "snappy"}[c]
+	return [...]string{None: "identity", Gzip: "gzip", Zstd: "zstd", Snappy: "snappy", FieldLZ: "fieldlz"}[c]
 }
 
 // Allocator provides output buffers, and may refuse to in order to bound memory.
@@ -109,6 +112,8 @@ func getDeclaredSize(compression Compression, payload []byte) int {
 		return int(binary.LittleEndian.Uint32(payload[len(payload)-4:]))
 	case compression == Zstd && header.Decode(payload) == nil:
 		return int(header.FrameContentSize)
+	case compression == FieldLZ:
+		return fieldlz.GetDecodedSize(payload)
 	}
 	return 0
 }
@@ -124,6 +129,8 @@ func decodePayload(compression Compression, output, payload []byte) (int, error)
 		return decodeSnappyStream(output, payload)
 	case compression == Snappy:
 		return decodeSnappyBlock(output, payload)
+	case compression == FieldLZ:
+		return fieldlz.Decode(output, payload)
 	}
 	return 0, errors.ErrUnsupported
 }

@@ -10,8 +10,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/loadgen"
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/summary"
 )
 
 // countingAllocator records the bytes that are allocated and not freed.
@@ -73,4 +75,24 @@ func TestDecompressEnforcesTheSizeLimitExactly(t *testing.T) {
 		require.True(t, bytes.Equal(zeros[1:], request))
 		require.Equal(t, otlp.MaxRequestSize, allocator.peakSize)
 	})
+}
+
+func requireDecompressedRequest(t *testing.T, expected, compressed []byte) {
+	request, release, err := otlp.Decompress(otlp.FieldLZ, compressed)
+	require.NoError(t, err)
+	defer release()
+	require.True(t, bytes.Equal(expected, request))
+}
+
+func TestScanHalvesRequestsWithoutChangingTheirSummaries(t *testing.T) {
+	var scanner otlp.Scanner
+	for _, request := range GenerateRequests(t, loadgen.Config{}, 4) {
+		var expected, actual summary.Batch
+		_, err := scanner.Scan(request, newDefaultRules(), &expected)
+		require.NoError(t, err)
+		_, compressed, err := scanner.ScanAndCompress(request, newDefaultRules(), &actual, make([]byte, len(request)/2))
+		require.NoError(t, err)
+		requireDecompressedRequest(t, request, compressed)
+		require.Equal(t, expected.Runs, actual.Runs)
+	}
 }

@@ -39,7 +39,10 @@ func FuzzScan(f *testing.F) {
 		request = slices.Grow(request, 512) // The fast path for attributes needs spare capacity.
 		reference, referenceError := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
 		var batch summary.Batch
-		result, err := scanner.Scan(request, rules, &batch)
+		result, compressed, err := scanner.ScanAndCompress(request, rules, &batch, make([]byte, len(request)))
+		if compressed != nil {
+			requireDecompressedRequest(t, request, compressed)
+		}
 		if errors.Is(err, otlp.ErrNeedsNormalization) {
 			var normalized []byte
 			if normalized, err = otlp.Normalize(request); err == nil {

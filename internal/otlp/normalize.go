@@ -175,11 +175,14 @@ func isNormalScalar(value []byte) bool {
 // mergeOccurrences returns the value of a singular message field: the concatenation of its occurrences in parent.
 // It allocates only if there are several.
 func mergeOccurrences(parent []byte, tag uint64) (merged []byte) {
+	isCopy := false
 	for reader := (fieldReader{data: parent}); reader.findField(tag); {
 		if merged == nil {
-			merged = parent[reader.start:reader.end:reader.end]
-		} else {
+			merged = reader.getValue()
+		} else if isCopy {
 			merged = append(merged, reader.getValue()...)
+		} else {
+			merged, isCopy = append(slices.Clip(merged), reader.getValue()...), true
 		}
 	}
 	return merged

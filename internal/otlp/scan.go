@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/fieldlz"
 	"flowdedup/internal/model"
 	"flowdedup/internal/summary"
 )
@@ -45,27 +46,39 @@ type scanState struct {
 
 	// repeatedSize is the request's total toward maxRepeatedSize.
 	repeatedSize int
+	encoder      fieldlz.Encoder
 }
 
 // Scan validates an ExportTraceServiceRequest and replaces the content of batch with the summaries of its accepted
 // spans. After an error the request must not be logged, and the content of batch is undefined.
 func (s *Scanner) Scan(request []byte, rules model.EpochRules, batch *summary.Batch) (ScanResult, error) {
+	result, _, err := s.ScanAndCompress(request, rules, batch, nil)
+	return result, err
+}
+
+// ScanAndCompress is Scan, and also compresses request with FieldLZ into the capacity of output. compressed is nil if
+// it would not fit or not be smaller than request.
+func (s *Scanner) ScanAndCompress(
+	request []byte, rules model.EpochRules, batch *summary.Batch, output []byte,
+) (result ScanResult, compressed []byte, err error) {
 	batch.Reset(rules)
 	if len(request) > MaxRequestSize {
-		return ScanResult{}, ErrTooLarge
+		return ScanResult{}, nil, ErrTooLarge
 	}
 	state, ok := s.states.Get().(*scanState)
 	if !ok {
 		state = new(scanState)
+		state.boundaries = &state.encoder.Boundaries
 	}
 	defer s.releaseState(state)
 	if err := state.setRules(rules); err != nil {
-		return ScanResult{}, err
+		return ScanResult{}, nil, err
 	}
 	state.batch, state.result, state.repeatedSize = batch, ScanResult{}, 0
-	err := state.scanChildren(tracesDataMessage, request, tagResourceSpans, state.scanResourceSpans)
+	state.encoder.Reset(output, request)
+	err = state.scanChildren(tracesDataMessage, request, tagResourceSpans, state.scanResourceSpans)
 	batch.EndRun()
-	return state.result, err
+	return state.result, state.encoder.Finish(), err
 }
 
 func (s *Scanner) releaseState(state *scanState) {
@@ -111,6 +124,7 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 	contextSize := 0
 	for index := 0; reader.readField(); {
 		if reader.tag != childTag {
+			s.addBoundary(data, reader.start)
 			if message.findField(reader.tag>>3) != nil {
 				contextSize += len(reader.getValue()) + minFieldOverhead
 			}
@@ -143,7 +157,8 @@ func (s *scanState) setResource(resource []byte) {
 	keyFilter := s.keyFilter | getKeyBit([]byte(serviceNameKey))
 	for reader := (fieldReader{data: resource}); reader.findField(tagResourceAttribute); {
 		attribute := reader.getValue()
-		reader.end = skipPlainAttributes(resource, reader.end, tagResourceAttribute, keyFilter)
+		s.addBoundary(attribute, -minFieldOverhead)
+		reader.end = skipPlainAttributes(resource, reader.end, tagResourceAttribute, keyFilter, s.boundaries)
 		scalarOffset := findScalarValue(attribute)
 		key := getAttributeKey(attribute, scalarOffset)
 		isService := serviceTerm == 0 && string(key) == serviceNameKey
@@ -164,6 +179,7 @@ func (s *scanState) setResource(resource []byte) {
 }
 
 func (s *scanState) scanSpan(data []byte) error {
+	s.encoder.EncodeFields()
 	if err := s.parseSpan(data); err != nil {
 		return err
 	}

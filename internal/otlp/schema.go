@@ -12,6 +12,8 @@ const (
 	tagContainerSchemaURL = 3<<3 | 2
 
 	tagResourceAttribute = 1<<3 | 2
+	tagEventTime         = 1<<3 | 1
+	tagEventName         = 2<<3 | 2
 	tagEventAttribute    = 3<<3 | 2
 
 	tagTraceID       = 1<<3 | 2 // in Span and Link
@@ -22,6 +24,7 @@ const (
 	tagStartTime     = 7<<3 | 1
 	tagEndTime       = 8<<3 | 1
 	tagSpanAttribute = 9<<3 | 2
+	tagEvent         = 11<<3 | 2
 	tagLink          = 13<<3 | 2
 	tagStatus        = 15<<3 | 2
 	tagSpanFlags     = 16<<3 | 5

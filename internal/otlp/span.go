@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"flowdedup/internal/fieldlz"
 	"flowdedup/internal/model"
 )
 
@@ -18,6 +19,8 @@ type spanParser struct {
 	// keyFilter is the union of the labelers' filters.
 	keyFilter   uint64
 	valueBuffer []byte
+	// boundaries, unless nil, gets the fields that tend to start like an earlier one.
+	boundaries *fieldlz.Boundaries
 }
 
 // spanFields refers to the memory of the parsed span.
@@ -34,6 +37,7 @@ func (p *spanParser) parseSpan(data []byte) error {
 	for index := range p.labelers {
 		p.labelers[index].beginSpan()
 	}
+	p.addBoundary(data, 0)
 	reader := fieldReader{data: data, end: p.parseCommonFields(data, p.parseLeadingIDs(data))}
 	for ; reader.end < len(data) && reader.readField(); reader.end = p.parseCommonFields(data, reader.end) {
 		var err error
@@ -54,7 +58,12 @@ func (p *spanParser) parseSpan(data []byte) error {
 			p.endTime = binary.LittleEndian.Uint64(value)
 		case tagStatus:
 			err = p.parseStatus(value)
+		case tagEvent:
+			if !p.skipPlainEvent(value) {
+				err = reader.validateField(spanMessage, 0)
+			}
 		case tagLink:
+			p.addBoundary(value, 0)
 			err = p.parseLink(value)
 		default:
 			err = reader.validateField(spanMessage, 0)
@@ -64,6 +73,27 @@ func (p *spanParser) parseSpan(data []byte) error {
 		}
 	}
 	return reader.getError()
+}
+
+func (p *spanParser) addBoundary(data []byte, offset int) {
+	if p.boundaries != nil {
+		p.boundaries.AddBoundary(data, offset)
+	}
+}
+
+// skipPlainEvent reports whether event is a time, a short name and plain attributes, and is therefore valid.
+func (p *spanParser) skipPlainEvent(event []byte) bool {
+	const nameField = 9
+	if len(event) < nameField+2 || event[0] != tagEventTime || event[nameField] != tagEventName ||
+		event[nameField+1] >= 0x80 {
+		return false
+	}
+	p.addBoundary(event, nameField)
+	end := skipPlainAttributes(event, nameField+2+int(event[nameField+1]), tagEventAttribute, 0, p.boundaries)
+	if end < len(event) {
+		p.addBoundary(event, end)
+	}
+	return end == len(event)
 }
 
 // parseLeadingIDs decodes the IDs that most encoders write at fixed offsets, and returns the offset of the next field.
@@ -90,8 +120,9 @@ func (p *spanParser) parseCommonFields(data []byte, offset int) int {
 		tag, first := field[0], int(field[1])
 		switch {
 		case tag == tagSpanAttribute:
-			end := skipPlainAttributes(data, offset, tagSpanAttribute, p.keyFilter)
-			if end == len(data) || data[end] == tagSpanAttribute {
+			end := skipPlainAttributes(data, offset, tagSpanAttribute, p.keyFilter, p.boundaries)
+			if end < len(data) && data[end] == tagSpanAttribute {
+				p.addBoundary(data, end)
 				return end
 			}
 			offset = end
@@ -101,6 +132,7 @@ func (p *spanParser) parseCommonFields(data []byte, offset int) int {
 		case first >= 0x80:
 			return offset
 		case tag == tagSpanName && 2+first <= len(field):
+			p.addBoundary(data, offset)
 			p.name = field[2 : 2+first]
 			offset += 2 + first
 		case tag == tagSpanKind, tag == tagStatus && first == 0:

@@ -7,6 +7,8 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/fieldlz"
 )
 
 // fieldReader iterates over the fields of one protobuf message.
@@ -130,7 +132,7 @@ func validateMessage(message messageType, data []byte, depth int) error {
 			return err
 		}
 		if attributeTag != 0 {
-			reader.end = skipPlainAttributes(data, reader.end, attributeTag, 0)
+			reader.end = skipPlainAttributes(data, reader.end, attributeTag, 0, nil)
 		}
 	}
 	return reader.getError()
@@ -168,8 +170,8 @@ func findScalarValue(attribute []byte) (offset int) {
 
 // skipPlainAttributes skips fields from data[offset] on that have tag, that findScalarValue recognizes, and whose keys
 // are not in keyFilter. Such attributes are most of a request and need no further work. It stops early near the end
-// of data's capacity.
-func skipPlainAttributes(data []byte, offset int, tag uint32, keyFilter uint64) int {
+// of data's capacity. It adds the skipped fields to boundaries, unless that is nil.
+func skipPlainAttributes(data []byte, offset int, tag uint32, keyFilter uint64, boundaries *fieldlz.Boundaries) int {
 	// An array that holds any offset computed from one length byte needs no bounds checks.
 	const windowSize = 264
 	for offset+4 <= len(data) && offset+windowSize <= cap(data) {
@@ -184,6 +186,9 @@ func skipPlainAttributes(data []byte, offset int, tag uint32, keyFilter uint64) 
 		valueHeader := binary.LittleEndian.Uint32(field[keySize+4 : keySize+8])
 		if valueHeader != encodeStringHeader(uint32(valueSize)) && findScalarValue(field[2:2+size]) == 0 {
 			break
+		}
+		if boundaries != nil {
+			boundaries.AddBoundary(data, offset)
 		}
 		offset += 2 + size
 	}

@@ -107,6 +107,12 @@ func (s *Service) StartAppend(
 	return func(ctx context.Context) (model.Time, error) { return arrival, group.waitForCommit(ctx) }, nil
 }
 
+// GetQueueDelay returns the time that a request waits for the start of its scan and of its commit.
+func (s *Service) GetQueueDelay() time.Duration { return s.gate.GetScanDelay() + s.queue.getDelay() }
+
+// IsQueueFull reports whether the append queue has room only for the requests that are already admitted.
+func (s *Service) IsQueueFull() bool { return s.queue.getSize() > fullQueueSize }
+
 func (g *commitGroup) waitForCommit(ctx context.Context) error {
 	select {
 	case <-g.outcome.Done():

@@ -95,7 +95,6 @@ func (c *committer) commitBlock(ctx context.Context, group *commitGroup) error {
 	c.getLog(winner.stream, group).addGroup(winner.offset, group)
 	c.hedging.observeWinner(winner, winner != attempts[0])
 	latency := time.Since(startTime)
-	c.service.congestion.observeCommit(len(group.block), latency)
 	c.service.metrics.commitSeconds.Observe(latency.Seconds())
 	if winner == attempts[0] { // Otherwise the first attempt may still be reading the block.
 		bufferpool.Put(group.block)

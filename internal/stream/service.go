@@ -66,14 +66,13 @@ type Status struct {
 
 // Service writes this node's streams, holds copies of other nodes' streams, and reads all streams.
 type Service struct {
-	config     Config
-	store      *epochlog.Store
-	replicas   *replicaTable
-	outputs    *outputSet
-	queue      *appendQueue
-	gate       *priority.Gate
-	metrics    *metrics
-	congestion congestionDetector
+	config   Config
+	store    *epochlog.Store
+	replicas *replicaTable
+	outputs  *outputSet
+	queue    *appendQueue
+	gate     *priority.Gate
+	metrics  *metrics
 	// committerWakeup is pending after an attempt has ended or a stream has become available.
 	committerWakeup notify.Signal
 	writerProbes    streamTasks
