@@ -175,14 +175,14 @@ func isNormalScalar(value []byte) bool {
 // mergeOccurrences returns the value of a singular message field: the concatenation of its occurrences in parent.
 // It allocates only if there are several.
 func mergeOccurrences(parent []byte, tag uint64) (merged []byte) {
-	isCopy := false
-	for reader := (fieldReader{data: parent}); reader.findField(tag); {
-		if merged == nil {
+	for reader, index := (fieldReader{data: parent}), 0; reader.findField(tag); index++ {
+		switch index {
+		case 0:
 			merged = reader.getValue()
-		} else if isCopy {
+		case 1:
+			merged = slices.Concat(merged, reader.getValue())
+		default:
 			merged = append(merged, reader.getValue()...)
-		} else {
-			merged, isCopy = append(slices.Clip(merged), reader.getValue()...), true
 		}
 	}
 	return merged

@@ -5,16 +5,17 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
+	"flowdedup/internal/fieldlz"
 	"flowdedup/internal/host"
 	"flowdedup/internal/loadgen"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/simhost"
 )
 
@@ -101,11 +102,31 @@ func (s *server) isHealthySince(moment time.Time) bool {
 	return !s.hasFault && s.lastFaultEnd.Add(2*requestTimeout).Before(moment)
 }
 
-// hasSyncedCopy looks for body as sent, and in the Snappy encoding that a node applies to save disk space.
+// hasSyncedCopy looks for body as sent, and as a node compresses it.
 func (s *server) hasSyncedCopy(body []byte) bool {
-	synced, compressed := s.CloneSyncedFiles(), s2.EncodeSnappy(nil, body)
+	synced := s.CloneSyncedFiles()
 	return slices.ContainsFunc(s.listStreamFiles(), func(file simhost.File) bool {
 		content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
-		return bytes.Contains(content, body) || bytes.Contains(content, compressed)
+		return bytes.Contains(content, body) || hasCompressedRecord(content, body)
 	})
+}
+
+// hasCompressedRecord reports whether a FieldLZ record in log decodes to body (docs/formats/streams.md).
+func hasCompressedRecord(log, body []byte) bool {
+	// marker is a record's compression and decompressed size. Its payload size is payloadSizeDistance bytes before.
+	const payloadSizeDistance = 6
+	marker := binary.LittleEndian.AppendUint32([]byte{byte(otlp.FieldLZ)}, uint32(len(body)))
+	decoded := make([]byte, len(body))
+	for offset := payloadSizeDistance; offset < len(log); offset++ {
+		distance := bytes.Index(log[offset:], marker)
+		if offset += distance; distance < 0 {
+			return false
+		}
+		payloadEnd := offset + 1 + int(binary.LittleEndian.Uint32(log[offset-payloadSizeDistance:]))
+		_, err := fieldlz.Decode(decoded, log[offset+1:min(payloadEnd, len(log))])
+		if err == nil && bytes.Equal(decoded, body) {
+			return true
+		}
+	}
+	return false
 }
