@@ -91,8 +91,9 @@ func BenchmarkExtractTraces(b *testing.B) {
 	for _, request := range requests {
 		ids = append(ids, scanSpans(b, request, newDefaultRules())[0].traceID)
 	}
+	var extractor otlp.Extractor
 	measurePerSpan(b, requests, func(index int) error {
-		_, err := otlp.ExtractTraces(requests[index], ids[index:index+1])
+		_, err := extractor.ExtractTraces(requests[index], ids[index:index+1])
 		return err
 	})
 }
@@ -105,13 +106,15 @@ func BenchmarkMergeFragments(b *testing.B) {
 		for _, span := range scanSpans(b, request, newDefaultRules()) {
 			ids[span.traceID] = true
 		}
-		extracted, err := otlp.ExtractTraces(request, slices.Collect(maps.Keys(ids)))
+		extracted, err := new(otlp.Extractor).ExtractTraces(request, slices.Collect(maps.Keys(ids)))
 		require.NoError(b, err)
 		fragments = append(fragments, extracted)
 	}
+	var merger otlp.Merger
 	measurePerSpan(b, requests, func(index int) error {
 		for fragment := range slices.Chunk(fragments[index], 1) {
-			if _, err := new(otlp.Merger).MergeFragments(fragment); err != nil {
+			merger.Reset()
+			if _, err := merger.MergeFragments(fragment); err != nil {
 				return err
 			}
 		}

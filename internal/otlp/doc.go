@@ -4,7 +4,7 @@
 //
 //	Decompress, TranscodeJSON   payload -> ExportTraceServiceRequest
 //	Scanner.Scan                request -> span summaries, before the acknowledgement
-//	ExtractTraces               logged request -> one fragment per trace ID
+//	Extractor.ExtractTraces     logged request -> one fragment per trace ID
 //	Merger.MergeFragments       fragments -> stored trace, in normal form
 //	AppendJSON, DescribeTrace   stored trace -> API responses
 //

@@ -1,9 +1,7 @@
 package otlp
 
 import (
-	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"flowdedup/internal/model"
 )
@@ -20,18 +18,24 @@ func (f *traceFilter) locateBit(traceID []byte) (word *uint64, mask uint64) {
 	return &f[index/64], 1 << (index % 64)
 }
 
+// Extractor keeps its buffers between requests. The zero value is ready.
+type Extractor struct {
+	indexes   map[model.TraceID]int
+	builders  []traceBuilder
+	fragments [][]byte
+	parser    spanParser
+}
+
 // ExtractTraces returns, for each of ids, a TracesData with the spans of that trace which Scan accepted in request,
-// or nil if there are none. The fragments do not refer to the memory of request.
-func ExtractTraces(request []byte, ids []model.TraceID) (fragments [][]byte, err error) {
+// or nil if there are none. The fragments do not refer to the memory of request, and are valid until the next call.
+func (e *Extractor) ExtractTraces(request []byte, ids []model.TraceID) ([][]byte, error) {
 	var filter traceFilter
-	indexes := make(map[model.TraceID]int, len(ids))
+	e.resetBuffers(len(ids))
 	for index, id := range ids {
 		word, mask := filter.locateBit(id[:])
 		*word |= mask
-		indexes[id] = index
+		e.indexes[id] = index
 	}
-	builders := fragmentBuilders{traces: make([]fragmentBuilder, len(ids)), pending: make([]extractedSpan, 0, 4*len(ids))}
-	var parser spanParser
 	iterator := newSpanIterator(request)
 	for iterator.readSpan() {
 		span := iterator.getSpan()
@@ -44,63 +48,46 @@ func ExtractTraces(request []byte, ids []model.TraceID) (fragments [][]byte, err
 		if word, mask := filter.locateBit(traceID); *word&mask == 0 {
 			continue
 		}
-		index, isRequested := indexes[model.TraceID(traceID)]
+		index, isRequested := e.indexes[model.TraceID(traceID)]
 		if !isRequested {
 			continue
 		}
-		if err := parser.parseSpan(span); err != nil {
+		if err := e.parser.parseSpan(span); err != nil {
 			return nil, err
 		}
-		if parser.getRejection() == "" {
-			builders.addSpan(extractedSpan{&builders.traces[index], iterator.getContext(), span})
+		if e.parser.getRejection() == "" {
+			e.builders[index].addSpan(iterator.getContext(), span)
 		}
 	}
-	fragments = make([][]byte, len(ids))
-	builders.flushSpans()
-	for index := range builders.traces {
-		fragments[index] = builders.traces[index].closeContainers()
-	}
-	for index, id := range ids {
-		fragments[index] = fragments[indexes[id]] // ids may have duplicates
-	}
-	return fragments, iterator.getError()
+	return e.collectFragments(ids), iterator.getError()
 }
 
-// fragmentBuilders delays the copying of spans until it knows how much each fragment grows.
-type fragmentBuilders struct {
-	traces  []fragmentBuilder
-	pending []extractedSpan
-}
-
-type fragmentBuilder struct {
-	traceBuilder
-	pendingSize     int
-	pendingResource []byte
-}
-
-type extractedSpan struct {
-	builder *fragmentBuilder
-	context spanContext
-	span    []byte
-}
-
-func (f *fragmentBuilders) addSpan(added extractedSpan) {
-	const maxPendingSpans, prefixesSize = 1024, 16
-	b := added.builder
-	if b.pendingSize += len(added.span) + prefixesSize; !bytes.Equal(b.pendingResource, added.context.resource) {
-		b.pendingSize += len(added.context.resource) + len(added.context.scope)
+func (e *Extractor) resetBuffers(traceCount int) {
+	const maxReusedSize = 16 << 10
+	if clear(e.indexes); e.indexes == nil {
+		e.indexes = make(map[model.TraceID]int, traceCount)
 	}
-	b.pendingResource = added.context.resource
-	if f.pending = append(f.pending, added); len(f.pending) == maxPendingSpans {
-		f.flushSpans()
+	for index := range e.fragments {
+		builder := &e.builders[index]
+		if *builder = (traceBuilder{output: builder.output[:0]}); cap(builder.output) > maxReusedSize {
+			builder.output = nil
+		}
 	}
+	e.builders = append(e.builders, make([]traceBuilder, max(traceCount-len(e.builders), 0))...)
+	e.fragments = append(e.fragments[:0], make([][]byte, traceCount)...)
 }
 
-func (f *fragmentBuilders) flushSpans() {
-	for _, added := range f.pending {
-		b := added.builder
-		b.output, b.pendingSize = slices.Grow(b.output, b.pendingSize), 0
-		b.addSpan(added.context, added.span)
+func (e *Extractor) collectFragments(ids []model.TraceID) [][]byte {
+	for index := range ids {
+		if builder := &e.builders[index]; len(builder.output) > 0 {
+			builder.output = builder.closeContainers()
+			e.fragments[index] = builder.output
+		}
 	}
-	f.pending = f.pending[:0]
+	if hasDuplicates := len(e.indexes) < len(ids); hasDuplicates {
+		for index, id := range ids {
+			e.fragments[index] = e.fragments[e.indexes[id]]
+		}
+	}
+	return e.fragments
 }

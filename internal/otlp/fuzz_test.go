@@ -83,11 +83,14 @@ func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spa
 		expected[span.traceID][[3]uint64{span.ID, span.ParentID, span.Label}] = true
 	}
 	ids := slices.SortedFunc(maps.Keys(expected), func(a, b model.TraceID) int { return slices.Compare(a[:], b[:]) })
-	fragments, err := otlp.ExtractTraces(request, ids)
+	fragments, err := new(otlp.Extractor).ExtractTraces(request, ids)
 	require.NoError(t, err)
 	for index, fragment := range fragments {
 		trace := mergeFragments(t, fragment)
 		require.Equal(t, trace, mergeFragments(t, fragment, trace.Data))
+		normalized, err := otlp.Normalize(fragment)
+		require.NoError(t, err)
+		require.Equal(t, mergeFragments(t, normalized), trace)
 		descriptions, err := otlp.DescribeTrace(trace.Data, rules.Current)
 		require.NoError(t, err)
 		actual := map[[3]uint64]bool{}

@@ -33,7 +33,10 @@ type Merger struct {
 	firstSpans map[uint64]spanCandidate
 	digests    map[[16]byte]struct{}
 	buffer     []byte
-	// normalized holds the fragments of the last call, and result its result. spare is the result that Reset freed.
+	// contexts holds the resources and scopes of the last call.
+	contexts []lazyHash
+	// normalized holds the messages that the last call rewrote, and result its result. spare is the result that
+	// Reset freed.
 	normalized, result, spare []byte
 	spareSpans                map[uint64]spanCandidate
 }
@@ -45,11 +48,14 @@ func (m *Merger) Reset() {
 		m.firstSpans = nil
 	}
 	clear(m.firstSpans)
-	*m = Merger{buffer: m.buffer, normalized: m.normalized, spare: m.result[:0], spareSpans: m.firstSpans}
+	*m = Merger{
+		buffer: m.buffer, contexts: m.contexts, normalized: m.normalized, spare: m.result[:0], spareSpans: m.firstSpans,
+	}
 }
 
 // MergeFragments returns the spans of fragments without duplicates, in order, as a TracesData in normal form. The
-// results of successive calls concatenate to one too. They do not refer to the memory of fragments.
+// results of successive calls concatenate to one too. They do not refer to the memory of fragments, but the
+// next call for the same trace does.
 func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 	for _, first := range m.firstSpans {
 		if first.span != nil {
@@ -63,7 +69,8 @@ func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 	for _, fragment := range fragments {
 		size += len(fragment)
 	}
-	m.builder.output, m.normalized, m.spare = slices.Grow(m.spare, size), slices.Grow(m.normalized[:0], size), nil
+	m.builder.output, m.normalized, m.spare = slices.Grow(m.spare, size), m.normalized[:0], nil
+	m.contexts = slices.Delete(m.contexts, 0, len(m.contexts))
 	defer func() { m.builder = traceBuilder{} }()
 	for index, fragment := range fragments {
 		if err := m.addFragment(fragment); err != nil {
@@ -74,30 +81,50 @@ func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 	return m.result, nil
 }
 
-func (m *Merger) addFragment(fragment []byte) error {
-	if err := validateMessage(tracesDataMessage, fragment, 0); err != nil {
-		return err
-	}
-	start := len(m.normalized)
-	m.normalized = normalForm.appendMessage(m.normalized, tracesDataMessage, fragment)
+func (m *Merger) addFragment(fragment []byte) (err error) {
 	var candidate spanCandidate
-	iterator := newSpanIterator(m.normalized[start:])
+	iterator := newSpanIterator(fragment)
 	for iterator.readSpan() {
 		hasNewResource, hasNewScope := iterator.hasNewResource(), iterator.hasNewScope()
 		context := iterator.getContext()
 		if hasNewResource {
-			candidate.resource = &lazyHash{data: context.resource}
+			if candidate.resource, err = m.addContext(resourceSpansMessage, context.resource); err != nil {
+				return err
+			}
 		}
 		if hasNewScope {
-			candidate.scope = &lazyHash{data: context.scope}
+			if candidate.scope, err = m.addContext(scopeSpansMessage, context.scope); err != nil {
+				return err
+			}
 		}
-		candidate.span = iterator.getSpan()
+		if candidate.span, err = m.normalizeMessage(spanMessage, iterator.getSpan()); err != nil {
+			return err
+		}
 		if m.registerSpan(candidate) {
-			m.builder.addSpan(context, candidate.span)
+			m.builder.addSpan(spanContext{resource: candidate.resource.data, scope: candidate.scope.data}, candidate.span)
 			m.SpanCount++
 		}
 	}
 	return iterator.getError()
+}
+
+func (m *Merger) addContext(container messageType, fields []byte) (*lazyHash, error) {
+	fields, err := m.normalizeMessage(container, fields)
+	m.contexts = append(m.contexts, lazyHash{data: fields})
+	return &m.contexts[len(m.contexts)-1], err
+}
+
+// normalizeMessage validates data and returns its normal form, which may be data itself.
+func (m *Merger) normalizeMessage(message messageType, data []byte) ([]byte, error) {
+	if isNormal(message, data, 0) {
+		return data, nil
+	}
+	if err := validateMessage(message, data, 0); err != nil {
+		return nil, err
+	}
+	start := len(m.normalized)
+	m.normalized = normalForm.appendMessage(m.normalized, message, data)
+	return m.normalized[start:], nil
 }
 
 // registerSpan reports whether candidate differs from all earlier spans.

@@ -43,7 +43,7 @@ func storeTrace(t *testing.T, traceNumber uint64, requests ...[]byte) mergedTrac
 	t.Helper()
 	var fragments [][]byte
 	for _, request := range requests {
-		extracted, err := otlp.ExtractTraces(request, []model.TraceID{NewTraceID(traceNumber)})
+		extracted, err := new(otlp.Extractor).ExtractTraces(request, []model.TraceID{NewTraceID(traceNumber)})
 		require.NoError(t, err)
 		fragments = append(fragments, extracted...)
 	}
@@ -52,10 +52,10 @@ func storeTrace(t *testing.T, traceNumber uint64, requests ...[]byte) mergedTrac
 
 func TestExtractTracesReturnsOneFragmentPerID(t *testing.T) {
 	request := EncodeRequest(EncodeSpan(1, 1), EncodeSpan(2, 2), EncodeSpan(1, 3))
-	fragments, err := otlp.ExtractTraces(request, []model.TraceID{NewTraceID(1), NewTraceID(9), NewTraceID(1)})
+	fragments, err := new(otlp.Extractor).ExtractTraces(request, []model.TraceID{NewTraceID(1), NewTraceID(9), NewTraceID(1)})
 	require.NoError(t, err)
 	expected := EncodeRequest(EncodeSpan(1, 1), EncodeSpan(1, 3))
-	_, err = otlp.ExtractTraces(request[:len(request)-1], nil)
+	_, err = new(otlp.Extractor).ExtractTraces(request[:len(request)-1], nil)
 	require.Error(t, err)
 	clear(request)
 	require.Equal(t, [][]byte{expected, nil, expected}, fragments)

@@ -206,7 +206,7 @@ func (c *testCluster) requireAcknowledgedRequests(reader *testNode) {
 	traces, err := reader.service.FetchTraces(ctx, locations, maxFetchSize)
 	require.NoError(c.t, err)
 	for index, location := range locations {
-		expected, err := otlp.ExtractTraces(encodeRequest(c.t, location.ID), []model.TraceID{location.ID})
+		expected, err := new(otlp.Extractor).ExtractTraces(encodeRequest(c.t, location.ID), []model.TraceID{location.ID})
 		require.NoError(c.t, err)
 		require.EqualExportedValues(c.t, stream.FetchedTrace{Fragments: expected}, traces[index])
 	}

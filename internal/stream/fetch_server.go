@@ -120,6 +120,7 @@ func (s *Service) enqueueExtractions(call *extractCall) {
 
 // runExtractions runs those of call's extractions that no other goroutine has started, until call is full.
 func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
+	var extractor otlp.Extractor
 	for ctx.Err() == nil && !call.isFull() {
 		index := int(call.nextIndex.Add(1)) - 1
 		if index >= len(call.extractions) {
@@ -128,7 +129,7 @@ func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
 		select {
 		case s.extractions.slots <- struct{}{}:
 			if s.extractions.claimExtraction(call.extractions[index]) {
-				s.runExtraction(call.extractions[index])
+				s.runExtraction(call.extractions[index], &extractor)
 			}
 			<-s.extractions.slots
 		case <-ctx.Done():
@@ -136,11 +137,11 @@ func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
 	}
 }
 
-func (s *Service) runExtraction(e *extraction) {
+func (s *Service) runExtraction(e *extraction, extractor *otlp.Extractor) {
 	defer close(e.done)
 	s.gate.YieldToRequests()
 	s.metrics.extractedRequests.Inc()
-	var ids []model.TraceID
+	ids := make([]model.TraceID, 0, 64)
 	for _, subscribed := range e.subscriptions {
 		for _, key := range subscribed.call.keys[subscribed.from:subscribed.to] {
 			ids = append(ids, key.ID)
@@ -148,7 +149,7 @@ func (s *Service) runExtraction(e *extraction) {
 	}
 	var fragments [][]byte
 	err := s.store.UseRequest(e.record.Key, e.record.location, func(request []byte) (err error) {
-		fragments, err = otlp.ExtractTraces(request, ids)
+		fragments, err = extractor.ExtractTraces(request, ids)
 		return err
 	})
 	if s.reportReadError(e.record.Key, err); err != nil {

@@ -46,7 +46,7 @@ func TestFetchIsBoundedInBytes(t *testing.T) {
 			position := model.Position{Epoch: epoch, Stream: indexes.GetSlices(epoch, 0)[0].Stream}
 			location.Positions = append(location.Positions, position)
 		}
-		expected, err := otlp.ExtractTraces(request, []model.TraceID{location.ID})
+		expected, err := new(otlp.Extractor).ExtractTraces(request, []model.TraceID{location.ID})
 		require.NoError(t, err)
 
 		_, err = c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location}, 40<<20)
