@@ -53,7 +53,7 @@ func (d *Describer) AppendDescriptions(
 		if iterator.hasNewResource() {
 			resource := mergeOccurrences(iterator.getContext().resource, tagContainerHeader)
 			state.setResource(resource)
-			service, resourceTags = string(state.serviceName), state.listTags(resource, tagResourceAttribute)
+			service, resourceTags = reuseString(service, state.serviceName), state.listTags(resource, tagResourceAttribute)
 		}
 		if err := state.parseSpan(iterator.getSpan()); err != nil {
 			return nil, err
@@ -62,13 +62,13 @@ func (d *Describer) AppendDescriptions(
 		if labeler.hasStatusCode && state.statusCode != 0 {
 			tags = append(tags, Tag{Key: StatusCodeKey, Value: formatStatusCode(state.statusCode)})
 		}
-		operation := labeler.rewriteName(state.name)
+		name, operation := string(state.name), labeler.rewriteName(state.name)
 		spans = append(spans, SpanDescription{
 			ID:        decodeSpanID(state.spanID),
 			ParentID:  decodeSpanID(state.parentID),
 			Service:   service,
-			Name:      string(state.name),
-			Operation: string(operation),
+			Name:      name,
+			Operation: reuseString(name, operation),
 			Tags:      sortDistinct(tags, compareTagKeys),
 			Label:     labeler.combineTerms(hashName(operation), state.statusCode),
 			StartTime: state.startTime,
@@ -76,6 +76,14 @@ func (d *Describer) AppendDescriptions(
 		})
 	}
 	return spans, nil
+}
+
+// reuseString converts text to a string, without an allocation if it equals candidate.
+func reuseString(candidate string, text []byte) string {
+	if candidate == string(text) {
+		return candidate
+	}
+	return string(text)
 }
 
 // HasSpanDuration reports whether matches is true for the duration of a span of data, a part of a StoredTrace.
@@ -95,11 +103,17 @@ func HasSpanDuration(data []byte, matches func(time.Duration) bool) (bool, error
 }
 
 // listTags returns the first value of each tag key among the attributes of message, which have attributeTag.
+// message is the resource or the span that s has parsed last.
 func (s *scanState) listTags(message []byte, attributeTag uint64) (tags []Tag) {
+	labeler := &s.labelers[0]
+	if !slices.ContainsFunc(labeler.tags, func(tag tagState) bool { return tag.generation == labeler.generation }) {
+		return nil
+	}
 	for reader := (fieldReader{data: message}); reader.findField(attributeTag); {
 		attribute := reader.getValue()
+		reader.end = skipPlainAttributes(message, reader.end, uint32(attributeTag), s.keyFilter)
 		scalarOffset := findScalarValue(attribute)
-		if tag := s.labelers[0].findTag(getAttributeKey(attribute, scalarOffset)); tag != nil {
+		if tag := labeler.findTag(getAttributeKey(attribute, scalarOffset)); tag != nil {
 			text := appendValueText(make([]byte, 0, 32), s.getAttributeValue(attribute, scalarOffset))
 			tags = append(tags, Tag{Key: tag.key, Value: string(text)})
 		}

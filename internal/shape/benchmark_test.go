@@ -18,10 +18,11 @@ func BenchmarkBuildAndEncode(b *testing.B) {
 		traces = append(traces, workload.EncodeTrace(number))
 	}
 	rules, size := &model.IdentityRules{TagKeys: model.GetDefaultTagKeys()}, 0
+	var builder Builder
 	for index := 0; b.Loop(); index++ {
-		built, err := Build(traces[index%len(traces)], rules)
-		require.NoError(b, err)
-		size += len(built.Encode())
+		builder.Reset()
+		require.NoError(b, builder.AddSpans(traces[index%len(traces)], rules))
+		size += len(builder.Encode(0))
 	}
 	b.ReportMetric(float64(size)/float64(b.N), "bytes/shape")
 }

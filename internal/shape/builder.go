@@ -24,7 +24,9 @@ type Builder struct {
 	isTrimmed bool
 	describer otlp.Describer
 	// part is the buffer of describer.
-	part []otlp.SpanDescription
+	part    []otlp.SpanDescription
+	forest  forest
+	encoded []byte
 }
 
 // Reset prepares b for another trace.
@@ -44,7 +46,7 @@ func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
 	})
 }
 
-// shortenStrings cuts the strings of span beyond what Encode reads, and returns its approximate size in bytes.
+// shortenStrings cuts the strings of span beyond what AppendEncoding reads, and returns its approximate size in bytes.
 func shortenStrings(span *otlp.SpanDescription) int {
 	const spanOverhead, stringOverhead = 80, 16
 	size := spanOverhead
@@ -75,14 +77,15 @@ func (b *Builder) trimSpans() {
 	b.spans, b.isTrimmed = slices.Delete(b.spans, keptCount, len(b.spans)), true
 }
 
-// Encode returns the stored form of the shape of a trace with spanCount distinct spans. It consumes b.
+// Encode returns the stored form of the shape of a trace with spanCount distinct spans. It is valid until Reset.
 func (b *Builder) Encode(spanCount int) []byte {
-	built := buildFromSpans(b.spans)
+	built := b.forest.buildShape(b.spans)
 	if b.isTrimmed {
 		built.SpanCount = spanCount
 		built.removeOrphans()
 	}
-	return built.Encode()
+	b.encoded = built.AppendEncoding(b.encoded[:0])
+	return b.encoded
 }
 
 // removeOrphans removes the subtrees of the orphans, whose parents may only have been trimmed, if s has a root.

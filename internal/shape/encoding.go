@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"flowdedup/internal/otlp"
@@ -11,7 +12,7 @@ import (
 
 const (
 	encodingVersion = 1
-	// maxEncodedSize is the size from which Encode adds no further node.
+	// maxEncodedSize is the size from which AppendEncoding adds no further node.
 	maxEncodedSize = 16 << 10
 	// maxStringSize limits each service name, span name, tag key and tag value.
 	maxStringSize = 1 << 10
@@ -19,18 +20,18 @@ const (
 
 var errMalformed = errors.New("malformed shape")
 
-// Encode returns the stored form of s. It omits the nodes that start after maxEncodedSize bytes.
-func (s *Shape) Encode() []byte {
-	const typicalNodeSize = 64
-	output := make([]byte, 0, min(typicalNodeSize*len(s.Nodes), maxEncodedSize))
+// AppendEncoding appends the stored form of s. It omits the nodes that start after maxEncodedSize bytes.
+func (s *Shape) AppendEncoding(output []byte) []byte {
+	sizeLimit := len(output) + maxEncodedSize
 	output = binary.AppendUvarint(append(output, encodingVersion), uint64(s.SpanCount))
-	stringIndexes := make(map[string]int, min(3*len(s.Labels), maxEncodedSize/typicalNodeSize))
+	// A search is faster than a map for the usual few strings, and maxEncodedSize bounds their number.
+	known := make([]string, 0, 64)
 	appendString := func(text string) {
-		if index, isKnown := stringIndexes[text]; isKnown {
+		if index := slices.Index(known, text); index >= 0 {
 			output = binary.AppendUvarint(output, uint64(index)<<1|1)
 			return
 		}
-		stringIndexes[text] = len(stringIndexes)
+		known = append(known, text)
 		if len(text) > maxStringSize {
 			text = strings.ToValidUTF8(text[:maxStringSize], "") + "…"
 		}
@@ -38,7 +39,7 @@ func (s *Shape) Encode() []byte {
 	}
 	labelCount := 0
 	for _, node := range s.Nodes {
-		if len(output) >= maxEncodedSize {
+		if len(output) >= sizeLimit {
 			break
 		}
 		output = binary.AppendUvarint(output, uint64(node.Parent-OrphanParent))
@@ -70,7 +71,7 @@ type Decoder struct {
 	isMalformed bool
 }
 
-// Decode parses the result of Encode. The shape's slices are valid until the next call; its strings
+// Decode parses the result of AppendEncoding. The shape's slices are valid until the next call; its strings
 // stay valid.
 func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 	d.unread, d.text, d.isMalformed = encoded, string(encoded), false

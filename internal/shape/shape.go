@@ -7,9 +7,6 @@
 package shape
 
 import (
-	"cmp"
-	"slices"
-
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 )
@@ -59,93 +56,5 @@ func Build(data []byte, rules *model.IdentityRules) (*Shape, error) {
 	if err != nil {
 		return nil, err
 	}
-	return buildFromSpans(spans), nil
-}
-
-// spanGroup holds the distinct spans that share a span ID.
-type spanGroup struct {
-	spans    []otlp.SpanDescription
-	children []*spanGroup
-	// parent is the Node.Parent of the first span. It is set together with isQueued.
-	parent   int
-	isQueued bool
-}
-
-// buildFromSpans returns the shape of spans, whose elements it overwrites.
-func buildFromSpans(spans []otlp.SpanDescription) *Shape {
-	groups, queue := groupSpans(spans)
-	result := &Shape{Nodes: make([]Node, 0, len(spans)), Labels: make([]Label, 0, min(len(spans), 64))}
-	labelIndexes := map[uint64]int{}
-	for len(groups) > 0 {
-		if len(queue) == 0 {
-			// A group that no root or orphan reaches is on or below a parent cycle.
-			queue, groups = enqueueGroup(queue, groups[0], OrphanParent), groups[1:]
-		}
-		for ; len(queue) > 0; queue = queue[1:] {
-			parent := queue[0].parent
-			for _, span := range queue[0].spans {
-				labelIndex, isKnown := labelIndexes[span.Label]
-				if !isKnown {
-					labelIndex = len(result.Labels)
-					labelIndexes[span.Label] = labelIndex
-					result.Labels = append(result.Labels, Label{Service: span.Service, Name: span.Operation, Tags: span.Tags})
-				}
-				result.Nodes = append(result.Nodes, Node{Label: labelIndex, Parent: parent})
-				parent = len(result.Nodes) - 1
-			}
-			for _, child := range queue[0].children {
-				queue = enqueueGroup(queue, child, parent)
-			}
-		}
-	}
-	result.SpanCount = len(result.Nodes)
-	return result
-}
-
-// groupSpans removes copies, groups spans by ID and links each group to its parent. It returns all
-// groups, and the roots followed by the orphans. Both are in order of start time.
-func groupSpans(spans []otlp.SpanDescription) (groups, topLevel []*spanGroup) {
-	compareSpans := func(left, right otlp.SpanDescription) int {
-		return cmp.Or(cmp.Compare(left.ID, right.ID), cmp.Compare(left.Label, right.Label),
-			cmp.Compare(left.ParentID, right.ParentID), cmp.Compare(left.StartTime, right.StartTime),
-			cmp.Compare(left.EndTime, right.EndTime))
-	}
-	slices.SortFunc(spans, compareSpans)
-	spans = slices.CompactFunc(spans, func(left, right otlp.SpanDescription) bool {
-		return compareSpans(left, right) == 0
-	})
-	groupsByID := make(map[uint64]*spanGroup, len(spans))
-	for index := range spans {
-		if group := groupsByID[spans[index].ID]; group != nil {
-			group.spans = group.spans[:len(group.spans)+1]
-			continue
-		}
-		groups = append(groups, &spanGroup{spans: spans[index : index+1]})
-		groupsByID[spans[index].ID] = groups[len(groups)-1]
-	}
-	slices.SortStableFunc(groups, func(left, right *spanGroup) int {
-		return cmp.Compare(left.spans[0].StartTime, right.spans[0].StartTime)
-	})
-	var roots, orphans []*spanGroup
-	for _, group := range groups {
-		parentID := group.spans[0].ParentID
-		hasOneParent := !slices.ContainsFunc(group.spans, func(s otlp.SpanDescription) bool { return s.ParentID != parentID })
-		switch parent := groupsByID[parentID]; {
-		case hasOneParent && parentID == 0:
-			roots = enqueueGroup(roots, group, RootParent)
-		case hasOneParent && parent != nil:
-			parent.children = append(parent.children, group)
-		default:
-			orphans = enqueueGroup(orphans, group, OrphanParent)
-		}
-	}
-	return groups, append(roots, orphans...)
-}
-
-func enqueueGroup(queue []*spanGroup, group *spanGroup, parent int) []*spanGroup {
-	if group.isQueued {
-		return queue
-	}
-	group.parent, group.isQueued = parent, true
-	return append(queue, group)
+	return new(forest).buildShape(spans), nil
 }

@@ -37,7 +37,7 @@ func drawShape(t *rapid.T, isComplete bool) *Shape {
 			rapid.SampledFrom([]string{"", "user/1", "user/2", "q?id=1", "q?id=2"}).Draw(t, "name"), tags...)
 		spans[index].EndTime = uint64(index)
 	}
-	result := buildFromSpans(slices.Concat(spans, spans[:1]))
+	result := new(forest).buildShape(slices.Concat(spans, spans[:1]))
 	require.Len(t, result.Nodes, len(spans), "every span but the copy is a node")
 	return result
 }
@@ -58,7 +58,7 @@ func TestEncodingRoundTripsAndDecodingSurvivesDamage(t *testing.T) {
 	var decoder Decoder
 	rapid.Check(t, func(t *rapid.T) {
 		original := drawShape(t, false)
-		encoded := original.Encode()
+		encoded := original.AppendEncoding(nil)
 		decoded, err := decoder.Decode(encoded)
 		require.NoError(t, err)
 		require.Equal(t, original, decoded)
@@ -77,7 +77,7 @@ func TestEncodingOfLargeTraceIsBounded(t *testing.T) {
 	for id := uint64(2); id <= 200_000; id++ {
 		spans = append(spans, otlp.SpanDescription{ID: id, ParentID: id - 1})
 	}
-	encoded := buildFromSpans(spans).Encode()
+	encoded := new(forest).buildShape(spans).AppendEncoding(nil)
 	require.Less(t, len(encoded), maxEncodedSize+maxStringSize)
 	decoded, err := new(Decoder).Decode(encoded)
 	require.NoError(t, err)
