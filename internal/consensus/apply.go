@@ -57,7 +57,14 @@ func (g *Group) getGate() *priority.Gate {
 // applyEntries executes entries in one batch and returns their results. The batch needs no fsync,
 // because the log is truncated only by a later batch.
 func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (results []any, err error) {
-	writes := g.service.store.database.NewIndexedBatch()
+	commands, size := make([][]byte, len(entries)), 0
+	for offset, entry := range entries {
+		if commands[offset], err = getCommand(entry); err != nil {
+			return nil, err
+		}
+		size += len(commands[offset])
+	}
+	writes := g.service.store.database.NewIndexedBatchWithSize(getBatchCapacity(size))
 	batch := &Batch{Reader: Reader{source: writes, prefix: makeMachinePrefix(g.id, generation)}, writes: writes}
 	batch.gate = g.getGate()
 	results = make([]any, len(entries))
@@ -66,8 +73,8 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 		switch {
 		case entry.GetType() == lossEntryType:
 			err = g.machine.ApplyLoss(batch)
-		case entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0:
-			results[offset], err = g.machine.Apply(batch, entry.Data)
+		case len(commands[offset]) > 0:
+			results[offset], err = g.machine.Apply(batch, commands[offset])
 		default:
 			continue
 		}

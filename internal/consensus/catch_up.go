@@ -96,11 +96,13 @@ func (r *replica) continueLogCopy(peer *peerState, recipientID, previousIndex ui
 func (r *replica) buildCopyMessage(recipientID, previousIndex uint64) *raftpb.Message {
 	record := r.group.record
 	message := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &record.ID, To: &recipientID, Term: &record.Term}
-	if previousTerm, err := r.log.Term(previousIndex); err == nil {
+	previousTerm, err := r.log.Term(previousIndex)
+	if err == nil {
+		message.Entries, err = r.log.Entries(previousIndex+1, r.log.getLastPosition().Index+1, maxAppendSize)
+	}
+	if err == nil {
 		message.Type, message.Commit = raftpb.MsgApp.Enum(), &record.Commit
 		message.Index, message.LogTerm = &previousIndex, &previousTerm
-		message.Entries, err = r.log.Entries(previousIndex+1, r.log.getLastPosition().Index+1, maxAppendSize)
-		checkLogRead(err)
 	}
 	return message
 }

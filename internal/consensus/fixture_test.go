@@ -27,7 +27,8 @@ const (
 // counters is the part of a claimMachine that is written only by Flush.
 type counters struct{ KeyCount, LossCount int }
 
-// claimMachine is a map in which the first write of a key wins. A command is "key=value".
+// claimMachine is a map in which the first write of a key wins. A command is "key=value", or
+// "key" to delete an attached row.
 type claimMachine struct{ counters counters }
 
 func (m *claimMachine) Load(reader *consensus.Reader) error {
@@ -41,6 +42,10 @@ func (m *claimMachine) Load(reader *consensus.Reader) error {
 
 func (m *claimMachine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	separator := slices.Index(command, '=')
+	if separator < 0 {
+		batch.Delete(command)
+		return command, nil
+	}
 	winner, err := batch.Get(command[:separator])
 	if winner == nil {
 		winner = command[separator+1:]
@@ -80,6 +85,8 @@ type fixture struct {
 	groups    sync.Map // node ID to *consensus.Group
 	// expected holds the results of writeKeys.
 	expected map[string]string
+	// attachedCount counts the keys of expected that no command has written.
+	attachedCount int
 }
 
 func newFixture(t testing.TB, seed uint64, nodeCount int) *fixture {
@@ -192,13 +199,14 @@ func (f *fixture) requireReplicatedState(expectedLossCount int) {
 	f.t.Helper()
 	f.writeKeys(1, 10)
 	f.waitUntilSettled()
+	keyCount := len(f.expected) - f.attachedCount
 	for _, node := range f.Nodes {
 		if !node.GetStatus(testGroup).HasReplica {
 			continue
 		}
 		var machine claimMachine
 		require.NoError(f.t, f.getGroup(node).ReadLocal(machine.Load))
-		require.Equal(f.t, counters{KeyCount: len(f.expected), LossCount: expectedLossCount}, machine.counters)
+		require.Equal(f.t, counters{KeyCount: keyCount, LossCount: expectedLossCount}, machine.counters)
 		actual, err := f.readLocalKeys(node)
 		require.NoError(f.t, err)
 		require.Equal(f.t, f.expected, actual, "state of %s", node.Node)

@@ -12,7 +12,7 @@ import (
 )
 
 // formatVersion is the version of the keys and values in docs/formats/raft-store.md.
-const formatVersion = 1
+const formatVersion = 2
 
 // The first byte of a key.
 const (
@@ -75,9 +75,13 @@ func makeMachinePrefix(group GroupID, generation uint32) []byte {
 	return append(makeStatePrefix(group, generation), machineKeyTag)
 }
 
-func writeEntry(batch *Batch, group GroupID, entry *raftpb.Entry) {
+func writeEntry(batch *Batch, group GroupID, generation uint32, entry *raftpb.Entry) {
+	data := entry.Data
+	if entry.GetType() == attachedEntryType {
+		data = detachValues(batch, makeMachinePrefix(group, generation), data)
+	}
 	header := append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), byte(entry.GetType()))
-	batch.setParts(makeLogKey(group, entry.GetIndex()), header, entry.Data)
+	batch.setParts(makeLogKey(group, entry.GetIndex()), header, data)
 }
 
 // deleteEntries deletes the entries first to last. Frequent range tombstones would slow down every read.

@@ -9,6 +9,7 @@ import (
 	"flowdedup/internal/notify"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -57,10 +58,23 @@ func (g *Group) SetPlacement(placement Placement) { g.service.SetPlacement(g.id,
 // Propose replicates command and returns the result of applying it. The caller must not modify
 // command afterwards. After an error other than ErrNotLeader the command may still be applied.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	if len(command) == 0 || len(command) > MaxCommandSize {
-		return nil, fmt.Errorf("command size %d is not between 1 and %d bytes", len(command), MaxCommandSize)
+	return g.proposeEntry(ctx, &raftpb.Entry{Data: command})
+}
+
+// ProposeWithRows is Propose with rows, which it consumes. If command is empty, the result is nil. MaxCommandSize
+// limits both together.
+func (g *Group) ProposeWithRows(ctx context.Context, rows AttachedRows, command []byte) (any, error) {
+	if rows.GetSize() == 0 {
+		return g.Propose(ctx, command)
 	}
-	size := int64(len(command)) + entryOverhead
+	return g.proposeEntry(ctx, &raftpb.Entry{Type: attachedEntryType.Enum(), Data: rows.encodeEntry(command)})
+}
+
+func (g *Group) proposeEntry(ctx context.Context, entry *raftpb.Entry) (any, error) {
+	if len(entry.Data) == 0 || len(entry.Data) > MaxCommandSize {
+		return nil, fmt.Errorf("command size %d is not between 1 and %d bytes", len(entry.Data), MaxCommandSize)
+	}
+	size := getEntrySize(entry)
 	if err := g.proposalBudget.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
@@ -70,7 +84,7 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 		if leader := g.getLeadership(); leader == nil {
 			reply(nil, g.newNotLeaderError())
 		} else if !isClaimed.Swap(true) {
-			leader.queuedProposals = append(leader.queuedProposals, proposal{command, func(result any, err error) {
+			leader.queuedProposals = append(leader.queuedProposals, proposal{entry, func(result any, err error) {
 				g.proposalBudget.Release(size)
 				reply(result, err)
 			}})

@@ -10,8 +10,8 @@ import (
 )
 
 type proposal struct {
-	command []byte
-	reply   func(result any, err error)
+	entry *raftpb.Entry
+	reply func(result any, err error)
 }
 
 // readBatch is a set of read barriers that share one round of heartbeats.
@@ -99,7 +99,7 @@ func (l *leadership) submitRequests() bool {
 	}
 	var entries []*raftpb.Entry
 	for _, queued := range l.queuedProposals {
-		entries = append(entries, &raftpb.Entry{Data: queued.command})
+		entries = append(entries, queued.entry)
 	}
 	if len(entries) == 0 || !l.proposeEntries(entries...) {
 		return hasReads
@@ -107,7 +107,7 @@ func (l *leadership) submitRequests() bool {
 	nextIndex := l.replica.log.getLastPosition().Index + 1
 	for offset, queued := range l.queuedProposals {
 		l.appendedReplies[nextIndex+uint64(offset)] = queued.reply
-		l.replica.service.metrics.proposedBytes.Add(float64(len(queued.command)))
+		l.replica.service.metrics.proposedBytes.Add(float64(len(queued.entry.Data)))
 	}
 	l.queuedProposals = nil
 	return true

@@ -49,7 +49,8 @@ type raftLog struct {
 func readLog(group *Group, truncated logPosition, appliedIndex uint64) (log *raftLog, applied membership, err error) {
 	log = &raftLog{group: group, slots: []logSlot{{term: truncated.Term}}}
 	err = scanEntries(group.service.store.database, group.id, truncated.Index+1, func(entry *raftpb.Entry) bool {
-		log.appendSlot(entry).entry = nil
+		slot := log.appendSlot(entry)
+		slot.entry, slot.endOffset = nil, slot.endOffset+getDetachedSize(entry)
 		if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() <= appliedIndex {
 			applied = decodeMembershipEntry(entry)
 		}
@@ -61,6 +62,13 @@ func readLog(group *Group, truncated logPosition, appliedIndex uint64) (log *raf
 }
 
 func getEntrySize(entry *raftpb.Entry) int64 { return int64(len(entry.Data)) + entryOverhead }
+
+func sumEntrySizes(entries []*raftpb.Entry) (size int64) {
+	for _, entry := range entries {
+		size += getEntrySize(entry)
+	}
+	return size
+}
 
 func (l *raftLog) appendSlot(entry *raftpb.Entry) *logSlot {
 	endOffset := l.slots[len(l.slots)-1].endOffset + getEntrySize(entry)
@@ -162,7 +170,9 @@ func (l *raftLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	var entries []*raftpb.Entry
 	if low <= l.evictedIndex {
-		entries = l.readEntries(low, min(last, l.evictedIndex))
+		if entries = l.readEntries(low, min(last, l.evictedIndex)); !l.restoreRows(entries) {
+			return nil, raft.ErrCompacted
+		}
 	}
 	for index := low + uint64(len(entries)); index <= last; index++ {
 		entries = append(entries, l.getSlot(index).entry)
@@ -180,6 +190,20 @@ func (l *raftLog) readEntries(first, last uint64) (entries []*raftpb.Entry) {
 		checkLogRead(fmt.Errorf("log of group %d ends before entry %d: %w", l.group.id, last, pebble.ErrCorruption))
 	}
 	return entries
+}
+
+// restoreRows reads the attached rows of entries. It returns false if a later command may have deleted one, so that
+// only a snapshot can replace the entry. An entry that is not applied can lack only rows that no command needs.
+func (l *raftLog) restoreRows(entries []*raftpb.Entry) bool {
+	g := l.group
+	state := &Reader{source: g.service.store.database, prefix: makeMachinePrefix(g.id, g.record.Generation)}
+	for _, entry := range entries {
+		isWhole, err := attachValues(state, entry)
+		if checkLogRead(err); !isWhole && entry.GetIndex() <= g.replica.appliedIndex {
+			return false
+		}
+	}
+	return true
 }
 
 // Snapshot returns a position only. streamSnapshot replaces it with that of the state that it sends.

@@ -258,13 +258,14 @@ func (r *replica) queueAppend(message *raftpb.Message) {
 	if len(entries) > 0 {
 		r.log.appendEntries(entries)
 	}
-	lastIndex := r.log.getLastPosition().Index
+	lastIndex, generation := r.log.getLastPosition().Index, record.Generation
+	r.service.queuedEntryBytes.Add(sumEntrySizes(entries))
 	r.group.writeRecord(func(batch *Batch) {
 		if hasSnapshot {
 			deleteLog(batch, r.group.id)
 		}
 		for _, entry := range entries {
-			writeEntry(batch, r.group.id, entry)
+			writeEntry(batch, r.group.id, generation, entry)
 		}
 		deleteEntries(batch, r.group.id, lastIndex+1, replacedIndex)
 	}, r.trackWrite(func() {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -52,7 +53,9 @@ type Service struct {
 	metrics metrics
 	store   *store
 	writes  *workQueue[logWrite]
-	events  chan func()
+	// queuedEntryBytes is the approximate size of the entries in writes.
+	queuedEntryBytes atomic.Int64
+	events           chan func()
 	// groupsChanged signals a call of OpenGroup or SetPlacement.
 	groupsChanged notify.Signal
 	// snapshotSlots limits the concurrent outgoing snapshots.

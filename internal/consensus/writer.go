@@ -15,6 +15,10 @@ type logWrite struct {
 	onDurable func()
 }
 
+// getBatchCapacity returns the capacity for a batch with dataSize bytes of entries or commands, which leaves room for
+// key prefixes. A batch that grows copies its content.
+func getBatchCapacity(dataSize int) int { return dataSize + dataSize/4 + 4<<10 }
+
 // commitWrites commits the writes of all groups as one batch, with at most one fsync.
 func (s *Service) commitWrites(writes []logWrite) {
 	if s.lifetime.Err() != nil || s.store.getFailure() != nil {
@@ -23,7 +27,8 @@ func (s *Service) commitWrites(writes []logWrite) {
 	if s.store.database == nil && s.store.recordFailure(s.store.openDatabase()) != nil {
 		return
 	}
-	batch, options := &Batch{writes: s.store.database.NewBatch()}, pebble.NoSync
+	capacity := getBatchCapacity(int(s.queuedEntryBytes.Swap(0)))
+	batch, options := &Batch{writes: s.store.database.NewBatchWithSize(capacity)}, pebble.NoSync
 	for _, item := range writes {
 		if item.write != nil {
 			item.write(batch)

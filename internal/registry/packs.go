@@ -6,6 +6,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
 )
 
@@ -93,16 +94,31 @@ func (t StoredTraces) listKeys() []model.TraceKey {
 	return keys
 }
 
-// packWriter cuts a pack into blocks and adds them to rows.
+// blockBuffer collects the blocks of a Writer's packs. Their keys are unique, and nothing refers to them before the
+// Writer's last command, so they are attached rows.
+type blockBuffer struct {
+	full    []consensus.AttachedRows
+	current consensus.AttachedRows
+}
+
+func (b *blockBuffer) addBlock(id blockID, compressed []byte) {
+	if b.current.GetSize()+len(compressed) > maxRowsSize {
+		b.full, b.current = append(b.full, b.current), consensus.AttachedRows{}
+		b.current.Grow(maxRowsSize + blockSize)
+	}
+	b.current.AddRow(id.getKey(), compressed)
+}
+
+// packWriter cuts a pack into blocks.
 type packWriter struct {
-	rows *rowBuffer
+	blocks *blockBuffer
 	// block identifies pending.
 	block               blockID
 	pending, compressed []byte
 }
 
-func newPackWriter(rows *rowBuffer, time model.Time) packWriter {
-	return packWriter{rows: rows, block: blockID{pack: packID{time: time, number: rand.Uint64()}}}
+func newPackWriter(blocks *blockBuffer, time model.Time) packWriter {
+	return packWriter{blocks: blocks, block: blockID{pack: packID{time: time, number: rand.Uint64()}}}
 }
 
 func (p *packWriter) writeContent(linkTargets []model.TraceID, data []byte) Location {
@@ -126,7 +142,7 @@ func (p *packWriter) writeBytes(data []byte) {
 func (p *packWriter) finishBlock() {
 	if len(p.pending) > 0 {
 		p.compressed = s2.Encode(p.compressed[:cap(p.compressed)], p.pending)
-		p.rows.addRow(p.block.getKey(), p.compressed)
+		p.blocks.addBlock(p.block, p.compressed)
 		p.pending = p.pending[:0]
 		p.block.index++
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
 )
 
@@ -14,7 +15,8 @@ const maxSweptMembers = 4096
 // hides them from all reads, and the following ones delete their remaining rows.
 func (s *Shard) ExpireBuckets(ctx context.Context, before model.Time) error {
 	for {
-		if result, err := s.proposeOwnCommand(ctx, encodeCommand(expireCommand, before)); err != nil || !result.HasMore {
+		result, err := s.proposeOwnCommand(ctx, consensus.AttachedRows{}, encodeCommand(expireCommand, before))
+		if err != nil || !result.HasMore {
 			return err
 		}
 	}

@@ -58,18 +58,22 @@ func (s *Shard) proposeCommand(ctx context.Context, command []byte) (commandResu
 	if err := validateCommand(command); err != nil {
 		return commandResult{Rejection: err.Error()}, nil
 	}
-	result, err := s.group.Propose(ctx, command)
-	if err != nil {
-		return commandResult{}, err
-	}
-	return result.(commandResult), nil
+	return convertResult(s.group.Propose(ctx, command))
 }
 
-func (s *Shard) proposeOwnCommand(ctx context.Context, command []byte) (commandResult, error) {
+// convertResult returns the zero value for a proposal without a command.
+func convertResult(applied any, err error) (commandResult, error) {
+	result, _ := applied.(commandResult)
+	return result, err
+}
+
+func (s *Shard) proposeOwnCommand(
+	ctx context.Context, blocks consensus.AttachedRows, command []byte,
+) (commandResult, error) {
 	if err := ctx.Err(); err != nil {
 		return commandResult{}, err
 	}
-	return checkRejection(s.proposeCommand(ctx, command))
+	return checkRejection(convertResult(s.group.ProposeWithRows(ctx, blocks, command)))
 }
 
 func checkRejection(result commandResult, err error) (commandResult, error) {

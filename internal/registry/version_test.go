@@ -25,7 +25,7 @@ func TestCommandOfNewerVersionIsRefused(t *testing.T) {
 	command[0] = formatVersion + 1
 	_, err := new(machine).Apply(nil, command)
 	require.ErrorContains(t, err, "supports versions up to 3")
-	_, err = new(Shard).proposeOwnCommand(t.Context(), command)
+	_, err = checkRejection(new(Shard).proposeCommand(t.Context(), command))
 	require.ErrorContains(t, err, "supports versions up to 3")
 }
 

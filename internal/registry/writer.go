@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/codec"
+	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
 )
 
@@ -49,6 +50,7 @@ type Writer struct {
 	shard          *Shard
 	required       []TaskID
 	rows           rowBuffer
+	blocks         blockBuffer
 	traces, shapes packWriter
 	records        []*Record
 }
@@ -57,7 +59,7 @@ type Writer struct {
 // unless the required tasks exist, so of two writers for the same task, only one takes effect.
 func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
 	w := &Writer{shard: s, required: required, rows: rowBuffer{current: []byte{formatVersion, byte(updateCommand)}}}
-	w.traces, w.shapes = newPackWriter(&w.rows, newestStart), newPackWriter(&w.rows, newestStart)
+	w.traces, w.shapes = newPackWriter(&w.blocks, newestStart), newPackWriter(&w.blocks, newestStart)
 	return w
 }
 
@@ -92,12 +94,17 @@ func (w *Writer) PutRepresentative(r Representative) {
 
 // Flush proposes the full commands, which bounds the writer's memory.
 func (w *Writer) Flush(ctx context.Context) error {
+	for _, blocks := range w.blocks.full {
+		if _, err := w.shard.proposeOwnCommand(ctx, blocks, nil); err != nil {
+			return err
+		}
+	}
 	for _, rows := range w.rows.full {
 		if err := w.proposeRows(ctx, rows, &update{}); err != nil {
 			return err
 		}
 	}
-	w.rows.full = nil
+	w.blocks.full, w.rows.full = nil, nil
 	return nil
 }
 
@@ -150,6 +157,8 @@ func (w *Writer) addRecordRows(snapshot *Snapshot, body *update) {
 func (w *Writer) proposeRows(ctx context.Context, rows []byte, body *update) error {
 	body.Required = w.required
 	encoded := codec.Encode(body)
-	_, err := w.shard.proposeOwnCommand(ctx, key(append(rows, encoded...)).addInteger(uint64(len(encoded))))
+	command := key(append(rows, encoded...)).addInteger(uint64(len(encoded)))
+	_, err := w.shard.proposeOwnCommand(ctx, w.blocks.current, command)
+	w.blocks.current = consensus.AttachedRows{}
 	return err
 }
