@@ -52,7 +52,8 @@ func storeTrace(t *testing.T, traceNumber uint64, requests ...[]byte) mergedTrac
 
 func TestExtractTracesReturnsOneFragmentPerID(t *testing.T) {
 	request := EncodeRequest(EncodeSpan(1, 1), EncodeSpan(2, 2), EncodeSpan(1, 3))
-	fragments, err := new(otlp.Extractor).ExtractTraces(request, []model.TraceID{NewTraceID(1), NewTraceID(9), NewTraceID(1)})
+	ids := []model.TraceID{NewTraceID(1), NewTraceID(9), NewTraceID(1)}
+	fragments, err := new(otlp.Extractor).ExtractTraces(request, ids)
 	require.NoError(t, err)
 	expected := EncodeRequest(EncodeSpan(1, 1), EncodeSpan(1, 3))
 	_, err = new(otlp.Extractor).ExtractTraces(request[:len(request)-1], nil)
