@@ -38,9 +38,7 @@ const (
 type labeler struct {
 	rules *model.IdentityRules
 	// tags has the distinct tag keys other than StatusCodeKey, in ascending order.
-	tags []tagState
-	// keyFilter is the union of getKeyBit over tags.
-	keyFilter     uint64
+	tags          []tagState
 	hasStatusCode bool
 	patterns      []*regexp.Regexp
 	// nameCache is a direct-mapped cache of the terms of rewritten names. It is allocated on first use.
@@ -91,7 +89,6 @@ func (l *labeler) setRules(rules *model.IdentityRules) error {
 			continue
 		}
 		compiled.tags = append(compiled.tags, tagState{key: key, seed: xxh3.HashString(key)})
-		compiled.keyFilter |= getKeyBit([]byte(key))
 	}
 	for index, rule := range rules.NameRules {
 		pattern, err := regexp.Compile(rule.Pattern)
@@ -102,18 +99,6 @@ func (l *labeler) setRules(rules *model.IdentityRules) error {
 	}
 	*l = compiled
 	return nil
-}
-
-// getKeyBit maps an attribute key to one of 64 bits by its length and last byte.
-func getKeyBit(key []byte) uint64 {
-	if len(key) == 0 {
-		return 0
-	}
-	return hashKeySuffix(len(key), key[len(key)-1])
-}
-
-func hashKeySuffix(keySize int, lastByte byte) uint64 {
-	return 1 << ((uint(keySize)*5 + uint(lastByte)) % 64)
 }
 
 func (l *labeler) beginResource() {

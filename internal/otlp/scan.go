@@ -90,7 +90,8 @@ func (s *Scanner) releaseState(state *scanState) {
 }
 
 func (s *scanState) setRules(rules model.EpochRules) error {
-	s.keyFilter = 0
+	s.keyFilter = keyFilter{}
+	s.keyFilter.addKey(serviceNameKey)
 	for index, identity := range [...]*model.IdentityRules{rules.Current, rules.Previous} {
 		if identity == nil {
 			break
@@ -99,7 +100,9 @@ func (s *scanState) setRules(rules model.EpochRules) error {
 		if err := s.labelers[index].setRules(identity); err != nil {
 			return err
 		}
-		s.keyFilter |= s.labelers[index].keyFilter
+		for _, tag := range s.labelers[index].tags {
+			s.keyFilter.addKey(tag.key)
+		}
 	}
 	return nil
 }
@@ -154,15 +157,14 @@ func (s *scanState) setResource(resource []byte) {
 	}
 	s.serviceName, s.isServiceInBatch = append(s.serviceName[:0], UnknownService...), false
 	var serviceTerm uint64
-	keyFilter := s.keyFilter | getKeyBit([]byte(serviceNameKey))
 	for reader := (fieldReader{data: resource}); reader.findField(tagResourceAttribute); {
 		attribute := reader.getValue()
 		s.addBoundary(attribute, -minFieldOverhead)
-		reader.end = skipPlainAttributes(resource, reader.end, tagResourceAttribute, keyFilter, s.boundaries)
+		reader.end = skipPlainAttributes(resource, reader.end, tagResourceAttribute, &s.keyFilter, s.boundaries)
 		scalarOffset := findScalarValue(attribute)
 		key := getAttributeKey(attribute, scalarOffset)
 		isService := serviceTerm == 0 && string(key) == serviceNameKey
-		if !isService && s.keyFilter&getKeyBit(key) == 0 {
+		if !s.keyFilter.mayContain(key) {
 			continue
 		}
 		value := s.getAttributeValue(attribute, scalarOffset)

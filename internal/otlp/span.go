@@ -16,8 +16,8 @@ type spanParser struct {
 	linkTargets []model.TraceID
 
 	labelers []labeler
-	// keyFilter is the union of the labelers' filters.
-	keyFilter   uint64
+	// keyFilter has service.name and the labelers' tag keys.
+	keyFilter   keyFilter
 	valueBuffer []byte
 	// boundaries, unless nil, gets the fields that tend to start like an earlier one.
 	boundaries *fieldlz.Boundaries
@@ -89,7 +89,7 @@ func (p *spanParser) skipPlainEvent(event []byte) bool {
 		return false
 	}
 	p.addBoundary(event, nameField)
-	end := skipPlainAttributes(event, nameField+2+int(event[nameField+1]), tagEventAttribute, 0, p.boundaries)
+	end := skipPlainAttributes(event, nameField+2+int(event[nameField+1]), tagEventAttribute, &noKeys, p.boundaries)
 	if end < len(event) {
 		p.addBoundary(event, end)
 	}
@@ -120,7 +120,7 @@ func (p *spanParser) parseCommonFields(data []byte, offset int) int {
 		tag, first := field[0], int(field[1])
 		switch {
 		case tag == tagSpanAttribute:
-			end := skipPlainAttributes(data, offset, tagSpanAttribute, p.keyFilter, p.boundaries)
+			end := skipPlainAttributes(data, offset, tagSpanAttribute, &p.keyFilter, p.boundaries)
 			if end < len(data) && data[end] == tagSpanAttribute {
 				p.addBoundary(data, end)
 				return end
@@ -154,7 +154,7 @@ func (p *spanParser) parseAttribute(attribute []byte) error {
 			return fmt.Errorf("attributes: %w", err)
 		}
 	}
-	if key := getAttributeKey(attribute, scalarOffset); p.keyFilter&getKeyBit(key) != 0 {
+	if key := getAttributeKey(attribute, scalarOffset); p.keyFilter.mayContain(key) {
 		value := p.getAttributeValue(attribute, scalarOffset)
 		for index := range p.labelers {
 			p.labelers[index].addSpanAttribute(key, value)

@@ -7,8 +7,6 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"flowdedup/internal/fieldlz"
 )
 
 // fieldReader iterates over the fields of one protobuf message.
@@ -132,72 +130,10 @@ func validateMessage(message messageType, data []byte, depth int) error {
 			return err
 		}
 		if attributeTag != 0 {
-			reader.end = skipPlainAttributes(data, reader.end, attributeTag, 0, nil)
+			reader.end = skipPlainAttributes(data, reader.end, attributeTag, &noKeys, nil)
 		}
 	}
 	return reader.getError()
-}
-
-// findScalarValue recognizes the usual encoding of a KeyValue: under 128 bytes, the key, then a value with exactly
-// one scalar. Such an attribute is valid, its AnyValue is attribute[offset:], and its key is attribute[2:offset-2].
-// For any other encoding it returns zero.
-func findScalarValue(attribute []byte) (offset int) {
-	size := len(attribute)
-	if size < 6 || size >= 0x80 || attribute[0] != tagKey {
-		return 0
-	}
-	offset = int(attribute[1]) + 4
-	if offset+2 > size {
-		return 0
-	}
-	// The bytes of header are the tag and the length of the AnyValue, the scalar's tag, and its first byte.
-	header, valueSize := binary.LittleEndian.Uint32(attribute[offset-2:]), uint32(size-offset)
-	if header == encodeStringHeader(valueSize) {
-		return offset
-	}
-	switch (header ^ tagValue ^ valueSize<<8) & 0xffffff {
-	case tagIntValue << 16, tagBoolValue << 16:
-		if _, varintSize := binary.Uvarint(attribute[offset+1:]); varintSize == int(valueSize)-1 {
-			return offset
-		}
-	case tagDoubleValue << 16:
-		if valueSize == 9 {
-			return offset
-		}
-	}
-	return 0
-}
-
-// skipPlainAttributes skips fields from data[offset] on that have tag, that findScalarValue recognizes, and whose keys
-// are not in keyFilter. Such attributes are most of a request and need no further work. It stops early near the end
-// of data's capacity. It adds the skipped fields to boundaries, unless that is nil.
-func skipPlainAttributes(data []byte, offset int, tag uint32, keyFilter uint64, boundaries *fieldlz.Boundaries) int {
-	// An array that holds any offset computed from one length byte needs no bounds checks.
-	const windowSize = 264
-	for offset+4 <= len(data) && offset+windowSize <= cap(data) {
-		field := (*[windowSize]byte)(data[offset : offset+windowSize])
-		// The field starts with the tag and the length of the KeyValue, and of its key.
-		size, keySize := int(field[1]), int(field[3])
-		valueSize := size - keySize - 4
-		if binary.LittleEndian.Uint32(field[:])&0xff80ff != tag|tagKey<<16 || valueSize < 2 || offset+2+size > len(data) ||
-			keyFilter&hashKeySuffix(keySize, field[keySize+3]) != 0 {
-			break
-		}
-		valueHeader := binary.LittleEndian.Uint32(field[keySize+4 : keySize+8])
-		if valueHeader != encodeStringHeader(uint32(valueSize)) && findScalarValue(field[2:2+size]) == 0 {
-			break
-		}
-		if boundaries != nil {
-			boundaries.AddBoundary(data, offset)
-		}
-		offset += 2 + size
-	}
-	return offset
-}
-
-// encodeStringHeader returns the four bytes that follow the key if the AnyValue has valueSize bytes and is a string.
-func encodeStringHeader(valueSize uint32) uint32 {
-	return valueSize*(1<<8|1<<24) + (tagValue | tagStringValue<<16) - 2<<24
 }
 
 // isValidUTF8 is utf8.Valid without a loop over single bytes for ASCII text of at least 8 bytes.
