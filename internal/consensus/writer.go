@@ -28,7 +28,8 @@ func (s *Service) commitWrites(writes []logWrite) {
 		return
 	}
 	capacity := getBatchCapacity(int(s.queuedEntryBytes.Swap(0)))
-	batch, options := &Batch{writes: s.store.database.NewBatchWithSize(capacity)}, pebble.NoSync
+	batch := &Batch{writes: s.store.database.NewBatchWithSize(capacity, pebble.WithMaxRetainedSizeBytes(4*maxAppendSize))}
+	options := pebble.NoSync
 	for _, item := range writes {
 		if item.write != nil {
 			item.write(batch)

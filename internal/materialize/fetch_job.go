@@ -56,7 +56,7 @@ func (f *fetcher) storeTraces(
 		if source.SpanCount > maxBatchedTraceSpans {
 			job.largeIndexes = append(job.largeIndexes, index)
 		} else {
-			job.items = append(job.items, fetchItem{window: source, job: job, index: index})
+			job.items = append(job.items, fetchItem{window: source, start: source.Start, job: job, index: index})
 		}
 	}
 	for jobs, remainingCount := f.jobs, len(job.items); remainingCount > 0 && err == nil; jobs = nil {

@@ -1,6 +1,7 @@
 package materialize
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"flowdedup/internal/model"
 	"flowdedup/internal/stream"
 )
 
@@ -51,11 +53,18 @@ type fetcher struct {
 
 type fetchItem struct {
 	window
+	// start is window.Start, which would cost a cache miss in each comparison.
+	start model.Time
 	job   *fetchJob
 	index int
 }
 
-func compareItems(a, b fetchItem) int { return a.getKey().Compare(b.getKey()) }
+func compareItems(a, b fetchItem) int {
+	if a.start != b.start {
+		return cmp.Compare(a.start, b.start)
+	}
+	return a.id.Compare(b.id)
+}
 
 func newFetcher(service *Service, isForLinks bool) *fetcher {
 	spanLimit := int(min(max(service.config.MemoryBudget/bytesPerSpan, minFetchSpans), maxFetchSpans))

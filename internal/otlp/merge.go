@@ -6,7 +6,11 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/prefetch"
 )
+
+const maxPrefetchSize = 2 << 10
 
 // lazyHash is a message whose comparison form is hashed at most once.
 type lazyHash struct {
@@ -68,6 +72,8 @@ func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 	size := 0
 	for _, fragment := range fragments {
 		size += len(fragment)
+		// The fragments of a trace are scattered over large responses.
+		prefetch.LoadBytes(fragment, min(len(fragment), maxPrefetchSize))
 	}
 	m.builder.output, m.normalized, m.spare = slices.Grow(m.spare, size), m.normalized[:0], nil
 	m.contexts = slices.Delete(m.contexts, 0, len(m.contexts))

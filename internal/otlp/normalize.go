@@ -56,6 +56,9 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 			presentFields |= 1 << number
 			extents[number].first = uint32(offset)
 		}
+		if tag := message.getAttributeTag(); reader.tag == uint64(tag) {
+			reader.end = skipPlainAttributes(data, reader.end, tag, &noKeys, nil)
+		}
 		extents[number].lastValue, extents[number].end = uint32(reader.start), uint32(reader.end)
 	}
 	for ; presentFields != 0; presentFields &= presentFields - 1 {
@@ -64,9 +67,7 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 		occurrences, tag := data[extent.first:extent.end], uint64(number)<<3|uint64(protowire.BytesType)
 		switch {
 		case field.isRepeated:
-			for reader = (fieldReader{data: occurrences}); reader.findField(tag); {
-				output = f.appendField(output, number, field, reader.getValue(), true)
-			}
+			output = f.appendRepeatedField(output, tag, field, occurrences)
 		case field.kind == messageKind:
 			keepsDefault := message == anyValueMessage || f == normalForm
 			output = f.appendField(output, number, field, mergeOccurrences(occurrences, tag), keepsDefault)
@@ -78,6 +79,20 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 		output = appendUnknownFields(output, message, data)
 	}
 	return output
+}
+
+// appendRepeatedField appends each field of data that has tag.
+func (f form) appendRepeatedField(output []byte, tag uint64, field *fieldSchema, data []byte) []byte {
+	for reader := (fieldReader{data: data}); ; {
+		if start := reader.end; field.message == keyValueMessage {
+			reader.end = skipNormalAttributes(data, start, byte(tag))
+			output = append(output, data[start:reader.end]...)
+		}
+		if !reader.findField(tag) {
+			return output
+		}
+		output = f.appendField(output, int(tag>>3), field, reader.getValue(), true)
+	}
 }
 
 // appendUnknownFields appends the fields of data that the schema lacks and a later one could define. That excludes
@@ -125,11 +140,7 @@ func (f form) appendField(output []byte, number int, field *fieldSchema, value [
 	case messageKind:
 		var start int
 		output, start = beginValue(output)
-		if field.message == keyValueMessage && isNormalScalarAttribute(value) {
-			output = append(output, value...)
-		} else {
-			output = f.appendMessage(output, field.message, value)
-		}
+		output = f.appendMessage(output, field.message, value)
 		isDefault = len(output) == start
 		output = endValue(output, start)
 	case stringKind:

@@ -72,11 +72,13 @@ const (
 // isCollection reports whether the message counts toward MaxNesting.
 func (m messageType) isCollection() bool { return m == arrayMessage || m == keyValueListMessage }
 
-// getAttributeTag returns the tag of the attributes of a resource or an event, and zero for other messages.
+// getAttributeTag returns the tag of the attributes of a resource, span or event, and zero for other messages.
 func (m messageType) getAttributeTag() uint32 {
 	switch m {
 	case resourceMessage:
 		return tagResourceAttribute
+	case spanMessage:
+		return tagSpanAttribute
 	case eventMessage:
 		return tagEventAttribute
 	}

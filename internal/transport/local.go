@@ -70,12 +70,19 @@ func (t *Transport) serveLocalCalls() {
 }
 
 // joinParts concatenates the parts of a response and takes over their memory.
-func joinParts(parts [][]byte) (data []byte) {
+func joinParts(parts [][]byte) []byte {
+	size := 0
 	for _, part := range parts {
-		if len(data) == 0 {
-			data, part = part, data
-		}
-		data = bufferpool.Append(data, part)
+		size += len(part)
+	}
+	if size == 0 {
+		return nil
+	} else if len(parts) == 1 {
+		return parts[0]
+	}
+	data := bufferpool.Get(size)[:0]
+	for _, part := range parts {
+		data = append(data, part...)
 		bufferpool.Put(part)
 	}
 	return data
