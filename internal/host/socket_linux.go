@@ -132,7 +132,7 @@ func makeVector(buffer []byte) unix.Iovec {
 	return vector
 }
 
-// tryRead reads ahead, because callers keep small buffers for idle connections, and crypto/tls reads a record at a time.
+// tryRead reads ahead, because callers keep small buffers while they wait, and crypto/tls reads a record at a time.
 func (t *transfer) tryRead(descriptor uintptr) bool {
 	var readAhead []byte
 	size := int(t.vectors[0].Len)
