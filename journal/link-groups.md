@@ -119,18 +119,14 @@ can find a source whose reach is longer than that with which the provisional mem
 ### A forgotten window
 
 Suppose that a is stored, b is dropped as a repeat, and s opens more than L after b has closed. The link joins a. The
-specification requires that:
+specification allows that. It defines `lookback` as "how long a trace stays recoverable and recognisable after its window
+closes", so b is neither when s opens. Only a stored trace is known for longer: "A trace that links to a stored trace joins
+its group however much later it comes, until retention ends."
 
-- `lookback` is "how long a trace stays recoverable and recognisable after its window closes". When s opens, b is
-  neither, and the section on time has a word for that state: "A trace ID that reappears after being forgotten opens a
-  new window". The one exception is a stored trace.
-- "A trace that links to a stored trace joins its group however much later it comes, until retention ends." The link
-  names the ID of a, and a is the only window of that ID that is still recognisable.
-- To withhold s from a, the cluster would have to recognise b for up to `retention`, 7 days instead of 5 minutes. The
-  link would then join nothing, since b is not recoverable, and s would be dropped.
-
-"A link means its target's nearest window" therefore ranges over the stored windows and those that closed at most L before
-the source. `TestDroppedWindowIsRecognizedForOneLookback` checks the last millisecond of that.
+To withhold s from a, the cluster would have to recognise b for up to `retention`, 7 days instead of 5 minutes, by matching
+every new window against the stored IDs of every shard. The link would then join nothing, and s would be dropped. So I read
+"A link means its target's nearest window" as ranging over the stored windows and those that closed at most L before the
+source. Late spans of b do not extend that. `TestDroppedWindowIsRecognizedForOneLookback` checks the last millisecond of that.
 
 ## Evidence
 
