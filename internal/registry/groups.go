@@ -10,11 +10,11 @@ func getUnresolvedKey(record RecordKey, target model.TraceID) key {
 }
 
 func (m *machine) growGroups(growths []Growth, now model.Time) {
-	var additions []Member
-	records := make([]RecordKey, len(growths))
+	records, traceCount := make([]RecordKey, len(growths)), 0
 	for index, growth := range growths {
-		records[index] = growth.Record
+		records[index], traceCount = growth.Record, traceCount+len(growth.Traces)
 	}
+	additions, indexRows := make([]Member, 0, traceCount), make([]indexRow, 0, traceCount)
 	for index, header := range m.GetHeaders(records) {
 		growth := growths[index]
 		if header == nil && growth.Record.IsProvisional() {
@@ -27,7 +27,7 @@ func (m *machine) growGroups(growths []Growth, now model.Time) {
 			header.IsTruncated, totals.TruncatedCount = true, 1
 		}
 		if len(growth.Traces) > 0 {
-			m.addMembers(header, growth, now)
+			indexRows = m.addMembers(header, growth, now, indexRows)
 		}
 		m.batch.Set(newKey(headerTable).addRecord(growth.Record), appendHeader(nil, header))
 		if growth.Record.IsProvisional() {
@@ -40,6 +40,7 @@ func (m *machine) growGroups(growths []Growth, now model.Time) {
 			additions = append(additions, Member{Record: growth.Record, Trace: trace.TraceKey})
 		}
 	}
+	m.putIndexRows(indexRows)
 	m.appendAdditions(additions, now)
 }
 

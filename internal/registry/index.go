@@ -1,6 +1,10 @@
 package registry
 
-import "flowdedup/internal/model"
+import (
+	"slices"
+
+	"flowdedup/internal/model"
+)
 
 // indexEntry describes one window of a trace ID in one group. A row of the index table is a list of them.
 type indexEntry struct {
@@ -15,6 +19,8 @@ func getIndexKey(record RecordKey, id model.TraceID) key {
 }
 
 func appendIndexEntry(data []byte, entry indexEntry) []byte {
+	const typicalSize = 40
+	data = slices.Grow(data, typicalSize)
 	data = appendVarints(appendFlaggedTime(data, 0, entry.start, entry.isRepresentative), uint64(entry.storedAt))
 	return appendLocation(data, entry.location)
 }

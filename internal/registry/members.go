@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"slices"
 
 	"flowdedup/internal/model"
@@ -57,37 +58,52 @@ func (r *groupRows) getUnresolvedRow(target model.TraceID) []byte {
 	return r.getRow(getUnresolvedKey(r.record, target))
 }
 
-// addMembers appends growth.Traces to their group, and updates its unresolved links and header.
-func (m *machine) addMembers(header *Header, growth Growth, now model.Time) {
+// indexRow is a row of the index table that is not written yet.
+type indexRow struct{ key, value []byte }
+
+// putIndexRows writes rows in key order, in which Pebble inserts them faster than in the random order of trace IDs.
+func (m *machine) putIndexRows(rows []indexRow) {
+	slices.SortFunc(rows, func(a, b indexRow) int { return bytes.Compare(a.key, b.key) })
+	for _, row := range rows {
+		m.batch.Set(row.key, row.value)
+	}
+}
+
+// addMembers appends growth.Traces to their group, and updates its unresolved links and header. It appends their rows
+// of the index table to indexRows.
+func (m *machine) addMembers(header *Header, growth Growth, now model.Time, indexRows []indexRow) []indexRow {
 	rows, record, firstIndex := m.loadGroupRows(header, growth), growth.Record, header.MemberCount
 	header.MemberCount += len(growth.Traces)
 	version := key{}.addInteger(uint64(header.MemberCount))
-	isHandled := make(map[model.TraceID]bool, len(growth.Traces))
+	// rowIndexes also gets the link targets that have been handled.
+	rowIndexes := make(map[model.TraceID]int, len(growth.Traces))
 	for _, trace := range growth.Traces {
-		windows := rows.getIndexRow(trace.ID)
-		if isHandled[trace.ID] {
-			windows = m.getRow(getIndexKey(record, trace.ID))
+		index, isPresent := rowIndexes[trace.ID]
+		if !isPresent {
+			index, rowIndexes[trace.ID] = len(indexRows), len(indexRows)
+			indexRows = append(indexRows, indexRow{key: getIndexKey(record, trace.ID), value: rows.getIndexRow(trace.ID)})
 		}
-		if header.UnresolvedCount > 0 && windows == nil {
+		row := &indexRows[index]
+		if header.UnresolvedCount > 0 && row.value == nil {
 			if versions := rows.getUnresolvedRow(trace.ID); versions != nil {
 				m.batch.Set(getUnresolvedKey(record, trace.ID), append(versions, version...))
 				header.UnresolvedCount--
 			}
 		}
-		entry := indexEntry{start: trace.Start, storedAt: now, location: trace.Location}
-		m.batch.Set(getIndexKey(record, trace.ID), appendIndexEntry(windows, entry))
-		isHandled[trace.ID] = true
+		row.value = appendIndexEntry(row.value, indexEntry{start: trace.Start, storedAt: now, location: trace.Location})
 	}
 	segment, _ := growth.Traces.MarshalBinary() // It cannot fail.
 	m.batch.Set(newKey(memberTable).addRecord(record).addInteger(uint64(firstIndex)), segment)
 	for _, source := range growth.Traces {
 		for _, target := range m.ListLinkTargets(source.Location) {
-			isKnown := isHandled[target] || rows.hasMember[target]
-			if !isKnown && rows.getIndexRow(target) == nil && rows.getUnresolvedRow(target) == nil {
+			if _, isHandled := rowIndexes[target]; isHandled || rows.hasMember[target] {
+				continue
+			}
+			if rowIndexes[target] = 0; rows.getIndexRow(target) == nil && rows.getUnresolvedRow(target) == nil {
 				m.batch.Set(getUnresolvedKey(record, target), version)
 				header.UnresolvedCount++
 			}
-			isHandled[target] = true
 		}
 	}
+	return indexRows
 }
