@@ -138,6 +138,7 @@ linters:
             flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
             flowdedup/internal/registry$, flowdedup/internal/stream$, flowdedup/internal/summary$,
             flowdedup/internal/prefetch$, flowdedup/internal/priority$, flowdedup/internal/transport$,
+            flowdedup/internal/codec$,
           ]
         layer-6:
           files:

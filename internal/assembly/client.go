@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
@@ -42,8 +43,10 @@ func NewClient(view metadata.View, peers *transport.Transport) *Client {
 // LookupWindows returns, for each of ids, its windows that opened in starts, in ascending order.
 // It blocks until every window that opened before starts.To has closed.
 func (c *Client) LookupWindows(ctx context.Context, ids []model.TraceID, starts model.TimeRange) ([][]Window, error) {
+	settings := &c.view.GetState().Settings
+	decode := func(data []byte, _ *Continuation) ([]Window, error) { return decodeWindows(settings, data) }
 	return runLookup(ctx, c, windowsMethod, lookupRequest[model.TraceID]{Range: starts, Queries: ids},
-		model.TraceID.GetPartition)
+		model.TraceID.GetPartition, decode)
 }
 
 // ListIncomingLinks returns, for each of queries, at most pageSize links that arrived in arrivals.
@@ -52,34 +55,46 @@ func (c *Client) ListIncomingLinks(
 	ctx context.Context, queries []LinkQuery, arrivals model.TimeRange, pageSize int,
 ) ([]LinkPage, error) {
 	request := lookupRequest[LinkQuery]{Range: arrivals, PageSize: pageSize, Queries: queries}
-	return runLookup(ctx, c, incomingMethod, request, LinkQuery.getPartition)
+	return runLookup(ctx, c, incomingMethod, request, LinkQuery.getPartition, decodeLinkPage)
 }
 
 // FindNearestStarts returns, for each of links, the start of the nearest window of its target, or zero if there is
 // none. It considers the retained windows that opened before arrivals.To, and the released ones from one lookback
 // before the source on. arrivals must contain each source's window. It blocks like ListIncomingLinks.
 func (c *Client) FindNearestStarts(ctx context.Context, links []Link, arrivals model.TimeRange) ([]model.Time, error) {
-	return runLookup(ctx, c, nearestMethod, lookupRequest[Link]{Range: arrivals, Queries: links}, Link.getPartition)
+	return runLookup(ctx, c, nearestMethod, lookupRequest[Link]{Range: arrivals, Queries: links}, Link.getPartition,
+		decodeValue[model.Time])
 }
 
-// VisitLinkTargets passes to visit, in batches, the link targets of all windows that opened in
-// starts. A target may be repeated. Calls of visit are sequential, and its error ends the lookup.
+// VisitLinkTargets passes to visit, in batches, those link targets of the windows that opened in starts which satisfy
+// isSelected. A target may be repeated. Calls of isSelected are concurrent with each other, but none is with a call of
+// visit. An error of visit ends the lookup.
 // It blocks until every window that opened before starts.To has closed.
 func (c *Client) VisitLinkTargets(
-	ctx context.Context, starts model.TimeRange, visit func(targets []model.TraceID) error,
+	ctx context.Context, starts model.TimeRange, isSelected func(model.TraceID) bool,
+	visit func(targets []model.TraceID) error,
 ) error {
+	decode := func(data []byte, next *Continuation) (targetPage, error) {
+		page := targetPage{next: next}
+		for ; len(data) >= idSize; data = data[idSize:] {
+			if isSelected(model.TraceID(data)) {
+				page.targets = append(page.targets, model.TraceID(data))
+			}
+		}
+		return page, nil
+	}
 	request := lookupRequest[targetQuery]{Range: starts, PageSize: targetPageSize, Queries: c.listPartitionQueries()}
 	for len(request.Queries) > 0 {
-		pages, err := runLookup(ctx, c, targetsMethod, request, targetQuery.getPartition)
+		pages, err := runLookup(ctx, c, targetsMethod, request, targetQuery.getPartition, decode)
 		if err != nil {
 			return err
 		}
 		var targets []model.TraceID
 		var unfinished []targetQuery
 		for index, page := range pages {
-			targets = appendTraceIDs(targets, page.Targets)
-			if page.Next != nil {
-				unfinished = append(unfinished, targetQuery{Partition: request.Queries[index].Partition, Next: *page.Next})
+			targets = append(targets, page.targets...)
+			if page.next != nil {
+				unfinished = append(unfinished, targetQuery{Partition: request.Queries[index].Partition, Next: *page.next})
 			}
 		}
 		if len(targets) > 0 {
@@ -97,12 +112,8 @@ func (c *Client) VisitLinkTargets(
 func (c *Client) SampleLinks(ctx context.Context, arrivals model.TimeRange, limit int) ([]model.TraceID, error) {
 	queries := c.listPartitionQueries()
 	request := lookupRequest[targetQuery]{Range: arrivals, PageSize: limit / len(queries), Queries: queries}
-	pages, err := runLookup(ctx, c, sampleMethod, request, targetQuery.getPartition)
-	var ends []model.TraceID
-	for _, page := range pages {
-		ends = appendTraceIDs(ends, page)
-	}
-	return ends, err
+	pages, err := runLookup(ctx, c, sampleMethod, request, targetQuery.getPartition, decodeTraceIDs)
+	return slices.Concat(pages...), err
 }
 
 func (c *Client) listPartitionQueries() (queries []targetQuery) {
@@ -116,7 +127,7 @@ func (c *Client) listPartitionQueries() (queries []targetQuery) {
 // that is replaying the partition.
 func (c *Client) ExplainTrace(ctx context.Context, id model.TraceID) (TraceState, error) {
 	states, err := runLookup(ctx, c, explainMethod, lookupRequest[model.TraceID]{Queries: []model.TraceID{id}},
-		model.TraceID.GetPartition)
+		model.TraceID.GetPartition, decodeValue[TraceState])
 	if err != nil {
 		return TraceState{}, err
 	}
@@ -133,29 +144,23 @@ func (l Link) getPartition(partitionCount int) model.Partition {
 
 func (q targetQuery) getPartition(int) model.Partition { return q.Partition }
 
-// appendTraceIDs appends the concatenated trace IDs in data to ids.
-func appendTraceIDs(ids []model.TraceID, data []byte) []model.TraceID {
-	for ; len(data) >= len(model.TraceID{}); data = data[len(model.TraceID{}):] {
-		ids = append(ids, model.TraceID(data))
-	}
-	return ids
-}
-
 // lookup is one call of a Client method.
 type lookup[Query, Answer any] struct {
 	*Client
-	method       lookupMethod[Query, Answer]
+	method       lookupMethod[Query]
 	request      lookupRequest[Query]
 	getPartition func(query Query, partitionCount int) model.Partition
-	answers      []Answer
+	// decode must not retain data.
+	decode  func(data []byte, next *Continuation) (Answer, error)
+	answers []Answer
 }
 
 // runLookup returns one answer for each query of request.
 func runLookup[Query, Answer any](
-	ctx context.Context, client *Client, method lookupMethod[Query, Answer], request lookupRequest[Query],
-	getPartition func(query Query, partitionCount int) model.Partition,
+	ctx context.Context, client *Client, method lookupMethod[Query], request lookupRequest[Query],
+	getPartition func(query Query, partitionCount int) model.Partition, decode func([]byte, *Continuation) (Answer, error),
 ) ([]Answer, error) {
-	call := lookup[Query, Answer]{client, method, request, getPartition, make([]Answer, len(request.Queries))}
+	call := lookup[Query, Answer]{client, method, request, getPartition, decode, make([]Answer, len(request.Queries))}
 	indexes := make([]int, len(request.Queries))
 	for index := range indexes {
 		indexes[index] = index
@@ -203,8 +208,9 @@ func (l *lookup[Query, Answer]) queryOwner(ctx context.Context, owner model.Node
 		if err == nil && response.IsReleased {
 			return nil, fmt.Errorf("%s from %s: %w", l.method.Name, l.request.Range.From, ErrReleased)
 		}
-		if err == nil && (len(response.Answers) == 0 || len(response.Answers) > len(batch)) {
-			err = fmt.Errorf("node %q answered %d of %d queries", owner, len(response.Answers), len(batch))
+		var answerCount int
+		if err == nil {
+			answerCount, err = l.decodeAnswers(response, batch)
 		}
 		if err != nil {
 			if contextErr := host.Sleep(ctx, retryDelay); contextErr != nil {
@@ -212,18 +218,28 @@ func (l *lookup[Query, Answer]) queryOwner(ctx context.Context, owner model.Node
 			}
 			break
 		}
-		for offset, answer := range response.Answers {
-			l.answers[batch[offset]] = answer
-		}
-		indexes = indexes[len(response.Answers):]
+		indexes = indexes[answerCount:]
 	}
 	return indexes, nil
+}
+
+// decodeAnswers stores the answers of response to a prefix of the queries at indexes, and returns their number.
+func (l *lookup[Query, Answer]) decodeAnswers(response *lookupResponse, indexes []int) (int, error) {
+	defer bufferpool.Put(response.Data)
+	answers, err := response.splitAnswers(len(indexes))
+	if err == nil && len(answers) == 0 {
+		return 0, errBehind
+	}
+	for offset := 0; offset < len(answers) && err == nil; offset++ {
+		l.answers[indexes[offset]], err = l.decode(answers[offset], response.Next[offset])
+	}
+	return len(answers), err
 }
 
 // callOwner makes one call. It cancels the call when one of the queried partitions leaves owner.
 func (l *lookup[Query, Answer]) callOwner(
 	ctx context.Context, owner model.NodeID, indexes []int,
-) (*lookupResponse[Answer], error) {
+) (*lookupResponse, error) {
 	request := l.request
 	request.Queries = make([]Query, len(indexes))
 	for offset, index := range indexes {

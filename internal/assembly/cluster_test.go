@@ -245,11 +245,13 @@ func (c *testCluster) checkLookups(timeRange model.TimeRange, pageSize int) {
 	require.NoError(c.t, err)
 	require.Equal(c.t, expectedWindows, actualWindows)
 
-	require.NoError(c.t, c.client.VisitLinkTargets(c.t.Context(), timeRange, func(targets []model.TraceID) error {
+	selectAll := func(model.TraceID) bool { return true }
+	err = c.client.VisitLinkTargets(c.t.Context(), timeRange, selectAll, func(targets []model.TraceID) error {
 		assert.LessOrEqual(c.t, len(targets), targetPageSize*c.history.settings.PartitionCount)
 		actualTargets = append(actualTargets, targets...)
 		return nil
-	}))
+	})
+	require.NoError(c.t, err)
 	slices.SortFunc(expectedTargets, model.TraceID.Compare)
 	slices.SortFunc(actualTargets, model.TraceID.Compare)
 	require.Equal(c.t, expectedTargets, actualTargets)

@@ -16,6 +16,8 @@ const (
 	// linkGap separates the periods of a link target. A lookup reads at most this much of the
 	// partition's incoming links for each link that it finds.
 	linkGap = time.Second
+	// targetsPerRecord limits the link targets in one record of engine.outgoingLinks.
+	targetsPerRecord = 128
 )
 
 // engineConfig is everything except the indexes on which an engine's output depends.
@@ -47,7 +49,7 @@ type engine struct {
 
 	// windows has a record for each closed window, by start and trace ID.
 	windows scratchLog
-	// outgoingLinks has a record for each link of a closed window, by its start and the target.
+	// outgoingLinks has the link targets of each closed window, by its start. A record's ID and payload are targets.
 	outgoingLinks scratchLog
 	// incomingLinks has a record for each link, by arrival and target. The payload is the source, and then
 	// the age of the target's newest window if that is less than the trace gap.
@@ -235,8 +237,9 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 		shape := work.hasher.Compute(work.spans)
 		work.payload = appendWindow(work.payload[:0], &shape, work.positions, work.linkTargets)
 		e.windows.addRecord(start, id, work.payload)
-		for index := range work.linkTargets {
-			e.outgoingLinks.addRecord(start, &work.linkTargets[index], nil)
+		for targets := range slices.Chunk(work.linkTargets, targetsPerRecord) {
+			work.payload = appendIDBytes(work.payload[:0], targets[1:])
+			e.outgoingLinks.addRecord(start, &targets[0], work.payload)
 		}
 		if start < e.reportedTo {
 			continue

@@ -1,77 +1,38 @@
 package assembly
 
 import (
-	"encoding/binary"
 	"slices"
 
-	"flowdedup/internal/fingerprint"
 	"flowdedup/internal/model"
 )
 
-// appendWindow appends the payload of a record in engine.windows. The epochs of positions are
-// relative to the epoch in which the window opened.
-func appendWindow(
-	payload []byte, shape *fingerprint.Shape, positions []model.Position, linkTargets []model.TraceID,
-) []byte {
-	payload = append(payload, shape.Fingerprint[:]...)
-	payload = binary.AppendUvarint(payload, uint64(shape.SpanCount<<1|convertToInt(shape.IsComplete)))
-	payload = binary.AppendUvarint(payload, uint64(len(positions)))
-	for _, position := range positions {
-		payload = binary.AppendUvarint(payload, uint64(position.Epoch))
-		payload = binary.AppendUvarint(payload, uint64(position.Stream))
-		payload = binary.AppendUvarint(payload, uint64(position.Ordinal))
-	}
-	for index := range linkTargets {
-		payload = append(payload, linkTargets[index][:]...)
-	}
-	return payload
-}
-
-// decodeWindow is the inverse of appendWindow.
-func (e *engine) decodeWindow(start model.Time, payload []byte) Window {
-	window := Window{Start: start, Fingerprint: model.Fingerprint(payload)}
-	payload = payload[len(window.Fingerprint):]
-	countAndFlag := consumeUvarint(&payload)
-	window.SpanCount, window.IsComplete = int(countAndFlag>>1), countAndFlag&1 != 0
-	window.Positions = make([]model.Position, consumeUvarint(&payload))
-	for index := range window.Positions {
-		window.Positions[index] = model.Position{
-			Epoch:   e.settings.GetEpoch(start) + model.Epoch(consumeUvarint(&payload)),
-			Stream:  model.StreamID(consumeUvarint(&payload)),
-			Ordinal: uint32(consumeUvarint(&payload)),
-		}
-	}
-	window.LinkTargets = appendTraceIDs(nil, payload)
-	return window
-}
-
-// findWindow returns the closed window of id that opened at start, or nil.
-func (e *engine) findWindow(id model.TraceID, start model.Time) (window *Window, err error) {
-	_, err = e.windows.scanRecords(Continuation{Time: start}, start+1, func(entry record) bool {
+// visitWindow calls visit with the payload of the closed window of id that opened at start, if there is one.
+func (e *engine) visitWindow(id model.TraceID, start model.Time, visit func(payload []byte)) error {
+	_, err := e.windows.scanRecords(Continuation{Time: start}, start+1, func(entry record) bool {
 		if *entry.id == id {
-			window = new(e.decodeWindow(start, entry.payload))
+			visit(entry.payload)
 		}
-		return window == nil
+		return *entry.id != id
 	})
-	return window, err
+	return err
 }
 
-// listWindows returns the windows of id that opened in starts, a part of [retainedFrom, getClosedTo).
-func (e *engine) listWindows(id model.TraceID, starts model.TimeRange) ([]Window, error) {
-	var windows []Window
+// writeWindows writes the windows of id that opened in w.timeRange, a part of [retainedFrom, getClosedTo).
+func (e *engine) writeWindows(w *answerWriter, id model.TraceID) error {
 	for _, active := range e.traces.listPeriods(getTableKey(&id, e.hashSeed)) {
-		if !starts.Contains(active.first) {
+		if !w.timeRange.Contains(active.first) {
 			continue
 		}
-		window, err := e.findWindow(id, active.first)
+		err := e.visitWindow(id, active.first, func(payload []byte) {
+			w.writeTime(active.first)
+			w.writeLength(len(payload))
+			w.writeBytes(payload)
+		})
 		if err != nil {
-			return nil, err
-		}
-		if window != nil {
-			windows = append(windows, *window)
+			return err
 		}
 	}
-	return windows, nil
+	return nil
 }
 
 // scanIncomingLinks is scratchLog.scanRecords for the links of query that arrived in arrivals.
@@ -93,25 +54,28 @@ func (e *engine) scanIncomingLinks(
 	return nil, nil
 }
 
-// listIncomingLinks returns one page of links that arrived in arrivals, a part of [retainedFrom, getReadTo).
-func (e *engine) listIncomingLinks(query LinkQuery, arrivals model.TimeRange, pageSize int) (page LinkPage, err error) {
-	page.Next, err = e.scanIncomingLinks(query, arrivals, func(entry record) bool {
-		if len(page.Links) == pageSize {
+// writeIncomingLinks writes one page of links that arrived in w.timeRange, a part of [retainedFrom, getReadTo).
+func (e *engine) writeIncomingLinks(w *answerWriter, query LinkQuery) (err error) {
+	end := len(w.data) + w.pageSize*incomingLinkSize
+	w.next, err = e.scanIncomingLinks(query, w.timeRange, func(entry record) bool {
+		if len(w.data) == end {
 			return false
 		}
-		page.Links = append(page.Links, IncomingLink{Source: model.TraceID(entry.payload), Arrival: entry.time})
+		w.writeBytes(entry.payload[:idSize])
+		w.writeTime(entry.time)
 		return true
 	})
-	return page, err
+	return err
 }
 
-// findNearestStart answers one query of Client.FindNearestStarts. arrivals is a part of [retainedFrom, getReadTo).
-func (e *engine) findNearestStart(link Link, arrivals model.TimeRange) (nearest model.Time, err error) {
-	arrivals.From = max(arrivals.From, link.SourceStart)
+// writeNearestStart answers one query of Client.FindNearestStarts. w.timeRange is a part of [retainedFrom, getReadTo).
+func (e *engine) writeNearestStart(w *answerWriter, link Link) error {
+	arrivals := model.TimeRange{From: max(w.timeRange.From, link.SourceStart), To: w.timeRange.To}
+	var nearest model.Time
 	var starts []model.Time
 	// The first link from the source's start on has the age of the window that may have been released. If
 	// window exceeds lookback, it may instead have that of a later one, which is not always nearer.
-	_, err = e.scanIncomingLinks(LinkQuery{Target: link.Target}, arrivals, func(entry record) bool {
+	_, err := e.scanIncomingLinks(LinkQuery{Target: link.Target}, arrivals, func(entry record) bool {
 		if age := entry.payload[len(link.Target):]; len(age) > 0 {
 			if start := entry.time - model.Time(consumeUvarint(&age)); link.SourceStart.Sub(start) <= e.settings.Lookback {
 				starts = append(starts, start)
@@ -128,29 +92,40 @@ func (e *engine) findNearestStart(link Link, arrivals model.TimeRange) (nearest 
 	for _, start := range starts {
 		nearest = link.SelectNearer(nearest, start)
 	}
-	return nearest, err
+	w.writeValue(nearest)
+	return err
 }
 
-// listLinkTargets returns one page of the link targets of the windows that opened in starts, a part
+// writeLinkTargets writes one page of the link targets of the windows that opened in w.timeRange, a part
 // of [retainedFrom, getClosedTo).
-func (e *engine) listLinkTargets(next Continuation, starts model.TimeRange, pageSize int) (page targetPage, err error) {
-	page.Next, err = e.outgoingLinks.scanRecords(next.advanceTo(starts.From), starts.To, func(entry record) bool {
-		if len(page.Targets) == pageSize*len(entry.id) {
+func (e *engine) writeLinkTargets(w *answerWriter, query targetQuery) (err error) {
+	start, end := query.Next.advanceTo(w.timeRange.From), len(w.data)+max(w.pageSize, targetsPerRecord)*idSize
+	w.next, err = e.outgoingLinks.scanRecords(start, w.timeRange.To, func(entry record) bool {
+		if len(w.data)+idSize+len(entry.payload) > end {
 			return false
 		}
-		page.Targets = append(page.Targets, entry.id[:]...)
+		w.writeBytes(entry.id[:])
+		w.writeBytes(entry.payload)
 		return true
 	})
-	return page, err
+	return err
 }
 
-// sampleLinks returns the concatenated target and source of the first limit links that arrived in arrivals.
-func (e *engine) sampleLinks(arrivals model.TimeRange, limit int) (ends []byte, err error) {
-	_, err = e.incomingLinks.scanRecords(Continuation{Time: arrivals.From}, arrivals.To, func(entry record) bool {
-		ends = append(append(ends, entry.id[:]...), entry.payload[:len(entry.id)]...)
-		return len(ends) < 2*limit*len(entry.id)
+// writeLinkSample writes the target and the source of the first page of links that arrived in w.timeRange.
+func (e *engine) writeLinkSample(w *answerWriter, _ targetQuery) error {
+	end := len(w.data) + 2*w.pageSize*idSize
+	_, err := e.incomingLinks.scanRecords(Continuation{Time: w.timeRange.From}, w.timeRange.To, func(entry record) bool {
+		w.writeBytes(entry.id[:])
+		w.writeBytes(entry.payload[:idSize])
+		return len(w.data) < end
 	})
-	return ends, err
+	return err
+}
+
+func (e *engine) writeTraceState(w *answerWriter, id model.TraceID) error {
+	state, err := e.explainTrace(id)
+	w.writeValue(state)
+	return err
 }
 
 // explainTrace returns the open and the retained closed windows of id.
@@ -161,13 +136,15 @@ func (e *engine) explainTrace(id model.TraceID) (TraceState, error) {
 			continue
 		}
 		described := WindowState{Start: active.first, LastArrival: active.last, IsOpen: active.first >= e.getClosedTo()}
-		if described.IsOpen {
-			described.SpanCount = e.countOpenSpans(id, active.first)
-		} else if window, err := e.findWindow(id, active.first); err != nil {
-			return TraceState{}, err
-		} else if window != nil {
+		describeClosed := func(payload []byte) {
+			window := decodeWindow(&e.settings, active.first, payload)
 			described.SpanCount = window.SpanCount
 			described.Fingerprint, described.IsComplete = window.Fingerprint, window.IsComplete
+		}
+		if described.IsOpen {
+			described.SpanCount = e.countOpenSpans(id, active.first)
+		} else if err := e.visitWindow(id, active.first, describeClosed); err != nil {
+			return TraceState{}, err
 		}
 		// The period has no span of id if another ID has the same table key.
 		if described.SpanCount > 0 {

@@ -13,7 +13,6 @@ var ErrReleased = errors.New("lookup range is below the release watermark")
 
 // Window describes one closed window of a trace ID.
 type Window struct {
-	_           struct{} `cbor:",toarray"`
 	Start       model.Time
 	Fingerprint model.Fingerprint
 	IsComplete  bool
@@ -54,7 +53,6 @@ type LinkQuery struct {
 
 // IncomingLink is a link in a span of Source that arrived at Arrival. The span may be late.
 type IncomingLink struct {
-	_       struct{} `cbor:",toarray"`
 	Source  model.TraceID
 	Arrival model.Time
 }
@@ -77,7 +75,6 @@ func (l Link) SelectNearer(earlier, later model.Time) model.Time {
 
 // LinkPage is a part of a target's incoming links, in arrival order. A link may be repeated.
 type LinkPage struct {
-	_     struct{} `cbor:",toarray"`
 	Links []IncomingLink
 	// Next is nil on the last page.
 	Next *Continuation
@@ -111,13 +108,11 @@ type targetQuery struct {
 	Next      Continuation
 }
 
-// targetPage is a part of the answer to a targetQuery.
+// targetPage is the selected part of one answer to a targetQuery.
 type targetPage struct {
-	_ struct{} `cbor:",toarray"`
-	// Targets is concatenated trace IDs.
-	Targets []byte
-	// Next is nil on the last page.
-	Next *Continuation
+	targets []model.TraceID
+	// next is nil on the last page.
+	next *Continuation
 }
 
 // lookupRequest is a batch of queries for one node.
@@ -127,20 +122,13 @@ type lookupRequest[Query any] struct {
 	Queries  []Query
 }
 
-// lookupResponse answers a prefix of the queries. It ends at the first query whose partition the
-// node has not assembled far enough, or at the size limit of a response.
-type lookupResponse[Answer any] struct {
-	Answers    []Answer
-	IsReleased bool
-}
-
-type lookupMethod[Query, Answer any] = transport.Method[lookupRequest[Query], lookupResponse[Answer]]
+type lookupMethod[Query any] = transport.Method[lookupRequest[Query], lookupResponse]
 
 var (
-	windowsMethod  = lookupMethod[model.TraceID, []Window]{Name: "assembly.Windows.v1", Lane: transport.BulkLane}
-	incomingMethod = lookupMethod[LinkQuery, LinkPage]{Name: "assembly.IncomingLinks.v1", Lane: transport.BulkLane}
-	targetsMethod  = lookupMethod[targetQuery, targetPage]{Name: "assembly.LinkTargets.v1", Lane: transport.BulkLane}
-	nearestMethod  = lookupMethod[Link, model.Time]{Name: "assembly.NearestStarts.v1", Lane: transport.BulkLane}
-	sampleMethod   = lookupMethod[targetQuery, []byte]{Name: "assembly.SampleLinks.v1", Lane: transport.BulkLane}
-	explainMethod  = lookupMethod[model.TraceID, TraceState]{Name: "assembly.Explain.v1", Lane: transport.BulkLane}
+	windowsMethod  = lookupMethod[model.TraceID]{Name: "assembly.Windows.v2", Lane: transport.BulkLane}
+	incomingMethod = lookupMethod[LinkQuery]{Name: "assembly.IncomingLinks.v2", Lane: transport.BulkLane}
+	targetsMethod  = lookupMethod[targetQuery]{Name: "assembly.LinkTargets.v2", Lane: transport.BulkLane}
+	nearestMethod  = lookupMethod[Link]{Name: "assembly.NearestStarts.v2", Lane: transport.BulkLane}
+	sampleMethod   = lookupMethod[targetQuery]{Name: "assembly.SampleLinks.v2", Lane: transport.BulkLane}
+	explainMethod  = lookupMethod[model.TraceID]{Name: "assembly.Explain.v2", Lane: transport.BulkLane}
 )

@@ -2,7 +2,6 @@ package assembly
 
 import (
 	"context"
-	"unsafe"
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/transport"
@@ -16,9 +15,7 @@ type occurrenceQuery struct {
 	After     Occurrences
 }
 
-var occurrencesMethod = lookupMethod[occurrenceQuery, Occurrences]{
-	Name: "assembly.Occurrences.v1", Lane: transport.BulkLane,
-}
+var occurrencesMethod = lookupMethod[occurrenceQuery]{Name: "assembly.Occurrences.v2", Lane: transport.BulkLane}
 
 // FindNextOccurrences returns, for each flow in after, its first trace that opened in starts and
 // follows the given one. It reads every window in starts, and blocks like LookupWindows.
@@ -29,7 +26,7 @@ func (c *Client) FindNextOccurrences(
 	for partition := range c.view.GetState().Settings.PartitionCount {
 		request.Queries = append(request.Queries, occurrenceQuery{Partition: model.Partition(partition), After: after})
 	}
-	answers, err := runLookup(ctx, c, occurrencesMethod, request, occurrenceQuery.getPartition)
+	answers, err := runLookup(ctx, c, occurrencesMethod, request, occurrenceQuery.getPartition, decodeValue[Occurrences])
 	next := Occurrences{}
 	for _, answer := range answers {
 		for flow, trace := range answer {
@@ -47,8 +44,8 @@ func (o Occurrences) keepEarliest(flow model.Fingerprint, trace model.TraceKey) 
 
 func (q occurrenceQuery) getPartition(int) model.Partition { return q.Partition }
 
-func answerOccurrences(e *engine, query occurrenceQuery, starts model.TimeRange, _ int) (Occurrences, int, error) {
-	next := Occurrences{}
+func (e *engine) writeOccurrences(w *answerWriter, query occurrenceQuery) error {
+	next, starts := Occurrences{}, w.timeRange
 	_, err := e.windows.scanRecords(Continuation{Time: starts.From}, starts.To, func(entry record) bool {
 		flow, trace := model.Fingerprint(entry.payload), model.TraceKey{ID: *entry.id, Start: entry.time}
 		if after, isRequested := query.After[flow]; isRequested && trace.Compare(after) > 0 {
@@ -56,5 +53,6 @@ func answerOccurrences(e *engine, query occurrenceQuery, starts model.TimeRange,
 		}
 		return true
 	})
-	return next, len(next) * int(unsafe.Sizeof(model.Fingerprint{})+unsafe.Sizeof(model.TraceKey{})), err
+	w.writeValue(next)
+	return err
 }

@@ -43,7 +43,7 @@ type segmentedFile struct {
 // appendBytes appends data to one segment. After an error, the content is unchanged.
 func (f *segmentedFile) appendBytes(data []byte) error {
 	if f.needsSegment() {
-		path := fmt.Sprintf("%s-%d.v1", f.config.prefix, f.end)
+		path := fmt.Sprintf("%s-%d.v2", f.config.prefix, f.end)
 		file, err := f.config.disk.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err

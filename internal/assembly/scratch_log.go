@@ -109,7 +109,8 @@ func (l *scratchLog) scanRecords(start Continuation, end model.Time, visit func(
 		if err != nil {
 			return nil, err
 		}
-		for entry := (record{time: current.firstTime}); len(data) > 0; next.Skip++ {
+		entry := record{time: current.firstTime}
+		for data = entry.skipBefore(data, start.Time); len(data) > 0; next.Skip++ {
 			if data = entry.decodeNext(data); entry.time >= end {
 				return nil, nil
 			}
@@ -164,6 +165,22 @@ func (l *scratchLog) getMemorySize() int {
 	return cap(l.tail) + cap(l.blocks)*int(unsafe.Sizeof(block{}))
 }
 
+// skipBefore is decodeNext for a prefix of the records before end, and sets only r.time. A lookup skips half a block
+// on average, so this handles the usual records, whose varints have one byte, without a call.
+func (r *record) skipBefore(data []byte, end model.Time) []byte {
+	const headerSize = 1 + idSize + 1
+	offset, time := 0, r.time
+	for offset+headerSize <= len(data) {
+		delta, size := data[offset], data[offset+headerSize-1]
+		if delta|size >= 0x80 || time+model.Time(delta) >= end {
+			break
+		}
+		offset, time = offset+headerSize+int(size), time+model.Time(delta)
+	}
+	r.time = time
+	return data[offset:]
+}
+
 // decodeNext replaces r with its successor, which is at the start of data, and returns the rest.
 func (r *record) decodeNext(data []byte) []byte {
 	r.time += model.Time(consumeUvarint(&data))
@@ -173,9 +190,9 @@ func (r *record) decodeNext(data []byte) []byte {
 	return data[size:]
 }
 
-// consumeUvarint removes a varint from the start of data, which has passed its checksum.
+// consumeUvarint removes a varint from the start of data. It returns zero if there is none.
 func consumeUvarint(data *[]byte) uint64 {
 	value, size := binary.Uvarint(*data)
-	*data = (*data)[size:]
+	*data = (*data)[max(size, 0):]
 	return value
 }

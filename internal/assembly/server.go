@@ -2,10 +2,10 @@ package assembly
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
-	"unsafe"
 
 	"flowdedup/internal/model"
 	"flowdedup/internal/notify"
@@ -23,33 +23,29 @@ const (
 var errBehind = errors.New("the partition has not reached the lookup range")
 
 // lookupHandler answers one method's queries from the local engines.
-type lookupHandler[Query, Answer any] struct {
+type lookupHandler[Query any] struct {
 	*Service
 	getPartition func(query Query, partitionCount int) model.Partition
 	// checkRange returns errBehind or ErrReleased unless the engine knows all of timeRange.
-	checkRange func(e *engine, timeRange model.TimeRange) error
-	// answer returns the answer to query and its approximate size in bytes.
-	answer func(e *engine, query Query, timeRange model.TimeRange, pageSize int) (Answer, int, error)
+	checkRange  func(e *engine, timeRange model.TimeRange) error
+	writeAnswer func(e *engine, w *answerWriter, query Query) error
 }
 
 func (s *Service) registerHandlers() {
-	peers, getTracePartition := s.config.Transport, model.TraceID.GetPartition
-	windowsMethod.Handle(peers,
-		lookupHandler[model.TraceID, []Window]{s, getTracePartition, checkStarts, answerWindows}.handleRequest)
-	incomingMethod.Handle(peers,
-		lookupHandler[LinkQuery, LinkPage]{s, LinkQuery.getPartition, checkArrivals, answerIncomingLinks}.handleRequest)
-	targetsMethod.Handle(peers,
-		lookupHandler[targetQuery, targetPage]{s, targetQuery.getPartition, checkStarts, answerLinkTargets}.handleRequest)
-	nearestMethod.Handle(peers,
-		lookupHandler[Link, model.Time]{s, Link.getPartition, checkArrivals, answerNearestStart}.handleRequest)
-	sampleMethod.Handle(peers,
-		lookupHandler[targetQuery, []byte]{s, targetQuery.getPartition, checkArrivals, answerSample}.handleRequest)
-	occurrencesMethod.Handle(peers,
-		lookupHandler[occurrenceQuery, Occurrences]{
-			s, occurrenceQuery.getPartition, checkStarts, answerOccurrences,
-		}.handleRequest)
-	explainMethod.Handle(peers,
-		lookupHandler[model.TraceID, TraceState]{s, getTracePartition, s.checkReplayed, answerExplain}.handleRequest)
+	handleLookups(s, windowsMethod, model.TraceID.GetPartition, checkStarts, (*engine).writeWindows)
+	handleLookups(s, incomingMethod, LinkQuery.getPartition, checkArrivals, (*engine).writeIncomingLinks)
+	handleLookups(s, targetsMethod, targetQuery.getPartition, checkStarts, (*engine).writeLinkTargets)
+	handleLookups(s, nearestMethod, Link.getPartition, checkArrivals, (*engine).writeNearestStart)
+	handleLookups(s, sampleMethod, targetQuery.getPartition, checkArrivals, (*engine).writeLinkSample)
+	handleLookups(s, occurrencesMethod, occurrenceQuery.getPartition, checkStarts, (*engine).writeOccurrences)
+	handleLookups(s, explainMethod, model.TraceID.GetPartition, s.checkReplayed, (*engine).writeTraceState)
+}
+
+func handleLookups[Query any](
+	s *Service, method lookupMethod[Query], getPartition func(Query, int) model.Partition,
+	checkRange func(*engine, model.TimeRange) error, writeAnswer func(*engine, *answerWriter, Query) error,
+) {
+	method.Handle(s.config.Transport, lookupHandler[Query]{s, getPartition, checkRange, writeAnswer}.handleRequest)
 }
 
 func checkArrivals(e *engine, arrivals model.TimeRange) error {
@@ -77,44 +73,10 @@ func (s *Service) checkReplayed(e *engine, _ model.TimeRange) error {
 	return nil
 }
 
-func answerWindows(e *engine, id model.TraceID, starts model.TimeRange, _ int) ([]Window, int, error) {
-	windows, err := e.listWindows(id, starts)
-	size := len(windows) * int(unsafe.Sizeof(Window{}))
-	for _, window := range windows {
-		size += len(window.Positions)*int(unsafe.Sizeof(model.Position{})) + len(window.LinkTargets)*len(id)
-	}
-	return windows, size, err
-}
-
-func answerIncomingLinks(e *engine, query LinkQuery, arrivals model.TimeRange, pageSize int) (LinkPage, int, error) {
-	page, err := e.listIncomingLinks(query, arrivals, pageSize)
-	return page, len(page.Links) * int(unsafe.Sizeof(IncomingLink{})), err
-}
-
-func answerLinkTargets(e *engine, query targetQuery, starts model.TimeRange, pageSize int) (targetPage, int, error) {
-	page, err := e.listLinkTargets(query.Next, starts, pageSize)
-	return page, len(page.Targets), err
-}
-
-func answerNearestStart(e *engine, link Link, arrivals model.TimeRange, _ int) (model.Time, int, error) {
-	start, err := e.findNearestStart(link, arrivals)
-	return start, int(unsafe.Sizeof(start)), err
-}
-
-func answerSample(e *engine, _ targetQuery, arrivals model.TimeRange, pageSize int) ([]byte, int, error) {
-	ends, err := e.sampleLinks(arrivals, pageSize)
-	return ends, len(ends), err
-}
-
-func answerExplain(e *engine, id model.TraceID, _ model.TimeRange, _ int) (TraceState, int, error) {
-	state, err := e.explainTrace(id)
-	return state, len(state.Windows) * int(unsafe.Sizeof(WindowState{})), err
-}
-
 // handleRequest waits until it can answer at least the first query, for at most maxLookupWait.
-func (h lookupHandler[Query, Answer]) handleRequest(
+func (h lookupHandler[Query]) handleRequest(
 	ctx context.Context, request *lookupRequest[Query],
-) (*lookupResponse[Answer], error) {
+) (*lookupResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxLookupWait)
 	defer cancel()
 	for {
@@ -122,7 +84,7 @@ func (h lookupHandler[Query, Answer]) handleRequest(
 		partitions, progressed := h.partitions, h.progressed.WatchNext()
 		h.mutex.Unlock()
 		response := h.answerQueries(ctx, request, partitions)
-		if len(response.Answers) > 0 || response.IsReleased || notify.Wait(ctx, progressed) != nil {
+		if len(response.Parts[0]) > 0 || response.IsReleased || notify.Wait(ctx, progressed) != nil {
 			return response, nil
 		}
 	}
@@ -130,18 +92,18 @@ func (h lookupHandler[Query, Answer]) handleRequest(
 
 // answerQueries answers the longest prefix of the queries that it can without waiting. When ctx
 // ends, it stops after the current query, so that a slow disk still yields progress.
-func (h lookupHandler[Query, Answer]) answerQueries(
+func (h lookupHandler[Query]) answerQueries(
 	ctx context.Context, request *lookupRequest[Query], partitions []*partition,
-) *lookupResponse[Answer] {
-	response, totalSize := &lookupResponse[Answer]{}, 0
-	for _, query := range request.Queries {
+) *lookupResponse {
+	response, w := &lookupResponse{}, &answerWriter{timeRange: request.Range}
+	w.pageSize = min(max(request.PageSize, 1), maxPageSize)
+	for queryIndex, query := range request.Queries {
 		index, isAssigned := slices.BinarySearchFunc(partitions, h.getPartition(query, h.settings.PartitionCount),
 			func(p *partition, id model.Partition) int { return int(p.id) - int(id) })
 		if !isAssigned {
 			break
 		}
-		answer, size, err := h.answerQuery(partitions[index], query, request)
-		if err != nil {
+		if err := h.answerQuery(partitions[index], w, query); err != nil {
 			if response.IsReleased = errors.Is(err, ErrReleased); !response.IsReleased && !errors.Is(err, errBehind) {
 				h.mutex.Lock()
 				h.failPartition(partitions[index], err)
@@ -149,24 +111,36 @@ func (h lookupHandler[Query, Answer]) answerQueries(
 			}
 			break
 		}
-		response.Answers = append(response.Answers, answer)
-		if totalSize += size; totalSize >= maxResponseSize || ctx.Err() != nil {
+		if w.next != nil {
+			if response.Next == nil {
+				response.Next = map[int]*Continuation{}
+			}
+			response.Next[queryIndex] = w.next
+		}
+		if len(w.data) >= maxResponseSize || ctx.Err() != nil {
 			break
 		}
 	}
+	response.Parts = [][]byte{w.data}
 	return response
 }
 
-func (h lookupHandler[Query, Answer]) answerQuery(
-	p *partition, query Query, request *lookupRequest[Query],
-) (answer Answer, size int, err error) {
+// answerQuery appends the length and the content of one answer to w, or nothing if it fails.
+func (h lookupHandler[Query]) answerQuery(p *partition, w *answerWriter, query Query) error {
 	p.engineMutex.RLock()
 	defer p.engineMutex.RUnlock()
 	if p.engine == nil {
-		return answer, 0, errBehind
+		return errBehind
 	}
-	if err := h.checkRange(p.engine, request.Range); err != nil {
-		return answer, 0, err
+	if err := h.checkRange(p.engine, w.timeRange); err != nil {
+		return err
 	}
-	return h.answer(p.engine, query, request.Range, min(max(request.PageSize, 1), maxPageSize))
+	start := len(w.data)
+	w.writeLength(0)
+	if err := h.writeAnswer(p.engine, w, query); err != nil {
+		w.data = w.data[:start]
+		return err
+	}
+	binary.LittleEndian.PutUint32(w.data[start:], uint32(len(w.data)-start-lengthSize))
+	return nil
 }

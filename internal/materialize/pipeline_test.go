@@ -191,7 +191,7 @@ func (p *pipeline) SampleLinks(ctx context.Context, arrivals model.TimeRange, li
 }
 
 func (p *pipeline) VisitLinkTargets(
-	ctx context.Context, starts model.TimeRange, visit func([]model.TraceID) error,
+	ctx context.Context, starts model.TimeRange, isSelected func(model.TraceID) bool, visit func([]model.TraceID) error,
 ) error {
 	var targets []model.TraceID
 	for _, t := range p.traces {
@@ -199,6 +199,7 @@ func (p *pipeline) VisitLinkTargets(
 			targets = append(targets, t.links...)
 		}
 	}
+	targets = slices.DeleteFunc(targets, func(id model.TraceID) bool { return !isSelected(id) })
 	return cmp.Or(host.Sleep(ctx, p.scanDelay), visit(targets), p.injectFault(ctx))
 }
 

@@ -38,7 +38,7 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 	}
 	if starts, isAvailable := l.clampRange(scan.starts); isAvailable {
 		visit := func(targets []model.TraceID) error { return scan.matchTargets(ctx, targets) }
-		if err := l.config.Index.VisitLinkTargets(ctx, starts, visit); err != nil {
+		if err := l.config.Index.VisitLinkTargets(ctx, starts, l.filter.mayContain, visit); err != nil {
 			return err
 		}
 	}

@@ -46,7 +46,9 @@ type Index interface {
 	FindNextOccurrences(
 		ctx context.Context, after assembly.Occurrences, starts model.TimeRange,
 	) (assembly.Occurrences, error)
-	VisitLinkTargets(ctx context.Context, starts model.TimeRange, visit func([]model.TraceID) error) error
+	VisitLinkTargets(
+		ctx context.Context, starts model.TimeRange, isSelected func(model.TraceID) bool, visit func([]model.TraceID) error,
+	) error
 }
 
 // Streams reads the spans of traces. stream.Service implements it.

@@ -1,0 +1,156 @@
+package assembly
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/codec"
+	"flowdedup/internal/fingerprint"
+	"flowdedup/internal/model"
+	"flowdedup/internal/transport"
+)
+
+const (
+	idSize           = len(model.TraceID{})
+	timeSize         = 8
+	lengthSize       = 4
+	incomingLinkSize = idSize + timeSize
+)
+
+var errMalformedAnswer = errors.New("lookup answer is truncated or malformed")
+
+// lookupResponse answers a prefix of the queries. It ends at the first query whose partition the node has not
+// assembled far enough, or at the size limit of a response. The attachment has each answer after its length.
+type lookupResponse struct {
+	transport.Attachment
+	// Next holds, by index, the continuation of each answer that is not the last page.
+	Next       map[int]*Continuation `cbor:",omitempty"`
+	IsReleased bool
+}
+
+// splitAnswers returns the answers in the attachment.
+func (r *lookupResponse) splitAnswers(maxCount int) ([][]byte, error) {
+	answers := make([][]byte, 0, maxCount)
+	for data := r.Data; len(data) > 0; {
+		answer, isValid := consumeSizedBytes(&data)
+		if !isValid || len(answers) == maxCount {
+			return nil, errMalformedAnswer
+		}
+		answers = append(answers, answer)
+	}
+	return answers, nil
+}
+
+// consumeSizedBytes removes a length and that many bytes from the start of data.
+func consumeSizedBytes(data *[]byte) (field []byte, isValid bool) {
+	if len(*data) < lengthSize || int(binary.LittleEndian.Uint32(*data)) > len(*data)-lengthSize {
+		return nil, false
+	}
+	end := lengthSize + int(binary.LittleEndian.Uint32(*data))
+	field, *data = (*data)[lengthSize:end], (*data)[end:]
+	return field, true
+}
+
+// answerWriter appends the answers to one request to a pooled buffer. The frequent answers are copies of scratch
+// records, so the owner neither decodes nor allocates.
+type answerWriter struct {
+	timeRange model.TimeRange
+	pageSize  int
+	data      []byte
+	// next is the continuation of the current answer, or nil.
+	next *Continuation
+}
+
+func (w *answerWriter) writeBytes(data []byte) { w.data = bufferpool.Append(w.data, data) }
+
+func (w *answerWriter) writeTime(time model.Time) {
+	w.writeBytes(binary.LittleEndian.AppendUint64(make([]byte, 0, timeSize), uint64(time)))
+}
+
+func (w *answerWriter) writeLength(length int) {
+	w.writeBytes(binary.LittleEndian.AppendUint32(make([]byte, 0, lengthSize), uint32(length)))
+}
+
+func (w *answerWriter) writeValue(value any) { w.writeBytes(codec.Encode(value)) }
+
+// decodeValue is the inverse of writeValue.
+func decodeValue[Answer any](data []byte, _ *Continuation) (answer Answer, err error) {
+	err = codec.Decode(data, &answer)
+	return answer, err
+}
+
+func decodeTime(data []byte) model.Time { return model.Time(binary.LittleEndian.Uint64(data)) }
+
+// appendWindow appends the payload of a record in engine.windows. The epochs of positions are
+// relative to the epoch in which the window opened.
+func appendWindow(
+	payload []byte, shape *fingerprint.Shape, positions []model.Position, linkTargets []model.TraceID,
+) []byte {
+	payload = append(payload, shape.Fingerprint[:]...)
+	payload = binary.AppendUvarint(payload, uint64(shape.SpanCount<<1|convertToInt(shape.IsComplete)))
+	payload = binary.AppendUvarint(payload, uint64(len(positions)))
+	for _, position := range positions {
+		payload = binary.AppendUvarint(payload, uint64(position.Epoch))
+		payload = binary.AppendUvarint(payload, uint64(position.Stream))
+		payload = binary.AppendUvarint(payload, uint64(position.Ordinal))
+	}
+	return appendIDBytes(payload, linkTargets)
+}
+
+// decodeWindow is the inverse of appendWindow. payload must be longer than a fingerprint.
+func decodeWindow(settings *model.Settings, start model.Time, payload []byte) Window {
+	window, firstEpoch := Window{Start: start, Fingerprint: model.Fingerprint(payload)}, settings.GetEpoch(start)
+	payload = payload[len(window.Fingerprint):]
+	countAndFlag := consumeUvarint(&payload)
+	window.SpanCount, window.IsComplete = int(countAndFlag>>1), countAndFlag&1 != 0
+	window.Positions = make([]model.Position, min(consumeUvarint(&payload), uint64(len(payload))))
+	for index := range window.Positions {
+		window.Positions[index] = model.Position{
+			Epoch:   firstEpoch + model.Epoch(consumeUvarint(&payload)),
+			Stream:  model.StreamID(consumeUvarint(&payload)),
+			Ordinal: uint32(consumeUvarint(&payload)),
+		}
+	}
+	window.LinkTargets, _ = decodeTraceIDs(payload, nil)
+	return window
+}
+
+// decodeWindows is the inverse of writeWindows.
+func decodeWindows(settings *model.Settings, data []byte) (windows []Window, err error) {
+	for len(data) > timeSize {
+		start := decodeTime(data)
+		data = data[timeSize:]
+		payload, _ := consumeSizedBytes(&data)
+		if len(payload) <= len(model.Fingerprint{}) {
+			return nil, errMalformedAnswer
+		}
+		windows = append(windows, decodeWindow(settings, start, payload))
+	}
+	return windows, nil
+}
+
+// decodeLinkPage is the inverse of writeIncomingLinks.
+func decodeLinkPage(data []byte, next *Continuation) (LinkPage, error) {
+	page := LinkPage{Links: slices.Grow([]IncomingLink(nil), len(data)/incomingLinkSize), Next: next}
+	for ; len(data) >= incomingLinkSize; data = data[incomingLinkSize:] {
+		page.Links = append(page.Links, IncomingLink{Source: model.TraceID(data), Arrival: decodeTime(data[idSize:])})
+	}
+	return page, nil
+}
+
+func appendIDBytes(data []byte, ids []model.TraceID) []byte {
+	for index := range ids {
+		data = append(data, ids[index][:]...)
+	}
+	return data
+}
+
+// decodeTraceIDs is the inverse of appendIDBytes.
+func decodeTraceIDs(data []byte, _ *Continuation) (ids []model.TraceID, err error) {
+	for ids = slices.Grow(ids, len(data)/idSize); len(data) >= idSize; data = data[idSize:] {
+		ids = append(ids, model.TraceID(data))
+	}
+	return ids, nil
+}
