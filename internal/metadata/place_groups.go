@@ -14,6 +14,8 @@ const (
 	foundingDelay = 5 * time.Second
 	// maxMovingGroups bounds the groups that copy a replica at once only to improve the balance.
 	maxMovingGroups = 4
+	// replicasPerLeadership is the assumed cost of leading a shard, which includes fetching its traces, in replicas.
+	replicasPerLeadership = 2
 )
 
 // placeGroups sets the founders and desired nodes of every Raft group.
@@ -31,10 +33,16 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 	for shard := range shards {
 		shards[shard] = &state.Shards[shard]
 	}
-	c.placeReplicas(state, shards, newCandidatePool(state, state.isWorker), now)
-	spreadLeaders(shards, newCandidatePool(state, func(member *Member) bool {
-		return member.isActive() && !c.isSuspended(member, now)
-	}))
+	holders := newCandidatePool(state, state.isWorker)
+	c.placeReplicas(state, shards, holders, now)
+	mayLead := func(member *Member) bool { return member.isActive() && !c.isSuspended(member, now) }
+	leaders := newCandidatePool(state, mayLead)
+	// The only node of a zone holds a replica of every shard, and in return leads fewer.
+	for _, holder := range holders.candidates {
+		excess := holder.load - groupSize*len(shards)/len(holders.candidates)
+		leaders.addLoad(holder.Process.Node, max(excess, 0)/replicasPerLeadership)
+	}
+	spreadLeaders(shards, leaders)
 }
 
 // placeReplicas completes groups from pool, replaces their departing nodes and improves the balance.

@@ -156,3 +156,16 @@ func TestNodeThatMayNotLeadIsPreferredLast(t *testing.T) {
 	spreadLeaders([]*Group{group}, newCandidatePool(newTestState(t, 3), mayLead))
 	require.Equal(t, []model.NodeID{"node1", "node2", "node0"}, group.Desired)
 }
+
+func TestOnlyNodeOfAZoneLeadsFewerShards(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newZonedState(t, 5, 5, 3))
+	loop.runSteps(10)
+	require.Equal(t, len(loop.state.Shards)+1, loop.state.countLoads()["node2"].replicaCount)
+	leaderCounts := map[model.NodeID]int{}
+	for _, group := range loop.state.Shards {
+		leaderCounts[group.Leader]++
+		require.LessOrEqual(t, leaderCounts[group.Leader], 5)
+	}
+	require.LessOrEqual(t, leaderCounts["node2"], 1)
+}
