@@ -87,6 +87,7 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 	lastError := errors.New("no replica address is known")
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		if address := client.selectAddress(); address != "" {
+			startTime := time.Now()
 			response, err := method.CallWithTimeout(ctx, attemptTimeout, client.transport, address, request)
 			hint := ""
 			if lastError = err; err == nil {
@@ -96,7 +97,10 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 				}
 				hint, lastError = redirect.LeaderAddress, fmt.Errorf("%s is not the leader", address)
 			}
-			client.replaceAddress(address, hint)
+			// An attempt that ctx has cut short says nothing about address.
+			if ctx.Err() == nil || time.Since(startTime) > attemptTimeout*3/4 {
+				client.replaceAddress(address, hint)
+			}
 		}
 		if err := host.Sleep(ctx, delay); err != nil {
 			return nil, fmt.Errorf("%s reached no leader: %w (last attempt: %w)", method.Name, err, lastError)

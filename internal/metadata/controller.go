@@ -41,6 +41,8 @@ type controller struct {
 	detectsFailuresFrom time.Duration
 	lastJoinAt          time.Duration
 	lastFullBudgetAt    time.Duration
+	// searchTime is getSearchTime at the last control step.
+	searchTime time.Duration
 }
 
 // observedNode describes the registered process of a member.
@@ -51,6 +53,8 @@ type observedNode struct {
 	isStopped   bool
 	lastSeenAt  time.Duration
 	lastLiveAt  time.Duration
+	// failedPingAt is when the last unanswered ping was sent.
+	failedPingAt time.Duration
 	// resumedAt is the time of the last heartbeat that followed over downTimeout of silence, or zero.
 	resumedAt time.Duration
 	// clockSkew is the node's wall clock minus cluster time. takeSkews resets uncorrectedSkew.
@@ -119,7 +123,7 @@ func (c *controller) observeShard(shard model.Shard) *observedShard {
 // recordHeartbeat stores the heartbeat of a registered process.
 func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duration) {
 	node := c.observeNode(request.Process, now)
-	if node.hasReported && now-node.lastSeenAt > downTimeout {
+	if node.hasReported && now-node.lastSeenAt > downTimeout+c.getSearchAllowance(node) {
 		node.resumedAt = now
 	}
 	node.hasReported, node.lastSeenAt = true, now

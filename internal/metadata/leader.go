@@ -148,7 +148,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	}
 	var proposal entry
 	if hasStep {
-		proposal.Counters = l.runControlStep(next)
+		proposal.Counters = l.runControlStep(ctx, next)
 	}
 	proposal.Delta = encodeDelta(base, next)
 	if err := l.proposeEntry(ctx, &proposal); err != nil {
@@ -166,7 +166,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 }
 
 // runControlStep updates next and cluster time, and returns the counter records to commit.
-func (l *leader) runControlStep(next *State) counterTable {
+func (l *leader) runControlStep(ctx context.Context, next *State) counterTable {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.getMonotonicTime()
@@ -176,6 +176,7 @@ func (l *leader) runControlStep(next *State) counterTable {
 	}
 	l.steppedAt = now
 	l.controller.updateState(next, now)
+	l.pingOverdueMembers(ctx, next, now)
 	l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength)
 	changed := l.changedCounters
 	l.changedCounters = counterTable{}

@@ -1,6 +1,9 @@
 package metadata
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // The heartbeat timeout is overloadedDownTimeout while minResumedCount processes have resumed their heartbeats
 // after a silence within resumptionPeriod. That shows overload, to which each failover would add replays.
@@ -9,6 +12,27 @@ const (
 	minResumedCount       = 2
 	resumptionPeriod      = time.Minute
 )
+
+const (
+	// overdueHeartbeatAge is the heartbeat age at which the leader of a large cluster pings a member.
+	overdueHeartbeatAge = maxHeartbeatHold + 300*time.Millisecond
+	// If more than one member in overdueDivisor is overdue, the leader itself is suspect, and pings none.
+	overdueDivisor = 10
+)
+
+// getSearchTime returns how long a member of a large cluster may wait between attempts to find the leader.
+func getSearchTime(state *State) time.Duration {
+	return (2 * retryJitterPerNode * time.Duration(len(state.Members))).Truncate(time.Second)
+}
+
+// getSearchAllowance returns the time by which node's heartbeat timeout is extended. A node that has failed a ping
+// is not searching for the leader.
+func (c *controller) getSearchAllowance(node *observedNode) time.Duration {
+	if node.failedPingAt > node.lastSeenAt {
+		return 0
+	}
+	return c.searchTime
+}
 
 // getDownTimeout returns the current heartbeat age at which a member is marked down.
 func (c *controller) getDownTimeout(now time.Duration) time.Duration {
@@ -30,17 +54,14 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 			delete(c.nodes, id)
 		}
 	}
-	slowNode := c.findSlowDisk(state, now)
-	// In a large cluster, a member whose heartbeat fails waits for seconds before each further attempt.
-	searchTime := (2 * retryJitterPerNode * time.Duration(len(state.Members))).Truncate(time.Second)
-	timeout := c.getDownTimeout(now) + searchTime
+	c.searchTime = getSearchTime(state)
+	slowNode, timeout := c.findSlowDisk(state, now), c.getDownTimeout(now)
 	for id, member := range state.Members {
 		node := c.observeNode(member.Process, now)
-		isSilent := now-node.lastSeenAt > timeout
-		isDown := member.IsDown
-		if isSilent && now >= c.detectsFailuresFrom+searchTime {
+		isDown, allowance := member.IsDown, c.getSearchAllowance(node)
+		if now-node.lastSeenAt > timeout+allowance && now >= c.detectsFailuresFrom+allowance {
 			isDown = true
-		} else if node.hasReported && !isSilent {
+		} else if node.hasReported && now-node.lastSeenAt <= downTimeout {
 			isDown = node.isStopped || node.status.IsDiskFailed || id == slowNode
 		}
 		if !isDown {
@@ -50,6 +71,33 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 			c.logger.Info("member liveness changed", "member", id, "is_down", isDown)
 			state.editMember(id).IsDown = isDown
 		}
+	}
+}
+
+// listOverdueMembers returns the live members that may have failed, or may be searching for the leader.
+func (c *controller) listOverdueMembers(state *State, now time.Duration) (overdue []*Member) {
+	for id, node := range c.nodes {
+		if member := state.Members[id]; member.isLive() && now-node.lastSeenAt > overdueHeartbeatAge {
+			overdue = append(overdue, member)
+		}
+	}
+	if c.searchTime == 0 || len(overdue) > len(state.Members)/overdueDivisor {
+		return nil
+	}
+	return overdue
+}
+
+// pingOverdueMembers records in the background which overdue members fail a ping. The caller must hold l.mutex.
+func (l *leader) pingOverdueMembers(ctx context.Context, state *State, now time.Duration) {
+	for _, member := range l.controller.listOverdueMembers(state, now) {
+		node := l.controller.nodes[member.Process.Node]
+		go func() {
+			if len(l.pingMembers(ctx, []*Member{member}, leaderCallTimeout)) == 0 {
+				l.mutex.Lock()
+				defer l.mutex.Unlock()
+				node.failedPingAt = max(node.failedPingAt, now)
+			}
+		}()
 	}
 }
 

@@ -55,3 +55,37 @@ func TestLargeClusterToleratesMissedFrontierSteps(t *testing.T) {
 	loop.runSteps(15)
 	require.True(t, loop.controller.isSuspended(loop.state.Members[owner], loop.now))
 }
+
+func TestLargeClusterWaitsOnlyForMembersThatAnswerPings(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 1000))
+	loop.runSteps(3)
+	loop.dropHeartbeats("node500", "node501", "node502")
+	loop.runSteps(2)
+	require.Len(t, loop.controller.listOverdueMembers(loop.state, loop.now), 3)
+	loop.controller.nodes["node500"].failedPingAt = loop.now
+	loop.runSteps(2)
+	require.True(t, loop.state.Members["node500"].IsDown)
+
+	// The others find the leader again, which is no sign of overload.
+	loop.runSteps(4)
+	require.False(t, loop.state.Members["node501"].IsDown)
+	loop.dropHeartbeats("node500")
+	loop.runSteps(1)
+	require.Equal(t, downTimeout, loop.controller.getDownTimeout(loop.now))
+
+	loop.editHeartbeat = func(*heartbeatRequest) bool { return false }
+	loop.runSteps(2)
+	require.Empty(t, loop.controller.listOverdueMembers(loop.state, loop.now))
+}
+
+func TestLongerTimeoutDoesNotMarkASilentMemberUp(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 6))
+	loop.dropHeartbeats("node3", "node4", "node5")
+	loop.runSteps(4)
+	loop.dropHeartbeats("node5")
+	loop.runSteps(1)
+	require.Equal(t, overloadedDownTimeout, loop.controller.getDownTimeout(loop.now))
+	require.True(t, loop.state.Members["node5"].IsDown)
+}
