@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ type Config struct {
 	Process   model.Process
 	// Address is this node's peer address.
 	Address string
-	// MemoryBudget sizes the memtables and the block cache, in bytes. It is clamped to 64 to 256 MiB.
+	// MemoryBudget sizes the memtables and the block cache, in bytes. It is clamped to 16 to 256 MiB.
 	MemoryBudget int64
 	// DiskBudget is the whole node's disk budget in bytes, or 0 for no limit.
 	DiskBudget int64
@@ -178,7 +179,7 @@ func (s *Service) runEventLoop(ctx context.Context) {
 	// The random phase keeps nodes that start together from campaigning at the same instant.
 	timer := time.NewTimer(rand.N(tickInterval))
 	defer timer.Stop()
-	for {
+	for isTickScheduled := true; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -189,7 +190,7 @@ func (s *Service) runEventLoop(ctx context.Context) {
 		case <-s.groupsChanged:
 			s.refreshGroups()
 		case <-timer.C:
-			timer.Reset(tickInterval)
+			isTickScheduled = false
 			s.visitReplicas((*replica).handleTick)
 		case event := <-s.events:
 			event()
@@ -199,6 +200,11 @@ func (s *Service) runEventLoop(ctx context.Context) {
 		}
 		s.visitReplicas((*replica).processReady)
 		s.flushMessages()
+		// Most nodes of a large cluster have no replica, and need no ticks.
+		if !isTickScheduled && slices.ContainsFunc(s.listGroups(), func(g *Group) bool { return g.replica != nil }) {
+			isTickScheduled = true
+			timer.Reset(tickInterval)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 const (
 	// Every flush overlaps the tables of all groups, so larger memtables save most of the compaction.
-	minMemTableSize = 8 << 20
+	minMemTableSize = 2 << 20
 	maxMemTableSize = 32 << 20
 	// memTablesPerCache sizes the block cache, which includes the memtables.
 	memTablesPerCache = 8

@@ -169,7 +169,9 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.suspendStalledNodes(state, now)
 	c.completeHandovers(state)
 	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }
-	placePartitions(state, newCandidatePool(state, isAssembler, (*Member).isActive, (*Member).isLive))
+	if !c.isAwaitingMembers(state, now) {
+		placePartitions(state, newCandidatePool(state, isAssembler, (*Member).isActive, (*Member).isLive))
+	}
 	c.placeGroups(state, now)
 	c.maintainStreams(state, now)
 	c.updateRefusal(state, now)

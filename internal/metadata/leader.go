@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// commitTimeout is how long a leader serves heartbeats without being able to commit.
-	commitTimeout = 3 * time.Second
+	// commitTimeout is how long a leader serves heartbeats without being able to commit. Raft deposes one with a hung
+	// disk or without a quorum sooner, and restarting one that is only slow would make every member search for it.
+	commitTimeout = 15 * time.Second
 	// maxHeartbeatHold is how long a heartbeat waits for a new version. It exceeds the longest epoch.
 	maxHeartbeatHold = 1200 * time.Millisecond
 	// refreshTimeout is how long a status request waits for new heartbeats.

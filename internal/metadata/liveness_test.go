@@ -61,10 +61,10 @@ func TestLargeClusterWaitsOnlyForMembersThatAnswerPings(t *testing.T) {
 	loop := startControlLoop(t, newTestState(t, 1000))
 	loop.runSteps(3)
 	loop.dropHeartbeats("node500", "node501", "node502")
-	loop.runSteps(2)
+	loop.runSteps(3)
 	require.Len(t, loop.controller.listOverdueMembers(loop.state, loop.now), 3)
 	loop.controller.nodes["node500"].failedPingAt = loop.now
-	loop.runSteps(2)
+	loop.runSteps(1)
 	require.True(t, loop.state.Members["node500"].IsDown)
 
 	// The others find the leader again, which is no sign of overload.
@@ -75,7 +75,7 @@ func TestLargeClusterWaitsOnlyForMembersThatAnswerPings(t *testing.T) {
 	require.Equal(t, downTimeout, loop.controller.getDownTimeout(loop.now))
 
 	loop.editHeartbeat = func(*heartbeatRequest) bool { return false }
-	loop.runSteps(2)
+	loop.runSteps(3)
 	require.Empty(t, loop.controller.listOverdueMembers(loop.state, loop.now))
 }
 

@@ -10,13 +10,19 @@ import (
 
 const (
 	// foundingDelay is how long after the last join a new cluster with fewer nodes than expected
-	// places its shards.
+	// places its shards and partitions.
 	foundingDelay = 5 * time.Second
 	// maxMovingGroups bounds the groups that copy a replica at once only to improve the balance.
 	maxMovingGroups = 4
 	// replicasPerLeadership is the assumed cost of leading a shard, which includes fetching its traces, in replicas.
 	replicasPerLeadership = 2
 )
+
+// isAwaitingMembers reports whether a new cluster still waits for its expected nodes.
+func (c *controller) isAwaitingMembers(state *State, now time.Duration) bool {
+	isFounded := slices.ContainsFunc(state.Shards, func(group Group) bool { return len(group.Founders) > 0 })
+	return !isFounded && len(state.Members) < state.ExpectedNodeCount && now-c.lastJoinAt < foundingDelay
+}
 
 // placeGroups sets the founders and desired nodes of every Raft group.
 func (c *controller) placeGroups(state *State, now time.Duration) {
@@ -25,8 +31,7 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 	metadataGroup.preferLeader(metadataGroup.Leader)
 	spreadLeaders([]*Group{metadataGroup}, newCandidatePool(state, (*Member).isActive))
 
-	isFounded := slices.ContainsFunc(state.Shards, func(group Group) bool { return len(group.Founders) > 0 })
-	if !isFounded && len(state.Members) < state.ExpectedNodeCount && now-c.lastJoinAt < foundingDelay {
+	if c.isAwaitingMembers(state, now) {
 		return
 	}
 	shards := make([]*Group, len(state.Shards))

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"flowdedup/internal/model"
@@ -12,6 +13,9 @@ import (
 func placePartitions(state *State, pool *candidatePool) {
 	if len(pool.candidates) == 0 {
 		return
+	}
+	if state.Partitions[0].Owner == "" {
+		assignRanges(state, pool)
 	}
 	targets := make([]*candidate, len(state.Partitions))
 	for partition, assignment := range state.Partitions {
@@ -47,6 +51,14 @@ func placePartitions(state *State, pool *candidatePool) {
 	}
 	for partition, target := range targets {
 		state.Partitions[partition] = state.moveAssignment(state.Partitions[partition], target.Process.Node)
+	}
+}
+
+// assignRanges gives each node of a new cluster consecutive partitions, which it reads through the same relays.
+func assignRanges(state *State, pool *candidatePool) {
+	nodes := slices.Sorted(maps.Keys(pool.byNode))
+	for partition := range state.Partitions {
+		state.Partitions[partition].Owner = nodes[partition*len(nodes)/len(state.Partitions)]
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	recoveryVersionGap = 1 << 32
 	// recoveryStreamIDGap does the same for stream IDs, which are never reused.
 	recoveryStreamIDGap = 1 << 20
+	recoveryTimeout     = 3 * time.Second
 	lossCheckInterval   = 5 * time.Second
 )
 
@@ -92,7 +93,7 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 		return errNoState
 	}
 	for {
-		pings := s.pingMembers(ctx, state.listMembers(), commitTimeout)
+		pings := s.pingMembers(ctx, state.listMembers(), recoveryTimeout)
 		if len(pings) == 0 {
 			return errors.New("no member is reachable")
 		}
@@ -101,7 +102,7 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 			break
 		}
 		address := state.GetAddress(newest.Process.Node)
-		response, err := snapshotMethod.CallWithTimeout(ctx, commitTimeout, s.config.Transport, address, &transport.Empty{})
+		response, err := snapshotMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, address, &transport.Empty{})
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,9 @@
 package metadata
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -12,16 +14,22 @@ import (
 const (
 	// relayClusterSize is the member count from which relays save more calls than they add.
 	relayClusterSize = 128
-	// relayFanOut is the number of partition bands, and the highest mean size of a writer group.
+	// relayFanOut is the highest number of partition bands, and the highest mean size of a writer group.
 	relayFanOut = 32
+	// relayChoiceCount is the number of relays that a reader asks for a cell before it asks the holders.
+	relayChoiceCount = 2
+	// maxRelayDraws ends the search for relays when few members are eligible.
+	maxRelayDraws = 16
 	// Readers of one phase report at the same time, so that a shard commits their reports together.
 	readerPhaseCount = 3
 )
 
 // RelayGrid divides the summaries of an epoch into cells, by their stream's writer and their partition.
 type RelayGrid struct {
-	groupCount, partitionCount int
-	relays                     *candidatePool
+	state                *State
+	groupCount, bandSize int
+	// members is in ascending order.
+	members []model.NodeID
 }
 
 // RelayCell selects the streams of one group of writers, and the band of partitions in [From, To).
@@ -38,29 +46,38 @@ func NewRelayGrid(state *State) *RelayGrid {
 	}
 	// With a power of two, few changes of the member count change the cells.
 	groupCount := 1 << bits.Len(uint((len(state.Members)-1)/relayFanOut))
-	return &RelayGrid{groupCount, state.Settings.PartitionCount, newCandidatePool(state, state.isWorker)}
+	bandCount := clamp(2*groupCount, relayFanOut/2, relayFanOut)
+	bandSize := (state.Settings.PartitionCount + bandCount - 1) / bandCount
+	return &RelayGrid{state, groupCount, bandSize, slices.Sorted(maps.Keys(state.Members))}
 }
 
 // ListCells returns the cell of each writer group in the band of partition.
 func (g *RelayGrid) ListCells(partition model.Partition) []RelayCell {
-	bandSize := (g.partitionCount + relayFanOut - 1) / relayFanOut
-	from := int(partition) / bandSize * bandSize
+	from := int(partition) / g.bandSize * g.bandSize
 	cells := make([]RelayCell, g.groupCount)
 	for group := range cells {
 		cells[group] = RelayCell{
 			Group: uint64(group), GroupCount: uint64(g.groupCount),
-			From: model.Partition(from), To: model.Partition(min(from+bandSize, g.partitionCount)),
+			From: model.Partition(from), To: model.Partition(min(from+g.bandSize, g.state.Settings.PartitionCount)),
 		}
 	}
 	return cells
 }
 
-// ChooseRelay returns the node that relays cell, or "" if no member is active.
-func (g *RelayGrid) ChooseRelay(cell RelayCell) model.NodeID {
-	if best := g.relays.chooseCandidate(cell.Group<<32|uint64(cell.From), nil); best != nil {
-		return best.Process.Node
+// ListRelays returns up to relayChoiceCount nodes that relay cell, most preferred first. The first choices are evenly
+// spaced among all members, so a failure changes only the failed node's cells.
+func (g *RelayGrid) ListRelays(cell RelayCell) (relays []model.NodeID) {
+	memberCount, partitionCount := uint64(len(g.members)), uint64(g.state.Settings.PartitionCount)
+	position := (cell.Group*partitionCount + uint64(cell.From)) * memberCount / (cell.GroupCount * partitionCount)
+	for draw := 0; draw < maxRelayDraws && len(relays) < relayChoiceCount; draw++ {
+		node := g.members[position%memberCount]
+		leadsShard := slices.ContainsFunc(g.state.Shards, func(group Group) bool { return group.Leader == node })
+		if g.state.isWorker(g.state.Members[node]) && !leadsShard && !slices.Contains(relays, node) {
+			relays = append(relays, node)
+		}
+		position = model.MixBits(position + 1)
 	}
-	return ""
+	return relays
 }
 
 // GetRelayReadTime returns when reader asks for cell in the step that ends with last. The times cover the first

@@ -34,7 +34,7 @@ type Service struct{ shards []*Shard }
 func New(config Config) *Service {
 	s, t, settings := &Service{}, config.Transport, config.Metadata.GetState().Settings
 	for id := range model.Shard(settings.ShardCount) {
-		shard := &Shard{view: config.Metadata, machine: newMachine(id, settings)}
+		shard := &Shard{view: config.Metadata, machine: newMachine(id, settings), openedAt: time.Now()}
 		shard.group = config.Consensus.OpenGroup(consensus.GetShardGroup(id), shard.machine)
 		s.shards = append(s.shards, shard)
 	}

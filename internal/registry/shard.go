@@ -3,18 +3,30 @@ package registry
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"flowdedup/internal/consensus"
+	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/notify"
 	"flowdedup/internal/transport"
 )
 
+// Every member reports to every shard, and a commit costs far more than a small report. So from minBatchedMemberCount
+// members on, a leader commits those together, once per batchIntervalPerMember times the member count.
+const (
+	minBatchedMemberCount  = 48
+	maxBatchedReportSize   = 64 << 10
+	batchIntervalPerMember = 2 * time.Millisecond
+	maxBatchInterval       = 400 * time.Millisecond
+)
+
 // Shard gives the workers on a shard's leader access to the local replica.
 type Shard struct {
-	view    metadata.View
-	machine *machine
-	group   *consensus.Group
+	view     metadata.View
+	machine  *machine
+	group    *consensus.Group
+	openedAt time.Time
 }
 
 // RunWhileLeader calls lead for each term in which this node leads the shard, until ctx ends.
@@ -58,7 +70,20 @@ func (s *Shard) proposeCommand(ctx context.Context, command []byte) (commandResu
 	if err := validateCommand(command); err != nil {
 		return commandResult{Rejection: err.Error()}, nil
 	}
+	if err := s.waitForReportBatch(ctx, command); err != nil {
+		return commandResult{}, err
+	}
 	return convertResult(s.group.Propose(ctx, command))
+}
+
+func (s *Shard) waitForReportBatch(ctx context.Context, command []byte) error {
+	memberCount := len(s.view.GetState().Members)
+	if memberCount < minBatchedMemberCount || commandKind(command[1]) != reportCommand ||
+		len(command) > maxBatchedReportSize || !s.group.GetStatus().IsLeader {
+		return nil
+	}
+	interval := min(time.Duration(memberCount)*batchIntervalPerMember, maxBatchInterval)
+	return host.Sleep(ctx, interval-time.Since(s.openedAt)%interval)
 }
 
 // convertResult returns the zero value for a proposal without a command.

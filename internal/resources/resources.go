@@ -26,6 +26,8 @@ const (
 	diskPercentage   = 90
 
 	minProcessorCount = 2
+	// With more than singleProcessorRatio processes for each core, a process gets one processor nevertheless.
+	singleProcessorRatio = 4
 
 	gcTuningInterval = time.Second
 	minGCPercentage  = 8
@@ -33,6 +35,13 @@ const (
 	maxGCPercentage  = 400
 	// maxSmallHeapGrowth bounds the growth between collections that any heap is allowed.
 	maxSmallHeapGrowth = 64 << 20
+
+	// A process that allocates less than maxIdleBytesPerSecond returns its unused memory, which would take the runtime
+	// minutes. It does so after maxIdleGarbageBytes, within these bounds on the time since the last collection.
+	maxIdleBytesPerSecond     = 1 << 20
+	maxIdleGarbageBytes       = 2 << 20
+	minIdleCollectionInterval = 5 * time.Second
+	maxIdleCollectionInterval = 30 * time.Second
 )
 
 // GetMemoryBudget returns the default memory budget of one of processCount equal processes.
@@ -60,11 +69,15 @@ func GetDiskBudget(directory string, processCount int) (int64, error) {
 	return int64(usage.TotalBytes) / 100 * diskPercentage / int64(processCount), nil
 }
 
-// ShareCores limits one of processCount processes to twice its share of the cores, and to no fewer
-// than two. Idle threads of many processes would otherwise spend CPU time looking for work.
+// ShareCores limits one of processCount processes to twice its share of the cores.
+// Idle threads of many processes would otherwise spend CPU time looking for work.
 func ShareCores(processCount int) {
 	coreCount := runtime.GOMAXPROCS(0)
-	if limit := max(2*coreCount/processCount, minProcessorCount); limit < coreCount && os.Getenv("GOMAXPROCS") == "" {
+	limit := max(2*coreCount/processCount, minProcessorCount)
+	if processCount > singleProcessorRatio*coreCount {
+		limit = 1
+	}
+	if limit < coreCount && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(limit)
 	}
 }
@@ -80,16 +93,20 @@ func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 	}
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/heap:bytes"},
-		{Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
 	}
-	var cycleCount uint64
+	var cycleCount, allocatedBytes uint64
+	collectedAt := time.Now()
 	for current := 100; host.Sleep(ctx, gcTuningInterval) == nil; {
 		metrics.Read(samples)
 		// The scannable size includes all garbage since the last collection, so only the first sample counts.
 		if samples[3].Value.Uint64() == cycleCount {
+			if isIdleCollectionDue(time.Since(collectedAt), samples[4].Value.Uint64()-allocatedBytes) {
+				debug.FreeOSMemory()
+			}
 			continue
 		}
-		cycleCount = samples[3].Value.Uint64()
+		cycleCount, allocatedBytes, collectedAt = samples[3].Value.Uint64(), samples[4].Value.Uint64(), time.Now()
 		scannableBytes := int64(samples[1].Value.Uint64())
 		// The runtime applies the percentage to stacks and globals too.
 		rootBytes := scannableBytes - int64(samples[2].Value.Uint64())
@@ -99,6 +116,12 @@ func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 			current = next
 		}
 	}
+}
+
+// isIdleCollectionDue takes the time and the allocations since the last collection.
+func isIdleCollectionDue(elapsed time.Duration, allocatedBytes uint64) bool {
+	return elapsed >= minIdleCollectionInterval && float64(allocatedBytes) < maxIdleBytesPerSecond*elapsed.Seconds() &&
+		(allocatedBytes > maxIdleGarbageBytes || elapsed > maxIdleCollectionInterval)
 }
 
 // getGCPercentage returns a multiple of gcPercentageStep. A collection costs time in proportion to

@@ -3,6 +3,7 @@ package resources
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -13,6 +14,13 @@ func TestGCPercentageFollowsScannableBytes(t *testing.T) {
 	require.Equal(t, 100+minGCPercentage, getGCPercentage(64<<20, 1<<20, budget), "small heap")
 	require.Equal(t, minGCPercentage, getGCPercentage(4<<30, 32<<20, budget), "large pointer-free heap")
 	require.Equal(t, 100+minGCPercentage, getGCPercentage(4<<30, 2<<30, budget), "large heap with pointers")
+}
+
+func TestOnlyAnIdleProcessCollectsEarly(t *testing.T) {
+	require.True(t, isIdleCollectionDue(10*time.Second, 3<<20))
+	require.True(t, isIdleCollectionDue(time.Minute, 0))
+	require.False(t, isIdleCollectionDue(10*time.Second, 1<<20), "little garbage")
+	require.False(t, isIdleCollectionDue(time.Minute, 100<<20), "under load")
 }
 
 func TestProcessesShareBudgets(t *testing.T) {

@@ -94,7 +94,7 @@ type indexRead struct {
 	// partitionOffset is the index in result of the first partition of request.
 	partitionOffset int
 	// relays is set for a read that asks relays first. cell is set for a relay's own read, and limits the streams.
-	relays map[metadata.RelayCell]model.NodeID
+	relays map[metadata.RelayCell][]model.NodeID
 	cell   *metadata.RelayCell
 
 	isAnswered map[model.StreamID]bool

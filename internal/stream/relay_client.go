@@ -2,7 +2,9 @@ package stream
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
@@ -30,9 +32,9 @@ func (s *Service) planIndexReads(
 		for end < len(partitions) && cells[0].HasPartition(partitions[end]) {
 			end++
 		}
-		relays := map[metadata.RelayCell]model.NodeID{}
+		relays := map[metadata.RelayCell][]model.NodeID{}
 		for _, cell := range cells {
-			relays[cell] = grid.ChooseRelay(cell)
+			relays[cell] = grid.ListRelays(cell)
 		}
 		for from := first; from <= last; from = state.GetStepEnd(from) + 1 {
 			read := s.newIndexRead(state, from, min(state.GetStepEnd(from), last), partitions[start:end], result)
@@ -43,24 +45,29 @@ func (s *Service) planIndexReads(
 	return reads
 }
 
-// readFromRelays asks each relay of read once. The streams that no relay provides stay pending.
+// readFromRelays asks each cell's relays until one answers. The streams that no relay provides stay pending.
 func (s *Service) readFromRelays(ctx context.Context, state *metadata.State, read *indexRead) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for cell, relay := range read.relays {
-		if relay == "" || s.failedHolders.hasFailedWithin(relay, failurePenalty) {
-			continue
-		}
+	hasFailed := func(relay model.NodeID) bool { return s.failedHolders.hasFailedWithin(relay, failurePenalty) }
+	for cell, relays := range read.relays {
 		request := &relayRequest{
 			Key:        relayKey{cell, read.request.First, read.request.Last, read.request.RulesVersion},
 			Partitions: read.request.Partitions,
 		}
+		callRelay := func(ctx context.Context, address string) error {
+			return read.addResponse(relayRunsMethod.Call(ctx, s.config.Transport, address, request))
+		}
 		calls.Go(func() {
 			readTime := state.GetRelayReadTime(cell, read.request.Last, s.config.Process.Node)
 			_ = host.Sleep(ctx, readTime.Sub(s.config.Catalog.GetTime())) // The call reports the end of ctx.
-			_ = s.callHolder(ctx, state, relay, minReadTimeout, func(ctx context.Context, address string) error {
-				return read.addResponse(relayRunsMethod.Call(ctx, s.config.Transport, address, request))
-			})
+			// A relay that fails only after relayTimeout has waited for a holder, as the next one would.
+			deadline := time.Now().Add(relayTimeout)
+			for _, relay := range slices.DeleteFunc(slices.Clone(relays), hasFailed) {
+				if s.callHolder(ctx, state, relay, minReadTimeout, callRelay) == nil || !time.Now().Before(deadline) {
+					return
+				}
+			}
 		})
 	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 )
@@ -12,6 +13,9 @@ const (
 	// silenceTimeout is how long a connection may deliver nothing while calls on it are abandoned.
 	// It is then replaced, because TCP's retransmission backoff outlasts a healed partition.
 	silenceTimeout = 3 * time.Second
+	// A connection that no call has used for a whole idleInterval is closed, because a takeover or a fetch leaves one to
+	// every member. That of AppendLane stays ready for a hedged append.
+	idleInterval = 15 * time.Second
 )
 
 type route struct {
@@ -29,6 +33,8 @@ type clientConn struct {
 	// lifetime ends, with a cause, when the connection fails.
 	lifetime context.Context
 	fail     context.CancelCauseFunc
+	// isUsed is true if a call has started since the last idle check. Transport.mutex guards it.
+	isUsed bool
 
 	mutex      sync.Mutex
 	lastCallID uint64
@@ -85,6 +91,7 @@ func (t *Transport) getConnection(ctx context.Context, destination route) (*clie
 		t.clients[destination] = client
 		go t.runClient(destination, client)
 	}
+	client.isUsed = true
 	t.mutex.Unlock()
 
 	select {
@@ -104,6 +111,9 @@ func (t *Transport) runClient(destination route, client *clientConn) {
 	if err == nil {
 		client.frames = newFrameConn(client.lifetime, client.fail, conn)
 		close(client.connected)
+		if destination.lane != AppendLane {
+			t.closeWhenIdle(client)
+		}
 		err = client.dispatchResponses(func() { t.endRouteCheck(destination.address) })
 	}
 	client.fail(err)
@@ -113,6 +123,22 @@ func (t *Transport) runClient(destination route, client *clientConn) {
 	if t.clients[destination] == client {
 		delete(t.clients, destination)
 	}
+}
+
+func (t *Transport) closeWhenIdle(client *clientConn) {
+	// The checks of all connections share one wake-up.
+	time.AfterFunc(idleInterval-time.Since(t.startTime)%idleInterval, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
+		if !client.isUsed && len(client.pending) == 0 {
+			client.fail(net.ErrClosed)
+		}
+		if client.isUsed = false; client.lifetime.Err() == nil {
+			t.closeWhenIdle(client)
+		}
+	})
 }
 
 // failConnections ends the calls that wait on the connections to address.

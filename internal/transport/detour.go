@@ -1,13 +1,15 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/host"
@@ -115,38 +117,39 @@ func (t *Transport) checkRoute(address string) {
 		if len(candidates) == 0 {
 			return
 		}
-		found := t.pingRoutes(ctx, address, candidates, directPingLead+(*topology).DrawRouteCheckDelay())
-		if found != "" && ctx.Err() == nil && check.intermediary.Swap(&found) == nil {
-			t.logger.Warn("calling an unreachable peer through another node", "peer", address, "intermediary", found)
-			t.failConnections(address, errDetour)
+		delay := directPingLead + (*topology).DrawRouteCheckDelay()
+		for _, candidate := range candidates {
+			if t.pingRoutes(ctx, address, candidate, delay) && ctx.Err() == nil {
+				if check.intermediary.Swap(&candidate) == nil {
+					t.logger.Warn("calling an unreachable peer through another node", "peer", address, "intermediary", candidate)
+					t.failConnections(address, errDetour)
+				}
+				break
+			}
+			delay = 0
 		}
 	}
 }
 
-// pingRoutes pings address directly and, after delay, through each of candidates. It returns the first of those that
-// reaches address, or "". A direct response ends ctx.
-func (t *Transport) pingRoutes(ctx context.Context, address string, candidates []string, delay time.Duration) string {
+// pingRoutes pings address directly and, after delay, through intermediary. It reports whether the latter was answered.
+// A direct response ends ctx.
+func (t *Transport) pingRoutes(ctx context.Context, address, intermediary string, delay time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, delay+forwardedPingTimeout)
 	defer cancel()
-	destination, isReached := route{address: address, lane: ControlLane}, make([]bool, len(candidates))
-	var pings sync.WaitGroup
-	for index, candidate := range candidates {
-		pings.Go(func() {
-			if host.Sleep(ctx, delay) == nil {
-				_, err := t.callThrough(ctx, candidate, destination, pingMethod.encodeRequest(&Empty{}))
-				isReached[index] = err == nil
-			}
-		})
-	}
-	// A refused dial is repeated, because a process that starts meanwhile would answer only the forwarded pings.
+	destination := route{address: address, lane: ControlLane}
+	var forwardedPing errgroup.Group
+	forwardedPing.Go(func() error {
+		if err := cmp.Or(host.Sleep(ctx, delay), ctx.Err()); err != nil {
+			return err
+		}
+		_, err := t.callThrough(ctx, intermediary, destination, pingMethod.encodeRequest(&Empty{}))
+		return err
+	})
+	// A refused dial is repeated, because a process that starts meanwhile would answer only the forwarded ping.
 	for ; ctx.Err() == nil; _ = host.Sleep(ctx, directPingLead/2) {
 		_, _ = t.callDirectly(ctx, destination, pingMethod.encodeRequest(&Empty{}))
 	}
-	pings.Wait()
-	if index := slices.Index(isReached, true); index >= 0 {
-		return candidates[index]
-	}
-	return ""
+	return forwardedPing.Wait() == nil
 }
 
 // callThrough has the node at intermediary make the call to destination.

@@ -60,10 +60,20 @@ func (t *Transport) serveConnection(accepted net.Conn) {
 		}
 		slots <- struct{}{}
 		calls.Go(func() {
+			growStack(0)
 			t.serveCall(ctx, conn, request)
 			<-slots
 		})
 	}
+}
+
+// growStack enlarges a new goroutine's stack while it is still empty. Growing it in steps inside the decoder copies
+// and unwinds every frame, which is a fifth of the cost of a small call (journal/idle-cost.md).
+//
+//go:noinline
+func growStack(index int) byte {
+	var padding [6 << 10]byte
+	return padding[index]
 }
 
 // answerRequest runs the handler of request and returns its response or its error as a frame.

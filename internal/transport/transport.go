@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"flowdedup/internal/host"
 )
@@ -33,6 +34,7 @@ type Transport struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
+	startTime time.Time
 	sentBytes atomic.Int64
 
 	ownAddress string
@@ -49,6 +51,7 @@ type Transport struct {
 // New returns a transport that dials through network. Call Serve to accept calls.
 func New(network host.Network, logger *slog.Logger) *Transport {
 	t := &Transport{network: network, logger: logger, clients: map[route]*clientConn{}, localCalls: make(chan localCall)}
+	t.startTime = time.Now()
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	return t
 }

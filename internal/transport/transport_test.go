@@ -76,6 +76,25 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 	})
 }
 
+func TestOnlyUnusedConnectionsAreClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world, client, _ := startTransports(t)
+		appendMethod := echoMethod
+		appendMethod.Lane = transport.AppendLane
+		_, err := appendMethod.Call(t.Context(), client, serverAddress, &echoMessage{})
+		require.NoError(t, err)
+		_, err = echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{Delay: time.Minute})
+		require.NoError(t, err)
+
+		time.Sleep(time.Minute)
+		world.Isolate(world.GetMachine("server"))
+		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, client, serverAddress, &echoMessage{})
+		require.ErrorIs(t, err, transport.ErrNotSent)
+		_, err = appendMethod.CallWithTimeout(t.Context(), time.Second, client, serverAddress, &echoMessage{})
+		require.NotErrorIs(t, err, transport.ErrNotSent)
+	})
+}
+
 func TestCallErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, client, server := startTransports(t)
