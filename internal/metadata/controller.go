@@ -41,7 +41,7 @@ type controller struct {
 	detectsFailuresFrom time.Duration
 	lastJoinAt          time.Duration
 	lastFullBudgetAt    time.Duration
-	// searchTime is getSearchTime at the last control step.
+	// searchTime is the extension of the heartbeat timeout for the cluster's size at the last control step.
 	searchTime time.Duration
 }
 

@@ -85,8 +85,10 @@ func (s *State) setConfiguration(c configuration) {
 func encodeSnapshot(state *State) []byte { return encodeDelta(&State{}, state) }
 
 // encodeDelta returns the delta that turns base into next.
-func encodeDelta(base, next *State) []byte {
-	return encodeVersioned(&delta{
+func encodeDelta(base, next *State) []byte { return encodeVersioned(newDelta(base, next)) }
+
+func newDelta(base, next *State) *delta {
+	return &delta{
 		BaseVersion: base.Version, Version: next.Version, Time: next.Time, Frontier: next.Frontier,
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
@@ -98,7 +100,13 @@ func encodeDelta(base, next *State) []byte {
 		Streams:       diffMaps(base.Streams, next.Streams),
 		Partitions:    diffSlices(base.Partitions, next.Partitions),
 		Shards:        diffSlices(base.Shards, next.Shards),
-	})
+	}
+}
+
+// isRoutine reports whether d changes nothing in base on which a node must act promptly.
+func (d *delta) isRoutine(base *State) bool {
+	return d.Frontier == base.Frontier && d.Refusal == "" && base.Refusal == "" && d.Configuration == nil &&
+		d.MetadataGroup == nil && len(d.Members)+len(d.Streams)+len(d.Partitions)+len(d.Shards) == 0
 }
 
 // applyDeltas returns the result of applying encodedDeltas in order to base. It skips those that do

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"flowdedup/internal/host"
+	"flowdedup/internal/model"
 )
 
 // maxJoinUncertainty is the largest round trip of a heartbeat that sets a joining node's clock well
@@ -14,6 +15,15 @@ const maxJoinUncertainty = 100 * time.Millisecond
 
 // lastHeartbeatTimeout limits the heartbeat with which a stopping process reports its final counters.
 const lastHeartbeatTimeout = 500 * time.Millisecond
+
+// getHeartbeatExtension returns the time by which heartbeats may be further apart than an epoch. The frontier of a
+// cluster with relays advances only every few seconds, so its leader skips every other routine publication.
+func (s *State) getHeartbeatExtension() time.Duration {
+	if len(s.Members) < relayClusterSize {
+		return 0
+	}
+	return model.MaxEpochLength
+}
 
 // followLeader sends heartbeats and registers this process. It returns when ctx ends or the process
 // must stop.
@@ -52,13 +62,15 @@ func (s *Service) followLeader(ctx context.Context) error {
 }
 
 // sendHeartbeat exchanges one heartbeat and synchronizes the clock with it. The response is nil if
-// no leader answered within leaderCallTimeout.
+// no leader answered in time.
 func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatResponse, uncertainty time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+	method := heartbeatMethod
+	method.ExtraHoldTime = s.GetState().getHeartbeatExtension()
+	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout+method.ExtraHoldTime)
 	defer cancel()
 	request := s.buildHeartbeat()
 	sentAt := s.getMonotonicTime()
-	response, err := callLeader(ctx, s, heartbeatMethod, request)
+	response, err := callLeader(ctx, s, method, request)
 	if err != nil {
 		return nil, 0
 	}

@@ -42,6 +42,8 @@ type leader struct {
 	stopped     chan struct{}
 	publishedAt time.Duration
 	steppedAt   time.Duration
+	// hasUrgentChange is true while an operation or a delta that is not routine is unpublished.
+	hasUrgentChange bool
 
 	mutex      sync.Mutex
 	controller *controller
@@ -151,7 +153,8 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	if hasStep {
 		proposal.Counters = l.runControlStep(ctx, next)
 	}
-	proposal.Delta = encodeDelta(base, next)
+	change := newDelta(base, next)
+	proposal.Delta = encodeVersioned(change)
 	if err := l.proposeEntry(ctx, &proposal); err != nil {
 		return err
 	}
@@ -159,11 +162,19 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 		pending.response.Version = next.Version
 		close(pending.committed)
 	}
-	isDue := l.getMonotonicTime()-l.publishedAt >= time.Duration(len(next.Members))*publishIntervalPerNode
-	if hasStep || isDue || len(next.Members) <= promptClusterSize {
+	l.hasUrgentChange = l.hasUrgentChange || len(batch) > 0 || !change.isRoutine(base)
+	if l.isPublicationDue(next, hasStep) {
 		l.publishVersion(next.Version)
 	}
 	return nil
+}
+
+func (l *leader) isPublicationDue(state *State, hasStep bool) bool {
+	elapsed := l.getMonotonicTime() - l.publishedAt
+	if hasStep {
+		return l.hasUrgentChange || elapsed >= state.getHeartbeatExtension()*9/8
+	}
+	return len(state.Members) <= promptClusterSize || elapsed >= time.Duration(len(state.Members))*publishIntervalPerNode
 }
 
 // runControlStep updates next and cluster time, and returns the counter records to commit.
@@ -196,7 +207,7 @@ func (s *Service) proposeEntry(ctx context.Context, proposal *entry) error {
 
 // publishVersion releases the heartbeats that wait for a version up to version.
 func (l *leader) publishVersion(version uint64) {
-	l.publishedAt = l.getMonotonicTime()
+	l.publishedAt, l.hasUrgentChange = l.getMonotonicTime(), false
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.publishedVersion = version
@@ -228,7 +239,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	if isCurrent {
 		select {
 		case <-published:
-		case <-time.After(maxHeartbeatHold):
+		case <-time.After(maxHeartbeatHold + state.getHeartbeatExtension()):
 		case <-l.stopped:
 			return nil, consensus.ErrNotLeader
 		case <-ctx.Done():

@@ -54,7 +54,7 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 			delete(c.nodes, id)
 		}
 	}
-	c.searchTime = getSearchTime(state)
+	c.searchTime = getSearchTime(state) + state.getHeartbeatExtension()
 	slowNode, timeout := c.findSlowDisk(state, now), c.getDownTimeout(now)
 	for id, member := range state.Members {
 		node := c.observeNode(member.Process, now)
@@ -76,8 +76,9 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 
 // listOverdueMembers returns the live members that may have failed, or may be searching for the leader.
 func (c *controller) listOverdueMembers(state *State, now time.Duration) (overdue []*Member) {
+	maxAge := overdueHeartbeatAge + state.getHeartbeatExtension()
 	for id, node := range c.nodes {
-		if member := state.Members[id]; member.isLive() && now-node.lastSeenAt > overdueHeartbeatAge {
+		if member := state.Members[id]; member.isLive() && now-node.lastSeenAt > maxAge {
 			overdue = append(overdue, member)
 		}
 	}

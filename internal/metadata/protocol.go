@@ -126,7 +126,8 @@ type countersResponse struct {
 func callLeader[Request, Response any, Pointer consensus.LeaderResponse[Response]](
 	ctx context.Context, s *Service, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	response, err := consensus.CallLeader[Request, Response, Pointer](ctx, s.client, method, request, leaderCallTimeout)
+	timeout := leaderCallTimeout + method.ExtraHoldTime
+	response, err := consensus.CallLeader[Request, Response, Pointer](ctx, s.client, method, request, timeout)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach the metadata leader: %w", err)
 	}

@@ -177,7 +177,7 @@ func (s *Service) getClockSkew() time.Duration {
 // hasLeaderContact reports whether the leader has answered a heartbeat recently.
 func (s *Service) hasLeaderContact() bool {
 	contactAt := s.contactAt.Load()
-	return contactAt != nil && time.Since(*contactAt) < downTimeout
+	return contactAt != nil && time.Since(*contactAt) < downTimeout+s.GetState().getHeartbeatExtension()
 }
 
 func (s *Service) waitForState(ctx context.Context, isReached func(*State) bool) error {

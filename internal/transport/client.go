@@ -64,7 +64,7 @@ func (t *Transport) callDirectly(ctx context.Context, destination route, request
 	}
 	request.setTimeout(ctx)
 	responses := make(chan *frame, 1)
-	request.callID = client.addCall(responses)
+	request.callID = client.addCall(responses, routeCheckDelay+request.extraHoldTime)
 	defer client.removeCall(request.callID)
 	if err := t.sendFrame(ctx, client.frames, request); err != nil {
 		return nil, err
@@ -190,12 +190,12 @@ func (c *clientConn) dispatchResponses(onResponse func()) error {
 	}
 }
 
-func (c *clientConn) addCall(responses chan *frame) uint64 {
+func (c *clientConn) addCall(responses chan *frame, checkDelay time.Duration) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isWatched {
 		c.isWatched = true
-		c.watchdog.Reset(routeCheckDelay)
+		c.watchdog.Reset(checkDelay)
 	}
 	c.lastCallID++
 	c.pending[c.lastCallID] = responses

@@ -17,7 +17,7 @@ import (
 
 const (
 	// routeCheckDelay is how long a connection may leave a dial or a call unanswered before its route is checked. It
-	// exceeds the time for which the metadata leader holds a heartbeat.
+	// exceeds an epoch, for which handlers may wait.
 	routeCheckDelay = 1300 * time.Millisecond
 	// A detour needs a forwarded ping that is sent directPingLead after a direct one, and is answered within
 	// forwardedPingTimeout while the direct one is not. A peer that is only slow therefore gets none.

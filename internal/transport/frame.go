@@ -40,6 +40,8 @@ type frame struct {
 	timeout    time.Duration
 	body       []byte
 	attachment Attachment
+	// extraHoldTime is Method.ExtraHoldTime. It is not sent.
+	extraHoldTime time.Duration
 	// isBodyPooled is true if body comes from bufferpool.
 	isBodyPooled bool
 }

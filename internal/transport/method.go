@@ -26,6 +26,8 @@ type Method[Request, Response any] struct {
 	// Name is unique in the program and part of the wire format.
 	Name string
 	Lane Lane
+	// ExtraHoldTime is how much longer than an epoch a working handler may wait before it responds.
+	ExtraHoldTime time.Duration
 }
 
 // Empty is a message without content.
@@ -87,7 +89,7 @@ func (m Method[Request, Response]) getID() uint32 { return uint32(xxh3.HashStrin
 
 func (m Method[Request, Response]) encodeRequest(request *Request) *frame {
 	encoded := encodeMessage(request)
-	encoded.method = m.getID()
+	encoded.method, encoded.extraHoldTime = m.getID(), m.ExtraHoldTime
 	return encoded
 }
 
