@@ -3,6 +3,7 @@ package metadata
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -88,4 +89,20 @@ func TestLongerTimeoutDoesNotMarkASilentMemberUp(t *testing.T) {
 	loop.runSteps(1)
 	require.Equal(t, overloadedDownTimeout, loop.controller.getDownTimeout(loop.now))
 	require.True(t, loop.state.Members["node5"].IsDown)
+}
+
+func TestLargeClusterDetectsFailuresAroundALeaderChange(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, relayClusterSize, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		leader, others := c.findLeader()
+		for index, failed := range []*testNode{others[50], leader, others[60]} {
+			c.crashNodes(failed)
+			time.Sleep(10 * time.Second)
+			down := slices.DeleteFunc(others[70].GetState().listMembers(), (*Member).isLive)
+			require.Len(c, down, index+1)
+			require.True(c, others[70].GetState().Members[failed.getID()].IsDown)
+		}
+	})
 }

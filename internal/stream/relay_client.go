@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -49,7 +48,6 @@ func (s *Service) planIndexReads(
 func (s *Service) readFromRelays(ctx context.Context, state *metadata.State, read *indexRead) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	hasFailed := func(relay model.NodeID) bool { return s.failedHolders.hasFailedWithin(relay, failurePenalty) }
 	for cell, relays := range read.relays {
 		request := &relayRequest{
 			Key:        relayKey{cell, read.request.First, read.request.Last, read.request.RulesVersion},
@@ -61,13 +59,23 @@ func (s *Service) readFromRelays(ctx context.Context, state *metadata.State, rea
 		calls.Go(func() {
 			readTime := state.GetRelayReadTime(cell, read.request.Last, s.config.Process.Node)
 			_ = host.Sleep(ctx, readTime.Sub(s.config.Catalog.GetTime())) // The call reports the end of ctx.
-			// A relay that fails only after relayTimeout has waited for a holder, as the next one would.
-			deadline := time.Now().Add(relayTimeout)
-			for _, relay := range slices.DeleteFunc(slices.Clone(relays), hasFailed) {
-				if s.callHolder(ctx, state, relay, minReadTimeout, callRelay) == nil || !time.Now().Before(deadline) {
-					return
-				}
-			}
+			s.callRelays(ctx, state, relays, callRelay)
 		})
+	}
+}
+
+// callRelays runs call for each of relays that has not failed recently, until it succeeds.
+func (s *Service) callRelays(
+	ctx context.Context, state *metadata.State, relays []model.NodeID, call func(context.Context, string) error,
+) {
+	startTime := time.Now()
+	for _, relay := range relays {
+		switch {
+		case s.failedHolders.hasFailedWithin(relay, failurePenalty):
+		case time.Since(startTime) >= relayTimeout:
+			s.failedHolders.addFailure(relay) // The previous relay has waited for a holder, as this one would.
+		case s.callHolder(ctx, state, relay, minReadTimeout, call) == nil:
+			return
+		}
 	}
 }
