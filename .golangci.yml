@@ -111,7 +111,8 @@ linters:
             flowdedup/internal/api$, flowdedup/internal/bufferpool$, flowdedup/internal/codec$,
             flowdedup/internal/consensus$, flowdedup/internal/host$, flowdedup/internal/metric$,
             flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
-            flowdedup/internal/prefetch$, flowdedup/internal/summary$, flowdedup/internal/transport$,
+            flowdedup/internal/prefetch$, flowdedup/internal/priority$, flowdedup/internal/summary$,
+            flowdedup/internal/transport$,
           ]
         layer-4:
           files:

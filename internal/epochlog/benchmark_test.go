@@ -28,7 +28,7 @@ func BenchmarkBuildIndex(b *testing.B) {
 				block.AddRecord(RecordLocation{}, 0, &batches[index])
 				builder.AddBlock(0, &block)
 			}
-			size = len(builder.Encode(Derivation{PartitionCount: 256}, summary.SingleLabel))
+			size = len(builder.Encode(Derivation{PartitionCount: 256}, summary.SingleLabel, nil))
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*spanCount), "ns/span")
 		b.ReportMetric(float64(size)/float64(spanCount), "B/span")

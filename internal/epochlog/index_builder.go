@@ -8,6 +8,7 @@ import (
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/prefetch"
+	"flowdedup/internal/priority"
 	"flowdedup/internal/summary"
 )
 
@@ -75,7 +76,7 @@ func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary) {
 
 // Encode sorts the runs by partition, keeping their order within each, and returns the index file.
 // The builder cannot be used afterwards.
-func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout) []byte {
+func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout, gate *priority.Gate) []byte {
 	services, headerSize := codec.Encode(b.services), derivation.getHeaderSize()
 	maxSize := alignUp(int64(headerSize + len(b.locations) + len(services) + b.runsSize))
 	writer := summary.SectionWriter{Output: make([]byte, headerSize, maxSize)}
@@ -84,7 +85,8 @@ func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout) []by
 		writer.Output = append(writer.Output, section...)
 		sectionEnds = append(sectionEnds, len(writer.Output))
 	}
-	for _, locations := range b.partitionRuns(derivation.PartitionCount, layout) {
+	for _, locations := range b.partitionRuns(derivation.PartitionCount, layout, gate) {
+		gate.YieldToCommits()
 		writer.BeginSection()
 		for index, location := range locations {
 			ahead := locations[min(index+prefetch.Distance, len(locations)-1)]
@@ -102,7 +104,7 @@ func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout) []by
 }
 
 // partitionRuns returns the locations of each partition's runs, in order.
-func (b *IndexBuilder) partitionRuns(partitionCount int, layout summary.Layout) [][]runLocation {
+func (b *IndexBuilder) partitionRuns(partitionCount int, layout summary.Layout, gate *priority.Gate) [][]runLocation {
 	// A partition's list grows beyond its initial capacity only if its runs are unusually many or small.
 	const smallRunSize = 64
 	capacity := b.runsSize / smallRunSize / partitionCount
@@ -111,6 +113,7 @@ func (b *IndexBuilder) partitionRuns(partitionCount int, layout summary.Layout) 
 		partitions[index] = storage[index*capacity:][:0:capacity]
 	}
 	for ordinal, record := range b.records {
+		gate.YieldToCommits()
 		for start, run := range (summary.Section{Runs: record.runs, Layout: layout}).IterateRuns() {
 			locations := &partitions[run.GetTraceID().GetPartition(partitionCount)]
 			*locations = append(*locations, runLocation{uint32(ordinal), uint32(start), uint32(start + len(run))})
@@ -132,6 +135,7 @@ func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, scann
 		}
 		blockSummary, blockOffset = BlockSummary{}, offset
 		for location := range block.iterateRecords {
+			s.gate.YieldToCommits()
 			record := decodeRecord(block.getEncodedRecord(location))
 			err := record.useRequest(func(request []byte) error {
 				_, err := scanner.Scan(request, rules, &batch)
@@ -152,5 +156,5 @@ func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, scann
 		return err
 	}
 	builder.AddBlock(blockOffset, &blockSummary)
-	return s.WriteIndex(derivation.Key, builder.Encode(derivation, summary.GetLayout(rules)))
+	return s.WriteIndex(derivation.Key, builder.Encode(derivation, summary.GetLayout(rules), s.gate))
 }

@@ -13,7 +13,7 @@ import (
 
 func TestLogOfDerivedIndexSurvivesPowerLoss(t *testing.T) {
 	machine := simhost.NewWorld(1).GetMachine("node")
-	store, err := Open(machine.Start().Disk, "/streams")
+	store, err := Open(machine.Start().Disk, "/streams", nil)
 	require.NoError(t, err)
 	key, block, padded := Key{Stream: 1, Epoch: 1}, NewCancellation(), make([]byte, blockAlignment)
 	block.SetHeader(key, 0)

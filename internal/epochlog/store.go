@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
+	"flowdedup/internal/priority"
 )
 
 const (
@@ -28,6 +30,9 @@ const (
 	// cancellationVersion is the block version that added cancellations. Only they carry it.
 	cancellationVersion = 2
 )
+
+// indexWriteSize bounds the bytes of an index that precede a commit in the disk's queue.
+const indexWriteSize = 512 << 10
 
 // ErrMissing means that the disk works but lacks the data or holds a damaged copy.
 var ErrMissing = errors.New("data is missing or damaged")
@@ -65,6 +70,7 @@ type File struct {
 type Store struct {
 	disk          vfs.FS
 	directory     string
+	gate          *priority.Gate
 	health        healthTracker
 	recentIndexes indexCache
 
@@ -75,8 +81,8 @@ type Store struct {
 }
 
 // Open creates directory if necessary and removes the temporary files of earlier processes.
-func Open(disk vfs.FS, directory string) (*Store, error) {
-	s := &Store{disk: disk, directory: directory}
+func Open(disk vfs.FS, directory string, gate *priority.Gate) (*Store, error) {
+	s := &Store{disk: disk, directory: directory, gate: gate}
 	if err := disk.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -152,6 +158,12 @@ func (s *Store) createFile(file File) (output vfs.File, err error) {
 // writeDurably appends data to output, padded with zeros to blockAlignment, and syncs it. It may
 // overwrite the spare capacity of data.
 func (s *Store) writeDurably(output vfs.File, data []byte) error {
+	return s.writeInChunks(output, data, math.MaxInt)
+}
+
+// writeInChunks is writeDurably with writes of at most chunkSize, a multiple of blockAlignment. Commits can use the
+// disk and the processor between them.
+func (s *Store) writeInChunks(output vfs.File, data []byte, chunkSize int) error {
 	padded, paddedSize := data, int(alignUp(int64(len(data))))
 	if cap(data) < paddedSize || getMisalignment(data) != 0 {
 		var buffer []byte
@@ -160,15 +172,20 @@ func (s *Store) writeDurably(output vfs.File, data []byte) error {
 		copy(padded, data)
 	}
 	clear(padded[len(data):paddedSize])
-	return s.health.trackWrite(func() error {
-		count, err := output.Write(padded[:paddedSize])
-		s.storedBytes.Add(int64(count))
-		s.writtenBytes.Add(int64(count))
-		if err != nil {
+	for remaining := padded[:paddedSize]; ; s.gate.YieldToCommits() {
+		err := s.health.trackWrite(func() error {
+			count, err := output.Write(remaining[:min(len(remaining), chunkSize)])
+			s.storedBytes.Add(int64(count))
+			s.writtenBytes.Add(int64(count))
+			if remaining = remaining[count:]; err != nil || len(remaining) > 0 {
+				return err
+			}
+			return output.SyncData()
+		})
+		if err != nil || len(remaining) == 0 {
 			return err
 		}
-		return output.SyncData()
-	})
+	}
 }
 
 // replaceFile atomically and durably sets the content of file to what fill writes with writeDurably.

@@ -20,7 +20,7 @@ func requireVersionError(t *testing.T, err error, maxVersion int) {
 }
 
 func TestLogOfNewerVersionIsRefused(t *testing.T) {
-	store, err := Open(vfs.NewMem(), "/streams")
+	store, err := Open(vfs.NewMem(), "/streams", nil)
 	require.NoError(t, err)
 	key := Key{Stream: 1, Epoch: 1}
 	var block Block
@@ -36,7 +36,7 @@ func TestLogOfNewerVersionIsRefused(t *testing.T) {
 }
 
 func TestIndexOfNewerVersionIsRefused(t *testing.T) {
-	store, err := Open(vfs.NewMem(), "/streams")
+	store, err := Open(vfs.NewMem(), "/streams", nil)
 	require.NoError(t, err)
 	derivation := Derivation{Key: Key{Stream: 1, Epoch: 1}, PartitionCount: 1}
 	encoded := new(IndexBuilder).Encode(derivation, summary.SingleLabel)

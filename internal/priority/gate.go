@@ -43,7 +43,7 @@ func (g *Gate) BeginScan() {
 	}
 	// Scans run to completion, so the slots would never fill if their holders did not yield during a burst.
 	if isBurst := g.scans.acquireSlot(); isBurst {
-		g.scanSlices.waitForTimeSlice()
+		g.YieldToCommits()
 	}
 }
 
@@ -68,6 +68,13 @@ func (g *Gate) GetSchedulerDelay() time.Duration {
 		return 0
 	}
 	return g.probe.measureDelay(time.Now())
+}
+
+// YieldToCommits is YieldToRequests for work that must keep up with the scans, such as building an epoch's index.
+func (g *Gate) YieldToCommits() {
+	if g != nil {
+		g.scanSlices.waitForTimeSlice()
+	}
 }
 
 // YieldToRequests waits while other goroutines need the caller's processor. Background work calls it at least once per

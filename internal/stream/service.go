@@ -91,7 +91,7 @@ type Service struct {
 
 // New opens the stream directory and registers the peer methods.
 func New(config Config) (*Service, error) {
-	store, err := epochlog.Open(config.Host.Disk, config.Directory)
+	store, err := epochlog.Open(config.Host.Disk, config.Directory, config.Gate)
 	if err != nil {
 		return nil, fmt.Errorf("open stream directory %s: %w", config.Directory, err)
 	}
