@@ -74,6 +74,22 @@ func TestDeferredInputWakesItsReaderOnceDeferringEnds(t *testing.T) {
 	}
 }
 
+func TestEachEndOfDeferringWakesTheReader(t *testing.T) {
+	batcher := NewReadBatcher()
+	t.Cleanup(batcher.poller.close)
+	client, server := openPipe(t, batcher)
+	go func() { _, _ = io.Copy(server, server) }()
+	require.NoError(t, client.SetReadDeadline(time.Now().Add(30*time.Second)))
+	for range 100 {
+		batcher.SetInterval(time.Hour)
+		_, err := client.Write([]byte("x"))
+		require.NoError(t, err)
+		batcher.SetInterval(0)
+		_, err = client.Read(make([]byte, 1))
+		require.NoError(t, err)
+	}
+}
+
 func TestBatchPollsAgainAfterALargeRead(t *testing.T) {
 	batcher := NewReadBatcher()
 	t.Cleanup(batcher.poller.close)

@@ -113,9 +113,14 @@ func (p *poller) close() {
 
 func (p *poller) setDeferring(isDeferring bool) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isDeferring.Swap(isDeferring) != isDeferring && p.outerFile != nil {
+	hasChanged := p.isDeferring.Swap(isDeferring) != isDeferring && p.outerFile != nil
+	if hasChanged {
 		_ = p.updateMembership(unix.EPOLL_CTL_MOD) // It allocates nothing, so it fails only for invalid arguments.
+	}
+	p.mutex.Unlock()
+	// The kernel reports no new event for outer if inner is still in its ready list from an earlier one.
+	if hasChanged && !isDeferring {
+		p.wakeReadySockets()
 	}
 }
 
