@@ -66,10 +66,16 @@ func (t *healthTracker) endOperation(operation *list.Element) {
 }
 
 func (t *healthTracker) trackWrite(write func() error) error {
-	defer t.endOperation(t.beginOperation())
 	startTime := time.Now()
-	err := write()
+	err := t.trackOperation(write)
 	t.addWriteLatency(time.Since(startTime))
+	return err
+}
+
+// trackOperation records a stall or an error of write.
+func (t *healthTracker) trackOperation(write func() error) error {
+	defer t.endOperation(t.beginOperation())
+	err := write()
 	if err != nil {
 		t.setWriteError(err)
 	}

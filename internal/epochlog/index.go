@@ -52,9 +52,7 @@ type Index struct {
 
 // WriteIndex durably stores the result of IndexBuilder.Encode or Index.ReadAll.
 func (s *Store) WriteIndex(key Key, encoded []byte) error {
-	return s.replaceFile(File{key, IndexFile}, func(output vfs.File) error {
-		return s.writeInChunks(output, encoded, indexWriteSize)
-	})
+	return s.replaceFile(File{key, IndexFile}, func(output vfs.File) error { return s.writeInChunks(output, encoded) })
 }
 
 // UseIndex passes an index to use, until whose return it is open. It returns ErrMissing for a file

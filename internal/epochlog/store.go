@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"strconv"
 	"strings"
 	"sync"
@@ -31,8 +30,8 @@ const (
 	cancellationVersion = 2
 )
 
-// indexWriteSize bounds the bytes of an index that precede a commit in the disk's queue.
-const indexWriteSize = 512 << 10
+// writeChunkSize bounds the bytes of an index that precede a commit in the disk's queue.
+const writeChunkSize = 512 << 10
 
 // ErrMissing means that the disk works but lacks the data or holds a damaged copy.
 var ErrMissing = errors.New("data is missing or damaged")
@@ -158,12 +157,6 @@ func (s *Store) createFile(file File) (output vfs.File, err error) {
 // writeDurably appends data to output, padded with zeros to blockAlignment, and syncs it. It may
 // overwrite the spare capacity of data.
 func (s *Store) writeDurably(output vfs.File, data []byte) error {
-	return s.writeInChunks(output, data, math.MaxInt)
-}
-
-// writeInChunks is writeDurably with writes of at most chunkSize, a multiple of blockAlignment. Commits can use the
-// disk and the processor between them.
-func (s *Store) writeInChunks(output vfs.File, data []byte, chunkSize int) error {
 	padded, paddedSize := data, int(alignUp(int64(len(data))))
 	if cap(data) < paddedSize || getMisalignment(data) != 0 {
 		var buffer []byte
@@ -172,20 +165,31 @@ func (s *Store) writeInChunks(output vfs.File, data []byte, chunkSize int) error
 		copy(padded, data)
 	}
 	clear(padded[len(data):paddedSize])
-	for remaining := padded[:paddedSize]; ; s.gate.YieldToCommits() {
-		err := s.health.trackWrite(func() error {
-			count, err := output.Write(remaining[:min(len(remaining), chunkSize)])
-			s.storedBytes.Add(int64(count))
-			s.writtenBytes.Add(int64(count))
-			if remaining = remaining[count:]; err != nil || len(remaining) > 0 {
-				return err
-			}
-			return output.SyncData()
-		})
-		if err != nil || len(remaining) == 0 {
+	return s.health.trackWrite(func() error {
+		if err := s.writeBytes(output, padded[:paddedSize]); err != nil {
 			return err
 		}
+		return output.SyncData()
+	})
+}
+
+// writeInChunks is writeDurably, but lets commits use the disk and the processor after every writeChunkSize bytes.
+func (s *Store) writeInChunks(output vfs.File, data []byte) error {
+	for ; len(data) > writeChunkSize && getMisalignment(data) == 0; data = data[writeChunkSize:] {
+		// Health.WriteLatency covers synced writes only.
+		if err := s.health.trackOperation(func() error { return s.writeBytes(output, data[:writeChunkSize]) }); err != nil {
+			return err
+		}
+		s.gate.YieldToCommits()
 	}
+	return s.writeDurably(output, data)
+}
+
+func (s *Store) writeBytes(output vfs.File, data []byte) error {
+	count, err := output.Write(data)
+	s.storedBytes.Add(int64(count))
+	s.writtenBytes.Add(int64(count))
+	return err
 }
 
 // replaceFile atomically and durably sets the content of file to what fill writes with writeDurably.

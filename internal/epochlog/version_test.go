@@ -39,7 +39,7 @@ func TestIndexOfNewerVersionIsRefused(t *testing.T) {
 	store, err := Open(vfs.NewMem(), "/streams", nil)
 	require.NoError(t, err)
 	derivation := Derivation{Key: Key{Stream: 1, Epoch: 1}, PartitionCount: 1}
-	encoded := new(IndexBuilder).Encode(derivation, summary.SingleLabel)
+	encoded := new(IndexBuilder).Encode(derivation, summary.SingleLabel, nil)
 	const versionOffset = 4
 	encoded[versionOffset]++
 	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(derivation.Key, encoded[:derivation.getHeaderSize()]))
