@@ -125,6 +125,19 @@ func newDisk(owner *process, files *vfs.MemFS) *disk {
 	return d
 }
 
+func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return copyingFile{file}, nil
+}
+
+// copyingFile preserves written buffers, as an operating system does. With -race, Pebble's in-memory files invert them.
+type copyingFile struct{ vfs.File }
+
+func (f copyingFile) Write(data []byte) (int, error) { return f.File.Write(slices.Clone(data)) }
+
 func (d *disk) Lock(name string) (io.Closer, error) {
 	if _, err := d.Stat(path.Dir(name)); err != nil {
 		return nil, err

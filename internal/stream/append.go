@@ -108,7 +108,9 @@ func (s *Service) StartAppend(
 }
 
 // GetQueueDelay returns the time that a request waits for the start of its scan and of its commit.
-func (s *Service) GetQueueDelay() time.Duration { return s.gate.GetScanDelay() + s.queue.getDelay() }
+func (s *Service) GetQueueDelay() time.Duration {
+	return s.config.Gate.GetScanDelay() + s.queue.getDelay()
+}
 
 // IsQueueFull reports whether the append queue has room only for the requests that are already admitted.
 func (s *Service) IsQueueFull() bool { return s.queue.getSize() > fullQueueSize }

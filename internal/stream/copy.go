@@ -62,7 +62,7 @@ func (s *Service) copyIndex(
 func (s *Service) readFromAnyCopy(
 	ctx context.Context, stream *metadata.Stream, request *copyRequest, isOptional bool,
 ) ([]byte, error) {
-	s.gate.YieldToRequests()
+	s.config.Gate.YieldToRequests()
 	state, failure := s.config.Catalog.GetState(), error(lostDataError{request.Offset})
 	for _, source := range s.rankCopies(state, stream) {
 		if isOptional && s.failedHolders.hasFailedWithin(source.Node, failurePenalty) {
@@ -84,7 +84,7 @@ func (s *Service) readFromAnyCopy(
 }
 
 func (s *Service) handleCopy(_ context.Context, request *copyRequest) (*copyResponse, error) {
-	s.gate.YieldToRequests()
+	s.config.Gate.YieldToRequests()
 	var data []byte
 	var err error
 	if request.Kind == epochlog.LogFile {

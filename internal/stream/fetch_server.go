@@ -139,7 +139,7 @@ func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
 
 func (s *Service) runExtraction(e *extraction, extractor *otlp.Extractor) {
 	defer close(e.done)
-	s.gate.YieldToRequests()
+	s.config.Gate.YieldToRequests()
 	s.metrics.extractedRequests.Inc()
 	ids := make([]model.TraceID, 0, 64)
 	for _, subscribed := range e.subscriptions {

@@ -111,7 +111,7 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		RulesVersion:   log.rules.GetVersion(),
 		PartitionCount: state.Settings.PartitionCount,
 	}
-	index := log.builder.Encode(derivation, summary.GetLayout(log.rules), s.gate)
+	index := log.builder.Encode(derivation, summary.GetLayout(log.rules), s.config.Gate)
 	if err := s.store.WriteIndex(derivation.Key, index); err != nil {
 		// Readers use the follower's copy, or one that is derived from the log.
 		s.config.Logger.Warn("cannot write an epoch index", "stream", id, "epoch", log.epoch, "error", err)

@@ -71,7 +71,6 @@ type Service struct {
 	replicas *replicaTable
 	outputs  *outputSet
 	queue    *appendQueue
-	gate     *priority.Gate
 	metrics  *metrics
 	// committerWakeup is pending after an attempt has ended or a stream has become available.
 	committerWakeup notify.Signal
@@ -97,7 +96,6 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{config: config, store: store, queue: newAppendQueue(), extractions: newExtractionQueue()}
 	s.committerWakeup = notify.NewSignal()
-	s.gate = config.Gate
 	s.replicas = newReplicaTable(config.Catalog, store)
 	s.outputs = &outputSet{service: s}
 	s.metrics = newMetrics(s)
