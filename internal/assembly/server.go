@@ -98,6 +98,7 @@ func (h lookupHandler[Query]) answerQueries(
 	response, w := &lookupResponse{}, &answerWriter{timeRange: request.Range}
 	w.pageSize = min(max(request.PageSize, 1), maxPageSize)
 	for queryIndex, query := range request.Queries {
+		h.config.Gate.YieldToRequests()
 		index, isAssigned := slices.BinarySearchFunc(partitions, h.getPartition(query, h.settings.PartitionCount),
 			func(p *partition, id model.Partition) int { return int(p.id) - int(id) })
 		if !isAssigned {
