@@ -116,6 +116,7 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 
 func (n *Node) startTransport(listener net.Listener) {
 	n.transport = transport.New(n.getPeerNetwork(), n.Logger)
+	n.transport.SetGate(n.Gate)
 	n.transport.SetOwnAddress(n.getAdvertisedAddress(n.Listen.Peer))
 	n.startComponent("transport", func(ctx context.Context) error {
 		context.AfterFunc(ctx, n.transport.Close)

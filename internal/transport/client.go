@@ -110,6 +110,9 @@ func (t *Transport) runClient(destination route, client *clientConn) {
 	cancel()
 	if err == nil {
 		client.frames = newFrameConn(client.lifetime, client.fail, conn)
+		if destination.lane == BulkLane {
+			client.frames.gate.Store(t.gate)
+		}
 		close(client.connected)
 		if destination.lane != AppendLane {
 			t.closeWhenIdle(client)

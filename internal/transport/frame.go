@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/priority"
 )
 
 // A frame is a header, a body and an attachment. Integers are little-endian.
@@ -22,6 +23,8 @@ const (
 	protocolVersion = 3
 	frameHeaderSize = 34
 	readBufferSize  = 1024
+	// bulkChunkSize is the most that a connection of BulkLane transfers without yielding to commits.
+	bulkChunkSize = 512 << 10
 
 	// maxMessageSize bounds an encoded message together with its attachment.
 	maxMessageSize = 1 << 30
@@ -85,6 +88,8 @@ type frameConn struct {
 	writeLock chan struct{}
 	// receivedBytes distinguishes a slow peer from an unreachable one.
 	receivedBytes atomic.Int64
+	// gate is nil except on BulkLane.
+	gate atomic.Pointer[priority.Gate]
 }
 
 // newFrameConn closes conn when lifetime ends. fail must end lifetime.
@@ -96,6 +101,10 @@ func newFrameConn(lifetime context.Context, fail context.CancelCauseFunc, conn n
 }
 
 func (c *frameConn) Read(buffer []byte) (int, error) {
+	if gate := c.gate.Load(); gate != nil && len(buffer) > bulkChunkSize {
+		gate.YieldToCommits()
+		buffer = buffer[:bulkChunkSize]
+	}
 	count, err := c.conn.Read(buffer)
 	c.receivedBytes.Add(int64(count))
 	return count, err
@@ -168,7 +177,7 @@ func (c *frameConn) writeFrame(ctx context.Context, outgoing *frame) error {
 		_ = c.conn.SetWriteDeadline(time.Unix(1, 0))
 		close(interrupted)
 	})
-	err := writeBuffers(c.conn, buffers)
+	err := c.writeInChunks(buffers)
 	if !stop() {
 		<-interrupted
 		_ = c.conn.SetWriteDeadline(time.Time{})
@@ -177,6 +186,23 @@ func (c *frameConn) writeFrame(ctx context.Context, outgoing *frame) error {
 		c.fail(err)
 	}
 	return err
+}
+
+// writeInChunks modifies the elements of buffers, but not their bytes.
+func (c *frameConn) writeInChunks(buffers net.Buffers) error {
+	gate, start, chunkSize := c.gate.Load(), 0, 0
+	for index, buffer := range buffers {
+		for gate != nil && chunkSize+len(buffer) > bulkChunkSize {
+			buffers[index], buffer = buffer[:bulkChunkSize-chunkSize], buffer[bulkChunkSize-chunkSize:]
+			if err := writeBuffers(c.conn, buffers[start:index+1]); err != nil {
+				return err
+			}
+			buffers[index], start, chunkSize = buffer, index, 0
+			gate.YieldToCommits()
+		}
+		chunkSize += len(buffer)
+	}
+	return writeBuffers(c.conn, buffers[start:])
 }
 
 // writeBuffers prefers a WriteBuffers method of conn, because net.Buffers gathers only on a plain socket.

@@ -72,6 +72,9 @@ func (m Method[Request, Response]) CallWithTimeout(
 // no order. Only the text of a handler's error reaches the caller: outcomes that the caller must
 // distinguish belong in Response.
 func (m Method[Request, Response]) Handle(t *Transport, handle func(context.Context, *Request) (*Response, error)) {
+	if m.Lane == BulkLane {
+		t.bulkMethods.Store(m.getID(), nil)
+	}
 	t.registerHandler(m.Name, m.getID(), func(ctx context.Context, incoming *frame) (*frame, error) {
 		request, err := decodeMessage[Request](incoming)
 		if err != nil {

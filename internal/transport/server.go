@@ -58,6 +58,9 @@ func (t *Transport) serveConnection(accepted net.Conn) {
 			}
 			return
 		}
+		if _, isBulk := t.bulkMethods.Load(request.method); isBulk {
+			conn.gate.Store(t.gate)
+		}
 		slots <- struct{}{}
 		calls.Go(func() {
 			growStack(0)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"flowdedup/internal/host"
+	"flowdedup/internal/priority"
 )
 
 var (
@@ -29,6 +30,9 @@ type Transport struct {
 	logger    *slog.Logger
 	clusterID atomic.Uint64
 	handlers  sync.Map // method ID to handler
+
+	gate        *priority.Gate
+	bulkMethods sync.Map // set of method IDs
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -58,6 +62,9 @@ func New(network host.Network, logger *slog.Logger) *Transport {
 
 // SetClusterID makes the transport reject calls from nodes that have set another ID.
 func (t *Transport) SetClusterID(id uint64) { t.clusterID.Store(id) }
+
+// SetGate makes large frames on BulkLane yield to commits. It must precede Serve and the first call.
+func (t *Transport) SetGate(gate *priority.Gate) { t.gate = gate }
 
 // GetSentBytes returns the total size of the frames sent.
 func (t *Transport) GetSentBytes() int64 { return t.sentBytes.Load() }
