@@ -93,7 +93,7 @@ func (s *Store) openIndex(key Key, partitionCount int) (index Index, derivation 
 }
 
 func (s *Store) openIndexFile(key Key, headerSize int) (Index, error) {
-	input, err := s.openFile(File{key, IndexFile})
+	input, err := s.openFile(File{key, IndexFile}, vfs.RandomReadsOption)
 	if err != nil {
 		return Index{}, err
 	}

@@ -236,9 +236,9 @@ type inputFile struct {
 	file vfs.File
 }
 
-func (s *Store) openFile(file File) (inputFile, error) {
+func (s *Store) openFile(file File, options ...vfs.OpenOption) (inputFile, error) {
 	defer s.health.endOperation(s.health.beginOperation())
-	opened, err := s.disk.Open(s.getPath(file))
+	opened, err := s.disk.Open(s.getPath(file), options...)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: no %s file for %v", ErrMissing, file.Kind, file.Key)
 	}
