@@ -132,13 +132,27 @@ func (w *responseWriter) buildErrorFields(err error) []hpack.HeaderField {
 }
 
 func (w *responseWriter) queueHeadersLocked(streamID uint32, endsStream bool, fields ...hpack.HeaderField) {
-	w.headerBlock.Reset()
+	// Literals without indexing (RFC 7541, section 6.2.2) need no table lookups and no Huffman coding.
+	const literalField, zeroTableSize = 0x00, 0x20
+	block := make([]byte, 0, 128)
+	if !w.hasSentHeaders {
+		block, w.hasSentHeaders = append(block, zeroTableSize), true
+	}
 	for _, field := range fields {
-		_ = w.headerEncoder.WriteField(field)
+		block = appendHeaderString(appendHeaderString(append(block, literalField), field.Name), field.Value)
 	}
 	_ = w.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: streamID, BlockFragment: w.headerBlock.Bytes(), EndHeaders: true, EndStream: endsStream,
+		StreamID: streamID, BlockFragment: block, EndHeaders: true, EndStream: endsStream,
 	})
+}
+
+// appendHeaderString appends a string literal of RFC 7541, section 5.2.
+func appendHeaderString(block []byte, text string) []byte {
+	const maxPrefix = 1<<7 - 1
+	if block = append(block, byte(min(len(text), maxPrefix))); len(text) >= maxPrefix {
+		block = binary.AppendUvarint(block, uint64(len(text)-maxPrefix))
+	}
+	return append(block, text...)
 }
 
 // growWindow applies a WINDOW_UPDATE frame.

@@ -1,14 +1,12 @@
 package grpcserver
 
 import (
-	"bytes"
 	"crypto/tls"
 	"net"
 	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -42,11 +40,10 @@ type responseWriter struct {
 	config *Config
 	socket net.Conn
 
-	mutex         sync.Mutex
-	framer        *http2.Framer
-	queue, spare  frameQueue
-	headerEncoder *hpack.Encoder
-	headerBlock   bytes.Buffer
+	mutex          sync.Mutex
+	framer         *http2.Framer
+	queue, spare   frameQueue
+	hasSentHeaders bool
 
 	// streams are the open streams.
 	streams             map[uint32]responseStream
@@ -69,8 +66,7 @@ func newResponseWriter(socket net.Conn, config *Config) *responseWriter {
 		connectionWindow:    defaultWindowSize,
 		initialStreamWindow: defaultWindowSize,
 	}
-	w.framer, w.headerEncoder = http2.NewFramer(&w.queue, nil), hpack.NewEncoder(&w.headerBlock)
-	w.headerEncoder.SetMaxDynamicTableSizeLimit(0)
+	w.framer = http2.NewFramer(&w.queue, nil)
 	_ = w.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxConcurrentStreams},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowSize},
