@@ -97,9 +97,9 @@ linters:
           allow: [
             flowdedup/internal/api$, flowdedup/internal/bufferpool$, flowdedup/internal/codec$,
             flowdedup/internal/credential$, flowdedup/internal/fieldlz$, flowdedup/internal/host$,
-            flowdedup/internal/inflate$,
-            flowdedup/internal/metric$, flowdedup/internal/model$, flowdedup/internal/notify$,
-            flowdedup/internal/priority$, flowdedup/internal/summary$, flowdedup/internal/transport$,
+            flowdedup/internal/inflate$, flowdedup/internal/metric$, flowdedup/internal/model$,
+            flowdedup/internal/notify$, flowdedup/internal/prefetch$, flowdedup/internal/priority$,
+            flowdedup/internal/summary$, flowdedup/internal/transport$,
           ]
         layer-3:
           files:
