@@ -13,7 +13,7 @@ import (
 const (
 	// Every flush overlaps the tables of all groups, so larger memtables save most of the compaction.
 	minMemTableSize = 2 << 20
-	maxMemTableSize = 32 << 20
+	maxMemTableSize = 16 << 20
 	// memTablesPerCache sizes the block cache, which includes the memtables.
 	memTablesPerCache = 8
 	// Pebble keeps up to 8 log files of a memtable's size, even while it is idle. They count against the
