@@ -64,15 +64,23 @@ func (s *Snapshot) overlayCounts(records ...*Record) {
 	}
 }
 
-func (s *Snapshot) getFoldedCounts(record RecordKey) (counts Counts) {
-	if record.Bucket > s.State.NewestFoldedBucket {
-		return counts
+// loadFoldedCounts adds the flows of the packed claims that have rows in the counts table to the cache.
+func (m *machine) loadFoldedCounts(bucket model.Time, claims []byte) {
+	var records []RecordKey
+	var claim model.Claim
+	for packed := (decoder{data: claims}); bucket <= m.State.NewestFoldedBucket && packed.hasMore(); {
+		packed.readClaim(&claim, 0)
+		if record := (RecordKey{Bucket: bucket, Fingerprint: claim.Fingerprint}); m.counts.flows[record] == nil {
+			records = append(records, record)
+		}
 	}
-	if row := (decoder{data: s.getRow(newKey(countsTable).addRecord(record))}); row.hasMore() {
-		row.readCounts(&counts)
-		s.recordError(row.err)
-	}
-	return counts
+	getKey := func(index int) key { return newKey(countsTable).addRecord(records[index]) }
+	m.visitRows(len(records), getKey, func(index int, value []byte) {
+		row, counts := decoder{data: value}, new(Counts)
+		row.readCounts(counts)
+		m.recordError(row.err)
+		m.counts.flows[records[index]] = counts
+	})
 }
 
 // countClaims adds the packed claims to the cache. It calls visitWinner for the first claim of each flow.
@@ -82,20 +90,19 @@ func (m *machine) countClaims(
 	m.counts.mutex.Lock()
 	defer m.counts.mutex.Unlock()
 	member := Member{Record: RecordKey{Bucket: m.settings.GetBucket(intervalStart).From}}
-	var claimed Counts
-	var isComplete bool
+	m.loadFoldedCounts(member.Record.Bucket, claims)
+	var claimed model.Claim
 	packed := decoder{data: claims}
 	for packed.hasMore() {
-		member.Record.Fingerprint, member.Trace.ID = packed.readID(), packed.readID()
-		member.Trace.Start, isComplete = packed.readFlaggedTime(intervalStart)
-		packed.readCounts(&claimed)
+		packed.readClaim(&claimed, intervalStart)
+		member.Record.Fingerprint, member.Trace = claimed.Fingerprint, claimed.Trace
 		counts := m.counts.flows[member.Record]
 		if counts == nil {
-			counts = new(m.getFoldedCounts(member.Record))
+			counts = new(Counts)
 			m.counts.flows[member.Record] = counts
 		}
 		if counts.TraceCount == 0 {
-			visitWinner(member, isComplete)
+			visitWinner(member, claimed.IsComplete)
 		}
 		counts.TraceCount += claimed.TraceCount
 		counts.ErrorCount += claimed.ErrorCount
@@ -113,6 +120,15 @@ func appendClaim(data []byte, claim *model.Claim, intervalStart model.Time) []by
 	data = appendFlaggedTime(data, intervalStart, claim.Trace.Start, claim.IsComplete)
 	counts := Counts{TraceCount: claim.TraceCount, ErrorCount: claim.ErrorCount, Durations: claim.Durations}
 	return appendCounts(data, &counts)
+}
+
+// readClaim reads the result of appendClaim. It reuses the array of claim.Durations.
+func (d *decoder) readClaim(claim *model.Claim, intervalStart model.Time) {
+	claim.Fingerprint, claim.Trace.ID = d.readID(), d.readID()
+	claim.Trace.Start, claim.IsComplete = d.readFlaggedTime(intervalStart)
+	counts := Counts{Durations: claim.Durations}
+	d.readCounts(&counts)
+	claim.TraceCount, claim.ErrorCount, claim.Durations = counts.TraceCount, counts.ErrorCount, counts.Durations
 }
 
 func (m *machine) appendJournal(intervalStart model.Time, claims []byte) {
