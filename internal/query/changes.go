@@ -29,7 +29,7 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 		return nil, r.parameters.err
 	}
 	var added, vanished []presence
-	err = scanShards(ctx, r, r.Registry.VisitFlows, func(flow registry.Flow) error {
+	err = scanShards(ctx, r, scanConcurrency, r.Registry.VisitFlows, func(flow registry.Flow) error {
 		inCurrent, inBaseline := r.getPresence(&flow, current), r.getPresence(&flow, baseline)
 		switch {
 		case !flow.IsComplete:

@@ -87,7 +87,7 @@ func (r *reader) readLateCounts(ctx context.Context, starts model.TimeRange, ser
 	source := func(ctx context.Context, shard model.Shard, emit func([]*model.LateCount) error) error {
 		return r.Registry.VisitLateCounts(ctx, shard, starts, emit)
 	}
-	return counts, scanShards(ctx, r, source, func(count *model.LateCount) error {
+	return counts, scanShards(ctx, r, scanConcurrency, source, func(count *model.LateCount) error {
 		if service == "" || count.Service == service {
 			counts.addCount(*count)
 		}

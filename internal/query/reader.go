@@ -14,8 +14,12 @@ import (
 	"flowdedup/internal/shape"
 )
 
-// scanConcurrency is the number of shards that one scan reads at a time, each at most two pages ahead.
-const scanConcurrency = 16
+const (
+	// scanConcurrency is the number of shards that one scan reads at a time, each at most two pages ahead.
+	scanConcurrency = 16
+	// Pages with traces are four times as large.
+	traceScanConcurrency = scanConcurrency / 4
+)
 
 var errNotJoined = errors.New("this node has not joined the cluster")
 
@@ -76,7 +80,9 @@ func (r *reader) runOnShards(ctx context.Context, run func(context.Context, mode
 type pageSource[Item any] func(ctx context.Context, shard model.Shard, emit func([]Item) error) error
 
 // scanShards passes every item of source to visit, in shard order, on the calling goroutine.
-func scanShards[Item any](ctx context.Context, r *reader, source pageSource[Item], visit func(Item) error) error {
+func scanShards[Item any](
+	ctx context.Context, r *reader, concurrency int, source pageSource[Item], visit func(Item) error,
+) error {
 	if err := r.handler.scanSlots.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("this node is at its limit of %d concurrent scans: %w", maxConcurrentScans, err)
 	}
@@ -88,7 +94,7 @@ func scanShards[Item any](ctx context.Context, r *reader, source pageSource[Item
 	scans := make([]shardScan[Item], r.state.Settings.ShardCount)
 	startedCount := 0
 	for current := range scans {
-		for ; startedCount < min(current+scanConcurrency, len(scans)); startedCount++ {
+		for ; startedCount < min(current+concurrency, len(scans)); startedCount++ {
 			shard := model.Shard(startedCount)
 			scans[shard].pages = make(chan []Item, 1)
 			sources.Go(func() { scans[shard].readPages(ctx, shard, source) })

@@ -14,7 +14,14 @@ import (
 )
 
 func (r *reader) streamRepresentatives(ctx context.Context, output *responseStream) error {
-	return r.streamRecords(ctx, output, registry.WithTraces)
+	renderer := &recordRenderer{reader: r, output: output}
+	err := r.streamSelection(ctx, output, registry.WithTraces, func(record *registry.Record) error {
+		return renderer.addRecord(ctx, record)
+	})
+	if err != nil {
+		return err
+	}
+	return renderer.flushRecords(ctx, 0)
 }
 
 func (r *reader) streamFlows(ctx context.Context, output *responseStream) error {

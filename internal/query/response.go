@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -14,6 +15,7 @@ const (
 
 // responseStream buffers the body of a 200 response. Until hasStarted, an error can replace it.
 type responseStream struct {
+	// writer is nil in a stream that only collects a part of a response.
 	writer     http.ResponseWriter
 	buffer     []byte
 	hasStarted bool
@@ -46,13 +48,31 @@ func (s *responseStream) beginElement() error {
 }
 
 func (s *responseStream) flushIfFull() error {
-	if len(s.buffer) < flushSize {
+	if len(s.buffer) < flushSize || s.writer == nil {
 		return nil
 	}
 	return s.flush()
 }
 
+// writeBytes appends data, or sends it without a copy if it is large.
+func (s *responseStream) writeBytes(data []byte) error {
+	if len(data) < flushSize {
+		s.buffer = append(s.buffer, data...)
+		return s.flushIfFull()
+	}
+	if err := s.flush(); err != nil {
+		return err
+	}
+	return s.sendBytes(data)
+}
+
 func (s *responseStream) flush() error {
+	data := s.buffer
+	s.buffer = s.buffer[:0]
+	return s.sendBytes(data)
+}
+
+func (s *responseStream) sendBytes(data []byte) error {
 	if s.readTimer != nil && s.readTimer.Stop() {
 		defer s.readTimer.Reset(readTimeout)
 	}
@@ -60,12 +80,11 @@ func (s *responseStream) flush() error {
 	controller := http.NewResponseController(s.writer)
 	defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
 	s.hasStarted = true
-	for offset := 0; offset < len(s.buffer); offset += 2 * flushSize {
+	for part := range slices.Chunk(data, 2*flushSize) {
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := s.writer.Write(s.buffer[offset:min(offset+2*flushSize, len(s.buffer))]); err != nil {
+		if _, err := s.writer.Write(part); err != nil {
 			return err
 		}
 	}
-	s.buffer = s.buffer[:0]
 	return nil
 }

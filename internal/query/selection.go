@@ -126,9 +126,14 @@ func (r *reader) readRepresentative(ctx context.Context, record *registry.Record
 
 // scanBucket passes the records of query to visit in fingerprint order. visit may return errScanDone.
 func (r *reader) scanBucket(ctx context.Context, query registry.RecordQuery, visit func(*registry.Record) error) error {
-	err := scanShards(ctx, r, func(ctx context.Context, shard model.Shard, emit func([]*registry.Record) error) error {
+	concurrency := scanConcurrency
+	if query.Detail == registry.WithTraces {
+		concurrency = traceScanConcurrency
+	}
+	source := func(ctx context.Context, shard model.Shard, emit func([]*registry.Record) error) error {
 		return r.Registry.VisitRecords(ctx, shard, query, emit)
-	}, visit)
+	}
+	err := scanShards(ctx, r, concurrency, source, visit)
 	if err != nil && !errors.Is(err, errScanDone) {
 		return err
 	}

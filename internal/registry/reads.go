@@ -6,8 +6,13 @@ import (
 	"flowdedup/internal/model"
 )
 
-// maxPageSize is the size in bytes after which a response takes no further item.
-const maxPageSize = 2 << 20
+const (
+	// maxPageSize is the size in bytes after which a response takes no further item.
+	maxPageSize = 2 << 20
+	// Traces are packed by time and listed by fingerprint, so each page of records with their traces decompresses
+	// most blocks of the shard's bucket.
+	maxTracePageSize = 8 << 20
+)
 
 func (s *Snapshot) getSummary(starts model.TimeRange) *ShardSummary {
 	summary := &ShardSummary{ShardState: s.State}
@@ -25,9 +30,12 @@ func (s *Snapshot) getSummary(starts model.TimeRange) *ShardSummary {
 // of zero to omit the row.
 func readPage[Item any](s *Snapshot, rows scan, decodeRow func(rowKey, value *decoder) (Item, int)) page[Item] {
 	var result page[Item]
-	pageSize := 0
+	pageSize, sizeLimit := 0, maxPageSize
+	if rows.Detail == WithTraces {
+		sizeLimit = maxTracePageSize
+	}
 	s.scanRows(rows.Lower, rows.Upper, func(rowKey, value *decoder) bool {
-		if pageSize >= maxPageSize || (rows.PageSize > 0 && len(result.Items) == rows.PageSize) {
+		if pageSize >= sizeLimit || (rows.PageSize > 0 && len(result.Items) == rows.PageSize) {
 			result.Next = append(newKey(table(rows.Lower[0])), rowKey.data...)
 			return false
 		}

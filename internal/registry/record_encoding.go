@@ -54,3 +54,11 @@ func (p *Prefetched) getSize() int {
 	}
 	return size
 }
+
+// GetPrefetchedSize returns the size of r.Prefetched, and whether the Visit methods of Client need nothing else.
+func (r *Record) GetPrefetchedSize() (size int, isWhole bool) {
+	lists := &r.Prefetched
+	hasLargeTrace := slices.ContainsFunc(lists.Traces, func(trace []byte) bool { return len(trace) == 0 })
+	return lists.getSize(),
+		len(lists.Traces) == r.MemberCount && len(lists.UnresolvedLinks) == r.UnresolvedCount && !hasLargeTrace
+}
