@@ -10,6 +10,9 @@ import (
 	"flowdedup/internal/priority"
 )
 
+// maxSeeksPerIterator limits the time for which an iterator pins flushed memtables, which displace the block cache.
+const maxSeeksPerIterator = 512
+
 // Reader is a consistent view of one group's keys.
 type Reader struct {
 	// source is nil in an empty Reader.
@@ -35,8 +38,8 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 }
 
 // VisitValues calls visit with the index and the value of each of keys that exists, in key order.
-// The value is valid only during the call. It opens each table once, where Get does so for every key.
-func (r *Reader) VisitValues(keys [][]byte, visit func(index int, value []byte)) (err error) {
+// The value is valid only during the call. It shares iterators, where Get opens each table for every key.
+func (r *Reader) VisitValues(keys [][]byte, visit func(index int, value []byte)) error {
 	if r.source == nil || len(keys) == 0 {
 		return nil
 	}
@@ -45,6 +48,16 @@ func (r *Reader) VisitValues(keys [][]byte, visit func(index int, value []byte))
 		order[index] = index
 	}
 	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	for part := range slices.Chunk(order, maxSeeksPerIterator) {
+		if err := r.seekValues(keys, part, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seekValues is VisitValues for the keys at the indexes in order, which are sorted.
+func (r *Reader) seekValues(keys [][]byte, order []int, visit func(index int, value []byte)) (err error) {
 	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return err

@@ -14,8 +14,10 @@ const (
 	// Every flush overlaps the tables of all groups, so larger memtables save most of the compaction.
 	minMemTableSize = 2 << 20
 	maxMemTableSize = 16 << 20
-	// memTablesPerCache sizes the block cache, which includes the memtables.
-	memTablesPerCache = 8
+	// memTablesPerCache sizes the block cache, which includes the memtables. A backlog of flushes must leave room in
+	// it, or every seek reads its filter blocks again.
+	memTablesPerCache  = maxQueuedMemTables + 4
+	maxQueuedMemTables = 6
 	// Pebble keeps up to 8 log files of a memtable's size, even while it is idle. They count against the
 	// disk budget, so a memtable takes at most 1/memTablesPerDiskBudget of that.
 	memTablesPerDiskBudget = 128
@@ -34,7 +36,7 @@ func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   memTablesPerCache * memTableSize,
 		MemTableSize:                uint64(s.limitMemTableSize(memTableSize)),
-		MemTableStopWritesThreshold: 6,
+		MemTableStopWritesThreshold: maxQueuedMemTables,
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
