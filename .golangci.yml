@@ -152,7 +152,7 @@ linters:
             flowdedup/internal/metadata$, flowdedup/internal/metric$, flowdedup/internal/model$,
             flowdedup/internal/otlp$, flowdedup/internal/registry$, flowdedup/internal/shape$,
             flowdedup/internal/stream$, flowdedup/internal/transport$, flowdedup/internal/ui$,
-            flowdedup/internal/priority$,
+            flowdedup/internal/bufferpool$, flowdedup/internal/priority$,
           ]
         layer-7:
           files:
