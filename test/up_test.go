@@ -57,8 +57,8 @@ func TestStartRefusesConflicts(t *testing.T) {
 	node.Stop()
 	requireServeFailure("window", "--window=3s")
 	requireServeFailure(`belongs to node "node-0"`, "--id=other")
-	require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "node.json"), []byte(`{"version":3}`), 0o600))
-	requireServeFailure("format version 3")
+	require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "node.json"), []byte(`{"version":99}`), 0o600))
+	requireServeFailure("format version 99")
 }
 
 func TestStatusAnswersWithoutQuorum(t *testing.T) {
