@@ -23,6 +23,7 @@ type modelNode struct {
 	clientCount    int
 	random         *rand.Rand
 	arrivalTimes   []time.Time
+	answeredCount  int64
 }
 
 type loadResult struct {
@@ -32,9 +33,15 @@ type loadResult struct {
 
 func newModelNode(clientCount int) *modelNode {
 	node := &modelNode{maxQueueLength: math.MaxInt, clientCount: clientCount, random: rand.New(rand.NewPCG(1, 1))}
-	node.controller = New(node.getDelay, func() time.Duration { return 0 },
-		func() bool { return len(node.arrivalTimes) >= node.maxQueueLength }, nil)
+	node.controller = New(node.getLoad, nil)
 	return node
+}
+
+func (n *modelNode) getLoad() Load {
+	return Load{
+		QueueDelay: n.getDelay(), PendingCount: int64(len(n.arrivalTimes)), AnsweredCount: n.answeredCount,
+		MemoryUsage: float64(len(n.arrivalTimes)) / float64(n.maxQueueLength),
+	}
 }
 
 func (n *modelNode) getDelay() time.Duration {
@@ -59,6 +66,7 @@ func (n *modelNode) runLoad(loadFactor float64, duration time.Duration) (result 
 		if len(n.arrivalTimes) > 0 {
 			n.arrivalTimes = n.arrivalTimes[1:]
 			result.servedCount++
+			n.answeredCount++
 		}
 		time.Sleep(serviceTime)
 	}
@@ -73,7 +81,7 @@ func TestOverloadKeepsThroughputAndEnds(t *testing.T) {
 				node.runLoad(loadFactor, 40*time.Second)
 				result := node.runLoad(loadFactor, time.Minute)
 				require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.15)
-				require.Less(t, result.maxDelay, maxDelay)
+				require.Less(t, result.maxDelay, maxWait+2*serviceTime)
 				require.True(t, node.controller.IsOverloaded())
 
 				node.runLoad(0.7, 20*time.Second)
@@ -85,7 +93,15 @@ func TestOverloadKeepsThroughputAndEnds(t *testing.T) {
 	}
 }
 
-func TestFullMemoryIsOverloadBelowTheTargetDelay(t *testing.T) {
+func TestWaitIsBoundedAtTheStartOfOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newModelNode(100)
+		node.runLoad(0.1, time.Minute)
+		require.Less(t, node.runLoad(3, time.Minute).maxDelay, maxWait+10*serviceTime)
+	})
+}
+
+func TestFullMemoryIsOverloadBelowTheWaitLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newModelNode(100)
 		node.maxQueueLength = 20
@@ -102,26 +118,9 @@ func TestBurstBelowCapacityIsQueued(t *testing.T) {
 		node := newModelNode(100)
 		require.Zero(t, node.runLoad(10, 200*time.Millisecond).refusedCount)
 		result := node.runLoad(0.9, time.Minute)
-		require.Greater(t, result.maxDelay, 4*targetQueueDelay)
+		require.Greater(t, result.maxDelay, 1600*time.Millisecond)
 		require.Zero(t, result.refusedCount)
 	})
-}
-
-// In each pass over its run queue, the scheduler runs the background work and the requests that arrived, and were
-// admitted, during the previous pass.
-func TestSchedulerDelayConvergesToTarget(t *testing.T) {
-	const backgroundTime = 15 * time.Millisecond
-	for _, loadFactor := range []float64{1.1, 3, 10} {
-		var limiter delayLimiter
-		now, delay := time.Unix(0, 0), backgroundTime
-		limiter.startLimiting(now)
-		for now.Unix() < 120 {
-			now = now.Add(delay)
-			share := limiter.updateShare(now, delay.Seconds()/targetSchedulerDelay.Seconds())
-			delay = backgroundTime + time.Duration(share*loadFactor*float64(delay))
-		}
-		require.InEpsilon(t, targetSchedulerDelay, delay, 0.1, "load factor %v", loadFactor)
-	}
 }
 
 func TestClientsAreAdmittedInLongTurnsOfEqualLength(t *testing.T) {

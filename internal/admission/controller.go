@@ -1,8 +1,8 @@
-// Package admission decides which requests an overloaded node accepts.
+// Package admission decides which requests an overloaded node or cluster accepts.
 //
-// A node that accepts more than it can process queues the excess in the Go scheduler or in its own queues. Heartbeats,
-// replication and assembly wait for the same CPU and disk, so the Controller keeps both delays near a
-// target (journal/overload.md).
+// Refusing some requests of a trace tears it into a new shape, which must be stored, so refusal itself adds load. An
+// overloaded cluster therefore admits every request during a part of each period and none during the rest, which
+// DutyCycle decides. Each node queues that burst, within the limits of its Controller (journal/overload.md).
 package admission
 
 import (
@@ -16,78 +16,72 @@ import (
 )
 
 const (
-	// Nothing is refused until a delay has exceeded maxDelay, so a burst or a failover only queues requests.
-	maxDelay = 2 * time.Second
-	// A commit or a heartbeat waits for the scheduler several times, so this target is far below their timeouts.
-	// It is above the delay that background work causes by itself, which would otherwise prolong the refusals.
-	targetSchedulerDelay = 100 * time.Millisecond
-	// targetQueueDelay leaves a full group of requests waiting for each commit of a slow disk.
-	targetQueueDelay = 400 * time.Millisecond
+	// The admitted share falls from one to zero between these waits of a new request. The upper one is below the
+	// OpenTelemetry Collector's default timeout of 5 s.
+	minRefusalWait = 2 * time.Second
+	maxWait        = 3 * time.Second
+	// It also does so between this fraction of the memory for requests and all of it.
+	minRefusalMemoryUsage = 0.75
 
-	// overloadDuration is how long a node counts as overloaded, and its limiter stays active, after a refusal.
+	// overloadDuration is how long a node counts as overloaded after a refusal.
 	overloadDuration = 10 * time.Second
 )
 
 var (
-	errSchedulerDelay = errors.New("the node is overloaded: requests wait too long for a CPU")
-	errMemoryFull     = errors.New("the node is overloaded: its memory for requests is in use")
-	errQueueDelay     = errors.New("the node is overloaded: requests wait too long to be scanned and saved")
+	errMemoryFull = errors.New("the node is overloaded: its memory for requests is in use")
+	errQueueDelay = errors.New("the node is overloaded: requests wait too long to be scanned and saved")
 )
 
-// Controller is safe for concurrent use. It does nothing while no requests arrive.
+// Load describes the admitted requests of a node.
+type Load struct {
+	// QueueDelay is the time for which the oldest request has waited for its scan and its commit.
+	QueueDelay time.Duration
+	// SchedulerDelay is the time for which a runnable goroutine waits for a CPU.
+	SchedulerDelay time.Duration
+	// PendingCount counts the unanswered requests, and AnsweredCount the others since the process started.
+	PendingCount, AnsweredCount int64
+	// MemoryUsage is 1 if there is no memory for further requests.
+	MemoryUsage float64
+}
+
+// Controller bounds the request queue of one node. It is safe for concurrent use, and does nothing while no requests
+// arrive.
 type Controller struct {
-	getQueueDelay     func() time.Duration
-	isMemoryFull      func() bool
-	getSchedulerDelay func() time.Duration
+	getLoad func() Load
 
 	mutex       sync.Mutex
-	limiter     delayLimiter
+	estimator   waitEstimator
 	lastRefusal time.Time
 }
 
-// New returns a Controller. getQueueDelay returns the time that a request waits for its scan and its commit.
-// isMemoryFull reports whether those queues are at their size limit, which counts like a delay above maxDelay.
-func New(
-	getQueueDelay, getSchedulerDelay func() time.Duration, isMemoryFull func() bool, registerer prometheus.Registerer,
-) *Controller {
-	c := &Controller{getQueueDelay: getQueueDelay, getSchedulerDelay: getSchedulerDelay, isMemoryFull: isMemoryFull}
+// New returns a Controller.
+func New(getLoad func() Load, registerer prometheus.Registerer) *Controller {
+	c := &Controller{getLoad: getLoad}
 	factory := metric.NewFactory(registerer, "flowdedup_admission_")
 	factory.AddGauge("scheduler_delay_seconds", "Time that a runnable goroutine waits for a CPU.",
-		func() float64 { return getSchedulerDelay().Seconds() })
+		func() float64 { return getLoad().SchedulerDelay.Seconds() })
 	factory.AddGauge("queue_delay_seconds", "Time that a request waits for its scan and its commit.",
-		func() float64 { return getQueueDelay().Seconds() })
+		func() float64 { return getLoad().QueueDelay.Seconds() })
 	return c
 }
 
 // AdmitRequest returns the reason for which a request with the given Ranker rank is refused, or nil.
 func (c *Controller) AdmitRequest(rank float64) error {
-	queueDelay, isMemoryFull := c.getQueueDelay(), c.isMemoryFull()
-	if isMemoryFull {
-		queueDelay = max(queueDelay, maxDelay)
-	}
+	load := c.getLoad()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	schedulerDelay := c.getSchedulerDelay()
-	isFull := isMemoryFull || max(schedulerDelay, queueDelay) > maxDelay
-	if isFull {
-		c.limiter.startLimiting(now)
-	} else if now.Sub(c.lastRefusal) >= overloadDuration {
-		c.limiter = delayLimiter{}
-	}
-	schedulerRatio := schedulerDelay.Seconds() / targetSchedulerDelay.Seconds()
-	queueRatio := queueDelay.Seconds() / targetQueueDelay.Seconds()
-	if share := c.limiter.updateShare(now, max(schedulerRatio, queueRatio)); rank < share && !isFull {
+	var err error
+	switch wait := c.estimator.estimateWait(now, load, now.Sub(c.lastRefusal) < overloadDuration); {
+	case rank >= (1-load.MemoryUsage)/(1-minRefusalMemoryUsage):
+		err = errMemoryFull
+	case rank >= float64(maxWait-wait)/float64(maxWait-minRefusalWait):
+		err = errQueueDelay
+	default:
 		return nil
 	}
-	switch c.lastRefusal = now; {
-	case isMemoryFull:
-		return errMemoryFull
-	case schedulerRatio > queueRatio:
-		return errSchedulerDelay
-	default:
-		return errQueueDelay
-	}
+	c.lastRefusal = now
+	return err
 }
 
 // IsOverloaded reports whether AdmitRequest has refused a request within overloadDuration.

@@ -51,6 +51,9 @@ type connection struct {
 	lastStreamID uint32
 	// consumedWindow is the part of the connection's window that is not granted again yet.
 	consumedWindow uint32
+	statuses       *statusEncoder
+	// isPauseDue is true from a refusal until the input has been read.
+	isPauseDue bool
 	// lastRefusal is zero unless new streams have the reduced window.
 	lastRefusal  time.Time
 	idleDeadline time.Time
@@ -59,8 +62,8 @@ type connection struct {
 	hasSettings bool
 }
 
-func newConnection(socket net.Conn, config *Config) *connection {
-	c := &connection{config: config, socket: socket, writer: newResponseWriter(socket, config)}
+func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *connection {
+	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
 	c.clientAddress = socket.RemoteAddr().String()
 	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
 	c.input.readSocket = c.readSocket
@@ -113,6 +116,7 @@ func (c *connection) readPreface(ctx context.Context) error {
 func (c *connection) readSocket(buffer []byte) (int, error) {
 	for {
 		c.writer.flushFrames()
+		c.pauseReading()
 		deadline := c.idleDeadline
 		if len(c.requests) > 0 {
 			deadline = c.requests[0].deadline

@@ -154,3 +154,23 @@ func TestRefusalReducesTheWindowOfNewStreamsForAPeriod(t *testing.T) {
 		client.requireEcho()
 	})
 }
+
+func TestRefusalPausesOnlyAConnectionWithoutTransfers(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *echoServer) {
+		server.readPause = time.Second
+		client, start := connectClient(t, server), time.Now()
+		client.writeRequest(1, echoMethod, framedMessage, false)
+		client.writeHeaders(3, "/test/Other", grpcContentType)
+		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR", "SETTINGS", "WINDOW_UPDATE")
+		require.NoError(t, client.WriteData(1, true, nil))
+		client.requireEcho()
+		client.writeHeaders(5, "/test/Other", grpcContentType)
+		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR")
+		require.Zero(t, time.Since(start))
+
+		client.writeRequest(7, echoMethod, framedMessage, true)
+		client.requireFrames("WINDOW_UPDATE")
+		client.requireEcho()
+		require.Equal(t, server.readPause, time.Since(start))
+	})
+}

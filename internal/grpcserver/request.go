@@ -48,8 +48,9 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	}
 	call, err := c.startCall(frame)
 	if err != nil {
-		c.writer.queueError(streamID, err, frame.StreamEnded())
+		c.writer.queueError(streamID, c.statuses.encodeError(err), frame.StreamEnded())
 		c.reduceStreamWindow(now)
+		c.isPauseDue, c.input.expectedSize = true, max(c.input.expectedSize, pausedReadSize)
 		return nil
 	}
 	c.grantFullWindow(streamID, now)
@@ -166,13 +167,14 @@ func (c *connection) finishRequest(request *request) {
 	call := c.removeRequest(request)
 	if request.prefixLength < prefixSize || request.missingSize > 0 {
 		call.Abort()
-		c.writer.queueError(request.streamID, status.Error(codes.InvalidArgument, "the message is truncated"), true)
+		err := status.Error(codes.InvalidArgument, "the message is truncated")
+		c.writer.queueError(request.streamID, c.statuses.encodeError(err), true)
 		return
 	}
 	call.EndMessage()
 	c.calls.Go(func() {
 		if response, err := call.Finish(); err != nil {
-			c.writer.queueError(request.streamID, err, true)
+			c.writer.queueError(request.streamID, c.statuses.encodeError(err), true)
 		} else {
 			c.writer.queueResponse(request.streamID, response)
 		}
@@ -182,7 +184,7 @@ func (c *connection) finishRequest(request *request) {
 
 func (c *connection) failRequest(request *request, err error) {
 	c.removeRequest(request).Abort()
-	c.writer.queueError(request.streamID, err, false)
+	c.writer.queueError(request.streamID, c.statuses.encodeError(err), false)
 }
 
 // cancelStream ends a stream in any state, without a response.

@@ -1,30 +1,16 @@
 package grpcserver
 
 import (
-	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"maps"
 	"math"
-	"net/url"
 	"slices"
-	"strconv"
-	"strings"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 )
 
-const (
-	grpcContentType = "application/grpc"
-	// maxStatusMessageSize keeps a status within one frame and within the header limits of clients.
-	maxStatusMessageSize = 1024
-)
-
-var errNotGRPC = status.Error(codes.InvalidArgument, "this port serves gRPC: expected a POST of "+grpcContentType)
+const grpcContentType = "application/grpc"
 
 // responseStream is a stream whose response is not completely queued.
 type responseStream struct {
@@ -95,40 +81,19 @@ func (w *responseWriter) queueDataLocked(streamID uint32, stream responseStream)
 }
 
 // queueError queues a trailers-only response. If the client is still sending, it also asks the client to stop.
-func (w *responseWriter) queueError(streamID uint32, err error, hasRequestEnded bool) {
-	fields := w.buildErrorFields(err)
+func (w *responseWriter) queueError(streamID uint32, headerBlock []byte, hasRequestEnded bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if _, isOpen := w.streams[streamID]; !isOpen {
 		return
 	}
-	w.queueHeadersLocked(streamID, true, fields...)
+	_ = w.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: streamID, BlockFragment: headerBlock, EndHeaders: true, EndStream: true,
+	})
 	if !hasRequestEnded {
 		_ = w.framer.WriteRSTStream(streamID, http2.ErrCodeNo)
 	}
 	w.closeStreamLocked(streamID)
-}
-
-func (w *responseWriter) buildErrorFields(err error) []hpack.HeaderField {
-	result := status.Convert(err).Proto()
-	result.Message = strings.ToValidUTF8(result.Message[:min(len(result.Message), maxStatusMessageSize)], "?")
-	fields := []hpack.HeaderField{
-		{Name: ":status", Value: "200"},
-		{Name: "content-type", Value: grpcContentType},
-		{Name: "grpc-accept-encoding", Value: w.config.AcceptEncoding},
-		{Name: "grpc-status", Value: strconv.Itoa(int(result.Code))},
-		{Name: "grpc-message", Value: strings.ReplaceAll(url.PathEscape(result.Message), "%20", " ")},
-	}
-	if errors.Is(err, errNotGRPC) {
-		// A client that is not a gRPC client would take 200 for an acknowledgement.
-		fields[0].Value = "415"
-	}
-	if len(result.Details) > 0 {
-		details, _ := proto.Marshal(result) // fails only for invalid UTF-8
-		encoded := base64.RawStdEncoding.EncodeToString(details)
-		fields = append(fields, hpack.HeaderField{Name: "grpc-status-details-bin", Value: encoded})
-	}
-	return fields
 }
 
 func (w *responseWriter) queueHeadersLocked(streamID uint32, endsStream bool, fields ...hpack.HeaderField) {

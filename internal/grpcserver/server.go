@@ -36,7 +36,7 @@ type Header struct {
 }
 
 // Handler starts a call before any of its message is read. It must not block. An error, here or from a method of
-// Call, is sent to the client as status.Convert(err).
+// Call, is sent to the client as status.Convert(err). Errors with equal text must have equal statuses.
 type Handler func(Header) (Call, error)
 
 // Call receives one request message. The server ends it with exactly one of Finish and Abort.
@@ -60,9 +60,12 @@ type Response struct {
 	Message  []byte
 }
 
-// Config configures Serve. All fields are required.
+// Config configures Serve. All fields but GetReadPause are required.
 type Config struct {
 	Handler Handler
+	// GetReadPause, unless nil, returns how long Handler is certain to keep failing. A connection that it has failed
+	// is not read for that time, so that one read and one write serve several calls.
+	GetReadPause func() time.Duration
 	// AcceptEncoding is the value of the grpc-accept-encoding header.
 	AcceptEncoding string
 	// MaxConnections bounds the open connections. Further ones are closed at once.
@@ -89,6 +92,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		_ = listener.Close()
 	})
 	var connectionCount atomic.Int64
+	statuses := &statusEncoder{acceptEncoding: config.AcceptEncoding}
 	for {
 		socket, err := host.AcceptConnection(ctx, listener, func(error) {})
 		switch {
@@ -102,7 +106,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			connectionCount.Add(1)
 			connections.Go(func() {
 				defer connectionCount.Add(-1)
-				newConnection(socket, &config).run(ctx)
+				newConnection(socket, &config, statuses).run(ctx)
 			})
 		}
 	}

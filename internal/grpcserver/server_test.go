@@ -37,6 +37,7 @@ type echoServer struct {
 	listener  *bufconn.Listener
 	cancel    context.CancelFunc
 	openCalls atomic.Int64
+	readPause time.Duration
 }
 
 type echoCall struct {
@@ -71,6 +72,7 @@ func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 		config := Config{
 			MaxConnections: 2, HandshakeTimeout: 10 * time.Second, TransferTimeout: 30 * time.Second,
 			IdleTimeout: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
+			GetReadPause: func() time.Duration { return server.readPause },
 			Handler: func(header Header) (Call, error) {
 				if !strings.HasSuffix(header.Method, "Echo") {
 					return nil, status.Error(codes.Unavailable, refusalMessage)

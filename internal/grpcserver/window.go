@@ -47,3 +47,16 @@ func (c *connection) queueInitialWindow(size uint32) {
 		return f.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: size})
 	})
 }
+
+// pausedReadSize is the expected input after a pause: the starts of several requests.
+const pausedReadSize = 7 * reducedWindowSize
+
+// pauseReading waits for Config.GetReadPause once after a refusal, unless a message is still arriving.
+func (c *connection) pauseReading() {
+	if !c.isPauseDue || !c.input.isSocketEmpty {
+		return
+	}
+	if c.isPauseDue = false; c.config.GetReadPause != nil && len(c.requests) == 0 {
+		time.Sleep(c.config.GetReadPause())
+	}
+}

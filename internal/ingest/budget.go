@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync/atomic"
 
+	"flowdedup/internal/admission"
 	"flowdedup/internal/bufferpool"
 )
 
@@ -27,6 +28,8 @@ type memoryBudget struct {
 	limit            int64
 	usedBytes        atomic.Int64
 	hasExemptRequest atomic.Bool
+	// pendingCount and releasedCount count reservations.
+	pendingCount, releasedCount atomic.Int64
 }
 
 // reservation is one request's share of a memoryBudget. It implements otlp.Allocator.
@@ -38,15 +41,19 @@ type reservation struct {
 
 func (b *memoryBudget) getAdmissionLimit() int64 { return max(b.limit/4*3, requestOverhead) }
 
-// IsMemoryFull reports whether the memory budget has room only for the requests that are already admitted.
-func (r *Receiver) IsMemoryFull() bool {
-	return r.budget.usedBytes.Load()+requestOverhead > r.budget.getAdmissionLimit()
+// GetLoad describes the admitted requests. It leaves the delays to the caller.
+func (r *Receiver) GetLoad() admission.Load {
+	return admission.Load{
+		PendingCount: r.budget.pendingCount.Load(), AnsweredCount: r.budget.releasedCount.Load(),
+		MemoryUsage: float64(r.budget.usedBytes.Load()) / float64(r.budget.getAdmissionLimit()),
+	}
 }
 
 func (b *memoryBudget) admitRequest() (reservation, error) {
 	if !b.acquireBytes(requestOverhead, b.getAdmissionLimit()) {
 		return reservation{}, errMemoryBudget
 	}
+	b.pendingCount.Add(1)
 	return reservation{budget: b, size: requestOverhead}, nil
 }
 
@@ -89,6 +96,8 @@ func (r *reservation) releaseBytes(size int64) {
 }
 
 func (r *reservation) releaseAll() {
+	r.budget.pendingCount.Add(-1)
+	r.budget.releasedCount.Add(1)
 	r.releaseBytes(r.size)
 	if r.isExempt {
 		r.budget.hasExemptRequest.Store(false)

@@ -61,6 +61,8 @@ type Config struct {
 	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must
 	// be cheap and must not block.
 	Admit func(clientAddress string) error
+	// GetReadPause is grpcserver.Config.GetReadPause.
+	GetReadPause func() time.Duration
 
 	// MaxInFlightBytes is the memory budget for unanswered requests. The default is 256 MiB.
 	MaxInFlightBytes int64

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/admission"
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
 )
@@ -43,6 +44,10 @@ type controller struct {
 	lastFullBudgetAt    time.Duration
 	// searchTime is the extension of the heartbeat timeout for the cluster's size at the last control step.
 	searchTime time.Duration
+
+	dutyCycle admission.DutyCycle
+	// admittedCount and refusedCount are the growth of the members' request counters since the last control step.
+	admittedCount, refusedCount int64
 }
 
 // observedNode describes the registered process of a member.
@@ -126,6 +131,10 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	if node.hasReported && now-node.lastSeenAt > downTimeout+c.getSearchAllowance(node) {
 		node.resumedAt = now
 	}
+	if node.hasReported {
+		c.admittedCount += request.Status.AdmittedCount - node.status.AdmittedCount
+		c.refusedCount += max(0, int64(request.Status.Counters.RequestsRefused-node.status.Counters.RequestsRefused))
+	}
 	node.hasReported, node.lastSeenAt = true, now
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
 	node.isStopped = node.isStopped || request.IsStopping
@@ -175,7 +184,6 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.placeGroups(state, now)
 	c.maintainStreams(state, now)
 	c.updateRefusal(state, now)
-	c.updateDeferral(state)
 	state.pruneHistory()
 	state.deleteLeavingMembers()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/admission"
 	"flowdedup/internal/model"
 )
 
@@ -248,29 +249,42 @@ func TestAdmittedShareFollowsLag(t *testing.T) {
 	require.Empty(t, loop.state.Refusal)
 }
 
-func TestIncompleteShapesAreDeferredWhileOverloadedNodesHaveRoom(t *testing.T) {
+func TestOverloadedNodesStartDutyCycleUntilBacklogEnds(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
-	isDeferred := func(lastOverloaded, filling model.NodeID) bool {
+	runOverload := func(delay time.Duration, lastOverloaded model.NodeID) {
+		loop.delayProgress(delay, "node0", "node1", "node2")
+		delayProgress := loop.editHeartbeat
 		loop.editHeartbeat = func(r *heartbeatRequest) bool {
-			r.Status.IsOverloaded, r.Status.IsFilling = r.Process.Node <= lastOverloaded, r.Process.Node == filling
-			return true
+			r.Status.IsOverloaded = r.Process.Node <= lastOverloaded
+			r.Status.AdmittedCount = int64(loop.now / time.Millisecond)
+			return delayProgress(r)
 		}
-		loop.runSteps(4)
-		return loop.state.DefersIncompleteShapes
+		loop.runSteps(60)
 	}
-	require.False(t, isDeferred("node0", ""))
-	require.False(t, isDeferred("node1", "node2"))
-	require.True(t, isDeferred("node1", ""))
-	require.True(t, isDeferred("node0", ""))
+	runOverload(20*time.Second, "node0")
+	require.Empty(t, loop.state.Refusal)
+	require.False(t, loop.state.IsOverloaded)
 
+	runOverload(20*time.Second, "node1")
+	periodStart := loop.state.Time.Truncate(admission.Period)
+	require.False(t, loop.state.IsRefusingAt(periodStart))
+	require.True(t, loop.state.IsRefusingAt(periodStart-1))
+	require.True(t, loop.state.IsOverloaded)
+	require.False(t, loop.state.DefersIncompleteShapes, "deferred shapes would retain the streams")
+
+	runOverload(0, "")
+	require.Empty(t, loop.state.Refusal)
+	require.False(t, loop.state.IsOverloaded)
+}
+
+func TestIncompleteShapesWaitForBacklogOfCompleteFlows(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
 	state := loop.state.clone()
-	state.Time = state.Time.Add(2 * maxDeferralLag)
-	loop.controller.updateDeferral(state)
-	require.False(t, state.DefersIncompleteShapes)
-	state.Reported = state.Time
-	loop.controller.updateDeferral(state)
-	require.True(t, state.DefersIncompleteShapes, "complete flows have a backlog")
+	state.Reported = state.CompleteCursor.Add(2 * maxCompleteBacklog)
+	loop.controller.updateRefusal(state, loop.now)
+	require.True(t, state.DefersIncompleteShapes)
 }
 
 func TestTakeoverDelayCausesNoRefusal(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"flowdedup/internal/admission"
 	"flowdedup/internal/model"
 )
 
@@ -27,10 +28,9 @@ const (
 const (
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
-	// Above maxCompleteBacklog, complete flows are stored alone.
-	maxCompleteBacklog = maxMedianShardLag / 3
-	// maxDeferralLag bounds the backlog of deferred incomplete shapes, all of which a takeover replays.
-	maxDeferralLag = 10 * time.Minute
+	// Above maxCompleteBacklog, complete flows are stored alone. It exceeds the backlog of a steady overload, because
+	// deferred shapes delay the release of streams.
+	maxCompleteBacklog = maxMedianShardLag
 )
 
 // getLag returns the time since the close of a window that opened at cursor.
@@ -41,15 +41,29 @@ func (s *State) getLag(cursor model.Time) time.Duration {
 // IsRefusingAll reports whether the cluster admits no request.
 func (s *State) IsRefusingAll() bool { return s.Refusal != "" && s.AdmittedPercent == 0 }
 
+// IsRefusingAt reports whether the cluster refuses the requests that arrive at now.
+func (s *State) IsRefusingAt(now model.Time) bool {
+	return s.Refusal != "" && !admission.IsAdmittedAt(now, s.AdmittedPercent)
+}
+
 func (c *controller) updateRefusal(state *State, now time.Duration) {
-	reason, admittedPercent := c.findFullBudget(state), 0
-	switch {
-	case reason != "":
-		c.lastFullBudgetAt = now
-	case now-c.lastFullBudgetAt < minRefusalDuration:
+	state.DefersIncompleteShapes = state.Reported.Sub(state.CompleteCursor) > maxCompleteBacklog
+	reason, admittedPercent := c.findExcessiveLag(state)
+	isRefusing := reason != "" || c.areMostNodesOverloaded(state)
+	sustainablePercent := c.dutyCycle.UpdatePercent(admission.ClusterLoad{
+		Time: state.Time, AdmittedCount: c.admittedCount, RefusedCount: c.refusedCount, IsRefusing: isRefusing,
+		Cursor: c.getMedianCompleteCursor(state), NormalCursor: state.Time.Add(-state.Settings.Window - getNormalLag(state)),
+	})
+	c.admittedCount, c.refusedCount, state.IsOverloaded = 0, 0, isRefusing || sustainablePercent < 100
+	if reason != "" {
+		admittedPercent = min(admittedPercent, sustainablePercent)
+	} else if sustainablePercent < 100 {
+		reason, admittedPercent = "the cluster is overloaded", sustainablePercent
+	}
+	if fullBudget := c.findFullBudget(state); fullBudget != "" {
+		reason, admittedPercent, c.lastFullBudgetAt = fullBudget, 0, now
+	} else if now-c.lastFullBudgetAt < minRefusalDuration {
 		return
-	default:
-		reason, admittedPercent = c.findExcessiveLag(state)
 	}
 	if reason != state.Refusal {
 		c.logger.Info("cluster-wide refusal changed", "is_refusing", reason != "", "reason", reason)
@@ -57,23 +71,24 @@ func (c *controller) updateRefusal(state *State, now time.Duration) {
 	state.Refusal, state.AdmittedPercent = reason, admittedPercent
 }
 
-// updateDeferral gives the CPU time of incomplete shapes to a backlog of complete flows, before that causes refusal,
-// and to new requests while most nodes are overloaded. Deferred shapes delay the release of streams and of closed
-// traces, so the latter needs room on every node.
-func (c *controller) updateDeferral(state *State) {
-	liveCount, overloadedCount, hasRoom := 0, 0, state.getLag(state.Cursor) < maxDeferralLag
+func (c *controller) areMostNodesOverloaded(state *State) bool {
+	liveCount, overloadedCount := 0, 0
 	for id, node := range c.nodes {
 		if state.Members[id].isLive() {
-			liveCount, hasRoom = liveCount+1, hasRoom && !node.status.IsFilling
-			if node.status.IsOverloaded {
+			if liveCount++; node.status.IsOverloaded {
 				overloadedCount++
 			}
 		}
 	}
-	hasCompleteBacklog := state.Reported.Sub(state.CompleteCursor) > maxCompleteBacklog
-	// A node that is still limiting its requests would refuse more of them once the shapes are being stored.
-	isOverloaded := 2*overloadedCount > liveCount || state.DefersIncompleteShapes && 4*overloadedCount > liveCount
-	state.DefersIncompleteShapes = hasCompleteBacklog || hasRoom && isOverloaded
+	return 2*overloadedCount > liveCount
+}
+
+func (c *controller) getMedianCompleteCursor(state *State) model.Time {
+	cursors := make([]model.Time, len(state.Shards))
+	for index := range cursors {
+		cursors[index] = max(c.observeShard(model.Shard(index)).CompleteCursor, state.CompleteCursor)
+	}
+	return getLowerMedian(cursors)
 }
 
 // findFullBudget returns the reason for refusal if a byte budget is exhausted, or "".
@@ -110,10 +125,6 @@ func (c *controller) findExcessiveLag(state *State) (reason string, admittedPerc
 		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
 		reported[index] = max(progress.Reported, state.Reported)
 	}
-	stored := make([]model.Time, len(state.Shards))
-	for index := range stored {
-		stored[index] = max(c.observeShard(model.Shard(index)).CompleteCursor, state.CompleteCursor)
-	}
 	getExcess := func(median model.Time, medianLimit time.Duration, lowest model.Time) time.Duration {
 		return max(state.getLag(median)-medianLimit, state.getLag(lowest)-maxTotalLag) - getNormalLag(state)
 	}
@@ -122,7 +133,7 @@ func (c *controller) findExcessiveLag(state *State) (reason string, admittedPerc
 	if excess <= 0 {
 		reason = "storing representatives is too far behind"
 	}
-	switch excess = max(excess, getExcess(getLowerMedian(stored), maxMedianShardLag, state.CompleteCursor)); {
+	switch excess = max(excess, getExcess(c.getMedianCompleteCursor(state), maxMedianShardLag, state.CompleteCursor)); {
 	case excess <= 0:
 		return "", 0
 	case excess >= maxExcessLag:

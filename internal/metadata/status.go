@@ -23,10 +23,10 @@ type NodeStatus struct {
 	// AssemblyBytes is the assembler's memory, and IsAssemblyFull is true at its budget.
 	AssemblyBytes  int64 `cbor:",omitempty"`
 	IsAssemblyFull bool  `cbor:",omitempty"`
-	// IsFilling is true while over half of the disk space or of the assembler's memory is in use.
-	IsFilling bool `cbor:",omitempty"`
 	// IsOverloaded is true if the node has recently refused requests for lack of CPU time or bandwidth.
 	IsOverloaded bool `cbor:",omitempty"`
+	// AdmittedCount counts the requests that this process has admitted and answered.
+	AdmittedCount int64 `cbor:",omitempty"`
 	// Counters counts from the start of this process.
 	Counters Counters
 	// Partitions covers the partitions that the node assembles as owner or successor.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"flowdedup/internal/admission"
 	"flowdedup/internal/assembly"
@@ -22,9 +23,7 @@ const (
 	ingestMemoryDivisor   = 8
 	fetchMemoryDivisor    = 16
 	storeMemoryDivisor    = 24
-	// maxIngestMemory keeps the queueing delay short on large machines.
-	maxIngestMemory  = 512 << 20
-	storeDiskDivisor = 2
+	storeDiskDivisor      = 2
 )
 
 // pipeline holds the components that need the cluster's metadata.
@@ -106,13 +105,13 @@ func (p *pipeline) startReceiver() error {
 		return err
 	}
 	grpcListener, httpListener = p.batcher.WrapListener(grpcListener), p.batcher.WrapListener(httpListener)
-	p.admission = admission.New(p.streams.GetQueueDelay, n.Gate.GetSchedulerDelay, p.isMemoryFull, n.Metrics)
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
-		Gate: n.Gate, ReadBatcher: p.batcher,
+		Gate: n.Gate, ReadBatcher: p.batcher, GetReadPause: p.getReadPause,
 		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
-		MaxInFlightBytes: min(n.MemoryBudget/ingestMemoryDivisor, maxIngestMemory), Logger: n.Logger, Metrics: n.Metrics,
+		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
+	p.admission = admission.New(p.getLoad, n.Metrics)
 	n.startComponent("receiver", p.receiver.Run)
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)
 	return nil
@@ -127,23 +126,37 @@ func (p *pipeline) checkAdmission() error {
 }
 
 // admitRequest returns the reason for which one request is refused, if any.
-func (p *pipeline) admitRequest(clientAddress string) (err error) {
-	defer func() {
-		if err != nil {
-			p.node.Gate.SuspendPriority()
-		}
-	}()
-	rank := p.ranker.RankRequest(clientAddress)
-	if state := p.node.metadata.GetState(); state.Refusal != "" && int(100*rank) >= state.AdmittedPercent {
+func (p *pipeline) admitRequest(clientAddress string) error {
+	state := p.node.metadata.GetState()
+	if state.IsRefusingAt(p.node.metadata.GetTime()) {
 		return errors.New(state.Refusal)
 	}
 	if err := p.disk.checkRequestSpace(); err != nil {
 		return err
 	}
-	return p.admission.AdmitRequest(rank)
+	err := p.admission.AdmitRequest(p.ranker.RankRequest(clientAddress))
+	if err != nil && !state.IsOverloaded {
+		// Otherwise the lag of this node's partitions would make the other nodes refuse too.
+		p.node.Gate.SuspendPriority()
+	}
+	return err
 }
 
-func (p *pipeline) isMemoryFull() bool { return p.receiver.IsMemoryFull() || p.streams.IsQueueFull() }
+func (p *pipeline) getReadPause() time.Duration {
+	if state, now := p.node.metadata.GetState(), p.node.metadata.GetTime(); state.IsOverloaded && state.IsRefusingAt(now) {
+		return admission.GetReadPause(now)
+	}
+	return 0
+}
+
+func (p *pipeline) getLoad() admission.Load {
+	load := p.receiver.GetLoad()
+	load.QueueDelay, load.SchedulerDelay = p.streams.GetQueueDelay(), p.node.Gate.GetSchedulerDelay()
+	if p.streams.IsQueueFull() {
+		load.MemoryUsage = 1
+	}
+	return load
+}
 
 func (p *pipeline) getDiskUsage() int64 {
 	return p.streams.GetStatus().StoredBytes + p.assembler.GetStatus().ScratchBytes + p.node.consensus.GetStoredBytes()
@@ -162,8 +175,8 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		IsStoreFull:    storeBytes >= p.node.DiskBudget/storeDiskDivisor,
 		AssemblyBytes:  assembler.MemoryBytes,
 		IsAssemblyFull: assembler.IsFull,
-		IsFilling:      p.disk.isFilling() || 2*assembler.MemoryBytes > p.node.MemoryBudget/assemblyMemoryDivisor,
 		IsOverloaded:   p.admission.IsOverloaded(),
+		AdmittedCount:  p.receiver.GetLoad().AnsweredCount,
 		Counters:       metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Partitions:     assembler.Partitions,
 		Shards:         p.registry.ListProgress(),

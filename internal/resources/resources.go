@@ -42,6 +42,9 @@ const (
 	maxIdleGarbageBytes       = 2 << 20
 	minIdleCollectionInterval = 5 * time.Second
 	maxIdleCollectionInterval = 30 * time.Second
+
+	// maxUnmanagedMemory is for the resident part of the executable, which the runtime's memory limit does not count.
+	maxUnmanagedMemory = 64 << 20
 )
 
 // GetMemoryBudget returns the default memory budget of one of processCount equal processes.
@@ -82,11 +85,11 @@ func ShareCores(processCount int) {
 	}
 }
 
-// TuneGarbageCollector sets the runtime's memory limit to memoryBudget, and adapts the heap growth
+// TuneGarbageCollector sets the runtime's memory limit within memoryBudget, and adapts the heap growth
 // between collections until ctx ends.
 func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryBudget)
+		debug.SetMemoryLimit(memoryBudget - min(maxUnmanagedMemory, memoryBudget/4))
 	}
 	if os.Getenv("GOGC") != "" {
 		return

@@ -1,0 +1,137 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"flowdedup/internal/model"
+)
+
+// Period is the interval of cluster time in which an overloaded cluster admits requests once. Only the traces at the
+// two ends of that burst are torn. A longer period would make the burst exceed minRefusalWait at three times capacity.
+const Period = 5 * time.Second
+
+const (
+	// controlInterval is the time between changes of the share. The first change comes after one Period.
+	controlInterval = 2 * Period
+	// targetBacklog is the lag, beyond the normal one, that leaves the nodes work for the time between bursts.
+	targetBacklog = Period
+	// correctionTime is the time in which the admitted rate would remove a deviation from targetBacklog.
+	correctionTime = time.Minute
+	// averagedIntervalCount is the time constant of DutyCycle.throughput.
+	averagedIntervalCount = 4
+	// idleGrowthFactor raises DutyCycle.throughput after an interval in which it was evidently below the capacity.
+	idleGrowthFactor = 1.1
+	// minRateFactor bounds the admitted rate from below, relative to DutyCycle.throughput.
+	minRateFactor = 0.5
+	minShare      = 0.02
+)
+
+// IsAdmittedAt reports whether now is within the first admittedPercent of its Period.
+func IsAdmittedAt(now model.Time, admittedPercent int) bool {
+	return now.Sub(now.Truncate(Period)) < Period/100*time.Duration(admittedPercent)
+}
+
+// GetReadPause returns how long requests may be left unread after IsAdmittedAt was false for now. Pauses end before
+// the next burst, which would otherwise include older requests of some clients but not of others.
+func GetReadPause(now model.Time) time.Duration {
+	const maxPause, margin = time.Second, 250 * time.Millisecond
+	return min(max(now.Truncate(Period).Add(Period-margin).Sub(now), 0), maxPause)
+}
+
+// ClusterLoad is one observation of the whole cluster.
+type ClusterLoad struct {
+	Time model.Time
+	// The requests that arrived before Cursor are finished. It is at or after NormalCursor in a cluster that keeps up.
+	Cursor, NormalCursor model.Time
+	// AdmittedCount and RefusedCount count requests from the previous observation.
+	AdmittedCount, RefusedCount int64
+	// IsRefusing is true if most nodes refuse requests anyway. A backlog alone may be due to a failover.
+	IsRefusing bool
+}
+
+// DutyCycle chooses the part of each Period in which the cluster admits requests. Its zero value is ready.
+//
+// It controls the number of unfinished requests, which responds to admission at once. The lag responds a window later,
+// and a controller of the lag oscillates (journal/overload.md).
+type DutyCycle struct {
+	// share is zero while the controller is inactive.
+	share float64
+	// throughput is the recent mean of the admitted and the finished requests per second. Both cost about the same, so
+	// this is the capacity of a busy cluster, however it divides its time between them.
+	throughput float64
+	// unfinished has the observations with admitted requests from Cursor on, and unfinishedCount their sum.
+	unfinished      []ClusterLoad
+	unfinishedCount int64
+	interval        intervalTotals
+}
+
+type intervalTotals struct {
+	start                                      model.Time
+	admittedCount, refusedCount, finishedCount int64
+	// unfinishedSum adds up sampleCount values of DutyCycle.unfinishedCount.
+	unfinishedSum, sampleCount int64
+	hasBacklog                 bool
+	// isOnset is true for the first interval of an overload.
+	isOnset bool
+}
+
+// UpdatePercent returns the argument for IsAdmittedAt. It must be called several times per Period.
+func (d *DutyCycle) UpdatePercent(load ClusterLoad) int {
+	d.recordLoad(load)
+	switch elapsed := load.Time.Sub(d.interval.start); {
+	case d.share == 0 && load.IsRefusing:
+		d.share, d.interval = 1, intervalTotals{start: load.Time, isOnset: true}
+	case elapsed >= controlInterval || d.interval.isOnset && elapsed >= Period:
+		d.updateShare(load)
+		d.interval = intervalTotals{start: load.Time}
+	}
+	return int(math.Round(100 * cmp.Or(d.share, 1)))
+}
+
+func (d *DutyCycle) recordLoad(load ClusterLoad) {
+	if load.AdmittedCount != 0 {
+		d.unfinished = append(d.unfinished, load)
+	}
+	var finishedCount int64
+	for ; len(d.unfinished) > 0 && d.unfinished[0].Time <= load.Cursor; d.unfinished = d.unfinished[1:] {
+		finishedCount += d.unfinished[0].AdmittedCount
+	}
+	d.unfinishedCount += load.AdmittedCount - finishedCount
+	totals := &d.interval
+	totals.start = cmp.Or(totals.start, load.Time)
+	totals.admittedCount += load.AdmittedCount
+	totals.refusedCount += load.RefusedCount
+	totals.finishedCount += finishedCount
+	totals.unfinishedSum, totals.sampleCount = totals.unfinishedSum+d.unfinishedCount, totals.sampleCount+1
+	totals.hasBacklog = totals.hasBacklog || load.Cursor < load.NormalCursor
+}
+
+// updateShare ends an interval.
+func (d *DutyCycle) updateShare(load ClusterLoad) {
+	totals, seconds := &d.interval, load.Time.Sub(d.interval.start).Seconds()
+	admittedRate := float64(totals.admittedCount) / seconds
+	throughput := (admittedRate + float64(totals.finishedCount)/seconds) / 2
+	d.throughput += (throughput - d.throughput) / averagedIntervalCount
+	// Refusals count only at the onset. Later ones may be those of nodes whose memory cannot hold a burst, and which
+	// would be idle after a shorter one.
+	offeredRate := admittedRate / cmp.Or(d.share, 1)
+	switch {
+	case d.share == 0 || totals.admittedCount <= 0 || !totals.hasBacklog && totals.refusedCount == 0:
+		d.share = 0
+		return
+	case totals.isOnset:
+		d.throughput, offeredRate = max(d.throughput, throughput), offeredRate+float64(totals.refusedCount)/seconds
+	case !totals.hasBacklog && !load.IsRefusing:
+		d.throughput = max(d.throughput, admittedRate) * idleGrowthFactor
+	}
+	targetCount := d.throughput * (load.Time.Sub(load.NormalCursor) + targetBacklog).Seconds()
+	excessCount := float64(totals.unfinishedSum)/float64(totals.sampleCount) - targetCount
+	nextRate := max(d.throughput-excessCount/correctionTime.Seconds(), minRateFactor*d.throughput)
+	maxShare := 1.0
+	if totals.hasBacklog && load.IsRefusing {
+		maxShare = d.share // The nodes would refuse most of a longer burst, which tears its traces.
+	}
+	d.share = min(max(nextRate/offeredRate, minShare), maxShare)
+}
