@@ -23,6 +23,8 @@ const (
 	averagedIntervalCount = 4
 	// idleGrowthFactor raises DutyCycle.throughput after an interval in which it was evidently below the capacity.
 	idleGrowthFactor = 1.1
+	// saturationFactor shortens the bursts while nodes refuse parts of them, which tears traces, and have a backlog.
+	saturationFactor = 0.85
 	// minRateFactor bounds the admitted rate from below, relative to DutyCycle.throughput.
 	minRateFactor = 0.5
 	minShare      = 0.02
@@ -131,7 +133,7 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 	nextRate := max(d.throughput-excessCount/correctionTime.Seconds(), minRateFactor*d.throughput)
 	maxShare := 1.0
 	if totals.hasBacklog && load.IsRefusing {
-		maxShare = d.share // The nodes would refuse most of a longer burst, which tears its traces.
+		maxShare = d.share * saturationFactor
 	}
-	d.share = min(max(nextRate/offeredRate, minShare), maxShare)
+	d.share = max(min(nextRate/offeredRate, maxShare), minShare)
 }

@@ -172,6 +172,7 @@ func (c *controller) findProgress(node model.NodeID, partition model.Partition) 
 // updateState runs one control step on a cloned state whose Time is current.
 func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateLiveness(state, now)
+	c.markFillingDisks(state)
 	advanceFrontier(state)
 	c.advanceCursors(state)
 	c.updateGroupLeaders(state)

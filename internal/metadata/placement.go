@@ -153,6 +153,8 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 			otherZone = append(otherZone, member)
 		}
 	}
+	slices.SortStableFunc(otherZone, compareDiskSpace)
+	slices.SortStableFunc(sameZone, compareDiskSpace)
 	// The second choice is the standby. In a third zone, it survives the outage of the first choice's zone.
 	for offset := 0; offset < len(ring) && len(otherZone) > 1; offset++ {
 		standby := ring[(start+distance+offset)%len(ring)].Member

@@ -77,6 +77,8 @@ type Member struct {
 	Zone       string
 	// IsDown is true while the node sends no heartbeats or reports a failed disk.
 	IsDown bool
+	// IsDiskFilling is true while the node is close to refusing requests for lack of disk space.
+	IsDiskFilling bool `cbor:",omitempty"`
 	// IsDraining is true while the node hands over its work.
 	IsDraining bool
 	// LastStreamBeforeDrain is State.LastStreamID at the start of the drain.

@@ -81,9 +81,12 @@ func (m *diskMonitor) checkRequestSpace() error { return m.latest.Load().checkSp
 // checkReplicaSpace fails while the node must also refuse other nodes' records.
 func (m *diskMonitor) checkReplicaSpace() error { return m.latest.Load().checkSpace(2) }
 
-// isFilling reports whether the node uses more than is left of its budget or of the file system.
-func (m *diskMonitor) isFilling() bool {
+// getUsagePercent returns metadata.NodeStatus.DiskUsagePercent.
+func (m *diskMonitor) getUsagePercent() int {
 	sample := m.latest.Load()
-	return 2*sample.usedBytes > sample.budget ||
-		sample.fileSystem.TotalBytes > 0 && uint64(sample.usedBytes) > sample.fileSystem.AvailBytes
+	limit := sample.budget
+	if sample.fileSystem.TotalBytes > 0 {
+		limit = min(limit, sample.usedBytes+int64(sample.fileSystem.AvailBytes))
+	}
+	return int(100 * sample.usedBytes / max(limit, 1))
 }
