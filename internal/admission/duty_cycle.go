@@ -115,6 +115,7 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 	totals, seconds := &d.interval, load.Time.Sub(d.interval.start).Seconds()
 	admittedRate := float64(totals.admittedCount) / seconds
 	throughput := (admittedRate + float64(totals.finishedCount)/seconds) / 2
+	previousThroughput := d.throughput
 	d.throughput += (throughput - d.throughput) / averagedIntervalCount
 	// Refusals count only at the onset. Later ones may be those of nodes whose memory cannot hold a burst, and which
 	// would be idle after a shorter one.
@@ -126,7 +127,7 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 	case totals.isOnset:
 		d.throughput, offeredRate = max(d.throughput, throughput), offeredRate+float64(totals.refusedCount)/seconds
 	case !totals.hasBacklog && !load.IsRefusing:
-		d.throughput = max(d.throughput, admittedRate) * idleGrowthFactor
+		d.throughput = max(d.throughput, previousThroughput) * idleGrowthFactor
 	}
 	targetCount := d.throughput * (load.Time.Sub(load.NormalCursor) + targetBacklog).Seconds()
 	excessCount := float64(totals.unfinishedSum)/float64(totals.sampleCount) - targetCount
