@@ -108,6 +108,7 @@ linters:
           list-mode: lax
           deny: *module
           allow: [
+            flowdedup/internal/admission$,
             flowdedup/internal/api$, flowdedup/internal/bufferpool$, flowdedup/internal/codec$,
             flowdedup/internal/consensus$, flowdedup/internal/host$, flowdedup/internal/metric$,
             flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,
@@ -134,6 +135,7 @@ linters:
           list-mode: lax
           deny: *module
           allow: [
+            flowdedup/internal/admission$,
             flowdedup/internal/bufferpool$, flowdedup/internal/fingerprint$, flowdedup/internal/grpcserver$,
             flowdedup/internal/host$, flowdedup/internal/metadata$, flowdedup/internal/metric$,
             flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/otlp$,

@@ -18,8 +18,8 @@ import (
 const (
 	// The admitted share falls from one to zero between these waits of a new request. The upper one is below the
 	// OpenTelemetry Collector's default timeout of 5 s.
-	minRefusalWait = 2 * time.Second
-	maxWait        = 3 * time.Second
+	minRefusalWait = 2500 * time.Millisecond
+	maxWait        = 3500 * time.Millisecond
 	// It also does so between this fraction of the memory for requests and all of it.
 	minRefusalMemoryUsage = 0.75
 
@@ -40,6 +40,8 @@ type Load struct {
 	SchedulerDelay time.Duration
 	// PendingCount counts the unanswered requests, and AnsweredCount the others since the process started.
 	PendingCount, AnsweredCount int64
+	// HasWaitingTransfers is true while some pending requests wait at their clients, which QueueDelay omits.
+	HasWaitingTransfers bool
 	// MemoryUsage is 1 if there is no memory for further requests.
 	MemoryUsage float64
 }

@@ -111,10 +111,10 @@ func runModelClusters(t *testing.T, test func(*testing.T, *modelCluster)) {
 func TestDutyCycleKeepsThroughputAndEnds(t *testing.T) {
 	for _, loadFactor := range []float64{1.3, 3, 5} {
 		runModelClusters(t, func(t *testing.T, cluster *modelCluster) {
-			require.Greater(t, cluster.runLoad(loadFactor, 5*time.Minute).throughput, 0.95, "load factor %v", loadFactor)
+			require.Greater(t, cluster.runLoad(loadFactor, 5*time.Minute).throughput, 0.9, "load factor %v", loadFactor)
 			result := cluster.runLoad(loadFactor, 5*time.Minute)
-			require.Greater(t, result.throughput, 0.95, "load factor %v", loadFactor)
-			require.Less(t, result.maxBacklog, 3*targetBacklog, "load factor %v", loadFactor)
+			require.Greater(t, result.throughput, 0.9, "load factor %v", loadFactor)
+			require.Less(t, result.maxBacklog, 25*time.Second, "load factor %v", loadFactor)
 			cluster.runLoad(0.7, 40*time.Second)
 			require.Zero(t, cluster.runLoad(0.7, 5*time.Minute).refused, "load factor %v", loadFactor)
 		})

@@ -50,8 +50,9 @@ type connection struct {
 	requests     []*request
 	lastStreamID uint32
 	// consumedWindow is the part of the connection's window that is not granted again yet.
-	consumedWindow uint32
-	statuses       *statusEncoder
+	consumedWindow  uint32
+	statuses        *statusEncoder
+	lastMessageSize uint32
 	// isPauseDue is true from a refusal until the input has been read.
 	isPauseDue bool
 	// lastRefusal is zero unless new streams have the reduced window.
@@ -64,7 +65,7 @@ type connection struct {
 
 func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *connection {
 	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
-	c.clientAddress = socket.RemoteAddr().String()
+	c.clientAddress, c.lastMessageSize = socket.RemoteAddr().String(), defaultMessageSize
 	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
 	c.input.readSocket = c.readSocket
 	c.framer = http2.NewFramer(nil, &c.input)
@@ -84,8 +85,8 @@ func (c *connection) run(ctx context.Context) {
 	if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
 	}
-	for _, request := range c.requests {
-		request.call.Abort()
+	for len(c.requests) > 0 {
+		c.abortRequest(c.requests[0])
 	}
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
 		c.writer.reportConnectionError(http2.ErrCode(code))

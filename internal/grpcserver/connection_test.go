@@ -174,3 +174,21 @@ func TestRefusalPausesOnlyAConnectionWithoutTransfers(t *testing.T) {
 		require.Equal(t, server.readPause, time.Since(start))
 	})
 }
+
+func TestReducedWindowsGrowAsEarlierCallsEnd(t *testing.T) {
+	runWithClient(t, func(t *testing.T, client *frameClient) {
+		client.writeHeaders(1, "/test/Other", grpcContentType)
+		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR", "SETTINGS")
+		for index := range uint32(minConcurrentTransfers + 2) {
+			if client.writeHeaders(3+2*index, echoMethod, grpcContentType); index < minConcurrentTransfers {
+				client.requireFrames("WINDOW_UPDATE")
+			}
+		}
+		start := time.Now()
+		require.NoError(t, client.WriteRSTStream(3, http2.ErrCodeCancel))
+		client.requireFrames("WINDOW_UPDATE")
+		require.Zero(t, time.Since(start))
+		client.requireFrames("WINDOW_UPDATE")
+		require.Equal(t, maxTransferTime, time.Since(start), "the other clients are too slow")
+	})
+}

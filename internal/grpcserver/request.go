@@ -22,6 +22,8 @@ type request struct {
 	// call is nil after the request has failed.
 	call     Call
 	deadline time.Time
+	// releaseTransfer removes the request from the TransferQueue.
+	releaseTransfer func()
 	// consumedWindow is the part of the stream's window that is not granted again yet.
 	consumedWindow uint32
 	prefix         [prefixSize]byte
@@ -53,8 +55,11 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 		c.isPauseDue, c.input.expectedSize = true, max(c.input.expectedSize, pausedReadSize)
 		return nil
 	}
-	c.grantFullWindow(streamID, now)
-	c.requests = append(c.requests, &request{streamID: streamID, call: call, deadline: now.Add(c.config.TransferTimeout)})
+	started := &request{
+		streamID: streamID, call: call, deadline: now.Add(c.config.TransferTimeout), releaseTransfer: func() {},
+	}
+	c.grantFullWindow(started, now)
+	c.requests = append(c.requests, started)
 	return nil
 }
 
@@ -164,13 +169,14 @@ func (r *request) appendData(data []byte) error {
 
 // finishRequest handles the end of a request's stream.
 func (c *connection) finishRequest(request *request) {
-	call := c.removeRequest(request)
 	if request.prefixLength < prefixSize || request.missingSize > 0 {
-		call.Abort()
+		c.abortRequest(request)
 		err := status.Error(codes.InvalidArgument, "the message is truncated")
 		c.writer.queueError(request.streamID, c.statuses.encodeError(err), true)
 		return
 	}
+	call := c.removeRequest(request)
+	c.lastMessageSize = binary.BigEndian.Uint32(request.prefix[1:])
 	call.EndMessage()
 	c.calls.Go(func() {
 		if response, err := call.Finish(); err != nil {
@@ -178,21 +184,27 @@ func (c *connection) finishRequest(request *request) {
 		} else {
 			c.writer.queueResponse(request.streamID, response)
 		}
+		request.releaseTransfer()
 		c.writer.flushFrames()
 	})
 }
 
 func (c *connection) failRequest(request *request, err error) {
-	c.removeRequest(request).Abort()
+	c.abortRequest(request)
 	c.writer.queueError(request.streamID, c.statuses.encodeError(err), false)
 }
 
 // cancelStream ends a stream in any state, without a response.
 func (c *connection) cancelStream(streamID uint32) {
 	if request := c.findRequest(streamID); request != nil {
-		c.removeRequest(request).Abort()
+		c.abortRequest(request)
 	}
 	c.writer.cancelStream(streamID)
+}
+
+func (c *connection) abortRequest(request *request) {
+	c.removeRequest(request).Abort()
+	request.releaseTransfer()
 }
 
 func (c *connection) findRequest(streamID uint32) *request {

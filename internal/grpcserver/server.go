@@ -5,8 +5,8 @@
 // golang.org/x/net/http2.
 //
 // Each connection has one goroutine, which reads frames and passes message bytes to the Call as they arrive. It
-// never waits for a Call's result, so flow-control windows are granted at once and the Handler alone bounds message
-// memory. A complete message is handled on another goroutine, which writes the whole response in one system call.
+// never waits for a Call's result, and the Handler alone bounds message memory. Windows are granted at once, except after
+// a refusal. A complete message is handled on another goroutine, which writes the whole response in one system call.
 package grpcserver
 
 import (
@@ -62,7 +62,8 @@ type Response struct {
 
 // Config configures Serve. All fields but GetReadPause are required.
 type Config struct {
-	Handler Handler
+	Handler   Handler
+	Transfers *TransferQueue
 	// GetReadPause, unless nil, returns how long Handler is certain to keep failing. A connection that it has failed
 	// is not read for that time, so that one read and one write serve several calls.
 	GetReadPause func() time.Duration

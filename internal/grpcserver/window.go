@@ -26,12 +26,12 @@ func (c *connection) reduceStreamWindow(now time.Time) {
 	c.lastRefusal = now
 }
 
-// grantFullWindow ensures that a stream whose call has started has a window of streamWindowSize.
-func (c *connection) grantFullWindow(streamID uint32, now time.Time) {
+// grantFullWindow ensures that a stream whose call has started gets a window of streamWindowSize.
+func (c *connection) grantFullWindow(request *request, now time.Time) {
 	switch {
 	case c.lastRefusal.IsZero():
 	case now.Sub(c.lastRefusal) < reducedWindowPeriod:
-		c.queueWindowUpdate(streamID, streamWindowSize-reducedWindowSize)
+		request.releaseTransfer = c.scheduleTransfer(request.streamID)
 	default:
 		c.lastRefusal = time.Time{}
 		c.queueInitialWindow(streamWindowSize)

@@ -45,7 +45,8 @@ func (b *memoryBudget) getAdmissionLimit() int64 { return max(b.limit/4*3, reque
 func (r *Receiver) GetLoad() admission.Load {
 	return admission.Load{
 		PendingCount: r.budget.pendingCount.Load(), AnsweredCount: r.budget.releasedCount.Load(),
-		MemoryUsage: float64(r.budget.usedBytes.Load()) / float64(r.budget.getAdmissionLimit()),
+		HasWaitingTransfers: r.transfers.HasWaiters(),
+		MemoryUsage:         float64(r.budget.usedBytes.Load()) / float64(r.budget.getAdmissionLimit()),
 	}
 }
 
