@@ -16,13 +16,15 @@ const (
 	// controlInterval is the time between changes of the share. The first change comes after one Period.
 	controlInterval = 2 * Period
 	// targetBacklog is the lag, beyond the normal one, that leaves the nodes work for the time between bursts.
-	targetBacklog = Period
+	targetBacklog = 2 * Period
 	// correctionTime is the time in which the admitted rate would remove a deviation from targetBacklog.
 	correctionTime = time.Minute
 	// averagedIntervalCount is the time constant of DutyCycle.throughput.
 	averagedIntervalCount = 4
 	// idleGrowthFactor raises DutyCycle.throughput after an interval in which it was evidently below the capacity.
 	idleGrowthFactor = 1.1
+	// onsetFactor estimates the capacity from the rate of nodes that do little else than receive requests.
+	onsetFactor = 0.8
 	// saturationFactor shortens the bursts while nodes refuse parts of them, which tears traces, and have a backlog.
 	saturationFactor = 0.85
 	// minRateFactor bounds the admitted rate from below, relative to DutyCycle.throughput.
@@ -74,7 +76,8 @@ type intervalTotals struct {
 	admittedCount, refusedCount, finishedCount int64
 	// unfinishedSum adds up sampleCount values of DutyCycle.unfinishedCount.
 	unfinishedSum, sampleCount int64
-	hasBacklog                 bool
+	// backlogCount counts the samples with a Cursor before NormalCursor.
+	backlogCount int64
 	// isOnset is true for the first interval of an overload.
 	isOnset bool
 }
@@ -107,34 +110,44 @@ func (d *DutyCycle) recordLoad(load ClusterLoad) {
 	totals.refusedCount += load.RefusedCount
 	totals.finishedCount += finishedCount
 	totals.unfinishedSum, totals.sampleCount = totals.unfinishedSum+d.unfinishedCount, totals.sampleCount+1
-	totals.hasBacklog = totals.hasBacklog || load.Cursor < load.NormalCursor
+	if load.Cursor < load.NormalCursor {
+		totals.backlogCount++
+	}
 }
 
 // updateShare ends an interval.
 func (d *DutyCycle) updateShare(load ClusterLoad) {
 	totals, seconds := &d.interval, load.Time.Sub(d.interval.start).Seconds()
-	admittedRate := float64(totals.admittedCount) / seconds
-	throughput := (admittedRate + float64(totals.finishedCount)/seconds) / 2
-	previousThroughput := d.throughput
-	d.throughput += (throughput - d.throughput) / averagedIntervalCount
-	// Refusals count only at the onset. Later ones may be those of nodes whose memory cannot hold a burst, and which
-	// would be idle after a shorter one.
-	offeredRate := admittedRate / cmp.Or(d.share, 1)
-	switch {
-	case d.share == 0 || totals.admittedCount <= 0 || !totals.hasBacklog && totals.refusedCount == 0:
+	admittedRate, hasBacklog := float64(totals.admittedCount)/seconds, 2*totals.backlogCount > totals.sampleCount
+	if d.share == 0 || hasBacklog {
+		throughput := (admittedRate + float64(totals.finishedCount)/seconds) / 2
+		d.throughput += (throughput - d.throughput) / averagedIntervalCount
+	}
+	if d.share == 0 || admittedRate <= 0 || !hasBacklog && totals.refusedCount == 0 {
 		d.share = 0
 		return
-	case totals.isOnset:
-		d.throughput, offeredRate = max(d.throughput, throughput), offeredRate+float64(totals.refusedCount)/seconds
-	case !totals.hasBacklog && !load.IsRefusing:
-		d.throughput = max(d.throughput, previousThroughput) * idleGrowthFactor
 	}
-	targetCount := d.throughput * (load.Time.Sub(load.NormalCursor) + targetBacklog).Seconds()
-	excessCount := float64(totals.unfinishedSum)/float64(totals.sampleCount) - targetCount
-	nextRate := max(d.throughput-excessCount/correctionTime.Seconds(), minRateFactor*d.throughput)
-	maxShare := 1.0
-	if totals.hasBacklog && load.IsRefusing {
+	offeredRate, maxShare := admittedRate/d.share, 1.0
+	switch {
+	case totals.isOnset:
+		// Later refusals may be those of nodes whose memory cannot hold a burst, which a shorter one would leave idle.
+		offeredRate += float64(totals.refusedCount) / seconds
+		d.throughput = max(d.throughput, onsetFactor*admittedRate)
+	case hasBacklog && load.IsRefusing:
 		maxShare = d.share * saturationFactor
+	case !hasBacklog && !load.IsRefusing:
+		d.throughput *= idleGrowthFactor
+	}
+	nextRate := d.getCorrectedRate(load.Time.Sub(load.NormalCursor))
+	if !hasBacklog {
+		nextRate = max(nextRate, d.throughput)
 	}
 	d.share = max(min(nextRate/offeredRate, maxShare), minShare)
+}
+
+// getCorrectedRate returns the admitted rate that moves the unfinished requests toward their target.
+func (d *DutyCycle) getCorrectedRate(normalDelay time.Duration) float64 {
+	targetCount := d.throughput * (normalDelay + targetBacklog).Seconds()
+	excessCount := float64(d.interval.unfinishedSum)/float64(d.interval.sampleCount) - targetCount
+	return max(d.throughput-excessCount/correctionTime.Seconds(), minRateFactor*d.throughput)
 }

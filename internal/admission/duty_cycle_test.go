@@ -114,8 +114,8 @@ func TestDutyCycleKeepsThroughputAndEnds(t *testing.T) {
 			require.Greater(t, cluster.runLoad(loadFactor, 5*time.Minute).throughput, 0.9, "load factor %v", loadFactor)
 			result := cluster.runLoad(loadFactor, 5*time.Minute)
 			require.Greater(t, result.throughput, 0.9, "load factor %v", loadFactor)
-			require.Less(t, result.maxBacklog, 25*time.Second, "load factor %v", loadFactor)
-			cluster.runLoad(0.7, 40*time.Second)
+			require.Less(t, result.maxBacklog, 30*time.Second, "load factor %v", loadFactor)
+			cluster.runLoad(0.7, 50*time.Second)
 			require.Zero(t, cluster.runLoad(0.7, 5*time.Minute).refused, "load factor %v", loadFactor)
 		})
 	}
