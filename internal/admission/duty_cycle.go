@@ -20,16 +20,21 @@ const (
 	// correctionTime is the time in which the admitted rate would remove a deviation from targetBacklog.
 	correctionTime = time.Minute
 	// averagedIntervalCount is the time constant of DutyCycle.throughput.
-	averagedIntervalCount = 4
+	averagedIntervalCount = 6
 	// idleGrowthFactor raises DutyCycle.throughput after an interval in which it was evidently below the capacity.
-	idleGrowthFactor = 1.1
+	idleGrowthFactor = 1.05
+	// After maxIdleIntervalCount such intervals in a row, the capacity is measured again by admitting every request.
+	// A wrong estimate can therefore not keep a cluster refusing.
+	maxIdleIntervalCount = 5
 	// onsetFactor estimates the capacity from the rate of nodes that do little else than receive requests.
 	onsetFactor = 0.8
 	// saturationFactor shortens the bursts while nodes refuse parts of them, which tears traces, and have a backlog.
 	saturationFactor = 0.85
 	// minRateFactor bounds the admitted rate from below, relative to DutyCycle.throughput.
 	minRateFactor = 0.5
-	minShare      = 0.02
+	// Bursts cost refusals and torn traces, so a cluster that sustains maxShareWithoutBacklog may not need them.
+	maxShareWithoutBacklog = 0.8
+	minShare               = 0.02
 )
 
 // IsAdmittedAt reports whether now is within the first admittedPercent of its Period.
@@ -66,9 +71,10 @@ type DutyCycle struct {
 	// this is the capacity of a busy cluster, however it divides its time between them.
 	throughput float64
 	// unfinished has the observations with admitted requests from Cursor on, and unfinishedCount their sum.
-	unfinished      []ClusterLoad
-	unfinishedCount int64
-	interval        intervalTotals
+	unfinished        []ClusterLoad
+	unfinishedCount   int64
+	interval          intervalTotals
+	idleIntervalCount int
 }
 
 type intervalTotals struct {
@@ -78,18 +84,34 @@ type intervalTotals struct {
 	unfinishedSum, sampleCount int64
 	// backlogCount counts the samples with a Cursor before NormalCursor.
 	backlogCount int64
-	// isOnset is true for the first interval of an overload.
-	isOnset bool
+	// isOnset is true for the first interval of an overload, and isResumed for the first after ResumeAt.
+	isOnset, isResumed bool
+}
+
+// ResumeAt continues, until the end of the first interval, with the result of another DutyCycle. It has no effect
+// after UpdatePercent.
+func (d *DutyCycle) ResumeAt(percent int) {
+	if d.interval.start == 0 {
+		d.share, d.interval.isResumed = float64(percent)/100, percent > 0
+	}
 }
 
 // UpdatePercent returns the argument for IsAdmittedAt. It must be called several times per Period.
 func (d *DutyCycle) UpdatePercent(load ClusterLoad) int {
-	d.recordLoad(load)
+	if d.interval.start == 0 {
+		d.interval.start = load.Time
+	} else {
+		d.recordLoad(load)
+	}
 	switch elapsed := load.Time.Sub(d.interval.start); {
 	case d.share == 0 && load.IsRefusing:
 		d.share, d.interval = 1, intervalTotals{start: load.Time, isOnset: true}
 	case elapsed >= controlInterval || d.interval.isOnset && elapsed >= Period:
-		d.updateShare(load)
+		if d.interval.isResumed {
+			d.extrapolateHistory(load)
+		} else {
+			d.updateShare(load)
+		}
 		d.interval = intervalTotals{start: load.Time}
 	}
 	return int(math.Round(100 * cmp.Or(d.share, 1)))
@@ -105,7 +127,6 @@ func (d *DutyCycle) recordLoad(load ClusterLoad) {
 	}
 	d.unfinishedCount += load.AdmittedCount - finishedCount
 	totals := &d.interval
-	totals.start = cmp.Or(totals.start, load.Time)
 	totals.admittedCount += load.AdmittedCount
 	totals.refusedCount += load.RefusedCount
 	totals.finishedCount += finishedCount
@@ -113,6 +134,17 @@ func (d *DutyCycle) recordLoad(load ClusterLoad) {
 	if load.Cursor < load.NormalCursor {
 		totals.backlogCount++
 	}
+}
+
+// extrapolateHistory assumes that requests were admitted at the rate of the first interval before it too.
+func (d *DutyCycle) extrapolateHistory(load ClusterLoad) {
+	d.throughput = float64(d.interval.admittedCount) / load.Time.Sub(d.interval.start).Seconds()
+	var history []ClusterLoad
+	for at := max(load.Cursor, load.NormalCursor.Add(-correctionTime)); at < d.interval.start; at = at.Add(time.Second) {
+		history = append(history, ClusterLoad{Time: at, AdmittedCount: int64(d.throughput)})
+		d.unfinishedCount += int64(d.throughput)
+	}
+	d.unfinished = append(history, d.unfinished...)
 }
 
 // updateShare ends an interval.
@@ -123,7 +155,11 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 		throughput := (admittedRate + float64(totals.finishedCount)/seconds) / 2
 		d.throughput += (throughput - d.throughput) / averagedIntervalCount
 	}
-	if d.share == 0 || admittedRate <= 0 || !hasBacklog && totals.refusedCount == 0 {
+	if d.idleIntervalCount++; hasBacklog || load.IsRefusing || totals.isOnset {
+		d.idleIntervalCount = 0
+	}
+	hasEnded := !hasBacklog && totals.refusedCount == 0 || d.idleIntervalCount > maxIdleIntervalCount
+	if d.share == 0 || admittedRate <= 0 || hasEnded {
 		d.share = 0
 		return
 	}
@@ -135,7 +171,7 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 		d.throughput = max(d.throughput, onsetFactor*admittedRate)
 	case hasBacklog && load.IsRefusing:
 		maxShare = d.share * saturationFactor
-	case !hasBacklog && !load.IsRefusing:
+	case d.idleIntervalCount > 0:
 		d.throughput *= idleGrowthFactor
 	}
 	nextRate := d.getCorrectedRate(load.Time.Sub(load.NormalCursor))
@@ -143,6 +179,9 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 		nextRate = max(nextRate, d.throughput)
 	}
 	d.share = max(min(nextRate/offeredRate, maxShare), minShare)
+	if !hasBacklog && d.share > maxShareWithoutBacklog {
+		d.share = 1
+	}
 }
 
 // getCorrectedRate returns the admitted rate that moves the unfinished requests toward their target.

@@ -128,6 +128,18 @@ func TestDutyCycleFindsCapacityAfterIdleTime(t *testing.T) {
 	})
 }
 
+func TestNewLeaderResumesDutyCycle(t *testing.T) {
+	cluster := &modelCluster{receiveCost: 0.55, window: 30 * time.Second, percent: 100}
+	cluster.runLoad(3, 10*time.Minute)
+	expected := cluster.percent
+	cluster.dutyCycle = DutyCycle{}
+	cluster.dutyCycle.ResumeAt(expected)
+	for range 120 {
+		cluster.runLoad(3, time.Second)
+		require.InDelta(t, expected, cluster.percent, 3)
+	}
+}
+
 func TestRetryBacklogDrains(t *testing.T) {
 	runModelClusters(t, func(t *testing.T, cluster *modelCluster) {
 		// The spare capacity is 0.3, so this backlog needs 100 s.

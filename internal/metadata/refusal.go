@@ -26,6 +26,7 @@ const (
 )
 
 const (
+	overloadReason = "the cluster is overloaded"
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
 	// Above maxCompleteBacklog, complete flows are stored alone. It exceeds the backlog of a steady overload, because
@@ -50,6 +51,9 @@ func (c *controller) updateRefusal(state *State, now time.Duration) {
 	state.DefersIncompleteShapes = state.Reported.Sub(state.CompleteCursor) > maxCompleteBacklog
 	reason, admittedPercent := c.findExcessiveLag(state)
 	isRefusing := reason != "" || c.areMostNodesOverloaded(state)
+	if state.Refusal == overloadReason {
+		c.dutyCycle.ResumeAt(state.AdmittedPercent)
+	}
 	sustainablePercent := c.dutyCycle.UpdatePercent(admission.ClusterLoad{
 		Time: state.Time, AdmittedCount: c.admittedCount, RefusedCount: c.refusedCount, IsRefusing: isRefusing,
 		Cursor: c.getMedianCompleteCursor(state), NormalCursor: state.Time.Add(-state.Settings.Window - getNormalLag(state)),
@@ -58,7 +62,7 @@ func (c *controller) updateRefusal(state *State, now time.Duration) {
 	if reason != "" {
 		admittedPercent = min(admittedPercent, sustainablePercent)
 	} else if sustainablePercent < 100 {
-		reason, admittedPercent = "the cluster is overloaded", sustainablePercent
+		reason, admittedPercent = overloadReason, sustainablePercent
 	}
 	if fullBudget := c.findFullBudget(state); fullBudget != "" {
 		reason, admittedPercent, c.lastFullBudgetAt = fullBudget, 0, now
