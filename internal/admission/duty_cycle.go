@@ -56,8 +56,9 @@ type ClusterLoad struct {
 	Cursor, NormalCursor model.Time
 	// AdmittedCount and RefusedCount count requests from the previous observation.
 	AdmittedCount, RefusedCount int64
-	// IsRefusing is true if most nodes refuse requests anyway. A backlog alone may be due to a failover.
-	IsRefusing bool
+	// AreNodesRefusing is true if the Controllers of most nodes refuse requests, and IsLagExcessive if the lag alone
+	// causes refusal. Either starts a DutyCycle. A smaller lag does not, because it may be due to a failover.
+	AreNodesRefusing, IsLagExcessive bool
 }
 
 // DutyCycle chooses the part of each Period in which the cluster admits requests. Its zero value is ready.
@@ -104,7 +105,7 @@ func (d *DutyCycle) UpdatePercent(load ClusterLoad) int {
 		d.recordLoad(load)
 	}
 	switch elapsed := load.Time.Sub(d.interval.start); {
-	case d.share == 0 && load.IsRefusing:
+	case d.share == 0 && (load.AreNodesRefusing || load.IsLagExcessive):
 		d.share, d.interval = 1, intervalTotals{start: load.Time, isOnset: true}
 	case elapsed >= controlInterval || d.interval.isOnset && elapsed >= Period:
 		if d.interval.isResumed {
@@ -155,7 +156,7 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 		throughput := (admittedRate + float64(totals.finishedCount)/seconds) / 2
 		d.throughput += (throughput - d.throughput) / averagedIntervalCount
 	}
-	if d.idleIntervalCount++; hasBacklog || load.IsRefusing || totals.isOnset {
+	if d.idleIntervalCount++; hasBacklog || load.AreNodesRefusing || totals.isOnset {
 		d.idleIntervalCount = 0
 	}
 	hasEnded := !hasBacklog && totals.refusedCount == 0 || d.idleIntervalCount > maxIdleIntervalCount
@@ -169,7 +170,7 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 		// Later refusals may be those of nodes whose memory cannot hold a burst, which a shorter one would leave idle.
 		offeredRate += float64(totals.refusedCount) / seconds
 		d.throughput = max(d.throughput, onsetFactor*admittedRate)
-	case hasBacklog && load.IsRefusing:
+	case hasBacklog && load.AreNodesRefusing:
 		maxShare = d.share * saturationFactor
 	case d.idleIntervalCount > 0:
 		d.throughput *= idleGrowthFactor

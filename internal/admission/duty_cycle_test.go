@@ -86,7 +86,7 @@ func (c *modelCluster) runLoad(loadFactor float64, duration time.Duration) (resu
 			Time: c.getTime(), AdmittedCount: int64(received * modelCapacity),
 			RefusedCount: int64((c.refused - result.refused) * modelCapacity),
 			Cursor:       normalCursor.Add(-backlog), NormalCursor: normalCursor,
-			IsRefusing: c.getElapsed()-c.lastLocalRefusal < overloadDuration || backlog > 20*time.Second,
+			AreNodesRefusing: c.getElapsed()-c.lastLocalRefusal < overloadDuration, IsLagExcessive: backlog > 20*time.Second,
 		})
 		result.throughput += received / duration.Seconds()
 		result.maxBacklog = max(result.maxBacklog, backlog)

@@ -50,15 +50,17 @@ func (s *State) IsRefusingAt(now model.Time) bool {
 func (c *controller) updateRefusal(state *State, now time.Duration) {
 	state.DefersIncompleteShapes = state.Reported.Sub(state.CompleteCursor) > maxCompleteBacklog
 	reason, admittedPercent := c.findExcessiveLag(state)
-	isRefusing := reason != "" || c.areMostNodesOverloaded(state)
+	areNodesRefusing := c.areMostNodesOverloaded(state)
 	if state.Refusal == overloadReason {
 		c.dutyCycle.ResumeAt(state.AdmittedPercent)
 	}
 	sustainablePercent := c.dutyCycle.UpdatePercent(admission.ClusterLoad{
-		Time: state.Time, AdmittedCount: c.admittedCount, RefusedCount: c.refusedCount, IsRefusing: isRefusing,
+		Time: state.Time, AdmittedCount: c.admittedCount, RefusedCount: c.refusedCount,
+		AreNodesRefusing: areNodesRefusing, IsLagExcessive: reason != "",
 		Cursor: c.getMedianCompleteCursor(state), NormalCursor: state.Time.Add(-state.Settings.Window - getNormalLag(state)),
 	})
-	c.admittedCount, c.refusedCount, state.IsOverloaded = 0, 0, isRefusing || sustainablePercent < 100
+	c.admittedCount, c.refusedCount = 0, 0
+	state.IsOverloaded = areNodesRefusing || sustainablePercent < 100
 	if reason != "" {
 		admittedPercent = min(admittedPercent, sustainablePercent)
 	} else if sustainablePercent < 100 {
