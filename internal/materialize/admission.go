@@ -80,7 +80,7 @@ func (t *traversal) loadGroup(snapshot *registry.Snapshot, record registry.Recor
 func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges []edgeSet) error {
 	for visitIndex, neighborIndex := 0, 0; len(edges) > 0; {
 		err := t.shard.Read(func(snapshot *registry.Snapshot) {
-			for len(edges) > 0 && !t.plan.isFull() {
+			for len(edges) > 0 && !t.isPlanFull() {
 				n, neighbors := edges[0].node, edges[0].neighbors
 				neighborIndex += t.admitNeighbors(snapshot, queue, n.trace, &n.visits[visitIndex], neighbors[neighborIndex:])
 				if neighborIndex == len(neighbors) {
@@ -91,7 +91,7 @@ func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges 
 				}
 			}
 		})
-		if err == nil && t.plan.isFull() {
+		if err == nil && t.isPlanFull() {
 			err = t.commitPlan(ctx)
 		}
 		if err != nil {
@@ -112,7 +112,7 @@ func (t *traversal) admitNeighbors(
 		if !canGrow(g.header, queue, t.limits) {
 			break
 		}
-		if t.plan.isFull() {
+		if t.isPlanFull() {
 			handledCount = index
 			break
 		}

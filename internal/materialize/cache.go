@@ -10,9 +10,6 @@ import (
 	"flowdedup/internal/model"
 )
 
-// maxCacheEntries is the number of trace IDs and links at which a lookupCache is emptied.
-const maxCacheEntries = 64 << 10
-
 // lookupCache holds the windows and the first page of incoming links of the trace IDs that a link worker has met
 // since its cursor moved. It can also have some from before the requested reach, which admitNeighbors rejects.
 type lookupCache struct {
@@ -30,8 +27,9 @@ type lookupCache struct {
 func (l *linkWorker) lookupNeighbors(
 	ctx context.Context, ids []model.TraceID, reach model.TimeRange,
 ) (windowTable, error) {
-	c := &l.cache
-	if c.windows == nil || reach.From < c.from || c.entryCount >= maxCacheEntries {
+	// A member with one link has a weight of 2 in a plan, and 3 entries.
+	c, entryLimit := &l.cache, l.getPlanLimit()*3/2
+	if c.windows == nil || reach.From < c.from || c.entryCount >= entryLimit {
 		c.windows, c.incoming, c.entryCount = windowTable{}, map[model.TraceID]assembly.LinkPage{}, 0
 	}
 	c.from = reach.From

@@ -31,9 +31,6 @@ const (
 	// because the node's other shards are about to submit jobs for the same requests.
 	minGatherTraces = 32
 	gatherDivisor   = 20
-	// The traversals of large groups end further apart than the lookups of claims.
-	minLongGatherTraces = 4096
-	longGatherDivisor   = 4
 )
 
 // fetcher fetches one class of traces for all shards that a node leads, oldest first, so that the shards share the
@@ -113,9 +110,7 @@ func (f *fetcher) isBehind() bool {
 // gatherJobs returns first and the jobs that the node's other shards submit soon after it.
 func (f *fetcher) gatherJobs(ctx context.Context, first *fetchJob) []*fetchJob {
 	var timeout time.Duration
-	if f.isForLinks && len(first.items) >= minLongGatherTraces {
-		timeout = f.settings.ReportInterval / longGatherDivisor
-	} else if len(first.items) >= minGatherTraces {
+	if len(first.items) >= minGatherTraces {
 		timeout = f.settings.ReportInterval / gatherDivisor
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

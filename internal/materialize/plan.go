@@ -4,13 +4,25 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
+	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 	"flowdedup/internal/registry"
 )
 
-// maxPlanWeight bounds the memory of a plan, and the time for which applying it occupies the shard.
-const maxPlanWeight = 48 << 10
+// The limit of a plan's weight grows with the memory budget, by one for each budgetPerWeight bytes.
+const (
+	minPlanWeight   = 48 << 10
+	maxPlanWeight   = 128 << 10
+	budgetPerWeight = 4 << 10
+)
+
+// getPlanLimit returns the weight at which a plan commits. It bounds the plan's memory, and the time for which applying
+// it occupies the shard. Each further plan of one cursor step reads most of that step's requests again.
+func (s *Service) getPlanLimit() int {
+	return int(min(max(s.config.MemoryBudget/budgetPerWeight, minPlanWeight), maxPlanWeight))
+}
 
 // plan is the part of a traversal that is not committed. It commits atomically.
 type plan struct {
@@ -47,7 +59,7 @@ func newPlan() plan {
 	}
 }
 
-func (p *plan) isFull() bool { return p.weight >= maxPlanWeight }
+func (t *traversal) isPlanFull() bool { return t.plan.weight >= t.getPlanLimit() }
 
 func (p *plan) addMember(added addition) {
 	p.additions, p.isAdded[added.getMember()] = append(p.additions, added), true
@@ -170,6 +182,19 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 	return nil
 }
 
+// getFetchDelay returns the time until a fetch of traceCount linked traces should start. A large fetch reads most
+// requests of the cursor's step, and holders decompress a request once for all concurrent fetches. So the shards start
+// theirs together, at the end of an interval, unless the cursor lags.
+func (l *linkWorker) getFetchDelay(traceCount int) time.Duration {
+	const minAlignedTraces, maxLagIntervals = 256, 3
+	now := l.config.Metadata.GetTime()
+	start := l.settings.GetInterval(now.Add(-l.settings.Window)).To
+	if traceCount < minAlignedTraces || start.Sub(l.cursor) > maxLagIntervals*l.settings.ReportInterval {
+		return 0
+	}
+	return start.Add(l.settings.Window).Sub(now)
+}
+
 // storeAdditions returns a writer with the planned traces that the shard does not have, and the
 // location of every planned trace that has no lost spans.
 func (t *traversal) storeAdditions(
@@ -194,6 +219,9 @@ func (t *traversal) storeAdditions(
 		}
 	})
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := host.Sleep(ctx, t.getFetchDelay(len(missing))); err != nil {
 		return nil, nil, err
 	}
 	writer := t.shard.NewWriter(getNewestStart(missing))
