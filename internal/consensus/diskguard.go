@@ -4,15 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // diskGuard reports to the store the errors on which Pebble would panic: a failed write of the write-ahead
-// log, and a corrupt footer of a blob file. After the store has failed it discards the log's writes.
+// log, a missing blob file, and its corrupt footer. After the store has failed it discards the log's writes.
 // commitBatch checks the store after each commit, so no discarded write is acknowledged.
 type diskGuard struct {
 	vfs.FS
@@ -45,7 +47,9 @@ func (g diskGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 
 func (g diskGuard) checkBlobFooter(name string) error {
 	file, err := g.FS.Open(name)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(pebble.ErrCorruption, err)
+	} else if err != nil {
 		return err
 	}
 	readable, err := sstable.NewSimpleReadable(file)

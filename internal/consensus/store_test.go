@@ -113,3 +113,21 @@ func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
 	require.Zero(t, s.batchCount)
 	require.NoError(t, s.close())
 }
+
+func TestMissingBlobFileIsCorruption(t *testing.T) {
+	s := &store{disk: vfs.NewMem(), directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	require.NoError(t, s.database.Set([]byte("x"), make([]byte, 1<<20), pebble.Sync))
+	require.NoError(t, s.database.Flush())
+	names, err := s.disk.List("/raft/pebble")
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".blob") {
+			require.NoError(t, s.disk.Remove("/raft/pebble/"+name))
+		}
+	}
+	_, err = (&Reader{source: s.database}).Get([]byte("x"))
+	require.Error(t, err)
+	require.ErrorIs(t, s.getFailure(), pebble.ErrCorruption)
+	require.NoError(t, s.close())
+}
