@@ -29,19 +29,19 @@ type countsCache struct {
 
 	// mutex guards the fields below against the readers. Only the state machine writes them.
 	mutex sync.RWMutex
-	flows map[RecordKey]*Counts
+	flows flowCounts
 	// foldCount is the ShardState.FoldCount of the rows to which flows is relative.
 	foldCount uint64
 }
 
 func (c *countsCache) isFull() bool {
-	return len(c.flows) >= maxCachedFlows || c.journalSize >= maxJournalSize
+	return len(c.flows.entries) >= maxCachedFlows || c.journalSize >= maxJournalSize
 }
 
 func (c *countsCache) resetFlows(foldCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.journalLength, c.journalSize, c.flows, c.foldCount = 0, 0, map[RecordKey]*Counts{}, foldCount
+	c.journalLength, c.journalSize, c.flows, c.foldCount = 0, 0, flowCounts{}, foldCount
 }
 
 // overlayCounts replaces the folded counts of records with the cached ones, which are at least as
@@ -57,8 +57,8 @@ func (s *Snapshot) overlayCounts(records ...*Record) {
 		}
 		if cache.foldCount != s.State.FoldCount {
 			s.recordError(errStaleSnapshot)
-		} else if cached := cache.flows[record.Key]; cached != nil {
-			record.Counts = *cached
+		} else if cached, isCached := cache.flows.getCounts(record.Key); isCached {
+			record.Counts = cached
 			record.Counts.Durations = slices.Clone(cached.Durations)
 		}
 	}
@@ -67,19 +67,22 @@ func (s *Snapshot) overlayCounts(records ...*Record) {
 // loadFoldedCounts adds the flows of the packed claims that have rows in the counts table to the cache.
 func (m *machine) loadFoldedCounts(bucket model.Time, claims []byte) {
 	var records []RecordKey
-	var claim model.Claim
+	var claim storedClaim
 	for packed := (decoder{data: claims}); bucket <= m.State.NewestFoldedBucket && packed.hasMore(); {
 		packed.readClaim(&claim, 0)
-		if record := (RecordKey{Bucket: bucket, Fingerprint: claim.Fingerprint}); m.counts.flows[record] == nil {
-			records = append(records, record)
+		claim.Record.Bucket = bucket
+		if _, isCached := m.counts.flows.getCounts(claim.Record); !isCached {
+			records = append(records, claim.Record)
 		}
 	}
+	slices.SortFunc(records, RecordKey.Compare)
+	records = slices.Compact(records)
 	getKey := func(index int) key { return newKey(countsTable).addRecord(records[index]) }
 	m.visitRows(len(records), getKey, func(index int, value []byte) {
-		row, counts := decoder{data: value}, new(Counts)
-		row.readCounts(counts)
+		row := decoder{data: value}
+		row.readCounts(&claim.counts)
 		m.recordError(row.err)
-		m.counts.flows[records[index]] = counts
+		m.counts.flows.addCounts(records[index], &claim.counts)
 	})
 }
 
@@ -89,26 +92,16 @@ func (m *machine) countClaims(
 ) (totals Totals) {
 	m.counts.mutex.Lock()
 	defer m.counts.mutex.Unlock()
-	member := Member{Record: RecordKey{Bucket: m.settings.GetBucket(intervalStart).From}}
-	m.loadFoldedCounts(member.Record.Bucket, claims)
-	var claimed model.Claim
+	var claim storedClaim
+	claim.Record.Bucket = m.settings.GetBucket(intervalStart).From
+	m.loadFoldedCounts(claim.Record.Bucket, claims)
 	packed := decoder{data: claims}
 	for packed.hasMore() {
-		packed.readClaim(&claimed, intervalStart)
-		member.Record.Fingerprint, member.Trace = claimed.Fingerprint, claimed.Trace
-		counts := m.counts.flows[member.Record]
-		if counts == nil {
-			counts = new(Counts)
-			m.counts.flows[member.Record] = counts
+		if packed.readClaim(&claim, intervalStart); m.counts.flows.addCounts(claim.Record, &claim.counts) {
+			visitWinner(claim.Member, claim.isComplete)
 		}
-		if counts.TraceCount == 0 {
-			visitWinner(member, claimed.IsComplete)
-		}
-		counts.TraceCount += claimed.TraceCount
-		counts.ErrorCount += claimed.ErrorCount
-		counts.Durations.Merge(claimed.Durations)
-		totals.TraceCount += claimed.TraceCount
-		totals.ErrorCount += claimed.ErrorCount
+		totals.TraceCount += claim.counts.TraceCount
+		totals.ErrorCount += claim.counts.ErrorCount
 	}
 	m.recordError(packed.err)
 	return totals
@@ -122,13 +115,18 @@ func appendClaim(data []byte, claim *model.Claim, intervalStart model.Time) []by
 	return appendCounts(data, &counts)
 }
 
-// readClaim reads the result of appendClaim. It reuses the array of claim.Durations.
-func (d *decoder) readClaim(claim *model.Claim, intervalStart model.Time) {
-	claim.Fingerprint, claim.Trace.ID = d.readID(), d.readID()
-	claim.Trace.Start, claim.IsComplete = d.readFlaggedTime(intervalStart)
-	counts := Counts{Durations: claim.Durations}
-	d.readCounts(&counts)
-	claim.TraceCount, claim.ErrorCount, claim.Durations = counts.TraceCount, counts.ErrorCount, counts.Durations
+// storedClaim is a decoded result of appendClaim.
+type storedClaim struct {
+	Member
+	isComplete bool
+	counts     Counts
+}
+
+// readClaim keeps the bucket of claim, and reuses the array of its durations.
+func (d *decoder) readClaim(claim *storedClaim, intervalStart model.Time) {
+	claim.Record.Fingerprint, claim.Trace.ID = d.readID(), d.readID()
+	claim.Trace.Start, claim.isComplete = d.readFlaggedTime(intervalStart)
+	d.readCounts(&claim.counts)
 }
 
 func (m *machine) appendJournal(intervalStart model.Time, claims []byte) {
@@ -160,8 +158,9 @@ func (m *machine) foldJournal() {
 		return
 	}
 	var row []byte
-	for _, record := range slices.SortedFunc(maps.Keys(m.counts.flows), RecordKey.Compare) {
-		row = appendCounts(row[:0], m.counts.flows[record])
+	for _, record := range slices.SortedFunc(maps.Keys(m.counts.flows.indexes), RecordKey.Compare) {
+		counts, _ := m.counts.flows.getCounts(record)
+		row = appendCounts(row[:0], &counts)
 		m.batch.Set(newKey(countsTable).addRecord(record), row)
 		m.State.NewestFoldedBucket = max(m.State.NewestFoldedBucket, record.Bucket)
 	}
