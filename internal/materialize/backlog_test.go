@@ -90,14 +90,18 @@ func TestOnlyABacklogIsFetchedInConcurrentBatches(t *testing.T) {
 	}
 }
 
-func TestIncompleteShapesShareTheFetchOfCompleteFlows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		complete, incomplete := newTrace(0, 0, 2), newTrace(1, 0, 4)
-		incomplete.isIncomplete = true
-		f := startFixture(t, 1, newPipeline(1, []*trace{complete, incomplete}))
-		f.runUntil(4 * interval)
-		require.False(t, f.readGroups()[incomplete.TraceKey].IsComplete)
-		require.EqualValues(t, 1, f.getTotals().IncompleteCount)
-		require.Equal(t, 2, f.pipeline.maxFetchSize)
-	})
+func TestOnlyFewIncompleteShapesShareTheFetchOfCompleteFlows(t *testing.T) {
+	for shapeCount, expectedFetchSize := range map[int]int{2: 3, 10: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			var traces []*trace
+			for number := range 1 + shapeCount {
+				traces = append(traces, newTrace(number, 0, 2*(number+1)))
+				traces[number].isIncomplete = number > 0
+			}
+			f := startFixture(t, 1, newPipeline(1, traces))
+			f.runUntil(4 * interval)
+			require.EqualValues(t, shapeCount, f.getTotals().IncompleteCount)
+			require.Equal(t, expectedFetchSize, f.pipeline.maxFetchSize)
+		})
+	}
 }

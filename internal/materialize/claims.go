@@ -14,6 +14,10 @@ const (
 	// maxBacklogBatchClaims limits a batch that covers several intervals. The cursor advances only at the
 	// end of a batch, and refusal, stall detection and the release of streams all follow the cursor.
 	maxBacklogBatchClaims = 256
+	// A batch of complete flows takes up to maxShapesPerFlow incomplete shapes for each, while the shard has at most
+	// maxSharedBacklogIntervals to store.
+	maxShapesPerFlow          = 3
+	maxSharedBacklogIntervals = 2
 )
 
 // runClaims stores the winning claims of one queue. It takes an interval only when every partition
@@ -87,14 +91,27 @@ func (w *worker) selectBatch(snapshot *registry.Snapshot, queue registry.Queue, 
 	return tasks
 }
 
-// appendIncompleteTasks adds the incomplete shapes of the intervals of tasks, which are in the same requests, unless
-// they are deferred or older ones are still queued.
+// appendIncompleteTasks adds the incomplete shapes of the intervals of tasks, which are in the same requests. They
+// must not cause refusal, so it omits them if the shard is behind or if they far outnumber the complete flows.
 func (w *worker) appendIncompleteTasks(snapshot *registry.Snapshot, tasks []registry.Task) []registry.Task {
-	hasOlderShapes := snapshot.State.QueueHeads[registry.IncompleteClaims] < tasks[0].ID.Anchor
-	if hasOlderShapes || w.config.Metadata.GetState().DefersIncompleteShapes {
+	first, last := tasks[0].ID.Anchor, tasks[len(tasks)-1].ID.Anchor
+	hasOlderShapes := snapshot.State.QueueHeads[registry.IncompleteClaims] < first
+	isBehind := snapshot.State.Progress.Reported > first.Add(maxSharedBacklogIntervals*w.settings.ReportInterval)
+	if hasOlderShapes || isBehind || w.config.Metadata.GetState().DefersIncompleteShapes {
 		return tasks
 	}
-	return append(tasks, snapshot.ListTasks(registry.IncompleteClaims, tasks[len(tasks)-1].ID.Anchor+1, maxBatchClaims)...)
+	limit := min(maxShapesPerFlow*countMembers(tasks), maxBatchClaims)
+	if shapes := snapshot.ListTasks(registry.IncompleteClaims, last+1, limit+1); countMembers(shapes) <= limit {
+		return append(tasks, shapes...)
+	}
+	return tasks
+}
+
+func countMembers(tasks []registry.Task) (count int) {
+	for _, task := range tasks {
+		count += len(task.Members)
+	}
+	return count
 }
 
 // waitForOtherShards waits, for half a report interval at most, until all shards have stored the claims before first.

@@ -121,6 +121,7 @@ func (m *traceMerger) fetchChunk(
 	}
 	defer m.chunkSlots.Release(1)
 	locations := []stream.TraceLocation{{ID: m.source.id, Positions: positions}}
+	// The result is never released, because the next call of MergeFragments still reads it.
 	chunks, err := m.config.Streams.FetchTraces(ctx, locations, 2*chunkSize)
 	if err != nil {
 		return 0, err
