@@ -74,6 +74,12 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 }
 
 func (s *Service) sendOperation(ctx context.Context, request operation) (*operationResponse, error) {
+	// In a large cluster only heartbeats search for the leader, so that the replicas have the CPU time to elect one.
+	if err := s.waitForState(ctx, func(state *State) bool {
+		return len(state.Members) < largeClusterSize || s.hasLeaderContact()
+	}); err != nil {
+		return nil, fmt.Errorf("cannot reach the metadata leader: %w", err)
+	}
 	request.Caller, request.Version = s.config.Self.Process, s.GetState().Version
 	return callLeader(ctx, s, operationMethod, &request)
 }

@@ -73,6 +73,9 @@ func (s *Service) runRead(ctx context.Context, read streamRead) error {
 				streamsByHolder[holder] = append(streamsByHolder[holder], stream.ID)
 			}
 		}
+		if backoff := drawRetryBackoff(read, len(streamsByHolder)); round > 0 && backoff > 0 {
+			_ = host.Sleep(ctx, backoff) // The next round reports the end of ctx.
+		}
 		timeout := min(minReadTimeout<<min(round, 8), maxReadTimeout)
 		var calls sync.WaitGroup
 		for holder, streams := range transport.PaceFanOut(ctx, streamsByHolder) {

@@ -69,11 +69,16 @@ func (s *Service) ReadIndexes(
 ) (*Indexes, error) {
 	state, result := s.config.Catalog.GetState(), newIndexes(len(partitions))
 	reads, readContext := errgroup.WithContext(ctx)
-	reads.SetLimit(maxConcurrentParts)
-	for _, read := range s.planIndexReads(state, first, last, partitions, result) {
+	reads.SetLimit(maxConcurrentBands)
+	for _, steps := range s.planIndexReads(state, first, last, partitions, result) {
 		reads.Go(func() error {
-			s.readFromRelays(readContext, state, read)
-			return s.runRead(readContext, read)
+			for _, read := range steps {
+				s.readFromRelays(readContext, state, read)
+				if err := s.runRead(readContext, read); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	}
 	if err := reads.Wait(); err != nil {

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -10,22 +11,30 @@ import (
 	"flowdedup/internal/model"
 )
 
-// maxConcurrentParts limits the parts of one read that are in progress.
-const maxConcurrentParts = 8
+// maxConcurrentBands limits the bands of one read that are in progress.
+const maxConcurrentBands = 8
 
-// planIndexReads divides a read into parts that together fill result.
+// Each repeated call beyond maxPromptRetryCalls adds up to backoffPerCall to the delay of its round.
+const (
+	maxPromptRetryCalls = 8
+	backoffPerCall      = 200 * time.Millisecond
+	maxBackoff          = 30 * time.Second
+)
+
+// planIndexReads divides a read into parts that together fill result. The parts of one list run in order,
+// because a stream that blocks one step also blocks the later ones.
 //
 // In a large cluster, each part is one band of partitions in one frontier step, and has the band's cells.
 // Other nodes ask for the same cells, so a relay reads each once for all of them. A replay of epochs
 // that every partition has passed is one part without cells, because no other node would share them.
 func (s *Service) planIndexReads(
 	state *metadata.State, first, last model.Epoch, partitions []model.Partition, result *Indexes,
-) []*indexRead {
+) [][]*indexRead {
 	grid := metadata.NewRelayGrid(state)
 	if grid == nil || first+state.GetFrontierStep() < state.Settings.GetEpoch(state.Reported.Add(state.Settings.Window)) {
-		return []*indexRead{s.newIndexRead(state, first, last, partitions, result)}
+		return [][]*indexRead{{s.newIndexRead(state, first, last, partitions, result)}}
 	}
-	var reads []*indexRead
+	var bands [][]*indexRead
 	for start, end := 0, 0; start < len(partitions); start = end {
 		cells := grid.ListCells(partitions[start])
 		for end < len(partitions) && cells[0].HasPartition(partitions[end]) {
@@ -35,13 +44,15 @@ func (s *Service) planIndexReads(
 		for _, cell := range cells {
 			relays[cell] = grid.ListRelays(cell)
 		}
+		var reads []*indexRead
 		for from := first; from <= last; from = state.GetStepEnd(from) + 1 {
 			read := s.newIndexRead(state, from, min(state.GetStepEnd(from), last), partitions[start:end], result)
 			read.partitionOffset, read.relays = start, relays
 			reads = append(reads, read)
 		}
+		bands = append(bands, reads)
 	}
-	return reads
+	return bands
 }
 
 // readFromRelays asks each cell's relays until one answers. The streams that no relay provides stay pending.
@@ -78,4 +89,14 @@ func (s *Service) callRelays(
 			return
 		}
 	}
+}
+
+// drawRetryBackoff returns an additional delay before read calls holderCount nodes again. Without it, every node of a
+// large cluster would poll every stopped stream, and leave no CPU time for the metadata leader that must seal them
+// (journal/idle-cost.md).
+func drawRetryBackoff(read streamRead, holderCount int) time.Duration {
+	if step, isIndexRead := read.(*indexRead); !isIndexRead || step.relays == nil && step.cell == nil {
+		return 0
+	}
+	return rand.N(1 + min(time.Duration(max(holderCount-maxPromptRetryCalls, 0))*backoffPerCall, maxBackoff))
 }
