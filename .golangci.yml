@@ -77,7 +77,7 @@ linters:
             - "!**/internal/{loadgen,verify,localcluster}/*.go"
           list-mode: lax
           deny: &module [{pkg: flowdedup/, desc: see the import layers in .golangci.yml}]
-          allow: [flowdedup/internal/bufferpool$, flowdedup/internal/notify$]
+          allow: [flowdedup/internal/notify$]
         layer-1:
           files:
             - "**/internal/{summary,api,simhost,resources,transport,grpcserver}/*.go"

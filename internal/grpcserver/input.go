@@ -5,9 +5,9 @@ import "flowdedup/internal/bufferpool"
 const (
 	// minReadSize is the buffer that an idle connection holds.
 	minReadSize = 1 << 10
-	maxReadSize = 256 << 10
+	maxReadSize = 128 << 10
 	// maxReadGrowth bounds a buffer's size relative to the previous read, so that a stalled client holds little.
-	maxReadGrowth = 256
+	maxReadGrowth = 128
 )
 
 // inputBuffer is a buffered reader whose buffer follows the amount of data that the peer has announced. Large

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"math/rand/v2"
 	"net"
 	"os"
 	"testing"
@@ -136,25 +135,4 @@ func TestWriteBuffersResumesPartialWrites(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, <-result)
 	require.True(t, bytes.Equal(bytes.Join(buffers, nil), received))
-}
-
-func TestReadAheadPreservesOrderAndEndsWithoutABuffer(t *testing.T) {
-	dialled, accepted := openPipe(t, NewReadBatcher())
-	source, expected := rand.NewChaCha8([32]byte{}), make([]byte, 4<<20)
-	_, _ = source.Read(expected)
-	go func() {
-		_, _ = accepted.Write(expected)
-		_ = accepted.Close()
-	}()
-	var actual []byte
-	var err error
-	var count int
-	for random := rand.New(source); err == nil; {
-		buffer := make([]byte, random.IntN(1<<random.IntN(19)))
-		count, err = dialled.Read(buffer)
-		actual = append(actual, buffer[:count]...)
-	}
-	require.ErrorIs(t, err, io.EOF)
-	require.True(t, bytes.Equal(expected, actual))
-	require.Nil(t, dialled.(*tcpConn).reader.readAhead)
 }

@@ -10,20 +10,10 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"flowdedup/internal/bufferpool"
 )
 
-const (
-	// maxVectorCount is IOV_MAX.
-	maxVectorCount = 1024
-
-	// A read of less than directReadSize also takes up to readAheadFactor times as much, within the two limits.
-	directReadSize   = 64 << 10
-	readAheadFactor  = 8
-	minReadAheadSize = 32 << 10
-	maxReadAheadSize = 128 << 10
-)
+// maxVectorCount is IOV_MAX.
+const maxVectorCount = 1024
 
 // socket is the part of a TCP connection that transfers no data.
 type socket interface {
@@ -55,12 +45,10 @@ type transfer struct {
 	mutex sync.Mutex
 	// vectors are the remaining buffers. None is empty.
 	vectors      []unix.Iovec
-	inlineVector [2]unix.Iovec
+	inlineVector [1]unix.Iovec
 	byteCount    int
 	errno        syscall.Errno
 	tryTransfer  func(descriptor uintptr) bool
-	// unread is the part of readAhead that no read has returned yet. Both are nil while the connection waits.
-	readAhead, unread []byte
 }
 
 func wrapConnection(conn *net.TCPConn) net.Conn {
@@ -106,9 +94,6 @@ func (c *tcpConn) wrapError(operation string, err error) error {
 func (t *transfer) transferBuffers(repeatUntilDone func(func(uintptr) bool) error, buffers ...[]byte) (int, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.unread != nil {
-		return t.consumeReadAhead(buffers[0]), nil
-	}
 	t.vectors, t.byteCount, t.errno = t.inlineVector[:0], 0, 0
 	for _, buffer := range buffers {
 		if len(buffer) > 0 {
@@ -119,7 +104,7 @@ func (t *transfer) transferBuffers(repeatUntilDone func(func(uintptr) bool) erro
 		return 0, nil
 	}
 	err := repeatUntilDone(t.tryTransfer)
-	t.vectors, t.inlineVector = nil, [2]unix.Iovec{} // An idle connection must not keep buffers alive.
+	t.vectors, t.inlineVector[0].Base = nil, nil // An idle connection must not keep buffers alive.
 	if err == nil && t.errno != 0 {
 		err = t.errno
 	}
@@ -132,30 +117,9 @@ func makeVector(buffer []byte) unix.Iovec {
 	return vector
 }
 
-// tryRead reads ahead, because callers keep small buffers while they wait, and crypto/tls reads a record at a time.
 func (t *transfer) tryRead(descriptor uintptr) bool {
-	var readAhead []byte
-	size := int(t.vectors[0].Len)
-	if size < directReadSize {
-		readAhead = bufferpool.Get(min(max(readAheadFactor*size, minReadAheadSize), maxReadAheadSize))
-		t.vectors = append(t.vectors, makeVector(readAhead))
-	}
-	if count := t.runSystemCall(unix.SYS_RECVMSG, descriptor, unix.MSG_DONTWAIT); count > size {
-		t.byteCount, t.readAhead, t.unread = size, readAhead, readAhead[:count-size]
-	} else {
-		bufferpool.Put(readAhead)
-	}
-	t.vectors, t.inlineVector[1].Base = t.vectors[:1], nil
+	t.runSystemCall(unix.SYS_RECVMSG, descriptor, unix.MSG_DONTWAIT)
 	return t.errno != unix.EAGAIN
-}
-
-func (t *transfer) consumeReadAhead(buffer []byte) int {
-	count := copy(buffer, t.unread)
-	if t.unread = t.unread[count:]; len(t.unread) == 0 {
-		bufferpool.Put(t.readAhead)
-		t.readAhead, t.unread = nil, nil
-	}
-	return count
 }
 
 func (t *transfer) tryWrite(descriptor uintptr) bool {
