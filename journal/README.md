@@ -12,7 +12,8 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [grpc-receiver.md](grpc-receiver.md) | A gRPC server in place of grpc-go, and the memory budget for requests |
 | [gzip-decoder.md](gzip-decoder.md) | A one-shot gzip decoder |
 | [otlp-scanner.md](otlp-scanner.md) | Validating and labelling spans without decoding them |
-| [disk-writes.md](disk-writes.md) | Direct I/O, and when a node compresses requests |
+| [disk-writes.md](disk-writes.md) | Direct I/O, and compression with Snappy |
+| [field-compression.md](field-compression.md) | Compressing every uncompressed request during its scan |
 | [wake-ups.md](wake-ups.md) | Commit pacing, timers, buffers and the processor count |
 | [read-batching.md](read-batching.md) | Reading client sockets once per commit, group size and huge pages |
 | [routing.md](routing.md) | Routing summaries against routing whole spans |

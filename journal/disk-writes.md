@@ -58,4 +58,5 @@ The CPU difference is within the noise.
 
 That version counted slow commits of 1 MiB. A later profile at 400,000 spans/s, on a disk shared with a second cluster,
 showed it compressing without need, so only large blocks count: they show a real backlog.
-[read-batching.md](read-batching.md#latency) has the current rule.
+[read-batching.md](read-batching.md#latency) has the next rule. [Field compression](field-compression.md) then replaced
+Snappy and the detection.

@@ -52,6 +52,22 @@ connections.
   to 108 µs against 88 to 94.
 - Larger frames were not tried: one read already takes up to 128 KiB, whatever the frame size.
 
+## Small requests and TLS
+
+Profiles showed two reads for each 32-span request, 300 ns a span in the socket reads of TLS, and 70 ns a span in the HPACK
+encoder for small requests. Each pair below ran at once on the same five busy cores, with 500 flows on tmpfs, verified. Figures
+are thousands of spans per CPU-second.
+
+| Change | Load | Without | With |
+|---|---|---|---|
+| Reading up to 128 KiB ahead into a pooled buffer (`experiments/socket-read-ahead.patch`) | TLS | 274, 283, 293 | 274, 283, 288 |
+| | 32 spans, 2,000 connections | 144, 146, 161 | 144, 148, 159 |
+| Response headers as plain HPACK literals | 32 spans, 2,000 connections | 140, 145, 145 | 136, 146, 145 |
+| Huge pages for the whole heap | 512 spans | 517, 480 | 519, 489, with 9% more RSS |
+
+None is a measurable gain. I had landed the read-ahead on the evidence of the profile, and removed it. The literals stay,
+because a connection then holds no encoder.
+
 ## The memory budget
 
 Reserving the declared size would let a few idle clients take the whole budget, so a buffer is at most 16 times the bytes

@@ -37,3 +37,10 @@ frame without a content size that overflows the buffer fails as "output bigger t
 Inflation is still a quarter of a gzip cluster's CPU time. `GOAMD64=v3`, which removes the register moves around each
 shift, changed nothing: 434 to 595 ns a span in five runs, against 421 to 583. The loop appears to wait for each table
 lookup and for mispredicted branches, so I did not write it in assembly. Building the tables is 9% of the time.
+
+Two later attempts ran beside the product's decoder on one core. The cells are the change in time.
+
+| Attempt | Generated | astronomy | elastic-otel-demo | Why not |
+|---|---|---|---|---|
+| The inner loop in assembly (`experiments/inflate-assembly.patch`) | -9, -10% | -8, -8% | -1% | About 2% of a node's time, for a second decoder of untrusted input without bounds checks |
+| Two literals in a table entry (`experiments/inflate-literal-pairs.patch`) | -7, -7% | +9, +10% | +2% | It helps only the generated load, with its many hexadecimal digits. |

@@ -75,3 +75,21 @@ documents.
 Three nodes and the generator on two cores, at 40,000 JSON spans/s, went from 50,600, 51,900 and 55,500 spans per
 CPU-second at aff8c3d to 78,600, 89,000 and 73,900. That includes the other changes up to 8cd524c. One run at
 100,000 spans/s, which saturated the cores (p99 0.9 s), gave 114,000.
+
+## A third pass, with little gain
+
+Running the old and the new benchmark at the same time on one core gives both the same interference. Repeated ratios then
+mostly agree within 2 points. The cells are the change in the time of `BenchmarkScanAndCompress`.
+
+| Change | Generated | astronomy | elastic-otel-demo | |
+|---|---|---|---|---|
+| Numeric attributes without a call, and a key filter of 256 entries instead of 64 | 0, +1% | -4% | -5% | kept |
+| Reusing the term of a recently seen tag attribute, with the next row | -3, -3% | 0, -4% | -4% | under 1% of a node's time |
+| Empty `trace_state` and `parent_span_id` among the leading IDs | 0, +1% | 0, -1% | 0% | no gain |
+| A cache of span layouts (`experiments/span-layout-cache.patch`) | +10, +27% | +14% | +17% | slower |
+
+The cache skips a span that equals an earlier one of its request outside a mask of variable bits. 77% of the generated spans
+have an earlier one with their name and size, and I expected to save a third. Finding the entry and building the masks cost
+more than the parsing that they replaced. In a cluster's profile it gained nothing either.
+
+A fast path for events came with [field compression](field-compression.md), which needs their boundaries.
