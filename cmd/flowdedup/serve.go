@@ -85,7 +85,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	config.Metrics.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	resources.ShareCores(c.ColocatedNodes)
-	go resources.ScaleProcessors(ctx)
+	go resources.ScaleProcessors(ctx, config.Gate)
 	go resources.TuneGarbageCollector(ctx, config.MemoryBudget)
 	return node.New(config).Run(ctx)
 }

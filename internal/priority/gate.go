@@ -85,6 +85,9 @@ func (g *Gate) YieldToRequests() {
 	}
 }
 
+// HasBackgroundWork reports whether background work is running or waiting.
+func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.isActive() }
+
 // SuspendPriority follows a refusal. A node that refuses requests must not delay the work that ends its backlog.
 func (g *Gate) SuspendPriority() {
 	if g != nil {

@@ -13,6 +13,8 @@ const (
 	suspensionTime    = time.Second
 	// A processor polls the network before it takes goroutines from another, so repeated polls would be a busy wait.
 	maxPollCount = 3
+	// activityTimeout covers a disk read between two time slices.
+	activityTimeout = 10 * time.Millisecond
 )
 
 // scheduler is what timeSliceQueue needs of the Go scheduler.
@@ -60,6 +62,10 @@ func newTimeSliceQueue(scheduler scheduler, higher *timeSliceQueue, limits starv
 func (q *timeSliceQueue) getTime() int64 { return int64(time.Since(q.origin)) }
 
 func (q *timeSliceQueue) hasWaiters() bool { return q != nil && len(q.head) > 0 }
+
+func (q *timeSliceQueue) isActive() bool {
+	return q.hasWaiters() || q.getTime() < max(q.sliceEnd.Load(), q.suspensionEnd.Load())+int64(activityTimeout)
+}
 
 func (q *timeSliceQueue) waitForTimeSlice() {
 	if q.getTime() < max(q.sliceEnd.Load(), q.suspensionEnd.Load()) {

@@ -2,10 +2,14 @@
 
 package resources
 
-import "context"
+import (
+	"context"
+
+	"flowdedup/internal/priority"
+)
 
 // CoalesceTimers has an effect on Linux only.
 func CoalesceTimers() {}
 
 // ScaleProcessors has an effect on Linux only.
-func ScaleProcessors(context.Context) {}
+func ScaleProcessors(context.Context, *priority.Gate) {}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"flowdedup/internal/host"
+	"flowdedup/internal/priority"
 )
 
 const (
@@ -23,18 +24,20 @@ const (
 	quietSampleCount = 5
 )
 
-// ScaleProcessors keeps GOMAXPROCS between minProcessorCount and its initial value, as low as the load
+// ScaleProcessors keeps GOMAXPROCS between 1 and its initial value, as low as the load
 // allows, until ctx ends. The runtime wakes an idle processor's thread for each runnable goroutine,
 // which on a virtual machine costs more than most of those goroutines do (journal/wake-ups.md).
-func ScaleProcessors(ctx context.Context) {
+func ScaleProcessors(ctx context.Context, gate *priority.Gate) {
 	limit := runtime.GOMAXPROCS(0)
-	if limit <= minProcessorCount || os.Getenv("GOMAXPROCS") != "" {
+	if limit == 1 || os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
 	count, quietSamples, previous := limit, 0, readSchedulerTotals()
+	var singleProcessor singleProcessorPolicy
 	for host.Sleep(ctx, processorSampleInterval) == nil {
 		current := readSchedulerTotals()
-		utilization := float64(current.cpuTime-previous.cpuTime) / float64(current.time.Sub(previous.time)) / float64(count)
+		usedCores := float64(current.cpuTime-previous.cpuTime) / float64(current.time.Sub(previous.time))
+		utilization := usedCores / float64(count)
 		// The runtime samples few waits, so a single slow one is no evidence.
 		isSlow := current.slowWaits-previous.slowWaits > max(maxSlowShare*(current.waits-previous.waits), 1)
 		previous = current
@@ -46,7 +49,11 @@ func ScaleProcessors(ctx context.Context) {
 		case quietSamples == quietSampleCount:
 			count, quietSamples = max(count/2, minProcessorCount), 0
 		}
-		runtime.GOMAXPROCS(count)
+		if singleProcessor.addSample(usedCores, gate.GetScanDelay(), gate.HasBackgroundWork()) {
+			runtime.GOMAXPROCS(1)
+		} else {
+			runtime.GOMAXPROCS(count)
+		}
 	}
 }
 
