@@ -90,3 +90,5 @@ a resend is 500 to 860 ms. Until the resend it is 105 to 127 ms. After SIGKILL, 
 the maximum 220 ms (one run). The busy loops again sealed no stream; admission refused 4,495 attempts.
 
 Not measured: separate machines, a failed node other than the first founder, and a takeover at the default lookback.
+
+[scheduling.md](scheduling.md) continues this work, and replaces the pauses.
