@@ -110,6 +110,10 @@ Wrong guess: that rendering was the bottleneck. `BenchmarkAppendJSON` went from 
 cost a lookup and a 32 KiB block. 500 ms is still missed. A block is still decompressed once for each page that needs it,
 and one goroutine renders.
 
+Pages of 8 MiB from four shards at a time, with six goroutines rendering, then gave 837, 738 and 1,130 ms against 1,436,
+1,174 and 1,028, and 2,308-2,596 ms of server CPU against 2,492-3,198. The two changes were measured together,
+alternately, on five cores of a busy machine. On those, the CPU time alone nearly fills 500 ms.
+
 ## The export's cost
 
 The first profile of `go run ./bench --window 5s` with the export on had 37.5 of 116.4 CPU-seconds in the export (one

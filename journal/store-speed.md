@@ -127,3 +127,78 @@ makes a record readable up to 4 s later. It is not applied, because its gain did
 
 With 20 flows, and so no burst, the third row gave 67, 50 and 47 ms. The patch may still pay at a rate where the burst
 saturates the disk, which was not tested.
+
+## Third pass: backlogs and a million flows (shared)
+
+Three nodes and the generator ran on five cores and tmpfs, with gzip and a 10 s window, at load averages of 15 to 320.
+The same build varied by up to a third, so only large differences mean much. These runs were not verified, and later
+builds include other changes to the server.
+
+### A backlog
+
+`gen --rate 450000 --duration 8s --batch-timeout 1s --flows 400 --once-only 0.75` leaves 403,000 records to store. Times
+count from the generator's end, so they include about 5 s until the first report, and closing the windows.
+
+| Build | Stored after, s | CPU µs a record | Written to files and sockets, kB a record | Peak RSS of three nodes, GB |
+|---|---|---|---|---|
+| Before (e886078) | 32.0 | 245 | 18.2 | 1.8 |
+| Each shard merges its own traces, concurrent batches, no shape cache | 24.5 | 203 | 19.2 | 2.6 |
+| And larger batches, started by all shards together | 21.8 | 206 | 19.5 | 2.9 |
+| Before, alternating with the next row | 28.1, 28.9, 26.6 | 205, 203, 165 | 18.2-18.5 | 1.8-1.9 |
+| With everything below | 20.8, 20.1, 18.9 | 139, 133, 132 | 13.2-13.5 | 2.3-2.6 |
+
+A request is read 1.05 to 1.3 times while an interval fits in one batch of 12,288 claims a shard, and 2.1 to 3.2 times
+in this test, where it does not. Serving the oldest call first was not built: a leader that is ahead would run while the
+other merges, and they would stay out of phase. So the shards wait for each other, for half an interval at most.
+
+Incomplete shapes are in the same requests as their interval's complete flows. At first they always shared that batch,
+which let them add to the lag that drives refusal. They now share it only if they are at most three for each complete
+flow, and the shard has at most two intervals to store. That gain was not measured.
+
+### The cost of a record
+
+The same test with `--once-only 0.2`, one run each. Each row adds to the one before.
+
+| Change | µs a record | Allocated, kB | Written, kB |
+|---|---|---|---|
+| After the backlog changes | 250 | 56 | 16.3 |
+| Copy messages that are already normal; reuse extraction buffers | 249 | 50 | 16.9 |
+| Build shapes in reused memory | 225 | 50 | 16.6 |
+| Blocks as attached rows of the Raft entry; presized batches | 206 | 41 | 10.8 |
+
+The generator's spans have a field out of order, so only their resources skipped rewriting. Copying runs of attributes,
+prefetching fragments and sorting by an inline key followed, and were not timed apart.
+
+Pack files outside Pebble would save one more write of each block. They were not built, because they need their own
+snapshots, syncs and repair.
+
+The shape cache filled with once-only flows for hours. Building a shape went from 18 to 8 µs in the profiles, so the
+cache was deleted. No soak was run in this pass.
+
+### Where a million flows cost more
+
+Wrong guess: that requests were inflated several times. At 200,000 spans/s with 5.6% once-only traces, each is read 1.05
+times. But the second pass had five times as many winners in a request, and a small store:
+
+| Cost | Second pass, µs a record | At that density, or after 700,000 flows | Now |
+|---|---|---|---|
+| Extraction, three quarters of it inflation | 17 | 89 | 82 |
+| Counting claims: past 32,768 flows a shard, a `Get` on each replica | about 2 | 26 | 10, through one iterator |
+| Flush and compaction | 19 | 37 | 31 |
+| Background garbage collection | 18 | 19 | 12, and 8 with counts free of pointers |
+
+The last three rows are single profiles of `bench --rate 110000 --flows 400 --once-only 0.75 --bucket 6h --warmup 66s`,
+whose 20 s took 54.4 CPU-s before and 45.3 now.
+
+Memtables went from 32 to 16 MiB to save memory, which costs part of the gain in compaction. **A 96 MiB block cache
+failed.** Pebble counts queued and pinned memtables against it, seeks read their filter blocks again, and the same 20 s
+took 67 CPU-s. With 160 MiB and iterators of at most 512 seeks, the next run took 36.
+
+| 30 s at 200,000 spans/s and 400 flows, one run each | No once-only flows, CPU-s | 5.6% | Throughput |
+|---|---|---|---|
+| Before | 12.9 | 30.7 | 42% |
+| Now | 14.9 | 28.7 | 52% |
+
+70% is still missed. It allows about 6 extra CPU-s here, and reading every request a second time takes 4. A 10-minute
+run used 0.85 cores in its fifth minute and 1.2 in its eighth. It was stopped in the ninth, because it had outgrown its
+share of the tmpfs.

@@ -29,8 +29,8 @@ const (
 	timePerTrace = 200 * time.Microsecond
 	// An idle fetcher delays a job of at least minGatherTraces by up to a fraction of a report interval,
 	// because the node's other shards are about to submit jobs for the same requests.
-	minGatherTraces = 32
-	gatherDivisor   = 20
+	minGatherTraces    = 32
+	shortGatherDivisor = 20
 )
 
 // fetcher fetches one class of traces for all shards that a node leads, oldest first, so that the shards share the
@@ -111,7 +111,7 @@ func (f *fetcher) isBehind() bool {
 func (f *fetcher) gatherJobs(ctx context.Context, first *fetchJob) []*fetchJob {
 	var timeout time.Duration
 	if len(first.items) >= minGatherTraces {
-		timeout = f.settings.ReportInterval / gatherDivisor
+		timeout = f.settings.ReportInterval / shortGatherDivisor
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
