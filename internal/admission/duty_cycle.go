@@ -34,6 +34,7 @@ const (
 	minRateFactor = 0.5
 	// Bursts cost refusals and torn traces, so a cluster that sustains maxShareWithoutBacklog may not need them.
 	maxShareWithoutBacklog = 0.8
+	maxShareGrowthFactor   = 1.5
 	minShare               = 0.02
 )
 
@@ -164,25 +165,34 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 		d.share = 0
 		return
 	}
-	offeredRate, maxShare := admittedRate/d.share, 1.0
-	switch {
-	case totals.isOnset:
-		// Later refusals may be those of nodes whose memory cannot hold a burst, which a shorter one would leave idle.
-		offeredRate += float64(totals.refusedCount) / seconds
+	if totals.isOnset {
 		d.throughput = max(d.throughput, onsetFactor*admittedRate)
-	case hasBacklog && load.AreNodesRefusing:
-		maxShare = d.share * saturationFactor
-	case d.idleIntervalCount > 0:
+	} else if d.idleIntervalCount > 0 {
 		d.throughput *= idleGrowthFactor
 	}
 	nextRate := d.getCorrectedRate(load.Time.Sub(load.NormalCursor))
 	if !hasBacklog {
 		nextRate = max(nextRate, d.throughput)
 	}
-	d.share = max(min(nextRate/offeredRate, maxShare), minShare)
+	maxShare := 1.0
+	if hasBacklog && load.AreNodesRefusing {
+		maxShare = d.share * saturationFactor
+	}
+	d.share = max(min(d.getShare(nextRate*seconds), maxShare), minShare)
 	if !hasBacklog && d.share > maxShareWithoutBacklog {
 		d.share = 1
 	}
+}
+
+// getShare returns the share that would have admitted requestCount requests in the last interval.
+func (d *DutyCycle) getShare(requestCount float64) float64 {
+	totals := &d.interval
+	share := requestCount / float64(totals.admittedCount+totals.refusedCount)
+	if totals.isOnset {
+		return share
+	}
+	// That is too low if clients retry more often between bursts, or if a node's memory cannot hold a burst.
+	return max(share, d.share*min(requestCount/float64(totals.admittedCount), maxShareGrowthFactor))
 }
 
 // getCorrectedRate returns the admitted rate that moves the unfinished requests toward their target.
