@@ -77,6 +77,8 @@ type DutyCycle struct {
 	unfinishedCount   int64
 	interval          intervalTotals
 	idleIntervalCount int
+	// wasLagExcessive means that throughput may describe a failure and not the capacity.
+	wasLagExcessive bool
 }
 
 type intervalTotals struct {
@@ -108,6 +110,7 @@ func (d *DutyCycle) UpdatePercent(load ClusterLoad) int {
 	switch elapsed := load.Time.Sub(d.interval.start); {
 	case d.share == 0 && (load.AreNodesRefusing || load.IsLagExcessive):
 		d.share, d.interval = 1, intervalTotals{start: load.Time, isOnset: true}
+		d.wasLagExcessive = load.IsLagExcessive
 	case elapsed >= controlInterval || d.interval.isOnset && elapsed >= Period:
 		if d.interval.isResumed {
 			d.extrapolateHistory(load)
@@ -160,9 +163,11 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 	if d.idleIntervalCount++; hasBacklog || load.AreNodesRefusing || totals.isOnset {
 		d.idleIntervalCount = 0
 	}
-	hasEnded := !hasBacklog && totals.refusedCount == 0 || d.idleIntervalCount > maxIdleIntervalCount
+	d.wasLagExcessive = d.wasLagExcessive || load.IsLagExcessive
+	hasEnded := !hasBacklog && (totals.refusedCount == 0 || d.wasLagExcessive) ||
+		d.idleIntervalCount > maxIdleIntervalCount
 	if d.share == 0 || admittedRate <= 0 || hasEnded {
-		d.share = 0
+		d.share, d.wasLagExcessive = 0, false
 		return
 	}
 	if totals.isOnset {

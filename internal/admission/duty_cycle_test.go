@@ -158,6 +158,21 @@ func TestBacklogOfFailoverDoesNotStartDutyCycle(t *testing.T) {
 	}
 }
 
+func TestDutyCycleEndsWithTheLagOfAFailure(t *testing.T) {
+	var dutyCycle DutyCycle
+	load := ClusterLoad{Time: model.Time(0).Add(time.Hour), AdmittedCount: 100, RefusedCount: 900}
+	runWithLag := func(lag time.Duration) (percent int) {
+		for range 2 * controlInterval / time.Second {
+			load.Time = load.Time.Add(time.Second)
+			load.Cursor, load.NormalCursor, load.IsLagExcessive = load.Time.Add(-lag), load.Time, lag > 0
+			percent = dutyCycle.UpdatePercent(load)
+		}
+		return percent
+	}
+	require.Less(t, runWithLag(time.Minute), 20)
+	require.Equal(t, 100, runWithLag(0))
+}
+
 func TestAdmissionIsOneIntervalOfEachPeriod(t *testing.T) {
 	start := model.Time(0).Add(time.Hour)
 	for offset := time.Duration(0); offset < 2*Period; offset += modelStep {
