@@ -88,3 +88,7 @@ Priority costs 1 to 6%, and one processor gains 9%. [wake-ups.md](wake-ups.md) h
 changes to it below 0.6 cores, and back after 0.3 s of saturation or background work, or when a scan has waited 30 ms.
 That policy gave 544, 584 and 560 against 509, 529 and 603 (*busy*, alternating, gzip, three shared cores, a 20 s window). In the
 third pair the client's CPU time rose by a fifth too, which suggests other load.
+
+Streaming a bucket of 235 MB from three nodes on four cores took 0.51 to 0.63 s without priority and 0.56 to 0.70 s with it
+(*busy*, five reads each). One verified `bench` run with 150,000 JSON spans/s, a 10 s window and 30 s buckets, on five cores
+including the generator's, had a p99 of 138 ms.
