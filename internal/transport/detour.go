@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/host"
 )
 
@@ -168,8 +167,7 @@ func (t *Transport) callThrough(
 	if err != nil {
 		return nil, err
 	}
-	// The caller recycles the body, so it must come from the pool.
-	return &frame{body: bufferpool.Append(nil, response.Body), attachment: response.Attachment}, nil
+	return &frame{body: response.Body, attachment: response.Attachment}, nil
 }
 
 func (t *Transport) handleForward(ctx context.Context, request *forwardRequest) (*forwardResponse, error) {

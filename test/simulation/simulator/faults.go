@@ -148,13 +148,15 @@ func injectPause(s *server) {
 
 func injectPartition(s *server) { s.runDuringPartition(drawElement(1, 0.5), sleepDuringFault) }
 
-// runDuringPartition blocks one or both directions between s and, with probability, each other server, until run
-// returns. Clients still reach s.
+// runDuringPartition blocks one or both directions between s and one other server and, with probability, each further
+// one, until run returns. Clients still reach s.
 func (s *server) runDuringPartition(probability float64, run func()) {
 	world := s.cluster.world
 	directions := drawElement([2]bool{true, true}, [2]bool{true, false}, [2]bool{false, true})
+	others := slices.DeleteFunc(slices.Clone(s.cluster.servers), func(other *server) bool { return other == s })
+	first := drawElement(others...)
 	for _, other := range s.cluster.servers {
-		if rand.Float64() >= probability {
+		if other != first && rand.Float64() >= probability {
 			continue
 		}
 		for index, route := range [][2]*simhost.Machine{{s.Machine, other.Machine}, {other.Machine, s.Machine}} {
