@@ -20,7 +20,7 @@ const (
 	// maxReportEntries is the number of claims and late counts at which a report takes no more partitions.
 	maxReportEntries = 16384
 	reportTimeout    = 30 * time.Second
-	// maxServiceNames bounds a reporter's cache of service names.
+	// maxServiceNames bounds the cache of service names.
 	maxServiceNames = 4096
 )
 
@@ -30,8 +30,7 @@ var errCursorRegressed = errors.New("a shard needs reports that it had acknowled
 // reporter sends the output of all of the node's partitions to one shard, in order.
 type reporter struct {
 	*Service
-	shard        model.Shard
-	serviceNames map[summary.ServiceHash]string
+	shard model.Shard
 }
 
 // reportPlan is the input of one report. outputs has an element for each partition, nil if the
@@ -164,13 +163,18 @@ func mergeLateServices(totals, sources map[summary.ServiceHash]*lateService) {
 // getServiceName returns the name for hash. It returns "" if the index has been released, which
 // means that every shard has already applied another owner's report.
 func (r *reporter) getServiceName(ctx context.Context, hash summary.ServiceHash, service *lateService) (string, error) {
-	if name, isCached := r.serviceNames[hash]; isCached {
+	r.mutex.Lock()
+	name, isCached := r.serviceNames[hash]
+	r.mutex.Unlock()
+	if isCached {
 		return name, nil
 	}
 	services, err := r.config.Indexes.ListServices(ctx, service.stream, service.epoch)
 	if err != nil && !errors.Is(err, stream.ErrReleased) {
 		return "", err
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.serviceNames == nil || len(r.serviceNames) > maxServiceNames {
 		r.serviceNames = map[summary.ServiceHash]string{}
 	}

@@ -15,6 +15,7 @@ import (
 	"flowdedup/internal/model"
 	"flowdedup/internal/notify"
 	"flowdedup/internal/priority"
+	"flowdedup/internal/summary"
 	"flowdedup/internal/transport"
 )
 
@@ -71,6 +72,8 @@ type Service struct {
 	partitions []*partition
 	// hasPausedGroup is true while a step waits for reports to be applied.
 	hasPausedGroup bool
+	// serviceNames is shared by the reporters.
+	serviceNames map[summary.ServiceHash]string
 	// progressed is notified when a step ends.
 	progressed notify.Broadcast
 }
