@@ -38,6 +38,8 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |
 | [independent-check.md](independent-check.md) | The promises under faults and overload, on separate machines |
 | [contract-check.md](contract-check.md) | The required behaviour checked with a separate client, and the bound on trace size |
+| [partial-partitions.md](partial-partitions.md) | A machine that is cut off from only some of the others |
+| [idle-cost.md](idle-cost.md) | Idle CPU and memory at 200 nodes, and recovery from saturated cores |
 | [scale.md](scale.md) | What broke on 64 and on 1,000 machines |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

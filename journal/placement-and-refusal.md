@@ -13,6 +13,10 @@ Followers use a ring instead. With independent rendezvous choices the number of 
 Poisson distributed, and among 1,000 nodes some would follow five. A ring sorted by zone and machine,
 shifted by the size of the largest domain, is a permutation.
 
+With three zones on five nodes, the only node of a zone holds 16 shard replicas and the others 8. Two replicas above the
+mean now count as one leadership, so it leads at most one shard instead of three or four. The weight is an estimate, and
+the gain under load was not measured. Partitions stay even, because moving one costs a replay.
+
 ## The clock is corrected by intervals, not by midpoints
 A heartbeat shows that the leader's time lies in `[reading, reading + round trip]`. Taking the midpoint
 would move a node by half of any pause that fell inside the exchange. Clamping the current offset into

@@ -92,10 +92,26 @@ now fails the call, and readers avoid it for 30 s.
 [failover changes](failover.md), so they do not isolate the relays. The first (`788a555`, 20 eight-core servers,
 2.4 million spans/s for 60 s, three kills) had a p99 of 155 to 158 ms, a lag of at most 19 s, and passed each client's own
 checks. I released the machines before I saw that the ledgers had not been copied, so its counts are unchecked. The
-second is in the manual. Its kills were 12 s apart instead of 15 s, and its lag reached 44 s; I did not establish why
-it was so much higher.
+second is in the manual. Its kills were 12 s apart instead of 15 s, and its lag reached 44 s.
 
 The simulation passed six seeds at 130 nodes. Its ordinary seeds are too small to use relays.
+
+## The lag of 44 s
+
+The nodes' logs explain it. The first killed node was marked down after 31 s, and the normal lag is 9 s.
+
+| Time | Cause |
+|---|---|
+| 11 s | The heartbeat timeout: 3 s, plus 8 s for finding a leader. The leader was killed just before it would have acted. |
+| 1 s | The election. A new leader starts every timeout again. |
+| 18 s | The overload timeout of 10 s, plus 8 s. The third kill took as long to detect, which shows that this timeout applied. By the code, any two members with a gap of 3 s selected it, although the search for a leader causes such gaps. |
+
+A heartbeat's timeout also included its wait for the search delay. One that was cut short made the node forget the leader.
+
+The leader now pings an overdue member, and allows the 8 s only if it answers. Gaps within that allowance are no longer
+evidence of overload, and a caller's own timeout keeps the leader's address. By the timeouts, a failure is now detected
+after 4 to 6 s at any size. That is tested with 128 metadata services and with a controller for 1,000, and took about 3 s
+with 200 processes. It has **not been run on 1,000 nodes**.
 
 ## Soak
 
@@ -107,3 +123,8 @@ A third ran for 72 minutes at `aff8c3d` with heap profiles, and its 24 runs had 
 10 minutes were 173, 185, 181, 185, 186, 187 and 191 MB on one long-lived node, and 178 to 188 MB on the other. The first
 node's live heap grew by 9.9 MB in the last 50 minutes, of which 8.6 MB was the materializer's shape cache. Once-only flows
 fill that cache slowly, and it is emptied at its size limit.
+
+A fourth ran for 39 minutes with a heap sample every 32 KiB. RSS reached 214 and 226 MB after 15 to 20 minutes, and was 219
+and 224 MB after 30 to 35. Over 15 minutes, the only growth on both nodes that was not a buffer was 1.2 to 1.4 MB of service
+names for late counts, which each shard's reporter cached separately. They now share one cache. Faults move the live heap
+between 19 and 61 MB, so single samples say little.

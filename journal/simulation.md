@@ -191,10 +191,8 @@ The second was one of a class. A biased run had one partial partition of 36 s in
 | Change | Seeds with a refusal |
 |---|---|
 | Handing over to the next node, alone | 12 of 300. In six, a peer of the cut-off machine was suspended in its place. In six, the machine led the metadata group and marked its peers down. |
-| Members also report whom they reach, while decisions are behind | 2 of 1,000. In both, the machine led the metadata group, and its work had moved after 17 s, too late for the lag limit of 20 s. **Open.** |
-| Relaying calls through a third node | Not built. It would cover clusters of every size, but changes the data path. |
-
-The reports are limited to 16 members, and were not measured under overload.
+| Members also report whom they reach, while decisions are behind | 2 of 1,000. In both, the machine led the metadata group, and its work had moved after 17 s, too late for the lag limit of 20 s. |
+| Relaying calls through a third node | [Built later](partial-partitions.md), in place of the reports. |
 
 At `5b86a29`, which has these fixes, 10,020 seeds passed and none failed: 5,488 from 4000000 on, 3,599 from 4100000 and
 933 from 4200000. Each run was stopped from outside, so the seeds then in progress have no result.
