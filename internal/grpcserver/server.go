@@ -5,8 +5,9 @@
 // golang.org/x/net/http2.
 //
 // Each connection has one goroutine, which reads frames and passes message bytes to the Call as they arrive. It
-// never waits for a Call's result, and the Handler alone bounds message memory. Windows are granted at once, except after
-// a refusal. A complete message is handled on another goroutine, which writes the whole response in one system call.
+// never waits for a Call's result, and the Handler alone bounds message memory. Flow-control windows are granted at
+// once, except after a refusal. A complete message is handled on another goroutine, which writes the whole response
+// in one system call.
 package grpcserver
 
 import (
