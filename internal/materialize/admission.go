@@ -132,6 +132,7 @@ func (t *traversal) admitNeighbors(
 }
 
 // admitNeighbor follows the link between deferred.member and candidate for the group g of v, or makes it wait.
+// deferred collects the waiting links of that member, so that they share one task.
 func (t *traversal) admitNeighbor(
 	snapshot *registry.Snapshot, g *group, v *visit, candidate neighbor, deferred *deferral,
 ) {

@@ -17,7 +17,8 @@ func (k RecordKey) IsProvisional() bool { return k.Bucket >= provisionalOffset }
 // GetBucketStart returns the start of the bucket of a record or of a provisional group.
 func (k RecordKey) GetBucketStart() model.Time { return k.Bucket % provisionalOffset }
 
-// NewProvisionalHeader returns the header of the empty provisional group with key record.
+// NewProvisionalHeader returns the header of the empty provisional group with key record. Member 0 of every group is
+// in its header, so this one has a placeholder there, whose start bounds the reach as a representative's does.
 func NewProvisionalHeader(record RecordKey) *Header {
 	return &Header{Representative: model.TraceKey{Start: record.GetBucketStart()}, MemberCount: 1}
 }
