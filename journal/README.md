@@ -23,6 +23,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [assembly-engine.md](assembly-engine.md) | The memory layout of open and closed traces |
 | [claims.md](claims.md) | Exact counts, and one winner for each flow |
 | [link-groups.md](link-groups.md) | Following links in time order |
+| [link-speed.md](link-speed.md) | The cost of linked traces |
 | [store-speed.md](store-speed.md) | The cost of storing representatives and linked traces |
 | [large-traces.md](large-traces.md) | Storing and reading a trace that is larger than memory |
 | [read-path.md](read-path.md) | Searching and comparing a day of flows |
