@@ -1,5 +1,7 @@
 # Admission under overload
 
+The sections up to [Bursts](#bursts) describe the first design, which that one replaced.
+
 ## Problem
 
 At three times capacity, five 2-core machines acknowledged 24% of capacity ([independent-check.md](independent-check.md)).
@@ -92,3 +94,83 @@ Other jobs ran on the same cores during the first two, and capacity was not meas
 | 280,000, then 1,400,000 for 50 s, then 280,000 | 299,000 spans/s. Requests took up to 9 s at the start of the overload. Refusals ended after 7 s. |
 
 Nothing collapses any more, but 80% of capacity is not reached reliably. What remains is the cost of storing torn traces.
+
+## Bursts
+
+### Problem
+
+The first design was metastable. Its throughput under overload was below 70% of capacity, so a backlog of retries at
+that load never drained. Three nodes on one core with a capacity of about 380,000 gzip spans/s acknowledged 259,000 of
+1,400,000, and still refused 40 s after the load had fallen to 330,000. Their profile: 23% scanning, 21% inflating requests
+again for storing, 15% reading connections (7% at capacity) and 9% assembly. Three more causes were found by reading:
+
+- A backlog of complete flows above 10 s deferred incomplete shapes without limit, and so retained every stream.
+- Refusal began when the oldest request had waited 2 s. The newest then waits that times the overload factor.
+- Go's memory limit was the whole budget, but does not count the executable.
+
+### Method
+
+Pinned processes on one core, tmpfs, no TLS, a 30 s window, and single unverified runs unless noted. The machine was
+shared: a fixed task on the servers' core took between 0.7 and 1.1 ms, and changed within seconds. **Capacity is therefore
+known only to about 25%, and no change below was timed alone.** The gains are shares of CPU profiles.
+
+### Which requests to refuse
+
+Counted offline, admitting 30% of 1,150,000 spans/s for 60 s:
+
+| Choice | Traces | Torn | Shapes of 4,000 flows | Shapes of 40,000 flows |
+|---|---|---|---|---|
+| Random | 5.5 M | 79% | 50,000 | 261,000 |
+| Connections take turns (first design) | 5.2 M | 77% | 15,000 | 110,000 |
+| **All nodes for a part of each 5 s** | 3.3 M | 14% | 34,000 | 133,000 |
+| The same, 10 s | 3.2 M | 7% | 26,000 | 97,000 |
+| The same, 20 s | 3.1 M | 4% | 21,000 | 77,000 |
+
+I had expected bursts to make fewer shapes too. They do not, because each end of a burst tears differently. I chose them
+because most traces stay whole, and because a client that retries on its connection is admitted within the window. With
+a 10 s period, gzip requests waited over 4 s. Commit 0d15e11 has the first design with the other changes of that time.
+
+### The length of a burst
+
+| Controller, in the fluid model of `duty_cycle_test.go` | Throughput | Highest backlog |
+|---|---|---|
+| Proportional-integral on the lag | 80-104% | 13-79 s, in a limit cycle |
+| On the unfinished requests, with capacity as the mean of the admitted and finished rates | 100% | 11-14 s |
+| **The same with the rules below** | 99-102% | 10-24 s |
+
+The model has no tearing and no start of a bucket. Real runs needed these rules:
+
+| Observation | Rule |
+|---|---|
+| The share took 40 s to fall, while nodes refused parts of each burst. | The first interval is 5 s, and counts refusals. |
+| A low first estimate left the core 45% idle. | The estimate grows without a backlog. Growth by 10 or 25% oscillated. |
+| A new leader admitted everything for 9 s. The lag reached 42 s, and throughput fell to 91,000. | It resumes the share. |
+| After a crash of all nodes the estimate was so low that the core was 68% idle. | Bursts end with an excessive lag. |
+
+### The cost of a burst
+
+| Change | Before | After |
+|---|---|---|
+| Cached status, and one read a second between bursts: reading connections | 18% | 9% |
+| Admitted requests wait at the client: allocation and collection, uncompressed | 20% | 10% |
+
+### Results
+
+Five nodes in three zones, 230,000 gzip spans/s, 16,000 flows in 1-minute buckets, retries for a minute. A zone is paused
+from 45 to 70 s, and all nodes are killed at 100 s and started at 110 s. With 4,000 flows the first design recovered too.
+
+| Design | Result |
+|---|---|
+| First | Still refusing at the end, 170 s after the restart. The clients' backlog was growing, and the disks were at their limit. |
+| Bursts | Refusals ended 120 s after the restart. The load alone then took 85-99% of the core. |
+
+Adding five nodes to five at 250,000 spans/s with 4,000 flows, and draining and removing them, refused nothing.
+
+### Failures
+
+- In three runs the generator lacked CPU time and sent up to 150 s late, in disorder. Bursts then tear like a random
+  choice. Side by side they acknowledged about 215,000 spans/s and the first design 320,000, and the recovery failed.
+- With a 512 MiB budget at 385,000 uncompressed spans/s, the live heap was 345 MB. RSS stayed at 483 MiB under overload,
+  but the collector ran four times a second, and about 210,000 spans/s were acknowledged.
+- A bucket's start under overload stores about 40,000 shapes instead of 4,000, which takes 20 s of the core. Refusals take
+  another 7 to 9%. These two keep a one-core cluster below 80% of its capacity. Larger ones were not measured.
