@@ -27,6 +27,8 @@ const (
 
 const (
 	overloadReason = "the cluster is overloaded"
+	// maxTransientLag is far below the limits above, so that a backlog slows clients before it causes refusal.
+	maxTransientLag = 5 * time.Second
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
 	// Above maxCompleteBacklog, complete flows are stored alone. It exceeds the backlog of a steady overload, because
@@ -38,6 +40,9 @@ const (
 func (s *State) getLag(cursor model.Time) time.Duration {
 	return max(0, s.Time.Sub(cursor)-s.Settings.Window)
 }
+
+// IsBehind reports whether decisions lag by more than a takeover or the start of a bucket explains.
+func (s *State) IsBehind() bool { return s.getLag(s.CompleteCursor) > getNormalLag(s)+maxTransientLag }
 
 // IsRefusingAll reports whether the cluster admits no request.
 func (s *State) IsRefusingAll() bool { return s.Refusal != "" && s.AdmittedPercent == 0 }

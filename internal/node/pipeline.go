@@ -135,8 +135,8 @@ func (p *pipeline) admitRequest(clientAddress string) error {
 		return err
 	}
 	err := p.admission.AdmitRequest(p.ranker.RankRequest(clientAddress))
-	if err != nil && !state.IsOverloaded {
-		// Otherwise the lag of this node's partitions would make the other nodes refuse too.
+	if (err != nil || state.IsBehind()) && !state.IsOverloaded {
+		// Otherwise the lag of this node's partitions would grow until every node refuses.
 		p.node.Gate.SuspendPriority()
 	}
 	return err

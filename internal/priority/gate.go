@@ -88,7 +88,7 @@ func (g *Gate) YieldToRequests() {
 // HasBackgroundWork reports whether background work is running or waiting.
 func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.isActive() }
 
-// SuspendPriority follows a refusal. A node that refuses requests must not delay the work that ends its backlog.
+// SuspendPriority lets background work compete equally with requests for suspensionTime, so that it can catch up.
 func (g *Gate) SuspendPriority() {
 	if g != nil {
 		g.backgroundSlices.suspendWaiting(suspensionTime)
