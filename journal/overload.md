@@ -162,9 +162,16 @@ from 45 to 70 s, and all nodes are killed at 100 s and started at 110 s. With 4,
 | Design | Result |
 |---|---|
 | First | Still refusing at the end, 170 s after the restart. The clients' backlog was growing, and the disks were at their limit. |
-| Bursts | Refusals ended 120 s after the restart. The load alone then took 85-99% of the core. |
+| Bursts | Refusals ended 113 s after the restart. Verified, without a violation. The load alone then took 85-99% of the core. |
 
 Adding five nodes to five at 250,000 spans/s with 4,000 flows, and draining and removing them, refused nothing.
+
+Three nodes with 1 GiB each, 4,000 flows and one bucket were offered 1,650,000 uncompressed spans/s for 5 minutes. They
+acknowledged **291,000 spans/s**, with no violation and exact counts. The slowest attempt took 6.2 s. That is 53% of the
+550,000 that I had extrapolated from CPU use, but the machine was slower during this run, and a measurement of capacity
+beside it failed. The load then fell to 385,000, which took 93-99% of the core. Refusals ended within 20 s, **resumed at
+about 7% of the requests, and continued until the run ended 70 s after the overload.** An earlier build on a quieter
+machine stopped refusing after 22 s.
 
 ### Failures
 
