@@ -17,6 +17,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [wake-ups.md](wake-ups.md) | Commit pacing, timers, buffers and the processor count |
 | [read-batching.md](read-batching.md) | Reading client sockets once per commit, group size and huge pages |
 | [scheduling.md](scheduling.md) | Priority for requests over background work, and running on one processor |
+| [profile-guided-optimization.md](profile-guided-optimization.md) | A compiler profile, which gained nothing in a cluster |
 | [routing.md](routing.md) | Routing summaries against routing whole spans |
 | [index-replication.md](index-replication.md) | Sending the epoch index to the follower against rebuilding it |
 | [index-encoding.md](index-encoding.md) | A smaller index, and where each span's bytes go |

@@ -89,6 +89,9 @@ and memtables, that growth and the storing path. By calculation, the target is w
 spans/s a node. It was not measured with the default lookback. Slots of 12 bytes would save 10 more bytes, but have no
 room for both the 72-bit key and two exact times.
 
+A subtable of 30 slots is rebuilt after about four insertions. Adding up to 20 slots at each rebuild changed nothing (246, 218
+and 253 ns a span against 245, 218 and 256) and took 7% more table memory, so it was reverted.
+
 ## Mistakes
 
 - The first version discarded and replayed a partition after any scratch error. On a full disk the replay would fail in the

@@ -72,6 +72,18 @@ the speed of the code and the number of cores, that floor does not fall with eit
 profile at 700,000 spans/s, where the two nodes took 1.25 and 1.67 s, background work had under 10% of the core, indexes
 about 10% and page faults up to 18%. The *idle* runs were not profiled.
 
+## Clients that wait for acknowledgements (*busy*)
+
+Such clients keep the cores saturated with a queue that is too short for refusal, so background work starved until its lag
+stopped the cluster. Priority is now suspended while the lag is 5 s above normal, which slows those clients instead.
+Single unverified runs of `bench --concurrency N --compression gzip --window 5s --bucket 30s`:
+
+| Three nodes | Before | After |
+|---|---|---|
+| On one core, 64 requests | Refusals from 40 s on, almost nothing accepted from 60 to 80 s, lag 56 s | No refusal in 90 s, lag at most 18 s |
+| On one core, 512 requests | Nothing accepted from 60 to 80 s, lag 60 s | Refusals from 20 s on, lag 49 s |
+| On a core each, 256 requests | Not run | 930,000 spans/s, no refusal, lag at most 14 s |
+
 ## CPU time, and one processor (*idle*)
 
 Three nodes on eight cores, 600,000 uncompressed spans/s on disk. Each pair ran side by side, always on the same two sets of
