@@ -30,6 +30,8 @@ type follower struct {
 	isUnreliable bool
 	// isRolledBack is true if the member has lost entries that it acknowledged in this term.
 	isRolledBack bool
+	// hasHeartbeatResponse is true if Raft has received one since the last tick.
+	hasHeartbeatResponse bool
 }
 
 func (l *leadership) getFollower(id uint64) *follower {
@@ -43,6 +45,15 @@ func (l *leadership) recordResponse(id uint64) {
 	state := l.getFollower(id)
 	// Only a validated replica responds, so isRolledBack can stem only from a delayed probe.
 	state.hasAnswered, state.silentTicks, state.isRolledBack = true, 0, false
+}
+
+// acceptHeartbeatResponse admits one response a tick from a member that is behind. Raft answers each with up to
+// maxAppendSize of the log, and a member that resumes after a pause sends thousands at once.
+func (l *leadership) acceptHeartbeatResponse(id uint64) bool {
+	state := l.getFollower(id)
+	isAccepted := state.currentTicks > 0 || !state.hasHeartbeatResponse
+	state.hasHeartbeatResponse = true
+	return isAccepted
 }
 
 func (l *leadership) isActive(candidate member) bool {
@@ -100,7 +111,7 @@ func (l *leadership) updateFollowers() {
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
 		state := l.getFollower(id)
-		state.matchIndex = progress.Match
+		state.matchIndex, state.hasHeartbeatResponse = progress.Match, false
 		state.silentTicks++
 		state.currentTicks++
 		state.isUnreliable = state.isUnreliable || state.silentTicks >= electionTicks

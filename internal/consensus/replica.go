@@ -132,6 +132,10 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 		if message.Commit = new(min(message.GetCommit(), last.Index)); last.Term != message.GetTerm() {
 			message.Commit = nil
 		}
+	case raftpb.MsgHeartbeatResp:
+		if r.leadership != nil && !r.leadership.acceptHeartbeatResponse(message.GetFrom()) {
+			return
+		}
 	case raftpb.MsgAppResp:
 		if r.leadership != nil && message.GetTerm() == r.leadership.term && message.GetIndex() > last.Index {
 			return

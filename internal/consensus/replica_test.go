@@ -48,6 +48,33 @@ func TestHeartbeatCommitsOnlyEntriesThatMatchLeader(t *testing.T) {
 	}
 }
 
+func TestBurstOfHeartbeatResponsesCausesOneAppendPerTick(t *testing.T) {
+	r := startFollower()
+	receive := func(from uint64, kind raftpb.MessageType) {
+		r.receiveMessage(&raftpb.Message{Type: kind.Enum(), From: &from, Term: new(uint64(3))})
+	}
+	require.NoError(t, r.node.Campaign())
+	for _, kind := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
+		receive(1, kind)
+		receive(2, kind)
+	}
+	r.leadership = &leadership{replica: r, term: 3, firstIndex: 4, followers: map[uint64]*follower{}}
+	r.node.Ready()
+	for range 2 {
+		for range 1000 {
+			receive(2, raftpb.MsgHeartbeatResp)
+		}
+		appendCount := 0
+		for _, message := range r.node.Ready().Messages {
+			if message.GetType() == raftpb.MsgApp {
+				appendCount++
+			}
+		}
+		require.Equal(t, 1, appendCount)
+		r.leadership.updateFollowers()
+	}
+}
+
 func TestNewerFormatVersionIsRefused(t *testing.T) {
 	s := &store{disk: vfs.NewMem(), directory: "/raft", logger: slog.New(slog.DiscardHandler)}
 	require.NoError(t, s.openDatabase())
