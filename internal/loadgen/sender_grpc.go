@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
@@ -51,6 +52,8 @@ func buildDialOptions(config *Config) []grpc.DialOption {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{})),
+		// The default pool would take 1 MiB for each compressed body of over 32 KiB.
+		experimental.WithBufferPool(mem.NewTieredBufferPool(256, 4<<10, 16<<10, 64<<10, 128<<10, 256<<10, 1<<20)),
 		// A pooled buffer for a whole request makes one system call per request.
 		grpc.WithWriteBufferSize(min(max(config.BatchSize*512, 32<<10), 256<<10)),
 		grpc.WithReadBufferSize(4 << 10),
