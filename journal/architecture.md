@@ -16,6 +16,14 @@ before the code was written, and the alternative was not built.
 | A link is summarized for its target only | For its source as well | With the target's copy alone, a link's source is known to be closed only one window after the link arrives, which would seal buckets two windows after their end. |
 | Each index has one label per span | Two labels for one window after a change of `tag_keys` | A trace takes the rules of the bucket in which it opened, which the writer cannot know. An index names its rules, and a holder derives it again if they are not the reader's, so no timing assumption is needed. |
 
+## Departures from the specification
+
+| Specified | Built | Why |
+|---|---|---|
+| Incomplete shapes are stored after complete ones | Also in the same commit, while the shard is on schedule | Both are in the same requests, which [are then read once](store-speed.md). |
+| A link means its target's nearest window | The nearest that opens by 45 s after the bucket ends | The exact rule [contradicts the deadline](link-groups.md#what-cannot-be-exact). A group can gain an extra trace, and loses none. |
+| Two limits on a request | A [third](../docs/ingest.md), on resources repeated over many traces | Each stored trace has its own copy of its resource. |
+
 ## Peer transport
 
 gRPC between peers would cost three goroutines and two 32 KiB buffers per connection. A node of a 200-node cluster has

@@ -36,6 +36,21 @@ memtable grow with the memory budget.
 Commands of 4 KiB, proposed one at a time per group, cost 168 ns per byte (one run, profiler on), or
 0.7 ms each. Callers should therefore combine small writes into one command.
 
+## A replica that resumes after a long pause
+One of eight clusters in a run of 200 random faults stopped committing for over 2 minutes (seed 14691 at 65db3e0, 24 nodes
+on two saturated cores). A node had been paused for 4.5 minutes while the test copied its directory. A profile that I had
+taken for another reason showed both other nodes inside one delivery, reading log entries. The resumed node had answered every
+heartbeat in its socket buffers, and Raft sends a probed follower up to 1 MiB for each response. The event loop is shared,
+so the metadata group stopped too. The simulation cannot find this, because CPU time costs no virtual time.
+
+The leader now passes on one heartbeat response a tick from a member that is behind. With three nodes on one core, 3,000
+spans/s and a pause of 120 s, in one run each:
+
+| In the 20 or more seconds after the pause | Before | After |
+|---|---|---|
+| Peak RSS of the other two nodes, from 181 MB | 4,299 and 4,470 MB | 183 and 187 MB |
+| `/api/v1/stats` answered within 1 s | 0 of 20 | 20 of 20, with a lag under 2 s |
+
 ## Disk errors
 Pebble panics when a write to its write-ahead log fails. Recovering that panic looked sufficient and
 passed a scripted test, but the simulation found that a failure during log rotation unwinds through an
