@@ -21,8 +21,9 @@ import (
 	_ "unsafe" // for go:linkname
 )
 
-// collectionInterval is not a round number, so that no other goroutine is runnable during a collection.
-const collectionInterval = 10*time.Second + 7919*time.Nanosecond
+// collectionInterval is not a round number, so that no other goroutine is runnable during a collection. With large
+// link groups, the verifier alone leaves 600 MB of garbage a second.
+const collectionInterval = 3*time.Second + 7919*time.Nanosecond
 
 // maxMemorySize ends a run that allocates without bound. No collection happens while virtual time stands
 // still, and a context with about 900 children makes its map, whose keys all hash alike here, split for ever.
