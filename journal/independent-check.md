@@ -305,3 +305,110 @@ partition's successor, and the materializer's tests wait for deferred links. The
 socket error.
 
 With relays enabled from three members on, 100 random local faults at 788a555 gave no violation.
+
+## Fourth check, on one machine, on commits 65db3e0 and d5a8140
+
+Made by two more models, which wrote no product code or test. **The nodes were processes on one machine**, a 32-core AMD
+EPYC VM that ran other jobs on its other cores. Each had TLS, a network namespace and a tmpfs, so these runs test no power
+loss, slow disk, wrong clock or real network. The recorders are those above. Each run was made once.
+
+**No run found lost data or a wrong answer. These targets were missed: no error and at most 1 s with one failed node,
+catching up within 30 s, no late span, resizing without refusal, and the throughput under overload.**
+
+### Faults
+
+Five nodes in three zones, gzip, a 20 s window, 1-minute buckets, and clients that retry for a minute. The generator's five
+cores cannot saturate five one-core nodes. For A7 and A8, a busy loop therefore took half of each node's core, in slices of
+about 2 ms, and the load had 20,000 flows. That is harsher than a slower core, and flows were stored five times as often as
+by default. A closed loop (`--concurrency 400`) averaged **907,000 spans/s** over a minute, with 71 refusals and a lag of at
+most 17 s. I took that as the peak. It may be too high: without a fault, the nodes used about 80% of their CPU time in A7,
+and 70 to 80% in A8.
+
+| Run | Commit | Cores a node; lookback | Spans/s | Spans acknowledged | Traces counted; expected | Last complete record after close | Violations |
+|---|---|---|---|---|---|---|---|
+| A7 | 65db3e0 | 0.5; 5 s | 630,000, 70% of the peak | | | | **Not verified** |
+| A8 | 65db3e0 | 0.5; 5 s | 500,000, 55% | 373 M | 55,760,907; 55,753,024 to 57,648,361 | 58 s | 0 |
+| A9 | d5a8140 | 1; 2 s | 1,000,000, at 50 to 60% CPU use | 262 M | 39,052,735; 39,043,737 to 40,697,389 | 22 s | 0 |
+| A10 | d5a8140 | 1, disturbed; 2 s | 1,000,000 | 74 M | 11,619,178; 11,610,775 to 11,985,323 | 28 s | 0 |
+
+**In A7, one dead node caused an overload from which the cluster did not recover.** The metadata leader was killed for
+40 s. The other four were saturated, refused from the 8th second on, and took up to 5.6 s. They had caught up after 25 s,
+but bursts began at 32 s, just after its Raft replicas had been replaced. The lag reached 61 s, 45 s after the node had
+returned. `status --wait` then succeeded while clients still had a backlog, and a 20 s pause of another node followed. The
+lag reached 98 s, 969,384 spans were late, and nothing was admitted in the last 55 s. I killed the generator there: with
+`--max-queued-spans 12000000` it had grown to 51 GB and exhausted the machine's memory, which may have worsened the last
+minute. Commit a476557 reduces its buffers, and is in none of these runs.
+
+Without a fault, the slowest request took 1.7 s in A8 and 0.9 s in A9, and the lag reached 16 and 15 s. The columns describe
+the nodes that did not fail.
+
+| Fault | A8: refusals | Slowest | Highest lag | A9: refusals | Slowest | Highest lag |
+|---|---|---|---|---|---|---|
+| SIGKILL, 40 s | **2,428** | **4.9 s** | 21 s | 0 | 0.78 s | 19 s |
+| Pause, 20 s | **256** | **3.2 s** | 19 s | 0 | 0.51 s | 14 s |
+| Partition from the nodes and the client, 20 s | 0 | **1.5 s** | 15 s | 0 | **1.16 s** | 18 s |
+| Partition from two nodes, 20 s | 0 | **1.4 s** | 19 s | 0 | 0.21 s | 9 s |
+| Emptied disk | **3,658** | **6.7 s** | 26 s | | | |
+| Disk rolled back by 12 s | **15,511** | **7.2 s** | **43 s** | | | |
+| Full disk, 20 s; the node exits | **5,208** | **6.7 s** | 27 s | | | |
+| Rolling restart, each step after `status --wait` | **50,643** | **8.0 s** | **62 s** | | | |
+| Adding five nodes, on the same five cores | **1,194** | 4.2 s | 11 s | 0 in the first 11 s | 1.2 s | 11 s |
+| Draining and removing them | **2,138** | 10 s, the timeout | 23 s | | | |
+| A zone partitioned, 25 s | 11,437 | 8.2 s | 30 s | | | |
+| SIGKILL of all, 10 s | 15,023 | 5.9 s | 43 s | | | |
+
+- In A8, no span was late before the rolling restart, which made **228,853** late. The zone outage and the kill of all added
+  191,522. The load ended about 40 s after the last restart, with refusals continuing, so **recovery was not measured**.
+- In A9, no span was late. My limit on tmpfs use ended the load 11 s after the nodes were added. The probe saw the
+  documented decrease of `spans_accepted` once.
+- A10 was to complete the resizing: 72,155 refusals, 1,861 timeouts and 602,067 late spans. By my mistake, A9's nodes were
+  still answering its probe, with 26 to 44% of the same cores. **No run shows resizing with spare CPU time.**
+
+### Overload
+
+On d5a8140, three nodes shared one core, with 4,000 flows in 1-minute buckets, which is the default rate of storing. A closed
+loop averaged 409,000 gzip spans/s over a minute, without refusal. The generator then scheduled 1,227,000 for 5 minutes,
+without retries, and 286,000 with another seed for 2 minutes.
+
+| Target | Result |
+|---|---|
+| Memory and disk within budget | At most 0.65 of 2 GiB, and 2.4 of 7.2 GiB. Neither budget was reached. |
+| Nothing acknowledged is lost | 10,014,594 traces, exact. The last complete record came 48 s after its bucket closed. |
+| Throughput above 80% of capacity | **Missed: 160,000 spans/s, 39%.** By minute: 170,000, 202,000, 109,000, 100,000, 217,000. |
+| Refusals end within 60 s | After 22 s, and they did not resume. |
+
+A bucket had 30,000 to 39,000 records instead of 4,000, and the lag reached 55 s. The generator was at its memory limit and
+used up to 8.4 of its 9 cores. It dropped 4% of the requests from its own queue, and acknowledgements came up to 12.6 s after
+the scheduled time, although no attempt took over 7.3 s. Both tear more traces, by an unknown amount.
+
+I did not use the author's script for this run. It takes capacity from 100 s of a 5-minute bucket, stores a fifth as many
+flows a minute as the default, and has no TLS.
+
+### Other histories, on 65db3e0
+
+| Check | Result |
+|---|---|
+| The Python client of the third check, with TLS, under 24 faults that now include full and partial partitions | Every promise of that table was kept. |
+| New in it: links older than a lookback (joined, or cancelled by a nearer window and never readable), two random link graphs against its own oracle, and large traces that differ only in their times | Kept, twice each |
+| Upgrade from e886078 at 20,000 spans/s, after SIGTERM and after SIGKILL of all, each followed by an emptied disk | No violation, and exact trace counts. The old binary refuses the directory. |
+| `gen --verify --rate 200000 --compression gzip --pair-links 0.2 --duplicates 0.1 --stragglers 0.15 --late 0.02` for 2 minutes, with a 30 s lookback | No violation. 3,582,086 traces and 484,857 late spans, both exact. |
+
+A8, A9 and the overload run cover the rows of [Promises](#promises) with evidence V or P, except for power loss. The third
+check's list of promises that only tests cover still applies.
+
+### Review of the changes since e886078
+
+Reading most server changes up to 2a05a2b (not 52aefc6 or 901cee3) found no loss and no wrong answer.
+
+| Subject | Verdict |
+|---|---|
+| A link ignores a nearer window that opens over 45 s after its bucket ends | A documented deviation. Up to 120 s it is a chosen margin, not an impossibility. It can only add a member. |
+| A link to a forgotten window | A reading that the specification allows, but does not require |
+| Replacing invalid UTF-8; rejecting a span whose parent or link ID has the wrong length | Conform |
+| Status 413 for a large resource that many traces repeat | A documented deviation: a valid request under 64 MiB can be refused. |
+| Complete flows waited for up to 12,288 incomplete shapes | Fixed in 0061334. Both still share a batch, although the specification says "after". |
+| Simulated partial partitions could cut no route | Fixed in fed48d0 |
+| Changes to the verifier, the durability oracle and the partial-partition test | As strict |
+| The simulator collects garbage every 3 s instead of 10 s (ed6b861) | As strict for every promise. The memory limit is unchanged and still ends unbounded growth, but tolerates three times the rate of garbage. |
+| `TestOverloadKeepsThroughputAndEnds` | **Weaker**: its bound on the wait follows the product's limit, from 2 s to 3.5 s. Its throughput bound is unchanged. |
+| The other unit tests of admission, priority and ingest | They follow changed designs. The deleted one tested a deleted controller. |
