@@ -128,3 +128,6 @@ A fourth ran for 39 minutes with a heap sample every 32 KiB. RSS reached 214 and
 and 224 MB after 30 to 35. Over 15 minutes, the only growth on both nodes that was not a buffer was 1.2 to 1.4 MB of service
 names for late counts, which each shard's reporter cached separately. They now share one cache. Faults move the live heap
 between 19 and 61 MB, so single samples say little.
+
+A fifth, at `65db3e0`, had no shape cache. RSS [still rose](../docs/scale.md#soak) by 6 and 19 MB from minutes 10 to 20
+on, of which 3 and 5 MB came in the last half hour. So the shape cache was not the whole cause, and the rest is unknown.
