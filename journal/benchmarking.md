@@ -5,7 +5,7 @@
 Every target needs three runs of two commits, and a third of them last over ten minutes. To finish in an hour on two
 machines, clusters had to run side by side.
 
-## What failed
+## What failed in the first attempt
 
 - **Large data on tmpfs.** Seven clusters with about 100 GB on tmpfs stalled a whole virtual machine: one cluster's cost
   rose from 2,500 to 155,000 ns a span.
@@ -16,6 +16,42 @@ machines, clusters had to run side by side.
 - **The benchmark's lookback is 5 s**, also with 10-minute buckets, so memory needed runs of its own.
 - **Verifying a million records** takes about 500 CPU-seconds, even after moving spans instead of copying them and a faster
   JSON decoder, which together took the comparison from 40 to 25-30 µs a span on a busy core.
+
+That attempt measured `fa56768`: 554, 574, 507, 227 and 175 thousand spans per CPU-second in A to E, a p99 of 598 ms in F,
+where the nodes shared two cores, 288 bytes in G, and 44% and 58% in J and K. G had one run, the baseline lacked runs in I to K,
+the long rows did not alternate, and the peak was not verified. Its profile also counted the logs' syncs as Pebble's,
+because they go through Pebble's `vfs` package.
+
+## The second attempt
+
+Cores, disk and memory were assigned to each run beforehand, and the schedule was rehearsed with shortened times.
+
+| Machine | Baseline's turn | Current commit's turn |
+|---|---|---|
+| Dedicated | 8 minutes. G throughout. N, which is a current run; then B, C, E and H; then A, D and F; then the reads. | 10 minutes. G, and F with H, L and M on tmpfs; then A; then B; then C, D and E; then the reads. |
+| Shared | One bucket: I, J and K | One bucket: I, J and K, and beside them the four systems of the peer table in turn |
+
+A run is sealed and verified on other cores while the next one starts.
+
+- **A closed loop finds the peak** in one verified run. An open loop above capacity drops requests, which tears traces and
+  lowers the result.
+- **The verifier replays on four cores**, so that a run ends before the next minute. Its gain alone was not timed.
+- **The baseline sustains J and K** on five cores and tmpfs. Its earlier collapses came from shared cores and a full disk.
+
+| Failed or disturbed | Cause | In the cells |
+|---|---|---|
+| The first run of each commit beside the peers was interrupted. | I, J and K took 31 GB of disk, more than estimated, and these runs exceeded the total budget. | No. Their later runs used tmpfs, and one pair was repeated between the second and third rounds. |
+| The baseline's second runs of I, J and K | Another job used nearly all memory for 75 s. I's p99 was 2.9 s. | Yes |
+| The Collector's first two runs stalled for over 10 s at a time, and evicted 7 to 8% of the traces. | I blamed the first run's three cores, but five changed nothing. A third of its CPU time was system time. The cause was not found. | Yes |
+| p99 of 557 to 1,712 ms in the current C, D and E | I had budgeted the disk's bandwidth, but not its latency under three clusters' simultaneous storing. One run with only C on the disk gave 105, 109 and 121 ms. There was no time to repeat them apart. | Yes |
+| Refusals in every run of F and N | With a core for each node, a kill leaves 105% of capacity on the others. With two shared cores, as in the first attempt, it left all the CPU time. The baseline's peak, on tmpfs, cost 2,660 ns a span, against 6,300 or more in C. | Yes |
+
+F and N are far worse than the 20 to 30 s runs of [scheduling.md](scheduling.md) at the same rate, which had a 10 s window and no
+verification. The difference was not explained. In the first rounds on the shared machine, the host withheld up to 4% of the CPU time.
+
+Queries of the 144-bucket store took up to twice as long as in the first attempt: 873 ms against 496 for Grafana's
+dependencies, and 481 against 338 for the listing. The block cache is smaller now, and this store was 50 minutes older
+than the queries. The builds were not compared on one store, so the cause is unknown.
 
 ## Tuning the peers
 
