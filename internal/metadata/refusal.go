@@ -27,8 +27,8 @@ const (
 
 const (
 	overloadReason = "the cluster is overloaded"
-	// maxTransientLag is far below the limits above, so that a backlog slows clients before it causes refusal.
-	maxTransientLag = 5 * time.Second
+	// maxTransientLag is below the limits above, so that a backlog slows clients before it causes refusal.
+	maxTransientLag = 12 * time.Second
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
 	// Above maxCompleteBacklog, complete flows are stored alone. It exceeds the backlog of a steady overload, because
