@@ -164,7 +164,9 @@ func (d *DutyCycle) updateShare(load ClusterLoad) {
 		d.idleIntervalCount = 0
 	}
 	d.wasLagExcessive = d.wasLagExcessive || load.IsLagExcessive
-	hasEnded := !hasBacklog && (totals.refusedCount == 0 || d.wasLagExcessive) ||
+	// Nodes that fail one after the other can briefly count as a refusing majority, and leave a backlog.
+	wasTransient := totals.isOnset && !load.AreNodesRefusing && !d.wasLagExcessive
+	hasEnded := wasTransient || !hasBacklog && (totals.refusedCount == 0 || d.wasLagExcessive) ||
 		d.idleIntervalCount > maxIdleIntervalCount
 	if d.share == 0 || admittedRate <= 0 || hasEnded {
 		d.share, d.wasLagExcessive = 0, false

@@ -182,3 +182,15 @@ func TestAdmissionIsOneIntervalOfEachPeriod(t *testing.T) {
 		require.True(t, IsAdmittedAt(start.Add(offset), 100))
 	}
 }
+
+func TestTransientMajorityOfRefusingNodesStartsNoBursts(t *testing.T) {
+	var cycle DutyCycle
+	start := model.Time(1_000_000)
+	for elapsed := time.Duration(0); elapsed < 4*Period; elapsed += time.Second {
+		now := start.Add(elapsed)
+		require.Equal(t, 100, cycle.UpdatePercent(ClusterLoad{
+			Time: now, Cursor: start, NormalCursor: now, AdmittedCount: 10, RefusedCount: 5,
+			AreNodesRefusing: elapsed == time.Second,
+		}), "after %s", elapsed)
+	}
+}
