@@ -75,7 +75,7 @@ about 10% and page faults up to 18%. The *idle* runs were not profiled.
 ## Clients that wait for acknowledgements (*busy*)
 
 Such clients keep the cores saturated with a queue that is too short for refusal, so background work starved until its lag
-stopped the cluster. Priority is now suspended while the lag is 5 s above normal, which slows those clients instead.
+stopped the cluster. Priority was then suspended while the lag was 5 s above normal, which slows those clients instead.
 Single unverified runs of `bench --concurrency N --compression gzip --window 5s --bucket 30s`:
 
 | Three nodes | Before | After |
@@ -83,6 +83,21 @@ Single unverified runs of `bench --concurrency N --compression gzip --window 5s 
 | On one core, 64 requests | Refusals from 40 s on, almost nothing accepted from 60 to 80 s, lag 56 s | No refusal in 90 s, lag at most 18 s |
 | On one core, 512 requests | Nothing accepted from 60 to 80 s, lag 60 s | Refusals from 20 s on, lag 49 s |
 | On a core each, 256 requests | Not run | 930,000 spans/s, no refusal, lag at most 14 s |
+
+### The lag at which priority ends
+
+That limit of 14 s was my mistake: I had not run 70% of peak with it, and the benchmark then had a p99 of 1.3 s. Sampling
+the lag beside each second's p99 showed that p99 jumped from about 0.1 to over 1 s right after the lag reached 14 s, at both
+bucket starts. Single unverified runs of 112 s, with 1,128,000 gzip spans/s on three one-core nodes and tmpfs:
+
+| Priority ends at a lag of | p99, ms | p99.9, ms | Highest lag, s |
+|---|---|---|---|
+| 14 s | 1,196 | 1,614 | 18 |
+| Never (at the same time, on other cores) | 96 | 149 | 17 |
+| **21 s** (afterwards) | 135 | 315 | 12 |
+
+The last run did not reach 14 s, so the evidence for 21 s is the second run's highest lag. With 21 s, closed loops on one and on
+two shared cores still had no refusal in 90 s, with lags of up to 29 and 18 s.
 
 ## CPU time, and one processor (*idle*)
 

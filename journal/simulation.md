@@ -196,3 +196,22 @@ The second was one of a class. A biased run had one partial partition of 36 s in
 
 At `5b86a29`, which has these fixes, 10,020 seeds passed and none failed: 5,488 from 4000000 on, 3,599 from 4100000 and
 933 from 4200000. Each run was stopped from outside, so the seeds then in progress have no result.
+
+## Seeds from `65db3e0` on
+
+| Commit | First seeds | Passed | Failed |
+|---|---|---|---|
+| `65db3e0` | 8000000, 8005000 | 1,996 | |
+| `d5a8140` | 9000000 | 1,999 | 9000413 |
+| `ed6b861` | 9100000 | 5,769 | 9104823 |
+| `bba7d6e` | 9200000 | 5,034 | 9202582 |
+
+All but the second run were stopped from outside, so the seeds then in progress have no result.
+
+| Seed | Failure | Cause and fix |
+|---|---|---|
+| 9000413 | The simulator reached its memory limit. | Garbage, mostly the verifier's, with a live heap of 120 MB. The unchanged run passed with a higher limit. The limit stays, and collections are more frequent. |
+| 9104823 | A working node refused a request after two hung disks, one after the other. | Both nodes had refused within 10 s, which counted as an overloaded majority, and the failover's backlog then started bursts. The majority must now still refuse at the end of the first period. |
+| 9202582 | A sealed stream lost its last block after a third node had synced that tail. | **Not fixed.** The writer crashed without the block, so it was never acknowledged, and the follower returned with an empty disk. The writer then declared it lost. My untested guess is that the third node stopped being a holder when the other two returned, before they had checked their copies. Assemblers may have read the block, so this breaks the first invariant. |
+
+At `bba7d6e`, 200 random faults on real processes (`-fault-seed 21877`) gave no violation.
