@@ -212,6 +212,6 @@ All but the second run were stopped from outside, so the seeds then in progress 
 |---|---|---|
 | 9000413 | The simulator reached its memory limit. | Garbage, mostly the verifier's, with a live heap of 120 MB. The unchanged run passed with a higher limit. The limit stays, and collections are more frequent. |
 | 9104823 | A working node refused a request after two hung disks, one after the other. | Both nodes had refused within 10 s, which counted as an overloaded majority, and the failover's backlog then started bursts. The majority must now still refuse at the end of the first period. |
-| 9202582 | A sealed stream lost its last block after a third node had synced that tail. | **Not fixed.** The writer crashed without the block, so it was never acknowledged, and the follower returned with an empty disk. The writer then declared it lost. I first guessed that the third node had stopped being a holder, but `placeCopies` drops a copy only after two others are confirmed. An untested lead: `replicateTail` copies only the log, while below the body watermark `restoreFiles` asks only for the index. Assemblers may have read the block, so this breaks the first invariant. |
+| 9202582 | A sealed stream lost its last block after a third node had synced that tail. | The writer crashed without the block, and the follower returned with an empty disk. The third node had the log but no index. The epoch was already below the body watermark, so repair asked only for the index, every holder answered that it lacked it, and the extent was declared lost. The gap lasted until the next release pass, which derives the index. A holder now derives a requested index from its log. My first guess, that the third node had stopped being a holder, was wrong. |
 
 At `bba7d6e`, 200 random faults on real processes (`-fault-seed 21877`) gave no violation.

@@ -90,15 +90,26 @@ func (s *Service) handleCopy(_ context.Context, request *copyRequest) (*copyResp
 	if request.Kind == epochlog.LogFile {
 		data, err = s.store.ReadBlocks(request.Key, request.Offset, min(request.Offset+copyChunkSize, request.LogSize))
 	} else {
-		err = s.store.UseIndex(request.Derivation, func(index epochlog.Index) (err error) {
-			data, err = index.ReadAll()
-			return err
-		})
+		data, err = s.readWholeIndex(request.Derivation)
 	}
 	if errors.Is(err, epochlog.ErrMissing) && s.isFileRetained(s.config.Catalog.GetState(), request.getFile()) {
 		return &copyResponse{}, nil
 	}
 	return &copyResponse{transport.Attachment{Parts: [][]byte{data}}}, err
+}
+
+// readWholeIndex derives a missing index, because a holder that has only the log, such as that of a tail, has not lost
+// the data.
+func (s *Service) readWholeIndex(derivation epochlog.Derivation) (encoded []byte, err error) {
+	extent := metadata.Extent{Epoch: derivation.Epoch, Size: derivation.LogSize}
+	if local := getDerivation(s.config.Catalog.GetState(), derivation.Stream, extent); local != derivation {
+		return nil, fmt.Errorf("rules version of %v is %d, not %d", local.Key, local.RulesVersion, derivation.RulesVersion)
+	}
+	err = s.useIndex(derivation.Stream, extent, func(index epochlog.Index) (err error) {
+		encoded, err = index.ReadAll()
+		return err
+	})
+	return encoded, err
 }
 
 func (r *copyRequest) getFile() epochlog.File { return epochlog.File{Key: r.Key, Kind: r.Kind} }

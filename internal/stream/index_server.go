@@ -142,7 +142,8 @@ func (s *Service) useIndex(id model.StreamID, extent metadata.Extent, use func(e
 		s.metrics.derivedIndexes.Inc()
 		return nil, s.store.DeriveIndex(derivation, state.GetEpochRules(extent.Epoch), &s.scanner)
 	})
-	if err != nil {
+	// If the log is missing, releaseFile may have replaced it with the index since the first attempt.
+	if err != nil && !errors.Is(err, epochlog.ErrMissing) {
 		return err
 	}
 	return s.store.UseIndex(derivation, use)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
 )
 
@@ -63,5 +64,36 @@ func TestTailIsUnreadableWithoutSecondCopy(t *testing.T) {
 		c.world.Heal()
 		locations, _ := c.readLocations(c.follower)
 		require.Len(t, locations, 1)
+	})
+}
+
+func TestTailIndexIsRestoredFromLogBelowBodyWatermark(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		// The release pass, which would derive the index, does not run again.
+		c.metadata.updateState(func(state *metadata.State) { state.Settings.ReportInterval = time.Hour })
+		time.Sleep(2 * time.Second)
+		settings, arrival := c.metadata.GetState().Settings, c.metadata.GetTime()
+		epoch := settings.GetEpoch(arrival)
+		c.appendOnFollowerOnly(c.writer)
+		time.Sleep(settleTime)
+		c.metadata.updateState(func(state *metadata.State) {
+			state.Cursor = arrival.Add(settings.Window + settings.Lookback + settings.EpochLength)
+		})
+		require.Less(t, epoch, c.metadata.GetState().GetBodyWatermark())
+
+		crashNodes(c.follower)
+		c.follower.replaceDisk()
+		c.startNode(c.writer)
+		c.startNode(c.follower)
+		time.Sleep(settleTime)
+		require.Empty(t, c.metadata.GetState().Losses)
+
+		crashNodes(c.standby)
+		partition := model.TraceID{c.requestCount}.GetPartition(settings.PartitionCount)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		indexes, err := c.writer.service.ReadIndexes(ctx, epoch, epoch, []model.Partition{partition})
+		require.NoError(t, err)
+		require.Len(t, indexes.GetSlices(epoch, 0), 1)
 	})
 }
