@@ -81,15 +81,13 @@ func (w *responseWriter) queueDataLocked(streamID uint32, stream responseStream)
 }
 
 // queueError queues a trailers-only response. If the client is still sending, it also asks the client to stop.
-func (w *responseWriter) queueError(streamID uint32, headerBlock []byte, hasRequestEnded bool) {
+func (w *responseWriter) queueError(streamID uint32, fields []hpack.HeaderField, hasRequestEnded bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if _, isOpen := w.streams[streamID]; !isOpen {
 		return
 	}
-	_ = w.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: streamID, BlockFragment: headerBlock, EndHeaders: true, EndStream: true,
-	})
+	w.queueHeadersLocked(streamID, true, fields...)
 	if !hasRequestEnded {
 		_ = w.framer.WriteRSTStream(streamID, http2.ErrCodeNo)
 	}
@@ -99,7 +97,7 @@ func (w *responseWriter) queueError(streamID uint32, headerBlock []byte, hasRequ
 func (w *responseWriter) queueHeadersLocked(streamID uint32, endsStream bool, fields ...hpack.HeaderField) {
 	// Literals without indexing (RFC 7541, section 6.2.2) need no table lookups and no Huffman coding.
 	const literalField, zeroTableSize = 0x00, 0x20
-	block := make([]byte, 0, 128)
+	block := make([]byte, 0, 1024)
 	if !w.hasSentHeaders {
 		block, w.hasSentHeaders = append(block, zeroTableSize), true
 	}

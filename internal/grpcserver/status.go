@@ -1,7 +1,6 @@
 package grpcserver
 
 import (
-	"bytes"
 	"encoding/base64"
 	"errors"
 	"net/url"
@@ -27,24 +26,19 @@ type statusEncoder struct {
 }
 
 type encodedStatus struct {
-	text        string
-	headerBlock []byte
+	text   string
+	fields []hpack.HeaderField
 }
 
-// encodeError returns an immutable header block. It uses no dynamic table, so it is valid on any connection.
-func (e *statusEncoder) encodeError(err error) []byte {
+// encodeError returns the header fields for err, which the caller must not modify.
+func (e *statusEncoder) encodeError(err error) []hpack.HeaderField {
 	text := err.Error()
 	if last := e.last.Load(); last != nil && last.text == text {
-		return last.headerBlock
+		return last.fields
 	}
-	var block bytes.Buffer
-	encoder := hpack.NewEncoder(&block)
-	encoder.SetMaxDynamicTableSizeLimit(0)
-	for _, field := range e.buildErrorFields(err) {
-		_ = encoder.WriteField(field)
-	}
-	e.last.Store(&encodedStatus{text: text, headerBlock: block.Bytes()})
-	return block.Bytes()
+	fields := e.buildErrorFields(err)
+	e.last.Store(&encodedStatus{text: text, fields: fields})
+	return fields
 }
 
 func (e *statusEncoder) buildErrorFields(err error) []hpack.HeaderField {
