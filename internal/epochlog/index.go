@@ -160,25 +160,28 @@ func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int,
 // be derived again instead, because an index outlives its log.
 func (x Index) convertRuns(runs []byte, sizes []int) ([]byte, []int, error) {
 	defer bufferpool.Put(runs)
-	services, err := x.readServices()
-	hashes := map[summary.ServiceHash]summary.ServiceHash{}
-	for _, service := range services {
-		hashes[service.Hash] = summary.NewService(service.Name).Hash
-	}
 	// The low bit of model.EpochRules.GetVersion is set if the epoch has previous rules.
 	layout := []summary.Layout{summary.SingleLabel, summary.DualLabel}[x.getRulesVersion()%2]
 	var writer summary.SectionWriter
+	appendRuns := writer.AppendVersion2Runs
+	if x.header[indexVersionOffset] == 1 {
+		services, err := x.readServices()
+		if err != nil {
+			return nil, nil, err
+		}
+		hashes := map[summary.ServiceHash]summary.ServiceHash{}
+		for _, service := range services {
+			hashes[service.Hash] = summary.NewService(service.Name).Hash
+		}
+		appendRuns = func(runs []byte, layout summary.Layout) { writer.AppendVersion1Runs(runs, layout, hashes) }
+	}
 	for index, size := range sizes {
 		start := len(writer.Output)
 		writer.BeginSection()
-		if x.header[indexVersionOffset] == 1 {
-			writer.AppendVersion1Runs(runs[:size], layout, hashes)
-		} else {
-			writer.AppendVersion2Runs(runs[:size], layout)
-		}
+		appendRuns(runs[:size], layout)
 		runs, sizes[index] = runs[size:], len(writer.Output)-start
 	}
-	return writer.Output, sizes, err
+	return writer.Output, sizes, nil
 }
 
 func (x Index) getRulesVersion() uint64 { return binary.LittleEndian.Uint64(x.header[13:]) }
