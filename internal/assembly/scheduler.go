@@ -113,6 +113,7 @@ func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {
 		next := &step{Service: s.Service, state: state, partitions: group, first: first, last: limit}
 		for _, p := range group {
 			p.isInStep = true
+			next.hasOwnedPartition = next.hasOwnedPartition || state.Partitions[p.id].Owner == s.config.Node
 			next.last = min(next.last, first+p.stepLength-1)
 		}
 		s.tasks.Go(func() { next.run(ctx) })

@@ -31,6 +31,8 @@ type step struct {
 	state       *metadata.State
 	partitions  []*partition
 	first, last model.Epoch
+	// hasOwnedPartition is false if the node is only the successor of partitions, so that no decision waits for the step.
+	hasOwnedPartition bool
 }
 
 // stepResult is the outcome of a step for one partition.
@@ -98,7 +100,7 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	}
 	p.engine.releaseBefore(getRetainedFrom(s.state), work)
 	for epoch := s.first; epoch <= s.last; epoch++ {
-		s.config.Gate.YieldToRequests()
+		s.yieldProcessor()
 		input := epochInput{epoch: epoch, rules: rules[epoch-s.first], slices: indexes.GetSlices(epoch, index)}
 		p.engine.processEpoch(input, work)
 	}
@@ -108,6 +110,14 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	result.outputs, result.completeTo = p.engine.takeOutputs()
 	result.memorySize = p.engine.getMemorySize()
 	return result
+}
+
+func (s *step) yieldProcessor() {
+	if s.hasOwnedPartition {
+		s.config.Gate.YieldToRequests()
+	} else {
+		s.config.Gate.YieldToDecisions()
+	}
 }
 
 // publishResults ends the step. The results of all partitions become visible at once, so that their

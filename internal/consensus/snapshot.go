@@ -131,6 +131,7 @@ func (o *outgoingTransfer) sendKeys(ctx context.Context, reader *Reader) error {
 }
 
 func (o *outgoingTransfer) sendChunk(ctx context.Context, data []byte) error {
+	o.group.getGate().YieldToDecisions()
 	chunk := o.chunk
 	o.chunk.Sequence++
 	return o.sendMessage(ctx, &chunk, data)

@@ -27,8 +27,6 @@ const (
 
 const (
 	overloadReason = "the cluster is overloaded"
-	// maxTransientLag is below the limits above, so that a backlog slows clients before it causes refusal.
-	maxTransientLag = 12 * time.Second
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
 	// Above maxCompleteBacklog, complete flows are stored alone. It exceeds the backlog of a steady overload, because
@@ -41,8 +39,10 @@ func (s *State) getLag(cursor model.Time) time.Duration {
 	return max(0, s.Time.Sub(cursor)-s.Settings.Window)
 }
 
-// IsBehind reports whether decisions lag by more than a takeover or the start of a bucket explains.
-func (s *State) IsBehind() bool { return s.getLag(s.CompleteCursor) > getNormalLag(s)+maxTransientLag }
+// GetExcessLag returns the decision lag beyond that of a cluster that keeps up.
+func (s *State) GetExcessLag() time.Duration {
+	return max(0, s.getLag(s.CompleteCursor)-getNormalLag(s))
+}
 
 // IsRefusingAll reports whether the cluster admits no request.
 func (s *State) IsRefusingAll() bool { return s.Refusal != "" && s.AdmittedPercent == 0 }

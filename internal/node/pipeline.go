@@ -134,12 +134,8 @@ func (p *pipeline) admitRequest(clientAddress string) error {
 	if err := p.disk.checkRequestSpace(); err != nil {
 		return err
 	}
-	err := p.admission.AdmitRequest(p.ranker.RankRequest(clientAddress))
-	if (err != nil || state.IsBehind()) && !state.IsOverloaded {
-		// Otherwise the lag of this node's partitions would grow until every node refuses.
-		p.node.Gate.SuspendPriority()
-	}
-	return err
+	p.node.Gate.SetExcessLag(state.GetExcessLag())
+	return p.admission.AdmitRequest(p.ranker.RankRequest(clientAddress))
 }
 
 func (p *pipeline) getReadPause() time.Duration {

@@ -1,17 +1,25 @@
 // Package priority orders a node's CPU work, which the Go scheduler cannot do: first commits and heartbeats, then the
-// requests in arrival order, then the background work that no exporter waits for (journal/scheduling.md).
+// requests in arrival order, then the background work that decisions wait for, and last the maintenance that nothing
+// waits for (journal/scheduling.md).
 package priority
 
 import (
+	"math"
 	"runtime"
 	"time"
 )
 
 const (
 	minScanSlots = 2
-	// backgroundBurstTimeout covers the burst of requests that clients resend after a node has failed.
-	backgroundBurstTimeout = time.Second
-	backgroundRunTime      = starvationTimeout / 10
+	// burstTimeout covers the burst of requests that clients resend after a node has failed.
+	burstTimeout = 2 * time.Second
+
+	// The levels' shares of the time during a lasting backlog.
+	scanPercent          = 50
+	minBackgroundPercent = 10
+	maxBackgroundPercent = 80
+	// Above one shareDoublingLag, the background share doubles with each further one.
+	shareDoublingLag = 10 * time.Second
 )
 
 // Gate is safe for concurrent use. A nil Gate delays nothing, which suits virtual time.
@@ -19,19 +27,20 @@ type Gate struct {
 	probe                        schedulerProbe
 	scans                        scanQueue
 	scanSlices, backgroundSlices *timeSliceQueue
+	maintenance                  maintenanceQueue
 }
 
 // NewGate returns the Gate for a process.
 func NewGate() *Gate { return newGate(newGoScheduler(), newGoScheduler()) }
 
 func newGate(scanScheduler, backgroundScheduler scheduler) *Gate {
-	scanLimits := starvationLimits{burstTimeout: starvationTimeout, runTime: starvationTimeout}
-	backgroundLimits := starvationLimits{burstTimeout: backgroundBurstTimeout, runTime: backgroundRunTime}
-	scanSlices := newTimeSliceQueue(scanScheduler, nil, scanLimits)
+	scanSlices := newTimeSliceQueue(scanScheduler, nil, scanPercent, 0)
+	backgroundSlices := newTimeSliceQueue(backgroundScheduler, scanSlices, minBackgroundPercent, burstTimeout)
 	return &Gate{
 		scans:            scanQueue{slots: make(chan struct{}, max(runtime.NumCPU(), minScanSlots))},
 		scanSlices:       scanSlices,
-		backgroundSlices: newTimeSliceQueue(backgroundScheduler, scanSlices, backgroundLimits),
+		backgroundSlices: backgroundSlices,
+		maintenance:      maintenanceQueue{background: backgroundSlices, head: make(chan struct{}, 1)},
 	}
 }
 
@@ -85,12 +94,22 @@ func (g *Gate) YieldToRequests() {
 	}
 }
 
+// YieldToDecisions is YieldToRequests for work that no decision waits for, such as rebalancing. It also waits for the
+// callers of YieldToRequests.
+func (g *Gate) YieldToDecisions() {
+	if g != nil {
+		g.maintenance.waitForTimeSlice()
+	}
+}
+
 // HasBackgroundWork reports whether background work is running or waiting.
 func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.isActive() }
 
-// SuspendPriority lets background work compete equally with requests for suspensionTime, so that it can catch up.
-func (g *Gate) SuspendPriority() {
+// SetExcessLag sets the share of background work from the decision lag beyond the normal one. The lag of a failover
+// leaves requests the time that they need, and that of an overload slows them until decisions keep up.
+func (g *Gate) SetExcessLag(lag time.Duration) {
 	if g != nil {
-		g.backgroundSlices.suspendWaiting(suspensionTime)
+		percent := minBackgroundPercent * math.Exp2(max(lag.Seconds()/shareDoublingLag.Seconds()-1, 0))
+		g.backgroundSlices.sharePercent.Store(int64(min(percent, maxBackgroundPercent)))
 	}
 }

@@ -31,6 +31,11 @@ func (s *fakeScheduler) getLoad() schedulerLoad {
 
 func (*fakeScheduler) waitForNetworkPoll() { time.Sleep(pollInterval) }
 
+// busyScheduler has neither a backlog nor an idle processor.
+type busyScheduler struct{ fakeScheduler }
+
+func (*busyScheduler) getLoad() schedulerLoad { return schedulerLoad{} }
+
 func newGateWithBacklog(duration time.Duration) *Gate {
 	return newGate(&fakeScheduler{}, &fakeScheduler{backlogEnd: time.Now().Add(duration)})
 }
@@ -65,18 +70,68 @@ func TestLastingBacklogStarvesNoBackgroundGoroutine(t *testing.T) {
 		}
 		workers.Wait()
 		for _, runTime := range runTimes {
-			require.InDelta(t, (time.Minute-backgroundBurstTimeout).Seconds()/11, runTime.Seconds(), 0.1)
+			require.InDelta(t, (time.Minute-burstTimeout).Seconds()/10, runTime.Seconds(), 0.1)
 		}
 	})
 }
 
-func TestRefusalSuspendsPriority(t *testing.T) {
+// measurePercent returns the share of a minute that a goroutine gets if it calls yield before each time slice.
+func measurePercent(yield func()) float64 {
+	var runTime time.Duration
+	for startTime := time.Now(); time.Since(startTime) < burstTimeout+time.Minute; runTime += timeSlice {
+		yield()
+		time.Sleep(timeSlice)
+	}
+	return 100 * runTime.Minutes()
+}
+
+func TestBackgroundShareRisesWithLag(t *testing.T) {
+	for lagSeconds, expected := range map[time.Duration]float64{0: 10, 10: 10, 15: 14, 20: 20, 30: 40, 40: 80, 9e4: 80} {
+		synctest.Test(t, func(t *testing.T) {
+			for _, yield := range []func(*Gate){(*Gate).YieldToRequests, (*Gate).YieldToDecisions} {
+				gate := newGateWithBacklog(time.Hour)
+				gate.SetExcessLag(lagSeconds * time.Second)
+				require.InDelta(t, expected, measurePercent(func() { yield(gate) }), 1)
+			}
+		})
+	}
+}
+
+func TestShortGapsInABacklogDoNotLowerTheShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := newGateWithBacklog(time.Hour)
-		gate.SuspendPriority()
-		require.Zero(t, measureYield(gate))
-		time.Sleep(suspensionTime)
-		require.Equal(t, backgroundBurstTimeout, measureYield(gate))
+		scheduler := &fakeScheduler{}
+		gate := newGate(nil, scheduler)
+		require.InDelta(t, minBackgroundPercent, measurePercent(func() {
+			scheduler.backlogEnd = time.Now().Add(4 * pollInterval)
+			gate.YieldToRequests()
+		}), 1)
+	})
+}
+
+func TestEachBurstStopsBackgroundWorkDespiteLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := &fakeScheduler{}
+		gate := newGate(nil, scheduler)
+		gate.SetExcessLag(2 * shareDoublingLag)
+		for range 2 {
+			scheduler.backlogEnd = time.Now().Add(burstTimeout)
+			require.Equal(t, burstTimeout, measureYield(gate))
+			measurePercent(gate.YieldToRequests)
+		}
+	})
+}
+
+func TestMaintenanceLeavesTheShareToBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newGate(nil, &busyScheduler{})
+		var workers sync.WaitGroup
+		for range 2 {
+			workers.Go(func() { assert.Greater(t, measurePercent(gate.YieldToRequests), 4.0) })
+		}
+		maintenancePercent := measurePercent(gate.YieldToDecisions)
+		workers.Wait()
+		require.Greater(t, maintenancePercent, 0.5)
+		require.Less(t, maintenancePercent, 2.0)
 	})
 }
 

@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -8,9 +9,8 @@ import (
 const (
 	// timeSlice is the time for which other work can delay each step of a commit.
 	timeSlice = time.Millisecond
-	// starvationTimeout bounds each wait during a lasting backlog.
-	starvationTimeout = 40 * time.Millisecond
-	suspensionTime    = time.Second
+	// sharePeriod is the time in which a starved level gets its share once.
+	sharePeriod = 50 * time.Millisecond
 	// A processor polls the network before it takes goroutines from another, so repeated polls would be a busy wait.
 	maxPollCount = 3
 	// activityTimeout covers a disk read between two time slices.
@@ -30,33 +30,32 @@ type schedulerLoad struct {
 	hasBacklog bool
 }
 
-// starvationLimits gives a priority level a share of the time during a backlog.
-type starvationLimits struct {
-	// burstTimeout is the time for which a new backlog can stop the level entirely.
-	burstTimeout time.Duration
-	// runTime is the time for which the level runs after burstTimeout, and then after each starvationTimeout.
-	runTime time.Duration
-}
-
 // timeSliceQueue is a priority level. Its goroutines get time slices, in call order, when no other is runnable.
+// During a lasting backlog, they get sharePercent of the time.
 type timeSliceQueue struct {
 	scheduler scheduler
 	// higher, unless nil, is the level whose waiting goroutines go first.
-	higher *timeSliceQueue
-	limits starvationLimits
-	// head is a lock. Its holder is the only goroutine that uses scheduler and timeout.
-	head    chan struct{}
-	timeout time.Duration
-	// sliceEnd and suspensionEnd are nanoseconds after origin.
-	origin                  time.Time
-	sliceEnd, suspensionEnd atomic.Int64
+	higher       *timeSliceQueue
+	sharePercent atomic.Int64
+	// burstTimeout is the time for which a new backlog can stop the level entirely.
+	burstTimeout time.Duration
+	// head is a lock. Its holder is the only goroutine that uses scheduler and deficit.
+	head chan struct{}
+	// deficit is the waiting time for which the level has not had its share yet.
+	deficit time.Duration
+	// sliceEnd is in nanoseconds after origin.
+	origin   time.Time
+	sliceEnd atomic.Int64
 }
 
-func newTimeSliceQueue(scheduler scheduler, higher *timeSliceQueue, limits starvationLimits) *timeSliceQueue {
-	return &timeSliceQueue{
-		scheduler: scheduler, higher: higher, limits: limits, timeout: limits.burstTimeout,
-		head: make(chan struct{}, 1), origin: time.Now(),
+func newTimeSliceQueue(
+	scheduler scheduler, higher *timeSliceQueue, sharePercent int64, burstTimeout time.Duration,
+) *timeSliceQueue {
+	q := &timeSliceQueue{
+		scheduler: scheduler, higher: higher, burstTimeout: burstTimeout, head: make(chan struct{}, 1), origin: time.Now(),
 	}
+	q.sharePercent.Store(sharePercent)
+	return q
 }
 
 func (q *timeSliceQueue) getTime() int64 { return int64(time.Since(q.origin)) }
@@ -64,37 +63,47 @@ func (q *timeSliceQueue) getTime() int64 { return int64(time.Since(q.origin)) }
 func (q *timeSliceQueue) hasWaiters() bool { return q != nil && len(q.head) > 0 }
 
 func (q *timeSliceQueue) isActive() bool {
-	return q.hasWaiters() || q.getTime() < max(q.sliceEnd.Load(), q.suspensionEnd.Load())+int64(activityTimeout)
+	return q.hasWaiters() || q.getTime() < q.sliceEnd.Load()+int64(activityTimeout)
 }
 
 func (q *timeSliceQueue) waitForTimeSlice() {
-	if q.getTime() < max(q.sliceEnd.Load(), q.suspensionEnd.Load()) {
+	if q.getTime() < q.sliceEnd.Load() {
 		return
 	}
 	q.head <- struct{}{}
 	defer func() { <-q.head }()
-	startTime, load := time.Now(), q.scheduler.getLoad()
+	if isLongSlice := q.getTime()+int64(timeSlice) < q.sliceEnd.Load(); isLongSlice {
+		return
+	}
+	share, runTime := float64(q.sharePercent.Load())/100, timeSlice
+	waitPerRunTime := (1 - share) / share
+	if isStarved := q.waitForBacklog(q.burstTimeout + scaleDuration(sharePeriod, 1-share)); isStarved {
+		runTime = min(scaleDuration(q.deficit-q.burstTimeout, 1/waitPerRunTime), sharePeriod)
+	}
+	q.deficit = min(max(q.deficit-scaleDuration(runTime, waitPerRunTime), 0), q.burstTimeout+sharePeriod)
+	q.sliceEnd.Store(q.getTime() + int64(runTime))
+}
+
+// waitForBacklog waits until no other goroutine needs the processor, or the level is starved because its deficit has
+// reached maxDeficit.
+func (q *timeSliceQueue) waitForBacklog(maxDeficit time.Duration) (isStarved bool) {
+	load := q.scheduler.getLoad()
 	// Only an idle processor polls the network, so without one a backlog can be hidden in the sockets.
 	mustWait := load.hasBacklog || !load.hasIdleProcessor
-	for round := 0; mustWait && q.getTime() >= q.suspensionEnd.Load(); round++ {
+	for round := 0; mustWait && q.deficit < maxDeficit; round++ {
+		startTime := time.Now()
 		// Two levels that both polled would each see the other as a backlog.
 		if round >= maxPollCount || q.higher.hasWaiters() {
 			time.Sleep(timeSlice)
 		} else {
 			q.scheduler.waitForNetworkPoll()
 		}
+		q.deficit += time.Since(startTime)
 		mustWait = q.higher.hasWaiters() || q.scheduler.getLoad().hasBacklog
-		if mustWait && time.Since(startTime) >= q.timeout {
-			q.timeout = starvationTimeout
-			q.suspendWaiting(q.limits.runTime)
-		}
 	}
-	if !mustWait {
-		q.timeout = q.limits.burstTimeout
-	}
-	q.sliceEnd.Store(q.getTime() + int64(timeSlice))
+	return q.deficit >= maxDeficit
 }
 
-func (q *timeSliceQueue) suspendWaiting(duration time.Duration) {
-	q.suspensionEnd.Store(max(q.suspensionEnd.Load(), q.getTime()+int64(duration)))
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(math.Round(float64(duration) * factor))
 }

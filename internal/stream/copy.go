@@ -8,6 +8,7 @@ import (
 	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/epochlog"
 	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
 	"flowdedup/internal/transport"
 )
 
@@ -62,7 +63,7 @@ func (s *Service) copyIndex(
 func (s *Service) readFromAnyCopy(
 	ctx context.Context, stream *metadata.Stream, request *copyRequest, isOptional bool,
 ) ([]byte, error) {
-	s.config.Gate.YieldToRequests()
+	s.yieldBeforeCopy(stream.ID)
 	state, failure := s.config.Catalog.GetState(), error(lostDataError{request.Offset})
 	for _, source := range s.rankCopies(state, stream) {
 		if isOptional && s.failedHolders.hasFailedWithin(source.Node, failurePenalty) {
@@ -84,7 +85,7 @@ func (s *Service) readFromAnyCopy(
 }
 
 func (s *Service) handleCopy(_ context.Context, request *copyRequest) (*copyResponse, error) {
-	s.config.Gate.YieldToRequests()
+	s.yieldBeforeCopy(request.Stream)
 	var data []byte
 	var err error
 	if request.Kind == epochlog.LogFile {
@@ -110,6 +111,15 @@ func (s *Service) readWholeIndex(derivation epochlog.Derivation) (encoded []byte
 		return err
 	})
 	return encoded, err
+}
+
+// yieldBeforeCopy makes copying maintenance, except while the stream has a tail, which every assembler waits for.
+func (s *Service) yieldBeforeCopy(id model.StreamID) {
+	if stream := s.config.Catalog.GetState().Streams[id]; stream != nil && stream.Tail != nil {
+		s.config.Gate.YieldToRequests()
+	} else {
+		s.config.Gate.YieldToDecisions()
+	}
 }
 
 func (r *copyRequest) getFile() epochlog.File { return epochlog.File{Key: r.Key, Kind: r.Kind} }

@@ -92,6 +92,9 @@ func (s *Service) appendStreamRuns(
 			response.IsPartial = true
 			return
 		}
+		if isCatchingUp := len(indexes) > 0; isCatchingUp {
+			s.config.Gate.YieldToRequests()
+		}
 		err := s.useIndex(id, extent, func(index epochlog.Index) error {
 			runs, sizes, err := index.ReadRuns(partitions)
 			if err == nil {
