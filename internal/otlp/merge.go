@@ -122,14 +122,19 @@ func (m *Merger) addContext(container messageType, fields []byte) (*lazyHash, er
 
 // normalizeMessage validates data and returns its normal form, which may be data itself.
 func (m *Merger) normalizeMessage(message messageType, data []byte) ([]byte, error) {
-	if isNormal(message, data, 0) {
+	var fields normalFields
+	start := len(m.normalized)
+	switch {
+	case !fields.locateFields(message, data, 0):
+		if err := validateMessage(message, data, 0); err != nil {
+			return nil, err
+		}
+		m.normalized = normalForm.appendMessage(m.normalized, message, data)
+	case fields.needsCopy:
+		m.normalized = fields.appendFields(m.normalized, data)
+	default:
 		return data, nil
 	}
-	if err := validateMessage(message, data, 0); err != nil {
-		return nil, err
-	}
-	start := len(m.normalized)
-	m.normalized = normalForm.appendMessage(m.normalized, message, data)
 	return m.normalized[start:], nil
 }
 
