@@ -148,9 +148,16 @@ func appendIDBytes(data []byte, ids []model.TraceID) []byte {
 }
 
 // decodeTraceIDs is the inverse of appendIDBytes.
-func decodeTraceIDs(data []byte, _ *Continuation) (ids []model.TraceID, err error) {
-	for ids = slices.Grow(ids, len(data)/idSize); len(data) >= idSize; data = data[idSize:] {
-		ids = append(ids, model.TraceID(data))
+func decodeTraceIDs(data []byte, _ *Continuation) ([]model.TraceID, error) {
+	return appendTraceIDs(slices.Grow([]model.TraceID(nil), len(data)/idSize), data, nil), nil
+}
+
+// appendTraceIDs appends the IDs in data that satisfy isSelected, or all of them if that is nil.
+func appendTraceIDs(ids []model.TraceID, data []byte, isSelected func(model.TraceID) bool) []model.TraceID {
+	for ; len(data) >= idSize; data = data[idSize:] {
+		if id := model.TraceID(data); isSelected == nil || isSelected(id) {
+			ids = append(ids, id)
+		}
 	}
-	return ids, nil
+	return ids
 }

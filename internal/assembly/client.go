@@ -75,13 +75,7 @@ func (c *Client) VisitLinkTargets(
 	visit func(targets []model.TraceID) error,
 ) error {
 	decode := func(data []byte, next *Continuation) (targetPage, error) {
-		page := targetPage{next: next}
-		for ; len(data) >= idSize; data = data[idSize:] {
-			if isSelected(model.TraceID(data)) {
-				page.targets = append(page.targets, model.TraceID(data))
-			}
-		}
-		return page, nil
+		return targetPage{targets: appendTraceIDs(nil, data, isSelected), next: next}, nil
 	}
 	request := lookupRequest[targetQuery]{Range: starts, PageSize: targetPageSize, Queries: c.listPartitionQueries()}
 	for len(request.Queries) > 0 {
