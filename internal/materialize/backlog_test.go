@@ -15,27 +15,13 @@ func TestCursorAdvancesWithinABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const intervalCount, claimsPerInterval = 3, 400
 		var traces []*trace
-		reports := make([]model.Report, intervalCount+1)
 		for number := range intervalCount * claimsPerInterval {
-			offset, report := model.Time(number/claimsPerInterval)*interval, &reports[number/claimsPerInterval]
-			added := newTrace(number, offset, 2*(number+1))
-			traces = append(traces, added)
-			report.Partitions = []model.Partition{0}
-			report.Range = model.TimeRange{From: added.Start, To: added.Start + interval}
-			report.Claims = append(report.Claims,
-				model.Claim{Fingerprint: added.getFingerprint(), IsComplete: true, Trace: added.TraceKey, TraceCount: 1})
-		}
-		// The other partition's report makes all intervals eligible at once.
-		reports[intervalCount] = model.Report{
-			Partitions: []model.Partition{1}, Range: model.TimeRange{From: origin, To: origin + intervalCount*interval},
+			traces = append(traces, newTrace(number, model.Time(number/claimsPerInterval)*interval, 2*(number+1)))
 		}
 		p, last := newPipeline(1, traces), traces[len(traces)-1]
 		p.blockedID = last.ID
 		f := startFixture(t, 1, p)
-		for _, report := range reports {
-			_, err := f.Client.SubmitReport(t.Context(), 0, &report)
-			require.NoError(t, err)
-		}
+		f.reportBacklog(intervalCount)
 		f.WaitUntil("the cursor is at the blocked interval", func() bool {
 			return f.GetSummary(0).Progress.CompleteCursor == last.Start
 		})
@@ -104,4 +90,40 @@ func TestOnlyFewIncompleteShapesShareTheFetchOfCompleteFlows(t *testing.T) {
 			require.Equal(t, expectedFetchSize, f.pipeline.maxFetchSize)
 		})
 	}
+}
+
+// startBacklog makes intervalCount intervals eligible at once. Each has flowCount complete flows and as many incomplete
+// shapes in shard 0.
+func startBacklog(t *testing.T, intervalCount, flowCount int) *fixture {
+	var traces []*trace
+	for number := range intervalCount * 2 * flowCount {
+		traces = append(traces, newTrace(number, model.Time(number/(2*flowCount))*interval, 2*(number+1)))
+		traces[number].isIncomplete = number%2 == 0
+	}
+	f := startFixture(t, 1, newPipeline(1, traces))
+	f.reportBacklog(intervalCount)
+	f.WaitUntil("all shapes are stored", func() bool { return int(f.getTotals().IncompleteCount) == len(traces)/2 })
+	return f
+}
+
+func TestBacklogFetchesEachIntervalOnceForBothQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startBacklog(t, 8, 20)
+		require.Equal(t, 8, f.pipeline.fetchCallCount)
+		require.Equal(t, 2*20, f.pipeline.maxFetchSize)
+	})
+}
+
+func TestIncompleteShapesAreStoredAfterTheCompleteFlowsOfTheirInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flowCount = 20
+		f := startBacklog(t, 4, flowCount)
+		additions, err := f.Client.ListAdditions(t.Context(), 0, 0)
+		require.NoError(t, err)
+		require.Len(t, additions, 4*2*flowCount)
+		groups := f.readGroups()
+		for index, addition := range additions {
+			require.Equal(t, index/flowCount%2 == 0, groups[addition.Member.Trace].IsComplete, "addition %d", index)
+		}
+	})
 }

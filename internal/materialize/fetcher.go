@@ -27,9 +27,9 @@ const (
 	maxConcurrentBatches = 2
 	// timePerTrace is the approximate time in which one core of a busy node stores a trace.
 	timePerTrace = 200 * time.Microsecond
-	// An idle fetcher delays a job of at least minGatherTraces by up to a fraction of a report interval,
+	// An idle fetcher delays a job of at least minSharedTraces by up to a fraction of a report interval,
 	// because the node's other shards are about to submit jobs for the same requests.
-	minGatherTraces    = 32
+	minSharedTraces    = 16
 	shortGatherDivisor = 20
 )
 
@@ -110,7 +110,7 @@ func (f *fetcher) isBehind() bool {
 // gatherJobs returns first and the jobs that the node's other shards submit soon after it.
 func (f *fetcher) gatherJobs(ctx context.Context, first *fetchJob) []*fetchJob {
 	var timeout time.Duration
-	if len(first.items) >= minGatherTraces {
+	if len(first.items) >= minSharedTraces {
 		timeout = f.settings.ReportInterval / shortGatherDivisor
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -45,11 +45,26 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 }
 
 // reportInterval submits the claims of the next interval to every shard.
-func (f *fixture) reportInterval() {
+func (f *fixture) reportInterval() { f.reportPartitions(0, 1) }
+
+// reportBacklog makes the claims of the next intervalCount intervals eligible at once.
+func (f *fixture) reportBacklog(intervalCount int) {
+	empty := &model.Report{Partitions: []model.Partition{1}, Range: model.TimeRange{From: f.reported}}
+	for range intervalCount {
+		f.reportPartitions(0)
+	}
+	empty.Range.To = f.reported
+	for shard := range model.Shard(registrytest.ShardCount) {
+		_, err := f.Client.SubmitReport(f.t.Context(), shard, empty)
+		require.NoError(f.t, err)
+	}
+}
+
+func (f *fixture) reportPartitions(partitions ...model.Partition) {
 	starts := model.TimeRange{From: f.reported, To: f.reported + interval}
 	f.Time.Store(int64(starts.To + window + f.lag))
 	for shard := range model.Shard(registrytest.ShardCount) {
-		report := &model.Report{Partitions: []model.Partition{0, 1}, Range: starts}
+		report := &model.Report{Partitions: partitions, Range: starts}
 		for _, t := range f.pipeline.traces {
 			if t.flow != 0 && starts.Contains(t.Start) && t.getFingerprint().GetShard(registrytest.ShardCount) == shard {
 				report.Claims = append(report.Claims, model.Claim{
@@ -59,7 +74,7 @@ func (f *fixture) reportInterval() {
 		}
 		cursors, err := f.Client.SubmitReport(f.t.Context(), shard, report)
 		require.NoError(f.t, err)
-		require.Equal(f.t, []model.Time{starts.To, starts.To}, cursors)
+		require.Equal(f.t, slices.Repeat([]model.Time{starts.To}, len(partitions)), cursors)
 	}
 	f.reported = starts.To
 }

@@ -92,7 +92,7 @@ type pipeline struct {
 	failureProbability    float64
 	fetchCount, callCount int
 	// maxFetchSize is the highest number of traces in one call of FetchTraces.
-	maxFetchSize int
+	maxFetchSize, fetchCallCount int
 	// blockedID is a trace whose fetch does not return until unblocked is closed.
 	blockedID model.TraceID
 	unblocked chan struct{}
@@ -240,6 +240,7 @@ func (p *pipeline) FetchTraces(
 		results = append(results, fetched)
 	}
 	p.mutex.Lock()
+	p.fetchCallCount++
 	p.fetchCount, p.maxFetchSize = p.fetchCount+len(locations), max(p.maxFetchSize, len(locations))
 	p.mutex.Unlock()
 	return results, p.injectFault(ctx)

@@ -230,7 +230,8 @@ func (t *traversal) storeAdditions(
 			locations[missing[index].getKey()] = trace.location
 		}
 	}
-	largeIndexes, err := t.linkFetcher.storeTraces(ctx, writer, missing, recordLocation)
+	getWriter := func(int) *registry.Writer { return writer }
+	largeIndexes, err := t.linkFetcher.storeTraces(ctx, missing, getWriter, recordLocation)
 	for ; err == nil && len(largeIndexes) > 0; largeIndexes = largeIndexes[1:] {
 		var trace *storedTrace
 		trace, err = t.storeLargeTrace(ctx, writer, missing[largeIndexes[0]], false)

@@ -122,17 +122,20 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	for id, shard := range s.config.Registry.ListShards() {
 		w := &worker{Service: s, shard: shard, logger: s.config.Logger.With("shard", id)}
+		w.incompleteLock = semaphore.NewWeighted(1)
 		goroutines.Go(func() { shard.RunWhileLeader(ctx, w.leadShard) })
 	}
 	goroutines.Wait()
 	return nil
 }
 
-// worker is what the workers of one shard share. It has no mutable state.
+// worker is what the workers of one shard share.
 type worker struct {
 	*Service
 	shard  *registry.Shard
 	logger *slog.Logger
+	// incompleteLock is held by the worker that stores incomplete shapes.
+	incompleteLock *semaphore.Weighted
 }
 
 func (w *worker) leadShard(ctx context.Context) {
@@ -148,8 +151,8 @@ func (w *worker) leadShard(ctx context.Context) {
 			}
 		})
 	}
-	startWorker("complete", func(ctx context.Context) error { return w.runClaims(ctx, true) })
-	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, false) })
+	startWorker("complete", w.runCompleteClaims)
+	startWorker("incomplete", w.runIncompleteClaims)
 	startWorker("large", w.runLargeClaims)
 	startWorker("links", w.runLinks)
 	startWorker("retention", w.runRetention)
