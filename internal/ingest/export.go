@@ -235,15 +235,17 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 }
 
 // scanRequest scans the content of the payload. It also compresses an uncompressed payload, if memory allows, which
-// takes less CPU time than it saves in replication (journal/field-compression.md).
+// takes less CPU time than it saves in replication (journal/field-compression.md). See also Config.PrefersFastReads.
 func (e *export) scanRequest(request []byte, batch *summary.Batch) (otlp.ScanResult, error) {
+	const maxSizeFactor = 4
 	var buffer []byte
-	if e.compression == otlp.None {
-		buffer, _ = e.memory.Allocate(len(request))
+	prefersFastReads := e.receiver.config.PrefersFastReads
+	if e.compression == otlp.None || e.compression == otlp.Gzip && prefersFastReads != nil && prefersFastReads() {
+		buffer, _ = e.memory.Allocate(min(len(request), maxSizeFactor*len(e.payload)))
 	}
 	rules := e.receiver.config.Appender.GetRules()
 	result, compressed, err := e.receiver.scanner.ScanAndCompress(request, rules, batch, buffer)
-	if compressed != nil && err == nil {
+	if compressed != nil && err == nil && len(compressed) <= len(buffer) {
 		buffer, e.payload, e.compression = e.payload, compressed, otlp.FieldLZ
 	}
 	e.memory.Free(buffer)

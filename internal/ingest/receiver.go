@@ -65,6 +65,8 @@ type Config struct {
 	// Authorize checks a request's Authorization header and TLS state, which is nil without TLS. An error is sent
 	// as UNAUTHENTICATED or 401, or as PERMISSION_DENIED or 403 if it has that gRPC status. It must not block.
 	Authorize func(authorization string, state *tls.ConnectionState) error
+	// PrefersFastReads, unless nil, reports whether to log gzip requests in a larger form that is faster to decompress.
+	PrefersFastReads func() bool
 	// WrapHandler, unless nil, adds middleware to OTLP/HTTP.
 	WrapHandler func(http.Handler) http.Handler
 	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must

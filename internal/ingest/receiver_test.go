@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -175,11 +176,31 @@ func TestUncompressedPayloadIsCompressed(t *testing.T) {
 		request := encodeRequest(1 << 20)
 		call := f.sendAndSave(t, "identity", request)
 		require.Less(t, len(call.payload), len(request)/10)
-		decompressed, release, err := otlp.Decompress(call.compression, call.payload)
-		require.NoError(t, err)
-		defer release()
-		require.True(t, bytes.Equal(request, decompressed))
+		requireContent(t, request, call)
 	})
+}
+
+func TestGzipPayloadIsRecompressedForFastReadsUnlessItWouldGrowTooMuch(t *testing.T) {
+	runForEachProtocol(t, Config{PrefersFastReads: func() bool { return true }}, func(t *testing.T, f *fixture) {
+		name := make([]byte, 1001)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(name)
+		// Unlike gzip, FieldLZ does not find the copies within a span name.
+		for copyCount, expected := range map[int]otlp.Compression{1: otlp.FieldLZ, 8: otlp.Gzip} {
+			f.ruleChangeCount.Store(1) // The second scan reads the recompressed payload.
+			span := otlptest.EncodeSpan(1, 1, otlptest.EncodeField(5, bytes.Repeat(name, copyCount)))
+			request := bytes.Repeat(otlptest.EncodeRequest(span), 3)
+			call := f.sendAndSave(t, "gzip", otlptest.Compress(t, "gzip", request))
+			require.Equal(t, expected, call.compression)
+			requireContent(t, request, call)
+		}
+	})
+}
+
+func requireContent(t *testing.T, expected []byte, call appendCall) {
+	decompressed, release, err := otlp.Decompress(call.compression, call.payload)
+	require.NoError(t, err)
+	defer release()
+	require.True(t, bytes.Equal(expected, decompressed))
 }
 
 func TestJSONIsAppendedAsProtobuf(t *testing.T) {

@@ -104,6 +104,7 @@ func (s *Service) StartAppend(
 	if err != nil {
 		return nil, err
 	}
+	s.readRatio.addCounts(1, 0)
 	return func(ctx context.Context) (model.Time, error) { return arrival, group.waitForCommit(ctx) }, nil
 }
 

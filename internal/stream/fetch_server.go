@@ -141,6 +141,7 @@ func (s *Service) runExtraction(e *extraction, extractor *otlp.Extractor) {
 	defer close(e.done)
 	s.config.Gate.YieldToRequests()
 	s.metrics.extractedRequests.Inc()
+	s.readRatio.addCounts(0, 1)
 	ids := make([]model.TraceID, 0, 64)
 	for _, subscribed := range e.subscriptions {
 		for _, key := range subscribed.call.keys[subscribed.from:subscribed.to] {

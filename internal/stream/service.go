@@ -79,6 +79,7 @@ type Service struct {
 	scanner     otlp.Scanner
 	derivations singleflight.Group
 	extractions *extractionQueue
+	readRatio   readRatio
 	damage      damageSet
 	cells       cellCache
 	// failedHolders holds the nodes that recently failed to answer a read.

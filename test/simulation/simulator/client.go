@@ -4,8 +4,10 @@ package main
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -102,12 +104,17 @@ func (s *server) isHealthySince(moment time.Time) bool {
 	return !s.hasFault && s.lastFaultEnd.Add(2*requestTimeout).Before(moment)
 }
 
-// hasSyncedCopy looks for body as sent, and as a node compresses it.
+// hasSyncedCopy looks for body as sent, and for its request as a node compresses it.
 func (s *server) hasSyncedCopy(body []byte) bool {
-	synced := s.CloneSyncedFiles()
+	synced, request := s.CloneSyncedFiles(), body
+	if reader, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
+		if request, err = io.ReadAll(reader); err != nil {
+			failRun("the generator sent invalid gzip: %v", err)
+		}
+	}
 	return slices.ContainsFunc(s.listStreamFiles(), func(file simhost.File) bool {
 		content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
-		return bytes.Contains(content, body) || hasCompressedRecord(content, body)
+		return bytes.Contains(content, body) || hasCompressedRecord(content, request)
 	})
 }
 
