@@ -78,6 +78,30 @@ func (r *Reader) seekValues(keys [][]byte, order []int, visit func(index int, va
 	return nil
 }
 
+// VisitPrefixes calls visit with the index of each of prefixes with which a key starts. prefixes is in ascending order.
+// If there are few such keys, it needs far fewer seeks than VisitValues.
+func (r *Reader) VisitPrefixes(prefixes [][]byte, visit func(index int)) error {
+	if r.source == nil || len(prefixes) == 0 {
+		return nil
+	}
+	lower, upper := r.getBounds(prefixes[0], GetPrefixEnd(prefixes[len(prefixes)-1]))
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	isValid := iterator.First()
+	for index, prefix := range prefixes {
+		if isValid && bytes.Compare(iterator.Key()[len(r.prefix):], prefix) < 0 {
+			r.gate.YieldToRequests()
+			isValid = iterator.SeekGE(slices.Concat(r.prefix, prefix))
+		}
+		if isValid && bytes.HasPrefix(iterator.Key()[len(r.prefix):], prefix) {
+			visit(index)
+		}
+	}
+	return errors.Join(iterator.Error(), iterator.Close())
+}
+
 // Scan calls visit for each key in [lower, upper) in ascending order, until visit returns false or
 // an error. A nil upper is unbounded. The arguments of visit are valid only during the call.
 func (r *Reader) Scan(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {

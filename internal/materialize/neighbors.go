@@ -71,24 +71,29 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 	return nil
 }
 
-// locateNodes sets the location of each node of current, if its link targets must be read from there.
+// locateNodes sets the location of each node of current whose link targets must be read from there.
 func (t *traversal) locateNodes(current *level) error {
 	if current.hasLinkTargets {
 		return nil
 	}
-	members := make([]registry.Member, len(current.nodes))
+	members, records := make([]registry.Member, len(current.nodes)), make([]registry.RecordKey, len(current.nodes))
 	for index, n := range current.nodes {
 		// The newest record is the last to expire.
 		newest := slices.MaxFunc(n.visits, func(a, b visit) int { return a.record.Compare(b.record) })
-		members[index] = registry.Member{Record: newest.record, Trace: n.trace}
+		members[index], records[index] = registry.Member{Record: newest.record, Trace: n.trace}, newest.record
 	}
 	return t.shard.Read(func(snapshot *registry.Snapshot) {
+		if current.queue == registry.DirectLinks {
+			// These are representatives, most of which have no links.
+			hasLinks := snapshot.SelectLinkingRecords(records)
+			members = slices.DeleteFunc(members, func(member registry.Member) bool { return !hasLinks[member.Record] })
+		}
 		for index, location := range snapshot.LocateMembers(members) {
 			if members[index].Record.IsProvisional() {
 				// A task can be older than a provisional group, which is deleted and created again.
 				location, _ = snapshot.LocateTrace(members[index].Trace)
 			}
-			current.nodes[index].location = location
+			current.index[members[index].Trace].location = location
 		}
 	})
 }

@@ -1,12 +1,28 @@
 package registry
 
-import "flowdedup/internal/model"
+import (
+	"slices"
+
+	"flowdedup/internal/model"
+)
 
 // maxPageItems limits a page of members or unresolved links.
 const maxPageItems = 16 << 10
 
 func getUnresolvedKey(record RecordKey, target model.TraceID) key {
 	return newKey(unresolvedTable).addRecord(record).addID(target)
+}
+
+// SelectLinkingRecords sorts records, and returns a subset that includes each whose representative has a link.
+// Such a link is unresolved at first, and its row remains when it is resolved.
+func (s *Snapshot) SelectLinkingRecords(records []RecordKey) map[RecordKey]bool {
+	slices.SortFunc(records, RecordKey.Compare)
+	prefixes, isSelected := make([][]byte, len(records)), map[RecordKey]bool{}
+	for index, record := range records {
+		prefixes[index] = newKey(unresolvedTable).addRecord(record)
+	}
+	s.recordError(s.reader.VisitPrefixes(prefixes, func(index int) { isSelected[records[index]] = true }))
+	return isSelected
 }
 
 func (m *machine) growGroups(growths []Growth, now model.Time) {
