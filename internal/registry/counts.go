@@ -26,6 +26,7 @@ var errStaleSnapshot = errors.New("the counts were folded during the read")
 type countsCache struct {
 	journalLength uint64
 	journalSize   int
+	folded        foldedFlows
 
 	// mutex guards the fields below against the readers. Only the state machine writes them.
 	mutex sync.RWMutex
@@ -71,6 +72,9 @@ func (m *machine) loadFoldedCounts(bucket model.Time, claims []byte) {
 	for packed := (decoder{data: claims}); bucket <= m.State.NewestFoldedBucket && packed.hasMore(); {
 		packed.readClaim(&claim, 0)
 		claim.Record.Bucket = bucket
+		if !m.counts.folded.mayContain(claim.Record) {
+			continue
+		}
 		if _, isCached := m.counts.flows.getCounts(claim.Record); !isCached {
 			records = append(records, claim.Record)
 		}
@@ -140,6 +144,7 @@ func (m *machine) appendJournal(intervalStart model.Time, claims []byte) {
 
 func (m *machine) replayJournal() {
 	m.counts.resetFlows(invalidFoldCount)
+	m.counts.folded = newFoldedFlows(m.State.NewestFoldedBucket)
 	m.scanPrefix(newKey(journalTable), func(_, value *decoder) bool {
 		intervalStart := value.readTime()
 		m.countClaims(intervalStart, value.data, func(Member, bool) {})
@@ -163,7 +168,9 @@ func (m *machine) foldJournal() {
 		row = appendCounts(row[:0], &counts)
 		m.batch.Set(newKey(countsTable).addRecord(record), row)
 		m.State.NewestFoldedBucket = max(m.State.NewestFoldedBucket, record.Bucket)
+		m.counts.folded.addRecord(record)
 	}
+	m.counts.folded.removeBuckets(m.settings.GetBucket(m.State.Progress.Reported).From)
 	for index := range m.counts.journalLength {
 		m.batch.Delete(newKey(journalTable).addInteger(index))
 	}

@@ -72,6 +72,19 @@ func TestCountsAreExactAcrossRestartsAndFolds(t *testing.T) {
 	})
 }
 
+func TestFlowFoldedBeforeARestartDoesNotWinAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flowCount = 40_000
+		f := startFixture(t)
+		f.submitReport(makeReport(origin, flowCount, 0))
+		require.EqualValues(t, 1, f.GetSummary(0).FoldCount)
+		f.RestartReplicas()
+		f.submitReport(makeReport(origin, flowCount, 1))
+		_, claims := f.listTasks(registry.CompleteClaims)
+		require.Len(t, claims, flowCount)
+	})
+}
+
 func TestReportLargerThanOneCommand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flowCount = 120_000

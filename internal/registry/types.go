@@ -17,7 +17,10 @@ type RecordKey struct {
 
 // Compare orders keys by bucket and then by fingerprint.
 func (k RecordKey) Compare(other RecordKey) int {
-	return cmp.Or(cmp.Compare(k.Bucket, other.Bucket), k.Fingerprint.Compare(other.Fingerprint))
+	if k.Bucket != other.Bucket {
+		return cmp.Compare(k.Bucket, other.Bucket)
+	}
+	return k.Fingerprint.Compare(other.Fingerprint)
 }
 
 // Member identifies one trace of one record's group.
