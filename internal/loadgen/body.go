@@ -28,7 +28,7 @@ type compressor interface {
 	Reset(io.Writer)
 }
 
-// bodyBuffers holds the memory of one request body, from encoding until the last attempt has ended.
+// bodyBuffers holds the memory in which one request body is built.
 type bodyBuffers struct {
 	encoder    encoder
 	compressed bytes.Buffer
@@ -48,10 +48,20 @@ func (b *bodyBuilder) acquireBuffers() *bodyBuffers {
 	return &bodyBuffers{encoder: encoder{workload: b.workload}}
 }
 
-func (b *bodyBuilder) releaseBuffers(buffers *bodyBuffers) { b.buffers.Put(buffers) }
+// buildBody returns request in the configured encoding and compression. release lets another call reuse its memory.
+func (b *bodyBuilder) buildBody(request *Request) (body []byte, release func(), err error) {
+	buffers := b.acquireBuffers()
+	body, err = b.encodeBody(request, buffers)
+	if b.workload.config.Compression == compressionNone {
+		return body, func() { b.buffers.Put(buffers) }, err
+	}
+	// The buffers are several times larger than a compressed body, and those of a failed request are not released.
+	defer b.buffers.Put(buffers)
+	return bytes.Clone(body), func() {}, err
+}
 
-// buildBody returns request in the configured encoding and compression. The result may point into buffers.
-func (b *bodyBuilder) buildBody(request *Request, buffers *bodyBuffers) ([]byte, error) {
+// encodeBody is buildBody with a result that may point into buffers.
+func (b *bodyBuilder) encodeBody(request *Request, buffers *bodyBuffers) ([]byte, error) {
 	config := &b.workload.config
 	body := buffers.encoder.encodeRequest(request)
 	if config.Protocol == ProtocolJSON {

@@ -134,8 +134,7 @@ func (t *transmission) drawFraction() float64 {
 }
 
 func (g *Generator) processRequest(ctx context.Context, request *Request, scheduledTime time.Time) error {
-	buffers := g.bodies.acquireBuffers()
-	body, err := g.bodies.buildBody(request, buffers)
+	body, releaseBody, err := g.bodies.buildBody(request)
 	if err != nil {
 		return fmt.Errorf("encode request %d: %w", request.Sequence, err)
 	}
@@ -163,7 +162,7 @@ func (g *Generator) processRequest(ctx context.Context, request *Request, schedu
 	}
 	// After a failed attempt the transport may still be reading the body.
 	if current.failureCount == 0 {
-		g.bodies.releaseBuffers(buffers)
+		releaseBody()
 	}
 	return nil
 }

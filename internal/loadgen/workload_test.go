@@ -178,15 +178,16 @@ func BenchmarkBuildRequests(b *testing.B) {
 	for _, compression := range []string{compressionNone, compressionGzip, compressionZstd, compressionSnappy} {
 		b.Run(compression, func(b *testing.B) {
 			builder := bodyBuilder{workload: newTestWorkload(b, Config{Rate: 200_000, Compression: compression})}
-			buffers, spanCount, byteCount := builder.acquireBuffers(), 0, 0
+			spanCount, byteCount := 0, 0
 			for request := range builder.workload.IterateRequests() {
 				if !b.Loop() {
 					break
 				}
-				body, err := builder.buildBody(request, buffers)
+				body, release, err := builder.buildBody(request)
 				require.NoError(b, err)
 				spanCount += request.SpanCount
 				byteCount += len(body)
+				release()
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(spanCount), "ns/span")
 			b.ReportMetric(float64(byteCount)/float64(spanCount), "bytes/span")
