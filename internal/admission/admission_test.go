@@ -5,11 +5,14 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/model"
 )
 
 // serviceTime is the time that modelNode needs for one request.
@@ -24,6 +27,7 @@ type modelNode struct {
 	random         *rand.Rand
 	arrivalTimes   []time.Time
 	answeredCount  int64
+	isStalled      bool
 }
 
 type loadResult struct {
@@ -56,14 +60,15 @@ func (n *modelNode) runLoad(loadFactor float64, duration time.Duration) (result 
 	dueCount := 0.0
 	for range duration / serviceTime {
 		for dueCount += loadFactor; dueCount >= 1; dueCount-- {
-			if n.controller.AdmitRequest(n.ranker.RankRequest(fmt.Sprint(n.random.IntN(n.clientCount)))) == nil {
+			rank := n.ranker.RankRequest(fmt.Sprint(n.random.IntN(n.clientCount)), model.Time(time.Now().UnixMilli()))
+			if n.controller.AdmitRequest(rank) == nil {
 				n.arrivalTimes = append(n.arrivalTimes, time.Now())
 			} else {
 				result.refusedCount++
 			}
 		}
 		result.maxDelay = max(result.maxDelay, n.getDelay())
-		if len(n.arrivalTimes) > 0 {
+		if len(n.arrivalTimes) > 0 && !n.isStalled {
 			n.arrivalTimes = n.arrivalTimes[1:]
 			result.servedCount++
 			n.answeredCount++
@@ -81,7 +86,7 @@ func TestOverloadKeepsThroughputAndEnds(t *testing.T) {
 				node.runLoad(loadFactor, 40*time.Second)
 				result := node.runLoad(loadFactor, time.Minute)
 				require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.15)
-				require.Less(t, result.maxDelay, maxWait+2*serviceTime)
+				require.Less(t, result.maxDelay, 2*time.Second)
 				require.True(t, node.controller.IsOverloaded())
 
 				node.runLoad(0.7, 20*time.Second)
@@ -97,7 +102,7 @@ func TestWaitIsBoundedAtTheStartOfOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newModelNode(100)
 		node.runLoad(0.1, time.Minute)
-		require.Less(t, node.runLoad(3, time.Minute).maxDelay, maxWait+10*serviceTime)
+		require.Less(t, node.runLoad(3, time.Minute).maxDelay, 3500*time.Millisecond)
 	})
 }
 
@@ -123,19 +128,64 @@ func TestBurstBelowCapacityIsQueued(t *testing.T) {
 	})
 }
 
-func TestClientsAreAdmittedInLongTurnsOfEqualLength(t *testing.T) {
+func TestRefusalEndsWithTheQueueOfAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var ranker Ranker
-		histories := map[string]string{}
-		for range 100 {
-			for _, address := range []string{"127.0.0.1:40000", "127.0.0.1:40001"} {
-				histories[address] += strconv.FormatBool(ranker.RankRequest(address) < 0.3)[:1]
-			}
-			time.Sleep(rotationPeriod / 100)
-		}
-		require.NotEqual(t, histories["127.0.0.1:40000"], histories["127.0.0.1:40001"])
-		for _, history := range histories {
-			require.Regexp(t, "t{30}f{70}", history+history)
-		}
+		node := newModelNode(100)
+		node.runLoad(0.5, time.Minute)
+		node.isStalled = true
+		require.Zero(t, node.runLoad(0.5, 2*time.Second).refusedCount)
+		require.Positive(t, node.runLoad(0.5, time.Minute).refusedCount)
+		node.isStalled = false
+		node.runLoad(0.5, maxWait/2)
+		require.Zero(t, node.runLoad(0.5, time.Minute).refusedCount)
 	})
+}
+
+func TestOnlyLastingOverloadIsHeavy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newModelNode(100)
+		node.runLoad(0.7, time.Minute)
+		require.Positive(t, node.runLoad(3, 2*time.Second).refusedCount)
+		for range 100 {
+			require.False(t, node.controller.IsHeavilyOverloaded())
+			node.runLoad(0.7, 100*time.Millisecond)
+		}
+		node.runLoad(3, 10*time.Second)
+		require.True(t, node.controller.IsHeavilyOverloaded())
+		node.runLoad(0.7, 10*time.Second)
+		require.False(t, node.controller.IsHeavilyOverloaded())
+	})
+}
+
+func TestEveryClientIsAdmittedForWholeTurns(t *testing.T) {
+	for share, expected := range map[float64]string{0.28: "^((ff){0,3}tt)+(ff){0,3}$", 0.02: "^(ff|tt)*tt(ff)*$"} {
+		var ranker Ranker
+		histories := make([]string, 100)
+		for elapsed := time.Duration(0); elapsed < 100*turnLength; elapsed += turnLength / 2 {
+			for client := range histories {
+				rank := ranker.RankRequest(strconv.Itoa(client), model.Time(0).Add(elapsed))
+				histories[client] += strconv.FormatBool(rank < share)[:1]
+			}
+		}
+		require.NotEqual(t, histories[0], histories[1])
+		for _, history := range histories {
+			require.Regexp(t, expected, history)
+			require.InDelta(t, share*float64(len(history)), strings.Count(history, "t"), 2)
+		}
+	}
+}
+
+// A busy node reads several requests of a connection at once.
+func TestRanksAreRandomOnlyWithFewClients(t *testing.T) {
+	for clientCount, expected := range map[int]bool{1: false, 8: false, 300: true} {
+		var ranker Ranker
+		random := rand.New(rand.NewPCG(1, 1))
+		for range 1000 {
+			address := strconv.Itoa(random.IntN(clientCount))
+			for range 4 {
+				ranker.RankRequest(address, 0)
+			}
+		}
+		require.Equal(t, expected, ranker.HasTurns(), "%d clients", clientCount)
+	}
 }

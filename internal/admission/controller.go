@@ -1,12 +1,13 @@
-// Package admission decides which requests an overloaded node or cluster accepts.
+// Package admission decides which requests an overloaded node accepts.
 //
-// Refusing some requests of a trace tears it into a new shape, which must be stored, so refusal itself adds load. An
-// overloaded cluster therefore admits every request during a part of each period and none during the rest, which
-// DutyCycle decides. Each node queues that burst, within the limits of its Controller (journal/overload.md).
+// A Controller admits as many requests as keep the node's queue at a target, so the node is never idle while it
+// refuses. Refusing some requests of a trace tears it into a new shape, which must be stored. A Ranker therefore keeps
+// the set of admitted clients stable, so that the same shapes recur (journal/overload.md).
 package admission
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -16,15 +17,9 @@ import (
 )
 
 const (
-	// The admitted share falls from one to zero between these waits of a new request. The upper one is below the
-	// OpenTelemetry Collector's default timeout of 5 s.
-	minRefusalWait = 2500 * time.Millisecond
-	maxWait        = 3500 * time.Millisecond
-	// It also does so between this fraction of the memory for requests and all of it.
-	minRefusalMemoryUsage = 0.75
-
 	// overloadDuration is how long a node counts as overloaded after a refusal.
-	overloadDuration = 10 * time.Second
+	overloadDuration   = 10 * time.Second
+	heavyOverloadShare = 0.6
 )
 
 var (
@@ -40,8 +35,6 @@ type Load struct {
 	SchedulerDelay time.Duration
 	// PendingCount counts the unanswered requests, and AnsweredCount the others since the process started.
 	PendingCount, AnsweredCount int64
-	// HasWaitingTransfers is true while some pending requests wait at their clients, which QueueDelay omits.
-	HasWaitingTransfers bool
 	// MemoryUsage is 1 if there is no memory for further requests.
 	MemoryUsage float64
 }
@@ -53,6 +46,7 @@ type Controller struct {
 
 	mutex       sync.Mutex
 	estimator   waitEstimator
+	limiter     shareLimiter
 	lastRefusal time.Time
 }
 
@@ -73,17 +67,19 @@ func (c *Controller) AdmitRequest(rank float64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	var err error
-	switch wait := c.estimator.estimateWait(now, load, now.Sub(c.lastRefusal) < overloadDuration); {
-	case rank >= (1-load.MemoryUsage)/(1-minRefusalMemoryUsage):
-		err = errMemoryFull
-	case rank >= float64(maxWait-wait)/float64(maxWait-minRefusalWait):
-		err = errQueueDelay
-	default:
+	isOverloaded := now.Sub(c.lastRefusal) < overloadDuration
+	pressure := getPressure(c.estimator.estimateWait(now, load, isOverloaded), load.MemoryUsage)
+	// The limiter does not see the time in which everything is refused: a stall says nothing about the node's capacity.
+	if pressure < 1 && rank < c.limiter.updateShare(now, pressure) {
 		return nil
 	}
-	c.lastRefusal = now
-	return err
+	if !isOverloaded {
+		c.limiter.startLimiting()
+	}
+	if c.lastRefusal = now; load.MemoryUsage > targetMemoryUsage {
+		return errMemoryFull
+	}
+	return errQueueDelay
 }
 
 // IsOverloaded reports whether AdmitRequest has refused a request within overloadDuration.
@@ -91,4 +87,12 @@ func (c *Controller) IsOverloaded() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return time.Since(c.lastRefusal) < overloadDuration
+}
+
+// IsHeavilyOverloaded reports whether the admitted share has settled below heavyOverloadShare. A burst or a stall
+// does not cause that.
+func (c *Controller) IsHeavilyOverloaded() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.limiter.integral < math.Log(heavyOverloadShare)
 }

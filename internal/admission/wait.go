@@ -7,8 +7,7 @@ import (
 
 const (
 	rateSampleInterval = 500 * time.Millisecond
-	// peakRateHalfLife is long enough that the rate of one burst is still known at the next.
-	peakRateHalfLife = 3 * Period
+	peakRateHalfLife   = 15 * time.Second
 	// saturatedHalfLife applies while the samples show what an overloaded node can do.
 	saturatedHalfLife = 2 * time.Second
 	// Below minSaturatedDelay, the node may not have worked at its full rate for a whole sample.
@@ -25,9 +24,8 @@ type waitEstimator struct {
 }
 
 func (e *waitEstimator) estimateWait(now time.Time, load Load, isOverloaded bool) time.Duration {
-	delay, halfLife := load.QueueDelay+load.SchedulerDelay, peakRateHalfLife
-	isSaturated := delay >= minSaturatedDelay || load.HasWaitingTransfers
-	if load.HasWaitingTransfers || isSaturated && isOverloaded {
+	halfLife := peakRateHalfLife
+	if isOverloaded {
 		halfLife = saturatedHalfLife
 	}
 	if elapsed := now.Sub(e.sampledAt); elapsed >= rateSampleInterval {
@@ -35,7 +33,8 @@ func (e *waitEstimator) estimateWait(now time.Time, load Load, isOverloaded bool
 		e.peakRate = max(rate, e.peakRate*math.Exp2(-elapsed.Seconds()/halfLife.Seconds()))
 		e.sampledAt, e.answeredCount = now, load.AnsweredCount
 	}
-	if !isSaturated && !isOverloaded || e.peakRate < 1 {
+	delay := load.QueueDelay + load.SchedulerDelay
+	if delay < minSaturatedDelay && !isOverloaded || e.peakRate < 1 {
 		return delay
 	}
 	return max(delay, time.Duration(float64(load.PendingCount)/e.peakRate*float64(time.Second)))

@@ -50,11 +50,10 @@ type connection struct {
 	requests     []*request
 	lastStreamID uint32
 	// consumedWindow is the part of the connection's window that is not granted again yet.
-	consumedWindow  uint32
-	statuses        *statusEncoder
-	lastMessageSize uint32
-	// isPauseDue is true from a refusal until the input has been read.
-	isPauseDue bool
+	consumedWindow uint32
+	statuses       *statusEncoder
+	// duePause is the result of Config.GetReadPause, from a refusal until the input has been read.
+	duePause time.Duration
 	// lastRefusal is zero unless new streams have the reduced window.
 	lastRefusal  time.Time
 	idleDeadline time.Time
@@ -65,7 +64,7 @@ type connection struct {
 
 func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *connection {
 	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
-	c.clientAddress, c.lastMessageSize = socket.RemoteAddr().String(), defaultMessageSize
+	c.clientAddress = socket.RemoteAddr().String()
 	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
 	c.input.readSocket = c.readSocket
 	c.framer = http2.NewFramer(nil, &c.input)
@@ -115,9 +114,11 @@ func (c *connection) readPreface(ctx context.Context) error {
 
 // readSocket sends the queued frames, then waits for input while it enforces the timeouts.
 func (c *connection) readSocket(buffer []byte) (int, error) {
+	if count := c.readOrPause(buffer); count > 0 {
+		return count, nil
+	}
 	for {
 		c.writer.flushFrames()
-		c.pauseReading()
 		deadline := c.idleDeadline
 		if len(c.requests) > 0 {
 			deadline = c.requests[0].deadline

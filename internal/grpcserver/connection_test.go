@@ -166,29 +166,29 @@ func TestRefusalPausesOnlyAConnectionWithoutTransfers(t *testing.T) {
 		client.requireEcho()
 		client.writeHeaders(5, "/test/Other", grpcContentType)
 		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR")
-		require.Zero(t, time.Since(start))
+		require.Equal(t, emptyInputTimeout, time.Since(start))
 
 		client.writeRequest(7, echoMethod, framedMessage, true)
 		client.requireFrames("WINDOW_UPDATE")
 		client.requireEcho()
-		require.Equal(t, server.readPause, time.Since(start))
+		require.Equal(t, emptyInputTimeout+server.readPause, time.Since(start))
 	})
 }
 
-func TestReducedWindowsGrowAsEarlierCallsEnd(t *testing.T) {
-	runWithClient(t, func(t *testing.T, client *frameClient) {
-		client.writeHeaders(1, "/test/Other", grpcContentType)
-		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR", "SETTINGS")
-		for index := range uint32(minConcurrentTransfers + 2) {
-			if client.writeHeaders(3+2*index, echoMethod, grpcContentType); index < minConcurrentTransfers {
-				client.requireFrames("WINDOW_UPDATE")
-			}
+// Over TLS, each read returns one record. Here the requests are read one by one because they arrive one by one.
+func TestOnePauseFollowsAllWaitingRequests(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *echoServer) {
+		server.readPause = time.Second
+		client, start := connectClient(t, server), time.Now()
+		const requestCount = 5
+		for index := range uint32(requestCount) {
+			client.writeHeaders(1+2*index, "/test/Other", grpcContentType)
+			synctest.Wait()
 		}
-		start := time.Now()
-		require.NoError(t, client.WriteRSTStream(3, http2.ErrCodeCancel))
-		client.requireFrames("WINDOW_UPDATE")
-		require.Zero(t, time.Since(start))
-		client.requireFrames("WINDOW_UPDATE")
-		require.Equal(t, maxTransferTime, time.Since(start), "the other clients are too slow")
+		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR", "SETTINGS")
+		for range requestCount - 1 {
+			client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR")
+		}
+		require.Equal(t, emptyInputTimeout, time.Since(start))
 	})
 }

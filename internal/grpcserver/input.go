@@ -19,8 +19,6 @@ type inputBuffer struct {
 	buffer       []byte
 	// buffer[start:end] is unread.
 	start, end int
-	// isSocketEmpty is true if the last read did not fill the buffer.
-	isSocketEmpty bool
 }
 
 // readChunk returns between 1 and limit bytes, which are valid until the next read.
@@ -44,7 +42,6 @@ func (b *inputBuffer) fillBuffer() error {
 		b.buffer = b.buffer[:cap(b.buffer)]
 	}
 	count, err := b.readSocket(b.buffer)
-	b.isSocketEmpty = count < len(b.buffer)
 	if b.start, b.end = 0, count; count > 0 {
 		return nil // an error recurs on the next read
 	}

@@ -22,8 +22,6 @@ type request struct {
 	// call is nil after the request has failed.
 	call     Call
 	deadline time.Time
-	// releaseTransfer removes the request from the TransferQueue.
-	releaseTransfer func()
 	// consumedWindow is the part of the stream's window that is not granted again yet.
 	consumedWindow uint32
 	prefix         [prefixSize]byte
@@ -52,14 +50,11 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	if err != nil {
 		c.writer.queueError(streamID, c.statuses.encodeError(err), frame.StreamEnded())
 		c.reduceStreamWindow(now)
-		c.isPauseDue, c.input.expectedSize = true, max(c.input.expectedSize, pausedReadSize)
+		c.schedulePause()
 		return nil
 	}
-	started := &request{
-		streamID: streamID, call: call, deadline: now.Add(c.config.TransferTimeout), releaseTransfer: func() {},
-	}
-	c.grantFullWindow(started, now)
-	c.requests = append(c.requests, started)
+	c.grantFullWindow(streamID, now)
+	c.requests = append(c.requests, &request{streamID: streamID, call: call, deadline: now.Add(c.config.TransferTimeout)})
 	return nil
 }
 
@@ -176,7 +171,6 @@ func (c *connection) finishRequest(request *request) {
 		return
 	}
 	call := c.removeRequest(request)
-	c.lastMessageSize = binary.BigEndian.Uint32(request.prefix[1:])
 	call.EndMessage()
 	c.calls.Go(func() {
 		if response, err := call.Finish(); err != nil {
@@ -184,7 +178,6 @@ func (c *connection) finishRequest(request *request) {
 		} else {
 			c.writer.queueResponse(request.streamID, response)
 		}
-		request.releaseTransfer()
 		c.writer.flushFrames()
 	})
 }
@@ -204,7 +197,6 @@ func (c *connection) cancelStream(streamID uint32) {
 
 func (c *connection) abortRequest(request *request) {
 	c.removeRequest(request).Abort()
-	request.releaseTransfer()
 }
 
 func (c *connection) findRequest(streamID uint32) *request {

@@ -63,10 +63,9 @@ type Response struct {
 
 // Config configures Serve. All fields but GetReadPause are required.
 type Config struct {
-	Handler   Handler
-	Transfers *TransferQueue
-	// GetReadPause, unless nil, returns how long Handler is certain to keep failing. A connection that it has failed
-	// is not read for that time, so that one read and one write serve several calls.
+	Handler Handler
+	// GetReadPause, unless nil, returns how long Handler is likely to keep failing a connection. That
+	// connection is not read for that time, so that one read and one write serve several calls.
 	GetReadPause func() time.Duration
 	// AcceptEncoding is the value of the grpc-accept-encoding header.
 	AcceptEncoding string

@@ -73,7 +73,6 @@ func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 			MaxConnections: 2, HandshakeTimeout: 10 * time.Second, TransferTimeout: 30 * time.Second,
 			IdleTimeout: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
 			GetReadPause: func() time.Duration { return server.readPause },
-			Transfers:    NewTransferQueue(minConcurrentTransfers * defaultMessageSize),
 			Handler: func(header Header) (Call, error) {
 				if !strings.HasSuffix(header.Method, "Echo") {
 					return nil, status.Error(codes.Unavailable, refusalMessage)

@@ -27,11 +27,11 @@ func (c *connection) reduceStreamWindow(now time.Time) {
 }
 
 // grantFullWindow ensures that a stream whose call has started gets a window of streamWindowSize.
-func (c *connection) grantFullWindow(request *request, now time.Time) {
+func (c *connection) grantFullWindow(streamID uint32, now time.Time) {
 	switch {
 	case c.lastRefusal.IsZero():
 	case now.Sub(c.lastRefusal) < reducedWindowPeriod:
-		request.releaseTransfer = c.scheduleTransfer(request.streamID)
+		c.queueWindowUpdate(streamID, streamWindowSize-reducedWindowSize)
 	default:
 		c.lastRefusal = time.Time{}
 		c.queueInitialWindow(streamWindowSize)
@@ -46,17 +46,4 @@ func (c *connection) queueInitialWindow(size uint32) {
 	c.writer.queueFrame(func(f *http2.Framer) error {
 		return f.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: size})
 	})
-}
-
-// pausedReadSize is the expected input after a pause: the starts of several requests.
-const pausedReadSize = 7 * reducedWindowSize
-
-// pauseReading waits for Config.GetReadPause once after a refusal, unless a message is still arriving.
-func (c *connection) pauseReading() {
-	if !c.isPauseDue || !c.input.isSocketEmpty {
-		return
-	}
-	if c.isPauseDue = false; c.config.GetReadPause != nil && len(c.requests) == 0 {
-		time.Sleep(c.config.GetReadPause())
-	}
 }

@@ -45,8 +45,7 @@ func (b *memoryBudget) getAdmissionLimit() int64 { return max(b.limit/4*3, reque
 func (r *Receiver) GetLoad() admission.Load {
 	return admission.Load{
 		PendingCount: r.budget.pendingCount.Load(), AnsweredCount: r.budget.releasedCount.Load(),
-		HasWaitingTransfers: r.transfers.HasWaiters(),
-		MemoryUsage:         float64(r.budget.usedBytes.Load()) / float64(r.budget.getAdmissionLimit()),
+		MemoryUsage: float64(r.budget.usedBytes.Load()) / float64(r.budget.getAdmissionLimit()),
 	}
 }
 

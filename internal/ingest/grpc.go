@@ -28,7 +28,6 @@ type grpcCall struct {
 func (r *Receiver) serveGRPC(ctx context.Context) error {
 	err := grpcserver.Serve(ctx, r.config.GRPCListener, grpcserver.Config{
 		Handler:          r.startCall,
-		Transfers:        r.transfers,
 		GetReadPause:     r.config.GetReadPause,
 		AcceptEncoding:   supportedEncodings,
 		MaxConnections:   r.config.MaxConnections,

@@ -100,7 +100,7 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 	httpStatus := outcomeTable[failure.outcome].httpStatus
 	switch httpStatus {
 	case http.StatusServiceUnavailable:
-		writer.Header().Set("Retry-After", strconv.Itoa(int(retryDelay.Seconds())))
+		writer.Header().Set("Retry-After", strconv.Itoa(int(RetryDelay.Seconds())))
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}

@@ -15,8 +15,8 @@ import (
 	"flowdedup/internal/otlp"
 )
 
-// retryDelay is the hint that a refusal carries.
-const retryDelay = time.Second
+// RetryDelay is the hint that a refusal carries.
+const RetryDelay = time.Second
 
 // outcome classifies how a request ended.
 type outcome uint8
@@ -67,7 +67,7 @@ func (e *requestError) GRPCStatus() *status.Status {
 	result := status.New(outcomeTable[e.outcome].grpcCode, e.Error())
 	if result.Code() == codes.Unavailable {
 		// WithDetails fails only for codes.OK.
-		result, _ = result.WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)})
+		result, _ = result.WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(RetryDelay)})
 	}
 	return result
 }

@@ -16,14 +16,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/grpcserver"
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
@@ -37,13 +35,6 @@ const arrivalHeader = "flowdedup-arrival-ms"
 
 // shutdownResponseTimeout is the time to answer the requests whose appends were cancelled by a shutdown.
 const shutdownResponseTimeout = time.Second
-
-// After a refusal, gRPC transfers are limited to transferSizePerCore, which is several commits, and to a part of the
-// memory budget that leaves room for their rounded-up buffers and for the waiting requests.
-const (
-	transferSizePerCore   = 16 << 20
-	transferMemoryDivisor = 4
-)
 
 // Appender saves requests. *stream.Service implements it.
 type Appender interface {
@@ -95,10 +86,9 @@ type Config struct {
 
 // Receiver serves OTLP/gRPC and OTLP/HTTP.
 type Receiver struct {
-	config    Config
-	scanner   otlp.Scanner
-	budget    memoryBudget
-	transfers *grpcserver.TransferQueue
+	config  Config
+	scanner otlp.Scanner
+	budget  memoryBudget
 	// batches pools *summary.Batch.
 	batches  sync.Pool
 	counters counters
@@ -117,8 +107,6 @@ func New(config Config) *Receiver {
 	config.ShutdownTimeout = cmp.Or(config.ShutdownTimeout, 5*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
-	receiver.transfers = grpcserver.NewTransferQueue(
-		min(transferSizePerCore*int64(runtime.NumCPU()), config.MaxInFlightBytes/transferMemoryDivisor))
 	receiver.batches.New = func() any { return new(summary.Batch) }
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
 	receiver.registerMetrics()

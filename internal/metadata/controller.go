@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/admission"
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
 )
@@ -44,10 +43,6 @@ type controller struct {
 	lastFullBudgetAt    time.Duration
 	// searchTime is the extension of the heartbeat timeout for the cluster's size at the last control step.
 	searchTime time.Duration
-
-	dutyCycle admission.DutyCycle
-	// admittedCount and refusedCount are the growth of the members' request counters since the last control step.
-	admittedCount, refusedCount int64
 }
 
 // observedNode describes the registered process of a member.
@@ -130,10 +125,6 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	node := c.observeNode(request.Process, now)
 	if node.hasReported && now-node.lastSeenAt > downTimeout+c.getSearchAllowance(node) {
 		node.resumedAt = now
-	}
-	if node.hasReported {
-		c.admittedCount += request.Status.AdmittedCount - node.status.AdmittedCount
-		c.refusedCount += max(0, int64(request.Status.Counters.RequestsRefused-node.status.Counters.RequestsRefused))
 	}
 	node.hasReported, node.lastSeenAt = true, now
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/admission"
 	"flowdedup/internal/model"
 )
 
@@ -235,9 +234,9 @@ func TestAdmittedShareFollowsLag(t *testing.T) {
 		loop.runSteps(60)
 		return loop.state.AdmittedPercent
 	}
-	measurePercent(18 * time.Second)
+	measurePercent(38 * time.Second)
 	require.Empty(t, loop.state.Refusal)
-	const delay = 30 * time.Second
+	const delay = 50 * time.Second
 	percent := measurePercent(delay)
 	require.InDelta(t, 60, percent, 30)
 	require.False(t, loop.state.IsRefusingAll())
@@ -245,37 +244,8 @@ func TestAdmittedShareFollowsLag(t *testing.T) {
 	measurePercent(delay + maxExcessLag)
 	require.True(t, loop.state.IsRefusingAll())
 	require.Equal(t, percent, measurePercent(delay))
-	measurePercent(18 * time.Second)
+	measurePercent(38 * time.Second)
 	require.Empty(t, loop.state.Refusal)
-}
-
-func TestOverloadedNodesStartDutyCycleUntilBacklogEnds(t *testing.T) {
-	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
-	runOverload := func(delay time.Duration, lastOverloaded model.NodeID) {
-		loop.delayProgress(delay, "node0", "node1", "node2")
-		delayProgress := loop.editHeartbeat
-		loop.editHeartbeat = func(r *heartbeatRequest) bool {
-			r.Status.IsOverloaded = r.Process.Node <= lastOverloaded
-			r.Status.AdmittedCount = int64(loop.now / time.Millisecond)
-			return delayProgress(r)
-		}
-		loop.runSteps(60)
-	}
-	runOverload(20*time.Second, "node0")
-	require.Empty(t, loop.state.Refusal)
-	require.False(t, loop.state.IsOverloaded)
-
-	runOverload(20*time.Second, "node1")
-	periodStart := loop.state.Time.Truncate(admission.Period)
-	require.False(t, loop.state.IsRefusingAt(periodStart))
-	require.True(t, loop.state.IsRefusingAt(periodStart-1))
-	require.True(t, loop.state.IsOverloaded)
-	require.False(t, loop.state.DefersIncompleteShapes, "deferred shapes would retain the streams")
-
-	runOverload(0, "")
-	require.Empty(t, loop.state.Refusal)
-	require.False(t, loop.state.IsOverloaded)
 }
 
 func TestIncompleteShapesWaitForBacklogOfCompleteFlows(t *testing.T) {

@@ -46,7 +46,6 @@ type delta struct {
 
 	Refusal                string `cbor:",omitempty"`
 	AdmittedPercent        int    `cbor:",omitempty"`
-	IsOverloaded           bool   `cbor:",omitempty"`
 	DefersIncompleteShapes bool   `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
@@ -94,7 +93,6 @@ func newDelta(base, next *State) *delta {
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
 		AdmittedPercent: next.AdmittedPercent, DefersIncompleteShapes: next.DefersIncompleteShapes,
-		IsOverloaded: next.IsOverloaded,
 
 		Configuration: diffValues(base.getConfiguration(), next.getConfiguration()),
 		MetadataGroup: diffValues(base.MetadataGroup, next.MetadataGroup),
@@ -137,7 +135,7 @@ func (d *delta) applyTo(state *State) {
 	state.Version, state.Time, state.Frontier = d.Version, d.Time, d.Frontier
 	state.Reported, state.CompleteCursor, state.Cursor = d.Reported, d.CompleteCursor, d.Cursor
 	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
-	state.IndexWatermark, state.IsOverloaded = d.IndexWatermark, d.IsOverloaded
+	state.IndexWatermark = d.IndexWatermark
 	state.AdmittedPercent, state.DefersIncompleteShapes = d.AdmittedPercent, d.DefersIncompleteShapes
 	if d.Configuration != nil {
 		state.setConfiguration(*d.Configuration)

@@ -57,10 +57,8 @@ type State struct {
 	Losses []model.TimeRange
 	// Refusal is the reason for which the whole cluster refuses spans, or empty.
 	Refusal string
-	// AdmittedPercent is the part of each admission.Period in which requests are still admitted while Refusal is set.
+	// AdmittedPercent is the share of the requests that is still admitted while Refusal is set.
 	AdmittedPercent int
-	// IsOverloaded is true while most nodes refuse some requests because of their load.
-	IsOverloaded bool
 	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because other work is more urgent.
 	DefersIncompleteShapes bool
 }

@@ -27,8 +27,6 @@ type NodeStatus struct {
 	IsAssemblyFull bool  `cbor:",omitempty"`
 	// IsOverloaded is true if the node has recently refused requests for lack of CPU time or bandwidth.
 	IsOverloaded bool `cbor:",omitempty"`
-	// AdmittedCount counts the requests that this process has admitted and answered.
-	AdmittedCount int64 `cbor:",omitempty"`
 	// Counters counts from the start of this process.
 	Counters Counters
 	// Partitions covers the partitions that the node assembles as owner or successor.

@@ -134,20 +134,21 @@ func (p *pipeline) checkAdmission() error {
 
 // admitRequest returns the reason for which one request is refused, if any.
 func (p *pipeline) admitRequest(clientAddress string) error {
-	state := p.node.metadata.GetState()
-	if state.IsRefusingAt(p.node.metadata.GetTime()) {
+	state, rank := p.node.metadata.GetState(), p.ranker.RankRequest(clientAddress, p.node.metadata.GetTime())
+	p.node.Gate.SetExcessLag(state.GetExcessLag(), p.admission.IsHeavilyOverloaded())
+	if state.IsRefusingRank(rank) {
 		return errors.New(state.Refusal)
 	}
 	if err := p.disk.checkRequestSpace(); err != nil {
 		return err
 	}
-	p.node.Gate.SetExcessLag(state.GetExcessLag())
-	return p.admission.AdmitRequest(p.ranker.RankRequest(clientAddress))
+	return p.admission.AdmitRequest(rank)
 }
 
+// getReadPause is positive while the next requests of a refused connection are very likely to be refused too.
 func (p *pipeline) getReadPause() time.Duration {
-	if state, now := p.node.metadata.GetState(), p.node.metadata.GetTime(); state.IsOverloaded && state.IsRefusingAt(now) {
-		return admission.GetReadPause(now)
+	if p.admission.IsHeavilyOverloaded() && p.ranker.HasTurns() {
+		return ingest.RetryDelay
 	}
 	return 0
 }
@@ -180,7 +181,6 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
 		IsOverloaded:     p.admission.IsOverloaded(),
-		AdmittedCount:    p.receiver.GetLoad().AnsweredCount,
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Partitions:       assembler.Partitions,
 		Shards:           p.registry.ListProgress(),

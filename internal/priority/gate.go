@@ -18,6 +18,8 @@ const (
 	scanPercent          = 50
 	minBackgroundPercent = 10
 	maxBackgroundPercent = 80
+	// overloadBackgroundPercent keeps the lag low while requests are refused anyway (journal/overload.md).
+	overloadBackgroundPercent = 50
 	// Above one shareDoublingLag, the background share doubles with each further one.
 	shareDoublingLag = 10 * time.Second
 )
@@ -107,9 +109,12 @@ func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.
 
 // SetExcessLag sets the share of background work from the decision lag beyond the normal one. The lag of a failover
 // leaves requests the time that they need, and that of an overload slows them until decisions keep up.
-func (g *Gate) SetExcessLag(lag time.Duration) {
+func (g *Gate) SetExcessLag(lag time.Duration, isHeavilyOverloaded bool) {
 	if g != nil {
 		percent := minBackgroundPercent * math.Exp2(max(lag.Seconds()/shareDoublingLag.Seconds()-1, 0))
+		if isHeavilyOverloaded {
+			percent = max(percent, overloadBackgroundPercent)
+		}
 		g.backgroundSlices.sharePercent.Store(int64(min(percent, maxBackgroundPercent)))
 	}
 }

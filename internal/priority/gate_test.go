@@ -90,11 +90,19 @@ func TestBackgroundShareRisesWithLag(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			for _, yield := range []func(*Gate){(*Gate).YieldToRequests, (*Gate).YieldToDecisions} {
 				gate := newGateWithBacklog(time.Hour)
-				gate.SetExcessLag(lagSeconds * time.Second)
+				gate.SetExcessLag(lagSeconds*time.Second, false)
 				require.InDelta(t, expected, measurePercent(func() { yield(gate) }), 1)
 			}
 		})
 	}
+}
+
+func TestHeavyOverloadRaisesBackgroundShareWithoutLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newGateWithBacklog(time.Hour)
+		gate.SetExcessLag(0, true)
+		require.InDelta(t, overloadBackgroundPercent, measurePercent(gate.YieldToRequests), 1)
+	})
 }
 
 func TestShortGapsInABacklogDoNotLowerTheShare(t *testing.T) {
@@ -112,7 +120,7 @@ func TestEachBurstStopsBackgroundWorkDespiteLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := &fakeScheduler{}
 		gate := newGate(nil, scheduler)
-		gate.SetExcessLag(2 * shareDoublingLag)
+		gate.SetExcessLag(2*shareDoublingLag, false)
 		for range 2 {
 			scheduler.backlogEnd = time.Now().Add(burstTimeout)
 			require.Equal(t, burstTimeout, measureYield(gate))
