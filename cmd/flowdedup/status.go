@@ -15,7 +15,7 @@ import (
 type statusCommand struct {
 	apiFlags
 	Check bool `help:"Exit with a non-zero status unless the cluster is healthy."`
-	Wait  bool `help:"Wait until the cluster is healthy and fully replicated."`
+	Wait  bool `help:"Wait until the cluster is healthy, fully replicated and has caught up."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -36,15 +36,19 @@ func (c *statusCommand) Run(ctx context.Context) error {
 }
 
 func (c *statusCommand) fetchStatus(ctx context.Context) (*api.Status, error) {
-	client, lastHealth := c.newClient(), api.HealthOK
+	client, lastReason := c.newClient(), ""
 	for {
 		status, err := client.GetStatus(ctx)
-		if err != nil || !c.Wait || status.Health == api.HealthOK {
+		if err != nil || !c.Wait || status.Health == api.HealthOK && !status.IsCatchingUp {
 			return status, err
 		}
-		if status.Health != lastHealth {
-			fmt.Fprintf(os.Stderr, "Waiting while the health is %q.\n", status.Health)
-			lastHealth = status.Health
+		reason := "the cluster is catching up"
+		if status.Health != api.HealthOK {
+			reason = fmt.Sprintf("the health is %q", status.Health)
+		}
+		if reason != lastReason {
+			fmt.Fprintf(os.Stderr, "Waiting while %s.\n", reason)
+			lastReason = reason
 		}
 		if err := host.Sleep(ctx, time.Second); err != nil {
 			return nil, err

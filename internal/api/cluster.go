@@ -41,7 +41,9 @@ type Status struct {
 	Time               time.Time    `json:"time,omitzero"`
 	Leader             model.NodeID `json:"leader,omitempty"`
 	DecisionLagSeconds float64      `json:"decision_lag_seconds"`
-	Nodes              []Node       `json:"nodes"`
+	// IsCatchingUp is true while decisions have a backlog, or partitions are moving between live nodes.
+	IsCatchingUp bool   `json:"is_catching_up"`
+	Nodes        []Node `json:"nodes"`
 }
 
 // Problem is one reason for which a cluster is not healthy.

@@ -53,6 +53,7 @@ func (s *scheduler) run(ctx context.Context) {
 func (s *scheduler) assignPartitions(state *metadata.State) {
 	previous := s.partitions
 	s.partitions = make([]*partition, 0, len(previous))
+	var failed []*partition
 	for index, assignment := range state.Partitions {
 		id, reportedTo := model.Partition(index), max(state.Reported, s.settings.Origin)
 		isAssigned := assignment.Owner == s.config.Node || assignment.Successor == s.config.Node
@@ -68,8 +69,7 @@ func (s *scheduler) assignPartitions(state *metadata.State) {
 			}
 			s.discardPartition(p)
 			if isAssigned {
-				s.config.Logger.Warn("replaying a partition", "partition", id, "cause", p.failure)
-				s.metrics.restarts.Inc()
+				failed = append(failed, p)
 			}
 			if errors.Is(p.failure, errCursorRegressed) {
 				reportedTo = min(reportedTo, p.getReportedTo())
@@ -78,6 +78,10 @@ func (s *scheduler) assignPartitions(state *metadata.State) {
 		if isAssigned {
 			s.partitions = append(s.partitions, newPartition(id, state, reportedTo, s.newScratchConfig(id)))
 		}
+	}
+	if len(failed) > 0 {
+		s.config.Logger.Warn("replaying partitions", "count", len(failed), "first", failed[0].id, "cause", failed[0].failure)
+		s.metrics.restarts.Add(float64(len(failed)))
 	}
 }
 

@@ -11,8 +11,12 @@ import (
 	"flowdedup/internal/transport"
 )
 
-// maxObstacleCount bounds ClusterStatus.WaitingFor.
-const maxObstacleCount = 20
+const (
+	// maxObstacleCount bounds ClusterStatus.WaitingFor.
+	maxObstacleCount = 20
+	// lagTolerance is the lag beyond getNormalLag at which a cluster has caught up.
+	lagTolerance = 2 * time.Second
+)
 
 // GetClusterStatus asks the leader for the status of the cluster.
 func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
@@ -36,7 +40,7 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 	status := &ClusterStatus{
 		Refusal: state.Refusal, DecisionLag: state.getLag(state.CompleteCursor),
 		DegradedStreamCount: countDegradedStreams(state), DegradedGroupCount: c.countDegradedGroups(state, now),
-		CutOffNodes: c.listCutOffNodes(state),
+		CutOffNodes: c.listCutOffNodes(state), IsCatchingUp: c.isCatchingUp(state),
 	}
 	obstacles := append(c.listShardObstacles(state, now), listStreamObstacles(state)...)
 	loads := state.countLoads()
@@ -65,6 +69,17 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 	}
 	status.WaitingFor = obstacles
 	return status
+}
+
+func (c *controller) isCatchingUp(state *State) bool {
+	for index, assignment := range state.Partitions {
+		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
+		replayLag := state.Time.Sub(state.Settings.GetEpochStart(progress.Epoch)) - getNormalLag(state)
+		if replayLag > lagTolerance || state.Members[assignment.Successor].isLive() {
+			return true
+		}
+	}
+	return state.GetExcessLag() > lagTolerance
 }
 
 // hasReportsSince reports whether every live member has sent a heartbeat since startTime.

@@ -72,6 +72,8 @@ type ClusterStatus struct {
 	// DecisionLag is the time since the close of the oldest window whose complete representative
 	// may not be stored.
 	DecisionLag time.Duration
+	// IsCatchingUp is true while DecisionLag is above normal, or a live node is taking over a partition.
+	IsCatchingUp bool `cbor:",omitempty"`
 	// Refusal is State.Refusal.
 	Refusal string
 	// WaitingFor names, in sentences, the failures that block decisions.

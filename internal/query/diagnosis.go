@@ -8,6 +8,7 @@ import (
 
 	"flowdedup/internal/api"
 	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
 )
 
 // storeDeadline is the time after a bucket's close within which its flows must be stored.
@@ -113,11 +114,23 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 		addProblem(status, remedy, "Every node refuses %d%% of the requests: %s.", 100-state.AdmittedPercent, cluster.Refusal)
 	} else if cluster.Refusal != "" {
 		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)
+	} else if nodes := listOverloadedNodes(cluster); len(nodes) > 0 {
+		addProblem(status, "Balance the clients over the nodes, or add nodes with `flowdedup serve`.",
+			"Nodes %q are overloaded and refuse some requests.", nodes)
 	}
 	// A bucket's last window closes one window after the bucket, which leaves the rest of the deadline.
 	if cluster.DecisionLag > max(storeDeadline-state.Settings.Window, storeDeadline/4)/2 {
 		addProblem(status, remedy, "Decisions are %s behind.", cluster.DecisionLag.Round(time.Second))
 	}
+}
+
+func listOverloadedNodes(cluster *metadata.ClusterStatus) (nodes []model.NodeID) {
+	for _, node := range cluster.Nodes {
+		if node.Status.IsOverloaded && !node.Member.IsDown {
+			nodes = append(nodes, node.Member.Process.Node)
+		}
+	}
+	return nodes
 }
 
 func addNodeFailures(status *api.Status) {

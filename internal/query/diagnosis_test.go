@@ -28,6 +28,9 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		`^delayed .*1m0s behind.*Add nodes`:      {cluster: metadata.ClusterStatus{DecisionLag: time.Minute}},
 		`^delayed .*wait because shard 3`:        {cluster: metadata.ClusterStatus{WaitingFor: []string{"shard 3"}}},
 		`^delayed .*refuses spans.*--retention`:  {cluster: metadata.ClusterStatus{Refusal: "full", Nodes: fullNodes}},
+		`^delayed .*overloaded and refuse some`: {
+			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{IsOverloaded: true}}}},
+		},
 	} {
 		status := &api.Status{Nodes: []api.Node{testCase.node}}
 		state := &metadata.State{Settings: model.Settings{Window: 30 * time.Second}, Losses: testCase.losses}

@@ -33,7 +33,7 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 		return output.appendJSON(status)
 	}
 	status.Time, status.Leader = cluster.Time.UTC(), cluster.Leader
-	status.DecisionLagSeconds = convertToSeconds(cluster.DecisionLag)
+	status.DecisionLagSeconds, status.IsCatchingUp = convertToSeconds(cluster.DecisionLag), cluster.IsCatchingUp
 	for _, member := range cluster.Nodes {
 		status.Nodes = append(status.Nodes, describeMember(&member))
 	}
