@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -115,13 +116,24 @@ func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {
 		}
 		first := findContentEpoch(state, nextEpoch, limit)
 		next := &step{Service: s.Service, state: state, partitions: group, first: first, last: limit}
+		next.isCritical = nextEpoch == s.findOldestOwnedEpoch(state)
 		for _, p := range group {
 			p.isInStep = true
-			next.hasOwnedPartition = next.hasOwnedPartition || state.Partitions[p.id].Owner == s.config.Node
 			next.last = min(next.last, first+p.stepLength-1)
 		}
 		s.tasks.Go(func() { next.run(ctx) })
 	}
+}
+
+// findOldestOwnedEpoch returns the lowest next epoch of the partitions of which the node is not only the successor.
+func (s *scheduler) findOldestOwnedEpoch(state *metadata.State) model.Epoch {
+	oldest := model.Epoch(math.MaxInt64)
+	for _, p := range s.partitions {
+		if state.Partitions[p.id].Owner == s.config.Node {
+			oldest = min(oldest, p.nextEpoch)
+		}
+	}
+	return oldest
 }
 
 // findContentEpoch returns the first epoch in [first, last] in which a stream may have records, or

@@ -31,8 +31,8 @@ type step struct {
 	state       *metadata.State
 	partitions  []*partition
 	first, last model.Epoch
-	// hasOwnedPartition is false if the node is only the successor of partitions, so that no decision waits for the step.
-	hasOwnedPartition bool
+	// isCritical is true if the step has the owned partition that is furthest behind, which every decision waits for.
+	isCritical bool
 }
 
 // stepResult is the outcome of a step for one partition.
@@ -113,7 +113,7 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 }
 
 func (s *step) yieldProcessor() {
-	if s.hasOwnedPartition {
+	if s.isCritical {
 		s.config.Gate.YieldToRequests()
 	} else {
 		s.config.Gate.YieldToDecisions()

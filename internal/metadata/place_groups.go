@@ -29,7 +29,7 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 	metadataGroup := &state.MetadataGroup
 	c.placeReplicas(state, []*Group{metadataGroup}, newCandidatePool(state, (*Member).isActive), now)
 	metadataGroup.preferLeader(metadataGroup.Leader)
-	spreadLeaders([]*Group{metadataGroup}, newCandidatePool(state, (*Member).isActive))
+	spreadLeaders([]*Group{metadataGroup}, newCandidatePool(state, (*Member).isActive), false)
 
 	if c.isAwaitingMembers(state, now) {
 		return
@@ -47,7 +47,7 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 		excess := holder.load - groupSize*len(shards)/len(holders.candidates)
 		leaders.addLoad(holder.Process.Node, max(excess, 0)/replicasPerLeadership)
 	}
-	spreadLeaders(shards, leaders)
+	spreadLeaders(shards, leaders, state.GetExcessLag() > lagTolerance)
 }
 
 // placeReplicas completes groups from pool, replaces their departing nodes and improves the balance.
@@ -110,8 +110,9 @@ func (p *candidatePool) isBetter(replacement *candidate, member *Member, holders
 
 // spreadLeaders changes a group's preferred leader if it is not in pool, or leads at least two groups
 // more than another of the group's nodes. Nodes that are not in pool are preferred last, so that a leader
-// among them hands over even if it cannot reach the first.
-func spreadLeaders(groups []*Group, pool *candidatePool) {
+// among them hands over even if it cannot reach the first. While hasBacklog, a leader in pool stays, because
+// its successor would fetch the current batch again.
+func spreadLeaders(groups []*Group, pool *candidatePool, hasBacklog bool) {
 	for _, group := range groups {
 		if len(group.Desired) > 0 {
 			pool.addLoad(group.Desired[0], 1)
@@ -120,7 +121,8 @@ func spreadLeaders(groups []*Group, pool *candidatePool) {
 	for _, group := range groups {
 		for _, node := range group.Desired {
 			current, other := pool.byNode[group.Desired[0]], pool.byNode[node]
-			if other != nil && (current == nil || other.load+1 < current.load) {
+			mustStay := hasBacklog && group.Desired[0] == group.Leader
+			if other != nil && (current == nil || !mustStay && other.load+1 < current.load) {
 				pool.addLoad(group.Desired[0], -1)
 				other.load++
 				group.preferLeader(node)

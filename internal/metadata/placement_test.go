@@ -153,7 +153,7 @@ func TestNodeThatMayNotLeadIsPreferredLast(t *testing.T) {
 	t.Parallel()
 	group := &Group{Desired: []model.NodeID{"node0", "node1", "node2"}}
 	mayLead := func(member *Member) bool { return member.Process.Node != "node0" }
-	spreadLeaders([]*Group{group}, newCandidatePool(newTestState(t, 3), mayLead))
+	spreadLeaders([]*Group{group}, newCandidatePool(newTestState(t, 3), mayLead), true)
 	require.Equal(t, []model.NodeID{"node1", "node2", "node0"}, group.Desired)
 }
 
@@ -168,4 +168,14 @@ func TestOnlyNodeOfAZoneLeadsFewerShards(t *testing.T) {
 		require.LessOrEqual(t, leaderCounts[group.Leader], 5)
 	}
 	require.LessOrEqual(t, leaderCounts["node2"], 1)
+}
+
+func TestLeadersAreBalancedOnlyWithoutABacklog(t *testing.T) {
+	t.Parallel()
+	for hasBacklog, expected := range map[bool]model.NodeID{true: "node0", false: "node1"} {
+		group := Group{Desired: []model.NodeID{"node0", "node1", "node2"}, Leader: "node0"}
+		groups := []*Group{new(group), new(group)}
+		spreadLeaders(groups, newCandidatePool(newTestState(t, 3), (*Member).isActive), hasBacklog)
+		require.Equal(t, expected, groups[0].Desired[0])
+	}
 }

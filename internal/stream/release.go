@@ -17,6 +17,7 @@ func (s *Service) runRelease(ctx context.Context) {
 		state := s.config.Catalog.GetState()
 		for _, file := range files {
 			if ctx.Err() == nil && !s.isFileRetained(state, file) {
+				s.config.Gate.YieldToRequests()
 				err = errors.Join(err, s.releaseFile(state, file))
 			}
 		}
