@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"time"
 
 	"flowdedup/internal/model"
@@ -11,6 +12,8 @@ const (
 	// the same work on other nodes is ahead.
 	assemblyStallTimeout     = 10 * time.Second
 	materializerStallTimeout = 20 * time.Second
+	// busyStallAllowance extends them where a lack of CPU time explains the stall, to which moving work adds a replay.
+	busyStallAllowance = 20 * time.Second
 	// stallStepCount is the number of frontier steps that work may miss in addition.
 	stallStepCount = 4
 	// suspensionDuration is how long a stalled node is given no partitions and no shard leadership.
@@ -41,16 +44,30 @@ func getNormalLag(state *State) time.Duration {
 	return state.Settings.ReportInterval + time.Duration(state.GetFrontierStep()+3)*state.Settings.EpochLength
 }
 
-// extendStallTimeout allows for the long frontier steps of a large cluster, between which nothing advances.
-func extendStallTimeout(state *State, timeout time.Duration) time.Duration {
-	return timeout + stallStepCount*time.Duration(state.GetFrontierStep()-1)*state.Settings.EpochLength
+// hasStallTimedOut reports whether a stall of node has exceeded timeout. It allows for busy nodes, and for the long
+// frontier steps of a large cluster, between which nothing advances.
+func (c *controller) hasStallTimedOut(state *State, node model.NodeID, stall, timeout time.Duration) bool {
+	timeout += stallStepCount * time.Duration(state.GetFrontierStep()-1) * state.Settings.EpochLength
+	return stall > timeout && (stall > timeout+busyStallAllowance || !c.lacksCPUTime(node))
+}
+
+// lacksCPUTime reports whether node, or half of the nodes that it may be waiting for, is busy.
+func (c *controller) lacksCPUTime(node model.NodeID) bool {
+	busyCount := 0
+	for id, observed := range c.nodes {
+		if observed.status.IsBusy {
+			if busyCount++; id == node || 2*busyCount >= len(c.nodes)-1 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // suspendStalledNodes suspends the nodes that send heartbeats but make no progress. That others are
 // ahead shows that the inputs are available.
 func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
 	c.suspendStalledAssemblers(state, now)
-	timeout := extendStallTimeout(state, materializerStallTimeout)
 	var newest model.Time
 	for _, shard := range c.shards {
 		newest = max(newest, shard.CompleteCursor)
@@ -60,7 +77,8 @@ func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
 		// A backlog on every shard is overload, to which moving work would only add replays.
 		isOverloaded := shard.Reported.Sub(newest) > getNormalLag(state)
 		isBehind := !isOverloaded && shard.CompleteCursor < min(newest, shard.Reported)
-		if shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now) > timeout {
+		stall := shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now)
+		if c.hasStallTimedOut(state, group.Leader, stall, materializerStallTimeout) {
 			shard.materializer.changedAt = now
 			c.suspendNode(state, group.Leader, "materializer", now)
 		}
@@ -74,7 +92,8 @@ func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
 	for index, assignment := range state.Partitions {
 		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
 		newest = max(newest, progress.Reported)
-		if known, isKnown := slowest[assignment.Owner]; !isKnown || progress.Reported < known.Reported {
+		known, isKnown := slowest[assignment.Owner]
+		if !isKnown || cmp.Or(cmp.Compare(progress.Reported, known.Reported), cmp.Compare(progress.Epoch, known.Epoch)) < 0 {
 			slowest[assignment.Owner] = progress
 		}
 	}
@@ -86,7 +105,7 @@ func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
 			// The node has read its input, so only delivered reports count as progress.
 			position = int64(progress.Reported)
 		}
-		if node.assembly.measureStall(position, isBehind, now) > extendStallTimeout(state, assemblyStallTimeout) {
+		if c.hasStallTimedOut(state, id, node.assembly.measureStall(position, isBehind, now), assemblyStallTimeout) {
 			c.suspendNode(state, id, "assembly", now)
 		}
 	}

@@ -27,6 +27,8 @@ type NodeStatus struct {
 	IsAssemblyFull bool  `cbor:",omitempty"`
 	// IsOverloaded is true if the node has recently refused requests for lack of CPU time or bandwidth.
 	IsOverloaded bool `cbor:",omitempty"`
+	// IsBusy is true if the node has background work that is running or waiting for a processor.
+	IsBusy bool `cbor:",omitempty"`
 	// Counters counts from the start of this process.
 	Counters Counters
 	// Partitions covers the partitions that the node assembles as owner or successor.

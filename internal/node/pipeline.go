@@ -180,6 +180,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		IsStoreFull:      storeBytes >= p.node.DiskBudget/storeDiskDivisor,
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
+		IsBusy:           p.node.Gate.HasBackgroundWork(),
 		IsOverloaded:     p.admission.IsOverloaded(),
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Partitions:       assembler.Partitions,
