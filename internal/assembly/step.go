@@ -15,7 +15,7 @@ import (
 
 const (
 	// A step reads as many epochs as fit in targetStepSize at the rate of the step before it.
-	targetStepSize    = 32 << 20
+	targetStepSize    = 16 << 20
 	initialStepLength = 8
 	maxStepLength     = 16
 	// A step calls every member, so in a large cluster it may read an epoch for every membersPerEpoch.

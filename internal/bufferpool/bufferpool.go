@@ -16,8 +16,6 @@ const (
 	maxClass = 26 // 64 MiB
 	// maxFreeSize bounds the free buffers of a class, except that a class of larger buffers keeps one.
 	maxFreeSize = 32 << 20
-	// A class of smaller buffers keeps at least minFreeCount, which a partition replay needs in each step.
-	minFreeCount = 6
 	// A buffer that stays unused for a whole trimInterval is left to the garbage collector.
 	trimInterval = 30 * time.Second
 )
@@ -90,7 +88,7 @@ func (l *freeList) popBuffer() []byte {
 func (l *freeList) pushBuffer(buffer []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.buffers)*cap(buffer) < maxFreeSize || cap(buffer) < maxFreeSize && len(l.buffers) < minFreeCount {
+	if len(l.buffers)*cap(buffer) < maxFreeSize {
 		l.buffers = append(l.buffers, buffer)
 		l.scheduleTrim()
 	}

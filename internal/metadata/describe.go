@@ -40,7 +40,7 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 	status := &ClusterStatus{
 		Refusal: state.Refusal, DecisionLag: state.getLag(state.CompleteCursor),
 		DegradedStreamCount: countDegradedStreams(state), DegradedGroupCount: c.countDegradedGroups(state, now),
-		CutOffNodes: c.listCutOffNodes(state), IsCatchingUp: c.isCatchingUp(state),
+		CutOffNodes: c.listCutOffNodes(state),
 	}
 	obstacles := append(c.listShardObstacles(state, now), listStreamObstacles(state)...)
 	loads := state.countLoads()
@@ -67,11 +67,11 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 	if excess := len(obstacles) - maxObstacleCount; excess > 0 {
 		obstacles = append(obstacles[:maxObstacleCount], fmt.Sprintf("%d more failures are not listed", excess))
 	}
-	status.WaitingFor = obstacles
+	status.WaitingFor, status.IsCatchingUp = obstacles, c.isCatchingUp(state, now)
 	return status
 }
 
-func (c *controller) isCatchingUp(state *State) bool {
+func (c *controller) isCatchingUp(state *State, now time.Duration) bool {
 	for index, assignment := range state.Partitions {
 		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
 		replayLag := state.Time.Sub(state.Settings.GetEpochStart(progress.Epoch)) - getNormalLag(state)
@@ -79,7 +79,8 @@ func (c *controller) isCatchingUp(state *State) bool {
 			return true
 		}
 	}
-	return state.GetExcessLag() > lagTolerance
+	isPlacementPending := now-c.lastJoinAt < 2*state.Settings.EpochLength
+	return isPlacementPending || state.GetExcessLag() > lagTolerance
 }
 
 // hasReportsSince reports whether every live member has sent a heartbeat since startTime.

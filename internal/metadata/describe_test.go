@@ -21,9 +21,10 @@ func TestClusterIsCatchingUpUntilEveryNodeIsCurrent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			loop := startControlLoop(t, newTestState(t, 3))
 			loop.runSteps(60)
-			require.False(t, loop.controller.isCatchingUp(loop.state))
+			require.False(t, loop.controller.isCatchingUp(loop.state, loop.now))
 			if loop.state.Members[testCase.node] == nil {
 				loop.requireOperation(operation{Register: &registration{Member: *newTestMember(3)}})
+				require.True(t, loop.controller.describeCluster(loop.state, loop.now).IsCatchingUp)
 			}
 			loop.editHeartbeat = func(request *heartbeatRequest) bool {
 				if request.Process.Node == testCase.node {
@@ -35,7 +36,7 @@ func TestClusterIsCatchingUpUntilEveryNodeIsCurrent(t *testing.T) {
 			require.True(t, loop.controller.describeCluster(loop.state, loop.now).IsCatchingUp)
 			loop.editHeartbeat = nil
 			loop.runSteps(2)
-			require.False(t, loop.controller.isCatchingUp(loop.state))
+			require.False(t, loop.controller.isCatchingUp(loop.state, loop.now))
 		})
 	}
 }

@@ -67,7 +67,7 @@ func (n *Node) Run(ctx context.Context) error {
 
 	err = n.startControlPlane(peerListener, apiListener)
 	if err == nil && n.metadata.WaitUntilJoined(ctx) == nil {
-		err = n.startPipeline()
+		err = n.startPipeline(ctx)
 	}
 	if err == nil {
 		<-ctx.Done()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -35,11 +36,12 @@ type pipeline struct {
 	streams   *stream.Service
 	assembler *assembly.Service
 	ranker    admission.Ranker
+	pauses    admission.PauseDetector
 	admission *admission.Controller
 	receiver  *ingest.Receiver
 }
 
-func (n *Node) startPipeline() (err error) {
+func (n *Node) startPipeline(ctx context.Context) (err error) {
 	p := &pipeline{node: n, disk: newDiskMonitor(&n.Config)}
 	clients := query.Clients{
 		Registry: registry.NewClient(n.transport, n.metadata), Assembly: assembly.NewClient(n.metadata, n.transport),
@@ -75,6 +77,8 @@ func (n *Node) startPipeline() (err error) {
 		return err
 	}
 	n.startComponent("disk monitor", func(ctx context.Context) error { return p.disk.run(ctx, p.getDiskUsage) })
+	n.startComponent("pause detector", p.pauses.Run)
+	p.streams.WaitUntilWritable(ctx)
 	if err := p.startReceiver(); err != nil {
 		return err
 	}
@@ -139,7 +143,7 @@ func (p *pipeline) admitRequest(clientAddress string) error {
 	if state.IsRefusingRank(rank) {
 		return errors.New(state.Refusal)
 	}
-	if err := p.disk.checkRequestSpace(); err != nil {
+	if err := cmp.Or(p.pauses.CheckRequest(), p.disk.checkRequestSpace()); err != nil {
 		return err
 	}
 	return p.admission.AdmitRequest(rank)

@@ -86,11 +86,11 @@ func measurePercent(yield func()) float64 {
 }
 
 func TestBackgroundShareRisesWithLag(t *testing.T) {
-	for lagSeconds, expected := range map[time.Duration]float64{0: 10, 10: 10, 15: 14, 20: 20, 30: 40, 40: 80, 9e4: 80} {
+	for lagSeconds, expected := range map[int]float64{0: 10, 10: 10, 15: 14, 20: 20, 30: 40, 40: 80, 9e4: 80} {
 		synctest.Test(t, func(t *testing.T) {
 			for _, yield := range []func(*Gate){(*Gate).YieldToRequests, (*Gate).YieldToDecisions} {
 				gate := newGateWithBacklog(time.Hour)
-				gate.SetExcessLag(lagSeconds*time.Second, false)
+				gate.SetExcessLag(time.Duration(lagSeconds)*time.Second, false)
 				require.InDelta(t, expected, measurePercent(func() { yield(gate) }), 1)
 			}
 		})

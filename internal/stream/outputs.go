@@ -97,6 +97,7 @@ func (o *outputSet) checkWriter(self *metadata.Member) error {
 }
 
 func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State) {
+	o.stopUnusedStreams(state)
 	self := state.Members[o.service.config.Process.Node]
 	if streams, cause := o.updateStreams(state), o.checkWriter(self); cause != nil {
 		for _, stream := range streams {
@@ -121,6 +122,19 @@ func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State)
 		oldest := slices.MinFunc(streams, func(a, b *outputStream) int { return a.openedAt.Compare(b.openedAt) })
 		if time.Since(oldest.openedAt) > drainRotationAge {
 			oldest.stop(errReplaced)
+		}
+	}
+}
+
+// stopUnusedStreams stops the streams that were opened by calls whose responses were lost. Every assembler would wait
+// for their epochs until maxPublicationLag.
+func (o *outputSet) stopUnusedStreams(state *metadata.State) {
+	for id, stream := range state.Streams {
+		if stream.IsSealed || stream.Writer != o.service.config.Process {
+			continue
+		}
+		if o.findStream(func(output *outputStream) bool { return output.id == id }) == nil {
+			o.service.replicas.stopReplica(id, errReplaced)
 		}
 	}
 }

@@ -142,6 +142,13 @@ func (s *Service) GetStatus() Status {
 	}
 }
 
+// WaitUntilWritable waits, for at most catalogTimeout, until the node has a stream to append to.
+func (s *Service) WaitUntilWritable(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	s.repeatOnChange(ctx, readRetryDelay, func(*metadata.State) bool { return !s.outputs.hasUsableStream() })
+}
+
 // GetRules returns the identity rules for a scan that starts now.
 func (s *Service) GetRules() model.EpochRules {
 	state := s.config.Catalog.GetState()

@@ -1,0 +1,49 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"flowdedup/internal/host"
+)
+
+const (
+	pauseCheckInterval = time.Second
+	// minPause is the default timeout of the OpenTelemetry Collector.
+	minPause = 5 * time.Second
+	// staleInputTime covers reading and refusing the input of a pause.
+	staleInputTime = 2 * time.Second
+)
+
+var errResumed = errors.New("the node was paused, and the request may have timed out at its client")
+
+// PauseDetector refuses the requests that waited in socket buffers while the process was paused. Their clients have sent
+// them to other nodes, so they would arrive a second time, as late spans. The zero value is ready for use.
+type PauseDetector struct {
+	mutex                sync.Mutex
+	checkedAt, resumedAt time.Time
+}
+
+// Run keeps the time between requests from counting as a pause, until ctx ends.
+func (d *PauseDetector) Run(ctx context.Context) error {
+	for host.Sleep(ctx, pauseCheckInterval) == nil {
+		_ = d.CheckRequest()
+	}
+	return nil
+}
+
+// CheckRequest fails for staleInputTime after a pause. It is safe for concurrent use.
+func (d *PauseDetector) CheckRequest() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	if !d.checkedAt.IsZero() && now.Sub(d.checkedAt) >= minPause {
+		d.resumedAt = now
+	}
+	if d.checkedAt = now; now.Sub(d.resumedAt) < staleInputTime {
+		return errResumed
+	}
+	return nil
+}

@@ -1,0 +1,24 @@
+package admission
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRequestsAreRefusedAfterAPauseButNotAfterIdleTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var detector PauseDetector
+		require.NoError(t, detector.CheckRequest())
+		time.Sleep(minPause)
+		require.ErrorIs(t, detector.CheckRequest(), errResumed)
+		time.Sleep(staleInputTime)
+		require.NoError(t, detector.CheckRequest())
+
+		go func() { _ = detector.Run(t.Context()) }()
+		time.Sleep(time.Minute)
+		require.NoError(t, detector.CheckRequest())
+	})
+}
