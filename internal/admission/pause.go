@@ -19,8 +19,8 @@ const (
 
 var errResumed = errors.New("the node was paused, and the request may have timed out at its client")
 
-// PauseDetector refuses the requests that waited in socket buffers while the process was paused. Their clients have sent
-// them to other nodes, so they would arrive a second time, as late spans. The zero value is ready for use.
+// PauseDetector refuses the requests that waited in socket buffers while the process was paused. Their clients have
+// sent them to other nodes, so they would arrive a second time, as late spans. The zero value is ready for use.
 type PauseDetector struct {
 	mutex                sync.Mutex
 	checkedAt, resumedAt time.Time

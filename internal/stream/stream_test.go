@@ -35,6 +35,16 @@ func TestAppendsContinueOnTheStandbyWithoutDuplicates(t *testing.T) {
 	}
 }
 
+func TestWriterSealsAStreamWhoseOpeningWasNotAnswered(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		unused, err := catalog{sharedState: c.metadata, process: c.writer.process}.OpenStream(t.Context(), c.follower.process)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.True(t, c.metadata.GetState().Streams[unused.ID].IsSealed)
+		require.Equal(t, unused.ID, c.metadata.GetState().LastStreamID)
+	})
+}
+
 func TestFollowerServesTheStreamOfACrashedWriter(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *testCluster) {
 		c.appendRequests()
