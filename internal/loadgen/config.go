@@ -63,6 +63,8 @@ type Config struct {
 	MaxQueuedSpans int           `help:"Unacknowledged spans above which new requests are dropped. Default: 4000000."`
 	Concurrency    int           `help:"Closed loop: unanswered requests at which sending waits. Default: no limit."`
 
+	IsolateHosts bool `help:"Like exporters: each host has its part of --max-queued-spans, and one connection."`
+
 	Window   time.Duration `help:"The cluster's window, which scales all delays. Default: from the API, or 30s."`
 	Lookback time.Duration `help:"The cluster's lookback, which limits link delays. Default: from the API, or 5m."`
 

@@ -37,12 +37,16 @@ func New(config Config) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	queueCount := 1
+	if config.IsolateHosts {
+		queueCount = workload.hostCount
+	}
 	return &Generator{
 		workload:        workload,
 		config:          &workload.config,
 		connectionCount: (workload.hostCount + endpointCount - 1) / endpointCount * endpointCount,
 		bodies:          bodyBuilder{workload: workload},
-		statistics:      newStatistics(config.Endpoints),
+		statistics:      newStatistics(config.Endpoints, queueCount),
 	}, nil
 }
 
@@ -85,7 +89,7 @@ func (g *Generator) Run(ctx context.Context) error {
 			break
 		}
 		g.history.addRequest()
-		if g.statistics.admitRequest(request.SpanCount, g.config.MaxQueuedSpans) {
+		if g.statistics.admitRequest(request, g.config.MaxQueuedSpans) {
 			requests.Go(func() error { return g.processRequest(ctx, request, scheduledTime) })
 		}
 	}
@@ -148,7 +152,7 @@ func (g *Generator) processRequest(ctx context.Context, request *Request, schedu
 	firstEndpoint := current.connection % len(g.config.Endpoints)
 	response := g.sendWithRetries(ctx, &current)
 	isAcknowledged, latency := response.Outcome == OutcomeAcknowledged, time.Since(scheduledTime)
-	g.statistics.finishRequest(request.SpanCount, len(body), isAcknowledged, latency)
+	g.statistics.finishRequest(request, len(body), isAcknowledged, latency)
 	if isAcknowledged && g.config.OnAcknowledgement != nil {
 		g.config.OnAcknowledgement(Acknowledgement{request.Offset, latency, firstEndpoint})
 	}
@@ -167,7 +171,8 @@ func (g *Generator) processRequest(ctx context.Context, request *Request, schedu
 	return nil
 }
 
-// sendWithRetries returns the response to the last attempt. Each retry goes to a different endpoint.
+// sendWithRetries returns the response to the last attempt. Without Config.IsolateHosts, each retry goes to a
+// different endpoint.
 func (g *Generator) sendWithRetries(ctx context.Context, current *transmission) Response {
 	deadline := time.Now().Add(g.config.RetryTimeout)
 	for backoff := minRetryDelay; ; backoff = min(2*backoff, maxRetryDelay) {
@@ -180,7 +185,9 @@ func (g *Generator) sendWithRetries(ctx context.Context, current *transmission) 
 		if time.Until(deadline) < delay || SleepContext(ctx, delay) != nil {
 			return response
 		}
-		g.switchEndpoint(current)
+		if !g.config.IsolateHosts {
+			g.switchEndpoint(current)
+		}
 	}
 }
 

@@ -115,6 +115,26 @@ func TestQueueIsBoundedWhileTheServerRefuses(t *testing.T) {
 	})
 }
 
+func TestIsolatedHostNeitherChangesItsConnectionNorFillsOtherQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig(func(ctx context.Context, connection int, body []byte) Response {
+			if connection == 0 {
+				return Response{Outcome: OutcomeRefused, RetryDelay: time.Second}
+			}
+			return acknowledgeRequest(ctx, connection, body)
+		})
+		config.IsolateHosts, config.Hosts, config.MaxQueuedSpans = true, 3, 500
+		generator, expected := runGenerator(t, config), 0
+		for request := range generator.GetWorkload().IterateRequests() {
+			if request.Host == 0 {
+				expected += request.SpanCount
+			}
+		}
+		require.Greater(t, expected, config.MaxQueuedSpans)
+		require.EqualValues(t, expected, generator.GetSummary().DroppedSpans)
+	})
+}
+
 func TestDuplicatesCountOnlyAsAttempts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := newTestConfig(acknowledgeRequest)

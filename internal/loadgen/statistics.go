@@ -112,10 +112,12 @@ type statistics struct {
 	total, interval accumulator
 	summary         Summary // without Counters
 	queuedSpans     int
+	// queueSizes divides queuedSpans by host modulo its length.
+	queueSizes []int
 }
 
-func newStatistics(endpoints []string) *statistics {
-	s := &statistics{}
+func newStatistics(endpoints []string, queueCount int) *statistics {
+	s := &statistics{queueSizes: make([]int, queueCount)}
 	for _, target := range s.listAccumulators() {
 		target.latencies = NewLatencyHistogram()
 	}
@@ -129,22 +131,28 @@ func (s *statistics) listAccumulators() [2]*accumulator {
 	return [2]*accumulator{&s.total, &s.interval}
 }
 
-// admitRequest counts spanCount spans as queued, or as dropped if the queue would exceed maxQueuedSpans.
-func (s *statistics) admitRequest(spanCount, maxQueuedSpans int) bool {
+// admitRequest counts request as queued, or as dropped if its queue would exceed an equal part of maxQueuedSpans.
+func (s *statistics) admitRequest(request *Request, maxQueuedSpans int) bool {
 	s.mutex.Lock()
-	s.queuedSpans += spanCount
-	isAdmitted := s.queuedSpans <= maxQueuedSpans
+	isAdmitted := s.addQueuedSpans(request.Host, request.SpanCount) <= maxQueuedSpans/len(s.queueSizes)
 	s.mutex.Unlock()
 	if !isAdmitted {
-		s.finishRequest(spanCount, 0, false, 0)
+		s.finishRequest(request, 0, false, 0)
 	}
 	return isAdmitted
 }
 
-func (s *statistics) finishRequest(spanCount, byteCount int, isAcknowledged bool, latency time.Duration) {
+func (s *statistics) addQueuedSpans(host, spanCount int) (queueSize int) {
+	s.queuedSpans += spanCount
+	s.queueSizes[host%len(s.queueSizes)] += spanCount
+	return s.queueSizes[host%len(s.queueSizes)]
+}
+
+func (s *statistics) finishRequest(request *Request, byteCount int, isAcknowledged bool, latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queuedSpans -= spanCount
+	spanCount := request.SpanCount
+	s.addQueuedSpans(request.Host, -spanCount)
 	for _, target := range s.listAccumulators() {
 		if !isAcknowledged {
 			target.counters.DroppedSpans += int64(spanCount)
