@@ -152,6 +152,9 @@ func (e *export) endTransfer() {
 func (e *export) submitRequest() {
 	receiver := e.receiver
 	defer receiver.config.ReadBatcher.EndTask()
+	// Queued requests hold no batch, so that a few batches serve all of them and stay in the CPU's cache.
+	receiver.config.Gate.BeginScan()
+	defer receiver.config.Gate.EndScan()
 	batch := receiver.batches.Get().(*summary.Batch)
 	e.submitError = e.startAppend(batch)
 	e.spanCount, e.payloadSize = batch.SpanCount, len(e.payload)
@@ -200,8 +203,6 @@ func (e *export) waitForResult() (acknowledgement, error) {
 // scanPayload fills batch, and leaves in payload what is to be logged. It frees the decompressed request, so that the
 // next request reuses that buffer while it is in the CPU's cache.
 func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err error) {
-	e.receiver.config.Gate.BeginScan()
-	defer e.receiver.config.Gate.EndScan()
 	request := e.payload
 	if e.compression != otlp.None && len(e.payload) > 0 {
 		if request, err = otlp.DecompressWithAllocator(e.compression, e.payload, &e.memory); err != nil {
