@@ -157,13 +157,13 @@ func TestOnlyLastingOverloadIsHeavy(t *testing.T) {
 	})
 }
 
-func TestEveryClientIsAdmittedForWholeTurns(t *testing.T) {
+func TestEveryHostIsAdmittedForWholeTurnsOnAnyConnection(t *testing.T) {
 	for share, expected := range map[float64]string{0.28: "^((ff){0,3}tt)+(ff){0,3}$", 0.02: "^(ff|tt)*tt(ff)*$"} {
 		var ranker Ranker
 		histories := make([]string, 100)
 		for elapsed := time.Duration(0); elapsed < 100*turnLength; elapsed += turnLength / 2 {
 			for client := range histories {
-				rank := ranker.RankRequest(strconv.Itoa(client), model.Time(0).Add(elapsed))
+				rank := ranker.RankRequest(fmt.Sprintf("10.0.0.%d:%d", client, elapsed/time.Second), model.Time(0).Add(elapsed))
 				histories[client] += strconv.FormatBool(rank < share)[:1]
 			}
 		}
@@ -181,7 +181,7 @@ func TestRanksAreRandomOnlyWithFewClients(t *testing.T) {
 		var ranker Ranker
 		random := rand.New(rand.NewPCG(1, 1))
 		for range 1000 {
-			address := strconv.Itoa(random.IntN(clientCount))
+			address := fmt.Sprint("10.0.0.1:", random.IntN(clientCount))
 			for range 4 {
 				ranker.RankRequest(address, 0)
 			}

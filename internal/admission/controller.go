@@ -44,10 +44,11 @@ type Load struct {
 type Controller struct {
 	getLoad func() Load
 
-	mutex       sync.Mutex
-	estimator   waitEstimator
-	limiter     shareLimiter
-	lastRefusal time.Time
+	mutex         sync.Mutex
+	estimator     waitEstimator
+	limiter       shareLimiter
+	answeredCount int64
+	lastRefusal   time.Time
 }
 
 // New returns a Controller.
@@ -69,9 +70,12 @@ func (c *Controller) AdmitRequest(rank float64) error {
 	now := time.Now()
 	isOverloaded := now.Sub(c.lastRefusal) < overloadDuration
 	pressure := getPressure(c.estimator.estimateWait(now, load, isOverloaded), load.MemoryUsage)
-	// The limiter does not see the time in which everything is refused: a stall says nothing about the node's capacity.
-	if pressure < 1 && rank < c.limiter.updateShare(now, pressure) {
-		return nil
+	// A stall says nothing about the node's capacity, and must not prolong the refusals.
+	if pressure < 1 || load.AnsweredCount != c.answeredCount {
+		c.answeredCount = load.AnsweredCount
+		if share := c.limiter.updateShare(now, min(pressure, 1)); rank < share && pressure < 1 {
+			return nil
+		}
 	}
 	if !isOverloaded {
 		c.limiter.startLimiting()

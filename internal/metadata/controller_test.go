@@ -268,9 +268,9 @@ func TestAdmittedShareFollowsLag(t *testing.T) {
 		loop.runSteps(60)
 		return loop.state.AdmittedPercent
 	}
-	measurePercent(38 * time.Second)
+	measurePercent(28 * time.Second)
 	require.Empty(t, loop.state.Refusal)
-	const delay = 50 * time.Second
+	const delay = 40 * time.Second
 	percent := measurePercent(delay)
 	require.InDelta(t, 60, percent, 30)
 	require.False(t, loop.state.IsRefusingAll())
@@ -278,7 +278,7 @@ func TestAdmittedShareFollowsLag(t *testing.T) {
 	measurePercent(delay + maxExcessLag)
 	require.True(t, loop.state.IsRefusingAll())
 	require.Equal(t, percent, measurePercent(delay))
-	measurePercent(38 * time.Second)
+	measurePercent(28 * time.Second)
 	require.Empty(t, loop.state.Refusal)
 }
 

@@ -11,7 +11,7 @@ import (
 const (
 	// Above maxBacklog, the cluster refuses a share of the requests. A failed machine causes a backlog of up to 30 s.
 	// Nodes that lack CPU time refuse earlier by themselves, because a backlog leaves less of it for requests.
-	maxBacklog = 40 * time.Second
+	maxBacklog = 30 * time.Second
 	// The admitted share halves with each admissionHalvingLag above that, and is zero from maxExcessLag on. With an
 	// exponential curve, the gain of the control loop does not depend on the offered load (journal/overload.md).
 	admissionHalvingLag = 5 * time.Second
@@ -19,9 +19,9 @@ const (
 
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
-	// Above maxCompleteBacklog, complete flows are stored alone. It exceeds the backlog of a steady overload, because
-	// deferred shapes delay the release of streams.
-	maxCompleteBacklog = 30 * time.Second
+	// Above maxCompleteBacklog, complete flows are stored alone. It is below maxBacklog, so that incomplete shapes
+	// cause no refusal, and above the backlog of a steady overload, because deferred shapes retain streams.
+	maxCompleteBacklog = 25 * time.Second
 )
 
 // getLag returns the time since the close of a window that opened at cursor.
