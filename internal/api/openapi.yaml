@@ -460,7 +460,7 @@ components:
         decision_lag_seconds: {type: number}
     Status:
       type: object
-      required: [node, health, summary, problems, decision_lag_seconds, nodes]
+      required: [node, health, summary, problems, decision_lag_seconds, is_catching_up, nodes]
       properties:
         node: {type: string}
         health: {type: string, enum: [ok, degraded, delayed, unavailable]}
@@ -469,6 +469,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         leader: {type: string}
         decision_lag_seconds: {type: number}
+        is_catching_up: {type: boolean, description: "Decisions have a backlog, or partitions are moving."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Problem:
       type: object
