@@ -1,14 +1,16 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/bufferpool"
 )
 
 // attachedEntryType marks an entry that has AttachedRows, an empty key and then a command, which may be empty.
@@ -22,23 +24,19 @@ const attachedEntryType raftpb.EntryType = 3
 // later one. The zero value is empty.
 type AttachedRows struct{ data []byte }
 
-// Grow makes room for size more bytes of rows or of the command.
-func (r *AttachedRows) Grow(size int) { r.data = slices.Grow(r.data, size) }
-
 // AddRow copies key, which is not empty, and value.
 func (r *AttachedRows) AddRow(key, value []byte) {
-	if size := 2*binary.MaxVarintLen32 + len(key) + len(value); cap(r.data)-len(r.data) < size {
-		// Growing by append alone would copy a large buffer about five times.
-		r.Grow(size + len(r.data))
-	}
+	r.data = bufferpool.Resize(r.data, len(r.data)+2*binary.MaxVarintLen32+len(key)+len(value))[:len(r.data)]
 	r.data = protowire.AppendBytes(protowire.AppendBytes(r.data, key), value)
 }
 
 // GetSize returns the encoded size of the rows.
 func (r *AttachedRows) GetSize() int { return len(r.data) }
 
+// encodeEntry recycles the memory of r, which must not be used afterwards.
 func (r *AttachedRows) encodeEntry(command []byte) []byte {
-	return append(append(r.data, 0), command...)
+	defer bufferpool.Put(r.data)
+	return bytes.Join([][]byte{r.data, command}, []byte{0})
 }
 
 // visitAttachedRows decodes the data of an entry of attachedEntryType.

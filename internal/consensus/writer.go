@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,8 +17,8 @@ type logWrite struct {
 }
 
 // getBatchCapacity returns the capacity for a batch with dataSize bytes of entries or commands, which leaves room for
-// key prefixes. A batch that grows copies its content.
-func getBatchCapacity(dataSize int) int { return dataSize + dataSize/4 + 4<<10 }
+// key prefixes. A batch that grows copies its content. With a power of two, Pebble can reuse most batches.
+func getBatchCapacity(dataSize int) int { return 1 << bits.Len(uint(dataSize+dataSize/4+4<<10)) }
 
 // commitWrites commits the writes of all groups as one batch, with at most one fsync.
 func (s *Service) commitWrites(writes []logWrite) {

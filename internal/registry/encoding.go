@@ -93,6 +93,14 @@ func appendMembers(data key, members []Member) []byte {
 	return data
 }
 
+// growByDoubling makes room for count more items. Growing by append alone would copy a large slice about five times.
+func growByDoubling[Slice ~[]Item, Item any](items Slice, count int) Slice {
+	if cap(items)-len(items) >= count {
+		return items
+	}
+	return slices.Grow(items, count+len(items))
+}
+
 func appendVarints(data []byte, values ...uint64) []byte {
 	for _, value := range values {
 		data = binary.AppendUvarint(data, value)

@@ -33,12 +33,13 @@ func (f *flowCounts) addCounts(record RecordKey, added *Counts) (isFirst bool) {
 		if f.indexes == nil {
 			f.indexes = map[RecordKey]int32{}
 		}
-		index, f.entries = int32(len(f.entries)), append(f.entries, countsEntry{})
+		index, f.entries = int32(len(f.entries)), append(growByDoubling(f.entries, 1), countsEntry{})
 		f.indexes[record] = index
 	}
 	entry := &f.entries[index]
 	if binCount := entry.to - entry.from; entry.to+int32(len(added.Durations)) > entry.limit {
 		from := int32(len(f.bins))
+		f.bins = growByDoubling(f.bins, 2*int(binCount)+len(added.Durations))
 		f.bins = append(f.bins, f.bins[entry.from:entry.to]...)
 		f.bins = append(f.bins, make(model.Histogram, int(binCount)+len(added.Durations))...)
 		entry.from, entry.to, entry.limit = from, from+binCount, int32(len(f.bins))

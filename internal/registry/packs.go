@@ -6,6 +6,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
 )
@@ -60,13 +61,18 @@ type StoredTrace struct {
 	Location Location
 }
 
+// The encoded sizes of a StoredTrace.
+const (
+	minStoredTraceSize     = traceKeySize + 2*integerSize + 3
+	typicalStoredTraceSize = minStoredTraceSize + 5
+)
+
 // StoredTraces is a list with a packed encoding.
 type StoredTraces []StoredTrace
 
 // MarshalBinary encodes the key and the location of each trace.
 func (t StoredTraces) MarshalBinary() (data []byte, err error) {
-	const typicalSize = 48
-	data = make([]byte, 0, typicalSize*len(t))
+	data = make([]byte, 0, typicalStoredTraceSize*len(t))
 	for _, trace := range t {
 		data = appendLocation(key(data).addTrace(trace.TraceKey), trace.Location)
 	}
@@ -76,7 +82,7 @@ func (t StoredTraces) MarshalBinary() (data []byte, err error) {
 // UnmarshalBinary appends the traces that MarshalBinary encoded.
 func (t *StoredTraces) UnmarshalBinary(data []byte) error {
 	packed := decoder{data: data}
-	for packed.hasMore() {
+	for *t = slices.Grow(*t, len(data)/minStoredTraceSize); packed.hasMore(); {
 		*t = append(*t, packed.readStoredTrace())
 	}
 	return packed.err
@@ -102,9 +108,10 @@ type blockBuffer struct {
 }
 
 func (b *blockBuffer) addBlock(id blockID, compressed []byte) {
-	if b.current.GetSize()+len(compressed) > maxRowsSize {
+	// The margin for the key and the sizes keeps the rows within a pooled buffer of maxRowsSize.
+	const margin = 64
+	if b.current.GetSize()+len(compressed)+margin > maxRowsSize {
 		b.full, b.current = append(b.full, b.current), consensus.AttachedRows{}
-		b.current.Grow(maxRowsSize + blockSize)
 	}
 	b.current.AddRow(id.getKey(), compressed)
 }
@@ -113,8 +120,8 @@ func (b *blockBuffer) addBlock(id blockID, compressed []byte) {
 type packWriter struct {
 	blocks *blockBuffer
 	// block identifies pending.
-	block               blockID
-	pending, compressed []byte
+	block   blockID
+	pending []byte
 }
 
 func newPackWriter(blocks *blockBuffer, time model.Time) packWriter {
@@ -133,7 +140,7 @@ func (p *packWriter) writeContent(linkTargets []model.TraceID, data []byte) Loca
 func (p *packWriter) writeBytes(data []byte) {
 	for len(data) > 0 {
 		size := min(len(data), blockSize-len(p.pending))
-		if p.pending, data = append(p.pending, data[:size]...), data[size:]; len(p.pending) == blockSize {
+		if p.pending, data = bufferpool.Append(p.pending, data[:size]), data[size:]; len(p.pending) == blockSize {
 			p.finishBlock()
 		}
 	}
@@ -141,9 +148,11 @@ func (p *packWriter) writeBytes(data []byte) {
 
 func (p *packWriter) finishBlock() {
 	if len(p.pending) > 0 {
-		p.compressed = s2.Encode(p.compressed[:cap(p.compressed)], p.pending)
-		p.blocks.addBlock(p.block, p.compressed)
-		p.pending = p.pending[:0]
+		compressed := s2.Encode(bufferpool.Get(s2.MaxEncodedLen(len(p.pending))), p.pending)
+		p.blocks.addBlock(p.block, compressed)
+		bufferpool.Put(compressed)
+		bufferpool.Put(p.pending)
+		p.pending = nil
 		p.block.index++
 	}
 }

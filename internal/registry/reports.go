@@ -77,8 +77,11 @@ func (m *machine) applyContent(part *reportPart) bool {
 		}
 		data = append(data, staged...)
 	}
+	if data != nil {
+		part.Content = append(data, part.Content...)
+	}
 	var content reportContent
-	m.decodeValue(append(data, part.Content...), &content)
+	m.decodeValue(part.Content, &content)
 	bucket := m.settings.GetBucket(part.Range.From).From
 	totals := m.applyClaims(part.Range.From, content.Claims)
 	totals.SpanCount = content.SpanCount

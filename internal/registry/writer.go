@@ -37,10 +37,7 @@ func (b *rowBuffer) addRow(rowKey key, value []byte) {
 		b.full = append(b.full, b.current)
 		b.current = append(make([]byte, 0, maxRowsSize+blockSize), formatVersion, byte(updateCommand))
 	}
-	if size := 2*integerSize + len(rowKey) + len(value); cap(b.current)-len(b.current) < size {
-		// Growing by append alone would copy a large buffer about five times.
-		b.current = slices.Grow(b.current, size+len(b.current))
-	}
+	b.current = growByDoubling(b.current, 2*integerSize+len(rowKey)+len(value))
 	b.current = append(append(appendVarints(b.current, uint64(len(rowKey)), uint64(len(value))), rowKey...), value...)
 }
 
@@ -125,7 +122,8 @@ func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
 }
 
 func (w *Writer) addRecordRows(snapshot *Snapshot, body *update) {
-	w.rows.isAtomic = true
+	const typicalRecordSize = 400
+	w.rows.isAtomic, w.rows.current = true, slices.Grow(w.rows.current, len(w.records)*typicalRecordSize)
 	slices.SortFunc(w.records, func(a, b *Record) int { return a.Key.Compare(b.Key) })
 	flows := snapshot.loadFlows(w.records)
 	body.Representatives = make([]byte, 0, len(w.records)*memberSize)
