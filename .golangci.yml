@@ -86,7 +86,8 @@ linters:
           deny: *module
           allow: [
             flowdedup/internal/bufferpool$, flowdedup/internal/codec$, flowdedup/internal/host$,
-            flowdedup/internal/model$, flowdedup/internal/prefetch$, flowdedup/internal/priority$,
+            flowdedup/internal/model$, flowdedup/internal/notify$, flowdedup/internal/prefetch$,
+            flowdedup/internal/priority$,
           ]
         layer-2:
           files:
@@ -169,7 +170,7 @@ linters:
             flowdedup/internal/metric$, flowdedup/internal/model$, flowdedup/internal/query$,
             flowdedup/internal/registry$, flowdedup/internal/security$, flowdedup/internal/stream$,
             flowdedup/internal/transport$,
-            flowdedup/internal/priority$,
+            flowdedup/internal/notify$, flowdedup/internal/priority$,
           ]
         # The generator and the verifier share no logic with the server, even in their tests.
         verification:

@@ -16,6 +16,7 @@ import (
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
 	"flowdedup/internal/node"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/priority"
 	"flowdedup/internal/resources"
 	"flowdedup/internal/security"
@@ -85,7 +86,8 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	config.Metrics.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	resources.ShareCores(c.ColocatedNodes)
-	go resources.ScaleProcessors(ctx, config.Gate)
+	config.LargeReads = notify.NewSignal()
+	go resources.ScaleProcessors(ctx, config.Gate, config.LargeReads)
 	go resources.TuneGarbageCollector(ctx, config.MemoryBudget)
 	return node.New(config).Run(ctx)
 }

@@ -8,6 +8,7 @@ import (
 
 	"flowdedup/internal/host"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/priority"
 	"flowdedup/internal/security"
 )
@@ -42,6 +43,8 @@ type Config struct {
 	MaxCommitDelay time.Duration
 	// Gate, unless nil, gives requests priority over background work.
 	Gate *priority.Gate
+	// LargeReads is described in registry.Config.
+	LargeReads notify.Signal
 	// IsProfilingEnabled serves /debug/pprof/ on the API address.
 	IsProfilingEnabled bool
 	// ExportEndpoint, unless empty, enables the export. See export.NewBackend.

@@ -48,7 +48,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	}
 	n.queries.SetClients(clients)
 	p.registry = registry.New(registry.Config{
-		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, Metrics: n.Metrics,
+		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, LargeReads: n.LargeReads, Metrics: n.Metrics,
 	})
 	p.batcher = host.NewReadBatcher()
 	n.startComponent("read batcher", p.batcher.Run)

@@ -243,3 +243,15 @@ func TestWaitForClaimsWaitsForEveryShard(t *testing.T) {
 		require.NoError(t, <-result)
 	})
 }
+
+func TestOnlyALargeReadOfAPeerIsSignalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.submitReport(makeReport(origin, 5000, 0, 1))
+		f.storeClaims([]byte("spans"))
+		require.NotNil(t, f.getRecord(makeMember(1, origin).Record))
+		require.Empty(t, f.LargeReads)
+		require.Len(t, f.ReadGroups(registry.WithTraces), 5000)
+		require.Len(t, f.LargeReads, 1)
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/transport"
 )
 
@@ -24,15 +25,20 @@ type Config struct {
 	Transport *transport.Transport
 	// Metadata must already be valid.
 	Metadata metadata.View
-	Metrics  prometheus.Registerer
+	// LargeReads, unless nil, is notified when a peer's read turns out to have many rows.
+	LargeReads notify.Signal
+	Metrics    prometheus.Registerer
 }
 
 // Service is one node's part of the registry. Config.Consensus runs its replicas.
-type Service struct{ shards []*Shard }
+type Service struct {
+	shards     []*Shard
+	largeReads notify.Signal
+}
 
 // New opens every shard's Raft group and registers the peer methods.
 func New(config Config) *Service {
-	s, t, settings := &Service{}, config.Transport, config.Metadata.GetState().Settings
+	s, t, settings := &Service{largeReads: config.LargeReads}, config.Transport, config.Metadata.GetState().Settings
 	for id := range model.Shard(settings.ShardCount) {
 		shard := &Shard{view: config.Metadata, machine: newMachine(id, settings), openedAt: time.Now()}
 		shard.group = config.Consensus.OpenGroup(consensus.GetShardGroup(id), shard.machine)
@@ -77,7 +83,10 @@ func handleRead[Argument, Result any](
 ) {
 	handleMethod(s, t, m, func(shard *Shard, ctx context.Context, argument Argument) (result Result, err error) {
 		for err = shard.group.WaitForReadBarrier(ctx); err == nil; err = host.Sleep(ctx, staleSnapshotDelay) {
-			err = shard.Read(func(snapshot *Snapshot) { result = read(snapshot, argument) })
+			err = shard.Read(func(snapshot *Snapshot) {
+				snapshot.largeReads = s.largeReads
+				result = read(snapshot, argument)
+			})
 			if !errors.Is(err, errStaleSnapshot) {
 				break
 			}

@@ -6,6 +6,7 @@ import (
 	"flowdedup/internal/codec"
 	"flowdedup/internal/consensus"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 )
 
 // Snapshot is a consistent view of one shard. It retains its first error, and after it behaves as if
@@ -17,6 +18,19 @@ type Snapshot struct {
 	err        error
 	blocks     map[blockID][]byte
 	blockBytes int
+	// largeReads is notified once, when rowCount reaches minLargeReadRows.
+	largeReads notify.Signal
+	rowCount   int
+}
+
+// minLargeReadRows is above the number of buckets at the default retention, whose list clients poll.
+const minLargeReadRows = 1024
+
+func (s *Snapshot) countRows(count int) {
+	if s.rowCount += count; s.rowCount >= minLargeReadRows {
+		s.largeReads.NotifyOne()
+		s.largeReads = nil
+	}
 }
 
 // newSnapshot is safe for concurrent use.
@@ -64,6 +78,7 @@ func (s *Snapshot) getRow(rowKey key) []byte {
 // visitRows calls visit with the index and the value of each of count keys that exists. For many keys
 // it is several times faster than getRow. The value is valid only during the call.
 func (s *Snapshot) visitRows(count int, getKey func(index int) key, visit func(index int, value []byte)) {
+	s.countRows(count)
 	keys := make([][]byte, count)
 	for index := range keys {
 		keys[index] = getKey(index)
@@ -119,6 +134,7 @@ func (s *Snapshot) scanSegments(prefix key, index uint64, visit func(firstIndex 
 func (s *Snapshot) adaptVisitor(visit rowVisitor) func(rowKey, value []byte) (bool, error) {
 	var keyDecoder, valueDecoder decoder
 	return func(rowKey, value []byte) (bool, error) {
+		s.countRows(1)
 		keyDecoder.data, valueDecoder.data = rowKey[1:], value
 		shouldContinue := s.err == nil && visit(&keyDecoder, &valueDecoder)
 		return shouldContinue, cmp.Or(keyDecoder.err, valueDecoder.err)

@@ -5,6 +5,7 @@ package resources
 import (
 	"context"
 
+	"flowdedup/internal/notify"
 	"flowdedup/internal/priority"
 )
 
@@ -12,4 +13,4 @@ import (
 func CoalesceTimers() {}
 
 // ScaleProcessors has an effect on Linux only.
-func ScaleProcessors(context.Context, *priority.Gate) {}
+func ScaleProcessors(context.Context, *priority.Gate, notify.Signal) {}

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"flowdedup/internal/host"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/priority"
 )
 
@@ -27,14 +27,24 @@ const (
 // ScaleProcessors keeps GOMAXPROCS between 1 and its initial value, as low as the load
 // allows, until ctx ends. The runtime wakes an idle processor's thread for each runnable goroutine,
 // which on a virtual machine costs more than most of those goroutines do (journal/wake-ups.md).
-func ScaleProcessors(ctx context.Context, gate *priority.Gate) {
+// A query ends sooner than the samples would show it, so largeReads restores the initial value at once.
+func ScaleProcessors(ctx context.Context, gate *priority.Gate, largeReads notify.Signal) {
 	limit := runtime.GOMAXPROCS(0)
 	if limit == 1 || os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
 	count, quietSamples, previous := limit, 0, readSchedulerTotals()
 	var singleProcessor singleProcessorPolicy
-	for host.Sleep(ctx, processorSampleInterval) == nil {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-largeReads:
+			runtime.GOMAXPROCS(limit)
+			count, quietSamples, previous, singleProcessor = limit, 0, readSchedulerTotals(), singleProcessorPolicy{}
+			continue
+		case <-time.After(processorSampleInterval):
+		}
 		current := readSchedulerTotals()
 		usedCores := float64(current.cpuTime-previous.cpuTime) / float64(current.time.Sub(previous.time))
 		utilization := usedCores / float64(count)

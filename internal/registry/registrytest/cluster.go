@@ -13,6 +13,7 @@ import (
 	"flowdedup/internal/consensus/consensustest"
 	"flowdedup/internal/metadata"
 	"flowdedup/internal/model"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/registry"
 )
@@ -33,6 +34,8 @@ const (
 type Cluster struct {
 	*consensustest.Cluster
 	Client *registry.Client
+	// LargeReads is shared by all nodes.
+	LargeReads notify.Signal
 	// Time is the cluster time.
 	Time  atomic.Int64
 	t     testing.TB
@@ -67,8 +70,11 @@ func (c *Cluster) Start(t testing.TB, seed uint64, setup func(*consensustest.Ins
 			state.Shards[shard].Desired = append(state.Shards[shard].Desired, peer.Node)
 		}
 	}
+	c.LargeReads = notify.NewSignal()
 	c.Cluster = consensustest.NewCluster(t, seed, ReplicaCount+1, func(instance *consensustest.Instance) {
-		service := registry.New(registry.Config{Consensus: instance.Service, Transport: instance.Transport, Metadata: c})
+		service := registry.New(registry.Config{
+			Consensus: instance.Service, Transport: instance.Transport, Metadata: c, LargeReads: c.LargeReads,
+		})
 		for shard := range model.Shard(ShardCount) {
 			instance.Service.SetPlacement(consensus.GetShardGroup(shard), consensus.Placement{Founders: peers, Desired: peers})
 		}
