@@ -18,6 +18,9 @@ const (
 	// it, or every seek reads its filter blocks again.
 	memTablesPerCache  = maxQueuedMemTables + 4
 	maxQueuedMemTables = 6
+	// A compaction of level 0 rewrites most of the next level, so fewer of them save CPU time, at the price of more
+	// tables for each seek (journal/store-speed.md). Pebble's threshold counts each flush twice.
+	flushesPerCompaction = 16
 	// Pebble keeps up to 8 log files of a memtable's size, even while it is idle. They count against the
 	// disk budget, so a memtable takes at most 1/memTablesPerDiskBudget of that.
 	memTablesPerDiskBudget = 128
@@ -37,7 +40,7 @@ func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
 		CacheSize:                   memTablesPerCache * memTableSize,
 		MemTableSize:                uint64(s.limitMemTableSize(memTableSize)),
 		MemTableStopWritesThreshold: maxQueuedMemTables,
-		L0CompactionThreshold:       12,
+		L0CompactionThreshold:       2 * flushesPerCompaction,
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -61,7 +64,7 @@ func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
 	// Large values, log entries among them, go to blob files, which compactions do not rewrite.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 64,
+			Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 256,
 			RewriteMinimumAge: 10 * time.Minute, TargetGarbageRatio: 0.25,
 		}
 	}
