@@ -20,6 +20,7 @@ func newMetrics(s *Service) *metrics {
 		metric.AdaptInteger(s.store.GetStoredBytes))
 	factory.AddGauge("queued_bytes", "Size of the requests that wait for a group commit.",
 		metric.AdaptInteger(s.queue.getSize))
+	factory.AddGauge("read_ratio", "Recent reads for traces to store, per logged request.", s.readRatio.getRatio)
 	factory.AddCounter("written_bytes_total", "Bytes written to stream files.", nil,
 		metric.AdaptInteger(s.store.GetWrittenBytes))
 	return &metrics{

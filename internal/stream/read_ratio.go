@@ -33,11 +33,11 @@ func (r *readRatio) addCounts(loggedCount, readCount float64) {
 	r.loggedCount, r.readCount = r.loggedCount+loggedCount, r.readCount+readCount
 }
 
-func (r *readRatio) isFrequent() bool {
+func (r *readRatio) getRatio() float64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.readCount > minFrequentReadRatio*r.loggedCount
+	return r.readCount / max(r.loggedCount, 1)
 }
 
 // HasFrequentReads reports whether most of the requests that this node logs are read again for traces to store.
-func (s *Service) HasFrequentReads() bool { return s.readRatio.isFrequent() }
+func (s *Service) HasFrequentReads() bool { return s.readRatio.getRatio() > minFrequentReadRatio }

@@ -16,7 +16,7 @@ func TestOnlySustainedReadsAreFrequent(t *testing.T) {
 				time.Sleep(time.Second)
 				ratio.addCounts(100, readsPerSecond)
 			}
-			return ratio.isFrequent()
+			return ratio.getRatio() > minFrequentReadRatio
 		}
 		require.False(t, runLoad(600, 10))
 		require.False(t, runLoad(20, 100), "the start of a bucket")
