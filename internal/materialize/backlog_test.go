@@ -127,3 +127,19 @@ func TestIncompleteShapesAreStoredAfterTheCompleteFlowsOfTheirInterval(t *testin
 		}
 	})
 }
+
+func TestFetchWaitsForADelayedShardOnlyForHalfAnInterval(t *testing.T) {
+	const claimsPerShard = 20
+	for delay, expectedSize := range map[model.Time]int{interval / 4: 2 * claimsPerShard, interval: claimsPerShard} {
+		synctest.Test(t, func(t *testing.T) {
+			var traces []*trace
+			for number := range 2 * claimsPerShard {
+				traces = append(traces, newTrace(number, 0, number+1))
+			}
+			f := startFixture(t, 1, newPipeline(1, traces))
+			f.shardDelay = delay.Sub(0)
+			f.runUntil(4 * interval)
+			require.Equal(t, expectedSize, f.pipeline.maxFetchSize)
+		})
+	}
+}

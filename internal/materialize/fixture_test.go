@@ -3,6 +3,7 @@ package materialize_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,8 @@ type fixture struct {
 	metrics  []*prometheus.Registry
 	// lag is the time from the close of an interval's last window to its report.
 	lag model.Time
+	// shardDelay is the time between the reports to successive shards.
+	shardDelay time.Duration
 	// maxReleaseDelay is how long a deferred task may hold the release of stream data.
 	maxReleaseDelay model.Time
 }
@@ -72,6 +75,7 @@ func (f *fixture) reportPartitions(partitions ...model.Partition) {
 				})
 			}
 		}
+		time.Sleep(time.Duration(shard) * f.shardDelay)
 		cursors, err := f.Client.SubmitReport(f.t.Context(), shard, report)
 		require.NoError(f.t, err)
 		require.Equal(f.t, slices.Repeat([]model.Time{starts.To}, len(partitions)), cursors)
