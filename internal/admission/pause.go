@@ -2,7 +2,8 @@ package admission
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -14,10 +15,19 @@ const (
 	// minPause is the default timeout of the OpenTelemetry Collector.
 	minPause = 5 * time.Second
 	// staleInputTime covers reading and refusing the input of a pause.
-	staleInputTime = 2 * time.Second
+	staleInputTime       = 2 * time.Second
+	maxResumedRetryDelay = 3 * time.Second
 )
 
-var errResumed = errors.New("the node was paused, and the request may have timed out at its client")
+// ResumedError refuses a request after a pause.
+type ResumedError struct {
+	// RetryDelay is random, because the other nodes would otherwise get all of the waiting requests at once.
+	RetryDelay time.Duration
+}
+
+func (e ResumedError) Error() string {
+	return fmt.Sprintf("the node was paused, and the request may have timed out: retry in %s", e.RetryDelay)
+}
 
 // PauseDetector refuses the requests that waited in socket buffers while the process was paused. Their clients have
 // sent them to other nodes, so they would arrive a second time, as late spans. The zero value is ready for use.
@@ -43,7 +53,7 @@ func (d *PauseDetector) CheckRequest() error {
 		d.resumedAt = now
 	}
 	if d.checkedAt = now; now.Sub(d.resumedAt) < staleInputTime {
-		return errResumed
+		return ResumedError{RetryDelay: rand.N(maxResumedRetryDelay).Truncate(time.Millisecond)}
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ func TestRequestsAreRefusedAfterAPauseButNotAfterIdleTime(t *testing.T) {
 		var detector PauseDetector
 		require.NoError(t, detector.CheckRequest())
 		time.Sleep(minPause)
-		require.ErrorIs(t, detector.CheckRequest(), errResumed)
+		require.ErrorAs(t, detector.CheckRequest(), new(ResumedError))
 		time.Sleep(staleInputTime)
 		require.NoError(t, detector.CheckRequest())
 

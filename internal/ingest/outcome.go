@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"flowdedup/internal/admission"
 	"flowdedup/internal/otlp"
 )
 
@@ -66,8 +67,12 @@ func (e *requestError) Error() string { return strings.ToValidUTF8(e.cause.Error
 func (e *requestError) GRPCStatus() *status.Status {
 	result := status.New(outcomeTable[e.outcome].grpcCode, e.Error())
 	if result.Code() == codes.Unavailable {
+		delay := RetryDelay
+		if resumed, isResumed := errors.AsType[admission.ResumedError](e.cause); isResumed {
+			delay = resumed.RetryDelay
+		}
 		// WithDetails fails only for codes.OK.
-		result, _ = result.WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(RetryDelay)})
+		result, _ = result.WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(delay)})
 	}
 	return result
 }

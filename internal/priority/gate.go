@@ -73,6 +73,13 @@ func (g *Gate) GetScanDelay() time.Duration {
 	return g.scans.getDelay()
 }
 
+// WaitForScanBacklog waits, for at most timeout, while scans are queued for longer than in an ordinary read batch.
+func (g *Gate) WaitForScanBacklog(timeout time.Duration) {
+	for startTime := time.Now(); g.GetScanDelay() > sharePeriod && time.Since(startTime) < timeout; {
+		time.Sleep(minBurstTime)
+	}
+}
+
 // GetSchedulerDelay returns the time for which a runnable goroutine waits for a processor.
 func (g *Gate) GetSchedulerDelay() time.Duration {
 	if g == nil {

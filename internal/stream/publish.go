@@ -59,6 +59,9 @@ func (s *Service) runPublisher(ctx context.Context, closedEpochs <-chan closedEp
 	for {
 		select {
 		case closed := <-closedEpochs:
+			// No assembler reads an epoch until the next one has ended, so a burst of requests can go first.
+			dueAt := s.config.Catalog.GetState().Settings.GetEpochStart(closed.through + 2)
+			s.config.Gate.WaitForScanBacklog(dueAt.Sub(s.config.Catalog.GetTime()))
 			s.publishEpoch(closed, backlogs)
 		case <-ctx.Done():
 			return
