@@ -181,6 +181,21 @@ func TestQueuedScansRunInOrder(t *testing.T) {
 	})
 }
 
+func TestWaitForScanBacklogEndsWithTheBacklogOrTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, startTime := newGateWithBacklog(0), time.Now()
+		for range cap(gate.scans.slots) + 1 {
+			go gate.BeginScan()
+		}
+		time.Sleep(time.Second)
+		gate.WaitForScanBacklog(time.Second)
+		require.InDelta(t, 2*time.Second, time.Since(startTime), float64(minBurstTime))
+		time.AfterFunc(time.Second, gate.EndScan)
+		gate.WaitForScanBacklog(time.Hour)
+		require.InDelta(t, 3*time.Second, time.Since(startTime), float64(2*minBurstTime))
+	})
+}
+
 func TestBurstOfScansRunsAfterCommitsAndBeforeBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backlogEnd := time.Now().Add(minBurstTime + 2*pollInterval)
