@@ -20,6 +20,9 @@ const (
 	overdueDivisor = 10
 )
 
+// failoverLagAllowance is the lag that detecting a failure and starting the takeover cause.
+const failoverLagAllowance = 8 * time.Second
+
 // getSearchTime returns how long a member of a large cluster may wait between attempts to find the leader.
 func getSearchTime(state *State) time.Duration {
 	return (2 * retryJitterPerNode * time.Duration(len(state.Members))).Truncate(time.Second)
@@ -100,6 +103,16 @@ func (l *leader) pingOverdueMembers(ctx context.Context, state *State, now time.
 			}
 		}()
 	}
+}
+
+// GetUnexplainedLag is GetExcessLag less failoverLagAllowance while a member is down.
+func (s *State) GetUnexplainedLag() time.Duration {
+	for _, member := range s.Members {
+		if member.IsDown {
+			return max(0, s.GetExcessLag()-failoverLagAllowance)
+		}
+	}
+	return s.GetExcessLag()
 }
 
 // isDeparting reports whether the replicas and stream copies of member must be recreated elsewhere.

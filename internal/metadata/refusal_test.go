@@ -16,4 +16,7 @@ func TestExcessLagExcludesTheNormalLag(t *testing.T) {
 	require.Zero(t, state.GetExcessLag())
 	state.Time = state.Time.Add(time.Second)
 	require.Equal(t, time.Second, state.GetExcessLag())
+	require.Equal(t, time.Second, state.GetUnexplainedLag())
+	state.Members = map[model.NodeID]*Member{"node0": {IsDown: true}}
+	require.Zero(t, state.GetUnexplainedLag())
 }

@@ -13,6 +13,7 @@ import (
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/materialize"
 	"flowdedup/internal/metadata"
+	"flowdedup/internal/notify"
 	"flowdedup/internal/query"
 	"flowdedup/internal/registry"
 	"flowdedup/internal/stream"
@@ -117,6 +118,7 @@ func (p *pipeline) startReceiver() error {
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	p.admission = admission.New(p.getLoad, n.Metrics)
+	n.startComponent("background share", p.adjustBackgroundShare)
 	n.startComponent("receiver", p.receiver.Run)
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)
 	return nil
@@ -126,6 +128,17 @@ func (p *pipeline) startReceiver() error {
 func (p *pipeline) prefersFastReads() bool {
 	const maxDiskUsagePercent = 40
 	return p.disk.getUsagePercent() < maxDiskUsagePercent && p.streams.HasFrequentReads()
+}
+
+// adjustBackgroundShare passes each state's lag to the Gate, until ctx ends.
+func (p *pipeline) adjustBackgroundShare(ctx context.Context) error {
+	for {
+		state, changed := p.node.metadata.WatchState()
+		p.node.Gate.SetExcessLag(state.GetUnexplainedLag(), p.admission.IsHeavilyOverloaded())
+		if err := notify.Wait(ctx, changed); err != nil {
+			return err
+		}
+	}
 }
 
 // checkAdmission returns the reason for which the cluster or this node refuses every request, if any.
@@ -139,7 +152,6 @@ func (p *pipeline) checkAdmission() error {
 // admitRequest returns the reason for which one request is refused, if any.
 func (p *pipeline) admitRequest(clientAddress string) error {
 	state, rank := p.node.metadata.GetState(), p.ranker.RankRequest(clientAddress, p.node.metadata.GetTime())
-	p.node.Gate.SetExcessLag(state.GetExcessLag(), p.admission.IsHeavilyOverloaded())
 	if state.IsRefusingRank(rank) {
 		return errors.New(state.Refusal)
 	}

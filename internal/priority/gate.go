@@ -20,8 +20,9 @@ const (
 	maxBackgroundPercent = 80
 	// overloadBackgroundPercent keeps the lag low while requests are refused anyway (journal/overload.md).
 	overloadBackgroundPercent = 50
-	// Above one shareDoublingLag, the background share doubles with each further one.
-	shareDoublingLag = 10 * time.Second
+	// Above transientLag, which the start of a bucket causes, the background share doubles with each shareDoublingLag.
+	transientLag     = 10 * time.Second
+	shareDoublingLag = 5 * time.Second
 )
 
 // Gate is safe for concurrent use. A nil Gate delays nothing, which suits virtual time.
@@ -118,7 +119,7 @@ func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.
 // leaves requests the time that they need, and that of an overload slows them until decisions keep up.
 func (g *Gate) SetExcessLag(lag time.Duration, isHeavilyOverloaded bool) {
 	if g != nil {
-		percent := minBackgroundPercent * math.Exp2(max(lag.Seconds()/shareDoublingLag.Seconds()-1, 0))
+		percent := minBackgroundPercent * math.Exp2(max((lag-transientLag).Seconds()/shareDoublingLag.Seconds(), 0))
 		if isHeavilyOverloaded {
 			percent = max(percent, overloadBackgroundPercent)
 		}

@@ -86,7 +86,7 @@ func measurePercent(yield func()) float64 {
 }
 
 func TestBackgroundShareRisesWithLag(t *testing.T) {
-	for lagSeconds, expected := range map[int]float64{0: 10, 10: 10, 15: 14, 20: 20, 30: 40, 40: 80, 9e4: 80} {
+	for lagSeconds, expected := range map[int]float64{0: 10, 10: 10, 12: 13, 15: 20, 20: 40, 25: 80, 9e4: 80} {
 		synctest.Test(t, func(t *testing.T) {
 			for _, yield := range []func(*Gate){(*Gate).YieldToRequests, (*Gate).YieldToDecisions} {
 				gate := newGateWithBacklog(time.Hour)
