@@ -44,9 +44,10 @@ type delta struct {
 	LastStreamID   model.StreamID
 	IndexWatermark model.Epoch `cbor:",omitempty"`
 
-	Refusal                string `cbor:",omitempty"`
-	AdmittedPercent        int    `cbor:",omitempty"`
-	DefersIncompleteShapes bool   `cbor:",omitempty"`
+	Refusal                string     `cbor:",omitempty"`
+	FailoverTime           model.Time `cbor:",omitempty"`
+	AdmittedPercent        int        `cbor:",omitempty"`
+	DefersIncompleteShapes bool       `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
 	Configuration *configuration             `cbor:",omitempty"`
@@ -93,6 +94,7 @@ func newDelta(base, next *State) *delta {
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
 		AdmittedPercent: next.AdmittedPercent, DefersIncompleteShapes: next.DefersIncompleteShapes,
+		FailoverTime: next.FailoverTime,
 
 		Configuration: diffValues(base.getConfiguration(), next.getConfiguration()),
 		MetadataGroup: diffValues(base.MetadataGroup, next.MetadataGroup),
@@ -137,6 +139,7 @@ func (d *delta) applyTo(state *State) {
 	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
 	state.IndexWatermark = d.IndexWatermark
 	state.AdmittedPercent, state.DefersIncompleteShapes = d.AdmittedPercent, d.DefersIncompleteShapes
+	state.FailoverTime = d.FailoverTime
 	if d.Configuration != nil {
 		state.setConfiguration(*d.Configuration)
 	}

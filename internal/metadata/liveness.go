@@ -20,9 +20,6 @@ const (
 	overdueDivisor = 10
 )
 
-// failoverLagAllowance is the lag that detecting a failure and starting the takeover cause.
-const failoverLagAllowance = 8 * time.Second
-
 // getSearchTime returns how long a member of a large cluster may wait between attempts to find the leader.
 func getSearchTime(state *State) time.Duration {
 	return (2 * retryJitterPerNode * time.Duration(len(state.Members))).Truncate(time.Second)
@@ -72,7 +69,7 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 		}
 		if isDown != member.IsDown {
 			c.logger.Info("member liveness changed", "member", id, "is_down", isDown)
-			state.editMember(id).IsDown = isDown
+			state.editMember(id).IsDown, state.FailoverTime = isDown, state.Time
 		}
 	}
 }
@@ -103,16 +100,6 @@ func (l *leader) pingOverdueMembers(ctx context.Context, state *State, now time.
 			}
 		}()
 	}
-}
-
-// GetUnexplainedLag is GetExcessLag less failoverLagAllowance while a member is down.
-func (s *State) GetUnexplainedLag() time.Duration {
-	for _, member := range s.Members {
-		if member.IsDown {
-			return max(0, s.GetExcessLag()-failoverLagAllowance)
-		}
-	}
-	return s.GetExcessLag()
 }
 
 // isDeparting reports whether the replicas and stream copies of member must be recreated elsewhere.

@@ -9,13 +9,18 @@ import (
 )
 
 const (
-	// Above maxBacklog, the cluster refuses a share of the requests. A failed machine causes a backlog of up to 30 s.
+	// Above maxBacklog, the cluster refuses a share of the requests.
 	// Nodes that lack CPU time refuse earlier by themselves, because a backlog leaves less of it for requests.
 	maxBacklog = 30 * time.Second
 	// The admitted share halves with each admissionHalvingLag above that, and is zero from maxExcessLag on. With an
 	// exponential curve, the gain of the control loop does not depend on the offered load (journal/overload.md).
 	admissionHalvingLag = 5 * time.Second
 	maxExcessLag        = 20 * time.Second
+
+	// A takeover leaves the other nodes little CPU time, and refusals would add retries and torn traces. The allowance
+	// for its lag falls to zero in the last third of failoverPeriod.
+	failoverLagAllowance = 15 * time.Second
+	failoverPeriod       = 3 * time.Minute
 
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
@@ -32,6 +37,12 @@ func (s *State) getLag(cursor model.Time) time.Duration {
 // GetExcessLag returns the decision lag beyond that of a cluster that keeps up.
 func (s *State) GetExcessLag() time.Duration {
 	return max(0, s.getLag(s.CompleteCursor)-getNormalLag(s))
+}
+
+// GetUnexplainedLag is GetExcessLag less the allowance for a recent failover.
+func (s *State) GetUnexplainedLag() time.Duration {
+	weight := min(max(3*(1-s.Time.Sub(s.FailoverTime).Seconds()/failoverPeriod.Seconds()), 0), 1)
+	return max(0, s.GetExcessLag()-time.Duration(weight*float64(failoverLagAllowance)))
 }
 
 // IsRefusingAll reports whether the cluster admits no request.
@@ -89,7 +100,7 @@ func findExcessiveLag(state *State) (reason string, admittedPercent int) {
 	if state.getLag(state.Reported) > maxBacklog {
 		reason = "trace assembly is too far behind"
 	}
-	switch excess := state.GetExcessLag() - maxBacklog; {
+	switch excess := state.GetUnexplainedLag() - maxBacklog; {
 	case excess <= 0:
 		return "", 0
 	case excess >= maxExcessLag:

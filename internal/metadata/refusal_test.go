@@ -16,7 +16,17 @@ func TestExcessLagExcludesTheNormalLag(t *testing.T) {
 	require.Zero(t, state.GetExcessLag())
 	state.Time = state.Time.Add(time.Second)
 	require.Equal(t, time.Second, state.GetExcessLag())
-	require.Equal(t, time.Second, state.GetUnexplainedLag())
-	state.Members = map[model.NodeID]*Member{"node0": {IsDown: true}}
-	require.Zero(t, state.GetUnexplainedLag())
+}
+
+func TestFailoverRaisesTheLimitOnLagTemporarily(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 4))
+	loop.runSteps(60)
+	loop.dropHeartbeats("node3")
+	loop.runSteps(5)
+	loop.delayProgress(maxBacklog + failoverLagAllowance)
+	loop.runSteps(100)
+	require.Empty(t, loop.state.Refusal)
+	loop.runSteps(100)
+	require.NotEmpty(t, loop.state.Refusal)
 }

@@ -59,6 +59,8 @@ type State struct {
 	Refusal string
 	// AdmittedPercent is the share of the requests that is still admitted while Refusal is set.
 	AdmittedPercent int
+	// FailoverTime is when a member was last marked down or up.
+	FailoverTime model.Time
 	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because other work is more urgent.
 	DefersIncompleteShapes bool
 }
