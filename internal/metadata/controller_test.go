@@ -260,26 +260,19 @@ func (l *controlLoop) delayProgress(delay time.Duration, nodes ...model.NodeID) 
 	}
 }
 
-func TestAdmittedShareFollowsLag(t *testing.T) {
+func TestRefusalForLagHasHysteresis(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
-	measurePercent := func(delay time.Duration) int {
+	getRefusal := func(delay time.Duration) string {
 		loop.delayProgress(delay, "node0", "node1", "node2")
 		loop.runSteps(60)
-		return loop.state.AdmittedPercent
+		return loop.state.Refusal
 	}
-	measurePercent(28 * time.Second)
-	require.Empty(t, loop.state.Refusal)
-	const delay = 40 * time.Second
-	percent := measurePercent(delay)
-	require.InDelta(t, 60, percent, 30)
-	require.False(t, loop.state.IsRefusingAll())
-	require.Equal(t, percent/2, measurePercent(delay+admissionHalvingLag))
-	measurePercent(delay + maxExcessLag)
-	require.True(t, loop.state.IsRefusingAll())
-	require.Equal(t, percent, measurePercent(delay))
-	measurePercent(28 * time.Second)
-	require.Empty(t, loop.state.Refusal)
+	require.Empty(t, getRefusal(maxExcessLag))
+	require.Equal(t, assemblyLagReason, getRefusal(maxExcessLag+10*time.Second))
+	require.Equal(t, assemblyLagReason, getRefusal(resumeExcessLag+10*time.Second))
+	require.Empty(t, getRefusal(resumeExcessLag))
+	require.Empty(t, getRefusal(maxExcessLag))
 }
 
 func TestIncompleteShapesWaitForBacklogOfCompleteFlows(t *testing.T) {

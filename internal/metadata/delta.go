@@ -46,7 +46,6 @@ type delta struct {
 
 	Refusal                string     `cbor:",omitempty"`
 	FailoverTime           model.Time `cbor:",omitempty"`
-	AdmittedPercent        int        `cbor:",omitempty"`
 	DefersIncompleteShapes bool       `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
@@ -93,8 +92,8 @@ func newDelta(base, next *State) *delta {
 		BaseVersion: base.Version, Version: next.Version, Time: next.Time, Frontier: next.Frontier,
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
-		AdmittedPercent: next.AdmittedPercent, DefersIncompleteShapes: next.DefersIncompleteShapes,
-		FailoverTime: next.FailoverTime,
+		DefersIncompleteShapes: next.DefersIncompleteShapes,
+		FailoverTime:           next.FailoverTime,
 
 		Configuration: diffValues(base.getConfiguration(), next.getConfiguration()),
 		MetadataGroup: diffValues(base.MetadataGroup, next.MetadataGroup),
@@ -138,7 +137,7 @@ func (d *delta) applyTo(state *State) {
 	state.Reported, state.CompleteCursor, state.Cursor = d.Reported, d.CompleteCursor, d.Cursor
 	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
 	state.IndexWatermark = d.IndexWatermark
-	state.AdmittedPercent, state.DefersIncompleteShapes = d.AdmittedPercent, d.DefersIncompleteShapes
+	state.DefersIncompleteShapes = d.DefersIncompleteShapes
 	state.FailoverTime = d.FailoverTime
 	if d.Configuration != nil {
 		state.setConfiguration(*d.Configuration)

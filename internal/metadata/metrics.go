@@ -20,10 +20,8 @@ func (s *Service) registerMetrics() {
 		func(state *State) float64 { return float64(countDegradedStreams(state)) })
 	addGauge("cluster_lost_ranges", "Ranges of arrival time in which acknowledged spans may be lost.",
 		func(state *State) float64 { return float64(len(state.Losses)) })
-	addGauge("cluster_refusing", "Share of requests that the whole cluster refuses, from 0 to 1.",
-		func(state *State) float64 {
-			return metric.ConvertBool(state.Refusal != "") * float64(100-state.AdmittedPercent) / 100
-		})
+	addGauge("cluster_refusing", "1 while the whole cluster refuses requests.",
+		func(state *State) float64 { return metric.ConvertBool(state.Refusal != "") })
 	addGauge("cluster_assembly_lag_seconds", "Time since the close of the oldest unreported window.",
 		func(state *State) float64 { return state.getLag(state.Reported).Seconds() })
 	addGauge("cluster_decision_lag_seconds", "Time since the close of the oldest window that is not fully decided.",

@@ -2,20 +2,20 @@ package metadata
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"flowdedup/internal/model"
 )
 
 const (
-	// Above maxBacklog, the cluster refuses a share of the requests.
-	// Nodes that lack CPU time refuse earlier by themselves, because a backlog leaves less of it for requests.
-	maxBacklog = 30 * time.Second
-	// The admitted share halves with each admissionHalvingLag above that, and is zero from maxExcessLag on. With an
-	// exponential curve, the gain of the control loop does not depend on the offered load (journal/overload.md).
-	admissionHalvingLag = 5 * time.Second
-	maxExcessLag        = 20 * time.Second
+	// Above a GetUnexplainedLag of maxExcessLag, the cluster refuses every request. Nodes that lack CPU time refuse
+	// earlier by themselves, because a lag leaves less of it for requests.
+	maxExcessLag = 35 * time.Second
+	// Refusal lasts until resumeExcessLag. Unlike a partial refusal, it tears traces only at its two ends.
+	resumeExcessLag = 15 * time.Second
+
+	assemblyLagReason = "trace assembly is too far behind"
+	storingLagReason  = "storing representatives is too far behind"
 
 	// A takeover leaves the other nodes little CPU time, and refusals would add retries and torn traces. The allowance
 	// for its lag falls to zero in the last third of failoverPeriod.
@@ -24,9 +24,9 @@ const (
 
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
-	// Above maxCompleteBacklog, complete flows are stored alone. It is below maxBacklog, so that incomplete shapes
+	// Above maxCompleteBacklog, complete flows are stored alone. It is below maxExcessLag, so that incomplete shapes
 	// cause no refusal, and above the backlog of a steady overload, because deferred shapes retain streams.
-	maxCompleteBacklog = 25 * time.Second
+	maxCompleteBacklog = 30 * time.Second
 )
 
 // getLag returns the time since the close of a window that opened at cursor.
@@ -45,26 +45,18 @@ func (s *State) GetUnexplainedLag() time.Duration {
 	return max(0, s.GetExcessLag()-time.Duration(weight*float64(failoverLagAllowance)))
 }
 
-// IsRefusingAll reports whether the cluster admits no request.
-func (s *State) IsRefusingAll() bool { return s.Refusal != "" && s.AdmittedPercent == 0 }
-
-// IsRefusingRank reports whether the cluster refuses a request with the given rank of an admission.Ranker.
-func (s *State) IsRefusingRank(rank float64) bool {
-	return s.Refusal != "" && 100*rank >= float64(s.AdmittedPercent)
-}
-
 func (c *controller) updateRefusal(state *State, now time.Duration) {
 	state.DefersIncompleteShapes = state.Reported.Sub(state.CompleteCursor) > maxCompleteBacklog
-	reason, admittedPercent := findExcessiveLag(state)
+	reason := findExcessiveLag(state)
 	if fullBudget := c.findFullBudget(state); fullBudget != "" {
-		reason, admittedPercent, c.lastFullBudgetAt = fullBudget, 0, now
+		reason, c.lastFullBudgetAt = fullBudget, now
 	} else if now-c.lastFullBudgetAt < minRefusalDuration {
 		return
 	}
 	if reason != state.Refusal {
 		c.logger.Info("cluster-wide refusal changed", "is_refusing", reason != "", "reason", reason)
 	}
-	state.Refusal, state.AdmittedPercent = reason, admittedPercent
+	state.Refusal = reason
 }
 
 // findFullBudget returns the reason for refusal if a byte budget is exhausted, or "".
@@ -93,19 +85,18 @@ func (c *controller) findFullBudget(state *State) string {
 	return ""
 }
 
-// findExcessiveLag returns the reason for refusal and the share to admit if decisions are too far behind, or "".
+// findExcessiveLag returns the reason for refusal if decisions are too far behind, or "".
 // It ignores State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
-func findExcessiveLag(state *State) (reason string, admittedPercent int) {
-	reason = "storing representatives is too far behind"
-	if state.getLag(state.Reported) > maxBacklog {
-		reason = "trace assembly is too far behind"
+func findExcessiveLag(state *State) string {
+	limit := maxExcessLag
+	if state.Refusal == assemblyLagReason || state.Refusal == storingLagReason {
+		limit = resumeExcessLag
 	}
-	switch excess := state.GetUnexplainedLag() - maxBacklog; {
-	case excess <= 0:
-		return "", 0
-	case excess >= maxExcessLag:
-		return reason, 0
-	default:
-		return reason, int(100 * math.Exp2(-excess.Seconds()/admissionHalvingLag.Seconds()))
+	switch lag := state.GetUnexplainedLag(); {
+	case lag <= limit:
+		return ""
+	case state.Reported.Sub(state.CompleteCursor) > lag/2:
+		return storingLagReason
 	}
+	return assemblyLagReason
 }

@@ -24,7 +24,7 @@ func TestFailoverRaisesTheLimitOnLagTemporarily(t *testing.T) {
 	loop.runSteps(60)
 	loop.dropHeartbeats("node3")
 	loop.runSteps(5)
-	loop.delayProgress(maxBacklog + failoverLagAllowance)
+	loop.delayProgress(maxExcessLag + failoverLagAllowance)
 	loop.runSteps(100)
 	require.Empty(t, loop.state.Refusal)
 	loop.runSteps(100)

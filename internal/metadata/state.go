@@ -57,8 +57,6 @@ type State struct {
 	Losses []model.TimeRange
 	// Refusal is the reason for which the whole cluster refuses spans, or empty.
 	Refusal string
-	// AdmittedPercent is the share of the requests that is still admitted while Refusal is set.
-	AdmittedPercent int
 	// FailoverTime is when a member was last marked down or up.
 	FailoverTime model.Time
 	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because other work is more urgent.

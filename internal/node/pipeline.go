@@ -143,7 +143,7 @@ func (p *pipeline) adjustBackgroundShare(ctx context.Context) error {
 
 // checkAdmission returns the reason for which the cluster or this node refuses every request, if any.
 func (p *pipeline) checkAdmission() error {
-	if state := p.node.metadata.GetState(); state.IsRefusingAll() {
+	if state := p.node.metadata.GetState(); state.Refusal != "" {
 		return errors.New(state.Refusal)
 	}
 	return p.disk.checkRequestSpace()
@@ -151,14 +151,10 @@ func (p *pipeline) checkAdmission() error {
 
 // admitRequest returns the reason for which one request is refused, if any.
 func (p *pipeline) admitRequest(clientAddress string) error {
-	state, rank := p.node.metadata.GetState(), p.ranker.RankRequest(clientAddress, p.node.metadata.GetTime())
-	if state.IsRefusingRank(rank) {
-		return errors.New(state.Refusal)
-	}
-	if err := cmp.Or(p.pauses.CheckRequest(), p.disk.checkRequestSpace()); err != nil {
+	if err := cmp.Or(p.pauses.CheckRequest(), p.checkAdmission()); err != nil {
 		return err
 	}
-	return p.admission.AdmitRequest(rank)
+	return p.admission.AdmitRequest(p.ranker.RankRequest(clientAddress, p.node.metadata.GetTime()))
 }
 
 // getReadPause is positive while the next requests of a refused connection are very likely to be refused too.

@@ -120,7 +120,8 @@ func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.
 func (g *Gate) SetExcessLag(lag time.Duration, isHeavilyOverloaded bool) {
 	if g != nil {
 		percent := minBackgroundPercent * math.Exp2(max((lag-transientLag).Seconds()/shareDoublingLag.Seconds(), 0))
-		if isHeavilyOverloaded {
+		// Without lag, the only backlog is of incomplete shapes, which must not prolong an overload.
+		if isHeavilyOverloaded && lag > 0 {
 			percent = max(percent, overloadBackgroundPercent)
 		}
 		g.backgroundSlices.sharePercent.Store(int64(min(percent, maxBackgroundPercent)))

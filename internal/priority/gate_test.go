@@ -97,10 +97,10 @@ func TestBackgroundShareRisesWithLag(t *testing.T) {
 	}
 }
 
-func TestHeavyOverloadRaisesBackgroundShareWithoutLag(t *testing.T) {
+func TestHeavyOverloadRaisesBackgroundShareAtAnyLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := newGateWithBacklog(time.Hour)
-		gate.SetExcessLag(0, true)
+		gate.SetExcessLag(time.Second, true)
 		require.InDelta(t, overloadBackgroundPercent, measurePercent(gate.YieldToRequests), 1)
 	})
 }

@@ -110,9 +110,7 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 	} else if slices.ContainsFunc(cluster.Nodes, isStoreFull) {
 		remedy = "Add nodes or disk space, or shorten the retention with `flowdedup config set --retention`."
 	}
-	if cluster.Refusal != "" && state.AdmittedPercent > 0 {
-		addProblem(status, remedy, "Every node refuses %d%% of the requests: %s.", 100-state.AdmittedPercent, cluster.Refusal)
-	} else if cluster.Refusal != "" {
+	if cluster.Refusal != "" {
 		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)
 	} else if nodes := listOverloadedNodes(cluster); len(nodes) > 0 {
 		addProblem(status, "Balance the clients over the nodes, or add nodes with `flowdedup serve`.",
