@@ -31,7 +31,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [raft-storage.md](raft-storage.md) | One event loop and one Pebble store for all Raft groups |
 | [raft-rejoining.md](raft-rejoining.md) | Rejoining with an old or empty disk |
 | [metadata-replication.md](metadata-replication.md) | Sending the cluster's state to 1,000 nodes |
-| [overload.md](overload.md) | Admission in bursts, lasting overload, and the cost of torn traces |
+| [overload.md](overload.md) | Admission in turns or bursts, lasting overload, and the cost of torn traces |
 | [placement-and-refusal.md](placement-and-refusal.md) | Placement, cluster time, refusal and node removal |
 | [failover.md](failover.md) | Latency while a node fails, and failover that adds no work under overload |
 | [security.md](security.md) | Node identity, rights, reloading and the cost of TLS |

@@ -13,7 +13,7 @@ before the code was written, and the alternative was not built.
 | A hedged append exists on both streams, and readers collapse the copies | The stream that loses the race is sealed without the block | Two deliveries of a late span can have the same arrival millisecond, so collapsing needs a request ID in every summary. Sealing needs nothing in the readers. A copy survives only if the follower's seal beats the writer's, which takes a fault, and then `spans_late` may overcount. The cost is a new standby stream after each hedge, so a cancellation block later [replaced the seal](failover.md). |
 | One report per partition | One report per node, applied only if all its partitions are at that interval | With Zipf traffic over 256 partitions, I estimated that nearly half of all traces would become a registry entry at 1 million spans/s. Combined over a fifth of the partitions, about an eighth do. |
 | Open traces spill to disk | They stay in memory | An assembler that falls behind leaves the backlog in the streams, so its memory is bounded by rate × window. Refusal at the memory budget bounds the rate. |
-| Admission has hysteresis | An overloaded cluster admits requests in bursts | Fewer traces are torn. See [overload.md](overload.md), also for the loads on which it does worse. |
+| Admission has hysteresis | Before that, each node admits a share of its clients, in turns | Torn traces have few shapes, and no node is idle. See [overload.md](overload.md), also for the loads on which it does worse. |
 | A link is summarized for its target only | For its source as well | With the target's copy alone, a link's source is known to be closed only one window after the link arrives, which would seal buckets two windows after their end. |
 | Each index has one label per span | Two labels for one window after a change of `tag_keys` | A trace takes the rules of the bucket in which it opened, which the writer cannot know. An index names its rules, and a holder derives it again if they are not the reader's, so no timing assumption is needed. |
 

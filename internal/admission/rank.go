@@ -14,7 +14,7 @@ import (
 
 const (
 	// turnLength is the time for which ranks are constant. Each new set of admitted clients tears traces into new
-	// shapes, and ranks that change continuously cause two to three times as many (journal/overload.md).
+	// shapes, and ranks that change continuously cause about twice as many (journal/overload.md).
 	turnLength = 2 * time.Minute
 	// rankStep admits every client once in four turns at three times capacity, and so in each bucket of the default
 	// length. It does not divide 1, so that every client has turns at any share.
