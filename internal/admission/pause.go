@@ -16,7 +16,8 @@ const (
 	minPause = 5 * time.Second
 	// staleInputTime covers reading and refusing the input of a pause.
 	staleInputTime       = 2 * time.Second
-	maxResumedRetryDelay = 3 * time.Second
+	minResumedRetryDelay = 500 * time.Millisecond
+	maxResumedRetryDelay = 2 * time.Second
 )
 
 // ResumedError refuses a request after a pause.
@@ -53,7 +54,8 @@ func (d *PauseDetector) CheckRequest() error {
 		d.resumedAt = now
 	}
 	if d.checkedAt = now; now.Sub(d.resumedAt) < staleInputTime {
-		return ResumedError{RetryDelay: rand.N(maxResumedRetryDelay).Truncate(time.Millisecond)}
+		jitter := rand.N(maxResumedRetryDelay - minResumedRetryDelay).Truncate(time.Millisecond)
+		return ResumedError{RetryDelay: minResumedRetryDelay + jitter}
 	}
 	return nil
 }

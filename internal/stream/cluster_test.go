@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -45,6 +46,8 @@ type testNode struct {
 	process model.Process
 	service *stream.Service
 	stop    func()
+	// diskHook, unless nil, runs before each disk operation of the next process.
+	diskHook errorfs.InjectorFunc
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
@@ -80,6 +83,9 @@ func (c *testCluster) startNode(node *testNode) {
 	peers := transport.New(machine.Network, logger)
 	listener, err := machine.Network.Listen(address)
 	require.NoError(c.t, err)
+	if node.diskHook != nil {
+		machine.Disk = errorfs.Wrap(machine.Disk, node.diskHook)
+	}
 	batcher := host.NewReadBatcher()
 	service, err := stream.New(stream.Config{
 		Host: machine, Directory: "/streams", Process: node.process, Transport: peers, Logger: logger,

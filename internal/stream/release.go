@@ -14,10 +14,10 @@ func (s *Service) runRelease(ctx context.Context) {
 	for host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval) == nil {
 		s.store.RemoveAbandonedFiles()
 		files, err := s.store.ListFiles()
-		state := s.config.Catalog.GetState()
 		for _, file := range files {
-			if ctx.Err() == nil && !s.isFileRetained(state, file) {
-				s.config.Gate.YieldToRequests()
+			s.config.Gate.YieldToRequests()
+			// A pass can take long enough for a dropped copy to be listed and confirmed again.
+			if state := s.config.Catalog.GetState(); ctx.Err() == nil && !s.isFileRetained(state, file) {
 				err = errors.Join(err, s.releaseFile(state, file))
 			}
 		}
