@@ -139,3 +139,39 @@ sorted IDs is the next step. One more run was discarded because the shared disk 
   the preferred one. The price is a delay of 2 s, and a wait for the cluster's cursor.
 - **Rejected exports.** OTLP forbids retrying a 400, but a misconfigured proxy answers 400 to everything, and
   skipping would then discard the whole backlog. An empty request tells the two cases apart.
+
+## Slower reads after e886078
+
+The benchmarks showed range queries up to twice as slow at 65db3e0, and I suspected the block cache, which had shrunk
+from 256 to 160 MiB. Both builds then got a store of 48 buckets, on five cores of a busy machine. **The newer one used the
+same CPU time, but fewer cores.** Cells are median ms and server CPU ms of single runs, which vary by a third.
+
+| Build | Nearest flow | Dependencies | List 40,000 flows |
+|---|---|---|---|
+| e886078 | 246, 953 | 458, 1,360 | 267, 547 |
+| Before this change | 370, 940 | 662, 1,303 | 354, 557 |
+| With a cache of 256 MiB | 377, 947 | 652, 1,403 | 436, 587 |
+| With a third of the open files, as for a day's store | 408, 1,023 | 565, 1,063 | 294, 503 |
+| With a fixed `GOMAXPROCS` of 3 | 284, 910 | 615, 1,587 | 316, 647 |
+
+A cache of 75 MiB and reads that never yield to requests made no difference above the noise either. The listing has also
+grown from 32 to 41 MiB.
+
+A lightly loaded node runs on [one processor](scheduling.md), and left that mode after 300 ms, when most queries have
+ended. A shard read of 1,024 rows now restores all processors at once. Three alternating runs on 16 cores of a dedicated
+machine, with 20 buckets, in median ms:
+
+| Query | d3790bf | cc86410 |
+|---|---|---|
+| Page of flows | 88, 138, 99 | 107, 80, 61 |
+| Nearest flow | 232, 311, 338 | 167, 274, 235 |
+| Changes | 54, 80, 88 | 44, 56, 52 |
+| Cardinality | 200, 309, 235 | 308, 244, 234 |
+| Dependencies | 427, 512, 515 | 557, 517, 455 |
+| List 40,000 flows | 251, 415, 404 | 362, 294, 295 |
+| Stream a bucket | 736, 996, 762 | 641, 618, 565 |
+
+The host withheld 107 CPU-seconds from the first new run and none from the first old one. The other pairs had equal
+conditions. Most queries gain about a quarter, and take 10 to 60% more CPU time. **Cardinality and dependencies gain
+nothing, and a trace by ID still has about twice the p99 of e886078**, so there is a second cause that I did not find.
+A store of 144 buckets was not measured.

@@ -202,3 +202,96 @@ took 67 CPU-s. With 160 MiB and iterators of at most 512 seeks, the next run too
 70% is still missed. It allows about 6 extra CPU-s here, and reading every request a second time takes 4. A 10-minute
 run used 0.85 cores in its fifth minute and 1.2 in its eighth. It was stopped in the ninth, because it had outgrown its
 share of the tmpfs.
+
+## Fourth pass: overload (shared)
+
+Three nodes on tmpfs with gzip, on five cores of a machine at a load average of 20 to 45. Runs are single and unverified
+unless noted.
+
+### Requests that were read several times
+
+Under overload, extraction took 15 to 26% of the core, at least as much as the rest of storing. There were three causes:
+
+- A shard that was two intervals behind stopped sharing its fetch with incomplete shapes.
+- Below 256 claims an interval, each shard cut its backlog at other times, and did not wait for the others.
+- A node waited 250 ms for its shards' jobs, but on a saturated core they can be further apart.
+
+Now a batch is one interval from 16 claims on, and takes up to three incomplete shapes for each flow, older ones too. They
+get their own commit, after the complete flows. A node waits for a shard that has yet to store the interval, for half an
+interval at most.
+
+I logged every extraction, with 1,000,000 spans/s offered to three nodes on one core, 4,000 flows and 1-minute buckets.
+Throughput varied twofold with the machine's load, so only the ratio means anything.
+
+| Build | Reads | Distinct requests | Ratio |
+|---|---|---|---|
+| Before | 28,681 | 20,884 | 1.37 |
+| The first two causes removed | 40,009 | 32,173 | 1.24 |
+| All three, and later changes to admission | 25,232 | 20,880 | 1.21 |
+
+A fifth of the requests are still read twice. The gain in acknowledged throughput was not measured apart from admission.
+
+Inflating only up to the last needed span was not built. A `schema_url` follows the spans of its resource, so the whole
+resource is needed, and an SDK sends one resource a request.
+
+### The cost of a record
+
+`gen --rate 120000 --duration 200s --once-only 0.27` stores 1,007,000 records, so a CPU-second is a microsecond a record.
+Each gain is that change's part of the profiles, from two clusters side by side except for the allocations.
+
+| Change | Step | Before | After |
+|---|---|---|---|
+| Log gzip requests as FieldLZ while most are read again | Decompressing and reading, scanning, logging | 46.9 | 39.2 |
+| Copy a message whose fields only need reordering, instead of three passes | Merging | 10.4 | 6.3 |
+| Look up only the representatives that have links | Link worker | 5.1 | 1.1 |
+| A bitmap of folded flows saves the lookup of a new flow's counts | Applying reports | 13.4 | 11.1 |
+| Pooled blocks and reusable batches: 29 instead of 36 GB allocated | Collector | 8.0 | 6.2 |
+| Compact level 0 after 16 flushes instead of 6, and rewrite fewer blob files | Flushes, compactions, the leader's seeks | 47.7 | 39.1 |
+| All, with ingest | Total | 233 | 195 |
+
+FieldLZ costs about 80 ns a span to encode and 55 more bytes on the network and on each disk, and saves about 460 ns for
+each read. On tmpfs that breaks even at about 0.5 reads a request. The average over a minute keeps it off for ordinary
+bucket starts. With 128-link batches it starts too late to gain much. Less frequent compaction costs 30 MB of RSS in this
+run, and up to 10 more tables for each seek.
+
+One Pebble store with the same rows and no Raft gave these figures:
+
+| Options | CPU-s | Tables rewritten, MB |
+|---|---|---|
+| 6 flushes a compaction | 21.8 | 1,216 |
+| 12; 20 | 22.0; 17.5 | 1,022; 868 |
+| A base level of 16 instead of 64 MiB; and a level multiplier of 5 | 22.8; 20.9 | 1,644; 1,423 |
+| Memtables of 48 instead of 16 MiB | 14.0 | 698 |
+
+Larger memtables are best, but would add 64 MB to every node, which already misses its memory target.
+
+### Result
+
+Rows I to K of the benchmarks at a thirtieth of their bucket and flows, with a 5 s window, on a dedicated machine. Three
+alternating verified runs, in thousands of spans per CPU-second. The commits differ in other changes too.
+
+| Load | d3790bf | As % of I | cc86410 | As % of I |
+|---|---|---|---|---|
+| I | 361, 377, 369 | | 347, 409, 382 | |
+| J | 222, 218, 216 | 62, 58, 58 | 234, 280, 255 | 68, 68, 67 |
+| K | 257, 263, 252 | 71, 70, 68 | 261, 298, 264 | 75, 73, 69 |
+
+Row C, shortened likewise, kept its 164 peer bytes a span, and wrote 292 instead of 293. Short runs have a small store, which
+favours both ratios. At full length, beside I on five shared cores, one verified run each gave **61% for J (194 against 319)
+and 69.9% for K (273 against 391)**. K's run is doubtful: J's verifier shared the cores in its first minutes, and p99
+was 2 to 3 s in both clusters. J sent 263 peer bytes a span, against 165 in I.
+
+| J's extra cost | µs a record | Estimated floor | Why it stays |
+|---|---|---|---|
+| Logging as FieldLZ | 23 | 13 | A record has 106 other spans around it |
+| Reading, decoding and walking every request | 37 | 20 | Likewise |
+| Lookups, merging, shape and packing | 34 | 12 | Several passes over 3 kB that is not in the CPU's cache |
+| The leader's rows and flow lookup | 10 | 2 | A seek in every level |
+| Applying on three replicas | 27 | 10 | Four rows, each in the batch's index and the memtable, and the map of counts |
+| Raft, its log and peer traffic | 24 | 10 | 2 kB on each replica, copied about eight times |
+| Flushes and compactions | 44 | 12 | Keys are random, so each row is rewritten about four times |
+| Collector and the rest | 14 | 0 | |
+| Total | 213 | 79 | 70% allows 134 |
+
+No step is dominant any more. The next large gain needs another registry format: fewer rows a record, and packs outside Pebble.
+For K it needs a linked trace to be stored once for all shards, instead of about four times.
