@@ -216,9 +216,12 @@ Under overload, extraction took 15 to 26% of the core, at least as much as the r
 - Below 256 claims an interval, each shard cut its backlog at other times, and did not wait for the others.
 - A node waited 250 ms for its shards' jobs, but on a saturated core they can be further apart.
 
-Now a batch is one interval from 16 claims on, and takes up to three incomplete shapes for each flow, older ones too. They
+Now a batch is one interval from 16 claims on, and takes up to three incomplete shapes for each flow. They
 get their own commit, after the complete flows. A node waits for a shard that has yet to store the interval, for half an
 interval at most.
+
+My first version took the oldest shapes, whatever their age. A review found that a backlog of shapes then shares no request,
+and only adds to the lag that drives refusal. They may now be two intervals older at most. The runs below precede that fix.
 
 I logged every extraction, with 1,000,000 spans/s offered to three nodes on one core, 4,000 flows and 1-minute buckets.
 Throughput varied twofold with the machine's load, so only the ratio means anything.

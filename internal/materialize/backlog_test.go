@@ -143,3 +143,22 @@ func TestFetchWaitsForADelayedShardOnlyForHalfAnInterval(t *testing.T) {
 		})
 	}
 }
+
+func TestOldIncompleteShapesDoNotDelayCompleteFlows(t *testing.T) {
+	// The workers of the two queues compete for the shape, so one run may not show the defect.
+	for seed := range uint64(8) {
+		synctest.Test(t, func(t *testing.T) {
+			shape, flow := newTrace(0, 0, 2), newTrace(1, 3*interval, 4)
+			shape.isIncomplete = true
+			p := newPipeline(1, []*trace{shape, flow})
+			p.blockedID = shape.ID
+			f := startFixture(t, seed, p)
+			f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = true })
+			f.reportBacklog(3)
+			time.Sleep(time.Second)
+			f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = false })
+			f.reportInterval()
+			f.WaitUntil("the flow is stored", func() bool { return f.GetSummary(0).Progress.CompleteCursor == f.reported })
+		})
+	}
+}

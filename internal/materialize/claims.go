@@ -34,7 +34,7 @@ func (w *worker) runCompleteClaims(ctx context.Context) error {
 			limit := snapshot.State.Progress.Reported
 			batches := [][]registry.Task{w.selectBatch(snapshot, registry.CompleteClaims, limit)}
 			if takesShapes && len(batches[0]) > 0 {
-				batches = append(batches, selectSharedShapes(snapshot, batches[0]))
+				batches = append(batches, w.selectSharedShapes(snapshot, batches[0]))
 			}
 			return batches, limit
 		})
@@ -108,9 +108,13 @@ func (w *worker) selectBatch(snapshot *registry.Snapshot, queue registry.Queue, 
 	return snapshot.ListTasks(queue, min(limit, end), maxBatchClaims)
 }
 
-// selectSharedShapes returns the oldest incomplete shapes of the intervals that are finished with completeTasks. Their
-// number is limited, so that they cannot cause refusal.
-func selectSharedShapes(snapshot *registry.Snapshot, completeTasks []registry.Task) []registry.Task {
+// selectSharedShapes returns the oldest incomplete shapes of the intervals that are finished with completeTasks. They
+// must not cause refusal, so their number is limited, and there are none if the oldest are in much older requests.
+func (w *worker) selectSharedShapes(snapshot *registry.Snapshot, completeTasks []registry.Task) []registry.Task {
+	earliest := completeTasks[0].ID.Anchor.Add(-maxSharingIntervals * w.settings.ReportInterval)
+	if snapshot.State.QueueHeads[registry.IncompleteClaims] < earliest {
+		return nil
+	}
 	flowCount, end := countMembers(completeTasks), completeTasks[len(completeTasks)-1].ID.Anchor
 	if hasWholeIntervals := flowCount < maxBatchClaims; hasWholeIntervals {
 		end++
