@@ -7,6 +7,7 @@ import (
 	"flowdedup/internal/epochlog"
 	"flowdedup/internal/host"
 	"flowdedup/internal/metadata"
+	"flowdedup/internal/model"
 )
 
 // runRelease deletes the files that are below their watermark or belong to a dropped copy.
@@ -19,6 +20,10 @@ func (s *Service) runRelease(ctx context.Context) {
 			// A pass can take long enough for a dropped copy to be listed and confirmed again.
 			if state := s.config.Catalog.GetState(); ctx.Err() == nil && !s.isFileRetained(state, file) {
 				err = errors.Join(err, s.releaseFile(state, file))
+				if file.Epoch >= state.GetIndexWatermark() && !s.isHolder(state, file.Stream) {
+					// If that happens during the removal, runRepair has seen the file and must check it again.
+					s.damage.addKey(file.Key)
+				}
 			}
 		}
 		if err != nil {
@@ -38,8 +43,12 @@ func (s *Service) isFileRetained(state *metadata.State, file epochlog.File) bool
 	if file.Stream > state.LastStreamID {
 		return true
 	}
-	stream := state.Streams[file.Stream]
-	return stream != nil && stream.HasCopy(s.config.Process.Node) && file.Epoch >= watermark
+	return s.isHolder(state, file.Stream) && file.Epoch >= watermark
+}
+
+func (s *Service) isHolder(state *metadata.State, id model.StreamID) bool {
+	stream := state.Streams[id]
+	return stream != nil && stream.HasCopy(s.config.Process.Node)
 }
 
 func (s *Service) releaseFile(state *metadata.State, file epochlog.File) error {

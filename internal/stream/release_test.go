@@ -1,6 +1,8 @@
 package stream_test
 
 import (
+	"path"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,31 +12,66 @@ import (
 	"flowdedup/internal/metadata"
 )
 
+// setCopies replaces the copies of every stream that has sealed records.
+func (c *testCluster) setCopies(copies ...metadata.Copy) {
+	for id := range c.metadata.GetState().Streams {
+		c.metadata.updateStream(id, func(_ *metadata.State, held *metadata.Stream) {
+			if len(held.Extents) > 0 {
+				held.Copies = copies
+			}
+		})
+	}
+}
+
+// isStreamFileRemoval is false for temporary files.
+func isStreamFileRemoval(operation errorfs.Op) bool {
+	extension := path.Ext(operation.Path)
+	return operation.Kind == errorfs.OpRemove && (extension == ".log" || extension == ".index")
+}
+
 func TestReleaseStopsWhenADroppedCopyIsListedAgain(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		setCopies := func(copies ...metadata.Copy) {
-			for id := range c.metadata.GetState().Streams {
-				c.metadata.updateStream(id, func(_ *metadata.State, held *metadata.Stream) {
-					if len(held.Extents) > 0 {
-						held.Copies = copies
-					}
-				})
-			}
-		}
 		c.appendRequests()
 		crashNodes(c.writer)
 		time.Sleep(settleTime)
 		crashNodes(c.follower, c.standby)
-		setCopies()
-		fileCount := len(c.follower.ListFiles())
+		c.setCopies()
+		var removalCount atomic.Int32
 		c.follower.diskHook = func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpRemove {
-				setCopies(metadata.Copy{Node: c.follower.process.Node, IsConfirmed: true})
+			if isStreamFileRemoval(operation) {
+				removalCount.Add(1)
+				c.setCopies(metadata.Copy{Node: c.follower.process.Node, IsConfirmed: true})
 			}
 			return nil
 		}
 		c.startNode(c.follower)
 		time.Sleep(settleTime)
-		require.Len(t, c.follower.ListFiles(), fileCount-1)
+		require.EqualValues(t, 1, removalCount.Load())
+	})
+}
+
+func TestCopyThatIsListedAgainDuringASlowRemovalIsRestored(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *testCluster) {
+		c.appendRequests()
+		time.Sleep(settleTime)
+		crashNodes(c.follower)
+		removalResumed := make(chan struct{})
+		c.follower.diskHook = func(operation errorfs.Op) error {
+			if isStreamFileRemoval(operation) && path.Ext(operation.Path) == ".log" {
+				<-removalResumed
+			}
+			return nil
+		}
+		c.startNode(c.follower)
+		time.Sleep(settleTime)
+		writerCopy := metadata.Copy{Node: c.writer.process.Node}
+		c.setCopies(writerCopy)
+		time.Sleep(settleTime)
+		c.setCopies(writerCopy, metadata.Copy{Node: c.follower.process.Node})
+		time.Sleep(settleTime)
+		close(removalResumed)
+		time.Sleep(settleTime)
+		crashNodes(c.writer)
+		c.requireAcknowledgedRequests(c.standby)
 	})
 }

@@ -22,7 +22,7 @@ const repairInterval = time.Second
 
 var errCopyDamaged = errors.New("this node's copy is damaged")
 
-// damageSet holds the epochs for which a read has found missing or damaged data.
+// damageSet holds the epochs whose files may be missing or damaged.
 type damageSet struct {
 	mutex sync.Mutex
 	keys  map[epochlog.Key]bool
