@@ -92,3 +92,49 @@ the maximum 220 ms (one run). The busy loops again sealed no stream; admission r
 Not measured: separate machines, a failed node other than the first founder, and a takeover at the default lookback.
 
 [scheduling.md](scheduling.md) continues this work, and replaces the pauses.
+
+## Five nodes at 70% of peak
+
+In the fourth independent check, every single fault at 70 to 80% CPU use caused refusals. I used the same kind of cluster, with
+the real generator, and attributed `perf` samples to components by second. [benchmarks.md](../docs/benchmarks.md#one-failed-node)
+has the set-up and the verified runs. **The host's speed changed by up to a factor of two within a minute**, so a fixed rate is only
+nominally 70% of peak. Every run was made once, and the gains of the smaller changes are not separated.
+
+Without a fault, requests take 76% of the CPU time, indexes 7%, assembly 11%, and Raft and the rest 6%. My guess that copying
+streams dominates a recovery was wrong: it took at most 13% of one core over the cluster, without its transfers. A takeover
+took about 3.5 CPU-seconds at a 5 s lookback, and storing a bucket 13.
+
+| Finding | Change |
+|---|---|
+| Priority ended in the middle of a failover. This caused most of the refusals. | [A rising share](scheduling.md#a-share-that-rises-with-the-lag) |
+| The busiest survivor divided its spare 15% between a replay and current partitions, while the others idled. | The partitions that are furthest behind go first. |
+| Storing took 12 CPU-seconds of fetching instead of 8 while a returning node took back shard leadership. | No rebalancing of leaders during a backlog |
+| Page faults on a replay's new buffers took 17% of a core. | Steps of 16 MiB instead of 32. Keeping more buffers in the pool did not help, and was removed. |
+| Saturated nodes were suspended as stalled. | 20 s more for busy nodes |
+| A node that resumed after 25 s saved the requests in its sockets: 596,618 late spans. | It refuses for 2 s, and no span was late. With a fixed hint, those requests reached the others at once and took 1.8 s, so the hint is random. |
+| A restarted node refused up to 38 requests before it had a stream. | It opens its ports afterwards. |
+| A stream that its writer never published stopped assembly for 10 s after the leader's restart. I infer a lost response to its opening. | The writer seals streams that it does not use. |
+| A review found that the slower release could delete a relisted copy, from an old state. | It checks each file against the newest. |
+
+### Failed runs
+
+None of these was verified.
+
+| Load | CPU use before the fault | Result |
+|---|---|---|
+| 1,670,000 spans/s, whole cores, a partition | 78% | 18,018 refusals, and a lag of 46 s when my limit on tmpfs ended the run. The generator was saturated too. |
+| The same on the final code with 1-minute buckets, a partition and then a pause | 76% | No refusal by the other nodes, slowest 2.0 s. The lag was 44 s when my limit on tmpfs ended the run. |
+| 790,000, half cores, before the 15 s allowance | 82% | 92,907 refusals after a SIGKILL, 12,723 after a pause and 650 after a partition; 37,125 late spans |
+
+The last rate was 70% of a closed loop's average including its first 30 s, in which no window closes. After that failure I
+excluded those 30 s, which gives the 700,000 of the verified run.
+
+### What remains
+
+- **The resend.** Each survivor gets 835,000 extra spans within about 0.6 s, at 1.1 µs each: 0.92 s on an average core. About 85% of
+  a resend's samples were on the acknowledgement path, and the rest mostly indexes and garbage collection. Requests were
+  answered in order. Only more nodes, a shorter timeout or a longer backoff in the clients would leave a margin under 1 s.
+- **The default lookback.** It would need over 200 GB of tmpfs at this rate. At 120 to 155 ns a replayed span, a takeover would cost
+  40 to 50 CPU-seconds, with under one core to spare. A checkpoint of the trace table and closed windows would avoid that, for about
+  11 more bytes a span on the network and the disks, whose targets have no such room. It was not built.
+- **One slow core decides.** Partitions and clients are spread evenly, so the slowest survivor sets both latency and lag.

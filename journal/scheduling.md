@@ -86,6 +86,8 @@ Single unverified runs of `bench --concurrency N --compression gzip --window 5s 
 
 ### The lag at which priority ends
 
+[A rising share](#a-share-that-rises-with-the-lag) has replaced this limit.
+
 That limit of 14 s was my mistake: I had not run 70% of peak with it, and the benchmark then had a p99 of 1.3 s. Sampling
 the lag beside each second's p99 showed that p99 jumped from about 0.1 to over 1 s right after the lag reached 14 s, at both
 bucket starts. Single unverified runs of 112 s, with 1,128,000 gzip spans/s on three one-core nodes and tmpfs:
@@ -119,3 +121,26 @@ third pair the client's CPU time rose by a fifth too, which suggests other load.
 Streaming a bucket of 235 MB from three nodes on four cores took 0.51 to 0.63 s without priority and 0.56 to 0.70 s with it
 (*busy*, five reads each). One verified `bench` run with 150,000 JSON spans/s, a 10 s window and 30 s buckets, on five cores
 including the generator's, had a p99 of 138 ms.
+
+## A share that rises with the lag
+
+Priority ended at a lag of 21 s, or for a second after any refusal. In the [five-node runs](failover.md#five-nodes-at-70-of-peak),
+the survivors of a SIGKILL answered within 0.4 s until the lag reached 21 s, and took 4 s six seconds later. They then refused,
+which renewed the suspension, for 80 s.
+
+With open-loop clients a guaranteed share adds no capacity: background work already gets every idle moment, and anything more
+becomes a queue of requests. At 70% of peak, requests and indexes need about 58% of a core, and 72% with one of five nodes down.
+A share of up to 25% is therefore harmless in a failover. Only closed loops and overload need more.
+
+| Design | Result, one run each |
+|---|---|
+| Suspension at 21 s | 109,683 refusals after a SIGKILL at 1,550,000 spans/s; slowest request 4.0 s |
+| 10%, doubling with every 10 s of excess lag above 10 s; a level for maintenance | No refusal, slowest 0.47 s, lag 37 s. That build also fetched faster. A closed loop reached the limit for refusal at each bucket's start. |
+| Doubling with every 5 s, and 8 s later while a member is down | On nodes 82% busy, refusals began at a lag of 39 s. The allowance ended as the node returned, and waits rose to 8.9 s. |
+| **Doubling with every 5 s, and 15 s later for two minutes after a failure or return**, as is cluster-wide refusal | The [verified runs](../docs/benchmarks.md#one-failed-node). Not repeated at 82%, nor with a closed loop. |
+
+- The old 9% applied only to one unbroken wait, so any short gap in a backlog reset it. The level now accumulates a deficit.
+- Maintenance first had a guaranteed 3% of its own. A node that joins a saturated cluster needs 11% only to follow its new
+  partitions, so I replaced that, unmeasured, with whatever the background level leaves of its share.
+- Not measured alone: releasing files at background priority (a third of one core during one resend), and letting an index wait
+  for queued scans (6 to 8% of a resend's samples).
