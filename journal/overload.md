@@ -1,6 +1,7 @@
 # Admission under overload
 
-The sections up to [Bursts](#bursts) describe the first design, which that one replaced.
+The sections up to [Bursts](#bursts) describe the first design, and that section the second. [Turns](#turns) describes the
+product.
 
 ## Problem
 
@@ -181,3 +182,83 @@ machine stopped refusing after 22 s.
   but the collector ran four times a second, and about 210,000 spans/s were acknowledged.
 - A bucket's start under overload stores about 40,000 shapes instead of 4,000, which takes 20 s of the core. Refusals take
   another 7 to 9%. These two keep a one-core cluster below 80% of its capacity. Larger ones were not measured.
+
+## Turns
+
+### Problem and method
+
+An independent check measured 39% of capacity with bursts, and a lasting overload after one failure. Three defects had
+distorted that run and earlier comparisons:
+
+- The generator kept five times a request's size, ran at its memory limit, and sent late. It now offers 1,700,000 gzip
+  spans/s with 3.5 to 6 cores.
+- Over TLS, a refused connection paused after each record, because a short read counted as an empty socket.
+- Ranks became random whenever a busy node read several requests of one connection at once.
+
+Three nodes shared one core, with TLS, gzip and 4,000 flows. Other jobs moved capacity between 340,000 and 870,000 spans/s,
+within seconds. A fixed task on the core explained only part of that. Two cores slow down together, so I compared clusters
+that ran at the same time, and shares of profiles. **Every figure is from one run.**
+
+### Which requests to refuse
+
+Counted offline for one minute at 1,400,000 spans/s, admitting 28%, which is about 45,000 requests:
+
+| Choice | Flows stored whole | Shapes | Requests inflated again |
+|---|---|---|---|
+| No overload | 4,000 | 4,000 | 1,300 |
+| Random | 3,850 | 52,500 | 28,100 |
+| Bursts every 5 s; 10 s | 4,000 | 36,100; 28,400 | 16,200; 9,500 |
+| Ranks that rotate continuously in 2 minutes (first design) | 2,620 | 24,200 | 16,400 |
+| **Constant ranks** | 870 | 9,700 | 4,500 |
+| The same, with a share that varies by 10%; 30% | 1,020; 1,320 | 11,500; 15,300 | 6,100; 9,000 |
+
+Constant ranks are the cheapest, need no estimate of capacity, and do not depend on how long exporters batch. **Bursts store
+far more flows whole**, which is the price. [admission-in-bursts.patch](experiments/admission-in-bursts.patch) restores them.
+In their one run with the repaired generator, throughput fell from 690,000 to 20,000 spans/s in 90 s, at a lag of 64 s. They
+were not run with the repaired pause, so the comparison of the designs rests on this table.
+
+### The controller
+
+Each node has one proportional-integral loop on its queue. Lag acts on it through the CPU share of background work.
+
+| Change or option | Result |
+|---|---|
+| Pausing refused connections, before; after repairing the pause | Reading connections took 12.5%; 10% of the core instead of 18% |
+| Detecting few clients at a distance of 64 requests | About 23,000 shapes a bucket instead of 35,000, and a lag of 26 s instead of 64 s |
+| No minimum share for background work; 35%; **50%** | Highest lag 54 s; 49 s and a needless takeover; 26 s |
+| Turns of 1 minute; **2 minutes** | A bucket with a change of turn has 20,000 to 24,000 shapes, others 14,000 |
+| FieldLZ for the first 12 s of a bucket | Extraction fell from 8.2% to 5.2%, and writing grew by as much. Not kept. |
+| A cluster-wide share that halves with lag; **all or nothing** | Highest lag with random tearing 71 s; 46 s. I expected it to end that overload too. It did not. |
+| Ranks by IP address; taking a summary batch only at the scan | Not measured alone |
+
+Percent of the core in two simultaneous clusters with 1-minute buckets and turns, at 662,000 and 462,000 spans/s:
+
+| | Scanning | Connections | Extraction | Applying Raft entries | Allocation and collection |
+|---|---|---|---|---|---|
+| Closed loop | 41.4 | 5.7 | 1.5 | 1.4 | 4.2 |
+| Overload | 33.7 | 9.2 | 9.2 | 2.1 | 6.9 |
+
+### Results
+
+[benchmarks.md](../docs/benchmarks.md#overload) has the three full runs, on about 1769d3b, a42a889 and 81f8580.
+
+- The first run's 90% is too high. The fixed task took 963 µs during its closed loop and 863 µs during its overload, from
+  which I estimate 77%.
+- The two runs without retries had no violation, and exact counts of 31,477,974 and 28,144,137 traces.
+- In the run with retries, trace counts were exact, but each of the three overlapping generators failed P5, because
+  `spans_late` includes the others' spans. Their expected counts add up to exactly the 811,301 counted.
+  Its closed loop reached the disk budget, so its capacity is too low.
+  Its refusals fell to 50 a second after 60 s, and rose again as a bucket's shapes became due and the core slowed.
+- The slowest attempts, at the start of an overload, took 4 to 8 s, which can exceed the Collector's timeout.
+
+Unverified runs with retries for a minute, in thousands of spans/s. Capacity was not measured beside them.
+
+| Clients | Bucket | Offered | Acknowledged | Load afterwards | Last refusal |
+|---|---|---|---|---|---|
+| Own queue and connection | 1 min | 1,250 for 120 s | 358 | 290 | 13 s |
+| Shared queue, changing connections, at the same time | 1 min | 1,250 for 120 s | 243 | 290 | **Not within 120 s** |
+| The same | 10 min | 1,450 for 260 s | 420 | 340, about half of capacity by then | 52 s |
+| The same, with or without old incomplete shapes in the fetches of complete flows | 1 min | 1,400 for 130 s | 233 | 320 | **Not within 120 s** |
+
+A full shared queue drops requests at random, whatever the server admits. Storing those shapes leaves less throughput than
+the load, so the queue stays full. That state is still metastable.
