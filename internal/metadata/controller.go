@@ -171,6 +171,7 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.completeHandovers(state)
 	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }
 	if !c.isAwaitingMembers(state, now) {
+		c.spreadReplays(state, isAssembler)
 		placePartitions(state, newCandidatePool(state, isAssembler, (*Member).isActive, (*Member).isLive))
 	}
 	c.placeGroups(state, now)

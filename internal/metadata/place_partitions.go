@@ -82,7 +82,7 @@ func (c *controller) completeHandovers(state *State) {
 	tolerance := state.GetFrontierStep()
 	for index, assignment := range state.Partitions {
 		successor, hasStarted := c.findProgress(assignment.Successor, model.Partition(index))
-		if !hasStarted || !state.Members[assignment.Successor].isLive() {
+		if !hasStarted || !state.Members[assignment.Successor].isLive() || state.isEarlyInReplay(successor) {
 			continue
 		}
 		owner, _ := c.findProgress(assignment.Owner, model.Partition(index))
