@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -65,4 +66,19 @@ func (s *store) checkContinuity() error {
 	}
 	s.batchCount = values[0]
 	return nil
+}
+
+// checkVisibility returns a corruption error if a table is newer than Pebble's sequence number, which a damaged
+// MANIFEST record can reset. The store would seem empty, and the table's keys would later replace newer writes.
+func (s *store) checkVisibility() error {
+	snapshot := s.database.NewSnapshot()
+	firstInvisible := s.database.Metrics().Snapshots.EarliestSeqNum
+	levels, err := s.database.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= firstInvisible {
+			err = fmt.Errorf("table %s has sequence number %d, but the store's next is %d: %w",
+				table.FileNum, table.LargestSeqNum, firstInvisible, pebble.ErrCorruption)
+		}
+	}
+	return errors.Join(err, snapshot.Close())
 }

@@ -64,7 +64,7 @@ func (s *store) loadRecords(isReadOnly bool) (map[GroupID]replicaRecord, error) 
 		return nil, err
 	}
 	records, err := readRecords(s.database)
-	if err = cmp.Or(err, s.checkContinuity()); err != nil {
+	if err = cmp.Or(err, s.checkVisibility(), s.checkContinuity()); err != nil {
 		return nil, cmp.Or(err, s.database.Close())
 	}
 	return records, nil

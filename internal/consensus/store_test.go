@@ -62,6 +62,30 @@ func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
 	}
 }
 
+// The first record of a MANIFEST lists the tables, and only the second has their last sequence number.
+func TestStoreWithDamagedManifestNeverHidesItsTables(t *testing.T) {
+	machine := simhost.NewWorld(1).GetMachine("node")
+	s := &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	require.NoError(t, s.database.Set([]byte("x"), nil, pebble.Sync))
+	for range 2 {
+		require.NoError(t, s.database.Close())
+		_, err := s.openExisting()
+		require.NoError(t, err)
+	}
+	require.False(t, s.hasQuarantine)
+	require.NoError(t, s.database.Close())
+	for _, file := range machine.ListFiles() {
+		if strings.Contains(file.Path, "/MANIFEST-") {
+			require.NoError(t, machine.FlipBit(file.Path, file.Size-1))
+		}
+	}
+	_, err := s.openExisting()
+	require.NoError(t, err)
+	require.True(t, s.hasQuarantine)
+	require.NoError(t, s.close())
+}
+
 func TestUsageIncludesBlobFilesAfterRestart(t *testing.T) {
 	const valueSize = 1 << 20
 	s := &store{disk: vfs.NewMem(), directory: "/raft", logger: slog.New(slog.DiscardHandler)}
