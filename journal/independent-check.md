@@ -412,3 +412,109 @@ Reading most server changes up to 2a05a2b (not 52aefc6 or 901cee3) found no loss
 | The simulator collects garbage every 3 s instead of 10 s (ed6b861) | As strict for every promise. The memory limit is unchanged and still ends unbounded growth, but tolerates three times the rate of garbage. |
 | `TestOverloadKeepsThroughputAndEnds` | **Weaker**: its bound on the wait follows the product's limit, from 2 s to 3.5 s. Its throughput bound is unchanged. |
 | The other unit tests of admission, priority and ingest | They follow changed designs. The deleted one tested a deleted controller. |
+
+## Fifth check, on one machine, on commits 9bb6e4f and 387308f
+
+Made by another model, which wrote no product code or test, with the machine, TLS, namespaces and recorders of the fourth
+check. It likewise tests no power loss, slow disk, wrong clock or real network. Each run was made once, and other jobs change
+this machine's speed by up to a factor of two. 387308f differs only by the fix of one finding below.
+
+**No run found lost data, a wrong answer or a missed P2 deadline. These targets were missed: at most 1 s and catching up within
+30 s with one failed node, the throughput under overload, the end of refusals when clients retry, and a small memory budget.**
+
+### One failed node
+
+Five nodes in three zones, gzip, a 30 s window, and `gen`'s default retries. Busy loops took the rest of each node's core. With
+A11's settings, a closed loop (`--concurrency 500`) averaged **946,000 spans/s** over one whole bucket, without refusal and
+with a lag of 19 to 36 s. I took that as the peak. In A11 the generator used half of its six cores, and the nodes about 80% of
+their CPU time without a fault. For A12 and A13 I measured no peak, and chose a rate with similar CPU use.
+
+| Run | Commit | Cores a node | Bucket; lookback; flows | Spans/s | Spans acknowledged | Traces counted; expected | Last complete record after close | Violations |
+|---|---|---|---|---|---|---|---|---|
+| A11 | 9bb6e4f | 0.5 | 2 min; 30 s; 20,000 | 662,000, 70% of the peak | 518 M | 77,399,266; 77,392,046 to 78,617,988 | 71 s | 0 |
+| A12 | 9bb6e4f | 0.5; the failing one 0.25 | 10 min; 5 min; 10,000 | 260,000 | 273 M | 40,752,994; 40,751,219 to 40,752,994 | 69 s | 0 |
+| A13 | 387308f | 0.25 | 2 min; 5 min; 2,000 | 260,000 | 323 M | 48,183,992; 48,181,473 to 48,184,058 | 53 s | 0 |
+
+No span was late. The columns describe the nodes that did not fail, which had no error other than A12's refusals. A row lasts
+until the next fault, so it includes the node's return and any start of a bucket, which alone raised A11's lag to 16 s.
+
+| Run | Fault | Refusals | Slowest | Highest lag | Last lag over 12 s, after the fault began |
+|---|---|---|---|---|---|
+| A11 | SIGKILL, 45 s | 0 | 0.38 s | 37 s | 30 s |
+| A11 | Pause, 30 s | 0 | **1.02 s** | 39 s | **62 s** |
+| A11 | Partition from the nodes and the client, 24 s | 0 | **1.37 s** | 34 s | **45 s** |
+| A11 | Emptied disk | 0 | **2.29 s** | 54 s | **66 s** |
+| A11 | Disk rolled back by 12 s | 0 | **2.33 s** | 53 s | **59 s** |
+| A11 | Rolling restart, each step after `status --wait` | 0 | 0.46 s | 29 s | 22 to **47 s** |
+| A11 | Adding two nodes without clients, on one more core | 0 | 0.25 s | 10 s | |
+| A11 | Draining and removing them | 0 | 0.54 s | 11 s | |
+| A12 | SIGKILL and immediate restart | **53,246** | **2.13 s** | 58 s | **61 s** |
+| A13 | SIGKILL and immediate restart | 0 | 0.35 s | 30 s | 29 s |
+| A13 | SIGKILL without a restart | 0 | 0.43 s | 41 s | **43 s** |
+
+- In A11, a node that restarted quickly kept its partitions and replayed them alone. I predicted that the default lookback
+  would then break P2. That was wrong: in A12 the whole cluster refused for 24 s, which freed the CPU time for the replay.
+  387308f divides such a replay among the other nodes.
+- A12 and A13 ran for 16 minutes before their first fault, so their replays had the full length. They are not like for like:
+  just before the faults, A12's failing node used 72% of its CPU time, and A13's nodes 55 to 60%.
+- 100 s after the emptied node had restarted, three streams still lacked a copy. My script went on, so the rollback 20 s
+  later may have been a second concurrent failure.
+
+### Overload
+
+Three nodes shared one core, with 4,000 flows, gzip and a 5 s lookback. The load was 45 s at 70% of an earlier capacity, 5 minutes
+at 300%, and 2 minutes at 70%. Each phase had its own generator and seed, and so new flows. Capacity is the mean of a closed
+loop (`--concurrency 200`) on a second cluster during the overload. The overload's generator used at most 61% of its cores.
+Rates are in thousands of spans/s.
+
+| Run | B5 | B6 | B7 | B8 |
+|---|---|---|---|---|
+| Commit | 9bb6e4f | 387308f | 387308f | 9bb6e4f |
+| Retries | `gen`'s default | `gen`'s default | None | `--isolate-hosts` |
+| Window; bucket | 20 s; 1 min | 30 s; 10 min | 20 s; 1 min | 20 s; 1 min |
+| Capacity | 363 | 556 | 385, in 3 of the 5 minutes | 371, earlier and with B5's budgets |
+| Scheduled; afterwards | 1,113; 260 | 1,260; 294 | 1,101; 257 | 1,113; 260 |
+| Acknowledged; target 80% | **178, 49%** | **364, 65%** | **272 in those minutes, 71%**; 303 in all five | **155, 42%** |
+| Last refusal after the drop; target 60 s | **Until the load ended** | **Until the load ended** | 9 s | **Until the load ended** |
+| Peak RSS; budget, MiB | 563; 2,048 | 822; 2,048 | 581; 2,048 | **530; 512** |
+| Peak disk use; budget, GiB | 3.7; 9 | 6.9; 9 | 3.1; 9 | 1.71; 1.8 |
+| Highest lag | 48 s | 46 s | 28 s | 46 s |
+| Late spans, which retries caused | 2,072,613 | 1,947,523 | 0 | 1,272,839 |
+| Last complete record after close | 49 s | 49 s | 30 s | 54 s |
+| Violations; counts of traces and late spans | 0; exact | 0; exact | 0; exact | 0; exact |
+
+**With retries, an overload sustains itself.** In B6 I had underestimated the capacity, so the overload was only 2.3 times that,
+and refusals continued at 53% of it. B5 acknowledged 19 M of the 31 M spans of its last phase, and sealed one bucket after 149 s,
+which the specification allows for incomplete shapes. B8's disk budget caused some of its refusals, so it does not show the
+effect of `--isolate-hosts`. The disk budgets were the defaults for each file system.
+
+### Other histories
+
+| Check | Commits | Result |
+|---|---|---|
+| The Python client of the third and fourth checks, under 19, 15 and 19 faults | a42a889, 9bb6e4f, 387308f | Every promise was kept. |
+| Rolling upgrade from d3790bf at 20,000 spans/s, with an old node emptied while the versions were mixed | The same three | No violation, exact trace counts, no gRPC refusal, slowest request 0.58 s |
+| Upgrade from d3790bf after SIGKILL of all, followed by an emptied disk. On 9bb6e4f also after SIGTERM. | 9bb6e4f, 387308f | No violation, and exact trace counts. The old binary also rejoins on an upgraded directory. |
+| `gen --verify --rate 200000 --compression gzip --pair-links 0.2 --duplicates 0.1 --stragglers 0.15 --late 0.02` for 2 minutes, with a 30 s lookback | 387308f | No violation. 3,582,086 traces and 486,627 late spans, both exact. p99 was 61 ms. |
+| The same on two cores, generator included | 9bb6e4f | No violation and exact counts, but the generator fell up to 57 s behind its schedule. |
+
+The probe's only finding was the documented decrease of `spans_accepted` after a crash. These runs cover the rows of
+[Promises](#promises) with evidence V or P, except for power loss, and the third check's table. Its list of promises that only
+tests cover still applies.
+
+### Review of the changes since d3790bf
+
+I read every change to the server, the generator and the tests up to 387308f, except for the bodies of deleted files.
+
+| Subject | Verdict |
+|---|---|
+| The release of stream files yielded to requests while it used one metadata state. It could delete a copy that had been dropped, listed again and confirmed meanwhile. | Found by reading. Fixed in a42a889 and d0132a1. |
+| Complete flows shared their fetch with the oldest incomplete shapes, which could thus raise the lag and cause refusals. | Fixed in 5f9cf89. I suspected it of sustaining overloads, but B5 and B6 include the fix. |
+| A resumed node's hint was 0 to 3 s, not near 1 s. | 0.5 to 2 s since a42a889 |
+| The lag at which the cluster refuses does not depend on `window`, and leaves P2 no margin at 60 s. | Documented |
+| During a rolling upgrade, a new node treats an old leader's partial refusal as total. | Found by reading. It costs availability in an overload only. |
+| `TestOverloadKeepsThroughputAndEnds` | As strict as at e886078 again: the same workload, and a bound of 2 s |
+| The simulator's durability oracle also accepts a synced FieldLZ record that decodes to the inflated request. | As strict |
+| The verifier and the process-level fault tests | Unchanged |
+| Unit tests of admission, priority, refusal and the gRPC server | They follow changed designs. The deleted ones tested deleted code. |
+| `gen --isolate-hosts`, and runs without retries | Fair only beside `gen`'s default retries, which are unchanged |
