@@ -24,7 +24,7 @@ because they go through Pebble's `vfs` package.
 
 ## The second attempt
 
-Cores, disk and memory were assigned to each run beforehand, and the schedule was rehearsed with shortened times.
+This measured `65db3e0`. Cores, disk and memory were assigned to each run beforehand, and the schedule was rehearsed with shortened times.
 
 | Machine | Baseline's turn | Current commit's turn |
 |---|---|---|
@@ -52,6 +52,45 @@ verification. The difference was not explained. In the first rounds on the share
 Queries of the 144-bucket store took up to twice as long as in the first attempt: 873 ms against 496 for Grafana's
 dependencies, and 481 against 338 for the listing. The block cache is smaller now, and this store was 50 minutes older
 than the queries. The builds were not compared on one store, so the cause is unknown.
+
+## The third attempt
+
+Priority, admission, storing and large reads had changed, and there were 70 minutes on one machine at a time. It was a fresh
+Zen 3 machine for each of three parts. Each first wrote up to 94 GiB to tmpfs and deleted it, so that the host's page faults
+would not fall into a run. The gain of that alone was not measured.
+
+| Part | Commit | Schedule; the load on the disk is bold |
+|---|---|---|
+| 1 | `a42a889` | I, J and K with three seeds each, all at once, two sets on the disk. Three alternating runs of the reads. |
+| 2 | `9bb6e4f` | Both peaks. Then three rounds: **F**; O and **the baseline's F**. |
+| 3 | `9bb6e4f` | Three rounds: **F** and the baseline's C and E; **C**, D, E and the baseline's B; **A**, B and the baseline's A. |
+
+Buckets are aligned to Unix time, so a 10-minute run waits up to 10 minutes. Among the 400 lengths just below 600,000 ms, one
+had a bucket that began within 2 s.
+
+| Median | `65db3e0` | Now | Comparable? |
+|---|---|---|---|
+| A, thousand spans per CPU-second | 711 | 739 | The ranges overlap. |
+| B | 724 | 684 | No: disk against tmpfs. Commits and peer traffic took 370 instead of 210 ns, and rose in D and E too. I had expected tmpfs to be cheaper, as it was for the baseline. |
+| C; D; E | 481; 234; 182 | 517; 273; 206 | Partly: they no longer share the disk. |
+| Their p99, ms | 934; 778; 639 | 84; 92; 85 | That is mostly the schedule: one run of `65db3e0` apart had 105 to 121. |
+| Peak, thousand spans/s; its last record, s | 1,612; 40 | 1,657; 57 | One run each. The unchanged baseline went from 1,040 to 1,395, so a single peak is unreliable. |
+| F's p99; after the kill, ms | 1,262; 5,833 | 118; 907 | Yes, but the worst run is far worse: 29,753 against 1,614. |
+| J; K, % of I | 55; 62 | 56; 61 and 75 | Another CPU model. K's 75 is on tmpfs. |
+| J's disk; peer bytes a span | 457; 212 | 524; 261 | Yes. This is the cost of logging gzip requests as FieldLZ. |
+| Streaming a bucket; p99 of a trace by ID, ms | 701; 8 | 456; 10 | Yes. The baseline went from 1,623 and 4 to 1,922 and 5. |
+
+| Failed or disturbed | Cause | In the cells |
+|---|---|---|
+| One run of K was interrupted after 4 minutes. | Six clusters filled 78 GB of disk, where I had estimated 62 from `65db3e0`. The five others on the disk had a p99 of 1.2 to 1.3 s. | No |
+| F's second run was overloaded, and the run of O after it gave up 0.5% of its spans outside the measured time. | Probably steal time, which I had not recorded per run. The scan took 323 ns for each acknowledged span, against 231 to 286, and a disk flush 1.0 ms, against 0.1 to 0.3. | Yes |
+| F's sixth run refused requests. | The host withheld 33% and then 20% of the nodes' cores in the two halves of the warm-up. This cluster recovered. | Yes |
+| All three runs of the baseline's F were overloaded. | I moved them to the disk to leave the memory to O, but kept the peak from tmpfs. | Yes |
+
+After that second run I added three runs of F with steal time per core, and kept all six. They took B's turn on the disk and
+the cores of the baseline's D. The two commits did not run F on the same slowed host, so it is unknown whether `65db3e0` would
+have recovered. The kills fell 41, 5, 35, 57, 49 and 50 s into a bucket. Storing begins at 30 s, which may explain the third run's
+12 s. O's fell at 48 to 51 s, so **O does not cover a kill while a bucket's start is stored**.
 
 ## Tuning the peers
 
