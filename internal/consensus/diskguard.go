@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/host"
 )
 
 // diskGuard reports to the store the errors on which Pebble would panic: a failed write of the write-ahead
@@ -24,6 +26,12 @@ type diskGuard struct {
 }
 
 func (g diskGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// A marker names a new MANIFEST, whose directory entry Pebble has not synced. A power loss could keep only the marker.
+	if strings.HasPrefix(g.PathBase(name), "marker.manifest.") {
+		if err := host.SyncDirectory(g.FS, g.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
 	return g.openGuarded(name, func() (vfs.File, error) { return g.FS.Create(name, category) })
 }
 

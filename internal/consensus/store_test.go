@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -84,6 +86,33 @@ func TestStoreWithDamagedManifestNeverHidesItsTables(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, s.hasQuarantine)
 	require.NoError(t, s.close())
+}
+
+func TestPowerLossWhileOpeningKeepsTheStore(t *testing.T) {
+	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	s := &store{disk: files, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	require.NoError(t, s.database.Set([]byte("x"), nil, pebble.Sync))
+	require.NoError(t, s.database.Close())
+	var crashedDisks []vfs.FS
+	// Pebble removes its old marker file between creating the new one and syncing their directory.
+	s.disk = errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for operation.Kind == errorfs.OpRemove && strings.Contains(operation.Path, "marker.") && len(crashedDisks) < 30 {
+			crashedDisks = append(crashedDisks, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		}
+		return nil
+	}))
+	_, err := s.openExisting()
+	require.NoError(t, err)
+	require.NoError(t, s.close())
+	require.NotEmpty(t, crashedDisks)
+	for _, disk := range crashedDisks {
+		restarted := &store{disk: disk, directory: s.directory, logger: s.logger}
+		_, err := restarted.openExisting()
+		require.NoError(t, err)
+		require.False(t, restarted.hasQuarantine)
+		require.NoError(t, restarted.close())
+	}
 }
 
 func TestUsageIncludesBlobFilesAfterRestart(t *testing.T) {
