@@ -518,3 +518,13 @@ I read every change to the server, the generator and the tests up to 387308f, ex
 | The verifier and the process-level fault tests | Unchanged |
 | Unit tests of admission, priority, refusal and the gRPC server | They follow changed designs. The deleted ones tested deleted code. |
 | `gen --isolate-hosts`, and runs without retries | Fair only beside `gen`'s default retries, which are unchanged |
+
+### Two later fixes
+
+The [simulation](simulation.md) then found two older bugs in opening the Raft store. One was a wrong answer. The runs above could
+find neither, since they damage no file and lose no unsynced write.
+
+| Fix | Check |
+|---|---|
+| d783a10: a damaged manifest hid a store's tables, whose keys later replaced newer ones. | Read, with no finding. The Python client kept every promise under 19 faults. A rolling upgrade and one after SIGKILL of all had no violation and exact trace counts. No store was quarantined. |
+| 380a860: a power loss while opening could quarantine an intact store. | Read, with no finding. **No run of this check includes it.** |
