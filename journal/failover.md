@@ -129,6 +129,17 @@ None of these was verified.
 The last rate was 70% of a closed loop's average including its first 30 s, in which no window closes. After that failure I
 excluded those 30 s, which gives the 700,000 of the verified run.
 
+### A restart before the node is marked down
+
+Such a node kept its partitions and replayed all of them alone. With the default lookback, an
+[independent check](independent-check.md#one-failed-node) saw a lag of 58 s, and the whole cluster refused for 24 s. The controller
+now divides an early replay among the current nodes: a lag of 30 s and no refusal, in one run on somewhat less busy nodes.
+
+| Option, not built | Reason |
+|---|---|
+| Reassigning when the process registers | After a restart of all nodes, each would replay other nodes' partitions as well as its own. |
+| A second engine that replays only what reports need | About a third of the work, but links and sealing would still wait for the whole replay. |
+
 ### What remains
 
 - **The resend.** Each survivor gets 835,000 extra spans within about 0.6 s, at 1.1 µs each: 0.92 s on an average core. About 85% of

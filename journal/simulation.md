@@ -215,3 +215,32 @@ All but the second run were stopped from outside, so the seeds then in progress 
 | 9202582 | A sealed stream lost its last block after a third node had synced that tail. | The writer crashed without the block, and the follower returned with an empty disk. The third node had the log but no index. The epoch was already below the body watermark, so repair asked only for the index, every holder answered that it lacked it, and the extent was declared lost. The gap lasted until the next release pass, which derives the index. A holder now derives a requested index from its log. My first guess, that the third node had stopped being a holder, was wrong. |
 
 At `bba7d6e`, 200 random faults on real processes (`-fault-seed 21877`) gave no violation.
+
+## Seeds from `59a93e5` on
+
+| Commit | First seeds | Passed | Failed |
+|---|---|---|---|
+| `59a93e5`, changed to draw mostly concurrent faults that lose data | 10000000 | 2,114 | |
+| Six states of the code from `f99f995` to `fd82f91` | 10100000 to 10600000 | 4,929 | |
+| `9bb6e4f` | 10700000 | 3,270 | |
+| `387308f` | 10800000 | 6,144 | 10804096 |
+| `d783a10` | 10900000 | 4,556 | 10904029 |
+| `380a860` | 11000000 | 10,094 | |
+
+Both failures were in opening the Raft store, which had not changed in these commits. Each has a test that fails without its fix.
+
+| Seed | Failure | Cause and fix |
+|---|---|---|
+| 10804096 | A shard lacked records, and others had a count of 0. | A bit flip hit the second record of a new MANIFEST. The first lists the tables, but only the second has their last sequence number. Pebble opened with all keys invisible, which looks like an empty disk and passes the check of continuity. As the sequence number grew, old deletions became visible and hid rows of an installed snapshot. A table that is newer than the store now means corruption. I first suspected a lost snapshot chunk, and the new filter of folded counts. |
+| 10904029 | The metadata went back after only one emptied disk. | A power loss during `pebble.Open` kept the marker file but not the MANIFEST that it names, because Pebble syncs their directory only after creating both. That quarantined a second replica. The directory is now synced between the two. |
+
+About one seed in 5,000 to 10,000 still found a new defect, so a clean run of 10,000 does not show that none remains.
+
+Runs of 200 random faults on real processes:
+
+| Commit | `-fault-seed` | Result |
+|---|---|---|
+| `9bb6e4f` | 6575 | **Two of eight clusters did not recover within the test's timeout.** By my mistake, simulators on the same cores left each node about 4% of a core. The other six went on at once when I stopped the simulators, and I then ended the run. |
+| `387308f` | 6575 | No violation, with the simulators at a lower priority |
+| `d783a10` | 8140 | No violation |
+| `380a860` | 28524 | No violation |
