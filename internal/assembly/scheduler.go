@@ -106,6 +106,7 @@ func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {
 		}
 	}
 	s.hasPausedGroup = false
+	oldestOwnedEpoch := s.findOldestOwnedEpoch(state)
 	for _, nextEpoch := range slices.Sorted(maps.Keys(groups)) {
 		group := groups[nextEpoch]
 		// A group pauses as a whole, so that it still shares its reads and reports afterwards.
@@ -116,7 +117,7 @@ func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {
 		}
 		first := findContentEpoch(state, nextEpoch, limit)
 		next := &step{Service: s.Service, state: state, partitions: group, first: first, last: limit}
-		next.isCritical = nextEpoch == s.findOldestOwnedEpoch(state)
+		next.isCritical = nextEpoch == oldestOwnedEpoch
 		for _, p := range group {
 			p.isInStep = true
 			next.last = min(next.last, first+p.stepLength-1)

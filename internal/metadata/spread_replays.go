@@ -16,8 +16,8 @@ func (s *State) isEarlyInReplay(progress PartitionProgress) bool {
 }
 
 // spreadReplays divides the partitions of an owner that has lost its state, usually by a restart before it was marked
-// down, among the nodes that satisfy isAssembler and are current. Alone it could miss the deadline for decisions. It
-// becomes their successor.
+// down, among the nodes that satisfy isAssembler and are current. Alone it can delay decisions until the cluster
+// refuses requests. It becomes their successor.
 func (c *controller) spreadReplays(state *State, isAssembler func(*Member) bool) {
 	replays := c.listEarlyReplays(state)
 	if len(replays) == 0 {

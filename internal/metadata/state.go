@@ -57,7 +57,7 @@ type State struct {
 	Losses []model.TimeRange
 	// Refusal is the reason for which the whole cluster refuses spans, or empty.
 	Refusal string
-	// FailoverTime is when a member was last marked down or up.
+	// FailoverTime is when a member was last marked down or up, or its replay was divided.
 	FailoverTime model.Time
 	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because other work is more urgent.
 	DefersIncompleteShapes bool

@@ -17,19 +17,28 @@ func (s *Service) runRelease(ctx context.Context) {
 		files, err := s.store.ListFiles()
 		for _, file := range files {
 			s.config.Gate.YieldToRequests()
-			// A pass can take long enough for a dropped copy to be listed and confirmed again.
-			if state := s.config.Catalog.GetState(); ctx.Err() == nil && !s.isFileRetained(state, file) {
-				err = errors.Join(err, s.releaseFile(state, file))
-				if file.Epoch >= state.GetIndexWatermark() && !s.isHolder(state, file.Stream) {
-					// If that happens during the removal, runRepair has seen the file and must check it again.
-					s.damage.addKey(file.Key)
-				}
+			if ctx.Err() == nil {
+				err = errors.Join(err, s.releaseUnlessRetained(file))
 			}
 		}
 		if err != nil {
 			s.config.Logger.Warn("cannot release stream files", "error", err)
 		}
 	}
+}
+
+// releaseUnlessRetained uses the newest state, because a dropped copy can be listed and confirmed again during a pass.
+func (s *Service) releaseUnlessRetained(file epochlog.File) error {
+	state := s.config.Catalog.GetState()
+	if s.isFileRetained(state, file) {
+		return nil
+	}
+	err := s.releaseFile(state, file)
+	if file.Epoch >= state.GetIndexWatermark() && !s.isHolder(state, file.Stream) {
+		// If the copy was listed again during the removal, runRepair has seen the file and must check it again.
+		s.damage.addKey(file.Key)
+	}
+	return err
 }
 
 // isFileRetained reports whether this node must keep file.

@@ -137,7 +137,7 @@ func (s *Service) completeCopies(
 func (s *Service) repairExtent(ctx context.Context, key epochlog.Key, isSuspect bool) bool {
 	state := s.config.Catalog.GetState()
 	stream := state.Streams[key.Stream]
-	if !hasRecords(stream, key.Epoch, key.Epoch) || !stream.HasCopy(s.config.Process.Node) ||
+	if !hasRecords(stream, key.Epoch, key.Epoch) || !s.isHolder(state, key.Stream) ||
 		key.Epoch < state.GetIndexWatermark() {
 		return true
 	}
