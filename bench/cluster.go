@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/localcluster"
-	"flowdedup/internal/verify"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/verify"
 )
 
 // clusterOptions describes the cluster that the benchmark starts.

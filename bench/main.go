@@ -17,7 +17,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"flowdedup/internal/loadgen"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 // options is the command line.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"flowdedup/internal/loadgen"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 // usage is the resource counters of one process, or their sum over several.

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/loadgen"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 // nodeProbe reads metrics and profiles from the API addresses of flowdedup nodes.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/verify"
+	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/verify"
 )
 
 const (

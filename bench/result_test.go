@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/loadgen"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 func TestLatenciesSelectTheirIntervals(t *testing.T) {

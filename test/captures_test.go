@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/ingest/send"
 	"flowdedup/internal/otlp/otlptest"
-	"flowdedup/internal/send"
+	"flowdedup/internal/platform/model"
 	"flowdedup/test/harness"
 )
 

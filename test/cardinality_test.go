@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/api"
+	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
 

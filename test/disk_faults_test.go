@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/verify"
+	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/verify"
 	"flowdedup/test/harness"
 )
 

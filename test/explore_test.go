@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/jaeger"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/jaeger"
 	"flowdedup/test/harness"
 )
 

@@ -14,7 +14,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 	"flowdedup/test/harness"
 )
 

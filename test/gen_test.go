@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/verify"
+	"flowdedup/internal/testkit/verify"
 	"flowdedup/test/harness"
 )
 

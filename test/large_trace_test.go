@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
-	"flowdedup/internal/api"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 	"flowdedup/test/harness"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/api"
+	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
 

@@ -15,9 +15,9 @@ import (
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"google.golang.org/grpc/codes"
 
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/platform/model"
 	"flowdedup/test/harness"
 )
 

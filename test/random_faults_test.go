@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/verify"
+	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/verify"
 	"flowdedup/test/harness"
 )
 

@@ -18,9 +18,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"google.golang.org/grpc/codes"
 
-	"flowdedup/internal/credential"
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/platform/credential"
 	"flowdedup/test/harness"
 )
 

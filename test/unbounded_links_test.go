@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/api"
+	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/host"
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/query/api"
 )
 
 const (

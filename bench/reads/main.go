@@ -15,8 +15,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/query/api"
 )
 
 // benchmark is the command line and the cluster that it names.

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 )
 
 const lookupCount, lookupName = 2000, "trace by ID"

@@ -10,8 +10,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 // Of a bucket's flows, one in rareDivisor is drawn from a pool of twice that size, so that it comes and

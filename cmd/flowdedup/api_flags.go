@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/credential"
-	"flowdedup/internal/display"
+	"flowdedup/internal/platform/credential"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/display"
 )
 
 // addressFlag is part of every command that calls the HTTP API.

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"flowdedup/internal/display"
+	"flowdedup/internal/query/display"
 )
 
 type bucketsCommand struct{ apiFlags }

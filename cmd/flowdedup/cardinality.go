@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/url"
 
-	"flowdedup/internal/display"
+	"flowdedup/internal/query/display"
 )
 
 type cardinalityCommand struct {

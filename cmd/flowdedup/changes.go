@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"flowdedup/internal/display"
+	"flowdedup/internal/query/display"
 )
 
 type changesCommand struct {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/display"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/display"
 )
 
 type configCommand struct {

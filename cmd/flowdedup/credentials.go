@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/credential"
+	"flowdedup/internal/platform/credential"
+	"flowdedup/internal/query/api"
 )
 
 type credentialsCommand struct {

@@ -9,11 +9,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/host"
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/localcluster"
-	"flowdedup/internal/model"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 const (

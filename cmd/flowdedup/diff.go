@@ -4,8 +4,8 @@ import (
 	"context"
 	"net/url"
 
-	"flowdedup/internal/display"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/display"
 )
 
 type diffCommand struct {

@@ -7,8 +7,8 @@ import (
 	"net/url"
 	"os"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/display"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/display"
 )
 
 type dumpCommand struct {

@@ -6,8 +6,8 @@ import (
 	"net/url"
 	"os"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/display"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/display"
 )
 
 const defaultTableRowCount = 50

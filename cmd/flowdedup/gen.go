@@ -11,8 +11,8 @@ import (
 	"os"
 	"time"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/verify"
+	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/verify"
 )
 
 // genCommand sends synthetic load and optionally verifies the cluster's answers.

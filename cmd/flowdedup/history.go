@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 
-	"flowdedup/internal/display"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/display"
 )
 
 type historyCommand struct {

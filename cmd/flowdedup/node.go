@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/display"
-	"flowdedup/internal/host"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/display"
 )
 
 type nodeCommand struct {

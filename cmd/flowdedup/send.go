@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
-	"flowdedup/internal/credential"
-	"flowdedup/internal/send"
+	"flowdedup/internal/ingest/send"
+	"flowdedup/internal/platform/credential"
 )
 
 type sendCommand struct {

@@ -13,13 +13,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/model"
 	"flowdedup/internal/node"
-	"flowdedup/internal/notify"
-	"flowdedup/internal/priority"
-	"flowdedup/internal/resources"
-	"flowdedup/internal/security"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/platform/resources"
+	"flowdedup/internal/platform/security"
 )
 
 // commitDelayLimit is well below the queueing delay that admission takes for overload.

@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/display"
-	"flowdedup/internal/host"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/display"
 )
 
 type statusCommand struct {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
 )
 
 const defaultClusterDirectory = "flowdedup-data"

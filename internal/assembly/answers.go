@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/codec"
-	"flowdedup/internal/fingerprint"
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/assembly/fingerprint"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
 )
 
 const (

@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/testkit/simhost"
 )
 
 // testCluster runs services in a synctest bubble. It stands in for metadata, streams and registry.

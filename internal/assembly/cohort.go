@@ -4,8 +4,8 @@ import (
 	"slices"
 	"unsafe"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/summary"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 )
 
 const (

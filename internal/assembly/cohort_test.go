@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/summary"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 )
 
 func TestMemoryForClosingALargeTraceIsReservedAndReleased(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/prefetch"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/prefetch"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
 )
 
 const (

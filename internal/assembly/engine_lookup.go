@@ -3,7 +3,7 @@ package assembly
 import (
 	"slices"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 // visitWindow calls visit with the payload of the closed window of id that opened at start, if there is one.

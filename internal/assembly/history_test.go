@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/fingerprint"
-	"flowdedup/internal/model"
+	"flowdedup/internal/assembly/fingerprint"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
 )
 
 const (

@@ -3,8 +3,8 @@ package assembly
 import (
 	"errors"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
 )
 
 // ErrReleased marks a lookup whose range starts before State.Cursor less the window and the

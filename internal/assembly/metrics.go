@@ -3,7 +3,7 @@ package assembly
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"flowdedup/internal/metric"
+	"flowdedup/internal/platform/metric"
 )
 
 type serviceMetrics struct {

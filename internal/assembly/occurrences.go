@@ -3,8 +3,8 @@ package assembly
 import (
 	"context"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
 )
 
 // Occurrences holds one trace for each of some flows.

@@ -4,8 +4,8 @@ import (
 	"time"
 	"unsafe"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/summary"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 )
 
 // lateServiceSize estimates the memory of a lateService with its histogram, samples and map entry.

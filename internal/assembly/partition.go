@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
 )
 
 // partition is one attempt of this node to assemble a partition. A replay uses a new value.

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/model"
-	"flowdedup/internal/notify"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
 )
 

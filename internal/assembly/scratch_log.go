@@ -8,8 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
 )
 
 const (

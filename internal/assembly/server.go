@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/notify"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
 )
 
 const (

@@ -11,12 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/notify"
-	"flowdedup/internal/priority"
-	"flowdedup/internal/summary"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/priority"
 )
 
 // ReportSink delivers reports to the registry.

@@ -3,9 +3,9 @@ package assembly
 import (
 	"context"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
 )
 
 // IndexSource reads epoch indexes, with the contracts of the methods of stream.Service.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/prefetch"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/prefetch"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 // The keys share one subtable, and two thirds of them have its first or its last slot as their home.

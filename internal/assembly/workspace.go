@@ -7,11 +7,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"flowdedup/internal/fingerprint"
-	"flowdedup/internal/model"
-	"flowdedup/internal/prefetch"
+	"flowdedup/internal/assembly/fingerprint"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/prefetch"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
 )
 
 // slicePrefetchSize is the part of a slice that is read before the processor's own prefetcher starts.

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 
-	"flowdedup/internal/admission"
-	"flowdedup/internal/bufferpool"
+	"flowdedup/internal/ingest/admission"
+	"flowdedup/internal/platform/bufferpool"
 )
 
 const (

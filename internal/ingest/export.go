@@ -10,10 +10,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
 )
 
 const (

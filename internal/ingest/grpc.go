@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/net/http2/hpack"
 
-	"flowdedup/internal/grpcserver"
+	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 )
 

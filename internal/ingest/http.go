@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/bufferpool"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/bufferpool"
 )
 
 const (

@@ -3,7 +3,7 @@ package ingest
 import (
 	"sync/atomic"
 
-	"flowdedup/internal/metric"
+	"flowdedup/internal/platform/metric"
 
 	"github.com/prometheus/client_golang/prometheus"
 )

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"flowdedup/internal/admission"
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/otlp"
 )
 

@@ -22,12 +22,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/priority"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
 )
 
 // arrivalHeader is the response header that has a request's arrival time in Unix milliseconds.

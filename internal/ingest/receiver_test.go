@@ -21,14 +21,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"flowdedup/internal/grpcserver"
-	"flowdedup/internal/host"
-	"flowdedup/internal/model"
+	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
-	"flowdedup/internal/priority"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
 )
 
 const testArrival = model.Time(1_700_000_000_123)

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
 )
 
 // acknowledgement is the result of a saved request.

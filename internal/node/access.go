@@ -5,9 +5,9 @@ import (
 	"net"
 	"net/http"
 
-	"flowdedup/internal/credential"
-	"flowdedup/internal/host"
-	"flowdedup/internal/security"
+	"flowdedup/internal/platform/credential"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/security"
 )
 
 // The methods of this file apply Config.Guard, which is nil on a node without credentials.

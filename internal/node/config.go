@@ -6,11 +6,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/model"
-	"flowdedup/internal/notify"
-	"flowdedup/internal/priority"
-	"flowdedup/internal/security"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/platform/security"
 )
 
 // Config configures a node.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 )
 
 // directoryVersion is the version of the layout in docs/formats/data-directory.md.

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/metric"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/metric"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 
-	"flowdedup/internal/credential"
+	"flowdedup/internal/platform/credential"
 )
 
 const (

@@ -1,6 +1,6 @@
 package node
 
-import "flowdedup/internal/metric"
+import "flowdedup/internal/platform/metric"
 
 func (n *Node) registerMetrics() {
 	factory := metric.NewFactory(n.Metrics, "flowdedup_")

@@ -13,12 +13,12 @@ import (
 	"net"
 	"sync/atomic"
 
-	"flowdedup/internal/consensus"
-	"flowdedup/internal/host"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
-	"flowdedup/internal/transport"
 )
 
 // Node is one process of a cluster member.

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/testkit/simhost"
 )
 
 func TestStoreIDSurvivesCrashButNotWipe(t *testing.T) {

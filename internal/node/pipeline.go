@@ -6,16 +6,16 @@ import (
 	"errors"
 	"time"
 
-	"flowdedup/internal/admission"
 	"flowdedup/internal/assembly"
-	"flowdedup/internal/export"
-	"flowdedup/internal/host"
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/ingest"
-	"flowdedup/internal/materialize"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/notify"
+	"flowdedup/internal/ingest/admission"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/query"
-	"flowdedup/internal/registry"
+	"flowdedup/internal/query/export"
+	"flowdedup/internal/store/materialize"
+	"flowdedup/internal/store/registry"
 	"flowdedup/internal/stream"
 )
 

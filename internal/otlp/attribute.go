@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"flowdedup/internal/fieldlz"
+	"flowdedup/internal/otlp/fieldlz"
 )
 
 // keyFilter is a set of attribute keys with false positives, indexed by hashKeySuffix.

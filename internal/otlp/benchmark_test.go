@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/capturetest"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
-	"flowdedup/internal/summary"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 // benchmarkRequestCount is high enough that the branch predictor cannot learn the requests.

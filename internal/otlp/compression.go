@@ -11,9 +11,9 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/fieldlz"
-	"flowdedup/internal/inflate"
+	"flowdedup/internal/otlp/fieldlz"
+	"flowdedup/internal/otlp/inflate"
+	"flowdedup/internal/platform/bufferpool"
 )
 
 // Compression identifies the compression of a payload. The values are stored in stream logs.

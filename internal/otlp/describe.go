@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 // Tag is a tag key with the display text of its value.

@@ -3,7 +3,7 @@ package otlp
 import (
 	"encoding/binary"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 const filterIndexBits = 12

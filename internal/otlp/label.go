@@ -11,7 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 const (

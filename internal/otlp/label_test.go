@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
-	"flowdedup/internal/summary"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 )
 
 func encodeSingleSpan(fields ...[]byte) []byte { return EncodeRequest(EncodeSpan(1, 1, fields...)) }

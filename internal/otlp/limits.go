@@ -3,7 +3,7 @@ package otlp
 import (
 	"fmt"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"flowdedup/internal/prefetch"
+	"flowdedup/internal/platform/prefetch"
 )
 
 const maxPrefetchSize = 2 << 10

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/platform/model"
 )
 
 type mergedTrace struct {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"flowdedup/internal/fieldlz"
-	"flowdedup/internal/model"
-	"flowdedup/internal/summary"
+	"flowdedup/internal/otlp/fieldlz"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 )
 
 // maxRetainedElements bounds the capacity of each buffer of a pooled scanState.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
-	"flowdedup/internal/summary"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 )
 
 type scannedSpan struct {

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"flowdedup/internal/fieldlz"
-	"flowdedup/internal/model"
+	"flowdedup/internal/otlp/fieldlz"
+	"flowdedup/internal/platform/model"
 )
 
 // spanParser validates a span and decodes the fields that the pipeline interprets. It is the one place that decides

@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 )
 
 // maxRequestSize also bounds the identity rules, which every node holds.

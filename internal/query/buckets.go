@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/store/registry"
 )
 
 // storeSummary combines the summaries of all shards.

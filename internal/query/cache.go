@@ -3,8 +3,8 @@ package query
 import (
 	"sync"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
 )
 
 // maxCacheSize holds about 80,000 records.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
 )
 
 func TestCacheHoldsOnlySealedRecordsWithinItsLimit(t *testing.T) {

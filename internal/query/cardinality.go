@@ -3,9 +3,9 @@ package query
 import (
 	"context"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/registry"
-	"flowdedup/internal/shape"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
 )
 
 // maxAnalysisSize limits the memory of a cardinality analysis. Fingerprints are hashes and are scanned

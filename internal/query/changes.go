@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/store/registry"
 )
 
 // minRankedFlowCount is the number of new or vanished flows whose records are read in order to rank them.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 )
 
 // storeDeadline is the time after a bucket's close within which its flows must be stored.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/registry"
-	"flowdedup/internal/shape"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
 )
 
 // nearestFlowRange is the time before a flow's first bucket in which its nearest flow is sought.

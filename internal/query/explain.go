@@ -6,11 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"flowdedup/internal/api"
 	"flowdedup/internal/assembly"
-	"flowdedup/internal/host"
-	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/store/registry"
 )
 
 const maxExplainedRecordCount = 20

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"flowdedup/internal/jaeger"
-	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
-	"flowdedup/internal/shape"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/jaeger"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
 )
 
 // jaegerDefaultRange is the recent time that the Jaeger routes cover when a request names no range.

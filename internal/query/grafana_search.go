@@ -10,11 +10,11 @@ import (
 	"strconv"
 	"time"
 
-	"flowdedup/internal/jaeger"
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/registry"
-	"flowdedup/internal/shape"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/jaeger"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"slices"
 
-	"flowdedup/internal/jaeger"
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/jaeger"
 )
 
 func (r *reader) streamJaegerTrace(ctx context.Context, output *responseStream) error {

@@ -21,13 +21,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"flowdedup/internal/api"
 	"flowdedup/internal/assembly"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
-	"flowdedup/internal/transport"
-	"flowdedup/internal/ui"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/ui"
+	"flowdedup/internal/store/registry"
 )
 
 const (

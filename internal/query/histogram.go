@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 )
 
 // getQuantile returns the upper bound of the bin that contains quantile, or zero for an empty histogram.

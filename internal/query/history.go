@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/store/registry"
 )
 
 // presence describes a flow within a range of buckets.

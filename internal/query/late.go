@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 )
 
 // lateCounts sums late counts by service.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 func TestSuggestedWindowsIncludeTheLateSpans(t *testing.T) {

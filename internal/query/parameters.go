@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 // maxTime is later than every bucket.

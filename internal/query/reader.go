@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/registry"
-	"flowdedup/internal/shape"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
 )
 
 const (

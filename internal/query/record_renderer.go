@@ -3,8 +3,8 @@ package query
 import (
 	"context"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/registry"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/store/registry"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"net/http"
 	"strconv"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/registry"
-	"flowdedup/internal/shape"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
 )
 
 func (r *reader) streamRepresentatives(ctx context.Context, output *responseStream) error {

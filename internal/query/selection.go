@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/registry"
-	"flowdedup/internal/shape"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
 )
 
 // lookupBatchSize is the number of records that are read by key at a time.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/query/api"
 )
 
 const (

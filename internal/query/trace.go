@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"slices"
 
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/registry"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
 )
 
 // maxPartSize limits the part of a trace that is converted at a time. The result can be many times larger.

@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/summary"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 const (

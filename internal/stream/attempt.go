@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/model"
-	"flowdedup/internal/notify"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/stream/epochlog"
 )
 
 // attempt is the write of one block to both copies of one stream. A failure stops the stream.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
 )
 
 // sharedState stands in for the metadata group: every node sees each change at once.

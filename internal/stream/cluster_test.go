@@ -14,14 +14,14 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/testkit/simhost"
 )
 
 // settleTime is virtual time that is enough for any seal or repair.

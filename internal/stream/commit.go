@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
 )
 
 // committer commits one group at a time and hands finished epochs to the publisher.

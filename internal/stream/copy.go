@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 const copyChunkSize = 2 << 20

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"flowdedup/internal/epochlog"
+	"flowdedup/internal/stream/epochlog"
 )
 
 type recordKey struct {

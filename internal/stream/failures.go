@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 // failurePenalty is how long other nodes are preferred to one that has failed.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
 )
 
 // maxFragmentsPerCall bounds the size of a request to a holder.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/host"
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 const (

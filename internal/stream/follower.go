@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/epochlog"
+	"flowdedup/internal/stream/epochlog"
 )
 
 const (

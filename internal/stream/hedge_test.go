@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/testkit/simhost"
 )
 
 func (n *testNode) delaySyncs(delay time.Duration) {

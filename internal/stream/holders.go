@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/summary"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 // publicationWait is how long a holder waits for an epoch before the reader tries the other copy.

@@ -3,7 +3,7 @@ package stream
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"flowdedup/internal/metric"
+	"flowdedup/internal/platform/metric"
 )
 
 type metrics struct {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/summary"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 // maxUnpublishedEpochs bounds the indexes that wait for the local disk or for a follower.

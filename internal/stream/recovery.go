@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 var (

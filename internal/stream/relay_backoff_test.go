@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/metadata"
+	"flowdedup/internal/cluster/metadata"
 )
 
 func TestOnlyWideRetriesOfALargeClusterBackOff(t *testing.T) {

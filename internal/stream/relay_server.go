@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 // runWithRelays runs test after the writer has published requests in a cluster that is large enough for relays.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/host"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 // runRelease deletes the files that are below their watermark or belong to a dropped copy.

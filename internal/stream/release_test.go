@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/metadata"
+	"flowdedup/internal/cluster/metadata"
 )
 
 // setCopies replaces the copies of every stream that has sealed records.

@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/bufferpool"
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/host"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 const repairInterval = time.Second

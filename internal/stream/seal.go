@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 )
 
 const (

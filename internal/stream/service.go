@@ -22,14 +22,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
-	"flowdedup/internal/epochlog"
-	"flowdedup/internal/host"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/notify"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/priority"
-	"flowdedup/internal/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/stream/epochlog"
 )
 
 // Config holds the dependencies of a Service.

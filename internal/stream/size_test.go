@@ -9,10 +9,10 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/summary"
 )
 
 // appendCopies appends a request with one span, which edit completes, to each of count successive epochs.

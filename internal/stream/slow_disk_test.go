@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/stream"
+	"flowdedup/internal/testkit/simhost"
 )
 
 func TestWriterThatIsDownForItsSlowDiskRefusesUntilTheDiskRecovers(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"math"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 )
 
 // errTailPending means that a read includes a metadata.Tail, and must wait until that is cleared.

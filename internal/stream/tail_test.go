@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
 )
 
 // appendOnFollowerOnly leaves a request that only the follower has synced, and cuts the power of crashed.

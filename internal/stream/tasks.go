@@ -3,7 +3,7 @@ package stream
 import (
 	"sync"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 )
 
 // streamTasks runs at most one goroutine for each stream. The zero value has none.

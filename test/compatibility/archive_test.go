@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/host"
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/testkit/simhost"
 )
 
 // writeArchive writes what would survive a power loss of machines to a new ZIP file at path, with one

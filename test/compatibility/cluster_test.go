@@ -17,12 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/host"
-	"flowdedup/internal/localcluster"
-	"flowdedup/internal/model"
 	"flowdedup/internal/node"
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
 )
 

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/model"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/credential"
+	"flowdedup/internal/platform/credential"
+	"flowdedup/internal/query/api"
 )
 
 // EnableTLS runs `flowdedup credentials create`, restarts every node with the result, and returns its directory.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/verify"
+	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/verify"
 )
 
 // Load is a running generator whose history the verifier checks.

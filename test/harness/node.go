@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/query/api"
 )
 
 // Node is one node of a Cluster.

@@ -14,8 +14,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/localcluster"
-	"flowdedup/internal/model"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/model"
 )
 
 // Span is a short description of a span for BuildTraces.

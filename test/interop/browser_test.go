@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
 	"flowdedup/test/harness"
 )
 
@@ -23,7 +23,7 @@ const markupName = `<img src=x onerror="document.title='injected'"></td></table>
 func TestWebPage(t *testing.T) {
 	t.Parallel()
 	runProgram(t, "browser", nil, "npm", "ci", "--ignore-scripts", "--no-audit")
-	runProgram(t, "browser", nil, "node_modules/.bin/tsc", "--project", "../../../internal/ui")
+	runProgram(t, "browser", nil, "node_modules/.bin/tsc", "--project", "../../../internal/query/ui")
 	chromium, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 	if err != nil {
 		t.Skipf("Chromium is not installed: %v", err)

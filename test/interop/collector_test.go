@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/testkit/loadgen"
 	"flowdedup/test/harness"
 )
 

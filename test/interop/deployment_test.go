@@ -19,7 +19,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"go.yaml.in/yaml/v4"
 
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
 	"flowdedup/test/harness"
 )
 

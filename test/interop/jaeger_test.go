@@ -15,9 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/jaeger"
-	"flowdedup/internal/localcluster"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/jaeger"
 	"flowdedup/test/harness"
 )
 

@@ -46,7 +46,7 @@ func listPlantedBugs() []plantedBug {
 		{
 			name: "releasing early",
 			change: replaceText(
-				"internal/metadata/state.go",
+				"internal/cluster/metadata/state.go",
 				"s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback)",
 				"s.Cursor",
 			),
@@ -55,7 +55,7 @@ func listPlantedBugs() []plantedBug {
 		{
 			name: "applying a report twice",
 			change: replaceText(
-				"internal/registry/reports.go",
+				"internal/store/registry/reports.go",
 				"] == part.Range.From",
 				"] >= part.Range.From",
 			),

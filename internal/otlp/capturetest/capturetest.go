@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/loadgen"
+	"flowdedup/internal/ingest/send"
 	"flowdedup/internal/otlp/otlptest"
-	"flowdedup/internal/send"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 // captureDirectory holds third-party captures, which are not part of the repository. It is relative

@@ -17,8 +17,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 // EncodeField returns a length-delimited field whose value is the concatenation of parts.

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/metadata"
-	"flowdedup/internal/model"
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/testkit/simhost"
 )
 
 const (

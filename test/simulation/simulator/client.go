@@ -14,11 +14,11 @@ import (
 	"syscall"
 	"time"
 
-	"flowdedup/internal/fieldlz"
-	"flowdedup/internal/host"
-	"flowdedup/internal/loadgen"
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/otlp/fieldlz"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/simhost"
 )
 
 const (

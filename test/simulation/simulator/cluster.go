@@ -17,12 +17,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/host"
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/model"
 	"flowdedup/internal/node"
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/simhost"
 )
 
 const (

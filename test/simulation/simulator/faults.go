@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"flowdedup/internal/simhost"
+	"flowdedup/internal/testkit/simhost"
 )
 
 const maxFaultDuration = 45 * time.Second

@@ -9,8 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"flowdedup/internal/api"
-	"flowdedup/internal/model"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/loadgen"
-	"flowdedup/internal/model"
-	"flowdedup/internal/simhost"
-	"flowdedup/internal/verify"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/simhost"
+	"flowdedup/internal/testkit/verify"
 )
 
 const (

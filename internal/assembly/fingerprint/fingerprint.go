@@ -1,0 +1,227 @@
+// Package fingerprint computes the identity of a flow from the span summaries of one trace.
+//
+// The spans form a forest with one node per span ID. A node's hash covers its labels and the sum
+// of its children's hashes, so sibling order is ignored and sibling multiplicity counts. Nodes are
+// hashed from the leaves up, without recursion; those that remain lie on parent cycles.
+//
+// Fingerprints are stored and compared across releases. docs/formats/fingerprint.md defines them.
+package fingerprint
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+// Shape is the identity of a trace.
+type Shape struct {
+	Fingerprint model.Fingerprint
+	// IsComplete is true if the trace has one root and no orphan.
+	IsComplete bool
+	// SpanCount counts copies of a span once.
+	SpanCount int
+}
+
+// The first word of a hash input.
+const (
+	singleSpanDomain  = 1
+	sharedNodeDomain  = 2
+	sharedLabelDomain = 3
+)
+
+// The first two nodes stand for the parents of the orphans and of the roots. Their pendingChildren
+// starts at zero, so it ends as the negated number of their children.
+const (
+	orphanParent = iota
+	rootParent
+	firstSpanNode
+)
+
+// minSlotCount makes collisions, which the processor cannot predict, rare in small traces.
+const minSlotCount = 256
+
+// digest is a 128-bit hash, or a sum of hashes modulo 2^128.
+type digest struct{ low, high uint64 }
+
+// node holds the spans that share a span ID.
+type node struct {
+	id uint64
+	// sum covers the hashes of the children and, if isShared, of the labels.
+	sum             digest
+	firstSpan       int32
+	parent          int32
+	pendingChildren int32
+	isShared        bool
+}
+
+// Hasher holds buffers that Compute reuses. The zero value is ready for use by one goroutine.
+type Hasher struct {
+	nodes []node
+	// queue holds the indexes of the nodes whose children have all been hashed.
+	queue []int32
+	// slots is an open-addressing table from span ID to node index. Zero marks an empty slot.
+	slots []int32
+	// seed randomizes slots, so that no fixed set of span IDs causes long probe sequences.
+	seed uint64
+	// sharers holds the spans that differ from the first span with their ID.
+	sharers []summary.Span
+}
+
+// Compute returns the shape of the trace that consists of spans, in any order. It reads the fields
+// ID, ParentID, Label and TimeDigest.
+func (h *Hasher) Compute(spans []summary.Span) Shape {
+	h.createNodes(spans)
+	h.resolveParents(spans)
+	if len(h.sharers) > 0 {
+		h.mergeSharers(spans)
+	}
+	roots, orphans := &h.nodes[rootParent], &h.nodes[orphanParent]
+	roots.pendingChildren, orphans.pendingChildren = 0, 0
+	fingerprint := h.hashForest(spans)
+	return Shape{
+		Fingerprint: fingerprint,
+		IsComplete:  roots.pendingChildren == -1 && orphans.pendingChildren == 0,
+		SpanCount:   len(h.nodes) - firstSpanNode + len(h.sharers),
+	}
+}
+
+// createNodes creates one node for each span ID and collects the other distinct spans in sharers.
+func (h *Hasher) createNodes(spans []summary.Span) {
+	if h.seed == 0 {
+		h.seed = rand.Uint64()
+	}
+	slotCount, maxNodeCount := max(2<<bits.Len(uint(len(spans))), minSlotCount), firstSpanNode+len(spans)
+	h.slots = slices.Grow(h.slots[:0], slotCount)[:slotCount]
+	clear(h.slots)
+	h.nodes, h.sharers = slices.Grow(h.nodes[:0], maxNodeCount)[:maxNodeCount], h.sharers[:0]
+	h.nodes[orphanParent], h.nodes[rootParent] = node{}, node{}
+	nodeCount := int32(firstSpanNode)
+	for index := range spans {
+		span := &spans[index]
+		if slot := h.findSlot(span.ID); *slot == 0 {
+			h.nodes[nodeCount] = node{id: span.ID, firstSpan: int32(index)}
+			*slot = nodeCount
+			nodeCount++
+		} else if !areCopies(*span, spans[h.nodes[*slot].firstSpan]) {
+			h.sharers = append(h.sharers, *span)
+		}
+	}
+	h.nodes = h.nodes[:nodeCount]
+}
+
+// findSlot returns the slot that holds id, or the empty slot in which id belongs.
+func (h *Hasher) findSlot(id uint64) *int32 {
+	high, low := bits.Mul64(id^h.seed, 0x9e3779b97f4a7c15)
+	for index := high ^ low>>32; ; index++ {
+		if slot := &h.slots[index&uint64(len(h.slots)-1)]; *slot == 0 || h.nodes[*slot].id == id {
+			return slot
+		}
+	}
+}
+
+// resolveParents sets each node's parent from its first span.
+func (h *Hasher) resolveParents(spans []summary.Span) {
+	for index := firstSpanNode; index < len(h.nodes); index++ {
+		parentID := spans[h.nodes[index].firstSpan].ParentID
+		// The value of an empty slot is orphanParent.
+		parent := *h.findSlot(parentID)
+		if parentID == 0 {
+			parent = rootParent
+		}
+		h.nodes[index].parent = parent
+		h.nodes[parent].pendingChildren++
+	}
+}
+
+// mergeSharers removes copies from sharers and adds the labels of the others to their nodes. A node
+// whose spans name different parents becomes an orphan.
+func (h *Hasher) mergeSharers(spans []summary.Span) {
+	slices.SortFunc(h.sharers, compareSpans)
+	h.sharers = slices.CompactFunc(h.sharers, areCopies)
+	for _, span := range h.sharers {
+		shared := &h.nodes[*h.findSlot(span.ID)]
+		first := &spans[shared.firstSpan]
+		if !shared.isShared {
+			shared.isShared = true
+			shared.sum.add(hashWords(sharedLabelDomain, first.Label, digest{}))
+		}
+		shared.sum.add(hashWords(sharedLabelDomain, span.Label, digest{}))
+		if span.ParentID != first.ParentID {
+			h.nodes[shared.parent].pendingChildren--
+			shared.parent = orphanParent
+		}
+	}
+}
+
+// hashForest hashes every node after its children and returns the fingerprint.
+func (h *Hasher) hashForest(spans []summary.Span) model.Fingerprint {
+	// Every candidate is written to the queue, and the length advances only for a ready one. That
+	// compiles without branches, and the hashes of consecutive entries are mostly independent.
+	h.queue = slices.Grow(h.queue[:0], len(h.nodes))
+	nodes, queue, queueLength := h.nodes, h.queue[:len(h.nodes)], 0
+	for index := firstSpanNode; index < len(nodes); index++ {
+		if queue[queueLength] = int32(index); nodes[index].pendingChildren == 0 {
+			queueLength++
+		}
+	}
+	for next := 0; next < queueLength; next++ {
+		child := &nodes[queue[next]]
+		parent := &nodes[child.parent]
+		parent.sum.add(child.computeHash(spans))
+		parent.pendingChildren--
+		if queue[queueLength] = child.parent; parent.pendingChildren == 0 {
+			queueLength++
+		}
+	}
+	// Each remaining node lies on a cycle, and its sum covers its children outside the cycle.
+	for index := firstSpanNode; queueLength < len(nodes)-firstSpanNode; index++ {
+		if nodes[index].pendingChildren > 0 {
+			nodes[orphanParent].sum.add(nodes[index].computeHash(spans))
+			nodes[orphanParent].pendingChildren--
+			queueLength++
+		}
+	}
+	forest := hashWords(nodes[rootParent].sum.low, nodes[rootParent].sum.high, nodes[orphanParent].sum)
+	return xxh3.Uint128{Hi: forest.high, Lo: forest.low}.Bytes()
+}
+
+func (n *node) computeHash(spans []summary.Span) digest {
+	domain, label := uint64(singleSpanDomain), spans[n.firstSpan].Label
+	if n.isShared {
+		domain, label = sharedNodeDomain, 0
+	}
+	return hashWords(domain, label, n.sum)
+}
+
+func (d *digest) add(other digest) {
+	var carry uint64
+	d.low, carry = bits.Add64(d.low, other.low, 0)
+	d.high += other.high + carry
+}
+
+func hashWords(first, second uint64, sum digest) digest {
+	var input [32]byte
+	binary.LittleEndian.PutUint64(input[0:], first)
+	binary.LittleEndian.PutUint64(input[8:], second)
+	binary.LittleEndian.PutUint64(input[16:], sum.low)
+	binary.LittleEndian.PutUint64(input[24:], sum.high)
+	hash := xxh3.Hash128(input[:])
+	return digest{low: hash.Lo, high: hash.Hi}
+}
+
+func areCopies(a, b summary.Span) bool {
+	return a.ID == b.ID && a.ParentID == b.ParentID && a.Label == b.Label && a.TimeDigest.Matches(b.TimeDigest)
+}
+
+// compareSpans orders spans so that copies are adjacent.
+func compareSpans(a, b summary.Span) int {
+	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.ParentID, b.ParentID),
+		cmp.Compare(a.Label, b.Label), a.TimeDigest.Compare(b.TimeDigest))
+}

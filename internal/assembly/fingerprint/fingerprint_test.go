@@ -1,0 +1,203 @@
+package fingerprint
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+// parseSpans parses words of the form "ID<parent ID:label", with an optional "@time digest".
+func parseSpans(t *testing.T, text string) []summary.Span {
+	var spans []summary.Span
+	for word := range strings.FieldsSeq(text) {
+		var span summary.Span
+		_, err := fmt.Sscanf(word+"@0", "%d<%d:%d@%d", &span.ID, &span.ParentID, &span.Label, &span.TimeDigest)
+		require.NoError(t, err)
+		spans = append(spans, span)
+	}
+	return spans
+}
+
+// formatCanonicalForm applies the definition of flow identity directly. Shape.Fingerprint stays zero.
+func formatCanonicalForm(spans []summary.Span) (string, Shape) {
+	var shape Shape
+	labels, parents := map[uint64][]string{}, map[uint64][]uint64{}
+	for index, span := range spans {
+		if slices.Index(spans, span) == index {
+			shape.SpanCount++
+			labels[span.ID] = append(labels[span.ID], fmt.Sprint(span.Label))
+		}
+		if !slices.Contains(parents[span.ID], span.ParentID) {
+			parents[span.ID] = append(parents[span.ID], span.ParentID)
+		}
+	}
+	isRoot := func(id uint64) bool { return slices.Equal(parents[id], []uint64{0}) }
+	isOrphan := func(id uint64) bool {
+		for ancestor, depth := id, 0; len(parents[ancestor]) == 1 && depth < len(spans); depth++ {
+			if ancestor = parents[ancestor][0]; ancestor == id {
+				return true
+			}
+		}
+		return !isRoot(id) && (len(parents[id]) > 1 || labels[parents[id][0]] == nil)
+	}
+	var formatNodes func(isSelected func(id uint64) bool) []string
+	formatNodes = func(isSelected func(id uint64) bool) (forms []string) {
+		for id := range labels {
+			if isSelected(id) {
+				children := formatNodes(func(child uint64) bool { return !isOrphan(child) && parents[child][0] == id })
+				forms = append(forms, fmt.Sprint(slices.Sorted(slices.Values(labels[id])), children))
+			}
+		}
+		return slices.Sorted(slices.Values(forms))
+	}
+	roots, orphans := formatNodes(isRoot), formatNodes(isOrphan)
+	shape.IsComplete = len(roots) == 1 && len(orphans) == 0
+	return fmt.Sprint(roots, orphans), shape
+}
+
+// generateSpans draws from few IDs and labels, so that equal flows, shared IDs, copies and cycles are common.
+func generateSpans(random *rand.Rand) []summary.Span {
+	spans := make([]summary.Span, 1+random.IntN(8))
+	for index := range spans {
+		spans[index] = summary.Span{ID: uint64(index + 1), ParentID: random.Uint64N(uint64(index + 1))}
+		spans[index].Label, spans[index].TimeDigest = random.Uint64N(3), summary.TimeDigest(random.Uint32N(2))
+		if random.IntN(4) == 0 {
+			spans[index].ID = 1 + random.Uint64N(uint64(len(spans)))
+		}
+		if random.IntN(4) == 0 {
+			spans[index].ParentID = random.Uint64N(uint64(len(spans) + 2))
+		}
+	}
+	return spans
+}
+
+func TestFingerprintsAreEqualExactlyIfCanonicalFormsAre(t *testing.T) {
+	const traceCount = 50_000
+	random := rand.New(rand.NewPCG(1, 2))
+	var hasher Hasher
+	forms, fingerprints := map[model.Fingerprint]string{}, map[string]model.Fingerprint{}
+	for range traceCount {
+		spans := generateSpans(random)
+		actual := hasher.Compute(spans)
+		form, expected := formatCanonicalForm(spans)
+		if _, isKnown := fingerprints[form]; !isKnown {
+			require.Empty(t, forms[actual.Fingerprint], "has the fingerprint of %s", form)
+			fingerprints[form], forms[actual.Fingerprint] = actual.Fingerprint, form
+		}
+		expected.Fingerprint = fingerprints[form]
+		require.Equal(t, expected, actual, "spans %+v", spans)
+	}
+	require.Greater(t, len(forms), traceCount/10)
+	require.Less(t, len(forms), traceCount*9/10)
+}
+
+func TestShapeIgnoresOrderIDsTimesAndCopies(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		spans := generateSpans(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
+		copies := rapid.SliceOf(rapid.SampledFrom(spans)).Draw(t, "copies")
+		changed := rapid.Permutation(slices.Concat(spans, copies)).Draw(t, "order")
+		multiplier, timeMask := rapid.Uint64().Draw(t, "multiplier")|1, rapid.Uint64().Draw(t, "timeMask")
+		for index := range changed {
+			changed[index].ID *= multiplier
+			changed[index].ParentID *= multiplier
+			changed[index].TimeDigest ^= summary.TimeDigest(timeMask)
+		}
+		require.Equal(t, new(Hasher).Compute(spans), new(Hasher).Compute(changed))
+	})
+}
+
+func TestCopyFromAnEarlierIndexVersionCountsOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		spans := buildTraces(20)["shared"]
+		copies := slices.Clone(spans)
+		for index := range copies {
+			copies[index].TimeDigest %= 1 << 30
+		}
+		mixed := rapid.Permutation(slices.Concat(spans, copies)).Draw(t, "order")
+		require.Equal(t, new(Hasher).Compute(spans), new(Hasher).Compute(mixed))
+	})
+}
+
+// The values were computed from docs/formats/fingerprint.md with the reference xxHash library.
+func TestGoldenFingerprints(t *testing.T) {
+	for _, test := range []struct {
+		name, spans, fingerprint string
+		isComplete               bool
+	}{
+		{"root", "1<0:7", "e1311c592ada2197a456b1c12cfafe31", true},
+		{"orphan", "1<9:7", "cfccd37584632d74a77c0eacd470867b", false},
+		{"own parent", "1<1:7", "cfccd37584632d74a77c0eacd470867b", false},
+		{"two roots", "1<0:7 2<0:7", "a61c6b5673b9b9fccc32c8c978b0f5d8", false},
+		{"one child", "1<0:7 2<1:8", "03813b0cf453513f7f387cd119850015", true},
+		{"retried child", "1<0:7 2<1:8 2<1:8", "03813b0cf453513f7f387cd119850015", true},
+		{"two children", "1<0:7 2<1:8 3<1:8", "f3144a6c5997200725fab76054be9628", true},
+		{"chain", "1<0:7 2<1:8 3<2:8", "4892a35a49cf164c3e6fdb5f5af4e1f6", true},
+		{"shared ID", "1<0:7 2<1:8 2<1:9", "bbffcfcc6a850ddf0c905b80f2f12eda", true},
+		{"shared ID and label", "1<0:7 2<1:8@1 2<1:8@2", "9af5cb61711438dc92110c495d266f37", true},
+		{"different parents", "1<0:7 2<1:8 2<0:8", "488f57f2aae1248cfcb46beab3545442", false},
+		{"cycle with a child", "1<2:7 2<1:8 3<2:9", "11879e42fb31974b24db850e933b9441", false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			shape := new(Hasher).Compute(parseSpans(t, test.spans))
+			require.Equal(t, test.fingerprint, shape.Fingerprint.String())
+			require.Equal(t, test.isComplete, shape.IsComplete)
+		})
+	}
+}
+
+// buildTraces returns traces of spanCount distinct spans, by the name of their structure.
+func buildTraces(spanCount uint64) map[string][]summary.Span {
+	traces := map[string][]summary.Span{}
+	for id := uint64(1); id <= spanCount; id++ {
+		traces["chain"] = append(traces["chain"], summary.Span{ID: id, ParentID: id - 1})
+		traces["star"] = append(traces["star"], summary.Span{ID: id << 40, ParentID: min(id-1, 1) << 40})
+		traces["tree"] = append(traces["tree"], summary.Span{ID: id, ParentID: id / 2})
+		traces["cycle"] = append(traces["cycle"], summary.Span{ID: id, ParentID: id%spanCount + 1})
+		traces["shared"] = append(traces["shared"], summary.Span{ID: 1, TimeDigest: summary.NewTimeDigest(id, 2*id)})
+	}
+	return traces
+}
+
+func TestEverySpanOfALargeTraceCounts(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var hasher Hasher
+	for name, spans := range buildTraces(200_000) {
+		shape := hasher.Compute(spans)
+		require.Equal(t, len(spans), shape.SpanCount, name)
+		require.Equal(t, name != "cycle", shape.IsComplete, name)
+		random.Shuffle(len(spans), func(a, b int) { spans[a], spans[b] = spans[b], spans[a] })
+		require.Equal(t, shape, hasher.Compute(slices.Concat(spans, spans)), name)
+		spans[0].Label++
+		require.NotEqual(t, shape.Fingerprint, hasher.Compute(spans).Fingerprint, name)
+	}
+}
+
+func TestComputeReusesItsBuffers(t *testing.T) {
+	var hasher Hasher
+	for name, spans := range buildTraces(50) {
+		require.Zero(t, testing.AllocsPerRun(10, func() { hasher.Compute(spans) }), name)
+	}
+}
+
+func BenchmarkCompute(b *testing.B) {
+	for _, spanCount := range []uint64{7, 200_000} {
+		traces := buildTraces(spanCount)
+		for _, name := range []string{"tree", "chain", "star", "cycle", "shared"} {
+			b.Run(fmt.Sprintf("%s/spans=%d", name, spanCount), func(b *testing.B) {
+				var hasher Hasher
+				for spans := traces[name]; b.Loop(); {
+					hasher.Compute(spans)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(spanCount), "ns/span")
+			})
+		}
+	}
+}

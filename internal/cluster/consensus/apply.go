@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/priority"
+)
+
+// lossEntryType marks the entry that a forced reconfiguration appends. Membership changes use
+// raftpb.EntryConfChange.
+const lossEntryType = raftpb.EntryConfChangeV2
+
+func (g *Group) runMachineTasks(tasks []func() error) {
+	for _, task := range tasks {
+		if g.service.lifetime.Err() != nil || g.service.store.getFailure() != nil {
+			return
+		}
+		if err := task(); err != nil {
+			_ = g.service.store.recordFailure(fmt.Errorf("group %d: %w", g.id, err))
+		}
+	}
+}
+
+// loadState switches the state machine to the generation of record, which is durable, and deletes
+// the older generations.
+func (g *Group) loadState(record replicaRecord) (appliedIndex uint64, err error) {
+	database := g.service.store.database
+	applied, err := readAppliedPosition(database, g.id, record.Generation)
+	if err != nil {
+		return 0, err
+	}
+	g.loadedGeneration.Store(nil)
+	if err := g.machine.Load(&Reader{source: database, prefix: makeMachinePrefix(g.id, record.Generation)}); err != nil {
+		return 0, fmt.Errorf("load state: %w", err)
+	}
+	if appliedIndex = max(applied.Index, record.Truncated.Index); appliedIndex > 0 {
+		g.loadedGeneration.Store(&record.Generation)
+	}
+	g.appliedIndex.Store(appliedIndex)
+	batch := &Batch{writes: database.NewBatch()}
+	batch.DeleteRange(makeStatePrefix(g.id, 0), makeStatePrefix(g.id, record.Generation))
+	return appliedIndex, g.service.store.commitBatch(batch, pebble.NoSync)
+}
+
+// getGate returns nil for the metadata group, because failover waits for it.
+func (g *Group) getGate() *priority.Gate {
+	if g.id == MetadataGroup {
+		return nil
+	}
+	return g.service.config.Gate
+}
+
+// applyEntries executes entries in one batch and returns their results. The batch needs no fsync,
+// because the log is truncated only by a later batch.
+func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (results []any, err error) {
+	commands, size := make([][]byte, len(entries)), 0
+	for offset, entry := range entries {
+		if commands[offset], err = getCommand(entry); err != nil {
+			return nil, err
+		}
+		size += len(commands[offset])
+	}
+	writes := g.service.store.database.NewIndexedBatchWithSize(getBatchCapacity(size))
+	batch := &Batch{Reader: Reader{source: writes, prefix: makeMachinePrefix(g.id, generation)}, writes: writes}
+	batch.gate = g.getGate()
+	results = make([]any, len(entries))
+	needsFlush := false
+	for offset, entry := range entries {
+		switch {
+		case entry.GetType() == lossEntryType:
+			err = g.machine.ApplyLoss(batch)
+		case len(commands[offset]) > 0:
+			results[offset], err = g.machine.Apply(batch, commands[offset])
+		default:
+			continue
+		}
+		if needsFlush = true; err != nil {
+			return nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	last := entries[len(entries)-1]
+	if needsFlush {
+		if err := g.machine.Flush(batch); err != nil {
+			return nil, fmt.Errorf("flush state at entry %d: %w", last.GetIndex(), err)
+		}
+	}
+	applied := logPosition{Term: last.GetTerm(), Index: last.GetIndex()}
+	if err := writes.Set(makeAppliedKey(g.id, generation), codec.Encode(applied), nil); err != nil {
+		return nil, err
+	}
+	if err := g.service.store.commitBatch(batch, pebble.NoSync); err != nil {
+		return nil, err
+	}
+	g.appliedIndex.Store(applied.Index)
+	return results, nil
+}
+
+// queueApply handles a MsgStorageApply. Membership changes take effect at once, commands in the group's queue.
+func (r *replica) queueApply(message *raftpb.Message) {
+	entries, generation := message.Entries, r.group.record.Generation
+	replies := make([]func(any, error), len(entries))
+	for offset, entry := range entries {
+		if r.leadership != nil {
+			replies[offset] = r.leadership.takeReply(entry)
+		}
+		if entry.GetType() == raftpb.EntryConfChange {
+			r.applyMembership(decodeMembershipEntry(entry))
+		}
+	}
+	r.group.machineTasks.pushItems(func() error {
+		results, err := r.group.applyEntries(generation, entries)
+		if err != nil {
+			return err
+		}
+		for offset, reply := range replies {
+			if reply != nil {
+				reply(results[offset], nil)
+			}
+		}
+		r.postEvent(func() {
+			r.appliedIndex = max(r.appliedIndex, entries[len(entries)-1].GetIndex())
+			r.routeMessages(message.Responses)
+		})
+		return nil
+	})
+}
+
+// applyMembership adopts next, unless a restart, a snapshot or a forced reconfiguration has already
+// provided a newer version.
+func (r *replica) applyMembership(next membership) {
+	record := &r.group.record
+	if next.Version <= record.Membership.Version {
+		return
+	}
+	for _, change := range record.Membership.listChanges(next) {
+		r.node.ApplyConfChange(change)
+	}
+	record.Membership = next
+	r.group.writeRecord(nil, nil)
+}

@@ -1,0 +1,291 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// maxOutboxSize bounds the messages queued for one peer and lane. Raft repeats those that are dropped.
+	maxOutboxSize   = 64 << 20
+	maxDeliverySize = 2 << 20
+	// A delivery times out after deliveryTimeout plus its transmission time at minBytesPerSecond.
+	deliveryTimeout   = 2 * time.Second
+	minBytesPerSecond = 128 << 10
+)
+
+type deliveryMethod = transport.Method[delivery, deliveryResponse]
+
+var (
+	controlMethod = deliveryMethod{Name: "consensus.v1.DeliverControl", Lane: transport.ControlLane}
+	bulkMethod    = deliveryMethod{Name: "consensus.v1.DeliverBulk", Lane: transport.BulkLane}
+)
+
+// delivery carries Raft messages of any groups from one node to another.
+type delivery struct {
+	// Attachment holds the messages, followed by the data of Chunk.
+	transport.Attachment
+	From, To    model.NodeID
+	FromAddress string
+	// FencingToken must equal the receiver's current token for From. Only a running process learns a
+	// new token, so changing it rejects the delayed messages of the sender's earlier processes.
+	FencingToken uint64
+	Envelopes    []envelope
+	// Chunk, if set, belongs to the only message, a MsgSnap.
+	Chunk *snapshotChunk `cbor:",omitempty"`
+	// SourceLast, if set, is the sender's last log position, and the only message is part of a log copy.
+	SourceLast *logPosition `cbor:",omitempty"`
+}
+
+type envelope struct {
+	_               struct{} `cbor:",toarray"`
+	Group           GroupID
+	ReplicatedIndex uint64
+	Size            uint32
+}
+
+type deliveryResponse struct {
+	// FencingToken differs from that of the request if the delivery was rejected.
+	FencingToken uint64
+}
+
+type outgoingMessage struct {
+	envelope
+	message *raftpb.Message
+	sender  *replica
+	address string
+}
+
+// peerState is this node's state for another node. The event loop owns all but outgoingToken.
+type peerState struct {
+	node    model.NodeID
+	address string
+	// incarnation is that of the peer's latest probe. incomingToken changes with it.
+	incarnation   uint64
+	incomingToken uint64
+	outgoingToken atomic.Uint64
+	control, bulk outbox
+}
+
+// outbox sends messages in order, with one call in flight.
+type outbox struct {
+	// staged collects the messages of one iteration of the event loop.
+	staged      []outgoingMessage
+	queue       *workQueue[outgoingMessage]
+	queuedBytes atomic.Int64
+}
+
+func (s *Service) getPeer(node model.NodeID) *peerState {
+	peer := s.peers[node]
+	if peer == nil {
+		peer = &peerState{node: node}
+		peer.control.queue = newWorkQueue(&s.workers, func(messages []outgoingMessage) {
+			s.sendMessages(peer, &peer.control, controlMethod, messages)
+		})
+		peer.bulk.queue = newWorkQueue(&s.workers, func(messages []outgoingMessage) {
+			s.sendMessages(peer, &peer.bulk, bulkMethod, messages)
+		})
+		s.peers[node] = peer
+	}
+	return peer
+}
+
+func (m outgoingMessage) getQueuedSize() int64 { return int64(m.Size) + entryOverhead }
+
+func (s *Service) stageMessage(sender *replica, message *raftpb.Message) {
+	peer := sender.getPeer(message.GetTo())
+	box := &peer.control
+	if message.GetType() == raftpb.MsgApp && sender.group.id != MetadataGroup {
+		box = &peer.bulk
+	}
+	if box.queuedBytes.Load() > maxOutboxSize {
+		sender.node.ReportUnreachable(message.GetTo())
+		return
+	}
+	if len(box.staged) == 0 {
+		s.stagedOutboxes = append(s.stagedOutboxes, box)
+	}
+	header := envelope{Group: sender.group.id, ReplicatedIndex: sender.replicatedIndex, Size: uint32(proto.Size(message))}
+	outgoing := outgoingMessage{envelope: header, message: message, sender: sender, address: peer.address}
+	box.staged = append(box.staged, outgoing)
+	box.queuedBytes.Add(outgoing.getQueuedSize())
+}
+
+func (s *Service) flushMessages() {
+	for _, box := range s.stagedOutboxes {
+		box.queue.pushItems(box.staged...)
+		clear(box.staged)
+		box.staged = box.staged[:0]
+	}
+	s.stagedOutboxes = s.stagedOutboxes[:0]
+}
+
+// sendMessages delivers messages in as few calls as possible, and drops the rest after a failed call.
+func (s *Service) sendMessages(peer *peerState, box *outbox, method deliveryMethod, messages []outgoingMessage) {
+	var queuedSize int64
+	for _, outgoing := range messages {
+		queuedSize += outgoing.getQueuedSize()
+	}
+	defer box.queuedBytes.Add(-queuedSize)
+	for len(messages) > 0 {
+		count, size := 1, int(messages[0].Size)
+		for ; count < len(messages) && size+int(messages[count].Size) <= maxDeliverySize; count++ {
+			size += int(messages[count].Size)
+		}
+		request, data := &delivery{Envelopes: make([]envelope, count)}, bufferpool.Get(size)[:0]
+		for index, outgoing := range messages[:count] {
+			request.Envelopes[index], data = outgoing.envelope, encodeProto(data, outgoing.message)
+		}
+		err := s.sendDelivery(s.lifetime, method, peer, messages[count-1].address, request, data)
+		bufferpool.Put(data)
+		if err != nil {
+			s.postEvent(func() { reportUnreachable(messages) })
+			return
+		}
+		messages = messages[count:]
+	}
+}
+
+func reportUnreachable(messages []outgoingMessage) {
+	for _, outgoing := range messages {
+		if outgoing.sender.isRunning() {
+			outgoing.sender.node.ReportUnreachable(outgoing.message.GetTo())
+		}
+	}
+}
+
+// sendDelivery completes request and sends it with parts attached, repeating it if the fencing token has changed.
+func (s *Service) sendDelivery(
+	ctx context.Context, method deliveryMethod, peer *peerState, address string, request *delivery, parts ...[]byte,
+) error {
+	timeout := deliveryTimeout
+	if request.isTransfer() {
+		timeout += 2 * writeStallTimeout
+	}
+	for _, part := range parts {
+		timeout += time.Duration(len(part)) * time.Second / minBytesPerSecond
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request.From, request.FromAddress = s.config.Process.Node, s.config.Address
+	request.To, request.Parts = peer.node, parts
+	for {
+		request.FencingToken = peer.outgoingToken.Load()
+		response, err := method.Call(ctx, s.config.Transport, address, request)
+		if err != nil || response.FencingToken == request.FencingToken {
+			return err
+		}
+		peer.outgoingToken.Store(response.FencingToken)
+	}
+}
+
+func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliveryResponse, error) {
+	if request.To != s.config.Process.Node {
+		return nil, fmt.Errorf("delivery for node %q reached node %q", request.To, s.config.Process.Node)
+	}
+	messages, err := request.decodeMessages()
+	if err != nil {
+		return nil, err
+	}
+	return callEventLoop(ctx, s, func(reply func(*deliveryResponse, error)) {
+		peer := s.getPeer(request.From)
+		response := &deliveryResponse{FencingToken: peer.incomingToken}
+		if request.FencingToken != peer.incomingToken {
+			reply(response, nil)
+			return
+		}
+		peer.address = request.FromAddress
+		if request.isTransfer() {
+			s.receiveTransfer(request, messages[0], func(err error) { reply(response, err) })
+			return
+		}
+		for index, message := range messages {
+			if r := s.resolveRecipient(request.Envelopes[index].Group, peer, message); r != nil {
+				if r.receiveMessage(message); isFromLeader(message) {
+					r.replicatedIndex = request.Envelopes[index].ReplicatedIndex
+				}
+			}
+		}
+		reply(response, nil)
+	})
+}
+
+// receiveTransfer handles the only message of request, which an outgoingTransfer has sent.
+func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, reply func(error)) {
+	r := s.resolveRecipient(request.Envelopes[0].Group, s.getPeer(request.From), message)
+	if r == nil {
+		reply(errors.New("replica is not ready for a snapshot or log copy"))
+		return
+	}
+	if request.SourceLast != nil {
+		if err := r.acceptCopyMessage(message, *request.SourceLast); err != nil {
+			reply(err)
+			return
+		}
+	}
+	if request.Chunk != nil {
+		r.receiveChunk(request.Chunk, message, reply)
+		return
+	}
+	r.receiveMessage(message)
+	r.processReady()
+	s.writes.pushItems(logWrite{onDurable: func() { reply(nil) }})
+}
+
+func (d *delivery) isTransfer() bool { return d.Chunk != nil || d.SourceLast != nil }
+
+// decodeMessages parses the attachment. Neither the result nor Chunk references it.
+func (d *delivery) decodeMessages() ([]*raftpb.Message, error) {
+	messages, data := make([]*raftpb.Message, len(d.Envelopes)), d.Data
+	for index, header := range d.Envelopes {
+		if int(header.Size) > len(data) {
+			return nil, fmt.Errorf("message of %d bytes exceeds the remaining %d bytes", header.Size, len(data))
+		}
+		messages[index] = new(raftpb.Message)
+		if err := proto.Unmarshal(data[:header.Size], messages[index]); err != nil {
+			return nil, err
+		}
+		if (messages[index].GetType() == raftpb.MsgSnap) != (d.Chunk != nil) {
+			return nil, errors.New("a snapshot chunk and a MsgSnap must be delivered together")
+		}
+		data = data[header.Size:]
+	}
+	if d.isTransfer() && len(messages) != 1 {
+		return nil, fmt.Errorf("delivery of a snapshot or log copy has %d messages instead of 1", len(messages))
+	}
+	if d.Chunk == nil {
+		return messages, nil
+	}
+	return messages, d.Chunk.decodeFields(data)
+}
+
+// resolveRecipient returns the addressee of message, or nil if it cannot process messages. An ID above
+// the local one belongs to a committed membership, so an empty replica is created for it.
+func (s *Service) resolveRecipient(id GroupID, sender *peerState, message *raftpb.Message) *replica {
+	group := s.startedGroups[id]
+	if group == nil {
+		return nil
+	}
+	if message.GetTo() > group.record.ID {
+		group.resetReplica(replicaRecord{ID: message.GetTo()})
+	}
+	r := group.replica
+	if r == nil || r.id != message.GetTo() {
+		return nil
+	}
+	r.senders[message.GetFrom()] = sender.node
+	if r.node == nil || r.isStalled {
+		return nil
+	}
+	return r
+}

@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"flowdedup/internal/platform/codec"
+)
+
+// formatVersion is the version of the keys and values in docs/formats/raft-store.md.
+const formatVersion = 2
+
+// The first byte of a key.
+const (
+	logKeyTag    = 'l'
+	recordKeyTag = 'r'
+	stateKeyTag  = 's'
+)
+
+// The first byte of a key within a state generation.
+const (
+	appliedKeyTag = 'a'
+	machineKeyTag = 'm'
+)
+
+const entryHeaderSize = 9
+
+// logPosition identifies a log entry.
+type logPosition struct{ Term, Index uint64 }
+
+// compare orders the last positions of two logs as a Raft election does.
+func (p logPosition) compare(other logPosition) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// replicaRecord is the durable state of a replica, apart from its log and its state machine.
+type replicaRecord struct {
+	FormatVersion int
+	ID            uint64
+	// IsRemoved marks a tombstone, whose Membership directs outdated replicas to newer ones.
+	IsRemoved          bool
+	Term, Vote, Commit uint64
+	// Truncated is the position before the first log entry.
+	Truncated logPosition
+	// Generation selects the key range of the state. A snapshot is received into the next one.
+	Generation uint32
+	// Membership is the newest that is known to be committed. It is empty before the first snapshot.
+	Membership membership
+	// Proposed is the membership of the log's last configuration entry, which is at ProposedIndex.
+	Proposed      membership
+	ProposedIndex uint64
+}
+
+func makeGroupKey(tag byte, group GroupID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{tag}, uint32(group))
+}
+
+func makeLogKey(group GroupID, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeGroupKey(logKeyTag, group), index)
+}
+
+func makeStatePrefix(group GroupID, generation uint32) []byte {
+	return binary.BigEndian.AppendUint32(makeGroupKey(stateKeyTag, group), generation)
+}
+
+func makeAppliedKey(group GroupID, generation uint32) []byte {
+	return append(makeStatePrefix(group, generation), appliedKeyTag)
+}
+
+func makeMachinePrefix(group GroupID, generation uint32) []byte {
+	return append(makeStatePrefix(group, generation), machineKeyTag)
+}
+
+func writeEntry(batch *Batch, group GroupID, generation uint32, entry *raftpb.Entry) {
+	data := entry.Data
+	if entry.GetType() == attachedEntryType {
+		data = detachValues(batch, makeMachinePrefix(group, generation), data)
+	}
+	header := append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), byte(entry.GetType()))
+	batch.setParts(makeLogKey(group, entry.GetIndex()), header, data)
+}
+
+// deleteEntries deletes the entries first to last. Frequent range tombstones would slow down every read.
+func deleteEntries(batch *Batch, group GroupID, first, last uint64) {
+	for index := first; index <= last; index++ {
+		batch.Delete(makeLogKey(group, index))
+	}
+}
+
+func deleteLog(batch *Batch, group GroupID) {
+	prefix := makeGroupKey(logKeyTag, group)
+	batch.DeleteRange(prefix, GetPrefixEnd(prefix))
+}
+
+// scanEntries visits the group's consecutive entries from firstIndex on, until visit returns false.
+// An entry's Data is valid only during the call.
+func scanEntries(source pebble.Reader, group GroupID, firstIndex uint64, visit func(*raftpb.Entry) bool) error {
+	reader := Reader{source: source, prefix: makeGroupKey(logKeyTag, group)}
+	index := firstIndex
+	return reader.Scan(binary.BigEndian.AppendUint64(nil, index), nil, func(key, value []byte) (bool, error) {
+		if len(key) != 8 || binary.BigEndian.Uint64(key) != index || len(value) < entryHeaderSize {
+			return false, fmt.Errorf("entry %d of group %d is missing: %w", index, group, pebble.ErrCorruption)
+		}
+		entry := &raftpb.Entry{
+			Index: new(index), Term: new(binary.BigEndian.Uint64(value)),
+			Type: raftpb.EntryType(value[8]).Enum(), Data: value[entryHeaderSize:],
+		}
+		index++
+		return visit(entry), nil
+	})
+}
+
+// readAppliedPosition returns the last entry applied to a state generation, or zero if there is none.
+func readAppliedPosition(source pebble.Reader, group GroupID, generation uint32) (position logPosition, err error) {
+	value, err := (&Reader{source: source}).Get(makeAppliedKey(group, generation))
+	if value != nil && err == nil {
+		err = codec.Decode(value, &position)
+	}
+	return position, err
+}
+
+func readRecords(source pebble.Reader) (map[GroupID]replicaRecord, error) {
+	records := map[GroupID]replicaRecord{}
+	reader := Reader{source: source, prefix: []byte{recordKeyTag}}
+	return records, reader.Scan(nil, nil, func(key, value []byte) (bool, error) {
+		var record replicaRecord
+		err := codec.Decode(value, &record)
+		if record.FormatVersion > formatVersion {
+			err = fmt.Errorf("format version %d is newer than supported version %d", record.FormatVersion, formatVersion)
+		}
+		records[GroupID(binary.BigEndian.Uint32(key))] = record
+		return true, err
+	})
+}

@@ -1,0 +1,180 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"flowdedup/internal/platform/notify"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
+)
+
+// maxProposedBytes bounds the commands of one group that are proposed and not yet applied.
+const maxProposedBytes = MaxCommandSize + entryOverhead
+
+// Group is one node's handle of a Raft group.
+type Group struct {
+	service *Service
+	id      GroupID
+	machine StateMachine
+	// machineTasks serializes the calls of machine.
+	machineTasks   *workQueue[func() error]
+	proposalBudget *semaphore.Weighted
+
+	status       atomic.Pointer[GroupStatus]
+	appliedIndex atomic.Uint64
+	// loadedGeneration is the state generation that machine has loaded, or nil if there is no state.
+	loadedGeneration atomic.Pointer[uint32]
+
+	mutex sync.Mutex
+	// leaderLifetime is that of the latest leadership, or nil. leadershipStarted is notified when it is replaced.
+	leaderLifetime    context.Context
+	leadershipStarted notify.Broadcast
+
+	// The event loop owns the remaining fields.
+	placement Placement
+	// record is zero if this node has never had a replica.
+	record  replicaRecord
+	replica *replica
+}
+
+func newGroup(service *Service, id GroupID, machine StateMachine) *Group {
+	g := &Group{
+		service: service, id: id, machine: machine,
+		proposalBudget: semaphore.NewWeighted(maxProposedBytes),
+	}
+	g.machineTasks = newWorkQueue(&service.workers, g.runMachineTasks)
+	g.status.Store(&GroupStatus{Group: id})
+	return g
+}
+
+// SetPlacement is Service.SetPlacement for this group.
+func (g *Group) SetPlacement(placement Placement) { g.service.SetPlacement(g.id, placement) }
+
+// Propose replicates command and returns the result of applying it. The caller must not modify
+// command afterwards. After an error other than ErrNotLeader the command may still be applied.
+func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
+	return g.proposeEntry(ctx, &raftpb.Entry{Data: command})
+}
+
+// ProposeWithRows is Propose with rows, which it consumes. If command is empty, the result is nil. MaxCommandSize
+// limits both together.
+func (g *Group) ProposeWithRows(ctx context.Context, rows AttachedRows, command []byte) (any, error) {
+	if rows.GetSize() == 0 {
+		return g.Propose(ctx, command)
+	}
+	return g.proposeEntry(ctx, &raftpb.Entry{Type: attachedEntryType.Enum(), Data: rows.encodeEntry(command)})
+}
+
+func (g *Group) proposeEntry(ctx context.Context, entry *raftpb.Entry) (any, error) {
+	if len(entry.Data) == 0 || len(entry.Data) > MaxCommandSize {
+		return nil, fmt.Errorf("command size %d is not between 1 and %d bytes", len(entry.Data), MaxCommandSize)
+	}
+	size := getEntrySize(entry)
+	if err := g.proposalBudget.Acquire(ctx, size); err != nil {
+		return nil, err
+	}
+	// Whichever side sets isClaimed releases the budget. An accepted command holds it beyond ctx.
+	var isClaimed atomic.Bool
+	result, err := callEventLoop(ctx, g.service, func(reply func(any, error)) {
+		if leader := g.getLeadership(); leader == nil {
+			reply(nil, g.newNotLeaderError())
+		} else if !isClaimed.Swap(true) {
+			leader.queuedProposals = append(leader.queuedProposals, proposal{entry, func(result any, err error) {
+				g.proposalBudget.Release(size)
+				reply(result, err)
+			}})
+		}
+	})
+	if !isClaimed.Swap(true) {
+		g.proposalBudget.Release(size)
+	}
+	return result, err
+}
+
+// WaitForReadBarrier returns on the leader once every command that was committed before the call is applied.
+func (g *Group) WaitForReadBarrier(ctx context.Context) error {
+	_, err := g.waitForCurrentGeneration(ctx)
+	return err
+}
+
+func (g *Group) waitForCurrentGeneration(ctx context.Context) (*uint32, error) {
+	return callEventLoop(ctx, g.service, func(reply func(*uint32, error)) {
+		if leader := g.getLeadership(); leader == nil {
+			reply(nil, g.newNotLeaderError())
+		} else {
+			leader.queuedReads = append(leader.queuedReads, func(err error) { reply(g.loadedGeneration.Load(), err) })
+		}
+	})
+}
+
+// Read is WaitForReadBarrier followed by ReadLocal, so it is linearizable.
+func (g *Group) Read(ctx context.Context, read func(*Reader) error) error {
+	generation, err := g.waitForCurrentGeneration(ctx)
+	if err != nil {
+		return err
+	}
+	return g.readGeneration(generation, read)
+}
+
+// ReadLocal calls read with a snapshot of the applied state, which may be stale. Without a replica,
+// or while the state is being replaced, it returns ErrNotLeader.
+func (g *Group) ReadLocal(read func(*Reader) error) error {
+	return g.readGeneration(g.loadedGeneration.Load(), read)
+}
+
+func (g *Group) readGeneration(generation *uint32, read func(*Reader) error) error {
+	if generation == nil {
+		return ErrNotLeader
+	}
+	return g.service.store.readSnapshot(func(source pebble.Reader) error {
+		// A generation is deleted only after it is unloaded, so source holds all of one that is still loaded.
+		if g.loadedGeneration.Load() != generation {
+			return ErrNotLeader
+		}
+		return read(&Reader{source: source, prefix: makeMachinePrefix(g.id, *generation), gate: g.getGate()})
+	})
+}
+
+// RunWhileLeader calls lead each time this node has become leader and applied all entries of earlier
+// terms, with a context that ends with that leadership. It returns after ctx ends and lead has returned.
+func (g *Group) RunWhileLeader(ctx context.Context, lead func(context.Context)) {
+	for ctx.Err() == nil {
+		g.mutex.Lock()
+		lifetime, nextStarted := g.leaderLifetime, g.leadershipStarted.WatchNext()
+		g.mutex.Unlock()
+		if lifetime != nil && lifetime.Err() == nil {
+			leaderContext, cancel := context.WithCancel(ctx)
+			stop := context.AfterFunc(lifetime, cancel)
+			lead(leaderContext)
+			stop()
+			cancel()
+		}
+		_ = notify.Wait(ctx, nextStarted)
+	}
+}
+
+func (g *Group) announceLeadership(lifetime context.Context) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.leaderLifetime = lifetime
+	g.leadershipStarted.NotifyAll()
+}
+
+func (g *Group) getLeadership() *leadership {
+	if g.replica == nil {
+		return nil
+	}
+	return g.replica.leadership
+}
+
+func (g *Group) newNotLeaderError() error {
+	if r := g.replica; r != nil && r.leaderID != 0 && r.leaderID != r.id {
+		return notLeaderError{leaderAddress: r.getPeer(r.leaderID).address}
+	}
+	return ErrNotLeader
+}

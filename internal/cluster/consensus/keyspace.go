@@ -1,0 +1,188 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"flowdedup/internal/platform/priority"
+)
+
+// maxSeeksPerIterator limits the time for which an iterator pins flushed memtables, which displace the block cache.
+const maxSeeksPerIterator = 512
+
+// Reader is a consistent view of one group's keys.
+type Reader struct {
+	// source is nil in an empty Reader.
+	source pebble.Reader
+	prefix []byte
+	// gate, unless nil, makes scans and writes background work.
+	gate *priority.Gate
+}
+
+// Get returns a copy of the value of key, or nil if key is absent. An empty value is not nil.
+func (r *Reader) Get(key []byte) ([]byte, error) {
+	if r.source == nil {
+		return nil, nil
+	}
+	value, closer, err := r.source.Get(slices.Concat(r.prefix, key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// VisitValues calls visit with the index and the value of each of keys that exists, in key order.
+// The value is valid only during the call. It shares iterators, where Get opens each table for every key.
+func (r *Reader) VisitValues(keys [][]byte, visit func(index int, value []byte)) error {
+	if r.source == nil || len(keys) == 0 {
+		return nil
+	}
+	order := make([]int, len(keys))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	for part := range slices.Chunk(order, maxSeeksPerIterator) {
+		if err := r.seekValues(keys, part, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seekValues is VisitValues for the keys at the indexes in order, which are sorted.
+func (r *Reader) seekValues(keys [][]byte, order []int, visit func(index int, value []byte)) (err error) {
+	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for _, index := range order {
+		r.gate.YieldToRequests()
+		if iterator.SeekPrefixGE(slices.Concat(r.prefix, keys[index])) {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			visit(index, value)
+		} else if err := iterator.Error(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VisitPrefixes calls visit with the index of each of prefixes with which a key starts. prefixes is in ascending order.
+// If there are few such keys, it needs far fewer seeks than VisitValues.
+func (r *Reader) VisitPrefixes(prefixes [][]byte, visit func(index int)) error {
+	if r.source == nil || len(prefixes) == 0 {
+		return nil
+	}
+	lower, upper := r.getBounds(prefixes[0], GetPrefixEnd(prefixes[len(prefixes)-1]))
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	isValid := iterator.First()
+	for index, prefix := range prefixes {
+		if isValid && bytes.Compare(iterator.Key()[len(r.prefix):], prefix) < 0 {
+			r.gate.YieldToRequests()
+			isValid = iterator.SeekGE(slices.Concat(r.prefix, prefix))
+		}
+		if isValid && bytes.HasPrefix(iterator.Key()[len(r.prefix):], prefix) {
+			visit(index)
+		}
+	}
+	return errors.Join(iterator.Error(), iterator.Close())
+}
+
+// Scan calls visit for each key in [lower, upper) in ascending order, until visit returns false or
+// an error. A nil upper is unbounded. The arguments of visit are valid only during the call.
+func (r *Reader) Scan(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	return r.visitRange(lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+// ScanReverse is Scan in descending order.
+func (r *Reader) ScanReverse(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	return r.visitRange(lower, upper, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+}
+
+func (r *Reader) visitRange(
+	lower, upper []byte, start, advance func(*pebble.Iterator) bool, visit func(key, value []byte) (bool, error),
+) (err error) {
+	if r.source == nil || (upper != nil && bytes.Compare(lower, upper) >= 0) {
+		return nil
+	}
+	lower, upper = r.getBounds(lower, upper)
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for isValid := start(iterator); isValid; isValid = advance(iterator) {
+		r.gate.YieldToRequests()
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if shouldContinue, err := visit(iterator.Key()[len(r.prefix):], value); err != nil || !shouldContinue {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) getBounds(lower, upper []byte) (storeLower, storeUpper []byte) {
+	if upper == nil {
+		return slices.Concat(r.prefix, lower), GetPrefixEnd(r.prefix)
+	}
+	return slices.Concat(r.prefix, lower), slices.Concat(r.prefix, upper)
+}
+
+// GetPrefixEnd returns the lowest key above all keys that start with prefix, or nil if there is none.
+func GetPrefixEnd(prefix []byte) []byte {
+	for index, value := range slices.Backward(prefix) {
+		if value != 0xff {
+			return append(slices.Clone(prefix[:index]), value+1)
+		}
+	}
+	return nil
+}
+
+// Batch collects writes to one group's keys. Its Reader observes them. All methods copy their arguments.
+type Batch struct {
+	Reader
+	writes *pebble.Batch
+	// err holds the write errors, which fail the commit.
+	err error
+}
+
+// Set stores value under key.
+func (b *Batch) Set(key, value []byte) { b.setParts(key, nil, value) }
+
+// setParts stores the concatenation of header and body under key.
+func (b *Batch) setParts(key, header, body []byte) {
+	b.gate.YieldToRequests()
+	operation := b.writes.SetDeferred(len(b.prefix)+len(key), len(header)+len(body))
+	copy(operation.Key[copy(operation.Key, b.prefix):], key)
+	copy(operation.Value[copy(operation.Value, header):], body)
+	b.err = errors.Join(b.err, operation.Finish())
+}
+
+// Delete removes key.
+func (b *Batch) Delete(key []byte) {
+	b.err = errors.Join(b.err, b.writes.Delete(slices.Concat(b.prefix, key), nil))
+}
+
+// DeleteRange removes the keys in [lower, upper). A nil upper is unbounded.
+func (b *Batch) DeleteRange(lower, upper []byte) {
+	if lower, upper = b.getBounds(lower, upper); bytes.Compare(lower, upper) < 0 {
+		b.err = errors.Join(b.err, b.writes.DeleteRange(lower, upper, nil))
+	}
+}

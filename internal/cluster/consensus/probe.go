@@ -1,0 +1,230 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+)
+
+const probeTimeout = 2 * time.Second
+
+var probeMethod = transport.Method[probeRequest, probeResponse]{Name: "consensus.v1.Probe"}
+
+// probeRequest asks a node for the state of its replica, outside of Raft.
+type probeRequest struct {
+	Group       GroupID
+	From        model.Process
+	FromAddress string
+	// ReplicaID and Last describe the prober's replica if it awaits validation. Otherwise they are zero.
+	ReplicaID uint64
+	Last      logPosition
+}
+
+type probeResponse struct {
+	Node    model.NodeID
+	Address string
+	// Record is zero if the node has never had a replica.
+	Record replicaRecord
+	// Last is zero if the node holds no log.
+	Last logPosition
+	// IsCurrent is true for a validated replica that has reached its vote floor.
+	IsCurrent bool
+	// IsProberRolledBack is set by a leader to which the prober acknowledged entries that it no longer has.
+	IsProberRolledBack bool
+	// IsProberLearner is set by a leader, confirmed by a quorum, if the prober has never been a voter.
+	IsProberLearner bool
+}
+
+func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
+	return callEventLoop(ctx, s, func(reply func(*probeResponse, error)) {
+		peer := s.getPeer(request.From.Node)
+		if peer.address = request.FromAddress; peer.incarnation != request.From.Incarnation {
+			peer.incarnation, peer.incomingToken = request.From.Incarnation, rand.Uint64()
+		}
+		group, err := s.getLoadedGroup(request.Group)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		response := &probeResponse{Node: s.config.Process.Node, Address: s.config.Address, Record: group.record}
+		if r := group.replica; r != nil {
+			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()
+		}
+		if leader := group.getLeadership(); leader != nil && group.record.Membership.hasMember(request.ReplicaID) {
+			leader.checkProber(request, response, func() { reply(response, nil) })
+		} else {
+			reply(response, nil)
+		}
+	})
+}
+
+// getLoadedGroup returns a group whose record and log reflect every message received so far.
+func (s *Service) getLoadedGroup(id GroupID) (*Group, error) {
+	group := s.startedGroups[id]
+	if group == nil || (group.replica != nil && group.replica.log == nil) {
+		return nil, fmt.Errorf("group %d is not loaded yet", id)
+	}
+	if group.replica != nil {
+		group.replica.processReady()
+	}
+	return group, nil
+}
+
+// checkProber adds the leader's knowledge of the prober to response, then calls reply.
+func (l *leadership) checkProber(request *probeRequest, response *probeResponse, reply func()) {
+	r, state := l.replica, l.getFollower(request.ReplicaID)
+	matchIndex := r.node.Status().Progress[request.ReplicaID].Match
+	matchTerm, _ := r.log.Term(matchIndex) // Zero if the entry is truncated.
+	state.isRolledBack = state.isRolledBack || request.Last.Index < matchIndex || request.Last.Term < matchTerm
+	response.IsProberRolledBack = state.isRolledBack
+	record := &response.Record
+	proposed := record.Proposed.getMember(request.ReplicaID)
+	if record.Membership.getMember(request.ReplicaID).LearnerTerm != l.term || (proposed.ID != 0 && proposed.isVoter()) {
+		reply()
+		return
+	}
+	l.queuedReads = append(l.queuedReads, func(err error) {
+		response.IsProberLearner = err == nil
+		reply()
+	})
+}
+
+// probeResults holds the responses of one round of probes.
+type probeResults []*probeResponse
+
+// probeGroup probes addresses and the members that the responses name, except those that shouldSkip
+// selects. It returns when every probe has ended, or once the prober is confirmed to be a learner.
+func (s *Service) probeGroup(
+	ctx context.Context, request *probeRequest, addresses []string, shouldSkip func(model.NodeID) bool,
+) (results probeResults) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	responses, isProbed := make(chan *probeResponse), map[string]bool{}
+	for finishedCount := 0; ; finishedCount++ {
+		for _, address := range addresses {
+			if !isProbed[address] {
+				isProbed[address] = true
+				calls.Go(func() { s.sendProbe(ctx, address, request, responses) })
+			}
+		}
+		if addresses = nil; finishedCount == len(isProbed) || results.isProberLearner() {
+			return results
+		}
+		select {
+		case <-ctx.Done():
+			return results
+		case response := <-responses:
+			if response != nil && !shouldSkip(response.Node) {
+				results = append(results, response)
+			}
+		}
+		for _, m := range results.listMembers() {
+			if !shouldSkip(m.Node) && results.getResponse(m.Node) == nil {
+				addresses = append(addresses, m.Address)
+			}
+		}
+	}
+}
+
+// sendProbe passes the response of the node at address to responses, or nil if the call fails.
+func (s *Service) sendProbe(
+	ctx context.Context, address string, request *probeRequest, responses chan<- *probeResponse,
+) {
+	response, err := probeMethod.CallWithTimeout(ctx, probeTimeout, s.config.Transport, address, request)
+	if err != nil {
+		s.config.Logger.Debug("Raft probe failed", "group", request.Group, "error", err)
+	}
+	select {
+	case responses <- response:
+	case <-ctx.Done():
+	}
+}
+
+func (p probeResults) getResponse(node model.NodeID) *probeResponse {
+	return findFirst(p, func(response *probeResponse) bool { return response.Node == node })
+}
+
+func (p probeResults) hasAddress(address string) bool {
+	return slices.ContainsFunc(p, func(response *probeResponse) bool { return response.Address == address })
+}
+
+func (p probeResults) isProberLearner() bool {
+	return slices.ContainsFunc(p, func(response *probeResponse) bool { return response.IsProberLearner })
+}
+
+// getMembership returns the newest committed membership.
+func (p probeResults) getMembership() (newest membership) {
+	for _, response := range p {
+		if response.Record.Membership.Version > newest.Version {
+			newest = response.Record.Membership
+		}
+	}
+	return newest
+}
+
+// listMemberships returns the newest committed membership and the proposed ones that may succeed it.
+func (p probeResults) listMemberships() []membership {
+	memberships := []membership{p.getMembership()}
+	for _, response := range p {
+		if response.Record.Proposed.Version > memberships[0].Version {
+			memberships = append(memberships, response.Record.Proposed)
+		}
+	}
+	return memberships
+}
+
+// listMembers returns the members of listMemberships, with duplicates.
+func (p probeResults) listMembers() (members []member) {
+	for _, candidate := range p.listMemberships() {
+		members = append(members, candidate.Members...)
+	}
+	return members
+}
+
+// listVoters returns the responses of the replicas that are voters in one of listMemberships.
+func (p probeResults) listVoters() (voters probeResults) {
+	for _, m := range p.listMembers() {
+		if response := p.getResponse(m.Node); m.isVoter() && response != nil && response.Record.ID == m.ID {
+			voters = append(voters, response)
+		}
+	}
+	return voters
+}
+
+// findMostAdvanced returns the response with the most advanced log, or a zero response if p is empty.
+func (p probeResults) findMostAdvanced() *probeResponse {
+	if len(p) == 0 {
+		return &probeResponse{}
+	}
+	return slices.MaxFunc(p, func(a, b *probeResponse) int {
+		return cmp.Or(a.Last.compare(b.Last), cmp.Compare(b.Node, a.Node))
+	})
+}
+
+// listMissingNodes returns, in order, the nodes of listMembers and of extraPeers that did not respond.
+func (p probeResults) listMissingNodes(extraPeers []Peer) (nodes []model.NodeID) {
+	for _, m := range p.listMembers() {
+		nodes = append(nodes, m.Node)
+	}
+	for _, peer := range extraPeers {
+		nodes = append(nodes, peer.Node)
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node model.NodeID) bool { return p.getResponse(node) != nil })
+}
+
+func (p probeResults) getHighestTerm() (term uint64) {
+	for _, response := range p {
+		term = max(term, response.Record.Term)
+	}
+	return term
+}

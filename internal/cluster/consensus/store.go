@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/notify"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Names within Config.Directory.
+const (
+	databaseName = "pebble"
+	// corruptionMarkerName is a file that makes the next start quarantine the database.
+	corruptionMarkerName = "CORRUPT"
+	quarantinePrefix     = "quarantine-"
+)
+
+const usageRefreshInterval = 5 * time.Second
+
+// store is the node's Pebble database. Its first error is permanent and stops the service.
+type store struct {
+	memoryBudget int64
+	diskBudget   int64
+	disk         vfs.FS
+	directory    string
+	logger       *slog.Logger
+	// failed signals that failure may be set.
+	failed notify.Signal
+
+	// database is set before the first write, which precedes all other uses.
+	database *pebble.DB
+	// hasQuarantine is true if directory holds a corrupt database.
+	hasQuarantine bool
+	failure       atomic.Pointer[error]
+	storedBytes   atomic.Int64
+	usageReadAt   time.Time
+
+	// commitMutex keeps writers out of Pebble after it has panicked with its locks held.
+	commitMutex sync.Mutex
+	hasPanicked bool
+	batchCount  uint64
+
+	readerMutex sync.Mutex
+	isClosed    bool
+	readers     sync.WaitGroup
+}
+
+func (s *store) getPath(name string) string { return s.disk.PathJoin(s.directory, name) }
+
+func isCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrCorruption)
+}
+
+func (s *store) getMarkerPath() string {
+	return s.disk.PathJoin(s.directory, databaseName, corruptionMarkerName)
+}
+
+func syncAndClose(file vfs.File, openError error) error {
+	if openError != nil {
+		return openError
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// recoverWriteFailure converts the panic with which Pebble reports a failed write into *err.
+func (s *store) recoverWriteFailure(err *error) {
+	if value := recover(); value != nil {
+		s.hasPanicked = true
+		*err = s.recordFailure(fmt.Errorf("pebble: %v", value))
+	}
+}
+
+// recordFailure records cause unless it is nil, and returns the store's first failure.
+func (s *store) recordFailure(cause error) error {
+	if cause != nil && s.failure.CompareAndSwap(nil, new(fmt.Errorf("raft store in %s: %w", s.directory, cause))) {
+		if isCorruption(cause) {
+			// Without the marker the next run detects the corruption again, so an error here is harmless.
+			_ = syncAndClose(s.disk.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified))
+			_ = host.SyncDirectory(s.disk, s.getPath(databaseName))
+		}
+		s.failed.NotifyOne()
+	}
+	return s.getFailure()
+}
+
+func (s *store) getFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// commitBatch applies and releases batch. Batches become durable in the order of their commits.
+func (s *store) commitBatch(batch *Batch, options *pebble.WriteOptions) error {
+	err := s.recordFailure(batch.err)
+	if err == nil {
+		err = s.startCommit(batch.writes, options)
+	}
+	if err == nil && options.Sync {
+		err = s.recordFailure(batch.writes.SyncWait())
+	}
+	if err != nil {
+		return err
+	}
+	return s.recordFailure(batch.writes.Close())
+}
+
+func (s *store) startCommit(writes *pebble.Batch, options *pebble.WriteOptions) (err error) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if err := s.recordFailure(s.addSequenceNumber(writes)); err != nil {
+		return err
+	}
+	defer s.recoverWriteFailure(&err)
+	if options.Sync {
+		return s.recordFailure(s.database.ApplyNoSyncWait(writes, options))
+	}
+	return s.recordFailure(s.database.Apply(writes, options))
+}
+
+// refreshUsage updates storedBytes. Only the log writer calls it.
+func (s *store) refreshUsage() {
+	if time.Since(s.usageReadAt) >= usageRefreshInterval {
+		s.usageReadAt = time.Now()
+		metrics := s.database.Metrics()
+		// Pebble v2.1 starts this counter at zero when it opens existing blob files. All files here are local.
+		metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
+		s.storedBytes.Store(int64(metrics.DiskSpaceUsage()))
+	}
+}
+
+// readSnapshot calls read with a consistent view of the database, which stays open meanwhile.
+func (s *store) readSnapshot(read func(pebble.Reader) error) error {
+	s.readerMutex.Lock()
+	if s.isClosed {
+		s.readerMutex.Unlock()
+		return errStopped
+	}
+	s.readers.Add(1)
+	s.readerMutex.Unlock()
+	defer s.readers.Done()
+	snapshot := s.database.NewSnapshot()
+	defer func() { _ = s.recordFailure(snapshot.Close()) }()
+	err := read(snapshot)
+	if isCorruption(err) { // Pebble raises no DataCorruption event for blob files.
+		return s.recordFailure(err)
+	}
+	return err
+}
+
+func (s *store) close() error {
+	s.readerMutex.Lock()
+	s.isClosed = true
+	s.readerMutex.Unlock()
+	s.readers.Wait()
+	if s.database == nil || s.hasPanicked {
+		return nil
+	}
+	return s.database.Close()
+}

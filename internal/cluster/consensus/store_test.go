@@ -1,0 +1,186 @@
+package consensus
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/testkit/simhost"
+)
+
+// After any bit flip the store is either quarantined or holds a prefix of its batches.
+func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
+	machine := simhost.NewWorld(1).GetMachine("node")
+	startStore := func() *store {
+		machine.Crash()
+		return &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	}
+	original := startStore()
+	require.NoError(t, original.openDatabase())
+	for index := range 3 {
+		if index == 1 {
+			// Reopening moves the first batch to a table and deletes its write-ahead log.
+			require.NoError(t, original.database.Close())
+			_, err := original.openExisting()
+			require.NoError(t, err)
+		}
+		batch := &Batch{writes: original.database.NewBatch()}
+		batch.Set(fmt.Append(nil, "x", index), nil)
+		require.NoError(t, original.commitBatch(batch, pebble.Sync))
+	}
+	require.NoError(t, original.close())
+	require.NoError(t, syncAndClose(original.disk.OpenDir("/raft/pebble/wal"))) // Makes that deletion durable.
+	snapshot, files := machine.TakeSnapshot(), machine.ListFiles()
+	for _, file := range files {
+		if strings.HasSuffix(file.Path, ".sst") {
+			continue // Tables are checked when they are read.
+		}
+		for offset := int64(0); offset < file.Size; offset += 1 + file.Size/100 {
+			machine.RestoreSnapshot(snapshot)
+			require.NoError(t, machine.FlipBit(file.Path, offset))
+			damaged := startStore()
+			_, err := damaged.openExisting()
+			require.NoError(t, err, "%s at offset %d", file.Path, offset)
+			keys := ""
+			if !damaged.hasQuarantine {
+				require.NoError(t, (&Reader{source: damaged.database}).Scan([]byte("x"), nil, func(key, _ []byte) (bool, error) {
+					keys += string(key)
+					return true, nil
+				}))
+			}
+			require.Contains(t, []string{"", "x0", "x0x1", "x0x1x2"}, keys, "%s at offset %d", file.Path, offset)
+			require.NoError(t, damaged.close())
+		}
+	}
+}
+
+// The first record of a MANIFEST lists the tables, and only the second has their last sequence number.
+func TestStoreWithDamagedManifestNeverHidesItsTables(t *testing.T) {
+	machine := simhost.NewWorld(1).GetMachine("node")
+	s := &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	require.NoError(t, s.database.Set([]byte("x"), nil, pebble.Sync))
+	for range 2 {
+		require.NoError(t, s.database.Close())
+		_, err := s.openExisting()
+		require.NoError(t, err)
+	}
+	require.False(t, s.hasQuarantine)
+	require.NoError(t, s.database.Close())
+	for _, file := range machine.ListFiles() {
+		if strings.Contains(file.Path, "/MANIFEST-") {
+			require.NoError(t, machine.FlipBit(file.Path, file.Size-1))
+		}
+	}
+	_, err := s.openExisting()
+	require.NoError(t, err)
+	require.True(t, s.hasQuarantine)
+	require.NoError(t, s.close())
+}
+
+func TestPowerLossWhileOpeningKeepsTheStore(t *testing.T) {
+	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	s := &store{disk: files, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	require.NoError(t, s.database.Set([]byte("x"), nil, pebble.Sync))
+	require.NoError(t, s.database.Close())
+	var crashedDisks []vfs.FS
+	// Pebble removes its old marker file between creating the new one and syncing their directory.
+	s.disk = errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for operation.Kind == errorfs.OpRemove && strings.Contains(operation.Path, "marker.") && len(crashedDisks) < 30 {
+			crashedDisks = append(crashedDisks, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		}
+		return nil
+	}))
+	_, err := s.openExisting()
+	require.NoError(t, err)
+	require.NoError(t, s.close())
+	require.NotEmpty(t, crashedDisks)
+	for _, disk := range crashedDisks {
+		restarted := &store{disk: disk, directory: s.directory, logger: s.logger}
+		_, err := restarted.openExisting()
+		require.NoError(t, err)
+		require.False(t, restarted.hasQuarantine)
+		require.NoError(t, restarted.close())
+	}
+}
+
+func TestUsageIncludesBlobFilesAfterRestart(t *testing.T) {
+	const valueSize = 1 << 20
+	s := &store{disk: vfs.NewMem(), directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	require.NoError(t, s.database.Set([]byte("x"), make([]byte, valueSize), pebble.Sync))
+	require.NoError(t, s.database.Flush())
+	// The first restart deletes the write-ahead log that also holds the value.
+	for range 2 {
+		require.NoError(t, s.database.Close())
+		_, err := s.openExisting()
+		require.NoError(t, err)
+	}
+	s.refreshUsage()
+	require.InEpsilon(t, valueSize, s.storedBytes.Load(), 0.1)
+	require.NoError(t, s.close())
+}
+
+// lockObserver calls onLock whenever Pebble opens a database.
+type lockObserver struct {
+	vfs.FS
+	onLock func()
+}
+
+func (o lockObserver) Lock(name string) (io.Closer, error) {
+	o.onLock()
+	return o.FS.Lock(name)
+}
+
+func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
+	machine := simhost.NewWorld(1).GetMachine("node")
+	s := &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	batch := &Batch{writes: s.database.NewBatch()}
+	batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{ID: 1}))
+	require.NoError(t, s.commitBatch(batch, pebble.Sync))
+	snapshot := machine.TakeSnapshot()
+	require.NoError(t, s.database.Close())
+	machine.Crash()
+	machine.RestoreSnapshot(snapshot)
+	openCount := 0
+	s.disk = lockObserver{FS: machine.Start().Disk, onLock: func() {
+		if openCount++; openCount == 2 {
+			assert.NoError(t, machine.FlipBit("/raft/pebble/wal/000002.log", 40))
+		}
+	}}
+	records, err := s.openExisting()
+	require.NoError(t, err)
+	require.Empty(t, records)
+	require.Zero(t, s.batchCount)
+	require.NoError(t, s.close())
+}
+
+func TestMissingBlobFileIsCorruption(t *testing.T) {
+	s := &store{disk: vfs.NewMem(), directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, s.openDatabase())
+	require.NoError(t, s.database.Set([]byte("x"), make([]byte, 1<<20), pebble.Sync))
+	require.NoError(t, s.database.Flush())
+	names, err := s.disk.List("/raft/pebble")
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".blob") {
+			require.NoError(t, s.disk.Remove("/raft/pebble/"+name))
+		}
+	}
+	_, err = (&Reader{source: s.database}).Get([]byte("x"))
+	require.Error(t, err)
+	require.ErrorIs(t, s.getFailure(), pebble.ErrCorruption)
+	require.NoError(t, s.close())
+}

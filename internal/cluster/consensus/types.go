@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"errors"
+
+	"flowdedup/internal/platform/model"
+)
+
+// MaxCommandSize is the size limit of one proposed command, in bytes.
+const MaxCommandSize = 16 << 20
+
+var (
+	// ErrNotLeader means that this node does not lead the group, and that the operation had no effect.
+	ErrNotLeader = errors.New("this node is not the leader of the Raft group")
+	// ErrOutcomeUnknown means that leadership ended after the command was appended. It may still commit.
+	ErrOutcomeUnknown = errors.New("leadership ended before the command was applied")
+)
+
+// GroupID identifies a Raft group within the cluster.
+type GroupID uint32
+
+// MetadataGroup is the group that holds the cluster metadata.
+const MetadataGroup GroupID = 0
+
+// GetShardGroup returns the group that holds a registry shard.
+func GetShardGroup(shard model.Shard) GroupID { return GroupID(shard) + 1 }
+
+// Peer identifies the data directory of a node, and how to reach it.
+type Peer struct {
+	Node    model.NodeID
+	StoreID uint64
+	Address string
+}
+
+// Placement is the caller's declaration of where a group's replicas belong.
+type Placement struct {
+	// Founders are the initial replicas. Every node that sets them must pass the same nodes and store
+	// IDs, for the life of the cluster. A node whose replica exists already, or that is not a founder,
+	// may omit them.
+	Founders []Peer
+	// Desired lists the nodes that should hold a replica, in order of preference as leader. Store IDs are
+	// ignored. If it is empty, the group keeps its current nodes.
+	Desired []Peer
+	// Down lists nodes that must not lead. Such a node may be cut off from new placements, so the other
+	// voters ask it for leadership.
+	Down []model.NodeID
+	// Readded lists the nodes that have joined under the ID of a removed node. A membership that still
+	// names such a node has its old address. Store IDs are ignored.
+	Readded []Peer
+	// ListPendingWitnesses, if set, returns the nodes that may know a newer placement than this one. While there
+	// are any, only a majority of current voters validates a restarted replica. It is called after
+	// StateMachine.Load, and must not block.
+	ListPendingWitnesses func() []model.NodeID
+}
+
+// StateMachine is the replicated state of one group. Its methods are called from one goroutine at
+// a time. An error from any of them stops the node, so a rejected command is a result, not an error.
+type StateMachine interface {
+	// Load replaces all in-memory state with the content of reader, which is valid during the call.
+	// It is called when the replica starts, after a snapshot is installed, and with an empty reader
+	// after the replica is deleted.
+	Load(reader *Reader) error
+	// Apply executes a committed command deterministically. It may retain command but not modify it.
+	// On the proposing node, Propose returns result.
+	Apply(batch *Batch, command []byte) (result any, err error)
+	// ApplyLoss is called, in log order on every replica, where a forced reconfiguration took effect.
+	// Commands that were committed before it may be missing from the state.
+	ApplyLoss(batch *Batch) error
+	// Flush is called after one or more calls of Apply or ApplyLoss, just before batch commits
+	// atomically with the applied index. It writes the state that Apply changed only in memory.
+	Flush(batch *Batch) error
+}
+
+// GroupStatus is one node's view of a group.
+type GroupStatus struct {
+	Group GroupID
+	// HasReplica is false if this node holds no replica. The other fields are then zero.
+	HasReplica bool
+	IsLeader   bool
+	// Leader is empty if no leader is known.
+	Leader       model.NodeID
+	Term         uint64
+	AppliedIndex uint64
+	Replicas     []ReplicaStatus
+	// IsSettled is true on a leader whose replicas are exactly the desired nodes, all active voters.
+	IsSettled bool
+	// WaitingFor describes what keeps the group from being available or settled, or is empty.
+	WaitingFor string
+}
+
+// ReplicaStatus describes one member of a group.
+type ReplicaStatus struct {
+	Peer
+	IsLearner bool
+}

@@ -1,0 +1,121 @@
+package metadata
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// slewDivisor limits the correction toward the wall clocks to 1% of elapsed time.
+	slewDivisor = 100
+	// skewTolerance is the median skew below which cluster time is not corrected.
+	skewTolerance = 5 * time.Millisecond
+	// stepThreshold is the median skew above which cluster time jumps forward instead of slewing.
+	stepThreshold = 10 * time.Second
+	// minStepInterval keeps skews that were measured before a jump from causing another.
+	minStepInterval = time.Minute
+)
+
+// clusterClock derives cluster time from the monotonic clock. Its readings are durations since the
+// Unix epoch, because corrections need a finer resolution than model.Time.
+type clusterClock struct {
+	source host.Clock
+
+	mutex sync.Mutex
+	// offset is cluster time minus monotonic time, or zero before the first synchronization.
+	offset time.Duration
+	// latest is the highest reading returned. After offset decreases, readings stay at it for a while.
+	latest     time.Duration
+	nextStepAt time.Duration
+}
+
+func convertToTime(reading time.Duration) model.Time { return model.Time(reading.Milliseconds()) }
+
+func convertToReading(t model.Time) time.Duration { return t.Sub(0) }
+
+// getReading returns cluster time, or zero before the first synchronization.
+func (c *clusterClock) getReading() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.offset != 0 {
+		c.latest = max(c.latest, c.source.GetMonotonicTime()+c.offset)
+	}
+	return c.latest
+}
+
+// getReadingAt returns the cluster time that corresponds to monotonicTime under the current offset.
+func (c *clusterClock) getReadingAt(monotonicTime time.Duration) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return monotonicTime + c.offset
+}
+
+func (c *clusterClock) getWallReading() time.Duration {
+	return time.Duration(c.source.GetWallTime().UnixNano())
+}
+
+// applyLeaderReading makes the smallest correction that puts the clock in [reading, reading+uncertainty]
+// at the monotonic time receivedAt. A delayed sample has a wide range and therefore changes nothing.
+func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	lowest := reading - receivedAt
+	c.offset = clamp(c.offset, lowest, lowest+uncertainty)
+}
+
+// advanceTo sets the clock to reading unless it is later already.
+func (c *clusterClock) advanceTo(reading time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.offset = max(c.offset, reading-c.source.GetMonotonicTime())
+}
+
+// correctSkew moves the clock toward the median of skews, each a wall clock minus cluster time.
+// elapsed is the time since the previous correction.
+func (c *clusterClock) correctSkew(skews []time.Duration, elapsed time.Duration) {
+	slices.Sort(skews)
+	// Of two middle values the one nearer to zero counts, so that a correction needs a majority.
+	correction := clamp(0, getLowerMedian(skews), skews[len(skews)/2])
+	if correction.Abs() < skewTolerance {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := c.source.GetMonotonicTime(); correction >= stepThreshold && now >= c.nextStepAt {
+		c.nextStepAt = now + minStepInterval
+	} else {
+		correction = clamp(correction, -elapsed/slewDivisor, elapsed/slewDivisor)
+	}
+	c.offset += correction
+}
+
+// chooseStartReading returns cluster time for a leader that has none: that of the members that still
+// have one, or else their median wall clock. It is never below committed, and wall clocks below
+// committed are ignored, since they are known to be wrong.
+func chooseStartReading(committed time.Duration, pings []*pingResponse) time.Duration {
+	var clusterReadings, wallReadings []time.Duration
+	for _, ping := range pings {
+		if ping.ClusterReading != 0 {
+			clusterReadings = append(clusterReadings, ping.ClusterReading)
+		}
+		wallReadings = append(wallReadings, ping.WallReading)
+	}
+	if len(clusterReadings) > 0 {
+		return max(committed, slices.Max(clusterReadings))
+	}
+	plausible := slices.DeleteFunc(wallReadings, func(reading time.Duration) bool { return reading < committed })
+	if len(plausible) == 0 || 2*len(plausible) < len(pings) {
+		return committed
+	}
+	return getLowerMedian(plausible)
+}
+
+// getLowerMedian sorts values, which must not be empty, and returns the lower middle element.
+func getLowerMedian[Value ~int64](values []Value) Value {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

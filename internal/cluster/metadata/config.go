@@ -1,0 +1,38 @@
+package metadata
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+// Config configures a Service.
+type Config struct {
+	Host host.Host
+	// Directory must exist. The Service stores in it the file "cluster", which names the cluster.
+	Directory string
+	// Self describes this node. IsDown and IsDraining are ignored.
+	Self Member
+	// Seeds lists peer addresses of the cluster. The nodes at the first three create the cluster, so
+	// these three must have the same first three entries. Other nodes need only one live seed.
+	Seeds []string
+	// Settings holds the values that the operator specified. A zero field takes its default in a new
+	// cluster and the cluster's value otherwise. A conflicting value makes Run fail.
+	Settings model.Settings
+	// Limits, TagKeys, NameRules and ExpectedNodeCount apply only if this node creates the cluster.
+	// Zero values select the defaults. A TagKeys that is empty but not nil selects no keys.
+	Limits            model.Limits
+	TagKeys           []string
+	NameRules         []model.NameRule
+	ExpectedNodeCount int
+	// Consensus hosts the Raft groups. The Service opens the metadata group and places all groups.
+	Consensus *consensus.Service
+	Transport *transport.Transport
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+}

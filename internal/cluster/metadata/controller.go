@@ -1,0 +1,235 @@
+package metadata
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// downTimeout is the heartbeat age at which a member is marked down.
+	downTimeout = 3 * time.Second
+	// reconnectAllowance extends downTimeout after a leader change, because a node first has to time
+	// out on the previous leader.
+	reconnectAllowance = leaderCallTimeout
+	// replacementDelay is how long a member is down before its replicas and copies are recreated.
+	replacementDelay = 20 * time.Second
+
+	// Every node pulls from every other when the frontier advances, so the step grows with the cluster.
+	frontierStepPerNode = 20 * time.Millisecond
+	maxFrontierStep     = 5 * time.Second
+	// frontierDelay keeps one whole epoch between the frontier and the current epoch, so that a node
+	// whose clock is slightly behind can append to a stream that it has just opened.
+	frontierDelay = 2
+)
+
+// controller holds what one leader has learned from heartbeats, and derives state changes from it.
+// It does no I/O and is not safe for concurrent use. Its times are readings of the monotonic clock.
+type controller struct {
+	logger *slog.Logger
+	nodes  map[model.NodeID]*observedNode
+	shards map[model.Shard]*observedShard
+	groups map[consensus.GroupID]observedGroup
+	// copyStalls has an entry for each sealed stream.
+	copyStalls map[model.StreamID]stallDetector
+
+	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
+	detectsFailuresFrom time.Duration
+	lastJoinAt          time.Duration
+	lastFullBudgetAt    time.Duration
+	// searchTime is the extension of the heartbeat timeout for the cluster's size at the last control step.
+	searchTime time.Duration
+}
+
+// observedNode describes the registered process of a member.
+type observedNode struct {
+	process model.Process
+	// hasReported is false until the first heartbeat. lastSeenAt is then the time of registration.
+	hasReported bool
+	isStopped   bool
+	lastSeenAt  time.Duration
+	lastLiveAt  time.Duration
+	// failedPingAt is when the last unanswered ping was sent.
+	failedPingAt time.Duration
+	// resumedAt is the time of the last heartbeat that followed over downTimeout of silence, or zero.
+	resumedAt time.Duration
+	// clockSkew is the node's wall clock minus cluster time. takeSkews resets uncorrectedSkew.
+	clockSkew, uncorrectedSkew time.Duration
+	// status has its Partitions in ascending order.
+	status         NodeStatus
+	detours        []string
+	assembly       stallDetector
+	suspendedUntil time.Duration
+	// slowDiskUntil is the time before which the node's disk counts as slow.
+	slowDiskUntil time.Duration
+	// unverifiedUntil is the time before which a group's report may describe the node's previous process.
+	unverifiedUntil time.Duration
+}
+
+type observedShard struct {
+	ShardProgress
+	materializer stallDetector
+}
+
+type observedGroup struct {
+	groupReport
+	leader     model.NodeID
+	reportedAt time.Duration
+}
+
+func newController(logger *slog.Logger, now time.Duration) *controller {
+	c := &controller{
+		logger: logger, nodes: map[model.NodeID]*observedNode{}, shards: map[model.Shard]*observedShard{},
+		groups: map[consensus.GroupID]observedGroup{}, copyStalls: map[model.StreamID]stallDetector{},
+		lastFullBudgetAt: now,
+	}
+	c.delayFailureDetection(now)
+	return c
+}
+
+// delayFailureDetection gives the members time to reach a leader that was not receiving heartbeats.
+func (c *controller) delayFailureDetection(now time.Duration) {
+	c.detectsFailuresFrom = now + downTimeout + reconnectAllowance
+}
+
+// observeNode returns the record of a registered process, creating it if necessary.
+func (c *controller) observeNode(process model.Process, now time.Duration) *observedNode {
+	node := c.nodes[process.Node]
+	if node == nil {
+		c.lastJoinAt = now
+	}
+	if node == nil || node.process != process {
+		isRestart := node != nil
+		node = &observedNode{process: process, lastSeenAt: now, lastLiveAt: now}
+		if isRestart {
+			node.unverifiedUntil = now + downTimeout
+		}
+		c.nodes[process.Node] = node
+	}
+	return node
+}
+
+func (c *controller) observeShard(shard model.Shard) *observedShard {
+	if c.shards[shard] == nil {
+		c.shards[shard] = &observedShard{}
+	}
+	return c.shards[shard]
+}
+
+// recordHeartbeat stores the heartbeat of a registered process.
+func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duration) {
+	node := c.observeNode(request.Process, now)
+	if node.hasReported && now-node.lastSeenAt > downTimeout+c.getSearchAllowance(node) {
+		node.resumedAt = now
+	}
+	node.hasReported, node.lastSeenAt = true, now
+	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
+	node.isStopped = node.isStopped || request.IsStopping
+	node.status, node.detours = request.Status, request.Detours
+	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {
+		return cmp.Compare(a.Partition, b.Partition)
+	})
+	for _, progress := range request.Status.Shards {
+		shard := c.observeShard(progress.Shard)
+		shard.Reported = max(shard.Reported, progress.Reported)
+		shard.CompleteCursor = max(shard.CompleteCursor, progress.CompleteCursor)
+		shard.Cursor = max(shard.Cursor, progress.Cursor)
+	}
+	for _, report := range request.Groups {
+		if known := c.groups[report.Group]; report.Term >= known.Term || now-known.reportedAt > downTimeout {
+			c.groups[report.Group] = observedGroup{groupReport: report, leader: request.Process.Node, reportedAt: now}
+		}
+	}
+}
+
+// findProgress returns the progress that node last reported for partition.
+func (c *controller) findProgress(node model.NodeID, partition model.Partition) (PartitionProgress, bool) {
+	if observed := c.nodes[node]; observed != nil {
+		index, isFound := slices.BinarySearchFunc(observed.status.Partitions, partition,
+			func(progress PartitionProgress, target model.Partition) int {
+				return cmp.Compare(progress.Partition, target)
+			})
+		if isFound {
+			return observed.status.Partitions[index], true
+		}
+	}
+	return PartitionProgress{}, false
+}
+
+// updateState runs one control step on a cloned state whose Time is current.
+func (c *controller) updateState(state *State, now time.Duration) {
+	c.updateLiveness(state, now)
+	c.markFillingDisks(state)
+	advanceFrontier(state)
+	c.advanceCursors(state)
+	c.updateGroupLeaders(state)
+	c.suspendStalledNodes(state, now)
+	c.completeHandovers(state)
+	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }
+	if !c.isAwaitingMembers(state, now) {
+		c.spreadReplays(state, isAssembler)
+		placePartitions(state, newCandidatePool(state, isAssembler, (*Member).isActive, (*Member).isLive))
+	}
+	c.placeGroups(state, now)
+	c.maintainStreams(state, now)
+	c.updateRefusal(state, now)
+	state.pruneHistory()
+	state.deleteLeavingMembers()
+}
+
+// GetFrontierStep returns the number of epochs by which the frontier advances at a time.
+func (s *State) GetFrontierStep() model.Epoch {
+	step := min(time.Duration(len(s.Members))*frontierStepPerNode, maxFrontierStep)
+	return max(1, model.Epoch(step/s.Settings.EpochLength))
+}
+
+// GetStepEnd returns the first epoch at or after epoch at which the frontier can stop.
+func (s *State) GetStepEnd(epoch model.Epoch) model.Epoch {
+	step := s.GetFrontierStep()
+	return (epoch + step - 1) / step * step
+}
+
+func advanceFrontier(state *State) {
+	limit := state.Settings.GetEpoch(state.Time) - frontierDelay
+	state.Frontier = max(state.Frontier, state.GetStepEnd(limit+1)-state.GetFrontierStep())
+}
+
+func (c *controller) advanceCursors(state *State) {
+	lowest := c.observeShard(0).ShardProgress
+	for index := range state.Shards {
+		shard := c.observeShard(model.Shard(index))
+		lowest.Reported = min(lowest.Reported, shard.Reported)
+		lowest.CompleteCursor = min(lowest.CompleteCursor, shard.CompleteCursor)
+		lowest.Cursor = min(lowest.Cursor, shard.Cursor)
+	}
+	state.Reported = max(state.Reported, lowest.Reported)
+	state.CompleteCursor = max(state.CompleteCursor, lowest.CompleteCursor)
+	state.Cursor = max(state.Cursor, lowest.Cursor)
+	state.AdvanceIndexWatermark()
+}
+
+func (c *controller) updateGroupLeaders(state *State) {
+	for id, group := range state.iterateGroups {
+		if observed := c.groups[id]; state.Members[observed.leader] != nil {
+			group.Leader = observed.leader
+			group.Voters = slices.DeleteFunc(sortNodes(observed.Voters), func(node model.NodeID) bool {
+				return state.Members[node] == nil
+			})
+		}
+	}
+}
+
+// takeSkews returns the clock skew that each member has reported since the previous call, or zero,
+// so that no report is corrected for twice.
+func (c *controller) takeSkews() []time.Duration {
+	skews := make([]time.Duration, 0, len(c.nodes))
+	for _, node := range c.nodes {
+		skews = append(skews, node.uncorrectedSkew)
+		node.uncorrectedSkew = 0
+	}
+	return skews
+}

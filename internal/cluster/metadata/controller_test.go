@@ -1,0 +1,311 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+func TestNewLeaderWaitsBeforeMarkingMembersDown(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	loop.dropHeartbeats("node2")
+	loop.runSteps(5)
+	require.True(t, loop.state.Members["node2"].IsDown)
+
+	loop.controller = newController(loop.controller.logger, loop.now)
+	loop.dropHeartbeats("node1", "node2")
+	loop.runSteps(4)
+	require.False(t, loop.state.Members["node1"].IsDown)
+	require.True(t, loop.state.Members["node2"].IsDown)
+	loop.runSteps(1)
+	require.True(t, loop.state.Members["node1"].IsDown)
+}
+
+func TestFailedDiskMarksMemberDown(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		request.Status.IsDiskFailed = request.Process.Node == "node1"
+		return true
+	}
+	loop.runSteps(1)
+	require.True(t, loop.state.Members["node1"].IsDown)
+	require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
+}
+
+func TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	// isMarkedDown runs stepCount steps in which only the nodes of latencies send heartbeats.
+	isMarkedDown := func(stepCount int, latencies map[model.NodeID]time.Duration) bool {
+		loop.editHeartbeat = func(request *heartbeatRequest) (isSent bool) {
+			request.Status.WriteLatency, isSent = latencies[request.Process.Node]
+			return isSent
+		}
+		loop.runSteps(stepCount)
+		return loop.state.Members["node1"].IsDown
+	}
+	const fast, slow = 5 * time.Millisecond, time.Second
+	require.True(t, isMarkedDown(1, map[model.NodeID]time.Duration{"node0": fast, "node1": slow, "node2": fast}))
+	require.False(t, isMarkedDown(5, map[model.NodeID]time.Duration{"node0": fast, "node1": slow}))
+	require.True(t, isMarkedDown(20, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
+	require.False(t, isMarkedDown(10, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
+	require.False(t, isMarkedDown(5, map[model.NodeID]time.Duration{"node0": slow, "node1": slow, "node2": fast}))
+}
+
+func TestCursorsDoNotDecreaseUnderNewLeader(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	loop.runSteps(60)
+	cursor := loop.state.Cursor
+	require.Greater(t, cursor, loop.state.Settings.Origin)
+	loop.controller = newController(loop.controller.logger, loop.now)
+	loop.dropHeartbeats("node0")
+	loop.runSteps(2)
+	require.Equal(t, cursor, loop.state.Cursor)
+	require.Empty(t, loop.state.Refusal)
+}
+
+func TestFrontierStepGrowsWithCluster(t *testing.T) {
+	t.Parallel()
+	for nodeCount, expectedStep := range map[int]model.Epoch{3: 1, 64: 1, 200: 4, 1000: 5} {
+		state := newTestState(t, nodeCount)
+		for range 20 {
+			previous := state.Frontier
+			state.Time = state.Time.Add(time.Second)
+			advanceFrontier(state)
+			require.Contains(t, []model.Epoch{previous, previous + expectedStep}, state.Frontier)
+			distance := state.Settings.GetEpoch(state.Time) - state.Frontier
+			require.True(t, distance >= 2 && distance < 2+expectedStep, "distance %d", distance)
+		}
+	}
+}
+
+func TestBacklogOnEveryShardSuspendsNoNode(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		for index := range request.Status.Shards {
+			shard := &request.Status.Shards[index]
+			if shard.CompleteCursor = shard.Reported.Add(-time.Minute); request.Process.Node == "node1" {
+				shard.CompleteCursor = 0
+			}
+		}
+		return true
+	}
+	for range 150 {
+		loop.runSteps(1)
+		require.NotZero(t, loop.state.countLoads()["node1"].partitionCount)
+	}
+}
+
+func TestStalledNodeLosesPartitionsAndLeadership(t *testing.T) {
+	t.Parallel()
+	for name, stall := range map[string]func(*NodeStatus){
+		"assembly": func(status *NodeStatus) { status.Partitions = nil },
+		"materializer": func(status *NodeStatus) {
+			for index := range status.Shards {
+				status.Shards[index].CompleteCursor = 0
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			loop := startControlLoop(t, newTestState(t, 4))
+			loop.runSteps(40)
+			loop.editHeartbeat = func(request *heartbeatRequest) bool {
+				if request.Process.Node == "node1" {
+					stall(&request.Status)
+				}
+				return true
+			}
+			loop.runSteps(30)
+			require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
+			for _, group := range loop.state.Shards {
+				require.NotEqual(t, model.NodeID("node1"), group.Leader)
+			}
+			loop.editHeartbeat = nil
+			loop.runSteps(65)
+			require.Equal(t, 64, loop.state.countLoads()["node1"].partitionCount)
+		})
+	}
+}
+
+func TestStallOfABusyNodeHasALongerTimeout(t *testing.T) {
+	t.Parallel()
+	for _, busyNodes := range [][]model.NodeID{{"node1"}, {"node0", "node2"}} {
+		loop := startControlLoop(t, newTestState(t, 4))
+		loop.runSteps(40)
+		loop.editHeartbeat = func(request *heartbeatRequest) bool {
+			if request.Status.IsBusy = slices.Contains(busyNodes, request.Process.Node); request.Process.Node == "node1" {
+				request.Status.Partitions = nil
+			}
+			return true
+		}
+		loop.runSteps(30)
+		require.Equal(t, 64, loop.state.countLoads()["node1"].partitionCount)
+		loop.runSteps(10)
+		require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
+	}
+}
+
+func TestReplayCountsAsProgressWhileOtherPartitionsWait(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 4))
+	loop.runSteps(40)
+	waiting := buildCurrentStatus(loop.state, "node1").Partitions
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		if request.Process.Node == "node1" {
+			request.Status.Partitions = slices.Clone(waiting)
+			request.Status.Partitions[1].Epoch = loop.state.Frontier - 100
+		}
+		return true
+	}
+	loop.runSteps(40)
+	require.Equal(t, 64, loop.state.countLoads()["node1"].partitionCount)
+}
+
+func TestLargeClusterSuspendsFewNodesAtOnce(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 100))
+	loop.runSteps(40)
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		if request.Process.Node > "node7" {
+			request.Status.Partitions = nil
+		}
+		return true
+	}
+	loop.runSteps(30)
+	suspended := slices.DeleteFunc(loop.state.listMembers(), func(member *Member) bool {
+		return !loop.controller.isSuspended(member, loop.now)
+	})
+	require.Len(t, suspended, maxSuspendedCount)
+}
+
+func TestLargeClusterAllowsForRetryDelaysBeforeMarkingMembersDown(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 500))
+	loop.dropHeartbeats("node9")
+	loop.runSteps(6)
+	require.False(t, loop.state.Members["node9"].IsDown)
+	loop.runSteps(3)
+	require.True(t, loop.state.Members["node9"].IsDown)
+}
+
+func TestClusterWideStallMovesNothing(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 4))
+	expected := loop.state.Partitions
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		request.Status = NodeStatus{}
+		return true
+	}
+	loop.runSteps(60)
+	require.Equal(t, expected, loop.state.Partitions)
+}
+
+func TestRefusal(t *testing.T) {
+	t.Parallel()
+	editShards := func(edit func(*ShardProgress)) func(*heartbeatRequest) {
+		return func(request *heartbeatRequest) {
+			for index := range request.Status.Shards {
+				edit(&request.Status.Shards[index])
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		edit           func(*heartbeatRequest)
+		expectedReason string
+	}{
+		"assembly lag":      {func(r *heartbeatRequest) { r.Status = NodeStatus{} }, "trace assembly"},
+		"materializer lag":  {editShards(func(p *ShardProgress) { p.CompleteCursor = 0 }), "storing representatives"},
+		"full store":        {func(r *heartbeatRequest) { r.Status.IsStoreFull = true }, "byte budget"},
+		"full assembler":    {func(r *heartbeatRequest) { r.Status.IsAssemblyFull = true }, "memory budget"},
+		"incomplete shapes": {editShards(func(p *ShardProgress) { p.Cursor = 0 }), "^$"},
+		"one full disk":     {func(r *heartbeatRequest) { r.Status.IsStoreFull = r.Process.Node == "node0" }, "^$"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			loop := startControlLoop(t, newTestState(t, 3))
+			loop.runSteps(40)
+			loop.editHeartbeat = func(request *heartbeatRequest) bool {
+				test.edit(request)
+				return true
+			}
+			loop.runSteps(70)
+			require.Regexp(t, test.expectedReason, loop.state.Refusal)
+			loop.editHeartbeat = nil
+			loop.runSteps(4)
+			require.Empty(t, loop.state.Refusal)
+		})
+	}
+}
+
+// delayProgress makes the partitions of nodes, and therefore all shards, lag by delay.
+func (l *controlLoop) delayProgress(delay time.Duration, nodes ...model.NodeID) {
+	l.editHeartbeat = func(request *heartbeatRequest) bool {
+		for index, progress := range request.Status.Partitions {
+			if slices.Contains(nodes, request.Process.Node) {
+				request.Status.Partitions[index].Reported = progress.Reported.Add(-delay)
+			}
+		}
+		for index, progress := range request.Status.Shards {
+			cursor := progress.Cursor.Add(-delay)
+			request.Status.Shards[index] = ShardProgress{Shard: progress.Shard, Reported: cursor, CompleteCursor: cursor}
+		}
+		return true
+	}
+}
+
+func TestRefusalForLagHasHysteresis(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	getRefusal := func(delay time.Duration) string {
+		loop.delayProgress(delay, "node0", "node1", "node2")
+		loop.runSteps(60)
+		return loop.state.Refusal
+	}
+	require.Empty(t, getRefusal(maxExcessLag))
+	require.Equal(t, assemblyLagReason, getRefusal(maxExcessLag+10*time.Second))
+	require.Equal(t, assemblyLagReason, getRefusal(resumeExcessLag+10*time.Second))
+	require.Empty(t, getRefusal(resumeExcessLag))
+	require.Empty(t, getRefusal(maxExcessLag))
+}
+
+func TestIncompleteShapesWaitForBacklogOfCompleteFlows(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	state := loop.state.clone()
+	state.Reported = state.CompleteCursor.Add(2 * maxCompleteBacklog)
+	loop.controller.updateRefusal(state, loop.now)
+	require.True(t, state.DefersIncompleteShapes)
+}
+
+func TestTakeoverDelayCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	loop.delayProgress(30*time.Second, "node0")
+	for range 120 {
+		loop.runSteps(1)
+		require.Empty(t, loop.state.Refusal)
+	}
+}
+
+func BenchmarkControlStepWith1000Nodes(b *testing.B) {
+	loop := startControlLoop(b, newTestState(b, 1000))
+	for node, member := range loop.state.Members {
+		for _, follower := range loop.state.ListFollowers(node)[:2] {
+			_, err := loop.state.openStream(member.Process, follower.Process)
+			require.NoError(b, err)
+		}
+	}
+	for b.Loop() {
+		next := loop.state.clone()
+		loop.controller.updateState(next, loop.now)
+		encodeDelta(loop.state, next)
+	}
+	b.ReportMetric(float64(len(encodeSnapshot(loop.state))), "snapshot-bytes")
+}

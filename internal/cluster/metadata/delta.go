@@ -1,0 +1,200 @@
+package metadata
+
+import (
+	"fmt"
+	"reflect"
+
+	"github.com/klauspost/compress/s2"
+
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
+)
+
+// formatVersion is the first byte of every stored or replicated value. See docs/formats/metadata.md.
+const formatVersion = 1
+
+func encodeVersioned(value any) []byte {
+	return append([]byte{formatVersion}, s2.Encode(nil, codec.Encode(value))...)
+}
+
+func decodeVersioned(data []byte, destination any) error {
+	if len(data) == 0 {
+		return fmt.Errorf("decode %T: the value is empty", destination)
+	}
+	if data[0] != formatVersion {
+		return fmt.Errorf("unsupported metadata format version %d: this build supports version %d", data[0], formatVersion)
+	}
+	encoded, err := s2.Decode(nil, data[1:])
+	if err != nil {
+		return fmt.Errorf("decompress %T: %w", destination, err)
+	}
+	return codec.Decode(encoded, destination)
+}
+
+// delta is the difference between two versions of the state. With a BaseVersion of zero it is a
+// snapshot, which replaces any older version.
+type delta struct {
+	BaseVersion    uint64
+	Version        uint64
+	Time           model.Time
+	Frontier       model.Epoch
+	Reported       model.Time
+	CompleteCursor model.Time
+	Cursor         model.Time
+	LastStreamID   model.StreamID
+	IndexWatermark model.Epoch `cbor:",omitempty"`
+
+	Refusal                string     `cbor:",omitempty"`
+	FailoverTime           model.Time `cbor:",omitempty"`
+	DefersIncompleteShapes bool       `cbor:",omitempty"`
+
+	// The remaining fields hold only what changed. A nil map value deletes its key.
+	Configuration *configuration             `cbor:",omitempty"`
+	MetadataGroup *Group                     `cbor:",omitempty"`
+	Members       map[model.NodeID]*Member   `cbor:",omitempty"`
+	Streams       map[model.StreamID]*Stream `cbor:",omitempty"`
+	Partitions    map[int]Assignment         `cbor:",omitempty"`
+	Shards        map[int]Group              `cbor:",omitempty"`
+}
+
+// configuration holds the fields of State that rarely change.
+type configuration struct {
+	ClusterID         uint64
+	Settings          model.Settings
+	Limits            model.Limits
+	Identity          model.IdentityHistory
+	ExpectedNodeCount int
+	Removed           []Replica
+	Losses            []model.TimeRange
+}
+
+func (s *State) getConfiguration() configuration {
+	return configuration{s.ClusterID, s.Settings, s.Limits, s.Identity, s.ExpectedNodeCount, s.Removed, s.Losses}
+}
+
+func (s *State) setConfiguration(c configuration) {
+	s.ClusterID, s.Settings, s.Limits, s.Identity = c.ClusterID, c.Settings, c.Limits, c.Identity
+	s.ExpectedNodeCount, s.Removed, s.Losses = c.ExpectedNodeCount, c.Removed, c.Losses
+	if s.Partitions == nil {
+		s.Partitions = make([]Assignment, c.Settings.PartitionCount)
+		s.Shards = make([]Group, c.Settings.ShardCount)
+	}
+}
+
+// encodeSnapshot returns the delta that builds state from nothing.
+func encodeSnapshot(state *State) []byte { return encodeDelta(&State{}, state) }
+
+// encodeDelta returns the delta that turns base into next.
+func encodeDelta(base, next *State) []byte { return encodeVersioned(newDelta(base, next)) }
+
+func newDelta(base, next *State) *delta {
+	return &delta{
+		BaseVersion: base.Version, Version: next.Version, Time: next.Time, Frontier: next.Frontier,
+		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
+		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
+		DefersIncompleteShapes: next.DefersIncompleteShapes,
+		FailoverTime:           next.FailoverTime,
+
+		Configuration: diffValues(base.getConfiguration(), next.getConfiguration()),
+		MetadataGroup: diffValues(base.MetadataGroup, next.MetadataGroup),
+		Members:       diffMaps(base.Members, next.Members),
+		Streams:       diffMaps(base.Streams, next.Streams),
+		Partitions:    diffSlices(base.Partitions, next.Partitions),
+		Shards:        diffSlices(base.Shards, next.Shards),
+	}
+}
+
+// isRoutine reports whether d changes nothing in base on which a node must act promptly.
+func (d *delta) isRoutine(base *State) bool {
+	return d.Frontier == base.Frontier && d.Refusal == "" && base.Refusal == "" && d.Configuration == nil &&
+		d.MetadataGroup == nil && len(d.Members)+len(d.Streams)+len(d.Partitions)+len(d.Shards) == 0
+}
+
+// applyDeltas returns the result of applying encodedDeltas in order to base. It skips those that do
+// not continue the state, and returns base itself if it skips all.
+func applyDeltas(base *State, encodedDeltas ...[]byte) (*State, error) {
+	state := base
+	for _, encoded := range encodedDeltas {
+		var change delta
+		if err := decodeVersioned(encoded, &change); err != nil {
+			return nil, err
+		}
+		switch {
+		case change.BaseVersion == 0 && change.Version > state.Version:
+			state = new(State).clone()
+		case change.BaseVersion != state.Version:
+			continue
+		case state == base:
+			state = base.clone()
+		}
+		change.applyTo(state)
+	}
+	return state, nil
+}
+
+func (d *delta) applyTo(state *State) {
+	state.Version, state.Time, state.Frontier = d.Version, d.Time, d.Frontier
+	state.Reported, state.CompleteCursor, state.Cursor = d.Reported, d.CompleteCursor, d.Cursor
+	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
+	state.IndexWatermark = d.IndexWatermark
+	state.DefersIncompleteShapes = d.DefersIncompleteShapes
+	state.FailoverTime = d.FailoverTime
+	if d.Configuration != nil {
+		state.setConfiguration(*d.Configuration)
+	}
+	if d.MetadataGroup != nil {
+		state.MetadataGroup = *d.MetadataGroup
+	}
+	patchMap(state.Members, d.Members)
+	patchMap(state.Streams, d.Streams)
+	patchSlice(state.Partitions, d.Partitions)
+	patchSlice(state.Shards, d.Shards)
+}
+
+func diffValues[Value any](base, next Value) *Value {
+	if reflect.DeepEqual(base, next) {
+		return nil
+	}
+	return &next
+}
+
+func diffMaps[Key comparable, Value any](base, next map[Key]*Value) map[Key]*Value {
+	changes := map[Key]*Value{}
+	for key, value := range next {
+		if base[key] != value {
+			changes[key] = value
+		}
+	}
+	for key := range base {
+		if next[key] == nil {
+			changes[key] = nil
+		}
+	}
+	return changes
+}
+
+func diffSlices[Value any](base, next []Value) map[int]Value {
+	changes := map[int]Value{}
+	for index := range next {
+		if index >= len(base) || !reflect.DeepEqual(&base[index], &next[index]) {
+			changes[index] = next[index]
+		}
+	}
+	return changes
+}
+
+func patchMap[Key comparable, Value any](target, changes map[Key]*Value) {
+	for key, value := range changes {
+		if value == nil {
+			delete(target, key)
+		} else {
+			target[key] = value
+		}
+	}
+}
+
+func patchSlice[Value any](target []Value, changes map[int]Value) {
+	for index, value := range changes {
+		target[index] = value
+	}
+}

@@ -1,0 +1,176 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// maxObstacleCount bounds ClusterStatus.WaitingFor.
+	maxObstacleCount = 20
+	// lagTolerance is the lag beyond getNormalLag at which a cluster has caught up.
+	lagTolerance = 2 * time.Second
+)
+
+// GetClusterStatus asks the leader for the status of the cluster.
+func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
+	response, err := callLeader(ctx, s, statusMethod, &transport.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return response.Status, nil
+}
+
+// FetchState returns a state that includes every change that the leader had applied before the call.
+func (s *Service) FetchState(ctx context.Context) (*State, error) {
+	response, err := callLeader(ctx, s, statusMethod, &transport.Empty{})
+	if err == nil {
+		err = s.waitForState(ctx, func(state *State) bool { return state.Version >= response.Version })
+	}
+	return s.GetState(), err
+}
+
+func (c *controller) describeCluster(state *State, now time.Duration) *ClusterStatus {
+	status := &ClusterStatus{
+		Refusal: state.Refusal, DecisionLag: state.getLag(state.CompleteCursor),
+		DegradedStreamCount: countDegradedStreams(state), DegradedGroupCount: c.countDegradedGroups(state, now),
+		CutOffNodes: c.listCutOffNodes(state),
+	}
+	obstacles := append(c.listShardObstacles(state, now), listStreamObstacles(state)...)
+	loads := state.countLoads()
+	for _, member := range state.listMembers() {
+		node, load := c.observeNode(member.Process, now), loads[member.Process.Node]
+		described := MemberStatus{
+			Member: *member, Status: node.status,
+			ClockSkew:      node.clockSkew,
+			PartitionCount: load.partitionCount, ReplicaCount: load.replicaCount, LeaderCount: load.leaderCount,
+			StreamCount: load.streamCount, IsDrained: member.IsDraining && load.isDrained(),
+		}
+		described.Status.Partitions, described.Status.Shards = nil, nil
+		status.Nodes = append(status.Nodes, described)
+		// In a large cluster, some node is cancelling a hedged block at any time.
+		if node.status.LacksStandby && member.isActive() && len(state.Members) <= promptClusterSize {
+			status.DegradedStreamCount = max(status.DegradedStreamCount, 1)
+		}
+		if load.partitionCount > 0 && c.isSuspended(member, now) {
+			obstacles = append(obstacles, fmt.Sprintf("partitions are moving off stalled node %q", member.Process.Node))
+		}
+	}
+	slices.Sort(obstacles)
+	obstacles = slices.Compact(obstacles)
+	if excess := len(obstacles) - maxObstacleCount; excess > 0 {
+		obstacles = append(obstacles[:maxObstacleCount], fmt.Sprintf("%d more failures are not listed", excess))
+	}
+	status.WaitingFor, status.IsCatchingUp = obstacles, c.isCatchingUp(state, now)
+	return status
+}
+
+func (c *controller) isCatchingUp(state *State, now time.Duration) bool {
+	for index, assignment := range state.Partitions {
+		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
+		replayLag := state.Time.Sub(state.Settings.GetEpochStart(progress.Epoch)) - getNormalLag(state)
+		if replayLag > lagTolerance || state.Members[assignment.Successor].isLive() {
+			return true
+		}
+	}
+	isPlacementPending := now-c.lastJoinAt < 2*state.Settings.EpochLength
+	return isPlacementPending || state.GetExcessLag() > lagTolerance
+}
+
+// hasReportsSince reports whether every live member has sent a heartbeat since startTime.
+func (c *controller) hasReportsSince(state *State, startTime time.Duration) bool {
+	for id, node := range c.nodes {
+		if state.Members[id].isLive() && node.lastSeenAt < startTime {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *controller) listShardObstacles(state *State, now time.Duration) []string {
+	var obstacles []string
+	for shard, group := range state.Shards {
+		observed, isObserved := c.groups[consensus.GetShardGroup(model.Shard(shard))]
+		if len(group.Founders) == 0 {
+			obstacles = append(obstacles, fmt.Sprintf("the shards are not placed yet: %d of %d nodes have joined",
+				len(state.Members), state.ExpectedNodeCount))
+		} else if !isObserved || now-observed.reportedAt > downTimeout {
+			obstacles = append(obstacles, fmt.Sprintf("shard %d has no leader among nodes %q", shard, group.Voters))
+		}
+	}
+	return obstacles
+}
+
+// listStreamObstacles describes the streams that no live node can serve or seal.
+func listStreamObstacles(state *State) []string {
+	var obstacles []string
+	for _, stream := range state.Streams {
+		var downNodes []model.NodeID
+		isAvailable := false
+		for _, streamCopy := range stream.Copies {
+			member := state.Members[streamCopy.Node]
+			if member.IsDown {
+				downNodes = append(downNodes, streamCopy.Node)
+			} else if stream.isCopyComplete(streamCopy, member) {
+				isAvailable = true
+			}
+		}
+		if !isAvailable && len(downNodes) > 0 {
+			obstacles = append(obstacles, fmt.Sprintf(
+				"streams have no complete copy outside down nodes %q: restart them or declare them lost",
+				sortNodes(downNodes)))
+		} else if state.isTailOverdue(stream) {
+			obstacles = append(obstacles, fmt.Sprintf(
+				"the last requests that node %q sent to node %q have no second copy yet",
+				stream.Writer.Node, stream.Follower.Node))
+		}
+	}
+	return obstacles
+}
+
+// isCopyComplete reports whether holder is known to have every acknowledged request of the stream.
+func (s *Stream) isCopyComplete(streamCopy Copy, holder *Member) bool {
+	return streamCopy.IsConfirmed || holder.Process == s.Writer || holder.Process == s.Follower
+}
+
+// countDegradedStreams includes the standby streams that are not open yet.
+func countDegradedStreams(state *State) (degradedCount int) {
+	openCounts := map[model.Process]int{}
+	for _, stream := range state.Streams {
+		if !stream.IsSealed {
+			openCounts[stream.Writer]++
+		}
+		completeCount := 0
+		for _, streamCopy := range stream.Copies {
+			if holder := state.Members[streamCopy.Node]; !holder.IsDown && stream.isCopyComplete(streamCopy, holder) {
+				completeCount++
+			}
+		}
+		if completeCount < streamCopyCount {
+			degradedCount++
+		}
+	}
+	for _, member := range state.Members {
+		if member.isActive() && openCounts[member.Process] == 1 {
+			degradedCount++
+		}
+	}
+	return degradedCount
+}
+
+func (c *controller) countDegradedGroups(state *State, now time.Duration) (degradedCount int) {
+	isUnverified := func(id model.NodeID) bool { return c.nodes[id] == nil || now < c.nodes[id].unverifiedUntil }
+	for id := range state.iterateGroups {
+		observed := c.groups[id]
+		if !observed.IsSettled || len(observed.Voters) < groupSize || slices.ContainsFunc(observed.Voters, isUnverified) {
+			degradedCount++
+		}
+	}
+	return degradedCount
+}

@@ -1,0 +1,259 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// extraSeedCount is the number of randomly chosen addresses that a discovery round asks besides the
+	// founders and the metadata group.
+	extraSeedCount = 4
+	// rediscoveryInterval is the time between discovery rounds of a node that has no leader.
+	rediscoveryInterval = time.Second
+	waitingLogInterval  = 10 * time.Second
+)
+
+// Cluster creation. The node at the first seed creates a cluster once all three founders have
+// answered, in one round, that they belong to none. It stores the record before it reveals it, and so
+// does every node that adopts it, before it starts a replica. A cluster that ever had a leader is
+// therefore known to two founders, and a founder with an emptied disk cannot create a second one.
+
+func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*discoverResponse, error) {
+	if request.IsCreator {
+		s.adoptionMutex.Lock()
+		defer s.adoptionMutex.Unlock()
+		s.creatorRequestCount.Add(1)
+	}
+	if request.Version > max(s.getRecord().Version, s.GetState().Version) {
+		s.newerRecordAddress.Store(&request.Address)
+	}
+	s.recordWitness(request.Node, request.Version)
+	return &discoverResponse{Self: s.config.Self, Record: s.record.Load()}, nil
+}
+
+func (s *Service) listFounderAddresses() []string {
+	return s.config.Seeds[:min(groupSize, len(s.config.Seeds))]
+}
+
+// runDiscoveryRound asks the founders, the known metadata nodes, the witnesses and a few others for their records.
+// The leader also asks a few members that are down, which thereby learn its address.
+func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
+	record := s.getRecord()
+	addresses := slices.Concat(s.listFounderAddresses(), listAddresses(record.Members))
+	addresses = append(addresses, listAddresses(s.listUncheckedMembers(record))...)
+	members := s.GetState().listMembers()
+	others := slices.Concat(s.config.Seeds[len(s.listFounderAddresses()):], listAddresses(members))
+	addresses = append(addresses, sampleAddresses(others)...)
+	if s.leader.Load() != nil {
+		addresses = append(addresses, sampleAddresses(listAddresses(slices.DeleteFunc(members, (*Member).isLive)))...)
+	}
+	if address := s.newerRecordAddress.Swap(nil); address != nil {
+		addresses = append(addresses, *address)
+	}
+	request := &discoverRequest{
+		Node: s.config.Self.Process.Node, Address: s.config.Self.Address,
+		ClusterID: record.Configuration.ClusterID, Version: record.Version, IsCreator: isCreator,
+	}
+	slices.Sort(addresses)
+	return callEach(ctx, slices.Compact(addresses), peerCallTimeout,
+		func(ctx context.Context, address string) (*discoverResponse, error) {
+			response, err := discoverMethod.Call(ctx, s.config.Transport, address, request)
+			if err == nil {
+				response.calledAddress = address
+				s.recordWitness(response.Self.Process.Node, cmp.Or(response.Record, &clusterRecord{}).Version)
+			}
+			return response, err
+		})
+}
+
+// sampleAddresses shuffles addresses and returns up to extraSeedCount of them.
+func sampleAddresses(addresses []string) []string {
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(len(addresses), extraSeedCount)]
+}
+
+// findCluster returns once this node has stored the record of an existing or a new cluster.
+func (s *Service) findCluster(ctx context.Context) error {
+	isCreator, loggedAt := false, time.Now()
+	for delay := retryDelay / 4; ; delay = min(delay*5/4, rediscoveryInterval) {
+		requestCount := s.creatorRequestCount.Load()
+		responses := s.runDiscoveryRound(ctx, isCreator)
+		founders, missing := s.matchFounders(responses)
+		var err error
+		if record := findNewestRecord(responses); record != nil {
+			err = s.adoptRecord(record, requestCount)
+		} else if isCreator && len(founders) == groupSize {
+			err = s.createCluster(founders)
+		}
+		if err != nil || s.record.Load() != nil {
+			return err
+		}
+		isCreator = findNewestRecord(responses) == nil && len(founders) == groupSize &&
+			founders[0].Process == s.config.Self.Process
+		if time.Since(loggedAt) > waitingLogInterval {
+			loggedAt = time.Now()
+			s.config.Logger.Warn("no seed belongs to a cluster, and creating one needs the first three seeds",
+				"seed_count", len(s.config.Seeds), "unreachable", missing)
+		}
+		if err := host.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
+
+// matchFounders returns the founders that responded, in seed order, and the addresses of the others.
+func (s *Service) matchFounders(responses []*discoverResponse) (founders []*Member, missing []string) {
+	for _, address := range s.listFounderAddresses() {
+		index := slices.IndexFunc(responses, func(r *discoverResponse) bool { return r.calledAddress == address })
+		if index < 0 {
+			missing = append(missing, address)
+		} else {
+			founders = append(founders, &responses[index].Self)
+		}
+	}
+	return founders, missing
+}
+
+func findNewestRecord(responses []*discoverResponse) *clusterRecord {
+	var newest *clusterRecord
+	for _, response := range responses {
+		if response.Record != nil && (newest == nil || response.Record.Version > newest.Version) {
+			newest = response.Record
+		}
+	}
+	return newest
+}
+
+// adoptRecord binds this node to record, unless it has told a creator that it has no cluster since
+// the round that found record began, when it had answered requestCount creator requests.
+func (s *Service) adoptRecord(record *clusterRecord, requestCount uint64) error {
+	s.adoptionMutex.Lock()
+	defer s.adoptionMutex.Unlock()
+	if s.creatorRequestCount.Load() != requestCount {
+		return nil
+	}
+	return s.bindToCluster(record)
+}
+
+func (s *Service) bindToCluster(record *clusterRecord) error {
+	if err := s.checkRecord(record); err != nil {
+		return err
+	}
+	if err := s.saveRecord(record); err != nil {
+		return err
+	}
+	s.record.Store(record)
+	return nil
+}
+
+func (s *Service) createCluster(founders []*Member) error {
+	configuration, err := s.config.buildConfiguration()
+	if err != nil {
+		return err
+	}
+	record := &clusterRecord{Configuration: configuration, Members: founders}
+	group := &record.MetadataGroup
+	for _, founder := range founders {
+		if slices.Contains(group.Desired, founder.Process.Node) {
+			return fmt.Errorf("two of the first three seeds %q have the node ID %q",
+				s.listFounderAddresses(), founder.Process.Node)
+		}
+		group.Founders = append(group.Founders, founder.getReplica())
+		group.Desired = append(group.Desired, founder.Process.Node)
+	}
+	group.Voters = sortNodes(group.Desired)
+	s.config.Logger.Info("creating a cluster", "founders", group.Desired)
+	return s.bindToCluster(record)
+}
+
+// buildConfiguration returns the configuration of a cluster that this node would create.
+func (c *Config) buildConfiguration() (configuration, error) {
+	nodeCount := max(c.ExpectedNodeCount, len(c.Seeds))
+	settings, err := resolveSettings(c.Settings, nodeCount)
+	if err != nil {
+		return configuration{}, err
+	}
+	rules := &model.IdentityRules{TagKeys: c.TagKeys, NameRules: c.NameRules}
+	if rules.TagKeys == nil {
+		rules.TagKeys = model.GetDefaultTagKeys()
+	}
+	limits, err := mergeLimits(getDefaultLimits(), c.Limits)
+	return configuration{
+		ClusterID: rand.Uint64() | 1, Settings: settings, Limits: limits,
+		Identity: model.IdentityHistory{rules}, ExpectedNodeCount: nodeCount,
+	}, err
+}
+
+// rediscoverCluster updates the record from the peers. It finds a metadata group that has moved, and
+// stops a node that was declared lost before it can form a quorum with other lost nodes.
+func (s *Service) rediscoverCluster(ctx context.Context) error {
+	record := s.record.Load()
+	responses := slices.DeleteFunc(s.runDiscoveryRound(ctx, false), func(response *discoverResponse) bool {
+		return response.Record == nil || response.Record.Configuration.ClusterID != record.Configuration.ClusterID
+	})
+	if newest := findNewestRecord(responses); newest != nil && newest.Version > record.Version {
+		record = newest
+		s.replaceRecord(record)
+	}
+	if err := s.checkRecord(record); err != nil {
+		return err
+	}
+	if s.hasLeaderContact() {
+		return s.checkLeaderIsCurrent(ctx, record)
+	}
+	s.declareMetadataGroup(record, responses)
+	return nil
+}
+
+// replaceRecord stores a newer record. The previous one still identifies the cluster, so a failed
+// write is not fatal.
+func (s *Service) replaceRecord(record *clusterRecord) {
+	defer s.record.Store(record)
+	if record.hasSameContent(s.record.Load()) {
+		return
+	}
+	if err := s.saveRecord(record); err != nil {
+		s.config.Logger.Warn("cannot store the cluster record", "error", err)
+	}
+}
+
+// maintainRecord keeps the record current until ctx ends or shows that this node was removed.
+func (s *Service) maintainRecord(ctx context.Context) error {
+	for host.Sleep(ctx, rediscoveryInterval) == nil {
+		state := s.GetState()
+		if state.Version > s.record.Load().Version {
+			s.replaceRecord(newClusterRecord(state))
+		}
+		// A member that is down may have continued the cluster without this leader, or may not know its address.
+		isSuspect := s.leader.Load() != nil &&
+			slices.ContainsFunc(state.listMembers(), func(m *Member) bool { return m.IsDown })
+		isDue := rand.N(1+time.Duration(len(state.Members))*rediscoveryJitterPerNode) < rediscoveryInterval ||
+			slices.Contains(state.MetadataGroup.listNodes(), s.config.Self.Process.Node)
+		if isSuspect || s.newerRecordAddress.Load() != nil || isDue && !s.hasLeaderContact() {
+			if err := s.rediscoverCluster(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listLeaderAddresses returns the addresses at which to look for the metadata leader.
+func (s *Service) listLeaderAddresses() []string {
+	if s.leader.Load() != nil {
+		return []string{s.config.Self.Address}
+	}
+	state := s.GetState()
+	if record := s.record.Load(); record != nil && (state.Version == 0 || record.Version > state.Version) {
+		return listAddresses(record.Members)
+	}
+	return state.listGroupAddresses(&state.MetadataGroup)
+}

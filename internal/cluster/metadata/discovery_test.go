@@ -1,0 +1,191 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/simhost"
+)
+
+func TestOldDiskRejoinsAfterAllItsPeersWereRemoved(t *testing.T) {
+	t.Parallel()
+	// The outdated node is the last seed, or a node that is not a seed.
+	for _, removedCount := range []int{2, 3} {
+		runClusterTest(t, 7, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			time.Sleep(10 * time.Second)
+			outdated, operator := c.nodes[2], c.nodes[3]
+			if removedCount == 3 {
+				outdated = c.nodes[6]
+			}
+			snapshot := outdated.server.TakeSnapshot()
+			c.removeNodes(operator, c.nodes[:removedCount]...)
+			c.crashNodes(outdated)
+			outdated.server.RestoreSnapshot(snapshot)
+			c.startNodes(outdated)
+			c.requireProgress(outdated)
+		})
+	}
+}
+
+func (c *testCluster) removeNodes(operator *testNode, nodes ...*testNode) {
+	for _, node := range nodes {
+		require.NoError(c, operator.SetDraining(c.newContext(), node.getID(), true))
+		c.waitUntil("the node is removed", func() bool { return operator.RemoveNode(c.newContext(), node.getID()) == nil })
+		c.crashNodes(node)
+	}
+}
+
+func TestEmptyDiskRejoinsAfterAllItsSeedsWereRemoved(t *testing.T) {
+	t.Parallel()
+	for _, removedCount := range []int{2, 3} {
+		runClusterTest(t, 6, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			c.removeNodes(c.nodes[5], c.nodes[:removedCount]...)
+			emptied := c.nodes[removedCount]
+			c.crashNodes(emptied)
+			emptied.wipeDisk()
+			c.startNodes(emptied)
+			c.requireProgress(emptied)
+		})
+	}
+}
+
+// backUpFounders returns a function that crashes the founders and restores their present disks.
+func (c *testCluster) backUpFounders() (restoreFounders func()) {
+	time.Sleep(10 * time.Second)
+	var snapshots []simhost.Snapshot
+	for _, founder := range c.nodes[:groupSize] {
+		snapshots = append(snapshots, founder.server.TakeSnapshot())
+	}
+	return func() {
+		c.crashNodes(c.nodes[:groupSize]...)
+		for index, snapshot := range snapshots {
+			c.nodes[index].server.RestoreSnapshot(snapshot)
+		}
+	}
+}
+
+// moveMetadataGroup moves the metadata group from the founders to the next three nodes.
+func (c *testCluster) moveMetadataGroup() {
+	for _, founder := range c.nodes[:groupSize] {
+		require.NoError(c, founder.SetDraining(c.newContext(), founder.getID(), true))
+	}
+	for _, node := range c.nodes {
+		c.waitUntil("the group has moved", func() bool {
+			return slices.Equal(node.getRecord().MetadataGroup.Voters, []model.NodeID{"node3", "node4", "node5"})
+		})
+	}
+}
+
+func TestRolledBackFormerReplicasFormNoSecondGroup(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 6, func(c *testCluster) {
+		founders, successors := c.nodes[:3], c.nodes[3:]
+		c.startNodes(c.nodes...)
+		restoreFounders := c.backUpFounders()
+		c.moveMetadataGroup()
+		stream := c.openStream(successors[0], successors[1])
+		c.crashNodes(successors...)
+		restoreFounders()
+		for _, founder := range founders {
+			founder.start()
+		}
+		time.Sleep(time.Minute)
+		for _, founder := range founders {
+			require.Zero(c, founder.GetState().Version)
+			require.Contains(c, founder.group.GetStatus().WaitingFor, "[node3 node4 node5]")
+		}
+		require.ErrorContains(c, founders[0].DeclareLost(c.newContext(), []model.NodeID{"node3"}), "[node4 node5]")
+		c.startNodes(successors...)
+		for _, founder := range founders {
+			require.NoError(c, founder.WaitUntilJoined(c.newContext()))
+			require.Contains(c, founder.GetState().Streams, stream.ID)
+		}
+	})
+}
+
+func TestSecondGroupWithoutWitnessesStopsOnContact(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 6, func(c *testCluster) {
+		founders, successors := c.nodes[:3], c.nodes[3:]
+		c.startNodes(founders...)
+		restoreFounders := c.backUpFounders()
+		c.startNodes(successors...)
+		c.moveMetadataGroup()
+		time.Sleep(time.Minute)
+		stream := c.openStream(successors[0], successors[1])
+		restoreFounders()
+		for _, founder := range founders {
+			for _, successor := range successors {
+				c.world.Partition(founder.server, successor.server)
+			}
+		}
+		c.startNodes(founders...)
+		c.world.Heal()
+		for _, founder := range founders {
+			require.ErrorIs(c, c.waitForExit(founder), errOutdatedGroup)
+		}
+		c.crashNodes(founders...)
+		c.startNodes(founders...)
+		require.Contains(c, founders[0].GetState().Streams, stream.ID)
+	})
+}
+
+func TestRolledBackGroupContinuesFromRunningMember(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 5, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		restoreFounders := c.backUpFounders()
+		stream := c.openStream(c.nodes[3], c.nodes[4])
+		time.Sleep(10 * time.Second)
+		restoreFounders()
+		c.startNodes(c.nodes[:3]...)
+		require.Contains(c, c.nodes[0].GetState().Streams, stream.ID)
+	})
+}
+
+func TestMissingWitnessIsDeclaredLostThroughAnyNode(t *testing.T) {
+	t.Parallel()
+	for _, operatorIndex := range []int{0, 3} {
+		runClusterTest(t, 5, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			time.Sleep(10 * time.Second)
+			c.crashNodes(c.nodes...)
+			for _, node := range c.nodes[:4] {
+				node.start()
+			}
+			time.Sleep(10 * time.Second)
+			require.NoError(c, c.nodes[operatorIndex].DeclareLost(c.newContext(), []model.NodeID{"node4"}))
+			for _, node := range c.nodes[:4] {
+				require.NoError(c, node.WaitUntilJoined(c.newContext()))
+			}
+		})
+	}
+}
+
+func TestWitnessThatLosesItsNewerRecordIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		// Joining again stores a newer record on the witness alone.
+		witness := c.nodes[3]
+		c.crashNodes(witness)
+		witness.wipeDisk()
+		c.startNodes(witness)
+		time.Sleep(10 * time.Second)
+		c.crashNodes(c.nodes...)
+		for _, node := range c.nodes {
+			node.start()
+			time.Sleep(rediscoveryInterval / 10)
+		}
+		c.crashNodes(witness)
+		witness.wipeDisk()
+		c.startNodes(witness)
+	})
+}

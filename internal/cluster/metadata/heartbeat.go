@@ -1,0 +1,126 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+// maxJoinUncertainty is the largest round trip of a heartbeat that sets a joining node's clock well
+// enough. The limit doubles with each heartbeat, so that a node on a slow network can join too.
+const maxJoinUncertainty = 100 * time.Millisecond
+
+// lastHeartbeatTimeout limits the heartbeat with which a stopping process reports its final counters.
+const lastHeartbeatTimeout = 500 * time.Millisecond
+
+// getHeartbeatExtension returns the time by which heartbeats may be further apart than an epoch. The frontier of a
+// cluster with relays advances only every few seconds, so its leader skips every other routine publication.
+func (s *State) getHeartbeatExtension() time.Duration {
+	if len(s.Members) < relayClusterSize {
+		return 0
+	}
+	return model.MaxEpochLength
+}
+
+// followLeader sends heartbeats and registers this process. It returns when ctx ends or the process
+// must stop.
+func (s *Service) followLeader(ctx context.Context) error {
+	isRegistered, uncertaintyLimit := false, maxJoinUncertainty
+	for ctx.Err() == nil {
+		response, uncertainty := s.sendHeartbeat(ctx)
+		if response == nil {
+			continue
+		}
+		if err := s.receiveDeltas(response.Deltas); err != nil {
+			return err
+		}
+		state := s.GetState()
+		switch {
+		case state.IsRegistered(s.config.Self.Process):
+			isRegistered = true
+		case slices.Contains(state.Removed, s.config.Self.getReplica()):
+			return ErrRemoved
+		case isRegistered:
+			return ErrSuperseded
+		default:
+			if err := s.registerProcess(ctx, state); err != nil {
+				return err
+			}
+		}
+		if isRegistered && !isClosed(s.joined) {
+			if uncertainty <= uncertaintyLimit {
+				s.config.Logger.Info("joined the cluster", "member_count", len(state.Members))
+				close(s.joined)
+			}
+			uncertaintyLimit *= 2
+		}
+	}
+	return nil
+}
+
+// sendHeartbeat exchanges one heartbeat and synchronizes the clock with it. The response is nil if
+// no leader answered in time.
+func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatResponse, uncertainty time.Duration) {
+	method := heartbeatMethod
+	method.ExtraHoldTime = s.GetState().getHeartbeatExtension()
+	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout+method.ExtraHoldTime)
+	defer cancel()
+	request := s.buildHeartbeat()
+	sentAt := s.getMonotonicTime()
+	response, err := callLeader(ctx, s, method, request)
+	if err != nil {
+		return nil, 0
+	}
+	receivedAt := s.getMonotonicTime()
+	uncertainty = max(0, receivedAt-sentAt-response.HoldDuration)
+	s.clock.applyLeaderReading(response.ClusterReading, uncertainty, receivedAt)
+	s.contactAt.Store(new(time.Now()))
+	return response, uncertainty
+}
+
+// sendLastHeartbeat reports the final counters and has the node's work reassigned at once. If it
+// fails, the leader notices the missing heartbeats instead.
+func (s *Service) sendLastHeartbeat(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastHeartbeatTimeout)
+	defer cancel()
+	request := s.buildHeartbeat()
+	request.IsStopping = true
+	_, _ = callLeader(ctx, s, heartbeatMethod, request)
+}
+
+func (s *Service) buildHeartbeat() *heartbeatRequest {
+	request := &heartbeatRequest{
+		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
+		Detours: s.config.Transport.ListDetours(),
+	}
+	for _, status := range s.config.Consensus.ListStatuses() {
+		if !status.IsLeader {
+			continue
+		}
+		report := groupReport{Group: status.Group, Term: status.Term, IsSettled: status.IsSettled}
+		for _, replica := range status.Replicas {
+			if !replica.IsLearner && !slices.Contains(report.Voters, replica.Node) {
+				report.Voters = append(report.Voters, replica.Node)
+			}
+		}
+		request.Groups = append(request.Groups, report)
+	}
+	return request
+}
+
+// registerProcess tries to replace the process that state lists for this node. The next heartbeat
+// shows the outcome.
+func (s *Service) registerProcess(ctx context.Context, state *State) error {
+	request := &registration{Member: s.config.Self}
+	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
+		request.Replaces = previous.Process.Incarnation
+	}
+	response, err := s.sendOperation(ctx, operation{Register: request})
+	if err == nil && response.Rejection != "" {
+		return host.Sleep(ctx, retryDelay)
+	}
+	return err
+}

@@ -1,0 +1,317 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/notify"
+)
+
+const (
+	// commitTimeout is how long a leader serves heartbeats without being able to commit. Raft deposes one with a hung
+	// disk or without a quorum sooner, and restarting one that is only slow would make every member search for it.
+	commitTimeout = 15 * time.Second
+	// maxHeartbeatHold is how long a heartbeat waits for a new version. It exceeds the longest epoch.
+	maxHeartbeatHold = 1200 * time.Millisecond
+	// refreshTimeout is how long a status request waits for new heartbeats.
+	refreshTimeout = 100 * time.Millisecond
+	// maxPendingOperations bounds the queue of operations, and one batch of them.
+	maxPendingOperations = 256
+
+	// Up to promptClusterSize members, every commit is published at once. In a larger cluster a
+	// publication, which costs a heartbeat per member, waits publishIntervalPerNode for each member or
+	// until the next control step, and commits are batchIntervalPerNode apart.
+	promptClusterSize      = 16
+	publishIntervalPerNode = 2 * time.Millisecond
+	batchIntervalPerNode   = 50 * time.Microsecond
+)
+
+var errStaleBase = errors.New("the state changed during the proposal")
+
+// leader is one period in which this node leads the metadata group. One goroutine proposes, with
+// one proposal in flight.
+type leader struct {
+	*Service
+	operations chan *pendingOperation
+	// stopped is closed at the end of the period.
+	stopped     chan struct{}
+	publishedAt time.Duration
+	steppedAt   time.Duration
+	// hasUrgentChange is true while an operation or a delta that is not routine is unpublished.
+	hasUrgentChange bool
+
+	mutex      sync.Mutex
+	controller *controller
+	counters   counterTable
+	// changedCounters holds the records of counters that are not yet proposed.
+	changedCounters counterTable
+	// published is notified when publishedVersion increases.
+	published        notify.Broadcast
+	publishedVersion uint64
+	// reported is notified at each heartbeat.
+	reported notify.Broadcast
+}
+
+type pendingOperation struct {
+	request  *operation
+	response operationResponse
+	// abandoned is closed when the caller stops waiting, and committed once response is final.
+	abandoned <-chan struct{}
+	committed chan struct{}
+}
+
+// leadGroup acts as the leader until ctx ends, starting again after a failed proposal.
+func (s *Service) leadGroup(ctx context.Context) {
+	for {
+		err := s.prepareLeadership(ctx)
+		if err == nil {
+			err = s.newLeader().run(ctx)
+		}
+		if host.Sleep(ctx, retryDelay) != nil {
+			return
+		}
+		s.config.Logger.Warn("the metadata leader cannot commit", "error", err)
+	}
+}
+
+func (s *Service) newLeader() *leader {
+	now := s.getMonotonicTime()
+	return &leader{
+		Service: s, operations: make(chan *pendingOperation, maxPendingOperations), stopped: make(chan struct{}),
+		steppedAt: now, controller: newController(s.config.Logger, now),
+		counters: s.machine.copyCounters(), changedCounters: counterTable{},
+	}
+}
+
+func (l *leader) run(ctx context.Context) error {
+	if err := l.commitBatch(ctx, nil, true); err != nil {
+		return err
+	}
+	l.config.Logger.Info("leading the metadata group")
+	l.leader.Store(l)
+	defer close(l.stopped)
+	defer l.leader.Store(nil)
+
+	epochLength := l.record.Load().Configuration.Settings.EpochLength
+	getStepDelay := func() time.Duration { return epochLength - l.clock.getReading()%epochLength + time.Millisecond }
+	timer := time.NewTimer(getStepDelay())
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			err = l.commitBatch(ctx, nil, true)
+			timer.Reset(getStepDelay())
+		case first := <-l.operations:
+			err = l.commitOperations(ctx, first)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// commitOperations commits first together with the operations that are queued behind it.
+func (l *leader) commitOperations(ctx context.Context, first *pendingOperation) error {
+	if memberCount := len(l.machine.getState().Members); memberCount > promptClusterSize {
+		if err := host.Sleep(ctx, time.Duration(memberCount)*batchIntervalPerNode); err != nil {
+			return err
+		}
+	}
+	batch := []*pendingOperation{first}
+	for range len(l.operations) {
+		batch = append(batch, <-l.operations)
+	}
+	return l.commitBatch(ctx, batch, false)
+}
+
+// commitBatch commits one version with the effects of batch and, if hasStep, of a control step.
+func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, hasStep bool) error {
+	base := l.machine.getState()
+	if base.Version == 0 {
+		return errNoState
+	}
+	next := base.clone()
+	next.Version++
+	next.Time = max(next.Time, l.GetTime())
+	for _, pending := range batch {
+		if isClosed(pending.abandoned) {
+			pending.response.IsRedirect = true
+		} else if err := pending.request.applyTo(next, &pending.response); err != nil {
+			pending.response.Rejection = err.Error()
+		}
+		// DeclareLost needs a step, because no version may assign a partition to a removed node.
+		hasStep = hasStep || pending.request.RunControlStep || pending.request.DeclareLost != nil
+	}
+	var proposal entry
+	if hasStep {
+		proposal.Counters = l.runControlStep(ctx, next)
+	}
+	change := newDelta(base, next)
+	proposal.Delta = encodeVersioned(change)
+	if err := l.proposeEntry(ctx, &proposal); err != nil {
+		return err
+	}
+	for _, pending := range batch {
+		pending.response.Version = next.Version
+		close(pending.committed)
+	}
+	l.hasUrgentChange = l.hasUrgentChange || len(batch) > 0 || !change.isRoutine(base)
+	if l.isPublicationDue(next, hasStep) {
+		l.publishVersion(next.Version)
+	}
+	return nil
+}
+
+func (l *leader) isPublicationDue(state *State, hasStep bool) bool {
+	elapsed := l.getMonotonicTime() - l.publishedAt
+	if hasStep {
+		return l.hasUrgentChange || elapsed >= state.getHeartbeatExtension()*9/8
+	}
+	return len(state.Members) <= promptClusterSize || elapsed >= time.Duration(len(state.Members))*publishIntervalPerNode
+}
+
+// runControlStep updates next and cluster time, and returns the counter records to commit.
+func (l *leader) runControlStep(ctx context.Context, next *State) counterTable {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.getMonotonicTime()
+	if now-l.steppedAt > next.Settings.EpochLength+downTimeout/3 {
+		// This process was paused or starved, so the missing heartbeats say nothing about their senders.
+		l.controller.delayFailureDetection(now)
+	}
+	l.steppedAt = now
+	l.controller.updateState(next, now)
+	l.pingOverdueMembers(ctx, next, now)
+	l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength)
+	changed := l.changedCounters
+	l.changedCounters = counterTable{}
+	return changed
+}
+
+func (s *Service) proposeEntry(ctx context.Context, proposal *entry) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	result, err := s.group.Propose(ctx, encodeVersioned(proposal))
+	if isApplied, _ := result.(bool); err == nil && !isApplied {
+		return errStaleBase
+	}
+	return err
+}
+
+// publishVersion releases the heartbeats that wait for a version up to version.
+func (l *leader) publishVersion(version uint64) {
+	l.publishedAt, l.hasUrgentChange = l.getMonotonicTime(), false
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.publishedVersion = version
+	l.published.NotifyAll()
+}
+
+// handleHeartbeat records request and responds once there is a published version that the node lacks.
+func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest) (*heartbeatResponse, error) {
+	receivedAt := l.getMonotonicTime()
+	l.mutex.Lock()
+	state := l.machine.getState()
+	if state.IsRegistered(request.Process) {
+		l.controller.recordHeartbeat(request, receivedAt)
+		l.reported.NotifyAll()
+		if l.counters.updateRecord(request.Process, request.Status.Counters) {
+			l.changedCounters[request.Process.Node] = l.counters[request.Process.Node]
+		}
+	}
+	published, isCurrent := l.published.WatchNext(), request.Version >= l.publishedVersion
+	l.mutex.Unlock()
+
+	if request.Version > state.Version {
+		return nil, consensus.ErrNotLeader
+	}
+	if request.IsStopping {
+		_, err := l.handleOperation(ctx, &operation{RunControlStep: true})
+		return &heartbeatResponse{}, err
+	}
+	if isCurrent {
+		select {
+		case <-published:
+		case <-time.After(maxHeartbeatHold + state.getHeartbeatExtension()):
+		case <-l.stopped:
+			return nil, consensus.ErrNotLeader
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version)}
+	sentAt := l.getMonotonicTime()
+	response.ClusterReading, response.HoldDuration = l.clock.getReadingAt(sentAt), sentAt-receivedAt
+	return response, nil
+}
+
+func (l *leader) handleOperation(ctx context.Context, request *operation) (*operationResponse, error) {
+	if request.Version > l.machine.getState().Version {
+		return nil, consensus.ErrNotLeader
+	}
+	pending := &pendingOperation{request: request, abandoned: ctx.Done(), committed: make(chan struct{})}
+	for queue := l.operations; ; {
+		select {
+		case queue <- pending:
+			queue = nil
+		case <-pending.committed:
+			return &pending.response, nil
+		case <-l.stopped:
+			return nil, consensus.ErrOutcomeUnknown
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (l *leader) handleCounters(context.Context, *transport.Empty) (*countersResponse, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return &countersResponse{Records: cloneMap(l.counters)}, nil
+}
+
+// refreshReports releases the held heartbeats of a small cluster and waits for the next ones, so that no report
+// from before a failure makes the status ok.
+func (l *leader) refreshReports(ctx context.Context) {
+	state, startTime := l.machine.getState(), l.getMonotonicTime()
+	if len(state.Members) > promptClusterSize {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.published.NotifyAll()
+	for ctx.Err() == nil && !l.controller.hasReportsSince(state, startTime) {
+		reported := l.reported.WatchNext()
+		l.mutex.Unlock()
+		_ = notify.Wait(ctx, reported)
+		l.mutex.Lock()
+	}
+}
+
+func (l *leader) handleStatus(ctx context.Context, _ *transport.Empty) (*statusResponse, error) {
+	l.refreshReports(ctx)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state := l.machine.getState()
+	status := l.controller.describeCluster(state, l.getMonotonicTime())
+	status.Time, status.Leader = l.GetTime(), l.config.Self.Process.Node
+	return &statusResponse{Status: status, Version: state.Version}, nil
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

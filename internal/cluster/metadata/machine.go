@@ -1,0 +1,163 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// checkpointEntryCount is the number of stored entries that one snapshot entry replaces.
+	checkpointEntryCount = 256
+	// maxHistoryCount and maxHistoryBytes bound the deltas kept for nodes that are behind.
+	maxHistoryCount = 1024
+	maxHistoryBytes = 8 << 20
+	// maxSnapshotAge is the number of versions for which an encoded snapshot is reused.
+	maxSnapshotAge = 16
+)
+
+// entry is a command of the metadata group, and a value in its key space.
+type entry struct {
+	Delta []byte `cbor:",omitempty"`
+	// Counters holds the records that changed. They are replicated but not sent to other nodes.
+	Counters counterTable `cbor:",omitempty"`
+	// IsLoss marks a forced reconfiguration: other nodes may have seen versions that the log lacks.
+	IsLoss bool `cbor:",omitempty"`
+}
+
+// machine is the consensus.StateMachine of the metadata group. Its key space holds one snapshot
+// entry and the later entries, keyed by sequence number.
+type machine struct {
+	mutex    sync.Mutex
+	state    *State
+	counters counterTable
+	// hasLoss is true from a forced reconfiguration until the next delta.
+	hasLoss    bool
+	entryCount uint32
+
+	// history holds the deltas of the consecutive versions that end at state.Version.
+	history      [][]byte
+	historyBytes int
+	// snapshot is the cached encoding of snapshotVersion.
+	snapshot        []byte
+	snapshotVersion uint64
+}
+
+func newMachine() *machine { return &machine{state: &State{}, counters: counterTable{}} }
+
+// Load implements consensus.StateMachine.
+func (m *machine) Load(reader *consensus.Reader) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state, m.counters, m.hasLoss, m.entryCount = &State{}, counterTable{}, false, 0
+	m.clearHistory()
+	err := reader.Scan(nil, nil, func(_, value []byte) (bool, error) {
+		_, err := m.applyEntry(value)
+		m.entryCount++
+		return true, err
+	})
+	return err
+}
+
+// Apply implements consensus.StateMachine. The result is false if the base version was not current.
+func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isApplied, err := m.applyEntry(command); !isApplied {
+		return false, err
+	}
+	if m.entryCount >= checkpointEntryCount {
+		batch.DeleteRange(getEntryKey(0), nil)
+		m.entryCount = 0
+		command = encodeVersioned(&entry{Delta: encodeSnapshot(m.state), Counters: m.counters, IsLoss: m.hasLoss})
+	}
+	batch.Set(getEntryKey(m.entryCount), command)
+	m.entryCount++
+	return true, nil
+}
+
+// ApplyLoss implements consensus.StateMachine.
+func (m *machine) ApplyLoss(batch *consensus.Batch) error {
+	_, err := m.Apply(batch, encodeVersioned(&entry{IsLoss: true}))
+	return err
+}
+
+// Flush implements consensus.StateMachine. Apply leaves nothing to write.
+func (*machine) Flush(*consensus.Batch) error { return nil }
+
+func getEntryKey(sequenceNumber uint32) []byte {
+	return binary.BigEndian.AppendUint32(nil, sequenceNumber)
+}
+
+func (m *machine) applyEntry(encoded []byte) (isApplied bool, err error) {
+	var decoded entry
+	if err := decodeVersioned(encoded, &decoded); err != nil {
+		return false, err
+	}
+	if decoded.Delta != nil {
+		next, err := applyDeltas(m.state, decoded.Delta)
+		if err != nil || next == m.state {
+			return false, err
+		}
+		if next.Version == m.state.Version+1 {
+			m.appendHistory(decoded.Delta)
+		} else {
+			m.clearHistory()
+		}
+		m.state = next
+	}
+	maps.Copy(m.counters, decoded.Counters)
+	m.hasLoss = decoded.IsLoss
+	return true, nil
+}
+
+func (m *machine) appendHistory(encodedDelta []byte) {
+	m.history = append(m.history, encodedDelta)
+	m.historyBytes += len(encodedDelta)
+	for len(m.history) > maxHistoryCount || m.historyBytes > maxHistoryBytes {
+		m.historyBytes -= len(m.history[0])
+		m.history[0] = nil
+		m.history = m.history[1:]
+	}
+}
+
+func (m *machine) clearHistory() { m.history, m.historyBytes, m.snapshot = nil, 0, nil }
+
+func (m *machine) getState() *State {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state
+}
+
+func (m *machine) isRecoveryNeeded() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.hasLoss
+}
+
+func (m *machine) copyCounters() map[model.NodeID]counterRecord {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return maps.Clone(m.counters)
+}
+
+// listDeltas returns the encoded deltas that lead from version to the current state.
+func (m *machine) listDeltas(version uint64) [][]byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if version >= m.state.Version {
+		return nil
+	}
+	oldestBase := m.state.Version - uint64(len(m.history))
+	if version != 0 && version >= oldestBase {
+		return slices.Clone(m.history[version-oldestBase:])
+	}
+	if m.snapshot == nil || m.snapshotVersion < oldestBase || m.snapshotVersion+maxSnapshotAge < m.state.Version {
+		m.snapshot, m.snapshotVersion = encodeSnapshot(m.state), m.state.Version
+	}
+	return append([][]byte{m.snapshot}, m.history[m.snapshotVersion-oldestBase:]...)
+}

@@ -1,0 +1,215 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"flowdedup/internal/platform/model"
+)
+
+// maxRemovedCount bounds State.Removed.
+const maxRemovedCount = 1024
+
+type registration struct {
+	Member Member
+	// Replaces is the incarnation that the caller saw registered. It keeps a delayed request of an
+	// earlier process from superseding a later one.
+	Replaces uint64
+}
+
+type drainChange struct {
+	Node       model.NodeID
+	IsDraining bool
+}
+
+// SetDraining starts or cancels the handover of node's work. See MemberStatus.IsDrained.
+func (s *Service) SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error {
+	_, err := s.executeOperation(ctx, operation{SetDraining: &drainChange{node, isDraining}})
+	return err
+}
+
+// RemoveNode makes a drained node refuse spans and leave the cluster once its last streams are copied.
+// It waits for that, unless node is this node, whose process then stops.
+func (s *Service) RemoveNode(ctx context.Context, node model.NodeID) error {
+	_, err := s.executeOperation(ctx, operation{RemoveNode: &node})
+	if err != nil || node == s.config.Self.Process.Node {
+		return err
+	}
+	return s.waitForState(ctx, func(state *State) bool { return state.Members[node] == nil })
+}
+
+func (s *State) registerMember(request *registration) error {
+	member := request.Member
+	node := member.Process.Node
+	if slices.Contains(s.Removed, member.getReplica()) {
+		return ErrRemoved
+	}
+	if previous := s.Members[node]; previous != nil {
+		if previous.Process == member.Process {
+			return nil
+		}
+		if previous.Process.Incarnation != request.Replaces {
+			return ErrSuperseded
+		}
+		member.IsDraining, member.IsLeaving = previous.IsDraining, previous.IsLeaving
+		member.LastStreamBeforeDrain = previous.LastStreamBeforeDrain
+		for id := range s.Streams {
+			s.setCopyConfirmed(id, node, false)
+			s.resetTailHolder(id, node)
+		}
+	}
+	s.Members[node] = &member
+	return nil
+}
+
+func (s *State) setDraining(change *drainChange) error {
+	if s.Members[change.Node] == nil {
+		return newUnknownNodeError(change.Node)
+	}
+	remainingCount := 0
+	for node, member := range s.Members {
+		if node != change.Node && !member.IsDraining {
+			remainingCount++
+		}
+	}
+	if change.IsDraining && remainingCount < groupSize {
+		return fmt.Errorf("draining node %q would leave %d nodes, and the minimum is %d: add a node first",
+			change.Node, remainingCount, groupSize)
+	}
+	if s.Members[change.Node].IsDraining != change.IsDraining {
+		member := s.editMember(change.Node)
+		member.IsDraining, member.IsLeaving, member.LastStreamBeforeDrain = change.IsDraining, false, s.LastStreamID
+	}
+	return nil
+}
+
+func (s *State) removeDrainedNode(node model.NodeID) error {
+	member := s.Members[node]
+	if member == nil {
+		return s.checkNodesKnown(node)
+	}
+	if member.isActive() {
+		return fmt.Errorf("node %q is active: drain it first", node)
+	}
+	if load := s.countLoads()[node]; !load.isDrained() {
+		return fmt.Errorf("node %q still holds %d partitions, %d Raft replicas and %d streams: "+
+			"wait until it is drained, or declare it lost", node, load.partitionCount, load.replicaCount, load.streamCount)
+	}
+	member = s.editMember(node)
+	member.IsDraining, member.IsLeaving = true, true
+	return nil
+}
+
+// deleteLeavingMembers completes the removal of the nodes that hold nothing.
+func (s *State) deleteLeavingMembers() {
+	countLoads := sync.OnceValue(s.countLoads)
+	for node, member := range s.Members {
+		if member.IsLeaving && countLoads()[node].isEmpty() {
+			s.deleteMember(node)
+		}
+	}
+}
+
+func (s *State) declareLost(nodes []model.NodeID) error {
+	if err := s.checkNodesKnown(nodes...); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if s.Members[node] != nil {
+			s.removeLostCopies(node)
+			s.deleteMember(node)
+		}
+	}
+	for _, group := range s.Shards {
+		if len(group.Voters) == 0 && len(group.Founders) > 0 {
+			// The shard restarts empty, without the records of any earlier bucket.
+			s.Losses = []model.TimeRange{{From: s.Settings.Origin, To: s.Time.Add(s.Settings.EpochLength)}}
+		}
+	}
+	return nil
+}
+
+func (s *State) deleteMember(node model.NodeID) {
+	s.Removed = append(slices.Clip(s.Removed), s.Members[node].getReplica())
+	s.Removed = s.Removed[max(0, len(s.Removed)-maxRemovedCount):]
+	delete(s.Members, node)
+	for _, group := range s.iterateGroups {
+		group.Desired, group.Voters = excludeNode(group.Desired, node), excludeNode(group.Voters, node)
+		if group.Leader == node {
+			group.Leader = ""
+		}
+	}
+}
+
+// checkNodesKnown accepts members and removed nodes, so that a repeated removal succeeds.
+func (s *State) checkNodesKnown(nodes ...model.NodeID) error {
+	for _, node := range nodes {
+		if s.Members[node] == nil && !slices.ContainsFunc(s.Removed, func(r Replica) bool { return r.Node == node }) {
+			return newUnknownNodeError(node)
+		}
+	}
+	return nil
+}
+
+func newUnknownNodeError(node model.NodeID) error {
+	return fmt.Errorf("node %q is not a member of the cluster", node)
+}
+
+// excludeNode returns a copy of nodes without excluded.
+func excludeNode(nodes []model.NodeID, excluded model.NodeID) []model.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return node == excluded })
+}
+
+// nodeLoad counts the work that the state assigns to one node.
+type nodeLoad struct {
+	partitionCount, replicaCount, leaderCount, streamCount int
+	// drainStreamCount is the part of streamCount that the node has opened while draining.
+	drainStreamCount int
+}
+
+func (l *nodeLoad) isDrained() bool {
+	return l.partitionCount+l.replicaCount == 0 && l.streamCount == l.drainStreamCount
+}
+
+func (l *nodeLoad) isEmpty() bool { return l.partitionCount+l.replicaCount+l.streamCount == 0 }
+
+// countLoads returns the load of every member.
+func (s *State) countLoads() map[model.NodeID]*nodeLoad {
+	loads := make(map[model.NodeID]*nodeLoad, len(s.Members))
+	getLoad := func(node model.NodeID) *nodeLoad {
+		if loads[node] == nil {
+			loads[node] = &nodeLoad{}
+		}
+		return loads[node]
+	}
+	for node := range s.Members {
+		getLoad(node)
+	}
+	for _, assignment := range s.Partitions {
+		getLoad(assignment.Owner).partitionCount++
+		if s.Members[assignment.Successor].isLive() {
+			getLoad(assignment.Successor).partitionCount++
+		}
+	}
+	for _, group := range s.iterateGroups {
+		getLoad(group.Leader).leaderCount++
+		for _, node := range group.listNodes() {
+			getLoad(node).replicaCount++
+		}
+	}
+	for _, stream := range s.Streams {
+		for _, streamCopy := range stream.Copies {
+			getLoad(streamCopy.Node).streamCount++
+			holder := s.Members[streamCopy.Node]
+			if holder.IsDraining && stream.Writer.Node == streamCopy.Node && stream.ID > holder.LastStreamBeforeDrain {
+				getLoad(streamCopy.Node).drainStreamCount++
+			}
+		}
+	}
+	return loads
+}
+
+// sortNodes returns a sorted copy of nodes.
+func sortNodes(nodes []model.NodeID) []model.NodeID { return slices.Sorted(slices.Values(nodes)) }

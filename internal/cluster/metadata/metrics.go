@@ -1,0 +1,37 @@
+package metadata
+
+import "flowdedup/internal/platform/metric"
+
+func (s *Service) registerMetrics() {
+	factory := metric.NewFactory(s.config.Metrics, "flowdedup_")
+	addGauge := func(name, help string, getValue func(*State) float64) {
+		factory.AddGauge(name, help, func() float64 { return getValue(s.GetState()) })
+	}
+	addGauge("cluster_members", "Members of the cluster.",
+		func(state *State) float64 { return float64(len(state.Members)) })
+	addGauge("cluster_members_down", "Members that send no heartbeats or report a failed disk.",
+		func(state *State) (count float64) {
+			for _, member := range state.Members {
+				count += metric.ConvertBool(member.IsDown)
+			}
+			return count
+		})
+	addGauge("cluster_degraded_streams", "Streams that lack a copy on a live node.",
+		func(state *State) float64 { return float64(countDegradedStreams(state)) })
+	addGauge("cluster_lost_ranges", "Ranges of arrival time in which acknowledged spans may be lost.",
+		func(state *State) float64 { return float64(len(state.Losses)) })
+	addGauge("cluster_refusing", "1 while the whole cluster refuses requests.",
+		func(state *State) float64 { return metric.ConvertBool(state.Refusal != "") })
+	addGauge("cluster_assembly_lag_seconds", "Time since the close of the oldest unreported window.",
+		func(state *State) float64 { return state.getLag(state.Reported).Seconds() })
+	addGauge("cluster_decision_lag_seconds", "Time since the close of the oldest window that is not fully decided.",
+		func(state *State) float64 { return state.getLag(state.CompleteCursor).Seconds() })
+	addGauge("cluster_release_lag_seconds", "Time since the close of the oldest window that still retains its streams.",
+		func(state *State) float64 { return state.getLag(state.Cursor).Seconds() })
+	addGauge("metadata_is_leader", "1 while this node leads the metadata group.",
+		func(*State) float64 { return metric.ConvertBool(s.leader.Load() != nil) })
+	addGauge("metadata_has_leader", "1 while the metadata leader answers this node's heartbeats.",
+		func(*State) float64 { return metric.ConvertBool(s.hasLeaderContact()) })
+	addGauge("clock_skew_seconds", "This node's wall clock minus cluster time.",
+		func(*State) float64 { return s.getClockSkew().Seconds() })
+}

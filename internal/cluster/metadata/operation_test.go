@@ -1,0 +1,224 @@
+package metadata
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+func (l *controlLoop) getProcess(node model.NodeID) model.Process {
+	return l.state.Members[node].Process
+}
+
+func (l *controlLoop) openStream(writer, follower model.NodeID) *Stream {
+	return l.requireOperation(operation{Caller: l.getProcess(writer), OpenStream: new(l.getProcess(follower))}).Stream
+}
+
+// addSealedStream adds a stream with one extent and two confirmed copies.
+func (l *controlLoop) addSealedStream(writer, follower model.NodeID) model.StreamID {
+	stream := l.openStream(writer, follower)
+	seal := &Seal{Stream: stream.ID, Extents: []Extent{{Epoch: stream.FirstEpoch, Size: 100}}}
+	l.requireOperation(operation{Caller: stream.Writer, SealStream: seal})
+	l.confirmCopy(stream.ID, writer)
+	l.confirmCopy(stream.ID, follower)
+	return stream.ID
+}
+
+func (l *controlLoop) confirmCopy(id model.StreamID, node model.NodeID) {
+	l.requireOperation(operation{Caller: l.getProcess(node), ConfirmCopy: &id})
+}
+
+// confirmations holds Copy.IsConfirmed for each copy of a stream.
+type confirmations map[model.NodeID]bool
+
+func (l *controlLoop) getConfirmations(id model.StreamID) confirmations {
+	result := confirmations{}
+	for _, streamCopy := range l.state.Streams[id].Copies {
+		require.NotContains(l, result, streamCopy.Node)
+		result[streamCopy.Node] = streamCopy.IsConfirmed
+	}
+	return result
+}
+
+func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 3)
+	state.Settings.Lookback = time.Second
+	loop := startControlLoop(t, state)
+	id := loop.addSealedStream("node0", "node1")
+	stream := loop.state.Streams[id]
+	require.Equal(t, loop.state.Frontier+1, stream.FirstEpoch)
+	loop.requireOperation(operation{Caller: stream.Follower, SealStream: &Seal{Stream: id, MayHaveLostData: true}})
+	require.Empty(t, loop.state.Losses)
+	for loop.state.GetIndexWatermark() <= stream.FirstEpoch {
+		require.Equal(t, stream, loop.state.Streams[id])
+		loop.runSteps(1)
+	}
+	require.Empty(t, loop.state.Streams)
+}
+
+func TestIndexWatermarkOfOlderReleaseNeverDecreases(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 3)
+	state.Settings.Window, state.Settings.Lookback, state.IndexWatermark = time.Second, 5*time.Second, 0
+	loop := startControlLoop(t, state)
+	for loop.state.Cursor < state.Settings.Origin.Add(10*time.Second) {
+		previous := loop.state.GetIndexWatermark()
+		loop.runSteps(1)
+		require.GreaterOrEqual(t, loop.state.GetIndexWatermark(), previous)
+	}
+	require.Equal(t, state.Settings.GetEpoch(loop.state.Cursor.Add(-16*time.Second)), loop.state.GetIndexWatermark())
+}
+
+func TestRestartSupersedesProcessAndClearsConfirmation(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	id := loop.addSealedStream("node0", "node1")
+	previous, restarted := newTestMember(0), newTestMember(0)
+	restarted.Process.Incarnation = 2
+	loop.requireOperation(operation{Register: &registration{Member: *restarted, Replaces: 1}})
+	loop.requireRejection(operation{Register: &registration{Member: *previous}}, ErrSuperseded.Error())
+	loop.requireRejection(operation{Caller: previous.Process, ConfirmCopy: &id}, "not the registered process")
+	loop.requireRejection(operation{Caller: loop.getProcess("node1"), OpenStream: &previous.Process}, "follower")
+	require.Equal(t, confirmations{"node0": false, "node1": true}, loop.getConfirmations(id))
+}
+
+func TestSealedStreamIsCopiedAfterReplacementDelay(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	id := loop.addSealedStream("node0", "node1")
+	loop.dropHeartbeats("node0")
+	loop.runSteps(15)
+	require.Len(t, loop.state.Streams[id].Copies, 2)
+	loop.runSteps(15)
+	require.Equal(t, confirmations{"node0": true, "node1": true, "node2": false}, loop.getConfirmations(id))
+	loop.confirmCopy(id, "node2")
+	loop.runSteps(1)
+	require.Equal(t, confirmations{"node1": true, "node2": true}, loop.getConfirmations(id))
+}
+
+func TestUnresponsiveCopyTargetIsSupplemented(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 6))
+	id := loop.addSealedStream("node0", "node1")
+	loop.requireOperation(operation{SetDraining: &drainChange{"node0", true}})
+	loop.runSteps(50)
+	require.Len(t, loop.state.Streams[id].Copies, 3)
+	loop.runSteps(150)
+	require.Len(t, loop.state.Streams[id].Copies, 4)
+	target := loop.state.Streams[id].Copies[3].Node
+	loop.confirmCopy(id, target)
+	loop.runSteps(1)
+	require.Equal(t, confirmations{"node1": true, target: true}, loop.getConfirmations(id))
+}
+
+func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 4))
+	node := model.NodeID("node3")
+	loop.requireRejection(operation{RemoveNode: &node}, "drain it first")
+	loop.requireOperation(operation{SetDraining: &drainChange{node, true}})
+	loop.requireRejection(operation{SetDraining: &drainChange{"node0", true}}, "the minimum is 3")
+	loop.requireRejection(operation{RemoveNode: &node}, "still holds 64 partitions")
+	id := loop.addSealedStream(node, "node0")
+	loop.runSteps(5)
+	loop.requireOperation(operation{RemoveNode: &node})
+	loop.runSteps(5)
+	require.True(t, loop.state.Members[node].IsLeaving)
+	loop.requireRejection(operation{Caller: loop.getProcess(node), OpenStream: new(loop.getProcess("node0"))}, "removed")
+	loop.confirmCopy(id, loop.state.Streams[id].Copies[2].Node)
+	loop.runSteps(1)
+	require.NotContains(t, loop.state.Members, node)
+	loop.requireOperation(operation{RemoveNode: &node})
+	loop.requireRejection(operation{Register: &registration{Member: *newTestMember(3)}}, ErrRemoved.Error())
+}
+
+func TestDeclareLostRecordsLossOnlyWithoutSurvivingCopy(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 5))
+	sealed := loop.addSealedStream("node0", "node1")
+	sealedEpoch := loop.state.Streams[sealed].FirstEpoch
+	surviving := loop.openStream("node0", "node2")
+	loop.runSteps(5)
+	open := loop.openStream("node1", "node0")
+	loop.dropHeartbeats("node0", "node1")
+	loop.runSteps(5)
+	require.Contains(t, loop.controller.describeCluster(loop.state, loop.now).WaitingFor,
+		`streams have no complete copy outside down nodes ["node0" "node1"]: restart them or declare them lost`)
+
+	loop.requireRejection(operation{DeclareLost: []model.NodeID{"node0", "unknown"}}, "not a member")
+	loop.requireOperation(operation{DeclareLost: []model.NodeID{"node0"}})
+	require.Empty(t, loop.state.Losses)
+	loop.requireOperation(operation{DeclareLost: []model.NodeID{"node0", "node1"}})
+	getStart := loop.state.Settings.GetEpochStart
+	require.Equal(t, []model.TimeRange{
+		{From: getStart(sealedEpoch), To: getStart(sealedEpoch + 1)},
+		{From: getStart(open.FirstEpoch), To: loop.state.Time.Add(time.Second)},
+	}, loop.state.Losses)
+	loop.runSteps(2)
+	require.Len(t, loop.state.Streams, 1)
+	require.Equal(t, []Copy{{Node: "node2"}}, loop.state.Streams[surviving.ID].Copies)
+	require.Empty(t, loop.controller.describeCluster(loop.state, loop.now).WaitingFor)
+}
+
+func TestIdentityChangesAreSpacedAndPruned(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 3)
+	state.Settings.Bucket = 5 * time.Second
+	loop := startControlLoop(t, state)
+	changeKeys := operation{ChangeIdentity: &IdentityChange{TagKeys: &[]string{"tenant"}}}
+	first := loop.requireOperation(changeKeys).Rules
+	require.Greater(t, first.From, loop.state.Time.Add(identityChangeDelay))
+	require.Equal(t, first, loop.requireOperation(changeKeys).Rules)
+	change := &IdentityChange{NameRules: &[]model.NameRule{{Pattern: `\d+`}}}
+	second := loop.requireOperation(operation{ChangeIdentity: change}).Rules
+	require.Equal(t, first.TagKeys, second.TagKeys)
+	require.Greater(t, second.From.Sub(first.From), state.Settings.Window+state.Settings.EpochLength)
+	require.Equal(t, second.From, state.Settings.GetBucket(second.From).From)
+
+	state = loop.state.clone()
+	state.Time = state.Time.Add(state.Limits.Retention + time.Hour)
+	state.pruneHistory()
+	require.Len(t, state.Identity, 3, "undecided epochs need their rules")
+	state.Cursor = state.Time
+	state.AdvanceIndexWatermark()
+	state.pruneHistory()
+	require.Equal(t, model.IdentityHistory{second}, state.Identity)
+}
+
+func TestResolveSettings(t *testing.T) {
+	t.Parallel()
+	short := model.Settings{Window: 2 * time.Second, Bucket: 5 * time.Second}
+	for _, test := range []struct {
+		specified                             model.Settings
+		epochLength, reportInterval           time.Duration
+		nodeCount, partitionCount, shardCount int
+	}{
+		{model.Settings{}, time.Second, 5 * time.Second, 3, 256, 16},
+		{short, 250 * time.Millisecond, time.Second, 5, 256, 16},
+		{model.Settings{}, time.Second, 5 * time.Second, 32, 512, 16},
+		{short, time.Second, 5 * time.Second, 200, 1024, 16},
+		{model.Settings{}, time.Second, 5 * time.Second, 1000, 2048, 64},
+	} {
+		settings, err := resolveSettings(test.specified, test.nodeCount)
+		require.NoError(t, err)
+		require.Equal(t, []any{test.epochLength, test.reportInterval, test.partitionCount, test.shardCount},
+			[]any{settings.EpochLength, settings.ReportInterval, settings.PartitionCount, settings.ShardCount})
+	}
+	_, err := resolveSettings(model.Settings{Window: -time.Second, Bucket: time.Minute + 1}, 3)
+	require.ErrorContains(t, err, "window -1s is not between")
+	require.ErrorContains(t, err, "is not a whole number of milliseconds")
+	_, err = resolveSettings(model.Settings{Lookback: 7 * 24 * time.Hour}, 3)
+	require.ErrorContains(t, err, "lookback 168h0m0s is not between")
+}
+
+func TestUnknownFormatVersionIsRefused(t *testing.T) {
+	t.Parallel()
+	encoded := encodeSnapshot(newTestState(t, 3))
+	encoded[0]++
+	_, err := applyDeltas(&State{}, encoded)
+	require.ErrorContains(t, err, "unsupported metadata format version 2")
+}

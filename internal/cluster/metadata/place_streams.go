@@ -1,0 +1,83 @@
+package metadata
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// streamCopyCount is the number of copies that a stream needs.
+	streamCopyCount = 2
+	// copyTimeout is how long a stream with one confirmed copy waits for the second before a further
+	// node is asked, since the first target may have a full disk or no route to the holder.
+	copyTimeout = time.Minute
+)
+
+// maintainStreams deletes the released streams and keeps two copies of the other sealed streams.
+func (c *controller) maintainStreams(state *State, now time.Duration) {
+	watermark := state.GetIndexWatermark()
+	pool := newCandidatePool(state, state.isWorker)
+	for _, id := range slices.Sorted(maps.Keys(state.Streams)) {
+		switch stream := state.Streams[id]; {
+		case !stream.IsSealed:
+		case len(stream.Extents) == 0 || stream.Extents[len(stream.Extents)-1].Epoch < watermark:
+			delete(state.Streams, id)
+			delete(c.copyStalls, id)
+		default:
+			c.placeCopies(state, stream, pool, now)
+			if stream.Tail != nil {
+				state.placeTail(state.Streams[id], pool)
+			}
+		}
+	}
+}
+
+// placeCopies adds a copy to a sealed stream that has too few on nodes that stay, and drops the
+// others once enough are confirmed. Until then even an unconfirmed copy may hold the only data.
+func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePool, now time.Duration) {
+	var confirmed []Copy
+	var staying []*Member
+	fullCopies := slices.DeleteFunc(slices.Clone(stream.Copies), func(listed Copy) bool { return listed.IsTailOnly })
+	for _, streamCopy := range fullCopies {
+		member := state.Members[streamCopy.Node]
+		if streamCopy.IsConfirmed && member.isActive() {
+			confirmed = append(confirmed, streamCopy)
+		}
+		if !c.isDeparting(member, now) {
+			staying = append(staying, member)
+		}
+	}
+	requiredCount, stall := streamCopyCount, c.copyStalls[stream.ID]
+	if stall.measureStall(int64(len(fullCopies)), len(confirmed) == 1, now) > copyTimeout {
+		requiredCount++
+	}
+	c.copyStalls[stream.ID] = stall
+	if len(confirmed) >= streamCopyCount && len(stream.Copies) > streamCopyCount {
+		state.editStream(stream.ID).Copies = chooseCopyPair(state, confirmed)
+	} else if len(staying) < requiredCount {
+		if best := pool.chooseCandidate(uint64(stream.ID), staying); best != nil {
+			state.editStream(stream.ID).addFullCopy(best.Process.Node)
+			best.load++
+		}
+	}
+}
+
+func (s *Stream) addFullCopy(node model.NodeID) {
+	if index := s.FindCopy(node); index >= 0 {
+		s.Copies[index].IsTailOnly = false
+	} else {
+		s.Copies = append(s.Copies, Copy{Node: node})
+	}
+}
+
+// chooseCopyPair returns the first of copies and the one that shares the fewest failure domains with it.
+func chooseCopyPair(state *State, copies []Copy) []Copy {
+	first := state.Members[copies[0].Node]
+	second := slices.MinFunc(copies[1:], func(a, b Copy) int {
+		return getOverlapCost(state.Members[a.Node], first) - getOverlapCost(state.Members[b.Node], first)
+	})
+	return []Copy{copies[0], second}
+}

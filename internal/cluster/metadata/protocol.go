@@ -1,0 +1,207 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// leaderCallTimeout limits one attempt of a call to the leader. It exceeds maxHeartbeatHold.
+	leaderCallTimeout = 2 * time.Second
+	// peerCallTimeout limits a call to a node that may be down.
+	peerCallTimeout = time.Second
+	retryDelay      = 100 * time.Millisecond
+	// Random delays of up to these times for each member keep the search for a leader from overloading
+	// the replicas that elect it.
+	retryJitterPerNode       = 4 * time.Millisecond
+	rediscoveryJitterPerNode = 40 * time.Millisecond
+)
+
+// Methods that every node serves.
+var (
+	discoverMethod = transport.Method[discoverRequest, discoverResponse]{Name: "metadata.Discover"}
+	pingMethod     = transport.Method[transport.Empty, pingResponse]{Name: "metadata.Ping"}
+	snapshotMethod = transport.Method[transport.Empty, snapshotResponse]{Name: "metadata.Snapshot"}
+)
+
+// Methods that the leader serves.
+var (
+	heartbeatMethod = transport.Method[heartbeatRequest, heartbeatResponse]{Name: "metadata.Heartbeat"}
+	operationMethod = transport.Method[operation, operationResponse]{Name: "metadata.Execute"}
+	statusMethod    = transport.Method[transport.Empty, statusResponse]{Name: "metadata.Status"}
+	countersMethod  = transport.Method[transport.Empty, countersResponse]{Name: "metadata.Counters"}
+)
+
+type discoverRequest struct {
+	// Node and Address are the caller's. ClusterID and Version are those of its record, or zero.
+	Node               model.NodeID
+	Address            string
+	ClusterID, Version uint64
+	// IsCreator is true if the caller creates a cluster unless a response names one.
+	IsCreator bool
+}
+
+type discoverResponse struct {
+	Self Member
+	// Record is nil if the node belongs to no cluster.
+	Record *clusterRecord
+
+	// calledAddress is set by the caller.
+	calledAddress string
+}
+
+type pingResponse struct {
+	Process  model.Process
+	Version  uint64
+	Counters Counters
+	// ClusterReading is zero if the node has no cluster time.
+	ClusterReading time.Duration
+	WallReading    time.Duration
+
+	// receivedAt is the caller's monotonic time when the response arrived.
+	receivedAt time.Duration
+}
+
+type snapshotResponse struct{ Snapshot []byte }
+
+type heartbeatRequest struct {
+	Process   model.Process
+	Version   uint64
+	ClockSkew time.Duration
+	Status    NodeStatus
+	// Groups lists the Raft groups that the node leads.
+	Groups []groupReport `cbor:",omitempty"`
+	// Detours lists the addresses that the node reaches only through another node.
+	Detours []string `cbor:",omitempty"`
+	// IsStopping is true in the last heartbeat of a process.
+	IsStopping bool `cbor:",omitempty"`
+}
+
+type groupReport struct {
+	Group  consensus.GroupID
+	Term   uint64
+	Voters []model.NodeID
+	// IsSettled is consensus.GroupStatus.IsSettled.
+	IsSettled bool `cbor:",omitempty"`
+}
+
+type heartbeatResponse struct {
+	consensus.Redirect
+	Deltas [][]byte
+	// ClusterReading is taken when the response is sent, HoldDuration after the request arrived.
+	ClusterReading time.Duration
+	HoldDuration   time.Duration
+}
+
+type operationResponse struct {
+	consensus.Redirect
+	// Version is the first version that reflects the outcome.
+	Version   uint64
+	Rejection string `cbor:",omitempty"`
+	// Stream is the result of OpenStream, and Rules that of ChangeIdentity.
+	Stream *Stream              `cbor:",omitempty"`
+	Rules  *model.IdentityRules `cbor:",omitempty"`
+}
+
+type statusResponse struct {
+	consensus.Redirect
+	Status *ClusterStatus
+	// Version is the version of the state that Status describes.
+	Version uint64
+}
+
+type countersResponse struct {
+	consensus.Redirect
+	Records counterTable
+}
+
+// callLeader calls method on the metadata leader, and retries until ctx ends.
+func callLeader[Request, Response any, Pointer consensus.LeaderResponse[Response]](
+	ctx context.Context, s *Service, method transport.Method[Request, Response], request *Request,
+) (*Response, error) {
+	timeout := leaderCallTimeout + method.ExtraHoldTime
+	response, err := consensus.CallLeader[Request, Response, Pointer](ctx, s.client, method, request, timeout)
+	if err != nil {
+		return nil, fmt.Errorf("cannot reach the metadata leader: %w", err)
+	}
+	return response, nil
+}
+
+// handleOnLeader serves method while this node is the metadata leader, and redirects otherwise.
+func handleOnLeader[Request, Response any, Pointer consensus.LeaderResponse[Response]](
+	s *Service, method transport.Method[Request, Response],
+	handle func(*leader, context.Context, *Request) (*Response, error),
+) {
+	consensus.HandleOnLeader[Request, Response, Pointer](s.config.Transport, method,
+		func(ctx context.Context, request *Request) (*Response, error) {
+			if current := s.leader.Load(); current != nil {
+				return handle(current, ctx, request)
+			}
+			// On a follower the barrier fails at once, with an error that names the leader.
+			if err := s.group.WaitForReadBarrier(ctx); err != nil {
+				return nil, err
+			}
+			return nil, consensus.ErrNotLeader
+		})
+}
+
+// callEach runs call for all addresses concurrently, and returns the successful responses in the
+// order of addresses.
+func callEach[Response any](
+	ctx context.Context, addresses []string, timeout time.Duration,
+	call func(ctx context.Context, address string) (*Response, error),
+) []*Response {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	responses := make([]*Response, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { responses[index], _ = call(ctx, address) })
+	}
+	calls.Wait()
+	return slices.DeleteFunc(responses, func(response *Response) bool { return response == nil })
+}
+
+// pingMembers returns the responses of those of members that respond within timeout.
+func (s *Service) pingMembers(ctx context.Context, members []*Member, timeout time.Duration) []*pingResponse {
+	addresses := listAddresses(members)
+	return callEach(ctx, addresses, timeout, func(ctx context.Context, address string) (*pingResponse, error) {
+		response, err := pingMethod.Call(ctx, s.config.Transport, address, &transport.Empty{})
+		if err == nil {
+			response.receivedAt = s.getMonotonicTime()
+		}
+		return response, err
+	})
+}
+
+func listAddresses(members []*Member) []string {
+	addresses := make([]string, len(members))
+	for index, member := range members {
+		addresses[index] = member.Address
+	}
+	return addresses
+}
+
+func (s *Service) registerHandlers() {
+	discoverMethod.Handle(s.config.Transport, s.handleDiscover)
+	pingMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*pingResponse, error) {
+		return &pingResponse{
+			Process: s.config.Self.Process, Version: s.GetState().Version, Counters: s.getNodeStatus().Counters,
+			ClusterReading: s.clock.getReading(), WallReading: s.clock.getWallReading(),
+		}, nil
+	})
+	snapshotMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*snapshotResponse, error) {
+		return &snapshotResponse{Snapshot: encodeSnapshot(s.GetState())}, nil
+	})
+	handleOnLeader(s, heartbeatMethod, (*leader).handleHeartbeat)
+	handleOnLeader(s, operationMethod, (*leader).handleOperation)
+	handleOnLeader(s, statusMethod, (*leader).handleStatus)
+	handleOnLeader(s, countersMethod, (*leader).handleCounters)
+}

@@ -1,0 +1,124 @@
+package metadata
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"reflect"
+	"slices"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/host"
+)
+
+const recordFileName = "cluster"
+
+// clusterRecord is the part of the state with which a node finds and starts the metadata group. Every
+// node stores the newest that it has seen. It is immutable.
+type clusterRecord struct {
+	// Version is zero in the record from which a new cluster's first leader builds the state.
+	Version       uint64
+	Configuration configuration
+	MetadataGroup Group
+	// Members holds the nodes of MetadataGroup.
+	Members []*Member
+}
+
+func newClusterRecord(state *State) *clusterRecord {
+	record := &clusterRecord{Version: state.Version, Configuration: state.getConfiguration()}
+	record.MetadataGroup = state.MetadataGroup
+	record.MetadataGroup.Leader = ""
+	for _, member := range state.lookUpMembers(state.MetadataGroup.listNodes()) {
+		stable := *member
+		stable.IsDown = false
+		record.Members = append(record.Members, &stable)
+	}
+	return record
+}
+
+func (r *clusterRecord) buildState() *State {
+	state := new(State).clone()
+	state.setConfiguration(r.Configuration)
+	state.MetadataGroup = r.MetadataGroup
+	for _, member := range r.Members {
+		state.Members[member.Process.Node] = member
+	}
+	return state
+}
+
+func (r *clusterRecord) hasSameContent(other *clusterRecord) bool {
+	aligned := *other
+	aligned.Version = r.Version
+	return reflect.DeepEqual(r, &aligned)
+}
+
+// getRecord returns the record, or a zero record if this node belongs to no cluster.
+func (s *Service) getRecord() *clusterRecord { return cmp.Or(s.record.Load(), &clusterRecord{}) }
+
+func (s *Service) getRecordPath() string {
+	return s.config.Host.Disk.PathJoin(s.config.Directory, recordFileName)
+}
+
+// loadRecord returns the stored record, or nil if the data directory belongs to no cluster.
+func (s *Service) loadRecord() (*clusterRecord, error) {
+	data, err := host.ReadFile(s.config.Host.Disk, s.getRecordPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	record := &clusterRecord{}
+	if err == nil {
+		err = decodeVersioned(data, record)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", s.getRecordPath(), err)
+	}
+	return record, nil
+}
+
+func (s *Service) saveRecord(record *clusterRecord) error {
+	if err := host.WriteFile(s.config.Host.Disk, s.getRecordPath(), encodeVersioned(record)); err != nil {
+		return fmt.Errorf("write %s: %w", s.getRecordPath(), err)
+	}
+	return nil
+}
+
+// checkRecord returns an error if this process may not be part of the cluster that record describes.
+func (s *Service) checkRecord(record *clusterRecord) error {
+	if slices.Contains(record.Configuration.Removed, s.config.Self.getReplica()) {
+		return ErrRemoved
+	}
+	return checkSettingsMatch(s.config.Settings, record.Configuration.Settings)
+}
+
+// declarePlacements tells package consensus where the groups of state belong.
+func (s *Service) declarePlacements(state *State) {
+	var readded []consensus.Peer
+	for _, removed := range state.Removed {
+		if member := state.Members[removed.Node]; member != nil {
+			readded = append(readded, consensus.Peer{Node: removed.Node, Address: member.Address})
+		}
+	}
+	for id, group := range state.iterateGroups {
+		placement := group.getPlacement(state.GetAddress)
+		placement.Readded = readded
+		for _, node := range group.Voters {
+			if member := state.Members[node]; member != nil && member.IsDown {
+				placement.Down = append(placement.Down, node)
+			}
+		}
+		s.config.Consensus.SetPlacement(id, placement)
+	}
+}
+
+// declareMetadataGroup starts the metadata group before this node has a state. The addresses of
+// responders take precedence, because a restarted node cannot register a new one without a quorum.
+func (s *Service) declareMetadataGroup(record *clusterRecord, responders []*discoverResponse) {
+	state := record.buildState()
+	for _, responder := range responders {
+		state.Members[responder.Self.Process.Node] = &responder.Self
+	}
+	placement := state.MetadataGroup.getPlacement(state.GetAddress)
+	placement.ListPendingWitnesses = s.newWitnessLister(record)
+	s.config.Consensus.SetPlacement(consensus.MetadataGroup, placement)
+}

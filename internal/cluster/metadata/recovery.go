@@ -1,0 +1,271 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// clockSampleSize is the number of members outside the metadata group whose clocks a leader without
+	// cluster time reads.
+	clockSampleSize = 12
+	// recoveryVersionGap puts a recovered state above every version that a lost replica has committed.
+	recoveryVersionGap = 1 << 32
+	// recoveryStreamIDGap does the same for stream IDs, which are never reused.
+	recoveryStreamIDGap = 1 << 20
+	recoveryTimeout     = 3 * time.Second
+	lossCheckInterval   = 5 * time.Second
+)
+
+var errNoState = errors.New("the cluster exists, but this leader has no copy of its metadata")
+
+// prepareLeadership makes sure that a new leader has cluster time and a state to continue from.
+func (s *Service) prepareLeadership(ctx context.Context) error {
+	state, record := s.machine.getState(), s.record.Load()
+	if state.Version == 0 {
+		state = record.buildState()
+	}
+	if s.clock.getReading() == 0 {
+		s.startClock(ctx, state)
+	}
+	s.clock.advanceTo(convertToReading(state.Time))
+	switch {
+	// If a witness has a newer version than the first leader, every replica has an old disk.
+	case s.machine.isRecoveryNeeded(), record.Version > state.Version && s.GetState().Version == 0:
+		return s.recoverState(ctx, state)
+	case state.Version != 0:
+		return nil
+	case record.Version != 0:
+		return errNoState
+	}
+	state.Version = 1
+	state.setOrigin(s.GetTime())
+	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
+}
+
+// setOrigin sets the times of a new cluster's first version.
+func (s *State) setOrigin(now model.Time) {
+	s.Time = now
+	advanceFrontier(s)
+	s.Settings.Origin = s.Settings.GetInterval(s.Settings.GetEpochStart(s.Frontier + 1)).From
+	s.Reported, s.CompleteCursor, s.Cursor = s.Settings.Origin, s.Settings.Origin, s.Settings.Origin
+	s.IndexWatermark = s.GetIndexWatermark()
+}
+
+// startClock sets cluster time from the clocks of the metadata group and of some other members.
+func (s *Service) startClock(ctx context.Context, state *State) {
+	sample := state.lookUpMembers(state.MetadataGroup.Voters)
+	others := slices.DeleteFunc(state.listMembers(), func(m *Member) bool { return slices.Contains(sample, m) })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	pings := s.pingMembers(ctx, append(sample, others[:min(len(others), clockSampleSize)]...), peerCallTimeout)
+	now := s.getMonotonicTime()
+	for _, ping := range pings {
+		ping.WallReading += now - ping.receivedAt
+		if ping.ClusterReading != 0 {
+			ping.ClusterReading += now - ping.receivedAt
+		}
+	}
+	if len(pings) == 0 {
+		pings = append(pings, &pingResponse{WallReading: s.clock.getWallReading()})
+	}
+	s.clock.advanceTo(chooseStartReading(convertToReading(state.Time), pings))
+}
+
+// recoverState continues after a forced reconfiguration from the newest version that a reachable
+// member has, so that no stream, seal or frontier on which a survivor has acted is forgotten.
+func (s *Service) recoverState(ctx context.Context, state *State) error {
+	if received := s.GetState(); received.Version > state.Version {
+		state = received
+	}
+	if state.Version == 0 {
+		return errNoState
+	}
+	for {
+		pings := s.pingMembers(ctx, state.listMembers(), recoveryTimeout)
+		if len(pings) == 0 {
+			return errors.New("no member is reachable")
+		}
+		newest := slices.MaxFunc(pings, func(a, b *pingResponse) int { return cmp.Compare(a.Version, b.Version) })
+		if newest.Version <= state.Version {
+			break
+		}
+		address := state.GetAddress(newest.Process.Node)
+		response, err := snapshotMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, address, &transport.Empty{})
+		if err != nil {
+			return err
+		}
+		if state, err = applyDeltas(state, response.Snapshot); err != nil {
+			return err
+		}
+	}
+	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", state.Version)
+	s.clock.advanceTo(convertToReading(state.Time))
+	state = state.clone()
+	state.Version += recoveryVersionGap
+	state.LastStreamID += recoveryStreamIDGap
+	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
+}
+
+// DeclareLost removes unreachable nodes together with their data. It needs no quorum, and may be
+// called before this process has joined.
+func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
+	if err := s.recoverMetadataGroup(ctx, nodes); err != nil {
+		return err
+	}
+	if _, err := s.executeOperation(ctx, operation{DeclareLost: nodes}); err != nil {
+		return err
+	}
+	state := s.GetState()
+	var shards errgroup.Group
+	for shard, group := range state.Shards {
+		if len(group.Voters) >= groupSize {
+			continue // If a lost node blocks the group nevertheless, resumeLossRecovery forces it.
+		}
+		shards.Go(func() error {
+			return s.forceGroup(ctx, state, consensus.GetShardGroup(model.Shard(shard)), &state.Shards[shard], nodes)
+		})
+	}
+	err := shards.Wait()
+	// After a restart without a metadata quorum, resumeLossRecovery finds the declaration in the record.
+	for err == nil && s.record.Load().Version < state.Version {
+		err = host.Sleep(ctx, retryDelay)
+	}
+	return err
+}
+
+// recoverMetadataGroup checks that lost are not running, and lets the metadata group continue without them.
+func (s *Service) recoverMetadataGroup(ctx context.Context, lost []model.NodeID) error {
+	state, record, hasState := s.GetLastKnownState(), s.getRecord(), s.GetState().Version != 0
+	if err := s.checkNodesLost(ctx, state, lost); err != nil {
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	if !hasState && record.Version > state.Version {
+		state = record.buildState()
+	}
+	if err := s.forceGroup(ctx, state, consensus.MetadataGroup, &state.MetadataGroup, lost); err != nil || hasState {
+		return err
+	}
+	// The first check may have lacked some of the members.
+	if err := s.waitForState(ctx, func(state *State) bool { return state.Version != 0 }); err != nil {
+		return err
+	}
+	return s.recoverMetadataGroup(ctx, lost)
+}
+
+// resumeLossRecovery forces the local groups that stay leaderless because of a replica that was declared
+// lost. That happens if DeclareLost was interrupted, or if the survivors restarted before their group had
+// removed the replica. It returns nil when ctx ends.
+func (s *Service) resumeLossRecovery(ctx context.Context) error {
+	var wasBlocked map[consensus.GroupID]bool
+	for host.Sleep(ctx, lossCheckInterval) == nil {
+		state := s.GetLastKnownState()
+		if record := s.record.Load(); record.Version > state.Version {
+			state = record.buildState()
+		}
+		statuses, isBlocked := s.config.Consensus.ListStatuses(), map[consensus.GroupID]bool{}
+		for id, group := range state.iterateGroups {
+			index := slices.IndexFunc(statuses, func(status consensus.GroupStatus) bool { return status.Group == id })
+			isVoter := index >= 0 && slices.Contains(group.Voters, s.config.Self.Process.Node)
+			if !isVoter || id != consensus.MetadataGroup && !s.hasLeaderContact() {
+				continue
+			}
+			lost := state.listBlockingNodes(group, statuses[index])
+			if isBlocked[id] = len(lost) > 0; !isBlocked[id] || !wasBlocked[id] {
+				continue
+			}
+			forceContext, cancel := context.WithTimeout(ctx, 2*lossCheckInterval)
+			if err := s.forceGroup(forceContext, state, id, group, lost); err != nil {
+				s.config.Logger.Warn("cannot continue a Raft group without its lost nodes", "error", err)
+			}
+			cancel()
+		}
+		wasBlocked = isBlocked
+	}
+	return nil
+}
+
+// listBlockingNodes returns the removed nodes in the membership of a leaderless replica of group. It
+// returns none if that membership lacks one of group.Voters that is down: the replica may then be from an
+// old disk, and forcing it would split the group.
+func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (lost []model.NodeID) {
+	// A live voter may have left since the last report. ForceReconfiguration requires its response.
+	unknownVoters := slices.DeleteFunc(slices.Clone(group.Voters), func(node model.NodeID) bool {
+		return s.Members[node].isLive()
+	})
+	for _, replica := range status.Replicas {
+		// A node that has rejoined under a removed ID may hold committed entries. Store IDs cannot
+		// distinguish the two, because a replica inherits that of the replica that it replaces.
+		isRemoved := slices.ContainsFunc(s.Removed, func(removed Replica) bool { return removed.Node == replica.Node })
+		if isRemoved && s.Members[replica.Node] == nil {
+			lost = append(lost, replica.Node)
+		} else {
+			unknownVoters = excludeNode(unknownVoters, replica.Node)
+		}
+	}
+	if status.Leader != "" || len(unknownVoters) > 0 {
+		return nil
+	}
+	return lost
+}
+
+// GetLastKnownState is GetState for a node that may be unable to join because the cluster has no
+// quorum. The result may be stale, or list only the members of the metadata group, or be empty.
+func (s *Service) GetLastKnownState() *State {
+	if state := s.GetState(); state.Version != 0 {
+		return state
+	}
+	state, record := s.machine.getState(), s.record.Load()
+	if state.Version == 0 && record != nil {
+		return record.buildState()
+	}
+	return state
+}
+
+func (s *Service) checkNodesLost(ctx context.Context, state *State, nodes []model.NodeID) error {
+	if len(nodes) == 0 {
+		return errors.New("no node is named")
+	}
+	for _, ping := range s.pingMembers(ctx, state.lookUpMembers(nodes), peerCallTimeout) {
+		if slices.Contains(nodes, ping.Process.Node) {
+			return fmt.Errorf("node %q is running: stop it first, or drain it instead", ping.Process.Node)
+		}
+	}
+	if state.Version == 0 && len(state.Members) > 0 {
+		return nil // state lists only the members of the metadata group.
+	}
+	return state.checkNodesKnown(nodes...)
+}
+
+// forceGroup lets group continue on its other replicas if it has no quorum without lost.
+func (s *Service) forceGroup(
+	ctx context.Context, state *State, id consensus.GroupID, group *Group, lost []model.NodeID,
+) error {
+	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
+	members := state.lookUpMembers(group.listNodes())
+	switch survivorCount := len(slices.DeleteFunc(slices.Clone(group.Voters), isLost)); {
+	case len(group.Founders) == 0:
+		return nil
+	case survivorCount == 0 && state.Version == 0:
+		return fmt.Errorf("%w: this node has no copy of the metadata: use a node that has kept running", ErrRejected)
+	case survivorCount == 0:
+		members = slices.DeleteFunc(state.listMembers(), func(member *Member) bool { return member.IsDown })
+	}
+	if pending := slices.DeleteFunc(s.newWitnessLister(s.getRecord())(), isLost); len(pending) > 0 {
+		return fmt.Errorf("nodes %v may know a newer metadata group, do not respond, and are not declared lost", pending)
+	}
+	members = slices.DeleteFunc(members, func(member *Member) bool { return isLost(member.Process.Node) })
+	_, err := s.config.Consensus.ForceReconfiguration(ctx, id, listAddresses(members), lost)
+	return err
+}

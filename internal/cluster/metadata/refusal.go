@@ -1,0 +1,102 @@
+package metadata
+
+import (
+	"fmt"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// Above a GetUnexplainedLag of maxExcessLag, the cluster refuses every request. Nodes that lack CPU time refuse
+	// earlier by themselves, because a lag leaves less of it for requests.
+	maxExcessLag = 35 * time.Second
+	// Refusal lasts until resumeExcessLag. Unlike a partial refusal, it tears traces only at its two ends.
+	resumeExcessLag = 15 * time.Second
+
+	assemblyLagReason = "trace assembly is too far behind"
+	storingLagReason  = "storing representatives is too far behind"
+
+	// A takeover leaves the other nodes little CPU time, and refusals would add retries and torn traces. The allowance
+	// for its lag falls to zero in the last third of failoverPeriod.
+	failoverLagAllowance = 15 * time.Second
+	failoverPeriod       = 3 * time.Minute
+
+	// minRefusalDuration is how long refusal continues after a budget was full.
+	minRefusalDuration = 2 * time.Second
+	// Above maxCompleteBacklog, complete flows are stored alone. It is below maxExcessLag, so that incomplete shapes
+	// cause no refusal, and above the backlog of a steady overload, because deferred shapes retain streams.
+	maxCompleteBacklog = 30 * time.Second
+)
+
+// getLag returns the time since the close of a window that opened at cursor.
+func (s *State) getLag(cursor model.Time) time.Duration {
+	return max(0, s.Time.Sub(cursor)-s.Settings.Window)
+}
+
+// GetExcessLag returns the decision lag beyond that of a cluster that keeps up.
+func (s *State) GetExcessLag() time.Duration {
+	return max(0, s.getLag(s.CompleteCursor)-getNormalLag(s))
+}
+
+// GetUnexplainedLag is GetExcessLag less the allowance for a recent failover.
+func (s *State) GetUnexplainedLag() time.Duration {
+	weight := min(max(3*(1-s.Time.Sub(s.FailoverTime).Seconds()/failoverPeriod.Seconds()), 0), 1)
+	return max(0, s.GetExcessLag()-time.Duration(weight*float64(failoverLagAllowance)))
+}
+
+func (c *controller) updateRefusal(state *State, now time.Duration) {
+	state.DefersIncompleteShapes = state.Reported.Sub(state.CompleteCursor) > maxCompleteBacklog
+	reason := findExcessiveLag(state)
+	if fullBudget := c.findFullBudget(state); fullBudget != "" {
+		reason, c.lastFullBudgetAt = fullBudget, now
+	} else if now-c.lastFullBudgetAt < minRefusalDuration {
+		return
+	}
+	if reason != state.Refusal {
+		c.logger.Info("cluster-wide refusal changed", "is_refusing", reason != "", "reason", reason)
+	}
+	state.Refusal = reason
+}
+
+// findFullBudget returns the reason for refusal if a byte budget is exhausted, or "".
+func (c *controller) findFullBudget(state *State) string {
+	for _, group := range state.Shards {
+		// A shard works while a majority of its replicas has room.
+		fullCount := 0
+		for _, id := range group.Voters {
+			if node := c.nodes[id]; node != nil && node.status.IsStoreFull {
+				fullCount++
+			}
+		}
+		if 2*fullCount > len(group.Voters) {
+			return "the store is at its byte budget"
+		}
+	}
+	var fullNode model.NodeID
+	for id, node := range c.nodes {
+		if node.status.IsAssemblyFull && state.Members[id].isLive() {
+			fullNode = max(fullNode, id)
+		}
+	}
+	if fullNode != "" {
+		return fmt.Sprintf("assembly on node %q is at its memory budget", fullNode)
+	}
+	return ""
+}
+
+// findExcessiveLag returns the reason for refusal if decisions are too far behind, or "".
+// It ignores State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
+func findExcessiveLag(state *State) string {
+	limit := maxExcessLag
+	if state.Refusal == assemblyLagReason || state.Refusal == storingLagReason {
+		limit = resumeExcessLag
+	}
+	switch lag := state.GetUnexplainedLag(); {
+	case lag <= limit:
+		return ""
+	case state.Reported.Sub(state.CompleteCursor) > lag/2:
+		return storingLagReason
+	}
+	return assemblyLagReason
+}

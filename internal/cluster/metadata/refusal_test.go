@@ -1,0 +1,32 @@
+package metadata
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+func TestExcessLagExcludesTheNormalLag(t *testing.T) {
+	settings := model.Settings{Window: time.Minute, ReportInterval: 5 * time.Second, EpochLength: time.Second}
+	state := &State{Settings: settings}
+	state.Time = state.CompleteCursor.Add(state.Settings.Window + getNormalLag(state))
+	require.Zero(t, state.GetExcessLag())
+	state.Time = state.Time.Add(time.Second)
+	require.Equal(t, time.Second, state.GetExcessLag())
+}
+
+func TestFailoverRaisesTheLimitOnLagTemporarily(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 4))
+	loop.runSteps(60)
+	loop.dropHeartbeats("node3")
+	loop.runSteps(5)
+	loop.delayProgress(maxExcessLag + failoverLagAllowance)
+	loop.runSteps(100)
+	require.Empty(t, loop.state.Refusal)
+	loop.runSteps(100)
+	require.NotEmpty(t, loop.state.Refusal)
+}

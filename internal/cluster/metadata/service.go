@@ -1,0 +1,208 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+)
+
+// Errors with which Run stops the node.
+var (
+	ErrRemoved = errors.New(
+		"this node was removed from the cluster or declared lost: empty its data directory to add it again")
+	ErrSuperseded = errors.New("another process has registered with this node's ID")
+
+	errOutdatedGroup = errors.New("this node has followed a metadata group that was restored from old disks: restart it")
+)
+
+// Service is a node's membership in the cluster. It implements StreamCatalog.
+type Service struct {
+	config  Config
+	clock   clusterClock
+	machine *machine
+	group   *consensus.Group
+	client  *consensus.Client
+	// leader is set while this node leads the metadata group.
+	leader       atomic.Pointer[leader]
+	statusSource atomic.Pointer[func() NodeStatus]
+	// joined is closed once this process is registered and has cluster time.
+	joined chan struct{}
+
+	// record is nil until the node belongs to a cluster.
+	record atomic.Pointer[clusterRecord]
+	// adoptionMutex orders the first assignment of record with the answers to a creator.
+	adoptionMutex       sync.Mutex
+	creatorRequestCount atomic.Uint64
+	// newerRecordAddress is that of the last discovery caller with a newer record. It leads a node with an
+	// old or empty disk to the cluster after all of its seeds and recorded peers have been removed.
+	newerRecordAddress atomic.Pointer[string]
+	// witnessVersions maps a model.NodeID to the lowest record version that the node has reported to this process.
+	witnessVersions sync.Map
+
+	// updateMutex serializes the writers of view.
+	updateMutex sync.Mutex
+	view        atomic.Pointer[stateView]
+	// contactAt is when the last heartbeat response arrived, or nil.
+	contactAt atomic.Pointer[time.Time]
+}
+
+type stateView struct {
+	state *State
+	// replaced is closed when a newer state arrives.
+	replaced chan struct{}
+}
+
+// New validates config, opens the metadata group and registers the peer methods.
+func New(config Config) (*Service, error) {
+	if len(config.Seeds) == 0 {
+		return nil, errors.New("no seed address is given")
+	}
+	if _, err := config.buildConfiguration(); err != nil {
+		return nil, err
+	}
+	s := &Service{
+		config: config, clock: clusterClock{source: config.Host.Clock}, machine: newMachine(), joined: make(chan struct{}),
+	}
+	s.view.Store(&stateView{state: &State{}, replaced: make(chan struct{})})
+	record, err := s.loadRecord()
+	if record != nil {
+		err = s.checkRecord(record)
+		config.Transport.SetClusterID(record.Configuration.ClusterID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.record.Store(record)
+	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
+	s.client.GetMaxJitter = func() time.Duration {
+		return time.Duration(cmp.Or(len(s.GetState().Members), config.ExpectedNodeCount)) * retryJitterPerNode
+	}
+	config.Consensus.SetPlacement(consensus.MetadataGroup, consensus.Placement{
+		ListPendingWitnesses: s.newWitnessLister(&clusterRecord{}),
+	})
+	s.group = config.Consensus.OpenGroup(consensus.MetadataGroup, s.machine)
+	config.Transport.EnableDetours(s)
+	s.registerHandlers()
+	s.registerMetrics()
+	return s, nil
+}
+
+// Run creates or joins the cluster and follows the metadata until ctx ends, then returns nil.
+// Config.Consensus and Config.Transport must run until it has returned.
+func (s *Service) Run(ctx context.Context) error {
+	err := s.discoverCluster(ctx)
+	if err == nil {
+		err = s.runMembership(ctx)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (s *Service) runMembership(ctx context.Context) error {
+	// Leadership outlasts ctx, so that a stopping leader commits its own last heartbeat.
+	leaderContext, stopLeading := context.WithCancel(context.WithoutCancel(ctx))
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.maintainRecord(ctx) })
+	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
+	tasks.Go(func() error {
+		defer stopLeading()
+		defer s.sendLastHeartbeat(leaderContext)
+		return s.followLeader(ctx)
+	})
+	s.group.RunWhileLeader(leaderContext, s.leadGroup)
+	return tasks.Wait()
+}
+
+func (s *Service) discoverCluster(ctx context.Context) error {
+	if s.record.Load() != nil {
+		return s.rediscoverCluster(ctx)
+	}
+	if err := s.findCluster(ctx); err != nil {
+		return err
+	}
+	s.config.Transport.SetClusterID(s.record.Load().Configuration.ClusterID)
+	s.declareMetadataGroup(s.record.Load(), nil)
+	return nil
+}
+
+// WaitUntilJoined returns nil once this process is a member. The View is valid from then on.
+func (s *Service) WaitUntilJoined(ctx context.Context) error {
+	return notify.Wait(ctx, s.joined)
+}
+
+// SetStatusSource sets the function that each heartbeat calls. getStatus must not block, and must be
+// safe for concurrent use.
+func (s *Service) SetStatusSource(getStatus func() NodeStatus) { s.statusSource.Store(&getStatus) }
+
+func (s *Service) getNodeStatus() NodeStatus {
+	if getStatus := s.statusSource.Load(); getStatus != nil {
+		return (*getStatus)()
+	}
+	return NodeStatus{}
+}
+
+// GetState implements View.
+func (s *Service) GetState() *State { return s.view.Load().state }
+
+// WatchState implements View.
+func (s *Service) WatchState() (*State, <-chan struct{}) {
+	view := s.view.Load()
+	return view.state, view.replaced
+}
+
+// GetTime implements View.
+func (s *Service) GetTime() model.Time { return convertToTime(s.clock.getReading()) }
+
+func (s *Service) getMonotonicTime() time.Duration { return s.config.Host.Clock.GetMonotonicTime() }
+
+// getClockSkew returns the wall clock minus cluster time, or zero before this process has joined.
+func (s *Service) getClockSkew() time.Duration {
+	if !isClosed(s.joined) {
+		return 0
+	}
+	return s.clock.getWallReading() - s.clock.getReadingAt(s.getMonotonicTime())
+}
+
+// hasLeaderContact reports whether the leader has answered a heartbeat recently.
+func (s *Service) hasLeaderContact() bool {
+	contactAt := s.contactAt.Load()
+	return contactAt != nil && time.Since(*contactAt) < downTimeout+s.GetState().getHeartbeatExtension()
+}
+
+func (s *Service) waitForState(ctx context.Context, isReached func(*State) bool) error {
+	for {
+		state, replaced := s.WatchState()
+		if isReached(state) {
+			return nil
+		}
+		if err := notify.Wait(ctx, replaced); err != nil {
+			return err
+		}
+	}
+}
+
+// receiveDeltas applies the deltas of a response to this node's state.
+func (s *Service) receiveDeltas(encodedDeltas [][]byte) error {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	previous := s.view.Load()
+	state, err := applyDeltas(previous.state, encodedDeltas...)
+	if err != nil || state == previous.state {
+		return err
+	}
+	s.declarePlacements(state)
+	s.view.Store(&stateView{state: state, replaced: make(chan struct{})})
+	close(previous.replaced)
+	return nil
+}

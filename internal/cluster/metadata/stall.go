@@ -1,0 +1,132 @@
+package metadata
+
+import (
+	"cmp"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// assemblyStallTimeout and materializerStallTimeout are how long work may make no progress while
+	// the same work on other nodes is ahead.
+	assemblyStallTimeout     = 10 * time.Second
+	materializerStallTimeout = 20 * time.Second
+	// busyStallAllowance extends them where a lack of CPU time explains the stall, to which moving work adds a replay.
+	busyStallAllowance = 20 * time.Second
+	// stallStepCount is the number of frontier steps that work may miss in addition.
+	stallStepCount = 4
+	// suspensionDuration is how long a stalled node is given no partitions and no shard leadership.
+	suspensionDuration = time.Minute
+	// One node in suspensionDivisor may be suspended at a time, so that overload does not concentrate
+	// the work on fewer nodes.
+	suspensionDivisor = 10
+	// maxSuspendedCount also limits them, because each moved partition is replayed from every member.
+	maxSuspendedCount = 4
+)
+
+// stallDetector measures for how long a position has been behind without changing.
+type stallDetector struct {
+	position  int64
+	changedAt time.Duration
+}
+
+func (d *stallDetector) measureStall(position int64, isBehind bool, now time.Duration) time.Duration {
+	if position != d.position || !isBehind || d.changedAt == 0 {
+		d.position, d.changedAt = position, now
+	}
+	return now - d.changedAt
+}
+
+// getNormalLag returns the longest time from a window's close until the leader learns that it is
+// reported, in a cluster that keeps up.
+func getNormalLag(state *State) time.Duration {
+	return state.Settings.ReportInterval + time.Duration(state.GetFrontierStep()+3)*state.Settings.EpochLength
+}
+
+// hasStallTimedOut reports whether a stall of node has exceeded timeout. It allows for busy nodes, and for the long
+// frontier steps of a large cluster, between which nothing advances.
+func (c *controller) hasStallTimedOut(state *State, node model.NodeID, stall, timeout time.Duration) bool {
+	timeout += stallStepCount * time.Duration(state.GetFrontierStep()-1) * state.Settings.EpochLength
+	return stall > timeout && (stall > timeout+busyStallAllowance || !c.lacksCPUTime(node))
+}
+
+// lacksCPUTime reports whether node, or half of the nodes that it may be waiting for, is busy.
+func (c *controller) lacksCPUTime(node model.NodeID) bool {
+	busyCount := 0
+	for id, observed := range c.nodes {
+		if observed.status.IsBusy {
+			if busyCount++; id == node || 2*busyCount >= len(c.nodes)-1 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// suspendStalledNodes suspends the nodes that send heartbeats but make no progress. That others are
+// ahead shows that the inputs are available.
+func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
+	c.suspendStalledAssemblers(state, now)
+	var newest model.Time
+	for _, shard := range c.shards {
+		newest = max(newest, shard.CompleteCursor)
+	}
+	for index, group := range state.Shards {
+		shard := c.observeShard(model.Shard(index))
+		// A backlog on every shard is overload, to which moving work would only add replays.
+		isOverloaded := shard.Reported.Sub(newest) > getNormalLag(state)
+		isBehind := !isOverloaded && shard.CompleteCursor < min(newest, shard.Reported)
+		stall := shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now)
+		if c.hasStallTimedOut(state, group.Leader, stall, materializerStallTimeout) {
+			shard.materializer.changedAt = now
+			c.suspendNode(state, group.Leader, "materializer", now)
+		}
+	}
+}
+
+func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
+	// A node's position is that of its slowest partition.
+	slowest := map[model.NodeID]PartitionProgress{}
+	var newest model.Time
+	for index, assignment := range state.Partitions {
+		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
+		newest = max(newest, progress.Reported)
+		known, isKnown := slowest[assignment.Owner]
+		if !isKnown || cmp.Or(cmp.Compare(progress.Reported, known.Reported), cmp.Compare(progress.Epoch, known.Epoch)) < 0 {
+			slowest[assignment.Owner] = progress
+		}
+	}
+	for id, node := range c.nodes {
+		progress, isOwner := slowest[id]
+		isBehind := isOwner && progress.Reported < newest
+		position := int64(progress.Epoch) + int64(progress.Reported)
+		if progress.Epoch+2*state.GetFrontierStep() >= state.Frontier {
+			// The node has read its input, so only delivered reports count as progress.
+			position = int64(progress.Reported)
+		}
+		if c.hasStallTimedOut(state, id, node.assembly.measureStall(position, isBehind, now), assemblyStallTimeout) {
+			c.suspendNode(state, id, "assembly", now)
+		}
+	}
+}
+
+func (c *controller) suspendNode(state *State, id model.NodeID, stage string, now time.Duration) {
+	if member := state.Members[id]; !member.isLive() || c.isSuspended(member, now) {
+		return
+	}
+	suspendedCount := 0
+	for _, member := range state.Members {
+		if member.isLive() && c.isSuspended(member, now) {
+			suspendedCount++
+		}
+	}
+	if suspendedCount < min(len(state.Members)/suspensionDivisor+1, maxSuspendedCount) {
+		c.logger.Warn("moving work off a member that makes no progress", "member", id, "stage", stage)
+		c.nodes[id].suspendedUntil = now + suspensionDuration
+	}
+}
+
+func (c *controller) isSuspended(member *Member, now time.Duration) bool {
+	return now < c.nodes[member.Process.Node].suspendedUntil
+}

@@ -1,0 +1,238 @@
+package metadata
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/model"
+)
+
+// View is a node's read access to the metadata.
+type View interface {
+	// GetState returns the newest state that this node has received.
+	GetState() *State
+	// WatchState returns that state and a channel that is closed when a newer one arrives.
+	WatchState() (*State, <-chan struct{})
+	// GetTime returns cluster time. It never decreases.
+	GetTime() model.Time
+}
+
+// State is one version of the metadata. It is immutable, with everything that it references.
+type State struct {
+	Version   uint64
+	ClusterID uint64
+	Settings  model.Settings
+	Limits    model.Limits
+	Identity  model.IdentityHistory
+	// ExpectedNodeCount is the number of members for which a new cluster waits briefly before it
+	// places its shards.
+	ExpectedNodeCount int
+	Members           map[model.NodeID]*Member
+	// Removed lists the most recently removed data directories, which may not join again.
+	Removed []Replica
+	// Streams lists the open streams and the sealed streams that have unreleased extents.
+	Streams      map[model.StreamID]*Stream
+	LastStreamID model.StreamID
+	// Partitions is indexed by model.Partition.
+	Partitions []Assignment
+	// MetadataGroup is the Raft group that owns this state.
+	MetadataGroup Group
+	// Shards holds the registry's Raft groups, indexed by model.Shard.
+	Shards []Group
+	// Time is the cluster time at which this version was proposed.
+	Time model.Time
+	// Frontier is the epoch at or below which no new stream starts.
+	Frontier model.Epoch
+	// Reported is the time before which every shard has applied every partition's reports.
+	Reported model.Time
+	// CompleteCursor is the window start before which every complete representative is stored.
+	CompleteCursor model.Time
+	// Cursor is the window start before which every shard has finished all of its work.
+	Cursor model.Time
+	// IndexWatermark is read through GetIndexWatermark. It is zero in a state encoded without this field.
+	IndexWatermark model.Epoch
+	// Losses lists the arrival times of spans that may be lost because every copy was declared lost.
+	Losses []model.TimeRange
+	// Refusal is the reason for which the whole cluster refuses spans, or empty.
+	Refusal string
+	// FailoverTime is when a member was last marked down or up, or its replay was divided.
+	FailoverTime model.Time
+	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because other work is more urgent.
+	DefersIncompleteShapes bool
+}
+
+// Member is a node of the cluster.
+type Member struct {
+	// Process is the node's most recently registered run.
+	Process model.Process
+	// Address is the node's peer address.
+	Address string
+	// APIAddress is the address of the node's HTTP API, for display.
+	APIAddress string
+	Machine    string
+	Zone       string
+	// IsDown is true while the node sends no heartbeats or reports a failed disk.
+	IsDown bool
+	// IsDiskFilling is true while the node is close to refusing requests for lack of disk space.
+	IsDiskFilling bool `cbor:",omitempty"`
+	// IsDraining is true while the node hands over its work.
+	IsDraining bool
+	// LastStreamBeforeDrain is State.LastStreamID at the start of the drain.
+	LastStreamBeforeDrain model.StreamID `cbor:",omitempty"`
+	// IsLeaving is true for a drained node that must seal its streams. It is removed once they are copied.
+	IsLeaving bool `cbor:",omitempty"`
+}
+
+// Assignment names the nodes that assemble a partition.
+type Assignment struct {
+	Owner model.NodeID
+	// Successor, if set, also assembles the partition and becomes Owner once it is up and has caught up.
+	Successor model.NodeID
+}
+
+// Group is the placement of one Raft group.
+type Group struct {
+	// Founders are the replicas that create the group. They are empty until the group is placed, and
+	// never change afterwards.
+	Founders []Replica
+	// Desired lists the nodes that should hold the group, the preferred leader first.
+	Desired []model.NodeID
+	// Voters lists the voting replicas in ascending order, as last reported by Leader.
+	Voters []model.NodeID
+	// Leader is the last node known to lead the group. It is a hint, and may be empty.
+	Leader model.NodeID
+}
+
+// Replica identifies one data directory of a node.
+type Replica struct {
+	Node    model.NodeID
+	StoreID uint64
+}
+
+// listGroupAddresses returns the peer addresses of the nodes that may lead group, most likely first.
+func (s *State) listGroupAddresses(group *Group) []string {
+	var live, down []string
+	for _, node := range slices.Concat([]model.NodeID{group.Leader}, group.Voters, group.Desired) {
+		member := s.Members[node]
+		switch {
+		case member == nil || slices.Contains(live, member.Address) || slices.Contains(down, member.Address):
+		case member.IsDown:
+			down = append(down, member.Address)
+		default:
+			live = append(live, member.Address)
+		}
+	}
+	return append(live, down...)
+}
+
+// ListShardAddresses returns the peer addresses of the nodes that may lead shard, most likely first.
+func (s *State) ListShardAddresses(shard model.Shard) []string {
+	return s.listGroupAddresses(&s.Shards[shard])
+}
+
+// GetAddress returns the peer address of node, or "" if node is not a member.
+func (s *State) GetAddress(node model.NodeID) string {
+	if member := s.Members[node]; member != nil {
+		return member.Address
+	}
+	return ""
+}
+
+// GetEpochRules returns the identity rules for the spans that arrive in epoch.
+func (s *State) GetEpochRules(epoch model.Epoch) model.EpochRules {
+	return s.Identity.GetEpochRules(s.Settings, epoch)
+}
+
+// GetBodyWatermark returns the oldest epoch whose requests a materializer can still fetch.
+func (s *State) GetBodyWatermark() model.Epoch {
+	return s.Settings.GetEpoch(s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback))
+}
+
+// GetIndexWatermark returns the oldest epoch whose index a partition takeover reads.
+func (s *State) GetIndexWatermark() model.Epoch {
+	if s.IndexWatermark != 0 {
+		return s.IndexWatermark
+	}
+	return s.Settings.GetEpoch(s.Cursor.Add(-2 * (s.Settings.Window + s.Settings.Lookback)))
+}
+
+// AdvanceIndexWatermark keeps the indexes that classify every span on which a lookup can depend. A recoverable trace
+// opened up to a lookback before Cursor, and its link can mean a window that is another lookback older. s must not
+// be published yet.
+func (s *State) AdvanceIndexWatermark() {
+	gap := s.Settings.Window + s.Settings.Lookback
+	oldest := s.Cursor.Add(-max(gap, 2*s.Settings.Lookback))
+	s.IndexWatermark = max(s.GetIndexWatermark(), s.Settings.GetEpoch(oldest.Add(-gap)))
+}
+
+// groupSize is the number of replicas of a Raft group, and the minimum size of a cluster.
+const groupSize = 3
+
+// isActive reports whether m exists and may be given work.
+func (m *Member) isActive() bool { return m.isLive() && !m.IsDraining }
+
+// isLive reports whether m exists and is not down.
+func (m *Member) isLive() bool { return m != nil && !m.IsDown }
+
+func (m *Member) getReplica() Replica {
+	return Replica{Node: m.Process.Node, StoreID: m.Process.StoreID}
+}
+
+// IsRegistered reports whether process is the most recently registered run of a member.
+func (s *State) IsRegistered(process model.Process) bool {
+	member := s.Members[process.Node]
+	return member != nil && member.Process == process
+}
+
+// listMembers returns the members in ascending order of node ID.
+func (s *State) listMembers() []*Member {
+	return slices.SortedFunc(maps.Values(s.Members), func(a, b *Member) int {
+		return cmp.Compare(a.Process.Node, b.Process.Node)
+	})
+}
+
+// iterateGroups yields the metadata group and then each shard's group.
+func (s *State) iterateGroups(yield func(consensus.GroupID, *Group) bool) {
+	if !yield(consensus.MetadataGroup, &s.MetadataGroup) {
+		return
+	}
+	for shard := range s.Shards {
+		if !yield(consensus.GetShardGroup(model.Shard(shard)), &s.Shards[shard]) {
+			return
+		}
+	}
+}
+
+// clone returns a copy whose fields, map entries, Partitions and Shards may be assigned. Whatever
+// those reference is still shared with s.
+func (s *State) clone() *State {
+	next := *s
+	next.Members, next.Streams = cloneMap(s.Members), cloneMap(s.Streams)
+	next.Partitions, next.Shards = slices.Clone(s.Partitions), slices.Clone(s.Shards)
+	return &next
+}
+
+// cloneMap is maps.Clone with a result that is never nil.
+func cloneMap[Key comparable, Value any](source map[Key]Value) map[Key]Value {
+	if source == nil {
+		return map[Key]Value{}
+	}
+	return maps.Clone(source)
+}
+
+// editMember replaces a member of a cloned state with a copy, which it returns.
+func (s *State) editMember(node model.NodeID) *Member {
+	member := *s.Members[node]
+	s.Members[node] = &member
+	return &member
+}
+
+// editStream replaces a stream of a cloned state with a copy whose Copies may be modified.
+func (s *State) editStream(id model.StreamID) *Stream {
+	stream := *s.Streams[id]
+	stream.Copies = slices.Clone(stream.Copies)
+	s.Streams[id] = &stream
+	return &stream
+}

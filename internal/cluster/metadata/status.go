@@ -1,0 +1,106 @@
+package metadata
+
+import (
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// NodeStatus is the progress and load that a node reports in each heartbeat.
+type NodeStatus struct {
+	// IsWritable is true while the node has a stream to append to.
+	IsWritable   bool `cbor:",omitempty"`
+	IsDiskFailed bool `cbor:",omitempty"`
+	// LacksStandby is true while the failure of one follower would interrupt the node's appends.
+	LacksStandby bool `cbor:",omitempty"`
+	// WriteLatency is the recent average duration of a synced write.
+	WriteLatency time.Duration `cbor:",omitempty"`
+	// StreamBytes is the size of the node's stream files.
+	StreamBytes int64 `cbor:",omitempty"`
+	// DiskUsagePercent is the used part of the disk budget, or of the space on the file system if that is less.
+	DiskUsagePercent int `cbor:",omitempty"`
+	// StoreBytes is the size of the node's registry replicas, and IsStoreFull is true at its budget.
+	StoreBytes  int64 `cbor:",omitempty"`
+	IsStoreFull bool  `cbor:",omitempty"`
+	// AssemblyBytes is the assembler's memory, and IsAssemblyFull is true at its budget.
+	AssemblyBytes  int64 `cbor:",omitempty"`
+	IsAssemblyFull bool  `cbor:",omitempty"`
+	// IsOverloaded is true if the node has recently refused requests for lack of CPU time or bandwidth.
+	IsOverloaded bool `cbor:",omitempty"`
+	// IsBusy is true if the node has background work that is running or waiting for a processor.
+	IsBusy bool `cbor:",omitempty"`
+	// Counters counts from the start of this process.
+	Counters Counters
+	// Partitions covers the partitions that the node assembles as owner or successor.
+	Partitions []PartitionProgress `cbor:",omitempty"`
+	// Shards covers the shards that the node leads. Other replicas may be included.
+	Shards []ShardProgress `cbor:",omitempty"`
+}
+
+// Counters are the ingest totals of a process or of the cluster.
+type Counters struct {
+	SpansAccepted   uint64 `cbor:"1,keyasint,omitempty"`
+	RequestsRefused uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// PartitionProgress is one node's progress in one partition.
+type PartitionProgress struct {
+	_         struct{} `cbor:",toarray"`
+	Partition model.Partition
+	// Epoch is the last epoch processed. It also advances during a takeover's replay.
+	Epoch model.Epoch
+	// Reported is the time before which every shard has acknowledged the partition's reports.
+	Reported model.Time
+}
+
+// ShardProgress is the committed progress of one shard.
+type ShardProgress struct {
+	_     struct{} `cbor:",toarray"`
+	Shard model.Shard
+	// Reported is the lowest of the shard's partition cursors.
+	Reported model.Time
+	// CompleteCursor is the window start before which every complete representative is stored.
+	CompleteCursor model.Time
+	// Cursor is the window start before which every class of work is finished.
+	Cursor model.Time
+}
+
+// ClusterStatus is the metadata leader's description of the cluster.
+type ClusterStatus struct {
+	Time   model.Time
+	Leader model.NodeID
+	// Nodes is in ascending order of node ID.
+	Nodes []MemberStatus
+	// DecisionLag is the time since the close of the oldest window whose complete representative
+	// may not be stored.
+	DecisionLag time.Duration
+	// IsCatchingUp is true while DecisionLag is above normal, or a live node is taking over a partition.
+	IsCatchingUp bool `cbor:",omitempty"`
+	// Refusal is State.Refusal.
+	Refusal string
+	// WaitingFor names, in sentences, the failures that block decisions.
+	WaitingFor []string
+	// CutOffNodes lists the nodes that are an end of the most detours.
+	CutOffNodes []model.NodeID
+	// DegradedStreamCount and DegradedGroupCount count the streams and the Raft groups that are not known
+	// to have all of their copies on live nodes.
+	DegradedStreamCount, DegradedGroupCount int
+}
+
+// MemberStatus describes one member in a ClusterStatus.
+type MemberStatus struct {
+	Member Member
+	// Status is the last one reported, without Partitions and Shards.
+	Status NodeStatus
+	// ClockSkew is the node's wall clock minus cluster time.
+	ClockSkew      time.Duration
+	PartitionCount int
+	// ReplicaCount and LeaderCount count Raft groups.
+	ReplicaCount int
+	LeaderCount  int
+	// StreamCount counts the streams of which the node holds a copy.
+	StreamCount int
+	// IsDrained is true once a draining node holds no partition or replica, and no stream other than
+	// those that it has opened during the drain.
+	IsDrained bool
+}

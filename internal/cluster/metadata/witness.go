@@ -1,0 +1,68 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/platform/model"
+)
+
+// Former replicas of the metadata group that restart with old disks cannot tell from each other that the
+// group has moved. The other members can: they are witnesses. Unless a majority of its group has kept
+// running, a restarted replica therefore waits until it has compared its record with every live member's.
+
+// recordWitness keeps the lowest version that node reports. A running node's version increases constantly, and a
+// node can lose its disk before its record has been fetched.
+func (s *Service) recordWitness(node model.NodeID, version uint64) {
+	if previous, isKnown := s.witnessVersions.LoadOrStore(node, version); isKnown && version < previous.(uint64) {
+		s.witnessVersions.Store(node, version)
+	}
+}
+
+// listUncheckedMembers returns the members of the local replica's state whose record may be newer than record.
+// There are none once a leader has answered this process.
+func (s *Service) listUncheckedMembers(record *clusterRecord) []*Member {
+	if s.GetState().Version != 0 {
+		return nil
+	}
+	state := s.machine.getState()
+	return slices.DeleteFunc(state.listMembers(), func(member *Member) bool {
+		node := member.Process.Node
+		version, isKnown := s.witnessVersions.Load(node)
+		isRemovedSince := func(r Replica) bool { return r.Node == node && !slices.Contains(state.Removed, r) }
+		return node == s.config.Self.Process.Node || isKnown && version.(uint64) <= record.Version ||
+			slices.ContainsFunc(record.Configuration.Removed, isRemovedSince)
+	})
+}
+
+// newWitnessLister returns the consensus.Placement.ListPendingWitnesses of the placement in record. It omits the
+// members that were down or draining, which the cluster had already continued without.
+func (s *Service) newWitnessLister(record *clusterRecord) func() []model.NodeID {
+	return func() (nodes []model.NodeID) {
+		for _, member := range s.listUncheckedMembers(record) {
+			if member.isActive() {
+				nodes = append(nodes, member.Process.Node)
+			}
+		}
+		return nodes
+	}
+}
+
+// checkLeaderIsCurrent returns errOutdatedGroup if this node's leader lacks the committed version of record.
+// That happens if old replicas have restarted without any witness of the group's move.
+func (s *Service) checkLeaderIsCurrent(ctx context.Context, record *clusterRecord) error {
+	state := s.GetState()
+	if record.Version <= state.Version || slices.Equal(record.MetadataGroup.Voters, state.MetadataGroup.Voters) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+	defer cancel()
+	// A deposed leader cannot commit the operation.
+	response, err := s.sendOperation(ctx, operation{RunControlStep: true})
+	if err == nil && response.Version < record.Version {
+		return fmt.Errorf("%w: it has version %d, and nodes %v have version %d",
+			errOutdatedGroup, response.Version, record.MetadataGroup.Voters, record.Version)
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/platform/host"
+)
+
+const (
+	// routeCheckDelay is how long a connection may leave a dial or a call unanswered before its route is checked. It
+	// exceeds an epoch, for which handlers may wait.
+	routeCheckDelay = 1300 * time.Millisecond
+	// A detour needs a forwarded ping that is sent directPingLead after a direct one, and is answered within
+	// forwardedPingTimeout while the direct one is not. A peer that is only slow therefore gets none.
+	directPingLead       = 250 * time.Millisecond
+	forwardedPingTimeout = 500 * time.Millisecond
+	routeCheckInterval   = time.Second
+)
+
+var errDetour = errors.New("peer is reachable only through another node")
+
+var (
+	pingMethod    = Method[Empty, Empty]{Name: "transport.Ping"}
+	forwardMethod = Method[forwardRequest, forwardResponse]{Name: "transport.Forward"}
+)
+
+// Topology names the nodes through which a peer may be reachable during a partial partition
+// (journal/partial-partitions.md).
+type Topology interface {
+	// ListIntermediaries returns the addresses of the nodes that may forward calls to address, most preferred first.
+	// It returns none if address is not that of a member.
+	ListIntermediaries(address string) []string
+	// DrawRouteCheckDelay returns a random delay, so that the checks of all nodes do not overload an intermediary.
+	DrawRouteCheckDelay() time.Duration
+}
+
+type forwardRequest struct {
+	Attachment
+	Address string
+	Lane    Lane
+	Method  uint32
+	Body    []byte
+}
+
+type forwardResponse struct {
+	Attachment
+	Body []byte
+}
+
+// routeCheck exists while a peer gives no direct response.
+type routeCheck struct {
+	cancel context.CancelFunc
+	// intermediary is nil until a node is known to reach the peer.
+	intermediary atomic.Pointer[string]
+}
+
+// EnableDetours makes the transport send calls through another node while a peer is reachable only that way, and
+// forward such calls for others. AppendLane is never detoured, because a writer can choose another follower.
+func (t *Transport) EnableDetours(topology Topology) {
+	t.topology.Store(&topology)
+	pingMethod.Handle(t, func(context.Context, *Empty) (*Empty, error) { return &Empty{}, nil })
+	forwardMethod.Handle(t, t.handleForward)
+}
+
+// ListDetours returns the addresses of the peers that this node currently calls through another node.
+func (t *Transport) ListDetours() (addresses []string) {
+	for address, check := range t.routeChecks.Range {
+		if check.(*routeCheck).intermediary.Load() != nil {
+			addresses = append(addresses, address.(string))
+		}
+	}
+	return addresses
+}
+
+// findIntermediary returns nil if calls to destination go directly.
+func (t *Transport) findIntermediary(destination route) *string {
+	if check, isFound := t.routeChecks.Load(destination.address); isFound && destination.lane != AppendLane {
+		return check.(*routeCheck).intermediary.Load()
+	}
+	return nil
+}
+
+func (t *Transport) endRouteCheck(address string) {
+	if check, isFound := t.routeChecks.Load(address); isFound {
+		t.routeChecks.CompareAndDelete(address, check)
+		check.(*routeCheck).cancel()
+	}
+}
+
+// checkRoute maintains a detour to address until it responds directly or has no intermediaries. It returns at once
+// if another goroutine is doing so.
+func (t *Transport) checkRoute(address string) {
+	topology := t.topology.Load()
+	if topology == nil || address == t.ownAddress {
+		return
+	}
+	ctx, cancel := context.WithCancel(t.lifetime)
+	defer cancel()
+	check := &routeCheck{cancel: cancel}
+	if _, isRunning := t.routeChecks.LoadOrStore(address, check); isRunning {
+		return
+	}
+	defer t.routeChecks.CompareAndDelete(address, check)
+	for ; ctx.Err() == nil; _ = host.Sleep(ctx, routeCheckInterval) {
+		candidates := slices.DeleteFunc((*topology).ListIntermediaries(address), func(candidate string) bool {
+			return candidate == address || candidate == t.ownAddress
+		})
+		if len(candidates) == 0 {
+			return
+		}
+		delay := directPingLead + (*topology).DrawRouteCheckDelay()
+		for _, candidate := range candidates {
+			if t.pingRoutes(ctx, address, candidate, delay) && ctx.Err() == nil {
+				if check.intermediary.Swap(&candidate) == nil {
+					t.logger.Warn("calling an unreachable peer through another node", "peer", address, "intermediary", candidate)
+					t.failConnections(address, errDetour)
+				}
+				break
+			}
+			delay = 0
+		}
+	}
+}
+
+// pingRoutes pings address directly and, after delay, through intermediary. It reports whether the latter was answered.
+// A direct response ends ctx.
+func (t *Transport) pingRoutes(ctx context.Context, address, intermediary string, delay time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, delay+forwardedPingTimeout)
+	defer cancel()
+	destination := route{address: address, lane: ControlLane}
+	var forwardedPing errgroup.Group
+	forwardedPing.Go(func() error {
+		if err := cmp.Or(host.Sleep(ctx, delay), ctx.Err()); err != nil {
+			return err
+		}
+		_, err := t.callThrough(ctx, intermediary, destination, pingMethod.encodeRequest(&Empty{}))
+		return err
+	})
+	// A refused dial is repeated, because a process that starts meanwhile would answer only the forwarded ping.
+	for ; ctx.Err() == nil; _ = host.Sleep(ctx, directPingLead/2) {
+		_, _ = t.callDirectly(ctx, destination, pingMethod.encodeRequest(&Empty{}))
+	}
+	return forwardedPing.Wait() == nil
+}
+
+// callThrough has the node at intermediary make the call to destination.
+func (t *Transport) callThrough(
+	ctx context.Context, intermediary string, destination route, request *frame,
+) (*frame, error) {
+	outgoing := forwardMethod.encodeRequest(&forwardRequest{
+		Attachment: request.attachment, Address: destination.address, Lane: destination.lane,
+		Method: request.method, Body: request.body,
+	})
+	incoming, err := t.callDirectly(ctx, route{address: intermediary, lane: destination.lane}, outgoing)
+	if err != nil {
+		return nil, err
+	}
+	response, err := decodeMessage[forwardResponse](incoming)
+	if err != nil {
+		return nil, err
+	}
+	return &frame{body: response.Body, attachment: response.Attachment}, nil
+}
+
+func (t *Transport) handleForward(ctx context.Context, request *forwardRequest) (*forwardResponse, error) {
+	if len((*t.topology.Load()).ListIntermediaries(request.Address)) == 0 {
+		return nil, fmt.Errorf("cannot forward a call to %q, which is not the address of a live member", request.Address)
+	}
+	incoming, err := t.callDirectly(ctx, route{address: request.Address, lane: request.Lane, isForwarded: true}, &frame{
+		method: request.Method, body: request.Body, attachment: Attachment{Parts: [][]byte{request.Data}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &forwardResponse{Attachment: Attachment{Parts: [][]byte{incoming.attachment.Data}}, Body: incoming.body}, nil
+}

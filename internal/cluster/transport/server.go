@@ -1,0 +1,123 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
+)
+
+const (
+	// maxCallsPerConnection bounds the running handlers. Further requests wait in the socket.
+	maxCallsPerConnection = 1024
+	responseWriteTimeout  = time.Minute
+)
+
+type handler func(ctx context.Context, request *frame) (*frame, error)
+
+func (t *Transport) registerHandler(name string, id uint32, handle handler) {
+	if _, isDuplicate := t.handlers.LoadOrStore(id, handle); isDuplicate {
+		panic(fmt.Sprintf("ID of method %q is already registered", name))
+	}
+}
+
+// Serve accepts calls on listener until Close, then closes listener and waits for the running
+// handlers. Handlers may be registered while it runs.
+func (t *Transport) Serve(listener net.Listener) {
+	context.AfterFunc(t.lifetime, func() { _ = listener.Close() })
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	connections.Go(t.serveLocalCalls)
+	logError := func(err error) { t.logger.Warn("cannot accept a peer connection", "error", err) }
+	for {
+		conn, err := host.AcceptConnection(t.lifetime, listener, logError)
+		if err != nil {
+			return
+		}
+		connections.Go(func() { t.serveConnection(conn) })
+	}
+}
+
+func (t *Transport) serveConnection(accepted net.Conn) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, fail := context.WithCancelCause(t.lifetime)
+	defer fail(nil)
+	conn := newFrameConn(ctx, fail, accepted)
+	slots := make(chan struct{}, maxCallsPerConnection)
+	for {
+		request, err := conn.readFrame()
+		if err != nil {
+			if errors.Is(err, errProtocolVersion) {
+				t.logger.Warn("rejected a peer connection", "peer", conn.conn.RemoteAddr(), "error", err)
+			}
+			return
+		}
+		if _, isBulk := t.bulkMethods.Load(request.method); isBulk {
+			conn.gate.Store(t.gate)
+		}
+		slots <- struct{}{}
+		calls.Go(func() {
+			growStack(0)
+			t.serveCall(ctx, conn, request)
+			<-slots
+		})
+	}
+}
+
+// growStack enlarges a new goroutine's stack while it is still empty. Growing it in steps inside the decoder copies
+// and unwinds every frame, which is a fifth of the cost of a small call (journal/idle-cost.md).
+//
+//go:noinline
+func growStack(index int) byte {
+	var padding [6 << 10]byte
+	return padding[index]
+}
+
+// answerRequest runs the handler of request and returns its response or its error as a frame.
+func (t *Transport) answerRequest(ctx context.Context, request *frame) *frame {
+	response, err := t.runHandler(ctx, request)
+	bufferpool.Put(request.attachment.Data)
+	if err == nil {
+		err = checkMessageSize(len(response.body) + response.getAttachmentSize())
+	}
+	if err != nil {
+		return &frame{status: statusError, body: []byte(err.Error())}
+	}
+	return response
+}
+
+func (t *Transport) serveCall(ctx context.Context, conn *frameConn, request *frame) {
+	response := t.answerRequest(ctx, request)
+	response.callID = request.callID
+	ctx, cancel := context.WithTimeout(ctx, responseWriteTimeout)
+	defer cancel()
+	if err := t.sendFrame(ctx, conn, response); err != nil {
+		conn.fail(err)
+	}
+	for _, part := range response.attachment.Parts {
+		bufferpool.Put(part)
+	}
+}
+
+func (t *Transport) runHandler(ctx context.Context, request *frame) (*frame, error) {
+	if own := t.clusterID.Load(); own != 0 && request.clusterID != 0 && own != request.clusterID {
+		return nil, fmt.Errorf("caller belongs to cluster %016x, this node to cluster %016x", request.clusterID, own)
+	}
+	registered, _ := t.handlers.Load(request.method)
+	handle, ok := registered.(handler)
+	if !ok {
+		return nil, errors.New("method is not available on this node")
+	}
+	if request.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, request.timeout)
+		defer cancel()
+	}
+	return handle(ctx, request)
+}

@@ -1,0 +1,79 @@
+// Package transport multiplexes remote procedure calls between nodes over a host.Network.
+//
+// An idle connection costs one goroutine and a 1 KiB buffer, because every node of a large cluster
+// is connected to hundreds of others.
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/priority"
+)
+
+var (
+	// ErrNotSent marks a call that failed before any of it was sent, so its handler did not run.
+	ErrNotSent = errors.New("request not sent")
+
+	errProtocolVersion = errors.New("unsupported peer protocol version")
+	errUnresponsive    = errors.New("peer is unresponsive")
+)
+
+// Transport is a node's client and server for peer calls.
+type Transport struct {
+	network   host.Network
+	logger    *slog.Logger
+	clusterID atomic.Uint64
+	handlers  sync.Map // method ID to handler
+
+	gate        *priority.Gate
+	bulkMethods sync.Map // set of method IDs
+
+	// lifetime ends at Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	startTime time.Time
+	sentBytes atomic.Int64
+
+	ownAddress string
+	localCalls chan localCall
+
+	// topology is nil until EnableDetours.
+	topology    atomic.Pointer[Topology]
+	routeChecks sync.Map // address to *routeCheck
+
+	mutex   sync.Mutex
+	clients map[route]*clientConn
+}
+
+// New returns a transport that dials through network. Call Serve to accept calls.
+func New(network host.Network, logger *slog.Logger) *Transport {
+	t := &Transport{network: network, logger: logger, clients: map[route]*clientConn{}, localCalls: make(chan localCall)}
+	t.startTime = time.Now()
+	t.lifetime, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// SetClusterID makes the transport reject calls from nodes that have set another ID.
+func (t *Transport) SetClusterID(id uint64) { t.clusterID.Store(id) }
+
+// SetGate makes large frames on BulkLane yield to commits. It must precede Serve and the first call.
+func (t *Transport) SetGate(gate *priority.Gate) { t.gate = gate }
+
+// GetSentBytes returns the total size of the frames sent.
+func (t *Transport) GetSentBytes() int64 { return t.sentBytes.Load() }
+
+// Close closes every connection, cancels the running handlers and makes Serve return.
+func (t *Transport) Close() { t.cancel() }
+
+func (t *Transport) sendFrame(ctx context.Context, conn *frameConn, outgoing *frame) error {
+	outgoing.clusterID = t.clusterID.Load()
+	t.sentBytes.Add(int64(frameHeaderSize + len(outgoing.body) + outgoing.getAttachmentSize()))
+	return conn.writeFrame(ctx, outgoing)
+}

@@ -1,0 +1,114 @@
+// Package grpcserver serves unary gRPC calls over HTTP/2.
+//
+// It exists because grpc-go cannot hand over a message that is still compressed, or account for a message's memory
+// while it arrives, and needs more CPU and memory (journal/grpc-receiver.md). Framing and HPACK come from
+// golang.org/x/net/http2.
+//
+// Each connection has one goroutine, which reads frames and passes message bytes to the Call as they arrive. It
+// never waits for a Call's result, and the Handler alone bounds message memory. Flow-control windows are granted at
+// once, except after a refusal. A complete message is handled on another goroutine, which writes the whole response
+// in one system call.
+package grpcserver
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2/hpack"
+
+	"flowdedup/internal/platform/host"
+)
+
+// Header is the part of a request's metadata that a Handler needs.
+type Header struct {
+	// Method is "/package.Service/Method".
+	Method string
+	// Encoding is the grpc-encoding header.
+	Encoding      string
+	Authorization string
+	// ClientAddress is the remote address of the connection.
+	ClientAddress string
+	// TLS is nil on a plaintext connection.
+	TLS *tls.ConnectionState
+}
+
+// Handler starts a call before any of its message is read. It must not block. An error, here or from a method of
+// Call, is sent to the client as status.Convert(err). Errors with equal text must have equal statuses.
+type Handler func(Header) (Call, error)
+
+// Call receives one request message. The server ends it with exactly one of Finish and Abort.
+type Call interface {
+	// BeginMessage announces the message. It must not block.
+	BeginMessage(size int, isCompressed bool) error
+	// AppendData copies the next bytes of the message. It must not block.
+	AppendData(data []byte) error
+	// EndMessage follows the last byte, on the connection's goroutine. It may wait only for CPU time.
+	EndMessage()
+	// Finish follows EndMessage, on a new goroutine. Cancellation by the client does not interrupt it.
+	Finish() (Response, error)
+	// Abort releases a call that failed, timed out or was cancelled before its message was complete.
+	Abort()
+}
+
+// Response is the result of a successful call.
+type Response struct {
+	// Metadata is one response header.
+	Metadata hpack.HeaderField
+	Message  []byte
+}
+
+// Config configures Serve. All fields but GetReadPause are required.
+type Config struct {
+	Handler Handler
+	// GetReadPause, unless nil, returns how long Handler is likely to keep failing a connection. That
+	// connection is not read for that time, so that one read and one write serve several calls.
+	GetReadPause func() time.Duration
+	// AcceptEncoding is the value of the grpc-accept-encoding header.
+	AcceptEncoding string
+	// MaxConnections bounds the open connections. Further ones are closed at once.
+	MaxConnections int
+	// HandshakeTimeout bounds the TLS handshake and the HTTP/2 preface.
+	HandshakeTimeout time.Duration
+	// TransferTimeout bounds the time from a request's headers to its last byte, and each write.
+	TransferTimeout time.Duration
+	// IdleTimeout bounds the time between the starts of two requests on a connection.
+	IdleTimeout time.Duration
+	// ShutdownTimeout is the time that calls get to finish after the context of Serve ends.
+	ShutdownTimeout time.Duration
+}
+
+// Serve accepts connections until ctx ends or listener is closed. It then sends GOAWAY, and returns when all
+// connections are closed and all calls have ended. A TLS listener must offer "h2" through ALPN.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connections.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	var connectionCount atomic.Int64
+	statuses := &statusEncoder{acceptEncoding: config.AcceptEncoding}
+	for {
+		socket, err := host.AcceptConnection(ctx, listener, func(error) {})
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return nil
+		case err != nil:
+			return err
+		case connectionCount.Load() >= int64(config.MaxConnections):
+			_ = socket.Close()
+		default:
+			connectionCount.Add(1)
+			connections.Go(func() {
+				defer connectionCount.Add(-1)
+				newConnection(socket, &config, statuses).run(ctx)
+			})
+		}
+	}
+}

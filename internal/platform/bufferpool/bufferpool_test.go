@@ -1,0 +1,50 @@
+package bufferpool_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/bufferpool"
+)
+
+func TestBufferIsReusedUntilItIsTrimmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := bufferpool.Get(3000)
+		bufferpool.Put(first)
+		second := bufferpool.Get(4096)
+		require.Same(t, &first[0], &second[0])
+
+		bufferpool.Put(second)
+		time.Sleep(time.Minute + time.Second) // The second trim, after one minute, is the first to find it unused.
+		require.NotSame(t, &first[0], &bufferpool.Get(4096)[0])
+	})
+}
+
+func TestPutKeepsABoundedNumberOfBytes(t *testing.T) {
+	const bufferSize, bufferCount, expectedReuseCount = 1 << 20, 40, 32
+	isRecycled := map[*byte]bool{}
+	for range bufferCount {
+		buffer := make([]byte, bufferSize)
+		isRecycled[&buffer[0]] = true
+		bufferpool.Put(buffer)
+	}
+	reuseCount := 0
+	for range bufferCount {
+		if isRecycled[&bufferpool.Get(bufferSize)[0]] {
+			reuseCount++
+		}
+	}
+	require.Equal(t, expectedReuseCount, reuseCount)
+}
+
+func TestAppendKeepsTheContentWhenItGrows(t *testing.T) {
+	var buffer, expected []byte
+	for index := range 300 {
+		data := []byte{byte(index), 1, 2, 3, 4}
+		buffer, expected = bufferpool.Append(buffer, data), append(expected, data...)
+	}
+	require.Equal(t, expected, buffer)
+}

@@ -1,0 +1,136 @@
+// Package resources derives a process's budgets from its machine or container, and fits the Go
+// runtime to them. The environment variables GOMAXPROCS, GOMEMLIMIT and GOGC take precedence.
+package resources
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/platform/host"
+)
+
+const (
+	// memoryPercentage leaves room for the page cache, through which streams are read back.
+	memoryPercentage = 75
+	diskPercentage   = 90
+
+	minProcessorCount = 2
+	// With more than singleProcessorRatio processes for each core, a process gets one processor nevertheless.
+	singleProcessorRatio = 4
+
+	gcTuningInterval = time.Second
+	minGCPercentage  = 8
+	gcPercentageStep = 4
+	maxGCPercentage  = 400
+	// maxSmallHeapGrowth bounds the growth between collections that any heap is allowed.
+	maxSmallHeapGrowth = 64 << 20
+
+	// A process that allocates less than maxIdleBytesPerSecond returns its unused memory, which would take the runtime
+	// minutes. It does so after maxIdleGarbageBytes, within these bounds on the time since the last collection.
+	maxIdleBytesPerSecond     = 1 << 20
+	maxIdleGarbageBytes       = 2 << 20
+	minIdleCollectionInterval = 5 * time.Second
+	maxIdleCollectionInterval = 30 * time.Second
+
+	// maxUnmanagedMemory is for the resident part of the executable, which the runtime's memory limit does not count.
+	maxUnmanagedMemory = 64 << 20
+)
+
+// GetMemoryBudget returns the default memory budget of one of processCount equal processes.
+func GetMemoryBudget(processCount int) (int64, error) {
+	limit, err := memlimit.FromSystem()
+	if err != nil {
+		return 0, fmt.Errorf("determine the memory size: %w", err)
+	}
+	if containerLimit, err := memlimit.FromCgroup(); err == nil {
+		limit = min(limit, containerLimit)
+	}
+	return int64(limit) / 100 * memoryPercentage / int64(processCount), nil
+}
+
+// GetDiskBudget returns the default disk budget of one of processCount processes that share the file
+// system of directory.
+func GetDiskBudget(directory string, processCount int) (int64, error) {
+	usage, err := vfs.Default.GetDiskUsage(directory)
+	if parent := filepath.Dir(directory); errors.Is(err, fs.ErrNotExist) && parent != directory {
+		return GetDiskBudget(parent, processCount)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("determine the size of the file system of %s: %w", directory, err)
+	}
+	return int64(usage.TotalBytes) / 100 * diskPercentage / int64(processCount), nil
+}
+
+// ShareCores limits one of processCount processes to twice its share of the cores.
+// Idle threads of many processes would otherwise spend CPU time looking for work.
+func ShareCores(processCount int) {
+	coreCount := runtime.GOMAXPROCS(0)
+	limit := max(2*coreCount/processCount, minProcessorCount)
+	if processCount > singleProcessorRatio*coreCount {
+		limit = 1
+	}
+	if limit < coreCount && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(limit)
+	}
+}
+
+// TuneGarbageCollector sets the runtime's memory limit within memoryBudget, and adapts the heap growth
+// between collections until ctx ends.
+func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryBudget - min(maxUnmanagedMemory, memoryBudget/4))
+	}
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/heap:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
+	}
+	var cycleCount, allocatedBytes uint64
+	collectedAt := time.Now()
+	for current := 100; host.Sleep(ctx, gcTuningInterval) == nil; {
+		metrics.Read(samples)
+		// The scannable size includes all garbage since the last collection, so only the first sample counts.
+		if samples[3].Value.Uint64() == cycleCount {
+			if isIdleCollectionDue(time.Since(collectedAt), samples[4].Value.Uint64()-allocatedBytes) {
+				debug.FreeOSMemory()
+			}
+			continue
+		}
+		cycleCount, allocatedBytes, collectedAt = samples[3].Value.Uint64(), samples[4].Value.Uint64(), time.Now()
+		scannableBytes := int64(samples[1].Value.Uint64())
+		// The runtime applies the percentage to stacks and globals too.
+		rootBytes := scannableBytes - int64(samples[2].Value.Uint64())
+		next := getGCPercentage(int64(samples[0].Value.Uint64())+rootBytes, scannableBytes, memoryBudget)
+		if next != current {
+			debug.SetGCPercent(next)
+			current = next
+		}
+	}
+}
+
+// isIdleCollectionDue takes the time and the allocations since the last collection.
+func isIdleCollectionDue(elapsed time.Duration, allocatedBytes uint64) bool {
+	return elapsed >= minIdleCollectionInterval && float64(allocatedBytes) < maxIdleBytesPerSecond*elapsed.Seconds() &&
+		(allocatedBytes > maxIdleGarbageBytes || elapsed > maxIdleCollectionInterval)
+}
+
+// getGCPercentage returns a multiple of gcPercentageStep. A collection costs time in proportion to
+// scannableBytes, not liveBytes, so a large pointer-free heap needs little growth between collections.
+func getGCPercentage(liveBytes, scannableBytes, memoryBudget int64) int {
+	growth := max(2*scannableBytes, min(memoryBudget/64, maxSmallHeapGrowth))
+	percentage := int(min(minGCPercentage+100*growth/max(liveBytes, 1), maxGCPercentage))
+	return percentage - percentage%gcPercentageStep
+}

@@ -1,0 +1,85 @@
+package security
+
+import (
+	"crypto/tls"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"flowdedup/internal/platform/credential"
+	"flowdedup/internal/query/api"
+)
+
+// denialError is the error of a request without right.
+type denialError struct {
+	right           credential.Right
+	isAuthenticated bool
+}
+
+func (e denialError) Error() string {
+	if e.isAuthenticated {
+		return "the credential lacks the " + string(e.right) + " right"
+	}
+	return "the request requires a valid token or client certificate with the " + string(e.right) + " right"
+}
+
+func (e denialError) GRPCStatus() *status.Status {
+	if e.isAuthenticated {
+		return status.New(codes.PermissionDenied, e.Error())
+	}
+	return status.New(codes.Unauthenticated, e.Error())
+}
+
+// Authorize returns nil if the bearer token in the header value authorization, or the client certificate in state,
+// has right. An error has the gRPC status UNAUTHENTICATED or PERMISSION_DENIED.
+func (g *Guard) Authorize(right credential.Right, authorization string, state *tls.ConnectionState) error {
+	current := g.current.Load()
+	tokenRights, isTokenKnown := current.getTokenRights(authorization)
+	subjectRights, isSubjectKnown := current.getSubjectRights(state)
+	if slices.Contains(tokenRights, right) || slices.Contains(subjectRights, right) {
+		return nil
+	}
+	g.deniedRequests.WithLabelValues(string(right)).Inc()
+	return denialError{right: right, isAuthenticated: isTokenKnown || isSubjectKnown}
+}
+
+// getTokenRights compares hashes, so its duration reveals nothing about a valid token.
+func (s *snapshot) getTokenRights(authorization string) (rights []credential.Right, isKnown bool) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if token = strings.TrimSpace(token); token != "" && strings.EqualFold(scheme, "Bearer") {
+		rights, isKnown = s.tokenRights[credential.HashToken(token)]
+	}
+	return rights, isKnown
+}
+
+func (s *snapshot) getSubjectRights(state *tls.ConnectionState) (rights []credential.Right, isKnown bool) {
+	if state != nil && s.hasTrustedRoot(state.VerifiedChains) && time.Now().Before(state.PeerCertificates[0].NotAfter) {
+		rights, isKnown = s.subjectRights[state.PeerCertificates[0].Subject.CommonName]
+	}
+	return rights, isKnown
+}
+
+// RequireRight passes only the requests with right to next. It also accepts a token as the password of Basic
+// authentication, for which browsers prompt.
+func (g *Guard) RequireRight(right credential.Right, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		authorization := request.Header.Get("Authorization")
+		if _, password, ok := request.BasicAuth(); ok {
+			authorization = "Bearer " + password
+		}
+		switch err := g.Authorize(right, authorization, request.TLS); status.Code(err) {
+		case codes.OK:
+			next.ServeHTTP(writer, request)
+		case codes.PermissionDenied:
+			api.WriteError(writer, http.StatusForbidden, err.Error())
+		default:
+			writer.Header().Add("WWW-Authenticate", `Basic realm="flowdedup: enter a token as the password"`)
+			writer.Header().Add("WWW-Authenticate", `Bearer realm="flowdedup"`)
+			api.WriteError(writer, http.StatusUnauthorized, err.Error())
+		}
+	})
+}

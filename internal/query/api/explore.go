@@ -1,0 +1,112 @@
+package api
+
+import (
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// FlowHistory is the response of GET /api/v1/flows/{fingerprint}.
+type FlowHistory struct {
+	Fingerprint model.Fingerprint `json:"fingerprint"`
+	// FirstSeen and LastSeen are bucket starts. FirstSeen may precede the retained buckets.
+	FirstSeen time.Time `json:"first_seen"`
+	LastSeen  time.Time `json:"last_seen"`
+	// BucketCount counts the buckets of the requested range that have the flow.
+	BucketCount int `json:"bucket_count"`
+	// Buckets has the newest of those, up to the limit, in ascending order.
+	Buckets []Flow `json:"buckets"`
+}
+
+// Changes is the response of GET /api/v1/changes. It covers complete flows only.
+type Changes struct {
+	From         time.Time `json:"from"`
+	To           time.Time `json:"to"`
+	BaselineFrom time.Time `json:"baseline_from"`
+	BaselineTo   time.Time `json:"baseline_to"`
+	// IsFinal is true if both ranges are sealed. Until then a vanished flow can still appear.
+	IsFinal       bool `json:"final"`
+	NewCount      int  `json:"new_count"`
+	VanishedCount int  `json:"vanished_count"`
+	// New lists flows of the range that the baseline lacks, and Vanished the reverse, up to the limit.
+	New      []ChangedFlow `json:"new"`
+	Vanished []ChangedFlow `json:"vanished"`
+}
+
+// ChangedFlow is a flow's newest record in the range that has it.
+type ChangedFlow struct {
+	Flow
+	// BucketCount counts the buckets of that range that have the flow.
+	BucketCount int `json:"bucket_count"`
+}
+
+// Difference is the response of GET /api/v1/flows/{fingerprint}/difference.
+type Difference struct {
+	Flow Flow `json:"flow"`
+	// Nearest is the flow that Flow is compared with. It is nil if no known flow shares an operation.
+	Nearest *Flow `json:"nearest"`
+	// Spans is the union of both trees, depth first.
+	Spans []SpanDifference `json:"spans"`
+	// IsTruncated is true if a flow is so large that only its upper levels are compared.
+	IsTruncated bool `json:"truncated"`
+}
+
+// SpanChange says how a span of a flow relates to the nearest flow.
+type SpanChange string
+
+// The values of SpanChange.
+const (
+	SpanUnchanged SpanChange = "unchanged"
+	SpanAdded     SpanChange = "added"
+	SpanRemoved   SpanChange = "removed"
+	SpanChanged   SpanChange = "changed" // the same service and name with other tags
+)
+
+// SpanDifference is one span of either flow of a Difference.
+type SpanDifference struct {
+	Change  SpanChange `json:"change"`
+	Depth   int        `json:"depth"`
+	Service string     `json:"service"`
+	Name    string     `json:"name"`
+	// Tags has elements "key=value". PreviousTags has those of the nearest flow, for SpanChanged.
+	Tags         []string `json:"tags"`
+	PreviousTags []string `json:"previous_tags"`
+}
+
+// TraceStatus is what has become of one window of a trace ID.
+type TraceStatus string
+
+// The values of TraceStatus.
+const (
+	TraceUnknown        TraceStatus = "unknown" // not stored, and not received within the lookback
+	TraceOpen           TraceStatus = "open"
+	TracePending        TraceStatus = "pending" // closed, and its flow has no stored representative yet
+	TraceRepresentative TraceStatus = "representative"
+	TraceLinked         TraceStatus = "linked"
+	TraceRepeat         TraceStatus = "repeat"
+)
+
+// Explanation is the response of GET /api/v1/traces/{trace_id}/explanation.
+type Explanation struct {
+	TraceID model.TraceID `json:"trace_id"`
+	// Status and Summary are those of the newest window.
+	Status  TraceStatus `json:"status"`
+	Summary string      `json:"summary"`
+	// Windows is in ascending order of start.
+	Windows []TraceWindow `json:"windows"`
+}
+
+// TraceWindow explains one window of a trace ID.
+type TraceWindow struct {
+	WindowStart time.Time   `json:"window_start"`
+	Status      TraceStatus `json:"status"`
+	Summary     string      `json:"summary"`
+	// Fingerprint is the trace's own flow. It is absent while the window is open, and for a linked
+	// trace after the lookback.
+	Fingerprint model.Fingerprint `json:"fingerprint,omitzero"`
+	// HasLateSpans is known only within the lookback.
+	HasLateSpans bool `json:"has_late_spans"`
+	// Records has up to 20 records whose groups store the trace, its own first. For a repeat it has
+	// the record of the flow's representative.
+	Records []Flow `json:"records"`
+}

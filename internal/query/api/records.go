@@ -1,0 +1,147 @@
+package api
+
+import (
+	"encoding/json"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// BucketState is the stage of a bucket.
+type BucketState string
+
+// The values of BucketState.
+const (
+	BucketOpen    BucketState = "open"    // windows still open in the bucket
+	BucketClosing BucketState = "closing" // the bucket has ended, and its last traces are being decided
+	BucketSealed  BucketState = "sealed"  // representatives and counts are final
+)
+
+// BucketList is the response of GET /api/v1/buckets, in ascending order of start.
+type BucketList struct {
+	Buckets []Bucket `json:"buckets"`
+}
+
+// Bucket summarizes the traces whose windows opened in [Start, End).
+type Bucket struct {
+	Start time.Time   `json:"start"`
+	End   time.Time   `json:"end"`
+	State BucketState `json:"state"`
+	// FlowCount counts the stored complete flows, and IncompleteCount the stored incomplete shapes.
+	FlowCount       uint64 `json:"flow_count"`
+	IncompleteCount uint64 `json:"incomplete_count"`
+	TraceCount      uint64 `json:"trace_count"`
+	// SpanCount and LateSpanCount count the span deliveries that arrived during the bucket.
+	SpanCount     uint64 `json:"span_count"`
+	LateSpanCount uint64 `json:"late_span_count"`
+	// MayHaveLostSpans is true if every copy of some of the bucket's spans was declared lost.
+	MayHaveLostSpans bool `json:"may_have_lost_spans"`
+}
+
+// Flow holds the fields of a record whose size is bounded.
+type Flow struct {
+	Bucket          time.Time         `json:"bucket"`
+	Fingerprint     model.Fingerprint `json:"fingerprint"`
+	IsComplete      bool              `json:"complete"`
+	TraceID         model.TraceID     `json:"trace_id"`
+	WindowStart     time.Time         `json:"window_start"`
+	StoredAt        time.Time         `json:"stored_at"`
+	OccurrenceCount uint64            `json:"occurrence_count"`
+	// ErrorCount counts the occurrences that have a span whose status code is ERROR.
+	ErrorCount   uint64    `json:"error_count"`
+	RootDuration Histogram `json:"root_duration"`
+	// FirstSeen is the start of the first bucket in which the flow was stored.
+	FirstSeen time.Time `json:"first_seen"`
+	// IsNew is true for a complete flow whose FirstSeen is Bucket.
+	IsNew       bool   `json:"new"`
+	RootService string `json:"root_service"`
+	RootName    string `json:"root_name"`
+	// SpanCount counts the spans of the representative.
+	SpanCount   int  `json:"span_count"`
+	MemberCount int  `json:"member_count"`
+	IsTruncated bool `json:"truncated"`
+}
+
+// Record is one line of GET /api/v1/buckets/{start}/representatives or /flows.
+type Record struct {
+	Flow
+	// TraceIDs lists the members of the group, the representative first.
+	TraceIDs        []model.TraceID `json:"trace_ids"`
+	UnresolvedLinks []model.TraceID `json:"unresolved_links"`
+	// Traces is an OTLP/JSON TracesData with every span of every member. /flows omits it.
+	Traces json.RawMessage `json:"traces,omitempty"`
+}
+
+// LateReport is the response of GET /api/v1/late.
+type LateReport struct {
+	Window Duration `json:"window"`
+	// Late has one entry per bucket and service, by bucket and then by descending count.
+	Late []LateSpans `json:"late"`
+	// Services has one entry per service, summed over the buckets, by descending count.
+	Services []LateSpans `json:"services"`
+}
+
+// LateSpans describes late spans of one service.
+type LateSpans struct {
+	// Bucket is the bucket during which the spans arrived. It is absent in LateReport.Services.
+	Bucket  time.Time `json:"bucket,omitzero"`
+	Service string    `json:"service"`
+	Count   uint64    `json:"count"`
+	// Lateness is the time from the close of the window to the arrival, capped at the lookback.
+	Lateness           Histogram `json:"lateness"`
+	MaxLatenessSeconds float64   `json:"max_lateness_seconds"`
+	// WindowForP99 and WindowForAll are windows that would have included 99% and all of the spans.
+	// They are lower bounds if IsBeyondLookback is true.
+	WindowForP99     Duration        `json:"window_for_p99"`
+	WindowForAll     Duration        `json:"window_for_all"`
+	IsBeyondLookback bool            `json:"beyond_lookback"`
+	SampleTraceIDs   []model.TraceID `json:"sample_trace_ids"`
+}
+
+// CardinalityReport is the response of GET /api/v1/buckets/{start}/cardinality. Each list is in
+// descending order of ExcessFlowCount: the number by which FlowCount would fall if the entry did
+// not distinguish flows.
+type CardinalityReport struct {
+	Bucket time.Time `json:"bucket"`
+	// FlowCount counts the complete flows analysed.
+	FlowCount int `json:"flow_count"`
+	// IsSampled is true if the bucket exceeds the memory limit of the analysis, which then covers a
+	// uniform sample of FlowCount flows.
+	IsSampled bool                 `json:"sampled"`
+	Services  []ServiceCardinality `json:"services"`
+	Names     []NameCardinality    `json:"names"`
+	TagKeys   []TagCardinality     `json:"tag_keys"`
+}
+
+// Cardinality measures how the values of one part of the span label multiply flows.
+type Cardinality struct {
+	// ValueCount counts the distinct span names or tag values.
+	ValueCount int `json:"value_count"`
+	// FlowCount counts the flows that contain one of the values.
+	FlowCount       int      `json:"flow_count"`
+	ExcessFlowCount int      `json:"excess_flow_count"`
+	Examples        []string `json:"examples"`
+}
+
+// ServiceCardinality covers all span names of one service.
+type ServiceCardinality struct {
+	Service string `json:"service"`
+	Cardinality
+}
+
+// NameCardinality covers the span names of one service that differ only in identifiers.
+type NameCardinality struct {
+	Service string `json:"service"`
+	// Template is the common form of the names, with placeholders for the identifiers. The template
+	// "*?{query}" stands for all names with a URL query.
+	Template string `json:"template"`
+	// SuggestedRule replaces the identifiers with the placeholders.
+	SuggestedRule model.NameRule `json:"suggested_rule"`
+	Cardinality
+}
+
+// TagCardinality covers the values of one tag key.
+type TagCardinality struct {
+	Key string `json:"key"`
+	Cardinality
+}

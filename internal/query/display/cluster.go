@@ -1,0 +1,71 @@
+package display
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+)
+
+// PrintStatus prints whether the promises hold, each problem with its remedy, and the members.
+func (p *Printer) PrintStatus(status *api.Status) {
+	p.Printf("%s: %s", strings.ToUpper(string(status.Health)), status.Summary)
+	for _, problem := range status.Problems {
+		p.PrintRow()
+		p.Printf("- %s", problem.Description)
+		if problem.Remedy != "" {
+			p.Printf("  %s", problem.Remedy)
+		}
+	}
+	p.PrintRow()
+	if status.Leader != "" {
+		p.Printf("Cluster time %s, metadata leader %s, decision lag %s",
+			api.FormatTime(status.Time), status.Leader, formatSeconds(status.DecisionLagSeconds))
+		p.PrintRow()
+	}
+	p.PrintNodes(status.Nodes)
+}
+
+// PrintNodes prints a table of members.
+func (p *Printer) PrintNodes(nodes []api.Node) {
+	p.PrintRow("NODE", "STATE", "API", "MACHINE", "ZONE", "PARTITIONS", "REPLICAS", "STREAMS", "LOG", "STORE")
+	for _, node := range nodes {
+		p.PrintRow(node.ID, node.State, node.APIAddress, node.Machine, cmp.Or(node.Zone, "-"), node.PartitionCount,
+			node.ReplicaCount, node.StreamCount,
+			humanize.IBytes(uint64(node.StreamBytes)), humanize.IBytes(uint64(node.StoreBytes)))
+	}
+}
+
+// PrintConfig prints the settings and the scheduled identity changes.
+func (p *Printer) PrintConfig(config *api.Config) {
+	p.PrintRow("window", config.Window)
+	p.PrintRow("bucket", config.Bucket)
+	p.PrintRow("lookback", config.Lookback)
+	p.PrintRow("partition_count", config.PartitionCount)
+	p.PrintRow("shard_count", config.ShardCount)
+	p.PrintRow("retention", config.Retention)
+	p.PrintRow("max_group_traces", config.MaxGroupTraces)
+	p.PrintRow("max_bucket_linked_traces", config.MaxBucketLinkedTraces)
+	p.printIdentity(config.TagKeys, config.NameRules)
+	for _, identity := range config.Scheduled {
+		p.PrintRow()
+		p.Printf("From the bucket that starts at %s:", api.FormatTime(identity.From))
+		p.printIdentity(identity.TagKeys, identity.NameRules)
+	}
+}
+
+func (p *Printer) printIdentity(tagKeys []string, nameRules []model.NameRule) {
+	p.PrintRow("tag_keys", cmp.Or(strings.Join(tagKeys, ","), "(none)"))
+	if len(nameRules) == 0 {
+		p.PrintRow("name_rules", "(none)")
+		return
+	}
+	p.PrintRow()
+	p.PrintRow("NAME RULE", "SERVICE", "PATTERN", "REPLACEMENT")
+	for index, rule := range nameRules {
+		p.PrintRow(index+1, cmp.Or(rule.Service, "(all)"), rule.Pattern, rule.Replacement)
+	}
+}

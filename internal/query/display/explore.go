@@ -1,0 +1,85 @@
+package display
+
+import (
+	"strings"
+
+	"flowdedup/internal/query/api"
+)
+
+// PrintFlowHistory prints a flow's counts and durations in each bucket.
+func (p *Printer) PrintFlowHistory(history *api.FlowHistory) {
+	p.Printf("Flow %s: first seen %s, last seen %s; %d of %d buckets shown.", history.Fingerprint,
+		api.FormatTime(history.FirstSeen), api.FormatTime(history.LastSeen), len(history.Buckets), history.BucketCount)
+	p.PrintRow()
+	p.PrintRow("BUCKET", "TRACES", "ERRORS", "P50", "P99", "REPRESENTATIVE", "NOTES")
+	for _, flow := range history.Buckets {
+		p.PrintRow(api.FormatTime(flow.Bucket), flow.OccurrenceCount, flow.ErrorCount,
+			formatSeconds(flow.RootDuration.P50Seconds), formatSeconds(flow.RootDuration.P99Seconds),
+			flow.TraceID, formatNotes(&flow))
+	}
+}
+
+// PrintChanges prints the new and the vanished flows.
+func (p *Printer) PrintChanges(changes *api.Changes) {
+	p.Printf("From %s to %s, compared with %s to %s.", api.FormatTime(changes.From), api.FormatTime(changes.To),
+		api.FormatTime(changes.BaselineFrom), api.FormatTime(changes.BaselineTo))
+	if !changes.IsFinal {
+		p.Printf("Some of these buckets are not sealed, so the result can still change.")
+	}
+	p.printChangedFlows("New", changes.NewCount, changes.New)
+	p.printChangedFlows("Vanished", changes.VanishedCount, changes.Vanished)
+	if changes.NewCount > 0 {
+		p.PrintRow()
+		p.Printf("`flowdedup diff FINGERPRINT` shows how a flow differs from the nearest known one.")
+	}
+}
+
+func (p *Printer) printChangedFlows(kind string, totalCount int, flows []api.ChangedFlow) {
+	p.PrintRow()
+	p.Printf("%s flows: %d", kind, totalCount)
+	if totalCount > 0 {
+		p.PrintRow("FINGERPRINT", "BUCKETS", "NEWEST BUCKET", "TRACES", "ERRORS", "SERVICE", "OPERATION")
+	}
+	for _, flow := range flows {
+		p.PrintRow(flow.Fingerprint, flow.BucketCount, api.FormatTime(flow.Bucket), flow.OccurrenceCount,
+			flow.ErrorCount, shortenText(flow.RootService), shortenText(flow.RootName))
+	}
+}
+
+// PrintDifference prints the union of two flows as a tree, with a mark on each span that differs.
+func (p *Printer) PrintDifference(difference *api.Difference) {
+	if difference.Nearest == nil {
+		p.Printf("No known flow has an operation in common with flow %s.", difference.Flow.Fingerprint)
+	} else {
+		p.Printf("Flow %s compared with flow %s (+ added, - removed, ~ other tags).",
+			difference.Flow.Fingerprint, difference.Nearest.Fingerprint)
+	}
+	if difference.IsTruncated {
+		p.Printf("The flows are large, so only their upper levels are compared.")
+	}
+	marks := map[api.SpanChange]string{api.SpanAdded: "+", api.SpanRemoved: "-", api.SpanChanged: "~"}
+	p.PrintRow()
+	p.PrintRow("", "SERVICE", "NAME", "TAGS")
+	for _, span := range difference.Spans {
+		tags := strings.Join(span.Tags, " ")
+		if len(span.PreviousTags) > 0 {
+			tags += " (was " + strings.Join(span.PreviousTags, " ") + ")"
+		}
+		p.PrintRow(marks[span.Change], shortenText(span.Service), indentText(span.Name, span.Depth), tags)
+	}
+}
+
+// PrintExplanation prints what has become of each window of a trace ID.
+func (p *Printer) PrintExplanation(explanation *api.Explanation) {
+	p.Printf("Trace %s: %s", explanation.TraceID, explanation.Status)
+	if len(explanation.Windows) == 0 {
+		p.Printf("%s", explanation.Summary)
+	}
+	for _, window := range explanation.Windows {
+		p.PrintRow()
+		p.Printf("Window opened at %s. %s", api.FormatTime(window.WindowStart), window.Summary)
+		if len(window.Records) > 0 {
+			p.PrintFlows(window.Records)
+		}
+	}
+}

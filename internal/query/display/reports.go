@@ -1,0 +1,116 @@
+package display
+
+import (
+	"cmp"
+	"strings"
+
+	"flowdedup/internal/query/api"
+)
+
+// PrintBuckets prints a table of buckets.
+func (p *Printer) PrintBuckets(buckets []api.Bucket) {
+	p.PrintRow("START", "STATE", "FLOWS", "INCOMPLETE", "TRACES", "SPANS", "LATE SPANS")
+	for _, bucket := range buckets {
+		state := string(bucket.State)
+		if bucket.MayHaveLostSpans {
+			state += " (may have lost spans)"
+		}
+		p.PrintRow(api.FormatTime(bucket.Start), state, bucket.FlowCount, bucket.IncompleteCount,
+			bucket.TraceCount, bucket.SpanCount, bucket.LateSpanCount)
+	}
+}
+
+// PrintFlows prints a table of flows.
+func (p *Printer) PrintFlows(flows []api.Flow) {
+	p.PrintRow("FINGERPRINT", "TRACE ID", "TRACES", "ERRORS", "P50", "P99", "SPANS", "NOTES", "SERVICE", "OPERATION")
+	for _, flow := range flows {
+		p.PrintRow(flow.Fingerprint, flow.TraceID, flow.OccurrenceCount, flow.ErrorCount,
+			formatSeconds(flow.RootDuration.P50Seconds), formatSeconds(flow.RootDuration.P99Seconds),
+			flow.SpanCount, formatNotes(&flow), shortenText(flow.RootService), shortenText(flow.RootName))
+	}
+}
+
+func formatNotes(flow *api.Flow) string {
+	var notes []string
+	if flow.IsNew {
+		notes = append(notes, "new")
+	}
+	if !flow.IsComplete {
+		notes = append(notes, "incomplete")
+	}
+	if flow.MemberCount > 1 {
+		notes = append(notes, "linked")
+	}
+	if flow.IsTruncated {
+		notes = append(notes, "truncated")
+	}
+	return cmp.Or(strings.Join(notes, ","), "-")
+}
+
+// PrintLateReport prints which services are late, by how much, and which window would have
+// included their spans.
+func (p *Printer) PrintLateReport(report *api.LateReport) {
+	if len(report.Services) == 0 {
+		p.Printf("No span arrived after its %s window.", report.Window)
+		return
+	}
+	p.Printf("These services sent spans after the %s window had closed. Stored traces lack those spans.", report.Window)
+	p.PrintRow()
+	p.PrintRow("SERVICE", "LATE SPANS", "LATE BY P50", "P99", "MAX", "WINDOW FOR 99%", "WINDOW FOR ALL", "SAMPLE TRACE")
+	for _, late := range report.Services {
+		var sample any = "-"
+		if len(late.SampleTraceIDs) > 0 {
+			sample = late.SampleTraceIDs[0]
+		}
+		bound := ""
+		if late.IsBeyondLookback {
+			bound = ">="
+		}
+		p.PrintRow(shortenText(late.Service), late.Count, formatSeconds(late.Lateness.P50Seconds),
+			formatSeconds(late.Lateness.P99Seconds), bound+formatSeconds(late.MaxLatenessSeconds),
+			bound+late.WindowForP99.String(), bound+late.WindowForAll.String(), sample)
+	}
+}
+
+// PrintCardinalityReport prints the causes of distinct flows, and the command that removes the
+// largest cause among the span names.
+func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport) {
+	scope := "the"
+	if report.IsSampled {
+		scope = "a sample of"
+	}
+	p.Printf("Analysed %s %d complete flows of bucket %s.", scope, report.FlowCount, api.FormatTime(report.Bucket))
+	p.Printf("EXCESS is the number of flows that would disappear if a row's values did not distinguish flows.")
+	p.PrintRow()
+	p.PrintRow("EXCESS", "FLOWS", "NAMES", "SERVICE")
+	for _, service := range report.Services {
+		p.printCardinality(service.Cardinality, service.Service)
+	}
+	p.PrintRow()
+	p.PrintRow("EXCESS", "FLOWS", "VALUES", "TAG KEY", "EXAMPLES")
+	for _, tag := range report.TagKeys {
+		p.printCardinality(tag.Cardinality, tag.Key, strings.Join(tag.Examples, ", "))
+	}
+	p.PrintRow()
+	if len(report.Names) == 0 {
+		p.Printf("No span names differ only in identifiers.")
+		return
+	}
+	p.PrintRow("EXCESS", "FLOWS", "NAMES", "SERVICE", "SPAN NAME TEMPLATE")
+	for _, name := range report.Names {
+		p.printCardinality(name.Cardinality, name.Service, name.Template)
+	}
+	rule := report.Names[0].SuggestedRule
+	p.PrintRow()
+	p.Printf("To merge the names of the first template, run:")
+	p.Printf("  flowdedup config name-rule add --service=%s --pattern=%s --replacement=%s",
+		quoteForShell(rule.Service), quoteForShell(rule.Pattern), quoteForShell(rule.Replacement))
+}
+
+func (p *Printer) printCardinality(cardinality api.Cardinality, texts ...string) {
+	cells := []any{cardinality.ExcessFlowCount, cardinality.FlowCount, cardinality.ValueCount}
+	for _, text := range texts {
+		cells = append(cells, shortenText(text))
+	}
+	p.PrintRow(cells...)
+}

@@ -1,0 +1,121 @@
+package export
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/store/registry"
+)
+
+// grpcBackend has gRPC's default size limit, requires a token, and rejects spans named "invalid".
+type grpcBackend struct {
+	collectorpb.UnimplementedTraceServiceServer
+	spanNames []string
+}
+
+func (b *grpcBackend) Export(ctx context.Context, request *exportRequest) (*exportResponse, error) {
+	if len(metadata.ValueFromIncomingContext(ctx, "authorization")) == 0 {
+		return nil, status.Error(codes.Unauthenticated, "no token")
+	}
+	var names []string
+	for _, resource := range request.GetResourceSpans() {
+		for _, span := range resource.GetScopeSpans()[0].GetSpans() {
+			if names = append(names, span.GetName()); span.GetName() == "invalid" {
+				return nil, status.Error(codes.InvalidArgument, "invalid span")
+			}
+		}
+	}
+	b.spanNames = append(b.spanNames, names...)
+	return &exportResponse{}, nil
+}
+
+func startGRPCBackend(t *testing.T) (backend *grpcBackend, endpoint string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	backend, server := new(grpcBackend), grpc.NewServer()
+	collectorpb.RegisterTraceServiceServer(server, backend)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return backend, "grpc://" + listener.Addr().String()
+}
+
+func newTestService(t *testing.T, endpoint string, headers map[string]string) *Service {
+	backend, err := NewBackend(host.NewSystemHost().Network, endpoint, headers)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, backend.Close()) })
+	return New(Config{Backend: backend, Registry: new(registry.Service), Logger: slog.New(slog.DiscardHandler)})
+}
+
+// buildParts returns the export form of one trace for each list of span names.
+func buildParts(t *testing.T, traces ...[]string) (parts [][]byte) {
+	for _, names := range traces {
+		scope := new(tracepb.ScopeSpans)
+		for _, name := range names {
+			scope.Spans = append(scope.Spans, &tracepb.Span{Name: name})
+		}
+		resource := &tracepb.ResourceSpans{ScopeSpans: []*tracepb.ScopeSpans{scope}}
+		data, err := proto.Marshal(&tracepb.TracesData{ResourceSpans: []*tracepb.ResourceSpans{resource}})
+		require.NoError(t, err)
+		require.NoError(t, otlp.StoredTrace{Data: data}.VisitParts(maxPartSize, func(part []byte) error {
+			parts = append(parts, annotatePart(part, &registry.Addition{}))
+			return nil
+		}))
+	}
+	return parts
+}
+
+func TestLargeTraceIsSplitAndOnlyRejectedTracesAreSkipped(t *testing.T) {
+	backend, endpoint := startGRPCBackend(t)
+	service := newTestService(t, endpoint, map[string]string{"Authorization": "Bearer test"})
+	large := slices.Repeat([]string{strings.Repeat("x", 1000)}, 10_000)
+	oversizedSpan := []string{strings.Repeat("x", 5<<20)}
+	parts := buildParts(t, []string{"first"}, []string{"invalid"}, large, oversizedSpan, []string{"last"})
+	require.NoError(t, service.sendParts(t.Context(), parts))
+	require.Equal(t, slices.Concat([]string{"first"}, large, []string{"last"}), backend.spanNames)
+	require.InDelta(t, 2, testutil.ToFloat64(service.rejectedTraces), 0)
+}
+
+func TestMisconfigurationSkipsNothing(t *testing.T) {
+	_, grpcEndpoint := startGRPCBackend(t)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Retry-After", "7")
+		writer.WriteHeader(map[string]int{"/v1/traces": 429, "/wrong": 404, "/rejects-all": 400}[request.URL.Path])
+	}))
+	defer server.Close()
+	for _, endpoint := range []string{grpcEndpoint, server.URL + "/wrong", server.URL + "/rejects-all", server.URL} {
+		service := newTestService(t, endpoint, nil)
+		err := service.sendParts(t.Context(), buildParts(t, []string{"span"}))
+		require.Error(t, err, endpoint)
+		require.Zero(t, testutil.ToFloat64(service.rejectedTraces))
+		if endpoint == server.URL {
+			require.Equal(t, 7*time.Second, getRetryAfter(err))
+		}
+	}
+}
+
+func TestInvalidEndpointIsRefusedWithoutItsSecret(t *testing.T) {
+	for _, endpoint := range []string{"127.0.0.1:4317", "ftp://127.0.0.1", "https://user:secret@127.0.0.1"} {
+		_, err := NewBackend(nil, endpoint, nil)
+		require.ErrorContains(t, err, "SCHEME://HOST:PORT")
+		require.NotContains(t, err.Error(), "secret")
+	}
+}

@@ -1,0 +1,108 @@
+package shape
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// maxSampleSize is the size in bytes to which a Builder trims its spans once they have twice as much.
+	maxSampleSize = 8 << 20
+	// maxPartSize limits the spans that are described between two checks of that size.
+	maxPartSize = 256 << 10
+)
+
+// Builder computes the encoded shape of a trace of any size. Only the top of a large forest is encoded, so it
+// keeps the roots and the spans that start first. The zero value is ready.
+type Builder struct {
+	spans     []otlp.SpanDescription
+	size      int
+	isTrimmed bool
+	describer otlp.Describer
+	// part is the buffer of describer.
+	part    []otlp.SpanDescription
+	forest  forest
+	encoded []byte
+}
+
+// Reset prepares b for another trace.
+func (b *Builder) Reset() { b.spans, b.size, b.isTrimmed = b.spans[:0], 0, false }
+
+// AddSpans adds the spans of data, a result of otlp.Merger, under rules.
+func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
+	return otlp.StoredTrace{Data: data}.VisitParts(maxPartSize, func(part []byte) (err error) {
+		b.part, err = b.describer.AppendDescriptions(b.part[:0], part, rules)
+		for _, span := range b.part {
+			b.size += shortenStrings(&span)
+			if b.spans = append(b.spans, span); b.size > 2*maxSampleSize {
+				b.trimSpans()
+			}
+		}
+		return err
+	})
+}
+
+// shortenStrings cuts the strings of span beyond what AppendEncoding reads, and returns its approximate size in bytes.
+func shortenStrings(span *otlp.SpanDescription) int {
+	const spanOverhead, stringOverhead = 80, 16
+	size := spanOverhead
+	shortenString := func(text *string) {
+		if len(*text) > maxStringSize+1 {
+			*text = strings.Clone((*text)[:maxStringSize+1])
+		}
+		size += stringOverhead + len(*text)
+	}
+	span.Name = ""
+	shortenString(&span.Service)
+	shortenString(&span.Operation)
+	for index := range span.Tags {
+		shortenString(&span.Tags[index].Value)
+	}
+	return size
+}
+
+func (b *Builder) trimSpans() {
+	slices.SortStableFunc(b.spans, func(left, right otlp.SpanDescription) int {
+		return cmp.Or(cmp.Compare(min(left.ParentID, 1), min(right.ParentID, 1)),
+			cmp.Compare(left.StartTime, right.StartTime))
+	})
+	keptCount := 0
+	for b.size = 0; b.size < maxSampleSize; keptCount++ {
+		b.size += shortenStrings(&b.spans[keptCount])
+	}
+	b.spans, b.isTrimmed = slices.Delete(b.spans, keptCount, len(b.spans)), true
+}
+
+// Encode returns the stored form of the shape of a trace with spanCount distinct spans. It is valid until Reset.
+func (b *Builder) Encode(spanCount int) []byte {
+	built := b.forest.buildShape(b.spans)
+	if b.isTrimmed {
+		built.SpanCount = spanCount
+		built.removeOrphans()
+	}
+	b.encoded = built.AppendEncoding(b.encoded[:0])
+	return b.encoded
+}
+
+// removeOrphans removes the subtrees of the orphans, whose parents may only have been trimmed, if s has a root.
+func (s *Shape) removeOrphans() {
+	if s.Nodes[0].Parent != RootParent {
+		return
+	}
+	whole, nodeIndexes, labelIndexes := *s, map[int]int{RootParent: RootParent}, map[int]int{}
+	s.Nodes, s.Labels = nil, nil
+	for index, node := range whole.Nodes {
+		parent, isKept := nodeIndexes[node.Parent]
+		if !isKept {
+			continue
+		}
+		if _, isKnown := labelIndexes[node.Label]; !isKnown {
+			labelIndexes[node.Label], s.Labels = len(s.Labels), append(s.Labels, whole.Labels[node.Label])
+		}
+		nodeIndexes[index], s.Nodes = len(s.Nodes), append(s.Nodes, Node{Label: labelIndexes[node.Label], Parent: parent})
+	}
+}

@@ -1,0 +1,217 @@
+package shape
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	maxExampleCount = 3
+	// distinctPrefixLength is the number of leading Cause.values that are never appended again.
+	distinctPrefixLength = 16
+	// entrySize approximates the bytes of one map entry in a CardinalityAnalysis.
+	entrySize = 48
+	hashSize  = 8
+)
+
+// CauseKind is a part of the span label whose values distinguish flows.
+type CauseKind uint8
+
+// The values of CauseKind.
+const (
+	ServiceCause  CauseKind = iota // all span names of one service
+	TemplateCause                  // the span names of one service that differ only in identifiers
+	TagCause                       // the values of one tag key
+)
+
+// CauseKey identifies a Cause. Name is the template or the tag key.
+type CauseKey struct {
+	Kind          CauseKind
+	Service, Name string
+}
+
+// Cause measures how one part of the span label multiplies flows.
+type Cause struct {
+	CauseKey
+	// Rule removes a TemplateCause.
+	Rule       model.NameRule
+	ValueCount int
+	// FlowCount counts the flows that contain one of the values.
+	FlowCount int
+	// ExcessFlowCount is the decrease in distinct flows if the values are ignored.
+	ExcessFlowCount int
+	Examples        []string
+
+	// values has the hashes of the values, with repeats. Sorting it once is cheaper than a large set.
+	values []uint64
+	// variants has, for each of those flows, its hash with the values ignored.
+	variants []uint64
+	// lastFlow is the ordinal of the last flow added to variants.
+	lastFlow int
+}
+
+// effect says that ignoring cause adds delta to the hash of a label.
+type effect struct {
+	cause *Cause
+	delta uint64
+}
+
+// labelEffect is an effect on the label of the current flow that has index label.
+type labelEffect struct {
+	effect
+	label int
+}
+
+// CardinalityAnalysis finds what creates distinct flows. For each flow and each cause in it, it hashes
+// the flow again without the cause; flows whose hashes then collide exist only because of the cause.
+type CardinalityAnalysis struct {
+	flowCount int
+	byteCount int
+	flows     map[uint64]bool
+	// causes is indexed by a hash of CauseKey. Hashing and comparing the struct would be a fifth of the analysis.
+	causes map[uint64]*Cause
+	// templates has the effect of a TemplateCause by the hash of service and name, and plainNames has the
+	// hashes of the span names without identifiers.
+	templates  map[uint64]effect
+	plainNames map[uint64]bool
+
+	effects                                   []labelEffect
+	labelHashes, variantHashes, subtreeHashes []uint64
+}
+
+// NewCardinalityAnalysis returns an analysis of no flows.
+func NewCardinalityAnalysis() *CardinalityAnalysis {
+	return &CardinalityAnalysis{
+		flows: map[uint64]bool{}, causes: map[uint64]*Cause{},
+		templates: map[uint64]effect{}, plainNames: map[uint64]bool{},
+	}
+}
+
+// GetSize returns the approximate memory of the analysis in bytes.
+func (a *CardinalityAnalysis) GetSize() int {
+	return a.byteCount + entrySize*(len(a.flows)+len(a.templates)+len(a.plainNames))
+}
+
+// AddFlow adds one distinct flow. It keeps no reference to flow.
+func (a *CardinalityAnalysis) AddFlow(flow *Shape) {
+	a.flowCount++
+	a.labelHashes, a.effects = a.labelHashes[:0], a.effects[:0]
+	for index := range flow.Labels {
+		hash := a.addOperation(index, &flow.Labels[index])
+		for _, tag := range flow.Labels[index].Tags {
+			hash += a.addTag(index, tag)
+		}
+		a.labelHashes = append(a.labelHashes, hash)
+	}
+	a.flows[a.hashVariant(flow, nil)] = true
+	for _, effect := range a.effects {
+		if cause := effect.cause; cause.lastFlow != a.flowCount {
+			cause.lastFlow, cause.variants = a.flowCount, append(cause.variants, a.hashVariant(flow, cause))
+			a.byteCount += hashSize
+		}
+	}
+}
+
+// hashVariant returns the hash of the current flow without ignored.
+func (a *CardinalityAnalysis) hashVariant(flow *Shape, ignored *Cause) (hash uint64) {
+	a.variantHashes = append(a.variantHashes[:0], a.labelHashes...)
+	for _, effect := range a.effects {
+		if effect.cause == ignored {
+			a.variantHashes[effect.label] += effect.delta
+		}
+	}
+	a.subtreeHashes, hash = flow.hashSubtrees(a.variantHashes, a.subtreeHashes)
+	return hash
+}
+
+// addOperation appends the effects of the service and name of label, and returns their hash.
+func (a *CardinalityAnalysis) addOperation(index int, label *Label) uint64 {
+	hash, serviceHash := label.hashOperation(), xxh3.HashString(label.Service)
+	service := a.addValue(CauseKey{Kind: ServiceCause, Service: label.Service}, serviceHash, label.Name, hash)
+	a.effects = append(a.effects, labelEffect{effect{cause: service, delta: serviceHash - hash}, index})
+	if template := a.findTemplate(service.Service, label.Name, hash); template.cause != nil {
+		a.effects = append(a.effects, labelEffect{template, index})
+	}
+	return hash
+}
+
+// findTemplate returns the zero value for a name without identifiers. hash is that of service and name.
+func (a *CardinalityAnalysis) findTemplate(service, name string, hash uint64) effect {
+	nameHash := xxh3.HashString(name)
+	if a.plainNames[nameHash] {
+		return effect{}
+	}
+	if template, isKnown := a.templates[hash]; isKnown {
+		return template
+	}
+	if suggested := suggestRule(service, name); suggested == nil {
+		a.plainNames[nameHash] = true
+	} else {
+		key := CauseKey{Kind: TemplateCause, Service: service, Name: suggested.template}
+		cause := a.addValue(key, hashPair(service, suggested.template), name, hash)
+		cause.Rule = suggested.rule
+		a.templates[hash] = effect{cause: cause, delta: hashPair(service, suggested.result) - hash}
+	}
+	return a.templates[hash]
+}
+
+// addTag appends the effect of tag and returns its hash.
+func (a *CardinalityAnalysis) addTag(index int, tag otlp.Tag) uint64 {
+	hash := hashTag(tag)
+	cause := a.addValue(CauseKey{Kind: TagCause, Name: tag.Key}, xxh3.HashString(tag.Key), tag.Value, hash)
+	a.effects = append(a.effects, labelEffect{effect{cause: cause, delta: -hash}, index})
+	return hash
+}
+
+// addValue returns the cause for key after adding value, which hash identifies. keyHash identifies key
+// within its Kind. It clones the strings that it keeps, because each refers to a whole encoded shape.
+func (a *CardinalityAnalysis) addValue(key CauseKey, keyHash uint64, value string, hash uint64) *Cause {
+	keyHash += uint64(key.Kind)
+	cause := a.causes[keyHash]
+	if cause == nil {
+		key.Service, key.Name = strings.Clone(key.Service), strings.Clone(key.Name)
+		cause = &Cause{CauseKey: key}
+		a.causes[keyHash] = cause
+		a.byteCount += 6*entrySize + len(key.Service) + 3*len(key.Name)
+	}
+	if slices.Contains(cause.values[:min(len(cause.values), distinctPrefixLength)], hash) {
+		return cause
+	}
+	cause.values = append(cause.values, hash)
+	a.byteCount += hashSize
+	if len(cause.Examples) < maxExampleCount && !slices.Contains(cause.Examples, value) {
+		cause.Examples = append(cause.Examples, strings.Clone(value))
+		a.byteCount += len(value)
+	}
+	return cause
+}
+
+// ListCauses ends the analysis. It returns the causes by descending ExcessFlowCount and ValueCount,
+// without the templates that stand for a single name.
+func (a *CardinalityAnalysis) ListCauses() []*Cause {
+	for keyHash, cause := range a.causes {
+		cause.FlowCount, cause.ExcessFlowCount = len(cause.variants), len(cause.variants)
+		slices.Sort(cause.values)
+		cause.ValueCount = len(slices.Compact(cause.values))
+		slices.Sort(cause.variants)
+		for _, variant := range slices.Compact(cause.variants) {
+			if !a.flows[variant] {
+				cause.ExcessFlowCount--
+			}
+		}
+		if cause.Kind == TemplateCause && cause.ValueCount == 1 {
+			delete(a.causes, keyHash)
+		}
+	}
+	return slices.SortedFunc(maps.Values(a.causes), func(left, right *Cause) int {
+		return cmp.Or(right.ExcessFlowCount-left.ExcessFlowCount, right.ValueCount-left.ValueCount,
+			cmp.Compare(left.Service, right.Service), cmp.Compare(left.Name, right.Name))
+	})
+}

@@ -1,0 +1,53 @@
+package shape
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+)
+
+// A label's hash is the sum of one term for the service and name and one for each tag, so that a
+// part can be replaced by an addition. These hashes are never stored.
+
+func hashPair(first, second string) uint64 {
+	return xxh3.HashStringSeed(second, xxh3.HashString(first))
+}
+
+func hashTag(tag otlp.Tag) uint64 { return model.MixBits(hashPair(tag.Key, tag.Value)) }
+
+func (l *Label) hashOperation() uint64 { return hashPair(l.Service, l.Name) }
+
+func (l *Label) hashTags() (sum uint64) {
+	for _, tag := range l.Tags {
+		sum += hashTag(tag)
+	}
+	return sum
+}
+
+// hashLabels returns the hash of each label, in buffer.
+func (s *Shape) hashLabels(buffer []uint64) []uint64 {
+	buffer = buffer[:0]
+	for index := range s.Labels {
+		buffer = append(buffer, s.Labels[index].hashOperation()+s.Labels[index].hashTags())
+	}
+	return buffer
+}
+
+// hashSubtrees returns the hash of each node's subtree, in buffer, and that of the forest. They
+// ignore the order of siblings.
+func (s *Shape) hashSubtrees(labelHashes, buffer []uint64) (subtrees []uint64, forest uint64) {
+	subtrees = slices.Grow(buffer[:0], len(s.Nodes))[:len(s.Nodes)]
+	clear(subtrees)
+	for index, node := range slices.Backward(s.Nodes) {
+		subtrees[index] = model.MixBits(model.MixBits(labelHashes[node.Label]) + subtrees[index])
+		if node.Parent >= 0 {
+			subtrees[node.Parent] += subtrees[index]
+		} else {
+			forest += subtrees[index]
+		}
+	}
+	return subtrees, forest
+}

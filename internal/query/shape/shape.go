@@ -1,0 +1,60 @@
+// Package shape describes a flow as a tree of readable span labels, and analyses such trees: search,
+// distance, difference and the causes of high cardinality.
+//
+// The registry stores one encoded shape with each record, so that none of these reads span bodies.
+// A shape is descriptive only: the fingerprint, not the shape, decides flow identity. The package is
+// pure. docs/formats/shape.md specifies the encoding.
+package shape
+
+import (
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+)
+
+// The values of Node.Parent that are not indexes.
+const (
+	RootParent   = -1
+	OrphanParent = -2
+)
+
+// Shape is the forest of one trace.
+type Shape struct {
+	// Labels are distinct, in order of first use by Nodes.
+	Labels []Label
+	// Nodes are in breadth-first order, roots first, so a parent precedes its children.
+	Nodes []Node
+	// SpanCount counts the trace's distinct spans. It exceeds len(Nodes) in a truncated shape.
+	SpanCount int
+}
+
+// Label is the part of a span that belongs to flow identity. Name is the result of the name rules.
+type Label struct {
+	Service, Name string
+	Tags          []otlp.Tag
+}
+
+// Node is one span. Spans that share a span ID form a chain in order of label hash.
+type Node struct {
+	// Label is an index into Shape.Labels, and Parent an index into Shape.Nodes.
+	Label, Parent int
+}
+
+// IsTruncated reports whether the size limit of the encoding has removed nodes.
+func (s *Shape) IsTruncated() bool { return len(s.Nodes) < s.SpanCount }
+
+// GetRoot returns the label of the first root or, without one, of the first orphan.
+func (s *Shape) GetRoot() Label {
+	if len(s.Labels) == 0 {
+		return Label{}
+	}
+	return s.Labels[0]
+}
+
+// Build returns the whole shape of data, a part of an otlp.StoredTrace, under rules.
+func Build(data []byte, rules *model.IdentityRules) (*Shape, error) {
+	spans, err := otlp.DescribeTrace(data, rules)
+	if err != nil {
+		return nil, err
+	}
+	return new(forest).buildShape(spans), nil
+}

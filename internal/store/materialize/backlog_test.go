@@ -1,0 +1,164 @@
+package materialize_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+)
+
+func TestCursorAdvancesWithinABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const intervalCount, claimsPerInterval = 3, 400
+		var traces []*trace
+		for number := range intervalCount * claimsPerInterval {
+			traces = append(traces, newTrace(number, model.Time(number/claimsPerInterval)*interval, 2*(number+1)))
+		}
+		p, last := newPipeline(1, traces), traces[len(traces)-1]
+		p.blockedID = last.ID
+		f := startFixture(t, 1, p)
+		f.reportBacklog(intervalCount)
+		f.WaitUntil("the cursor is at the blocked interval", func() bool {
+			return f.GetSummary(0).Progress.CompleteCursor == last.Start
+		})
+	})
+}
+
+func TestDeferredIncompleteShapesAreStoredAfterwards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		complete, incomplete := newTrace(0, 0, 2), newTrace(1, 0, 4)
+		incomplete.isIncomplete = true
+		f := startFixture(t, 1, newPipeline(1, []*trace{complete, incomplete}))
+		f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = true })
+		for range 3 {
+			f.reportInterval()
+			f.WaitUntil("the complete flow is stored", func() bool {
+				return f.GetSummary(0).Progress.CompleteCursor == f.reported
+			})
+			time.Sleep(time.Second)
+		}
+		require.Len(t, f.readGroups(), 1)
+		f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = false })
+		f.runUntil(4 * interval)
+		require.Contains(t, f.readGroups(), incomplete.TraceKey)
+	})
+}
+
+func TestOnlyABacklogIsFetchedInConcurrentBatches(t *testing.T) {
+	for name, test := range map[string]struct {
+		lag                model.Time
+		memoryBudget       int64
+		expectedFetchCount int
+	}{
+		"on schedule":         {memoryBudget: 128 << 20},
+		"behind":              {lag: 2 * interval, memoryBudget: 128 << 20, expectedFetchCount: 1},
+		"behind, with 64 MiB": {lag: 2 * interval, memoryBudget: 64 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				blocked, next := newTrace(0, 0, 2), newTrace(1, 1, 4)
+				p := newPipeline(1, []*trace{blocked, next})
+				p.blockedID, p.memoryBudget = blocked.ID, test.memoryBudget
+				p.windows[blocked.ID][0].SpanCount = 200_000 // This fills a batch.
+				f := startFixture(t, 1, p)
+				f.lag = test.lag
+				f.reportInterval()
+				time.Sleep(10 * time.Second)
+				p.mutex.Lock()
+				defer p.mutex.Unlock()
+				require.Equal(t, test.expectedFetchCount, p.fetchCount)
+			})
+		})
+	}
+}
+
+func TestOnlyFewIncompleteShapesShareTheFetchOfCompleteFlows(t *testing.T) {
+	for shapeCount, expectedFetchSize := range map[int]int{2: 3, 10: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			var traces []*trace
+			for number := range 1 + shapeCount {
+				traces = append(traces, newTrace(number, 0, 2*(number+1)))
+				traces[number].isIncomplete = number > 0
+			}
+			f := startFixture(t, 1, newPipeline(1, traces))
+			f.runUntil(4 * interval)
+			require.EqualValues(t, shapeCount, f.getTotals().IncompleteCount)
+			require.Equal(t, expectedFetchSize, f.pipeline.maxFetchSize)
+		})
+	}
+}
+
+// startBacklog makes intervalCount intervals eligible at once. Each has flowCount complete flows and as many incomplete
+// shapes in shard 0.
+func startBacklog(t *testing.T, intervalCount, flowCount int) *fixture {
+	var traces []*trace
+	for number := range intervalCount * 2 * flowCount {
+		traces = append(traces, newTrace(number, model.Time(number/(2*flowCount))*interval, 2*(number+1)))
+		traces[number].isIncomplete = number%2 == 0
+	}
+	f := startFixture(t, 1, newPipeline(1, traces))
+	f.reportBacklog(intervalCount)
+	f.WaitUntil("all shapes are stored", func() bool { return int(f.getTotals().IncompleteCount) == len(traces)/2 })
+	return f
+}
+
+func TestBacklogFetchesEachIntervalOnceForBothQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startBacklog(t, 8, 20)
+		require.Equal(t, 8, f.pipeline.fetchCallCount)
+		require.Equal(t, 2*20, f.pipeline.maxFetchSize)
+	})
+}
+
+func TestIncompleteShapesAreStoredAfterTheCompleteFlowsOfTheirInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flowCount = 20
+		f := startBacklog(t, 4, flowCount)
+		additions, err := f.Client.ListAdditions(t.Context(), 0, 0)
+		require.NoError(t, err)
+		require.Len(t, additions, 4*2*flowCount)
+		groups := f.readGroups()
+		for index, addition := range additions {
+			require.Equal(t, index/flowCount%2 == 0, groups[addition.Member.Trace].IsComplete, "addition %d", index)
+		}
+	})
+}
+
+func TestFetchWaitsForADelayedShardOnlyForHalfAnInterval(t *testing.T) {
+	const claimsPerShard = 20
+	for delay, expectedSize := range map[model.Time]int{interval / 4: 2 * claimsPerShard, interval: claimsPerShard} {
+		synctest.Test(t, func(t *testing.T) {
+			var traces []*trace
+			for number := range 2 * claimsPerShard {
+				traces = append(traces, newTrace(number, 0, number+1))
+			}
+			f := startFixture(t, 1, newPipeline(1, traces))
+			f.shardDelay = delay.Sub(0)
+			f.runUntil(4 * interval)
+			require.Equal(t, expectedSize, f.pipeline.maxFetchSize)
+		})
+	}
+}
+
+func TestOldIncompleteShapesDoNotDelayCompleteFlows(t *testing.T) {
+	// The workers of the two queues compete for the shape, so one run may not show the defect.
+	for seed := range uint64(8) {
+		synctest.Test(t, func(t *testing.T) {
+			shape, flow := newTrace(0, 0, 2), newTrace(1, 3*interval, 4)
+			shape.isIncomplete = true
+			p := newPipeline(1, []*trace{shape, flow})
+			p.blockedID = shape.ID
+			f := startFixture(t, seed, p)
+			f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = true })
+			f.reportBacklog(3)
+			time.Sleep(time.Second)
+			f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = false })
+			f.reportInterval()
+			f.WaitUntil("the flow is stored", func() bool { return f.GetSummary(0).Progress.CompleteCursor == f.reported })
+		})
+	}
+}

@@ -1,0 +1,94 @@
+package materialize
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/platform/model"
+)
+
+// lookupCache holds the windows and the first page of incoming links of the trace IDs that a link worker has met
+// since its cursor moved. It can also have some from before the requested reach, which admitNeighbors rejects.
+type lookupCache struct {
+	// from is the time from which every value is complete.
+	from       model.Time
+	windows    windowTable
+	incoming   map[model.TraceID]assembly.LinkPage
+	entryCount int
+	// missCount counts the calls of lookupNeighbors that took a round trip.
+	missCount int
+}
+
+// lookupNeighbors is lookupWindows for traces whose links will probably be followed. It reads their incoming links in
+// the same round trip. The result is valid until the next call.
+func (l *linkWorker) lookupNeighbors(
+	ctx context.Context, ids []model.TraceID, reach model.TimeRange,
+) (windowTable, error) {
+	// A member with one link has a weight of 2 in a plan, and 3 entries.
+	c, entryLimit := &l.cache, l.getPlanLimit()*3/2
+	if c.windows == nil || reach.From < c.from || c.entryCount >= entryLimit {
+		c.windows, c.incoming, c.entryCount = windowTable{}, map[model.TraceID]assembly.LinkPage{}, 0
+	}
+	c.from = reach.From
+	missing := slices.DeleteFunc(slices.Clone(ids), c.hasID)
+	arrivals, isAvailable := l.clampRange(model.TimeRange{From: reach.From, To: l.getReadTo()})
+	if len(missing) == 0 || !isAvailable {
+		return c.windows, nil
+	}
+	slices.SortFunc(missing, model.TraceID.Compare)
+	missing = slices.Compact(missing)
+	queries := make([]assembly.LinkQuery, len(missing))
+	for index, id := range missing {
+		queries[index].Target = id
+	}
+	var lookups errgroup.Group
+	var table windowTable
+	var pages []assembly.LinkPage
+	lookups.Go(func() (err error) { table, err = l.lookupWindows(ctx, missing, reach); return err })
+	lookups.Go(func() (err error) { pages, err = l.listIncomingLinks(ctx, queries, arrivals); return err })
+	if err := lookups.Wait(); err != nil {
+		return nil, err
+	}
+	for index, id := range missing {
+		c.windows[id], c.incoming[id] = table[id], pages[index]
+		c.entryCount += 1 + len(pages[index].Links)
+		for _, found := range table[id] {
+			c.entryCount += len(found.LinkTargets)
+		}
+	}
+	c.missCount++
+	return c.windows, nil
+}
+
+func (c *lookupCache) hasID(id model.TraceID) bool {
+	_, isCached := c.windows[id]
+	return isCached
+}
+
+// listIncomingLinks returns a page for each of queries. Those that it must read have about maxBatchLinks links in all.
+func (l *linkWorker) listIncomingLinks(
+	ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange,
+) ([]assembly.LinkPage, error) {
+	pages := make([]assembly.LinkPage, len(queries))
+	var missing []assembly.LinkQuery
+	var indexes []int
+	for index, query := range queries {
+		page, isCached := l.cache.incoming[query.Target]
+		if isCached && query.Next == (assembly.Continuation{}) && arrivals.From == l.cache.from {
+			pages[index] = page
+		} else {
+			missing, indexes = append(missing, query), append(indexes, index)
+		}
+	}
+	if len(missing) == 0 {
+		return pages, nil
+	}
+	results, err := l.config.Index.ListIncomingLinks(ctx, missing, arrivals, maxBatchLinks/len(missing)+1)
+	for offset, page := range results {
+		pages[indexes[offset]] = page
+	}
+	return pages, err
+}

@@ -1,0 +1,111 @@
+package materialize
+
+import (
+	"context"
+	"slices"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+const (
+	// maxBatchMembers limits the members of the tasks that one traversal takes.
+	maxBatchMembers = 8192
+	// intervalsPerScan is the usual step of the link cursor. Linked traces are spread over many requests,
+	// and a longer step decompresses each of them fewer times.
+	intervalsPerScan = 4
+)
+
+// linkWorker grows the groups of one shard. It is their only writer: if another has committed, its
+// next commit fails on the version.
+type linkWorker struct {
+	*worker
+	shardID model.Shard
+	version uint64
+	// cursor is registry.ShardState.LinkCursor. A traversal considers the windows that opened before it.
+	cursor    model.Time
+	filter    memberFilter
+	cache     lookupCache
+	predictor predictor
+}
+
+func (w *worker) runLinks(ctx context.Context) error {
+	links := &linkWorker{worker: w}
+	err := w.shard.Read(func(snapshot *registry.Snapshot) {
+		state := &snapshot.State
+		links.shardID, links.version, links.cursor = state.Progress.Shard, state.LinkVersion, state.LinkCursor
+	})
+	for err == nil {
+		err = links.runStep(ctx)
+	}
+	return err
+}
+
+// runStep waits for work and does one batch of it. The cursor advances only when every activated group
+// is fully traversed. Otherwise a member could be reached first by a task with a later anchor, which
+// would not follow its oldest links.
+func (l *linkWorker) runStep(ctx context.Context) error {
+	var hasTasks bool
+	var target model.Time
+	err := l.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
+		heads := &state.QueueHeads
+		head := min(heads[registry.DirectLinks], heads[registry.IndirectLinks], heads[registry.CompleteRepresentatives],
+			heads[registry.LargeRepresentatives])
+		// A backlog of incomplete shapes must not delay the groups of complete flows.
+		if target = l.getTarget(state); target <= l.cursor {
+			head = min(head, heads[registry.IncompleteRepresentatives])
+		}
+		hasTasks = head < l.cursor
+		return hasTasks || target > l.cursor
+	})
+	switch {
+	case err != nil:
+		return err
+	case hasTasks:
+		return l.traverseQueues(ctx)
+	default:
+		return l.advanceCursor(ctx, target)
+	}
+}
+
+// getTarget returns the time to which the cursor can advance. It follows the stored representatives, so
+// that their groups and the older ones grow in one traversal. It waits for incomplete shapes too, but
+// for one interval at most.
+func (l *linkWorker) getTarget(state *registry.ShardState) model.Time {
+	complete, interval := state.Progress.CompleteCursor, l.settings.ReportInterval
+	stored := min(complete, max(state.QueueHeads[registry.IncompleteClaims], complete.Add(-interval)))
+	bucket := l.settings.GetBucket(stored).From
+	return bucket + (stored - bucket).Truncate(intervalsPerScan*interval)
+}
+
+func (l *linkWorker) traverseQueues(ctx context.Context) error {
+	var tasks []registry.Task
+	var maxAnchor model.Time
+	var provisional provisionalState
+	remaining, isFrontier := maxBatchMembers, false
+	err := l.shard.Read(func(snapshot *registry.Snapshot) {
+		maxAnchor = slices.Min(snapshot.State.QueueHeads[registry.DirectLinks : registry.DeferredIndirectLinks+1])
+		provisional = readProvisionalState(snapshot)
+		takeTasks := func(queue registry.Queue) bool {
+			for _, task := range snapshot.ListTasks(queue, l.cursor, remaining) {
+				tasks, remaining = append(tasks, task), remaining-len(task.Members)
+			}
+			return remaining > 0
+		}
+		isFrontier = takeTasks(registry.DirectLinks) && takeTasks(registry.IndirectLinks)
+		if isFrontier && takeTasks(registry.CompleteRepresentatives) && takeTasks(registry.LargeRepresentatives) {
+			takeTasks(registry.IncompleteRepresentatives)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return newTraversal(l, maxAnchor, provisional).runTasks(ctx, tasks, isFrontier)
+}
+
+// commitOutcome commits outcome, whose Links is set, under the worker's version.
+func (l *linkWorker) commitOutcome(ctx context.Context, writer *registry.Writer, outcome registry.Outcome) error {
+	outcome.Links.Version = l.version
+	l.version++
+	return writer.Commit(ctx, outcome)
+}

@@ -1,0 +1,104 @@
+package materialize_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+func TestLinkMeansNearestWindow(t *testing.T) {
+	for _, test := range []struct {
+		lookback, source, later  model.Time
+		joinsEarlier, joinsLater bool
+	}{
+		{lookback, 6000, 12_000, true, false},
+		{lookback, 6001, 12_000, false, true},
+		{lookback, 7000, 14_000, true, false},
+		{lookback, 7000, 13_999, false, true},
+		{lookback, 10_000, 20_000, true, false},
+		{lookback, 10_000, 19_999, false, true},
+		// The source's bucket ends at 65 s. The link waits for 45 s more, and for the link cursor's next step.
+		{100_000, 60_000, 109_999, false, true},
+		{100_000, 60_000, 114_000, true, true},
+	} {
+		t.Run(fmt.Sprintf("source at %d, later window at %d", test.source, test.later), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				earlier, later, source := newTrace(0, 0, 1), newTrace(0, test.later, 2), newTrace(1, test.source, 3, 0)
+				p := newPipeline(1, []*trace{earlier, later, source})
+				p.lookback = test.lookback
+				f := startFixture(t, 1, p)
+				f.runUntil(test.later + bucket)
+				groups, expected := f.readGroups(), listKeys(source)
+				for target, isJoined := range map[*trace]bool{earlier: test.joinsEarlier, later: test.joinsLater} {
+					require.Equal(t, isJoined, makeSet(groups[target.TraceKey].Members)[source.TraceKey])
+					if isJoined {
+						expected = append(expected, target.TraceKey)
+					}
+				}
+				require.ElementsMatch(t, expected, groups[source.TraceKey].Members)
+			})
+		})
+	}
+}
+
+func TestLinkMeansNearestOfTwoStoredWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		earlier, later, source := newTrace(0, 0, 1), newTrace(0, 2*lookback, 2), newTrace(1, 5*lookback, 0, 0)
+		f := startFixture(t, 1, newPipeline(1, []*trace{earlier, later, source}))
+		f.runUntil(9 * lookback)
+		groups := f.readGroups()
+		require.Equal(t, listKeys(earlier), groups[earlier.TraceKey].Members)
+		require.Equal(t, listKeys(later, source), groups[later.TraceKey].Members)
+	})
+}
+
+func TestDeferredDirectLinksKeepRoomInTheirGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		deferred := []*trace{newTrace(1, 0, 0), newTrace(2, 0, 0)}
+		representative := newTrace(0, lookback, 1, 1, 2, 3)
+		traces := append(makeSources(10, 2000, lookback, 3), representative, newTrace(3, lookback, 0))
+		f := startFixture(t, 1, newPipeline(1, append(traces, deferred...)))
+		f.setLimits(1200, 2000)
+		f.runUntil(3 * lookback)
+		group := f.readGroups()[representative.TraceKey]
+		require.Equal(t, 1200, group.MemberCount)
+		require.Subset(t, group.Members, listKeys(deferred...))
+	})
+}
+
+func TestDeferredLinkKeepsItsReach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Trace 2 is within reach over the deferred link from 0 to 1, but not over 3 and 4, which reach 5 first.
+		traces := []*trace{
+			newTrace(0, 10_000, 1, 1), newTrace(1, 1000, 0, 5), newTrace(5, 6000, 0, 2), newTrace(2, 500, 0),
+			newTrace(3, 15_000, 0, 0, 4), newTrace(4, 10_000, 0, 5),
+		}
+		f := startFixture(t, 1, newPipeline(1, traces))
+		f.runUntil(3 * lookback)
+		require.ElementsMatch(t, listKeys(traces...), f.readGroups()[traces[0].TraceKey].Members)
+	})
+}
+
+func TestBackloggedRepresentativeWaitsForTheLinkCursor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// One batch stores the claims at 9 s and 12.5 s, and is activated while the link cursor is at 10 s.
+		blocked, target, source := newTrace(0, 8000, 2), newTrace(1, 4000, 0), newTrace(2, 12_500, 4, 1)
+		p := newPipeline(1, []*trace{blocked, target, source, newTrace(3, 9000, 6)})
+		p.blockedID = blocked.ID
+		f := startFixture(t, 1, p)
+		for f.reported <= source.Start {
+			f.reportInterval()
+			time.Sleep(time.Second)
+		}
+		close(p.unblocked)
+		f.waitUntilIdle()
+		f.runUntil(3 * lookback)
+		require.Equal(t, listKeys(source, target), f.readGroups()[source.TraceKey].Members)
+	})
+}

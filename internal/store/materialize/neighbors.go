@@ -1,0 +1,193 @@
+package materialize
+
+import (
+	"context"
+	"slices"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+// maxBatchLinks limits the links that one lookup resolves.
+const maxBatchLinks = 8192
+
+// neighbor is the other end of a link. Its Window is nil if none has opened.
+type neighbor struct {
+	window
+	// watchDeadline, if not zero, is the latest start of a future window that the link would mean.
+	watchDeadline model.Time
+	// finalAt, if not zero, is the time before which the link's target can still open a nearer window.
+	finalAt model.Time
+	// isStored is true if the window was read from the shard, so that it need not be recoverable from the streams.
+	isStored bool
+}
+
+// edgeSet joins node with each of neighbors.
+type edgeSet struct {
+	node      *node
+	neighbors []neighbor
+}
+
+// followOutgoing adds the targets of the links of current's traces.
+func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
+	if err := t.locateNodes(current); err != nil {
+		return err
+	}
+	// A trace from before the reach was added over a provisional edge, and all its links are such edges.
+	from := t.getReach(current).From
+	nodes := slices.DeleteFunc(slices.Clone(current.nodes), func(n *node) bool { return n.trace.Start < from })
+	// targets holds the remaining link targets of source.
+	var source *node
+	var targets []model.TraceID
+	for len(nodes)+len(targets) > 0 {
+		var edges []edgeSet
+		var ids []model.TraceID
+		err := t.shard.Read(func(snapshot *registry.Snapshot) {
+			for len(nodes)+len(targets) > 0 && len(ids) < maxBatchLinks {
+				if len(targets) == 0 {
+					source, nodes, targets = nodes[0], nodes[1:], nodes[0].linkTargets
+					if !current.hasLinkTargets {
+						targets = snapshot.ListLinkTargets(source.location)
+					}
+					if source.trace.Start >= t.cursor && len(targets) > 0 {
+						t.deferSource(current.queue, source, len(targets))
+						targets = nil
+					}
+					continue
+				}
+				count := min(len(targets), maxBatchLinks-len(ids))
+				edges = append(edges, edgeSet{node: source, neighbors: make([]neighbor, count)})
+				ids, targets = append(ids, targets[:count]...), targets[count:]
+			}
+		})
+		if err == nil {
+			err = t.admitTargets(ctx, current, edges, ids)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// locateNodes sets the location of each node of current whose link targets must be read from there.
+func (t *traversal) locateNodes(current *level) error {
+	if current.hasLinkTargets {
+		return nil
+	}
+	members, records := make([]registry.Member, len(current.nodes)), make([]registry.RecordKey, len(current.nodes))
+	for index, n := range current.nodes {
+		// The newest record is the last to expire.
+		newest := slices.MaxFunc(n.visits, func(a, b visit) int { return a.record.Compare(b.record) })
+		members[index], records[index] = registry.Member{Record: newest.record, Trace: n.trace}, newest.record
+	}
+	return t.shard.Read(func(snapshot *registry.Snapshot) {
+		if current.queue == registry.DirectLinks {
+			// These are representatives, most of which have no links.
+			hasLinks := snapshot.SelectLinkingRecords(records)
+			members = slices.DeleteFunc(members, func(member registry.Member) bool { return !hasLinks[member.Record] })
+		}
+		for index, location := range snapshot.LocateMembers(members) {
+			if members[index].Record.IsProvisional() {
+				// A task can be older than a provisional group, which is deleted and created again.
+				location, _ = snapshot.LocateTrace(members[index].Trace)
+			}
+			current.index[members[index].Trace].location = location
+		}
+	})
+}
+
+// admitTargets resolves ids into the neighbors of edges, in order, and admits them.
+func (t *traversal) admitTargets(ctx context.Context, current *level, edges []edgeSet, ids []model.TraceID) error {
+	table, err := t.lookupNeighbors(ctx, ids, t.getReach(current))
+	if err != nil {
+		return err
+	}
+	var ambiguousLinks []assembly.Link
+	var ambiguousTargets []*neighbor
+	for _, edge := range edges {
+		for index, id := range ids[:len(edge.neighbors)] {
+			source, target := edge.node.trace.Start, &edge.neighbors[index]
+			target.window = table.findWindow(id, t.getUnambiguousStarts(source))
+			if len(table[id]) == 0 && source >= current.anchor {
+				*target = t.resolveLink(assembly.Link{Target: id, SourceStart: source}, 0, table)
+			} else if target.Window == nil {
+				ambiguousLinks = append(ambiguousLinks, assembly.Link{Target: id, SourceStart: source})
+				ambiguousTargets = append(ambiguousTargets, target)
+			}
+		}
+		ids = ids[len(edge.neighbors):]
+	}
+	starts, err := t.findNearestStarts(ctx, ambiguousLinks, t.getReadTo())
+	if err != nil {
+		return err
+	}
+	for index, start := range starts {
+		*ambiguousTargets[index] = t.resolveLink(ambiguousLinks[index], start, table)
+	}
+	return t.admitEdges(ctx, current.queue, edges)
+}
+
+// followIncoming adds the traces with a link to one of current's traces that arrived at or after from.
+// It stops reading the links to a trace when none of its groups can take them now.
+func (t *traversal) followIncoming(ctx context.Context, current *level, from model.Time) error {
+	arrivals, isAvailable := t.clampRange(model.TimeRange{From: from, To: t.getReadTo()})
+	nodes, queries := slices.Clone(current.nodes), make([]assembly.LinkQuery, 0, len(current.nodes))
+	for _, n := range nodes {
+		queries = append(queries, assembly.LinkQuery{Target: n.trace.ID})
+	}
+	for isAvailable && len(nodes) > 0 {
+		pages, err := t.listIncomingLinks(ctx, queries, arrivals)
+		if err == nil {
+			err = t.admitSources(ctx, current, nodes, pages)
+		}
+		if err != nil {
+			return err
+		}
+		unfinished := nodes[:0]
+		queries = queries[:0]
+		for index, n := range nodes {
+			next := pages[index].Next
+			needsNext := func(v visit) bool { return t.isOpen(v, current.queue) && !t.isDeferredFrom(v, next.Time) }
+			if next != nil && slices.ContainsFunc(n.visits, needsNext) {
+				unfinished = append(unfinished, n)
+				queries = append(queries, assembly.LinkQuery{Target: n.trace.ID, Next: *next})
+			}
+		}
+		nodes = unfinished
+	}
+	return nil
+}
+
+// admitSources admits the sources of the links in pages, which has one page for each of nodes. A link
+// counts if it arrived in a window of its source, and no other window of its target is nearer.
+func (t *traversal) admitSources(ctx context.Context, current *level, nodes []*node, pages []assembly.LinkPage) error {
+	var ids []model.TraceID
+	for _, page := range pages {
+		for _, link := range page.Links {
+			ids = append(ids, link.Source)
+		}
+	}
+	table, err := t.lookupNeighbors(ctx, ids, t.getReach(current))
+	if err != nil {
+		return err
+	}
+	var edges []edgeSet
+	for index, page := range pages {
+		edge := edgeSet{node: nodes[index]}
+		for _, link := range page.Links {
+			starts := model.TimeRange{From: link.Arrival.Add(-t.settings.Window) + 1, To: link.Arrival + 1}
+			if source := table.findWindow(link.Source, starts); source.Window != nil && source.id != edge.node.trace.ID {
+				edge.neighbors = append(edge.neighbors, neighbor{window: source})
+			}
+		}
+		if len(edge.neighbors) > 0 {
+			edges = append(edges, edge)
+		}
+	}
+	if err := t.confirmSources(ctx, current, edges); err != nil {
+		return err
+	}
+	return t.admitEdges(ctx, current.queue, edges)
+}

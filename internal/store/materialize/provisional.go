@@ -1,0 +1,180 @@
+package materialize
+
+import (
+	"context"
+	"slices"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+// A link to a window that is more than a lookback old can wait for a nearer window for longer than a bucket. A deferred
+// task would retain all stream data meanwhile. So the link is recorded as pending, and its source is added to a
+// provisional group, which grows like any other and also records its edges. If the link becomes final, the groups of
+// its target take the source, and reach the traces behind it over those edges.
+
+// maxProvisionalTraces limits a provisional group, which one command deletes.
+const maxProvisionalTraces = 100_000
+
+// provisionalState is a traversal's view of the shard's provisional groups.
+type provisionalState struct {
+	// buckets lists the groups that existed when the traversal began.
+	buckets []model.Time
+	// anchor is registry.ShardState.ProvisionalAnchor, with the planned changes applied.
+	anchor model.Time
+}
+
+func readProvisionalState(snapshot *registry.Snapshot) provisionalState {
+	state := provisionalState{anchor: snapshot.State.ProvisionalAnchor}
+	if snapshot.State.ProvisionalFrom != 0 {
+		state.buckets = snapshot.ListProvisionalBuckets()
+	}
+	return state
+}
+
+func (t *traversal) isProvisionalGroupFull(header *registry.Header) bool {
+	return header.IsTruncated || header.MemberCount >= maxProvisionalTraces || isGroupFull(header.MemberCount, t.limits)
+}
+
+// addPendingLink plans the link from source to target as pending, unless it must be followed now or be deferred.
+func (t *traversal) addPendingLink(
+	snapshot *registry.Snapshot, target model.TraceKey, source neighbor, anchor model.Time,
+) (isPending bool) {
+	// After a backlog, the provisional members may have been followed with less reach than source has.
+	if source.finalAt == 0 || source.Start.Sub(target.Start) <= t.settings.Lookback ||
+		t.getReadTo() >= t.getWaitLimit(source.Start) || source.Start < t.provisional.anchor {
+		return false
+	}
+	bucket := t.settings.GetBucket(source.Start).From
+	added := addition{window: source.window, visit: visit{record: registry.GetProvisionalKey(bucket), anchor: anchor}}
+	g := t.loadGroup(snapshot, added.record)
+	if g.header == nil {
+		g.header = registry.NewProvisionalHeader(added.record)
+	}
+	if !t.isMember(snapshot, g, added.getMember()) {
+		if t.isProvisionalGroupFull(g.header) {
+			return false
+		}
+		t.admitProvisionalMember(g.header, added)
+	}
+	t.plan.addEdge(&t.plan.Links.Provisional.Pending, registry.Edge{Bucket: bucket, From: target, To: source.getKey()})
+	return true
+}
+
+// admitProvisionalMember is admitMember for a provisional group. A full one stops growing, and a deferred task then
+// keeps the remaining traces recoverable until every pending link of its bucket is decided.
+func (t *traversal) admitProvisionalMember(header *registry.Header, added addition) {
+	if !t.isProvisionalGroupFull(header) {
+		header.MemberCount++
+		t.plan.addMember(added)
+		t.provisional.anchor = max(t.provisional.anchor, added.anchor)
+		t.plan.Links.Provisional.Anchor = t.provisional.anchor
+		return
+	}
+	t.truncateGroup(added.record)
+	bucket := added.record.GetBucketStart()
+	t.plan.Links.Tasks = appendMember(t.plan.Links.Tasks, registry.Task{
+		ID:  registry.TaskID{Queue: registry.DeferredIndirectLinks, Anchor: max(added.anchor, bucket)},
+		Due: t.getDueCursor(t.getWaitLimit(bucket)),
+	}, added.getMember())
+}
+
+// readStoredNeighbor returns trace as the shard has stored it. Its Window is nil if the shard has not.
+func readStoredNeighbor(snapshot *registry.Snapshot, trace model.TraceKey) neighbor {
+	location, isStored := snapshot.LocateTrace(trace)
+	if !isStored {
+		return neighbor{}
+	}
+	stored := &assembly.Window{Start: trace.Start, LinkTargets: snapshot.ListLinkTargets(location)}
+	return neighbor{window: window{id: trace.ID, Window: stored}, isStored: true}
+}
+
+// followProvisionalEdges adds the traces that the edges of provisional groups join with current's traces.
+func (t *traversal) followProvisionalEdges(ctx context.Context, current *level) error {
+	cache := map[model.TraceKey]neighbor{}
+	for nodes := current.nodes; len(nodes) > 0 && len(t.provisional.buckets) > 0; {
+		var edges []edgeSet
+		err := t.shard.Read(func(snapshot *registry.Snapshot) {
+			for linkCount := 0; len(nodes) > 0 && linkCount < maxBatchLinks; nodes = nodes[1:] {
+				edge := edgeSet{node: nodes[0]}
+				if !t.filter.mayContain(edge.node.trace.ID) {
+					continue
+				}
+				for _, trace := range snapshot.ListProvisionalNeighbors(t.provisional.buckets, edge.node.trace) {
+					if _, isCached := cache[trace]; !isCached {
+						cache[trace] = readStoredNeighbor(snapshot, trace)
+					}
+					edge.neighbors = append(edge.neighbors, cache[trace])
+				}
+				if linkCount += len(edge.neighbors); len(edge.neighbors) > 0 {
+					edges = append(edges, edge)
+				}
+			}
+		})
+		if err == nil {
+			err = t.admitEdges(ctx, current.queue, edges)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decidePendingLinks drops the pending links whose target has opened a nearer window in the range of the scan, and
+// enqueues the sources of those that have become final.
+func (s *linkScan) decidePendingLinks(ctx context.Context) error {
+	for next := []byte(nil); ; {
+		var links []registry.Edge
+		err := s.shard.Read(func(snapshot *registry.Snapshot) {
+			links, next = snapshot.ListPendingLinks(next, maxBatchLinks)
+		})
+		if err != nil || len(links) == 0 {
+			return err
+		}
+		// Earlier scans have covered the time before s.starts, in which the source may have been released.
+		var queries []assembly.Link
+		queryIndexes := map[model.TraceID]int{}
+		for _, link := range links {
+			if _, isPresent := queryIndexes[link.From.ID]; !isPresent {
+				queryIndexes[link.From.ID] = len(queries)
+				queries = append(queries, assembly.Link{Target: link.From.ID, SourceStart: s.starts.From})
+			}
+		}
+		starts, err := s.findNearestStarts(ctx, queries, s.getReadToAt(s.starts.To))
+		for err == nil && len(links) > 0 {
+			err = s.shard.Read(func(snapshot *registry.Snapshot) {
+				for ; len(links) > 0 && s.memberCount < maxScanMembers; links = links[1:] {
+					s.decidePendingLink(snapshot, links[0], starts[queryIndexes[links[0].From.ID]])
+				}
+			})
+			if err == nil {
+				err = s.commitTasks(ctx, maxScanMembers)
+			}
+		}
+		if err != nil || next == nil {
+			return err
+		}
+	}
+}
+
+// decidePendingLink handles one link, whose target has a window at otherStart unless that is zero.
+func (s *linkScan) decidePendingLink(snapshot *registry.Snapshot, link registry.Edge, otherStart model.Time) {
+	target, source := link.From, link.To
+	finalAt := source.Start + (source.Start - target.Start)
+	hasNearerWindow := otherStart > target.Start && otherStart < finalAt
+	if !hasNearerWindow && s.getReadToAt(s.starts.To) < min(finalAt, s.getWaitLimit(source.Start)) {
+		return
+	}
+	s.provisional.Decided = append(s.provisional.Decided, link)
+	if s.memberCount++; hasNearerWindow {
+		return
+	}
+	s.provisional.Edges = append(s.provisional.Edges, link)
+	memberships := slices.DeleteFunc(snapshot.ListMemberships([]model.TraceID{target.ID}),
+		func(m registry.Membership) bool { return m.Member.Trace != target || m.Member.Record.IsProvisional() })
+	for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
+		s.addTask(queue, registry.AddMember, registry.Member{Record: member.Record, Trace: source})
+	}
+}

@@ -1,0 +1,169 @@
+package materialize
+
+import (
+	"context"
+	"iter"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+const (
+	// maxScanMembers limits the task members that one command of a scan carries.
+	maxScanMembers = 16 << 10
+	// maxSeenTargets bounds the set that removes repeated targets. A repeat only wastes work.
+	maxSeenTargets = 256 << 10
+)
+
+// linkScan finds the stored members that are linked with the windows of one range, and enqueues
+// tasks for them. These become eligible when the link cursor has moved, so an interrupted scan is
+// repeated first.
+type linkScan struct {
+	*linkWorker
+	starts      model.TimeRange
+	limits      model.Limits
+	seenTargets map[model.TraceID]bool
+	tasks       []registry.Task
+	memberCount int
+	// finished lists the deferred tasks that tasks replaces.
+	finished    []registry.TaskID
+	provisional registry.ProvisionalUpdate
+}
+
+// advanceCursor scans the windows that opened between the link cursor and to, and moves the cursor to to.
+func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
+	scan := &linkScan{
+		linkWorker: l, starts: model.TimeRange{From: l.cursor, To: to},
+		limits: l.config.Metadata.GetState().Limits, seenTargets: map[model.TraceID]bool{},
+	}
+	if starts, isAvailable := l.clampRange(scan.starts); isAvailable {
+		visit := func(targets []model.TraceID) error { return scan.matchTargets(ctx, targets) }
+		if err := l.config.Index.VisitLinkTargets(ctx, starts, l.filter.mayContain, visit); err != nil {
+			return err
+		}
+	}
+	if err := scan.matchWatches(ctx); err != nil {
+		return err
+	}
+	if err := scan.decidePendingLinks(ctx); err != nil {
+		return err
+	}
+	for _, queue := range []registry.Queue{registry.DirectLinks, registry.IndirectLinks} {
+		if err := scan.resumeTasks(ctx, queue); err != nil {
+			return err
+		}
+	}
+	l.cursor, l.cache = to, lookupCache{}
+	return scan.commitTasks(ctx, 0)
+}
+
+// matchTargets enqueues the members whose trace IDs are in targets.
+func (s *linkScan) matchTargets(ctx context.Context, targets []model.TraceID) error {
+	for len(targets) > 0 {
+		err := s.shard.Read(func(snapshot *registry.Snapshot) {
+			for ; len(targets) > 0 && s.memberCount < maxScanMembers; targets = targets[1:] {
+				if s.filter.mayContain(targets[0]) && !s.seenTargets[targets[0]] {
+					s.matchTarget(ctx, snapshot, targets[0])
+				}
+			}
+		})
+		if err == nil {
+			err = s.commitTasks(ctx, maxScanMembers)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *linkScan) matchTarget(ctx context.Context, snapshot *registry.Snapshot, target model.TraceID) {
+	if len(s.seenTargets) >= maxSeenTargets {
+		clear(s.seenTargets)
+	}
+	s.seenTargets[target] = true
+	memberships := snapshot.ListMemberships([]model.TraceID{target})
+	for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
+		s.addTask(queue, registry.FollowIncoming, member)
+	}
+	if len(memberships) == 0 {
+		s.filter.recordFalsePositive(ctx, snapshot)
+	}
+}
+
+// selectGrowingGroups yields those of memberships whose groups can take a neighbor now, with the queue for that task.
+func (s *linkScan) selectGrowingGroups(
+	snapshot *registry.Snapshot, memberships []registry.Membership,
+) iter.Seq2[registry.Member, registry.Queue] {
+	return func(yield func(registry.Member, registry.Queue) bool) {
+		for _, membership := range memberships {
+			queue, member := registry.IndirectLinks, membership.Member
+			if membership.IsRepresentative {
+				queue = registry.DirectLinks
+			}
+			// The traversal of a group that is activated later covers this range itself.
+			header := snapshot.GetHeader(member.Record)
+			if canGrow(header, queue, s.limits) && (member.Record.IsProvisional() || snapshot.IsActivated(header)) &&
+				!yield(member, queue) {
+				return
+			}
+		}
+	}
+}
+
+// matchWatches enqueues the windows that the members' earlier links were waiting for.
+func (s *linkScan) matchWatches(ctx context.Context) error {
+	for next := []byte(nil); ; {
+		var watches []registry.Watch
+		err := s.shard.Read(func(snapshot *registry.Snapshot) { watches, next = snapshot.ListWatches(next, maxBatchLinks) })
+		if err != nil {
+			return err
+		}
+		ids := make([]model.TraceID, len(watches))
+		for index, watch := range watches {
+			ids[index] = watch.Target
+		}
+		table, err := s.lookupWindows(ctx, ids, s.starts)
+		if err != nil {
+			return err
+		}
+		for _, watch := range watches {
+			if target := table.findWindow(watch.Target, model.TimeRange{To: watch.Deadline + 1}); target.Window != nil {
+				s.addTask(watch.Queue, registry.AddMember, registry.Member{Record: watch.Record, Trace: target.getKey()})
+			}
+		}
+		if err := s.commitTasks(ctx, maxScanMembers); err != nil || next == nil {
+			return err
+		}
+	}
+}
+
+func (s *linkScan) addTask(queue registry.Queue, action registry.Action, member registry.Member) {
+	id := registry.TaskID{Queue: queue, Anchor: s.starts.From}
+	s.tasks = appendMember(s.tasks, registry.Task{ID: id, Action: action}, member)
+	s.memberCount++
+}
+
+// appendMember adds member to the task that equals template apart from its members, which it creates if necessary.
+func appendMember(tasks []registry.Task, template registry.Task, member registry.Member) []registry.Task {
+	for index := range tasks {
+		if task := &tasks[index]; task.ID == template.ID && task.Action == template.Action && task.Due == template.Due {
+			task.Members = append(task.Members, member)
+			return tasks
+		}
+	}
+	template.Members = []registry.Member{member}
+	return append(tasks, template)
+}
+
+// commitTasks commits the collected tasks and the worker's cursor, if the tasks have at least
+// minMemberCount members.
+func (s *linkScan) commitTasks(ctx context.Context, minMemberCount int) error {
+	if s.memberCount < minMemberCount {
+		return nil
+	}
+	outcome := registry.Outcome{Links: &registry.LinkUpdate{Tasks: s.tasks, Cursor: s.cursor}, Finished: s.finished}
+	outcome.Links.Provisional = s.provisional
+	s.tasks, s.finished, s.provisional, s.memberCount = nil, nil, registry.ProvisionalUpdate{}, 0
+	return s.commitOutcome(ctx, s.shard.NewWriter(s.cursor), outcome)
+}

@@ -1,0 +1,160 @@
+// Package materialize stores the traces that won a claim, and their link groups, in the registry.
+//
+// Five independent workers run on the leader of each shard: for the claims of complete flows, for
+// incomplete shapes, for links, for the claims of large traces and for retention. The first three each use a
+// fetcher that the node's shards share. A large group or trace therefore never delays another representative.
+// A worker keeps nothing that it cannot read from the shard, so it handles
+// an error, or a change of leader, by starting again.
+//
+// The link worker maintains this invariant: every link between a member and a window that opened
+// before the link cursor has been followed, or the member has a task in a queue. A task with anchor
+// A may add windows that opened at or after A minus the lookback. A link whose target may still open a
+// nearer window waits in a deferred task, or as a pending link (see provisional.go).
+package materialize
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/metric"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/store/registry"
+	"flowdedup/internal/stream"
+)
+
+const restartDelay = 500 * time.Millisecond
+
+// Index finds windows and links. assembly.Client implements it.
+type Index interface {
+	LookupWindows(ctx context.Context, ids []model.TraceID, starts model.TimeRange) ([][]assembly.Window, error)
+	ListIncomingLinks(
+		ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange, pageSize int,
+	) ([]assembly.LinkPage, error)
+	FindNearestStarts(ctx context.Context, links []assembly.Link, arrivals model.TimeRange) ([]model.Time, error)
+	SampleLinks(ctx context.Context, arrivals model.TimeRange, limit int) ([]model.TraceID, error)
+	FindNextOccurrences(
+		ctx context.Context, after assembly.Occurrences, starts model.TimeRange,
+	) (assembly.Occurrences, error)
+	VisitLinkTargets(
+		ctx context.Context, starts model.TimeRange, isSelected func(model.TraceID) bool, visit func([]model.TraceID) error,
+	) error
+}
+
+// Streams reads the spans of traces. stream.Service implements it.
+type Streams interface {
+	FetchTraces(ctx context.Context, locations []stream.TraceLocation, maxSize int) ([]stream.FetchedTrace, error)
+}
+
+// Shards reaches the shards that any node leads. registry.Client implements it.
+type Shards interface {
+	WaitForClaims(ctx context.Context, queue registry.Queue, end model.Time) error
+	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
+	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
+}
+
+// Config configures a Service.
+type Config struct {
+	Registry *registry.Service
+	Shards   Shards
+	Index    Index
+	Streams  Streams
+	Metadata metadata.View
+	// MemoryBudget sizes the fetches of linked traces, in bytes. Larger ones decompress each request fewer times.
+	MemoryBudget int64
+	Gate         *priority.Gate
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
+}
+
+// Service runs the workers of the shards that this node leads.
+type Service struct {
+	config         Config
+	settings       model.Settings
+	fetchedBytes   prometheus.Counter
+	lostTraces     prometheus.Counter
+	restarts       prometheus.Counter
+	traversalSizes prometheus.Histogram
+
+	completeFetcher, incompleteFetcher, linkFetcher *fetcher
+	// chunkSlots bounds the chunks of large traces in memory.
+	chunkSlots    *semaphore.Weighted
+	ledShardCount atomic.Int32
+	// barriers merges the calls of waitForOtherShards.
+	barriers singleflight.Group
+}
+
+// New returns a Service. config.Metadata must already be valid.
+func New(config Config) *Service {
+	factory := metric.NewFactory(config.Metrics, "flowdedup_materialize_")
+	s := &Service{
+		config:       config,
+		chunkSlots:   semaphore.NewWeighted(maxConcurrentChunks),
+		settings:     config.Metadata.GetState().Settings,
+		fetchedBytes: factory.NewCounter("fetched_bytes_total", "Size of the traces fetched from the streams."),
+		lostTraces: factory.NewCounter("lost_traces_total",
+			"Traces that were not stored because spans were declared lost."),
+		restarts: factory.NewCounter("worker_restarts_total", "Restarts of a worker after an error."),
+		traversalSizes: factory.NewHistogram("traversal_entries",
+			"Traces and links that a link traversal had in memory when it committed.",
+			prometheus.ExponentialBuckets(1<<10, 4, 6)),
+	}
+	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
+	s.linkFetcher = newFetcher(s, true)
+	return s
+}
+
+// Run works on each shard while this node leads it. It returns nil after ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var goroutines sync.WaitGroup
+	for _, f := range []*fetcher{s.completeFetcher, s.incompleteFetcher, s.linkFetcher} {
+		goroutines.Go(func() { f.runJobs(ctx) })
+	}
+	for id, shard := range s.config.Registry.ListShards() {
+		w := &worker{Service: s, shard: shard, logger: s.config.Logger.With("shard", id)}
+		w.incompleteLock = semaphore.NewWeighted(1)
+		goroutines.Go(func() { shard.RunWhileLeader(ctx, w.leadShard) })
+	}
+	goroutines.Wait()
+	return nil
+}
+
+// worker is what the workers of one shard share.
+type worker struct {
+	*Service
+	shard  *registry.Shard
+	logger *slog.Logger
+	// incompleteLock is held by the worker that stores incomplete shapes.
+	incompleteLock *semaphore.Weighted
+}
+
+func (w *worker) leadShard(ctx context.Context) {
+	w.ledShardCount.Add(1)
+	defer w.ledShardCount.Add(-1)
+	var workers sync.WaitGroup
+	startWorker := func(name string, run func(context.Context) error) {
+		workers.Go(func() {
+			// The delay comes first, so that the end of leadership is not logged as a failure.
+			for err := run(ctx); host.Sleep(ctx, restartDelay) == nil; err = run(ctx) {
+				w.restarts.Inc()
+				w.logger.Warn("restarting materializer worker", "worker", name, "error", err)
+			}
+		})
+	}
+	startWorker("complete", w.runCompleteClaims)
+	startWorker("incomplete", w.runIncompleteClaims)
+	startWorker("large", w.runLargeClaims)
+	startWorker("links", w.runLinks)
+	startWorker("retention", w.runRetention)
+	workers.Wait()
+}

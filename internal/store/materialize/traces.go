@@ -1,0 +1,137 @@
+package materialize
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
+	"flowdedup/internal/stream"
+)
+
+const (
+	// maxBatchedTraceSpans is the span count above which a trace is large. So is one that exceeds a batch's bytes.
+	maxBatchedTraceSpans = 256 << 10
+	// chunkSize is the target size in bytes of one fetch of a large trace.
+	chunkSize           = 8 << 20
+	maxConcurrentChunks = 2
+)
+
+// storedTrace describes a trace that was passed to a registry.Writer.
+type storedTrace struct {
+	location  registry.Location
+	spanCount int
+	// shape is set for a representative.
+	shape []byte
+}
+
+// traceMerger converts the fragments of a window to its stored form, in one or more chunks.
+type traceMerger struct {
+	*Service
+	source window
+	spans  otlp.Merger
+	isLost bool
+
+	needsShape bool
+	builder    shape.Builder
+}
+
+func (s *Service) newTraceMerger(source window, needsShape bool) *traceMerger {
+	m := &traceMerger{Service: s, needsShape: needsShape}
+	m.beginTrace(source)
+	return m
+}
+
+// beginTrace reuses the memory of the previous trace.
+func (m *traceMerger) beginTrace(source window) {
+	m.source, m.isLost = source, false
+	m.spans.Reset()
+	m.builder.Reset()
+}
+
+// mergeChunk returns the next bytes of the stored trace.
+func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) ([]byte, error) {
+	data, err := m.spans.MergeFragments(chunk.Fragments)
+	if err == nil && m.needsShape {
+		err = m.builder.AddSpans(data, m.config.Metadata.GetState().Identity.GetRules(m.source.Start))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("trace %s: %w", m.source.id, err)
+	}
+	m.isLost = m.isLost || chunk.IsLost
+	m.fetchedBytes.Add(float64(len(data)))
+	return data, nil
+}
+
+// finishTrace returns nil if spans are lost. A lost request that a client's retry has repeated loses no spans.
+func (m *traceMerger) finishTrace() (*storedTrace, error) {
+	spanCount := m.spans.SpanCount
+	if m.isLost && spanCount != m.source.SpanCount {
+		m.lostTraces.Inc()
+		return nil, nil
+	}
+	if spanCount < m.source.SpanCount {
+		return nil, fmt.Errorf("trace %s has %d spans, expected at least %d", m.source.id, spanCount, m.source.SpanCount)
+	}
+	trace := &storedTrace{spanCount: spanCount}
+	if m.needsShape {
+		trace.shape = m.builder.Encode(m.source.SpanCount)
+	}
+	return trace, nil
+}
+
+// storeLargeTrace passes a trace of any size to writer and flushes it. It returns nil if spans are lost.
+func (s *Service) storeLargeTrace(
+	ctx context.Context, writer *registry.Writer, source window, needsShape bool,
+) (*storedTrace, error) {
+	location, merger := writer.PutTrace(source.LinkTargets, nil), s.newTraceMerger(source, needsShape)
+	trace, err := merger.fetchChunks(ctx, func(data []byte) error { return writer.ExtendTrace(ctx, &location, data) })
+	if trace != nil {
+		trace.location = location
+	}
+	return trace, err
+}
+
+// fetchChunks passes the stored form of the trace to write, in chunks, and returns the result of finishTrace.
+// The size of a request's fragment is unknown until it is fetched, so each chunk is sized by the previous one.
+func (m *traceMerger) fetchChunks(ctx context.Context, write func([]byte) error) (*storedTrace, error) {
+	const maxGrowthFactor = 8
+	for positions, count := m.source.Positions, 1; len(positions) > 0; {
+		count = min(max(count, 1), len(positions))
+		switch size, err := m.fetchChunk(ctx, positions[:count], write); {
+		case errors.Is(err, stream.ErrTooLarge) && count > 1:
+			count /= 2
+		case err != nil:
+			return nil, err
+		default:
+			positions, count = positions[count:], min(count*chunkSize/max(size, 1), count*maxGrowthFactor)
+		}
+	}
+	return m.finishTrace()
+}
+
+func (m *traceMerger) fetchChunk(
+	ctx context.Context, positions []model.Position, write func([]byte) error,
+) (fetchedSize int, err error) {
+	if err := m.chunkSlots.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer m.chunkSlots.Release(1)
+	locations := []stream.TraceLocation{{ID: m.source.id, Positions: positions}}
+	// The result is never released, because the next call of MergeFragments still reads it.
+	chunks, err := m.config.Streams.FetchTraces(ctx, locations, 2*chunkSize)
+	if err != nil {
+		return 0, err
+	}
+	for _, fragment := range chunks[0].Fragments {
+		fetchedSize += len(fragment)
+	}
+	data, err := m.mergeChunk(chunks[0])
+	if err != nil {
+		return 0, err
+	}
+	return fetchedSize, write(data)
+}

@@ -1,0 +1,41 @@
+package registry
+
+import (
+	"slices"
+
+	"flowdedup/internal/platform/model"
+)
+
+func (m *machine) appendAdditions(members []Member, now model.Time) {
+	for segment := range slices.Chunk(members, maxRowMembers) {
+		m.batch.Set(newKey(additionTable).addInteger(m.State.NextSequence), appendMembers(key{}.addTime(now), segment))
+		m.State.MemberCount += len(segment)
+		m.State.NextSequence += uint64(len(segment))
+	}
+}
+
+func (s *Snapshot) listAdditions(from uint64) (additions []Addition) {
+	s.scanSegments(newKey(additionTable), from, func(sequence uint64, segment *decoder) bool {
+		storedAt := segment.readTime()
+		for _, member := range segment.readMembers() {
+			if sequence >= from && member.Record.Bucket >= s.State.ExpiredBefore {
+				additions = append(additions, Addition{Sequence: sequence, Member: member, StoredAt: storedAt})
+			}
+			sequence++
+		}
+		return len(additions) < maxRowMembers
+	})
+	records := make([]RecordKey, len(additions))
+	for index, addition := range additions {
+		records[index] = addition.Member.Record
+	}
+	for index, header := range s.GetHeaders(records) {
+		additions[index].IsRepresentative = header != nil && header.Representative == additions[index].Member.Trace
+	}
+	return additions
+}
+
+func (m *machine) advanceExportCursor(sequence uint64) commandResult {
+	m.State.ExportCursor = max(m.State.ExportCursor, min(sequence, m.State.NextSequence))
+	return commandResult{}
+}

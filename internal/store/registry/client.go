@@ -1,0 +1,88 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+)
+
+// The timeout of one attempt starts low, so that a paused leader delays a call only briefly, and
+// doubles, so that a large message on a slow network is eventually delivered.
+const (
+	minAttemptTimeout  = 2 * time.Second
+	maxAttemptTimeout  = 16 * time.Second
+	attemptsPerTimeout = 2
+)
+
+// ErrExpired means that retention removed a record while it was being read.
+var ErrExpired = errors.New("the record expired during the read")
+
+// Client calls the leaders of the shards. Every read is linearizable, and every method retries
+// until its context ends. It is safe for concurrent use.
+type Client struct {
+	view   metadata.View
+	shards []*consensus.Client
+}
+
+// NewClient returns a client for the cluster that view, which must already be valid, describes.
+func NewClient(t *transport.Transport, view metadata.View) *Client {
+	client := &Client{view: view}
+	for shard := range model.Shard(view.GetState().Settings.ShardCount) {
+		listAddresses := func() []string { return view.GetState().ListShardAddresses(shard) }
+		client.shards = append(client.shards, consensus.NewClient(t, listAddresses))
+	}
+	return client
+}
+
+func callShard[Argument, Result any](
+	ctx context.Context, c *Client, m method[Argument, Result], shard model.Shard, argument Argument,
+) (result Result, err error) {
+	message := &request[Argument]{Shard: shard, Argument: argument}
+	for timeout := minAttemptTimeout; ; timeout = min(2*timeout, maxAttemptTimeout) {
+		callContext, cancel := context.WithTimeout(ctx, attemptsPerTimeout*timeout)
+		reply, err := consensus.CallLeader(callContext, c.shards[shard], m, message, timeout)
+		cancel()
+		if err == nil {
+			return reply.Result, nil
+		}
+		if ctx.Err() != nil {
+			return result, fmt.Errorf("registry shard %d: %w", shard, err)
+		}
+	}
+}
+
+func (c *Client) getShard(record RecordKey) model.Shard {
+	return record.Fingerprint.GetShard(len(c.shards))
+}
+
+func (c *Client) proposeCommand(
+	ctx context.Context, shard model.Shard, kind commandKind, body any,
+) (commandResult, error) {
+	return checkRejection(callShard(ctx, c, proposeMethod, shard, encodeCommand(kind, body)))
+}
+
+// WaitForClaims blocks until every shard has stored the claims of queue from the intervals that start before end.
+func (c *Client) WaitForClaims(ctx context.Context, queue Queue, end model.Time) error {
+	var calls errgroup.Group
+	for shard := range model.Shard(len(c.shards)) {
+		calls.Go(func() error {
+			_, err := callShard(ctx, c, waitForQueueMethod, shard, TaskID{Queue: queue, Anchor: end})
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+// AdvanceExportCursor raises ShardState.ExportCursor to sequence, the first addition not yet exported.
+func (c *Client) AdvanceExportCursor(ctx context.Context, shard model.Shard, sequence uint64) error {
+	_, err := c.proposeCommand(ctx, shard, exportCommand, sequence)
+	return err
+}

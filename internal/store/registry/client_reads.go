@@ -1,0 +1,270 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+)
+
+// maxKeysPerCall limits the records or traces that one peer call names.
+const maxKeysPerCall = 2048
+
+// GetSummary returns the state of shard, with the buckets that start in starts.
+func (c *Client) GetSummary(ctx context.Context, shard model.Shard, starts model.TimeRange) (*ShardSummary, error) {
+	return callShard(ctx, c, getSummaryMethod, shard, starts)
+}
+
+// IsAffectedByLoss reports whether spans that were declared lost could have changed the windows or
+// the groups of the bucket that starts at bucket. If so, the bucket may have lost spans, whatever
+// BucketSummary.MayHaveLostSpans is.
+func (c *Client) IsAffectedByLoss(bucket model.Time) bool {
+	state := c.view.GetState()
+	settings := state.Settings
+	arrivals := model.TimeRange{
+		From: bucket.Add(-settings.Window - settings.Lookback), To: bucket.Add(settings.Bucket + settings.Window),
+	}
+	return slices.ContainsFunc(state.Losses, arrivals.Overlaps)
+}
+
+func visitPages[Item any](
+	ctx context.Context, c *Client, m method[scan, page[Item]], shard model.Shard, rows scan, visit func([]Item) error,
+) error {
+	for len(rows.Lower) > 0 {
+		result, err := callShard(ctx, c, m, shard, rows)
+		if err == nil && len(result.Items) > 0 {
+			err = visit(result.Items)
+		}
+		if err != nil {
+			return err
+		}
+		rows.Lower, rows.PageSize = result.Next, 2*min(rows.PageSize, maxPageSize)
+	}
+	return nil
+}
+
+// VisitRecords passes shard's records that match query to visit, in pages, in fingerprint order.
+// Like every Visit method, it stops at the first error of visit and returns it.
+func (c *Client) VisitRecords(
+	ctx context.Context, shard model.Shard, query RecordQuery, visit func([]*Record) error,
+) error {
+	return visitPages(ctx, c, listRecordsMethod, shard, scan{
+		Lower:    newKey(headerTable).addTime(query.Bucket).addID(query.From),
+		Upper:    newKey(headerTable).addTime(query.Bucket + 1),
+		PageSize: query.FirstPageSize,
+		Detail:   query.Detail,
+	}, visit)
+}
+
+// VisitFlows passes the flows of shard to visit, in pages, in fingerprint order.
+func (c *Client) VisitFlows(ctx context.Context, shard model.Shard, visit func([]Flow) error) error {
+	return c.visitFlowRows(ctx, shard, newKey(flowTable), visit)
+}
+
+// GetFlow returns the flow with fingerprint, or nil if no retained bucket has it.
+func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (flow *Flow, err error) {
+	shard := fingerprint.GetShard(len(c.shards))
+	err = c.visitFlowRows(ctx, shard, newKey(flowTable).addID(fingerprint), func(flows []Flow) error {
+		flow = &flows[0]
+		return nil
+	})
+	return flow, err
+}
+
+func (c *Client) visitFlowRows(ctx context.Context, shard model.Shard, prefix key, visit func([]Flow) error) error {
+	rows := scan{Lower: prefix, Upper: prefix.getEnd()}
+	return visitPages(ctx, c, listFlowsMethod, shard, rows, func(items []flowRows) error {
+		flows, err := items[0].decodeFlows()
+		if len(flows) == 0 {
+			return err
+		}
+		return visit(flows)
+	})
+}
+
+// VisitLateCounts passes shard's late counts of the buckets that start in starts to visit, in pages.
+// A page has one count per service. LateCount.Merge combines the counts of different pages and shards.
+func (c *Client) VisitLateCounts(
+	ctx context.Context, shard model.Shard, starts model.TimeRange, visit func([]*model.LateCount) error,
+) error {
+	rows := scan{Lower: newKey(lateTable).addTime(starts.From), Upper: newKey(lateTable).addTime(starts.To)}
+	return visitPages(ctx, c, listLateMethod, shard, rows, visit)
+}
+
+// groupByShard returns the indexes of keys for each shard.
+func (c *Client) groupByShard(keys []RecordKey) [][]int {
+	indexesByShard := make([][]int, len(c.shards))
+	for index, record := range keys {
+		shard := c.getShard(record)
+		indexesByShard[shard] = append(indexesByShard[shard], index)
+	}
+	return indexesByShard
+}
+
+func selectKeys(keys []RecordKey, indexes []int) []RecordKey {
+	selected := make([]RecordKey, len(indexes))
+	for position, index := range indexes {
+		selected[position] = keys[index]
+	}
+	return selected
+}
+
+// GetRecords returns the record of each of keys, or nil where none is stored.
+func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail) ([]*Record, error) {
+	indexesByShard := c.groupByShard(keys)
+	records := make([]*Record, len(keys))
+	return records, c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
+		for indexes := range slices.Chunk(indexesByShard[shard], maxKeysPerCall) {
+			selection := recordSelection{Keys: selectKeys(keys, indexes), Detail: detail}
+			results, err := callShard(ctx, c, getRecordsMethod, shard, selection)
+			if err != nil {
+				return err
+			}
+			for resultIndex, record := range results {
+				records[indexes[resultIndex]] = record
+			}
+		}
+		return nil
+	})
+}
+
+// VisitRepresentatives calls visit with the index, the window start and the representative of each of keys,
+// concurrently for different shards. It reads neither counts nor shapes, and fails if a record is not stored.
+func (c *Client) VisitRepresentatives(
+	ctx context.Context, keys []RecordKey, visit func(index int, start model.Time, trace otlp.StoredTrace) error,
+) error {
+	indexesByShard := c.groupByShard(keys)
+	return c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
+		for indexes := indexesByShard[shard]; len(indexes) > 0; {
+			selected := selectKeys(keys, indexes[:min(len(indexes), maxKeysPerCall)])
+			results, err := callShard(ctx, c, getRepresentativesMethod, shard, selected)
+			if len(results) == 0 {
+				return cmp.Or(err, ErrExpired)
+			}
+			for position, result := range results {
+				trace := c.openMember(ctx, selected[position], 0, result.Data)
+				if err := visit(indexes[position], result.Start, trace); err != nil {
+					return err
+				}
+			}
+			indexes = indexes[len(results):]
+		}
+		return nil
+	})
+}
+
+// FindTrace returns every readable membership of every window of ids, ordered by window start and bucket.
+func (c *Client) FindTrace(ctx context.Context, ids ...model.TraceID) ([]Membership, error) {
+	memberships, err := c.ListMemberships(ctx, ids...)
+	return slices.DeleteFunc(memberships, func(m Membership) bool { return m.Member.Record.IsProvisional() }), err
+}
+
+// ListMemberships is FindTrace with the provisional groups.
+func (c *Client) ListMemberships(ctx context.Context, ids ...model.TraceID) ([]Membership, error) {
+	results := make([][]Membership, len(c.shards))
+	err := c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) (err error) {
+		results[shard], err = callShard(ctx, c, findTraceMethod, shard, ids)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	memberships := slices.Concat(results...)
+	slices.SortStableFunc(memberships, func(a, b Membership) int {
+		return cmp.Or(cmp.Compare(a.Member.Trace.Start, b.Member.Trace.Start),
+			cmp.Compare(a.Member.Record.Bucket, b.Member.Record.Bucket))
+	})
+	return memberships, nil
+}
+
+// RunOnShards calls run for all shards concurrently and returns the first error.
+func (c *Client) RunOnShards(ctx context.Context, run func(context.Context, model.Shard) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range model.Shard(len(c.shards)) {
+		group.Go(func() error { return run(ctx, shard) })
+	}
+	return group.Wait()
+}
+
+// GetTrace returns the spans of member. Like every otlp.StoredTrace from c, they are readable until ctx ends.
+func (c *Client) GetTrace(ctx context.Context, member Member) (trace otlp.StoredTrace, err error) {
+	setResult := func(found otlp.StoredTrace) error {
+		trace = found
+		return nil
+	}
+	err = c.VisitTraceData(ctx, c.getShard(member.Record), []model.TraceKey{member.Trace}, setResult)
+	return trace, err
+}
+
+// VisitTraceData passes each of the traces, which shard stores, to visit.
+func (c *Client) VisitTraceData(
+	ctx context.Context, shard model.Shard, traces []model.TraceKey, visit func(otlp.StoredTrace) error,
+) error {
+	visitPage := newTraceVisitor(visit, func(index int, data []byte) otlp.StoredTrace {
+		return c.openTrace(ctx, shard, traces[index], data)
+	})
+	return visitList(nil, len(traces), visitPage, func(offset int, _ []byte) ([][]byte, error) {
+		return callShard(ctx, c, getTracesMethod, shard, traces[offset:min(offset+maxKeysPerCall, len(traces))])
+	})
+}
+
+// VisitMembers passes the first record.MemberCount members to visit, in pages, the representative first.
+func (c *Client) VisitMembers(ctx context.Context, record *Record, visit func([]model.TraceKey) error) error {
+	readPage := func(offset int, _ model.TraceKey) ([]model.TraceKey, error) {
+		members := memberRange{Record: record.Key, From: offset, To: record.MemberCount}
+		return callShard(ctx, c, listMembersMethod, c.getShard(record.Key), members)
+	}
+	return visitList(record.Prefetched.Members, record.MemberCount, visit, readPage)
+}
+
+// VisitUnresolvedLinks passes the link targets that are missing from the first record.MemberCount
+// members to visit, in pages, in ascending order. Later growth of the group does not change them.
+func (c *Client) VisitUnresolvedLinks(ctx context.Context, record *Record, visit func([]model.TraceID) error) error {
+	readPage := func(_ int, last model.TraceID) ([]model.TraceID, error) {
+		links := linkRange{Record: record.Key, MemberCount: record.MemberCount, After: last}
+		return callShard(ctx, c, listUnresolvedMethod, c.getShard(record.Key), links)
+	}
+	return visitList(record.Prefetched.UnresolvedLinks, record.UnresolvedCount, visit, readPage)
+}
+
+// VisitTraces passes the spans of each member to visit, in the order of VisitMembers.
+func (c *Client) VisitTraces(ctx context.Context, record *Record, visit func(otlp.StoredTrace) error) error {
+	readPage := func(offset int, _ []byte) ([][]byte, error) {
+		members := memberRange{Record: record.Key, From: offset, To: min(offset+maxKeysPerCall, record.MemberCount)}
+		return callShard(ctx, c, listTracesMethod, c.getShard(record.Key), members)
+	}
+	visitPage := newTraceVisitor(visit, func(index int, data []byte) otlp.StoredTrace {
+		return c.openMember(ctx, record.Key, index, data)
+	})
+	return visitList(record.Prefetched.Traces, record.MemberCount, visitPage, readPage)
+}
+
+// ListAdditions returns one page of shard's additions to retained records, starting at sequence from.
+// The page is empty only if there are none.
+func (c *Client) ListAdditions(ctx context.Context, shard model.Shard, from uint64) ([]Addition, error) {
+	return callShard(ctx, c, listAdditionsMethod, shard, from)
+}
+
+// visitList passes a list of itemCount items to visit: first prefix, then the results of readPage,
+// which receives the number of items visited and the last of them.
+func visitList[Item any](
+	prefix []Item, itemCount int, visit func([]Item) error, readPage func(offset int, last Item) ([]Item, error),
+) (err error) {
+	var last Item
+	for offset, items := 0, prefix; offset < itemCount; offset, items = offset+len(items), nil {
+		if len(items) == 0 {
+			if items, err = readPage(offset, last); len(items) == 0 {
+				return cmp.Or(err, ErrExpired)
+			}
+		}
+		last = items[len(items)-1]
+		if err := visit(items); err != nil {
+			return err
+		}
+	}
+	return nil
+}

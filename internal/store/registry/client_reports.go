@@ -1,0 +1,75 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
+)
+
+// maxReportPartSize limits the content that one report command carries, in bytes.
+const maxReportPartSize = 4 << 20
+
+// reportPart is the body of a reportCommand. The parts before the last are only staged, so that a
+// report of any size is applied atomically.
+type reportPart struct {
+	Partitions []model.Partition
+	Range      model.TimeRange
+	// Acknowledged is a time before which the metadata has every report as applied, so none is sent
+	// again. A cursor is behind it only after declare-lost, and then skips to it.
+	Acknowledged model.Time
+	// Content is a slice of an encoded reportContent. It is empty in a report without content.
+	Content []byte `cbor:",omitempty"`
+	// Digest is the hash of the whole content, if LastIndex is not zero.
+	Digest    uint64 `cbor:",omitempty"`
+	Index     int    `cbor:",omitempty"`
+	LastIndex int    `cbor:",omitempty"`
+}
+
+type reportContent struct {
+	// Claims is a concatenation of the results of appendClaim.
+	Claims    []byte
+	Late      []model.LateCount
+	SpanCount uint64
+}
+
+// SubmitReport applies report to shard, and returns the resulting cursor of each of report.Partitions.
+// A report with content applies only if all of these cursors equal report.Range.From. A report
+// without content advances each cursor that is in report.Range.
+func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {
+	var cursors []model.Time
+	for _, part := range splitReport(report) {
+		part.Acknowledged = min(c.view.GetState().Reported, report.Range.From)
+		result, err := c.proposeCommand(ctx, shard, reportCommand, part)
+		if err != nil {
+			return nil, err
+		}
+		cursors = result.Cursors
+	}
+	return cursors, nil
+}
+
+func splitReport(report *model.Report) []reportPart {
+	part := reportPart{Partitions: report.Partitions, Range: report.Range}
+	if report.IsEmpty() {
+		return []reportPart{part}
+	}
+	const typicalClaimSize = 48
+	claims := make([]byte, 0, typicalClaimSize*len(report.Claims))
+	for index := range report.Claims {
+		claims = appendClaim(claims, &report.Claims[index], report.Range.From)
+	}
+	content := codec.Encode(reportContent{Claims: claims, Late: report.Late, SpanCount: report.SpanCount})
+	if part.LastIndex = (len(content) - 1) / maxReportPartSize; part.LastIndex > 0 {
+		part.Digest = xxh3.Hash(content)
+	}
+	var parts []reportPart
+	for part.Content = range slices.Chunk(content, maxReportPartSize) {
+		part.Index = len(parts)
+		parts = append(parts, part)
+	}
+	return parts
+}

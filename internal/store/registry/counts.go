@@ -1,0 +1,179 @@
+package registry
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"flowdedup/internal/platform/model"
+)
+
+// The journal is folded into the counts table when it reaches either limit.
+const (
+	maxCachedFlows = 32 << 10
+	maxJournalSize = 8 << 20
+)
+
+// invalidFoldCount matches no snapshot, so readers retry while the cache is being loaded.
+const invalidFoldCount = math.MaxUint64
+
+var errStaleSnapshot = errors.New("the counts were folded during the read")
+
+// countsCache holds the current counts of the flows that the journal mentions. The journal has the
+// claims of each report as one row, so a claim of a cached flow costs no storage operation.
+type countsCache struct {
+	journalLength uint64
+	journalSize   int
+	folded        foldedFlows
+
+	// mutex guards the fields below against the readers. Only the state machine writes them.
+	mutex sync.RWMutex
+	flows flowCounts
+	// foldCount is the ShardState.FoldCount of the rows to which flows is relative.
+	foldCount uint64
+}
+
+func (c *countsCache) isFull() bool {
+	return len(c.flows.entries) >= maxCachedFlows || c.journalSize >= maxJournalSize
+}
+
+func (c *countsCache) resetFlows(foldCount uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.journalLength, c.journalSize, c.flows, c.foldCount = 0, 0, flowCounts{}, foldCount
+}
+
+// overlayCounts replaces the folded counts of records with the cached ones, which are at least as
+// new as s. It fails with errStaleSnapshot if a fold has moved counts to rows that s does not have.
+func (s *Snapshot) overlayCounts(records ...*Record) {
+	cache := &s.machine.counts
+	foldedBefore := s.machine.settings.GetBucket(s.State.Progress.Reported).From
+	cache.mutex.RLock()
+	defer cache.mutex.RUnlock()
+	for _, record := range records {
+		if record.Key.Bucket < foldedBefore {
+			continue
+		}
+		if cache.foldCount != s.State.FoldCount {
+			s.recordError(errStaleSnapshot)
+		} else if cached, isCached := cache.flows.getCounts(record.Key); isCached {
+			record.Counts = cached
+			record.Counts.Durations = slices.Clone(cached.Durations)
+		}
+	}
+}
+
+// loadFoldedCounts adds the flows of the packed claims that have rows in the counts table to the cache.
+func (m *machine) loadFoldedCounts(bucket model.Time, claims []byte) {
+	var records []RecordKey
+	var claim storedClaim
+	for packed := (decoder{data: claims}); bucket <= m.State.NewestFoldedBucket && packed.hasMore(); {
+		packed.readClaim(&claim, 0)
+		claim.Record.Bucket = bucket
+		if !m.counts.folded.mayContain(claim.Record) {
+			continue
+		}
+		if _, isCached := m.counts.flows.getCounts(claim.Record); !isCached {
+			records = append(records, claim.Record)
+		}
+	}
+	slices.SortFunc(records, RecordKey.Compare)
+	records = slices.Compact(records)
+	getKey := func(index int) key { return newKey(countsTable).addRecord(records[index]) }
+	m.visitRows(len(records), getKey, func(index int, value []byte) {
+		row := decoder{data: value}
+		row.readCounts(&claim.counts)
+		m.recordError(row.err)
+		m.counts.flows.addCounts(records[index], &claim.counts)
+	})
+}
+
+// countClaims adds the packed claims to the cache. It calls visitWinner for the first claim of each flow.
+func (m *machine) countClaims(
+	intervalStart model.Time, claims []byte, visitWinner func(member Member, isComplete bool),
+) (totals Totals) {
+	m.counts.mutex.Lock()
+	defer m.counts.mutex.Unlock()
+	var claim storedClaim
+	claim.Record.Bucket = m.settings.GetBucket(intervalStart).From
+	m.loadFoldedCounts(claim.Record.Bucket, claims)
+	packed := decoder{data: claims}
+	for packed.hasMore() {
+		if packed.readClaim(&claim, intervalStart); m.counts.flows.addCounts(claim.Record, &claim.counts) {
+			visitWinner(claim.Member, claim.isComplete)
+		}
+		totals.TraceCount += claim.counts.TraceCount
+		totals.ErrorCount += claim.counts.ErrorCount
+	}
+	m.recordError(packed.err)
+	return totals
+}
+
+// appendClaim packs claim for countClaims.
+func appendClaim(data []byte, claim *model.Claim, intervalStart model.Time) []byte {
+	data = append(append(data, claim.Fingerprint[:]...), claim.Trace.ID[:]...)
+	data = appendFlaggedTime(data, intervalStart, claim.Trace.Start, claim.IsComplete)
+	counts := Counts{TraceCount: claim.TraceCount, ErrorCount: claim.ErrorCount, Durations: claim.Durations}
+	return appendCounts(data, &counts)
+}
+
+// storedClaim is a decoded result of appendClaim.
+type storedClaim struct {
+	Member
+	isComplete bool
+	counts     Counts
+}
+
+// readClaim keeps the bucket of claim, and reuses the array of its durations.
+func (d *decoder) readClaim(claim *storedClaim, intervalStart model.Time) {
+	claim.Record.Fingerprint, claim.Trace.ID = d.readID(), d.readID()
+	claim.Trace.Start, claim.isComplete = d.readFlaggedTime(intervalStart)
+	d.readCounts(&claim.counts)
+}
+
+func (m *machine) appendJournal(intervalStart model.Time, claims []byte) {
+	if len(claims) > 0 {
+		rowKey := newKey(journalTable).addInteger(m.counts.journalLength)
+		m.batch.Set(rowKey, append(key{}.addTime(intervalStart), claims...))
+		m.counts.journalLength++
+		m.counts.journalSize += len(claims)
+	}
+}
+
+func (m *machine) replayJournal() {
+	m.counts.resetFlows(invalidFoldCount)
+	m.counts.folded = newFoldedFlows(m.State.NewestFoldedBucket)
+	m.scanPrefix(newKey(journalTable), func(_, value *decoder) bool {
+		intervalStart := value.readTime()
+		m.countClaims(intervalStart, value.data, func(Member, bool) {})
+		m.counts.journalLength++
+		m.counts.journalSize += len(value.data)
+		return true
+	})
+	m.counts.mutex.Lock()
+	defer m.counts.mutex.Unlock()
+	m.counts.foldCount = m.State.FoldCount
+}
+
+// foldJournal writes the cache to the counts table, and empties the cache and the journal.
+func (m *machine) foldJournal() {
+	if m.counts.journalLength == 0 {
+		return
+	}
+	var row []byte
+	for _, record := range slices.SortedFunc(maps.Keys(m.counts.flows.indexes), RecordKey.Compare) {
+		counts, _ := m.counts.flows.getCounts(record)
+		row = appendCounts(row[:0], &counts)
+		m.batch.Set(newKey(countsTable).addRecord(record), row)
+		m.State.NewestFoldedBucket = max(m.State.NewestFoldedBucket, record.Bucket)
+		m.counts.folded.addRecord(record)
+	}
+	m.counts.folded.removeBuckets(m.settings.GetBucket(m.State.Progress.Reported).From)
+	for index := range m.counts.journalLength {
+		m.batch.Delete(newKey(journalTable).addInteger(index))
+	}
+	m.State.FoldCount++
+	m.counts.resetFlows(m.State.FoldCount)
+}

@@ -1,0 +1,54 @@
+package registry
+
+import "flowdedup/internal/platform/model"
+
+// flowCounts maps records to their counts. It has no pointer for each flow, because the garbage collector would
+// follow up to a million of them in every cycle. The zero value is empty.
+type flowCounts struct {
+	indexes map[RecordKey]int32
+	entries []countsEntry
+	bins    model.Histogram
+}
+
+// countsEntry has its durations in flowCounts.bins[from:to], and may extend them to limit.
+type countsEntry struct {
+	traceCount, errorCount uint64
+	from, to, limit        int32
+}
+
+// getCounts returns the counts of record, whose Durations are valid until the next call of addCounts.
+func (f *flowCounts) getCounts(record RecordKey) (counts Counts, isFound bool) {
+	index, isFound := f.indexes[record]
+	if isFound {
+		entry := &f.entries[index]
+		counts = Counts{TraceCount: entry.traceCount, ErrorCount: entry.errorCount, Durations: f.bins[entry.from:entry.to]}
+	}
+	return counts, isFound
+}
+
+// addCounts adds added to the counts of record, and reports whether record had no traces.
+func (f *flowCounts) addCounts(record RecordKey, added *Counts) (isFirst bool) {
+	index, isFound := f.indexes[record]
+	if !isFound {
+		if f.indexes == nil {
+			f.indexes = map[RecordKey]int32{}
+		}
+		index, f.entries = int32(len(f.entries)), append(growByDoubling(f.entries, 1), countsEntry{})
+		f.indexes[record] = index
+	}
+	entry := &f.entries[index]
+	if binCount := entry.to - entry.from; entry.to+int32(len(added.Durations)) > entry.limit {
+		from := int32(len(f.bins))
+		f.bins = growByDoubling(f.bins, 2*int(binCount)+len(added.Durations))
+		f.bins = append(f.bins, f.bins[entry.from:entry.to]...)
+		f.bins = append(f.bins, make(model.Histogram, int(binCount)+len(added.Durations))...)
+		entry.from, entry.to, entry.limit = from, from+binCount, int32(len(f.bins))
+	}
+	durations := f.bins[entry.from:entry.to:entry.limit]
+	durations.Merge(added.Durations)
+	entry.to = entry.from + int32(copy(f.bins[entry.from:entry.limit], durations))
+	isFirst = entry.traceCount == 0
+	entry.traceCount += added.TraceCount
+	entry.errorCount += added.ErrorCount
+	return isFirst
+}

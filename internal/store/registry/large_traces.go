@@ -1,0 +1,121 @@
+package registry
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+)
+
+// maxInlineTraceSize limits the part of one trace in a response. Traces have no size limit, but peer messages do.
+const maxInlineTraceSize = 4 << 20
+
+var getTracePartMethod = method[traceOffset, *tracePart]{Name: "registry.GetTracePart", Lane: transport.BulkLane}
+
+type traceOffset struct {
+	Trace  model.TraceKey
+	Offset int
+}
+
+// tracePart is a slice of a TracesData of TotalSize bytes.
+type tracePart struct {
+	Data      []byte
+	TotalSize int
+	// Copy identifies the stored bytes. A shard can hold several copies of a trace, which may be encoded differently.
+	Copy []byte
+}
+
+var errCopyChanged = errors.New("another copy of the trace was stored or expired during the read")
+
+type progressKey struct{}
+
+// WithProgress returns a context under which reads call recordProgress, possibly concurrently, after each part
+// of a large trace.
+func WithProgress(ctx context.Context, recordProgress func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, recordProgress)
+}
+
+// getInlinePart returns l, or an empty location if the client must read the trace in parts.
+func (l Location) getInlinePart() Location {
+	if l.size > maxInlineTraceSize {
+		return Location{}
+	}
+	return l
+}
+
+// getTracePart returns nil if the trace is not stored.
+func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
+	whole, isFound := s.LocateTrace(start.Trace)
+	if !isFound || start.Offset < 0 || start.Offset > whole.size {
+		return nil
+	}
+	part := whole
+	part.offset, part.size = whole.offset+start.Offset, min(whole.size-start.Offset, maxInlineTraceSize)
+	return &tracePart{Data: s.readDataList([]Location{part})[0], TotalSize: whole.size, Copy: appendLocation(nil, whole)}
+}
+
+// newTraceVisitor returns a function that passes the traces of successive pages to visit. open receives the index
+// in the whole list and the inline part.
+func newTraceVisitor(visit func(otlp.StoredTrace) error, open func(int, []byte) otlp.StoredTrace) func([][]byte) error {
+	index := 0
+	return func(page [][]byte) error {
+		for _, data := range page {
+			if err := visit(open(index, data)); err != nil {
+				return err
+			}
+			index++
+		}
+		return nil
+	}
+}
+
+// openMember is openTrace for the member of record at index.
+func (c *Client) openMember(ctx context.Context, record RecordKey, index int, inlinePart []byte) otlp.StoredTrace {
+	if len(inlinePart) > 0 {
+		return otlp.StoredTrace{Data: inlinePart}
+	}
+	openOnce := sync.OnceValues(func() (otlp.StoredTrace, error) {
+		selection := memberRange{Record: record, From: index, To: index + 1}
+		members, err := callShard(ctx, c, listMembersMethod, c.getShard(record), selection)
+		if len(members) == 0 {
+			return otlp.StoredTrace{}, cmp.Or(err, ErrExpired)
+		}
+		return c.openTrace(ctx, c.getShard(record), members[0], nil), nil
+	})
+	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		trace, err := openOnce()
+		if err != nil {
+			return nil, 0, err
+		}
+		return trace.ReadAt(offset)
+	}}
+}
+
+// openTrace returns a trace that is read on demand, under ctx, if inlinePart is empty.
+func (c *Client) openTrace(
+	ctx context.Context, shard model.Shard, trace model.TraceKey, inlinePart []byte,
+) otlp.StoredTrace {
+	if len(inlinePart) > 0 {
+		return otlp.StoredTrace{Data: inlinePart}
+	}
+	var previousCopy []byte
+	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: offset})
+		if part == nil {
+			return nil, 0, cmp.Or(err, ErrExpired)
+		}
+		if offset > 0 && !bytes.Equal(part.Copy, previousCopy) {
+			return nil, 0, errCopyChanged
+		}
+		previousCopy = part.Copy
+		if recordProgress, isSet := ctx.Value(progressKey{}).(func()); isSet {
+			recordProgress()
+		}
+		return part.Data, part.TotalSize, nil
+	}}
+}

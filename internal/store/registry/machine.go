@@ -1,0 +1,178 @@
+package registry
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+)
+
+// machine is the consensus.StateMachine of one shard.
+type machine struct {
+	shard    model.Shard
+	settings model.Settings
+
+	// Snapshot and batch refer to the argument of the running call. State is ahead of its row until Flush.
+	Snapshot
+	batch *consensus.Batch
+
+	// cursors holds, for each partition, the time before which its reports are applied.
+	cursors         []model.Time
+	areCursorsDirty bool
+	dirtyBuckets    map[model.Time]*BucketSummary
+	counts          countsCache
+
+	mutex     sync.Mutex
+	published ShardState
+	// changed is notified when published is replaced.
+	changed notify.Broadcast
+}
+
+func newMachine(shard model.Shard, settings model.Settings) *machine {
+	return &machine{
+		shard: shard, settings: settings, dirtyBuckets: map[model.Time]*BucketSummary{},
+		published: newShardState(shard, settings.Origin),
+	}
+}
+
+// Load implements consensus.StateMachine.
+func (m *machine) Load(reader *consensus.Reader) error {
+	m.Snapshot = *m.newSnapshot(reader)
+	if m.err == nil && m.State.FormatVersion > formatVersion {
+		return fmt.Errorf("registry shard %d has format version %d, but this program supports versions up to %d",
+			m.shard, m.State.FormatVersion, formatVersion)
+	}
+	clear(m.dirtyBuckets)
+	m.loadCursors()
+	m.replayJournal()
+	m.publishState()
+	return m.err
+}
+
+// Apply implements consensus.StateMachine. Its result is a commandResult.
+func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
+	if err := validateCommand(command); err != nil {
+		return nil, err
+	}
+	m.batch, m.reader = batch, &batch.Reader
+	var result commandResult
+	switch body := command[2:]; commandKind(command[1]) {
+	case reportCommand:
+		result = applyBody(m, body, m.applyReport)
+	case updateCommand:
+		result = m.applyRows(body)
+	case reserveCommand:
+		result = applyBody(m, body, m.reserveBudget)
+	case exportCommand:
+		result = applyBody(m, body, m.advanceExportCursor)
+	case expireCommand:
+		result = applyBody(m, body, m.expireBuckets)
+	}
+	return result, m.err
+}
+
+func validateCommand(command []byte) error {
+	if len(command) < 2 || command[0] < baseVersion || command[0] > formatVersion ||
+		commandKind(command[1]) < reportCommand || commandKind(command[1]) > expireCommand {
+		return fmt.Errorf("registry command has unknown version and kind %v; this program supports versions up to %d",
+			command[:min(len(command), 2)], formatVersion)
+	}
+	return nil
+}
+
+func applyBody[Body any](m *machine, data []byte, apply func(Body) commandResult) commandResult {
+	var body Body
+	if err := codec.Decode(data, &body); err != nil {
+		return commandResult{Rejection: err.Error()}
+	}
+	defer m.State.updateProgress()
+	return apply(body)
+}
+
+// ApplyLoss implements consensus.StateMachine. It marks the unsealed buckets, whose spans may have been
+// released on the evidence of work that only the lost replicas had.
+func (m *machine) ApplyLoss(batch *consensus.Batch) error {
+	m.batch, m.reader = batch, &batch.Reader
+	m.markLoss(model.TimeRange{From: m.State.GetSealedTo(), To: slices.Max(m.cursors) + 1})
+	return m.err
+}
+
+// Flush implements consensus.StateMachine.
+func (m *machine) Flush(batch *consensus.Batch) error {
+	for _, start := range slices.Sorted(maps.Keys(m.dirtyBuckets)) {
+		if start >= m.State.ExpiredBefore {
+			batch.Set(newKey(bucketTable).addTime(start), codec.Encode(m.dirtyBuckets[start]))
+		}
+	}
+	clear(m.dirtyBuckets)
+	m.blocks = nil
+	if m.areCursorsDirty {
+		batch.Set(newKey(partitionTable), m.encodeCursors())
+		m.areCursorsDirty = false
+	}
+	batch.Set(newKey(stateTable), codec.Encode(&m.State))
+	m.publishState()
+	return nil
+}
+
+func (m *machine) publishState() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.published = m.State
+	m.changed.NotifyAll()
+}
+
+// watchState returns the newest applied state, which a Snapshot may not show yet, and a channel
+// that is closed when it changes. It is safe for concurrent use.
+func (m *machine) watchState() (ShardState, <-chan struct{}) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.published, m.changed.WatchNext()
+}
+
+// editBucket returns the summary of the bucket that begins at start. Flush stores it.
+func (m *machine) editBucket(start model.Time) *BucketSummary {
+	summary := m.dirtyBuckets[start]
+	if summary == nil {
+		summary = new(m.GetBucket(start))
+		m.dirtyBuckets[start] = summary
+	}
+	return summary
+}
+
+// GetBucket returns the summary of the bucket that begins at start.
+func (s *Snapshot) GetBucket(start model.Time) BucketSummary {
+	summary := BucketSummary{Start: start}
+	s.getValue(newKey(bucketTable).addTime(start), &summary)
+	return summary
+}
+
+func (m *machine) addTotals(bucket model.Time, totals Totals) {
+	m.editBucket(bucket).Totals.Add(totals)
+	m.State.Totals.Add(totals)
+}
+
+// markLoss sets MayHaveLostSpans in the buckets that overlap starts.
+func (m *machine) markLoss(starts model.TimeRange) {
+	for start := m.settings.GetBucket(starts.From).From; start < starts.To; start = start.Add(m.settings.Bucket) {
+		m.editBucket(start).MayHaveLostSpans = true
+	}
+}
+
+// deleteRows deletes the rows of t whose first key field is in times. It is for tables that
+// are usually empty, where a range tombstone would cost more than the scan.
+func (m *machine) deleteRows(t table, times model.TimeRange) {
+	var rowKeys []key
+	m.scanRows(newKey(t).addTime(times.From), newKey(t).addTime(times.To), func(rowKey, _ *decoder) bool {
+		rowKeys = append(rowKeys, append(newKey(t), rowKey.data...))
+		return true
+	})
+	for _, rowKey := range rowKeys {
+		m.batch.Delete(rowKey)
+	}
+}

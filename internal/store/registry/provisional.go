@@ -1,0 +1,164 @@
+package registry
+
+import "flowdedup/internal/platform/model"
+
+// provisionalOffset is added to RecordKey.Bucket of a provisional group, which puts it after every readable bucket.
+const provisionalOffset model.Time = 1 << 62
+
+// GetProvisionalKey returns the key of the provisional group of bucket. That group is not readable and has no
+// representative. It stores the sources of the bucket's pending links and the traces that are connected to them.
+func GetProvisionalKey(bucket model.Time) RecordKey {
+	return RecordKey{Bucket: bucket + provisionalOffset}
+}
+
+// IsProvisional reports whether k is a result of GetProvisionalKey.
+func (k RecordKey) IsProvisional() bool { return k.Bucket >= provisionalOffset }
+
+// GetBucketStart returns the start of the bucket of a record or of a provisional group.
+func (k RecordKey) GetBucketStart() model.Time { return k.Bucket % provisionalOffset }
+
+// NewProvisionalHeader returns the header of the empty provisional group with key record. Member 0 of every group is
+// in its header, so this one has a placeholder there, whose start bounds the reach as a representative's does.
+func NewProvisionalHeader(record RecordKey) *Header {
+	return &Header{Representative: model.TraceKey{Start: record.GetBucketStart()}, MemberCount: 1}
+}
+
+// Edge is a link between two windows, which is stored with the provisional group of Bucket.
+type Edge struct {
+	_        struct{} `cbor:",toarray"`
+	Bucket   model.Time
+	From, To model.TraceKey
+}
+
+func (e Edge) getKey(t table) key { return newKey(t).addTime(e.Bucket).addTrace(e.From).addTrace(e.To) }
+
+func (d *decoder) readEdge() Edge {
+	return Edge{Bucket: d.readTime(), From: d.readTrace(), To: d.readTrace()}
+}
+
+// ProvisionalUpdate is the part of a LinkUpdate that concerns provisional groups.
+type ProvisionalUpdate struct {
+	// Edges are final, and join their windows in both directions.
+	Edges []Edge `cbor:",omitempty"`
+	// Pending lists links from the source To to the target From, whose ID can still open a nearer window.
+	Pending []Edge `cbor:",omitempty"`
+	// Decided lists the pending links to delete.
+	Decided []Edge `cbor:",omitempty"`
+	// Anchor raises ShardState.ProvisionalAnchor.
+	Anchor model.Time `cbor:",omitempty"`
+}
+
+// GetSealedTo returns the time at or before which a bucket must end to be sealed in this shard.
+func (s *ShardState) GetSealedTo() model.Time {
+	if s.ProvisionalFrom == 0 {
+		return s.Progress.Cursor
+	}
+	return min(s.Progress.Cursor, s.ProvisionalFrom)
+}
+
+func (m *machine) applyProvisionalUpdate(update ProvisionalUpdate) {
+	m.State.ProvisionalAnchor = max(m.State.ProvisionalAnchor, update.Anchor)
+	for _, edge := range update.Edges {
+		m.batch.Set(edge.getKey(edgeTable), nil)
+		edge.From, edge.To = edge.To, edge.From
+		m.batch.Set(edge.getKey(edgeTable), nil)
+	}
+	for _, link := range update.Pending {
+		m.batch.Set(link.getKey(pendingTable), nil)
+		if m.State.ProvisionalFrom == 0 || link.Bucket < m.State.ProvisionalFrom {
+			m.State.ProvisionalFrom, m.State.FormatVersion = link.Bucket, formatVersion
+		}
+	}
+	for _, link := range update.Decided {
+		m.batch.Delete(link.getKey(pendingTable))
+	}
+}
+
+// deleteProvisionalGroups deletes the provisional groups before the oldest pending link, unless a task may read them.
+func (m *machine) deleteProvisionalGroups() {
+	from, to := m.State.ProvisionalFrom, provisionalOffset-1
+	if from == 0 || min(m.State.QueueHeads[DirectLinks], m.State.QueueHeads[IndirectLinks]) != noAnchor {
+		return
+	}
+	links, _ := m.ListPendingLinks(nil, 1)
+	if m.State.ProvisionalFrom = 0; len(links) > 0 {
+		m.State.ProvisionalFrom, to = links[0].Bucket, links[0].Bucket
+	}
+	if from == to {
+		return
+	}
+	for _, bucket := range m.ListProvisionalBuckets() {
+		if bucket < to {
+			m.deleteGroup(GetProvisionalKey(bucket))
+		}
+	}
+	m.batch.DeleteRange(newKey(edgeTable).addTime(from), newKey(edgeTable).addTime(to))
+}
+
+func (m *machine) deleteGroup(record RecordKey) {
+	var members StoredTraces
+	m.scanPrefix(newKey(memberTable).addRecord(record), func(_, segment *decoder) bool {
+		m.recordError(members.UnmarshalBinary(segment.data))
+		return true
+	})
+	for _, member := range members {
+		m.batch.Delete(getIndexKey(record, member.ID))
+	}
+	for _, t := range []table{headerTable, memberTable, unresolvedTable} {
+		m.batch.DeleteRange(newKey(t).addRecord(record), newKey(t).addRecord(record).getEnd())
+	}
+}
+
+// ListProvisionalBuckets returns the starts of the buckets that have a provisional group.
+func (s *Snapshot) ListProvisionalBuckets() (buckets []model.Time) {
+	s.scanRows(newKey(headerTable).addTime(provisionalOffset), newKey(headerTable).getEnd(),
+		func(rowKey, _ *decoder) bool {
+			buckets = append(buckets, rowKey.readRecord().GetBucketStart())
+			return true
+		})
+	return buckets
+}
+
+// ListPendingLinks returns at most limit pending links, ordered by bucket and target. cursor is nil for the first
+// page, and next is nil after the last.
+func (s *Snapshot) ListPendingLinks(cursor []byte, limit int) (links []Edge, next []byte) {
+	if s.State.ProvisionalFrom == 0 {
+		return nil, nil
+	}
+	if cursor == nil {
+		cursor = newKey(pendingTable).addTime(s.State.ProvisionalFrom)
+	}
+	s.scanRows(cursor, newKey(pendingTable).getEnd(), func(rowKey, _ *decoder) bool {
+		if link := rowKey.readEdge(); len(links) < limit {
+			links = append(links, link)
+		} else {
+			next = link.getKey(pendingTable)
+		}
+		return next == nil
+	})
+	return links, next
+}
+
+// ListProvisionalNeighbors returns the windows that the edges of buckets join with trace.
+func (s *Snapshot) ListProvisionalNeighbors(buckets []model.Time, trace model.TraceKey) (neighbors []model.TraceKey) {
+	for _, bucket := range buckets {
+		s.scanPrefix(newKey(edgeTable).addTime(bucket).addTrace(trace), func(rowKey, _ *decoder) bool {
+			neighbors = append(neighbors, rowKey.readEdge().To)
+			return true
+		})
+	}
+	return neighbors
+}
+
+// visitProvisionalIDs is VisitMemberIDs for the provisional groups.
+func (s *Snapshot) visitProvisionalIDs(visit func(model.TraceID) bool) {
+	s.scanRows(newKey(memberTable).addTime(provisionalOffset), newKey(memberTable).getEnd(),
+		func(_, segment *decoder) bool {
+			for segment.hasMore() {
+				if !visit(segment.readStoredTrace().ID) {
+					return false
+				}
+			}
+			return true
+		})
+}

@@ -1,0 +1,214 @@
+package registry
+
+import (
+	"math"
+	"slices"
+
+	"flowdedup/internal/platform/model"
+)
+
+// Queue is one class of the materializer's work.
+type Queue uint8
+
+// The queues. A claim moves to a queue of representatives when it is stored, and from there to
+// DirectLinks when the link worker activates it.
+const (
+	CompleteClaims Queue = iota
+	IncompleteClaims
+	CompleteRepresentatives
+	IncompleteRepresentatives
+	DirectLinks           // tasks that add traces which are linked to the representative itself
+	IndirectLinks         // tasks that add other traces
+	DeferredDirectLinks   // tasks that return to DirectLinks at Task.Due
+	DeferredIndirectLinks // tasks that return to IndirectLinks at Task.Due
+	LargeClaims           // claims of either kind whose traces do not fit in a batch
+	LargeRepresentatives
+	queueCount
+)
+
+// GetDeferredQueue returns the queue for the deferred tasks of q, which is DirectLinks or IndirectLinks.
+func (q Queue) GetDeferredQueue() Queue { return q + DeferredDirectLinks - DirectLinks }
+
+func (q Queue) isDeferred() bool { return q == DeferredDirectLinks || q == DeferredIndirectLinks }
+
+// GetClaimQueue returns the queue of the winning claims of complete flows or of incomplete shapes.
+func GetClaimQueue(isComplete bool) Queue {
+	if isComplete {
+		return CompleteClaims
+	}
+	return IncompleteClaims
+}
+
+// HasRepresentatives reports whether q holds stored representatives that the link worker has yet to activate.
+func (q Queue) HasRepresentatives() bool {
+	return q == CompleteRepresentatives || q == IncompleteRepresentatives || q == LargeRepresentatives
+}
+
+// Action is what a task in a queue of links does with its members.
+type Action uint8
+
+// The actions.
+const (
+	FollowLinks       Action = iota // add the traces that are linked to or from the member
+	FollowIncoming                  // add the traces that opened at or after Anchor and link to the member
+	AddMember                       // add the member itself
+	FollowAllIncoming               // add the traces that link to the member
+)
+
+const (
+	noAnchor = model.Time(math.MaxInt64)
+	// maxRowMembers limits the members of a new task, and the watches or additions of a row.
+	maxRowMembers = 1024
+)
+
+// TaskID identifies a task. A queue is ordered by Anchor and Number.
+type TaskID struct {
+	_     struct{} `cbor:",toarray"`
+	Queue Queue
+	// Anchor is the time at which the task holds the shard's cursor, which keeps the traces that
+	// opened up to one lookback earlier available.
+	Anchor model.Time
+	Number uint64
+}
+
+// Task is a unit of work in a queue.
+type Task struct {
+	ID      TaskID
+	Action  Action
+	Members []Member
+	// Due is the link cursor that a task in a deferred queue waits for.
+	Due model.Time `cbor:",omitempty"`
+}
+
+func getQueuePrefix(queue Queue) key { return append(newKey(queueTable), byte(queue)) }
+
+func (id TaskID) getKey() key {
+	return getQueuePrefix(id.Queue).addTime(id.Anchor).addInteger(id.Number)
+}
+
+// ListTasks returns the first tasks of queue whose anchors are less than before. It stops once they
+// have memberLimit members.
+func (s *Snapshot) ListTasks(queue Queue, before model.Time, memberLimit int) (tasks []Task) {
+	s.scanTasks(queue, before, func(task Task, members *decoder) bool {
+		task.Members = members.readMembers()
+		tasks = append(tasks, task)
+		memberLimit -= len(task.Members)
+		return memberLimit > 0
+	})
+	return tasks
+}
+
+// VisitDeferredTasks calls visit with each task of a deferred queue whose Due is at most due, until it returns false.
+func (s *Snapshot) VisitDeferredTasks(queue Queue, due model.Time, visit func(Task) bool) {
+	s.scanTasks(queue, noAnchor, func(task Task, members *decoder) bool {
+		if task.Due > due {
+			return true
+		}
+		task.Members = members.readMembers()
+		return visit(task)
+	})
+}
+
+// scanTasks visits the tasks of queue whose anchors are less than before, with their members still encoded.
+func (s *Snapshot) scanTasks(queue Queue, before model.Time, visit func(task Task, members *decoder) bool) {
+	if s.State.QueueHeads[queue] >= before {
+		return
+	}
+	lower, upper := getQueuePrefix(queue).addTime(s.State.QueueHeads[queue]), getQueuePrefix(queue).addTime(before)
+	s.scanRows(lower, upper, func(rowKey, value *decoder) bool {
+		id := TaskID{Queue: Queue(rowKey.readVarint()), Anchor: rowKey.readTime(), Number: rowKey.readInteger()}
+		task := Task{ID: id, Action: Action(value.readVarint())}
+		if queue.isDeferred() {
+			task.Due = value.readTime()
+		}
+		return visit(task, value)
+	})
+}
+
+// IsActivated reports whether the link worker has begun to follow the links of header's representative.
+func (s *Snapshot) IsActivated(header *Header) bool {
+	// Large claims come from two queues, so they are not stored in the order of their anchors.
+	if header.task.Queue == LargeRepresentatives {
+		return s.getRow(header.task.getKey()) == nil
+	}
+	last := s.State.LastActivated[header.task.Queue]
+	return header.task.Anchor < last.Anchor || (header.task.Anchor == last.Anchor && header.task.Number <= last.Number)
+}
+
+// enqueueTasks stores the members of template in tasks with new numbers.
+func (m *machine) enqueueTasks(template Task) {
+	task := template
+	for task.Members = range slices.Chunk(template.Members, maxRowMembers) {
+		task.ID.Number = m.takeTaskNumber()
+		m.putTask(task)
+	}
+}
+
+func (m *machine) takeTaskNumber() uint64 {
+	m.State.NextTaskNumber++
+	return m.State.NextTaskNumber - 1
+}
+
+func (m *machine) putTask(task Task) {
+	value := key{byte(task.Action)}
+	if task.ID.Queue.isDeferred() {
+		value = value.addTime(task.Due)
+	}
+	if task.ID.Queue > IndirectLinks {
+		m.State.FormatVersion = formatVersion
+	}
+	m.batch.Set(task.ID.getKey(), appendMembers(value, task.Members))
+	m.State.QueueHeads[task.ID.Queue] = min(m.State.QueueHeads[task.ID.Queue], task.ID.Anchor)
+}
+
+func (m *machine) deleteTasks(ids []TaskID) {
+	var isChanged [queueCount]bool
+	for _, id := range ids {
+		m.batch.Delete(id.getKey())
+		isChanged[id.Queue] = true
+	}
+	for queue := range queueCount {
+		if isChanged[queue] {
+			head := noAnchor
+			if tasks := m.ListTasks(queue, noAnchor, 1); len(tasks) > 0 {
+				head = tasks[0].ID.Anchor
+			}
+			m.State.QueueHeads[queue] = head
+		}
+	}
+}
+
+// activateTasks moves tasks from a queue of representatives to DirectLinks. It only deletes those that
+// are also in finished.
+func (m *machine) activateTasks(ids, finished []TaskID) {
+	for _, id := range ids {
+		row := decoder{data: m.getRow(id.getKey())}
+		if !row.hasMore() {
+			continue
+		}
+		task := Task{ID: id.GetActivatedID(), Action: Action(row.readVarint()), Members: row.readMembers()}
+		m.recordError(row.err)
+		m.State.LastActivated[id.Queue] = id
+		if !slices.Contains(finished, task.ID) {
+			m.putTask(task)
+		}
+	}
+	m.deleteTasks(ids)
+}
+
+// GetActivatedID returns the ID that a task of representatives has after LinkUpdate.Activated.
+func (id TaskID) GetActivatedID() TaskID {
+	id.Queue = DirectLinks
+	return id
+}
+
+// getNextID returns the ID of the task of representatives that replaces a batch of claims, of which id
+// is the first task. Both queues therefore have the same order.
+func (id TaskID) getNextID() TaskID {
+	if id.Queue == LargeClaims {
+		id.Queue = LargeRepresentatives
+	} else {
+		id.Queue += CompleteRepresentatives - CompleteClaims
+	}
+	return id
+}

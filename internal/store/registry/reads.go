@@ -1,0 +1,172 @@
+package registry
+
+import (
+	"slices"
+
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// maxPageSize is the size in bytes after which a response takes no further item.
+	maxPageSize = 2 << 20
+	// Traces are packed by time and listed by fingerprint, so each page of records with their traces decompresses
+	// most blocks of the shard's bucket.
+	maxTracePageSize = 8 << 20
+)
+
+func (s *Snapshot) getSummary(starts model.TimeRange) *ShardSummary {
+	summary := &ShardSummary{ShardState: s.State}
+	lower, upper := newKey(bucketTable).addTime(starts.From), newKey(bucketTable).addTime(starts.To)
+	s.scanRows(lower, upper, func(_, value *decoder) bool {
+		var bucket BucketSummary
+		s.decodeValue(value.data, &bucket)
+		summary.Buckets = append(summary.Buckets, bucket)
+		return true
+	})
+	return summary
+}
+
+// readPage reads the first page of rows. decodeRow returns an item and its size in bytes, or a size
+// of zero to omit the row.
+func readPage[Item any](s *Snapshot, rows scan, decodeRow func(rowKey, value *decoder) (Item, int)) page[Item] {
+	var result page[Item]
+	pageSize, sizeLimit := 0, maxPageSize
+	if rows.Detail == WithTraces {
+		sizeLimit = maxTracePageSize
+	}
+	s.scanRows(rows.Lower, rows.Upper, func(rowKey, value *decoder) bool {
+		if pageSize >= sizeLimit || (rows.PageSize > 0 && len(result.Items) == rows.PageSize) {
+			result.Next = append(newKey(table(rows.Lower[0])), rowKey.data...)
+			return false
+		}
+		if item, size := decodeRow(rowKey, value); size > 0 {
+			result.Items, pageSize = append(result.Items, item), pageSize+size
+		}
+		return true
+	})
+	return result
+}
+
+// listFlows returns a page with one item.
+func (s *Snapshot) listFlows(rows scan) page[flowRows] {
+	values := readPage(s, rows, func(_, value *decoder) ([]byte, int) { return slices.Clone(value.data), len(value.data) })
+	item := flowRows{Values: values.Items, ExpiredBefore: s.State.ExpiredBefore}
+	return page[flowRows]{Items: []flowRows{item}, Next: values.Next}
+}
+
+// listLateCounts reads a page of rows and sums them by service.
+func (s *Snapshot) listLateCounts(rows scan) page[*model.LateCount] {
+	sums := map[string]*model.LateCount{}
+	var late model.LateCount
+	result := readPage(s, rows, func(_, value *decoder) (added *model.LateCount, size int) {
+		if s.decodeValue(value.data, &late); sums[late.Service] == nil {
+			added = &model.LateCount{Service: late.Service}
+			sums[late.Service] = added
+		}
+		sums[late.Service].Merge(&late)
+		return added, len(value.data)
+	})
+	result.Items = slices.DeleteFunc(result.Items, func(added *model.LateCount) bool { return added == nil })
+	return result
+}
+
+func (s *Snapshot) listRecords(rows scan) page[*Record] {
+	result := readPage(s, rows, func(rowKey, value *decoder) (*Record, int) {
+		record := &Record{Key: rowKey.readRecord(), Header: value.readHeader()}
+		return record, s.prefetchLists(record, rows.Detail)
+	})
+	records := result.Items
+	if s.readContents(records); len(records) == 0 || rows.Detail == WithoutCounts {
+		return result
+	}
+	// The counts table has the same order, with additional rows for the claims that are not stored.
+	upper := newKey(countsTable).addRecord(records[len(records)-1].Key).getEnd()
+	s.scanRows(newKey(countsTable).addRecord(records[0].Key), upper, func(rowKey, value *decoder) bool {
+		record := rowKey.readRecord()
+		for records[0].Key.Compare(record) < 0 {
+			records = records[1:]
+		}
+		if records[0].Key == record {
+			value.readCounts(&records[0].Counts)
+		}
+		return true
+	})
+	s.overlayCounts(result.Items...)
+	return result
+}
+
+func (s *Snapshot) getRecords(selection recordSelection) []*Record {
+	records, size := make([]*Record, len(selection.Keys)), 0
+	stored := make([]*Record, 0, len(records))
+	for index, header := range s.GetHeaders(selection.Keys) {
+		if header != nil {
+			records[index] = &Record{Key: selection.Keys[index], Header: *header}
+			stored = append(stored, records[index])
+			if size += s.prefetchLists(records[index], selection.Detail); size >= maxPageSize {
+				selection.Detail = min(selection.Detail, HeaderOnly)
+			}
+		}
+	}
+	if s.readContents(stored); selection.Detail == WithoutCounts {
+		return records
+	}
+	s.visitRows(len(stored), func(index int) key { return newKey(countsTable).addRecord(stored[index].Key) },
+		func(index int, value []byte) {
+			row := decoder{data: value}
+			row.readCounts(&stored[index].Counts)
+			s.recordError(row.err)
+		})
+	s.overlayCounts(stored...)
+	return records
+}
+
+// readContents fills the Shape and the Prefetched.Traces of each record.
+func (s *Snapshot) readContents(records []*Record) {
+	locations := make([]Location, 0, len(records))
+	for _, record := range records {
+		locations = append(append(locations, record.shapeLocation), record.Prefetched.traceLocations...)
+	}
+	contents := s.readDataList(locations)
+	for _, record := range records {
+		end := 1 + len(record.Prefetched.traceLocations)
+		record.Shape, record.Prefetched.Traces, contents = contents[0], contents[1:end], contents[end:]
+	}
+}
+
+// getRepresentatives returns the representatives of a prefix of records. It stops at a record that is
+// not stored, or once the size reaches maxPageSize.
+func (s *Snapshot) getRepresentatives(records []RecordKey) (results []representativeData) {
+	var locations []Location
+	size := 0
+	for _, header := range s.GetHeaders(records) {
+		if header == nil || size >= maxPageSize {
+			break
+		}
+		results = append(results, representativeData{Start: header.Representative.Start})
+		locations, size = append(locations, header.location.getInlinePart()), size+header.location.size
+	}
+	for index, data := range s.readDataList(locations) {
+		results[index].Data = data
+	}
+	return results
+}
+
+// prefetchLists fills record.Prefetched, and returns the size in bytes that the record has after readContents.
+func (s *Snapshot) prefetchLists(record *Record, detail Detail) int {
+	const fixedSize = 128
+	size, lists := fixedSize+record.shapeLocation.size, &record.Prefetched
+	if detail <= HeaderOnly {
+		return size
+	}
+	members := s.readMembers(memberRange{Record: record.Key, To: record.MemberCount}, &record.Header)
+	lists.Members = members.listKeys()
+	if record.UnresolvedCount > 0 {
+		lists.UnresolvedLinks = s.listUnresolvedLinks(linkRange{Record: record.Key, MemberCount: record.MemberCount})
+	}
+	if detail == WithTraces {
+		var inlineSize int
+		lists.traceLocations, inlineSize = members.listInlineParts()
+		size += inlineSize
+	}
+	return size + lists.getSize()
+}

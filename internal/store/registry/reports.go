@@ -1,0 +1,112 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
+)
+
+func (m *machine) loadCursors() {
+	m.cursors = slices.Repeat([]model.Time{m.State.Progress.Reported}, m.settings.PartitionCount)
+	row := decoder{data: m.getRow(newKey(partitionTable))}
+	for index := 0; index < len(m.cursors) && row.hasMore(); index++ {
+		m.cursors[index] += model.Time(row.readVarint())
+	}
+	m.recordError(row.err)
+}
+
+func (m *machine) encodeCursors() (row []byte) {
+	for _, cursor := range m.cursors {
+		row = appendVarints(row, uint64(cursor-m.State.Progress.Reported))
+	}
+	return row
+}
+
+func (m *machine) applyReport(part reportPart) commandResult {
+	for _, partition := range part.Partitions {
+		if int(partition) >= len(m.cursors) {
+			return commandResult{Rejection: fmt.Sprintf("partition %d is not below %d", partition, len(m.cursors))}
+		}
+	}
+	isNext := len(part.Partitions) > 0
+	for _, partition := range part.Partitions {
+		if m.cursors[partition] < part.Acknowledged {
+			m.markLoss(model.TimeRange{From: m.cursors[partition], To: part.Acknowledged})
+			m.cursors[partition] = part.Acknowledged
+		}
+		isNext = isNext && m.cursors[partition] == part.Range.From
+	}
+	isApplied := len(part.Content) == 0 || (isNext && m.applyContent(&part))
+	cursors := make([]model.Time, 0, len(part.Partitions))
+	for _, partition := range part.Partitions {
+		if isApplied && part.Range.Contains(m.cursors[partition]) {
+			m.cursors[partition] = part.Range.To
+		}
+		cursors = append(cursors, m.cursors[partition])
+	}
+	m.updateReported()
+	return commandResult{Cursors: cursors}
+}
+
+func (m *machine) updateReported() {
+	previous, reported := m.State.Progress.Reported, slices.Min(m.cursors)
+	m.State.Progress.Reported, m.areCursorsDirty = reported, true
+	if reported >= m.settings.GetBucket(previous).To || m.counts.isFull() {
+		m.foldJournal()
+		m.deleteRows(stagingTable, model.TimeRange{To: reported})
+	}
+}
+
+// applyContent stages part or, if it is the last one, applies the report. It returns whether the
+// report was applied.
+func (m *machine) applyContent(part *reportPart) bool {
+	getStagingKey := func(index int) key {
+		return newKey(stagingTable).addTime(part.Range.From).addInteger(part.Digest).addInteger(uint64(index))
+	}
+	if part.Index < part.LastIndex {
+		m.batch.Set(getStagingKey(part.Index), part.Content)
+		return false
+	}
+	var data []byte
+	for index := range part.LastIndex {
+		staged := m.getRow(getStagingKey(index))
+		if staged == nil {
+			return false
+		}
+		data = append(data, staged...)
+	}
+	if data != nil {
+		part.Content = append(data, part.Content...)
+	}
+	var content reportContent
+	m.decodeValue(part.Content, &content)
+	bucket := m.settings.GetBucket(part.Range.From).From
+	totals := m.applyClaims(part.Range.From, content.Claims)
+	totals.SpanCount = content.SpanCount
+	for _, late := range content.Late {
+		rowKey := append(newKey(lateTable).addTime(bucket), late.Service...)
+		sum := model.LateCount{Service: late.Service}
+		m.getValue(rowKey, &sum)
+		sum.Merge(&late)
+		m.batch.Set(rowKey, codec.Encode(&sum))
+		totals.LateSpanCount += late.SpanCount
+	}
+	m.addTotals(bucket, totals)
+	return true
+}
+
+// applyClaims counts the packed claims of one report, and enqueues those that are the first of their flow.
+func (m *machine) applyClaims(intervalStart model.Time, claims []byte) Totals {
+	var winners [queueCount][]Member
+	totals := m.countClaims(intervalStart, claims, func(member Member, isComplete bool) {
+		queue := GetClaimQueue(isComplete)
+		winners[queue] = append(winners[queue], member)
+	})
+	m.appendJournal(intervalStart, claims)
+	for queue, members := range winners {
+		m.enqueueTasks(Task{ID: TaskID{Queue: Queue(queue), Anchor: intervalStart}, Members: members})
+	}
+	return totals
+}

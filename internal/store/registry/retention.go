@@ -1,0 +1,62 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/model"
+)
+
+// maxSweptMembers limits the members whose rows one expireCommand deletes individually.
+const maxSweptMembers = 4096
+
+// ExpireBuckets removes the sealed buckets that end at or before the time before. The first command
+// hides them from all reads, and the following ones delete their remaining rows.
+func (s *Shard) ExpireBuckets(ctx context.Context, before model.Time) error {
+	for {
+		result, err := s.proposeOwnCommand(ctx, consensus.AttachedRows{}, encodeCommand(expireCommand, before))
+		if err != nil || !result.HasMore {
+			return err
+		}
+	}
+}
+
+func (m *machine) expireBuckets(before model.Time) commandResult {
+	previous := m.State.ExpiredBefore
+	if before = m.settings.GetBucket(min(before, m.State.GetSealedTo())).From; before > previous {
+		m.State.ExpiredBefore = before
+		for _, t := range []table{
+			bucketTable, countsTable, grantTable, headerTable, lateTable, memberTable, unresolvedTable,
+		} {
+			m.batch.DeleteRange(newKey(t).addTime(previous), newKey(t).addTime(before))
+		}
+		// The groups of retained buckets may share the traces of the preceding lookback.
+		m.batch.DeleteRange(newKey(blockTable), newKey(blockTable).addTime(before.Add(-m.settings.Lookback)))
+	}
+	return commandResult{HasMore: m.sweepAdditions() >= maxSweptMembers}
+}
+
+// sweepAdditions deletes the first rows of additions while all their records have expired, together
+// with their rows in the tables that are not ordered by time. It returns the number of additions deleted.
+func (m *machine) sweepAdditions() int {
+	var members []Member
+	var end uint64
+	isRetained := func(member Member) bool { return member.Record.Bucket >= m.State.ExpiredBefore }
+	m.scanSegments(newKey(additionTable), 0, func(sequence uint64, row *decoder) bool {
+		row.readTime()
+		segment := row.readMembers()
+		if slices.ContainsFunc(segment, isRetained) {
+			return false
+		}
+		members, end = append(members, segment...), sequence+1
+		return len(members) < maxSweptMembers
+	})
+	m.batch.DeleteRange(newKey(additionTable).addInteger(0), newKey(additionTable).addInteger(end))
+	m.trimFlows(members)
+	for _, member := range members {
+		m.batch.Delete(getIndexKey(member.Record, member.Trace.ID))
+	}
+	m.State.MemberCount -= len(members)
+	return len(members)
+}

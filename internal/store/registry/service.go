@@ -1,0 +1,117 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+)
+
+// staleSnapshotDelay is the time that a read allows a concurrent fold to commit.
+const staleSnapshotDelay = 2 * time.Millisecond
+
+// Config configures a Service.
+type Config struct {
+	Consensus *consensus.Service
+	Transport *transport.Transport
+	// Metadata must already be valid.
+	Metadata metadata.View
+	// LargeReads, unless nil, is notified when a peer's read turns out to have many rows.
+	LargeReads notify.Signal
+	Metrics    prometheus.Registerer
+}
+
+// Service is one node's part of the registry. Config.Consensus runs its replicas.
+type Service struct {
+	shards     []*Shard
+	largeReads notify.Signal
+}
+
+// New opens every shard's Raft group and registers the peer methods.
+func New(config Config) *Service {
+	s, t, settings := &Service{largeReads: config.LargeReads}, config.Transport, config.Metadata.GetState().Settings
+	for id := range model.Shard(settings.ShardCount) {
+		shard := &Shard{view: config.Metadata, machine: newMachine(id, settings), openedAt: time.Now()}
+		shard.group = config.Consensus.OpenGroup(consensus.GetShardGroup(id), shard.machine)
+		s.shards = append(s.shards, shard)
+	}
+	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
+	handleMethod(s, t, waitForQueueMethod, (*Shard).waitForQueue)
+	handleRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
+	handleRead(s, t, findTraceMethod, (*Snapshot).ListMemberships)
+	handleRead(s, t, getRecordsMethod, (*Snapshot).getRecords)
+	handleRead(s, t, listRecordsMethod, (*Snapshot).listRecords)
+	handleRead(s, t, listFlowsMethod, (*Snapshot).listFlows)
+	handleRead(s, t, listLateMethod, (*Snapshot).listLateCounts)
+	handleRead(s, t, listMembersMethod, (*Snapshot).listMembers)
+	handleRead(s, t, listUnresolvedMethod, (*Snapshot).listUnresolvedLinks)
+	handleRead(s, t, listAdditionsMethod, (*Snapshot).listAdditions)
+	handleRead(s, t, getTracesMethod, (*Snapshot).getTraces)
+	handleRead(s, t, getRepresentativesMethod, (*Snapshot).getRepresentatives)
+	handleRead(s, t, getTracePartMethod, (*Snapshot).getTracePart)
+	handleRead(s, t, listTracesMethod, (*Snapshot).listMemberTraces)
+	if config.Metrics != nil {
+		config.Metrics.MustRegister(newCollector(s))
+	}
+	return s
+}
+
+func handleMethod[Argument, Result any](
+	s *Service, t *transport.Transport, m method[Argument, Result],
+	handle func(*Shard, context.Context, Argument) (Result, error),
+) {
+	consensus.HandleOnLeader(t, m, func(ctx context.Context, call *request[Argument]) (*response[Result], error) {
+		if int(call.Shard) >= len(s.shards) {
+			return nil, fmt.Errorf("shard %d is not below the shard count %d", call.Shard, len(s.shards))
+		}
+		result, err := handle(s.shards[call.Shard], ctx, call.Argument)
+		return &response[Result]{Result: result}, err
+	})
+}
+
+func handleRead[Argument, Result any](
+	s *Service, t *transport.Transport, m method[Argument, Result], read func(*Snapshot, Argument) Result,
+) {
+	handleMethod(s, t, m, func(shard *Shard, ctx context.Context, argument Argument) (result Result, err error) {
+		for err = shard.group.WaitForReadBarrier(ctx); err == nil; err = host.Sleep(ctx, staleSnapshotDelay) {
+			err = shard.Read(func(snapshot *Snapshot) {
+				snapshot.largeReads = s.largeReads
+				result = read(snapshot, argument)
+			})
+			if !errors.Is(err, errStaleSnapshot) {
+				break
+			}
+		}
+		return result, err
+	})
+}
+
+// ListShards returns this node's handle of every shard, indexed by model.Shard.
+func (s *Service) ListShards() []*Shard { return s.shards }
+
+// ListProgress returns the committed progress of the shards that this node leads. It does not block.
+func (s *Service) ListProgress() (progress []metadata.ShardProgress) {
+	for _, state := range s.listLeaderStates() {
+		progress = append(progress, state.Progress)
+	}
+	return progress
+}
+
+func (s *Service) listLeaderStates() (states []ShardState) {
+	for _, shard := range s.shards {
+		if shard.group.GetStatus().IsLeader {
+			state, _ := shard.machine.watchState()
+			states = append(states, state)
+		}
+	}
+	return states
+}

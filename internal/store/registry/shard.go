@@ -1,0 +1,109 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/notify"
+)
+
+// Every member reports to every shard, and a commit costs far more than a small report. So from minBatchedMemberCount
+// members on, a leader commits those together, once per batchIntervalPerMember times the member count.
+const (
+	minBatchedMemberCount  = 48
+	maxBatchedReportSize   = 64 << 10
+	batchIntervalPerMember = 2 * time.Millisecond
+	maxBatchInterval       = 400 * time.Millisecond
+)
+
+// Shard gives the workers on a shard's leader access to the local replica.
+type Shard struct {
+	view     metadata.View
+	machine  *machine
+	group    *consensus.Group
+	openedAt time.Time
+}
+
+// RunWhileLeader calls lead for each term in which this node leads the shard, until ctx ends.
+func (s *Shard) RunWhileLeader(ctx context.Context, lead func(context.Context)) {
+	s.group.RunWhileLeader(ctx, lead)
+}
+
+// WaitUntil blocks until the shard's state satisfies isReady, and Read observes that state.
+func (s *Shard) WaitUntil(ctx context.Context, isReady func(*ShardState) bool) error {
+	for {
+		state, changed := s.machine.watchState()
+		if isReady(&state) {
+			return s.group.WaitForReadBarrier(ctx)
+		}
+		if err := notify.Wait(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForQueue blocks until the queue of id has no task, and can get no claim, with a lower anchor than id's.
+func (s *Shard) waitForQueue(ctx context.Context, id TaskID) (transport.Empty, error) {
+	return transport.Empty{}, s.WaitUntil(ctx, func(state *ShardState) bool {
+		// On any other node, the read barrier of WaitUntil redirects the caller.
+		return !s.group.GetStatus().IsLeader || min(state.Progress.Reported, state.QueueHeads[id.Queue]) >= id.Anchor
+	})
+}
+
+// Read calls read with a snapshot of the local replica, which includes every command that this node
+// has proposed successfully. The snapshot is valid during the call.
+func (s *Shard) Read(read func(*Snapshot)) error {
+	return s.group.ReadLocal(func(reader *consensus.Reader) error {
+		snapshot := s.machine.newSnapshot(reader)
+		read(snapshot)
+		return snapshot.err
+	})
+}
+
+func (s *Shard) proposeCommand(ctx context.Context, command []byte) (commandResult, error) {
+	// A command of a newer peer must not enter the log, where it would stop every replica.
+	if err := validateCommand(command); err != nil {
+		return commandResult{Rejection: err.Error()}, nil
+	}
+	if err := s.waitForReportBatch(ctx, command); err != nil {
+		return commandResult{}, err
+	}
+	return convertResult(s.group.Propose(ctx, command))
+}
+
+func (s *Shard) waitForReportBatch(ctx context.Context, command []byte) error {
+	memberCount := len(s.view.GetState().Members)
+	if memberCount < minBatchedMemberCount || commandKind(command[1]) != reportCommand ||
+		len(command) > maxBatchedReportSize || !s.group.GetStatus().IsLeader {
+		return nil
+	}
+	interval := min(time.Duration(memberCount)*batchIntervalPerMember, maxBatchInterval)
+	return host.Sleep(ctx, interval-time.Since(s.openedAt)%interval)
+}
+
+// convertResult returns the zero value for a proposal without a command.
+func convertResult(applied any, err error) (commandResult, error) {
+	result, _ := applied.(commandResult)
+	return result, err
+}
+
+func (s *Shard) proposeOwnCommand(
+	ctx context.Context, blocks consensus.AttachedRows, command []byte,
+) (commandResult, error) {
+	if err := ctx.Err(); err != nil {
+		return commandResult{}, err
+	}
+	return checkRejection(convertResult(s.group.ProposeWithRows(ctx, blocks, command)))
+}
+
+func checkRejection(result commandResult, err error) (commandResult, error) {
+	if result.Rejection != "" {
+		err = fmt.Errorf("the registry rejected the command: %s", result.Rejection)
+	}
+	return result, err
+}

@@ -1,0 +1,142 @@
+package registry
+
+import (
+	"cmp"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+)
+
+// Snapshot is a consistent view of one shard. It retains its first error, and after it behaves as if
+// empty. The function that supplied the snapshot returns that error.
+type Snapshot struct {
+	State      ShardState
+	machine    *machine
+	reader     *consensus.Reader
+	err        error
+	blocks     map[blockID][]byte
+	blockBytes int
+	// largeReads is notified once, when rowCount reaches minLargeReadRows.
+	largeReads notify.Signal
+	rowCount   int
+}
+
+// minLargeReadRows is above the number of buckets at the default retention, whose list clients poll.
+const minLargeReadRows = 1024
+
+func (s *Snapshot) countRows(count int) {
+	if s.rowCount += count; s.rowCount >= minLargeReadRows {
+		s.largeReads.NotifyOne()
+		s.largeReads = nil
+	}
+}
+
+// newSnapshot is safe for concurrent use.
+func (m *machine) newSnapshot(reader *consensus.Reader) *Snapshot {
+	snapshot := &Snapshot{machine: m, reader: reader}
+	if !snapshot.getValue(newKey(stateTable), &snapshot.State) {
+		snapshot.State = newShardState(m.shard, m.settings.Origin)
+	}
+	for queue := IndirectLinks + 1; queue < queueCount && snapshot.State.FormatVersion == baseVersion; queue++ {
+		snapshot.State.QueueHeads[queue] = noAnchor
+	}
+	return snapshot
+}
+
+func newShardState(shard model.Shard, origin model.Time) ShardState {
+	state := ShardState{FormatVersion: baseVersion, LinkCursor: origin}
+	state.Progress.Shard, state.Progress.Reported = shard, origin
+	for queue := range state.QueueHeads {
+		state.QueueHeads[queue] = noAnchor
+	}
+	state.updateProgress()
+	return state
+}
+
+func (s *ShardState) updateProgress() {
+	s.Progress.CompleteCursor = min(s.Progress.Reported, s.QueueHeads[CompleteClaims])
+	s.Progress.Cursor = min(s.Progress.Reported, s.LinkCursor)
+	for _, anchor := range s.QueueHeads {
+		s.Progress.Cursor = min(s.Progress.Cursor, anchor)
+	}
+}
+
+func (s *Snapshot) recordError(err error) { s.err = cmp.Or(s.err, err) }
+
+// getRow returns the value of rowKey, or nil if it is absent.
+func (s *Snapshot) getRow(rowKey key) []byte {
+	if s.err != nil {
+		return nil
+	}
+	value, err := s.reader.Get(rowKey)
+	s.recordError(err)
+	return value
+}
+
+// visitRows calls visit with the index and the value of each of count keys that exists. For many keys
+// it is several times faster than getRow. The value is valid only during the call.
+func (s *Snapshot) visitRows(count int, getKey func(index int) key, visit func(index int, value []byte)) {
+	s.countRows(count)
+	keys := make([][]byte, count)
+	for index := range keys {
+		keys[index] = getKey(index)
+	}
+	s.recordError(s.reader.VisitValues(keys, visit))
+}
+
+// getValue decodes the value of rowKey into destination, and reports whether the row exists.
+func (s *Snapshot) getValue(rowKey key, destination any) bool {
+	value := s.getRow(rowKey)
+	if value != nil {
+		s.decodeValue(value, destination)
+	}
+	return value != nil
+}
+
+func (s *Snapshot) decodeValue(value []byte, destination any) {
+	s.recordError(codec.Decode(value, destination))
+}
+
+// rowVisitor receives a key, without its table, and a value, both valid only during the call. It
+// returns whether to continue.
+type rowVisitor func(rowKey, value *decoder) bool
+
+func (s *Snapshot) scanRows(lower, upper key, visit rowVisitor) {
+	s.recordError(s.reader.Scan(lower, upper, s.adaptVisitor(visit)))
+}
+
+func (s *Snapshot) scanPrefix(prefix key, visit rowVisitor) {
+	s.scanRows(prefix, prefix.getEnd(), visit)
+}
+
+// scanSegments visits a list that is stored in segments, each under prefix and the index of its
+// first item. It starts with the segment that contains the item at index.
+func (s *Snapshot) scanSegments(prefix key, index uint64, visit func(firstIndex uint64, value *decoder) bool) {
+	upper := prefix.getEnd()
+	readIndex := func(rowKey *decoder) uint64 {
+		rowKey.readBytes(len(prefix) - 1)
+		return rowKey.readInteger()
+	}
+	if index > 0 {
+		s.recordError(s.reader.ScanReverse(prefix, prefix.addInteger(index+1),
+			s.adaptVisitor(func(rowKey, _ *decoder) bool {
+				index = readIndex(rowKey)
+				return false
+			})))
+	}
+	s.scanRows(prefix.addInteger(index), upper, func(rowKey, value *decoder) bool {
+		return visit(readIndex(rowKey), value)
+	})
+}
+
+func (s *Snapshot) adaptVisitor(visit rowVisitor) func(rowKey, value []byte) (bool, error) {
+	var keyDecoder, valueDecoder decoder
+	return func(rowKey, value []byte) (bool, error) {
+		s.countRows(1)
+		keyDecoder.data, valueDecoder.data = rowKey[1:], value
+		shouldContinue := s.err == nil && visit(&keyDecoder, &valueDecoder)
+		return shouldContinue, cmp.Or(keyDecoder.err, valueDecoder.err)
+	}
+}

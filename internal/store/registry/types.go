@@ -1,0 +1,219 @@
+package registry
+
+import (
+	"cmp"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+)
+
+// RecordKey identifies the record of one flow in one bucket.
+type RecordKey struct {
+	_ struct{} `cbor:",toarray"`
+	// Bucket is the start of the bucket.
+	Bucket      model.Time
+	Fingerprint model.Fingerprint
+}
+
+// Compare orders keys by bucket and then by fingerprint.
+func (k RecordKey) Compare(other RecordKey) int {
+	if k.Bucket != other.Bucket {
+		return cmp.Compare(k.Bucket, other.Bucket)
+	}
+	return k.Fingerprint.Compare(other.Fingerprint)
+}
+
+// Member identifies one trace of one record's group.
+type Member struct {
+	_      struct{} `cbor:",toarray"`
+	Record RecordKey
+	Trace  model.TraceKey
+}
+
+// Membership is a Member with its role.
+type Membership struct {
+	Member           Member
+	IsRepresentative bool
+	// StoredAt is the Addition.StoredAt of Member.
+	StoredAt model.Time
+}
+
+// Counts describes all traces of a flow in a bucket. It is final once the bucket is fully reported.
+type Counts struct {
+	_          struct{} `cbor:",toarray"`
+	TraceCount uint64
+	ErrorCount uint64
+	Durations  model.Histogram
+}
+
+// Header is the stored state of a record, apart from its counts and lists.
+type Header struct {
+	_              struct{} `cbor:",toarray"`
+	IsComplete     bool
+	Representative model.TraceKey
+	StoredAt       model.Time
+	// FirstSeen is Flow.FirstSeen at StoredAt.
+	FirstSeen model.Time
+	// SpanCount counts the spans of the representative.
+	SpanCount int
+	// MemberCount includes the representative.
+	MemberCount     int
+	UnresolvedCount int
+	IsTruncated     bool
+	// Shape is the encoded shape.Shape of the representative.
+	Shape []byte
+
+	location, shapeLocation Location
+	// task is the task in which the representative waits for the link worker.
+	task TaskID
+}
+
+// Detail selects which lists a read returns together with a Record. It affects only the number of
+// peer calls: the Visit methods of Client read whatever is missing.
+type Detail int8
+
+// Each level includes the previous one.
+const (
+	// WithoutCounts leaves Record.Counts zero, and no Visit method reads them later.
+	WithoutCounts Detail = iota - 1
+	HeaderOnly
+	WithMembers
+	WithTraces
+)
+
+// Record is a stored representative and its group at one moment.
+type Record struct {
+	Key RecordKey
+	Header
+	Counts Counts
+	// Prefetched is for the Visit methods of Client.
+	Prefetched Prefetched
+}
+
+// Prefetched holds a prefix of each list of a record. A trace above maxInlineTraceSize is empty.
+type Prefetched struct {
+	Members         []model.TraceKey
+	UnresolvedLinks []model.TraceID
+	Traces          [][]byte
+
+	traceLocations []Location
+}
+
+// representativeData is the window start and the TracesData protobuf of a record's representative.
+type representativeData struct {
+	_     struct{} `cbor:",toarray"`
+	Start model.Time
+	Data  []byte
+}
+
+// RecordQuery selects the records of a bucket whose fingerprints are at least From.
+type RecordQuery struct {
+	Bucket model.Time
+	From   model.Fingerprint
+	Detail Detail
+	// FirstPageSize limits the records of the first page, and the limit doubles with each page. With zero,
+	// only a page's size in bytes is limited.
+	FirstPageSize int
+}
+
+// Totals are the sums of one shard, over one bucket or over the life of the cluster.
+type Totals struct {
+	// TraceCount and ErrorCount count decided traces.
+	TraceCount uint64
+	ErrorCount uint64
+	// SpanCount counts span deliveries, including LateSpanCount.
+	SpanCount     uint64
+	LateSpanCount uint64
+	// CompleteCount and IncompleteCount count stored representatives.
+	CompleteCount   uint64
+	IncompleteCount uint64
+	// LinkedCount counts the members that are not representatives.
+	LinkedCount uint64
+	// UnresolvedCount is the sum of Header.UnresolvedCount. It decreases when a target joins its group.
+	UnresolvedCount int64
+	TruncatedCount  uint64
+}
+
+// Add adds other to t.
+func (t *Totals) Add(other Totals) {
+	t.TraceCount += other.TraceCount
+	t.ErrorCount += other.ErrorCount
+	t.SpanCount += other.SpanCount
+	t.LateSpanCount += other.LateSpanCount
+	t.CompleteCount += other.CompleteCount
+	t.IncompleteCount += other.IncompleteCount
+	t.LinkedCount += other.LinkedCount
+	t.UnresolvedCount += other.UnresolvedCount
+	t.TruncatedCount += other.TruncatedCount
+}
+
+// BucketSummary is one shard's part of a bucket.
+type BucketSummary struct {
+	Start  model.Time
+	Totals Totals
+	// BudgetedCount counts the members that are charged to model.Limits.MaxBucketLinkedTraces.
+	BudgetedCount int
+	// MayHaveLostSpans is true if this shard found data missing. See also Client.IsAffectedByLoss.
+	MayHaveLostSpans bool
+}
+
+// ShardState is the progress and the totals of one shard.
+type ShardState struct {
+	FormatVersion int
+	// Progress.Cursor holds the release of stream data. See also GetSealedTo.
+	Progress metadata.ShardProgress
+	// LinkCursor is the window start before which links are matched against the stored groups.
+	LinkCursor model.Time
+	// LinkVersion counts the applied values of LinkUpdate.
+	LinkVersion uint64
+	// QueueHeads holds the lowest Anchor in each queue, or the maximum time if the queue is empty.
+	QueueHeads     [queueCount]model.Time
+	NextTaskNumber uint64
+	// LastActivated holds the last task that LinkUpdate.Activated took from each queue.
+	LastActivated [queueCount]TaskID
+	// ProvisionalFrom is the start of the oldest bucket that has a provisional group, or zero.
+	ProvisionalFrom model.Time `cbor:",omitempty"`
+	// ProvisionalAnchor is the highest anchor with which a provisional group has taken a member.
+	ProvisionalAnchor model.Time `cbor:",omitempty"`
+	// FoldCount counts the times that the journal of claims was folded into the counts table.
+	FoldCount uint64
+	// NewestFoldedBucket is the last bucket that has rows in the counts table.
+	NewestFoldedBucket model.Time
+	// ExpiredBefore is the start of the oldest bucket that retention has not removed.
+	ExpiredBefore model.Time
+	// Totals includes expired buckets.
+	Totals Totals
+	// MemberCount counts the members whose index rows retention has not deleted.
+	MemberCount int
+	// NextSequence is the sequence of the next Addition.
+	NextSequence uint64
+	// ExportCursor is the highest value passed to Client.AdvanceExportCursor.
+	ExportCursor uint64
+}
+
+// ShardSummary is a consistent view of a shard's state and buckets.
+type ShardSummary struct {
+	ShardState
+	// Buckets is in ascending order. It omits buckets for which the shard has no content.
+	Buckets []BucketSummary
+}
+
+// Flow lists the buckets that have a record of a fingerprint. It expires with the last of them.
+type Flow struct {
+	_           struct{} `cbor:",toarray"`
+	Fingerprint model.Fingerprint
+	IsComplete  bool
+	// FirstSeen is the start of the first bucket, which may have expired.
+	FirstSeen model.Time
+	// Runs lists the maximal ranges of consecutive retained buckets, in ascending order.
+	Runs Runs
+}
+
+// Addition records that a trace became a readable member of a group.
+type Addition struct {
+	// Sequence numbers the additions of one shard consecutively from zero.
+	Sequence         uint64
+	Member           Member
+	IsRepresentative bool
+	StoredAt         model.Time
+}

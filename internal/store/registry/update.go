@@ -1,0 +1,135 @@
+package registry
+
+import (
+	"fmt"
+
+	"flowdedup/internal/platform/model"
+)
+
+// Growth adds stored traces, none of which is a member yet, to a group.
+type Growth struct {
+	_      struct{} `cbor:",toarray"`
+	Record RecordKey
+	Traces StoredTraces
+	// BudgetedCount is the number of Traces to add to BucketSummary.BudgetedCount.
+	BudgetedCount int
+	IsTruncated   bool
+}
+
+// LinkUpdate is an atomic change by the link worker. Its fields apply in order.
+type LinkUpdate struct {
+	// Version must equal ShardState.LinkVersion, which proves that the groups are as the worker read them.
+	Version uint64
+	// Activated lists the first tasks of a queue of representatives. See TaskID.GetActivatedID.
+	Activated []TaskID `cbor:",omitempty"`
+	Growths   []Growth `cbor:",omitempty"`
+	// Tasks are enqueued under new numbers.
+	Tasks       []Task            `cbor:",omitempty"`
+	Watches     []Watch           `cbor:",omitempty"`
+	Provisional ProvisionalUpdate `cbor:",omitempty"`
+	// Cursor raises ShardState.LinkCursor.
+	Cursor model.Time `cbor:",omitempty"`
+}
+
+// Outcome is the part of a Writer's work that commits last, atomically.
+type Outcome struct {
+	Links *LinkUpdate `cbor:",omitempty"`
+	// LossyBuckets lists the buckets in which to set MayHaveLostSpans.
+	LossyBuckets []model.Time `cbor:",omitempty"`
+	// Claims are enqueued under new numbers. They replace claims whose traces are large or have lost spans.
+	Claims []Task `cbor:",omitempty"`
+	// Finished lists the tasks to delete.
+	Finished []TaskID `cbor:",omitempty"`
+}
+
+// update follows the rows of an updateCommand.
+type update struct {
+	// Required lists the tasks that must exist.
+	Required []TaskID `cbor:",omitempty"`
+	Time     model.Time
+	// Representatives packs the members whose records the rows create, as appendMembers does.
+	Representatives []byte `cbor:",omitempty"`
+	// Created holds the totals of those records.
+	Created []BucketSummary `cbor:",omitempty"`
+	// ExtendedFlows lists those of the records whose flows have over maxReplicatedRuns runs, and are not in the rows.
+	ExtendedFlows []RecordKey `cbor:",omitempty"`
+	Outcome
+}
+
+// applyRows applies the body of an updateCommand: rows, an encoded update and the size of that update.
+func (m *machine) applyRows(body []byte) commandResult {
+	end := max(len(body)-integerSize, 0)
+	start := end - int(min((&decoder{data: body[end:]}).readInteger(), uint64(end)))
+	return applyBody(m, body[start:end], func(u update) commandResult { return m.applyUpdate(body[:start], u) })
+}
+
+func (m *machine) applyUpdate(rows []byte, body update) commandResult {
+	for _, id := range body.Required {
+		if m.getRow(id.getKey()) == nil {
+			return commandResult{Rejection: fmt.Sprintf("task %d is already finished", id.Number)}
+		}
+	}
+	if body.Links != nil && body.Links.Version != m.State.LinkVersion {
+		return commandResult{
+			Rejection: fmt.Sprintf("link version is %d, expected %d", body.Links.Version, m.State.LinkVersion),
+		}
+	}
+	m.putRows(rows)
+	m.extendFlows(body.ExtendedFlows)
+	if members := (&decoder{data: body.Representatives}).readMembers(); len(members) > 0 {
+		m.putTask(Task{ID: body.Required[0].getNextID(), Members: members})
+		m.appendAdditions(members, body.Time)
+	}
+	for _, bucket := range body.Created {
+		m.addTotals(bucket.Start, bucket.Totals)
+	}
+	if links := body.Links; links != nil {
+		m.State.LinkVersion++
+		m.activateTasks(links.Activated, body.Finished)
+		m.growGroups(links.Growths, body.Time)
+		for _, task := range links.Tasks {
+			m.enqueueTasks(task)
+		}
+		m.putWatches(links.Watches)
+		m.applyProvisionalUpdate(links.Provisional)
+		if links.Cursor > m.State.LinkCursor {
+			m.deleteRows(watchTable, model.TimeRange{From: m.State.LinkCursor, To: links.Cursor})
+			m.State.LinkCursor = links.Cursor
+		}
+	}
+	for _, bucket := range body.LossyBuckets {
+		m.editBucket(bucket).MayHaveLostSpans = true
+	}
+	for _, task := range body.Claims {
+		m.enqueueTasks(task)
+	}
+	m.deleteTasks(body.Finished)
+	if body.Links != nil {
+		m.deleteProvisionalGroups()
+	}
+	return commandResult{}
+}
+
+func (m *machine) putRows(data []byte) {
+	rows := decoder{data: data}
+	for rows.hasMore() {
+		keySize, valueSize := int(rows.readVarint()), int(rows.readVarint())
+		m.batch.Set(rows.readBytes(keySize), rows.readBytes(valueSize))
+	}
+	m.recordError(rows.err)
+}
+
+// addRecord adds a new record to Representatives and Created. Records must be in bucket order.
+func (u *update) addRecord(record *Record) {
+	u.Representatives = key(u.Representatives).addRecord(record.Key).addTrace(record.Representative)
+	if len(u.Created) == 0 || u.Created[len(u.Created)-1].Start != record.Key.Bucket {
+		u.Created = append(u.Created, BucketSummary{Start: record.Key.Bucket})
+	}
+	totals := &u.Created[len(u.Created)-1].Totals
+	totals.UnresolvedCount += int64(record.UnresolvedCount)
+	if record.IsComplete {
+		totals.CompleteCount++
+	} else {
+		totals.IncompleteCount++
+	}
+}

@@ -1,0 +1,162 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
+)
+
+// maxRowsSize is the size in bytes at which rows continue in another command. It bounds the time for
+// which one worker's traces delay the commands of another.
+const maxRowsSize = 1 << 20
+
+// Representative is the stored trace of a winning claim.
+type Representative struct {
+	Record     RecordKey
+	Trace      StoredTrace
+	IsComplete bool
+	SpanCount  int
+	// LinkTargets and Shape are not retained.
+	LinkTargets []model.TraceID
+	Shape       []byte
+}
+
+// rowBuffer collects rows as the beginnings of commands of kind updateCommand.
+type rowBuffer struct {
+	full    [][]byte
+	current []byte
+	// isAtomic keeps all further rows in current.
+	isAtomic bool
+}
+
+func (b *rowBuffer) addRow(rowKey key, value []byte) {
+	if !b.isAtomic && len(b.current)+len(rowKey)+len(value) > maxRowsSize {
+		b.full = append(b.full, b.current)
+		b.current = append(make([]byte, 0, maxRowsSize+blockSize), formatVersion, byte(updateCommand))
+	}
+	b.current = growByDoubling(b.current, 2*integerSize+len(rowKey)+len(value))
+	b.current = append(append(appendVarints(b.current, uint64(len(rowKey)), uint64(len(value))), rowKey...), value...)
+}
+
+// Writer prepares the rows for one batch of tasks on the leader, so that the replicas only copy them.
+// Nothing that it writes is readable before Commit. It must be discarded after Commit or an error.
+type Writer struct {
+	shard          *Shard
+	required       []TaskID
+	rows           rowBuffer
+	blocks         blockBuffer
+	traces, shapes packWriter
+	records        []*Record
+}
+
+// NewWriter returns a Writer for traces that opened at or before newestStart. Its commands fail
+// unless the required tasks exist, so of two writers for the same task, only one takes effect.
+func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
+	w := &Writer{shard: s, required: required, rows: rowBuffer{current: []byte{formatVersion, byte(updateCommand)}}}
+	w.traces, w.shapes = newPackWriter(&w.blocks, newestStart), newPackWriter(&w.blocks, newestStart)
+	return w
+}
+
+// PutTrace copies the link targets and the TracesData of a trace, and returns their location.
+func (w *Writer) PutTrace(linkTargets []model.TraceID, data []byte) Location {
+	return w.traces.writeContent(linkTargets, data)
+}
+
+// ExtendTrace appends data to the trace at location, which is the writer's last, and flushes the writer.
+func (w *Writer) ExtendTrace(ctx context.Context, location *Location, data []byte) error {
+	for part := range slices.Chunk(data, maxRowsSize) {
+		w.traces.writeBytes(part)
+		if err := w.Flush(ctx); err != nil {
+			return err
+		}
+	}
+	location.size += len(data)
+	return nil
+}
+
+// PutRepresentative adds the record of a claim that is in one of the writer's required tasks.
+func (w *Writer) PutRepresentative(r Representative) {
+	for _, target := range r.LinkTargets {
+		w.rows.addRow(getUnresolvedKey(r.Record, target), key{}.addInteger(1))
+	}
+	w.records = append(w.records, &Record{Key: r.Record, Header: Header{
+		IsComplete: r.IsComplete, Representative: r.Trace.TraceKey, SpanCount: r.SpanCount,
+		MemberCount: 1, UnresolvedCount: len(r.LinkTargets),
+		location: r.Trace.Location, shapeLocation: w.shapes.writeContent(nil, r.Shape), task: w.required[0].getNextID(),
+	}})
+}
+
+// Flush proposes the full commands, which bounds the writer's memory.
+func (w *Writer) Flush(ctx context.Context) error {
+	for _, blocks := range w.blocks.full {
+		if _, err := w.shard.proposeOwnCommand(ctx, blocks, nil); err != nil {
+			return err
+		}
+	}
+	for _, rows := range w.rows.full {
+		if err := w.proposeRows(ctx, rows, &update{}); err != nil {
+			return err
+		}
+	}
+	w.blocks.full, w.rows.full = nil, nil
+	return nil
+}
+
+// Commit atomically creates the records and applies outcome. It fails if outcome.Links has an old version.
+func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
+	w.traces.finishBlock()
+	w.shapes.finishBlock()
+	if err := w.Flush(ctx); err != nil {
+		return err
+	}
+	body := &update{Time: w.shard.view.GetTime(), Outcome: outcome}
+	if len(w.records) > 0 {
+		if err := w.shard.Read(func(snapshot *Snapshot) { w.addRecordRows(snapshot, body) }); err != nil {
+			return err
+		}
+	}
+	return w.proposeRows(ctx, w.rows.current, body)
+}
+
+func (w *Writer) addRecordRows(snapshot *Snapshot, body *update) {
+	const typicalRecordSize = 400
+	w.rows.isAtomic, w.rows.current = true, slices.Grow(w.rows.current, len(w.records)*typicalRecordSize)
+	slices.SortFunc(w.records, func(a, b *Record) int { return a.Key.Compare(b.Key) })
+	flows := snapshot.loadFlows(w.records)
+	body.Representatives = make([]byte, 0, len(w.records)*memberSize)
+	// Each table gets its own pass, because Pebble inserts adjacent keys faster.
+	for _, record := range w.records {
+		flow := flows[record.Key.Fingerprint]
+		flow.addBucket(snapshot.machine.settings.GetBucket(record.Key.Bucket))
+		record.StoredAt, record.FirstSeen = body.Time, flow.FirstSeen
+		if len(flow.Runs) <= maxReplicatedRuns {
+			w.rows.addRow(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
+		} else {
+			body.ExtendedFlows = append(body.ExtendedFlows, record.Key)
+		}
+		body.addRecord(record)
+	}
+	var row []byte
+	for _, record := range w.records {
+		row = appendHeader(row[:0], &record.Header)
+		w.rows.addRow(newKey(headerTable).addRecord(record.Key), row)
+	}
+	for _, record := range w.records {
+		row = appendIndexEntry(row[:0], indexEntry{
+			start: record.Representative.Start, isRepresentative: true, storedAt: body.Time, location: record.location,
+		})
+		w.rows.addRow(getIndexKey(record.Key, record.Representative.ID), row)
+	}
+}
+
+func (w *Writer) proposeRows(ctx context.Context, rows []byte, body *update) error {
+	body.Required = w.required
+	encoded := codec.Encode(body)
+	command := key(append(rows, encoded...)).addInteger(uint64(len(encoded)))
+	_, err := w.shard.proposeOwnCommand(ctx, w.blocks.current, command)
+	w.blocks.current = consensus.AttachedRows{}
+	return err
+}

@@ -1,0 +1,261 @@
+package epochlog
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
+)
+
+// An index file is a header followed by its sections: the record locations, the service names and
+// the runs of each partition. Integers are little-endian.
+//
+//	header:   checksum (4) | version (1) | log size (8) | rules version (8) |
+//	          for each section: end offset (4) and checksum (4)
+//	location: offset (8) | size (4) | checksum (4)
+//
+// The header's checksum covers the Key and the rest of the header.
+const (
+	indexVersion       = 3
+	indexVersionOffset = 4
+	sectionTableOffset = 21
+	sectionEntrySize   = 8
+	locationSize       = 16
+
+	locationSection       = 0
+	serviceSection        = 1
+	firstPartitionSection = 2
+)
+
+// Derivation identifies the inputs of an index. Indexes with equal derivations are identical.
+type Derivation struct {
+	Key
+	LogSize        int64
+	RulesVersion   uint64
+	PartitionCount int
+}
+
+func (d Derivation) getHeaderSize() int {
+	return sectionTableOffset + (firstPartitionSection+d.PartitionCount)*sectionEntrySize
+}
+
+// Index is an index file that is open for reading. It is safe for concurrent use.
+type Index struct {
+	inputFile
+	header []byte
+}
+
+// WriteIndex durably stores the result of IndexBuilder.Encode or Index.ReadAll.
+func (s *Store) WriteIndex(key Key, encoded []byte) error {
+	return s.replaceFile(File{key, IndexFile}, func(output vfs.File) error { return s.writeInChunks(output, encoded) })
+}
+
+// UseIndex passes an index to use, until whose return it is open. It returns ErrMissing for a file
+// with another derivation.
+func (s *Store) UseIndex(expected Derivation, use func(Index) error) error {
+	index, actual, err := s.openIndex(expected.Key, expected.PartitionCount)
+	if err != nil {
+		return err
+	}
+	defer index.close()
+	if actual != expected {
+		return fmt.Errorf("%w: index of %v is for log size %d and rules version %d, expected %d and %d", ErrMissing,
+			expected.Key, actual.LogSize, actual.RulesVersion, expected.LogSize, expected.RulesVersion)
+	}
+	return use(index)
+}
+
+// GetIndexedLogSize returns the log size from which the index of key was derived.
+func (s *Store) GetIndexedLogSize(key Key, partitionCount int) (int64, error) {
+	index, derivation, err := s.openIndex(key, partitionCount)
+	if err == nil {
+		index.close()
+	}
+	return derivation.LogSize, err
+}
+
+func (s *Store) openIndex(key Key, partitionCount int) (index Index, derivation Derivation, err error) {
+	derivation = Derivation{Key: key, PartitionCount: partitionCount}
+	index, isCached := s.recentIndexes.findIndex(key)
+	if !isCached {
+		if index, err = s.openIndexFile(key, derivation.getHeaderSize()); err != nil {
+			return Index{}, Derivation{}, err
+		}
+	}
+	derivation.LogSize = int64(binary.LittleEndian.Uint64(index.header[5:]))
+	derivation.RulesVersion = index.getRulesVersion()
+	return index, derivation, nil
+}
+
+func (s *Store) openIndexFile(key Key, headerSize int) (Index, error) {
+	input, err := s.openFile(File{key, IndexFile}, vfs.RandomReadsOption)
+	if err != nil {
+		return Index{}, err
+	}
+	header := make([]byte, headerSize)
+	if err = input.readAt(header, 0); err == nil {
+		err = verifyIndexHeader(key, header)
+	}
+	if err != nil {
+		input.close()
+		return Index{}, err
+	}
+	return Index{inputFile: input, header: header}, nil
+}
+
+func verifyIndexHeader(key Key, header []byte) error {
+	if binary.LittleEndian.Uint32(header) != computeHeaderChecksum(key, header) {
+		return fmt.Errorf("%w: invalid index header of %v", ErrMissing, key)
+	}
+	return checkVersion(header[indexVersionOffset], indexVersion)
+}
+
+func computeHeaderChecksum(key Key, header []byte) uint32 {
+	return updateChecksum(key.getChecksumSeed(0), header[checksumSize:])
+}
+
+// setIndexHeader fills the header of encoded, whose sections end at sectionEnds.
+func setIndexHeader(encoded []byte, derivation Derivation, sectionEnds []int) {
+	header := encoded[:derivation.getHeaderSize()]
+	header[indexVersionOffset] = indexVersion
+	binary.LittleEndian.PutUint64(header[5:], uint64(derivation.LogSize))
+	binary.LittleEndian.PutUint64(header[13:], derivation.RulesVersion)
+	start := len(header)
+	for section, end := range sectionEnds {
+		entry := header[sectionTableOffset+section*sectionEntrySize:]
+		binary.LittleEndian.PutUint32(entry, uint32(end))
+		binary.LittleEndian.PutUint32(entry[4:], updateChecksum(0, encoded[start:end]))
+		start = end
+	}
+	binary.LittleEndian.PutUint32(header, computeHeaderChecksum(derivation.Key, header))
+}
+
+// ReadRuns returns the concatenated runs of partitions, in memory from bufferpool, and the size of
+// each partition's.
+func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int, err error) {
+	totalSize := 0
+	for _, partition := range partitions {
+		start, end, _ := x.getSection(firstPartitionSection + int(partition))
+		sizes = append(sizes, end-start)
+		totalSize += end - start
+	}
+	runs = bufferpool.Get(totalSize)[:0]
+	for _, partition := range partitions {
+		if runs, err = x.appendSection(runs, firstPartitionSection+int(partition)); err != nil {
+			return nil, nil, err
+		}
+	}
+	if x.header[indexVersionOffset] < indexVersion {
+		return x.convertRuns(runs, sizes)
+	}
+	return runs, sizes, nil
+}
+
+// convertRuns converts the result of ReadRuns for an index of an earlier version. Such an index cannot
+// be derived again instead, because an index outlives its log.
+func (x Index) convertRuns(runs []byte, sizes []int) ([]byte, []int, error) {
+	defer bufferpool.Put(runs)
+	// The low bit of model.EpochRules.GetVersion is set if the epoch has previous rules.
+	layout := []summary.Layout{summary.SingleLabel, summary.DualLabel}[x.getRulesVersion()%2]
+	var writer summary.SectionWriter
+	appendRuns := writer.AppendVersion2Runs
+	if x.header[indexVersionOffset] == 1 {
+		services, err := x.readServices()
+		if err != nil {
+			return nil, nil, err
+		}
+		hashes := map[summary.ServiceHash]summary.ServiceHash{}
+		for _, service := range services {
+			hashes[service.Hash] = summary.NewService(service.Name).Hash
+		}
+		appendRuns = func(runs []byte, layout summary.Layout) { writer.AppendVersion1Runs(runs, layout, hashes) }
+	}
+	for index, size := range sizes {
+		start := len(writer.Output)
+		writer.BeginSection()
+		appendRuns(runs[:size], layout)
+		runs, sizes[index] = runs[size:], len(writer.Output)-start
+	}
+	return writer.Output, sizes, nil
+}
+
+func (x Index) getRulesVersion() uint64 { return binary.LittleEndian.Uint64(x.header[13:]) }
+
+// ListRecordLocations returns the location of each record, indexed by ordinal.
+func (x Index) ListRecordLocations() ([]RecordLocation, error) {
+	section, err := x.appendSection(nil, locationSection)
+	defer bufferpool.Put(section)
+	locations := make([]RecordLocation, len(section)/locationSize)
+	for ordinal := range locations {
+		entry := section[ordinal*locationSize:]
+		locations[ordinal] = RecordLocation{
+			Offset:   int64(binary.LittleEndian.Uint64(entry)),
+			Size:     binary.LittleEndian.Uint32(entry[8:]),
+			Checksum: binary.LittleEndian.Uint32(entry[12:]),
+		}
+	}
+	return locations, err
+}
+
+func appendLocation(section []byte, location RecordLocation) []byte {
+	section = binary.LittleEndian.AppendUint64(section, uint64(location.Offset))
+	section = binary.LittleEndian.AppendUint32(section, location.Size)
+	return binary.LittleEndian.AppendUint32(section, location.Checksum)
+}
+
+// ListServices returns the services that the runs refer to.
+func (x Index) ListServices() ([]summary.Service, error) {
+	services, err := x.readServices()
+	for index, service := range services {
+		services[index] = summary.NewService(service.Name) // Version 1 stores shorter hashes.
+	}
+	return services, err
+}
+
+func (x Index) readServices() ([]summary.Service, error) {
+	section, err := x.appendSection(nil, serviceSection)
+	defer bufferpool.Put(section)
+	var services []summary.Service
+	if err == nil {
+		err = codec.Decode(section, &services)
+	}
+	return services, err
+}
+
+// ReadAll verifies and returns the whole file, in memory from bufferpool.
+func (x Index) ReadAll() (encoded []byte, err error) {
+	encoded = bufferpool.Append(nil, x.header)
+	for section := 0; err == nil && section < (len(x.header)-sectionTableOffset)/sectionEntrySize; section++ {
+		encoded, err = x.appendSection(encoded, section)
+	}
+	return encoded, err
+}
+
+func (x Index) getSection(section int) (start, end int, checksum uint32) {
+	entryOffset := sectionTableOffset + section*sectionEntrySize
+	start = len(x.header)
+	if section > 0 {
+		start = int(binary.LittleEndian.Uint32(x.header[entryOffset-sectionEntrySize:]))
+	}
+	entry := x.header[entryOffset:]
+	return start, int(binary.LittleEndian.Uint32(entry)), binary.LittleEndian.Uint32(entry[4:])
+}
+
+// appendSection leaves the content of destination unchanged if it fails.
+func (x Index) appendSection(destination []byte, section int) ([]byte, error) {
+	start, end, checksum := x.getSection(section)
+	oldLength := len(destination)
+	destination = bufferpool.Resize(destination, oldLength+end-start)
+	if err := x.readAt(destination[oldLength:], int64(start)); err != nil {
+		return destination[:oldLength], err
+	}
+	if updateChecksum(0, destination[oldLength:]) != checksum {
+		return destination[:oldLength], fmt.Errorf("%w: invalid index section %d of %v", ErrMissing, section, x.key)
+	}
+	return destination, nil
+}

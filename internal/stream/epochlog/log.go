@@ -1,0 +1,144 @@
+package epochlog
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
+)
+
+// UseRequest passes the decompressed request at location in the log of key to use. The request is
+// valid until use returns.
+func (s *Store) UseRequest(key Key, location RecordLocation, use func(request []byte) error) error {
+	log, err := s.openFile(File{key, LogFile})
+	if err != nil {
+		return err
+	}
+	defer log.close()
+	host.EnableDirectIO(log.file)
+	start := alignDown(location.Offset)
+	pages, buffer := getAlignedBuffer(int(alignUp(location.Offset+int64(location.Size)) - start))
+	defer bufferpool.Put(buffer)
+	if err := log.readAt(pages, start); err != nil {
+		return err
+	}
+	encoded := pages[location.Offset-start:][:location.Size]
+	if !isRecordIntact(encoded, location) {
+		return fmt.Errorf("%w: invalid record at offset %d of %v", ErrMissing, location.Offset, key)
+	}
+	return decodeRecord(encoded).useRequest(use)
+}
+
+// ReadBlocks returns the consecutive intact blocks that start in [offset, end), with their padding,
+// in memory from bufferpool. It fails only if it cannot read the first one.
+func (s *Store) ReadBlocks(key Key, offset, end int64) ([]byte, error) {
+	var blocks []byte
+	err := s.visitBlocks(key, offset, end, func(_ int64, block Block) error {
+		start := len(blocks)
+		blocks = bufferpool.Resize(blocks, start+int(block.GetPaddedSize()))
+		clear(blocks[start+copy(blocks[start:], block):])
+		return nil
+	})
+	if len(blocks) == 0 {
+		return nil, err
+	}
+	return blocks, nil
+}
+
+// visitBlocks verifies and visits the blocks that start in [offset, end), until the first error.
+func (s *Store) visitBlocks(key Key, offset, end int64, visit func(offset int64, block Block) error) error {
+	log, err := s.openFile(File{key, LogFile})
+	if err != nil {
+		return err
+	}
+	defer log.close()
+	var block Block
+	defer func() { bufferpool.Put(block) }()
+	for ; offset < end; offset += block.GetPaddedSize() {
+		var header [blockHeaderSize]byte
+		if err := log.readAt(header[:], offset); err != nil {
+			return err
+		}
+		size := getBlockSize(header[:])
+		if size > maxBlockSize {
+			size = 0 // Verify rejects an empty block.
+		}
+		block = bufferpool.Resize(block[:0], size)
+		if err := log.readAt(block, offset); err != nil {
+			return err
+		}
+		if err := block.Verify(key, offset); err != nil {
+			return err
+		}
+		if err := visit(offset, block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// MeasureLog returns the size of the intact blocks at the start of the log of key, which is zero if
+// there is no such file. It syncs them, because a killed process may not have.
+func (s *Store) MeasureLog(key Key) (int64, error) {
+	var size int64
+	err := s.visitBlocks(key, 0, math.MaxInt64, func(offset int64, block Block) error {
+		size = offset + block.GetPaddedSize()
+		return nil
+	})
+	if !errors.Is(err, ErrMissing) {
+		return 0, err
+	}
+	if size == 0 {
+		return 0, nil
+	}
+	return size, s.syncLog(key)
+}
+
+func (s *Store) syncLog(key Key) error {
+	log, err := s.openFile(File{key, LogFile})
+	if err != nil {
+		return err
+	}
+	defer log.close()
+	return s.health.trackWrite(log.file.Sync)
+}
+
+// RestoreLog replaces the log of key with size bytes that it gets from successive calls of
+// readBlocks, which returns what ReadBlocks returns for any copy.
+func (s *Store) RestoreLog(key Key, size int64, readBlocks func(offset int64) ([]byte, error)) error {
+	return s.replaceFile(File{key, LogFile}, func(output vfs.File) error {
+		for offset := int64(0); offset < size; {
+			blocks, err := readBlocks(offset)
+			if err != nil {
+				return err
+			}
+			if !areBlocksIntact(key, offset, blocks) {
+				return fmt.Errorf("blocks at offset %d of %v were damaged in transit", offset, key)
+			}
+			if err := s.writeDurably(output, blocks); err != nil {
+				return err
+			}
+			offset += int64(len(blocks))
+			bufferpool.Put(blocks)
+		}
+		return nil
+	})
+}
+
+func areBlocksIntact(key Key, offset int64, blocks []byte) bool {
+	for len(blocks) >= blockAlignment {
+		block := Block(blocks[:min(getBlockSize(blocks), len(blocks))])
+		paddedSize := block.GetPaddedSize()
+		if block.Verify(key, offset) != nil || paddedSize > int64(len(blocks)) {
+			return false
+		}
+		if blocks, offset = blocks[paddedSize:], offset+paddedSize; len(blocks) == 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,275 @@
+// Package epochlog stores one node's copies of streams: for each epoch that has records, a log
+// file of requests and an index file of their summaries.
+//
+// Every read verifies a checksum that is bound to the stream and the epoch. A caller that knows an
+// epoch's log size can therefore use a disk of unknown age: it gets the right bytes or ErrMissing.
+package epochlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/priority"
+)
+
+const (
+	formatVersion = 1
+	// cancellationVersion is the block version that added cancellations. Only they carry it.
+	cancellationVersion = 2
+)
+
+// writeChunkSize bounds the bytes of an index that precede a commit in the disk's queue.
+const writeChunkSize = 512 << 10
+
+// ErrMissing means that the disk works but lacks the data or holds a damaged copy.
+var ErrMissing = errors.New("data is missing or damaged")
+
+// Key identifies one epoch of one stream.
+type Key struct {
+	Stream model.StreamID
+	Epoch  model.Epoch
+}
+
+func (k Key) String() string { return fmt.Sprintf("stream %d epoch %d", k.Stream, k.Epoch) }
+
+func (k Key) getChecksumSeed(offset int64) uint32 {
+	seed := binary.LittleEndian.AppendUint32(make([]byte, 0, 20), uint32(k.Stream))
+	seed = binary.LittleEndian.AppendUint64(seed, uint64(k.Epoch))
+	return updateChecksum(0, binary.LittleEndian.AppendUint64(seed, uint64(offset)))
+}
+
+// FileKind is a file name extension.
+type FileKind string
+
+// The kinds of file. Temporary files have another extension.
+const (
+	LogFile   FileKind = "log"
+	IndexFile FileKind = "index"
+)
+
+// File names a file of the store: STREAM-EPOCH.KIND.
+type File struct {
+	Key
+	Kind FileKind
+}
+
+// Store is a directory of log and index files. It is safe for concurrent use.
+type Store struct {
+	disk          vfs.FS
+	directory     string
+	gate          *priority.Gate
+	health        healthTracker
+	recentIndexes indexCache
+
+	abandonedFiles  sync.Map // set of File
+	lastTemporaryID atomic.Uint64
+	storedBytes     atomic.Int64
+	writtenBytes    atomic.Int64
+}
+
+// Open creates directory if necessary and removes the temporary files of earlier processes.
+func Open(disk vfs.FS, directory string, gate *priority.Gate) (*Store, error) {
+	s := &Store{disk: disk, directory: directory, gate: gate}
+	if err := disk.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := host.SyncDirectory(s.disk, disk.PathDir(directory)); err != nil {
+		return nil, err
+	}
+	files, err := s.ListFiles()
+	for _, file := range files {
+		s.storedBytes.Add(s.GetFileSize(file))
+		if file.Kind != LogFile && file.Kind != IndexFile {
+			err = errors.Join(err, s.RemoveFile(file))
+		}
+	}
+	return s, err
+}
+
+// GetStoredBytes returns the total size of the files.
+func (s *Store) GetStoredBytes() int64 { return s.storedBytes.Load() }
+
+// GetWrittenBytes returns the number of bytes written since Open.
+func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
+
+// ListFiles returns the store's files in no particular order.
+func (s *Store) ListFiles() ([]File, error) {
+	names, err := s.disk.List(s.directory)
+	files := make([]File, 0, len(names))
+	for _, name := range names {
+		base, kind, _ := strings.Cut(name, ".")
+		streamText, epochText, _ := strings.Cut(base, "-")
+		stream, streamErr := strconv.ParseUint(streamText, 10, 32)
+		epoch, epochErr := strconv.ParseInt(epochText, 10, 64)
+		if streamErr == nil && epochErr == nil {
+			files = append(files, File{Key{model.StreamID(stream), model.Epoch(epoch)}, FileKind(kind)})
+		}
+	}
+	return files, err
+}
+
+// GetFileSize returns the size of file, or 0 if it cannot be determined.
+func (s *Store) GetFileSize(file File) int64 {
+	info, err := s.disk.Stat(s.getPath(file))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+// RemoveFile deletes file.
+func (s *Store) RemoveFile(file File) error {
+	s.recentIndexes.removeFile(file)
+	size := s.GetFileSize(file)
+	if err := s.disk.Remove(s.getPath(file)); err != nil {
+		return err
+	}
+	s.storedBytes.Add(-size)
+	return nil
+}
+
+func (s *Store) getPath(file File) string {
+	return s.disk.PathJoin(s.directory, fmt.Sprintf("%d-%d.%s", file.Stream, file.Epoch, file.Kind))
+}
+
+func (s *Store) createFile(file File) (output vfs.File, err error) {
+	err = s.health.trackWrite(func() error {
+		if output, err = s.disk.Create(s.getPath(file), vfs.WriteCategoryUnspecified); err == nil {
+			host.EnableDirectIO(output)
+		}
+		return err
+	})
+	return output, err
+}
+
+// writeDurably appends data to output, padded with zeros to blockAlignment, and syncs it. It may
+// overwrite the spare capacity of data.
+func (s *Store) writeDurably(output vfs.File, data []byte) error {
+	padded, paddedSize := data, int(alignUp(int64(len(data))))
+	if cap(data) < paddedSize || getMisalignment(data) != 0 {
+		var buffer []byte
+		padded, buffer = getAlignedBuffer(paddedSize)
+		defer bufferpool.Put(buffer)
+		copy(padded, data)
+	}
+	clear(padded[len(data):paddedSize])
+	return s.health.trackWrite(func() error {
+		if err := s.writeBytes(output, padded[:paddedSize]); err != nil {
+			return err
+		}
+		return output.SyncData()
+	})
+}
+
+// writeInChunks is writeDurably, but lets commits use the disk and the processor after every writeChunkSize bytes.
+func (s *Store) writeInChunks(output vfs.File, data []byte) error {
+	for ; len(data) > writeChunkSize && getMisalignment(data) == 0; data = data[writeChunkSize:] {
+		// Health.WriteLatency covers synced writes only.
+		if err := s.health.trackOperation(func() error { return s.writeBytes(output, data[:writeChunkSize]) }); err != nil {
+			return err
+		}
+		s.gate.YieldToCommits()
+	}
+	return s.writeDurably(output, data)
+}
+
+func (s *Store) writeBytes(output vfs.File, data []byte) error {
+	count, err := output.Write(data)
+	s.storedBytes.Add(int64(count))
+	s.writtenBytes.Add(int64(count))
+	return err
+}
+
+// replaceFile atomically and durably sets the content of file to what fill writes with writeDurably.
+func (s *Store) replaceFile(file File, fill func(output vfs.File) error) error {
+	temporary := File{file.Key, FileKind(fmt.Sprint("tmp", s.lastTemporaryID.Add(1)))}
+	output, err := s.createFile(temporary)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(fill(output), output.Close()); err == nil {
+		err = s.health.trackWrite(func() error {
+			s.recentIndexes.removeFile(file)
+			replacedSize := s.GetFileSize(file)
+			if err := s.disk.Rename(s.getPath(temporary), s.getPath(file)); err != nil {
+				return err
+			}
+			s.storedBytes.Add(-replacedSize)
+			return host.SyncDirectory(s.disk, s.directory)
+		})
+	}
+	if err != nil {
+		s.abandonedFiles.Store(temporary, nil)
+		s.RemoveAbandonedFiles()
+	}
+	return err
+}
+
+// RemoveAbandonedFiles tries to remove the temporary files of failed writes.
+func (s *Store) RemoveAbandonedFiles() {
+	for key := range s.abandonedFiles.Range {
+		file, _ := key.(File)
+		if err := s.RemoveFile(file); err == nil || errors.Is(err, fs.ErrNotExist) {
+			s.abandonedFiles.Delete(file)
+		}
+	}
+}
+
+// inputFile reports an absent or short file as ErrMissing.
+type inputFile struct {
+	store   *Store
+	key     Key
+	content io.ReaderAt
+	// file is nil if content is in memory.
+	file vfs.File
+}
+
+func (s *Store) openFile(file File, options ...vfs.OpenOption) (inputFile, error) {
+	defer s.health.endOperation(s.health.beginOperation())
+	opened, err := s.disk.Open(s.getPath(file), options...)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: no %s file for %v", ErrMissing, file.Kind, file.Key)
+	}
+	return inputFile{store: s, key: file.Key, content: opened, file: opened}, err
+}
+
+func (f inputFile) readAt(destination []byte, offset int64) error {
+	if len(destination) == 0 {
+		return nil
+	}
+	defer f.store.health.endOperation(f.store.health.beginOperation())
+	count, err := f.content.ReadAt(destination, offset)
+	switch {
+	case count == len(destination):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: file of %v ends before offset %d", ErrMissing, f.key, offset+int64(len(destination)))
+	default:
+		return err
+	}
+}
+
+func (f inputFile) close() {
+	if f.file != nil {
+		_ = f.file.Close()
+	}
+}
+
+func checkVersion(version, maxVersion byte) error {
+	if version == 0 || version > maxVersion {
+		return fmt.Errorf("stream format version %d is not supported: this build reads version %d", version, maxVersion)
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/testkit/loadgen"
+)
+
+// checkRecords compares the final state of this shard's records with outcomes and adds them to v.ledger.
+func (v *verifier) checkRecords(outcomes outcomeTable) {
+	for _, bucket := range v.listBuckets() {
+		v.checkDeadlines(bucket)
+		for _, record := range bucket.records {
+			if record.bucketMs != bucket.startMs || v.timing.getBucketStart(record.windowStartMs) != bucket.startMs {
+				v.addRecordViolation(RuleTime, record, "it is listed in bucket %s", formatTime(bucket.startMs))
+			}
+			if len(record.members) > 0 {
+				v.checkRecord(record, outcomes)
+			}
+		}
+	}
+}
+
+func (v *verifier) checkRecord(record *observedRecord, outcomes outcomeTable) {
+	representative := record.members[0]
+	stored := StoredFlow{
+		BucketMs: record.bucketMs, OccurrenceCount: record.occurrenceCount,
+		Fingerprint: record.fingerprint, TraceID: record.traceID,
+	}
+	isMarkedCorrectly := false
+	for _, spans := range v.checkMember(record, 0, outcomes) {
+		shape := v.getShape(representative.trace, spans)
+		stored.Shapes = append(stored.Shapes, shape.hash)
+		isMarkedCorrectly = isMarkedCorrectly || shape.isComplete == record.isComplete
+	}
+	if !isMarkedCorrectly {
+		v.addRecordViolation(RuleIdentity, record, "expected complete to be %t", !record.isComplete)
+	}
+	for index := 1; index < len(record.members); index++ {
+		v.checkMember(record, index, outcomes)
+	}
+	v.checkGroup(record, outcomes)
+	v.ledger.Stored = append(v.ledger.Stored, stored)
+	totals := &v.ledger.Totals
+	totals.Records++
+	totals.LinkedTraces += int64(len(record.members) - 1)
+	if representative.spans&rootSpan != 0 && v.workload.IsOnceOnly(representative.trace) {
+		totals.OnceOnlyRecords++
+	}
+}
+
+// sealingSlackMs is the time allowed between storing a bucket's last incomplete shape and sealing it.
+const sealingSlackMs = 10_000
+
+// checkDeadlines checks P2's deadline for the complete records of bucket and for its sealing.
+func (v *verifier) checkDeadlines(bucket *observedBucket) {
+	totals := &v.ledger.Totals
+	endMs := bucket.startMs + v.timing.bucket
+	isOverdue := func(timeMs int64) bool {
+		return v.config.Deadline > 0 && timeMs > endMs+v.config.Deadline.Milliseconds()
+	}
+	isDelayedByIncompleteShapes := false
+	for _, record := range bucket.records {
+		if !record.isComplete {
+			isDelayedByIncompleteShapes = isDelayedByIncompleteShapes || isOverdue(record.storedAtMs+sealingSlackMs)
+			continue
+		}
+		totals.MaxStoreDelayMs = max(totals.MaxStoreDelayMs, record.storedAtMs-endMs)
+		if isOverdue(record.storedAtMs) {
+			v.addRecordViolation(RuleCoverage, record, "stored %d ms after its bucket closed", record.storedAtMs-endMs)
+		}
+	}
+	totals.MaxSealDelayMs = max(totals.MaxSealDelayMs, bucket.sealedMs-endMs)
+	if isOverdue(bucket.lastUnsealedMs-clockToleranceMs) && !isDelayedByIncompleteShapes {
+		v.violations.addViolation(RuleCoverage, "bucket %s was not sealed %d ms after it closed",
+			formatTime(bucket.startMs), bucket.lastUnsealedMs-endMs)
+	}
+}
+
+// checkMember checks that the member of record with memberIndex has exactly the spans of a possible window. It
+// returns the possible spans of that window, which differ from the stored ones only if two windows may be stored.
+func (v *verifier) checkMember(record *observedRecord, memberIndex int, outcomes outcomeTable) []loadgen.SpanSet {
+	stored := record.members[memberIndex]
+	id, expected := v.getTraceID(stored.trace), outcomes[stored.trace]
+	// Links can bring a second window of a trace ID into the group.
+	canHaveTwoWindows := expected.windowCount.Max > 1 && len(record.members) > 1
+	if stored.hasGrown && !canHaveTwoWindows {
+		v.addRecordViolation(RuleUniqueness, record, "member %s gained spans after it was readable", id)
+	}
+	if stored.hasCopies && !canHaveTwoWindows {
+		v.addRecordViolation(RuleContent, record, "member %s has two exact copies of a span", id)
+	}
+	candidates := filterWindows(expected.windows, func(w window) bool {
+		return memberIndex > 0 || w.opening.containsValue(record.windowStartMs)
+	})
+	isStored := func(w window) bool { return w.spans&^stored.spans == 0 }
+	isUnionOfWindows := canHaveTwoWindows && uniteSpans(filterWindows(expected.windows, isStored)) == stored.spans
+	var matches []loadgen.SpanSet
+	for _, candidate := range candidates {
+		if candidate.spans == stored.spans || isUnionOfWindows && isStored(candidate) {
+			matches = append(matches, candidate.spans)
+		}
+	}
+	if len(matches) > 0 {
+		return matches
+	}
+	rule, problem := RuleContent, "lacks spans that arrived in its window"
+	switch {
+	case len(candidates) == 0 && len(expected.windows) > 0:
+		rule, problem = RuleTime, "has no window that opens at window_start"
+	case stored.spans&^expected.deliveredSpans != 0:
+		rule, problem = RuleDurability, "has spans that were refused or never sent"
+	case stored.spans&^uniteSpans(candidates) != 0:
+		rule, problem = RuleLateSpans, "has spans that arrived outside its window"
+	}
+	v.addRecordViolation(rule, record, "member %s %s: it has span set %b, possible windows are %v",
+		id, problem, stored.spans, expected.windows[:min(len(expected.windows), maxExampleCount)])
+	return []loadgen.SpanSet{stored.spans}
+}
+
+func (w window) String() string {
+	return fmt.Sprintf("{%s +%d ms: %b}", formatTime(w.opening.Min), w.opening.Max-w.opening.Min, w.spans)
+}
+
+func filterWindows(windows []window, isKept func(window) bool) []window {
+	return slices.DeleteFunc(slices.Clone(windows), func(w window) bool { return !isKept(w) })
+}
+
+func uniteSpans(windows []window) (spans loadgen.SpanSet) {
+	for _, current := range windows {
+		spans |= current.spans
+	}
+	return spans
+}

@@ -1,0 +1,140 @@
+package verify
+
+import (
+	"maps"
+	"slices"
+
+	"flowdedup/internal/testkit/loadgen"
+)
+
+// checkGroup checks the members and the unresolved links of record. A generated group is a star of at most 129
+// traces whose centre is the source of all links, so no limit on the size of a group applies.
+func (v *verifier) checkGroup(record *observedRecord, outcomes outcomeTable) {
+	representative := record.members[0].trace
+	group := v.workload.GetLinkGroup(representative)
+	sourceIndex := findMember(record.members, group.Source)
+	hasLinks := sourceIndex >= 0 && record.members[sourceIndex].spans&rootSpan != 0
+	if record.isTruncated {
+		v.addRecordViolation(RuleContent, record, "a group of %d traces is truncated", group.Source-group.First+1)
+	}
+	for _, member := range record.members[1:] {
+		if !hasLinks || member.trace < group.First || member.trace > group.Source {
+			v.addRecordViolation(RuleContent, record, "no stored link connects member %s", v.getTraceID(member.trace))
+		}
+	}
+	if hasLinks {
+		v.checkNearestWindows(record, sourceIndex, outcomes)
+	}
+	expectedUnresolved, unresolved := map[hexID]bool{}, map[hexID]bool{}
+	for trace := group.First; trace <= group.Source; trace++ {
+		if trace == representative {
+			continue
+		}
+		memberIndex := findMember(record.members, trace)
+		if memberIndex < 0 && hasLinks {
+			expectedUnresolved[v.getTraceID(trace)] = true
+		}
+		if memberIndex < 0 || memberIndex >= record.sealedMemberCount {
+			path := slices.Compact([]loadgen.TraceNumber{representative, group.Source, trace})
+			v.checkAbsentMember(record, path, memberIndex >= 0, outcomes)
+		}
+	}
+	for _, id := range record.unresolvedLinks {
+		unresolved[id] = true
+	}
+	if !maps.Equal(unresolved, expectedUnresolved) {
+		v.addRecordViolation(RuleContent, record, "unresolved_links is %v, expected %v",
+			record.unresolvedLinks, slices.Collect(maps.Keys(expectedUnresolved)))
+	}
+}
+
+// checkNearestWindows checks that the links of the member at sourceIndex have joined no farther window.
+func (v *verifier) checkNearestWindows(record *observedRecord, sourceIndex int, outcomes outcomeTable) {
+	for index, member := range record.members {
+		if index == sourceIndex {
+			continue
+		}
+		windows, isKnown := v.timing.listLinkedWindows(outcomes[record.members[sourceIndex].trace], outcomes[member.trace])
+		isRepresentative := func(w window) bool { return w.opening.Min == record.windowStartMs }
+		if isKnown && (!member.isWithin(windows) || index == 0 && !slices.ContainsFunc(windows, isRepresentative)) {
+			v.addRecordViolation(RuleContent, record, "member %s has span set %b, but the link to it means windows %v",
+				v.getTraceID(member.trace), member.spans, windows)
+		}
+	}
+}
+
+// listLinkedWindows returns the windows of target that a link in the root span of source may join under the rules
+// of docs/link-groups.md. isKnown is false if target has one window, or if a window of either trace is uncertain.
+func (t timing) listLinkedWindows(source, target *outcome) (windows []window, isKnown bool) {
+	const waitAfterBucketMs = 45_000
+	if len(target.windows) < 2 || target.certainCount < len(target.windows) || source.certainCount < len(source.windows) {
+		return nil, false
+	}
+	isLinked := func(startMs int64, candidate window) bool {
+		waitEndMs := t.getBucketStart(startMs) + t.bucket + waitAfterBucketMs
+		return !slices.ContainsFunc(target.windows, func(other window) bool {
+			ownMs, otherMs := candidate.opening.Min, other.opening.Min
+			isNearer := otherMs < ownMs && 2*startMs <= ownMs+otherMs || otherMs > ownMs && 2*startMs > ownMs+otherMs
+			return isNearer && otherMs < waitEndMs && otherMs >= startMs-t.getReopenGap()
+		})
+	}
+	return filterWindows(target.windows, func(candidate window) bool {
+		return slices.ContainsFunc(source.windows, func(w window) bool {
+			return w.spans&rootSpan != 0 && (w.opening.Min < w.opening.Max || isLinked(w.opening.Min, candidate))
+		})
+	}), true
+}
+
+// isWithin reports whether windows can account for the spans of m.
+func (m member) isWithin(windows []window) bool {
+	return m.spans&^uniteSpans(windows) == 0 && (len(windows) > 1 || !m.hasCopies && !m.hasGrown)
+}
+
+// checkAbsentMember checks the last trace of path, which was not a member of record when its bucket was sealed.
+func (v *verifier) checkAbsentMember(
+	record *observedRecord, path []loadgen.TraceNumber, hasJoinedLater bool, outcomes outcomeTable,
+) {
+	isFirstWindow := record.windowStartMs < outcomes[path[0]].firstOpening.Min+v.timing.getReopenGap()
+	if !isFirstWindow || !v.isInGuaranteedReach(path, outcomes) {
+		return
+	}
+	var openings []string
+	isOpenedBeforeEnd := true
+	for _, trace := range path {
+		openingMs := outcomes[trace].firstOpening.Max
+		openings = append(openings, v.getTraceID(trace).String()+" at "+formatTime(openingMs))
+		isOpenedBeforeEnd = isOpenedBeforeEnd && openingMs < record.bucketMs+v.timing.bucket
+	}
+	source := v.getTraceID(v.workload.GetLinkGroup(path[0]).Source)
+	if !hasJoinedLater {
+		v.addRecordViolation(RuleContent, record, "the group lacks the end of path %q (links from %s)", openings, source)
+	} else if isOpenedBeforeEnd {
+		v.addRecordViolation(RuleContent, record, "the end of path %q (links from %s) joined only after sealing",
+			openings, source)
+	}
+}
+
+// isInGuaranteedReach reports whether, in every possible execution, the first windows of the traces on path are
+// linked and are within the reach that docs/link-groups.md guarantees.
+func (v *verifier) isInGuaranteedReach(path []loadgen.TraceNumber, outcomes outcomeTable) bool {
+	source := outcomes[v.workload.GetLinkGroup(path[0]).Source]
+	if source.hasFirstWindow(func(w window) bool { return w.spans&rootSpan == 0 }) {
+		return false
+	}
+	for index, trace := range path {
+		current := outcomes[trace]
+		if current.windowCount.Min == 0 || current.firstOpening.Max-source.firstOpening.Min > v.timing.lookback {
+			return false
+		}
+		// The link means a later window of its target if that one is nearer to the source.
+		if current.windowCount.Max > 1 && 2*(source.firstOpening.Max-current.firstOpening.Min) > v.timing.getReopenGap() {
+			return false
+		}
+		for _, earlier := range path[:index] {
+			if outcomes[earlier].firstOpening.Max-current.firstOpening.Min > v.timing.lookback {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,294 @@
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/testkit/loadgen"
+)
+
+const (
+	testWindow   = 2 * time.Second
+	testBucket   = 5 * time.Second
+	testLookback = 10 * time.Second
+	// testClockOffset is the difference between the reference server's clock and the client's.
+	testClockOffset = 37*time.Minute + 1234*time.Millisecond
+)
+
+func getTestTagKeys() []string { return []string{"otel.status_code", "rpc.grpc.status_code"} }
+
+func (id hexID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// referenceTrace is one window of a trace ID.
+type referenceTrace struct {
+	id                   hexID
+	opening, lastArrival time.Time
+	spans, lateSpans     []resolvedSpan
+	links                []hexID
+	linkedMembers        []*referenceTrace // of the last read, since a group only grows
+	fingerprint          hexID
+	isComplete           bool
+}
+
+// referenceRecord is a record before its members are encoded.
+type referenceRecord struct {
+	apiRecord
+	members, repeats []*referenceTrace
+}
+
+// defect changes the behaviour of a referenceServer.
+type defect struct {
+	// editRecords changes the records of each read.
+	editRecords func(records []referenceRecord, isSealed bool) []referenceRecord
+	// editSpan changes each returned span.
+	editSpan func(resolvedSpan)
+	// Fractions of the requests.
+	lostFraction, savedRefusalFraction float64
+	lateCountError                     int64
+	windowError, sealDelay             time.Duration
+}
+
+// referenceServer is a direct in-memory implementation of docs/guarantees.md, with injectable defects.
+type referenceServer struct {
+	defect
+	// Fractions of the attempts that fail in ways that the guarantees allow.
+	refusalFraction, unknownFraction float64
+
+	mutex     sync.Mutex
+	random    *rand.Rand
+	traces    []*referenceTrace
+	windows   map[hexID][]*referenceTrace
+	sources   map[hexID][]*referenceTrace // by the target of a link
+	lateCount int64
+}
+
+func getClusterTime() time.Time { return time.Now().Add(testClockOffset).Truncate(time.Millisecond) }
+
+func (s *referenceServer) Send(_ context.Context, _ int, body []byte) loadgen.Response {
+	traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(body)
+	if err != nil {
+		return loadgen.Response{Outcome: loadgen.OutcomeRejected, Err: err}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.random.Float64() < s.savedRefusalFraction:
+		s.saveRequest(traces)
+		fallthrough
+	case s.random.Float64() < s.refusalFraction:
+		return loadgen.Response{Outcome: loadgen.OutcomeRefused, RetryDelay: time.Second, Err: errors.New("refused")}
+	case s.random.Float64() < s.unknownFraction:
+		s.saveUnknownRequest(traces)
+		return loadgen.Response{Outcome: loadgen.OutcomeUnknown, Err: errors.New("connection reset")}
+	case s.random.Float64() >= s.lostFraction:
+		s.saveRequest(traces)
+	}
+	return loadgen.Response{Outcome: loadgen.OutcomeAcknowledged, ArrivalMs: getClusterTime().UnixMilli()}
+}
+
+// saveUnknownRequest saves traces now, never, or after a pause that may be long enough to open a second window.
+func (s *referenceServer) saveUnknownRequest(traces ptrace.Traces) {
+	switch s.random.IntN(3) {
+	case 0:
+		s.saveRequest(traces)
+	case 1:
+		time.AfterFunc(time.Duration(s.random.Int64N(int64(2*testLookback))), func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.saveRequest(traces)
+		})
+	}
+}
+
+func (s *referenceServer) saveRequest(traces ptrace.Traces) {
+	now := getClusterTime()
+	for span := range iterateSpans(traces) {
+		id := hexID(span.TraceID())
+		if known := s.windows[id]; known == nil || now.Sub(known[len(known)-1].lastArrival) > testWindow+testLookback {
+			opened := &referenceTrace{id: id, opening: now}
+			s.windows[id], s.traces = append(known, opened), append(s.traces, opened)
+		}
+		trace := s.windows[id][len(s.windows[id])-1]
+		trace.lastArrival = now
+		if now.Sub(trace.opening) >= testWindow+s.windowError {
+			s.lateCount++
+			trace.lateSpans = append(trace.lateSpans, span)
+		} else if !containsSpan(trace.spans, span) {
+			trace.spans = append(trace.spans, span)
+			for _, link := range span.Links().All() {
+				target := hexID(link.TraceID())
+				trace.links, s.sources[target] = append(trace.links, target), append(s.sources[target], trace)
+			}
+		}
+	}
+}
+
+func containsSpan(spans []resolvedSpan, span resolvedSpan) bool {
+	return slices.ContainsFunc(spans, func(other resolvedSpan) bool { return other.SpanID() == span.SpanID() })
+}
+
+func (s *referenceServer) isClosed(trace *referenceTrace) bool {
+	return getClusterTime().Sub(trace.opening) >= testWindow+s.windowError
+}
+
+func (s *referenceServer) isSealed(start time.Time) bool {
+	return getClusterTime().Sub(start) >= testBucket+testWindow+s.windowError+s.sealDelay
+}
+
+// findNearestWindow returns the window of target that a link from source means, or nil.
+func (s *referenceServer) findNearestWindow(source *referenceTrace, target hexID) (nearest *referenceTrace) {
+	for _, trace := range s.windows[target] {
+		if nearest == nil || trace.opening.Sub(source.opening).Abs() < nearest.opening.Sub(source.opening).Abs() {
+			nearest = trace
+		}
+	}
+	return nearest
+}
+
+func (s *referenceServer) listMembers(representative *referenceTrace) []*referenceTrace {
+	members := append([]*referenceTrace{representative}, representative.linkedMembers...)
+	addMember := func(trace *referenceTrace) {
+		if trace != nil && s.isClosed(trace) && !slices.Contains(members, trace) {
+			members = append(members, trace)
+		}
+	}
+	for index := 0; index < len(members); index++ { //nolint:intrange // The loop extends members.
+		member := members[index]
+		for _, target := range member.links {
+			addMember(s.findNearestWindow(member, target))
+		}
+		for _, source := range s.sources[member.id] {
+			if s.findNearestWindow(source, member.id) == member {
+				addMember(source)
+			}
+		}
+	}
+	representative.linkedMembers = slices.Clone(members[1:])
+	return members
+}
+
+func (s *referenceServer) listRecords(start time.Time) (records []referenceRecord) {
+	for _, trace := range s.traces {
+		if !trace.opening.Truncate(testBucket).Equal(start) || !s.isClosed(trace) {
+			continue
+		}
+		if trace.fingerprint == (hexID{}) {
+			form, isComplete := formatCanonicalForm(trace.spans, getTestTagKeys())
+			trace.fingerprint, trace.isComplete = xxh3.HashString128(form).Bytes(), isComplete
+		}
+		index := slices.IndexFunc(records, func(r referenceRecord) bool { return r.Fingerprint == trace.fingerprint })
+		if index >= 0 {
+			records[index].OccurrenceCount++
+			records[index].repeats = append(records[index].repeats, trace)
+			continue
+		}
+		records = append(records, referenceRecord{members: s.listMembers(trace), apiRecord: apiRecord{
+			Bucket: start, Fingerprint: trace.fingerprint, IsComplete: trace.isComplete, TraceID: trace.id,
+			WindowStart: trace.opening, StoredAt: trace.opening.Add(testWindow), OccurrenceCount: 1,
+		}})
+	}
+	return records
+}
+
+func (s *referenceServer) encodeMembers(record *referenceRecord) (err error) {
+	traces := ptrace.NewTraces()
+	for _, member := range record.members {
+		record.TraceIDs = append(record.TraceIDs, member.id)
+		record.UnresolvedLinks = append(record.UnresolvedLinks, member.links...)
+		for _, span := range member.spans {
+			if copied := appendSpan(traces, span); s.editSpan != nil {
+				s.editSpan(copied)
+			}
+		}
+	}
+	record.UnresolvedLinks = slices.DeleteFunc(record.UnresolvedLinks, func(id hexID) bool {
+		return slices.Contains(record.TraceIDs, id)
+	})
+	record.Traces, err = new(ptrace.JSONMarshaler).MarshalTraces(traces)
+	return err
+}
+
+func (s *referenceServer) serveRecords(request *http.Request) ([]any, error) {
+	start, err := time.Parse(time.RFC3339, request.PathValue("start"))
+	records := s.listRecords(start)
+	if s.editRecords != nil && len(records) > 0 {
+		records = s.editRecords(records, s.isSealed(start))
+	}
+	var lines []any
+	for _, record := range records {
+		err = errors.Join(err, s.encodeMembers(&record))
+		lines = append(lines, record.apiRecord)
+	}
+	return lines, err
+}
+
+func (s *referenceServer) serveBuckets(*http.Request) ([]any, error) {
+	var buckets []apiBucket
+	for start := s.traces[0].opening.Truncate(testBucket); !start.After(getClusterTime()); start = start.Add(testBucket) {
+		state := "open"
+		if s.isSealed(start) {
+			state = "sealed"
+		}
+		buckets = append(buckets, apiBucket{start, state})
+	}
+	return []any{map[string]any{"buckets": buckets}}, nil
+}
+
+func (s *referenceServer) serveStatistics(*http.Request) ([]any, error) {
+	const countBeforeRun = 1000
+	count := countBeforeRun + s.lateCount
+	if len(s.traces) > 0 {
+		count += s.lateCountError
+	}
+	return []any{map[string]any{"spans_late": count}}, nil
+}
+
+func (s *referenceServer) serveSettings(*http.Request) ([]any, error) {
+	return []any{map[string]any{
+		"window": testWindow.String(), "bucket": testBucket.String(), "lookback": testLookback.String(),
+		"tag_keys": getTestTagKeys(),
+	}}, nil
+}
+
+func (s *referenceServer) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	for path, listLines := range map[string]func(*http.Request) ([]any, error){
+		"config": s.serveSettings, "stats": s.serveStatistics, "buckets": s.serveBuckets,
+		"buckets/{start}/representatives": s.serveRecords,
+	} {
+		mux.HandleFunc("GET /api/v1/"+path, func(writer http.ResponseWriter, request *http.Request) {
+			s.mutex.Lock()
+			lines, err := listLines(request)
+			s.mutex.Unlock()
+			for _, line := range lines {
+				err = errors.Join(err, json.NewEncoder(writer).Encode(line))
+			}
+			if err != nil {
+				panic(http.ErrAbortHandler)
+			}
+		})
+	}
+	return mux
+}
+
+// appendSpan appends a copy of span, with its scope and its resource, to traces and returns it.
+func appendSpan(traces ptrace.Traces, span resolvedSpan) resolvedSpan {
+	resource := traces.ResourceSpans().AppendEmpty()
+	span.resource.Resource().CopyTo(resource.Resource())
+	resource.SetSchemaUrl(span.resource.SchemaUrl())
+	scope := resource.ScopeSpans().AppendEmpty()
+	span.scope.Scope().CopyTo(scope.Scope())
+	scope.SetSchemaUrl(span.scope.SchemaUrl())
+	copied := scope.Spans().AppendEmpty()
+	span.CopyTo(copied)
+	return resolvedSpan{copied, resource, scope}
+}

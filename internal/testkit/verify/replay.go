@@ -1,0 +1,196 @@
+package verify
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"flowdedup/internal/testkit/loadgen"
+)
+
+// pendingTrace collects the deliveries of a trace until the schedule has emitted all its spans.
+type pendingTrace struct {
+	flow       int32
+	remaining  loadgen.SpanSet
+	deliveries []delivery
+}
+
+type countKey struct {
+	bucketMs int64
+	shape    shapeKey
+}
+
+type expectedCount struct {
+	count   Range
+	example loadgen.TraceNumber
+}
+
+// outcomeTable has the outcomes of the traces that are, or could be, members of this shard's records.
+type outcomeTable map[loadgen.TraceNumber]*outcome
+
+// maxReplayCount limits the concurrent replays, because each one regenerates the whole schedule.
+const maxReplayCount = 4
+
+// replay computes what a correct server makes of a subset of the run's traces. Its memory is bounded by the traces in
+// flight, the distinct shapes per bucket and the stored traces.
+type replay struct {
+	*verifier
+	pending  map[loadgen.TraceNumber]*pendingTrace
+	unused   []*pendingTrace
+	windows  []window
+	counts   map[countKey]*expectedCount
+	totals   Totals
+	outcomes outcomeTable // shared by all replays, each of which writes only the outcomes of its traces
+}
+
+// replayWorkload writes the expected counts to v.ledger and returns the outcomes that checkRecords needs.
+func (v *verifier) replayWorkload() outcomeTable {
+	outcomes := v.newOutcomeTable()
+	replays := make([]replay, min(runtime.GOMAXPROCS(0), maxReplayCount))
+	var workers sync.WaitGroup
+	for index := range replays {
+		replays[index] = replay{
+			verifier: v, outcomes: outcomes,
+			pending: map[loadgen.TraceNumber]*pendingTrace{}, counts: map[countKey]*expectedCount{},
+		}
+		workers.Go(func() { replays[index].replayTraces(loadgen.TraceNumber(index), loadgen.TraceNumber(len(replays))) })
+	}
+	workers.Wait()
+	for _, r := range replays {
+		v.ledger.Totals.addTotals(r.totals)
+	}
+	sum := &replays[0]
+	for _, r := range replays[1:] {
+		for key, expected := range r.counts {
+			sum.addCount(key, expected.example, expected.count)
+		}
+	}
+	for key, expected := range sum.counts {
+		v.ledger.Expected = append(v.ledger.Expected, ExpectedFlow{
+			BucketMs: key.bucketMs, Shape: v.getShape(expected.example, key.shape.spans).hash,
+			MinCount: expected.count.Min, MaxCount: expected.count.Max, ExampleID: v.getTraceID(expected.example),
+		})
+	}
+	return outcomes
+}
+
+// replayTraces processes the traces whose number modulo divisor is remainder.
+func (r *replay) replayTraces(remainder, divisor loadgen.TraceNumber) {
+	requestCount := r.history.GetRequestCount()
+	var attempts []loadgen.Delivery
+	for request := range r.workload.IterateRequests() {
+		if request.Sequence == requestCount {
+			break
+		}
+		attempts = r.history.AppendDeliveries(attempts[:0], request.Sequence)
+		for _, fragment := range request.Fragments {
+			if fragment.Trace%divisor == remainder {
+				r.addFragment(fragment, attempts)
+			}
+		}
+	}
+	for trace, pending := range r.pending { // Only a run that was ended early has these.
+		r.finishTrace(trace, pending)
+	}
+}
+
+// newOutcomeTable returns an empty outcome for every stored trace and every trace in a representative's link group.
+func (v *verifier) newOutcomeTable() outcomeTable {
+	outcomes := outcomeTable{}
+	for _, bucket := range v.buckets {
+		for _, record := range bucket.records {
+			representative, _ := v.workload.FindTrace(record.traceID)
+			group := v.workload.GetLinkGroup(representative)
+			for trace := group.First; trace <= group.Source; trace++ {
+				outcomes[trace] = nil
+			}
+			for _, member := range record.members {
+				outcomes[member.trace] = nil
+			}
+		}
+	}
+	for trace := range outcomes {
+		outcomes[trace] = &outcome{}
+	}
+	return outcomes
+}
+
+func (r *replay) addFragment(fragment loadgen.Fragment, attempts []loadgen.Delivery) {
+	pending := r.pending[fragment.Trace]
+	if pending == nil {
+		if last := len(r.unused) - 1; last >= 0 {
+			pending, r.unused = r.unused[last], r.unused[:last]
+		} else {
+			pending = &pendingTrace{}
+		}
+		*pending = pendingTrace{fragment.Flow, r.workload.GetFlowSpans(fragment.Flow), pending.deliveries[:0]}
+		r.pending[fragment.Trace] = pending
+	}
+	for _, attempt := range attempts {
+		arrival := Range{attempt.EarliestMs, attempt.LatestMs}
+		if !attempt.IsAcknowledged {
+			arrival = arrival.addRange(Range{-clockToleranceMs, clockToleranceMs + r.config.MaxSaveDelay.Milliseconds()})
+		}
+		pending.deliveries = append(pending.deliveries, delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged})
+	}
+	if pending.remaining &^= fragment.GetSpans(); pending.remaining == 0 {
+		r.finishTrace(fragment.Trace, pending)
+	}
+}
+
+func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
+	result := r.timing.computeOutcome(pending.deliveries, r.windows)
+	r.windows = result.windows
+	r.countWindows(trace, pending.flow, &result)
+	totals := &r.totals
+	totals.ExpectedTraces = totals.ExpectedTraces.addRange(result.windowCount)
+	totals.ExpectedLateSpans = totals.ExpectedLateSpans.addRange(result.lateSpans)
+	if result.certainCount == 0 && len(result.windows) > 0 {
+		totals.AmbiguousTraces++
+	}
+	if saved := r.outcomes[trace]; saved != nil {
+		*saved = result
+		saved.windows = slices.Clone(result.windows)
+	}
+	delete(r.pending, trace)
+	r.unused = append(r.unused, pending)
+}
+
+// countWindows adds one trace ID's contribution to the lower and upper bounds of the occurrence counts.
+func (r *replay) countWindows(trace loadgen.TraceNumber, flow int32, result *outcome) {
+	getKey := func(w window) countKey {
+		return countKey{r.timing.getBucketStart(w.opening.Min), r.getShapeKey(trace, flow, w.spans)}
+	}
+	if result.certainCount == len(result.windows) {
+		for _, certain := range result.windows {
+			r.addCount(getKey(certain), trace, Range{1, r.timing.getMaxWindowCount(certain.opening)})
+		}
+		return
+	}
+	for _, certain := range result.windows[:result.certainCount] {
+		r.addCount(getKey(certain), trace, Range{1, 0})
+	}
+	openings := map[countKey]Range{}
+	for _, possible := range result.windows {
+		key, opening := getKey(possible), possible.opening
+		if earlier, exists := openings[key]; exists {
+			opening.Min = earlier.Min
+		}
+		openings[key] = opening
+	}
+	for key, opening := range openings {
+		r.addCount(key, trace, Range{0, r.timing.getMaxWindowCount(opening)})
+	}
+}
+
+func (r *replay) addCount(key countKey, trace loadgen.TraceNumber, added Range) {
+	expected := r.counts[key]
+	if expected == nil {
+		expected = &expectedCount{}
+		r.counts[key] = expected
+	}
+	if expected.count.Min == 0 {
+		expected.example = trace
+	}
+	expected.count = expected.count.addRange(added)
+}

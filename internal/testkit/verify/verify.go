@@ -1,0 +1,184 @@
+// Package verify checks a cluster against the promises P1 to P5 and the exact counts of docs/guarantees.md, using only
+// OTLP and the read API. It shares no code with the server.
+//
+// A check has three phases. While the load runs, an observer reads records repeatedly and compares them with
+// regenerated spans and with its earlier reads. Once the last bucket is sealed, the workload is replayed against the
+// recorded arrival times, which gives the windows of every trace; each stored trace is compared with them, and the
+// rest only add to per-flow counts. The result is a Ledger. MergeLedgers then sums the ledgers of all client machines
+// and checks what needs the sums. Memory grows with the stored records and by 4 bytes per request, not per trace.
+//
+// A request whose outcome is unknown may have been saved at any time in an interval. For its traces the verifier
+// enumerates every possible window, so counts become ranges, and it never reports a correct cluster as wrong.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/testkit/loadgen"
+)
+
+// Config describes the cluster and the strictness of a check. The window, the lookback, the dialer and the
+// credentials come from the generator's configuration. The struct tags define the command-line flags.
+type Config struct {
+	APIs   []string      `name:"api" placeholder:"HOST:PORT" help:"Read API addresses, comma-separated."`
+	Bucket time.Duration `help:"The cluster's bucket length. Default: from the API."`
+	// TagKeys is read from the API if it is nil. An empty slice means no keys.
+	TagKeys []string `help:"The cluster's tag keys. Default: from the API."`
+
+	Deadline     time.Duration `help:"P2's limit after a bucket closes. Negative: not checked. Default: 2m."`
+	SealTimeout  time.Duration `help:"Time to wait for sealing after the last bucket closes. Default: 10m."`
+	HasFaults    bool          `name:"faults" help:"Nodes fail during the run, so spans_late may overcount."`
+	MaxSaveDelay time.Duration `help:"Time after a failed attempt in which a paused node may save it. Default: 2m."`
+	SampleSize   int           `help:"Records per bucket that are read repeatedly during the run. Default: 1000."`
+
+	Logger *slog.Logger `kong:"-"`
+}
+
+// clockToleranceMs bounds the difference between the cluster times of two nodes. It is at most 100 ms on
+// a healthy network.
+const clockToleranceMs = 500
+
+// FetchSettings sets load.Window, load.Lookback, config.Bucket and config.TagKeys from the read API where they are
+// not set.
+func FetchSettings(ctx context.Context, load *loadgen.Config, config *Config) error {
+	if len(config.APIs) == 0 {
+		return errors.New("at least one API address is required")
+	}
+	if load.Window != 0 && load.Lookback != 0 && config.Bucket != 0 && config.TagKeys != nil {
+		return nil
+	}
+	client := newAPIClient(load, config)
+	defer client.closeConnections()
+	var settings struct {
+		Window   duration `json:"window"`
+		Bucket   duration `json:"bucket"`
+		Lookback duration `json:"lookback"`
+		TagKeys  []string `json:"tag_keys"`
+	}
+	err := retryUntil(ctx, startTimeout, func() error { return client.getJSON(ctx, "/api/v1/config", &settings) })
+	if err != nil {
+		return fmt.Errorf("read the cluster's settings: %w", err)
+	}
+	load.Window = cmp.Or(load.Window, settings.Window.Duration)
+	load.Lookback = cmp.Or(load.Lookback, settings.Lookback.Duration)
+	config.Bucket = cmp.Or(config.Bucket, settings.Bucket.Duration)
+	if config.TagKeys == nil {
+		config.TagKeys = append([]string{}, settings.TagKeys...)
+	}
+	return nil
+}
+
+func (c *Config) applyDefaults(ctx context.Context, load loadgen.Config) error {
+	c.Deadline = cmp.Or(c.Deadline, 2*time.Minute)
+	c.SealTimeout = cmp.Or(c.SealTimeout, 10*time.Minute)
+	c.MaxSaveDelay = cmp.Or(c.MaxSaveDelay, 2*time.Minute)
+	c.SampleSize = cmp.Or(c.SampleSize, 1000)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if err := FetchSettings(ctx, &load, c); err != nil {
+		return err
+	}
+	if c.Bucket < time.Millisecond || c.MaxSaveDelay < 0 {
+		return fmt.Errorf("bucket is %s and max-save-delay is %s, expected positive durations", c.Bucket, c.MaxSaveDelay)
+	}
+	if index := slices.IndexFunc(c.TagKeys, loadgen.IsVariableKey); index >= 0 {
+		return fmt.Errorf("tag key %q has a random value in generated spans and cannot be verified", c.TagKeys[index])
+	}
+	return nil
+}
+
+// Run runs generator, which must be the only shard, and checks the cluster. An error means that the check could not
+// be made; violations are in the report.
+func Run(ctx context.Context, generator *loadgen.Generator, config Config) (*Report, error) {
+	ledger, err := RunShard(ctx, ctx, generator, config)
+	if err != nil {
+		return nil, err
+	}
+	return MergeLedgers([]*Ledger{ledger})
+}
+
+// RunShard runs generator, waits until its last bucket is sealed, and checks the records of its traces. Cancelling
+// loadContext only ends the load early; cancelling ctx abandons the check. Pass the result to MergeLedgers.
+func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, config Config) (*Ledger, error) {
+	load := generator.GetWorkload().GetConfig()
+	if err := config.applyDefaults(ctx, load); err != nil {
+		return nil, err
+	}
+	v := &verifier{
+		config:   config,
+		workload: generator.GetWorkload(),
+		history:  generator.GetHistory(),
+		client:   newAPIClient(&load, &config),
+		timing:   timing{load.Window.Milliseconds(), load.Lookback.Milliseconds(), config.Bucket.Milliseconds()},
+		buckets:  map[int64]*observedBucket{},
+		shapes:   map[shapeKey]shape{},
+		ledger:   &Ledger{Seed: load.Seed, ShardIndex: load.ShardIndex, ShardCount: load.ShardCount},
+	}
+	defer v.client.closeConnections()
+	var err error
+	if v.ledger.LateSpansBefore, err = v.client.fetchLateSpanCount(ctx, startTimeout); err != nil {
+		return nil, err
+	}
+	if err := v.observeLoad(ctx, loadContext, generator); err != nil {
+		return nil, err
+	}
+	if err := v.observeFinalState(ctx); err != nil {
+		return nil, err
+	}
+	config.Logger.Info("replaying the workload")
+	v.checkRecords(v.replayWorkload())
+	v.ledger.HasFaults = config.HasFaults
+	v.ledger.Violations = v.violations.Violations
+	return v.ledger, nil
+}
+
+// verifier is the state of one shard's check.
+type verifier struct {
+	config     Config
+	workload   *loadgen.Workload
+	history    *loadgen.History
+	client     *apiClient
+	timing     timing
+	startTime  time.Time
+	buckets    map[int64]*observedBucket // by start
+	violations violationLog
+	ledger     *Ledger
+
+	shapeMutex sync.Mutex
+	shapes     map[shapeKey]shape
+}
+
+// observeLoad runs generator and polls the API until the load ends.
+func (v *verifier) observeLoad(ctx, loadContext context.Context, generator *loadgen.Generator) error {
+	runContext, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(loadContext, cancel)()
+	v.startTime = time.Now()
+	var load errgroup.Group
+	load.Go(func() error {
+		defer cancel()
+		return generator.Run(runContext)
+	})
+	for loadgen.SleepContext(runContext, v.getPollInterval()) == nil {
+		_ = v.pollBuckets(runContext) // Reads may fail during faults. The final read must succeed.
+	}
+	if err := cmp.Or(load.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	summary := generator.GetSummary()
+	if summary.MissingArrivalCount > 0 {
+		return fmt.Errorf("%d acknowledgements have no arrival time header", summary.MissingArrivalCount)
+	}
+	if summary.AcknowledgedRequests == 0 {
+		return errors.New("no request was acknowledged")
+	}
+	v.ledger.Totals.AcknowledgedSpans = summary.AcknowledgedSpans
+	return nil
+}

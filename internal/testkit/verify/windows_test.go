@@ -1,0 +1,100 @@
+package verify
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"flowdedup/internal/testkit/loadgen"
+)
+
+func newAcknowledgedDelivery(spans loadgen.SpanSet, arrivalMs int64) delivery {
+	return delivery{spans, Range{arrivalMs, arrivalMs}, true}
+}
+
+func TestExactOutcomeAtTheEdges(t *testing.T) {
+	result := timing{window: 10, lookback: 20, bucket: 1000}.computeOutcome([]delivery{
+		newAcknowledgedDelivery(0b00001, 100),
+		newAcknowledgedDelivery(0b00010, 109),
+		newAcknowledgedDelivery(0b00110, 110),
+		newAcknowledgedDelivery(0b01000, 139),
+		newAcknowledgedDelivery(0b10000, 169),
+	}, nil)
+	require.Equal(t, []window{{Range{100, 100}, 0b00011}, {Range{169, 169}, 0b10000}}, result.windows)
+	require.Equal(t, Range{3, 3}, result.lateSpans)
+}
+
+func TestPromptRetryIsAmbiguousOnlyAtABucketBoundary(t *testing.T) {
+	settings := timing{window: 10, lookback: 200, bucket: 1000}
+	for failureMs, expectedCertainCount := range map[int64]int{500: 1, 999: 0} {
+		result := settings.computeOutcome([]delivery{
+			{spans: 0b01, arrival: Range{failureMs, failureMs + 100}},
+			newAcknowledgedDelivery(0b01, failureMs+2),
+			newAcknowledgedDelivery(0b10, failureMs+5),
+		}, nil)
+		require.Equal(t, expectedCertainCount, result.certainCount)
+		require.Equal(t, Range{1, 1}, result.windowCount)
+		require.Equal(t, Range{0, 1}, result.lateSpans)
+	}
+}
+
+// The outcome of uncertain deliveries must include the exact outcome of every way in which they can have been saved.
+func TestUncertainOutcomeIncludesEveryExecution(t *testing.T) {
+	settings := timing{window: 4, lookback: 5, bucket: 16}
+	rapid.Check(t, func(t *rapid.T) {
+		var recorded, saved []delivery
+		for range rapid.IntRange(1, 6).Draw(t, "count") {
+			spanIndex := rapid.IntRange(0, 3).Draw(t, "span")
+			actual := newAcknowledgedDelivery(1<<spanIndex, rapid.Int64Range(100, 140).Draw(t, "time"))
+			kind := rapid.SampledFrom([]string{"acknowledged", "saved", "not saved"}).Draw(t, "kind")
+			if kind != "not saved" {
+				saved = append(saved, actual)
+			}
+			if kind != "acknowledged" {
+				slack := Range{rapid.Int64Range(-5, 0).Draw(t, "before"), rapid.Int64Range(0, 20).Draw(t, "after")}
+				actual = delivery{spans: actual.spans, arrival: actual.arrival.addRange(slack)}
+			}
+			recorded = append(recorded, actual)
+		}
+		bounds, exact := settings.computeOutcome(recorded, nil), settings.computeOutcome(saved, nil)
+		require.True(t, bounds.windowCount.containsValue(exact.windowCount.Min))
+		require.True(t, bounds.lateSpans.containsValue(exact.lateSpans.Min))
+		for _, actual := range exact.windows {
+			require.True(t, slices.ContainsFunc(bounds.windows, func(possible window) bool {
+				return possible.spans == actual.spans && possible.opening.containsValue(actual.opening.Min)
+			}))
+		}
+		for index, certain := range bounds.windows[:bounds.certainCount] {
+			actual := exact.windows[index]
+			require.Equal(t, certain.spans, actual.spans)
+			require.Equal(t, settings.getBucketStart(certain.opening.Min), settings.getBucketStart(actual.opening.Min))
+		}
+	})
+}
+
+func TestLinkMeansNearestKnownWindow(t *testing.T) {
+	settings := timing{window: 30_000, lookback: 300_000, bucket: 600_000}
+	computeOutcome := func(arrivals ...int64) *outcome {
+		var deliveries []delivery
+		for index, arrival := range arrivals {
+			deliveries = append(deliveries, delivery{spans: 1 << index, arrival: Range{arrival, arrival}, isAcknowledged: true})
+		}
+		return new(settings.computeOutcome(deliveries, nil))
+	}
+	for _, test := range []struct {
+		earlier, source, later int64
+		expectedSpans          int
+	}{
+		{0, 200_000, 400_000, 0b01},
+		{0, 200_001, 400_000, 0b10},
+		{300_000, 590_000, 644_999, 0b10},
+		{300_000, 590_000, 645_000, 0b11},
+	} {
+		windows, isKnown := settings.listLinkedWindows(computeOutcome(test.source), computeOutcome(test.earlier, test.later))
+		require.True(t, isKnown)
+		require.EqualValues(t, test.expectedSpans, uniteSpans(windows), test)
+		require.Equal(t, test.expectedSpans == 0b11, member{spans: 0b11}.isWithin(windows), test)
+	}
+}
