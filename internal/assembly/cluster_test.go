@@ -51,7 +51,8 @@ func runCluster(t *testing.T, h *history, runTest func(t *testing.T, c *testClus
 			t: t, history: h, expected: h.computeExpectation(), world: simhost.NewWorld(1),
 			changed: make(chan struct{}), applied: make([][]*model.Report, h.settings.ShardCount),
 			state: &metadata.State{
-				ClusterID: 7, Settings: h.settings, Identity: h.identity, Frontier: h.settings.GetEpoch(h.settings.Origin) - 1,
+				FormatVersion: model.LatestFormatVersion,
+				ClusterID:     7, Settings: h.settings, Identity: h.identity, Frontier: h.settings.GetEpoch(h.settings.Origin) - 1,
 				Members: map[model.NodeID]*metadata.Member{"a": {Address: "a:1"}, "b": {Address: "b:1"}},
 				Streams: map[model.StreamID]*metadata.Stream{1: {ID: 1}},
 			},

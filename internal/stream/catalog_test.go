@@ -21,6 +21,7 @@ type sharedState struct {
 func newSharedState() *sharedState {
 	shared := &sharedState{changed: make(chan struct{})}
 	shared.state = &metadata.State{
+		FormatVersion: model.LatestFormatVersion,
 		Settings: model.Settings{
 			Window: 2 * time.Second, Bucket: 5 * time.Second, Lookback: 10 * time.Second,
 			EpochLength: time.Second, ReportInterval: time.Second, PartitionCount: 4, ShardCount: 1,
@@ -53,6 +54,7 @@ func (s *sharedState) updateState(update func(*metadata.State)) {
 	s.state = &metadata.State{
 		Settings: old.Settings, Identity: old.Identity, Members: maps.Clone(old.Members), Streams: maps.Clone(old.Streams),
 		LastStreamID: old.LastStreamID, Cursor: old.Cursor, Losses: slices.Clone(old.Losses),
+		FormatVersion: old.FormatVersion,
 	}
 	update(s.state)
 	close(s.changed)

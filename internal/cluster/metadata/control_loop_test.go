@@ -103,6 +103,7 @@ func (l *controlLoop) buildHeartbeats() []*heartbeatRequest {
 	var requests []*heartbeatRequest
 	for _, member := range l.state.listMembers() {
 		request := &heartbeatRequest{Process: member.Process, Status: buildCurrentStatus(l.state, member.Process.Node)}
+		request.LatestFormat = model.LatestFormatVersion
 		for id, group := range l.state.iterateGroups {
 			if slices.Index(group.Desired, member.Process.Node) == 0 {
 				request.Groups = append(request.Groups, groupReport{Group: id, Voters: group.Desired})
@@ -135,4 +136,8 @@ func buildCurrentStatus(state *State, node model.NodeID) NodeStatus {
 
 func (l *controlLoop) dropHeartbeats(nodes ...model.NodeID) {
 	l.editHeartbeat = func(request *heartbeatRequest) bool { return !slices.Contains(nodes, request.Process.Node) }
+}
+
+func newRegistration(member Member, replacedIncarnation uint64) *registration {
+	return &registration{Member: member, Replaces: replacedIncarnation, LatestFormat: model.LatestFormatVersion}
 }

@@ -53,6 +53,8 @@ type observedNode struct {
 	isStopped   bool
 	lastSeenAt  time.Duration
 	lastLiveAt  time.Duration
+	// latestFormat is the format version that the process has announced, or zero.
+	latestFormat model.FormatVersion
 	// failedPingAt is when the last unanswered ping was sent.
 	failedPingAt time.Duration
 	// resumedAt is the time of the last heartbeat that followed over downTimeout of silence, or zero.
@@ -130,6 +132,7 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
 	node.isStopped = node.isStopped || request.IsStopping
 	node.status, node.detours = request.Status, request.Detours
+	node.latestFormat = request.LatestFormat
 	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {
 		return cmp.Compare(a.Partition, b.Partition)
 	})
@@ -163,6 +166,7 @@ func (c *controller) findProgress(node model.NodeID, partition model.Partition) 
 // updateState runs one control step on a cloned state whose Time is current.
 func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateLiveness(state, now)
+	c.raiseFormatVersion(state)
 	c.markFillingDisks(state)
 	advanceFrontier(state)
 	c.advanceCursors(state)

@@ -1,35 +1,10 @@
 package metadata
 
 import (
-	"fmt"
 	"reflect"
 
-	"github.com/klauspost/compress/s2"
-
-	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 )
-
-// formatVersion is the first byte of every stored or replicated value. See docs/formats/metadata.md.
-const formatVersion = 1
-
-func encodeVersioned(value any) []byte {
-	return append([]byte{formatVersion}, s2.Encode(nil, codec.Encode(value))...)
-}
-
-func decodeVersioned(data []byte, destination any) error {
-	if len(data) == 0 {
-		return fmt.Errorf("decode %T: the value is empty", destination)
-	}
-	if data[0] != formatVersion {
-		return fmt.Errorf("unsupported metadata format version %d: this build supports version %d", data[0], formatVersion)
-	}
-	encoded, err := s2.Decode(nil, data[1:])
-	if err != nil {
-		return fmt.Errorf("decompress %T: %w", destination, err)
-	}
-	return codec.Decode(encoded, destination)
-}
 
 // delta is the difference between two versions of the state. With a BaseVersion of zero it is a
 // snapshot, which replaces any older version.
@@ -66,15 +41,19 @@ type configuration struct {
 	ExpectedNodeCount int
 	Removed           []Replica
 	Losses            []model.TimeRange
+	FormatVersion     model.FormatVersion
 }
 
 func (s *State) getConfiguration() configuration {
-	return configuration{s.ClusterID, s.Settings, s.Limits, s.Identity, s.ExpectedNodeCount, s.Removed, s.Losses}
+	return configuration{
+		s.ClusterID, s.Settings, s.Limits, s.Identity, s.ExpectedNodeCount, s.Removed, s.Losses, s.FormatVersion,
+	}
 }
 
 func (s *State) setConfiguration(c configuration) {
 	s.ClusterID, s.Settings, s.Limits, s.Identity = c.ClusterID, c.Settings, c.Limits, c.Identity
 	s.ExpectedNodeCount, s.Removed, s.Losses = c.ExpectedNodeCount, c.Removed, c.Losses
+	s.FormatVersion = resolveFormat(c.FormatVersion)
 	if s.Partitions == nil {
 		s.Partitions = make([]Assignment, c.Settings.PartitionCount)
 		s.Shards = make([]Group, c.Settings.ShardCount)
@@ -85,7 +64,9 @@ func (s *State) setConfiguration(c configuration) {
 func encodeSnapshot(state *State) []byte { return encodeDelta(&State{}, state) }
 
 // encodeDelta returns the delta that turns base into next.
-func encodeDelta(base, next *State) []byte { return encodeVersioned(newDelta(base, next)) }
+func encodeDelta(base, next *State) []byte {
+	return encodeVersioned(next.FormatVersion, newDelta(base, next))
+}
 
 func newDelta(base, next *State) *delta {
 	return &delta{

@@ -51,6 +51,7 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 			ClockSkew:      node.clockSkew,
 			PartitionCount: load.partitionCount, ReplicaCount: load.replicaCount, LeaderCount: load.leaderCount,
 			StreamCount: load.streamCount, IsDrained: member.IsDraining && load.isDrained(),
+			LatestFormat: c.getAnnouncedFormat(state, member),
 		}
 		described.Status.Partitions, described.Status.Shards = nil, nil
 		status.Nodes = append(status.Nodes, described)

@@ -23,7 +23,7 @@ func TestClusterIsCatchingUpUntilEveryNodeIsCurrent(t *testing.T) {
 			loop.runSteps(60)
 			require.False(t, loop.controller.isCatchingUp(loop.state, loop.now))
 			if loop.state.Members[testCase.node] == nil {
-				loop.requireOperation(operation{Register: &registration{Member: *newTestMember(3)}})
+				loop.requireOperation(operation{Register: newRegistration(*newTestMember(3), 0)})
 				require.True(t, loop.controller.describeCluster(loop.state, loop.now).IsCatchingUp)
 			}
 			loop.editHeartbeat = func(request *heartbeatRequest) bool {

@@ -36,7 +36,7 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 		s.newerRecordAddress.Store(&request.Address)
 	}
 	s.recordWitness(request.Node, request.Version)
-	return &discoverResponse{Self: s.config.Self, Record: s.record.Load()}, nil
+	return &discoverResponse{Self: s.config.Self, LatestFormat: model.LatestFormatVersion, Record: s.record.Load()}, nil
 }
 
 func (s *Service) listFounderAddresses() []string {
@@ -97,7 +97,7 @@ func (s *Service) findCluster(ctx context.Context) error {
 			return err
 		}
 		isCreator = findNewestRecord(responses) == nil && len(founders) == groupSize &&
-			founders[0].Process == s.config.Self.Process
+			founders[0].Self.Process == s.config.Self.Process
 		if time.Since(loggedAt) > waitingLogInterval {
 			loggedAt = time.Now()
 			s.config.Logger.Warn("no seed belongs to a cluster, and creating one needs the first three seeds",
@@ -110,13 +110,13 @@ func (s *Service) findCluster(ctx context.Context) error {
 }
 
 // matchFounders returns the founders that responded, in seed order, and the addresses of the others.
-func (s *Service) matchFounders(responses []*discoverResponse) (founders []*Member, missing []string) {
+func (s *Service) matchFounders(responses []*discoverResponse) (founders []*discoverResponse, missing []string) {
 	for _, address := range s.listFounderAddresses() {
 		index := slices.IndexFunc(responses, func(r *discoverResponse) bool { return r.calledAddress == address })
 		if index < 0 {
 			missing = append(missing, address)
 		} else {
-			founders = append(founders, &responses[index].Self)
+			founders = append(founders, responses[index])
 		}
 	}
 	return founders, missing
@@ -154,14 +154,17 @@ func (s *Service) bindToCluster(record *clusterRecord) error {
 	return nil
 }
 
-func (s *Service) createCluster(founders []*Member) error {
+func (s *Service) createCluster(founders []*discoverResponse) error {
 	configuration, err := s.config.buildConfiguration()
 	if err != nil {
 		return err
 	}
-	record := &clusterRecord{Configuration: configuration, Members: founders}
+	record := &clusterRecord{Configuration: configuration}
 	group := &record.MetadataGroup
-	for _, founder := range founders {
+	for _, response := range founders {
+		founder := &response.Self
+		record.Members = append(record.Members, founder)
+		record.Configuration.FormatVersion = min(record.Configuration.FormatVersion, resolveFormat(response.LatestFormat))
 		if slices.Contains(group.Desired, founder.Process.Node) {
 			return fmt.Errorf("two of the first three seeds %q have the node ID %q",
 				s.listFounderAddresses(), founder.Process.Node)
@@ -188,7 +191,7 @@ func (c *Config) buildConfiguration() (configuration, error) {
 	limits, err := mergeLimits(getDefaultLimits(), c.Limits)
 	return configuration{
 		ClusterID: rand.Uint64() | 1, Settings: settings, Limits: limits,
-		Identity: model.IdentityHistory{rules}, ExpectedNodeCount: nodeCount,
+		Identity: model.IdentityHistory{rules}, ExpectedNodeCount: nodeCount, FormatVersion: model.LatestFormatVersion,
 	}, err
 }
 

@@ -94,7 +94,7 @@ func (s *Service) sendLastHeartbeat(ctx context.Context) {
 func (s *Service) buildHeartbeat() *heartbeatRequest {
 	request := &heartbeatRequest{
 		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
-		Detours: s.config.Transport.ListDetours(),
+		Detours: s.config.Transport.ListDetours(), LatestFormat: model.LatestFormatVersion,
 	}
 	for _, status := range s.config.Consensus.ListStatuses() {
 		if !status.IsLeader {
@@ -114,7 +114,7 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 // registerProcess tries to replace the process that state lists for this node. The next heartbeat
 // shows the outcome.
 func (s *Service) registerProcess(ctx context.Context, state *State) error {
-	request := &registration{Member: s.config.Self}
+	request := &registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
 	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
 		request.Replaces = previous.Process.Incarnation
 	}

@@ -154,7 +154,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 		proposal.Counters = l.runControlStep(ctx, next)
 	}
 	change := newDelta(base, next)
-	proposal.Delta = encodeVersioned(change)
+	proposal.Delta = encodeVersioned(next.FormatVersion, change)
 	if err := l.proposeEntry(ctx, &proposal); err != nil {
 		return err
 	}
@@ -198,7 +198,7 @@ func (l *leader) runControlStep(ctx context.Context, next *State) counterTable {
 func (s *Service) proposeEntry(ctx context.Context, proposal *entry) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	result, err := s.group.Propose(ctx, encodeVersioned(proposal))
+	result, err := s.group.Propose(ctx, encodeVersioned(s.machine.getState().FormatVersion, proposal))
 	if isApplied, _ := result.(bool); err == nil && !isApplied {
 		return errStaleBase
 	}

@@ -73,7 +73,8 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	if m.entryCount >= checkpointEntryCount {
 		batch.DeleteRange(getEntryKey(0), nil)
 		m.entryCount = 0
-		command = encodeVersioned(&entry{Delta: encodeSnapshot(m.state), Counters: m.counters, IsLoss: m.hasLoss})
+		checkpoint := &entry{Delta: encodeSnapshot(m.state), Counters: m.counters, IsLoss: m.hasLoss}
+		command = encodeVersioned(m.state.FormatVersion, checkpoint)
 	}
 	batch.Set(getEntryKey(m.entryCount), command)
 	m.entryCount++
@@ -82,7 +83,7 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 
 // ApplyLoss implements consensus.StateMachine.
 func (m *machine) ApplyLoss(batch *consensus.Batch) error {
-	_, err := m.Apply(batch, encodeVersioned(&entry{IsLoss: true}))
+	_, err := m.Apply(batch, encodeVersioned(m.getState().FormatVersion, &entry{IsLoss: true}))
 	return err
 }
 

@@ -17,6 +17,8 @@ type registration struct {
 	// Replaces is the incarnation that the caller saw registered. It keeps a delayed request of an
 	// earlier process from superseding a later one.
 	Replaces uint64
+	// LatestFormat is the latest format version that the process reads.
+	LatestFormat model.FormatVersion
 }
 
 type drainChange struct {
@@ -45,6 +47,10 @@ func (s *State) registerMember(request *registration) error {
 	node := member.Process.Node
 	if slices.Contains(s.Removed, member.getReplica()) {
 		return ErrRemoved
+	}
+	if latest := resolveFormat(request.LatestFormat); latest < s.FormatVersion {
+		return fmt.Errorf("the cluster has format version %d, but node %q supports versions up to %d",
+			s.FormatVersion, node, latest)
 	}
 	if previous := s.Members[node]; previous != nil {
 		if previous.Process == member.Process {

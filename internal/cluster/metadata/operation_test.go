@@ -79,8 +79,8 @@ func TestRestartSupersedesProcessAndClearsConfirmation(t *testing.T) {
 	id := loop.addSealedStream("node0", "node1")
 	previous, restarted := newTestMember(0), newTestMember(0)
 	restarted.Process.Incarnation = 2
-	loop.requireOperation(operation{Register: &registration{Member: *restarted, Replaces: 1}})
-	loop.requireRejection(operation{Register: &registration{Member: *previous}}, ErrSuperseded.Error())
+	loop.requireOperation(operation{Register: newRegistration(*restarted, 1)})
+	loop.requireRejection(operation{Register: newRegistration(*previous, 0)}, ErrSuperseded.Error())
 	loop.requireRejection(operation{Caller: previous.Process, ConfirmCopy: &id}, "not the registered process")
 	loop.requireRejection(operation{Caller: loop.getProcess("node1"), OpenStream: &previous.Process}, "follower")
 	require.Equal(t, confirmations{"node0": false, "node1": true}, loop.getConfirmations(id))
@@ -133,7 +133,7 @@ func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {
 	loop.runSteps(1)
 	require.NotContains(t, loop.state.Members, node)
 	loop.requireOperation(operation{RemoveNode: &node})
-	loop.requireRejection(operation{Register: &registration{Member: *newTestMember(3)}}, ErrRemoved.Error())
+	loop.requireRejection(operation{Register: newRegistration(*newTestMember(3), 0)}, ErrRemoved.Error())
 }
 
 func TestDeclareLostRecordsLossOnlyWithoutSurvivingCopy(t *testing.T) {
@@ -220,5 +220,5 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	encoded := encodeSnapshot(newTestState(t, 3))
 	encoded[0]++
 	_, err := applyDeltas(&State{}, encoded)
-	require.ErrorContains(t, err, "unsupported metadata format version 2")
+	require.ErrorContains(t, err, "unsupported metadata format version 5")
 }

@@ -34,7 +34,7 @@ func TestJoinMovesPartitionsOnlyToNewNode(t *testing.T) {
 	loop := startControlLoop(t, newTestState(t, 3))
 	for index := 3; index < 20; index++ {
 		before, member := loop.state.Partitions, newTestMember(index)
-		loop.requireOperation(operation{Register: &registration{Member: *member}})
+		loop.requireOperation(operation{Register: newRegistration(*member, 0)})
 		loop.runSteps(1)
 		for partition, assignment := range loop.state.Partitions {
 			require.Equal(t, before[partition].Owner, assignment.Owner, "the owner changed before the successor caught up")

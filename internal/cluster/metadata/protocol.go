@@ -50,6 +50,8 @@ type discoverRequest struct {
 
 type discoverResponse struct {
 	Self Member
+	// LatestFormat is the latest format version that the node reads.
+	LatestFormat model.FormatVersion
 	// Record is nil if the node belongs to no cluster.
 	Record *clusterRecord
 
@@ -76,6 +78,8 @@ type heartbeatRequest struct {
 	Version   uint64
 	ClockSkew time.Duration
 	Status    NodeStatus
+	// LatestFormat is the latest format version that the process reads.
+	LatestFormat model.FormatVersion
 	// Groups lists the Raft groups that the node leads.
 	Groups []groupReport `cbor:",omitempty"`
 	// Detours lists the addresses that the node reaches only through another node.

@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 )
 
 const recordFileName = "cluster"
@@ -77,7 +78,8 @@ func (s *Service) loadRecord() (*clusterRecord, error) {
 }
 
 func (s *Service) saveRecord(record *clusterRecord) error {
-	if err := host.WriteFile(s.config.Host.Disk, s.getRecordPath(), encodeVersioned(record)); err != nil {
+	data := encodeVersioned(record.Configuration.FormatVersion, record)
+	if err := host.WriteFile(s.config.Host.Disk, s.getRecordPath(), data); err != nil {
 		return fmt.Errorf("write %s: %w", s.getRecordPath(), err)
 	}
 	return nil
@@ -87,6 +89,10 @@ func (s *Service) saveRecord(record *clusterRecord) error {
 func (s *Service) checkRecord(record *clusterRecord) error {
 	if slices.Contains(record.Configuration.Removed, s.config.Self.getReplica()) {
 		return ErrRemoved
+	}
+	if version := record.Configuration.FormatVersion; version > model.LatestFormatVersion {
+		return fmt.Errorf("the cluster has format version %d, but this build supports versions up to %d",
+			version, model.LatestFormatVersion)
 	}
 	return checkSettingsMatch(s.config.Settings, record.Configuration.Settings)
 }

@@ -370,7 +370,7 @@ func TestReaddedNodeIsNotTreatedAsLost(t *testing.T) {
 		require.Equal(c, []model.NodeID{"node2"}, state.listBlockingNodes(&state.MetadataGroup, status))
 		readded := c.nodes[2].self
 		readded.Process.StoreID += 1000
-		require.NoError(c, state.registerMember(&registration{Member: readded}))
+		require.NoError(c, state.registerMember(newRegistration(readded, 0)))
 		require.Empty(c, state.listBlockingNodes(&state.MetadataGroup, status))
 	})
 }

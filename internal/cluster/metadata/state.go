@@ -23,9 +23,11 @@ type View interface {
 type State struct {
 	Version   uint64
 	ClusterID uint64
-	Settings  model.Settings
-	Limits    model.Limits
-	Identity  model.IdentityHistory
+	// FormatVersion is the latest format version that every member reads. It never decreases. See AllowsFormat.
+	FormatVersion model.FormatVersion
+	Settings      model.Settings
+	Limits        model.Limits
+	Identity      model.IdentityHistory
 	// ExpectedNodeCount is the number of members for which a new cluster waits briefly before it
 	// places its shards.
 	ExpectedNodeCount int

@@ -103,4 +103,7 @@ type MemberStatus struct {
 	// IsDrained is true once a draining node holds no partition or replica, and no stream other than
 	// those that it has opened during the drain.
 	IsDrained bool
+	// LatestFormat is the latest format version that the node is known to read. It is zero if the leader does not
+	// track format versions.
+	LatestFormat model.FormatVersion `cbor:",omitempty"`
 }

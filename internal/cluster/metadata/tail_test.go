@@ -40,7 +40,7 @@ func TestRestartWithdrawsTailConfirmation(t *testing.T) {
 	id := loop.addStreamWithTail()
 	restarted := *newTestMember(1)
 	restarted.Process.Incarnation++
-	loop.requireOperation(operation{Register: &registration{Member: restarted, Replaces: 1}})
+	loop.requireOperation(operation{Register: newRegistration(restarted, 1)})
 	loop.requireOperation(operation{Caller: loop.getProcess("node2"), ConfirmTail: &id})
 	loop.runSteps(int(replacementDelay / time.Second))
 	require.NotNil(t, loop.state.Streams[id].Tail)

@@ -55,6 +55,7 @@ func (c *Cluster) Start(t testing.TB, seed uint64, setup func(*consensustest.Ins
 	c.t = t
 	c.Time.Store(int64(Origin))
 	c.state.Store(&metadata.State{
+		FormatVersion: model.LatestFormatVersion,
 		Settings: model.Settings{
 			Window: Window.Sub(0), Bucket: Bucket.Sub(0), Lookback: Lookback.Sub(0), ReportInterval: Interval.Sub(0),
 			EpochLength: time.Second, PartitionCount: PartitionCount, ShardCount: ShardCount, Origin: Origin,
