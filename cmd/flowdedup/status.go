@@ -12,6 +12,9 @@ import (
 	"flowdedup/internal/query/display"
 )
 
+// statusTimeout exceeds the time in which a working node answers, even without a quorum.
+const statusTimeout = 15 * time.Second
+
 type statusCommand struct {
 	apiFlags
 	Check bool `help:"Exit with a non-zero status unless the cluster is healthy."`
@@ -38,7 +41,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 func (c *statusCommand) fetchStatus(ctx context.Context) (*api.Status, error) {
 	client, lastReason := c.newClient(), ""
 	for {
-		status, err := client.GetStatus(ctx)
+		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		status, err := client.GetStatus(requestContext)
+		cancel()
 		if err != nil || !c.Wait || status.Health == api.HealthOK && !status.IsCatchingUp {
 			return status, err
 		}

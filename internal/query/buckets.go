@@ -131,6 +131,7 @@ func (r *reader) getStats(ctx context.Context) (any, error) {
 		RequestsRefused:       counters.RequestsRefused,
 		TracesDecided:         summary.totals.TraceCount,
 		RepresentativesStored: summary.totals.CompleteCount + summary.totals.IncompleteCount,
+		LinkedTracesStored:    summary.totals.LinkedCount,
 		LinksUnresolved:       uint64(summary.totals.UnresolvedCount),
 		GroupsTruncated:       summary.totals.TruncatedCount,
 		DecisionLagSeconds:    max(r.getTime().Sub(summary.completeCursor)-r.state.Settings.Window, 0).Seconds(),

@@ -21,13 +21,16 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	settings, retained := r.state.Settings, r.getRetainedRange(summary)
 	sealedEnd := settings.GetBucket(summary.cursor).From
 	end := r.parameters.getTime("to", retained.To)
-	current := r.parameters.getBucketRange("", model.TimeRange{From: max(min(sealedEnd, end)-1, 0), To: end}, settings)
+	defaultStart := min(max(min(sealedEnd, end)-1, retained.From), end)
+	current := r.parameters.getBucketRange("", model.TimeRange{From: defaultStart, To: end}, settings)
 	baseline := r.parameters.getBucketRange("baseline_",
 		model.TimeRange{From: min(retained.From, current.From), To: current.From}, settings)
 	limit := r.parameters.getLimit(100, 50_000)
 	if r.parameters.err != nil {
 		return nil, r.parameters.err
 	}
+	// A flow that is absent from unsealed buckets may only be undecided, or due later in the bucket.
+	hasSealedBucket := max(current.From, retained.From) < min(current.To, sealedEnd)
 	var added, vanished []presence
 	err = scanShards(ctx, r, scanConcurrency, r.Registry.VisitFlows, func(flow registry.Flow) error {
 		inCurrent, inBaseline := r.getPresence(&flow, current), r.getPresence(&flow, baseline)
@@ -35,7 +38,7 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 		case !flow.IsComplete:
 		case inCurrent.bucketCount > 0 && inBaseline.bucketCount == 0:
 			added = append(added, inCurrent)
-		case inCurrent.bucketCount == 0 && inBaseline.bucketCount > 0:
+		case inCurrent.bucketCount == 0 && inBaseline.bucketCount > 0 && hasSealedBucket:
 			vanished = append(vanished, inBaseline)
 		}
 		return nil
@@ -45,7 +48,8 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	}
 	changes := &api.Changes{
 		From: current.From.UTC(), To: current.To.UTC(), BaselineFrom: baseline.From.UTC(), BaselineTo: baseline.To.UTC(),
-		IsFinal: max(current.To, baseline.To) <= sealedEnd, NewCount: len(added), VanishedCount: len(vanished),
+		IsFinal: max(current.To, baseline.To) <= sealedEnd, HasSealedBucket: hasSealedBucket,
+		NewCount: len(added), VanishedCount: len(vanished),
 	}
 	if changes.New, err = r.rankChangedFlows(ctx, added, limit, true); err != nil {
 		return nil, err

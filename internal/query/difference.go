@@ -29,7 +29,7 @@ func (r *reader) getDifference(ctx context.Context) (any, error) {
 	if r.parameters.getText("against") != "" {
 		nearest, err = r.readNewestRecord(ctx, "against")
 	} else {
-		nearest.record, err = r.findNearestFlow(ctx, target.flow, current)
+		nearest.record, err = r.findNearestFlow(ctx, target, current)
 	}
 	if err != nil {
 		return nil, err
@@ -68,42 +68,44 @@ func (r *reader) readRecord(ctx context.Context, key registry.RecordKey) (*regis
 }
 
 // findNearestFlow returns the complete flow at the least distance from target, the most frequent on a
-// tie, or nil. Flows first seen before target are preferred to those that appeared with it.
+// tie, or nil. If target fails, the flows of its root operation that succeed precede all others, because
+// a failing baseline would hide the failure. Then flows first seen before target precede those that
+// appeared with it.
 func (r *reader) findNearestFlow(
-	ctx context.Context, target *registry.Flow, targetShape *shape.Shape,
+	ctx context.Context, target flowRecord, targetShape *shape.Shape,
 ) (nearest *registry.Record, err error) {
-	first := r.state.Settings.GetBucket(target.Runs[0].From)
+	first := r.state.Settings.GetBucket(target.flow.Runs[0].From)
 	buckets := alignToBuckets(model.TimeRange{From: first.From.Add(-nearestFlowRange), To: first.To}, r.state.Settings)
-	meter := shape.NewDistanceMeter(targetShape)
+	meter, targetRoot := shape.NewDistanceMeter(targetShape), targetShape.GetRoot()
 	var lowestCosts []int
-	var tiedKeys []registry.RecordKey
-	err = r.scanShapes(ctx, buckets, registry.WithoutCounts, func(candidate flowRecord, candidateShape *shape.Shape) {
-		if !candidate.flow.IsComplete || candidate.flow.Fingerprint == target.Fingerprint {
+	err = r.scanShapes(ctx, buckets, registry.HeaderOnly, func(candidate flowRecord, candidateShape *shape.Shape) {
+		if !candidate.flow.IsComplete || candidate.flow.Fingerprint == target.flow.Fingerprint {
 			return
 		}
-		if distance, isRelated := meter.MeasureDistance(candidateShape); isRelated {
-			costs := []int{0, distance, -r.getPresence(candidate.flow, buckets).bucketCount}
-			if candidate.flow.FirstSeen >= target.FirstSeen {
-				costs[0] = 1
-			}
-			if lowestCosts == nil || slices.Compare(costs, lowestCosts) < 0 {
-				tiedKeys, lowestCosts = tiedKeys[:0], costs
-			}
-			if slices.Equal(costs, lowestCosts) {
-				tiedKeys = append(tiedKeys, candidate.record.Key)
-			}
+		distance, isRelated := meter.MeasureDistance(candidateShape)
+		if !isRelated {
+			return
 		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	err = r.visitKeys(ctx, tiedKeys, registry.HeaderOnly, func(record *registry.Record) error {
-		if nearest == nil || record.Counts.TraceCount > nearest.Counts.TraceCount {
-			nearest = record
+		costs := []int{
+			0, 0, distance, -r.getPresence(candidate.flow, buckets).bucketCount, -int(candidate.record.Counts.TraceCount),
 		}
-		return nil
+		root := candidateShape.GetRoot()
+		hasSameRoot := root.Service == targetRoot.Service && root.Name == targetRoot.Name
+		if isAlwaysFailing(target.record) && (!hasSameRoot || isAlwaysFailing(candidate.record)) {
+			costs[0] = 1
+		}
+		if candidate.flow.FirstSeen >= target.flow.FirstSeen {
+			costs[1] = 1
+		}
+		if nearest == nil || slices.Compare(costs, lowestCosts) < 0 {
+			nearest, lowestCosts = candidate.record, costs
+		}
 	})
 	return nearest, err
+}
+
+func isAlwaysFailing(record *registry.Record) bool {
+	return record.Counts.ErrorCount > 0 && record.Counts.ErrorCount == record.Counts.TraceCount
 }
 
 func convertDifferenceRow(row shape.DifferenceRow) api.SpanDifference {

@@ -8,14 +8,16 @@ import (
 
 // Stats is the response of GET /api/v1/stats. The counters start when the cluster is created.
 type Stats struct {
-	SpansAccepted         uint64  `json:"spans_accepted"`
-	SpansLate             uint64  `json:"spans_late"`
-	RequestsRefused       uint64  `json:"requests_refused"`
-	TracesDecided         uint64  `json:"traces_decided"`
-	RepresentativesStored uint64  `json:"representatives_stored"`
-	LinksUnresolved       uint64  `json:"links_unresolved"`
-	GroupsTruncated       uint64  `json:"groups_truncated"`
-	DecisionLagSeconds    float64 `json:"decision_lag_seconds"`
+	SpansAccepted         uint64 `json:"spans_accepted"`
+	SpansLate             uint64 `json:"spans_late"`
+	RequestsRefused       uint64 `json:"requests_refused"`
+	TracesDecided         uint64 `json:"traces_decided"`
+	RepresentativesStored uint64 `json:"representatives_stored"`
+	// LinkedTracesStored counts a trace once for each group in which it is not the representative.
+	LinkedTracesStored uint64  `json:"linked_traces_stored"`
+	LinksUnresolved    uint64  `json:"links_unresolved"`
+	GroupsTruncated    uint64  `json:"groups_truncated"`
+	DecisionLagSeconds float64 `json:"decision_lag_seconds"`
 }
 
 // Health classifies the condition of a cluster.

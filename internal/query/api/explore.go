@@ -25,9 +25,11 @@ type Changes struct {
 	BaselineFrom time.Time `json:"baseline_from"`
 	BaselineTo   time.Time `json:"baseline_to"`
 	// IsFinal is true if both ranges are sealed. Until then a vanished flow can still appear.
-	IsFinal       bool `json:"final"`
-	NewCount      int  `json:"new_count"`
-	VanishedCount int  `json:"vanished_count"`
+	IsFinal bool `json:"final"`
+	// HasSealedBucket is true if the range has a sealed bucket. Without one, no flow counts as vanished.
+	HasSealedBucket bool `json:"has_sealed_bucket"`
+	NewCount        int  `json:"new_count"`
+	VanishedCount   int  `json:"vanished_count"`
 	// New lists flows of the range that the baseline lacks, and Vanished the reverse, up to the limit.
 	New      []ChangedFlow `json:"new"`
 	Vanished []ChangedFlow `json:"vanished"`

@@ -392,13 +392,15 @@ components:
         buckets: {type: array, items: {$ref: "#/components/schemas/Flow"}}
     Changes:
       type: object
-      required: [from, to, baseline_from, baseline_to, final, new_count, vanished_count, new, vanished]
+      required: [from, to, baseline_from, baseline_to, final, has_sealed_bucket, new_count, vanished_count, new,
+        vanished]
       properties:
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
         baseline_from: {$ref: "#/components/schemas/Time"}
         baseline_to: {$ref: "#/components/schemas/Time"}
         final: {type: boolean}
+        has_sealed_bucket: {type: boolean, description: "Whether the range has a sealed bucket. Without one, no flow counts as vanished."}
         new_count: {type: integer}
         vanished_count: {type: integer}
         new: {type: array, items: {$ref: "#/components/schemas/ChangedFlow"}}
@@ -448,13 +450,14 @@ components:
     Stats:
       type: object
       required: [spans_accepted, spans_late, requests_refused, traces_decided, representatives_stored,
-        links_unresolved, groups_truncated, decision_lag_seconds]
+        linked_traces_stored, links_unresolved, groups_truncated, decision_lag_seconds]
       properties:
         spans_accepted: {type: integer, format: int64}
         spans_late: {type: integer, format: int64}
         requests_refused: {type: integer, format: int64}
         traces_decided: {type: integer, format: int64}
         representatives_stored: {type: integer, format: int64}
+        linked_traces_stored: {type: integer, format: int64, description: A trace counts once for each group that it joined.}
         links_unresolved: {type: integer, format: int64}
         groups_truncated: {type: integer, format: int64}
         decision_lag_seconds: {type: number}

@@ -27,7 +27,12 @@ func (p *Printer) PrintChanges(changes *api.Changes) {
 		p.Printf("Some of these buckets are not sealed, so the result can still change.")
 	}
 	p.printChangedFlows("New", changes.NewCount, changes.New)
-	p.printChangedFlows("Vanished", changes.VanishedCount, changes.Vanished)
+	if changes.HasSealedBucket {
+		p.printChangedFlows("Vanished", changes.VanishedCount, changes.Vanished)
+	} else {
+		p.PrintRow()
+		p.Printf("Vanished flows: unknown until a bucket of the range is sealed.")
+	}
 	if changes.NewCount > 0 {
 		p.PrintRow()
 		p.Printf("`flowdedup diff FINGERPRINT` shows how a flow differs from the nearest known one.")
@@ -54,6 +59,9 @@ func (p *Printer) PrintDifference(difference *api.Difference) {
 		p.Printf("Flow %s compared with flow %s (+ added, - removed, ~ other tags).",
 			difference.Flow.Fingerprint, difference.Nearest.Fingerprint)
 	}
+	if difference.Nearest != nil && difference.Nearest.ErrorCount > 0 {
+		p.Printf("The second flow has errors too, so a span without a mark may be one that fails.")
+	}
 	if difference.IsTruncated {
 		p.Printf("The flows are large, so only their upper levels are compared.")
 	}
@@ -78,8 +86,25 @@ func (p *Printer) PrintExplanation(explanation *api.Explanation) {
 	for _, window := range explanation.Windows {
 		p.PrintRow()
 		p.Printf("Window opened at %s. %s", api.FormatTime(window.WindowStart), window.Summary)
-		if len(window.Records) > 0 {
-			p.PrintFlows(window.Records)
+		groups := window.Records
+		if window.Status == api.TraceRepresentative || window.Status == api.TraceRepeat {
+			p.PrintFlows(groups[:1])
+			groups = groups[1:]
 		}
+		p.printGroups(groups)
+	}
+}
+
+// printGroups omits the counts and durations of records, which describe the flows of their representatives.
+func (p *Printer) printGroups(records []api.Flow) {
+	if len(records) == 0 {
+		return
+	}
+	p.PrintRow()
+	p.Printf("It is a linked trace in the groups of these representatives:")
+	p.PrintRow("REPRESENTATIVE", "BUCKET", "GROUP SIZE", "SERVICE", "OPERATION")
+	for _, record := range records {
+		p.PrintRow(record.TraceID, api.FormatTime(record.Bucket), record.MemberCount,
+			shortenText(record.RootService), shortenText(record.RootName))
 	}
 }
