@@ -1,27 +1,31 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
 )
 
-// directoryVersion is the version of the layout in docs/formats/data-directory.md.
-const directoryVersion = 3
+// identityRetryDelay is the time between attempts to raise the version in node.json.
+const identityRetryDelay = 5 * time.Second
 
 // directoryIdentity is the content of node.json.
 type directoryIdentity struct {
-	Version int          `json:"version"`
-	Node    model.NodeID `json:"node"`
-	StoreID uint64       `json:"store_id,string"`
+	// Version is the latest format version of which the directory may hold data.
+	Version model.FormatVersion `json:"version"`
+	Node    model.NodeID        `json:"node"`
+	StoreID uint64              `json:"store_id,string"`
 }
 
 // openDataDirectory creates directory if necessary, locks it, and checks that it belongs to node.
@@ -29,14 +33,22 @@ func openDataDirectory(disk vfs.FS, directory string, node model.NodeID) (storeI
 	if err := createDirectory(disk, directory); err != nil {
 		return 0, nil, fmt.Errorf("create the data directory: %w", err)
 	}
+	path := getIdentityPath(disk, directory)
+	// Locking creates a file, and a directory that this build cannot read must stay unchanged.
+	if _, err := readIdentity(disk, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, nil, fmt.Errorf("%s: %w", path, err)
+	}
 	if lock, err = disk.Lock(disk.PathJoin(directory, "LOCK")); err != nil {
 		return 0, nil, fmt.Errorf("cannot lock %s, which another node may be using: %w", directory, err)
 	}
-	path := disk.PathJoin(directory, "node.json")
 	if storeID, err = loadStoreID(disk, path, node); err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("%s: %w", path, err), lock.Close())
 	}
 	return storeID, lock, nil
+}
+
+func getIdentityPath(disk vfs.FS, directory string) string {
+	return disk.PathJoin(directory, "node.json")
 }
 
 // createDirectory creates path and its missing parents, and syncs their directory entries.
@@ -54,27 +66,29 @@ func createDirectory(disk vfs.FS, path string) error {
 	return host.SyncDirectory(disk, parent)
 }
 
-// loadStoreID reads the identity file at path, or creates it with a new store ID.
-func loadStoreID(disk vfs.FS, path string, node model.NodeID) (uint64, error) {
+// readIdentity returns the content of the identity file at path, unless its version is unsupported.
+func readIdentity(disk vfs.FS, path string) (identity directoryIdentity, err error) {
 	data, err := host.ReadFile(disk, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return createStoreID(disk, path, node)
-	}
-	var identity directoryIdentity
 	if err == nil {
 		err = json.Unmarshal(data, &identity)
 	}
+	if err == nil && (identity.Version < model.OldestFormatVersion || identity.Version > model.LatestFormatVersion) {
+		err = fmt.Errorf("the data directory has format version %d, but this build supports versions %d to %d",
+			identity.Version, model.OldestFormatVersion, model.LatestFormatVersion)
+	}
+	return identity, err
+}
+
+// loadStoreID reads the identity file at path, or creates it with a new store ID.
+func loadStoreID(disk vfs.FS, path string, node model.NodeID) (uint64, error) {
+	identity, err := readIdentity(disk, path)
 	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return createStoreID(disk, path, node)
 	case err != nil:
 		return 0, err
-	case identity.Version < 1 || identity.Version > directoryVersion:
-		return 0, fmt.Errorf("the data directory has format version %d, but this build supports version %d",
-			identity.Version, directoryVersion)
 	case identity.Node != node:
 		return 0, fmt.Errorf("the data directory belongs to node %q, not %q", identity.Node, node)
-	case identity.Version < directoryVersion:
-		// An earlier build must refuse the directory before this one writes newer formats to it.
-		return identity.StoreID, writeIdentity(disk, path, identity)
 	default:
 		// The previous process may have ended between a rename and the sync of the directory.
 		return identity.StoreID, host.SyncDirectory(disk, disk.PathDir(path))
@@ -87,16 +101,42 @@ func createStoreID(disk vfs.FS, path string, node model.NodeID) (uint64, error) 
 	if err != nil && !errors.Is(err, fs.ErrPermission) {
 		return 0, err
 	}
-	identity := directoryIdentity{Node: node, StoreID: rand.Uint64()}
+	identity := directoryIdentity{Version: model.OldestFormatVersion, Node: node, StoreID: rand.Uint64()}
 	return identity.StoreID, writeIdentity(disk, path, identity)
 }
 
-// writeIdentity replaces the file at path with identity, at the current version.
 func writeIdentity(disk vfs.FS, path string, identity directoryIdentity) error {
-	identity.Version = directoryVersion
 	data, err := json.Marshal(identity)
 	if err != nil {
 		return err
 	}
 	return host.WriteFile(disk, path, append(data, '\n'))
+}
+
+// raiseDirectoryVersion writes version to the identity file in directory, unless the file has at least that version.
+func raiseDirectoryVersion(disk vfs.FS, directory string, version model.FormatVersion) error {
+	path := getIdentityPath(disk, directory)
+	identity, err := readIdentity(disk, path)
+	if err != nil || identity.Version >= version {
+		return err
+	}
+	identity.Version = version
+	return writeIdentity(disk, path, identity)
+}
+
+// followFormatVersion keeps the directory's version at the cluster's until ctx ends. A failed write need not stop the
+// node, because a build that the directory admits too long cannot read the cluster's metadata either.
+func (n *Node) followFormatVersion(ctx context.Context) (err error) {
+	for stored := model.OldestFormatVersion; err == nil; {
+		state, replaced := n.metadata.WatchState()
+		if state.FormatVersion <= stored {
+			err = notify.Wait(ctx, replaced)
+		} else if err = raiseDirectoryVersion(n.Host.Disk, n.Directory, state.FormatVersion); err == nil {
+			stored = state.FormatVersion
+		} else {
+			n.Logger.Warn("cannot raise the format version of the data directory", "error", err)
+			err = host.Sleep(ctx, identityRetryDelay)
+		}
+	}
+	return err
 }

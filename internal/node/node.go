@@ -105,6 +105,7 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 		return err
 	}
 	n.startComponent("metadata", n.metadata.Run)
+	n.startComponent("format version", n.followFormatVersion)
 	n.registerMetrics()
 
 	n.queries = query.New(query.Config{

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
 
@@ -26,6 +27,20 @@ func TestStoreIDSurvivesCrashButNotWipe(t *testing.T) {
 		machine.WipeDisk()
 		require.NotEqual(t, original, openAndCrash())
 		machine.WipeDisk()
+	}
+}
+
+func TestDirectoryOfUnsupportedVersionIsRefusedUnchanged(t *testing.T) {
+	for _, version := range []model.FormatVersion{model.OldestFormatVersion - 1, model.LatestFormatVersion + 1} {
+		disk := vfs.NewMem()
+		require.NoError(t, disk.MkdirAll("/data", 0o700))
+		require.NoError(t, writeIdentity(disk, "/data/node.json", directoryIdentity{Version: version, Node: "node"}))
+		listing := disk.String()
+		_, _, err := openDataDirectory(disk, "/data", "node")
+		require.ErrorContains(t, err, "this build supports versions")
+		require.Equal(t, listing, disk.String())
+		identity, _ := readIdentity(disk, "/data/node.json")
+		require.Equal(t, version, identity.Version)
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 
 // A format version is the first byte of every command, and is stored in the state row.
 const (
-	baseVersion = 1
-	// formatVersion adds provisional groups. Version 2 added the queues after IndirectLinks.
+	// baseVersion is the oldest version of a command. A state row with a lower number has this version's layout.
+	baseVersion   = 3
 	formatVersion = 3
 )
 

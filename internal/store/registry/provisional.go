@@ -66,7 +66,7 @@ func (m *machine) applyProvisionalUpdate(update ProvisionalUpdate) {
 	for _, link := range update.Pending {
 		m.batch.Set(link.getKey(pendingTable), nil)
 		if m.State.ProvisionalFrom == 0 || link.Bucket < m.State.ProvisionalFrom {
-			m.State.ProvisionalFrom, m.State.FormatVersion = link.Bucket, formatVersion
+			m.State.ProvisionalFrom = link.Bucket
 		}
 	}
 	for _, link := range update.Decided {

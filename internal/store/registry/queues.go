@@ -154,9 +154,6 @@ func (m *machine) putTask(task Task) {
 	if task.ID.Queue.isDeferred() {
 		value = value.addTime(task.Due)
 	}
-	if task.ID.Queue > IndirectLinks {
-		m.State.FormatVersion = formatVersion
-	}
 	m.batch.Set(task.ID.getKey(), appendMembers(value, task.Members))
 	m.State.QueueHeads[task.ID.Queue] = min(m.State.QueueHeads[task.ID.Queue], task.ID.Anchor)
 }

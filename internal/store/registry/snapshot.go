@@ -39,9 +39,6 @@ func (m *machine) newSnapshot(reader *consensus.Reader) *Snapshot {
 	if !snapshot.getValue(newKey(stateTable), &snapshot.State) {
 		snapshot.State = newShardState(m.shard, m.settings.Origin)
 	}
-	for queue := IndirectLinks + 1; queue < queueCount && snapshot.State.FormatVersion == baseVersion; queue++ {
-		snapshot.State.QueueHeads[queue] = noAnchor
-	}
 	return snapshot
 }
 

@@ -98,7 +98,7 @@ func (b Block) Verify(key Key, offset int64) error {
 		binary.LittleEndian.Uint32(b) != b.computeChecksum(key, offset) {
 		return fmt.Errorf("%w: invalid block at offset %d of %v", ErrMissing, offset, key)
 	}
-	if err := checkVersion(b[8], cancellationVersion); err != nil {
+	if err := checkVersion(b[8], formatVersion, cancellationVersion); err != nil {
 		return err
 	}
 	for location := range b.iterateRecords {

@@ -112,7 +112,7 @@ func verifyIndexHeader(key Key, header []byte) error {
 	if binary.LittleEndian.Uint32(header) != computeHeaderChecksum(key, header) {
 		return fmt.Errorf("%w: invalid index header of %v", ErrMissing, key)
 	}
-	return checkVersion(header[indexVersionOffset], indexVersion)
+	return checkVersion(header[indexVersionOffset], indexVersion, indexVersion)
 }
 
 func computeHeaderChecksum(key Key, header []byte) uint32 {
@@ -150,38 +150,7 @@ func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int,
 			return nil, nil, err
 		}
 	}
-	if x.header[indexVersionOffset] < indexVersion {
-		return x.convertRuns(runs, sizes)
-	}
 	return runs, sizes, nil
-}
-
-// convertRuns converts the result of ReadRuns for an index of an earlier version. Such an index cannot
-// be derived again instead, because an index outlives its log.
-func (x Index) convertRuns(runs []byte, sizes []int) ([]byte, []int, error) {
-	defer bufferpool.Put(runs)
-	// The low bit of model.EpochRules.GetVersion is set if the epoch has previous rules.
-	layout := []summary.Layout{summary.SingleLabel, summary.DualLabel}[x.getRulesVersion()%2]
-	var writer summary.SectionWriter
-	appendRuns := writer.AppendVersion2Runs
-	if x.header[indexVersionOffset] == 1 {
-		services, err := x.readServices()
-		if err != nil {
-			return nil, nil, err
-		}
-		hashes := map[summary.ServiceHash]summary.ServiceHash{}
-		for _, service := range services {
-			hashes[service.Hash] = summary.NewService(service.Name).Hash
-		}
-		appendRuns = func(runs []byte, layout summary.Layout) { writer.AppendVersion1Runs(runs, layout, hashes) }
-	}
-	for index, size := range sizes {
-		start := len(writer.Output)
-		writer.BeginSection()
-		appendRuns(runs[:size], layout)
-		runs, sizes[index] = runs[size:], len(writer.Output)-start
-	}
-	return writer.Output, sizes, nil
 }
 
 func (x Index) getRulesVersion() uint64 { return binary.LittleEndian.Uint64(x.header[13:]) }
@@ -210,14 +179,6 @@ func appendLocation(section []byte, location RecordLocation) []byte {
 
 // ListServices returns the services that the runs refer to.
 func (x Index) ListServices() ([]summary.Service, error) {
-	services, err := x.readServices()
-	for index, service := range services {
-		services[index] = summary.NewService(service.Name) // Version 1 stores shorter hashes.
-	}
-	return services, err
-}
-
-func (x Index) readServices() ([]summary.Service, error) {
 	section, err := x.appendSection(nil, serviceSection)
 	defer bufferpool.Put(section)
 	var services []summary.Service

@@ -267,8 +267,8 @@ func (f inputFile) close() {
 	}
 }
 
-func checkVersion(version, maxVersion byte) error {
-	if version == 0 || version > maxVersion {
+func checkVersion(version, minVersion, maxVersion byte) error {
+	if version < minVersion || version > maxVersion {
 		return fmt.Errorf("stream format version %d is not supported: this build reads version %d", version, maxVersion)
 	}
 	return nil
