@@ -88,6 +88,7 @@ func TestExportSendsEachStoredTraceOnceIncludingLaterMembers(t *testing.T) {
 		require.Equal(t, map[string]any{
 			"service.name": "service", "flowdedup.role": "representative",
 			"flowdedup.fingerprint": record.Fingerprint.String(), "flowdedup.bucket": api.FormatTime(record.Bucket),
+			"flowdedup.window_start": api.FormatTime(record.WindowStart),
 		}, deliveries[record.TraceID][0])
 	}
 	require.ElementsMatch(t, []any{"representative", "linked"},

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/jaeger"
 	"flowdedup/test/harness"
 )
 
@@ -88,6 +91,44 @@ func TestLinkMeansNearestWindow(t *testing.T) {
 		require.Equal(t, !meansEarlier, slices.Contains(laterMembers, source), "age %s, delay %s", age, delay)
 		require.Equal(t, !meansEarlier, strings.Contains(traces, reappeared.Name))
 	}
+}
+
+func TestLinkBringsFurtherWindowIntoGroup(t *testing.T) {
+	t.Parallel()
+	g := startLinkGraph(t, harness.Options{Lookback: 3 * time.Second})
+	g.sendSpans(g.makeRare(1), g.makeRepeat(2, 1))
+	firstArrival := g.lastArrival
+	g.WaitUntilTime(firstArrival.Add(g.Window + g.Lookback + time.Second))
+	child := g.makeRepeat(1, 2)
+	child.ID, child.Parent, child.Name = 2, 1, "reappeared"
+	g.sendSpans(child)
+
+	group := g.requireWholeGroup(1, 1, 2)
+	require.NotContains(t, string(group.Traces), child.Name)
+	require.Len(t, group.FurtherWindows, 1)
+	further := group.FurtherWindows[0]
+	require.Equal(t, g.getID(1), further.TraceID)
+	require.True(t, further.WindowStart.Equal(g.lastArrival), "window_start is %s", further.WindowStart)
+	require.Equal(t, 1, g.DecodeTraces(further.Traces).SpanCount())
+	require.Contains(t, string(further.Traces), child.Name)
+
+	for start, expectedName := range map[int64]string{0: "rare 1", g.lastArrival.UnixMicro(): child.Name} {
+		path := fmt.Sprintf("/api/traces/%s?start=%d&end=%[2]d", further.TraceID, start)
+		spans := getAPI[jaeger.Response[jaeger.Trace]](t, g.GetLiveNode(), path).Data[0].Spans
+		require.Len(t, spans, 1)
+		require.Equal(t, expectedName, spans[0].OperationName)
+	}
+
+	further.Traces = nil
+	flowCount := 0
+	for flow, err := range g.GetLiveNode().Client.ListFlows(t.Context(), g.GetBucketStart(firstArrival), nil) {
+		require.NoError(t, err)
+		if flow.Fingerprint == group.Fingerprint {
+			require.Equal(t, []api.FurtherWindow{further}, flow.FurtherWindows)
+			flowCount++
+		}
+	}
+	require.Equal(t, 1, flowCount)
 }
 
 func TestLinkToOldStoredTraceWaitsForNearerWindow(t *testing.T) {

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	defaultSearchLimit = 100
+	microsecondsPerMillisecond = 1000
+	defaultSearchLimit         = 100
 	// maxSearchedRecords limits the records that one search examines.
 	maxSearchedRecords = 50_000
 	// maxSearchBatchSize limits the representatives that the shards read for one search at a time.
@@ -49,7 +50,6 @@ func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
 			Tags:        parseParameter(p, "tags", nil, "a JSON object of strings", parseTags),
 		},
 	}
-	const microsecondsPerMillisecond = 1000
 	end := cmp.Or(model.Time(p.getCount("end", 0)/microsecondsPerMillisecond), r.getTime())
 	start := p.getCount("start", int(end.Add(-jaegerDefaultRange))*microsecondsPerMillisecond)
 	s.windowStarts = model.TimeRange{From: model.Time(start / microsecondsPerMillisecond), To: end + 1}

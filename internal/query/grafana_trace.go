@@ -19,7 +19,15 @@ func (r *reader) streamJaegerTrace(ctx context.Context, output *responseStream) 
 	if err := id.UnmarshalText(fmt.Appendf(nil, "%032s", r.parameters.getText("trace_id"))); err != nil {
 		return newError(http.StatusBadRequest, "%v", err)
 	}
-	_, trace, err := r.readTrace(ctx, id, 0)
+	// Grafana can send the range of its search, in which an ID with several windows may have a later one.
+	searched := model.TimeRange{
+		From: model.Time(r.parameters.getCount("start", 0) / microsecondsPerMillisecond),
+		To:   model.Time(r.parameters.getCount("end", 0)/microsecondsPerMillisecond) + 1,
+	}
+	if r.parameters.err != nil {
+		return r.parameters.err
+	}
+	_, trace, err := r.readTrace(ctx, id, searched, model.TimeRange{To: maxTime})
 	if err != nil {
 		return err
 	}

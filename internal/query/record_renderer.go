@@ -50,7 +50,7 @@ func (r *recordRenderer) flushRecords(ctx context.Context, keptCount int) error 
 	if len(r.pending) > 0 {
 		batch := &renderBatch{result: make(chan error, 1)}
 		batch.output.buffer = bufferpool.Get(jsonExpansion * min(r.pendingSize, renderBatchSize))[:0]
-		go batch.renderRecords(ctx, &reader{Clients: r.Clients}, r.pending)
+		go batch.renderRecords(ctx, &reader{Clients: r.Clients, state: r.state}, r.pending)
 		r.batches, r.pending, r.pendingSize = append(r.batches, batch), nil, 0
 	}
 	for ; len(r.batches) > keptCount; r.batches = r.batches[1:] {

@@ -2,12 +2,9 @@ package query
 
 import (
 	"context"
-	"encoding/hex"
 	"net/http"
 	"strconv"
 
-	"flowdedup/internal/otlp"
-	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
@@ -116,51 +113,10 @@ func (r *reader) writeRecord(
 	output.appendText("{")
 	output.buffer = flow.AppendJSONFields(output.buffer)
 	if detail >= registry.WithMembers {
-		if err := r.writeTraceIDs(ctx, output, record); err != nil {
-			return err
-		}
-	}
-	if detail == registry.WithTraces {
-		if err := r.writeTraces(ctx, output, record); err != nil {
+		if err := r.writeGroup(ctx, output, record, detail); err != nil {
 			return err
 		}
 	}
 	output.appendText("}\n")
 	return output.flushIfFull()
-}
-
-func (r *reader) writeTraceIDs(ctx context.Context, output *responseStream, record *registry.Record) error {
-	output.appendText(`,"trace_ids":[`)
-	getMemberID := func(member model.TraceKey) model.TraceID { return member.ID }
-	if err := r.Registry.VisitMembers(ctx, record, newIDWriter(output, getMemberID)); err != nil {
-		return err
-	}
-	output.appendText(`],"unresolved_links":[`)
-	getTargetID := func(target model.TraceID) model.TraceID { return target }
-	err := r.Registry.VisitUnresolvedLinks(ctx, record, newIDWriter(output, getTargetID))
-	output.appendText("]")
-	return err
-}
-
-// newIDWriter returns a function that appends the trace IDs of a page to the open array of output.
-func newIDWriter[Item any](output *responseStream, getID func(Item) model.TraceID) func([]Item) error {
-	return func(page []Item) error {
-		for _, item := range page {
-			if err := output.beginElement(); err != nil {
-				return err
-			}
-			id := getID(item)
-			output.buffer = append(hex.AppendEncode(append(output.buffer, '"'), id[:]), '"')
-		}
-		return nil
-	}
-}
-
-func (r *reader) writeTraces(ctx context.Context, output *responseStream, record *registry.Record) error {
-	output.appendText(`,"traces":{"resourceSpans":[`)
-	err := r.Registry.VisitTraces(ctx, record, func(trace otlp.StoredTrace) error {
-		return writeResourceSpans(output, trace)
-	})
-	output.appendText("]}")
-	return err
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/store/registry"
 )
 
@@ -17,11 +19,14 @@ const maxPartSize = 256 << 10
 func (r *reader) streamTrace(ctx context.Context, output *responseStream) error {
 	var id model.TraceID
 	r.parameters.readValue("trace_id", &id)
-	windowStart := r.parameters.getTime("window_start", 0)
+	starts := model.TimeRange{From: r.parameters.getTime("window_start", 0), To: maxTime}
+	if starts.From != 0 {
+		starts.To = starts.From + 1
+	}
 	if r.parameters.err != nil {
 		return r.parameters.err
 	}
-	member, trace, err := r.readTrace(ctx, id, windowStart)
+	member, trace, err := r.readTrace(ctx, id, starts)
 	if err != nil {
 		return err
 	}
@@ -57,23 +62,24 @@ func hasMatchingPart(trace otlp.StoredTrace, matches func(part []byte) (bool, er
 	return false, err
 }
 
-// readTrace returns the window of id that opened at windowStart or, if that is zero, its earliest
-// stored window. Windows are separate traces, so they are never merged.
+// readTrace returns the earliest stored window of id that opened in the first of startRanges that has one.
+// Windows are separate traces, so they are never merged.
 func (r *reader) readTrace(
-	ctx context.Context, id model.TraceID, windowStart model.Time,
+	ctx context.Context, id model.TraceID, startRanges ...model.TimeRange,
 ) (member registry.Member, trace otlp.StoredTrace, err error) {
 	memberships, err := r.Registry.FindTrace(ctx, id)
 	if err != nil {
 		return member, trace, err
 	}
-	index := slices.IndexFunc(memberships, func(membership registry.Membership) bool {
-		return windowStart == 0 || membership.Member.Trace.Start == windowStart
-	})
-	if index < 0 {
-		return member, trace, newError(http.StatusNotFound, "trace %s is not stored; `flowdedup explain` says why", id)
+	for _, starts := range startRanges {
+		for _, membership := range memberships {
+			if starts.Contains(membership.Member.Trace.Start) {
+				trace, err = r.Registry.GetTrace(ctx, membership.Member)
+				return membership.Member, trace, err
+			}
+		}
 	}
-	trace, err = r.Registry.GetTrace(ctx, memberships[index].Member)
-	return memberships[index].Member, trace, err
+	return member, trace, newError(http.StatusNotFound, "trace %s is not stored; `flowdedup explain` says why", id)
 }
 
 // maxDumpLineSize limits the protobuf size of one line of a dump, unless it is a single span. JSON is at
@@ -81,33 +87,39 @@ func (r *reader) readTrace(
 const maxDumpLineSize = 128 << 10
 
 // streamDump writes each trace of the selected records once, as OTLP JSON Lines. It holds the key of
-// every trace written.
+// every trace written. A further window of a trace ID is marked with its start.
 func (r *reader) streamDump(ctx context.Context, output *responseStream) error {
-	isWritten := map[model.TraceKey]bool{}
+	isWritten, firstStarts := map[model.TraceKey]bool{}, map[model.TraceID]model.Time{}
 	return r.streamSelection(ctx, output, registry.WithTraces, func(record *registry.Record) error {
-		var isRepeated []bool
-		err := r.Registry.VisitMembers(ctx, record, func(members []model.TraceKey) error {
-			for _, member := range members {
-				isRepeated, isWritten[member] = append(isRepeated, isWritten[member]), true
-			}
+		var members []model.TraceKey
+		err := r.Registry.VisitMembers(ctx, record, func(page []model.TraceKey) error {
+			members = append(members, page...)
 			return nil
 		})
-		if r.recordProgress(); err != nil || !slices.Contains(isRepeated, false) {
+		isMissing := func(member model.TraceKey) bool { return !isWritten[member] }
+		if r.recordProgress(); err != nil || !slices.ContainsFunc(members, isMissing) {
 			return err
 		}
-		index := -1
 		return r.Registry.VisitTraces(ctx, record, func(trace otlp.StoredTrace) error {
-			if index++; isRepeated[index] {
+			member := members[0]
+			if members = members[1:]; isWritten[member] {
 				r.recordProgress()
 				return nil
 			}
-			return writeDumpLines(output, trace)
+			isWritten[member], firstStarts[member.ID] = true, cmp.Or(firstStarts[member.ID], member.Start)
+			if firstStarts[member.ID] == member.Start {
+				return writeDumpLines(output, trace)
+			}
+			return writeDumpLines(output, trace, otlp.Tag{Key: api.WindowStartKey, Value: member.Start.String()})
 		})
 	})
 }
 
-func writeDumpLines(output *responseStream, trace otlp.StoredTrace) error {
+func writeDumpLines(output *responseStream, trace otlp.StoredTrace, attributes ...otlp.Tag) error {
 	return trace.VisitParts(maxDumpLineSize, func(part []byte) (err error) {
+		if len(attributes) > 0 {
+			part = otlp.SetResourceAttributes(part, attributes)
+		}
 		if output.buffer, err = otlp.AppendJSON(output.buffer, part); err != nil {
 			return err
 		}

@@ -59,7 +59,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/buckets/{start}/flows:
     parameters:
-      - {name: summary, in: query, description: Omit trace_ids and unresolved_links., schema: {type: boolean}}
+      - {name: summary, in: query, description: Omit the lists of the group., schema: {type: boolean}}
     get:
       operationId: listFlows
       summary: Stream a bucket's records without traces.
@@ -317,10 +317,18 @@ components:
     Record:
       type: object
       allOf: [{$ref: "#/components/schemas/Flow"}]
-      required: [trace_ids, unresolved_links]
+      required: [trace_ids, unresolved_links, further_windows]
       properties:
         trace_ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         unresolved_links: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        traces: {$ref: "#/components/schemas/TracesData"}
+        further_windows: {type: array, items: {$ref: "#/components/schemas/FurtherWindow"}}
+    FurtherWindow:
+      type: object
+      required: [trace_id, window_start]
+      properties:
+        trace_id: {$ref: "#/components/schemas/ID"}
+        window_start: {$ref: "#/components/schemas/Time"}
         traces: {$ref: "#/components/schemas/TracesData"}
     LateReport:
       type: object

@@ -7,6 +7,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+// WindowStartKey is the resource attribute that distinguishes the windows of one trace ID in OTLP output.
+const WindowStartKey = "flowdedup.window_start"
+
 // BucketState is the stage of a bucket.
 type BucketState string
 
@@ -65,10 +68,19 @@ type Flow struct {
 // Record is one line of GET /api/v1/buckets/{start}/representatives or /flows.
 type Record struct {
 	Flow
-	// TraceIDs lists the members of the group, the representative first.
+	// TraceIDs lists each trace ID of the group once, the representative first.
 	TraceIDs        []model.TraceID `json:"trace_ids"`
 	UnresolvedLinks []model.TraceID `json:"unresolved_links"`
-	// Traces is an OTLP/JSON TracesData with every span of every member. /flows omits it.
+	// Traces is an OTLP/JSON TracesData with every span of the first window of each ID that joined. /flows omits it.
+	Traces         json.RawMessage `json:"traces,omitempty"`
+	FurtherWindows []FurtherWindow `json:"further_windows"`
+}
+
+// FurtherWindow is a member of a group that an earlier member, with the same trace ID, precedes.
+type FurtherWindow struct {
+	TraceID     model.TraceID `json:"trace_id"`
+	WindowStart time.Time     `json:"window_start"`
+	// Traces is an OTLP/JSON TracesData. /flows omits it.
 	Traces json.RawMessage `json:"traces,omitempty"`
 }
 

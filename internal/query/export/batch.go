@@ -8,6 +8,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/store/registry"
 )
 
@@ -74,6 +75,7 @@ func annotatePart(part []byte, addition *registry.Addition) []byte {
 		{Key: fingerprintKey, Value: addition.Member.Record.Fingerprint.String()},
 		{Key: bucketKey, Value: addition.Member.Record.Bucket.String()},
 		{Key: roleKey, Value: role},
+		{Key: api.WindowStartKey, Value: addition.Member.Trace.Start.String()},
 	})
 }
 

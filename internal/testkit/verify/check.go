@@ -28,17 +28,13 @@ func (v *verifier) checkRecord(record *observedRecord, outcomes outcomeTable) {
 		BucketMs: record.bucketMs, OccurrenceCount: record.occurrenceCount,
 		Fingerprint: record.fingerprint, TraceID: record.traceID,
 	}
-	isMarkedCorrectly := false
-	for _, spans := range v.checkMember(record, 0, outcomes) {
-		shape := v.getShape(representative.trace, spans)
-		stored.Shapes = append(stored.Shapes, shape.hash)
-		isMarkedCorrectly = isMarkedCorrectly || shape.isComplete == record.isComplete
-	}
-	if !isMarkedCorrectly {
+	shape := v.getShape(representative.trace, representative.spans)
+	stored.Shape = shape.hash
+	if shape.isComplete != record.isComplete {
 		v.addRecordViolation(RuleIdentity, record, "expected complete to be %t", !record.isComplete)
 	}
-	for index := 1; index < len(record.members); index++ {
-		v.checkMember(record, index, outcomes)
+	for _, current := range record.members {
+		v.checkMember(record, current, outcomes)
 	}
 	v.checkGroup(record, outcomes)
 	v.ledger.Stored = append(v.ledger.Stored, stored)
@@ -78,32 +74,12 @@ func (v *verifier) checkDeadlines(bucket *observedBucket) {
 	}
 }
 
-// checkMember checks that the member of record with memberIndex has exactly the spans of a possible window. It
-// returns the possible spans of that window, which differ from the stored ones only if two windows may be stored.
-func (v *verifier) checkMember(record *observedRecord, memberIndex int, outcomes outcomeTable) []loadgen.SpanSet {
-	stored := record.members[memberIndex]
+// checkMember checks that stored has exactly the spans of a possible window.
+func (v *verifier) checkMember(record *observedRecord, stored member, outcomes outcomeTable) {
 	id, expected := v.getTraceID(stored.trace), outcomes[stored.trace]
-	// Links can bring a second window of a trace ID into the group.
-	canHaveTwoWindows := expected.windowCount.Max > 1 && len(record.members) > 1
-	if stored.hasGrown && !canHaveTwoWindows {
-		v.addRecordViolation(RuleUniqueness, record, "member %s gained spans after it was readable", id)
-	}
-	if stored.hasCopies && !canHaveTwoWindows {
-		v.addRecordViolation(RuleContent, record, "member %s has two exact copies of a span", id)
-	}
-	candidates := filterWindows(expected.windows, func(w window) bool {
-		return memberIndex > 0 || w.opening.containsValue(record.windowStartMs)
-	})
-	isStored := func(w window) bool { return w.spans&^stored.spans == 0 }
-	isUnionOfWindows := canHaveTwoWindows && uniteSpans(filterWindows(expected.windows, isStored)) == stored.spans
-	var matches []loadgen.SpanSet
-	for _, candidate := range candidates {
-		if candidate.spans == stored.spans || isUnionOfWindows && isStored(candidate) {
-			matches = append(matches, candidate.spans)
-		}
-	}
-	if len(matches) > 0 {
-		return matches
+	candidates := filterWindows(expected.windows, stored.canOpenAs)
+	if stored.isAmong(candidates) {
+		return
 	}
 	rule, problem := RuleContent, "lacks spans that arrived in its window"
 	switch {
@@ -116,7 +92,6 @@ func (v *verifier) checkMember(record *observedRecord, memberIndex int, outcomes
 	}
 	v.addRecordViolation(rule, record, "member %s %s: it has span set %b, possible windows are %v",
 		id, problem, stored.spans, expected.windows[:min(len(expected.windows), maxExampleCount)])
-	return []loadgen.SpanSet{stored.spans}
 }
 
 func (w window) String() string {

@@ -72,6 +72,14 @@ type apiRecord struct {
 	IsTruncated     bool           `json:"truncated"`
 	UnresolvedLinks []hexID        `json:"unresolved_links"`
 	Traces          jsontext.Value `json:"traces"`
+	FurtherWindows  []apiWindow    `json:"further_windows"`
+}
+
+// apiWindow is an element of apiRecord.FurtherWindows.
+type apiWindow struct {
+	TraceID     hexID          `json:"trace_id"`
+	WindowStart time.Time      `json:"window_start"`
+	Traces      jsontext.Value `json:"traces"`
 }
 
 // apiClient sends each request to the next node in turn, so that the answers of all nodes are compared. It is not

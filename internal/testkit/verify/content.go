@@ -15,43 +15,69 @@ import (
 type member struct {
 	trace loadgen.TraceNumber
 	spans loadgen.SpanSet
-	// hasCopies is true if a span is stored twice, and hasGrown if a later read had more spans. Both are valid only
-	// if two windows of the trace ID are members of the group.
-	hasCopies, hasGrown bool
+	// windowStartMs is 0 unless the record states it: for the representative and for a further window.
+	windowStartMs int64
 }
 
-// decodeMembers returns the members of record. It fails unless every span equals a generated one in every field.
+func (m member) isSameWindow(other member) bool {
+	return m.trace == other.trace && m.windowStartMs == other.windowStartMs
+}
+
+// canOpenAs reports whether w is consistent with m.windowStartMs.
+func (m member) canOpenAs(w window) bool {
+	return m.windowStartMs == 0 || w.opening.containsValue(m.windowStartMs)
+}
+
+// decodeMembers returns the members of record, with its further windows last. It fails unless every span equals a
+// generated one in every field.
 func decodeMembers(workload *loadgen.Workload, record *apiRecord) ([]member, error) {
 	if len(record.TraceIDs) == 0 || record.TraceIDs[0] != record.TraceID {
 		return nil, errors.New("trace_ids does not start with trace_id")
 	}
-	traces, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(record.Traces)
+	members, err := decodeTraces(workload, record.TraceIDs, record.Traces)
+	if err != nil {
+		return nil, err
+	}
+	members[0].windowStartMs = record.WindowStart.UnixMilli()
+	for _, further := range record.FurtherWindows {
+		decoded, err := decodeTraces(workload, []hexID{further.TraceID}, further.Traces)
+		if err != nil {
+			return nil, fmt.Errorf("further_windows: %w", err)
+		}
+		decoded[0].windowStartMs = further.WindowStart.UnixMilli()
+		if findMember(members, decoded[0].trace) < 0 || slices.ContainsFunc(members, decoded[0].isSameWindow) {
+			return nil, fmt.Errorf("further window of %s is listed twice, or its ID is not in trace_ids", further.TraceID)
+		}
+		members = append(members, decoded[0])
+	}
+	return members, nil
+}
+
+// decodeTraces returns one member for each of ids, whose spans are in the OTLP/JSON data.
+func decodeTraces(workload *loadgen.Workload, ids []hexID, data []byte) ([]member, error) {
+	traces, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(data)
 	if err != nil {
 		return nil, fmt.Errorf("traces is not OTLP/JSON: %w", err)
 	}
 	spansByTrace := map[hexID][]resolvedSpan{}
-	for _, id := range record.TraceIDs {
+	for _, id := range ids {
 		spansByTrace[id] = nil
+	}
+	if len(spansByTrace) < len(ids) {
+		return nil, errors.New("trace_ids has an ID twice")
 	}
 	for span := range iterateSpans(traces) {
 		id := hexID(span.TraceID())
 		if _, isMember := spansByTrace[id]; !isMember {
-			return nil, fmt.Errorf("traces has a span of trace %s, which is not in trace_ids", id)
+			return nil, fmt.Errorf("traces has a span of trace %s, which is not listed", id)
 		}
 		spansByTrace[id] = append(spansByTrace[id], span)
 	}
-	members := make([]member, 0, len(spansByTrace))
-	for _, id := range record.TraceIDs {
-		spans, isFirstOccurrence := spansByTrace[id]
-		if !isFirstOccurrence {
-			continue
-		}
-		delete(spansByTrace, id)
-		decoded, err := compareSpans(workload, id, spans)
-		if err != nil {
+	members := make([]member, len(ids))
+	for index, id := range ids {
+		if members[index], err = compareSpans(workload, id, spansByTrace[id]); err != nil {
 			return nil, fmt.Errorf("member %s: %w", id, err)
 		}
-		members = append(members, decoded)
 	}
 	return members, nil
 }
@@ -72,7 +98,9 @@ func compareSpans(workload *loadgen.Workload, id hexID, stored []resolvedSpan) (
 			return member{}, fmt.Errorf("span %s is stored as %s, expected %s", span.SpanID(),
 				encoder.encodeSpan(span, &ptrace.JSONMarshaler{}), encoder.encodeSpan(expected[index], &ptrace.JSONMarshaler{}))
 		}
-		result.hasCopies = result.hasCopies || result.spans&(1<<index) != 0
+		if result.spans&(1<<index) != 0 {
+			return member{}, fmt.Errorf("span %s is stored twice", span.SpanID())
+		}
 		result.spans |= 1 << index
 	}
 	return result, nil

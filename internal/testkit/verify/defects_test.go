@@ -179,3 +179,10 @@ func TestDetectsLostRequestsAmongUnknownOutcomes(t *testing.T) {
 	s.server.unknownFraction, s.server.lostFraction = 0.02, 0.02
 	require.Contains(t, s.runAndMerge(t).Violations, RuleCounts)
 }
+
+func TestDetectsMergedWindows(t *testing.T) {
+	t.Parallel()
+	s := newUnknownOutcomeScenario(0)
+	s.server.mergesWindows = true
+	require.Contains(t, s.runAndMerge(t).Violations, RuleContent)
+}

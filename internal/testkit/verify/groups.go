@@ -12,8 +12,8 @@ import (
 func (v *verifier) checkGroup(record *observedRecord, outcomes outcomeTable) {
 	representative := record.members[0].trace
 	group := v.workload.GetLinkGroup(representative)
-	sourceIndex := findMember(record.members, group.Source)
-	hasLinks := sourceIndex >= 0 && record.members[sourceIndex].spans&rootSpan != 0
+	hasLinks := slices.ContainsFunc(record.members,
+		func(m member) bool { return m.trace == group.Source && m.spans&rootSpan != 0 })
 	if record.isTruncated {
 		v.addRecordViolation(RuleContent, record, "a group of %d traces is truncated", group.Source-group.First+1)
 	}
@@ -23,7 +23,7 @@ func (v *verifier) checkGroup(record *observedRecord, outcomes outcomeTable) {
 		}
 	}
 	if hasLinks {
-		v.checkNearestWindows(record, sourceIndex, outcomes)
+		v.checkNearestWindows(record, group.Source, outcomes)
 	}
 	expectedUnresolved, unresolved := map[hexID]bool{}, map[hexID]bool{}
 	for trace := group.First; trace <= group.Source; trace++ {
@@ -48,15 +48,14 @@ func (v *verifier) checkGroup(record *observedRecord, outcomes outcomeTable) {
 	}
 }
 
-// checkNearestWindows checks that the links of the member at sourceIndex have joined no farther window.
-func (v *verifier) checkNearestWindows(record *observedRecord, sourceIndex int, outcomes outcomeTable) {
-	for index, member := range record.members {
-		if index == sourceIndex {
+// checkNearestWindows checks that the links of source have joined no farther window.
+func (v *verifier) checkNearestWindows(record *observedRecord, source loadgen.TraceNumber, outcomes outcomeTable) {
+	for _, member := range record.members {
+		if member.trace == source {
 			continue
 		}
-		windows, isKnown := v.timing.listLinkedWindows(outcomes[record.members[sourceIndex].trace], outcomes[member.trace])
-		isRepresentative := func(w window) bool { return w.opening.Min == record.windowStartMs }
-		if isKnown && (!member.isWithin(windows) || index == 0 && !slices.ContainsFunc(windows, isRepresentative)) {
+		windows, isKnown := v.timing.listLinkedWindows(outcomes[source], outcomes[member.trace])
+		if isKnown && !member.isAmong(windows) {
 			v.addRecordViolation(RuleContent, record, "member %s has span set %b, but the link to it means windows %v",
 				v.getTraceID(member.trace), member.spans, windows)
 		}
@@ -85,9 +84,9 @@ func (t timing) listLinkedWindows(source, target *outcome) (windows []window, is
 	}), true
 }
 
-// isWithin reports whether windows can account for the spans of m.
-func (m member) isWithin(windows []window) bool {
-	return m.spans&^uniteSpans(windows) == 0 && (len(windows) > 1 || !m.hasCopies && !m.hasGrown)
+// isAmong reports whether m can be one of windows.
+func (m member) isAmong(windows []window) bool {
+	return slices.ContainsFunc(windows, func(w window) bool { return w.spans == m.spans && m.canOpenAs(w) })
 }
 
 // checkAbsentMember checks the last trace of path, which was not a member of record when its bucket was sealed.

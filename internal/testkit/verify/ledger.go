@@ -10,7 +10,7 @@ import (
 )
 
 // ledgerHeader starts a ledger file and states its version. docs/formats/ledger.md describes the format.
-const ledgerHeader = "flowdedup ledger 1\n"
+const ledgerHeader = "flowdedup ledger 2\n"
 
 // Totals describes the extent of a check.
 type Totals struct {
@@ -51,11 +51,9 @@ type ExpectedFlow struct {
 
 // StoredFlow is a record of a sealed bucket.
 type StoredFlow struct {
-	_        struct{} `cbor:",toarray"`
-	BucketMs int64
-	// Shapes has one element, unless the record may hold two windows of the representative's trace ID and unknown
-	// outcomes leave open which spans belong to which.
-	Shapes               []uint64
+	_                    struct{} `cbor:",toarray"`
+	BucketMs             int64
+	Shape                uint64
 	OccurrenceCount      int64
 	Fingerprint, TraceID [16]byte
 }

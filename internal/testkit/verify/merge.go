@@ -100,18 +100,15 @@ func checkFingerprints(ledgers []*Ledger, violations *violationLog) {
 	byShape, byFingerprint := map[uint64]StoredFlow{}, map[hexID]StoredFlow{}
 	for _, ledger := range ledgers {
 		for _, stored := range ledger.Stored {
-			if len(stored.Shapes) != 1 {
-				continue
-			}
-			if other, exists := byShape[stored.Shapes[0]]; exists && other.Fingerprint != stored.Fingerprint {
+			if other, exists := byShape[stored.Shape]; exists && other.Fingerprint != stored.Fingerprint {
 				violations.addViolation(RuleIdentity, "traces %x and %x are one flow but have the fingerprints %x and %x",
 					other.TraceID, stored.TraceID, other.Fingerprint, stored.Fingerprint)
 			}
-			if other, exists := byFingerprint[stored.Fingerprint]; exists && other.Shapes[0] != stored.Shapes[0] {
+			if other, exists := byFingerprint[stored.Fingerprint]; exists && other.Shape != stored.Shape {
 				violations.addViolation(RuleIdentity, "traces %x and %x are different flows but share the fingerprint %x",
 					other.TraceID, stored.TraceID, stored.Fingerprint)
 			}
-			byShape[stored.Shapes[0]], byFingerprint[stored.Fingerprint] = stored, stored
+			byShape[stored.Shape], byFingerprint[stored.Fingerprint] = stored, stored
 		}
 	}
 }
@@ -130,7 +127,7 @@ type flowTotal struct {
 
 // checkFlows checks that each shape that occurs in a bucket has exactly one record, with the right count.
 func checkFlows(ledgers []*Ledger, violations *violationLog) {
-	flows, mayBeStored := map[flowKey]flowTotal{}, map[flowKey]bool{}
+	flows := map[flowKey]flowTotal{}
 	for _, ledger := range ledgers {
 		for _, expected := range ledger.Expected {
 			key := flowKey{expected.BucketMs, expected.Shape}
@@ -140,13 +137,7 @@ func checkFlows(ledgers []*Ledger, violations *violationLog) {
 	}
 	for _, ledger := range ledgers {
 		for _, stored := range ledger.Stored {
-			for _, shape := range stored.Shapes {
-				mayBeStored[flowKey{stored.BucketMs, shape}] = true
-			}
-			if len(stored.Shapes) != 1 {
-				continue
-			}
-			key := flowKey{stored.BucketMs, stored.Shapes[0]}
+			key := flowKey{stored.BucketMs, stored.Shape}
 			flow := flows[key]
 			if flow.isStored {
 				violations.addViolation(RuleUniqueness, "bucket %s has two representatives of one flow: %s and %x",
@@ -160,7 +151,7 @@ func checkFlows(ledgers []*Ledger, violations *violationLog) {
 		}
 	}
 	for key, flow := range flows {
-		if flow.count.Min > 0 && !mayBeStored[key] {
+		if flow.count.Min > 0 && !flow.isStored {
 			violations.addViolation(RuleCoverage, "bucket %s has no representative for a flow with %s traces, such as %s",
 				formatTime(key.bucketMs), flow.count, flow.exampleID)
 		}

@@ -96,14 +96,16 @@ func (v *verifier) compareReads(previous, current *observedRecord) {
 	}
 	ordered := make([]member, 0, len(current.members))
 	for _, before := range previous.members {
-		index := findMember(current.members, before.trace)
-		if index < 0 || before.spans&^current.members[index].spans != 0 {
-			v.addRecordViolation(RuleUniqueness, current, "spans of member %s disappeared", v.getTraceID(before.trace))
+		index := slices.IndexFunc(current.members, before.isSameWindow)
+		if index < 0 {
+			v.addRecordViolation(RuleUniqueness, current, "member %s disappeared", v.getTraceID(before.trace))
 			continue
 		}
 		after := current.members[index]
-		after.hasGrown = before.hasGrown || after.spans != before.spans
-		after.hasCopies = after.hasCopies || before.hasCopies
+		if after.spans != before.spans {
+			v.addRecordViolation(RuleUniqueness, current, "the span set of member %s changed from %b to %b",
+				v.getTraceID(before.trace), before.spans, after.spans)
+		}
 		ordered = append(ordered, after)
 		current.members = slices.Delete(current.members, index, index+1)
 	}

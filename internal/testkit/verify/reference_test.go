@@ -47,6 +47,8 @@ type referenceRecord struct {
 
 // defect changes the behaviour of a referenceServer.
 type defect struct {
+	// mergesWindows puts every window of a trace ID into the traces of a record.
+	mergesWindows bool
 	// editRecords changes the records of each read.
 	editRecords func(records []referenceRecord, isSealed bool) []referenceRecord
 	// editSpan changes each returned span.
@@ -199,21 +201,37 @@ func (s *referenceServer) listRecords(start time.Time) (records []referenceRecor
 	return records
 }
 
-func (s *referenceServer) encodeMembers(record *referenceRecord) (err error) {
+func (s *referenceServer) encodeSpans(spans []resolvedSpan) ([]byte, error) {
 	traces := ptrace.NewTraces()
+	for _, span := range spans {
+		if copied := appendSpan(traces, span); s.editSpan != nil {
+			s.editSpan(copied)
+		}
+	}
+	return new(ptrace.JSONMarshaler).MarshalTraces(traces)
+}
+
+func (s *referenceServer) encodeMembers(record *referenceRecord) (err error) {
+	var spans []resolvedSpan
 	for _, member := range record.members {
-		record.TraceIDs = append(record.TraceIDs, member.id)
 		record.UnresolvedLinks = append(record.UnresolvedLinks, member.links...)
-		for _, span := range member.spans {
-			if copied := appendSpan(traces, span); s.editSpan != nil {
-				s.editSpan(copied)
+		switch {
+		case !slices.Contains(record.TraceIDs, member.id):
+			record.TraceIDs, spans = append(record.TraceIDs, member.id), append(spans, member.spans...)
+		case s.mergesWindows:
+			spans = append(spans, member.spans...)
+		default:
+			further := apiWindow{TraceID: member.id, WindowStart: member.opening}
+			if further.Traces, err = s.encodeSpans(member.spans); err != nil {
+				return err
 			}
+			record.FurtherWindows = append(record.FurtherWindows, further)
 		}
 	}
 	record.UnresolvedLinks = slices.DeleteFunc(record.UnresolvedLinks, func(id hexID) bool {
 		return slices.Contains(record.TraceIDs, id)
 	})
-	record.Traces, err = new(ptrace.JSONMarshaler).MarshalTraces(traces)
+	record.Traces, err = s.encodeSpans(spans)
 	return err
 }
 

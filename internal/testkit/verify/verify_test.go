@@ -106,14 +106,19 @@ func TestCorrectServerPassesWithExactCounts(t *testing.T) {
 	}
 }
 
+// newUnknownOutcomeScenario returns a scenario in which delayed requests open second windows.
+func newUnknownOutcomeScenario(seed uint64) *scenario {
+	s := newScenario(seed)
+	s.server.refusalFraction, s.server.unknownFraction = 0.1, 0.2
+	s.load.RetryTimeout, s.load.Rate, s.load.Duration = 2*time.Second, 200, 25*time.Second
+	return s
+}
+
 func TestCorrectServerPassesWithUnknownOutcomes(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newScenario(seed)
-			s.server.refusalFraction, s.server.unknownFraction = 0.1, 0.2
-			s.load.RetryTimeout, s.load.Rate, s.load.Duration = 2*time.Second, 200, 25*time.Second
-			report := s.runAndMerge(t)
+			report := newUnknownOutcomeScenario(seed).runAndMerge(t)
 			require.NoError(t, report.GetError())
 			require.Positive(t, report.AmbiguousTraces)
 		})
@@ -149,7 +154,7 @@ func TestShardsMergeThroughLedgerFiles(t *testing.T) {
 
 func TestReadLedgerRefusesNewerVersion(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ledger")
-	require.NoError(t, os.WriteFile(path, []byte("flowdedup ledger 2\n"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("flowdedup ledger 3\n"), 0o600))
 	_, err := ReadLedger(path)
 	require.ErrorContains(t, err, "supported version")
 }

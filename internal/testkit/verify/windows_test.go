@@ -95,6 +95,7 @@ func TestLinkMeansNearestKnownWindow(t *testing.T) {
 		windows, isKnown := settings.listLinkedWindows(computeOutcome(test.source), computeOutcome(test.earlier, test.later))
 		require.True(t, isKnown)
 		require.EqualValues(t, test.expectedSpans, uniteSpans(windows), test)
-		require.Equal(t, test.expectedSpans == 0b11, member{spans: 0b11}.isWithin(windows), test)
+		require.Equal(t, test.expectedSpans&0b10 != 0, member{spans: 0b10}.isAmong(windows), test)
+		require.False(t, member{spans: 0b11}.isAmong(windows), test)
 	}
 }
