@@ -70,7 +70,7 @@ func TestEveryEncodingAndCompressionIsStored(t *testing.T) {
 	expected := map[model.TraceID][]byte{}
 	arrivals := map[model.TraceID]time.Time{}
 	for _, client := range listOTLPClients(cluster.Nodes[0]) {
-		for _, encoding := range []string{"identity", "gzip", "zstd", "snappy"} {
+		for _, encoding := range []string{"identity", "gzip", "deflate", "zstd", "snappy"} {
 			traceNumber := uint64(len(expected) + 1)
 			span := otlptest.EncodeSpan(traceNumber, 1, otlptest.EncodeString(5, client.ContentType+" \xff "+encoding),
 				otlptest.EncodeAttribute(9, "nested", otlptest.EncodeNestedValue(otlp.MaxNesting)))
@@ -108,7 +108,7 @@ func TestInvalidRequestsGetTheirStatusAndAreNotSaved(t *testing.T) {
 		requireFailure("identity", valid[:len(valid)-1], codes.InvalidArgument, 400, "unexpected EOF")
 		requireFailure("br", valid, codes.Unimplemented, 415, `"br" is not supported`)
 		requireFailure("identity", oversized, codes.ResourceExhausted, 413, "64 MiB")
-		for _, encoding := range []string{"gzip", "zstd", "snappy"} {
+		for _, encoding := range []string{"gzip", "deflate", "zstd", "snappy"} {
 			requireFailure(encoding, valid, codes.InvalidArgument, 400, "cannot decompress "+encoding)
 			requireFailure(encoding, otlptest.Compress(t, encoding, oversized), codes.ResourceExhausted, 413, "64 MiB")
 		}

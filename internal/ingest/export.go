@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	supportedEncodings = "gzip,zstd,snappy"
+	supportedEncodings = "gzip,deflate,zstd,snappy"
 
 	// A payload's buffer is at most payloadGrowthFactor times the bytes received, or minPayloadCapacity, so that a
 	// client cannot take memory by only declaring a size.
@@ -82,6 +82,8 @@ func parseEncoding(encoding string) (otlp.Compression, error) {
 		return otlp.None, nil
 	case "gzip", "x-gzip":
 		return otlp.Gzip, nil
+	case "deflate":
+		return otlp.Deflate, nil
 	case "zstd":
 		return otlp.Zstd, nil
 	case "snappy", "x-snappy-framed":
@@ -215,6 +217,11 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 			return result, err
 		}
 		request, e.isJSON = e.payload, false
+	} else if e.compression == otlp.Deflate {
+		if err := e.replacePayload(request); err != nil {
+			return result, err
+		}
+		request = e.payload
 	}
 	result, err = e.scanRequest(request, batch)
 	if errors.Is(err, otlp.ErrNeedsNormalization) {

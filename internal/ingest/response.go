@@ -22,7 +22,7 @@ func (a acknowledgement) formatArrival() string { return strconv.FormatInt(int64
 // encodeResponse returns an ExportTraceServiceResponse.
 func (a acknowledgement) encodeResponse(isJSON bool) []byte {
 	var response collectorpb.ExportTraceServiceResponse
-	if a.RejectedSpans > 0 {
+	if a.RejectionReason != "" {
 		response.PartialSuccess = &collectorpb.ExportTracePartialSuccess{
 			RejectedSpans: int64(a.RejectedSpans), ErrorMessage: a.RejectionReason,
 		}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
 
 	"flowdedup/internal/otlp/fieldlz"
@@ -27,6 +28,8 @@ const (
 	Snappy
 	// FieldLZ is what a node applies to an uncompressed request. Clients cannot send it.
 	FieldLZ
+	// Deflate is the zlib format. It is never logged.
+	Deflate
 )
 
 const (
@@ -44,10 +47,12 @@ var gzipDecoders, zstdDecoders, snappyDecoders sync.Pool
 
 // String returns the name that the Content-Encoding and grpc-encoding headers use.
 func (c Compression) String() string {
-	if c > FieldLZ {
+	if c > Deflate {
 		return fmt.Sprintf("compression %d", uint8(c))
 	}
-	return [...]string{None: "identity", Gzip: "gzip", Zstd: "zstd", Snappy: "snappy", FieldLZ: "fieldlz"}[c]
+	return [...]string{
+		None: "identity", Gzip: "gzip", Zstd: "zstd", Snappy: "snappy", FieldLZ: "fieldlz", Deflate: "deflate",
+	}[c]
 }
 
 // Allocator provides output buffers, and may refuse to in order to bound memory.
@@ -123,6 +128,8 @@ func decodePayload(compression Compression, output, payload []byte) (int, error)
 	switch {
 	case compression == Gzip:
 		return decodeGzip(output, payload)
+	case compression == Deflate:
+		return decodeZlib(output, payload)
 	case compression == Zstd:
 		return decodeZstd(output, payload)
 	case compression == Snappy && bytes.HasPrefix(payload, []byte(snappyStreamHeader)):
@@ -142,6 +149,19 @@ func decodeGzip(output, payload []byte) (int, error) {
 	}
 	defer gzipDecoders.Put(decoder)
 	return decoder.DecodeGzip(output, payload)
+}
+
+func decodeZlib(output, payload []byte) (int, error) {
+	source := bytes.NewReader(payload)
+	decoder, err := zlib.NewReader(source)
+	if err != nil {
+		return 0, err
+	}
+	size, err := readToEnd(output, decoder)
+	if err == nil && source.Len() > 0 {
+		return 0, fmt.Errorf("%d bytes follow the zlib stream", source.Len())
+	}
+	return size, err
 }
 
 func decodeZstd(output, payload []byte) (size int, err error) {

@@ -37,6 +37,9 @@ func runForEachFormat(t *testing.T, check func(*testing.T, otlp.Compression, fun
 			})
 		})
 	}
+	t.Run("deflate", func(t *testing.T) {
+		check(t, otlp.Deflate, func(data []byte) []byte { return Compress(t, "deflate", data) })
+	})
 	t.Run("snappy block", func(t *testing.T) {
 		check(t, otlp.Snappy, func(data []byte) []byte { return snappy.Encode(nil, data) })
 	})
@@ -75,6 +78,12 @@ func TestDecompressEnforcesTheSizeLimitExactly(t *testing.T) {
 		require.True(t, bytes.Equal(zeros[1:], request))
 		require.Equal(t, otlp.MaxRequestSize, allocator.peakSize)
 	})
+}
+
+func TestDataAfterAZlibStreamIsRefused(t *testing.T) {
+	payload := Compress(t, "deflate", []byte("request"))
+	_, _, err := otlp.Decompress(otlp.Deflate, slices.Concat(payload, payload))
+	require.ErrorContains(t, err, "follow the zlib stream")
 }
 
 func requireDecompressedRequest(t *testing.T, expected, compressed []byte) {

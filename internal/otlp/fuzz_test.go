@@ -1,6 +1,7 @@
 package otlp_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -32,12 +33,15 @@ func FuzzScan(f *testing.F) {
 		f.Add(EncodeRequest(span, EncodeSpan(2, 2, encodeLink(1))))
 	}
 	f.Add(encodeTagged(EncodeNestedValue(otlp.MaxNesting)))
+	f.Add(EncodeField(1, EncodeField(1000, EncodeSpan(1, 1))))
 	f.Add(transcodeDocument(f, completeDocument))
 	var scanner otlp.Scanner
 	rules := newRules("a", "b", otlp.StatusCodeKey)
 	f.Fuzz(func(t *testing.T, request []byte) {
 		request = slices.Grow(request, 512) // The fast path for attributes needs spare capacity.
 		reference, referenceError := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
+		// pdata does not count the spans of the deprecated field.
+		hasDeprecatedTag := bytes.Contains(request, EncodeField(1000)[:2])
 		var batch summary.Batch
 		result, compressed, err := scanner.ScanAndCompress(request, rules, &batch, make([]byte, len(request)))
 		if compressed != nil {
@@ -63,7 +67,7 @@ func FuzzScan(f *testing.F) {
 			require.ErrorContains(t, err, "recursion depth", "pdata's limit is below MaxNesting")
 			return
 		}
-		if referenceError == nil {
+		if referenceError == nil && !hasDeprecatedTag {
 			require.Equal(t, reference.SpanCount(), batch.SpanCount+result.RejectedSpans)
 			require.Equal(t, ListSpans(t, reference), ListSpans(t, decoded))
 		}

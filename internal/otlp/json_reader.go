@@ -115,9 +115,3 @@ func (r *jsonReader) newValueError(end int, message string) error {
 	}
 	return fmt.Errorf("%.200q: %s", r.decoder.StackPointer(), message)
 }
-
-// newKindError returns the error for a next value that is not of the expected kind.
-func (r *jsonReader) newKindError(expected string) error {
-	actual := jsontext.Value(r.input[r.offset:]).Kind()
-	return r.newValueError(r.offset+1, fmt.Sprintf("expected %s, found %s", expected, actual))
-}

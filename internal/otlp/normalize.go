@@ -25,8 +25,9 @@ const (
 	labelForm
 )
 
-// Normalize validates request and returns it in normal form.
+// Normalize validates request and returns it in normal form, with all spans under scope_spans.
 func Normalize(request []byte) ([]byte, error) {
+	request = renameDeprecatedFields(request)
 	if err := validateMessage(tracesDataMessage, request, 0); err != nil {
 		return nil, err
 	}

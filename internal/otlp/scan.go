@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -18,10 +19,10 @@ const maxRetainedElements = 4096
 // minFieldOverhead is the size of a short tag and length prefix.
 const minFieldOverhead = 2
 
-// ErrNeedsNormalization is returned by Scan for a span that starts with one trace_id and overrides it with another.
-// That is legal protobuf, but ExtractTraces skips spans by their leading trace ID. The caller scans and logs the
-// result of Normalize instead.
-var ErrNeedsNormalization = errors.New("a span has several different trace_id fields")
+// ErrNeedsNormalization is returned by Scan for a legal request in which readers of the log would miss a span: one
+// that starts with a trace_id and overrides it with another, or one in the deprecated field 1000 of ResourceSpans.
+// The caller scans and logs the result of Normalize instead.
+var ErrNeedsNormalization = errors.New("the request has a deprecated field, or a span with several trace_id fields")
 
 // Scanner validates and summarizes requests. The zero value is ready, and safe for concurrent use.
 type Scanner struct {
@@ -31,7 +32,8 @@ type Scanner struct {
 // ScanResult describes the spans that Scan rejected individually.
 type ScanResult struct {
 	RejectedSpans int
-	// RejectionReason is the cause for the first rejected span. It has no span content.
+	// RejectionReason is the cause for the first rejected span. Without one, it is empty or a warning about an unknown
+	// field in place of spans. It may quote the request.
 	RejectionReason string
 }
 
@@ -43,6 +45,8 @@ type scanState struct {
 	isServiceInBatch bool
 	batch            *summary.Batch
 	result           ScanResult
+	// isLogged is true in ScanLogged.
+	isLogged bool
 
 	// repeatedSize is the request's total toward maxRepeatedSize.
 	repeatedSize int
@@ -56,10 +60,23 @@ func (s *Scanner) Scan(request []byte, rules model.EpochRules, batch *summary.Ba
 	return result, err
 }
 
+// ScanLogged is Scan for a request from a log. It ignores field 1000 of ResourceSpans, like the writers of format 3,
+// whose logs can have it.
+func (s *Scanner) ScanLogged(request []byte, rules model.EpochRules, batch *summary.Batch) error {
+	_, _, err := s.scanRequest(request, rules, batch, nil, true)
+	return err
+}
+
 // ScanAndCompress is Scan, and also compresses request with FieldLZ into the capacity of output. compressed is nil if
 // it would not fit or not be smaller than request.
 func (s *Scanner) ScanAndCompress(
 	request []byte, rules model.EpochRules, batch *summary.Batch, output []byte,
+) (result ScanResult, compressed []byte, err error) {
+	return s.scanRequest(request, rules, batch, output, false)
+}
+
+func (s *Scanner) scanRequest(
+	request []byte, rules model.EpochRules, batch *summary.Batch, output []byte, isLogged bool,
 ) (result ScanResult, compressed []byte, err error) {
 	batch.Reset(rules)
 	if len(request) > MaxRequestSize {
@@ -74,7 +91,7 @@ func (s *Scanner) ScanAndCompress(
 	if err := state.setRules(rules); err != nil {
 		return ScanResult{}, nil, err
 	}
-	state.batch, state.result, state.repeatedSize = batch, ScanResult{}, 0
+	state.batch, state.result, state.repeatedSize, state.isLogged = batch, ScanResult{}, 0, isLogged
 	state.encoder.Reset(output, request)
 	err = state.scanChildren(tracesDataMessage, request, tagResourceSpans, state.scanResourceSpans)
 	batch.EndRun()
@@ -124,9 +141,12 @@ func (s *scanState) scanScopeSpans(data []byte) error {
 // scanChildren calls scan for the fields of data that have childTag, and validates the other fields.
 func (s *scanState) scanChildren(message messageType, data []byte, childTag uint64, scan func([]byte) error) error {
 	reader := fieldReader{data: data}
-	contextSize := 0
-	for index := 0; reader.readField(); {
+	contextSize, index := 0, 0
+	for reader.readField() {
 		if reader.tag != childTag {
+			if reader.tag == tagDeprecatedScopeSpans && message == resourceSpansMessage && !s.isLogged {
+				return ErrNeedsNormalization
+			}
 			s.addBoundary(data, reader.start)
 			if message.findField(reader.tag>>3) != nil {
 				contextSize += len(reader.getValue()) + minFieldOverhead
@@ -140,6 +160,9 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 			return fmt.Errorf("%s[%d]: %w", message.findField(childTag>>3).name, index, err)
 		}
 		index++
+	}
+	if index == 0 && s.result.RejectionReason == "" {
+		s.result.RejectionReason = describeIgnoredField(message, data)
 	}
 	if contextSize > exemptContextSize {
 		s.repeatedSize += (contextSize - exemptContextSize) * max(countTraces(message, data)-1, 0)
@@ -187,7 +210,7 @@ func (s *scanState) scanSpan(data []byte) error {
 	}
 	if reason := s.getRejection(); reason != "" {
 		if s.result.RejectedSpans++; s.result.RejectedSpans == 1 {
-			s.result.RejectionReason = reason
+			s.result.RejectionReason = cmp.Or(findNote(data), reason)
 		}
 		return nil
 	}

@@ -72,6 +72,19 @@ const (
 // isCollection reports whether the message counts toward MaxNesting.
 func (m messageType) isCollection() bool { return m == arrayMessage || m == keyValueListMessage }
 
+// isContainer reports whether the message is a TracesData, a ResourceSpans or a ScopeSpans.
+func (m messageType) isContainer() bool {
+	return m == tracesDataMessage || m == resourceSpansMessage || m == scopeSpansMessage
+}
+
+// getChildNumber returns the number of the field through which a container holds its spans.
+func (m messageType) getChildNumber() int {
+	if m == tracesDataMessage {
+		return tagResourceSpans >> 3
+	}
+	return tagContainerChild >> 3
+}
+
 // getAttributeTag returns the tag of the attributes of a resource, span or event, and zero for other messages.
 func (m messageType) getAttributeTag() uint32 {
 	switch m {
@@ -122,6 +135,11 @@ type fieldSchema struct {
 	kind       fieldKind
 	message    messageType
 	isRepeated bool
+}
+
+// holdsSpans reports whether the field's elements are spans or containers.
+func (f *fieldSchema) holdsSpans() bool {
+	return f.kind == messageKind && (f.message == spanMessage || f.message.isContainer())
 }
 
 // schema lists the fields of each message of opentelemetry-proto 1.11 by field number. It is constant.

@@ -24,12 +24,14 @@ const (
 
 type transcoder struct {
 	jsonReader
+	invalidValues
 	output []byte
 }
 
 // TranscodeJSON appends the protobuf encoding of an OTLP/JSON request to output. Like the OpenTelemetry Collector,
-// it also accepts snake_case keys and enum names. An ID that is not hex becomes an ID of the wrong length, so that
-// Scan rejects its span alone. Errors may quote the input.
+// it also accepts snake_case keys and enum names. A number or a boolean in a string field becomes its text, and an
+// intValue that is no 64-bit integer becomes a doubleValue. Any other invalid value makes Scan reject the spans that
+// it belongs to, and no others. Errors may quote the input.
 func TranscodeJSON(output, document []byte) ([]byte, error) {
 	if document = bytes.TrimPrefix(document, []byte(ByteOrderMark)); len(bytes.TrimSpace(document)) == 0 {
 		return output, nil
@@ -52,8 +54,10 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 		}
 	}
 	if !t.skipByte('{') {
-		return t.newKindError("an object")
+		return t.skipInvalidValue(message.isContainer() || message == spanMessage, "an object")
 	}
+	var ignoredKey string
+	firstSpan := t.spanCount
 	for isFirst := true; !t.skipByte('}'); isFirst = false {
 		if !isFirst && !t.skipByte(',') {
 			return t.newSyntaxError()
@@ -65,6 +69,9 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 		number := message.findJSONField(key)
 		switch field := &schema[message][number]; {
 		case number == 0 || t.peekByte() == 'n':
+			if next := t.peekByte(); message.isContainer() && (next == '[' || next == '{') {
+				ignoredKey = string(key)
+			}
 			_, _, err = t.readText()
 		case field.isRepeated:
 			err = t.transcodeRepeatedField(number, field, depth)
@@ -75,12 +82,15 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 			return err
 		}
 	}
+	if ignoredKey != "" && t.spanCount == firstSpan {
+		t.output = appendNote(t.output, formatIgnoredField(message, fmt.Sprintf("key %.80q", ignoredKey)))
+	}
 	return nil
 }
 
 func (t *transcoder) transcodeRepeatedField(number int, field *fieldSchema, depth int) error {
 	if !t.skipByte('[') {
-		return t.newKindError("an array")
+		return t.skipInvalidValue(field.holdsSpans(), "an array")
 	}
 	for isFirst := true; !t.skipByte(']'); isFirst = false {
 		if !isFirst && !t.skipByte(',') {
@@ -122,15 +132,22 @@ func (t *transcoder) transcodePlainAttribute(number int) bool {
 	return true
 }
 
-func (t *transcoder) transcodeField(number int, field *fieldSchema, depth int) error {
-	t.output = appendTag(t.output, number, field.kind)
-	if field.kind == messageKind {
-		var start int
-		t.output, start = beginValue(t.output)
-		err := t.transcodeMessage(field.message, depth)
-		t.output = endValue(t.output, start)
-		return err
+func (t *transcoder) transcodeField(number int, field *fieldSchema, depth int) (err error) {
+	if field.kind != messageKind {
+		return t.transcodeScalar(number, field)
 	}
+	var start int
+	t.output, start = beginValue(appendTag(t.output, number, field.kind))
+	if field.holdsSpans() {
+		err = t.transcodeChild(field.message)
+	} else {
+		err = t.transcodeMessage(field.message, depth)
+	}
+	t.output = endValue(t.output, start)
+	return err
+}
+
+func (t *transcoder) transcodeScalar(number int, field *fieldSchema) error {
 	text, isString, err := t.readText()
 	if err != nil {
 		return err
@@ -138,13 +155,18 @@ func (t *transcoder) transcodeField(number int, field *fieldSchema, depth int) e
 	var isValid bool
 	if field.kind.getWireType() != protowire.BytesType {
 		var value uint64
-		value, isValid = parseNumber(field, text)
-		t.output = appendNumber(t.output, field.kind, value)
-	} else if isString {
-		t.output, isValid = appendDecodedText(t.output, field.kind, text)
+		kind := field.kind
+		if value, isValid = parseNumber(field, text); !isValid && kind == int64Kind {
+			// The JavaScript SDK writes every integral number as an intValue.
+			number, kind = tagDoubleValue>>3, doubleKind
+			value, isValid = parseNumber(&schema[anyValueMessage][number], text)
+		}
+		t.output = appendNumber(appendTag(t.output, number, kind), kind, value)
+	} else if isString || field.kind == stringKind && !bytes.ContainsAny(text[:1], "[{n") {
+		t.output, isValid = appendDecodedText(appendTag(t.output, number, field.kind), field.kind, text)
 	}
 	if !isValid {
-		return t.newValueError(t.offset, fmt.Sprintf("%.40q is not a valid %s", text, field.name))
+		t.recordInvalidValue(field, text)
 	}
 	return nil
 }
@@ -162,7 +184,23 @@ func (m messageType) findJSONField(key []byte) int {
 			return number
 		}
 	}
+	for _, deprecated := range deprecatedKeys {
+		if deprecated.message == m && (deprecated.name == string(key) || matchesSnakeCase(key, deprecated.name)) {
+			return deprecated.tag >> 3
+		}
+	}
 	return 0
+}
+
+// deprecatedKeys has the names of opentelemetry-proto before 0.19, and pdata's name for field 1000. It is constant.
+var deprecatedKeys = [...]struct {
+	message messageType
+	name    string
+	tag     int
+}{
+	{resourceSpansMessage, "instrumentationLibrarySpans", tagContainerChild},
+	{resourceSpansMessage, "deprecatedScopeSpans", tagContainerChild},
+	{scopeSpansMessage, "instrumentationLibrary", tagContainerHeader},
 }
 
 func matchesSnakeCase(key []byte, camelCaseName string) bool {

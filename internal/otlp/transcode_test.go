@@ -76,12 +76,11 @@ func TestTranscodeAcceptsAlternativeSpellings(t *testing.T) {
 }
 
 func TestInvalidJSONIDRejectsOnlyItsSpan(t *testing.T) {
-	const valid = `"traceId":"5b8efff798038103d269b633813fc60c","spanId":"eee19b7ec3c1b174"`
 	for _, member := range []string{
 		`"traceId":"abcd"`, `"traceId":"W47/95gDgQPSabYzgT/GDA=="`, `"spanId":"eee19b7ec3c1b1745"`, `"spanId":""`,
 		`"parentSpanId":"z"`, `"links":[{"traceId":"0"}]`,
 	} {
-		request := transcodeDocument(t, wrapSpanMembers(valid+","+member+"},{"+valid))
+		request := transcodeDocument(t, wrapSpanMembers(validSpanMembers+","+member+"},{"+validSpanMembers))
 		require.Len(t, scanSpans(t, request, newRules()), 1, member)
 	}
 }
@@ -89,16 +88,12 @@ func TestInvalidJSONIDRejectsOnlyItsSpan(t *testing.T) {
 func listInvalidDocuments() map[string]string {
 	deepValue := strings.Repeat(`{"arrayValue":{"values":[`, otlp.MaxNesting+1)
 	return map[string]string{
-		`{"resourceSpans":[`:                  "unexpected EOF",
-		`[]`:                                  "expected an object",
-		`{"resourceSpans":{}}`:                `"/resourceSpans": expected an array`,
-		`{} {}`:                               "unexpected data after the request",
-		wrapSpanMembers(`"name":1`):           `spans/0/name": "1" is not a valid name`,
-		wrapSpanMembers(`"kind":"SERVER"`):    "not a valid kind",
-		wrapSpanMembers(`"flags":4294967296`): "not a valid flags",
-		wrapSpanMembers(`"flags":1.5`):        "not a valid flags",
-		wrapSpanMembers(`"endTimeUnixNano":1e999999999`):                 "not a valid endTimeUnixNano",
-		wrapSpanMembers(`"attributes":[{"value":{"bytesValue":"!"}}]`):   "not a valid bytesValue",
+		`{"resourceSpans":[`:   "unexpected EOF",
+		`[]`:                   "expected an object",
+		`{"resourceSpans":{}}`: `"/resourceSpans": expected an array`,
+		`{} {}`:                "unexpected data after the request",
+		`{"resourceSpans":[{"scopeSpans":[{"spans":[[]]}]}]}`:            `spans/0": expected an object`,
+		wrapSpanMembers(`"name":[1,]`):                                   "invalid character",
 		wrapSpanMembers(`"attributes":[{"key":"a","value":` + deepValue): "depth limit of 64",
 	}
 }

@@ -170,6 +170,6 @@ func decodeAcknowledgement(t testing.TB, body []byte, unmarshal func([]byte, pro
 	var response collectorpb.ExportTraceServiceResponse
 	require.NoError(t, unmarshal(body, &response))
 	partial := response.GetPartialSuccess()
-	require.Equal(t, partial != nil, partial.GetRejectedSpans() > 0)
+	require.Equal(t, partial != nil, partial.GetErrorMessage() != "")
 	return Response{Message: partial.GetErrorMessage(), RejectedSpans: partial.GetRejectedSpans()}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -82,7 +83,7 @@ func EncodeRequest(spans ...[]byte) []byte {
 	return EncodeField(1, EncodeResource("shop"), EncodeField(2, spans...))
 }
 
-// Compress applies the encoding "identity", "gzip", "zstd" or "snappy" (framed).
+// Compress applies the encoding "identity", "gzip", "deflate", "zstd" or "snappy" (framed).
 func Compress(t testing.TB, encoding string, data []byte) []byte {
 	t.Helper()
 	var output bytes.Buffer
@@ -91,6 +92,8 @@ func Compress(t testing.TB, encoding string, data []byte) []byte {
 	switch encoding {
 	case "gzip":
 		encoder = gzip.NewWriter(&output)
+	case "deflate":
+		encoder = zlib.NewWriter(&output)
 	case "zstd":
 		encoder, err = zstd.NewWriter(&output)
 		require.NoError(t, err)

@@ -137,10 +137,7 @@ func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, scann
 		for location := range block.iterateRecords {
 			s.gate.YieldToCommits()
 			record := decodeRecord(block.getEncodedRecord(location))
-			err := record.useRequest(func(request []byte) error {
-				_, err := scanner.Scan(request, rules, &batch)
-				return err
-			})
+			err := record.useRequest(func(request []byte) error { return scanner.ScanLogged(request, rules, &batch) })
 			if err != nil {
 				return fmt.Errorf("scan the record at offset %d of %v: %w", offset+location.Offset, derivation.Key, err)
 			}

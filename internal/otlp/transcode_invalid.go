@@ -1,0 +1,80 @@
+package otlp
+
+import (
+	"fmt"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// invalidValues tracks the well-formed JSON values that do not fit their field. Such a value invalidates the
+// innermost span or container that encloses it, whose spans become placeholders that Scan rejects.
+type invalidValues struct {
+	// hasInvalidValue applies to the innermost open span or container.
+	hasInvalidValue bool
+	// firstError describes the document's first invalid value. Locating a value reads the document up to it.
+	firstError error
+	// noteEnd is an offset in the output at or before the end of the note with firstError, or zero without a note.
+	noteEnd int
+	// spanCount counts the spans that have been read.
+	spanCount int
+}
+
+// transcodeChild transcodes a span or a container, or placeholders for its spans if it has an invalid value.
+func (t *transcoder) transcodeChild(message messageType) error {
+	start, firstSpan, isParentInvalid := len(t.output), t.spanCount, t.hasInvalidValue
+	t.hasInvalidValue = false
+	if message == spanMessage {
+		t.spanCount++
+	}
+	err := t.transcodeMessage(message, 0)
+	if t.hasInvalidValue {
+		if t.output = t.output[:start]; t.noteEnd > start {
+			t.noteEnd = 0
+		}
+		t.appendPlaceholders(message, t.spanCount-firstSpan)
+	}
+	t.hasInvalidValue = isParentInvalid
+	return err
+}
+
+// appendPlaceholders appends the fields of a message with spanCount spans that have no IDs.
+func (t *transcoder) appendPlaceholders(message messageType, spanCount int) {
+	if message == spanMessage {
+		if t.noteEnd == 0 {
+			t.output = appendNote(t.output, "invalid OTLP/JSON value: "+t.firstError.Error())
+			t.noteEnd = len(t.output)
+		}
+		return
+	}
+	child, childCount := scopeSpansMessage, 1
+	if message == scopeSpansMessage {
+		child, childCount = spanMessage, spanCount
+	}
+	for range childCount {
+		var start int
+		t.output, start = beginValue(append(t.output, tagContainerChild))
+		t.appendPlaceholders(child, spanCount)
+		t.output = endValue(t.output, start)
+	}
+}
+
+// recordInvalidValue follows the reading of text, which is no value of field.
+func (t *transcoder) recordInvalidValue(field *fieldSchema, text []byte) {
+	if t.hasInvalidValue = true; t.firstError == nil {
+		t.firstError = t.newValueError(t.offset, fmt.Sprintf("%.40q is not a valid %s", text, field.name))
+	}
+}
+
+// skipInvalidValue skips a value that should be of the kind expected. If that value should hold spans, their number is
+// unknown, and the result is an error.
+func (t *transcoder) skipInvalidValue(holdsSpans bool, expected string) error {
+	if t.hasInvalidValue = true; t.firstError == nil || holdsSpans {
+		actual := jsontext.Value(t.input[t.offset:]).Kind()
+		t.firstError = t.newValueError(t.offset+1, fmt.Sprintf("expected %s, found %s", expected, actual))
+	}
+	if holdsSpans {
+		return t.firstError
+	}
+	_, _, err := t.readText()
+	return err
+}
