@@ -126,3 +126,21 @@ func TestExportResumesAfterBackendOutageAndLeaderFailure(t *testing.T) {
 		require.Len(t, resources, 1, traceID)
 	}
 }
+
+func TestStatusNamesNodeWithoutExportEndpoint(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startExportingCluster(t)
+	node := cluster.Nodes[1]
+	node.Argv = append(node.Argv, "--export-endpoint=")
+	node.Restart()
+	harness.WaitUntil(t, func(ctx context.Context) error {
+		status, err := cluster.Nodes[0].Client.GetStatus(ctx)
+		expected := regexp.MustCompile(`^degraded \[\{[^{]*` + string(node.ID) + `[^{]*--export-endpoint[^{]*$`)
+		if err == nil && !expected.MatchString(fmt.Sprint(status.Health, " ", status.Problems)) {
+			return fmt.Errorf("the health is %s, with problems %v", status.Health, status.Problems)
+		}
+		return err
+	})
+	// The next step of a rolling restart that adds the flag must not wait for the export.
+	require.Zero(t, harness.TryCommand(t, "status", "--wait", "--api", node.API).ExitCode)
+}

@@ -44,11 +44,16 @@ func (c *statusCommand) fetchStatus(ctx context.Context) (*api.Status, error) {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := client.GetStatus(requestContext)
 		cancel()
-		if err != nil || !c.Wait || status.Health == api.HealthOK && !status.IsCatchingUp {
+		if err != nil || !c.Wait {
 			return status, err
 		}
+		// A rolling restart that adds the export endpoint is what repairs the export.
+		isHealthy := status.Health == api.HealthOK || status.IsOnlyExportDegraded
+		if isHealthy && !status.IsCatchingUp {
+			return status, nil
+		}
 		reason := "the cluster is catching up"
-		if status.Health != api.HealthOK {
+		if !isHealthy {
 			reason = fmt.Sprintf("the health is %q", status.Health)
 		}
 		if reason != lastReason {

@@ -40,6 +40,8 @@ type pipeline struct {
 	pauses    admission.PauseDetector
 	admission *admission.Controller
 	receiver  *ingest.Receiver
+	// exporter is nil without an export endpoint.
+	exporter *export.Service
 }
 
 func (n *Node) startPipeline(ctx context.Context) (err error) {
@@ -95,9 +97,10 @@ func (p *pipeline) startExport(client *registry.Client) error {
 	}
 	backend, err := export.NewBackend(n.Host.Network, n.ExportEndpoint, n.ExportHeaders)
 	if err == nil {
-		n.startComponent("export", export.New(export.Config{
+		p.exporter = export.New(export.Config{
 			Backend: backend, Registry: p.registry, Client: client, Metadata: n.metadata, Logger: n.Logger, Metrics: n.Metrics,
-		}).Run)
+		})
+		n.startComponent("export", p.exporter.Run)
 	}
 	return err
 }
@@ -195,6 +198,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		IsBusy:           p.node.Gate.HasBackgroundWork(),
 		IsOverloaded:     p.admission.IsOverloaded(),
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
+		Export:           p.exporter.GetStatus(),
 		Partitions:       assembler.Partitions,
 		Shards:           p.registry.ListProgress(),
 	}

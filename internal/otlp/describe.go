@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"strconv"
 	"time"
@@ -25,6 +26,8 @@ type SpanDescription struct {
 	Label uint64
 	// StartTime and EndTime are Unix nanoseconds.
 	StartTime, EndTime uint64
+	// Kind is a value of OTLP's SpanKind.
+	Kind int32
 }
 
 // DescribeTrace describes the spans of data, a part of a StoredTrace, under rules and in stored order.
@@ -73,9 +76,20 @@ func (d *Describer) AppendDescriptions(
 			Label:     labeler.combineTerms(hashName(operation), state.statusCode),
 			StartTime: state.startTime,
 			EndTime:   state.endTime,
+			Kind:      getSpanKind(iterator.getSpan()),
 		})
 	}
 	return spans, nil
+}
+
+// getSpanKind returns the kind of a normalized span, which has the field at most once.
+func getSpanKind(span []byte) int32 {
+	reader := fieldReader{data: span}
+	if !reader.findField(tagSpanKind) {
+		return 0
+	}
+	kind, _ := binary.Uvarint(reader.getValue())
+	return int32(kind)
 }
 
 // reuseString converts text to a string, without an allocation if it equals candidate.

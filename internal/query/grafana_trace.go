@@ -38,14 +38,20 @@ func (r *reader) streamJaegerTrace(ctx context.Context, output *responseStream) 
 }
 
 // writeJaegerTrace writes a jaeger.Trace. Its processes follow all its spans and can be as large, so a trace of
-// several parts is read twice.
+// several parts is read again for them.
 func writeJaegerTrace(output *responseStream, id model.TraceID, trace otlp.StoredTrace) error {
+	rewriter, err := jaeger.NewIDRewriter(trace, maxPartSize)
+	if err != nil {
+		return err
+	}
 	output.appendText(`{"traceID":"` + id.String() + `","spans":[`)
 	var lastPart *jaeger.Trace
-	partCount := 0
-	err := visitJaegerParts(trace, func(part *jaeger.Trace) (err error) {
+	partCount, spanCount := 0, 0
+	err = visitJaegerParts(trace, func(part *jaeger.Trace) (err error) {
 		lastPart, partCount = part, partCount+1
 		for index := 0; index < len(part.Spans) && err == nil; index++ {
+			rewriter.RewriteSpan(&part.Spans[index], spanCount)
+			spanCount++
 			err = cmp.Or(output.beginElement(), output.appendJSON(&part.Spans[index]))
 		}
 		return err

@@ -38,6 +38,7 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 		status.Nodes = append(status.Nodes, describeMember(&member))
 	}
 	diagnoseCluster(status, cluster, state)
+	diagnoseExport(status, cluster)
 	return output.appendJSON(status)
 }
 

@@ -29,12 +29,21 @@ type NodeStatus struct {
 	IsOverloaded bool `cbor:",omitempty"`
 	// IsBusy is true if the node has background work that is running or waiting for a processor.
 	IsBusy bool `cbor:",omitempty"`
+	// Export is nil until the node has started its pipeline.
+	Export *ExportStatus `cbor:",omitempty"`
 	// Counters counts from the start of this process.
 	Counters Counters
 	// Partitions covers the partitions that the node assembles as owner or successor.
 	Partitions []PartitionProgress `cbor:",omitempty"`
 	// Shards covers the shards that the node leads. Other replicas may be included.
 	Shards []ShardProgress `cbor:",omitempty"`
+}
+
+// ExportStatus describes a node's export of stored traces.
+type ExportStatus struct {
+	IsEnabled bool `cbor:",omitempty"`
+	// Lag is the time since the oldest unexported trace was stored, over the shards that the node leads.
+	Lag time.Duration `cbor:",omitempty"`
 }
 
 // Counters are the ingest totals of a process or of the cluster.

@@ -44,8 +44,10 @@ type Status struct {
 	Leader             model.NodeID `json:"leader,omitempty"`
 	DecisionLagSeconds float64      `json:"decision_lag_seconds"`
 	// IsCatchingUp is true while decisions have a backlog, or partitions are moving between live nodes.
-	IsCatchingUp bool   `json:"is_catching_up"`
-	Nodes        []Node `json:"nodes"`
+	IsCatchingUp bool `json:"is_catching_up"`
+	// IsOnlyExportDegraded is true if Health would be HealthOK without the export, so that a node may be restarted.
+	IsOnlyExportDegraded bool   `json:"is_only_export_degraded,omitempty"`
+	Nodes                []Node `json:"nodes"`
 }
 
 // Problem is one reason for which a cluster is not healthy.

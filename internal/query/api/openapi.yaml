@@ -481,6 +481,7 @@ components:
         leader: {type: string}
         decision_lag_seconds: {type: number}
         is_catching_up: {type: boolean, description: "Decisions have a backlog, or partitions are moving."}
+        is_only_export_degraded: {type: boolean, description: "The health would be ok without the export."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Problem:
       type: object

@@ -33,6 +33,7 @@ func TestAnyTextPrintsAsOneLineWithoutControlCharacters(t *testing.T) {
 func TestTraceTreeHasEverySpanOnce(t *testing.T) {
 	trace := ptrace.NewTraces()
 	spans := trace.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
+	kinds := map[string]ptrace.SpanKind{"client": ptrace.SpanKindClient, "server": ptrace.SpanKindServer}
 	for _, description := range []struct {
 		id, parentID byte
 		name         string
@@ -41,6 +42,7 @@ func TestTraceTreeHasEverySpanOnce(t *testing.T) {
 		span.SetSpanID(pcommon.SpanID{description.id})
 		span.SetParentSpanID(pcommon.SpanID{description.parentID})
 		span.SetName(description.name)
+		span.SetKind(kinds[description.name])
 	}
 	var output strings.Builder
 	printer := NewPrinter(&output)
@@ -50,5 +52,5 @@ func TestTraceTreeHasEverySpanOnce(t *testing.T) {
 	for line := range strings.Lines(output.String()) {
 		names.WriteString(line[strings.Index(output.String(), "NAME"):])
 	}
-	require.Equal(t, "NAME\nroot\n  client\n    leaf\n  server\norphan\na\n  b\n", names.String())
+	require.Equal(t, "NAME\nroot\n  client\n    server\n      leaf\norphan\na\n  b\n", names.String())
 }

@@ -2,16 +2,21 @@ package display
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
-	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/query/shape"
 )
 
 type spanRow struct {
-	span    ptrace.Span
-	service string
-	depth   int
+	span      ptrace.Span
+	service   string
+	depth     int
+	children  []*spanRow
+	isVisited bool
 }
 
 // PrintTrace prints the spans of one trace as a tree, with start times relative to the earliest.
@@ -46,32 +51,39 @@ func (p *Printer) PrintTrace(trace ptrace.Traces) {
 // sortDepthFirst returns every row once, after its parent, and sets the depths. It keeps the order
 // of siblings, and starts a tree at each root, each orphan and one span of each parent cycle.
 func sortDepthFirst(rows []*spanRow) []*spanRow {
-	children := map[pcommon.SpanID][]*spanRow{}
-	isPresent := map[pcommon.SpanID]bool{}
-	for _, row := range rows {
-		children[row.span.ParentSpanID()] = append(children[row.span.ParentSpanID()], row)
-		isPresent[row.span.SpanID()] = true
+	spans := make([]otlp.SpanDescription, len(rows))
+	for index, row := range rows {
+		id, parentID := row.span.SpanID(), row.span.ParentSpanID()
+		spans[index] = otlp.SpanDescription{
+			ID: binary.BigEndian.Uint64(id[:]), ParentID: binary.BigEndian.Uint64(parentID[:]),
+			Service: row.service, Kind: int32(row.span.Kind()), StartTime: uint64(row.span.StartTimestamp()),
+		}
 	}
-	roots := slices.DeleteFunc(slices.Clone(rows), func(row *spanRow) bool { return isPresent[row.span.ParentSpanID()] })
+	var roots []*spanRow
+	for index, parent := range shape.ListParents(spans) {
+		if parent < 0 {
+			roots = append(roots, rows[index])
+		} else {
+			rows[parent].children = append(rows[parent].children, rows[index])
+		}
+	}
 	stack := slices.Concat(roots, rows)
 	slices.Reverse(stack)
 	var sorted []*spanRow
-	isVisited := map[*spanRow]bool{}
 	for len(stack) > 0 {
 		row := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
-		if isVisited[row] {
+		if row.isVisited {
 			continue
 		}
-		isVisited[row] = true
+		row.isVisited = true
 		sorted = append(sorted, row)
-		for _, child := range slices.Backward(children[row.span.SpanID()]) {
-			if !isVisited[child] {
+		for _, child := range slices.Backward(row.children) {
+			if !child.isVisited {
 				child.depth = row.depth + 1
 				stack = append(stack, child)
 			}
 		}
-		delete(children, row.span.SpanID())
 	}
 	return sorted
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -38,9 +39,17 @@ type (
 	exportResponse = collectorpb.ExportTraceServiceResponse
 )
 
-// errContentRejected marks a request that the backend found malformed or too large. Its errors omit the
-// backend's message, which may quote spans.
-var errContentRejected = errors.New("the backend rejected the content")
+// Rejections have a code that OTLP does not retry. They omit the backend's message, which may quote spans.
+var (
+	// errRejected can be caused by the content, by the credentials or by a failure of the backend.
+	errRejected = errors.New("the backend rejected the request")
+	// errContentRejected marks a request that the backend found malformed or too large.
+	errContentRejected = fmt.Errorf("%w as malformed or too large", errRejected)
+)
+
+var retryableHTTPCodes = []int{
+	http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+}
 
 // throttlingError is a failure after which the backend asked for a delay.
 type throttlingError struct {
@@ -108,8 +117,7 @@ func (b *Backend) Close() error {
 	return nil
 }
 
-// sendRequest makes one attempt. Every error other than errContentRejected can end without a change of
-// request, if only because an operator corrects a credential.
+// sendRequest makes one attempt.
 func (b *Backend) sendRequest(ctx context.Context, request *exportRequest) (*exportResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -126,12 +134,20 @@ func (b *Backend) sendGRPC(ctx context.Context, request *exportRequest) (*export
 	if delay, isFound := otlp.FindRetryDelay(failure); isFound {
 		return nil, throttlingError{error: err, retryAfter: delay}
 	}
-	// RESOURCE_EXHAUSTED is also the code of rate limits, which only the message distinguishes.
-	if failure.Code() == codes.InvalidArgument ||
-		failure.Code() == codes.ResourceExhausted && strings.Contains(failure.Message(), "larger than max") {
+	switch failure.Code() {
+	case codes.ResourceExhausted:
+		// This is also the code of rate limits, which only the message distinguishes.
+		if !strings.Contains(failure.Message(), "larger than max") {
+			return nil, err
+		}
+		fallthrough
+	case codes.InvalidArgument:
 		return nil, fmt.Errorf("%w with gRPC code %s", errContentRejected, failure.Code())
+	case codes.OK, codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.OutOfRange, codes.Unavailable,
+		codes.DataLoss:
+		return response, err
 	}
-	return response, err
+	return nil, fmt.Errorf("%w with gRPC code %s", errRejected, failure.Code())
 }
 
 func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*exportResponse, error) {
@@ -161,6 +177,8 @@ func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*export
 		return response, nil
 	case code == http.StatusBadRequest || code == http.StatusRequestEntityTooLarge:
 		return nil, fmt.Errorf("%w with HTTP status %d", errContentRejected, code)
+	case !slices.Contains(retryableHTTPCodes, code):
+		return nil, fmt.Errorf("%w with HTTP status %d", errRejected, code)
 	}
 	seconds, _ := strconv.Atoi(reply.Header.Get("Retry-After")) // 0 selects the default delay
 	return nil, throttlingError{

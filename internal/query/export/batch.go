@@ -2,9 +2,16 @@ package export
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"time"
+
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	resourcepb "go.opentelemetry.io/proto/otlp/resource/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
@@ -79,30 +86,63 @@ func annotatePart(part []byte, addition *registry.Addition) []byte {
 	})
 }
 
-// sendParts sends parts as one request, or in halves if that is too large or the backend rejects its
-// content. A single rejected part is counted and skipped, since OTLP forbids sending it again.
+// sendParts sends parts as one request, or in halves if that is too large or the backend rejects it. A single part
+// that is the cause of a rejection is counted and skipped.
 func (s *Service) sendParts(ctx context.Context, parts [][]byte) error {
 	if body := slices.Concat(parts...); len(parts) == 1 || len(body) <= maxRequestSize {
 		// A request has the encoding of TracesData, and unknown fields are marshaled unchanged.
 		request := new(exportRequest)
 		request.ProtoReflect().SetUnknown(body)
-		response, err := s.config.Backend.sendRequest(ctx, request)
-		if !errors.Is(err, errContentRejected) {
-			s.rejectedSpans.Add(float64(max(response.GetPartialSuccess().GetRejectedSpans(), 0)))
+		err := s.sendSpans(ctx, request)
+		if !errors.Is(err, errRejected) {
 			return err
 		}
-		// A backend that rejects an empty request too is misconfigured, and no trace may be skipped for that.
-		if _, err := s.config.Backend.sendRequest(ctx, new(exportRequest)); err != nil {
-			return fmt.Errorf("send an empty request: %w", err)
-		}
 		if len(parts) == 1 {
-			s.rejectedTraces.Inc()
-			s.config.Logger.Warn("skipping a trace in the export", "error", err)
-			return nil
+			return s.resolveRejection(ctx, request, err)
 		}
 	}
 	if err := s.sendParts(ctx, parts[:len(parts)/2]); err != nil {
 		return err
 	}
 	return s.sendParts(ctx, parts[len(parts)/2:])
+}
+
+func (s *Service) sendSpans(ctx context.Context, request *exportRequest) error {
+	response, err := s.config.Backend.sendRequest(ctx, request)
+	s.rejectedSpans.Add(float64(max(response.GetPartialSuccess().GetRejectedSpans(), 0)))
+	return err
+}
+
+// resolveRejection skips request if its content is the cause of rejection. It fails if the backend rejects other
+// requests too, because no trace may be skipped for an outage or a wrong configuration.
+func (s *Service) resolveRejection(ctx context.Context, request *exportRequest, rejection error) error {
+	// The Collector accepts an empty request without running its pipeline, so that reveals no outage.
+	isAmbiguous, probe := !errors.Is(rejection, errContentRejected), new(exportRequest)
+	if isAmbiguous {
+		probe = newProbeRequest()
+	}
+	if _, err := s.config.Backend.sendRequest(ctx, probe); err != nil {
+		return fmt.Errorf("send a probe request: %w", err)
+	}
+	if isAmbiguous {
+		// An outage may have ended just before the probe.
+		if rejection = s.sendSpans(ctx, request); !errors.Is(rejection, errRejected) {
+			return rejection
+		}
+	}
+	s.rejectedTraces.Inc()
+	s.config.Logger.Warn("skipping a trace in the export", "error", rejection)
+	return nil
+}
+
+// newProbeRequest returns a request with one span that every working backend accepts.
+func newProbeRequest() *exportRequest {
+	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rand.Uint64()|1), rand.Uint64())
+	now := uint64(time.Now().UnixNano())
+	span := &tracepb.Span{TraceId: id, SpanId: id[:8], Name: "export probe", StartTimeUnixNano: now, EndTimeUnixNano: now}
+	service := &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: "flowdedup"}}
+	return &exportRequest{ResourceSpans: []*tracepb.ResourceSpans{{
+		Resource:   &resourcepb.Resource{Attributes: []*commonpb.KeyValue{{Key: "service.name", Value: service}}},
+		ScopeSpans: []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{span}}},
+	}}}
 }

@@ -26,10 +26,12 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// grpcBackend has gRPC's default size limit, requires a token, and rejects spans named "invalid".
+// grpcBackend has gRPC's default size limit, requires a token, and rejects spans named "invalid" or "nested".
 type grpcBackend struct {
 	collectorpb.UnimplementedTraceServiceServer
 	spanNames []string
+	// failureCount is the number of requests with spans that an outage still fails.
+	failureCount int
 }
 
 func (b *grpcBackend) Export(ctx context.Context, request *exportRequest) (*exportResponse, error) {
@@ -41,6 +43,9 @@ func (b *grpcBackend) Export(ctx context.Context, request *exportRequest) (*expo
 		for _, span := range resource.GetScopeSpans()[0].GetSpans() {
 			if names = append(names, span.GetName()); span.GetName() == "invalid" {
 				return nil, status.Error(codes.InvalidArgument, "invalid span")
+			} else if span.GetName() == "nested" || b.failureCount > 0 {
+				b.failureCount = max(b.failureCount-1, 0)
+				return nil, status.Error(codes.Internal, "cannot process the request")
 			}
 		}
 	}
@@ -92,6 +97,28 @@ func TestLargeTraceIsSplitAndOnlyRejectedTracesAreSkipped(t *testing.T) {
 	require.NoError(t, service.sendParts(t.Context(), parts))
 	require.Equal(t, slices.Concat([]string{"first"}, large, []string{"last"}), backend.spanNames)
 	require.InDelta(t, 2, testutil.ToFloat64(service.rejectedTraces), 0)
+}
+
+func TestTraceThatCausesAnInternalErrorIsSkipped(t *testing.T) {
+	backend, endpoint := startGRPCBackend(t)
+	service := newTestService(t, endpoint, map[string]string{"Authorization": "Bearer test"})
+	parts := buildParts(t, []string{"first"}, []string{"nested"}, []string{"last"})
+	require.NoError(t, service.sendParts(t.Context(), parts))
+	require.Equal(t, []string{"first", "export probe", "last"}, backend.spanNames)
+	require.InDelta(t, 1, testutil.ToFloat64(service.rejectedTraces), 0)
+}
+
+func TestOutageWithInternalErrorsSkipsNothing(t *testing.T) {
+	for failureCount := range 10 {
+		backend, endpoint := startGRPCBackend(t)
+		backend.failureCount = failureCount
+		service := newTestService(t, endpoint, map[string]string{"Authorization": "Bearer test"})
+		parts := buildParts(t, []string{"first"}, []string{"second"}, []string{"last"})
+		for attempt := 0; service.sendParts(t.Context(), parts) != nil; attempt++ {
+			require.Less(t, attempt, failureCount)
+		}
+		require.Subset(t, backend.spanNames, []string{"first", "second", "last"})
+	}
 }
 
 func TestMisconfigurationSkipsNothing(t *testing.T) {

@@ -68,6 +68,14 @@ func New(config Config) *Service {
 	return s
 }
 
+// GetStatus does not block. A nil Service is a disabled export.
+func (s *Service) GetStatus() *metadata.ExportStatus {
+	if s == nil {
+		return &metadata.ExportStatus{}
+	}
+	return &metadata.ExportStatus{IsEnabled: true, Lag: s.getLag()}
+}
+
 func (s *Service) getLag() (lag time.Duration) {
 	for _, w := range s.workers {
 		if storedAt := model.Time(w.pendingSince.Load()); storedAt != 0 {

@@ -9,22 +9,21 @@ import (
 
 // forest arranges spans as a Shape, and keeps its memory between traces.
 type forest struct {
-	spans []*otlp.SpanDescription
-	// groups and their ids are in order of span ID.
-	groups []spanGroup
-	ids    []uint64
-	// byStart has the groups in order of start time, and queue in the order of their nodes.
-	byStart, queue []*spanGroup
+	// spans and their vertices are in the order of compareSpans.
+	spans    []*otlp.SpanDescription
+	vertices []vertex
+	// byStart has the vertices in order of start time, and queue in the order of their nodes.
+	byStart, queue []*vertex
 	labelIndexes   map[uint64]int
 	shape          Shape
 }
 
-// spanGroup holds the distinct spans that share a span ID.
-type spanGroup struct {
-	spans []*otlp.SpanDescription
+// vertex is one distinct span.
+type vertex struct {
+	span *otlp.SpanDescription
 	// Siblings are in order of start time.
-	firstChild, nextSibling *spanGroup
-	// parent is the Node.Parent of the first span. For a group with a parent, it is set together with isQueued.
+	firstChild, nextSibling *vertex
+	// parent is the result of findParent until isQueued, and then the Node.Parent.
 	parent   int
 	isQueued bool
 }
@@ -36,37 +35,32 @@ func (f *forest) buildShape(spans []otlp.SpanDescription) *Shape {
 		f.labelIndexes = map[uint64]int{}
 	}
 	clear(f.labelIndexes)
-	f.groupSpans(spans)
-	f.linkGroups()
+	f.sortSpans(spans)
+	f.linkVertices()
 	f.shape = Shape{Nodes: f.shape.Nodes[:0], Labels: f.shape.Labels[:0], SpanCount: len(f.spans)}
-	for index, unreached := 0, f.byStart; index < len(f.groups); index++ {
-		// A group that no root or orphan reaches is on or below a parent cycle.
+	for index, unreached := 0, f.byStart; index < len(f.vertices); index++ {
+		// A span that no root or orphan reaches is on or below a parent cycle.
 		for ; index == len(f.queue); unreached = unreached[1:] {
-			f.enqueueGroup(unreached[0], OrphanParent)
+			f.enqueueVertex(unreached[0], OrphanParent)
 		}
-		f.addNodes(f.queue[index])
+		f.addNode(f.queue[index])
 	}
 	return &f.shape
 }
 
-// groupSpans removes copies and groups spans by ID.
-func (f *forest) groupSpans(spans []otlp.SpanDescription) {
-	f.spans, f.groups, f.ids = f.spans[:0], f.groups[:0], f.ids[:0]
+// sortSpans sets f.spans to spans without their copies.
+func (f *forest) sortSpans(spans []otlp.SpanDescription) {
+	f.spans = f.spans[:0]
 	for index := range spans {
 		f.spans = append(f.spans, &spans[index])
 	}
-	slices.SortFunc(f.spans, compareSpans)
-	f.spans = slices.CompactFunc(f.spans, func(a, b *otlp.SpanDescription) bool { return compareSpans(a, b) == 0 })
-	for index, span := range f.spans {
-		if last := len(f.ids) - 1; last >= 0 && f.ids[last] == span.ID {
-			f.groups[last].spans = f.groups[last].spans[:len(f.groups[last].spans)+1]
-		} else {
-			f.groups, f.ids = append(f.groups, spanGroup{spans: f.spans[index : index+1]}), append(f.ids, span.ID)
-		}
-	}
+	slices.SortFunc(f.spans, compareIdentities)
+	f.spans = slices.CompactFunc(f.spans, func(a, b *otlp.SpanDescription) bool { return compareIdentities(a, b) == 0 })
+	slices.SortStableFunc(f.spans, compareSpans)
 }
 
-func compareSpans(a, b *otlp.SpanDescription) int {
+// compareIdentities returns 0 for copies of one span.
+func compareIdentities(a, b *otlp.SpanDescription) int {
 	if a.ID != b.ID {
 		return cmp.Compare(a.ID, b.ID)
 	}
@@ -74,56 +68,47 @@ func compareSpans(a, b *otlp.SpanDescription) int {
 		cmp.Compare(a.StartTime, b.StartTime), cmp.Compare(a.EndTime, b.EndTime))
 }
 
-// linkGroups links each group to its parent, and queues the roots followed by the orphans.
-func (f *forest) linkGroups() {
-	f.byStart, f.queue = f.byStart[:0], f.queue[:0]
-	for index := range f.groups {
-		f.byStart = append(f.byStart, &f.groups[index])
+// linkVertices links each span to its parent, and queues the roots followed by the orphans.
+func (f *forest) linkVertices() {
+	f.vertices, f.byStart, f.queue = f.vertices[:0], f.byStart[:0], f.queue[:0]
+	for index, span := range f.spans {
+		f.vertices = append(f.vertices, vertex{span: span, parent: findParent(f.spans, index)})
 	}
-	slices.SortStableFunc(f.byStart, func(a, b *spanGroup) int {
-		return cmp.Compare(a.spans[0].StartTime, b.spans[0].StartTime)
-	})
-	for _, group := range slices.Backward(f.byStart) {
-		parentID := group.spans[0].ParentID
-		hasOtherParent := func(span *otlp.SpanDescription) bool { return span.ParentID != parentID }
-		switch index, hasParent := slices.BinarySearch(f.ids, parentID); {
-		case slices.ContainsFunc(group.spans, hasOtherParent) || parentID != 0 && !hasParent:
-			group.parent = OrphanParent
-		case parentID == 0:
-			group.parent = RootParent
-		default:
-			group.nextSibling, f.groups[index].firstChild = f.groups[index].firstChild, group
+	for index := range f.vertices {
+		f.byStart = append(f.byStart, &f.vertices[index])
+	}
+	slices.SortStableFunc(f.byStart, func(a, b *vertex) int { return cmp.Compare(a.span.StartTime, b.span.StartTime) })
+	for _, child := range slices.Backward(f.byStart) {
+		if child.parent >= 0 {
+			child.nextSibling, f.vertices[child.parent].firstChild = f.vertices[child.parent].firstChild, child
 		}
 	}
 	for _, parent := range [...]int{RootParent, OrphanParent} {
-		for _, group := range f.byStart {
-			if group.parent == parent {
-				f.enqueueGroup(group, parent)
+		for _, top := range f.byStart {
+			if top.parent == parent {
+				f.enqueueVertex(top, parent)
 			}
 		}
 	}
 }
 
-func (f *forest) enqueueGroup(group *spanGroup, parent int) {
-	if !group.isQueued {
-		group.parent, group.isQueued, f.queue = parent, true, append(f.queue, group)
+func (f *forest) enqueueVertex(added *vertex, parent int) {
+	if !added.isQueued {
+		added.parent, added.isQueued, f.queue = parent, true, append(f.queue, added)
 	}
 }
 
-// addNodes adds the spans of group to the shape, and queues its children.
-func (f *forest) addNodes(group *spanGroup) {
-	parent, result := group.parent, &f.shape
-	for _, span := range group.spans {
-		labelIndex, isKnown := f.labelIndexes[span.Label]
-		if !isKnown {
-			labelIndex = len(result.Labels)
-			f.labelIndexes[span.Label] = labelIndex
-			result.Labels = append(result.Labels, Label{Service: span.Service, Name: span.Operation, Tags: span.Tags})
-		}
-		result.Nodes = append(result.Nodes, Node{Label: labelIndex, Parent: parent})
-		parent = len(result.Nodes) - 1
+// addNode adds a span to the shape, and queues its children.
+func (f *forest) addNode(added *vertex) {
+	span, result := added.span, &f.shape
+	labelIndex, isKnown := f.labelIndexes[span.Label]
+	if !isKnown {
+		labelIndex = len(result.Labels)
+		f.labelIndexes[span.Label] = labelIndex
+		result.Labels = append(result.Labels, Label{Service: span.Service, Name: span.Operation, Tags: span.Tags})
 	}
-	for child := group.firstChild; child != nil; child = child.nextSibling {
-		f.enqueueGroup(child, parent)
+	result.Nodes = append(result.Nodes, Node{Label: labelIndex, Parent: added.parent})
+	for child := added.firstChild; child != nil; child = child.nextSibling {
+		f.enqueueVertex(child, len(result.Nodes)-1)
 	}
 }

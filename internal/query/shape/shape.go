@@ -33,7 +33,7 @@ type Label struct {
 	Tags          []otlp.Tag
 }
 
-// Node is one span. Spans that share a span ID form a chain in order of label hash.
+// Node is one span. findParent arranges those that share a span ID.
 type Node struct {
 	// Label is an index into Shape.Labels, and Parent an index into Shape.Nodes.
 	Label, Parent int

@@ -1,0 +1,106 @@
+package jaeger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+)
+
+// sharedIDKey is the tag that has the stored ID of a span whose ID was replaced.
+const sharedIDKey = "flowdedup.shared_span_id"
+
+// IDRewriter gives distinct IDs to the spans of one trace that share an ID, and updates the references to them. The
+// readers of Jaeger's model identify a span by its ID alone.
+type IDRewriter struct {
+	// edits is empty if all IDs are distinct.
+	edits []spanEdit
+}
+
+// spanEdit holds the ID and the parent ID of the span at position in stored order. Zero means unchanged.
+type spanEdit struct {
+	position     int
+	id, parentID uint64
+}
+
+// visitDescriptions passes the spans of trace to visit, in stored order.
+func visitDescriptions(trace otlp.StoredTrace, maxPartSize int, visit func(*otlp.SpanDescription)) error {
+	var describer otlp.Describer
+	var spans []otlp.SpanDescription
+	rules := new(model.IdentityRules)
+	return trace.VisitParts(maxPartSize, func(part []byte) (err error) {
+		spans, err = describer.AppendDescriptions(spans[:0], part, rules)
+		for index := range spans {
+			visit(&spans[index])
+		}
+		return err
+	})
+}
+
+// NewIDRewriter reads trace in parts of maxPartSize bytes, and reads it again if spans share an ID.
+func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int) (*IDRewriter, error) {
+	var ids []uint64
+	err := visitDescriptions(trace, maxPartSize, func(span *otlp.SpanDescription) { ids = append(ids, span.ID) })
+	slices.Sort(ids)
+	isShared := func(id uint64) bool {
+		index, _ := slices.BinarySearch(ids, id)
+		return index+1 < len(ids) && ids[index+1] == id
+	}
+	rewriter := new(IDRewriter)
+	if err != nil || !slices.ContainsFunc(ids, isShared) {
+		return rewriter, err
+	}
+	var spans []otlp.SpanDescription
+	position := 0
+	err = visitDescriptions(trace, maxPartSize, func(span *otlp.SpanDescription) {
+		if isShared(span.ID) || isShared(span.ParentID) {
+			span.Name, span.Operation = "", ""
+			spans, rewriter.edits = append(spans, *span), append(rewriter.edits, spanEdit{position: position})
+		}
+		position++
+	})
+	rewriter.assignIDs(spans, ids)
+	return rewriter, err
+}
+
+// assignIDs fills the edit of each of spans. usedIDs is sorted.
+func (r *IDRewriter) assignIDs(spans []otlp.SpanDescription, usedIDs []uint64) {
+	parents, isTaken := shape.ListParents(spans), map[uint64]bool{}
+	var replacementCount uint64
+	for index := range spans {
+		span := &spans[index]
+		// Of the two spans of a call, the client span keeps the ID.
+		id, isUsed := span.ID, parents[index] >= 0 && parents[index] != index && spans[parents[index]].ID == span.ID
+		for ; isUsed || isTaken[id]; _, isUsed = slices.BinarySearch(usedIDs, id) {
+			replacementCount++
+			id = model.MixBits(replacementCount)
+		}
+		if isTaken[id] = true; id != span.ID {
+			r.edits[index].id = id
+		}
+	}
+	for index, parent := range parents {
+		if parent >= 0 {
+			r.edits[index].parentID = cmp.Or(r.edits[parent].id, spans[parent].ID)
+		}
+	}
+}
+
+// RewriteSpan edits span, which is at position in stored order. The positions of successive calls must ascend.
+func (r *IDRewriter) RewriteSpan(span *Span, position int) {
+	if len(r.edits) == 0 || r.edits[0].position != position {
+		return
+	}
+	edit := r.edits[0]
+	if r.edits = r.edits[1:]; edit.id != 0 {
+		span.Tags, span.SpanID = append(span.Tags, newTag(sharedIDKey, span.SpanID)), fmt.Sprintf("%016x", edit.id)
+	}
+	if edit.parentID != 0 {
+		parent := Reference{Type: "CHILD_OF", TraceID: span.TraceID, SpanID: fmt.Sprintf("%016x", edit.parentID)}
+		links := slices.DeleteFunc(span.References, func(other Reference) bool { return other.Type == parent.Type })
+		span.References = slices.Insert(links, 0, parent)
+	}
+}
