@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
@@ -154,4 +156,36 @@ func TestTracesThatKeepSendingStayLateUntilTheyPause(t *testing.T) {
 	}
 	require.Equal(t, starts, actualStarts)
 	ledger.requireReported(t)
+}
+
+func TestLateFailureIsCountedAndItsStoredTraceKeepsTheWarning(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Window: time.Second, Bucket: 2 * time.Second, Lookback: 5 * time.Second})
+	job, linked, punctual := harness.NewTraceID(1), harness.NewTraceID(2), harness.NewTraceID(3)
+	// The linked trace repeats the flow of trace 0, so it is stored only as a member of the job's group.
+	opening := cluster.Nodes[0].SendSpans(
+		harness.Span{Trace: job, ID: 2, Parent: 1, Service: "job", Links: []model.TraceID{linked}},
+		harness.Span{Trace: harness.NewTraceID(0)}, harness.Span{Trace: linked}, harness.Span{Trace: punctual, Name: "other"})
+	cluster.WaitUntilTime(opening.Add(cluster.Window))
+	arrival := cluster.Nodes[0].SendSpans(
+		harness.Span{Trace: job, Service: "job", IsError: true}, harness.Span{Trace: job, ID: 3, Parent: 1, Service: "job"},
+		harness.Span{Trace: linked, ID: 2, Parent: 1})
+	cluster.WaitUntilSealed(arrival)
+	cluster.Nodes[2].Stop()
+	cluster.WaitUntilSealed(arrival.Add(2 * (cluster.Window + cluster.Lookback)))
+
+	services := runJSONInspection[api.LateReport](t, cluster, "late").Services
+	require.Len(t, services, 2)
+	require.Equal(t, []uint64{2, 1, 1, 0},
+		[]uint64{services[0].Count, services[0].ErrorCount, services[1].Count, services[1].ErrorCount})
+	require.Regexp(t, `job +2 +1 `, runInspection(t, cluster, "late"))
+	require.EqualValues(t, 1, cluster.GetStats().SpansLateWithError)
+	for id, hasLateSpans := range map[model.TraceID]bool{job: true, linked: true, punctual: false} {
+		windows := runJSONInspection[api.Explanation](t, cluster, "explain", id.String()).Windows
+		require.Len(t, windows, 1)
+		require.Equal(t, hasLateSpans, windows[0].HasLateSpans, id)
+		result := harness.TryCommand(t, "trace", id.String(), "--api", cluster.GetLiveNode().API)
+		require.Zero(t, result.ExitCode)
+		require.Equal(t, hasLateSpans, strings.Contains(result.Stderr, "arrived after its window"), result.Stderr)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/display"
 )
 
@@ -24,10 +25,12 @@ type traceCommand struct {
 func (c *traceCommand) Run(ctx context.Context) error {
 	parameters := url.Values{}
 	setTimeParameter(parameters, "window_start", c.WindowStart)
-	data, err := c.newClient().GetTrace(ctx, c.TraceID, parameters)
+	client := c.newClient()
+	data, err := client.GetTrace(ctx, c.TraceID, parameters)
 	if err != nil {
 		return err
 	}
+	defer c.warnOfLateSpans(ctx, client)
 	printer := display.NewPrinter(os.Stdout)
 	if c.JSON {
 		return errors.Join(printer.PrintJSON(json.RawMessage(data)), printer.Flush())
@@ -38,4 +41,23 @@ func (c *traceCommand) Run(ctx context.Context) error {
 	}
 	printer.PrintTrace(trace)
 	return printer.Flush()
+}
+
+// warnOfLateSpans writes to standard error, so that the output of --json stays OTLP/JSON.
+func (c *traceCommand) warnOfLateSpans(ctx context.Context, client *api.Client) {
+	explanation, err := client.ExplainTrace(ctx, c.TraceID)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "Warning: cannot check the trace for late spans:", display.EscapeText(err.Error()))
+		return
+	}
+	for _, window := range explanation.Windows {
+		isStored := window.Status == api.TraceRepresentative || window.Status == api.TraceLinked
+		if isStored && (c.WindowStart.IsZero() || c.WindowStart.Equal(window.WindowStart)) {
+			if window.HasLateSpans {
+				fmt.Fprintln(os.Stderr, "Warning: spans of this trace arrived after its window and are not stored. "+
+					"`flowdedup late` counts them and their errors by service.")
+			}
+			return
+		}
+	}
 }

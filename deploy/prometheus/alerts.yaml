@@ -85,6 +85,12 @@ groups:
         annotations:
           summary: Over 1% of the spans are late. Run flowdedup late.
           runbook: docs/operations.md#runbook
+      - alert: FlowdedupLateErrors
+        expr: sum by (job) (increase(flowdedup_registry_late_errors_total[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Failed spans arrived late, so their flows may look healthy. Run flowdedup late.
+          runbook: docs/operations.md#runbook
       - alert: FlowdedupGroupsTruncated
         expr: sum by (job) (increase(flowdedup_registry_groups_truncated_total[30m])) > 0
         labels: {severity: warning}

@@ -107,6 +107,15 @@ tests:
         exp_samples: [{labels: "{}", value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'flowdedup_registry_late_errors_total', values: 0+0x49 1+0x10}
+    alert_rule_test:
+      - {eval_time: 49m, alertname: FlowdedupLateErrors, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupLateErrors", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'flowdedup_registry_groups_truncated_total', values: 0+0x29 1+1x30}
     alert_rule_test:
       - {eval_time: 29m, alertname: FlowdedupGroupsTruncated, exp_alerts: []}

@@ -258,6 +258,25 @@ func (c *testCluster) checkLookups(timeRange model.TimeRange, pageSize int) {
 	require.Equal(c.t, expectedTargets, actualTargets)
 	c.checkIncomingLinks(timeRange, pageSize)
 	c.checkNearestStarts(timeRange)
+	c.checkLateTraces(timeRange)
+}
+
+// checkLateTraces covers the windows that opened in starts and whose first late span must have arrived.
+func (c *testCluster) checkLateTraces(starts model.TimeRange) {
+	var traces, expected []model.TraceKey
+	for id, windows := range c.expected.windows {
+		for _, window := range windows {
+			trace := model.TraceKey{ID: id, Start: window.Start}
+			if window.Start >= starts.From && window.Start.Add(getTraceGap(c.history.settings)) < starts.To {
+				if traces = append(traces, trace); c.expected.hasLateSpans[trace] {
+					expected = append(expected, trace)
+				}
+			}
+		}
+	}
+	actual, err := c.client.SelectLateTraces(c.t.Context(), traces, starts.To)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expected, actual)
 }
 
 // checkNearestStarts resolves the links of the recoverable windows that opened in starts.

@@ -127,8 +127,8 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 		}
 		output.spanCount += uint64(entry.spanCount)
 		if lateness >= 0 {
-			service := summary.Section{Runs: source.Runs, Layout: layout}.GetService(int(entry.offset))
-			output.addLateSpans(run, service, min(lateness, e.settings.Lookback), source.Stream, input.epoch)
+			section := summary.Section{Runs: source.Runs, Layout: layout}
+			output.addLateSpans(section, int(entry.offset), min(lateness, e.settings.Lookback), source.Stream, input.epoch)
 		}
 	}
 	if inWindowCount > 0 {

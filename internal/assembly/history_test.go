@@ -209,6 +209,7 @@ func (t totals) addReport(report *model.Report) {
 	for _, late := range report.Late {
 		sum := total.Late[late.Service]
 		sum.SpanCount, sum.MaxLateness = sum.SpanCount+late.SpanCount, max(sum.MaxLateness, late.MaxLateness)
+		sum.ErrorCount += late.ErrorCount
 		sum.Lateness.Merge(late.Lateness)
 		total.Late[late.Service] = sum
 	}
@@ -222,11 +223,13 @@ type expectation struct {
 	incomingLinks map[model.TraceID][]IncomingLink
 	// lateTraces holds the trace ID and the start of the interval of each late span.
 	lateTraces map[model.TraceKey]bool
+	// hasLateSpans is indexed by window.
+	hasLateSpans map[model.TraceKey]bool
 }
 
 func (h *history) computeExpectation() *expectation {
 	expected := &expectation{
-		totals: totals{}, windows: map[model.TraceID][]Window{},
+		totals: totals{}, windows: map[model.TraceID][]Window{}, hasLateSpans: map[model.TraceKey]bool{},
 		incomingLinks: map[model.TraceID][]IncomingLink{}, lateTraces: map[model.TraceKey]bool{},
 	}
 	var traces []*[]delivery
@@ -248,6 +251,10 @@ func (h *history) computeExpectation() *expectation {
 			lateness := min(d.arrival.Sub((*trace)[0].arrival)-h.settings.Window, h.settings.Lookback)
 			report.Late = []model.LateCount{{Service: d.service, SpanCount: report.SpanCount, MaxLateness: lateness}}
 			report.Late[0].Lateness.Add(model.GetBinIndex(lateness), report.SpanCount)
+			for _, span := range d.spans {
+				report.Late[0].ErrorCount += uint64(convertToInt(span.HasError))
+			}
+			expected.hasLateSpans[model.TraceKey{ID: d.id, Start: (*trace)[0].arrival}] = true
 			expected.lateTraces[model.TraceKey{ID: d.id, Start: report.Range.From}] = true
 		}
 		expected.totals.addReport(report)

@@ -66,10 +66,11 @@ func (o *intervalOutput) addDecisions(decisions []decision, shardCount int) {
 	o.memorySize += len(decisions)*int(unsafe.Sizeof(decision{})) + 4*shardCount
 }
 
-// addLateSpans counts the spans of run, which is in the index of stream for epoch.
+// addLateSpans counts the spans of the run at offset in section, which is in the index of stream for epoch.
 func (o *intervalOutput) addLateSpans(
-	run summary.Run, hash summary.ServiceHash, lateness time.Duration, stream model.StreamID, epoch model.Epoch,
+	section summary.Section, offset int, lateness time.Duration, stream model.StreamID, epoch model.Epoch,
 ) {
+	run, hash := summary.Run(section.Runs[offset:]), section.GetService(offset)
 	service := o.late[hash]
 	if service == nil {
 		if o.late == nil {
@@ -82,6 +83,7 @@ func (o *intervalOutput) addLateSpans(
 	spanCount := uint64(run.GetSpanCount())
 	service.count.Merge(&model.LateCount{
 		SpanCount:      spanCount,
+		ErrorCount:     uint64(section.CountErrors(offset)),
 		Lateness:       model.Histogram{{Index: model.GetBinIndex(lateness), Count: spanCount}},
 		MaxLateness:    lateness,
 		SampleTraceIDs: []model.TraceID{*run.GetTraceID()},

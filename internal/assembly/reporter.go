@@ -145,6 +145,10 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 			return nil, err
 		}
 		service.count.Service = name
+		if !r.config.View.GetState().AllowsFormat(model.FormatVersion4) {
+			// A replica of version 3 would ignore the field, and diverge from the others.
+			service.count.ErrorCount = 0
+		}
 		report.Late = append(report.Late, service.count)
 	}
 	return report, nil

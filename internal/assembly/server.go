@@ -38,6 +38,7 @@ func (s *Service) registerHandlers() {
 	handleLookups(s, nearestMethod, Link.getPartition, checkArrivals, (*engine).writeNearestStart)
 	handleLookups(s, sampleMethod, targetQuery.getPartition, checkArrivals, (*engine).writeLinkSample)
 	handleLookups(s, occurrencesMethod, occurrenceQuery.getPartition, checkStarts, (*engine).writeOccurrences)
+	handleLookups(s, lateMethod, lateQuery.getPartition, checkStarts, (*engine).writeLateFlag)
 	handleLookups(s, explainMethod, model.TraceID.GetPartition, s.checkReplayed, (*engine).writeTraceState)
 }
 

@@ -30,16 +30,17 @@ const (
 
 // pipeline holds the components that need the cluster's metadata.
 type pipeline struct {
-	node      *Node
-	disk      *diskMonitor
-	batcher   *host.ReadBatcher
-	registry  *registry.Service
-	streams   *stream.Service
-	assembler *assembly.Service
-	ranker    admission.Ranker
-	pauses    admission.PauseDetector
-	admission *admission.Controller
-	receiver  *ingest.Receiver
+	node         *Node
+	disk         *diskMonitor
+	batcher      *host.ReadBatcher
+	registry     *registry.Service
+	streams      *stream.Service
+	assembler    *assembly.Service
+	materializer *materialize.Service
+	ranker       admission.Ranker
+	pauses       admission.PauseDetector
+	admission    *admission.Controller
+	receiver     *ingest.Receiver
 	// exporter is nil without an export endpoint.
 	exporter *export.Service
 }
@@ -71,11 +72,12 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		return err
 	}
 	n.startComponent("assembler", p.assembler.Run)
-	n.startComponent("materializer", materialize.New(materialize.Config{
+	p.materializer = materialize.New(materialize.Config{
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor,
 		Registry:     p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		Metadata: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
-	}).Run)
+	})
+	n.startComponent("materializer", p.materializer.Run)
 	if err := p.startExport(clients.Registry); err != nil {
 		return err
 	}
@@ -200,6 +202,6 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Export:           p.exporter.GetStatus(),
 		Partitions:       assembler.Partitions,
-		Shards:           p.registry.ListProgress(),
+		Shards:           p.materializer.ListProgress(),
 	}
 }

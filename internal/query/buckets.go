@@ -128,6 +128,7 @@ func (r *reader) getStats(ctx context.Context) (any, error) {
 		// A crash loses the counts since the node's last heartbeat. The registry's count is durable, but a window behind.
 		SpansAccepted:         max(counters.SpansAccepted, summary.totals.SpanCount),
 		SpansLate:             summary.totals.LateSpanCount,
+		SpansLateWithError:    summary.totals.LateErrorCount,
 		RequestsRefused:       counters.RequestsRefused,
 		TracesDecided:         summary.totals.TraceCount,
 		RepresentativesStored: summary.totals.CompleteCount + summary.totals.IncompleteCount,

@@ -90,6 +90,14 @@ func (r *reader) explainWindow(
 		HasLateSpans: evidence.assembled.LastArrival >= trace.Start.Add(settings.Window),
 	}
 	keys := takePrefix(evidence.groups, maxExplainedRecordCount)
+	// The mark is stored before assembly forgets the trace. A group that the trace joined later may lack it.
+	for index := 0; index < len(keys) && !window.HasLateSpans && evidence.assembled.Start == 0; index++ {
+		var err error
+		member := registry.Member{Record: keys[index], Trace: trace}
+		if window.HasLateSpans, err = r.Registry.HasLateMark(ctx, member); err != nil {
+			return window, err
+		}
+	}
 	if len(keys) == 0 && !evidence.assembled.IsOpen {
 		own := []registry.RecordKey{{Bucket: settings.GetBucket(trace.Start).From, Fingerprint: window.Fingerprint}}
 		if records, err := r.Registry.GetRecords(ctx, own, registry.HeaderOnly); err != nil {

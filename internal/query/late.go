@@ -114,6 +114,7 @@ func describeLateCount(count *model.LateCount, settings model.Settings) *api.Lat
 	late := &api.LateSpans{
 		Service:            count.Service,
 		Count:              count.SpanCount,
+		ErrorCount:         count.ErrorCount,
 		Lateness:           convertHistogram(count.Lateness),
 		MaxLatenessSeconds: convertToSeconds(count.MaxLateness),
 		WindowForP99:       getWindow(getQuantile(count.Lateness, 0.99)),

@@ -182,6 +182,14 @@ func (s Section) GetService(offset int) ServiceHash {
 	return ServiceHash(binary.LittleEndian.Uint64(s.getTemplate(offset))) & serviceHashMask
 }
 
+// CountErrors returns the number of spans whose status code is ERROR in a run of kind Spans.
+func (s Section) CountErrors(offset int) (errorCount int) {
+	for _, code := range s.getTemplate(offset)[serviceHashSize:][:Run(s.Runs[offset:]).GetSpanCount()] {
+		errorCount += int(code / errorFlag)
+	}
+	return errorCount
+}
+
 // AppendSpans decodes a run of kind Spans and appends its spans to spans.
 func (s Section) AppendSpans(spans []Span, offset int) []Span {
 	run, template := Run(s.Runs[offset:]), s.getTemplate(offset)

@@ -39,6 +39,8 @@ type Claim struct {
 type LateCount struct {
 	Service   string
 	SpanCount uint64
+	// ErrorCount counts those of the spans whose status code is ERROR. It needs FormatVersion4.
+	ErrorCount uint64 `cbor:",omitempty"`
 	// Lateness is the time from the window's close to the arrival, capped at the lookback.
 	Lateness       Histogram
 	MaxLateness    time.Duration
@@ -51,6 +53,7 @@ func (r *Report) IsEmpty() bool { return len(r.Claims) == 0 && r.SpanCount == 0 
 // Merge adds the spans of other to c. It does not change c.Service.
 func (c *LateCount) Merge(other *LateCount) {
 	c.SpanCount += other.SpanCount
+	c.ErrorCount += other.ErrorCount
 	c.Lateness.Merge(other.Lateness)
 	c.MaxLateness = max(c.MaxLateness, other.MaxLateness)
 	for _, id := range other.SampleTraceIDs {

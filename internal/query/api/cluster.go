@@ -10,6 +10,7 @@ import (
 type Stats struct {
 	SpansAccepted         uint64 `json:"spans_accepted"`
 	SpansLate             uint64 `json:"spans_late"`
+	SpansLateWithError    uint64 `json:"spans_late_with_error"`
 	RequestsRefused       uint64 `json:"requests_refused"`
 	TracesDecided         uint64 `json:"traces_decided"`
 	RepresentativesStored uint64 `json:"representatives_stored"`

@@ -106,7 +106,7 @@ type TraceWindow struct {
 	// Fingerprint is the trace's own flow. It is absent while the window is open, and for a linked
 	// trace after the lookback.
 	Fingerprint model.Fingerprint `json:"fingerprint,omitzero"`
-	// HasLateSpans is known only within the lookback.
+	// HasLateSpans is true if spans of the trace arrived after the window.
 	HasLateSpans bool `json:"has_late_spans"`
 	// Records has up to 20 records whose groups store the trace, its own first. For a repeat it has
 	// the record of the flow's representative.

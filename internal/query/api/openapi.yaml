@@ -339,12 +339,13 @@ components:
         services: {type: array, items: {$ref: "#/components/schemas/LateSpans"}}
     LateSpans:
       type: object
-      required: [service, count, lateness, max_lateness_seconds, window_for_p99, window_for_all, beyond_lookback,
-        sample_trace_ids]
+      required: [service, count, error_count, lateness, max_lateness_seconds, window_for_p99, window_for_all,
+        beyond_lookback, sample_trace_ids]
       properties:
         bucket: {$ref: "#/components/schemas/Time"}
         service: {type: string}
         count: {type: integer, format: int64}
+        error_count: {type: integer, format: int64}
         lateness: {$ref: "#/components/schemas/Histogram"}
         max_lateness_seconds: {type: number}
         window_for_p99: {$ref: "#/components/schemas/Duration"}
@@ -457,11 +458,12 @@ components:
         records: {type: array, items: {$ref: "#/components/schemas/Flow"}}
     Stats:
       type: object
-      required: [spans_accepted, spans_late, requests_refused, traces_decided, representatives_stored,
-        linked_traces_stored, links_unresolved, groups_truncated, decision_lag_seconds]
+      required: [spans_accepted, spans_late, spans_late_with_error, requests_refused, traces_decided,
+        representatives_stored, linked_traces_stored, links_unresolved, groups_truncated, decision_lag_seconds]
       properties:
         spans_accepted: {type: integer, format: int64}
         spans_late: {type: integer, format: int64}
+        spans_late_with_error: {type: integer, format: int64}
         requests_refused: {type: integer, format: int64}
         traces_decided: {type: integer, format: int64}
         representatives_stored: {type: integer, format: int64}

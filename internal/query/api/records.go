@@ -99,6 +99,8 @@ type LateSpans struct {
 	Bucket  time.Time `json:"bucket,omitzero"`
 	Service string    `json:"service"`
 	Count   uint64    `json:"count"`
+	// ErrorCount counts those of the spans whose status code is ERROR.
+	ErrorCount uint64 `json:"error_count"`
 	// Lateness is the time from the close of the window to the arrival, capped at the lookback.
 	Lateness           Histogram `json:"lateness"`
 	MaxLatenessSeconds float64   `json:"max_lateness_seconds"`

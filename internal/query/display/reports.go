@@ -2,6 +2,7 @@ package display
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"flowdedup/internal/query/api"
@@ -55,8 +56,12 @@ func (p *Printer) PrintLateReport(report *api.LateReport) {
 		return
 	}
 	p.Printf("These services sent spans after the %s window had closed. Stored traces lack those spans.", report.Window)
+	if slices.ContainsFunc(report.Services, func(late api.LateSpans) bool { return late.ErrorCount > 0 }) {
+		p.Printf("The error counts of flows lack the ERRORS among them, so a failing flow can look healthy.")
+	}
 	p.PrintRow()
-	p.PrintRow("SERVICE", "LATE SPANS", "LATE BY P50", "P99", "MAX", "WINDOW FOR 99%", "WINDOW FOR ALL", "SAMPLE TRACE")
+	p.PrintRow("SERVICE", "LATE SPANS", "ERRORS", "LATE BY P50", "P99", "MAX",
+		"WINDOW FOR 99%", "WINDOW FOR ALL", "SAMPLE TRACE")
 	for _, late := range report.Services {
 		var sample any = "-"
 		if len(late.SampleTraceIDs) > 0 {
@@ -66,7 +71,7 @@ func (p *Printer) PrintLateReport(report *api.LateReport) {
 		if late.IsBeyondLookback {
 			bound = ">="
 		}
-		p.PrintRow(shortenText(late.Service), late.Count, formatSeconds(late.Lateness.P50Seconds),
+		p.PrintRow(shortenText(late.Service), late.Count, late.ErrorCount, formatSeconds(late.Lateness.P50Seconds),
 			formatSeconds(late.Lateness.P99Seconds), bound+formatSeconds(late.MaxLatenessSeconds),
 			bound+late.WindowForP99.String(), bound+late.WindowForAll.String(), sample)
 	}

@@ -245,3 +245,8 @@ func (p *pipeline) FetchTraces(
 	p.mutex.Unlock()
 	return results, p.injectFault(ctx)
 }
+
+// SelectLateTraces returns nothing, because no trace of a pipeline has late spans.
+func (*pipeline) SelectLateTraces(context.Context, []model.TraceKey, model.Time) ([]model.TraceKey, error) {
+	return nil, nil
+}

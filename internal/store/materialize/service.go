@@ -1,8 +1,8 @@
 // Package materialize stores the traces that won a claim, and their link groups, in the registry.
 //
-// Five independent workers run on the leader of each shard: for the claims of complete flows, for
-// incomplete shapes, for links, for the claims of large traces and for retention. The first three each use a
-// fetcher that the node's shards share. A large group or trace therefore never delays another representative.
+// Six independent workers run on the leader of each shard: for the claims of complete flows, for
+// incomplete shapes, for links, for the claims of large traces, for late marks and for retention. The first three each
+// use a fetcher that the node's shards share. A large group or trace therefore never delays another representative.
 // A worker keeps nothing that it cannot read from the shard, so it handles
 // an error, or a change of leader, by starting again.
 //
@@ -43,6 +43,7 @@ type Index interface {
 	) ([]assembly.LinkPage, error)
 	FindNearestStarts(ctx context.Context, links []assembly.Link, arrivals model.TimeRange) ([]model.Time, error)
 	SampleLinks(ctx context.Context, arrivals model.TimeRange, limit int) ([]model.TraceID, error)
+	SelectLateTraces(ctx context.Context, traces []model.TraceKey, cursor model.Time) ([]model.TraceKey, error)
 	FindNextOccurrences(
 		ctx context.Context, after assembly.Occurrences, starts model.TimeRange,
 	) (assembly.Occurrences, error)
@@ -92,6 +93,8 @@ type Service struct {
 	ledShardCount atomic.Int32
 	// barriers merges the calls of waitForOtherShards.
 	barriers singleflight.Group
+	// lateCursors holds, for each shard, the last cursor for which runLateMarks has finished on this node.
+	lateCursors []atomic.Int64
 }
 
 // New returns a Service. config.Metadata must already be valid.
@@ -110,6 +113,7 @@ func New(config Config) *Service {
 			prometheus.ExponentialBuckets(1<<10, 4, 6)),
 	}
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
+	s.lateCursors = make([]atomic.Int64, s.settings.ShardCount)
 	s.linkFetcher = newFetcher(s, true)
 	return s
 }
@@ -155,6 +159,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("incomplete", w.runIncompleteClaims)
 	startWorker("large", w.runLargeClaims)
 	startWorker("links", w.runLinks)
+	startWorker("late marks", w.runLateMarks)
 	startWorker("retention", w.runRetention)
 	workers.Wait()
 }

@@ -26,6 +26,7 @@ const (
 	reserveCommand
 	exportCommand
 	expireCommand
+	markLateCommand
 )
 
 var errMalformed = errors.New("registry value is truncated or malformed")

@@ -20,6 +20,7 @@ const (
 	headerTable     table = 'h'
 	indexTable      table = 'i'
 	journalTable    table = 'j'
+	lateMarkTable   table = 'k'
 	lateTable       table = 'l'
 	memberTable     table = 'm'
 	pendingTable    table = 'n'

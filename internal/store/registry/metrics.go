@@ -29,6 +29,8 @@ func newCollector(service *Service) *collector {
 		func(s *ShardState) float64 { return float64(s.Totals.TraceCount) })
 	addMetric(prometheus.CounterValue, "late_spans_total", "Span deliveries that arrived after their window.",
 		func(s *ShardState) float64 { return float64(s.Totals.LateSpanCount) })
+	addMetric(prometheus.CounterValue, "late_errors_total", "Late span deliveries whose status code is ERROR.",
+		func(s *ShardState) float64 { return float64(s.Totals.LateErrorCount) })
 	addMetric(prometheus.CounterValue, "complete_representatives_total", "Stored representatives of complete flows.",
 		func(s *ShardState) float64 { return float64(s.Totals.CompleteCount) })
 	addMetric(prometheus.CounterValue, "incomplete_representatives_total", "Stored incomplete shapes.",

@@ -57,8 +57,8 @@ func (s *Snapshot) listFlows(rows scan) page[flowRows] {
 // listLateCounts reads a page of rows and sums them by service.
 func (s *Snapshot) listLateCounts(rows scan) page[*model.LateCount] {
 	sums := map[string]*model.LateCount{}
-	var late model.LateCount
 	result := readPage(s, rows, func(_, value *decoder) (added *model.LateCount, size int) {
+		var late model.LateCount
 		if s.decodeValue(value.data, &late); sums[late.Service] == nil {
 			added = &model.LateCount{Service: late.Service}
 			sums[late.Service] = added

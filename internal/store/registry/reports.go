@@ -92,6 +92,7 @@ func (m *machine) applyContent(part *reportPart) bool {
 		sum.Merge(&late)
 		m.batch.Set(rowKey, codec.Encode(&sum))
 		totals.LateSpanCount += late.SpanCount
+		totals.LateErrorCount += late.ErrorCount
 	}
 	m.addTotals(bucket, totals)
 	return true

@@ -32,7 +32,9 @@ func (m *machine) expireBuckets(before model.Time) commandResult {
 			m.batch.DeleteRange(newKey(t).addTime(previous), newKey(t).addTime(before))
 		}
 		// The groups of retained buckets may share the traces of the preceding lookback.
-		m.batch.DeleteRange(newKey(blockTable), newKey(blockTable).addTime(before.Add(-m.settings.Lookback)))
+		for _, t := range []table{blockTable, lateMarkTable} {
+			m.batch.DeleteRange(newKey(t), newKey(t).addTime(before.Add(-m.settings.Lookback)))
+		}
 	}
 	return commandResult{HasMore: m.sweepAdditions() >= maxSweptMembers}
 }

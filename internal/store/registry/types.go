@@ -124,6 +124,8 @@ type Totals struct {
 	// SpanCount counts span deliveries, including LateSpanCount.
 	SpanCount     uint64
 	LateSpanCount uint64
+	// LateErrorCount counts those of the late spans whose status code is ERROR.
+	LateErrorCount uint64 `cbor:",omitempty"`
 	// CompleteCount and IncompleteCount count stored representatives.
 	CompleteCount   uint64
 	IncompleteCount uint64
@@ -140,6 +142,7 @@ func (t *Totals) Add(other Totals) {
 	t.ErrorCount += other.ErrorCount
 	t.SpanCount += other.SpanCount
 	t.LateSpanCount += other.LateSpanCount
+	t.LateErrorCount += other.LateErrorCount
 	t.CompleteCount += other.CompleteCount
 	t.IncompleteCount += other.IncompleteCount
 	t.LinkedCount += other.LinkedCount

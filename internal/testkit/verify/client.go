@@ -157,12 +157,14 @@ func (c *apiClient) getJSON(ctx context.Context, path string, result any) error 
 	return c.readResponse(ctx, path, func(body io.Reader) error { return json.UnmarshalRead(body, result) })
 }
 
-func (c *apiClient) fetchLateSpanCount(ctx context.Context, timeout time.Duration) (int64, error) {
-	var statistics struct {
-		SpansLate int64 `json:"spans_late"`
-	}
+// fetchLateCounts returns an errorCount of -1 if the server has no such counter.
+func (c *apiClient) fetchLateCounts(ctx context.Context, timeout time.Duration) (spanCount, errorCount int64, _ error) {
+	statistics := struct {
+		SpansLate          int64 `json:"spans_late"`
+		SpansLateWithError int64 `json:"spans_late_with_error"`
+	}{SpansLateWithError: -1}
 	err := retryUntil(ctx, timeout, func() error { return c.getJSON(ctx, "/api/v1/stats", &statistics) })
-	return statistics.SpansLate, err
+	return statistics.SpansLate, statistics.SpansLateWithError, err
 }
 
 // readRecords calls visit, concurrently, for at most limit records of the bucket that starts at bucketMs. It returns

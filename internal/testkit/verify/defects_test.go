@@ -136,6 +136,7 @@ func TestDetectsP5Defects(t *testing.T) {
 	requireDefectsViolate(t, RuleLateSpans, map[string]defect{
 		"undercount by one":   {lateCountError: -1},
 		"overcount by one":    {lateCountError: 1},
+		"wrong error count":   {lateErrorCountError: 1},
 		"window closes late":  {windowError: 200 * time.Millisecond},
 		"window closes early": {windowError: -time.Second},
 		"late span merged": newSpanListDefect(func(trace *referenceTrace, _ bool) []resolvedSpan {

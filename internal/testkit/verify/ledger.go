@@ -14,9 +14,10 @@ const ledgerHeader = "flowdedup ledger 2\n"
 
 // Totals describes the extent of a check.
 type Totals struct {
-	AcknowledgedSpans int64 `json:"acknowledged_spans"`
-	ExpectedTraces    Range `json:"expected_traces"`
-	ExpectedLateSpans Range `json:"expected_late_spans"`
+	AcknowledgedSpans  int64 `json:"acknowledged_spans"`
+	ExpectedTraces     Range `json:"expected_traces"`
+	ExpectedLateSpans  Range `json:"expected_late_spans"`
+	ExpectedLateErrors Range `json:"expected_late_errors"`
 	// AmbiguousTraces is the number of traces whose existence, bucket or shape depends on an unknown outcome.
 	AmbiguousTraces int64 `json:"ambiguous_traces"`
 	Records         int64 `json:"records"`
@@ -32,6 +33,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.AcknowledgedSpans += other.AcknowledgedSpans
 	t.ExpectedTraces = t.ExpectedTraces.addRange(other.ExpectedTraces)
 	t.ExpectedLateSpans = t.ExpectedLateSpans.addRange(other.ExpectedLateSpans)
+	t.ExpectedLateErrors = t.ExpectedLateErrors.addRange(other.ExpectedLateErrors)
 	t.AmbiguousTraces += other.AmbiguousTraces
 	t.Records += other.Records
 	t.OnceOnlyRecords += other.OnceOnlyRecords
@@ -68,9 +70,11 @@ type Ledger struct {
 	HasUnsealedBuckets bool
 	// LateSpansBefore and LateSpansAfter are the cluster's spans_late before the load and after sealing.
 	LateSpansBefore, LateSpansAfter int64
-	Totals                          Totals
-	Violations                      Violations
-	Expected                        []ExpectedFlow
+	// LateErrorsBefore and LateErrorsAfter are its spans_late_with_error, or -1 if the server has no such counter.
+	LateErrorsBefore, LateErrorsAfter int64
+	Totals                            Totals
+	Violations                        Violations
+	Expected                          []ExpectedFlow
 	// Stored has the records whose representatives this shard generated.
 	Stored []StoredFlow
 }

@@ -14,7 +14,9 @@ type Report struct {
 	CountedTraces int64 `json:"counted_traces"`
 	// CountedLateSpans is the increase of the cluster's spans_late.
 	CountedLateSpans int64 `json:"counted_late_spans"`
-	Violations       `json:"violations"`
+	// CountedLateErrors is the increase of spans_late_with_error, or -1 if the server lacked it at the start.
+	CountedLateErrors int64 `json:"counted_late_errors"`
+	Violations        `json:"violations"`
 }
 
 func (r *Report) String() string {
@@ -47,15 +49,20 @@ func MergeLedgers(ledgers []*Ledger) (*Report, error) {
 	var report Report
 	var violations violationLog
 	lateBefore, lateAfter := ledgers[0].LateSpansBefore, ledgers[0].LateSpansAfter
+	errorsBefore, errorsAfter := ledgers[0].LateErrorsBefore, ledgers[0].LateErrorsAfter
 	for _, ledger := range ledgers {
 		report.addTotals(ledger.Totals)
 		violations.mergeViolations(ledger.Violations)
 		lateBefore, lateAfter = min(lateBefore, ledger.LateSpansBefore), max(lateAfter, ledger.LateSpansAfter)
+		errorsBefore, errorsAfter = min(errorsBefore, ledger.LateErrorsBefore), max(errorsAfter, ledger.LateErrorsAfter)
 		for _, stored := range ledger.Stored {
 			report.CountedTraces += stored.OccurrenceCount
 		}
 	}
-	report.CountedLateSpans = lateAfter - lateBefore
+	report.CountedLateSpans, report.CountedLateErrors = lateAfter-lateBefore, errorsAfter-errorsBefore
+	if errorsBefore < 0 {
+		report.CountedLateErrors = -1
+	}
 	checkFingerprints(ledgers, &violations)
 	if !slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasUnsealedBuckets }) {
 		checkFlows(ledgers, &violations)
@@ -90,8 +97,14 @@ func (r *Report) checkTotals(hasFaults bool, violations *violationLog) {
 		violations.addViolation(RuleDurability, "the records count %d traces, but %s were saved",
 			r.CountedTraces, r.ExpectedTraces)
 	}
-	if r.CountedLateSpans < r.ExpectedLateSpans.Min || r.CountedLateSpans > r.ExpectedLateSpans.Max && !hasFaults {
-		violations.addViolation(RuleLateSpans, "spans_late grew by %d, expected %s", r.CountedLateSpans, r.ExpectedLateSpans)
+	checkLateCount := func(name string, count int64, expected Range) {
+		if count < expected.Min || count > expected.Max && !hasFaults {
+			violations.addViolation(RuleLateSpans, "%s grew by %d, expected %s", name, count, expected)
+		}
+	}
+	checkLateCount("spans_late", r.CountedLateSpans, r.ExpectedLateSpans)
+	if r.CountedLateErrors != -1 {
+		checkLateCount("spans_late_with_error", r.CountedLateErrors, r.ExpectedLateErrors)
 	}
 }
 

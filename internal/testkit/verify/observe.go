@@ -113,7 +113,7 @@ func (v *verifier) observeFinalState(ctx context.Context) (err error) {
 		}
 		v.config.Logger.Info("read a bucket", "start", formatTime(bucket.startMs), "records", len(bucket.records))
 	}
-	v.ledger.LateSpansAfter, err = v.client.fetchLateSpanCount(ctx, v.config.SealTimeout)
+	v.ledger.LateSpansAfter, v.ledger.LateErrorsAfter, err = v.client.fetchLateCounts(ctx, v.config.SealTimeout)
 	return err
 }
 

@@ -54,9 +54,9 @@ type defect struct {
 	// editSpan changes each returned span.
 	editSpan func(resolvedSpan)
 	// Fractions of the requests.
-	lostFraction, savedRefusalFraction float64
-	lateCountError                     int64
-	windowError, sealDelay             time.Duration
+	lostFraction, savedRefusalFraction  float64
+	lateCountError, lateErrorCountError int64
+	windowError, sealDelay              time.Duration
 }
 
 // referenceServer is a direct in-memory implementation of docs/guarantees.md, with injectable defects.
@@ -65,12 +65,12 @@ type referenceServer struct {
 	// Fractions of the attempts that fail in ways that the guarantees allow.
 	refusalFraction, unknownFraction float64
 
-	mutex     sync.Mutex
-	random    *rand.Rand
-	traces    []*referenceTrace
-	windows   map[hexID][]*referenceTrace
-	sources   map[hexID][]*referenceTrace // by the target of a link
-	lateCount int64
+	mutex                     sync.Mutex
+	random                    *rand.Rand
+	traces                    []*referenceTrace
+	windows                   map[hexID][]*referenceTrace
+	sources                   map[hexID][]*referenceTrace // by the target of a link
+	lateCount, lateErrorCount int64
 }
 
 func getClusterTime() time.Time { return time.Now().Add(testClockOffset).Truncate(time.Millisecond) }
@@ -123,6 +123,9 @@ func (s *referenceServer) saveRequest(traces ptrace.Traces) {
 		trace.lastArrival = now
 		if now.Sub(trace.opening) >= testWindow+s.windowError {
 			s.lateCount++
+			if span.Status().Code() == ptrace.StatusCodeError {
+				s.lateErrorCount++
+			}
 			trace.lateSpans = append(trace.lateSpans, span)
 		} else if !containsSpan(trace.spans, span) {
 			trace.spans = append(trace.spans, span)
@@ -263,11 +266,12 @@ func (s *referenceServer) serveBuckets(*http.Request) ([]any, error) {
 
 func (s *referenceServer) serveStatistics(*http.Request) ([]any, error) {
 	const countBeforeRun = 1000
-	count := countBeforeRun + s.lateCount
+	count, errorCount := countBeforeRun+s.lateCount, countBeforeRun+s.lateErrorCount
 	if len(s.traces) > 0 {
 		count += s.lateCountError
+		errorCount += s.lateErrorCountError
 	}
-	return []any{map[string]any{"spans_late": count}}, nil
+	return []any{map[string]any{"spans_late": count, "spans_late_with_error": errorCount}}, nil
 }
 
 func (s *referenceServer) serveSettings(*http.Request) ([]any, error) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
 	"flowdedup/internal/testkit/loadgen"
 )
 
@@ -35,12 +37,13 @@ const maxReplayCount = 4
 // flight, the distinct shapes per bucket and the stored traces.
 type replay struct {
 	*verifier
-	pending  map[loadgen.TraceNumber]*pendingTrace
-	unused   []*pendingTrace
-	windows  []window
-	counts   map[countKey]*expectedCount
-	totals   Totals
-	outcomes outcomeTable // shared by all replays, each of which writes only the outcomes of its traces
+	pending    map[loadgen.TraceNumber]*pendingTrace
+	unused     []*pendingTrace
+	windows    []window
+	counts     map[countKey]*expectedCount
+	totals     Totals
+	errorSpans map[int32]loadgen.SpanSet // by flow
+	outcomes   outcomeTable              // shared by all replays, each of which writes only the outcomes of its traces
 }
 
 // replayWorkload writes the expected counts to v.ledger and returns the outcomes that checkRecords needs.
@@ -50,7 +53,7 @@ func (v *verifier) replayWorkload() outcomeTable {
 	var workers sync.WaitGroup
 	for index := range replays {
 		replays[index] = replay{
-			verifier: v, outcomes: outcomes,
+			verifier: v, outcomes: outcomes, errorSpans: map[int32]loadgen.SpanSet{},
 			pending: map[loadgen.TraceNumber]*pendingTrace{}, counts: map[countKey]*expectedCount{},
 		}
 		workers.Go(func() { replays[index].replayTraces(loadgen.TraceNumber(index), loadgen.TraceNumber(len(replays))) })
@@ -126,16 +129,32 @@ func (r *replay) addFragment(fragment loadgen.Fragment, attempts []loadgen.Deliv
 		*pending = pendingTrace{fragment.Flow, r.workload.GetFlowSpans(fragment.Flow), pending.deliveries[:0]}
 		r.pending[fragment.Trace] = pending
 	}
+	errorSpans := r.getErrorSpans(fragment)
 	for _, attempt := range attempts {
 		arrival := Range{attempt.EarliestMs, attempt.LatestMs}
 		if !attempt.IsAcknowledged {
 			arrival = arrival.addRange(Range{-clockToleranceMs, clockToleranceMs + r.config.MaxSaveDelay.Milliseconds()})
 		}
-		pending.deliveries = append(pending.deliveries, delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged})
+		pending.deliveries = append(pending.deliveries,
+			delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged, fragment.GetSpans() & errorSpans})
 	}
 	if pending.remaining &^= fragment.GetSpans(); pending.remaining == 0 {
 		r.finishTrace(fragment.Trace, pending)
 	}
+}
+
+// getErrorSpans returns the spans whose status code is ERROR in the trace of fragment.
+func (r *replay) getErrorSpans(fragment loadgen.Fragment) loadgen.SpanSet {
+	errorSpans, isCached := r.errorSpans[fragment.Flow]
+	if !isCached {
+		for index, span := range slices.Collect(iterateSpans(regenerateTrace(r.workload, fragment.Trace))) {
+			if span.Status().Code() == ptrace.StatusCodeError {
+				errorSpans |= 1 << index
+			}
+		}
+		r.errorSpans[fragment.Flow] = errorSpans
+	}
+	return errorSpans
 }
 
 func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
@@ -145,6 +164,7 @@ func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 	totals := &r.totals
 	totals.ExpectedTraces = totals.ExpectedTraces.addRange(result.windowCount)
 	totals.ExpectedLateSpans = totals.ExpectedLateSpans.addRange(result.lateSpans)
+	totals.ExpectedLateErrors = totals.ExpectedLateErrors.addRange(result.lateErrors)
 	if result.certainCount == 0 && len(result.windows) > 0 {
 		totals.AmbiguousTraces++
 	}

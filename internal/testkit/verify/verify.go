@@ -124,7 +124,7 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 	}
 	defer v.client.closeConnections()
 	var err error
-	if v.ledger.LateSpansBefore, err = v.client.fetchLateSpanCount(ctx, startTimeout); err != nil {
+	if v.ledger.LateSpansBefore, v.ledger.LateErrorsBefore, err = v.client.fetchLateCounts(ctx, startTimeout); err != nil {
 		return nil, err
 	}
 	if err := v.observeLoad(ctx, loadContext, generator); err != nil {

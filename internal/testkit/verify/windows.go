@@ -35,6 +35,8 @@ type delivery struct {
 	spans          loadgen.SpanSet
 	arrival        Range // a single value if isAcknowledged
 	isAcknowledged bool
+	// errorSpans is the subset of spans whose status code is ERROR.
+	errorSpans loadgen.SpanSet
 }
 
 func countSpans(spans loadgen.SpanSet) int64 { return int64(bits.OnesCount64(uint64(spans))) }
@@ -55,6 +57,7 @@ type outcome struct {
 	firstOpening Range
 	windowCount  Range
 	lateSpans    Range
+	lateErrors   Range
 	// deliveredSpans is the spans that were saved or may have been saved.
 	deliveredSpans loadgen.SpanSet
 }
@@ -76,7 +79,7 @@ func (t timing) computeOutcome(deliveries []delivery, buffer []window) (result o
 
 // computeExactOutcome handles sorted deliveries that are all acknowledged.
 func (t timing) computeExactOutcome(deliveries []delivery, windows []window) outcome {
-	var lateSpans int64
+	var lateSpans, lateErrors int64
 	for index, current := range deliveries {
 		arrival := current.arrival.Min
 		if index == 0 || arrival-deliveries[index-1].arrival.Min >= t.getReopenGap() {
@@ -86,12 +89,13 @@ func (t timing) computeExactOutcome(deliveries []delivery, windows []window) out
 			last.spans |= current.spans
 		} else {
 			lateSpans += countSpans(current.spans)
+			lateErrors += countSpans(current.errorSpans)
 		}
 	}
 	count := int64(len(windows))
 	result := outcome{
 		windows: windows, certainCount: len(windows),
-		windowCount: Range{count, count}, lateSpans: Range{lateSpans, lateSpans},
+		windowCount: Range{count, count}, lateSpans: Range{lateSpans, lateSpans}, lateErrors: Range{lateErrors, lateErrors},
 	}
 	if count > 0 {
 		result.firstOpening = windows[0].opening
@@ -116,11 +120,13 @@ func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window)
 	for _, current := range deliveries {
 		if current.arrival.Max >= earliest+t.window {
 			result.lateSpans.Max += countSpans(current.spans)
+			result.lateErrors.Max += countSpans(current.errorSpans)
 		}
 		if current.isAcknowledged && !slices.ContainsFunc(windows, func(w window) bool {
 			return Range{w.opening.Min, w.opening.Max + t.window - 1}.containsValue(current.arrival.Min)
 		}) {
 			result.lateSpans.Min += countSpans(current.spans)
+			result.lateErrors.Min += countSpans(current.errorSpans)
 		}
 	}
 	if len(acknowledged) > 0 {

@@ -1,0 +1,64 @@
+package registry
+
+import (
+	"context"
+	"sort"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+)
+
+var hasLateMarkMethod = method[model.TraceKey, bool]{Name: "registry.HasLateMark", Lane: transport.BulkLane}
+
+// MarkLateTraces records that traces, which are members of the shard's groups, have late spans. It needs
+// model.FormatVersion4.
+func (s *Shard) MarkLateTraces(ctx context.Context, traces []model.TraceKey) error {
+	_, err := s.proposeOwnCommand(ctx, consensus.AttachedRows{}, encodeCommand(markLateCommand, traces))
+	return err
+}
+
+// HasLateMark reports whether the shard of member.Record has recorded that member.Trace has late spans.
+func (c *Client) HasLateMark(ctx context.Context, member Member) (bool, error) {
+	if !c.view.GetState().AllowsFormat(model.FormatVersion4) {
+		return false, nil
+	}
+	return callShard(ctx, c, hasLateMarkMethod, c.getShard(member.Record), member.Trace)
+}
+
+func (m *machine) markLateTraces(traces []model.TraceKey) commandResult {
+	for _, trace := range traces {
+		m.batch.Set(newKey(lateMarkTable).addTrace(trace), []byte{1})
+	}
+	return commandResult{}
+}
+
+func (s *Snapshot) hasLateMark(trace model.TraceKey) bool {
+	return s.getRow(newKey(lateMarkTable).addTrace(trace)) != nil
+}
+
+// FindAddition returns a sequence before which all additions were stored before storedAt, within the skew between
+// the clocks of successive leaders.
+func (s *Snapshot) FindAddition(storedAt model.Time) uint64 {
+	return uint64(sort.Search(int(s.State.NextSequence), func(sequence int) (isRecent bool) {
+		s.scanSegments(newKey(additionTable), uint64(sequence), func(first uint64, segment *decoder) bool {
+			isRecent = first <= uint64(sequence) && segment.readTime() >= storedAt
+			return false
+		})
+		return isRecent
+	}))
+}
+
+// VisitAddedTraces calls visit with the trace of each retained addition whose sequence is in [from, to).
+func (s *Snapshot) VisitAddedTraces(from, to uint64, visit func(model.TraceKey)) {
+	s.scanSegments(newKey(additionTable), from, func(sequence uint64, segment *decoder) bool {
+		segment.readTime()
+		for _, member := range segment.readMembers() {
+			if from <= sequence && sequence < to {
+				visit(member.Trace)
+			}
+			sequence++
+		}
+		return sequence < to
+	})
+}
