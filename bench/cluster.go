@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/testkit/loadgen"
 	"flowdedup/internal/testkit/verify"
 )
@@ -18,7 +19,8 @@ import (
 // clusterOptions describes the cluster that the benchmark starts.
 type clusterOptions struct {
 	Nodes         int           `default:"3" help:"Number of nodes."`
-	Bucket        time.Duration `default:"1m" help:"Bucket length."`
+	Bucket        time.Duration `help:"Bucket length. Default: 1m."`
+	TLS           bool          `name:"cluster-tls" help:"Create credentials, and use TLS for clients and between nodes."`
 	BasePort      int           `default:"14400" help:"First of the 4 ports per node."`
 	Binary        string        `type:"existingfile" help:"flowdedup binary. Default: built from this checkout."`
 	DataDirectory string        `name:"data-dir" type:"existingdir" help:"Parent of the temporary data directory."`
@@ -68,6 +70,11 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 			return nil, fmt.Errorf("go build: %w\n%s", err, output)
 		}
 	}
+	if o.Cluster.TLS {
+		if err := o.createCredentials(filepath.Join(directory, "credentials")); err != nil {
+			return nil, err
+		}
+	}
 	launchers, err := o.Cluster.buildLaunchers()
 	if err != nil {
 		return nil, err
@@ -84,6 +91,21 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 			fmt.Sprint("--pprof=", o.Cluster.CPUProfiles != ""),
 		}, o.Cluster.ServeFlags...),
 	})
+}
+
+// createCredentials writes new credentials to directory, and configures the nodes and the load with them.
+func (o *options) createCredentials(directory string) error {
+	const clientName = "bench"
+	issuer := credential.Issuer{Directory: directory, Validity: 24 * time.Hour}
+	if err := issuer.CreateCluster([]string{"127.0.0.1"}); err != nil {
+		return err
+	}
+	if err := issuer.AddClient(clientName, credential.Ingest, credential.Read, credential.Metrics); err != nil {
+		return err
+	}
+	o.Cluster.ServeFlags = append(o.Cluster.ServeFlags, "--credentials="+filepath.Join(directory, "node"))
+	o.Credentials.Credentials = filepath.Join(directory, clientName)
+	return o.Credentials.LoadCredentials(&o.Load)
 }
 
 // buildLaunchers returns, by node index, the command prefixes that apply c.NodeCPUs.

@@ -26,6 +26,8 @@ type options struct {
 	Credentials loadgen.CredentialFiles `embed:"" group:"Credentials"`
 	Cluster     clusterOptions          `embed:"" group:"Local cluster"`
 
+	Reference bool `help:"The reference load: Collector-encoded gzip over TLS, default bucket and lookback."`
+
 	PIDs       []int         `name:"pid" help:"With --endpoint: the processes to measure, comma-separated."`
 	Warmup     time.Duration `help:"Load before the measured --duration. Default: 2 windows + lookback + 10s."`
 	MaxP99     time.Duration `name:"max-p99" default:"250ms" help:"Fail above this p99 acknowledgement latency."`
@@ -62,6 +64,11 @@ func (o *options) applyDefaults() {
 	const releaseDelay = 10 * time.Second
 	load := &o.Load
 	load.Seed = cmp.Or(load.Seed, 1+rand.Uint64N(1<<48))
+	if o.Reference {
+		load.Encoder, load.Compression, o.Cluster.TLS = loadgen.EncoderCollector, "gzip", true
+		load.Lookback, o.Cluster.Bucket = cmp.Or(load.Lookback, 5*time.Minute), cmp.Or(o.Cluster.Bucket, 10*time.Minute)
+	}
+	o.Cluster.Bucket = cmp.Or(o.Cluster.Bucket, time.Minute)
 	load.Window = cmp.Or(load.Window, 30*time.Second)
 	load.Lookback = cmp.Or(load.Lookback, 5*time.Second)
 	o.Warmup = cmp.Or(o.Warmup, 2*load.Window+load.Lookback+releaseDelay)

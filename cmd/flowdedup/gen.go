@@ -48,6 +48,8 @@ func (c *genCommand) Validate() error {
 		return errors.New("--shard-count requires --seed, with the same value on all shards")
 	case isSharded && c.Verify && c.Ledger == "":
 		return errors.New("--verify with --shard-count requires --ledger")
+	case c.Verify && c.Load.IsFloodOnly():
+		return errors.New("--verify with --flood requires --flood-ratio, because the spans of a flood are not verified")
 	case c.Ledger != "" && !c.Verify:
 		return errors.New("--ledger requires --verify")
 	}

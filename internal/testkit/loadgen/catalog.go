@@ -8,10 +8,12 @@ const maxTraceSpans = 64
 // healthCheckShare is the fraction of traces that belong to flow 0, the health check.
 const healthCheckShare = 0.22
 
-// catalog holds the services and flows of a profile. Flows after the health check have Zipf popularity.
+// catalog holds the services and flows of a profile. Flows after the health check have Zipf popularity,
+// unless isUniform makes all flows equally popular.
 type catalog struct {
 	services      []service
 	flows         []flow
+	isUniform     bool
 	zipfFlowCount int     // flows[1 : 1+zipfFlowCount] have Zipf popularity
 	zipfScale     float64 // ln(zipfFlowCount + 1)
 	meanSpanCount float64 // per trace
@@ -24,12 +26,14 @@ type catalog struct {
 // service occupies the range [hostOffset, hostOffset+spanShare) of the unit interval, which the hosts divide equally.
 // Every host therefore has the same span rate: a busy service runs on many hosts, and quiet services share one.
 type service struct {
-	resource   template
-	hostOffset float64
-	spanShare  float64
+	resource *resourceTemplate
+	// scopeFields are the fields of its ScopeSpans other than the spans.
+	scopeFields []byte
+	hostOffset  float64
+	spanShare   float64
 }
 
-// flow is the template of a trace. A parent precedes its children, and the spans of a visit are consecutive.
+// flow is the template of a trace. The spans of a visit are consecutive.
 type flow struct {
 	spans  []flowSpan
 	visits []visit
@@ -37,11 +41,15 @@ type flow struct {
 
 type flowSpan struct {
 	operation  *operation
-	parent     int     // index in flow.spans, or noParent
+	parent     int     // index in flow.spans, noParent or absentParent
 	start, end float32 // fractions of the root's duration
 }
 
-const noParent = -1
+const (
+	noParent = -1
+	// absentParent is the index of a span that is never sent.
+	absentParent = maxTraceSpans
+)
 
 // visit is the spans that one service instance emits for one call.
 type visit struct {
@@ -98,7 +106,9 @@ func (c *catalog) internService(name string) int32 {
 	if !exists {
 		index = int32(len(c.services))
 		c.serviceIndexes[name] = index
-		c.services = append(c.services, service{resource: newResourceTemplate(name)})
+		scope := appendBytesField(appendBytesField(nil, fieldScopeName, "flowdedup/loadgen"), fieldScopeVersion, "1.0.0")
+		c.services = append(c.services,
+			service{resource: newResourceTemplate(name), scopeFields: appendBytesField(nil, fieldHeader, scope)})
 	}
 	return index
 }
@@ -116,6 +126,12 @@ func (c *catalog) setZipfFlowCount(count int) {
 
 // getTraceShare returns the probability that selectFlow returns flowIndex.
 func (c *catalog) getTraceShare(flowIndex int) float64 {
+	if c.isUniform {
+		return 1 / float64(len(c.flows))
+	}
+	if flowIndex > c.zipfFlowCount {
+		return 0
+	}
 	if c.zipfFlowCount == 0 {
 		return 1
 	}
@@ -127,6 +143,9 @@ func (c *catalog) getTraceShare(flowIndex int) float64 {
 
 // selectFlow maps a uniform fraction to a flow index by inverting the continuous Zipf distribution with exponent 1.
 func (c *catalog) selectFlow(fraction float64) int32 {
+	if c.isUniform {
+		return int32(fraction * float64(len(c.flows)))
+	}
 	if fraction < healthCheckShare {
 		return 0
 	}
@@ -136,7 +155,7 @@ func (c *catalog) selectFlow(fraction float64) int32 {
 
 // computeShares sets meanSpanCount and the host range of each service, after all flows have been added.
 func (c *catalog) computeShares() {
-	for flowIndex, flow := range c.flows[:1+c.zipfFlowCount] {
+	for flowIndex, flow := range c.flows {
 		share := c.getTraceShare(flowIndex)
 		c.meanSpanCount += share * float64(len(flow.spans))
 		for _, visit := range flow.visits {

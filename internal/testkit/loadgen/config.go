@@ -22,6 +22,7 @@ import (
 const (
 	ProfileFinchline = "finchline"
 	ProfileDemo      = "demo"
+	ProfileCapture   = "capture"
 )
 
 // Values of Config.Protocol.
@@ -38,15 +39,19 @@ type Config struct {
 	Duration  time.Duration `help:"Time during which new traces start. 0 means until interrupted."`
 	Seed      uint64        `help:"Seed of trace IDs and contents. Default: random."`
 
-	Profile  string `help:"Traffic profile: ${enum}." enum:"finchline,demo" default:"finchline"`
+	Profile  string `help:"Traffic profile: ${enum}." enum:"finchline,demo,capture" default:"finchline"`
 	Flows    int    `help:"Recurring flows of the finchline profile; the first is the health check. Default: 40000."`
 	Services int    `help:"Services of the finchline profile. Default: 1400, fewer for few flows."`
+
+	Captures []string `name:"capture" placeholder:"FILE" help:"OTLP files that the capture profile replays."`
 
 	Hosts        int           `help:"Hosts over all shards, one connection each. Default: 3 full batches/s per host."`
 	BatchSize    int           `help:"Spans in a full request. Default: 512."`
 	BatchTimeout time.Duration `help:"Age at which a partial batch is sent. Default: window/4, at most 5s."`
 	Protocol     string        `help:"OTLP transport: ${enum}." enum:"grpc,http,json" default:"grpc"`
 	Compression  string        `help:"Request compression: ${enum}." enum:"none,gzip,zstd,snappy" default:"none"`
+
+	Encoder string `help:"Field order: ${enum}." enum:"plain,collector,go,java,python,javascript" default:"plain"`
 
 	OnceOnlyFraction  float64 `name:"once-only" default:"0.00001" help:"Fraction of traces with a unique flow."`
 	StragglerFraction float64 `name:"stragglers" help:"Fraction of spans delayed by up to 0.7 windows."`
@@ -55,11 +60,18 @@ type Config struct {
 	PairLinkFraction  float64 `name:"pair-links" help:"Fraction of traces in linked pairs."`
 	BatchLinkFraction float64 `name:"batch-links" help:"Fraction of traces in groups where one links to 128."`
 
+	Flood      []string      `placeholder:"KIND" help:"Send harmful spans of the service flood. See docs/load-testing.md."`
+	FloodRatio float64       `help:"Spans of the flood that a request has for each other span. Default: it has no others."`
+	FloodStart time.Duration `help:"Time after which requests have the flood of --flood-ratio."`
+	FloodEnd   time.Duration `help:"Time after which they no longer have it. Default: never."`
+
 	ShardIndex int `help:"Index of this client machine, from 0."`
 	ShardCount int `help:"Number of client machines. All need the same other options and seed."`
 
 	RequestTimeout time.Duration `help:"Timeout of one attempt. Default: 10s."`
 	RetryTimeout   time.Duration `help:"Time after which a request is no longer retried. Default: 1m."`
+	RetryDelay     time.Duration `help:"First retry delay, after the server's hint. It doubles. Default: 50ms."`
+	MaxRetryDelay  time.Duration `help:"Limit of that delay. Default: 2s, or --retry-delay if that is more."`
 	MaxQueuedSpans int           `help:"Unacknowledged spans above which new requests are dropped. Default: 4000000."`
 	Concurrency    int           `help:"Closed loop: unanswered requests at which sending waits. Default: no limit."`
 
@@ -100,9 +112,12 @@ func (c *Config) applyDefaults() {
 	c.BatchTimeout = cmp.Or(c.BatchTimeout, min(c.Window/4, 5*time.Second))
 	c.Protocol = cmp.Or(c.Protocol, ProtocolGRPC)
 	c.Compression = cmp.Or(c.Compression, compressionNone)
+	c.Encoder = cmp.Or(c.Encoder, EncoderPlain)
 	c.ShardCount = cmp.Or(c.ShardCount, 1)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, 10*time.Second)
 	c.RetryTimeout = cmp.Or(c.RetryTimeout, time.Minute)
+	c.RetryDelay = cmp.Or(c.RetryDelay, minRetryDelay)
+	c.MaxRetryDelay = cmp.Or(c.MaxRetryDelay, max(c.RetryDelay, 2*time.Second))
 	c.MaxQueuedSpans = cmp.Or(c.MaxQueuedSpans, 4_000_000)
 	// A multiple of hostStep gives every endpoint the same share of the load.
 	hostStep := max(1, len(c.Endpoints)) * c.ShardCount
@@ -137,5 +152,16 @@ func (c *Config) validateRanges() error {
 	checkRange("stragglers + late", c.StragglerFraction+c.LateFraction, c.LateFraction, 1)
 	checkRange("pair-links", c.PairLinkFraction, 0, 1)
 	checkRange("pair-links + batch-links", c.PairLinkFraction+c.BatchLinkFraction, c.PairLinkFraction, 1)
+	checkRange("flood-ratio", c.FloodRatio, 0, 1000)
+	checkRange("retry-delay in seconds", c.RetryDelay.Seconds(), 0.001, c.MaxRetryDelay.Seconds())
+	if (c.Profile == ProfileCapture) != (len(c.Captures) > 0) {
+		failures = append(failures, errors.New("profile capture and capture files must be used together"))
+	}
+	if c.FloodRatio == 0 && c.FloodStart+c.FloodEnd != 0 {
+		failures = append(failures, errors.New("flood-start and flood-end require flood-ratio"))
+	}
 	return errors.Join(failures...)
 }
+
+// IsFloodOnly reports whether the spans of the flood replace those of the profile.
+func (c *Config) IsFloodOnly() bool { return len(c.Flood) > 0 && c.FloodRatio == 0 }

@@ -14,7 +14,11 @@ import (
 type encoder struct {
 	workload *Workload
 	output   []byte
-	spans    []byte // the span fields of the current ResourceSpans
+	scopes   []byte // the ScopeSpans fields of the current ResourceSpans
+	spans    []byte // the span fields of the current ScopeSpans
+	// rewritten is output in the layout of Config.Encoder.
+	rewritten []byte
+	writer    layoutWriter
 }
 
 // EncodeTrace returns all spans of trace as a TracesData message, in the order of their indexes, with the resources
@@ -26,37 +30,62 @@ func (w *Workload) EncodeTrace(trace TraceNumber) []byte {
 	e := encoder{workload: w, output: make([]byte, 0, size), spans: make([]byte, 0, size)}
 	for _, visit := range w.catalog.flows[flowIndex].visits {
 		e.appendFragment(Fragment{Trace: trace, Flow: flowIndex, visit: visit})
-		e.finishResource(visit.service, w.selectHost(w.getTraceKey(trace), visit))
+		service := &w.catalog.services[visit.service]
+		e.finishScope(service)
+		e.finishResource(service.resource, w.selectHost(w.getTraceKey(trace), visit))
 	}
-	return e.output
+	return e.applyLayout()
 }
 
-// encodeRequest returns an ExportTraceServiceRequest with one resource per service. It reorders request.Fragments.
+// encodeRequest returns an ExportTraceServiceRequest that has each resource once. It reorders request.Fragments.
 func (e *encoder) encodeRequest(request *Request) []byte {
-	e.output = e.output[:0]
-	fragments := request.Fragments
+	w, fragments := e.workload, request.Fragments
+	if e.output = e.output[:0]; w.config.IsFloodOnly() {
+		fragments = nil
+	}
 	slices.SortFunc(fragments, func(a, b Fragment) int { return cmp.Compare(a.service, b.service) })
 	for index, fragment := range fragments {
 		e.appendFragment(fragment)
-		if index == len(fragments)-1 || fragments[index+1].service != fragment.service {
-			e.finishResource(fragment.service, request.Host)
+		isLast, service := index == len(fragments)-1, &w.catalog.services[fragment.service]
+		if isLast || fragments[index+1].service != fragment.service {
+			e.finishScope(service)
+		}
+		if isLast || w.catalog.services[fragments[index+1].service].resource != service.resource {
+			e.finishResource(service.resource, request.Host)
 		}
 	}
-	return e.output
+	if w.flood != nil {
+		e.output = w.flood.appendResources(e.output, request)
+	}
+	return e.applyLayout()
 }
 
-// finishResource moves e.spans into a new ResourceSpans of e.output.
-func (e *encoder) finishResource(serviceIndex int32, host int) {
-	w := e.workload
-	resource := &w.catalog.services[serviceIndex].resource
-	scopeSpansSize := len(w.scopeField) + len(e.spans)
-	size := 2 + protowire.SizeBytes(len(resource.data)) + protowire.SizeBytes(scopeSpansSize)
-	output := appendLengthPrefix(e.output, fieldResourceSpans, size)
+// applyLayout returns e.output as Config.Encoder would write it.
+func (e *encoder) applyLayout() []byte {
+	if e.workload.layout == nil {
+		return e.output
+	}
+	e.rewritten = e.writer.appendMessage(e.rewritten[:0], e.output, *e.workload.layout)
+	return e.rewritten
+}
+
+// finishScope moves e.spans into a new ScopeSpans of e.scopes.
+func (e *encoder) finishScope(service *service) {
+	e.scopes = appendLengthPrefix(e.scopes, fieldChildren, len(service.scopeFields)+len(e.spans))
+	e.scopes, e.spans = append(append(e.scopes, service.scopeFields...), e.spans...), e.spans[:0]
+}
+
+// finishResource moves e.scopes into a new ResourceSpans of e.output.
+func (e *encoder) finishResource(resource *resourceTemplate, host int) {
+	config := &e.workload.config
+	if resource.schemaURL != "" {
+		e.scopes = appendBytesField(e.scopes, fieldSchemaURL, resource.schemaURL)
+	}
+	output := appendLengthPrefix(e.output, fieldResourceSpans, 1+protowire.SizeBytes(len(resource.data))+len(e.scopes))
 	output = appendLengthPrefix(output, fieldHeader, len(resource.data))
-	output = resource.appendInstance(output, randomKey(host*w.config.ShardCount+w.config.ShardIndex))
-	output = appendLengthPrefix(output, fieldChildren, scopeSpansSize)
-	e.output = append(append(output, w.scopeField...), e.spans...)
-	e.spans = e.spans[:0]
+	output = resource.appendInstance(output, randomKey(host*config.ShardCount+config.ShardIndex))
+	output = append(output, e.scopes...)
+	e.output, e.scopes = output, e.scopes[:0]
 }
 
 func (e *encoder) appendFragment(fragment Fragment) {
@@ -68,22 +97,38 @@ func (e *encoder) appendFragment(fragment Fragment) {
 	duration := float64(len(spans)) * float64(time.Millisecond) / (1 - 0.98*key.deriveFraction(saltDuration))
 	for index := int(fragment.firstSpan); index < int(fragment.firstSpan+fragment.spanCount); index++ {
 		span, spanID := &spans[index], deriveSpanID(key, index)
-		// Every span has 128 to 16,383 bytes, so its length is a varint of two bytes.
+		// Nearly every span has 128 to 16,383 bytes, so that its length is a varint of two bytes.
 		output = append(output, encodeTag(fieldChildren, protowire.BytesType), 0, 0)
 		spanOffset := len(output)
 		output = appendSpanContext(output, traceID, spanID)
-		if span.parent == noParent {
+		if span.parent != noParent {
+			output = appendSpanID(output, fieldParentSpanID, deriveSpanID(key, span.parent))
+		}
+		if index == 0 {
 			output = w.appendRootFields(output, fragment.Trace, span.operation.name)
 		} else {
-			output = appendSpanID(output, fieldParentSpanID, deriveSpanID(key, span.parent))
 			output = appendBytesField(output, fieldSpanName, span.operation.name)
 		}
-		output = appendTimestamp(output, fieldStartTime, startTime+uint64(duration*float64(span.start)))
-		output = appendTimestamp(output, fieldEndTime, startTime+uint64(duration*float64(span.end)))
-		output = span.operation.fields.appendInstance(output, randomKey(spanID))
-		binary.PutUvarint(output[spanOffset-2:spanOffset], uint64(len(output)-spanOffset))
+		start, end := startTime+uint64(duration*float64(span.start)), startTime+uint64(duration*float64(span.end))
+		output = appendTimestamp(appendTimestamp(output, fieldStartTime, start), fieldEndTime, end)
+		output = span.operation.appendFields(output, key, spanID, start, end)
+		output = setLengthPrefix(output, spanOffset-2, spanOffset)
 	}
 	e.spans = output
+}
+
+// appendFields appends o.fields for one span, with its events at equal distances between start and end.
+func (o *operation) appendFields(output []byte, traceKey randomKey, spanID, start, end uint64) []byte {
+	key, offset := randomKey(spanID), len(output)
+	if o.isKeyedByTrace {
+		key = traceKey
+	}
+	output = o.fields.appendInstance(output, key)
+	for index, timeOffset := range o.eventTimeOffsets {
+		step := (max(start, end) - start) / uint64(len(o.eventTimeOffsets)+1)
+		binary.LittleEndian.PutUint64(output[offset+timeOffset:], start+uint64(index+1)*step)
+	}
+	return output
 }
 
 // appendRootFields appends the name and the links of the root span of trace.

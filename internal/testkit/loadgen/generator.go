@@ -10,11 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// Bounds of the exponential backoff between attempts.
-const (
-	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 2 * time.Second
-)
+// minRetryDelay is the default of Config.RetryDelay, and the first delay between attempts to connect.
+const minRetryDelay = 50 * time.Millisecond
 
 // Generator sends the requests of a Workload.
 type Generator struct {
@@ -175,7 +172,7 @@ func (g *Generator) processRequest(ctx context.Context, request *Request, schedu
 // different endpoint.
 func (g *Generator) sendWithRetries(ctx context.Context, current *transmission) Response {
 	deadline := time.Now().Add(g.config.RetryTimeout)
-	for backoff := minRetryDelay; ; backoff = min(2*backoff, maxRetryDelay) {
+	for backoff := g.config.RetryDelay; ; backoff = min(2*backoff, g.config.MaxRetryDelay) {
 		response := g.sendAttempt(ctx, current)
 		if response.Outcome == OutcomeAcknowledged || response.Outcome == OutcomeRejected {
 			return response

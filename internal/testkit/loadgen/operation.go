@@ -27,7 +27,11 @@ type operationSpec struct {
 // operation holds the span fields that do not depend on the position of the span in its trace.
 type operation struct {
 	name   string
-	fields template // kind, attributes and status
+	fields template // kind, attributes, events and status
+	// eventTimeOffsets locates the timestamps of the events in fields.
+	eventTimeOffsets []int
+	// isKeyedByTrace makes the random digits of fields depend on the trace instead of the span.
+	isKeyedByTrace bool
 }
 
 func newOperation(spec operationSpec) *operation {
@@ -86,8 +90,14 @@ func describeOperation(spec operationSpec) (ptrace.SpanKind, []attribute) {
 	}
 }
 
-func newResourceTemplate(serviceName string) template {
-	var resource template
+// resourceTemplate holds the fields of a Resource, and the schema URL of its ResourceSpans.
+type resourceTemplate struct {
+	template
+	schemaURL string
+}
+
+func newResourceTemplate(serviceName string) *resourceTemplate {
+	resource := new(resourceTemplate)
 	resource.addAttributes(fieldResourceAttributes, []attribute{
 		{"service.name", serviceName},
 		{"service.version", "2.14.1"},

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strconv"
 	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 )
 
 // arrivalHeader is the response header with the arrival time of an acknowledged request.
@@ -31,6 +33,8 @@ type Response struct {
 	Outcome Outcome
 	// ArrivalMs is the arrival time of an acknowledged request in Unix milliseconds, or 0 if the server sent none.
 	ArrivalMs int64
+	// RejectedSpans is the count in the partial_success of an acknowledgement.
+	RejectedSpans int64
 	// RetryDelay is the server's hint in a refusal.
 	RetryDelay time.Duration
 	// Err describes every outcome but OutcomeAcknowledged.
@@ -68,14 +72,25 @@ func openSender(config *Config, connectionCount int) (Sender, func(), error) {
 	}
 }
 
-// newAcknowledgement returns the response for a successful attempt with the given values of arrivalHeader.
-func newAcknowledgement(headerValues []string) Response {
-	if len(headerValues) == 0 {
-		return Response{Outcome: OutcomeAcknowledged}
+// newAcknowledgement returns the response for a successful attempt with the given values of arrivalHeader, and
+// the ExportTraceServiceResponse body in protobuf or JSON.
+func newAcknowledgement(headerValues []string, body []byte) Response {
+	response := Response{Outcome: OutcomeAcknowledged}
+	var err error
+	if len(headerValues) > 0 {
+		response.ArrivalMs, err = strconv.ParseInt(headerValues[0], 10, 64)
 	}
-	arrivalMs, err := strconv.ParseInt(headerValues[0], 10, 64)
+	if err == nil && len(body) > 0 {
+		message := ptraceotlp.NewExportResponse()
+		if body[0] == '{' {
+			err = message.UnmarshalJSON(body)
+		} else {
+			err = message.UnmarshalProto(body)
+		}
+		response.RejectedSpans = message.PartialSuccess().RejectedSpans()
+	}
 	if err != nil {
-		return Response{Outcome: OutcomeRejected, Err: fmt.Errorf("parse header %s: %w", arrivalHeader, err)}
+		return Response{Outcome: OutcomeRejected, Err: fmt.Errorf("parse header %s or the body: %w", arrivalHeader, err)}
 	}
-	return Response{Outcome: OutcomeAcknowledged, ArrivalMs: arrivalMs}
+	return response
 }

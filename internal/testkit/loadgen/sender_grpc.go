@@ -90,10 +90,11 @@ func (s *grpcSender) Send(ctx context.Context, connection int, body []byte) Resp
 	}
 	var header metadata.MD
 	var server peer.Peer
-	err := s.connections[connection].Invoke(ctx, exportMethod, body, nil, grpc.Header(&header), grpc.Peer(&server))
+	var reply []byte
+	err := s.connections[connection].Invoke(ctx, exportMethod, body, &reply, grpc.Header(&header), grpc.Peer(&server))
 	switch {
 	case err == nil:
-		return newAcknowledgement(header.Get(arrivalHeader))
+		return newAcknowledgement(header.Get(arrivalHeader), reply)
 	case server.Addr == nil: // gRPC sets the peer as soon as the call has a stream.
 		return Response{Outcome: OutcomeNotSent, Err: err}
 	default:
@@ -117,7 +118,7 @@ func classifyGRPCError(err error) Response {
 	return Response{Outcome: OutcomeUnknown, Err: err}
 }
 
-// rawCodec sends a []byte as it is and ignores the response message.
+// rawCodec sends and receives a []byte as it is.
 type rawCodec struct{}
 
 func (rawCodec) Name() string { return "proto" }
@@ -126,7 +127,10 @@ func (rawCodec) Marshal(message any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.SliceBuffer(message.([]byte))}, nil
 }
 
-func (rawCodec) Unmarshal(mem.BufferSlice, any) error { return nil }
+func (rawCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	*message.(*[]byte) = data.Materialize()
+	return nil
+}
 
 // precompressedEncoding is a grpc.Compressor that declares the encoding of a message that is already compressed.
 type precompressedEncoding string
@@ -138,8 +142,8 @@ func (precompressedEncoding) Do(output io.Writer, message []byte) error {
 	return err
 }
 
-// ignoredEncoding is a grpc.Decompressor for the response message, which rawCodec ignores. A grpc-go server compresses
-// its response with the request's encoding.
+// ignoredEncoding is a grpc.Decompressor that discards a compressed response message. A grpc-go server compresses its
+// response with the request's encoding, and flowdedup never does.
 type ignoredEncoding string
 
 func (e ignoredEncoding) Type() string { return string(e) }

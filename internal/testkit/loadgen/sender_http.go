@@ -70,8 +70,11 @@ func (s *httpSender) Send(ctx context.Context, connection int, body []byte) Resp
 
 func classifyHTTPResponse(response *http.Response) Response {
 	if response.StatusCode == http.StatusOK {
-		_, _ = io.Copy(io.Discard, response.Body) // Reading the body only makes the connection reusable.
-		return newAcknowledgement(response.Header.Values(arrivalHeader))
+		body, err := io.ReadAll(response.Body)
+		if err != nil {
+			body = nil // The status and the arrival time prove that the request was saved.
+		}
+		return newAcknowledgement(response.Header.Values(arrivalHeader), body)
 	}
 	err := readStatusError(response)
 	switch code := response.StatusCode; {

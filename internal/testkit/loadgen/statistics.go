@@ -43,9 +43,11 @@ type Counters struct {
 	AcknowledgedRequests int64 `json:"acknowledged_requests"`
 	AcknowledgedBytes    int64 `json:"acknowledged_bytes"`
 	// DroppedSpans were never acknowledged: the queue was full, the retry timeout expired or the run was cancelled.
-	DroppedSpans int64         `json:"dropped_spans"`
-	Attempts     AttemptCounts `json:"attempts"`
-	Latency      Latency       `json:"latency"`
+	DroppedSpans int64 `json:"dropped_spans"`
+	// RejectedSpans is the sum of the counts in partial_success. Spans of a flood in shared requests count only here.
+	RejectedSpans int64         `json:"rejected_spans"`
+	Attempts      AttemptCounts `json:"attempts"`
+	Latency       Latency       `json:"latency"`
 }
 
 // Sample describes the time since the previous sample, normally one second.
@@ -80,9 +82,9 @@ type Summary struct {
 
 func (s Summary) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "acknowledged %d spans in %.1f s (%.1f spans/request, %.1f bytes/span), dropped %d\n",
+	fmt.Fprintf(&text, "acknowledged %d spans in %.1f s (%.1f spans/request, %.1f bytes/span), dropped %d, rejected %d\n",
 		s.AcknowledgedSpans, s.ElapsedSeconds, float64(s.AcknowledgedSpans)/float64(max(1, s.AcknowledgedRequests)),
-		float64(s.AcknowledgedBytes)/float64(max(1, s.AcknowledgedSpans)), s.DroppedSpans)
+		float64(s.AcknowledgedBytes)/float64(max(1, s.AcknowledgedSpans)), s.DroppedSpans, s.RejectedSpans)
 	for _, endpoint := range s.Endpoints {
 		fmt.Fprintf(&text, "  %s: %s, slowest %.1f ms", endpoint.Address, endpoint.Attempts, endpoint.MaxAttemptMs)
 		if endpoint.LastError != "" {
@@ -170,6 +172,7 @@ func (s *statistics) addAttempt(endpointIndex int, response Response, duration t
 	defer s.mutex.Unlock()
 	for _, target := range s.listAccumulators() {
 		countOutcome(&target.counters.Attempts, response.Outcome)
+		target.counters.RejectedSpans += response.RejectedSpans
 	}
 	endpoint := &s.summary.Endpoints[endpointIndex]
 	countOutcome(&endpoint.Attempts, response.Outcome)

@@ -13,6 +13,7 @@ const (
 	fieldResourceSpans = 1 // ExportTraceServiceRequest
 	fieldHeader        = 1 // ResourceSpans.resource and ScopeSpans.scope
 	fieldChildren      = 2 // ResourceSpans.scope_spans and ScopeSpans.spans
+	fieldSchemaURL     = 3 // ResourceSpans
 
 	fieldResourceAttributes = 1
 	fieldScopeName          = 1
@@ -26,6 +27,7 @@ const (
 	fieldStartTime      = 7
 	fieldEndTime        = 8
 	fieldSpanAttributes = 9
+	fieldSpanEvents     = 11
 	fieldSpanLinks      = 13
 	fieldSpanStatus     = 15
 	fieldStatusCode     = 3
@@ -66,10 +68,14 @@ type randomText struct {
 // template is a sequence of encoded protobuf fields with ranges that are filled with random digits on each use.
 type template struct {
 	data         []byte
-	randomRanges []byteRange // each at most digitsPerKey long
+	randomRanges []randomRange
 }
 
-type byteRange struct{ start, end int }
+// randomRange is at most digitsPerKey long. Ranges with equal salts get equal digits from one key.
+type randomRange struct {
+	start, end int
+	salt       uint64
+}
 
 const digitsPerKey = 16
 
@@ -90,7 +96,8 @@ func (t *template) addAttributes(field protowire.Number, attributes []attribute)
 		keyValue := appendBytesField(appendBytesField(nil, fieldKey, attribute.key), fieldValue, encoded)
 		t.data = appendBytesField(t.data, field, keyValue)
 		for start := len(t.data) - digitCount; start < len(t.data); start += digitsPerKey {
-			t.randomRanges = append(t.randomRanges, byteRange{start, min(start+digitsPerKey, len(t.data))})
+			end := min(start+digitsPerKey, len(t.data))
+			t.randomRanges = append(t.randomRanges, randomRange{start, end, uint64(len(t.randomRanges))})
 		}
 	}
 }
@@ -99,9 +106,9 @@ func (t *template) addAttributes(field protowire.Number, attributes []attribute)
 func (t *template) appendInstance(output []byte, key randomKey) []byte {
 	offset := len(output)
 	output = append(output, t.data...)
-	for rangeIndex, randomRange := range t.randomRanges {
-		bits := key.deriveKey(uint64(rangeIndex))
-		digits := output[offset+randomRange.start : offset+randomRange.end]
+	for _, target := range t.randomRanges {
+		bits := key.deriveKey(target.salt)
+		digits := output[offset+target.start : offset+target.end]
 		for ; len(digits) >= 8; digits, bits = digits[8:], bits>>4 {
 			binary.LittleEndian.PutUint64(digits, convertToDigits(uint64(bits)))
 		}

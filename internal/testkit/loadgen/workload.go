@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -21,9 +22,10 @@ type Workload struct {
 	config        Config
 	catalog       *catalog
 	key           randomKey
-	hostCount     int     // of this shard
-	traceInterval float64 // nanoseconds between the starts of consecutive traces of this shard
-	scopeField    []byte
+	hostCount     int            // of this shard
+	traceInterval float64        // nanoseconds between the starts of consecutive traces of this shard
+	layout        *messageLayout // nil for EncoderPlain
+	flood         *flood         // nil without Config.Flood
 }
 
 // NewWorkload applies the defaults to config, validates it and builds the flows of its profile.
@@ -36,17 +38,23 @@ func NewWorkload(config Config) (*Workload, error) {
 	if config.ShardIndex < config.Hosts%config.ShardCount {
 		w.hostCount++
 	}
+	var err, layoutError, floodError error
 	switch config.Profile {
 	case ProfileFinchline:
 		w.catalog = buildFinchlineCatalog(config.Flows, config.Services, w.key)
 	case ProfileDemo:
 		w.catalog = buildDemoCatalog()
+	case ProfileCapture:
+		w.catalog, err = buildCaptureCatalog(config.Captures)
 	default:
-		return nil, fmt.Errorf("profile is %q, expected finchline or demo", config.Profile)
+		err = fmt.Errorf("profile is %q, expected finchline, demo or capture", config.Profile)
+	}
+	w.layout, layoutError = newRequestLayout(config.Encoder)
+	w.flood, floodError = newFlood(&w.config, randomKey(config.Seed).deriveKey(1))
+	if err = errors.Join(err, layoutError, floodError); err != nil {
+		return nil, err
 	}
 	w.traceInterval = float64(time.Second) * w.catalog.meanSpanCount * float64(config.ShardCount) / config.Rate
-	scope := appendBytesField(appendBytesField(nil, fieldScopeName, "flowdedup/loadgen"), fieldScopeVersion, "1.0.0")
-	w.scopeField = appendBytesField(nil, fieldHeader, scope)
 	return w, nil
 }
 
@@ -55,9 +63,10 @@ func (w *Workload) GetConfig() Config { return w.config }
 
 func (w *Workload) String() string {
 	config := &w.config
-	return fmt.Sprintf("profile %s, seed %d: %.0f spans/s from %d hosts in batches of %d, protocol %s, compression %s",
+	return fmt.Sprintf("profile %s, seed %d: %.0f spans/s from %d hosts in batches of %d, "+
+		"protocol %s, encoder %s, compression %s",
 		config.Profile, config.Seed, config.Rate/float64(config.ShardCount), w.hostCount, config.BatchSize,
-		config.Protocol, config.Compression)
+		config.Protocol, config.Encoder, config.Compression)
 }
 
 func (w *Workload) getTraceKey(trace TraceNumber) randomKey { return w.key.deriveKey(uint64(trace)) }
