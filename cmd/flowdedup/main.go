@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"flowdedup/internal/platform/resources"
 )
 
 // commandLine lists the commands. Each has a file of its own and a method Run(context.Context) error.
@@ -38,6 +40,10 @@ type commandLine struct {
 }
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "serve" {
+		// This replaces the process, which would lose a pipe that has been read and a signal that has been caught.
+		resources.CoalesceTimers()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown and restores the default action for the second.
 	context.AfterFunc(ctx, stop)

@@ -26,10 +26,10 @@ type nodeFlags struct {
 	Partitions int           `help:"Number of trace partitions, fixed at creation. Default: by cluster size."`
 	Shards     int           `help:"Number of registry shards, fixed at creation. Default: by cluster size."`
 
-	TagKeys               *string      `list:"" placeholder:"KEY,..." help:"Initial tags of flow identity. May be empty."`
-	Retention             api.Duration `help:"Initial time for which buckets are kept. Default: 7d."`
-	MaxGroupTraces        int          `help:"Initial limit on the members of a link group. Default: 100000."`
-	MaxBucketLinkedTraces int          `help:"Initial budget of a bucket for indirect members. Default: 2000000."`
+	TagKeys               *string      `list:"" placeholder:"KEY,..." help:"Tags of flow identity. May be empty."`
+	Retention             api.Duration `help:"Time for which buckets are kept. Only config set shortens it. Default: 7d."`
+	MaxGroupTraces        int          `help:"Limit on the members of a link group. Default: 100000."`
+	MaxBucketLinkedTraces int          `help:"Budget of a bucket for indirect members. Default: 2000000."`
 
 	MaxCommitDelay time.Duration `help:"Time for which requests may accumulate before a commit. Default: 50ms."`
 

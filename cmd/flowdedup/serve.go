@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"flowdedup/internal/node"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -74,11 +75,13 @@ func (c *serveCommand) Validate() error {
 				"(see `flowdedup credentials create --help`) or --insecure", address)
 		}
 	}
+	if err := otlp.ValidateRules(&model.IdentityRules{TagKeys: parseTagKeys(c.TagKeys)}); err != nil {
+		return fmt.Errorf("--tag-keys: %w", err)
+	}
 	return c.ExportHeaders.checkHeaders()
 }
 
 func (c *serveCommand) Run(ctx context.Context) error {
-	resources.CoalesceTimers()
 	config, err := c.buildNodeConfig()
 	if err != nil {
 		return err

@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v4"
@@ -78,8 +80,31 @@ func isVariableSet(name string) bool {
 	return isSet
 }
 
+// checkCharacters refuses invisible characters outside comments. The YAML parser takes them for part of a value, or
+// reports a later line.
+func checkCharacters(content []byte) error {
+	if !utf8.Valid(content) {
+		return nil // The parser decodes UTF-16, and refuses anything else.
+	}
+	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
+		isComment, previous := false, ' '
+		for column, character := range []rune(line) {
+			isComment = isComment || character == '#' && unicode.IsSpace(previous)
+			isAllowed := unicode.IsPrint(character) || character == '\t' || character == '\r'
+			if !isAllowed && (!isComment || unicode.IsControl(character)) {
+				return fmt.Errorf("line %d: column %d has the invisible character %U", index+1, column+1, character)
+			}
+			previous = character
+		}
+	}
+	return nil
+}
+
 // parseConfigFile returns the value of each of flags that content sets.
 func parseConfigFile(content []byte, flags map[string]*kong.Flag) (map[*kong.Flag]any, error) {
+	if err := checkCharacters(content); err != nil {
+		return nil, err
+	}
 	values := map[*kong.Flag]any{}
 	var document yaml.Node
 	decoder := yaml.NewDecoder(bytes.NewReader(content))

@@ -35,7 +35,7 @@ func TestFlagsOverrideVariablesWhichOverrideTheFile(t *testing.T) {
 
 func TestConfigFileValues(t *testing.T) {
 	const content = requiredKeys + `id: 010
-zone: no
+zone: no # Comment with a no-break space: ` + "\u00a0" + `
 window: 2s
 memory-budget: 1GiB
 tag-keys: []
@@ -68,6 +68,9 @@ func TestConfigFileErrorsNameLineAndValue(t *testing.T) {
 		"credentials:":           "line 3: credentials has no value",
 		"zone: [a, b]":           "line 3: zone must be a single value",
 		"export-headers: secret": "line 3: export-headers must be a mapping of distinct names to text$",
+		"zone:\u00a0a\nid: b":    `line 3: column 6 has the invisible character U\+00A0`,
+		"id: a\u200b":            `line 3: column 6 has the invisible character U\+200B`,
+		"# \x01":                 `line 3: column 3 has the invisible character U\+0001`,
 		"zone: a: b":             `(line |L)3`,
 		"---\nzone: a":           "after its first YAML document",
 	} {

@@ -10,6 +10,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/display"
 )
 
 const defaultClusterDirectory = "flowdedup-data"
@@ -82,9 +84,17 @@ func (c *upCommand) runCluster(ctx context.Context, config localcluster.Config) 
 	first := cluster.Nodes[0]
 	fmt.Printf("Ready. Press Ctrl-C to stop.\n  Web page   http://%s/\n  OTLP/gRPC  %s\n  OTLP/HTTP  %s\n",
 		first.API, first.OTLPGRPC, first.OTLPHTTP)
+	printNotices(ctx, first.API)
 	if c.Demo {
 		return runDemo(ctx, cluster.Nodes, c.getSettings())
 	}
 	<-ctx.Done()
 	return nil
+}
+
+// printNotices shows the options that have no effect, which the nodes write only to their log files.
+func printNotices(ctx context.Context, address string) {
+	if status, err := api.NewClient(address).GetStatus(ctx); err == nil {
+		_ = printResult(&apiFlags{}, status.Notices, (*display.Printer).PrintProblems) // The cluster runs regardless.
+	}
 }

@@ -26,7 +26,8 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	defer cancel()
 	cluster, err := h.config.Metadata.GetClusterStatus(ctx)
 	state := h.config.Metadata.GetLastKnownState()
-	status := &api.Status{Node: h.config.Node, Nodes: []api.Node{}, Problems: []api.Problem{}}
+	status := &api.Status{Node: h.config.Node, Nodes: []api.Node{}, Problems: []api.Problem{}, Notices: []api.Problem{}}
+	status.FormatVersion = state.FormatVersion
 	if err != nil {
 		status.Nodes = h.pingMembers(request.Context(), state)
 		diagnoseWithoutQuorum(status, state)
@@ -37,6 +38,7 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	for _, member := range cluster.Nodes {
 		status.Nodes = append(status.Nodes, describeMember(&member))
 	}
+	status.Notices = listNotices(cluster, state)
 	diagnoseCluster(status, cluster, state)
 	diagnoseExport(status, cluster)
 	return output.appendJSON(status)

@@ -16,7 +16,7 @@ type Config struct {
 	Host host.Host
 	// Directory must exist. The Service stores in it the file "cluster", which names the cluster.
 	Directory string
-	// Self describes this node. IsDown and IsDraining are ignored.
+	// Self describes this node. Options, IsDown and IsDraining are ignored.
 	Self Member
 	// Seeds lists peer addresses of the cluster. The nodes at the first three create the cluster, so
 	// these three must have the same first three entries. Other nodes need only one live seed.
@@ -24,7 +24,7 @@ type Config struct {
 	// Settings holds the values that the operator specified. A zero field takes its default in a new
 	// cluster and the cluster's value otherwise. A conflicting value makes Run fail.
 	Settings model.Settings
-	// Limits, TagKeys, NameRules and ExpectedNodeCount apply only if this node creates the cluster.
+	// Limits, TagKeys, NameRules and ExpectedNodeCount apply if this node creates the cluster. See also Options.
 	// Zero values select the defaults. A TagKeys that is empty but not nil selects no keys.
 	Limits            model.Limits
 	TagKeys           []string

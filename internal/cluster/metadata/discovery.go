@@ -165,6 +165,10 @@ func (s *Service) createCluster(founders []*discoverResponse) error {
 		founder := &response.Self
 		record.Members = append(record.Members, founder)
 		record.Configuration.FormatVersion = min(record.Configuration.FormatVersion, resolveFormat(response.LatestFormat))
+		if founder.Options != nil {
+			limits := &record.Configuration.Limits
+			limits.Retention = max(limits.Retention, founder.Options.Limits.Retention)
+		}
 		if slices.Contains(group.Desired, founder.Process.Node) {
 			return fmt.Errorf("two of the first three seeds %q have the node ID %q",
 				s.listFounderAddresses(), founder.Process.Node)

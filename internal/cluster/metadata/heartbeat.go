@@ -53,6 +53,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 		if isRegistered && !isClosed(s.joined) {
 			if uncertainty <= uncertaintyLimit {
 				s.config.Logger.Info("joined the cluster", "member_count", len(state.Members))
+				s.logOptionConflicts(state)
 				close(s.joined)
 			}
 			uncertaintyLimit *= 2
@@ -114,6 +115,9 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 // registerProcess tries to replace the process that state lists for this node. The next heartbeat
 // shows the outcome.
 func (s *Service) registerProcess(ctx context.Context, state *State) error {
+	if err := s.applyOptions(ctx, state); err != nil {
+		return err
+	}
 	request := &registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
 	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
 		request.Replaces = previous.Process.Incarnation

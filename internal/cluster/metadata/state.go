@@ -75,6 +75,8 @@ type Member struct {
 	APIAddress string
 	Machine    string
 	Zone       string
+	// Options is nil if they are unknown, because a build of format version 3 has handled the registration.
+	Options *Options `cbor:",omitempty"`
 	// IsDown is true while the node sends no heartbeats or reports a failed disk.
 	IsDown bool
 	// IsDiskFilling is true while the node is close to refusing requests for lack of disk space.

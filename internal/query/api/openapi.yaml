@@ -473,12 +473,17 @@ components:
         decision_lag_seconds: {type: number}
     Status:
       type: object
-      required: [node, health, summary, problems, decision_lag_seconds, is_catching_up, nodes]
+      required: [node, health, summary, problems, notices, decision_lag_seconds, is_catching_up, nodes]
       properties:
         node: {type: string}
         health: {type: string, enum: [ok, degraded, delayed, unavailable]}
         summary: {type: string}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
+        notices:
+          type: array
+          description: An unfinished upgrade, and options of nodes that have no effect. They do not affect the health.
+          items: {$ref: "#/components/schemas/Problem"}
+        format_version: {type: integer, description: The latest format version that every member reads.}
         time: {$ref: "#/components/schemas/Time"}
         leader: {type: string}
         decision_lag_seconds: {type: number}

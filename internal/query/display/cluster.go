@@ -2,6 +2,7 @@ package display
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -13,20 +14,25 @@ import (
 // PrintStatus prints whether the promises hold, each problem with its remedy, and the members.
 func (p *Printer) PrintStatus(status *api.Status) {
 	p.Printf("%s: %s", strings.ToUpper(string(status.Health)), status.Summary)
-	for _, problem := range status.Problems {
+	p.PrintProblems(slices.Concat(status.Problems, status.Notices))
+	p.PrintRow()
+	if status.Leader != "" {
+		p.Printf("Cluster time %s, metadata leader %s, decision lag %s, format version %d",
+			api.FormatTime(status.Time), status.Leader, formatSeconds(status.DecisionLagSeconds), status.FormatVersion)
+		p.PrintRow()
+	}
+	p.PrintNodes(status.Nodes)
+}
+
+// PrintProblems prints each description and its remedy.
+func (p *Printer) PrintProblems(problems []api.Problem) {
+	for _, problem := range problems {
 		p.PrintRow()
 		p.Printf("- %s", problem.Description)
 		if problem.Remedy != "" {
 			p.Printf("  %s", problem.Remedy)
 		}
 	}
-	p.PrintRow()
-	if status.Leader != "" {
-		p.Printf("Cluster time %s, metadata leader %s, decision lag %s",
-			api.FormatTime(status.Time), status.Leader, formatSeconds(status.DecisionLagSeconds))
-		p.PrintRow()
-	}
-	p.PrintNodes(status.Nodes)
 }
 
 // PrintNodes prints a table of members.
