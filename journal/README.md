@@ -10,6 +10,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [architecture.md](architecture.md) | Where the code departs from the starting design |
 | [tail-samplers.md](tail-samplers.md) | How existing tail samplers treat late spans and rebalancing |
 | [grpc-receiver.md](grpc-receiver.md) | A gRPC server in place of grpc-go, and the memory budget for requests |
+| [abandoned-requests.md](abandoned-requests.md) | Requests that TCP delivers after their clients have given up |
 | [gzip-decoder.md](gzip-decoder.md) | A one-shot gzip decoder |
 | [otlp-scanner.md](otlp-scanner.md) | Validating and labelling spans without decoding them |
 | [disk-writes.md](disk-writes.md) | Direct I/O, and compression with Snappy |

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/bufferpool"
@@ -32,6 +32,7 @@ const (
 // export is an admitted request. It ends with releaseMemory.
 type export struct {
 	receiver    *Receiver
+	caller      grpcserver.Caller
 	memory      reservation
 	compression otlp.Compression
 	isJSON      bool
@@ -50,22 +51,20 @@ type export struct {
 }
 
 // admitExport decides on a request from its headers.
-func (r *Receiver) admitExport(
-	clientAddress, authorization string, state *tls.ConnectionState, encoding string,
-) (*export, error) {
+func (r *Receiver) admitExport(header grpcserver.Header) (*export, error) {
 	if r.config.Authorize != nil {
-		if err := r.config.Authorize(authorization, state); status.Code(err) == codes.PermissionDenied {
+		if err := r.config.Authorize(header.Authorization, header.TLS); status.Code(err) == codes.PermissionDenied {
 			return nil, &requestError{forbidden, err}
 		} else if err != nil {
 			return nil, &requestError{unauthenticated, err}
 		}
 	}
-	compression, err := parseEncoding(encoding)
+	compression, err := parseEncoding(header.Encoding)
 	if err != nil {
 		return nil, &requestError{unsupported, err}
 	}
 	if r.config.Admit != nil {
-		if err := r.config.Admit(clientAddress); err != nil {
+		if err := r.config.Admit(header.ClientAddress); err != nil {
 			return nil, &requestError{refused, err}
 		}
 	}
@@ -73,7 +72,7 @@ func (r *Receiver) admitExport(
 	if err != nil {
 		return nil, err
 	}
-	return &export{receiver: r, memory: memory, compression: compression}, nil
+	return &export{receiver: r, caller: header.Caller, memory: memory, compression: compression}, nil
 }
 
 func parseEncoding(encoding string) (otlp.Compression, error) {
@@ -172,6 +171,10 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 	for range maxScanAttempts {
 		if e.scanResult, err = e.scanPayload(batch); err != nil {
 			return err
+		}
+		// The client has sent an abandoned request elsewhere, so saving it too would only add late spans.
+		if e.caller.IsAbandoned() {
+			return errAbandoned
 		}
 		if e.waitForCommit, err = e.receiver.config.Appender.StartAppend(e.compression, e.payload, batch); err == nil {
 			return nil

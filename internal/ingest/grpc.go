@@ -47,7 +47,7 @@ func (r *Receiver) startCall(header grpcserver.Header) (grpcserver.Call, error) 
 		cause := fmt.Errorf("method %.100q is not supported: the only method is %s", header.Method, otlp.ExportMethod)
 		return nil, r.recordFailure(&requestError{unsupported, cause})
 	}
-	export, err := r.admitExport(header.ClientAddress, header.Authorization, header.TLS, header.Encoding)
+	export, err := r.admitExport(header)
 	if err != nil {
 		return nil, r.recordFailure(err)
 	}
@@ -87,7 +87,11 @@ func (c *grpcCall) Finish() (grpcserver.Response, error) {
 }
 
 func (c *grpcCall) Abort() {
-	if !c.hasFailed {
+	switch {
+	case c.hasFailed:
+	case c.declaredSize > 0 && len(c.payload) == c.declaredSize:
+		c.receiver.counters.requests[abandoned].Add(1)
+	default:
 		c.receiver.counters.requests[incomplete].Add(1)
 	}
 	c.releaseMemory()

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/bufferpool"
 )
@@ -35,7 +36,8 @@ func (r *Receiver) serveHTTP(ctx context.Context) error {
 	var connections sync.WaitGroup
 	var connectionCount atomic.Int64
 	server := &http.Server{
-		Handler: r.newHTTPHandler(),
+		Handler:     r.newHTTPHandler(),
+		ConnContext: r.attachConnection,
 		// This includes the wait for a connection's first request, and clients keep unused connections in their pools.
 		ReadHeaderTimeout: r.config.IdleTimeout,
 		// This bounds the TLS handshake. The handler replaces it for the body.
@@ -115,8 +117,10 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 }
 
 func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string) (acknowledgement, error) {
-	export, err := r.admitExport(
-		request.RemoteAddr, request.Header.Get("Authorization"), request.TLS, request.Header.Get("Content-Encoding"))
+	export, err := r.admitExport(grpcserver.Header{
+		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
+		ClientAddress: request.RemoteAddr, TLS: request.TLS, Caller: httpCaller{request},
+	})
 	if err != nil {
 		return acknowledgement{}, err
 	}

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/otlp"
 )
 
@@ -34,6 +33,8 @@ const (
 	forbidden
 	// incomplete means that the payload did not arrive.
 	incomplete
+	// abandoned means that the client stopped waiting before the append.
+	abandoned
 	outcomeCount
 )
 
@@ -53,7 +54,11 @@ var outcomeTable = [outcomeCount]struct {
 	forbidden:       {"forbidden", codes.PermissionDenied, http.StatusForbidden},
 	// Most OTLP/HTTP clients do not retry after 408.
 	incomplete: {"incomplete", codes.Unavailable, http.StatusServiceUnavailable},
+	abandoned:  {"abandoned", codes.Unavailable, http.StatusServiceUnavailable},
 }
+
+var errAbandoned = &requestError{abandoned, errors.New(
+	"the request was not saved, because its timeout has passed or the client has closed its side of the connection")}
 
 // requestError is a failure as the client sees it.
 type requestError struct {
@@ -67,12 +72,8 @@ func (e *requestError) Error() string { return strings.ToValidUTF8(e.cause.Error
 func (e *requestError) GRPCStatus() *status.Status {
 	result := status.New(outcomeTable[e.outcome].grpcCode, e.Error())
 	if result.Code() == codes.Unavailable {
-		delay := RetryDelay
-		if resumed, isResumed := errors.AsType[admission.ResumedError](e.cause); isResumed {
-			delay = resumed.RetryDelay
-		}
 		// WithDetails fails only for codes.OK.
-		result, _ = result.WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(delay)})
+		result, _ = result.WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(RetryDelay)})
 	}
 	return result
 }

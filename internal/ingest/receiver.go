@@ -6,6 +6,7 @@
 // Invariants:
 //   - UNAVAILABLE (503) and every client error mean that the request is not saved. Any failure of an append that
 //     may have saved it is DEADLINE_EXCEEDED (504).
+//   - A request is not appended if its client is known to have stopped waiting for it.
 //   - Every request buffer is charged to one memory budget before it is allocated, and nothing waits for memory.
 package ingest
 

@@ -149,6 +149,10 @@ func TestCompressedPayloadIsAppendedAsReceived(t *testing.T) {
 	})
 }
 
+type waitingCaller struct{}
+
+func (waitingCaller) IsAbandoned() bool { return false }
+
 func TestConnectionIsReadDuringABacklogOfScans(t *testing.T) {
 	t.Parallel()
 	gate, scansEnd := priority.NewGate(), make(chan struct{})
@@ -161,7 +165,7 @@ func TestConnectionIsReadDuringABacklogOfScans(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	f := startFixture(t, otlptest.GRPC, Config{Gate: gate}, nil)
-	call, err := f.startCall(grpcserver.Header{Method: otlp.ExportMethod})
+	call, err := f.startCall(grpcserver.Header{Method: otlp.ExportMethod, Caller: waitingCaller{}})
 	require.NoError(t, err)
 	call.EndMessage() // The connection's goroutine makes this call, so it must not wait for the other scans.
 	close(scansEnd)
@@ -383,7 +387,7 @@ func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
 
 func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
 	receiver := New(Config{})
-	export, err := receiver.admitExport("", "", nil, "")
+	export, err := receiver.admitExport(grpcserver.Header{})
 	require.NoError(t, err)
 	require.NoError(t, export.setDeclaredSize(otlp.MaxRequestSize))
 	require.NoError(t, export.appendPayload([]byte{0}))

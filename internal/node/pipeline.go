@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -38,7 +37,6 @@ type pipeline struct {
 	assembler    *assembly.Service
 	materializer *materialize.Service
 	ranker       admission.Ranker
-	pauses       admission.PauseDetector
 	admission    *admission.Controller
 	receiver     *ingest.Receiver
 	// exporter is nil without an export endpoint.
@@ -82,7 +80,6 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		return err
 	}
 	n.startComponent("disk monitor", func(ctx context.Context) error { return p.disk.run(ctx, p.getDiskUsage) })
-	n.startComponent("pause detector", p.pauses.Run)
 	p.streams.WaitUntilWritable(ctx)
 	if err := p.startReceiver(); err != nil {
 		return err
@@ -156,7 +153,7 @@ func (p *pipeline) checkAdmission() error {
 
 // admitRequest returns the reason for which one request is refused, if any.
 func (p *pipeline) admitRequest(clientAddress string) error {
-	if err := cmp.Or(p.pauses.CheckRequest(), p.checkAdmission()); err != nil {
+	if err := p.checkAdmission(); err != nil {
 		return err
 	}
 	return p.admission.AdmitRequest(p.ranker.RankRequest(clientAddress, p.node.metadata.GetTime()))

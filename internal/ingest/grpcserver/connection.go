@@ -46,8 +46,9 @@ type connection struct {
 	calls  sync.WaitGroup
 
 	clientAddress string
-	// requests are the streams whose messages are still arriving, oldest first.
+	// requests are the streams whose messages are still arriving or wait for a probe, oldest first.
 	requests     []*request
+	probe        livenessProbe
 	lastStreamID uint32
 	// consumedWindow is the part of the connection's window that is not granted again yet.
 	consumedWindow uint32
@@ -66,6 +67,7 @@ func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *co
 	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
 	c.clientAddress = socket.RemoteAddr().String()
 	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
+	c.probe.sentAt = time.Now()
 	c.input.readSocket = c.readSocket
 	c.framer = http2.NewFramer(nil, &c.input)
 	c.framer.SetMaxReadFrameSize(maxFrameSize)
@@ -121,7 +123,7 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 		c.writer.flushFrames()
 		deadline := c.idleDeadline
 		if len(c.requests) > 0 {
-			deadline = c.requests[0].deadline
+			deadline = c.requests[0].startedAt.Add(c.config.TransferTimeout)
 		} else if c.isIdle {
 			deadline = time.Time{}
 		}
@@ -180,6 +182,8 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 	case *http2.PingFrame:
 		if !frame.IsAck() {
 			c.writer.acknowledgePing(frame.Data)
+		} else if string(frame.Data[:]) == livenessPayload {
+			c.confirmProbe()
 		}
 	}
 	return nil
@@ -188,6 +192,9 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 // handleSettings needs only the window size: responses use no dynamic HPACK table and frames of the default size.
 func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 	if frame.IsAck() {
+		if c.probe.confirmedAt.IsZero() {
+			c.confirmProbe()
+		}
 		return nil
 	}
 	if !c.hasSettings {

@@ -92,6 +92,7 @@ func TestRequestThatStallsWithinAFrameTimesOut(t *testing.T) {
 		_, err = io.WriteString(client.socket, framedMessage[6:])
 		require.NoError(t, err)
 		client.writeRequest(3, echoMethod, framedMessage, true)
+		client.answerProbe()
 		client.requireEcho()
 	})
 }
@@ -149,6 +150,7 @@ func TestRefusalReducesTheWindowOfNewStreamsForAPeriod(t *testing.T) {
 		time.Sleep(reducedWindowPeriod)
 		client.writeRequest(7, echoMethod, framedMessage, true)
 		client.requireFrames("SETTINGS")
+		client.answerProbe()
 		client.requireEcho()
 		client.writeRequest(9, echoMethod, framedMessage, true)
 		client.requireEcho()

@@ -16,12 +16,17 @@ import (
 // prefixSize is the size of a gRPC message's compression flag and length.
 const prefixSize = 5
 
-// request is a stream whose message is still arriving.
+// request is a stream whose message is still arriving, or waits for a probe.
 type request struct {
-	streamID uint32
-	// call is nil after the request has failed.
-	call     Call
-	deadline time.Time
+	// These fields are constant once the call has started. timeout is the grpc-timeout header, or 0.
+	streamID  uint32
+	writer    *responseWriter
+	startedAt time.Time
+	timeout   time.Duration
+
+	// call is nil after the request has failed or was dispatched.
+	call       Call
+	isComplete bool
 	// consumedWindow is the part of the stream's window that is not granted again yet.
 	consumedWindow uint32
 	prefix         [prefixSize]byte
@@ -46,20 +51,25 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	if !c.writer.openStream(streamID) {
 		return nil
 	}
-	call, err := c.startCall(frame)
-	if err != nil {
+	request := &request{streamID: streamID, writer: c.writer, startedAt: now}
+	var err error
+	if request.call, err = c.startCall(frame, request); err != nil {
 		c.writer.queueError(streamID, c.statuses.encodeError(err), frame.StreamEnded())
 		c.reduceStreamWindow(now)
 		c.schedulePause()
 		return nil
 	}
 	c.grantFullWindow(streamID, now)
-	c.requests = append(c.requests, &request{streamID: streamID, call: call, deadline: now.Add(c.config.TransferTimeout)})
+	c.requests = append(c.requests, request)
+	// An early probe saves the requests of a busy connection from waiting for one.
+	if !c.probe.isConfirmedWithin(request.getMaxConfirmationAge() / 2) {
+		c.sendProbe()
+	}
 	return nil
 }
 
-func (c *connection) startCall(frame *http2.MetaHeadersFrame) (Call, error) {
-	header := Header{Method: frame.PseudoValue("path"), ClientAddress: c.clientAddress, TLS: c.tls}
+func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) (Call, error) {
+	header := Header{Method: frame.PseudoValue("path"), ClientAddress: c.clientAddress, TLS: c.tls, Caller: request}
 	var contentType string
 	for _, field := range frame.RegularFields() {
 		switch field.Name {
@@ -67,6 +77,8 @@ func (c *connection) startCall(frame *http2.MetaHeadersFrame) (Call, error) {
 			contentType, _, _ = strings.Cut(field.Value, ";")
 		case "grpc-encoding":
 			header.Encoding = field.Value
+		case "grpc-timeout":
+			request.timeout = parseTimeout(field.Value)
 		case "authorization":
 			header.Authorization = field.Value
 		}
@@ -170,6 +182,11 @@ func (c *connection) finishRequest(request *request) {
 		c.writer.queueError(request.streamID, c.statuses.encodeError(err), true)
 		return
 	}
+	request.isComplete = true
+	c.dispatchIfConfirmed(request)
+}
+
+func (c *connection) dispatchRequest(request *request) {
 	call := c.removeRequest(request)
 	call.EndMessage()
 	c.calls.Go(func() {

@@ -32,6 +32,13 @@ func (w *responseWriter) openStream(streamID uint32) bool {
 	return true
 }
 
+func (w *responseWriter) isStreamOpen(streamID uint32) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, isOpen := w.streams[streamID]
+	return isOpen && !w.isClosed
+}
+
 func (w *responseWriter) cancelStream(streamID uint32) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -33,7 +33,15 @@ type Header struct {
 	// ClientAddress is the remote address of the connection.
 	ClientAddress string
 	// TLS is nil on a plaintext connection.
-	TLS *tls.ConnectionState
+	TLS    *tls.ConnectionState
+	Caller Caller
+}
+
+// Caller is the client's side of a call.
+type Caller interface {
+	// IsAbandoned reports whether the client has stopped waiting for the response: it has cancelled the call or closed
+	// the connection, or the call's timeout has passed. It is safe for concurrent use.
+	IsAbandoned() bool
 }
 
 // Handler starts a call before any of its message is read. It must not block. An error, here or from a method of
@@ -46,11 +54,12 @@ type Call interface {
 	BeginMessage(size int, isCompressed bool) error
 	// AppendData copies the next bytes of the message. It must not block.
 	AppendData(data []byte) error
-	// EndMessage follows the last byte, on the connection's goroutine. It may wait only for CPU time.
+	// EndMessage follows the last byte, on the connection's goroutine, once the server knows that the message is not
+	// older than its timeout. It may wait only for CPU time.
 	EndMessage()
 	// Finish follows EndMessage, on a new goroutine. Cancellation by the client does not interrupt it.
 	Finish() (Response, error)
-	// Abort releases a call that failed, timed out or was cancelled before its message was complete.
+	// Abort releases a call that failed, timed out or was cancelled before EndMessage.
 	Abort()
 }
 

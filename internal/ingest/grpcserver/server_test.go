@@ -36,12 +36,14 @@ const (
 type echoServer struct {
 	listener  *bufconn.Listener
 	cancel    context.CancelFunc
-	openCalls atomic.Int64
 	readPause time.Duration
+	// finishedCalls counts the calls that succeeded.
+	openCalls, finishedCalls atomic.Int64
 }
 
 type echoCall struct {
 	server  *echoServer
+	caller  Caller
 	method  string
 	message []byte
 }
@@ -60,6 +62,10 @@ func (c *echoCall) Finish() (Response, error) {
 	if c.method == slowEchoMethod {
 		time.Sleep(time.Second)
 	}
+	if c.caller.IsAbandoned() {
+		return Response{}, status.Error(codes.Canceled, "abandoned")
+	}
+	c.server.finishedCalls.Add(1)
 	return Response{Metadata: hpack.HeaderField{Name: "key", Value: "value"}, Message: c.message}, nil
 }
 
@@ -78,7 +84,7 @@ func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 					return nil, status.Error(codes.Unavailable, refusalMessage)
 				}
 				server.openCalls.Add(1)
-				return &echoCall{server: server, method: header.Method}, nil
+				return &echoCall{server: server, caller: header.Caller, method: header.Method}, nil
 			},
 		}
 		done := make(chan error)
@@ -157,6 +163,8 @@ type frameClient struct {
 	*http2.Framer
 	t      *testing.T
 	socket net.Conn
+	// timeout is the grpc-timeout header of the next requests.
+	timeout string
 }
 
 func connectClient(t *testing.T, server *echoServer, settings ...http2.Setting) *frameClient {
@@ -167,13 +175,16 @@ func connectClient(t *testing.T, server *echoServer, settings ...http2.Setting) 
 	_, err = io.WriteString(socket, http2.ClientPreface)
 	require.NoError(t, errors.Join(err, client.WriteSettings(settings...)))
 	client.requireFrames("SETTINGS", "WINDOW_UPDATE", "SETTINGS")
+	require.NoError(t, client.WriteSettingsAck())
 	return client
 }
 
 func (c *frameClient) writeHeaders(streamID uint32, method, contentType string) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for _, field := range [][2]string{{":method", "POST"}, {":path", method}, {"content-type", contentType}} {
+	for _, field := range [][2]string{
+		{":method", "POST"}, {":path", method}, {"content-type", contentType}, {"grpc-timeout", c.timeout},
+	} {
 		require.NoError(c.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}
 	require.NoError(c.t, c.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Next(5)}))

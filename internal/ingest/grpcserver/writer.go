@@ -109,6 +109,11 @@ func (w *responseWriter) flushFrames() {
 	}
 }
 
+// queuePing requires a payload of 8 bytes.
+func (w *responseWriter) queuePing(payload string) {
+	w.queueFrame(func(f *http2.Framer) error { return f.WritePing(false, [8]byte([]byte(payload))) })
+}
+
 func (w *responseWriter) acknowledgePing(payload [8]byte) {
 	writeAcknowledgement := func(f *http2.Framer) error { return f.WritePing(true, payload) }
 	w.mutex.Lock()

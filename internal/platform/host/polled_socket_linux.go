@@ -58,6 +58,13 @@ func newPolledSocket(poller *poller, descriptor int, conn net.Conn) *polledSocke
 	return s
 }
 
+func (s *polledSocket) Control(action func(uintptr)) error {
+	return s.runIfOpen(func() error {
+		action(uintptr(s.descriptor))
+		return nil
+	})
+}
+
 func (s *polledSocket) Read(tryRead func(uintptr) bool) error {
 	return s.repeatUntilDone(&s.reading, tryRead)
 }

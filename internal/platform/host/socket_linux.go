@@ -28,6 +28,7 @@ type socket interface {
 
 // readinessWaiter calls a function whenever the socket may be ready, until it returns true. See syscall.RawConn.
 type readinessWaiter interface {
+	Control(action func(descriptor uintptr)) error
 	Read(tryRead func(descriptor uintptr) bool) error
 	Write(tryWrite func(descriptor uintptr) bool) error
 }

@@ -1,0 +1,105 @@
+package grpcserver
+
+import (
+	"strconv"
+	"time"
+)
+
+// TCP can deliver a request long after its client has cancelled it: after a pause of this process, or after a network
+// partition. grpc-timeout does not reveal that, because it is relative to an unknown send time, and the client's
+// RST_STREAM or FIN is queued behind the request.
+//
+// A round trip bounds the send time. Once the client has acknowledged a PING, it has reset every stream that it had
+// cancelled when the PING was sent. So a complete request is handled only while the last acknowledged PING is younger
+// than the request's timeout, and otherwise waits for another one (journal/abandoned-requests.md).
+
+// maxConfirmationAge replaces a request's timeout if that is longer or absent. It is the default of OTLP exporters.
+const maxConfirmationAge = 10 * time.Second
+
+// livenessPayload identifies the server's PING frames, of which at most one is outstanding.
+const livenessPayload = "liveness"
+
+// livenessProbe tracks the round trips of one connection. The first one is the server's initial SETTINGS frame.
+type livenessProbe struct {
+	// sentAt is the send time of the outstanding probe, or zero.
+	sentAt time.Time
+	// confirmedAt is the send time of the last acknowledged probe, or zero.
+	confirmedAt time.Time
+}
+
+// isConfirmedWithin reports whether the client has acknowledged a probe that is younger than maxAge.
+func (p *livenessProbe) isConfirmedWithin(maxAge time.Duration) bool {
+	return time.Since(p.confirmedAt) < maxAge
+}
+
+// sendProbe queues a PING unless a probe is outstanding.
+func (c *connection) sendProbe() {
+	if c.probe.sentAt.IsZero() {
+		c.probe.sentAt = time.Now()
+		c.writer.queuePing(livenessPayload)
+	}
+}
+
+// confirmProbe handles the acknowledgement of the outstanding probe.
+func (c *connection) confirmProbe() {
+	if c.probe.sentAt.IsZero() {
+		return
+	}
+	c.probe = livenessProbe{confirmedAt: c.probe.sentAt}
+	for index := 0; index < len(c.requests); {
+		if request := c.requests[index]; !request.isComplete || !c.dispatchIfConfirmed(request) {
+			index++
+		}
+	}
+}
+
+// dispatchIfConfirmed reports whether it dispatched the complete request. Otherwise a probe is outstanding.
+func (c *connection) dispatchIfConfirmed(request *request) bool {
+	// An expired request needs no confirmation, because its call fails.
+	if !c.probe.isConfirmedWithin(request.getMaxConfirmationAge()) && !request.hasExpired() {
+		c.sendProbe()
+		return false
+	}
+	c.dispatchRequest(request)
+	return true
+}
+
+func (r *request) getMaxConfirmationAge() time.Duration {
+	if r.timeout == 0 {
+		return maxConfirmationAge
+	}
+	return min(r.timeout, maxConfirmationAge)
+}
+
+func (r *request) hasExpired() bool { return r.timeout > 0 && time.Since(r.startedAt) >= r.timeout }
+
+// IsAbandoned implements Caller.
+func (r *request) IsAbandoned() bool { return r.hasExpired() || !r.writer.isStreamOpen(r.streamID) }
+
+// parseTimeout returns the value of a grpc-timeout header, which is at least 1 ns, or 0 if text is invalid.
+func parseTimeout(text string) time.Duration {
+	const maxDigitCount, maxTimeout = 8, 24 * time.Hour
+	if len(text) < 2 || len(text) > maxDigitCount+1 {
+		return 0
+	}
+	var unit time.Duration
+	switch text[len(text)-1] {
+	case 'H':
+		unit = time.Hour
+	case 'M':
+		unit = time.Minute
+	case 'S':
+		unit = time.Second
+	case 'm':
+		unit = time.Millisecond
+	case 'u':
+		unit = time.Microsecond
+	case 'n':
+		unit = time.Nanosecond
+	}
+	count, err := strconv.ParseUint(text[:len(text)-1], 10, 32)
+	if err != nil || unit == 0 {
+		return 0
+	}
+	return max(time.Duration(min(count, uint64(maxTimeout/unit)))*unit, time.Nanosecond)
+}

@@ -1,0 +1,45 @@
+package ingest
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"flowdedup/internal/platform/host"
+)
+
+// peerTimeout resets the HTTP connection of an unreachable client. TCP would otherwise deliver its request after a
+// network partition, possibly a round trip before its FIN. It is the default timeout of OTLP exporters.
+const peerTimeout = 10 * time.Second
+
+// httpConnectionKey is the context key of a request's *httpConnection.
+type httpConnectionKey struct{}
+
+// httpConnection is the state of one OTLP/HTTP connection.
+type httpConnection struct {
+	// socket is nil if the system cannot monitor the peer.
+	socket host.MonitoredConn
+}
+
+// attachConnection is http.Server.ConnContext.
+func (r *Receiver) attachConnection(ctx context.Context, socket net.Conn) context.Context {
+	connection := &httpConnection{socket: host.GetMonitoredConn(socket)}
+	if connection.socket != nil {
+		_ = connection.socket.SetPeerTimeout(peerTimeout) // It fails only on a closed connection.
+	}
+	return context.WithValue(ctx, httpConnectionKey{}, connection)
+}
+
+func getConnection(request *http.Request) *httpConnection {
+	return request.Context().Value(httpConnectionKey{}).(*httpConnection)
+}
+
+// httpCaller implements grpcserver.Caller. An HTTP/1.1 client cancels a request by closing the connection.
+type httpCaller struct{ request *http.Request }
+
+// IsAbandoned asks the socket too, because net/http notices a close only some time after the end of the body.
+func (c httpCaller) IsAbandoned() bool {
+	socket := getConnection(c.request).socket
+	return c.request.Context().Err() != nil || socket != nil && socket.IsClosedByPeer()
+}
