@@ -33,11 +33,12 @@ func TestCardinalityReportFindsIDsInSpanNamesAndItsRuleRemovesThem(t *testing.T)
 	}
 
 	before := analyzeRequest()
-	require.Equal(t, 188, before.FlowCount)
+	const completeCount, externalParentCount = 188, 33
+	require.Equal(t, completeCount+externalParentCount, before.FlowCount)
 	require.Equal(t, "frontend", before.Services[0].Service)
 	cause := before.Names[0]
 	require.Equal(t, "*?{query}", cause.Template)
-	require.Greater(t, cause.ExcessFlowCount, before.FlowCount*3/4)
+	require.Greater(t, cause.ExcessFlowCount, completeCount*3/4)
 
 	config := runJSONInspection[api.Config](t, cluster, "config", "name-rule", "add", "--service", cause.Service,
 		"--pattern", cause.SuggestedRule.Pattern, "--replacement", cause.SuggestedRule.Replacement)

@@ -39,6 +39,8 @@ func formatSortedSpans(traces ptrace.Traces) []string {
 var spanModifiers = map[string]func(resource pcommon.Map, span ptrace.Span){
 	"client":   func(_ pcommon.Map, span ptrace.Span) { span.SetKind(ptrace.SpanKindClient) },
 	"server":   func(_ pcommon.Map, span ptrace.Span) { span.SetKind(ptrace.SpanKindServer) },
+	"consumer": func(_ pcommon.Map, span ptrace.Span) { span.SetKind(ptrace.SpanKindConsumer) },
+	"slow":     func(_ pcommon.Map, span ptrace.Span) { span.SetEndTimestamp(span.StartTimestamp() + 1250e6) },
 	"error":    func(_ pcommon.Map, span ptrace.Span) { span.Status().SetCode(ptrace.StatusCodeError) },
 	"longer":   func(_ pcommon.Map, span ptrace.Span) { span.SetEndTimestamp(span.EndTimestamp() + 1) },
 	"negative": func(_ pcommon.Map, span ptrace.Span) { span.SetEndTimestamp(1) },

@@ -83,13 +83,17 @@ func decodeValue[Answer any](data []byte, _ *Continuation) (answer Answer, err e
 
 func decodeTime(data []byte) model.Time { return model.Time(binary.LittleEndian.Uint64(data)) }
 
+// externalParentFlag is above every span count. Only runs of format version 4 lead to it.
+const externalParentFlag = 1 << 34
+
 // appendWindow appends the payload of a record in engine.windows. The epochs of positions are
 // relative to the epoch in which the window opened.
 func appendWindow(
 	payload []byte, shape *fingerprint.Shape, positions []model.Position, linkTargets []model.TraceID,
 ) []byte {
 	payload = append(payload, shape.Fingerprint[:]...)
-	payload = binary.AppendUvarint(payload, uint64(shape.SpanCount<<1|convertToInt(shape.IsComplete)))
+	countAndFlags := shape.SpanCount<<1 | convertToInt(shape.IsComplete)
+	payload = binary.AppendUvarint(payload, uint64(countAndFlags|externalParentFlag*convertToInt(shape.HasExternalParent)))
 	payload = binary.AppendUvarint(payload, uint64(len(positions)))
 	for _, position := range positions {
 		payload = binary.AppendUvarint(payload, uint64(position.Epoch))
@@ -103,8 +107,9 @@ func appendWindow(
 func decodeWindow(settings *model.Settings, start model.Time, payload []byte) Window {
 	window, firstEpoch := Window{Start: start, Fingerprint: model.Fingerprint(payload)}, settings.GetEpoch(start)
 	payload = payload[len(window.Fingerprint):]
-	countAndFlag := consumeUvarint(&payload)
-	window.SpanCount, window.IsComplete = int(countAndFlag>>1), countAndFlag&1 != 0
+	countAndFlags := consumeUvarint(&payload)
+	window.SpanCount, window.IsComplete = int(countAndFlags&^externalParentFlag>>1), countAndFlags&1 != 0
+	window.HasExternalParent = countAndFlags&externalParentFlag != 0
 	window.Positions = make([]model.Position, min(consumeUvarint(&payload), uint64(len(payload))))
 	for index := range window.Positions {
 		window.Positions[index] = model.Position{

@@ -101,7 +101,7 @@ func generateSpans(random *rand.Rand) []summary.Span {
 	for index := range spans {
 		span := &spans[index]
 		span.ID, span.Label, span.PreviousLabel = 1+random.Uint64N(3), random.Uint64N(2), 2+random.Uint64N(2)
-		span.ParentID, span.HasError = span.ID-1, random.IntN(10) == 0
+		span.ParentID, span.HasError, span.IsEntry = span.ID-1, random.IntN(10) == 0, span.Label == 0
 	}
 	return spans
 }
@@ -269,7 +269,6 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 	key := model.TraceKey{ID: trace[0].id, Start: trace[0].arrival}
 	window, claim := Window{Start: key.Start}, model.Claim{Trace: key, TraceCount: 1}
 	var spans []summary.Span
-	var rootDurations []time.Duration
 	for _, d := range trace {
 		if !slices.Contains(window.Positions, d.position) {
 			window.Positions = append(window.Positions, d.position)
@@ -282,16 +281,14 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 			if span.HasError {
 				claim.ErrorCount = 1
 			}
-			if span.ParentID == 0 {
-				rootDurations = append(rootDurations, d.rootDuration)
-			}
+			span.Duration = model.EncodeDuration(d.rootDuration)
 			spans = append(spans, span)
 		}
 	}
-	if len(rootDurations) > 0 {
-		claim.Durations.Add(model.GetBinIndex(slices.Max(rootDurations)), 1)
-	}
 	shape := new(fingerprint.Hasher).Compute(spans)
+	if window.HasExternalParent = shape.HasExternalParent; shape.Duration != model.NoDuration {
+		claim.Durations.Add(shape.Duration.GetBinIndex(), 1)
+	}
 	claim.Fingerprint, claim.IsComplete = shape.Fingerprint, shape.IsComplete
 	window.Fingerprint, window.IsComplete, window.SpanCount = shape.Fingerprint, shape.IsComplete, shape.SpanCount
 	window.LinkTargets = slices.Compact(slices.SortedFunc(slices.Values(window.LinkTargets), model.TraceID.Compare))

@@ -16,6 +16,8 @@ type Window struct {
 	Start       model.Time
 	Fingerprint model.Fingerprint
 	IsComplete  bool
+	// HasExternalParent is that of fingerprint.Shape.
+	HasExternalParent bool
 	// SpanCount counts copies of a span once.
 	SpanCount int
 	// Positions lists the requests that hold the in-window spans, in arrival order.

@@ -13,11 +13,10 @@ const lateServiceSize = 512
 
 // decision is what a report needs of one closed trace.
 type decision struct {
-	fingerprint model.Fingerprint
-	trace       model.TraceKey
-	// duration is the bin of the longest root, if hasRoot.
-	duration                      model.BinIndex
-	isComplete, hasRoot, hasError bool
+	fingerprint          model.Fingerprint
+	trace                model.TraceKey
+	duration             model.DurationCode
+	isComplete, hasError bool
 }
 
 // decisionBatch holds decisions in the order of their shards.

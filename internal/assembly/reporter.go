@@ -210,8 +210,8 @@ func (s *claimSet) addDecisions(decisions []decision) {
 		}
 		claim.TraceCount++
 		claim.ErrorCount += uint64(convertToInt(added.hasError))
-		if added.hasRoot {
-			claim.Durations.Add(added.duration, 1)
+		if added.duration != model.NoDuration {
+			claim.Durations.Add(added.duration.GetBinIndex(), 1)
 		}
 	}
 }

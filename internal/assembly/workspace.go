@@ -61,10 +61,9 @@ type workspace struct {
 	traceSlots []int32
 
 	// The content of one trace.
-	spans        []summary.Span
-	positions    []model.Position
-	linkTargets  []model.TraceID
-	rootDuration model.BinIndex
+	spans       []summary.Span
+	positions   []model.Position
+	linkTargets []model.TraceID
 
 	hasher    fingerprint.Hasher
 	payload   []byte
@@ -172,10 +171,10 @@ func (w *workspace) findOrAddTrace(run summary.Run, seed uint64) int32 {
 	}
 }
 
-// loadTrace sets spans, positions, linkTargets and rootDuration to the content of a trace from groupTraces,
+// loadTrace sets spans, positions and linkTargets to the content of a trace from groupTraces,
 // whose window opened at start. The epochs of the positions are relative to that of source.
 func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.Time) {
-	w.spans, w.positions, w.linkTargets, w.rootDuration = w.spans[:0], w.positions[:0], w.linkTargets[:0], 0
+	w.spans, w.positions, w.linkTargets = w.spans[:0], w.positions[:0], w.linkTargets[:0]
 	for index := int(trace.firstRun); index < int(trace.endRun); index++ {
 		// A large cohort does not stay in the cache after groupTraces.
 		grouped, ahead := w.groupedRuns[index], w.groupedRuns[min(index+prefetch.Distance, len(w.groupedRuns)-1)]
@@ -192,7 +191,6 @@ func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.T
 			w.positions = append(w.positions, position)
 		}
 		w.spans = retained.AppendSpans(w.spans, int(grouped.offset))
-		w.rootDuration = max(w.rootDuration, run.GetRootDuration())
 		if start < retained.previousLabelsTo {
 			for index := firstSpan; index < len(w.spans); index++ {
 				w.spans[index].Label = w.spans[index].PreviousLabel
@@ -211,12 +209,9 @@ func (w *workspace) addDecision(id *model.TraceID, start model.Time, shape *fing
 	added := &w.decisions[len(w.decisions)-1]
 	added.trace.ID, added.trace.Start = *id, start
 	added.fingerprint, added.isComplete = shape.Fingerprint, shape.IsComplete
-	var errorCount, rootCount int
+	errorCount := 0
 	for index := range w.spans {
-		span := &w.spans[index]
-		errorCount += convertToInt(span.HasError)
-		rootCount += convertToInt(span.ParentID == 0)
+		errorCount += convertToInt(w.spans[index].HasError)
 	}
-	added.hasError, added.hasRoot = errorCount > 0, rootCount > 0
-	added.duration = w.rootDuration
+	added.hasError, added.duration = errorCount > 0, shape.Duration
 }

@@ -2,7 +2,6 @@ package otlp
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"strconv"
 	"time"
@@ -76,20 +75,10 @@ func (d *Describer) AppendDescriptions(
 			Label:     labeler.combineTerms(hashName(operation), state.statusCode),
 			StartTime: state.startTime,
 			EndTime:   state.endTime,
-			Kind:      getSpanKind(iterator.getSpan()),
+			Kind:      state.kind,
 		})
 	}
 	return spans, nil
-}
-
-// getSpanKind returns the kind of a normalized span, which has the field at most once.
-func getSpanKind(span []byte) int32 {
-	reader := fieldReader{data: span}
-	if !reader.findField(tagSpanKind) {
-		return 0
-	}
-	kind, _ := binary.Uvarint(reader.getValue())
-	return int32(kind)
 }
 
 // reuseString converts text to a string, without an allocation if it equals candidate.

@@ -224,6 +224,7 @@ func (s *scanState) scanSpan(data []byte) error {
 		Label:      s.labelers[0].computeLabel(s.name, s.statusCode),
 		TimeDigest: summary.NewTimeDigest(s.startTime, s.endTime),
 		HasError:   s.statusCode == statusCodeError,
+		IsEntry:    s.kind == serverKind || s.kind == consumerKind,
 	}
 	if len(s.labelers) > 1 {
 		span.PreviousLabel = s.labelers[1].computeLabel(s.name, s.statusCode)

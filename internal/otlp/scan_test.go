@@ -53,7 +53,7 @@ func TestScanSummarizesSpansAndLinks(t *testing.T) {
 		EncodeSpan(1, 10, EncodeFixed64(7, 100), EncodeFixed64(8, 250_100), EncodeField(4, make([]byte, 8))),
 		EncodeSpan(1, 11, EncodeString(4, "\x00\x00\x00\x00\x00\x00\x00\x0a"), EncodeField(15, EncodeVarint(3, 2)),
 			encodeLink(2), encodeLink(1), encodeLink(0), EncodeField(13)),
-		EncodeSpan(3, 12, EncodeFixed64(7, 350), EncodeFixed64(8, 100)))
+		EncodeSpan(3, 12, EncodeVarint(6, 5), EncodeFixed64(7, 350), EncodeFixed64(8, 100)))
 	var batch summary.Batch
 	result, err := new(otlp.Scanner).Scan(request, newRules(), &batch)
 	require.NoError(t, err)
@@ -62,24 +62,22 @@ func TestScanSummarizesSpansAndLinks(t *testing.T) {
 
 	spans := decodeBatch(&batch)
 	require.NotEqual(t, spans[0].TimeDigest, spans[2].TimeDigest)
+	require.Equal(t, 250*time.Microsecond, spans[0].Duration.GetDuration())
+	require.Equal(t, model.EncodeDuration(0), spans[2].Duration)
 	for index := range spans {
-		spans[index].Label, spans[index].TimeDigest = 0, 0
+		spans[index].Label, spans[index].TimeDigest, spans[index].Duration = 0, 0, 0
 	}
 	require.Equal(t, []scannedSpan{
 		{NewTraceID(1), summary.Span{ID: 10}},
 		{NewTraceID(1), summary.Span{ID: 11, ParentID: 10, HasError: true}},
-		{NewTraceID(3), summary.Span{ID: 12}},
+		{NewTraceID(3), summary.Span{ID: 12, IsEntry: true}},
 	}, spans)
 	var targets []model.TraceID
-	var durations []model.BinIndex
 	for _, run := range batch.IterateRuns() {
 		if run.GetKind() == summary.OutgoingLink {
 			targets = append(targets, run.GetLinkedTraceID())
-		} else if run.GetKind() == summary.Spans {
-			durations = append(durations, run.GetRootDuration())
 		}
 	}
-	require.Equal(t, []model.BinIndex{model.GetBinIndex(250 * time.Microsecond), 0}, durations)
 	require.Equal(t, []model.TraceID{NewTraceID(2)}, targets)
 }
 

@@ -23,11 +23,17 @@ type spanParser struct {
 	boundaries *fieldlz.Boundaries
 }
 
+// The values of Span.SpanKind for spans that receive a request or a message.
+const (
+	serverKind   = 2
+	consumerKind = 5
+)
+
 // spanFields refers to the memory of the parsed span.
 type spanFields struct {
 	traceID, spanID, parentID, name []byte
 	startTime, endTime              uint64
-	statusCode                      int32
+	statusCode, kind                int32
 	hasInvalidLink                  bool
 }
 
@@ -52,6 +58,8 @@ func (p *spanParser) parseSpan(data []byte) error {
 			p.parentID = value
 		case tagSpanName:
 			p.name = value
+		case tagSpanKind:
+			p.kind = int32(decodeNumber(enumKind, value))
 		case tagStartTime:
 			p.startTime = binary.LittleEndian.Uint64(value)
 		case tagEndTime:
@@ -135,7 +143,10 @@ func (p *spanParser) parseCommonFields(data []byte, offset int) int {
 			p.addBoundary(data, offset)
 			p.name = field[2 : 2+first]
 			offset += 2 + first
-		case tag == tagSpanKind, tag == tagStatus && first == 0:
+		case tag == tagSpanKind:
+			p.kind = int32(first)
+			offset += 2
+		case tag == tagStatus && first == 0:
 			offset += 2
 		case tag == tagSpanFlags&0x7f|0x80 && first == tagSpanFlags>>7 && len(field) >= 6:
 			offset += 6

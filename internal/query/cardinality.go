@@ -21,7 +21,7 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 	report, analysis := &api.CardinalityReport{Bucket: bucket.UTC()}, shape.NewCardinalityAnalysis()
 	query := registry.RecordQuery{Bucket: bucket, Detail: registry.WithoutCounts}
 	err = r.scanBucket(ctx, query, func(record *registry.Record) error {
-		if !record.IsComplete {
+		if !record.IsAnnounced() {
 			return nil
 		}
 		if report.IsSampled = analysis.GetSize() > maxAnalysisSize; report.IsSampled {

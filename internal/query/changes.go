@@ -35,7 +35,7 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	err = scanShards(ctx, r, scanConcurrency, r.Registry.VisitFlows, func(flow registry.Flow) error {
 		inCurrent, inBaseline := r.getPresence(&flow, current), r.getPresence(&flow, baseline)
 		switch {
-		case !flow.IsComplete:
+		case !flow.IsAnnounced:
 		case inCurrent.bucketCount > 0 && inBaseline.bucketCount == 0:
 			added = append(added, inCurrent)
 		case inCurrent.bucketCount == 0 && inBaseline.bucketCount > 0 && hasSealedBucket:

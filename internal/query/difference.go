@@ -67,7 +67,7 @@ func (r *reader) readRecord(ctx context.Context, key registry.RecordKey) (*regis
 	return records[0], nil
 }
 
-// findNearestFlow returns the complete flow at the least distance from target, the most frequent on a
+// findNearestFlow returns the announced flow at the least distance from target, the most frequent on a
 // tie, or nil. If target fails, the flows of its root operation that succeed precede all others, because
 // a failing baseline would hide the failure. Then flows first seen before target precede those that
 // appeared with it.
@@ -79,7 +79,7 @@ func (r *reader) findNearestFlow(
 	meter, targetRoot := shape.NewDistanceMeter(targetShape), targetShape.GetRoot()
 	var lowestCosts []int
 	err = r.scanShapes(ctx, buckets, registry.HeaderOnly, func(candidate flowRecord, candidateShape *shape.Shape) {
-		if !candidate.flow.IsComplete || candidate.flow.Fingerprint == target.flow.Fingerprint {
+		if !candidate.flow.IsAnnounced || candidate.flow.Fingerprint == target.flow.Fingerprint {
 			return
 		}
 		distance, isRelated := meter.MeasureDistance(candidateShape)

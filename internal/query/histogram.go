@@ -8,35 +8,40 @@ import (
 	"flowdedup/internal/query/api"
 )
 
-// getQuantile returns the upper bound of the bin that contains quantile, or zero for an empty histogram.
-func getQuantile(histogram model.Histogram, quantile float64) time.Duration {
-	var totalCount uint64
-	for _, bin := range histogram {
-		totalCount += bin.Count
+// getQuantileBounds returns the bounds of the bin that contains quantile, or zeros for an empty histogram.
+func getQuantileBounds(histogram model.Histogram, quantile float64) (from, to time.Duration) {
+	count := histogram.GetCount()
+	if count == 0 {
+		return 0, 0
 	}
-	rank := uint64(math.Ceil(quantile * float64(totalCount)))
-	for _, bin := range histogram {
-		if rank <= bin.Count {
-			return (bin.Index + 1).GetLowerBound()
-		}
-		rank -= bin.Count
-	}
-	return 0
+	return histogram.GetRankBounds(min(max(uint64(math.Ceil(quantile*float64(count))), 1), count))
 }
 
-func convertHistogram(histogram model.Histogram) api.Histogram {
-	converted := api.Histogram{
-		P50Seconds: convertToSeconds(getQuantile(histogram, 0.5)),
-		P99Seconds: convertToSeconds(getQuantile(histogram, 0.99)),
-		Bins:       make([]api.HistogramBin, len(histogram)),
-	}
+// getQuantile returns an upper bound of quantile, or zero for an empty histogram.
+func getQuantile(histogram model.Histogram, quantile float64) time.Duration {
+	_, to := getQuantileBounds(histogram, quantile)
+	return to
+}
+
+// convertHistogram describes durations that are at most maxDuration.
+func convertHistogram(histogram model.Histogram, maxDuration time.Duration) api.Histogram {
+	converted := api.Histogram{Bins: make([]api.HistogramBin, len(histogram))}
 	for index, bin := range histogram {
+		from, to := bin.Index.GetBounds()
 		converted.Bins[index] = api.HistogramBin{
-			FromSeconds: convertToSeconds(bin.Index.GetLowerBound()),
-			ToSeconds:   convertToSeconds((bin.Index + 1).GetLowerBound()),
-			Count:       bin.Count,
+			FromSeconds: convertToSeconds(from), ToSeconds: convertToSeconds(to), Count: bin.Count,
 		}
 	}
+	if len(histogram) == 0 {
+		return converted
+	}
+	estimateQuantile := func(quantile float64) (*float64, *api.Bounds) {
+		from, to := getQuantileBounds(histogram, quantile)
+		from, to = min(from, maxDuration), min(to, maxDuration)
+		return new(convertToSeconds(from + (to-from)/2)), &api.Bounds{convertToSeconds(from), convertToSeconds(to)}
+	}
+	converted.P50Seconds, converted.P50BoundsSeconds = estimateQuantile(0.5)
+	converted.P99Seconds, converted.P99BoundsSeconds = estimateQuantile(0.99)
 	return converted
 }
 

@@ -111,20 +111,17 @@ func describeLateCount(count *model.LateCount, settings model.Settings) *api.Lat
 	getWindow := func(lateness time.Duration) api.Duration {
 		return api.Duration((settings.Window + min(lateness, count.MaxLateness)).Truncate(time.Second) + time.Second)
 	}
-	late := &api.LateSpans{
+	return &api.LateSpans{
 		Service:            count.Service,
 		Count:              count.SpanCount,
 		ErrorCount:         count.ErrorCount,
-		Lateness:           convertHistogram(count.Lateness),
+		Lateness:           convertHistogram(count.Lateness, count.MaxLateness),
 		MaxLatenessSeconds: convertToSeconds(count.MaxLateness),
 		WindowForP99:       getWindow(getQuantile(count.Lateness, 0.99)),
 		WindowForAll:       getWindow(count.MaxLateness),
 		IsBeyondLookback:   count.MaxLateness >= settings.Lookback,
 		SampleTraceIDs:     ensureNotNil(count.SampleTraceIDs),
 	}
-	late.Lateness.P50Seconds = min(late.Lateness.P50Seconds, late.MaxLatenessSeconds)
-	late.Lateness.P99Seconds = min(late.Lateness.P99Seconds, late.MaxLatenessSeconds)
-	return late
 }
 
 // ensureNotNil returns a slice that is encoded as a JSON array even if elements is nil.

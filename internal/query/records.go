@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"strconv"
 
@@ -83,22 +84,23 @@ func (r *reader) describeRecord(record *registry.Record) (api.Flow, error) {
 func convertRecord(record *registry.Record, flowShape *shape.Shape) api.Flow {
 	root := flowShape.GetRoot()
 	return api.Flow{
-		Bucket:          record.Key.Bucket.UTC(),
-		Fingerprint:     record.Key.Fingerprint,
-		IsComplete:      record.IsComplete,
-		TraceID:         record.Representative.ID,
-		WindowStart:     record.Representative.Start.UTC(),
-		StoredAt:        record.StoredAt.UTC(),
-		OccurrenceCount: record.Counts.TraceCount,
-		ErrorCount:      record.Counts.ErrorCount,
-		RootDuration:    convertHistogram(record.Counts.Durations),
-		FirstSeen:       record.FirstSeen.UTC(),
-		IsNew:           isNewFlow(record),
-		RootService:     root.Service,
-		RootName:        root.Name,
-		SpanCount:       flowShape.SpanCount,
-		MemberCount:     record.MemberCount,
-		IsTruncated:     record.IsTruncated,
+		Bucket:            record.Key.Bucket.UTC(),
+		Fingerprint:       record.Key.Fingerprint,
+		IsComplete:        record.IsComplete,
+		HasExternalParent: record.HasExternalParent,
+		TraceID:           record.Representative.ID,
+		WindowStart:       record.Representative.Start.UTC(),
+		StoredAt:          record.StoredAt.UTC(),
+		OccurrenceCount:   record.Counts.TraceCount,
+		ErrorCount:        record.Counts.ErrorCount,
+		RootDuration:      convertHistogram(record.Counts.Durations, math.MaxInt64),
+		FirstSeen:         record.FirstSeen.UTC(),
+		IsNew:             isNewFlow(record),
+		RootService:       root.Service,
+		RootName:          root.Name,
+		SpanCount:         flowShape.SpanCount,
+		MemberCount:       record.MemberCount,
+		IsTruncated:       record.IsTruncated,
 	}
 }
 

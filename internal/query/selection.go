@@ -71,7 +71,7 @@ func parseSelection(p *parameters) *selection {
 }
 
 func isNewFlow(record *registry.Record) bool {
-	return record.IsComplete && record.FirstSeen == record.Key.Bucket
+	return record.IsAnnounced() && record.FirstSeen == record.Key.Bucket
 }
 
 func (s *selection) hasFilter() bool {
@@ -84,7 +84,7 @@ func (s *selection) matchesHeader(record *registry.Record) bool {
 	return matchesFlag(s.isComplete, record.IsComplete) && matchesFlag(s.isNew, isNewFlow(record)) &&
 		matchesFlag(s.hasErrors, record.Counts.ErrorCount > 0) &&
 		s.minCount <= record.Counts.TraceCount && record.Counts.TraceCount <= s.maxCount &&
-		(s.newSince == 0 || record.IsComplete && record.FirstSeen >= s.newSince) &&
+		(s.newSince == 0 || record.IsAnnounced() && record.FirstSeen >= s.newSince) &&
 		(s.after == nil || *s.after != record.Key.Fingerprint)
 }
 

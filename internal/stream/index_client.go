@@ -20,6 +20,8 @@ import (
 type Slice struct {
 	Stream model.StreamID
 	Runs   []byte
+	// isVersion3 is true until ReadIndexes has converted Runs.
+	isVersion3 bool
 }
 
 // Indexes holds every stream's summaries for a range of epochs and a list of partitions.
@@ -84,6 +86,7 @@ func (s *Service) ReadIndexes(
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
+	result.convertVersion3Slices(state)
 	for _, partitions := range result.slices {
 		for _, partition := range partitions {
 			slices.SortFunc(partition, func(a, b Slice) int { return cmp.Compare(a.Stream, b.Stream) })
@@ -156,14 +159,16 @@ func (r *indexRead) addResponse(response *readRunsResponse, err error) error {
 	}
 	r.result.buffers = append(r.result.buffers, response.Data)
 	runs := response.Data
-	for _, index := range response.Indexes {
+	for position, index := range response.Indexes {
+		isVersion3 := position >= len(response.IsVersion4) || !response.IsVersion4[position]
 		if r.result.slices[index.Epoch] == nil {
 			r.result.slices[index.Epoch] = make([][]Slice, r.result.partitionCount)
 		}
 		partitions := r.result.slices[index.Epoch][r.partitionOffset:]
 		for partitionIndex, size := range index.Sizes {
 			if size > 0 {
-				partitions[partitionIndex] = append(partitions[partitionIndex], Slice{index.Stream, runs[:size:size]})
+				slice := Slice{Stream: index.Stream, Runs: runs[:size:size], isVersion3: isVersion3}
+				partitions[partitionIndex] = append(partitions[partitionIndex], slice)
 				runs = runs[size:]
 			}
 		}

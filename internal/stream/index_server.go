@@ -41,6 +41,8 @@ type readRunsResponse struct {
 	// Streams lists the streams for which the response is complete. It has nothing of the others.
 	Streams []model.StreamID
 	Indexes []indexSizes
+	// IsVersion4 tells the format of the runs for each of Indexes. A node of format version 3 omits it.
+	IsVersion4 []bool
 	// IsPartial is true if maxResponseSize has excluded a stream.
 	IsPartial bool `cbor:",omitempty"`
 	// readSize is the size of the runs that the holder has read for this response.
@@ -86,6 +88,7 @@ func (s *Service) appendStreamRuns(
 	response *readRunsResponse, id model.StreamID, extents []metadata.Extent, partitions []model.Partition,
 ) {
 	var indexes []indexSizes
+	var isVersion4 []bool
 	var parts [][]byte
 	for _, extent := range extents {
 		if response.readSize >= maxResponseSize {
@@ -100,6 +103,7 @@ func (s *Service) appendStreamRuns(
 			if err == nil {
 				parts, response.readSize = append(parts, runs), response.readSize+len(runs)
 				indexes = append(indexes, indexSizes{Stream: id, Epoch: extent.Epoch, Sizes: sizes})
+				isVersion4 = append(isVersion4, !index.IsVersion3())
 			}
 			return err
 		})
@@ -110,6 +114,7 @@ func (s *Service) appendStreamRuns(
 	}
 	response.Streams = append(response.Streams, id)
 	response.Indexes = append(response.Indexes, indexes...)
+	response.IsVersion4 = append(response.IsVersion4, isVersion4...)
 	response.Parts = append(response.Parts, parts...)
 }
 
@@ -158,5 +163,6 @@ func getDerivation(state *metadata.State, id model.StreamID, extent metadata.Ext
 		LogSize:        extent.Size,
 		RulesVersion:   state.GetEpochRules(extent.Epoch).GetVersion(),
 		PartitionCount: state.Settings.PartitionCount,
+		IsVersion3:     !state.AllowsFormat(model.FormatVersion4),
 	}
 }

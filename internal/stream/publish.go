@@ -113,6 +113,7 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		LogSize:        log.size,
 		RulesVersion:   log.rules.GetVersion(),
 		PartitionCount: state.Settings.PartitionCount,
+		IsVersion3:     !state.AllowsFormat(model.FormatVersion4),
 	}
 	index := log.builder.Encode(derivation, summary.GetLayout(log.rules), s.config.Gate)
 	if err := s.store.WriteIndex(derivation.Key, index); err != nil {

@@ -102,7 +102,7 @@ func (s *Service) readCell(ctx context.Context, state *metadata.State, key relay
 
 // buildResponse returns the runs of partitions from a finished read of a cell.
 func (r *indexRead) buildResponse(partitions []model.Partition) *readRunsResponse {
-	runsByKey := map[epochlog.Key][][]byte{}
+	runsByKey, isVersion3 := map[epochlog.Key][][]byte{}, map[epochlog.Key]bool{}
 	for epoch := range r.result.slices {
 		for index, partition := range partitions {
 			for _, slice := range r.result.GetSlices(epoch, int(partition-r.cell.From)) {
@@ -110,7 +110,7 @@ func (r *indexRead) buildResponse(partitions []model.Partition) *readRunsRespons
 				if runsByKey[key] == nil {
 					runsByKey[key] = make([][]byte, len(partitions))
 				}
-				runsByKey[key][index] = slice.Runs
+				runsByKey[key][index], isVersion3[key] = slice.Runs, slice.isVersion3
 			}
 		}
 	}
@@ -122,6 +122,7 @@ func (r *indexRead) buildResponse(partitions []model.Partition) *readRunsRespons
 			sizes[index], data = len(runs), bufferpool.Append(data, runs)
 		}
 		response.Indexes = append(response.Indexes, indexSizes{Stream: key.Stream, Epoch: key.Epoch, Sizes: sizes})
+		response.IsVersion4 = append(response.IsVersion4, !isVersion3[key])
 	}
 	response.Parts = [][]byte{data}
 	return response

@@ -25,6 +25,10 @@ type Shape struct {
 	Fingerprint model.Fingerprint
 	// IsComplete is true if the trace has one root and no orphan.
 	IsComplete bool
+	// HasExternalParent is true if the trace is one tree under server or consumer spans whose parent is absent.
+	HasExternalParent bool
+	// Duration is that of the longest root or, without a root, of the only orphan.
+	Duration model.DurationCode
 	// SpanCount counts copies of a span once.
 	SpanCount int
 }
@@ -74,22 +78,54 @@ type Hasher struct {
 	sharers []summary.Span
 }
 
-// Compute returns the shape of the trace that consists of spans, in any order. It reads the fields
-// ID, ParentID, Label and TimeDigest.
+// Compute returns the shape of the trace that consists of spans, in any order. It ignores the fields
+// PreviousLabel and HasError.
 func (h *Hasher) Compute(spans []summary.Span) Shape {
 	h.createNodes(spans)
-	h.resolveParents(spans)
+	lastRootSpan := h.resolveParents(spans)
 	if len(h.sharers) > 0 {
 		h.mergeSharers(spans)
 	}
 	roots, orphans := &h.nodes[rootParent], &h.nodes[orphanParent]
 	roots.pendingChildren, orphans.pendingChildren = 0, 0
-	fingerprint := h.hashForest(spans)
-	return Shape{
-		Fingerprint: fingerprint,
-		IsComplete:  roots.pendingChildren == -1 && orphans.pendingChildren == 0,
-		SpanCount:   len(h.nodes) - firstSpanNode + len(h.sharers),
+	shape := Shape{Fingerprint: h.hashForest(spans), SpanCount: len(h.nodes) - firstSpanNode + len(h.sharers)}
+	rootCount, orphanCount := -roots.pendingChildren, -orphans.pendingChildren
+	shape.IsComplete = rootCount == 1 && orphanCount == 0
+	switch {
+	case rootCount == 1 && len(h.sharers) == 0:
+		shape.Duration = spans[lastRootSpan].Duration
+	case rootCount > 0:
+		shape.Duration = h.findLongestRoot(spans)
+	case orphanCount == 1:
+		shape.Duration, shape.HasExternalParent = h.describeOnlyOrphan(spans)
 	}
+	return shape
+}
+
+func (h *Hasher) findLongestRoot(spans []summary.Span) (duration model.DurationCode) {
+	for index := range spans {
+		if span := &spans[index]; span.ParentID == 0 && h.nodes[*h.findSlot(span.ID)].parent == rootParent {
+			duration = duration.SelectLonger(span.Duration)
+		}
+	}
+	return duration
+}
+
+// describeOnlyOrphan returns the duration of a trace with one orphan and no root, and Shape.HasExternalParent. The
+// duration is that of the orphan's longest span whose parent is not another node.
+func (h *Hasher) describeOnlyOrphan(spans []summary.Span) (duration model.DurationCode, hasExternalParent bool) {
+	var top *summary.Span
+	for index := range spans {
+		if span := &spans[index]; span.ParentID == span.ID || *h.findSlot(span.ParentID) == 0 {
+			top, duration = span, duration.SelectLonger(span.Duration)
+		}
+	}
+	if top == nil || top.ParentID == 0 || top.ParentID == top.ID {
+		return duration, false
+	}
+	return duration, !slices.ContainsFunc(spans, func(span summary.Span) bool {
+		return span.ID == top.ID && (!span.IsEntry || span.ParentID != top.ParentID)
+	})
 }
 
 // createNodes creates one node for each span ID and collects the other distinct spans in sharers.
@@ -126,18 +162,21 @@ func (h *Hasher) findSlot(id uint64) *int32 {
 	}
 }
 
-// resolveParents sets each node's parent from its first span.
-func (h *Hasher) resolveParents(spans []summary.Span) {
+// resolveParents sets each node's parent from its first span. It returns the index of the last such span
+// that has no parent ID.
+func (h *Hasher) resolveParents(spans []summary.Span) (lastRootSpan int32) {
 	for index := firstSpanNode; index < len(h.nodes); index++ {
-		parentID := spans[h.nodes[index].firstSpan].ParentID
+		firstSpan := h.nodes[index].firstSpan
+		parentID := spans[firstSpan].ParentID
 		// The value of an empty slot is orphanParent.
 		parent := *h.findSlot(parentID)
 		if parentID == 0 {
-			parent = rootParent
+			parent, lastRootSpan = rootParent, firstSpan
 		}
 		h.nodes[index].parent = parent
 		h.nodes[parent].pendingChildren++
 	}
+	return lastRootSpan
 }
 
 // mergeSharers removes copies from sharers and adds the labels of the others to their nodes. A node
@@ -217,11 +256,11 @@ func hashWords(first, second uint64, sum digest) digest {
 }
 
 func areCopies(a, b summary.Span) bool {
-	return a.ID == b.ID && a.ParentID == b.ParentID && a.Label == b.Label && a.TimeDigest.Matches(b.TimeDigest)
+	return a.ID == b.ID && a.ParentID == b.ParentID && a.Label == b.Label && a.TimeDigest == b.TimeDigest
 }
 
 // compareSpans orders spans so that copies are adjacent.
 func compareSpans(a, b summary.Span) int {
 	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.ParentID, b.ParentID),
-		cmp.Compare(a.Label, b.Label), a.TimeDigest.Compare(b.TimeDigest))
+		cmp.Compare(a.Label, b.Label), cmp.Compare(a.TimeDigest, b.TimeDigest))
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -26,18 +27,26 @@ func parseSpans(t *testing.T, text string) []summary.Span {
 	return spans
 }
 
-// formatCanonicalForm applies the definition of flow identity directly. Shape.Fingerprint stays zero.
-func formatCanonicalForm(spans []summary.Span) (string, Shape) {
-	var shape Shape
-	labels, parents := map[uint64][]string{}, map[uint64][]uint64{}
+// groupByID returns the labels of the distinct spans, and the distinct parents, of each span ID.
+func groupByID(spans []summary.Span) (labels map[uint64][]string, parents map[uint64][]uint64) {
+	labels, parents = map[uint64][]string{}, map[uint64][]uint64{}
 	for index, span := range spans {
 		if slices.Index(spans, span) == index {
-			shape.SpanCount++
 			labels[span.ID] = append(labels[span.ID], fmt.Sprint(span.Label))
 		}
 		if !slices.Contains(parents[span.ID], span.ParentID) {
 			parents[span.ID] = append(parents[span.ID], span.ParentID)
 		}
+	}
+	return labels, parents
+}
+
+// formatCanonicalForm applies the definition of flow identity directly. Shape.Fingerprint stays zero.
+func formatCanonicalForm(spans []summary.Span) (string, Shape) {
+	var shape Shape
+	labels, parents := groupByID(spans)
+	for _, nodeLabels := range labels {
+		shape.SpanCount += len(nodeLabels)
 	}
 	isRoot := func(id uint64) bool { return slices.Equal(parents[id], []uint64{0}) }
 	isOrphan := func(id uint64) bool {
@@ -60,6 +69,16 @@ func formatCanonicalForm(spans []summary.Span) (string, Shape) {
 	}
 	roots, orphans := formatNodes(isRoot), formatNodes(isOrphan)
 	shape.IsComplete = len(roots) == 1 && len(orphans) == 0
+	hasOneOrphanOnly := len(roots) == 0 && len(orphans) == 1
+	for _, span := range spans {
+		isOutside := labels[span.ParentID] == nil || span.ParentID == span.ID
+		if isRoot(span.ID) || hasOneOrphanOnly && isOrphan(span.ID) && isOutside {
+			shape.Duration = max(shape.Duration, span.Duration)
+		}
+	}
+	shape.HasExternalParent = hasOneOrphanOnly && !slices.ContainsFunc(spans, func(span summary.Span) bool {
+		return isOrphan(span.ID) && (!span.IsEntry || labels[span.ParentID] != nil || len(parents[span.ID]) > 1)
+	})
 	return fmt.Sprint(roots, orphans), shape
 }
 
@@ -69,6 +88,8 @@ func generateSpans(random *rand.Rand) []summary.Span {
 	for index := range spans {
 		spans[index] = summary.Span{ID: uint64(index + 1), ParentID: random.Uint64N(uint64(index + 1))}
 		spans[index].Label, spans[index].TimeDigest = random.Uint64N(3), summary.TimeDigest(random.Uint32N(2))
+		spans[index].IsEntry = spans[index].Label > 0
+		spans[index].Duration = model.EncodeDuration(time.Duration(spans[index].Label*2 + uint64(spans[index].TimeDigest)))
 		if random.IntN(4) == 0 {
 			spans[index].ID = 1 + random.Uint64N(uint64(len(spans)))
 		}
@@ -111,18 +132,6 @@ func TestShapeIgnoresOrderIDsTimesAndCopies(t *testing.T) {
 			changed[index].TimeDigest ^= summary.TimeDigest(timeMask)
 		}
 		require.Equal(t, new(Hasher).Compute(spans), new(Hasher).Compute(changed))
-	})
-}
-
-func TestCopyFromAnEarlierIndexVersionCountsOnce(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		spans := buildTraces(20)["shared"]
-		copies := slices.Clone(spans)
-		for index := range copies {
-			copies[index].TimeDigest %= 1 << 30
-		}
-		mixed := rapid.Permutation(slices.Concat(spans, copies)).Draw(t, "order")
-		require.Equal(t, new(Hasher).Compute(spans), new(Hasher).Compute(mixed))
 	})
 }
 

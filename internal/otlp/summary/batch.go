@@ -14,7 +14,7 @@ const (
 	// maxServiceNameSize bounds the names kept for late-span counts.
 	maxServiceNameSize = 256
 	serviceHashMask    = 1<<(8*serviceHashSize) - 1
-	maxRunSize         = headerSize + serviceHashSize + maxRunSpans*(2*idSize+digestSize+int(DualLabel))
+	maxRunSize         = headerSize + serviceHashSize + maxRunSpans*(durationSize+2*idSize+digestSize+int(DualLabel))
 )
 
 // ServiceHash stands for a service.name in late-span counts. It is not part of flow identity.
@@ -42,9 +42,11 @@ type Batch struct {
 
 	service ServiceHash
 	// The open run is not encoded yet, because the parent of one of its spans may follow.
-	openTraceID  model.TraceID
-	openSpans    []Span
-	rootDuration model.BinIndex
+	openTraceID   model.TraceID
+	openSpans     []Span
+	openDurations [maxRunSpans]uint64
+	// parents is the buffer of EndRun.
+	parents runParents
 }
 
 // Reset empties the batch for a request that is labelled under rules. It keeps the capacity.
@@ -68,17 +70,15 @@ func (b *Batch) SetService(name []byte) {
 	b.Services, b.service = append(b.Services, service), service.Hash
 }
 
-// AddSpan adds a span of traceID. durationNanos matters only for a root.
+// AddSpan adds a span of traceID that lasts durationNanos.
 func (b *Batch) AddSpan(traceID *model.TraceID, span Span, durationNanos uint64) {
 	if *traceID != b.openTraceID || len(b.openSpans) == maxRunSpans {
 		b.EndRun()
 		b.openTraceID = *traceID
 	}
+	b.openDurations[len(b.openSpans)] = durationNanos
 	b.openSpans = append(b.openSpans, span)
 	b.SpanCount++
-	if span.ParentID == 0 {
-		b.rootDuration = max(b.rootDuration, model.GetBinIndex(time.Duration(min(durationNanos, math.MaxInt64))))
-	}
 }
 
 // AddLink adds both directions of a link of a span of source. A link to source itself or to the zero
@@ -106,53 +106,92 @@ func (b *Batch) EndRun() {
 	}
 	b.Runs = slices.Grow(b.Runs, maxRunSize)
 	run := (*[maxRunSize]byte)(b.Runs[start : start+maxRunSize])
-	var codes [maxRunSpans]byte
-	idCount := encodeIDs(run[headerSize:], spans, &codes)
+	parents := &b.parents
+	parents.resolve(spans, &b.openDurations)
 	*Run(run[:]).GetTraceID() = b.openTraceID
 	Run(run[:]).SetRequest(0, 0)
-	run[countsOffset], run[durationOffset] = byte((idCount-len(spans))<<spanCountBits+len(spans)), byte(b.rootDuration)
+	run[countsOffset] = byte(parents.outerCount<<spanCountBits + len(spans))
+	parents.writeDurations(run[:])
 
-	digests := run[headerSize+idCount*idSize:]
+	ids := run[Run(run[:]).getIDOffset():]
+	for index, id := range parents.outerIDs[:parents.outerCount] {
+		setWord(ids, len(spans)+index, id)
+	}
+	digests := ids[(len(spans)+parents.outerCount)*idSize:]
 	template := digests[len(spans)*digestSize:]
 	labels := template[serviceHashSize+len(spans):]
 	setWord(template, 0, uint64(b.service)) // The loop overwrites the bytes after serviceHashSize.
 	for index := range spans {
+		setWord(ids, index, spans[index].ID)
 		setWord(digests, index, uint64(spans[index].TimeDigest))
-		template[serviceHashSize+index] = codes[index]
+		template[serviceHashSize+index] = parents.codes[index]
 		setWord(labels, index, spans[index].Label)
 		if b.Layout == DualLabel {
 			setWord(labels, len(spans)+index, spans[index].PreviousLabel)
 		}
 	}
 	b.Runs = b.Runs[:start+maxRunSize-len(template)+b.Layout.getTemplateSize(len(spans))]
-	b.openSpans, b.rootDuration = spans[:0], 0
+	b.openSpans = spans[:0]
 }
 
-// encodeIDs writes the IDs of a run and the parent codes of its spans, and returns the number of IDs.
-func encodeIDs(ids []byte, spans []Span, codes *[maxRunSpans]byte) (idCount int) {
-	idCount = len(spans)
+// runParents describes the parents of the spans of one run.
+type runParents struct {
+	codes      [maxRunSpans]byte
+	outerCount int
+	outerIDs   [maxRunSpans]uint64
+	// durations has the nanoseconds of the first root, and then of the longest child of each outer parent.
+	durations [1 + maxRunSpans]uint64
+	hasRoot   bool
+}
+
+// resolve replaces the content of p.
+func (p *runParents) resolve(spans []Span, durations *[maxRunSpans]uint64) {
+	p.outerCount, p.hasRoot, p.durations[0] = 0, false, 0
 	for index := range spans {
-		span, code := &spans[index], idCount
-		setWord(ids, index, span.ID)
+		span, code := &spans[index], -1
 		for candidate := range spans {
 			if spans[candidate].ID == span.ParentID {
 				code = candidate
 			}
 		}
 		switch {
-		case span.ParentID == 0:
-			code = 0
-		case code == idCount:
-			setWord(ids, idCount, span.ParentID)
-			idCount++
-			fallthrough
+		case span.ParentID == 0 && !p.hasRoot:
+			code, p.hasRoot, p.durations[0] = 0, true, durations[index]
+		case code < 0 || span.ParentID == span.ID:
+			code = hasParentFlag | (len(spans) + p.addOuterChild(span.ParentID, durations[index]))
 		default:
 			code |= hasParentFlag
 		}
 		if span.HasError {
 			code |= errorFlag
 		}
-		codes[index] = byte(code)
+		if span.IsEntry {
+			code |= entryFlag
+		}
+		p.codes[index] = byte(code)
 	}
-	return idCount
+}
+
+// addOuterChild returns the index of parentID among the outer parents.
+func (p *runParents) addOuterChild(parentID, durationNanos uint64) int {
+	index := slices.Index(p.outerIDs[:p.outerCount], parentID)
+	if index < 0 || parentID == 0 {
+		index = p.outerCount
+		p.outerIDs[index], p.durations[1+index] = parentID, 0
+		p.outerCount++
+	}
+	p.durations[1+index] = max(p.durations[1+index], durationNanos)
+	return index
+}
+
+// writeDurations writes the duration slots and rootSlotFlag. The flags need a slot even in a parent cycle.
+func (p *runParents) writeDurations(run Run) {
+	durations, flags := p.durations[1:1+p.outerCount], byte(0)
+	if p.hasRoot || p.outerCount == 0 {
+		durations, flags = p.durations[:1+p.outerCount], rootSlotFlag
+	}
+	for slot, nanoseconds := range durations {
+		run.setDuration(slot, model.EncodeDuration(time.Duration(min(nanoseconds, math.MaxInt64))))
+	}
+	run[flagsOffset] |= flags
 }

@@ -4,14 +4,18 @@
 // one end of a link. Its template is the part that recurs in other traces of the same flow, so a run
 // may refer to that of an earlier one. Integers are little-endian.
 //
-//	run:      header | span IDs, then the parent IDs that are not among them (8 each) |
+//	run:      header | durations (3 each) | span IDs, then the outer parent IDs (8 each) |
 //	          time digests (8 each) | template, or the distance back to an equal one (2)
-//	link:     header | trace ID at the other end (16)
+//	link:     header | zero (1) | trace ID at the other end (16)
 //	header:   trace ID (16) | ordinal<<10 + arrival offset (4) |
-//	          parent ID count<<4 + span count, or the Kind of a link (1) |
-//	          sharedTemplateFlag + duration bin of the longest root (1)
+//	          outer parent count<<4 + span count, or the Kind of a link (1)
 //	template: service hash (6) | parent codes (1 each) | labels (8 each) |
 //	          previous labels (8 each, DualLabel only)
+//
+// An outer parent is one that is not another span of the run, so that its children may be orphans. Only they and
+// the roots can give a trace its duration. A run therefore has a duration slot for its first root, and one for
+// the longest child of each outer parent. A further root has the outer parent zero. A slot is big-endian, and
+// the high bits of the first are sharedTemplateFlag and rootSlotFlag.
 package summary
 
 import (
@@ -24,11 +28,13 @@ import (
 )
 
 const (
-	requestOffset  = 16
-	countsOffset   = 20
-	durationOffset = 21
-	headerSize     = 22
+	requestOffset = 16
+	countsOffset  = 20
+	flagsOffset   = 21
+	// headerSize includes the byte at flagsOffset.
+	headerSize = 22
 
+	durationSize    = 3
 	idSize          = 8
 	digestSize      = 8
 	labelSize       = 8
@@ -40,9 +46,11 @@ const (
 	spanCountBits      = 4
 	maxRunSpans        = 1<<spanCountBits - 1
 	sharedTemplateFlag = 0x80
+	rootSlotFlag       = 0x40
 
 	// A parent code is the index of the parent among the run's IDs, plus flags.
 	parentIndexMask = 0x1f
+	entryFlag       = 0x20
 	hasParentFlag   = 0x40
 	errorFlag       = 0x80
 
@@ -88,8 +96,13 @@ type Span struct {
 	Label         uint64
 	PreviousLabel uint64
 	TimeDigest    TimeDigest
+	// Duration is that of the run's longest span with this ParentID, or of the span itself for a root. It is
+	// arbitrary if the parent is another span of the run. Batch.AddSpan ignores it.
+	Duration model.DurationCode
 	// HasError is true if the status code is ERROR.
 	HasError bool
+	// IsEntry is true if the span kind is server or consumer.
+	IsEntry bool
 }
 
 // Run is encoded data that starts with a run. It may extend past the end of that run.
@@ -125,11 +138,6 @@ func (r Run) GetKind() Kind {
 // GetSpanCount returns the number of spans, which is zero for a link.
 func (r Run) GetSpanCount() int { return int(r[countsOffset] & maxRunSpans) }
 
-// GetRootDuration returns the duration of the run's longest root, or zero if it has no root.
-func (r Run) GetRootDuration() model.BinIndex {
-	return model.BinIndex(r[durationOffset] &^ sharedTemplateFlag)
-}
-
 // GetLinkedTraceID returns the target of an OutgoingLink or the source of an IncomingLink.
 func (r Run) GetLinkedTraceID() model.TraceID { return model.TraceID(r[headerSize:]) }
 
@@ -144,12 +152,34 @@ func (r Run) getSize(layout Layout) int {
 
 // getTemplateOffset returns the offset of the template or of its distance.
 func (r Run) getTemplateOffset() int {
-	return headerSize + r.GetSpanCount()*(idSize+digestSize) + int(r[countsOffset]>>spanCountBits)*idSize
+	return r.getIDOffset() + r.GetSpanCount()*(idSize+digestSize) + r.getParentCount()*idSize
+}
+
+// getIDOffset returns the offset of the first span ID.
+func (r Run) getIDOffset() int {
+	return flagsOffset + (r.getRootSlotCount()+r.getParentCount())*durationSize
+}
+
+// getParentCount returns the number of outer parents.
+func (r Run) getParentCount() int { return int(r[countsOffset] >> spanCountBits) }
+
+// getRootSlotCount returns 1 if the first duration slot is for a root, and otherwise 0.
+func (r Run) getRootSlotCount() int { return int(r[flagsOffset] / rootSlotFlag & 1) }
+
+func (r Run) getDuration(slot int) model.DurationCode {
+	word := binary.BigEndian.Uint32(r[flagsOffset-1+slot*durationSize:])
+	return model.DurationCode(word & (1<<model.DurationCodeBits - 1))
+}
+
+// setDuration clears the flags if slot is zero.
+func (r Run) setDuration(slot int, code model.DurationCode) {
+	field := r[flagsOffset+slot*durationSize:][:durationSize]
+	field[0], field[1], field[2] = byte(code>>16), byte(code>>8), byte(code)
 }
 
 // getSharedMask returns -1 if the run refers to an earlier template, and otherwise 0. A branch on
 // that flag would be unpredictable.
-func (r Run) getSharedMask() int { return int(int8(r[durationOffset]) >> 7) }
+func (r Run) getSharedMask() int { return int(int8(r[flagsOffset]) >> 7) }
 
 // Section is a sequence of runs that holds all of their templates. Methods identify a run by its offset.
 type Section struct {
@@ -196,14 +226,15 @@ func (s Section) AppendSpans(spans []Span, offset int) []Span {
 	start, count := len(spans), run.GetSpanCount()
 	spans = slices.Grow(spans, count)[:start+count]
 	digests, labels := run[run.getTemplateOffset()-count*digestSize:], template[serviceHashSize+count:]
-	ids, added := run[headerSize:], spans[start:]
+	ids, added, slotBias := run[run.getIDOffset():], spans[start:], run.getRootSlotCount()-count
 	for index := range added {
 		span, code := &added[index], template[serviceHashSize+index]
 		span.ID = getWord(ids, index)
 		span.ParentID = getWord(ids, int(code&parentIndexMask)) * uint64(code/hasParentFlag&1)
 		span.Label, span.PreviousLabel = getWord(labels, index), 0
 		span.TimeDigest = TimeDigest(getWord(digests, index))
-		span.HasError = code&errorFlag != 0
+		span.Duration = run.getDuration(max(int(code&parentIndexMask)+slotBias, 0))
+		span.HasError, span.IsEntry = code&errorFlag != 0, code&entryFlag != 0
 		if s.Layout == DualLabel {
 			span.PreviousLabel = getWord(labels, count+index)
 		}

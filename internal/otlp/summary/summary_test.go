@@ -26,6 +26,7 @@ func decodeSection(section Section) (spans []decodedSpan) {
 			continue
 		}
 		for _, span := range section.AppendSpans(nil, offset) {
+			span.Duration = model.NoDuration
 			spans = append(spans, decodedSpan{span, *run.GetTraceID(), section.GetService(offset)})
 		}
 	}
@@ -41,12 +42,12 @@ func fillBatch(batch *Batch, random *rand.Rand) (spans []decodedSpan) {
 		for range 1 + random.IntN(1<<random.IntN(6)) {
 			span := Span{
 				ID: 1 + random.Uint64N(idCount), ParentID: random.Uint64N(idCount), Label: -random.Uint64N(2),
-				TimeDigest: TimeDigest(random.Uint64()), HasError: random.IntN(9) == 0,
+				TimeDigest: TimeDigest(random.Uint64()), HasError: random.IntN(9) == 0, IsEntry: random.IntN(9) == 0,
 			}
 			if batch.Layout == DualLabel {
 				span.PreviousLabel = random.Uint64N(2)
 			}
-			batch.AddSpan(&traceID, span, 0)
+			batch.AddSpan(&traceID, span, random.Uint64()>>random.IntN(64))
 			batch.AddLink(traceID, model.TraceID{byte(random.IntN(20) / 19)})
 			spans = append(spans, decodedSpan{span, traceID, service.Hash})
 		}
@@ -95,59 +96,76 @@ func encodeFields(fields ...any) (encoded []byte) {
 	return encoded
 }
 
-func TestVersion2RunsKeepEveryField(t *testing.T) {
+func TestVersion3RunsKeepEveryField(t *testing.T) {
 	first, second := model.TraceID{1}, model.TraceID{2}
 	template := encodeFields([6]byte{7}, []byte{errorFlag, hasParentFlag + 2}, []uint64{101, 102})
 	link := encodeFields(first, uint32(0), OutgoingLink, byte(0), second)
-	sharingRun := encodeFields(second, uint32(0), []byte{0x12, sharedTemplateFlag}, []uint64{4, 5, 6}, []uint32{10, 11})
-	encoded := encodeFields(first, uint32(5<<10+999), []byte{0x12, 33}, []uint64{1, 2, 3}, []uint32{8, 9}, template,
+	sharingRun := encodeFields(second, uint32(0), []byte{0x12, sharedTemplateFlag + 19}, []uint64{4, 5, 6, 10, 11})
+	encoded := encodeFields(first, uint32(5<<10+999), []byte{0x12, 39}, []uint64{1, 2, 3, 8, 9}, template,
 		link, sharingRun, uint16(len(template)+len(link)+len(sharingRun)), link)
 
-	var writer SectionWriter
-	writer.AppendVersion2Runs(encoded, SingleLabel)
+	var reader SectionWriter
+	reader.ConvertVersion3Section(encoded, SingleLabel)
+	section := Section{reader.Output, SingleLabel}
 	require.Equal(t, []decodedSpan{
 		{Span{ID: 1, Label: 101, TimeDigest: 8, HasError: true}, first, 7},
 		{Span{ID: 2, ParentID: 3, Label: 102, TimeDigest: 9}, first, 7},
 		{Span{ID: 4, Label: 101, TimeDigest: 10, HasError: true}, second, 7},
 		{Span{ID: 5, ParentID: 6, Label: 102, TimeDigest: 11}, second, 7},
-	}, decodeSection(Section{writer.Output, SingleLabel}))
-	require.Equal(t, encoded[:headerSize], writer.Output[:headerSize])
-	require.Equal(t, link, writer.Output[len(writer.Output)-linkSize:])
+	}, decodeSection(section))
+	require.Equal(t, []model.DurationCode{model.EncodeCoarseBin(39), model.NoDuration}, listDurations(section, 0))
+
+	batch := Batch{Section: Section{Layout: SingleLabel}, service: 7}
+	for index, duration := range []uint64{1e9, 1e6} {
+		traceID, offset := []model.TraceID{first, second}[index], uint64(index)
+		root := Span{ID: 1 + 3*offset, Label: 101, TimeDigest: TimeDigest(8 + 2*offset), HasError: true}
+		batch.AddSpan(&traceID, root, duration)
+		child := Span{ID: root.ID + 1, ParentID: root.ID + 2, Label: 102, TimeDigest: root.TimeDigest + 1}
+		batch.AddSpan(&traceID, child, 5e9)
+		batch.EndRun()
+		batch.appendLink(OutgoingLink, first, second)
+	}
+	var writer SectionWriter
+	for _, run := range batch.IterateRuns() {
+		writer.AppendVersion3Run(run)
+	}
+	Run(writer.Output).SetRequest(5, 999)
+	require.Equal(t, encoded, writer.Output)
 }
 
-func TestVersion1RunsKeepEveryField(t *testing.T) {
-	source, target := model.TraceID{1}, model.TraceID{2}
-	for _, layout := range []Layout{SingleLabel, DualLabel} {
-		const oldHash, request = uint32(7), uint32(5<<10 + 999)
-		fields := []any{source, oldHash, request, byte(20)}
-		var expected []decodedSpan
-		for id := uint64(1); id <= 20; id++ {
-			span := Span{ID: id, ParentID: id / 2, Label: 100 + id, TimeDigest: 9, HasError: id == 1}
-			if id == 1 {
-				fields = append(fields, id, uint64(time.Second), span.Label, uint32(9*4+2+1))
-			} else {
-				fields = append(fields, id, span.ParentID, span.Label, uint32(9*4))
-			}
-			if layout == DualLabel {
-				span.PreviousLabel = 200 + id
-				fields = append(fields, span.PreviousLabel)
-			}
-			expected = append(expected, decodedSpan{span, source, 1 << 40})
-		}
-		fields = append(fields, source, oldHash, request, byte(254), target, target, oldHash, request, byte(255), source)
-
-		var writer SectionWriter
-		writer.AppendVersion1Runs(encodeFields(fields...), layout, map[ServiceHash]ServiceHash{7: 1 << 40})
-		section := Section{writer.Output, layout}
-		require.Equal(t, expected, decodeSection(section))
-		require.Equal(t, model.GetBinIndex(time.Second), Run(section.Runs).GetRootDuration())
-		links := map[Kind][2]model.TraceID{}
-		for _, run := range section.IterateRuns() {
-			require.Equal(t, []int{5, 999}, []int{int(run.GetOrdinal()), run.GetArrivalOffset()})
-			if run.GetKind() != Spans {
-				links[run.GetKind()] = [2]model.TraceID{*run.GetTraceID(), run.GetLinkedTraceID()}
-			}
-		}
-		require.Equal(t, map[Kind][2]model.TraceID{OutgoingLink: {source, target}, IncomingLink: {target, source}}, links)
+func listDurations(section Section, offset int) (durations []model.DurationCode) {
+	for _, span := range section.AppendSpans(nil, offset) {
+		durations = append(durations, span.Duration)
 	}
+	return durations
+}
+
+func TestVersion3SectionsDecodeToTheirSpansWithoutEntryFlags(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, layout := range []Layout{SingleLabel, DualLabel} {
+		batch := Batch{Section: Section{Layout: layout}}
+		expected := fillBatch(&batch, random)
+		for index := range expected {
+			expected[index].IsEntry = false
+		}
+		var writer, reader SectionWriter
+		for _, run := range batch.IterateRuns() {
+			writer.AppendVersion3Run(run)
+		}
+		reader.ConvertVersion3Section(writer.Output, layout)
+		require.True(t, slices.Equal(expected, decodeSection(Section{reader.Output, layout})))
+	}
+}
+
+func TestRootsAndChildrenOfOuterParentsHaveDurations(t *testing.T) {
+	batch := Batch{Section: Section{Layout: SingleLabel}}
+	for index, parentID := range []uint64{9, 0, 9, 8, 0, 6, 0} {
+		batch.AddSpan(&model.TraceID{1}, Span{ID: uint64(index + 1), ParentID: parentID}, uint64(70-index)*1e6)
+	}
+	batch.EndRun()
+	var expected []model.DurationCode
+	for _, milliseconds := range []int64{70, 69, 70, 67, 66, 65, 64} {
+		expected = append(expected, model.EncodeDuration(time.Duration(milliseconds)*time.Millisecond))
+	}
+	require.Equal(t, expected, listDurations(batch.Section, 0))
 }

@@ -22,20 +22,28 @@ func (w *SectionWriter) BeginSection() { w.sectionStart = len(w.Output) }
 // AppendRun appends a run of a Batch, cut to its size, and returns the copy.
 func (w *SectionWriter) AppendRun(run Run) Run {
 	start := len(w.Output)
-	w.Output = append(w.Output, run...)
 	if run.GetKind() != Spans {
+		w.Output = append(w.Output, run...)
 		return w.Output[start:]
 	}
-	template, offset := run[run.getTemplateOffset():], start+run.getTemplateOffset()
+	templateOffset := run.getTemplateOffset()
+	w.Output = append(w.Output, run[:templateOffset]...)
+	return w.finishRun(start, run[templateOffset:])
+}
+
+// finishRun appends template, or the distance to an equal one, to the run at start, and returns that run.
+func (w *SectionWriter) finishRun(start int, template []byte) Run {
+	offset := len(w.Output)
 	// The hash covers the service, the first parent codes and the last label.
 	hash := (getWord(template, 0) + getWord(template[len(template)-labelSize:], 0)) * 0x9e3779b97f4a7c15
 	entry := &w.templates[hash>>(64-templateTableBits)]
 	if earlier := int(entry.offset); earlier > max(w.sectionStart, offset-math.MaxUint16) &&
 		bytes.Equal(w.Output[earlier:earlier+int(entry.size)], template) {
-		w.Output[start+durationOffset] |= sharedTemplateFlag
-		w.Output = binary.LittleEndian.AppendUint16(w.Output[:offset], uint16(offset-earlier))
+		w.Output[start+flagsOffset] |= sharedTemplateFlag
+		w.Output = binary.LittleEndian.AppendUint16(w.Output, uint16(offset-earlier))
 	} else {
 		entry.offset, entry.size = uint32(offset), uint32(len(template))
+		w.Output = append(w.Output, template...)
 	}
 	return w.Output[start:]
 }

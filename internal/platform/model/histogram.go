@@ -1,55 +1,102 @@
 package model
 
 import (
-	"math/bits"
 	"slices"
+	"sort"
 	"time"
 )
 
-// Histogram is a sparse histogram of durations, in ascending order of bin index. There are two bins
-// for each power of two of microseconds.
+// Histogram is a sparse histogram of durations, in ascending order of bin index.
 type Histogram []HistogramBin
 
-// HistogramBin counts the durations in [Index.GetLowerBound(), (Index+1).GetLowerBound()).
+// HistogramBin counts the durations within Index.GetBounds().
 type HistogramBin struct {
 	_     struct{} `cbor:",toarray"`
 	Index BinIndex
 	Count uint64
 }
 
-// BinIndex identifies a histogram bin. It is below 128.
-type BinIndex uint8
+// BinIndex identifies a histogram bin. From firstFineBin on, there is one bin below a microsecond and then
+// binsPerDecade for each power of ten. Their bounds are round numbers that are 4% to 10% apart. The indexes
+// below firstFineBin are the coarse bins of format version 3, which overlap the others.
+type BinIndex uint16
 
-// GetBinIndex returns the bin of duration. Negative durations count as zero.
-func GetBinIndex(duration time.Duration) BinIndex {
-	microseconds := uint64(max(duration.Microseconds(), 0))
-	shift := max(bits.Len64(microseconds)-2, 0)
-	return BinIndex(2*shift) + BinIndex(microseconds>>shift)
+const (
+	firstFineBin  = 128
+	binsPerDecade = 35
+	// MaxBinCount exceeds every BinIndex.
+	MaxBinCount = firstFineBin + 1 + 16*binsPerDecade
+)
+
+// GetBinIndex returns the fine bin of duration. Negative durations count as zero.
+func GetBinIndex(duration time.Duration) BinIndex { return EncodeDuration(duration).GetBinIndex() }
+
+// getDecadeBin returns the index within a decade of the bin whose durations start with the two digits of leading.
+func getDecadeBin(leading uint32) uint32 {
+	return min(leading-10, leading/2, 15+leading/5)
 }
 
-// GetLowerBound returns the shortest duration in the bin, or the longest time.Duration in whole
-// microseconds if the bin is beyond that.
-func (index BinIndex) GetLowerBound() time.Duration {
-	const maxMicroseconds = uint64((1<<63 - 1) / time.Microsecond)
-	shift := max(int(index)/2-1, 0)
-	return time.Duration(min(uint64(int(index)-2*shift)<<shift, maxMicroseconds)) * time.Microsecond
+// getFineLowerBound is the inverse of GetBinIndex for the first duration of a bin.
+func getFineLowerBound(index BinIndex) time.Duration {
+	if index == firstFineBin {
+		return 0
+	}
+	decade, step := int(index-firstFineBin-1)/binsPerDecade, int64(index-firstFineBin-1)%binsPerDecade
+	return scaleDuration(max(step+10, 2*step, 5*(step-15)), decade+2)
+}
+
+// GetBounds returns the range [from, to) of the bin. Bounds beyond the longest time.Duration saturate.
+func (index BinIndex) GetBounds() (from, to time.Duration) {
+	if index < firstFineBin {
+		return getCoarseLowerBound(index), getCoarseLowerBound(index + 1)
+	}
+	return getFineLowerBound(index), getFineLowerBound(index + 1)
 }
 
 // Add adds count to the bin at index.
 func (h *Histogram) Add(index BinIndex, count uint64) {
-	position := 0
-	for position < len(*h) && (*h)[position].Index < index {
-		position++
-	}
-	if position == len(*h) || (*h)[position].Index != index {
-		*h = slices.Insert(*h, position, HistogramBin{Index: index})
+	bins := *h
+	position := sort.Search(len(bins), func(position int) bool { return bins[position].Index >= index })
+	if position == len(bins) || bins[position].Index != index {
+		*h = slices.Insert(bins, position, HistogramBin{Index: index})
 	}
 	(*h)[position].Count += count
 }
 
 // Merge adds the counts of other.
 func (h *Histogram) Merge(other Histogram) {
+	position := 0
 	for _, bin := range other {
-		h.Add(bin.Index, bin.Count)
+		for position < len(*h) && (*h)[position].Index < bin.Index {
+			position++
+		}
+		if position == len(*h) || (*h)[position].Index != bin.Index {
+			*h = slices.Insert(*h, position, HistogramBin{Index: bin.Index})
+		}
+		(*h)[position].Count += bin.Count
 	}
+}
+
+// GetCount returns the sum of the bins' counts.
+func (h Histogram) GetCount() (count uint64) {
+	for _, bin := range h {
+		count += bin.Count
+	}
+	return count
+}
+
+// GetRankBounds returns a range [from, to) that contains the duration at rank, which counts from 1 in ascending
+// order and is at most GetCount.
+func (h Histogram) GetRankBounds(rank uint64) (from, to time.Duration) {
+	if h.hasOverlappingBins() {
+		return h.getOverlappingRankBounds(rank)
+	}
+	return h.findRank(rank).GetBounds()
+}
+
+func (h Histogram) findRank(rank uint64) BinIndex {
+	for ; rank > h[0].Count; h = h[1:] {
+		rank -= h[0].Count
+	}
+	return h[0].Index
 }

@@ -30,10 +30,11 @@ type EpochRules struct {
 	Previous *IdentityRules
 }
 
-// GetDefaultTagKeys returns the default value of the tag_keys setting.
+// GetDefaultTagKeys returns the tag_keys setting of a new cluster.
 func GetDefaultTagKeys() []string {
 	return []string{
 		"otel.status_code", "error.type", "http.response.status_code", "http.status_code", "rpc.grpc.status_code",
+		"service.namespace", "deployment.environment.name", "deployment.environment",
 	}
 }
 

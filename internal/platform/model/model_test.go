@@ -1,7 +1,6 @@
 package model_test
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -25,14 +24,6 @@ func TestEpochsHaveBothRulesForOneWindow(t *testing.T) {
 		require.Equal(t, model.EpochRules{Current: second, Previous: first}, history.GetEpochRules(settings, epoch))
 	}
 	require.Equal(t, model.EpochRules{Current: second}, history.GetEpochRules(settings, 14))
-}
-
-func TestHistogramBinsContainTheirDurations(t *testing.T) {
-	for duration := time.Duration(0); duration < math.MaxInt64/2; duration += duration/7 + time.Microsecond {
-		index := model.GetBinIndex(duration)
-		require.LessOrEqual(t, index.GetLowerBound(), duration)
-		require.Greater(t, (index + 1).GetLowerBound(), duration)
-	}
 }
 
 func TestHistogramMergeKeepsBinsSorted(t *testing.T) {

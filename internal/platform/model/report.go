@@ -31,7 +31,7 @@ type Claim struct {
 	TraceCount uint64
 	// ErrorCount is the number of traces with a span whose status code is ERROR.
 	ErrorCount uint64
-	// Durations covers the traces that have a root, each with its longest root.
+	// Durations covers the traces that have a duration.
 	Durations Histogram
 }
 

@@ -18,7 +18,7 @@ type FlowHistory struct {
 	Buckets []Flow `json:"buckets"`
 }
 
-// Changes is the response of GET /api/v1/changes. It covers complete flows only.
+// Changes is the response of GET /api/v1/changes. It covers flows that are complete or have an external parent.
 type Changes struct {
 	From         time.Time `json:"from"`
 	To           time.Time `json:"to"`

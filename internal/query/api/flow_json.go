@@ -13,6 +13,7 @@ func (f *Flow) AppendJSONFields(output []byte) []byte {
 	output = appendTime(append(output, `"bucket":`...), f.Bucket)
 	output = appendID(append(output, `,"fingerprint":`...), f.Fingerprint[:])
 	output = strconv.AppendBool(append(output, `,"complete":`...), f.IsComplete)
+	output = strconv.AppendBool(append(output, `,"external_parent":`...), f.HasExternalParent)
 	output = appendID(append(output, `,"trace_id":`...), f.TraceID[:])
 	output = appendTime(append(output, `,"window_start":`...), f.WindowStart)
 	output = appendTime(append(output, `,"stored_at":`...), f.StoredAt)
@@ -30,8 +31,10 @@ func (f *Flow) AppendJSONFields(output []byte) []byte {
 
 // appendJSON writes an empty array for nil Bins.
 func (h *Histogram) appendJSON(output []byte) []byte {
-	output = appendSeconds(append(output, `{"p50_seconds":`...), h.P50Seconds)
-	output = appendSeconds(append(output, `,"p99_seconds":`...), h.P99Seconds)
+	output = appendEstimate(append(output, `{"p50_seconds":`...), h.P50Seconds)
+	output = appendEstimate(append(output, `,"p99_seconds":`...), h.P99Seconds)
+	output = appendBounds(append(output, `,"p50_bounds_seconds":`...), h.P50BoundsSeconds)
+	output = appendBounds(append(output, `,"p99_bounds_seconds":`...), h.P99BoundsSeconds)
 	output = append(output, `,"bins":[`...)
 	for index, bin := range h.Bins {
 		if index > 0 {
@@ -42,6 +45,21 @@ func (h *Histogram) appendJSON(output []byte) []byte {
 		output = append(strconv.AppendUint(append(output, `,"count":`...), bin.Count, 10), '}')
 	}
 	return append(output, "]}"...)
+}
+
+func appendEstimate(output []byte, seconds *float64) []byte {
+	if seconds == nil {
+		return append(output, "null"...)
+	}
+	return appendSeconds(output, *seconds)
+}
+
+func appendBounds(output []byte, bounds *Bounds) []byte {
+	if bounds == nil {
+		return append(output, "null"...)
+	}
+	output = appendSeconds(append(output, '['), bounds[0])
+	return append(appendSeconds(append(output, ','), bounds[1]), ']')
 }
 
 func appendSeconds(output []byte, seconds float64) []byte {

@@ -262,10 +262,12 @@ components:
         error: {type: string}
     Histogram:
       type: object
-      required: [p50_seconds, p99_seconds, bins]
+      required: [p50_seconds, p99_seconds, p50_bounds_seconds, p99_bounds_seconds, bins]
       properties:
-        p50_seconds: {type: number}
-        p99_seconds: {type: number}
+        p50_seconds: {type: number, nullable: true, description: The midpoint of its bounds. Null without a duration.}
+        p99_seconds: {type: number, nullable: true}
+        p50_bounds_seconds: {type: array, nullable: true, minItems: 2, maxItems: 2, items: {type: number}}
+        p99_bounds_seconds: {type: array, nullable: true, minItems: 2, maxItems: 2, items: {type: number}}
         bins: {type: array, items: {$ref: "#/components/schemas/HistogramBin"}}
     HistogramBin:
       type: object
@@ -296,11 +298,12 @@ components:
     Flow:
       type: object
       required: [bucket, fingerprint, complete, trace_id, window_start, stored_at, occurrence_count, error_count,
-        root_duration, first_seen, new, root_service, root_name, span_count, member_count, truncated]
+        external_parent, root_duration, first_seen, new, root_service, root_name, span_count, member_count, truncated]
       properties:
         bucket: {$ref: "#/components/schemas/Time"}
         fingerprint: {$ref: "#/components/schemas/ID"}
         complete: {type: boolean}
+        external_parent: {type: boolean}
         trace_id: {$ref: "#/components/schemas/ID"}
         window_start: {$ref: "#/components/schemas/Time"}
         stored_at: {$ref: "#/components/schemas/Time"}

@@ -43,19 +43,22 @@ type Bucket struct {
 
 // Flow holds the fields of a record whose size is bounded.
 type Flow struct {
-	Bucket          time.Time         `json:"bucket"`
-	Fingerprint     model.Fingerprint `json:"fingerprint"`
-	IsComplete      bool              `json:"complete"`
-	TraceID         model.TraceID     `json:"trace_id"`
-	WindowStart     time.Time         `json:"window_start"`
-	StoredAt        time.Time         `json:"stored_at"`
-	OccurrenceCount uint64            `json:"occurrence_count"`
+	Bucket      time.Time         `json:"bucket"`
+	Fingerprint model.Fingerprint `json:"fingerprint"`
+	IsComplete  bool              `json:"complete"`
+	// HasExternalParent is true for one tree under a server or consumer span whose parent is absent.
+	HasExternalParent bool          `json:"external_parent"`
+	TraceID           model.TraceID `json:"trace_id"`
+	WindowStart       time.Time     `json:"window_start"`
+	StoredAt          time.Time     `json:"stored_at"`
+	OccurrenceCount   uint64        `json:"occurrence_count"`
 	// ErrorCount counts the occurrences that have a span whose status code is ERROR.
-	ErrorCount   uint64    `json:"error_count"`
+	ErrorCount uint64 `json:"error_count"`
+	// RootDuration covers the occurrences that have a root, or one orphan only.
 	RootDuration Histogram `json:"root_duration"`
 	// FirstSeen is the start of the first bucket in which the flow was stored.
 	FirstSeen time.Time `json:"first_seen"`
-	// IsNew is true for a complete flow whose FirstSeen is Bucket.
+	// IsNew is true if FirstSeen is Bucket, and the flow is complete or has an external parent.
 	IsNew       bool   `json:"new"`
 	RootService string `json:"root_service"`
 	RootName    string `json:"root_name"`

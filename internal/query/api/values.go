@@ -61,11 +61,16 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Histogram is a distribution of durations. A percentile is the upper bound of the bin that
-// contains it, so it exceeds the true value by at most 50%.
+// Bounds is the lowest and the highest possible value of an estimate.
+type Bounds [2]float64
+
+// Histogram is a distribution of durations. A percentile is the midpoint of its bounds, which are at most 10%
+// apart, or 50% for data of format version 3. Percentiles and bounds are nil if there is no duration.
 type Histogram struct {
-	P50Seconds float64 `json:"p50_seconds"`
-	P99Seconds float64 `json:"p99_seconds"`
+	P50Seconds       *float64 `json:"p50_seconds"`
+	P99Seconds       *float64 `json:"p99_seconds"`
+	P50BoundsSeconds *Bounds  `json:"p50_bounds_seconds"`
+	P99BoundsSeconds *Bounds  `json:"p99_bounds_seconds"`
 	// Bins lists the bins that are not empty, in ascending order.
 	Bins []HistogramBin `json:"bins"`
 }

@@ -14,7 +14,7 @@ func (p *Printer) PrintFlowHistory(history *api.FlowHistory) {
 	p.PrintRow("BUCKET", "TRACES", "ERRORS", "P50", "P99", "REPRESENTATIVE", "NOTES")
 	for _, flow := range history.Buckets {
 		p.PrintRow(api.FormatTime(flow.Bucket), flow.OccurrenceCount, flow.ErrorCount,
-			formatSeconds(flow.RootDuration.P50Seconds), formatSeconds(flow.RootDuration.P99Seconds),
+			formatBounds(flow.RootDuration.P50BoundsSeconds), formatBounds(flow.RootDuration.P99BoundsSeconds),
 			flow.TraceID, formatNotes(&flow))
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf16"
+
+	"flowdedup/internal/query/api"
 )
 
 // Printer buffers escaped lines and table rows. Consecutive rows are aligned as one table.
@@ -93,6 +95,14 @@ func formatSeconds(seconds float64) string {
 		unit *= 10
 	}
 	return duration.Round(unit).String()
+}
+
+// formatBounds returns the range of a percentile, or "-" if there is none.
+func formatBounds(seconds *api.Bounds) string {
+	if seconds == nil {
+		return "-"
+	}
+	return formatSeconds(seconds[0]) + "-" + formatSeconds(seconds[1])
 }
 
 // shortenText limits a table cell to 80 characters.

@@ -26,7 +26,7 @@ func (p *Printer) PrintFlows(flows []api.Flow) {
 	p.PrintRow("FINGERPRINT", "TRACE ID", "TRACES", "ERRORS", "P50", "P99", "SPANS", "NOTES", "SERVICE", "OPERATION")
 	for _, flow := range flows {
 		p.PrintRow(flow.Fingerprint, flow.TraceID, flow.OccurrenceCount, flow.ErrorCount,
-			formatSeconds(flow.RootDuration.P50Seconds), formatSeconds(flow.RootDuration.P99Seconds),
+			formatBounds(flow.RootDuration.P50BoundsSeconds), formatBounds(flow.RootDuration.P99BoundsSeconds),
 			flow.SpanCount, formatNotes(&flow), shortenText(flow.RootService), shortenText(flow.RootName))
 	}
 }
@@ -36,7 +36,9 @@ func formatNotes(flow *api.Flow) string {
 	if flow.IsNew {
 		notes = append(notes, "new")
 	}
-	if !flow.IsComplete {
+	if flow.HasExternalParent {
+		notes = append(notes, "external-parent")
+	} else if !flow.IsComplete {
 		notes = append(notes, "incomplete")
 	}
 	if flow.MemberCount > 1 {
@@ -71,8 +73,8 @@ func (p *Printer) PrintLateReport(report *api.LateReport) {
 		if late.IsBeyondLookback {
 			bound = ">="
 		}
-		p.PrintRow(shortenText(late.Service), late.Count, late.ErrorCount, formatSeconds(late.Lateness.P50Seconds),
-			formatSeconds(late.Lateness.P99Seconds), bound+formatSeconds(late.MaxLatenessSeconds),
+		p.PrintRow(shortenText(late.Service), late.Count, late.ErrorCount, formatBounds(late.Lateness.P50BoundsSeconds),
+			formatBounds(late.Lateness.P99BoundsSeconds), bound+formatSeconds(late.MaxLatenessSeconds),
 			bound+late.WindowForP99.String(), bound+late.WindowForAll.String(), sample)
 	}
 }
@@ -84,7 +86,7 @@ func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport) {
 	if report.IsSampled {
 		scope = "a sample of"
 	}
-	p.Printf("Analysed %s %d complete flows of bucket %s.", scope, report.FlowCount, api.FormatTime(report.Bucket))
+	p.Printf("Analysed %s %d flows of bucket %s.", scope, report.FlowCount, api.FormatTime(report.Bucket))
 	p.Printf("EXCESS is the number of flows that would disappear if a row's values did not distinguish flows.")
 	p.PrintRow()
 	p.PrintRow("EXCESS", "FLOWS", "NAMES", "SERVICE")

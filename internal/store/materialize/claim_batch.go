@@ -128,6 +128,7 @@ func (w *worker) storeClaimedTraces(
 func newRepresentative(claim registry.Member, source window, trace *storedTrace) registry.Representative {
 	return registry.Representative{
 		Record: claim.Record, Trace: registry.StoredTrace{TraceKey: claim.Trace, Location: trace.location},
-		IsComplete: source.IsComplete, SpanCount: trace.spanCount, LinkTargets: source.LinkTargets, Shape: trace.shape,
+		IsComplete: source.IsComplete, HasExternalParent: source.HasExternalParent,
+		SpanCount: trace.spanCount, LinkTargets: source.LinkTargets, Shape: trace.shape,
 	}
 }

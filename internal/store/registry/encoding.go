@@ -3,7 +3,6 @@ package registry
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 
 	"flowdedup/internal/platform/codec"
@@ -134,7 +133,7 @@ func appendCounts(data []byte, counts *Counts) []byte {
 // readCounts reads the result of appendCounts. It reuses the array of counts.Durations.
 func (d *decoder) readCounts(counts *Counts) {
 	counts.TraceCount, counts.ErrorCount = d.readVarint(), d.readVarint()
-	binCount := min(d.readVarint(), math.MaxUint8)
+	binCount := min(d.readVarint(), model.MaxBinCount)
 	counts.Durations = slices.Grow(counts.Durations[:0], int(binCount))
 	for range binCount {
 		bin := model.HistogramBin{Index: model.BinIndex(d.readVarint()), Count: d.readVarint()}

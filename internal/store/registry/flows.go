@@ -76,8 +76,7 @@ func (s *Snapshot) loadFlows(records []*Record) map[model.Fingerprint]*Flow {
 	flows, byFingerprint := make([]Flow, 0, len(records)), make(map[model.Fingerprint]*Flow, len(records))
 	for index := range records {
 		if record := records[index].Key; byFingerprint[record.Fingerprint] == nil {
-			flow := Flow{Fingerprint: record.Fingerprint, IsComplete: records[index].IsComplete, FirstSeen: record.Bucket}
-			flows = append(flows, flow)
+			flows = append(flows, Flow{Fingerprint: record.Fingerprint, FirstSeen: record.Bucket})
 			byFingerprint[record.Fingerprint] = &flows[len(flows)-1]
 		}
 	}
@@ -85,9 +84,10 @@ func (s *Snapshot) loadFlows(records []*Record) map[model.Fingerprint]*Flow {
 	return byFingerprint
 }
 
-// addBucket adds bucket to Runs. The claims of a flow are in one queue, so its buckets arrive in
+// addRecord adds the record of bucket. The claims of a flow are in one queue, so its buckets arrive in
 // ascending order.
-func (f *Flow) addBucket(bucket model.TimeRange) {
+func (f *Flow) addRecord(header *Header, bucket model.TimeRange) {
+	f.IsAnnounced = f.IsAnnounced || header.IsAnnounced()
 	if last := len(f.Runs) - 1; last >= 0 && f.Runs[last].To == bucket.From {
 		f.Runs[last].To = bucket.To
 	} else {
@@ -106,7 +106,7 @@ func (m *machine) extendFlows(keys []RecordKey) {
 	flows := m.loadFlows(records)
 	for _, record := range records {
 		flow := flows[record.Key.Fingerprint]
-		flow.addBucket(m.settings.GetBucket(record.Key.Bucket))
+		flow.addRecord(&record.Header, m.settings.GetBucket(record.Key.Bucket))
 		m.batch.Set(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
 	}
 }

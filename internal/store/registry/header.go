@@ -2,12 +2,19 @@ package registry
 
 import "flowdedup/internal/platform/model"
 
+// externalParentFlag is added to a header's queue number. Only runs of format version 4 lead to it.
+const externalParentFlag = 0x40
+
 func appendHeader(data key, header *Header) []byte {
 	data = appendLocation(appendLocation(data.addTrace(header.Representative), header.location), header.shapeLocation)
 	data = appendFlaggedTime(data, 0, header.StoredAt, header.IsComplete)
 	data = appendFlaggedTime(data, 0, header.FirstSeen, header.IsTruncated)
 	data = appendVarints(data, uint64(header.SpanCount), uint64(header.MemberCount), uint64(header.UnresolvedCount))
-	return appendVarints(data, uint64(header.task.Queue), uint64(header.task.Anchor), header.task.Number)
+	queueAndFlags := uint64(header.task.Queue)
+	if header.HasExternalParent {
+		queueAndFlags |= externalParentFlag
+	}
+	return appendVarints(data, queueAndFlags, uint64(header.task.Anchor), header.task.Number)
 }
 
 // readHeader reads the result of appendHeader, which has no Shape.
@@ -17,7 +24,10 @@ func (d *decoder) readHeader() (header Header) {
 	header.FirstSeen, header.IsTruncated = d.readFlaggedTime(0)
 	header.SpanCount, header.MemberCount = int(d.readVarint()), int(d.readVarint())
 	header.UnresolvedCount = int(d.readVarint())
-	header.task = TaskID{Queue: Queue(d.readVarint()), Anchor: model.Time(d.readVarint()), Number: d.readVarint()}
+	queueAndFlags := d.readVarint()
+	header.HasExternalParent = queueAndFlags&externalParentFlag != 0
+	queue := Queue(queueAndFlags &^ externalParentFlag)
+	header.task = TaskID{Queue: queue, Anchor: model.Time(d.readVarint()), Number: d.readVarint()}
 	return header
 }
 

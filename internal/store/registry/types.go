@@ -48,10 +48,12 @@ type Counts struct {
 
 // Header is the stored state of a record, apart from its counts and lists.
 type Header struct {
-	_              struct{} `cbor:",toarray"`
-	IsComplete     bool
-	Representative model.TraceKey
-	StoredAt       model.Time
+	_          struct{} `cbor:",toarray"`
+	IsComplete bool
+	// HasExternalParent is that of assembly.Window.
+	HasExternalParent bool
+	Representative    model.TraceKey
+	StoredAt          model.Time
 	// FirstSeen is Flow.FirstSeen at StoredAt.
 	FirstSeen model.Time
 	// SpanCount counts the spans of the representative.
@@ -67,6 +69,9 @@ type Header struct {
 	// task is the task in which the representative waits for the link worker.
 	task TaskID
 }
+
+// IsAnnounced reports whether the record is of a flow, as opposed to a fragment of one.
+func (h *Header) IsAnnounced() bool { return h.IsComplete || h.HasExternalParent }
 
 // Detail selects which lists a read returns together with a Record. It affects only the number of
 // peer calls: the Visit methods of Client read whatever is missing.
@@ -205,7 +210,8 @@ type ShardSummary struct {
 type Flow struct {
 	_           struct{} `cbor:",toarray"`
 	Fingerprint model.Fingerprint
-	IsComplete  bool
+	// IsAnnounced is true if Header.IsAnnounced was for any record.
+	IsAnnounced bool
 	// FirstSeen is the start of the first bucket, which may have expired.
 	FirstSeen model.Time
 	// Runs lists the maximal ranges of consecutive retained buckets, in ascending order.

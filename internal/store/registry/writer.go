@@ -15,10 +15,11 @@ const maxRowsSize = 1 << 20
 
 // Representative is the stored trace of a winning claim.
 type Representative struct {
-	Record     RecordKey
-	Trace      StoredTrace
-	IsComplete bool
-	SpanCount  int
+	Record            RecordKey
+	Trace             StoredTrace
+	IsComplete        bool
+	HasExternalParent bool
+	SpanCount         int
 	// LinkTargets and Shape are not retained.
 	LinkTargets []model.TraceID
 	Shape       []byte
@@ -83,7 +84,8 @@ func (w *Writer) PutRepresentative(r Representative) {
 		w.rows.addRow(getUnresolvedKey(r.Record, target), key{}.addInteger(1))
 	}
 	w.records = append(w.records, &Record{Key: r.Record, Header: Header{
-		IsComplete: r.IsComplete, Representative: r.Trace.TraceKey, SpanCount: r.SpanCount,
+		IsComplete: r.IsComplete, HasExternalParent: r.HasExternalParent,
+		Representative: r.Trace.TraceKey, SpanCount: r.SpanCount,
 		MemberCount: 1, UnresolvedCount: len(r.LinkTargets),
 		location: r.Trace.Location, shapeLocation: w.shapes.writeContent(nil, r.Shape), task: w.required[0].getNextID(),
 	}})
@@ -130,7 +132,7 @@ func (w *Writer) addRecordRows(snapshot *Snapshot, body *update) {
 	// Each table gets its own pass, because Pebble inserts adjacent keys faster.
 	for _, record := range w.records {
 		flow := flows[record.Key.Fingerprint]
-		flow.addBucket(snapshot.machine.settings.GetBucket(record.Key.Bucket))
+		flow.addRecord(&record.Header, snapshot.machine.settings.GetBucket(record.Key.Bucket))
 		record.StoredAt, record.FirstSeen = body.Time, flow.FirstSeen
 		if len(flow.Runs) <= maxReplicatedRuns {
 			w.rows.addRow(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))

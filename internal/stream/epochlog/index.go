@@ -21,7 +21,8 @@ import (
 //
 // The header's checksum covers the Key and the rest of the header.
 const (
-	indexVersion       = 3
+	indexVersion       = 4
+	oldestIndexVersion = 3
 	indexVersionOffset = 4
 	sectionTableOffset = 21
 	sectionEntrySize   = 8
@@ -38,6 +39,8 @@ type Derivation struct {
 	LogSize        int64
 	RulesVersion   uint64
 	PartitionCount int
+	// IsVersion3 selects the format of a new index. An existing index may have either.
+	IsVersion3 bool
 }
 
 func (d Derivation) getHeaderSize() int {
@@ -63,7 +66,7 @@ func (s *Store) UseIndex(expected Derivation, use func(Index) error) error {
 		return err
 	}
 	defer index.close()
-	if actual != expected {
+	if actual.LogSize != expected.LogSize || actual.RulesVersion != expected.RulesVersion {
 		return fmt.Errorf("%w: index of %v is for log size %d and rules version %d, expected %d and %d", ErrMissing,
 			expected.Key, actual.LogSize, actual.RulesVersion, expected.LogSize, expected.RulesVersion)
 	}
@@ -112,7 +115,7 @@ func verifyIndexHeader(key Key, header []byte) error {
 	if binary.LittleEndian.Uint32(header) != computeHeaderChecksum(key, header) {
 		return fmt.Errorf("%w: invalid index header of %v", ErrMissing, key)
 	}
-	return checkVersion(header[indexVersionOffset], indexVersion, indexVersion)
+	return checkVersion(header[indexVersionOffset], oldestIndexVersion, indexVersion)
 }
 
 func computeHeaderChecksum(key Key, header []byte) uint32 {
@@ -122,7 +125,9 @@ func computeHeaderChecksum(key Key, header []byte) uint32 {
 // setIndexHeader fills the header of encoded, whose sections end at sectionEnds.
 func setIndexHeader(encoded []byte, derivation Derivation, sectionEnds []int) {
 	header := encoded[:derivation.getHeaderSize()]
-	header[indexVersionOffset] = indexVersion
+	if header[indexVersionOffset] = indexVersion; derivation.IsVersion3 {
+		header[indexVersionOffset] = oldestIndexVersion
+	}
 	binary.LittleEndian.PutUint64(header[5:], uint64(derivation.LogSize))
 	binary.LittleEndian.PutUint64(header[13:], derivation.RulesVersion)
 	start := len(header)
@@ -152,6 +157,9 @@ func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int,
 	}
 	return runs, sizes, nil
 }
+
+// IsVersion3 reports whether the runs have format version 3.
+func (x Index) IsVersion3() bool { return x.header[indexVersionOffset] == oldestIndexVersion }
 
 func (x Index) getRulesVersion() uint64 { return binary.LittleEndian.Uint64(x.header[13:]) }
 

@@ -85,6 +85,10 @@ func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout, gate
 		writer.Output = append(writer.Output, section...)
 		sectionEnds = append(sectionEnds, len(writer.Output))
 	}
+	appendRun := (*summary.SectionWriter).AppendRun
+	if derivation.IsVersion3 {
+		appendRun = (*summary.SectionWriter).AppendVersion3Run
+	}
 	for _, locations := range b.partitionRuns(derivation.PartitionCount, layout, gate) {
 		gate.YieldToCommits()
 		writer.BeginSection()
@@ -92,7 +96,7 @@ func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout, gate
 			ahead := locations[min(index+prefetch.Distance, len(locations)-1)]
 			summary.Run(b.records[ahead.ordinal].runs[ahead.start:]).Prefetch()
 			record := &b.records[location.ordinal]
-			writer.AppendRun(record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
+			appendRun(&writer, record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
 		}
 		sectionEnds = append(sectionEnds, len(writer.Output))
 	}

@@ -1,0 +1,25 @@
+package stream
+
+import (
+	"slices"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/otlp/summary"
+)
+
+// convertVersion3Slices converts the runs that have format version 3. Holders and relays pass them on unchanged,
+// because their reader may know no other.
+func (x *Indexes) convertVersion3Slices(state *metadata.State) {
+	var writer summary.SectionWriter
+	for epoch, partitions := range x.slices {
+		for _, partition := range partitions {
+			for index := range partition {
+				if slice := &partition[index]; slice.isVersion3 {
+					writer.Output = writer.Output[:0]
+					writer.ConvertVersion3Section(slice.Runs, summary.GetLayout(state.GetEpochRules(epoch)))
+					slice.Runs, slice.isVersion3 = slices.Clone(writer.Output), false
+				}
+			}
+		}
+	}
+}
