@@ -91,12 +91,8 @@ func TestAbandonedRequestsAreNotSaved(t *testing.T) {
 	require.Error(t, exportTraces(buildTraces(4, "gRPC during a pause"), 500*time.Millisecond))
 	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(buildTraces(5, "HTTP during a pause"))
 	require.NoError(t, err)
-	client := http.Client{Timeout: 500 * time.Millisecond}
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+node.OTLPHTTP+"/v1/traces",
-		bytes.NewReader(body))
-	require.NoError(t, err)
-	request.Header.Set("Content-Type", "application/x-protobuf")
-	_, err = client.Do(request) //nolint:bodyclose // There is no response.
+	client := &http.Client{Timeout: 500 * time.Millisecond}
+	_, _, err = postBody(t.Context(), client, "http://"+node.OTLPHTTP+"/v1/traces", "application/x-protobuf", body)
 	require.Error(t, err)
 	time.Sleep(100 * time.Millisecond) // The client closes the connection asynchronously.
 	node.Resume()

@@ -59,6 +59,9 @@ func (c *serveCommand) Validate() error {
 	if c.MaxCommitDelay < 0 || c.MaxCommitDelay > commitDelayLimit {
 		return fmt.Errorf("--max-commit-delay is %v, but must be positive and at most %v", c.MaxCommitDelay, commitDelayLimit)
 	}
+	if c.MaxConnectionAge < 0 {
+		return fmt.Errorf("--max-connection-age is %v, but must be positive", c.MaxConnectionAge)
+	}
 	peerHost, _, err := net.SplitHostPort(c.Peer)
 	if err != nil {
 		return fmt.Errorf("--peer: %w", err)
@@ -113,6 +116,7 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		MemoryBudget:       int64(c.MemoryBudget),
 		DiskBudget:         int64(c.DiskBudget),
 		MaxCommitDelay:     c.MaxCommitDelay,
+		MaxConnectionAge:   c.MaxConnectionAge,
 		Gate:               priority.NewGate(),
 		IsProfilingEnabled: c.Pprof || c.Credentials != "",
 		IsInsecure:         c.Insecure,

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/bits"
 	"sync/atomic"
+	"time"
 
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/platform/bufferpool"
@@ -14,6 +15,8 @@ const (
 	requestOverhead = 8 << 10
 	// A request is large if it needs more than the budget divided by largeRequestDivisor.
 	largeRequestDivisor = 16
+	// An upload is slow once its transfer has lasted slowUploadDuration.
+	slowUploadDuration = time.Second
 )
 
 var errMemoryBudget = errors.New("the node is overloaded: its memory budget for requests is in use")
@@ -21,14 +24,16 @@ var errMemoryBudget = errors.New("the node is overloaded: its memory budget for 
 // memoryBudget bounds the memory of all unanswered requests.
 //
 //   - New requests are admitted up to three quarters of the limit, which leaves room for admitted ones to finish.
-//   - Large requests get memory up to half of the limit, so that they cannot starve ordinary ones.
+//   - Large requests and slow uploads get memory up to half of the limit, so that they cannot starve ordinary ones.
 //   - One large request at a time may continue outside the budget, so that a request of any legal size can succeed
 //     under any limit.
 type memoryBudget struct {
 	limit            int64
 	usedBytes        atomic.Int64
 	hasExemptRequest atomic.Bool
-	// pendingCount and releasedCount count reservations.
+	// uploadBytes is the part of usedBytes whose requests are still arriving.
+	uploadBytes atomic.Int64
+	// pendingCount and releasedCount count the reservations of requests that have arrived.
 	pendingCount, releasedCount atomic.Int64
 }
 
@@ -37,15 +42,17 @@ type reservation struct {
 	budget   *memoryBudget
 	size     int64
 	isExempt bool
+	// uploadStart is the time of the request's headers, or zero after its last byte.
+	uploadStart time.Time
 }
 
 func (b *memoryBudget) getAdmissionLimit() int64 { return max(b.limit/4*3, requestOverhead) }
 
-// GetLoad describes the admitted requests. It leaves the delays to the caller.
+// GetLoad describes the requests that have arrived. It leaves the delays to the caller.
 func (r *Receiver) GetLoad() admission.Load {
 	return admission.Load{
 		PendingCount: r.budget.pendingCount.Load(), AnsweredCount: r.budget.releasedCount.Load(),
-		MemoryUsage: float64(r.budget.usedBytes.Load()) / float64(r.budget.getAdmissionLimit()),
+		MemoryUsage: float64(r.budget.usedBytes.Load()-r.budget.uploadBytes.Load()) / float64(r.budget.getAdmissionLimit()),
 	}
 }
 
@@ -53,8 +60,29 @@ func (b *memoryBudget) admitRequest() (reservation, error) {
 	if !b.acquireBytes(requestOverhead, b.getAdmissionLimit()) {
 		return reservation{}, errMemoryBudget
 	}
-	b.pendingCount.Add(1)
-	return reservation{budget: b, size: requestOverhead}, nil
+	memory := reservation{budget: b, uploadStart: time.Now()}
+	memory.changeSize(requestOverhead)
+	return memory, nil
+}
+
+// hasSpareUploadMemory reports whether buffers may be much larger than the bytes that they have received.
+func (b *memoryBudget) hasSpareUploadMemory() bool {
+	return b.uploadBytes.Load() < b.limit/largeRequestDivisor
+}
+
+func (r *reservation) isUploading() bool { return !r.uploadStart.IsZero() }
+
+func (r *reservation) changeSize(delta int64) {
+	if r.size += delta; r.isUploading() {
+		r.budget.uploadBytes.Add(delta)
+	}
+}
+
+// endUpload makes the request a part of the node's queue.
+func (r *reservation) endUpload() {
+	r.budget.uploadBytes.Add(-r.size)
+	r.budget.pendingCount.Add(1)
+	r.uploadStart = time.Time{}
 }
 
 func (b *memoryBudget) acquireBytes(size, limit int64) bool {
@@ -72,13 +100,13 @@ func (b *memoryBudget) acquireBytes(size, limit int64) bool {
 func (r *reservation) reserveBytes(size int64) error {
 	limit := r.budget.limit
 	isLarge := r.size+size > limit/largeRequestDivisor
-	if isLarge {
+	if isLarge || r.isUploading() && time.Since(r.uploadStart) > slowUploadDuration {
 		limit /= 2
 	}
 	switch {
 	case r.isExempt:
 	case r.budget.acquireBytes(size, limit):
-		r.size += size
+		r.changeSize(size)
 	case isLarge && r.budget.hasExemptRequest.CompareAndSwap(false, true):
 		r.releaseBytes(r.size)
 		r.isExempt = true
@@ -91,13 +119,15 @@ func (r *reservation) reserveBytes(size int64) error {
 func (r *reservation) releaseBytes(size int64) {
 	if !r.isExempt {
 		r.budget.usedBytes.Add(-size)
-		r.size -= size
+		r.changeSize(-size)
 	}
 }
 
 func (r *reservation) releaseAll() {
-	r.budget.pendingCount.Add(-1)
-	r.budget.releasedCount.Add(1)
+	if !r.isUploading() {
+		r.budget.pendingCount.Add(-1)
+		r.budget.releasedCount.Add(1)
+	}
 	r.releaseBytes(r.size)
 	if r.isExempt {
 		r.budget.hasExemptRequest.Store(false)

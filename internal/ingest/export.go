@@ -20,7 +20,7 @@ const (
 	supportedEncodings = "gzip,deflate,zstd,snappy"
 
 	// A payload's buffer is at most payloadGrowthFactor times the bytes received, or minPayloadCapacity, so that a
-	// client cannot take memory by only declaring a size.
+	// client cannot take memory by only declaring a size. Without spare memory, the factor is 2.
 	minPayloadCapacity  = 16 << 10
 	payloadGrowthFactor = 16
 
@@ -108,9 +108,9 @@ func (e *export) growPayload(count int) error {
 	if size > otlp.MaxRequestSize {
 		return otlp.ErrTooLarge
 	}
-	// Allocate rounds up to a power of two, so a payload of unknown size doubles.
+	// Allocate rounds up to a power of two, so the buffer at least doubles.
 	capacity := max(size, minPayloadCapacity)
-	if e.declaredSize >= size {
+	if e.declaredSize >= size && e.memory.budget.hasSpareUploadMemory() {
 		capacity = min(max(capacity, size*payloadGrowthFactor), e.declaredSize)
 	}
 	buffer, err := e.memory.Allocate(capacity)
@@ -146,6 +146,7 @@ func (e *export) releaseMemory() {
 // endTransfer follows the last byte of the payload. The caller must then call submitRequest.
 func (e *export) endTransfer() {
 	e.receivedAt = time.Now()
+	e.memory.endUpload()
 	e.receiver.config.ReadBatcher.BeginTask()
 }
 

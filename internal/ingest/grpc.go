@@ -27,14 +27,15 @@ type grpcCall struct {
 
 func (r *Receiver) serveGRPC(ctx context.Context) error {
 	err := grpcserver.Serve(ctx, r.config.GRPCListener, grpcserver.Config{
-		Handler:          r.startCall,
-		GetReadPause:     r.config.GetReadPause,
-		AcceptEncoding:   supportedEncodings,
-		MaxConnections:   r.config.MaxConnections,
-		HandshakeTimeout: r.config.HandshakeTimeout,
-		TransferTimeout:  r.config.TransferTimeout,
-		IdleTimeout:      r.config.IdleTimeout,
-		ShutdownTimeout:  r.config.ShutdownTimeout + shutdownResponseTimeout,
+		Handler:              r.startCall,
+		GetReadPause:         r.config.GetReadPause,
+		DrawConnectionExpiry: r.drawConnectionExpiry,
+		AcceptEncoding:       supportedEncodings,
+		MaxConnections:       r.config.MaxConnections,
+		HandshakeTimeout:     r.config.HandshakeTimeout,
+		TransferTimeout:      r.config.TransferTimeout,
+		IdleTimeout:          r.config.IdleTimeout,
+		ShutdownTimeout:      r.config.ShutdownTimeout + shutdownResponseTimeout,
 	})
 	if err != nil {
 		return fmt.Errorf("serve OTLP/gRPC: %w", err)

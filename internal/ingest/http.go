@@ -9,6 +9,7 @@ import (
 	"mime"
 	"net"
 	"net/http"
+	"path"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -76,15 +77,16 @@ func (r *Receiver) serveHTTP(ctx context.Context) error {
 }
 
 func (r *Receiver) newHTTPHandler() http.Handler {
-	router := http.NewServeMux()
-	router.HandleFunc(http.MethodPost+" "+tracesPath, r.handleExport)
-	handler := http.Handler(router)
+	handler := http.Handler(http.HandlerFunc(r.handleExport))
 	if r.config.WrapHandler != nil {
-		handler = r.config.WrapHandler(router)
+		handler = r.config.WrapHandler(handler)
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// This fails only on a closed connection.
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(r.config.TransferTimeout))
+		if time.Now().After(getConnection(request).expiresAt) {
+			writer.Header().Set("Connection", "close")
+		}
 		handler.ServeHTTP(writer, request)
 	})
 }
@@ -105,6 +107,8 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 		writer.Header().Set("Retry-After", strconv.Itoa(int(RetryDelay.Seconds())))
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusMethodNotAllowed:
+		writer.Header().Set("Allow", http.MethodPost)
 	}
 	// The response goes out at once, and the rest of the body is read afterwards: many clients read no response
 	// until they have written the whole request, and would otherwise see only a reset connection.
@@ -116,7 +120,22 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
+// checkRoute accepts surplus slashes, which exporters produce from an endpoint that ends with one.
+func checkRoute(request *http.Request) error {
+	switch {
+	case path.Clean(request.URL.Path) != tracesPath:
+		return &requestError{wrongPath, fmt.Errorf(
+			"the path %.100q does not exist: this port receives only traces, at %s", request.URL.Path, tracesPath)}
+	case request.Method != http.MethodPost:
+		return &requestError{wrongMethod, fmt.Errorf("the method %.20q is not supported: use POST", request.Method)}
+	}
+	return nil
+}
+
 func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string) (acknowledgement, error) {
+	if err := checkRoute(request); err != nil {
+		return acknowledgement{}, err
+	}
 	export, err := r.admitExport(grpcserver.Header{
 		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
 		ClientAddress: request.RemoteAddr, TLS: request.TLS, Caller: httpCaller{request},

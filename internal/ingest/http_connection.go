@@ -20,11 +20,13 @@ type httpConnectionKey struct{}
 type httpConnection struct {
 	// socket is nil if the system cannot monitor the peer.
 	socket host.MonitoredConn
+	// The response to the first request after expiresAt closes the connection.
+	expiresAt time.Time
 }
 
 // attachConnection is http.Server.ConnContext.
 func (r *Receiver) attachConnection(ctx context.Context, socket net.Conn) context.Context {
-	connection := &httpConnection{socket: host.GetMonitoredConn(socket)}
+	connection := &httpConnection{socket: host.GetMonitoredConn(socket), expiresAt: r.drawConnectionExpiry()}
 	if connection.socket != nil {
 		_ = connection.socket.SetPeerTimeout(peerTimeout) // It fails only on a closed connection.
 	}

@@ -29,6 +29,9 @@ const (
 	malformed
 	tooLarge
 	unsupported
+	// wrongPath and wrongMethod are for OTLP/HTTP.
+	wrongPath
+	wrongMethod
 	unauthenticated
 	forbidden
 	// incomplete means that the payload did not arrive.
@@ -50,6 +53,8 @@ var outcomeTable = [outcomeCount]struct {
 	malformed:       {"malformed", codes.InvalidArgument, http.StatusBadRequest},
 	tooLarge:        {"too_large", codes.ResourceExhausted, http.StatusRequestEntityTooLarge},
 	unsupported:     {"unsupported", codes.Unimplemented, http.StatusUnsupportedMediaType},
+	wrongPath:       {"wrong_path", codes.NotFound, http.StatusNotFound},
+	wrongMethod:     {"wrong_method", codes.Unimplemented, http.StatusMethodNotAllowed},
 	unauthenticated: {"unauthenticated", codes.Unauthenticated, http.StatusUnauthorized},
 	forbidden:       {"forbidden", codes.PermissionDenied, http.StatusForbidden},
 	// Most OTLP/HTTP clients do not retry after 408.

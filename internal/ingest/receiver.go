@@ -15,6 +15,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -77,6 +78,9 @@ type Config struct {
 	TransferTimeout time.Duration
 	// IdleTimeout closes a connection without requests, and bounds HTTP request headers. The default is 5 minutes.
 	IdleTimeout time.Duration
+	// MaxConnectionAge is the time after which a client is asked to connect again, so that new nodes get clients.
+	// The default is 3 minutes.
+	MaxConnectionAge time.Duration
 	// ShutdownTimeout is the time that requests get to finish after the context of Run ends. The default is 5 s.
 	ShutdownTimeout time.Duration
 
@@ -105,6 +109,7 @@ func New(config Config) *Receiver {
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 10*time.Second)
 	config.TransferTimeout = cmp.Or(config.TransferTimeout, 30*time.Second)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 5*time.Minute)
+	config.MaxConnectionAge = cmp.Or(config.MaxConnectionAge, 3*time.Minute)
 	config.ShutdownTimeout = cmp.Or(config.ShutdownTimeout, 5*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
@@ -112,6 +117,11 @@ func New(config Config) *Receiver {
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
 	receiver.registerMetrics()
 	return receiver
+}
+
+// drawConnectionExpiry is random, so that clients that connected together do not reconnect together.
+func (r *Receiver) drawConnectionExpiry() time.Time {
+	return time.Now().Add(r.config.MaxConnectionAge - rand.N(r.config.MaxConnectionAge)/2)
 }
 
 // Run serves both listeners until ctx ends. It then finishes the requests in progress, for at most ShutdownTimeout,

@@ -41,6 +41,8 @@ type Config struct {
 	MemoryBudget, DiskBudget int64
 	// MaxCommitDelay is described in stream.Config.
 	MaxCommitDelay time.Duration
+	// MaxConnectionAge is described in ingest.Config.
+	MaxConnectionAge time.Duration
 	// Gate, unless nil, gives requests priority over background work.
 	Gate *priority.Gate
 	// LargeReads is described in registry.Config.

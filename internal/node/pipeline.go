@@ -115,8 +115,8 @@ func (p *pipeline) startReceiver() error {
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetReadPause: p.getReadPause,
-		PrefersFastReads: p.prefersFastReads,
-		GRPCListener:     n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
+		PrefersFastReads: p.prefersFastReads, MaxConnectionAge: n.MaxConnectionAge,
+		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	p.admission = admission.New(p.getLoad, n.Metrics)

@@ -56,7 +56,9 @@ type connection struct {
 	// duePause is the result of Config.GetReadPause, from a refusal until the input has been read.
 	duePause time.Duration
 	// lastRefusal is zero unless new streams have the reduced window.
-	lastRefusal  time.Time
+	lastRefusal time.Time
+	// expiresAt is zero once the client has been told that the connection ends.
+	expiresAt    time.Time
 	idleDeadline time.Time
 	// isIdle is true once idleDeadline has passed. Only the writer closes the connection after that.
 	isIdle      bool
@@ -67,7 +69,7 @@ func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *co
 	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
 	c.clientAddress = socket.RemoteAddr().String()
 	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
-	c.probe.sentAt = time.Now()
+	c.probe.sentAt, c.expiresAt = time.Now(), config.DrawConnectionExpiry()
 	c.input.readSocket = c.readSocket
 	c.framer = http2.NewFramer(nil, &c.input)
 	c.framer.SetMaxReadFrameSize(maxFrameSize)

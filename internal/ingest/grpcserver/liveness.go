@@ -1,8 +1,11 @@
 package grpcserver
 
 import (
+	"math"
 	"strconv"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 // TCP can deliver a request long after its client has cancelled it: after a pause of this process, or after a network
@@ -25,6 +28,8 @@ type livenessProbe struct {
 	sentAt time.Time
 	// confirmedAt is the send time of the last acknowledged probe, or zero.
 	confirmedAt time.Time
+	// followsGoAway is true if the outstanding probe was sent after announceGoAway.
+	followsGoAway bool
 }
 
 // isConfirmedWithin reports whether the client has acknowledged a probe that is younger than maxAge.
@@ -35,9 +40,17 @@ func (p *livenessProbe) isConfirmedWithin(maxAge time.Duration) bool {
 // sendProbe queues a PING unless a probe is outstanding.
 func (c *connection) sendProbe() {
 	if c.probe.sentAt.IsZero() {
-		c.probe.sentAt = time.Now()
+		c.probe.sentAt, c.probe.followsGoAway = time.Now(), c.expiresAt.IsZero()
 		c.writer.queuePing(livenessPayload)
 	}
+}
+
+// announceGoAway starts the graceful shutdown of RFC 9113, section 6.8. It refuses no stream: the final GOAWAY follows
+// a round trip, after which the client starts none.
+func (c *connection) announceGoAway() {
+	c.expiresAt = time.Time{}
+	c.writer.queueFrame(func(f *http2.Framer) error { return f.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil) })
+	c.sendProbe()
 }
 
 // confirmProbe handles the acknowledgement of the outstanding probe.
@@ -45,7 +58,12 @@ func (c *connection) confirmProbe() {
 	if c.probe.sentAt.IsZero() {
 		return
 	}
-	c.probe = livenessProbe{confirmedAt: c.probe.sentAt}
+	followsGoAway := c.probe.followsGoAway
+	if c.probe = (livenessProbe{confirmedAt: c.probe.sentAt}); followsGoAway {
+		c.writer.drainStreams(c.config.IdleTimeout)
+	} else if c.expiresAt.IsZero() {
+		c.sendProbe()
+	}
 	for index := 0; index < len(c.requests); {
 		if request := c.requests[index]; !request.isComplete || !c.dispatchIfConfirmed(request) {
 			index++

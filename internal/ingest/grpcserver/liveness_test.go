@@ -74,3 +74,17 @@ func TestParseTimeout(t *testing.T) {
 		require.Equal(t, expected, parseTimeout(text), text)
 	}
 }
+
+func TestExpiredConnectionAcceptsStreamsUntilARoundTripAfterGoAway(t *testing.T) {
+	runWithClient(t, func(_ *testing.T, client *frameClient) {
+		time.Sleep(maxConnectionAge + 1)
+		client.writeRequest(1, echoMethod, framedMessage, true)
+		client.requireFrames("GOAWAY NO_ERROR")
+		client.writeRequest(3, slowEchoMethod, framedMessage, true)
+		client.answerProbe()
+		client.requireFrames("GOAWAY NO_ERROR")
+		client.requireEcho()
+		client.requireEcho()
+		client.requireFrames("EOF")
+	})
+}

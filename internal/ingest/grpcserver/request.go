@@ -51,6 +51,9 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	if !c.writer.openStream(streamID) {
 		return nil
 	}
+	if !c.expiresAt.IsZero() && now.After(c.expiresAt) {
+		c.announceGoAway()
+	}
 	request := &request{streamID: streamID, writer: c.writer, startedAt: now}
 	var err error
 	if request.call, err = c.startCall(frame, request); err != nil {

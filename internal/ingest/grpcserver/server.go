@@ -76,6 +76,8 @@ type Config struct {
 	// GetReadPause, unless nil, returns how long Handler is likely to keep failing a connection. That
 	// connection is not read for that time, so that one read and one write serve several calls.
 	GetReadPause func() time.Duration
+	// DrawConnectionExpiry returns the time after which a request ends a new connection gracefully.
+	DrawConnectionExpiry func() time.Time
 	// AcceptEncoding is the value of the grpc-accept-encoding header.
 	AcceptEncoding string
 	// MaxConnections bounds the open connections. Further ones are closed at once.

@@ -26,10 +26,11 @@ import (
 )
 
 const (
-	echoMethod     = "/test/Echo"
-	slowEchoMethod = "/test/SlowEcho"
-	refusalMessage = "100% naïve\nrefusal"
-	framedMessage  = "\x00\x00\x00\x00\x03abc"
+	echoMethod       = "/test/Echo"
+	slowEchoMethod   = "/test/SlowEcho"
+	refusalMessage   = "100% naïve\nrefusal"
+	maxConnectionAge = 3 * time.Minute
+	framedMessage    = "\x00\x00\x00\x00\x03abc"
 )
 
 // echoServer runs Serve on an in-memory listener. Tests run it in a synctest bubble, where timeouts take no time.
@@ -78,7 +79,8 @@ func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 		config := Config{
 			MaxConnections: 2, HandshakeTimeout: 10 * time.Second, TransferTimeout: 30 * time.Second,
 			IdleTimeout: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
-			GetReadPause: func() time.Duration { return server.readPause },
+			DrawConnectionExpiry: func() time.Time { return time.Now().Add(maxConnectionAge) },
+			GetReadPause:         func() time.Duration { return server.readPause },
 			Handler: func(header Header) (Call, error) {
 				if !strings.HasSuffix(header.Method, "Echo") {
 					return nil, status.Error(codes.Unavailable, refusalMessage)
