@@ -18,6 +18,7 @@ import (
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query"
 )
 
@@ -31,6 +32,7 @@ type Node struct {
 	consensus *consensus.Service
 	metadata  *metadata.Service
 	queries   *query.Handler
+	reads     readbudget.Budget
 	// pipeline is nil until the node has joined the cluster.
 	pipeline   atomic.Pointer[pipeline]
 	isStopping atomic.Bool
@@ -108,6 +110,7 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 	n.startComponent("format version", n.followFormatVersion)
 	n.registerMetrics()
 
+	n.reads = readbudget.New(n.MemoryBudget/readMemoryDivisor, n.Metrics)
 	n.queries = query.New(query.Config{
 		Node: n.ID, Metadata: n.metadata, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
 	})

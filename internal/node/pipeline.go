@@ -22,6 +22,7 @@ import (
 const (
 	assemblyMemoryDivisor = 2
 	ingestMemoryDivisor   = 8
+	readMemoryDivisor     = 8
 	fetchMemoryDivisor    = 16
 	storeMemoryDivisor    = 24
 	storeDiskDivisor      = 2
@@ -50,7 +51,8 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	}
 	n.queries.SetClients(clients)
 	p.registry = registry.New(registry.Config{
-		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, LargeReads: n.LargeReads, Metrics: n.Metrics,
+		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, LargeReads: n.LargeReads,
+		ReadPool: n.reads.Shards, Metrics: n.Metrics,
 	})
 	p.batcher = host.NewReadBatcher()
 	n.startComponent("read batcher", p.batcher.Run)

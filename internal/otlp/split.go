@@ -16,6 +16,9 @@ type StoredTrace struct {
 	Data []byte
 	// ReadAt returns some bytes of the trace from offset on, and the size of the whole trace.
 	ReadAt func(offset int) (data []byte, totalSize int, err error)
+	// ResizeReservation, unless nil, is called before VisitParts buffers a larger span, resource or scope than before,
+	// and with a newSize of zero when it returns.
+	ResizeReservation func(oldSize, newSize int) error
 }
 
 // VisitParts divides the trace into TracesData messages of at most maxSize bytes and passes them to visit. A part is
@@ -26,7 +29,9 @@ func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) erro
 	}
 	const maxFramingSize = 32
 	var builder traceBuilder
-	err := t.visitSpans(func(context spanContext, span []byte) (err error) {
+	input := &traceInput{trace: t, unread: t.Data, totalSize: max(len(t.Data), 1)}
+	defer input.releaseReservation()
+	err := input.visitSpans(func(context spanContext, span []byte) (err error) {
 		contextSize := len(context.resource) + len(context.scope) + maxFramingSize
 		// A context is repeated in each part. Raising the limit for a large one keeps the total size linear.
 		if len(builder.output) > 0 && len(builder.output)+contextSize+len(span) > max(maxSize, 3*contextSize) {
@@ -44,29 +49,28 @@ func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) erro
 
 // visitSpans never holds a whole container, since one can be as large as the trace. It relies on traceBuilder,
 // which writes a container's children after its other fields.
-func (t StoredTrace) visitSpans(visit func(context spanContext, span []byte) error) error {
-	input := traceInput{readAt: t.ReadAt, unread: t.Data, totalSize: max(len(t.Data), 1)}
+func (i *traceInput) visitSpans(visit func(context spanContext, span []byte) error) error {
 	var context spanContext
-	for resourceEnd, scopeEnd := 0, 0; input.offset < input.totalSize; {
-		headerSize, fieldSize, err := input.peekField()
+	for resourceEnd, scopeEnd := 0, 0; i.offset < i.totalSize; {
+		headerSize, fieldSize, err := i.peekField()
 		if err != nil {
 			return err
 		}
-		isChild, isInScope := input.unread[0] == tagContainerChild, input.offset < scopeEnd
-		if input.offset >= resourceEnd {
-			resourceEnd, context.resource = input.offset+fieldSize, nil
-			input.takeBytes(headerSize)
+		isChild, isInScope := i.unread[0] == tagContainerChild, i.offset < scopeEnd
+		if i.offset >= resourceEnd {
+			resourceEnd, context.resource = i.offset+fieldSize, nil
+			i.takeBytes(headerSize)
 			continue
 		}
 		if isChild && !isInScope {
-			scopeEnd, context.scope = input.offset+fieldSize, nil
-			input.takeBytes(headerSize)
+			scopeEnd, context.scope = i.offset+fieldSize, nil
+			i.takeBytes(headerSize)
 			continue
 		}
-		if err := input.fillBuffer(fieldSize); err != nil {
+		if err := i.fillBuffer(fieldSize); err != nil {
 			return err
 		}
-		switch field := input.takeBytes(fieldSize); {
+		switch field := i.takeBytes(fieldSize); {
 		case isChild:
 			if err := visit(context, field[headerSize:]); err != nil {
 				return err
@@ -82,23 +86,41 @@ func (t StoredTrace) visitSpans(visit func(context spanContext, span []byte) err
 
 // traceInput buffers a StoredTrace.
 type traceInput struct {
-	readAt func(offset int) ([]byte, int, error)
-	// unread starts at offset, and is the end of buffer. totalSize is a lower bound until the first call of readAt.
+	trace StoredTrace
+	// reservedSize is the last newSize of trace.ResizeReservation.
+	reservedSize int
+	// unread starts at offset, and is the end of buffer. totalSize is a lower bound until the first call of ReadAt.
 	buffer, unread    []byte
 	offset, totalSize int
 }
 
+func (i *traceInput) releaseReservation() {
+	if i.reservedSize > 0 {
+		_ = i.trace.ResizeReservation(i.reservedSize, 0) // Only growth can fail.
+	}
+}
+
 // fillBuffer extends unread to size bytes, or to the end of the trace.
 func (i *traceInput) fillBuffer(size int) error {
-	for i.readAt != nil && len(i.unread) < min(size, i.totalSize-i.offset) {
-		data, totalSize, err := i.readAt(i.offset + len(i.unread))
+	if size > i.reservedSize && i.trace.ResizeReservation != nil {
+		if err := i.trace.ResizeReservation(i.reservedSize, size); err != nil {
+			return err
+		}
+		i.reservedSize = size
+	}
+	for i.trace.ReadAt != nil && len(i.unread) < min(size, i.totalSize-i.offset) {
+		data, totalSize, err := i.trace.ReadAt(i.offset + len(i.unread))
 		if err != nil {
 			return err
 		}
 		if len(data) == 0 {
 			return errMalformedTrace
 		}
-		i.buffer = append(append(slices.Grow(i.buffer[:0], size+len(data)), i.unread...), data...)
+		// From the second read for a large span on, unread is the whole buffer and stays in place.
+		if len(i.unread) < len(i.buffer) {
+			i.buffer = append(i.buffer[:0], i.unread...)
+		}
+		i.buffer = append(slices.Grow(i.buffer, size+len(data)-len(i.buffer)), data...)
 		i.unread, i.totalSize = i.buffer, totalSize
 	}
 	return nil

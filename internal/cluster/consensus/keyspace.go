@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 
@@ -20,6 +21,19 @@ type Reader struct {
 	prefix []byte
 	// gate, unless nil, makes scans and writes background work.
 	gate *priority.Gate
+	// ctx, unless nil, ends scans.
+	ctx context.Context
+}
+
+// SetContext makes the methods that read many keys fail once ctx has ended.
+func (r *Reader) SetContext(ctx context.Context) { r.ctx = ctx }
+
+// beginStep precedes each seek or step of an iterator.
+func (r *Reader) beginStep() error {
+	if r.gate.YieldToRequests(); r.ctx == nil {
+		return nil
+	}
+	return r.ctx.Err()
 }
 
 // Get returns a copy of the value of key, or nil if key is absent. An empty value is not nil.
@@ -64,7 +78,9 @@ func (r *Reader) seekValues(keys [][]byte, order []int, visit func(index int, va
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for _, index := range order {
-		r.gate.YieldToRequests()
+		if err := r.beginStep(); err != nil {
+			return err
+		}
 		if iterator.SeekPrefixGE(slices.Concat(r.prefix, keys[index])) {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
@@ -92,7 +108,9 @@ func (r *Reader) VisitPrefixes(prefixes [][]byte, visit func(index int)) error {
 	isValid := iterator.First()
 	for index, prefix := range prefixes {
 		if isValid && bytes.Compare(iterator.Key()[len(r.prefix):], prefix) < 0 {
-			r.gate.YieldToRequests()
+			if err := r.beginStep(); err != nil {
+				return errors.Join(err, iterator.Close())
+			}
 			isValid = iterator.SeekGE(slices.Concat(r.prefix, prefix))
 		}
 		if isValid && bytes.HasPrefix(iterator.Key()[len(r.prefix):], prefix) {
@@ -126,7 +144,9 @@ func (r *Reader) visitRange(
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for isValid := start(iterator); isValid; isValid = advance(iterator) {
-		r.gate.YieldToRequests()
+		if err := r.beginStep(); err != nil {
+			return err
+		}
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return err

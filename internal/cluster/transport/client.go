@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -76,6 +77,9 @@ func (t *Transport) callDirectly(ctx context.Context, destination route, request
 		return nil, context.Cause(client.lifetime)
 	case <-ctx.Done():
 		client.failIfSilent()
+		if request.isCancellable && errors.Is(ctx.Err(), context.Canceled) {
+			go t.sendCancellation(client, request.callID)
+		}
 		return nil, ctx.Err()
 	}
 }

@@ -43,8 +43,9 @@ type frame struct {
 	timeout    time.Duration
 	body       []byte
 	attachment Attachment
-	// extraHoldTime is Method.ExtraHoldTime. It is not sent.
+	// extraHoldTime and isCancellable are those of the Method. They are not sent.
 	extraHoldTime time.Duration
+	isCancellable bool
 	// isBodyPooled is true if body comes from bufferpool.
 	isBodyPooled bool
 }

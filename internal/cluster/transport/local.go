@@ -11,8 +11,10 @@ import (
 
 // localCall is a call of the transport's own node. responses has room for the response.
 type localCall struct {
-	request   *frame
-	responses chan *frame
+	// handlerContext is Transport.lifetime or derived from it.
+	handlerContext context.Context
+	request        *frame
+	responses      chan *frame
 }
 
 // SetOwnAddress makes the calls to address on BulkLane bypass the network. In a cluster of three, those
@@ -31,7 +33,12 @@ func (t *Transport) callLocally(ctx context.Context, request *frame) (*frame, er
 	}
 	request.attachment = Attachment{Data: data}
 	request.setTimeout(ctx)
-	call := localCall{request: request, responses: make(chan *frame, 1)}
+	call := localCall{handlerContext: t.lifetime, request: request, responses: make(chan *frame, 1)}
+	if request.isCancellable {
+		var cancel context.CancelFunc
+		call.handlerContext, cancel = context.WithCancel(t.lifetime)
+		defer cancel()
+	}
 	select {
 	case t.localCalls <- call:
 	case <-t.lifetime.Done():
@@ -57,7 +64,7 @@ func (t *Transport) serveLocalCalls() {
 		select {
 		case call := <-t.localCalls:
 			calls.Go(func() error {
-				response := t.answerRequest(t.lifetime, call.request)
+				response := t.answerRequest(call.handlerContext, call.request)
 				response.attachment = Attachment{Data: joinParts(response.attachment.Parts)}
 				call.responses <- response
 				return nil

@@ -28,6 +28,8 @@ type Method[Request, Response any] struct {
 	Lane Lane
 	// ExtraHoldTime is how much longer than an epoch a working handler may wait before it responds.
 	ExtraHoldTime time.Duration
+	// IsCancellable ends the handler's context when the caller's is cancelled, unless the call takes a detour.
+	IsCancellable bool
 }
 
 // Empty is a message without content.
@@ -75,6 +77,9 @@ func (m Method[Request, Response]) Handle(t *Transport, handle func(context.Cont
 	if m.Lane == BulkLane {
 		t.bulkMethods.Store(m.getID(), nil)
 	}
+	if m.IsCancellable {
+		t.cancellableMethods.Store(m.getID(), nil)
+	}
 	t.registerHandler(m.Name, m.getID(), func(ctx context.Context, incoming *frame) (*frame, error) {
 		request, err := decodeMessage[Request](incoming)
 		if err != nil {
@@ -92,7 +97,7 @@ func (m Method[Request, Response]) getID() uint32 { return uint32(xxh3.HashStrin
 
 func (m Method[Request, Response]) encodeRequest(request *Request) *frame {
 	encoded := encodeMessage(request)
-	encoded.method, encoded.extraHoldTime = m.getID(), m.ExtraHoldTime
+	encoded.method, encoded.extraHoldTime, encoded.isCancellable = m.getID(), m.ExtraHoldTime, m.IsCancellable
 	return encoded
 }
 

@@ -50,6 +50,7 @@ func (t *Transport) serveConnection(accepted net.Conn) {
 	defer fail(nil)
 	conn := newFrameConn(ctx, fail, accepted)
 	slots := make(chan struct{}, maxCallsPerConnection)
+	var cancellable cancellableCalls
 	for {
 		request, err := conn.readFrame()
 		if err != nil {
@@ -61,10 +62,22 @@ func (t *Transport) serveConnection(accepted net.Conn) {
 		if _, isBulk := t.bulkMethods.Load(request.method); isBulk {
 			conn.gate.Store(t.gate)
 		}
+		if request.method == cancelMethodID {
+			cancellable.cancelCall(request.callID)
+			continue
+		}
 		slots <- struct{}{}
+		handlerContext := ctx
+		_, isCancellable := t.cancellableMethods.Load(request.method)
+		if isCancellable {
+			handlerContext = cancellable.addCall(ctx, request.callID)
+		}
 		calls.Go(func() {
 			growStack(0)
-			t.serveCall(ctx, conn, request)
+			t.sendResponse(ctx, conn, request.callID, t.answerRequest(handlerContext, request))
+			if isCancellable {
+				cancellable.cancelCall(request.callID)
+			}
 			<-slots
 		})
 	}
@@ -92,9 +105,8 @@ func (t *Transport) answerRequest(ctx context.Context, request *frame) *frame {
 	return response
 }
 
-func (t *Transport) serveCall(ctx context.Context, conn *frameConn, request *frame) {
-	response := t.answerRequest(ctx, request)
-	response.callID = request.callID
+func (t *Transport) sendResponse(ctx context.Context, conn *frameConn, callID uint64, response *frame) {
+	response.callID = callID
 	ctx, cancel := context.WithTimeout(ctx, responseWriteTimeout)
 	defer cancel()
 	if err := t.sendFrame(ctx, conn, response); err != nil {

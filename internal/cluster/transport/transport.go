@@ -31,8 +31,8 @@ type Transport struct {
 	clusterID atomic.Uint64
 	handlers  sync.Map // method ID to handler
 
-	gate        *priority.Gate
-	bulkMethods sync.Map // set of method IDs
+	gate                            *priority.Gate
+	bulkMethods, cancellableMethods sync.Map // sets of method IDs
 
 	// lifetime ends at Close.
 	lifetime context.Context

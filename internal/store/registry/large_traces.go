@@ -7,15 +7,15 @@ import (
 	"errors"
 	"sync"
 
-	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/readbudget"
 )
 
 // maxInlineTraceSize limits the part of one trace in a response. Traces have no size limit, but peer messages do.
 const maxInlineTraceSize = 4 << 20
 
-var getTracePartMethod = method[traceOffset, *tracePart]{Name: "registry.GetTracePart", Lane: transport.BulkLane}
+var getTracePartMethod = newReadMethod[traceOffset, *tracePart]("registry.GetTracePart")
 
 type traceOffset struct {
 	Trace  model.TraceKey
@@ -74,6 +74,20 @@ func newTraceVisitor(visit func(otlp.StoredTrace) error, open func(int, []byte) 
 	}
 }
 
+// newSpanReservation returns an otlp.StoredTrace.ResizeReservation for the account of ctx.
+func newSpanReservation(ctx context.Context) func(oldSize, newSize int) error {
+	// A span is in the input buffer, in a part, and in its decoded and converted forms.
+	const spanCopyCount = 6
+	account := readbudget.GetAccount(ctx)
+	return func(oldSize, newSize int) error {
+		if newSize < oldSize {
+			account.Release(spanCopyCount * int64(oldSize-newSize))
+			return nil
+		}
+		return account.Reserve(ctx, spanCopyCount*int64(newSize-oldSize))
+	}
+}
+
 // openMember is openTrace for the member of record at index.
 func (c *Client) openMember(ctx context.Context, record RecordKey, index int, inlinePart []byte) otlp.StoredTrace {
 	if len(inlinePart) > 0 {
@@ -87,7 +101,7 @@ func (c *Client) openMember(ctx context.Context, record RecordKey, index int, in
 		}
 		return c.openTrace(ctx, c.getShard(record), members[0], nil), nil
 	})
-	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+	return otlp.StoredTrace{ResizeReservation: newSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
 		trace, err := openOnce()
 		if err != nil {
 			return nil, 0, err
@@ -104,7 +118,7 @@ func (c *Client) openTrace(
 		return otlp.StoredTrace{Data: inlinePart}
 	}
 	var previousCopy []byte
-	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+	return otlp.StoredTrace{ResizeReservation: newSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
 		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: offset})
 		if part == nil {
 			return nil, 0, cmp.Or(err, ErrExpired)

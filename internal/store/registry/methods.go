@@ -23,23 +23,21 @@ var (
 	proposeMethod      = method[[]byte, commandResult]{Name: "registry.Propose", Lane: transport.BulkLane}
 	waitForQueueMethod = method[TaskID, transport.Empty]{Name: "registry.WaitForQueue", Lane: transport.BulkLane}
 
-	getSummaryMethod = method[model.TimeRange, *ShardSummary]{Name: "registry.GetSummary", Lane: transport.BulkLane}
-	findTraceMethod  = method[[]model.TraceID, []Membership]{Name: "registry.FindTrace", Lane: transport.BulkLane}
-	getRecordsMethod = method[recordSelection, []*Record]{Name: "registry.GetRecords", Lane: transport.BulkLane}
-	getTracesMethod  = method[[]model.TraceKey, [][]byte]{Name: "registry.GetTraces", Lane: transport.BulkLane}
+	getSummaryMethod = newReadMethod[model.TimeRange, *ShardSummary]("registry.GetSummary")
+	findTraceMethod  = newReadMethod[[]model.TraceID, []Membership]("registry.FindTrace")
+	getRecordsMethod = newReadMethod[recordSelection, []*Record]("registry.GetRecords")
+	getTracesMethod  = newReadMethod[[]model.TraceKey, [][]byte]("registry.GetTraces")
 
-	getRepresentativesMethod = method[[]RecordKey, []representativeData]{
-		Name: "registry.GetRepresentatives", Lane: transport.BulkLane,
-	}
+	getRepresentativesMethod = newReadMethod[[]RecordKey, []representativeData]("registry.GetRepresentatives")
 
-	listRecordsMethod = method[scan, page[*Record]]{Name: "registry.ListRecords", Lane: transport.BulkLane}
-	listFlowsMethod   = method[scan, page[flowRows]]{Name: "registry.ListFlows", Lane: transport.BulkLane}
-	listLateMethod    = method[scan, page[*model.LateCount]]{Name: "registry.ListLate", Lane: transport.BulkLane}
+	listRecordsMethod = newReadMethod[scan, page[*Record]]("registry.ListRecords")
+	listFlowsMethod   = newReadMethod[scan, page[flowRows]]("registry.ListFlows")
+	listLateMethod    = newReadMethod[scan, page[*model.LateCount]]("registry.ListLate")
 
-	listMembersMethod    = method[memberRange, []model.TraceKey]{Name: "registry.ListMembers", Lane: transport.BulkLane}
-	listTracesMethod     = method[memberRange, [][]byte]{Name: "registry.ListTraces", Lane: transport.BulkLane}
-	listUnresolvedMethod = method[linkRange, []model.TraceID]{Name: "registry.ListUnresolved", Lane: transport.BulkLane}
-	listAdditionsMethod  = method[uint64, []Addition]{Name: "registry.ListAdditions", Lane: transport.BulkLane}
+	listMembersMethod    = newReadMethod[memberRange, []model.TraceKey]("registry.ListMembers")
+	listTracesMethod     = newReadMethod[memberRange, [][]byte]("registry.ListTraces")
+	listUnresolvedMethod = newReadMethod[linkRange, []model.TraceID]("registry.ListUnresolved")
+	listAdditionsMethod  = newReadMethod[uint64, []Addition]("registry.ListAdditions")
 )
 
 // scan selects the rows whose keys are in [Lower, Upper).

@@ -35,7 +35,8 @@ func readPage[Item any](s *Snapshot, rows scan, decodeRow func(rowKey, value *de
 		sizeLimit = maxTracePageSize
 	}
 	s.scanRows(rows.Lower, rows.Upper, func(rowKey, value *decoder) bool {
-		if pageSize >= sizeLimit || (rows.PageSize > 0 && len(result.Items) == rows.PageSize) {
+		if count := len(result.Items); pageSize >= sizeLimit || rows.PageSize > 0 && count == rows.PageSize ||
+			s.isPageOverdue(count) {
 			result.Next = append(newKey(table(rows.Lower[0])), rowKey.data...)
 			return false
 		}

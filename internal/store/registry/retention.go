@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/model"
 )
 
@@ -15,7 +14,8 @@ const maxSweptMembers = 4096
 // hides them from all reads, and the following ones delete their remaining rows.
 func (s *Shard) ExpireBuckets(ctx context.Context, before model.Time) error {
 	for {
-		result, err := s.proposeOwnCommand(ctx, consensus.AttachedRows{}, encodeCommand(expireCommand, before))
+		// Unlike ProposeWithRows, Propose does not wait for disk space.
+		result, err := checkRejection(convertResult(s.group.Propose(ctx, encodeCommand(expireCommand, before))))
 		if err != nil || !result.HasMore {
 			return err
 		}

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,13 +10,10 @@ import (
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/readbudget"
 )
-
-// staleSnapshotDelay is the time that a read allows a concurrent fold to commit.
-const staleSnapshotDelay = 2 * time.Millisecond
 
 // Config configures a Service.
 type Config struct {
@@ -27,18 +23,22 @@ type Config struct {
 	Metadata metadata.View
 	// LargeReads, unless nil, is notified when a peer's read turns out to have many rows.
 	LargeReads notify.Signal
-	Metrics    prometheus.Registerer
+	// ReadPool bounds the memory of peers' reads.
+	ReadPool *readbudget.Pool
+	Metrics  prometheus.Registerer
 }
 
 // Service is one node's part of the registry. Config.Consensus runs its replicas.
 type Service struct {
 	shards     []*Shard
 	largeReads notify.Signal
+	readPool   *readbudget.Pool
 }
 
 // New opens every shard's Raft group and registers the peer methods.
 func New(config Config) *Service {
-	s, t, settings := &Service{largeReads: config.LargeReads}, config.Transport, config.Metadata.GetState().Settings
+	s := &Service{largeReads: config.LargeReads, readPool: config.ReadPool}
+	t, settings := config.Transport, config.Metadata.GetState().Settings
 	for id := range model.Shard(settings.ShardCount) {
 		shard := &Shard{view: config.Metadata, machine: newMachine(id, settings), openedAt: time.Now()}
 		shard.group = config.Consensus.OpenGroup(consensus.GetShardGroup(id), shard.machine)
@@ -46,8 +46,8 @@ func New(config Config) *Service {
 	}
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
 	handleMethod(s, t, waitForQueueMethod, (*Shard).waitForQueue)
-	handleRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
-	handleRead(s, t, findTraceMethod, (*Snapshot).ListMemberships)
+	handleUnqueuedRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
+	handleUnqueuedRead(s, t, findTraceMethod, (*Snapshot).ListMemberships)
 	handleRead(s, t, getRecordsMethod, (*Snapshot).getRecords)
 	handleRead(s, t, listRecordsMethod, (*Snapshot).listRecords)
 	handleRead(s, t, listFlowsMethod, (*Snapshot).listFlows)
@@ -76,23 +76,6 @@ func handleMethod[Argument, Result any](
 		}
 		result, err := handle(s.shards[call.Shard], ctx, call.Argument)
 		return &response[Result]{Result: result}, err
-	})
-}
-
-func handleRead[Argument, Result any](
-	s *Service, t *transport.Transport, m method[Argument, Result], read func(*Snapshot, Argument) Result,
-) {
-	handleMethod(s, t, m, func(shard *Shard, ctx context.Context, argument Argument) (result Result, err error) {
-		for err = shard.group.WaitForReadBarrier(ctx); err == nil; err = host.Sleep(ctx, staleSnapshotDelay) {
-			err = shard.Read(func(snapshot *Snapshot) {
-				snapshot.largeReads = s.largeReads
-				result = read(snapshot, argument)
-			})
-			if !errors.Is(err, errStaleSnapshot) {
-				break
-			}
-		}
-		return result, err
 	})
 }
 

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"time"
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/codec"
@@ -21,6 +22,8 @@ type Snapshot struct {
 	// largeReads is notified once, when rowCount reaches minLargeReadRows.
 	largeReads notify.Signal
 	rowCount   int
+	// pageDeadline, unless zero, is the time after which a page takes no further items.
+	pageDeadline time.Time
 }
 
 // minLargeReadRows is above the number of buckets at the default retention, whose list clients poll.

@@ -15,6 +15,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/store/registry"
 )
 
@@ -34,8 +35,9 @@ const (
 type Cluster struct {
 	*consensustest.Cluster
 	Client *registry.Client
-	// LargeReads is shared by all nodes.
+	// LargeReads and ReadPool are shared by all nodes.
 	LargeReads notify.Signal
+	ReadPool   *readbudget.Pool
 	// Time is the cluster time.
 	Time  atomic.Int64
 	t     testing.TB
@@ -71,10 +73,11 @@ func (c *Cluster) Start(t testing.TB, seed uint64, setup func(*consensustest.Ins
 			state.Shards[shard].Desired = append(state.Shards[shard].Desired, peer.Node)
 		}
 	}
-	c.LargeReads = notify.NewSignal()
+	c.LargeReads, c.ReadPool = notify.NewSignal(), readbudget.NewPool(32<<20)
 	c.Cluster = consensustest.NewCluster(t, seed, ReplicaCount+1, func(instance *consensustest.Instance) {
 		service := registry.New(registry.Config{
 			Consensus: instance.Service, Transport: instance.Transport, Metadata: c, LargeReads: c.LargeReads,
+			ReadPool: c.ReadPool,
 		})
 		for shard := range model.Shard(ShardCount) {
 			instance.Service.SetPlacement(consensus.GetShardGroup(shard), consensus.Placement{Founders: peers, Desired: peers})

@@ -1,0 +1,195 @@
+// Package readbudget bounds the memory of all reads of one node (journal/read-budget.md).
+//
+// A read reserves memory before it uses it, and waits in arrival order until there is some. A read that has started
+// may turn out to need more. So that such reads never wait for each other for ever, one read of a pool at a time may
+// exceed the pool's capacity.
+package readbudget
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"flowdedup/internal/platform/metric"
+	"flowdedup/internal/platform/notify"
+)
+
+// minOverdraftLimit suffices to convert a span of the largest request to any format.
+const minOverdraftLimit = 512 << 20
+
+// ErrExhausted means that a read did not get the memory that it needs.
+var ErrExhausted = errors.New("the node's memory for reads is exhausted")
+
+// Budget is divided into pools, because a read in one of them may wait for a read in another.
+type Budget struct {
+	// Requests is for the API, and Export for the export. Both wait for the Shards pools of all nodes.
+	Requests, Export, Shards *Pool
+	// CacheSize is the size in bytes of the API's cache.
+	CacheSize int64
+}
+
+// New divides size bytes.
+func New(size int64, metrics prometheus.Registerer) Budget {
+	budget := Budget{
+		Requests: NewPool(size / 2), Export: NewPool(size / 8), Shards: NewPool(size / 4), CacheSize: size / 8,
+	}
+	factory := metric.NewFactory(metrics, "flowdedup_read_")
+	factory.NewGauge("budget_bytes", "Memory budget of all reads, including their cache.").Set(float64(size))
+	factory.AddGauge("reserved_bytes", "Memory that the running reads have reserved.", func() float64 {
+		return float64(budget.Requests.GetReservedSize() + budget.Export.GetReservedSize() + budget.Shards.GetReservedSize())
+	})
+	return budget
+}
+
+// Pool is safe for concurrent use. A nil Pool has no limit.
+type Pool struct {
+	capacity int64
+	// queueHead is held by the first of the accounts that wait for their first reservation.
+	queueHead *semaphore.Weighted
+
+	mutex    sync.Mutex
+	usedSize int64
+	// overdraftOwner, unless nil, has reserved overdraftSize bytes in addition to usedSize.
+	overdraftOwner *Account
+	overdraftSize  int64
+	released       notify.Broadcast
+}
+
+// NewPool returns a pool of capacity bytes.
+func NewPool(capacity int64) *Pool {
+	return &Pool{capacity: capacity, queueHead: semaphore.NewWeighted(1)}
+}
+
+// GetCapacity returns the capacity in bytes, or 0 for a nil Pool.
+func (p *Pool) GetCapacity() int64 {
+	if p == nil {
+		return 0
+	}
+	return p.capacity
+}
+
+// GetReservedSize returns the sum of the reservations.
+func (p *Pool) GetReservedSize() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.usedSize + p.overdraftSize
+}
+
+// OpenAccount returns the account for one read, which must call Close.
+func (p *Pool) OpenAccount() *Account {
+	if p == nil {
+		return nil
+	}
+	return &Account{pool: p}
+}
+
+// Account holds the reservations of one read. It is safe for concurrent use. A nil Account has no limit.
+type Account struct {
+	pool *Pool
+	// usedSize is this account's part of pool.usedSize.
+	usedSize int64
+}
+
+type contextKey struct{}
+
+// WithAccount returns a context whose reads reserve from account.
+func WithAccount(ctx context.Context, account *Account) context.Context {
+	return context.WithValue(ctx, contextKey{}, account)
+}
+
+// GetAccount returns the account of ctx, or nil.
+func GetAccount(ctx context.Context) *Account {
+	account, _ := ctx.Value(contextKey{}).(*Account)
+	return account
+}
+
+// Reserve waits until size bytes are reserved. Its errors wrap ErrExhausted.
+func (a *Account) Reserve(ctx context.Context, size int64) error {
+	if a == nil || size == 0 {
+		return nil
+	}
+	if !a.hasReservation() {
+		if err := a.pool.queueHead.Acquire(ctx, 1); err != nil {
+			return fmt.Errorf("%w by other reads: %w", ErrExhausted, err)
+		}
+		defer a.pool.queueHead.Release(1)
+	}
+	for {
+		released, err := a.tryReserve(size)
+		if released == nil {
+			return err
+		}
+		if err := notify.Wait(ctx, released); err != nil {
+			return fmt.Errorf("%w by other reads: %w", ErrExhausted, err)
+		}
+	}
+}
+
+func (a *Account) hasReservation() bool {
+	a.pool.mutex.Lock()
+	defer a.pool.mutex.Unlock()
+	return a.usedSize > 0 || a.pool.overdraftOwner == a
+}
+
+// tryReserve returns a channel if the caller must wait for it and try again.
+func (a *Account) tryReserve(size int64) (released <-chan struct{}, err error) {
+	p := a.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// A first reservation waits for the capacity, unless that could never suffice.
+	mayOverdraw := p.overdraftOwner == a || p.overdraftOwner == nil && (a.usedSize > 0 || size > p.capacity)
+	switch limit := max(p.capacity, minOverdraftLimit); {
+	case p.usedSize+size <= p.capacity:
+		a.usedSize, p.usedSize = a.usedSize+size, p.usedSize+size
+	case !mayOverdraw:
+		return p.released.WatchNext(), nil
+	case p.overdraftSize+size > limit:
+		return nil, fmt.Errorf("%w: this read needs more than %s; select less, or raise --memory-budget",
+			ErrExhausted, humanize.IBytes(uint64(limit)))
+	default:
+		p.overdraftOwner, p.overdraftSize = a, p.overdraftSize+size
+	}
+	return nil, nil
+}
+
+// ReserveSpare reserves up to maxCount times unitSize bytes that the read can do without, and returns the count. It
+// never waits, and leaves half of the capacity free.
+func (a *Account) ReserveSpare(unitSize int64, maxCount int) int {
+	if a == nil {
+		return maxCount
+	}
+	p := a.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := min(max((p.capacity/2-p.usedSize)/unitSize, 0), int64(maxCount))
+	a.usedSize, p.usedSize = a.usedSize+count*unitSize, p.usedSize+count*unitSize
+	return int(count)
+}
+
+// Release returns size bytes, or all that a has if that is less.
+func (a *Account) Release(size int64) {
+	if a == nil {
+		return
+	}
+	p := a.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.overdraftOwner == a {
+		repaidSize := min(size, p.overdraftSize)
+		if size, p.overdraftSize = size-repaidSize, p.overdraftSize-repaidSize; p.overdraftSize == 0 {
+			p.overdraftOwner = nil
+		}
+	}
+	size = min(size, a.usedSize)
+	a.usedSize, p.usedSize = a.usedSize-size, p.usedSize-size
+	p.released.NotifyAll()
+}
+
+// Close releases everything.
+func (a *Account) Close() { a.Release(math.MaxInt64) }

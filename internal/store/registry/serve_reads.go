@@ -1,0 +1,87 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+)
+
+const (
+	// staleSnapshotDelay is the time that a read allows a concurrent fold to commit.
+	staleSnapshotDelay = 2 * time.Millisecond
+	// pageCopyCount counts a page's items, their encoding, and the garbage from growing both.
+	pageCopyCount = 3
+	// maxConcurrentPages limits the share of a node's background CPU time that reads take from decisions.
+	maxConcurrentPages = 8
+)
+
+// newReadMethod returns a method whose handler stops when its caller has gone.
+func newReadMethod[Argument, Result any](name string) method[Argument, Result] {
+	return method[Argument, Result]{Name: name, Lane: transport.BulkLane, IsCancellable: true}
+}
+
+// handleRead serves a read of up to one page, once the node's read budget has room for it.
+func handleRead[Argument, Result any](
+	s *Service, t *transport.Transport, m method[Argument, Result], read func(*Snapshot, Argument) Result,
+) {
+	handleMethod(s, t, m, func(shard *Shard, ctx context.Context, argument Argument) (result Result, err error) {
+		if !shard.group.GetStatus().IsLeader { // A redirection does not wait in the queue.
+			if err := shard.group.WaitForReadBarrier(ctx); err != nil {
+				return result, err
+			}
+		}
+		size := int64(pageCopyCount * maxPageSize)
+		if rows, isScan := any(argument).(scan); isScan && rows.Detail == WithTraces {
+			size = pageCopyCount * maxTracePageSize
+		}
+		account := s.readPool.OpenAccount()
+		defer account.Close()
+		if err := account.Reserve(ctx, max(size, s.readPool.GetCapacity()/maxConcurrentPages)); err != nil {
+			return result, err
+		}
+		return readSnapshot(ctx, s, shard, argument, read)
+	})
+}
+
+// handleUnqueuedRead serves a small read that decisions or status pages wait for.
+func handleUnqueuedRead[Argument, Result any](
+	s *Service, t *transport.Transport, m method[Argument, Result], read func(*Snapshot, Argument) Result,
+) {
+	handleMethod(s, t, m, func(shard *Shard, ctx context.Context, argument Argument) (Result, error) {
+		return readSnapshot(ctx, s, shard, argument, read)
+	})
+}
+
+func readSnapshot[Argument, Result any](
+	ctx context.Context, s *Service, shard *Shard, argument Argument, read func(*Snapshot, Argument) Result,
+) (result Result, err error) {
+	for err = shard.group.WaitForReadBarrier(ctx); err == nil; err = host.Sleep(ctx, staleSnapshotDelay) {
+		err = shard.Read(func(snapshot *Snapshot) {
+			snapshot.largeReads = s.largeReads
+			snapshot.setCaller(ctx)
+			result = read(snapshot, argument)
+		})
+		if !errors.Is(err, errStaleSnapshot) {
+			break
+		}
+	}
+	return result, err
+}
+
+// setCaller makes the reads of s fail once ctx has ended. A page ends after a third of the remaining time, so that a
+// slow scan still makes progress before its caller's timeout.
+func (s *Snapshot) setCaller(ctx context.Context) {
+	s.reader.SetContext(ctx)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		s.pageDeadline = time.Now().Add(time.Until(deadline) / 3)
+	}
+}
+
+// isPageOverdue reports whether a page with itemCount items must end. It reads the clock for few of them.
+func (s *Snapshot) isPageOverdue(itemCount int) bool {
+	const clockInterval = 64
+	return itemCount%clockInterval == clockInterval-1 && !s.pageDeadline.IsZero() && time.Now().After(s.pageDeadline)
+}
