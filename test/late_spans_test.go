@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
@@ -188,4 +189,28 @@ func TestLateFailureIsCountedAndItsStoredTraceKeepsTheWarning(t *testing.T) {
 		require.Zero(t, result.ExitCode)
 		require.Equal(t, hasLateSpans, strings.Contains(result.Stderr, "arrived after its window"), result.Stderr)
 	}
+}
+
+func TestLateSpansOfManyServicesDoNotStallDecisions(t *testing.T) {
+	t.Parallel()
+	const serviceCount = 15_000
+	cluster := harness.Start(t, harness.Options{Lookback: 5 * time.Minute, IsCPUIntensive: true})
+	id := harness.NewTraceID(1)
+	opening := cluster.Nodes[0].SendSpans(harness.Span{Trace: id})
+	requests := make([]ptrace.Traces, len(cluster.Nodes))
+	for index := range requests {
+		spans := make([]harness.Span, serviceCount)
+		for number := range spans {
+			spans[number] = harness.Span{Trace: id, Service: fmt.Sprint("pod-", index, "-", number)}
+		}
+		requests[index] = harness.BuildTraces(spans...)
+	}
+	cluster.WaitUntilTime(opening.Add(cluster.Window))
+	cluster.WaitForNextBucket()
+	var arrival time.Time
+	for index, node := range cluster.Nodes {
+		arrival = node.SendTraces(requests[index])
+	}
+	cluster.WaitUntilSealed(arrival)
+	require.Len(t, runJSONInspection[api.LateReport](t, cluster, "late").Services, len(requests)*serviceCount)
 }

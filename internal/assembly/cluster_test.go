@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +30,8 @@ type testCluster struct {
 	expected *expectation
 	world    *simhost.World
 	client   *Client
+	// listingCount counts the calls of ListServices.
+	listingCount atomic.Int32
 
 	mutex   sync.Mutex
 	state   *metadata.State
@@ -184,7 +187,8 @@ func (c *testCluster) ReadIndexes(_ context.Context, first, last model.Epoch, id
 }
 
 func (c *testCluster) ListServices(context.Context, model.StreamID, model.Epoch) ([]summary.Service, error) {
-	return c.history.services, nil
+	c.listingCount.Add(1)
+	return slices.Collect(maps.Keys(c.history.services)), nil
 }
 
 func (c *testCluster) SubmitReport(_ context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {

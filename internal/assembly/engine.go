@@ -128,7 +128,8 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 		output.spanCount += uint64(entry.spanCount)
 		if lateness >= 0 {
 			section := summary.Section{Runs: source.Runs, Layout: layout}
-			output.addLateSpans(section, int(entry.offset), min(lateness, e.settings.Lookback), source.Stream, input.epoch)
+			key := indexKey{stream: source.Stream, epoch: input.epoch}
+			output.addLateSpans(section, int(entry.offset), min(lateness, e.settings.Lookback), key)
 		}
 	}
 	if inWindowCount > 0 {
@@ -161,6 +162,9 @@ func (e *engine) assignCohort(run *indexedRun, spanCount int, start model.Time) 
 func (e *engine) retainEpoch(input *epochInput, runs []indexedRun, inWindowCount int, work *workspace) {
 	retained := new(work.spareEpoch)
 	work.spareEpoch, e.cohorts[len(e.cohorts)-1].retained = retainedEpoch{}, retained
+	if 2*inWindowCount < len(runs) {
+		input = selectInWindowRuns(input, runs)
+	}
 	work.sliceOffsets = retained.copyInput(input, inWindowCount, work.sliceOffsets[:0])
 	freeAddresses := retained.addresses
 	for index := range runs {

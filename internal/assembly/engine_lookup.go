@@ -6,6 +6,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+// maxSkippedLinks bounds the time of one query for a target that shares its partition with a hub.
+const maxSkippedLinks = 1_000_000
+
 // visitWindow calls visit with the payload of the closed window of id that opened at start, if there is one.
 func (e *engine) visitWindow(id model.TraceID, start model.Time, visit func(payload []byte)) error {
 	_, err := e.windows.scanRecords(Continuation{Time: start}, start+1, func(entry record) bool {
@@ -35,17 +38,23 @@ func (e *engine) writeWindows(w *answerWriter, id model.TraceID) error {
 	return nil
 }
 
-// scanIncomingLinks is scratchLog.scanRecords for the links of query that arrived in arrivals.
+// scanIncomingLinks is scratchLog.scanRecords for the links of query that arrived in arrivals. It also stops, with
+// a continuation, after maxSkippedLinks links to other targets.
 func (e *engine) scanIncomingLinks(
 	query LinkQuery, arrivals model.TimeRange, visit func(record) bool,
 ) (*Continuation, error) {
+	skippedCount := 0
 	for _, active := range e.linkTargets.listPeriods(getTableKey(&query.Target, e.hashSeed)) {
 		start, end := query.Next.advanceTo(max(active.first, arrivals.From)), min(active.last+1, arrivals.To)
 		if start.Time >= end {
 			continue
 		}
 		next, err := e.incomingLinks.scanRecords(start, end, func(entry record) bool {
-			return *entry.id != query.Target || visit(entry)
+			if *entry.id == query.Target {
+				return visit(entry)
+			}
+			skippedCount++
+			return skippedCount <= maxSkippedLinks
 		})
 		if next != nil || err != nil {
 			return next, err
@@ -75,14 +84,20 @@ func (e *engine) writeNearestStart(w *answerWriter, link Link) error {
 	var starts []model.Time
 	// The first link from the source's start on has the age of the window that may have been released. If
 	// window exceeds lookback, it may instead have that of a later one, which is not always nearer.
-	_, err := e.scanIncomingLinks(LinkQuery{Target: link.Target}, arrivals, func(entry record) bool {
+	var isFound bool
+	visit := func(entry record) bool {
 		if age := entry.payload[len(link.Target):]; len(age) > 0 {
 			if start := entry.time - model.Time(consumeUvarint(&age)); link.SourceStart.Sub(start) <= e.settings.Lookback {
 				starts = append(starts, start)
 			}
 		}
+		isFound = true
 		return false
-	})
+	}
+	var err error
+	for next := new(Continuation); next != nil && !isFound; {
+		next, err = e.scanIncomingLinks(LinkQuery{Target: link.Target, Next: *next}, arrivals, visit)
+	}
 	for _, active := range e.traces.listPeriods(getTableKey(&link.Target, e.hashSeed)) {
 		if active.first >= e.retainedFrom && active.first < arrivals.To {
 			starts = append(starts, active.first)

@@ -37,7 +37,7 @@ type history struct {
 	// deliveries is ordered by arrival and stream once buildIndexes has run.
 	deliveries []delivery
 	indexes    map[model.Epoch]map[model.Partition][]stream.Slice
-	services   []summary.Service
+	services   map[summary.Service]bool
 }
 
 func newTestSettings() model.Settings {
@@ -50,7 +50,7 @@ func newTestSettings() model.Settings {
 }
 
 func newHistory(settings model.Settings) *history {
-	return &history{settings: settings, identity: model.IdentityHistory{{}}}
+	return &history{settings: settings, identity: model.IdentityHistory{{}}, services: map[summary.Service]bool{}}
 }
 
 func newTraceID(number int) model.TraceID {
@@ -135,9 +135,7 @@ func (h *history) buildIndexes() {
 			batch.AddLink(d.id, target)
 		}
 		batch.EndRun()
-		if !slices.Contains(h.services, batch.Services[0]) {
-			h.services = append(h.services, batch.Services[0])
-		}
+		h.services[batch.Services[0]] = true
 		for _, run := range batch.IterateRuns() {
 			run.SetRequest(d.position.Ordinal, arrivalOffset)
 			h.addRun(d.position, run)

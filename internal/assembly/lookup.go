@@ -78,7 +78,7 @@ func (l Link) SelectNearer(earlier, later model.Time) model.Time {
 // LinkPage is a part of a target's incoming links, in arrival order. A link may be repeated.
 type LinkPage struct {
 	Links []IncomingLink
-	// Next is nil on the last page.
+	// Next is nil on the last page. Another page may be short or empty.
 	Next *Continuation
 }
 

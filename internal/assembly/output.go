@@ -1,6 +1,7 @@
 package assembly
 
 import (
+	"math"
 	"time"
 	"unsafe"
 
@@ -8,8 +9,14 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// lateServiceSize estimates the memory of a lateService with its histogram, samples and map entry.
-const lateServiceSize = 512
+const (
+	// lateServiceSize estimates the memory of a lateService with its histogram, samples and map entry.
+	lateServiceSize = 512
+	// maxLateServices bounds the services whose late spans one partition counts separately in one interval.
+	maxLateServices = 64 << 10
+	// otherServicesHash stands for the further services. It is above the hash of every name.
+	otherServicesHash = summary.ServiceHash(math.MaxUint64)
+)
 
 // decision is what a report needs of one closed trace.
 type decision struct {
@@ -29,7 +36,12 @@ type decisionBatch struct {
 // lateService counts the late spans of one service. count.Service is empty.
 type lateService struct {
 	count model.LateCount
-	// The index of stream for epoch has the service's name.
+	// index has the service's name.
+	index indexKey
+}
+
+// indexKey identifies the index of one epoch of a stream.
+type indexKey struct {
 	stream model.StreamID
 	epoch  model.Epoch
 }
@@ -65,17 +77,18 @@ func (o *intervalOutput) addDecisions(decisions []decision, shardCount int) {
 	o.memorySize += len(decisions)*int(unsafe.Sizeof(decision{})) + 4*shardCount
 }
 
-// addLateSpans counts the spans of the run at offset in section, which is in the index of stream for epoch.
-func (o *intervalOutput) addLateSpans(
-	section summary.Section, offset int, lateness time.Duration, stream model.StreamID, epoch model.Epoch,
-) {
+// addLateSpans counts the spans of the run at offset in section, which is in index.
+func (o *intervalOutput) addLateSpans(section summary.Section, offset int, lateness time.Duration, index indexKey) {
 	run, hash := summary.Run(section.Runs[offset:]), section.GetService(offset)
 	service := o.late[hash]
+	if service == nil && len(o.late) >= maxLateServices {
+		hash, service = otherServicesHash, o.late[otherServicesHash]
+	}
 	if service == nil {
 		if o.late == nil {
 			o.late = map[summary.ServiceHash]*lateService{}
 		}
-		service = &lateService{stream: stream, epoch: epoch}
+		service = &lateService{index: index}
 		o.late[hash] = service
 		o.memorySize += lateServiceSize
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -13,15 +12,12 @@ import (
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
-	"flowdedup/internal/stream"
 )
 
 const (
 	// maxReportEntries is the number of claims and late counts at which a report takes no more partitions.
 	maxReportEntries = 16384
 	reportTimeout    = 30 * time.Second
-	// maxServiceNames bounds the cache of service names.
-	maxServiceNames = 4096
 )
 
 // errCursorRegressed means that a shard lost applied reports, as it can when replicas are declared lost.
@@ -82,12 +78,13 @@ func (r *reporter) planReport() reportPlan {
 
 // sendReport submits the report for plan and records the cursors in the reply.
 func (r *reporter) sendReport(ctx context.Context, plan reportPlan) error {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
+	// Building has no timeout, which would discard its progress. Its reads retry by themselves.
 	report, err := r.buildReport(ctx, plan)
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
 	cursors, err := r.config.Registry.SubmitReport(ctx, r.shard, report)
 	if err != nil {
 		return err
@@ -138,54 +135,19 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 	}
 	report.Claims = claims.claims
 	slices.SortFunc(report.Claims, func(a, b model.Claim) int { return a.Fingerprint.Compare(b.Fingerprint) })
-	for _, hash := range slices.Sorted(maps.Keys(late)) {
-		service := late[hash]
-		name, err := r.getServiceName(ctx, hash, service)
-		if err != nil {
-			return nil, err
-		}
-		service.count.Service = name
-		if !r.config.View.GetState().AllowsFormat(model.FormatVersion4) {
-			// A replica of version 3 would ignore the field, and diverge from the others.
-			service.count.ErrorCount = 0
-		}
-		report.Late = append(report.Late, service.count)
-	}
-	return report, nil
+	var err error
+	report.Late, err = r.listLateCounts(ctx, late)
+	return report, err
 }
 
 // mergeLateServices adds sources to totals without modifying or referencing sources.
 func mergeLateServices(totals, sources map[summary.ServiceHash]*lateService) {
 	for hash, source := range sources {
 		if totals[hash] == nil {
-			totals[hash] = &lateService{stream: source.stream, epoch: source.epoch}
+			totals[hash] = &lateService{index: source.index}
 		}
 		totals[hash].count.Merge(&source.count)
 	}
-}
-
-// getServiceName returns the name for hash. It returns "" if the index has been released, which
-// means that every shard has already applied another owner's report.
-func (r *reporter) getServiceName(ctx context.Context, hash summary.ServiceHash, service *lateService) (string, error) {
-	r.mutex.Lock()
-	name, isCached := r.serviceNames[hash]
-	r.mutex.Unlock()
-	if isCached {
-		return name, nil
-	}
-	services, err := r.config.Indexes.ListServices(ctx, service.stream, service.epoch)
-	if err != nil && !errors.Is(err, stream.ErrReleased) {
-		return "", err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.serviceNames == nil || len(r.serviceNames) > maxServiceNames {
-		r.serviceNames = map[summary.ServiceHash]string{}
-	}
-	for _, listed := range services {
-		r.serviceNames[listed.Hash] = listed.Name
-	}
-	return r.serviceNames[hash], nil
 }
 
 // claimSet combines decisions into one claim for each fingerprint.

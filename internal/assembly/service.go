@@ -13,7 +13,6 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
-	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/priority"
@@ -66,14 +65,13 @@ type Service struct {
 	// schedulerWakeup is pending while the scheduler may have work that no new state announces.
 	schedulerWakeup   notify.Signal
 	scratchErrorCount atomic.Uint64
+	serviceNames      nameCache
 
 	mutex sync.Mutex
 	// partitions is in ascending order of ID. The slice is replaced, never modified.
 	partitions []*partition
 	// hasPausedGroup is true while a step waits for reports to be applied.
 	hasPausedGroup bool
-	// serviceNames is shared by the reporters.
-	serviceNames map[summary.ServiceHash]string
 	// progressed is notified when a step ends.
 	progressed notify.Broadcast
 }

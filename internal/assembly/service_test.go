@@ -284,3 +284,47 @@ func TestEndlessTraceStaysLateBeyondTheRangeOfSlotTimes(t *testing.T) {
 		require.Len(t, table.listPeriods(key), 1)
 	}
 }
+
+func TestLateSpansOfManyServicesAreCountedInLinearTime(t *testing.T) {
+	const otherCount = 10
+	h, id := newHistory(newTestSettings()), newTraceID(1)
+	h.addRoot(id, h.settings.Origin)
+	for number := range maxLateServices + otherCount {
+		h.addRoot(id, h.settings.Origin.Add(h.settings.Window))
+		h.deliveries[1+number].service = fmt.Sprint("pod-", number)
+	}
+	h.buildIndexes()
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		c.startNode("a", defaultMaxOutputSize)
+		c.closeWindows(h.getEnd())
+		counts := map[string]uint64{}
+		for _, report := range slices.Concat(c.applied...) {
+			for _, late := range report.Late {
+				counts[late.Service] += late.SpanCount
+			}
+		}
+		require.Len(t, counts, maxLateServices+1)
+		require.EqualValues(t, otherCount, counts[model.OtherServices])
+		require.EqualValues(t, 1, c.listingCount.Load())
+	})
+}
+
+func TestLateSpansOfAConstantTraceIDAreNotRetained(t *testing.T) {
+	const lateCount = 20_000
+	settings := newTestSettings()
+	settings.PartitionCount = 1
+	h, arrival := newHistory(settings), settings.Origin.Add(settings.Window)
+	h.addRoot(newTraceID(0), settings.Origin)
+	for range lateCount {
+		h.addRoot(newTraceID(0), arrival)
+	}
+	h.addRoot(newTraceID(1), arrival, newTraceID(2))
+	h.buildIndexes()
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		service := c.startNode("a", defaultMaxOutputSize)
+		c.update(func(state *metadata.State) { state.Frontier = settings.GetEpoch(arrival) })
+		synctest.Wait()
+		require.Less(t, service.GetStatus().MemoryBytes, int64(lateCount))
+		c.finish()
+	})
+}

@@ -109,6 +109,24 @@ func (w *workspace) sortRuns(sources []stream.Slice, layout summary.Layout, seed
 	return w.sortedRuns
 }
 
+// selectInWindowRuns returns input with only those of runs that are in a window, and updates their offsets. So a flood
+// of late spans does not stay in memory for a window.
+func selectInWindowRuns(input *epochInput, runs []indexedRun) *epochInput {
+	selected := &epochInput{epoch: input.epoch, rules: input.rules, slices: make([]stream.Slice, len(input.slices))}
+	for index, source := range input.slices {
+		selected.slices[index].Stream = source.Stream
+	}
+	layout := summary.GetLayout(input.rules)
+	for index := range runs {
+		if entry := &runs[index]; entry.isInWindow {
+			target := &selected.slices[entry.slice].Runs
+			section, offset := summary.Section{Runs: input.slices[entry.slice].Runs, Layout: layout}, int(entry.offset)
+			entry.offset, *target = uint32(len(*target)), section.AppendUnsharedRun(*target, offset)
+		}
+	}
+	return selected
+}
+
 // convertCountsToOffsets replaces each element of counts with the sum of the elements before it.
 func convertCountsToOffsets(counts []int32) {
 	total := int32(0)

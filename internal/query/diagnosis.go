@@ -105,10 +105,18 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 	}
 	isStoreFull := func(node metadata.MemberStatus) bool { return node.Status.IsStoreFull }
 	remedy := "Add nodes with `flowdedup serve`. If the flow count has grown, `flowdedup cardinality` names the cause."
-	if len(cluster.WaitingFor) > 0 {
-		remedy = "This ends by itself once decisions continue."
-	} else if slices.ContainsFunc(cluster.Nodes, isStoreFull) {
+	stage := cluster.SlowestStage
+	switch {
+	case len(cluster.WaitingFor) > 0:
+		remedy = "Repair what decisions wait for."
+	case slices.ContainsFunc(cluster.Nodes, isStoreFull):
 		remedy = "Add nodes or disk space, or shorten the retention with `flowdedup config set --retention`."
+	case stage.StallDuration > 0:
+		remedy = "Check the log, the disk and the peer network of the stalled stage's node. Stopping it moves its work."
+	}
+	if stage.StallDuration > 0 {
+		addProblem(status, remedy, "A stage is stalled: %s on node %q has made no progress for %s.",
+			stage.Name, stage.Node, stage.StallDuration.Round(time.Second))
 	}
 	if cluster.Refusal != "" {
 		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)
@@ -118,7 +126,8 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 	}
 	// A bucket's last window closes one window after the bucket, which leaves the rest of the deadline.
 	if cluster.DecisionLag > max(storeDeadline-state.Settings.Window, storeDeadline/4)/2 {
-		addProblem(status, remedy, "Decisions are %s behind.", cluster.DecisionLag.Round(time.Second))
+		addProblem(status, remedy, "Decisions are %s behind. The slowest stage is %s on node %q.",
+			cluster.DecisionLag.Round(time.Second), stage.Name, stage.Node)
 	}
 }
 

@@ -28,6 +28,11 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		`^delayed .*1m0s behind.*Add nodes`:      {cluster: metadata.ClusterStatus{DecisionLag: time.Minute}},
 		`^delayed .*wait because shard 3`:        {cluster: metadata.ClusterStatus{WaitingFor: []string{"shard 3"}}},
 		`^delayed .*refuses spans.*--retention`:  {cluster: metadata.ClusterStatus{Refusal: "full", Nodes: fullNodes}},
+		`^delayed .*stalled: assembly on node "n1" .* for 1m0s.*Check the log`: {
+			cluster: metadata.ClusterStatus{
+				SlowestStage: metadata.Stage{Name: "assembly", Node: "n1", StallDuration: time.Minute},
+			},
+		},
 		`^delayed .*overloaded and refuse some`: {
 			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{IsOverloaded: true}}}},
 		},

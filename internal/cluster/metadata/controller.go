@@ -36,6 +36,8 @@ type controller struct {
 	groups map[consensus.GroupID]observedGroup
 	// copyStalls has an entry for each sealed stream.
 	copyStalls map[model.StreamID]stallDetector
+	// completeCursor and cursor observe the fields of State with those names.
+	completeCursor, cursor stallDetector
 
 	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
 	detectsFailuresFrom time.Duration
@@ -170,6 +172,7 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.markFillingDisks(state)
 	advanceFrontier(state)
 	c.advanceCursors(state)
+	c.measureCursorStalls(state, now)
 	c.updateGroupLeaders(state)
 	c.suspendStalledNodes(state, now)
 	c.completeHandovers(state)

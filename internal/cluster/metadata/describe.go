@@ -40,7 +40,7 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 	status := &ClusterStatus{
 		Refusal: state.Refusal, DecisionLag: state.getLag(state.CompleteCursor),
 		DegradedStreamCount: countDegradedStreams(state), DegradedGroupCount: c.countDegradedGroups(state, now),
-		CutOffNodes: c.listCutOffNodes(state),
+		CutOffNodes: c.listCutOffNodes(state), SlowestStage: c.findSlowestStage(state, now),
 	}
 	obstacles := append(c.listShardObstacles(state, now), listStreamObstacles(state)...)
 	loads := state.countLoads()

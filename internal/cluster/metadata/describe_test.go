@@ -40,3 +40,44 @@ func TestClusterIsCatchingUpUntilEveryNodeIsCurrent(t *testing.T) {
 		})
 	}
 }
+
+func TestStalledStageIsNamed(t *testing.T) {
+	t.Parallel()
+	for name, stall := range map[string]func(status, before *NodeStatus){
+		"^assembly of partition": func(status, before *NodeStatus) {
+			status.Partitions, status.Shards = before.Partitions, before.Shards
+		},
+		"^reporting the decisions of partition": func(status, before *NodeStatus) {
+			for index := range status.Partitions {
+				status.Partitions[index].Reported = before.Partitions[0].Reported
+			}
+			status.Shards = before.Shards
+		},
+		"^storing representatives in shard": func(status, _ *NodeStatus) {
+			for index := range status.Shards {
+				status.Shards[index].CompleteCursor, status.Shards[index].Cursor = 0, 0
+			}
+		},
+		"^storing linked, large and incomplete traces in shard": func(status, _ *NodeStatus) {
+			for index := range status.Shards {
+				status.Shards[index].Cursor = 0
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			loop := startControlLoop(t, newTestState(t, 3))
+			loop.runSteps(60)
+			require.Zero(t, loop.controller.describeCluster(loop.state, loop.now).SlowestStage.StallDuration)
+			before := loop.state
+			loop.editHeartbeat = func(request *heartbeatRequest) bool {
+				stall(&request.Status, new(buildCurrentStatus(before, request.Process.Node)))
+				return true
+			}
+			loop.runSteps(140)
+			stage := loop.controller.describeCluster(loop.state, loop.now).SlowestStage
+			require.Regexp(t, name, stage.Name)
+			require.NotEmpty(t, stage.Node)
+			require.InDelta(t, 140, stage.StallDuration.Seconds(), 6)
+		})
+	}
+}

@@ -88,7 +88,8 @@ type ClusterStatus struct {
 	// Refusal is State.Refusal.
 	Refusal string
 	// WaitingFor names, in sentences, the failures that block decisions.
-	WaitingFor []string
+	WaitingFor   []string
+	SlowestStage Stage
 	// CutOffNodes lists the nodes that are an end of the most detours.
 	CutOffNodes []model.NodeID
 	// DegradedStreamCount and DegradedGroupCount count the streams and the Raft groups that are not known

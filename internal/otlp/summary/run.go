@@ -207,6 +207,17 @@ func (s Section) getTemplate(offset int) []byte {
 	return s.Runs[offset-run.getSharedMask()&int(binary.LittleEndian.Uint16(s.Runs[offset:])):]
 }
 
+// AppendUnsharedRun appends the run at offset to output, in a form that refers to no other run.
+func (s Section) AppendUnsharedRun(output []byte, offset int) []byte {
+	run, start := Run(s.Runs[offset:]), len(output)
+	if run.GetKind() != Spans {
+		return append(output, run[:linkSize]...)
+	}
+	output = append(output, run[:run.getTemplateOffset()]...)
+	output[start+flagsOffset] &^= sharedTemplateFlag
+	return append(output, s.getTemplate(offset)[:s.Layout.getTemplateSize(run.GetSpanCount())]...)
+}
+
 // GetService returns the service of a run of kind Spans.
 func (s Section) GetService(offset int) ServiceHash {
 	return ServiceHash(binary.LittleEndian.Uint64(s.getTemplate(offset))) & serviceHashMask

@@ -8,6 +8,9 @@ import (
 // MaxLateSamples limits the length of LateCount.SampleTraceIDs.
 const MaxLateSamples = 5
 
+// OtherServices is the LateCount.Service of the services beyond the limit that one partition counts separately.
+const OtherServices = "(other services)"
+
 // Report is what a set of partitions found for one shard in a range of time. Partitions of one
 // owner are combined, so that a flow costs one claim per node and interval.
 type Report struct {

@@ -1,0 +1,76 @@
+package assembly
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream"
+)
+
+// maxCachedNames bounds a nameCache.
+const maxCachedNames = 32 << 10
+
+// nameCache holds the names of recently late services. It is safe for concurrent use.
+type nameCache struct {
+	mutex sync.Mutex
+	names map[summary.ServiceHash]string
+}
+
+func (c *nameCache) findName(hash summary.ServiceHash) (name string, isCached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	name, isCached = c.names[hash]
+	return name, isCached
+}
+
+func (c *nameCache) addService(service summary.Service) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.names == nil || len(c.names) >= maxCachedNames {
+		c.names = map[summary.ServiceHash]string{}
+	}
+	c.names[service.Hash] = service.Name
+}
+
+// listLateCounts returns the counts of services with their names, in the order of their hashes. It reads each index at
+// most once, whatever the cache holds. A name is empty if its index has been released, which means that every shard
+// has already applied another owner's report.
+func (s *Service) listLateCounts(
+	ctx context.Context, services map[summary.ServiceHash]*lateService,
+) (counts []model.LateCount, _ error) {
+	names := map[summary.ServiceHash]string{otherServicesHash: model.OtherServices}
+	isListed := map[indexKey]bool{}
+	for _, hash := range slices.Sorted(maps.Keys(services)) {
+		s.config.Gate.YieldToRequests()
+		service := services[hash]
+		name, isKnown := names[hash]
+		if !isKnown {
+			name, isKnown = s.serviceNames.findName(hash)
+		}
+		if !isKnown && !isListed[service.index] {
+			listed, err := s.config.Indexes.ListServices(ctx, service.index.stream, service.index.epoch)
+			if err != nil && !errors.Is(err, stream.ErrReleased) {
+				return nil, err
+			}
+			for _, candidate := range listed {
+				if services[candidate.Hash] != nil {
+					names[candidate.Hash] = candidate.Name
+					s.serviceNames.addService(candidate)
+				}
+			}
+			name, isListed[service.index] = names[hash], true
+		}
+		service.count.Service = name
+		if !s.config.View.GetState().AllowsFormat(model.FormatVersion4) {
+			// A replica of version 3 would ignore the field, and diverge from the others.
+			service.count.ErrorCount = 0
+		}
+		counts = append(counts, service.count)
+	}
+	return counts, nil
+}
