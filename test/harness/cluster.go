@@ -24,6 +24,8 @@ type Options struct {
 	Window, Bucket, Lookback time.Duration
 	// Flags are passed to `flowdedup up`, and to `flowdedup serve` by AddNode.
 	Flags []string
+	// Executable, unless empty, replaces the binary of this source tree.
+	Executable string
 	// IsCPUIntensive reserves a whole core's share of the limit on concurrent clusters.
 	IsCPUIntensive bool
 }
@@ -55,7 +57,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Cleanup(func() { environment.clusterSlots.Release(slotCount) })
 
 	cluster := &Cluster{Options: options, t: t, config: localcluster.Config{
-		Executable:    GetBinary(t),
+		Executable:    cmp.Or(options.Executable, GetBinary(t)),
 		DataDirectory: t.TempDir(),
 		NodeCount:     options.NodeCount,
 		BasePort:      ReservePorts(t, maxNodeCount*localcluster.PortsPerNode),
