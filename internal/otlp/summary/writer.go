@@ -38,6 +38,7 @@ func (w *SectionWriter) finishRun(start int, template []byte) Run {
 	hash := (getWord(template, 0) + getWord(template[len(template)-labelSize:], 0)) * 0x9e3779b97f4a7c15
 	entry := &w.templates[hash>>(64-templateTableBits)]
 	if earlier := int(entry.offset); earlier > max(w.sectionStart, offset-math.MaxUint16) &&
+		earlier+int(entry.size) <= start && // Output may have been truncated since.
 		bytes.Equal(w.Output[earlier:earlier+int(entry.size)], template) {
 		w.Output[start+flagsOffset] |= sharedTemplateFlag
 		w.Output = binary.LittleEndian.AppendUint16(w.Output, uint16(offset-earlier))
