@@ -51,7 +51,8 @@ func TestLinkedTraceIsCountedAndShownWithoutItsRepresentativesFigures(t *testing
 		harness.Span{Trace: id(2), Name: "consume", Links: []model.TraceID{id(3), id(4)}},
 		harness.Span{Trace: id(3), Name: "publish"}, harness.Span{Trace: id(4), Name: "publish"},
 	))
-	require.GreaterOrEqual(t, getAPI[map[string]float64](t, cluster.Nodes[0], "/api/v1/stats")["linked_traces_stored"], 2.0)
+	stats := getAPI[map[string]float64](t, cluster.Nodes[0], "/api/v1/stats")
+	require.GreaterOrEqual(t, stats["linked_traces_stored"], 2.0)
 	var linkedCount int
 	for _, number := range []int{3, 4} {
 		if runJSONInspection[api.Explanation](t, cluster, "explain", id(number).String()).Status == api.TraceLinked {

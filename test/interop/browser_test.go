@@ -31,11 +31,28 @@ func TestWebPage(t *testing.T) {
 	runScript := func(t *testing.T, cluster *harness.Cluster, script string) {
 		runProgram(t, "browser", []string{
 			"CHROMIUM=" + chromium, "PAGE_URL=http://" + cluster.Nodes[1].API + "/", "MARKUP_NAME=" + markupName,
+			"OTLP_URL=http://" + cluster.Nodes[0].OTLPHTTP + "/v1/traces", fmt.Sprint("NODE_PID=", cluster.Nodes[1].PID),
+			fmt.Sprint("BUCKET_MILLISECONDS=", cluster.Bucket.Milliseconds()),
 		}, "node", script)
 	}
 	t.Run("demo", func(t *testing.T) {
 		t.Parallel()
 		runScript(t, harness.Start(t, harness.Options{Flags: []string{"--demo"}}), "demo.js")
+	})
+	t.Run("default bucket", func(t *testing.T) {
+		t.Parallel()
+		cluster := harness.Start(t, harness.Options{Bucket: 10 * time.Minute, Lookback: 5 * time.Minute})
+		// The script needs one bucket to stay open for up to this time.
+		const scriptDuration = 2 * time.Minute
+		if time.Since(cluster.GetBucketStart(time.Now())) > cluster.Bucket-scriptDuration {
+			cluster.WaitForNextBucket()
+		}
+		runScript(t, cluster, "default_bucket.js")
+	})
+	t.Run("late spans", func(t *testing.T) {
+		t.Parallel()
+		options := harness.Options{Window: time.Second, Bucket: 2 * time.Second, Lookback: 5 * time.Minute}
+		runScript(t, harness.Start(t, options), "late.js")
 	})
 	t.Run("token", func(t *testing.T) {
 		t.Parallel()

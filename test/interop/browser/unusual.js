@@ -1,6 +1,6 @@
 // Every view shows markup in spans as text, and the waterfall survives cycles and deep chains.
 import assert from "node:assert/strict";
-import { openTab, runOnPage, waitForView } from "./page.js";
+import { findTrace, openTab, runOnPage, submitField, waitForView } from "./page.js";
 
 const markupName = process.env.MARKUP_NAME;
 
@@ -12,21 +12,10 @@ async function checkMarkupIsText(page, heading, screenshotName) {
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), screenshotName);
 }
 
-async function submitField(page, label, text) {
-  await page.getByLabel(label, { exact: true }).fill(text);
-  await page.keyboard.press("Enter");
-}
-
-async function findTrace(page, number) {
-  const id = `f1${String(number).padStart(30, "0")}`;
-  await submitField(page, "Trace ID", ` ${id.toUpperCase()} `);
-  await waitForView(page, `Trace ${id}`, `unusual-trace-${number}`);
-}
-
 await runOnPage(async (page) => {
   await openTab(page, "Flows");
-  await page.getByRole("link", { name: "Next" }).click();
-  await page.getByText("101 to 154").waitFor();
+  await page.getByRole("button", { name: "Show more (54 left)" }).click();
+  await page.locator("tbody tr").nth(153).waitFor();
   await submitField(page, "Search", "deepest");
   await waitForView(page, "1 matching", "unusual-search");
   await page.getByLabel("Search", { exact: true }).clear();

@@ -1,27 +1,32 @@
-/** Builds the URLs of views and of the API, and reads the API. */
+/** Reads the API. */
 
-/** @import {Bucket} from "./types.js" */
-/** @typedef {Record<string, string | number | undefined>} Query */
+import { formatQuery } from "./routes.js";
 
-/** Omits the parameters that are empty or zero. @param {Query} query */
-function formatQuery(query) {
-  const entries = Object.entries(query).filter(([, value]) => value).map(([name, value]) => [name, String(value)]);
-  return entries.length > 0 ? `?${new URLSearchParams(entries)}` : "";
+/** @import {Query} from "./routes.js" */
+/** @import {Status} from "./types.js" */
+
+/** A node without a quorum needs up to 4 s for its status. */
+export const statusTimeoutSeconds = 6;
+
+let viewController = new AbortController();
+
+/** Cancels the requests of the view that is being left, which would occupy the node and the connections. */
+export function cancelViewRequests() {
+  viewController.abort();
+  viewController = new AbortController();
 }
 
-/** @param {string} view @param {Query} [query] */
-export function formatRoute(view, query = {}) {
-  return `#/${view}${formatQuery(query)}`;
-}
+/** @param {string[]} segments The path below api/. @param {Query} [query] */
+const formatURL = (segments, query = {}) => `api/${segments.map(encodeURIComponent).join("/")}${formatQuery(query)}`;
 
-/** @param {string[]} segments @param {Query} [query] */
-export function formatAPIURL(segments, query = {}) {
-  return `api/v1/${segments.map(encodeURIComponent).join("/")}${formatQuery(query)}`;
-}
+/** @param {string[]} segments The path below api/v1/. @param {Query} [query] */
+export const formatAPIURL = (segments, query) => formatURL(["v1", ...segments], query);
 
-/** @param {string[]} segments @param {Query} [query] */
-export async function fetchResponse(segments, query) {
-  const response = await fetch(formatAPIURL(segments, query));
+/** @param {string} url @param {AbortSignal} [signal] */
+export async function fetchResponse(url, signal = viewController.signal) {
+  const response = await fetch(url, { signal }).catch((cause) => {
+    throw new Error("This node does not answer.", { cause });
+  });
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
   throw new Error(body.error ?? `The API returned HTTP status ${response.status}.`);
@@ -29,32 +34,15 @@ export async function fetchResponse(segments, query) {
 
 /** @template Result @param {string[]} segments @param {Query} [query] @returns {Promise<Result>} */
 export async function fetchJSON(segments, query) {
-  return (await fetchResponse(segments, query)).json();
+  return (await fetchResponse(formatAPIURL(segments, query))).json();
 }
 
-/** Returns the retained buckets in ascending order. The list is never empty. */
-export async function fetchBuckets() {
-  return /** @type {{buckets: Bucket[]}} */ (await fetchJSON(["buckets"])).buckets;
+/** @returns {Promise<Status>} */
+export async function fetchStatus() {
+  return (await fetchResponse(formatAPIURL(["status"]), AbortSignal.timeout(statusTimeoutSeconds * 1000))).json();
 }
 
-/**
- * Returns the newest bucket with records, a sealed one if that is less than a minute older.
- * @param {Bucket[]} buckets
- */
-export function findDefaultBucket(buckets) {
-  const filled = buckets.filter((bucket) => bucket.flow_count + bucket.incomplete_count > 0);
-  const newest = filled.at(-1) ?? buckets[buckets.length - 1];
-  const sealed = filled.findLast((bucket) => bucket.state === "sealed");
-  return sealed && Date.parse(newest.start) - Date.parse(sealed.start) < 60_000 ? sealed : newest;
-}
-
-/**
- * Returns the start of the last hour, or the end of the first bucket with flows if that is later, since
- * every flow of that bucket is new.
- * @param {Bucket[]} buckets
- */
-export function findRecentStart(buckets) {
-  const last = buckets[buckets.length - 1];
-  const first = buckets.find((bucket) => bucket.flow_count > 0) ?? last;
-  return new Date(Math.max(Date.parse(first.end), Date.parse(last.start) - 3_600_000)).toISOString();
+/** Returns the services of the last 24 hours. @returns {Promise<string[]>} */
+export async function fetchServiceNames() {
+  return (await (await fetchResponse(formatURL(["services"]))).json()).data;
 }

@@ -1,49 +1,72 @@
 /** Column charts. */
 
 import { createElement, createLink, setAttributes, setStyle } from "./dom.js";
-import { formatCompact, formatCount, formatSeconds, formatTime } from "./format.js";
+import { formatCompact, formatQuantity, formatSeconds, formatTime } from "./format.js";
 
 /** @import {Bucket, Histogram} from "./types.js" */
-/** @typedef {{value: number, failedValue?: number, isDimmed?: boolean, href?: string}} ColumnData */
+/**
+ * @typedef {object} ColumnData
+ * @property {number} value
+ * @property {string} text Describes the values in the tooltip.
+ * @property {number} [failedValue] A part of value that is drawn in red.
+ * @property {number} [medianValue] A part of value that is drawn in a darker shade.
+ * @property {string} [href]
+ */
 
 /** The number of buckets in a chart over time. */
 export const chartBucketCount = 144;
 
-/** @param {(ColumnData & {label: string})[]} columns @param {string} firstLabel @param {string} lastLabel */
-function createChart(columns, firstLabel, lastLabel) {
-  const maximum = Math.max(...columns.map((column) => column.value));
-  const elements = columns.map(({ value, failedValue = 0, isDimmed, href, label }) => {
-    const failed = setStyle(createElement("div.failed"), { height: `${(100 * failedValue) / (value || 1)}%` });
-    const column = setStyle(createElement(isDimmed ? "div.column.dimmed" : "div.column", failed),
-      { height: value > 0 ? `max(2px, ${(100 * value) / maximum}%)` : "0" });
-    return setAttributes(href ? createLink(href, column) : createElement("div", column),
-      { title: `${label}: ${formatCount(value)}` });
-  });
-  const labels = [firstLabel, `maximum ${formatCompact(maximum)}`, lastLabel];
-  return createElement("div", createElement("div.chart", elements),
-    createElement("div.spread.muted.small", labels.map((label) => createElement("span", label))));
+/** @param {number} part @param {number} whole */
+const formatPercentage = (part, whole) => `${(100 * part) / (whole || 1)}%`;
+
+/** @param {ColumnData} data @param {number} maximum */
+function createColumn({ value, text, failedValue, medianValue, href }, maximum) {
+  const part = setStyle(createElement(medianValue === undefined ? "div.failed" : "div.median"),
+    { height: formatPercentage(medianValue ?? failedValue ?? 0, value) });
+  const column = setStyle(createElement("div.column", part),
+    { height: value > 0 ? `max(2px, ${formatPercentage(value, maximum)})` : "0" });
+  return setAttributes(href ? createLink(href, column) : createElement("div", column), { title: text });
 }
 
-/** Charts the last chartBucketCount of buckets. @param {Bucket[]} buckets @param {(b: Bucket) => ColumnData} getData */
-export function createBucketChart(buckets, getData) {
+/** @param {HTMLElement[]} columns @param {string[]} labels */
+const createChart = (columns, labels) => createElement("div", createElement("div.chart", columns),
+  createElement("div.spread.muted.small", labels.map((label) => createElement("span", label))));
+
+/**
+ * Charts the last chartBucketCount of buckets. Those that are not sealed are dimmed.
+ * @param {Bucket[]} buckets @param {(bucket: Bucket) => ColumnData} getData
+ */
+export function createBucketChart(buckets, getData, formatValue = formatCompact) {
   const shown = buckets.slice(-chartBucketCount);
-  const columns = shown.map((bucket) =>
-    ({ label: formatTime(bucket.start), isDimmed: bucket.state !== "sealed", ...getData(bucket) }));
-  return createChart(columns, formatTime(shown[0].start), `${formatTime(shown[shown.length - 1].end)} UTC`);
+  const values = shown.map(getData);
+  const maximum = Math.max(...values.map(({ value }) => value));
+  const columns = shown.map(({ start, state }, index) => {
+    const text = `${formatTime(start)}: ${values[index].text}${state === "sealed" ? "" : " so far"}`;
+    const column = createColumn({ ...values[index], text }, maximum);
+    column.classList.toggle("dimmed", state !== "sealed");
+    return column;
+  });
+  const last = shown[shown.length - 1];
+  const [start, end] = [shown[0].start, last.end].map((time) => `${formatTime(time).slice(5, 16)} UTC`);
+  return createChart(columns, [start, `max. ${formatValue(maximum)}`, last.state === "open" ? "now" : end]);
 }
 
-/** Returns the upper bound of the bin that starts at microseconds. @param {number} microseconds */
-const getBinEnd = (microseconds) => microseconds + Math.max(1, 2 ** Math.floor(Math.log2(microseconds) - 1));
-
-/** Charts a histogram with its empty bins. There are two bins for each power of two. @param {Histogram} histogram */
+/** Charts histogram on a logarithmic axis. @param {Histogram} histogram */
 export function createHistogramChart({ bins }) {
-  if (bins.length === 0) return createElement("p.muted", "These traces have no root span.");
-  const counts = new Map(bins.map((bin) => [Math.round(bin.from_seconds * 1e6), bin.count]));
-  const [first, end] = [bins[0].from_seconds, bins[bins.length - 1].to_seconds];
-  const columns = [];
-  for (let start = Math.round(first * 1e6); start < Math.round(end * 1e6); start = getBinEnd(start)) {
-    const label = `${formatSeconds(start / 1e6)} to ${formatSeconds(getBinEnd(start) / 1e6)}`;
-    columns.push({ label, value: counts.get(start) ?? 0 });
-  }
-  return createChart(columns, formatSeconds(first), formatSeconds(end));
+  if (bins.length === 0) return createElement("p.muted", "These traces have no root span, and so no duration.");
+  /** The added microsecond gives zero a position. @param {number} seconds */
+  const getPosition = (seconds) => Math.log(seconds + 1e-6);
+  const [first, last] = [bins[0].from_seconds, bins[bins.length - 1].to_seconds];
+  const width = getPosition(last) - getPosition(first);
+  const maximum = Math.max(...bins.map((bin) => bin.count));
+  const columns = bins.map(({ from_seconds: from, to_seconds: to, count }) => {
+    const text = `${formatSeconds(from)} to ${formatSeconds(to)}: ${formatQuantity(count, "trace")}`;
+    return setStyle(createColumn({ value: count, text }, maximum), {
+      position: "absolute", height: "100%",
+      left: formatPercentage(getPosition(from) - getPosition(first), width),
+      width: formatPercentage(getPosition(to) - getPosition(from), width),
+    });
+  });
+  const middle = Math.exp(getPosition(first) + width / 2) - 1e-6;
+  return createChart(columns, [first, middle, last].map(formatSeconds));
 }

@@ -1,8 +1,8 @@
 /** The elements that several views share. */
 
-import { formatRoute } from "./api.js";
 import { createElement, createLink, setAttributes, setStyle } from "./dom.js";
-import { formatCount, formatSeconds, formatTime, getServiceColor } from "./format.js";
+import { formatCount, formatPercentile, formatTime, getServiceColor } from "./format.js";
+import { formatRoute } from "./routes.js";
 
 /** @import {Child} from "./dom.js" */
 /** @import {Flow} from "./types.js" */
@@ -16,8 +16,13 @@ export const createCard = (title, ...children) =>
 export const createTile = (label, value, note) => createElement("div.card",
   createElement("div.muted.small", label), createElement("strong", value), createElement("div.muted.small", note));
 
-/** @param {string} colorClass @param {string} text */
-export const createBadge = (colorClass, text) => createElement(`span.badge.${colorClass}`, text);
+/** @param {string} colorClass @param {string} text @param {string} [explanation] */
+export const createBadge = (colorClass, text, explanation) =>
+  setAttributes(createElement(`span.badge.${colorClass}`, text), explanation ? { title: explanation } : {});
+
+/** @param {string} colorClass @param {(Child | Child[])[]} children */
+export const createNotice = (colorClass, ...children) =>
+  createElement(`p.notice.${colorClass}`, createElement("span", ...children));
 
 /** Limits the width of a text from a span, and isolates its direction. @param {string} text */
 export const createClippedText = (text, className = "") =>
@@ -29,12 +34,12 @@ export const createOperation = (service, name) => createElement("span.operation"
   createClippedText(service, "muted"), createClippedText(name));
 
 /** Indents element to its depth in a tree, up to 20 levels. @param {HTMLElement} element @param {number} depth */
-export const indentElement = (element, depth) => setStyle(element, { marginLeft: `${Math.min(depth, 20) * 14}px` });
+export const indentElement = (element, depth) => setStyle(element, { marginLeft: `${Math.min(depth, 20) * 12}px` });
 
 /** @param {string} id */
 export const createTraceLink = (id) => createLink(formatRoute("trace", { id }), createElement("code", id));
 
-/** @param {Flow} flow */
+/** @param {{fingerprint: string, bucket: string}} flow */
 export const formatFlowRoute = (flow) => formatRoute("flow", { fingerprint: flow.fingerprint, bucket: flow.bucket });
 
 /** @param {Flow} flow */
@@ -45,7 +50,8 @@ export const createFlowLink = (flow) =>
 export const createFlowBadges = (flow) => [
   flow.error_count > 0 && createBadge("bad", "failing"),
   flow.new && createBadge("accent", "new"),
-  !flow.complete && createBadge("warning", "incomplete"),
+  flow.external_parent && createBadge("muted", "external parent", "Its root's parent is in another system."),
+  !flow.complete && !flow.external_parent && createBadge("warning", "incomplete", "It has an orphan or several roots."),
   flow.member_count > 1 && createBadge("muted", `${formatCount(flow.member_count - 1)} linked`),
   flow.truncated && createBadge("warning", "truncated"),
 ];
@@ -68,24 +74,7 @@ export const createFlowTable = (flows, emptyText) => createTable(flows, emptyTex
   { title: "Spans", isNumber: true, render: (flow) => formatCount(flow.span_count) },
   { title: "Traces in bucket", isNumber: true, render: (flow) => formatCount(flow.occurrence_count) },
   { title: "Errors", isNumber: true, render: (flow) => formatCount(flow.error_count) },
-  { title: "p50", isNumber: true, render: (flow) => formatSeconds(flow.root_duration.p50_seconds) },
-  { title: "p99", isNumber: true, render: (flow) => formatSeconds(flow.root_duration.p99_seconds) },
+  { title: "p50", isNumber: true, render: (flow) => formatPercentile(flow.root_duration, "p50_seconds") },
+  { title: "p99", isNumber: true, render: (flow) => formatPercentile(flow.root_duration, "p99_seconds") },
   { title: "First seen (UTC)", isNumber: true, render: (flow) => formatTime(flow.first_seen) },
 ]);
-
-/**
- * Renders pageSize items at a time, with a button for the next ones.
- * @template Item @param {Item[]} items @param {number} pageSize @param {(item: Item) => HTMLElement} render
- */
-export function createIncrementalList(items, pageSize, render) {
-  const list = createElement("div");
-  const button = createElement("button");
-  const appendPage = () => {
-    list.append(...items.slice(list.childElementCount, list.childElementCount + pageSize).map(render));
-    button.textContent = `Show more (${formatCount(items.length - list.childElementCount)} left)`;
-    button.hidden = list.childElementCount === items.length;
-  };
-  button.addEventListener("click", appendPage);
-  appendPage();
-  return createElement("div", list, button);
-}

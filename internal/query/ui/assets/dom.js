@@ -33,24 +33,10 @@ export function createLink(href, ...children) {
   return setAttributes(createElement("a", children), { href });
 }
 
-/**
- * Returns a container that shows the result of render, or its error, once it is ready.
- * @param {() => Promise<HTMLElement>} render
- * @param {number} [refreshSeconds] If set, render is repeated while the container is visible.
- */
-export function renderAsynchronously(render, refreshSeconds) {
-  const container = createElement("div.loading");
-  const updateContent = async () => {
-    const content = await render().catch((error) =>
-      setAttributes(createElement("p.bad", error.message), { role: "alert" }));
-    container.classList.remove("loading");
-    if (!content.isEqualNode(container.firstChild)) container.replaceChildren(content);
-  };
-  const scheduleRefresh = () => refreshSeconds && setTimeout(async () => {
-    if (!container.isConnected) return;
-    if (!document.hidden) await updateContent();
-    scheduleRefresh();
-  }, refreshSeconds * 1000);
-  updateContent().then(scheduleRefresh);
-  return container;
+/** @param {string} text @param {() => void} handleClick */
+export function createButton(text, handleClick) {
+  const button = /** @type {HTMLButtonElement} */ (createElement("button.secondary", text));
+  button.type = "button";
+  button.addEventListener("click", handleClick);
+  return button;
 }

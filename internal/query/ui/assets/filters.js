@@ -1,8 +1,8 @@
 /** A form whose fields are the query parameters of a view. */
 
-import { formatRoute } from "./api.js";
 import { createElement, setAttributes } from "./dom.js";
 import { formatTime } from "./format.js";
+import { formatRoute, navigateTo } from "./routes.js";
 
 /** @import {Bucket} from "./types.js" */
 /**
@@ -11,16 +11,29 @@ import { formatTime } from "./format.js";
  * @property {string} label
  * @property {"number" | "datetime-local"} [type]
  * @property {[value: string, text: string][]} [options] Makes the field a menu.
+ * @property {() => Promise<string[]>} [fetchSuggestions] Is called when the field first gains the focus.
  */
 
+/** @param {HTMLElement} input @param {string} id @param {() => Promise<string[]>} fetchSuggestions */
+function createSuggestionList(input, id, fetchSuggestions) {
+  const list = setAttributes(createElement("datalist"), { id });
+  setAttributes(input, { list: id, autocomplete: "off" }).addEventListener("focus", async () => {
+    // The field works without suggestions, so their failure is not reported.
+    for (const text of await fetchSuggestions().catch(() => [])) list.append(new Option("", text));
+  }, { once: true });
+  return list;
+}
+
 /** @param {Field} field @param {string} value */
-function createControl({ name, type, options }, value) {
+function createControl({ name, type, options, fetchSuggestions }, value) {
   if (options) {
     const items = options.map(([option, text]) => new Option(text, option, false, option === value));
-    return setAttributes(createElement("select", items), { name });
+    if (value && !items.some((item) => item.selected)) items.unshift(new Option(value, value, false, true));
+    return [setAttributes(createElement("select", items), { name })];
   }
   const text = type === "datetime-local" ? value.slice(0, 19) : value;
-  return setAttributes(createElement("input"), { name, type: type ?? "text", step: "1", value: text });
+  const input = setAttributes(createElement("input"), { name, type: type ?? "text", step: "1", value: text });
+  return [input, fetchSuggestions && createSuggestionList(input, `${name}-suggestions`, fetchSuggestions)];
 }
 
 /** @param {string} view @param {Record<string, string>} query @param {Field[]} fields */
@@ -33,10 +46,10 @@ export function createFilterForm(view, query, fields) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const values = new FormData(form);
-    location.hash = formatRoute(view, Object.fromEntries(fields.map(({ name, type }) => {
-      const value = String(values.get(name));
+    navigateTo(formatRoute(view, Object.fromEntries(fields.map(({ name, type }) => {
+      const value = String(values.get(name) ?? "");
       return [name, value && type === "datetime-local" ? new Date(`${value}Z`).toISOString() : value];
-    })));
+    }))));
   });
   return form;
 }

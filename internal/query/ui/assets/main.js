@@ -1,7 +1,10 @@
-/** Shows the view that the URL's fragment names. The fragment holds all of a view's state. */
+/** Shows the view that the URL's fragment names. The fragment holds all of a view's parameters. */
 
-import { formatRoute } from "./api.js";
-import { createElement, renderAsynchronously } from "./dom.js";
+import { cancelViewRequests } from "./api.js";
+import { createElement } from "./dom.js";
+import { createHealthReport } from "./health.js";
+import { renderAsynchronously, waitUntilLoaded } from "./loading.js";
+import { formatRoute, getHistoryValue, navigateTo, setHistoryValue } from "./routes.js";
 import { renderCardinality } from "./views/cardinality.js";
 import { renderChanges } from "./views/changes.js";
 import { renderFlow } from "./views/flow.js";
@@ -21,7 +24,18 @@ const views = new Map(Object.entries({
   "#/cardinality": renderCardinality,
 }));
 
-function showView() {
+/**
+ * The scroll position at which each history entry was left. The browser would restore it before the view has loaded.
+ * @type {Map<number, number>}
+ */
+const scrollPositions = new Map();
+let entryKey = 0;
+
+async function showView() {
+  scrollPositions.set(entryKey, scrollY);
+  const key = (entryKey = getHistoryValue("key", Math.random()));
+  setHistoryValue("key", key);
+  cancelViewRequests();
   const path = location.hash.split("?")[0] || "#/";
   const query = Object.fromEntries(new URLSearchParams(location.hash.slice(path.length)));
   for (const link of document.querySelectorAll("nav a")) {
@@ -30,12 +44,22 @@ function showView() {
   const render = views.get(path) ?? renderOverview;
   document.querySelector("main")?.replaceChildren(
     renderAsynchronously(async () => createElement("div.stack", await render(query))));
+  await waitUntilLoaded();
+  if (key !== entryKey) return;
+  const position = scrollPositions.get(key);
+  if (position === undefined) document.querySelector(".selected")?.scrollIntoView({ block: "center" });
+  else if (scrollY === 0) scrollTo(0, position);
 }
 
 const searchForm = document.forms[0];
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = formatRoute("trace", { id: String(new FormData(searchForm).get("id")).trim() });
+  navigateTo(formatRoute("trace", { id: String(new FormData(searchForm).get("id")).trim() }));
 });
+for (const link of document.querySelectorAll("a")) {
+  link.addEventListener("click", () => link.hash === location.hash && navigateTo(link.hash));
+}
+history.scrollRestoration = "manual";
 addEventListener("hashchange", showView);
 showView();
+document.querySelector("aside")?.append(createHealthReport());

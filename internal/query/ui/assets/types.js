@@ -4,25 +4,29 @@
  * @typedef {{start: string, end: string, state: string, flow_count: number, incomplete_count: number,
  *   trace_count: number, span_count: number, late_span_count: number, may_have_lost_spans: boolean}} Bucket
  * @typedef {{from_seconds: number, to_seconds: number, count: number}} HistogramBin
- * @typedef {{p50_seconds: number, p99_seconds: number, bins: HistogramBin[]}} Histogram
+ * @typedef {{p50_seconds: number | null, p99_seconds: number | null, bins: HistogramBin[]}} Histogram
  * @typedef {{bucket: string, fingerprint: string, complete: boolean, trace_id: string, window_start: string,
  *   occurrence_count: number, error_count: number, root_duration: Histogram, first_seen: string, new: boolean,
- *   root_service: string, root_name: string, span_count: number, member_count: number, truncated: boolean}} Flow
- * @typedef {Flow & {trace_ids: string[], unresolved_links: string[]}} FlowRecord
+ *   root_service: string, root_name: string, span_count: number, member_count: number, truncated: boolean,
+ *   external_parent: boolean}} Flow
+ * @typedef {Flow & {trace_ids: string[], unresolved_links: string[],
+ *   further_windows?: {trace_id: string, window_start: string}[]}} FlowRecord
  * @typedef {{first_seen: string, last_seen: string, bucket_count: number, buckets: Flow[]}} FlowHistory
  * @typedef {{from: string, to: string, baseline_from: string, baseline_to: string, final: boolean,
- *   new_count: number, vanished_count: number, new: Flow[], vanished: Flow[]}} Changes
+ *   has_sealed_bucket: boolean, new_count: number, vanished_count: number, new: Flow[], vanished: Flow[]}} Changes
  * @typedef {{change: "unchanged" | "added" | "removed" | "changed", depth: number, service: string, name: string,
  *   tags: string[], previous_tags: string[]}} SpanDifference
  * @typedef {{nearest: Flow | null, spans: SpanDifference[], truncated: boolean}} Difference
- * @typedef {{window_start: string, status: string, summary: string, records: Flow[]}} TraceWindow
- * @typedef {{status: string, summary: string, windows: TraceWindow[]}} Explanation
+ * @typedef {{window_start: string, status: string, summary: string, fingerprint?: string,
+ *   records: Flow[]}} TraceWindow
+ * @typedef {{trace_id: string, status: string, summary: string, windows: TraceWindow[]}} Explanation
  * @typedef {{spans_accepted: number, spans_late: number, requests_refused: number, traces_decided: number,
- *   representatives_stored: number, decision_lag_seconds: number}} Stats
+ *   representatives_stored: number, linked_traces_stored: number, decision_lag_seconds: number}} Stats
  * @typedef {{id: string, state: string, api_address: string, zone: string, partition_count: number,
  *   replica_count: number, stream_bytes: number, store_bytes: number}} ClusterNode
- * @typedef {{health: "ok" | "degraded" | "delayed" | "unavailable", summary: string,
- *   problems: {description: string, remedy?: string}[], nodes: ClusterNode[]}} Status
+ * @typedef {{description: string, remedy?: string}} Problem
+ * @typedef {{node: string, health: "ok" | "degraded" | "delayed" | "unavailable", summary: string,
+ *   problems: Problem[], notices?: Problem[], nodes: ClusterNode[]}} Status
  * @typedef {{service: string, count: number, lateness: Histogram, max_lateness_seconds: number,
  *   window_for_p99: string, window_for_all: string, beyond_lookback: boolean, sample_trace_ids: string[]}} LateSpans
  * @typedef {{window: string, services: LateSpans[]}} LateReport
@@ -37,9 +41,10 @@
  * OTLP/JSON, which omits fields that have their default value.
  * @typedef {{key?: string, value?: AnyValue}} Attribute
  * @typedef {{arrayValue?: {values?: AnyValue[]}, kvlistValue?: {values?: Attribute[]}}} AnyValue
+ * @typedef {{traceId?: string, spanId?: string, attributes?: Attribute[]}} Link
  * @typedef {{spanId: string, parentSpanId?: string, name?: string, kind?: number, startTimeUnixNano?: string,
  *   endTimeUnixNano?: string, attributes?: Attribute[], status?: {code?: number, message?: string},
- *   events?: {name?: string, timeUnixNano?: string, attributes?: Attribute[]}[], links?: {traceId?: string}[]}} Span
+ *   events?: {name?: string, timeUnixNano?: string, attributes?: Attribute[]}[], links?: Link[]}} Span
  * @typedef {{resourceSpans: {resource?: {attributes?: Attribute[]}, scopeSpans: {spans: Span[]}[]}[]}} TracesData
  */
 

@@ -1,114 +1,115 @@
 /** The waterfall of one stored trace. */
 
-import { fetchJSON } from "./api.js";
-import { createBadge, createIncrementalList, createOperation, createTraceLink, indentElement } from "./components.js";
-import { createElement, renderAsynchronously, setStyle } from "./dom.js";
-import { formatSeconds, getServiceColor } from "./format.js";
+import { createBadge, createOperation, indentElement } from "./components.js";
+import { createButton, createElement, setAttributes, setStyle } from "./dom.js";
+import { formatCount, formatQuantity, formatSeconds, getServiceColor } from "./format.js";
+import { createIncrementalList } from "./lists.js";
+import { renderAsynchronously } from "./loading.js";
+import { getHistoryValue, setHistoryValue } from "./routes.js";
+import { createSpanDetails } from "./span_details.js";
+import { computeSelfSeconds, fetchSpanRows, listEntries } from "./spans.js";
 
-/** @import {AnyValue, Attribute, Span, TracesData} from "./types.js" */
-/** @typedef {{span: Span, resource: Attribute[], service: string, start: bigint, end: bigint, depth: number}} Row */
+/** @import {Row} from "./spans.js" */
+/** @typedef {{origin: bigint, seconds: number}} TimeAxis */
 
-const statusNames = ["UNSET", "OK", "ERROR"];
-const kindNames = ["unspecified", "internal", "server", "client", "producer", "consumer"];
+const pageSize = 500;
 
-/** @param {AnyValue} [value] @returns {string} */
-function formatValue(value = {}) {
-  if (value.arrayValue) return `[${(value.arrayValue.values ?? []).map(formatValue).join(", ")}]`;
-  if (value.kvlistValue) return `{${listEntries(value.kvlistValue.values).map((pair) => pair.join(": ")).join(", ")}}`;
-  return String(Object.values(value)[0] ?? "");
+/** Ignores the spans without a start time. @param {Row[]} rows @returns {TimeAxis} */
+function computeTimeAxis(rows) {
+  const timed = rows.filter((row) => row.start > 0n);
+  const origin = timed.reduce((earliest, { start }) => (start < earliest ? start : earliest), timed[0]?.start ?? 0n);
+  const seconds = timed.reduce((end, row) => Math.max(end, Number(row.start - origin) / 1e9 + (row.duration ?? 0)), 0);
+  return { origin, seconds };
 }
 
-/** @param {Attribute[]} [attributes] @returns {string[][]} */
-const listEntries = (attributes = []) => attributes.map(({ key = "", value }) => [key, formatValue(value)]);
-
-/** @param {bigint} nanoseconds */
-const formatNanoseconds = (nanoseconds) => formatSeconds(Number(nanoseconds) / 1e9);
-
-/** Returns the spans in order of start time. @param {TracesData} trace @returns {Row[]} */
-function listRows(trace) {
-  return trace.resourceSpans.flatMap((resourceSpans) => {
-    const resource = resourceSpans.resource?.attributes ?? [];
-    const service = formatValue(resource.find(({ key }) => key === "service.name")?.value) || "unknown_service";
-    return resourceSpans.scopeSpans.flatMap(({ spans }) => spans).map((span) => {
-      const [start, end] = [BigInt(span.startTimeUnixNano ?? 0), BigInt(span.endTimeUnixNano ?? 0)];
-      return { span, resource, service, start, end: end > start ? end : start, depth: 0 };
-    });
-  }).sort((left, right) => Number(left.start - right.start));
+/** @param {Row} row @param {TimeAxis} axis */
+function createSummary({ span, service, start, duration, isError, depth }, axis) {
+  /** @param {number} seconds */
+  const formatWidth = (seconds) => `${(100 * seconds) / (axis.seconds || 1)}%`;
+  const bar = start > 0n && setStyle(createElement("div"), {
+    marginLeft: formatWidth(Number(start - axis.origin) / 1e9),
+    width: formatWidth(duration ?? 0),
+    background: isError ? "var(--bad)" : getServiceColor(service),
+  });
+  return createElement("summary",
+    createElement("div.span-name", indentElement(createOperation(service, span.name ?? ""), depth),
+      isError && createBadge("bad", "error"),
+      span.links && createBadge("muted", formatQuantity(span.links.length, "link"))),
+    createElement("div.track", bar),
+    createElement("div.number.muted.small", duration === undefined ? "–" : formatSeconds(duration)));
 }
+
+/** @param {Row} row @param {string} text In lower case. */
+const containsText = ({ span, service }, text) =>
+  [service, span.name ?? "", span.spanId, ...listEntries(span.attributes).map((entry) => entry.join("="))]
+    .some((candidate) => candidate.toLowerCase().includes(text));
 
 /**
- * Returns every row once, after its parent, and sets the depths. A tree starts at each root, each orphan
- * and one span of each parent cycle.
- * @param {Row[]} rows
+ * Returns the controls that find spans. Each use selects the next match.
+ * @param {Row[]} rows @param {(row: Row) => void} selectRow
  */
-function sortDepthFirst(rows) {
-  /** @type {Map<string | undefined, Row[]>} */
-  const children = new Map(rows.map((row) => [row.span.spanId, []]));
-  /** @type {Row[]} */
-  const roots = [];
-  for (const row of rows) (children.get(row.span.parentSpanId) ?? roots).push(row);
-  const stack = roots.concat(rows).reverse();
-  /** @type {Set<Row>} */
-  const sorted = new Set();
-  for (let row = stack.pop(); row; row = stack.pop()) {
-    sorted.add(row);
-    for (const child of children.get(row.span.spanId)?.splice(0).reverse() ?? []) {
-      if (sorted.has(child)) continue;
-      child.depth = row.depth + 1;
-      stack.push(child);
-    }
+function createToolbar(rows, selectRow) {
+  const position = createElement("span.muted.small",
+    `${formatQuantity(rows.length, "span")}. Select one for its attributes.`);
+  let [lastKind, index] = ["", 0];
+  /** @param {string} kind @param {Row[]} matches */
+  function selectNext(kind, matches) {
+    [lastKind, index] = [kind, kind === lastKind ? (index + 1) % matches.length : 0];
+    position.textContent =
+      matches.length > 0 ? `${kind}: ${formatCount(index + 1)} of ${formatCount(matches.length)}` : "No match";
+    if (matches.length > 0) selectRow(matches[index]);
   }
-  return [...sorted];
-}
-
-/** @param {string} title @param {(string | HTMLElement)[][]} entries */
-const createEntryList = (title, entries) => entries.length > 0 && createElement("div", createElement("h3", title),
-  createElement("dl", entries.flatMap(([key, value]) => [createElement("dt", key), createElement("dd", value)])));
-
-/** @param {Row} row */
-function createSpanDetails({ span, resource, start }) {
-  return createElement("div.span-details",
-    createEntryList("Span", [
-      ["name", span.name ?? ""],
-      ["span ID", span.spanId],
-      ["kind", kindNames[span.kind ?? 0] ?? String(span.kind)],
-      ["start", new Date(Number(start / 1_000_000n)).toISOString()],
-      ["status", `${statusNames[span.status?.code ?? 0] ?? span.status?.code} ${span.status?.message ?? ""}`],
-    ]),
-    createEntryList("Attributes", listEntries(span.attributes)),
-    (span.events ?? []).map((event) => createEntryList("Event", [
-      ["name", event.name ?? ""],
-      ["after span start", formatNanoseconds(BigInt(event.timeUnixNano ?? 0) - start)],
-      ...listEntries(event.attributes),
-    ])),
-    createEntryList("Links", (span.links ?? []).map((link) => ["trace", createTraceLink(link.traceId ?? "")])),
-    createEntryList("Resource", listEntries(resource)));
-}
-
-/** @param {Row} row @param {bigint} origin @param {number} length The trace's duration in nanoseconds. */
-function createSpanRow(row, origin, length) {
-  const isError = statusNames[row.span.status?.code ?? 0] === "ERROR";
-  const bar = setStyle(createElement("div"), {
-    marginLeft: `${(100 * Number(row.start - origin)) / length}%`,
-    width: `${(100 * Number(row.end - row.start)) / length}%`,
-    background: isError ? "var(--bad)" : getServiceColor(row.service),
+  // A failure usually starts in a span without a failing child, and its ancestors only pass it on.
+  const hasFailingChild = (/** @type {Row} */ row) => Number(row.children.some((child) => child.isError));
+  const errors = rows.filter((row) => row.isError).map((row) => ({ row, order: hasFailingChild(row) }))
+    .sort((left, right) => left.order - right.order).map(({ row }) => row);
+  const listSlowest = () => rows.map((row) => ({ row, seconds: computeSelfSeconds(row) }))
+    .sort((left, right) => right.seconds - left.seconds).map(({ row }) => row);
+  const input = /** @type {HTMLInputElement} */ (setAttributes(createElement("input"),
+    { type: "search", placeholder: "Find a span", "aria-label": "Find a span" }));
+  input.addEventListener("keydown", ({ key }) => {
+    const text = input.value.trim().toLowerCase();
+    if (key === "Enter") selectNext(`“${text}”`, rows.filter((row) => containsText(row, text)));
   });
-  const element = createElement("details.span", createElement("summary",
-    createElement("div", indentElement(createOperation(row.service, row.span.name ?? ""), row.depth),
-      isError && createBadge("bad", "error"), row.span.links && createBadge("muted", "links")),
-    createElement("div.track", bar),
-    createElement("div.number.muted.small", formatNanoseconds(row.end - row.start))));
-  element.addEventListener("toggle", () => element.append(createSpanDetails(row)), { once: true });
-  return element;
+  return createElement("div.toolbar",
+    errors.length > 0 && createButton(`Next error (${formatCount(errors.length)})`, () => selectNext("Errors", errors)),
+    createButton("Next slowest span", () => selectNext("By time outside children", listSlowest())),
+    input, position);
 }
 
-/** @param {string} traceID @param {string} windowStart */
-export const createWaterfall = (traceID, windowStart) => renderAsynchronously(async () => {
-  const rows = listRows(await fetchJSON(["traces", traceID], { window_start: windowStart }));
-  const origin = rows[0].start;
-  const length = rows.reduce((longest, row) => Math.max(longest, Number(row.end - origin)), 1);
-  const ticks = [0, 0.5, 1].map((fraction) => createElement("span", formatSeconds((fraction * length) / 1e9)));
-  return createElement("div",
-    createElement("div.ruler.muted.small", "Select a span to see its attributes", createElement("div.spread", ticks)),
-    createIncrementalList(sortDepthFirst(rows), 500, (row) => createSpanRow(row, origin, length)));
+/** @param {string} traceID @param {string} windowStart @param {string} [selectedSpanID] */
+export const createWaterfall = (traceID, windowStart, selectedSpanID) => renderAsynchronously(async () => {
+  const rows = await fetchSpanRows(traceID, windowStart);
+  const axis = computeTimeAxis(rows);
+  const name = `spans ${traceID} ${windowStart}`;
+  const openIndexes = new Set(getHistoryValue(`open ${name}`, /** @type {number[]} */ ([])));
+  const list = createIncrementalList(name, [...rows.keys()], pageSize, (index) => {
+    const element = /** @type {HTMLDetailsElement} */ (createElement("details.span", createSummary(rows[index], axis)));
+    const appendDetails = () =>
+      element.childElementCount === 1 && element.append(createSpanDetails(traceID, rows[index]));
+    if ((element.open = openIndexes.has(index))) appendDetails();
+    element.addEventListener("toggle", () => {
+      appendDetails();
+      openIndexes[element.open ? "add" : "delete"](index);
+      if (element.isConnected) setHistoryValue(`open ${name}`, [...openIndexes]);
+    });
+    return element;
+  });
+  /** @param {Row} row */
+  function selectRow(row) {
+    const previous = list.element.querySelector(".selected");
+    previous?.classList.remove("selected");
+    previous?.removeAttribute("open");
+    const element = list.revealItem(rows.indexOf(row));
+    element.classList.add("selected");
+    element.setAttribute("open", "");
+    element.scrollIntoView({ block: "center" });
+  }
+  const selected = rows.find(({ span }) => span.spanId === selectedSpanID);
+  if (selected) selectRow(selected);
+  const ticks = [0, 0.5, 1].map((fraction) => createElement("span", formatSeconds(fraction * axis.seconds)));
+  return createElement("div.waterfall",
+    createElement("div.sticky", createToolbar(rows, selectRow),
+      createElement("div.ruler.muted.small", createElement("span"), createElement("div.spread", ticks))),
+    list.element);
 });

@@ -1,8 +1,10 @@
-import { fetchBuckets, fetchJSON, findDefaultBucket, formatRoute } from "../api.js";
+import { fetchJSON } from "../api.js";
+import { createBucketFrame } from "../bucket_view.js";
 import { createCard, createClippedText, createOperation, createTable } from "../components.js";
 import { createElement, createLink } from "../dom.js";
-import { createBucketField, createFilterForm } from "../filters.js";
 import { formatCount } from "../format.js";
+import { renderAsynchronously } from "../loading.js";
+import { formatRoute } from "../routes.js";
 
 /** @import {Column} from "../components.js" */
 /** @import {Cardinality, CardinalityReport, NameRule} from "../types.js" */
@@ -25,18 +27,14 @@ function formatRuleCommand(rule) {
     .replace(/\p{C}/gu, (character) => `\\x{${character.codePointAt(0)?.toString(16)}}`);
 }
 
-/** @param {Record<string, string>} query */
-export async function renderCardinality(query) {
-  const buckets = await fetchBuckets();
-  const { bucket = findDefaultBucket(buckets).start } = query;
+/** @param {string} bucket */
+async function renderReport(bucket) {
   /** @type {CardinalityReport} */
   const report = await fetchJSON(["buckets", bucket, "cardinality"], { limit: 15 });
   /** @param {string} name @param {string} value */
   const createFilterLink = (name, value) =>
     createLink(formatRoute("flows", { bucket, [name]: value }), createClippedText(value));
-  return [
-    createElement("h1", "Cardinality"),
-    createFilterForm("cardinality", { bucket }, [createBucketField(buckets)]),
+  return createElement("div.stack",
     createElement("p.muted",
       `${report.sampled ? "A sample of " : ""}${formatCount(report.flow_count)} complete flows. `,
       "Excess flows would disappear if a row's values did not distinguish flows."),
@@ -48,6 +46,11 @@ export async function renderCardinality(query) {
     createCard("Span names by service", createTable(report.services, "None.",
       [{ title: "Service", render: ({ service }) => createFilterLink("service", service) }, ...countColumns])),
     createCard("Tag keys", createTable(report.tag_keys, "None.",
-      [{ title: "Key", render: ({ key }) => createFilterLink("tag", key) }, ...countColumns])),
-  ];
+      [{ title: "Key", render: ({ key }) => createFilterLink("tag", key) }, ...countColumns])));
+}
+
+/** @param {Record<string, string>} query */
+export async function renderCardinality(query) {
+  const { elements, getBucket } = await createBucketFrame("cardinality", "Cardinality", query, []);
+  return [...elements, renderAsynchronously(async () => renderReport((await getBucket()).start))];
 }

@@ -1,17 +1,19 @@
-import { fetchBuckets, fetchResponse, findDefaultBucket, formatRoute } from "../api.js";
-import { createCard, createFlowTable } from "../components.js";
-import { createElement, createLink } from "../dom.js";
-import { createBucketField, createFilterForm } from "../filters.js";
+import { fetchResponse, formatAPIURL } from "../api.js";
+import { createBucketFrame } from "../bucket_view.js";
+import { createCard, createFlowTable, createNotice } from "../components.js";
+import { createElement } from "../dom.js";
 import { formatCount } from "../format.js";
+import { renderGrowingList } from "../lists.js";
+import { completeServiceName, serviceField } from "../service_filter.js";
 
 /** @import {Field} from "../filters.js" */
 
-const pageSize = 100;
+const firstRowCount = 100;
 
 /** @type {Field[]} */
 const filterFields = [
   { name: "search", label: "Search" },
-  { name: "service", label: "Service" },
+  serviceField,
   { name: "operation", label: "Operation" },
   { name: "tag", label: "Tag key=value" },
   { name: "max_count", label: "Max. traces", type: "number" },
@@ -25,31 +27,24 @@ const filterFields = [
   },
 ];
 
-/**
- * The server filters and sorts, so the document never has more than pageSize rows.
- * @param {Record<string, string>} query
- */
+/** @param {Record<string, string>} query */
 export async function renderFlows(query) {
-  const buckets = await fetchBuckets();
-  const { bucket = findDefaultBucket(buckets).start, ...filters } = query;
-  const response = await fetchResponse(["buckets", bucket, "flows"],
-    { sort: "count", ...filters, limit: pageSize, summary: "true" });
-  const flows = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
-  const matchCount = Number(response.headers.get("Flowdedup-Match-Count"));
-  const offset = Number(query.offset ?? 0);
-  /** @param {number} target @param {string} text */
-  const createPageLink = (target, text) => createElement("span", target >= 0 && target < matchCount &&
-    createLink(formatRoute("flows", { ...query, bucket, offset: target }), text));
-  return [
-    createElement("h1", "Flows"),
-    createFilterForm("flows", { ...query, bucket }, [createBucketField(buckets), ...filterFields]),
-    buckets.find(({ start }) => start === bucket)?.may_have_lost_spans &&
-      createElement("p.warning", "This bucket may lack spans of nodes that were declared lost."),
-    createCard(`${formatCount(matchCount)} matching`,
-      createFlowTable(flows, "No flow of this bucket matches."),
-      matchCount > pageSize && createElement("div.spread",
-        createPageLink(offset - pageSize, "Previous"),
-        createElement("span.muted", `${formatCount(offset + 1)} to ${formatCount(offset + flows.length)}`),
-        createPageLink(offset + pageSize, "Next"))),
-  ];
+  const { elements, getBucket } = await createBucketFrame("flows", "Flows", query, filterFields);
+  const filters = Object.fromEntries(Object.entries(query).filter(([name]) => name !== "bucket" && name !== "offset"));
+  return [...elements, renderGrowingList("flows", firstRowCount, async (limit, createMoreButton) => {
+    const bucket = await getBucket();
+    const response = await fetchResponse(
+      formatAPIURL(["buckets", bucket.start, "flows"], { sort: "count", ...filters, limit, summary: "true" }));
+    const flows = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
+    const matchCount = Number(response.headers.get("Flowdedup-Match-Count"));
+    return createElement("div.stack",
+      bucket.may_have_lost_spans &&
+        createNotice("warning", "This bucket may lack spans of nodes that were declared lost."),
+      matchCount === 0 && await completeServiceName("flows", query),
+      createCard(`${formatCount(matchCount)} matching`,
+        bucket.state && bucket.state !== "sealed" &&
+          createElement("p.muted", "This bucket is not sealed, so its flows, counts and order still change."),
+        createFlowTable(flows, "No flow of this bucket matches."),
+        createMoreButton(matchCount - flows.length)));
+  })];
 }

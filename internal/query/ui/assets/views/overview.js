@@ -1,61 +1,78 @@
-import { fetchBuckets, fetchJSON, findRecentStart, formatRoute } from "../api.js";
+import { fetchJSON, fetchStatus } from "../api.js";
+import { fetchBuckets, findDefaultBucket, findRecentStart } from "../buckets.js";
 import { createBucketChart } from "../charts.js";
 import { createBadge, createCard, createFlowTable, createTable, createTile } from "../components.js";
-import { createElement, createLink, renderAsynchronously } from "../dom.js";
-import { formatBytes, formatCompact, formatCount, formatSeconds, formatTime } from "../format.js";
+import { createElement, createLink } from "../dom.js";
+import { formatBytes, formatCompact, formatCount, formatQuantity, formatSeconds, formatTime } from "../format.js";
+import { renderAsynchronously } from "../loading.js";
+import { formatRoute } from "../routes.js";
 
-/** @import {Bucket, Changes, Stats, Status} from "../types.js" */
+/** @import {Changes, Stats} from "../types.js" */
+/** @typedef {{seconds: number, spanCount: number}} RateSample */
 
-const refreshSeconds = 5;
+const refreshSeconds = 3;
+/** The list of new flows needs a scan of every shard. */
+const changesRefreshSeconds = 10;
+/** The span rate is averaged over at least this time, which is two batch delays of an SDK. */
+const rateIntervalSeconds = 10;
 
-/** @param {Bucket} bucket */
-const getSpanRate = (bucket) => (1000 * bucket.span_count) / (Date.parse(bucket.end) - Date.parse(bucket.start));
-
-async function renderHealth() {
-  /** @type {Status} */
-  const status = await fetchJSON(["status"]);
-  const colorClass = { ok: "good", degraded: "warning", delayed: "bad", unavailable: "bad" }[status.health];
-  return createElement("div",
-    createElement("p", createBadge(colorClass, status.health.toUpperCase()), " ", status.summary),
-    status.problems.map(({ description, remedy }) =>
-      createElement("p", description, " ", createElement("span.muted", remedy))));
+/** Adds stats to samples, and shows the rate at which they grow. @param {RateSample[]} samples @param {Stats} stats */
+function createRateTile(samples, stats) {
+  const newest = { seconds: performance.now() / 1000, spanCount: stats.spans_accepted };
+  samples.push(newest);
+  while (samples.length > 2 && newest.seconds - samples[1].seconds >= rateIntervalSeconds) samples.shift();
+  if (samples.length === 1) return createTile("Spans per second", "…", "measuring");
+  const seconds = newest.seconds - samples[0].seconds;
+  return createTile("Spans per second", formatCompact(Math.max(newest.spanCount - samples[0].spanCount, 0) / seconds),
+    `in the last ${formatSeconds(Math.round(seconds))}; ${formatCompact(stats.spans_accepted)} in total`);
 }
 
-async function renderTraffic() {
-  /** @type {[Stats, Bucket[]]} */
-  const [stats, buckets] = await Promise.all([fetchJSON(["stats"]), fetchBuckets()]);
-  const sealed = buckets.findLast((bucket) => bucket.state === "sealed");
-  const { traces_decided: traceCount, representatives_stored: storedCount } = stats;
-  /** @param {Bucket} bucket */
-  const getFlowColumn = (bucket) =>
-    ({ value: bucket.flow_count, href: formatRoute("flows", { bucket: bucket.start }) });
+/**
+ * A trace in several groups is counted in each, so the result is a lower bound if there are links.
+ * @param {Stats} stats
+ */
+function createReductionTile({ traces_decided: traceCount, representatives_stored, linked_traces_stored }) {
+  const storedCount = representatives_stored + linked_traces_stored;
+  const ratio = `${linked_traces_stored > 0 ? "≥ " : ""}${formatCompact(Math.max(traceCount / storedCount, 1))}×`;
+  return createTile("Reduction", storedCount > 0 ? ratio : "–", `${formatCompact(traceCount)} traces; stored: ` +
+    `${formatCompact(representatives_stored)} representatives, ${formatCompact(linked_traces_stored)} linked`);
+}
+
+/** @param {RateSample[]} samples */
+async function renderTraffic(samples) {
+  const buckets = await fetchBuckets();
+  /** @type {Stats} */
+  const stats = await fetchJSON(["stats"]);
+  const recent = buckets.findLast((bucket) => bucket.state === "sealed") ?? findDefaultBucket(buckets);
   return createElement("div.stack",
     createElement("div.tiles",
-      createTile("Spans per second", sealed ? formatCompact(getSpanRate(sealed)) : "–",
-        `${formatCompact(stats.spans_accepted)} accepted in total`),
-      createTile("Reduction", storedCount > 0 ? `${formatCompact(traceCount / storedCount)}×` : "–",
-        `${formatCompact(traceCount)} traces, ${formatCompact(storedCount)} representatives`),
-      createTile("Flows", sealed ? formatCount(sealed.flow_count) : "–", "in the newest sealed bucket"),
+      createRateTile(samples, stats),
+      createReductionTile(stats),
+      createTile("Flows", formatCount(recent.flow_count),
+        `in the ${recent.state} bucket of ${formatTime(recent.start).slice(11)}`),
       createTile("Decision lag", formatSeconds(stats.decision_lag_seconds),
-        `${formatCompact(stats.requests_refused)} requests refused`),
-      createTile("Late spans", formatCompact(stats.spans_late), "arrived after their window")),
+        `${formatCompact(stats.requests_refused)} requests refused in total`),
+      createTile("Late spans", formatCompact(stats.spans_late), "in total, after their window")),
     createElement("div.columns",
-      createCard("Spans per second", createBucketChart(buckets, (bucket) => ({ value: getSpanRate(bucket) }))),
-      createCard("Flows per bucket", createBucketChart(buckets, getFlowColumn))));
+      createCard("Spans per bucket", createBucketChart(buckets,
+        (bucket) => ({ value: bucket.span_count, text: formatQuantity(bucket.span_count, "span") }))),
+      createCard("Flows per bucket", createBucketChart(buckets, ({ start, flow_count: count }) =>
+        ({ value: count, text: formatQuantity(count, "flow"), href: formatRoute("flows", { bucket: start }) })))));
 }
 
 async function renderNewFlows() {
   /** @type {Changes} */
   const changes = await fetchJSON(["changes"], { from: findRecentStart(await fetchBuckets()), limit: 6 });
-  return createElement("div",
-    createFlowTable(changes.new, `No new flow since ${formatTime(changes.from)} UTC.`),
+  return createCard(`New flows since ${formatTime(changes.from)} UTC`,
+    changes.new_count > 0 && changes.baseline_from === changes.baseline_to &&
+      createElement("p.muted", "This is the cluster's first bucket, so every flow is new."),
+    createFlowTable(changes.new, "None."),
     changes.new_count > changes.new.length &&
       createLink(formatRoute("changes"), `All ${formatCount(changes.new_count)} new flows`));
 }
 
 async function renderNodes() {
-  /** @type {Status} */
-  const status = await fetchJSON(["status"]);
+  const status = await fetchStatus();
   return createTable(status.nodes, "This node has not joined a cluster.", [
     { title: "Node", render: (node) => node.id },
     { title: "State", render: (node) => createBadge(node.state === "up" ? "good" : "warning", node.state) },
@@ -68,12 +85,13 @@ async function renderNodes() {
   ]);
 }
 
-/** Each section loads by itself, so that health and nodes appear even without a quorum. */
+/** Each section loads by itself, so that the nodes appear even without a quorum. */
 export async function renderOverview() {
+  /** @type {RateSample[]} */
+  const samples = [];
   return [
-    renderAsynchronously(renderHealth, refreshSeconds),
-    renderAsynchronously(renderTraffic, refreshSeconds),
-    createCard("New flows in the last hour", renderAsynchronously(renderNewFlows, refreshSeconds)),
+    renderAsynchronously(() => renderTraffic(samples), refreshSeconds),
+    renderAsynchronously(renderNewFlows, changesRefreshSeconds),
     createCard("Nodes", renderAsynchronously(renderNodes, refreshSeconds)),
   ];
 }

@@ -1,34 +1,78 @@
 import { fetchJSON, formatAPIURL } from "../api.js";
-import { createBadge, createCard, createFlowTable } from "../components.js";
+import {
+  createBadge, createCard, createFlowLink, createFlowTable, createTable, createTraceLink,
+} from "../components.js";
 import { createElement, createLink } from "../dom.js";
-import { formatTime } from "../format.js";
+import { formatCount, formatTime } from "../format.js";
+import { createLinkedTraceCard } from "../links.js";
+import { refreshPeriodically, renderAsynchronously } from "../loading.js";
+import { formatRoute } from "../routes.js";
 import { createWaterfall } from "../waterfall.js";
 
-/** @import {Explanation, TraceWindow} from "../types.js" */
+/** @import {Explanation, Flow, FlowRecord, TraceWindow} from "../types.js" */
+
+const refreshSeconds = 2;
+
+/** @param {string} id @returns {Promise<Explanation>} */
+const fetchExplanation = (id) => fetchJSON(["traces", id, "explanation"]);
 
 /** @param {{status: string, summary: string}} outcome */
 const createOutcome = ({ status, summary }) => createElement("p", createBadge("accent", status), " ", summary);
 
-/** @param {string} id @param {TraceWindow} traceWindow */
-function createWindowCards(id, traceWindow) {
-  const { window_start: start, status, records } = traceWindow;
-  return [
-    createCard(`Window opened at ${formatTime(start)} UTC`, createOutcome(traceWindow), createFlowTable(records, "")),
-    (status === "representative" || status === "linked") && createCard("Stored spans",
+/** Omits the counts and durations of records, which describe other flows. @param {Flow[]} records */
+const createGroupTable = (records) => records.length > 0 && createElement("div",
+  createElement("h3", "It is a linked trace in the groups of these representatives"),
+  createTable(records, "", [
+    { title: "Representative", render: (record) => createTraceLink(record.trace_id) },
+    { title: "Representative's flow", render: createFlowLink },
+    { title: "Bucket (UTC)", isNumber: true, render: (record) => formatTime(record.bucket) },
+    { title: "Group size", isNumber: true, render: (record) => formatCount(record.member_count) },
+  ]));
+
+/** @param {string} id @param {string} windowStart @param {Flow} group */
+const createMemberCard = (id, windowStart, group) => group.member_count > 1 && renderAsynchronously(async () => {
+  /** @type {FlowRecord} */
+  const record = await fetchJSON(["buckets", group.bucket, "flows", group.fingerprint]);
+  return createLinkedTraceCard(record, id, windowStart);
+});
+
+/** @param {string} id @param {TraceWindow} traceWindow @param {string} [spanID] */
+function createWindowSection(id, traceWindow, spanID) {
+  const { window_start: start, status, fingerprint, records } = traceWindow;
+  const ownRecords = records.slice(0, status === "linked" ? 0 : 1);
+  const isStored = status === "representative" || status === "linked";
+  const section = createElement("div.stack",
+    createCard(`Window opened at ${formatTime(start)} UTC`, createOutcome(traceWindow),
+      ownRecords.length > 0 &&
+        [createElement("h3", "Its flow, over all traces of the bucket"), createFlowTable(ownRecords, "")],
+      status === "linked" && fingerprint && createElement("p", "Its own flow is ",
+        createLink(formatRoute("flow", { fingerprint }), createElement("code", fingerprint))),
+      createGroupTable(records.slice(ownRecords.length))),
+    isStored && createCard("Stored spans",
       createElement("p", createLink(formatAPIURL(["traces", id], { window_start: start }), "OTLP/JSON")),
-      createWaterfall(id, start)),
+      createWaterfall(id, start, spanID)),
+    isStored && createMemberCard(id, start, records[0]),
     status === "repeat" &&
-      createCard("The flow's representative", createWaterfall(records[0].trace_id, records[0].window_start)),
-  ];
+      createCard("The flow's representative", createWaterfall(records[0].trace_id, records[0].window_start)));
+  if (status === "open" || status === "pending") {
+    refreshPeriodically(section, refreshSeconds, async () => {
+      const explanation = await fetchExplanation(id).catch(() => null); // The health report shows a failure.
+      const current = explanation?.windows.find((candidate) => candidate.window_start === start);
+      if (current && current.status !== status) section.replaceWith(createWindowSection(id, current, spanID));
+    });
+  }
+  return section;
 }
 
 /** @param {Record<string, string>} query */
-export async function renderTrace({ id }) {
-  /** @type {Explanation} */
-  const explanation = await fetchJSON(["traces", id, "explanation"]);
+export async function renderTrace(query) {
+  const explanation = await fetchExplanation(query.id);
+  const id = explanation.trace_id;
   return [
     createElement("h1", `Trace ${id}`),
+    query.from_id && createElement("p", createLink(formatRoute("trace", { id: query.from_id, span: query.from_span }),
+      "← The span that links here, in trace ", createElement("code", query.from_id))),
     explanation.windows.length === 0 && createCard("Not found", createOutcome(explanation)),
-    ...explanation.windows.flatMap((traceWindow) => createWindowCards(id, traceWindow)),
+    ...explanation.windows.map((traceWindow) => createWindowSection(id, traceWindow, query.span)),
   ];
 }

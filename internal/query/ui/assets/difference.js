@@ -1,0 +1,69 @@
+/** The spans in which a flow differs from the nearest known flow. */
+
+import { fetchJSON } from "./api.js";
+import { createBadge, createFlowLink, createNotice, createOperation, indentElement } from "./components.js";
+import { createElement, setAttributes } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { createIncrementalList } from "./lists.js";
+import { getHistoryValue, setHistoryValue } from "./routes.js";
+
+/** @import {Difference, SpanDifference} from "./types.js" */
+
+/** A difference with more spans starts with only its changes. */
+const maxUnfilteredSpanCount = 40;
+
+/** @param {SpanDifference} span */
+function createDifferenceRow({ change, depth, service, name, tags, previous_tags: previousTags }) {
+  const colorClass = { unchanged: "", added: "good", removed: "bad", changed: "warning" }[change];
+  const addedTags = ["added", "changed"].includes(change) ? tags.filter((tag) => !previousTags.includes(tag)) : [];
+  return createElement(`div.difference.${colorClass}`,
+    createElement("b", colorClass && change),
+    indentElement(createElement("div", createOperation(service, name),
+      addedTags.map((tag) => createBadge(colorClass, tag)),
+      previousTags.filter((tag) => !tags.includes(tag)).map((tag) => createElement("del.badge.muted", tag)),
+      !colorClass && tags.includes("otel.status_code=ERROR") && createBadge("bad", "fails in both flows")), depth));
+}
+
+/** Returns the changed spans and their ancestors. @param {SpanDifference[]} spans In depth-first order. */
+function listChangesWithAncestors(spans) {
+  let keptDepth = 0;
+  return spans.toReversed().filter(({ change, depth }) => {
+    const isKept = change !== "unchanged" || depth < keptDepth;
+    if (isKept) keptDepth = depth;
+    return isKept;
+  }).reverse();
+}
+
+/** @param {SpanDifference[]} spans */
+function createSpanList(spans) {
+  const checkbox = /** @type {HTMLInputElement} */ (setAttributes(createElement("input"), { type: "checkbox" }));
+  const container = createElement("div");
+  function showSpans() {
+    const shown = checkbox.checked ? listChangesWithAncestors(spans) : spans;
+    const list = createIncrementalList(`difference ${checkbox.checked}`, shown, 500, createDifferenceRow);
+    container.replaceChildren(list.element);
+  }
+  checkbox.checked = getHistoryValue("changes only", spans.length > maxUnfilteredSpanCount);
+  checkbox.addEventListener("change", () => {
+    setHistoryValue("changes only", checkbox.checked);
+    showSpans();
+  });
+  showSpans();
+  return [createElement("label.toolbar", checkbox, "Changes only", createElement("span.muted.small",
+    `with their ancestors, of ${formatQuantity(spans.length, "span")}`)), container];
+}
+
+/** @param {string} fingerprint */
+export async function renderDifference(fingerprint) {
+  /** @type {Difference} */
+  const { nearest, spans, truncated } = await fetchJSON(["flows", fingerprint, "difference"]);
+  if (!nearest) return createElement("p.muted", "No known flow has an operation in common with this one.");
+  const counts = ["changed", "added", "removed"].map((change) =>
+    `${formatCount(spans.filter((span) => span.change === change).length)} ${change}`);
+  return createElement("div",
+    createElement("p", `Spans: ${counts.join(", ")}, compared with `, createFlowLink(nearest),
+      truncated && createBadge("warning", "only the upper levels are compared")),
+    nearest.error_count > 0 &&
+      createNotice("warning", "That flow has errors too, so an unchanged span may be one that fails."),
+    createSpanList(spans));
+}

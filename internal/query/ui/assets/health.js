@@ -1,0 +1,35 @@
+/** The cluster's health, which is shown above every view. */
+
+import { fetchStatus, statusTimeoutSeconds } from "./api.js";
+import { createBadge } from "./components.js";
+import { createElement } from "./dom.js";
+import { renderAsynchronously } from "./loading.js";
+
+/** @import {Status} from "./types.js" */
+
+const refreshSeconds = 3;
+
+/** @type {string[]} The API addresses of the other nodes in the last status. */
+let otherAddresses = [];
+
+/** @param {Status} status */
+function describeStatus(status) {
+  otherAddresses = status.nodes.filter(({ id }) => id !== status.node).map((node) => node.api_address);
+  const colorClass = { ok: "good", degraded: "warning", delayed: "bad", unavailable: "bad" }[status.health];
+  return createElement("div",
+    createElement("p", createBadge(colorClass, status.health.toUpperCase()), " ", status.summary),
+    status.problems.concat(status.notices ?? []).map(({ description, remedy }) =>
+      createElement("p", description, " ", createElement("span.muted", remedy))));
+}
+
+/** @param {Error} error */
+function describeFailure(error) {
+  const isTimeout = error.cause instanceof DOMException && error.cause.name === "TimeoutError";
+  return createElement("p.unknown-health", createBadge("bad", "UNKNOWN"), " ",
+    isTimeout ? `This node has not answered for ${statusTimeoutSeconds} s.` : error.message,
+    " What the page shows may be out of date.",
+    otherAddresses.length > 0 && ` Other nodes serve it too: ${otherAddresses.slice(0, 3).join(", ")}.`);
+}
+
+export const createHealthReport = () =>
+  renderAsynchronously(() => fetchStatus().then(describeStatus, describeFailure), refreshSeconds);

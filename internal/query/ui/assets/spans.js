@@ -1,0 +1,130 @@
+/** Reads a stored trace, and arranges its spans as a tree. */
+
+import { fetchJSON } from "./api.js";
+
+/** @import {AnyValue, Attribute, Span, TracesData} from "./types.js" */
+/**
+ * @typedef {object} Row
+ * @property {Span} span
+ * @property {Attribute[]} resource
+ * @property {string} service
+ * @property {bigint} start In Unix nanoseconds, or zero if the span has no start time.
+ * @property {number | undefined} duration In seconds. Undefined if a time is absent or the end precedes the start.
+ * @property {boolean} isError
+ * @property {number} depth
+ * @property {Row[]} children In order of start time.
+ */
+
+export const statusNames = ["UNSET", "OK", "ERROR"];
+export const kindNames = ["unspecified", "internal", "server", "client", "producer", "consumer"];
+
+/** The order of the spans that share an ID: the caller's half precedes the callee's. */
+const [callerRank, otherRank, calleeRank] = [0, 1, 2];
+
+/** @param {Row} row */
+function getRank({ span }) {
+  const kind = kindNames[span.kind ?? 0];
+  if (kind === "client" || kind === "producer") return callerRank;
+  return kind === "server" || kind === "consumer" ? calleeRank : otherRank;
+}
+
+/** @param {AnyValue} [value] @returns {string} */
+function formatValue(value = {}) {
+  if (value.arrayValue) return `[${(value.arrayValue.values ?? []).map(formatValue).join(", ")}]`;
+  if (value.kvlistValue) return `{${listEntries(value.kvlistValue.values).map((pair) => pair.join(": ")).join(", ")}}`;
+  return String(Object.values(value)[0] ?? "");
+}
+
+/** @param {Attribute[]} [attributes] @returns {string[][]} */
+export const listEntries = (attributes = []) => attributes.map(({ key = "", value }) => [key, formatValue(value)]);
+
+/** Returns the spans in order of start time. @param {TracesData} trace @returns {Row[]} */
+function listRows(trace) {
+  return trace.resourceSpans.flatMap((resourceSpans) => {
+    const resource = resourceSpans.resource?.attributes ?? [];
+    const service = formatValue(resource.find(({ key }) => key === "service.name")?.value) || "unknown_service";
+    return resourceSpans.scopeSpans.flatMap(({ spans }) => spans).map((span) => {
+      const [start, end] = [BigInt(span.startTimeUnixNano ?? 0), BigInt(span.endTimeUnixNano ?? 0)];
+      const duration = start > 0n && end >= start ? Number(end - start) / 1e9 : undefined;
+      const isError = statusNames[span.status?.code ?? 0] === "ERROR";
+      return { span, resource, service, start, duration, isError, depth: 0, children: [] };
+    });
+  }).sort((left, right) => Number(left.start - right.start));
+}
+
+/**
+ * Chooses the parent of child among spans that share an ID, by the rule of internal/query/shape/parents.go.
+ * @param {Row} child
+ * @param {Row[]} sharing In order of rank, service and start.
+ * @param {Map<string, Row[]>} byRankAndService
+ */
+function chooseSharedParent(child, sharing, byRankAndService) {
+  const ranks = getRank(child) === calleeRank ? [calleeRank, otherRank] : [calleeRank, otherRank, callerRank];
+  const candidates = ranks.map((rank) => byRankAndService.get(`${rank}${child.service}`)).find(Boolean);
+  if (!candidates) return sharing[sharing.length - 1];
+  let [low, high] = [0, candidates.length - 1];
+  while (low < high) {
+    const middle = (low + high + 1) >> 1;
+    if (candidates[middle].start <= child.start) low = middle;
+    else high = middle - 1;
+  }
+  return candidates[low];
+}
+
+/** Fills the children of rows, and returns those without a parent. @param {Row[]} rows In order of start time. */
+function linkChildren(rows) {
+  const byID = Map.groupBy(rows, (row) => /** @type {string | undefined} */ (row.span.spanId));
+  /** @type {Map<Row[], Map<string, Row[]>>} */
+  const sharedIndexes = new Map();
+  for (const sharing of byID.values()) {
+    if (sharing.length === 1) continue;
+    sharing.sort((left, right) =>
+      getRank(left) - getRank(right) || Number(left.service > right.service) - Number(left.service < right.service));
+    sharedIndexes.set(sharing, Map.groupBy(sharing, (row) => `${getRank(row)}${row.service}`));
+  }
+  /** @param {Row} row */
+  function findParent(row) {
+    const head = byID.get(row.span.spanId)?.[0] ?? row;
+    if (getRank(row) > getRank(head)) return head;
+    const sharing = byID.get(row.span.parentSpanId);
+    const index = sharing && sharedIndexes.get(sharing);
+    return index ? chooseSharedParent(row, sharing, index) : sharing?.[0];
+  }
+  /** @type {Row[]} */
+  const roots = [];
+  for (const row of rows) (findParent(row)?.children ?? roots).push(row);
+  return roots;
+}
+
+/**
+ * Returns every span once, after its parent. A tree starts at each root, each orphan and one span of each parent cycle.
+ * @param {string} traceID @param {string} [windowStart] The default is the earliest stored window.
+ */
+export async function fetchSpanRows(traceID, windowStart) {
+  const rows = listRows(await fetchJSON(["traces", traceID], { window_start: windowStart }));
+  const stack = linkChildren(rows).concat(rows).reverse();
+  /** @type {Set<Row>} */
+  const sorted = new Set();
+  for (let row = stack.pop(); row; row = stack.pop()) {
+    if (sorted.has(row)) continue;
+    sorted.add(row);
+    row.children = row.children.filter((child) => !sorted.has(child));
+    for (const child of row.children.toReversed()) {
+      child.depth = row.depth + 1;
+      stack.push(child);
+    }
+  }
+  return [...sorted];
+}
+
+/** Returns the seconds of row during which none of its children runs. @param {Row} row */
+export function computeSelfSeconds({ start, duration = 0, children }) {
+  let [coveredSeconds, coveredUntil] = [0, 0];
+  for (const child of children) {
+    const offset = Number(child.start - start) / 1e9;
+    const end = Math.min(offset + (child.duration ?? 0), duration);
+    coveredSeconds += Math.max(end - Math.max(offset, coveredUntil), 0);
+    coveredUntil = Math.max(coveredUntil, end);
+  }
+  return duration - coveredSeconds;
+}

@@ -1,0 +1,31 @@
+// The view of late spans opens on the range of `flowdedup late`, says so, and lists every service.
+import assert from "node:assert/strict";
+import { setTimeout } from "node:timers/promises";
+import { fetchAPI, listNumbers, sendSpans, waitUntilSealed } from "./cluster.js";
+import { openTab, runOnPage, submitField, waitForView } from "./page.js";
+
+await waitUntilSealed(await sendSpans([{ trace: 1 }]));
+let arrival = await sendSpans([
+  ...listNumbers(20, 100).map((id) => ({ trace: 1, id, service: "earliest" })),
+  ...listNumbers(70, 200).map((id) => ({ trace: 1, id, service: `worker-${id}` })),
+]);
+for (const id of listNumbers(7, 2)) {
+  await setTimeout(Number(process.env.BUCKET_MILLISECONDS));
+  arrival = await sendSpans([{ trace: 1, id, service: "recent" }]);
+}
+await waitUntilSealed(arrival);
+
+await runOnPage(async (page) => {
+  await openTab(page, "Late spans");
+  await waitForView(page, "Services that miss", "late");
+  const [expected] = (await fetchAPI("late")).services;
+  const rows = page.locator("tbody tr");
+  assert.equal(expected.service, "earliest");
+  assert.match(await rows.first().textContent(), new RegExp(`^earliest.*${expected.window_for_all}$`));
+  await page.getByText("In all retained buckets.").waitFor();
+
+  await page.getByRole("button", { name: "Show more (22 left)" }).click();
+  await rows.nth(71).waitFor();
+  await submitField(page, "Service", "WORKER-21");
+  await waitForView(page, "window: 10");
+});
