@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -130,9 +132,18 @@ func (c *Cluster) startUp() {
 	}
 }
 
+var raceReportPattern = regexp.MustCompile(`(?s)WARNING: DATA RACE.*?={18}`)
+
 func (c *Cluster) cleanUp() {
+	logFiles, _ := filepath.Glob(filepath.Join(c.config.DataDirectory, "*.log"))
+	for _, logFile := range logFiles {
+		// Nodes have the race detector if GOFLAGS has -race.
+		log, _ := os.ReadFile(logFile)
+		if report := raceReportPattern.Find(log); report != nil {
+			c.t.Errorf("%s reports a data race:\n%s", filepath.Base(logFile), report)
+		}
+	}
 	if c.t.Failed() {
-		logFiles, _ := filepath.Glob(filepath.Join(c.config.DataDirectory, "*.log"))
 		for _, logFile := range logFiles {
 			c.t.Logf("last lines of %s:\n%s", filepath.Base(logFile), localcluster.ReadLogTail(logFile, failureLineCount))
 		}
