@@ -19,7 +19,7 @@ import (
 )
 
 // benchmarkRequestCount is high enough that the branch predictor cannot learn the requests.
-const benchmarkRequestCount = 64
+const benchmarkRequestCount = 256
 
 func runOnEachLoad(b *testing.B, benchmark func(b *testing.B, requests [][]byte)) {
 	capturetest.RunOnEachLoad(b, benchmarkRequestCount, benchmark)

@@ -6,9 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"flowdedup/internal/ingest/send"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/testkit/loadgen"
 )
@@ -17,25 +14,29 @@ import (
 // to a package in internal.
 const captureDirectory = "../../../shared/data"
 
-// RunOnEachLoad runs benchmark on generatedCount generated requests, and on each capture that is present.
-func RunOnEachLoad(b *testing.B, generatedCount int, benchmark func(b *testing.B, requests [][]byte)) {
-	b.Run("generated", func(b *testing.B) {
-		benchmark(b, otlptest.GenerateRequests(b, loadgen.Config{}, generatedCount))
-	})
-	for _, name := range []string{"astronomy-oteltraces.zst", "elastic-otel-demo.jsonl"} {
-		b.Run(name, func(b *testing.B) { benchmark(b, readCapture(b, name)) })
+// RunOnEachLoad runs benchmark on requestCount requests of the default profile, and of the replayed captures if they
+// are present, in each field order.
+func RunOnEachLoad(b *testing.B, requestCount int, benchmark func(b *testing.B, requests [][]byte)) {
+	for _, profile := range []string{loadgen.ProfileFinchline, loadgen.ProfileCapture} {
+		for _, encoder := range []string{loadgen.EncoderGo, loadgen.EncoderCollector, loadgen.EncoderJavaScript} {
+			b.Run(profile+"/"+encoder, func(b *testing.B) {
+				config := loadgen.Config{Profile: profile, Encoder: encoder}
+				if profile == loadgen.ProfileCapture {
+					config.Captures = listCaptures(b)
+				}
+				benchmark(b, otlptest.GenerateRequests(b, config, requestCount))
+			})
+		}
 	}
 }
 
-func readCapture(b *testing.B, name string) (requests [][]byte) {
-	file, err := os.Open(filepath.Join(captureDirectory, name))
-	if err != nil {
-		b.Skipf("the capture is absent: %v", err)
+func listCaptures(b *testing.B) (paths []string) {
+	for _, name := range []string{"astronomy-oteltraces.zst", "elastic-otel-demo.jsonl"} {
+		path := filepath.Join(captureDirectory, name)
+		if _, err := os.Stat(path); err != nil {
+			b.Skipf("a capture is absent: %v", err)
+		}
+		paths = append(paths, path)
 	}
-	defer file.Close()
-	require.NoError(b, send.ReadRequests(file, func(request []byte, _ string) error {
-		requests = append(requests, request)
-		return nil
-	}))
-	return requests
+	return paths
 }
