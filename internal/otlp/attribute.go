@@ -37,54 +37,75 @@ func findScalarValue(attribute []byte) (offset int) {
 	if offset+2 > size {
 		return 0
 	}
+	if !isScalarField(attribute[offset-2:]) {
+		return 0
+	}
+	return offset
+}
+
+// isScalarField reports whether field, of 4 to 127 bytes, is the value field of a KeyValue and has exactly one scalar.
+func isScalarField(field []byte) bool {
 	// The bytes of header are the tag and the length of the AnyValue, the scalar's tag, and its first byte.
-	header, valueSize := binary.LittleEndian.Uint32(attribute[offset-2:]), uint32(size-offset)
+	header, valueSize := binary.LittleEndian.Uint32(field), uint32(len(field)-2)
 	if header == encodeStringHeader(valueSize) {
-		return offset
+		return true
 	}
 	switch (header ^ tagValue ^ valueSize<<8) & 0xffffff {
 	case tagIntValue << 16, tagBoolValue << 16:
-		if _, varintSize := binary.Uvarint(attribute[offset+1:]); varintSize == int(valueSize)-1 {
-			return offset
-		}
+		_, varintSize := binary.Uvarint(field[3:])
+		return varintSize == int(valueSize)-1
 	case tagDoubleValue << 16:
-		if valueSize == 9 {
-			return offset
-		}
+		return valueSize == 9
 	}
-	return 0
+	return false
 }
 
-// skipPlainAttributes skips fields from data[offset] on that have tag, that findScalarValue recognizes, and whose keys
-// are not in filter. Such attributes are most of a request and need no further work. It also stops at a varint of
+// splitScalarAttribute is findScalarValue for both orders of the key and the value: the Collector's pdata writes the
+// fields of every message last to first. value is nil for any other encoding.
+func splitScalarAttribute(attribute []byte) (key, value []byte) {
+	if len(attribute) < 6 || len(attribute) >= 0x80 || attribute[0] != tagValue {
+		if offset := findScalarValue(attribute); offset != 0 {
+			return attribute[2 : offset-2], attribute[offset:]
+		}
+		return nil, nil
+	}
+	end := 2 + int(attribute[1])
+	if end < 4 || end+2 > len(attribute) || attribute[end] != tagKey || int(attribute[end+1]) != len(attribute)-end-2 ||
+		!isScalarField(attribute[:end]) {
+		return nil, nil
+	}
+	return attribute[end+2:], attribute[2:end]
+}
+
+// An array that holds any offset computed from one length byte needs no bounds checks.
+const attributeWindowSize = 272
+
+// skipPlainAttributes skips fields from data[offset] on that have tag, that splitScalarAttribute recognizes, and whose
+// keys are not in filter. Such attributes are most of a request and need no further work. It also stops at a varint of
 // over 8 bytes and near the end of data's capacity. It adds the skipped fields to boundaries, unless that is nil.
-//
-// It makes no calls, so that its state stays in registers.
 func skipPlainAttributes(data []byte, offset int, tag uint32, filter *keyFilter, boundaries *fieldlz.Boundaries) int {
-	// An array that holds any offset computed from one length byte needs no bounds checks.
-	const windowSize = 272
-	tag |= tagKey << 16
-	for offset >= 0 && offset <= cap(data)-windowSize {
-		field := (*[windowSize]byte)(data[offset : offset+windowSize : offset+windowSize])
+	if offset+2 < len(data) && data[offset+2] == tagValue {
+		return skipValueFirstAttributes(data, offset, tag|tagValue<<16, filter, boundaries)
+	}
+	return skipKeyFirstAttributes(data, offset, tag|tagKey<<16, filter, boundaries)
+}
+
+// skipKeyFirstAttributes makes no calls, so that its state stays in registers.
+func skipKeyFirstAttributes(
+	data []byte, offset int, tags uint32, filter *keyFilter, boundaries *fieldlz.Boundaries,
+) int {
+	for offset >= 0 && offset <= cap(data)-attributeWindowSize {
+		field := (*[attributeWindowSize]byte)(data[offset : offset+attributeWindowSize : offset+attributeWindowSize])
 		// The field starts with the tag and the length of the KeyValue, and of its key.
 		size, keySize := int(field[1]), int(field[3])
 		valueSize, end := size-keySize-4, offset+2+size
-		if binary.LittleEndian.Uint32(field[:])&0xff80ff != tag || valueSize < 2 || end > len(data) ||
+		if binary.LittleEndian.Uint32(field[:])&0xff80ff != tags || valueSize < 2 || end > len(data) ||
 			filter[hashKeySuffix(byte(keySize), field[keySize+3])] {
 			break
 		}
 		value := (*[12]byte)(field[4:][keySize:])
-		if header := binary.LittleEndian.Uint32(value[:]); header != encodeStringHeader(uint32(valueSize)) {
-			numberSize := 0
-			switch (header ^ tagValue ^ uint32(valueSize)<<8) & 0xffffff {
-			case tagIntValue << 16, tagBoolValue << 16:
-				numberSize = measureShortVarint(binary.LittleEndian.Uint64(value[3:]))
-			case tagDoubleValue << 16:
-				numberSize = 8
-			}
-			if valueSize != 1+numberSize {
-				break
-			}
+		if binary.LittleEndian.Uint32(value[:]) != encodeStringHeader(uint32(valueSize)) && !isShortNumber(value, valueSize) {
+			break
 		}
 		if boundaries != nil {
 			boundaries.AddBoundary(data, offset)
@@ -92,6 +113,39 @@ func skipPlainAttributes(data []byte, offset int, tag uint32, filter *keyFilter,
 		offset = end
 	}
 	return offset
+}
+
+func skipValueFirstAttributes(
+	data []byte, offset int, tags uint32, filter *keyFilter, boundaries *fieldlz.Boundaries,
+) int {
+	for offset >= 0 && offset <= cap(data)-attributeWindowSize {
+		field := (*[attributeWindowSize]byte)(data[offset : offset+attributeWindowSize : offset+attributeWindowSize])
+		size, valueSize := int(field[1]), int(field[3])
+		keySize, end := size-valueSize-4, offset+2+size
+		if binary.LittleEndian.Uint32(field[:])&0xff80ff != tags || valueSize < 2 || keySize < 0 || end > len(data) ||
+			int(binary.LittleEndian.Uint16(field[4:][valueSize:])) != tagKey|keySize<<8 ||
+			filter[hashKeySuffix(byte(keySize), field[size+1])] {
+			break
+		}
+		value := (*[12]byte)(field[2:])
+		if binary.LittleEndian.Uint32(value[:]) != encodeStringHeader(uint32(valueSize)) && !isShortNumber(value, valueSize) {
+			break
+		}
+		if boundaries != nil {
+			boundaries.AddBoundary(data, offset)
+		}
+		offset = end
+	}
+	return offset
+}
+
+// isShortNumber reports whether field starts with an AnyValue of valueSize bytes that is one number of up to 8 bytes.
+func isShortNumber(field *[12]byte, valueSize int) bool {
+	header := binary.LittleEndian.Uint32(field[:])<<8 ^ tagValue<<8 ^ uint32(valueSize)<<16
+	if header|1<<27 == tagIntValue<<24 { // The tags of an integer and of a boolean differ in one bit.
+		return valueSize == 1+measureShortVarint(binary.LittleEndian.Uint64(field[3:]))
+	}
+	return header == tagDoubleValue<<24 && valueSize == 9
 }
 
 // measureShortVarint returns the size of the varint that starts in the low byte of word, or 0 if that exceeds 8.

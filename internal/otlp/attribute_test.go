@@ -12,7 +12,7 @@ import (
 )
 
 func encodePlainEvent(t *testing.T) []byte {
-	event := &tracepb.Span_Event{TimeUnixNano: 1, Name: "n"}
+	event := &tracepb.Span_Event{TimeUnixNano: 1, Name: "n", DroppedAttributesCount: 1}
 	for _, value := range []*commonpb.AnyValue{
 		{Value: &commonpb.AnyValue_StringValue{StringValue: "text"}},
 		{Value: &commonpb.AnyValue_BoolValue{BoolValue: true}},
@@ -27,11 +27,29 @@ func encodePlainEvent(t *testing.T) []byte {
 	return slices.Grow(encoded, 512)
 }
 
+// reverseFields returns message with its fields, and those of its attributes, in the order of pdata.
+func reverseFields(message []byte, attributeTag uint64) (reversed []byte) {
+	reader := fieldReader{data: message}
+	for offset := 0; reader.readField(); offset = reader.end {
+		field := message[offset:reader.end]
+		if reader.tag == attributeTag {
+			field = appendBytesField(nil, byte(attributeTag), reverseFields(reader.getValue(), 0))
+		}
+		reversed = slices.Concat(field, reversed)
+	}
+	return slices.Grow(reversed, 512)
+}
+
 func TestFastPathsSkipOnlyValidEvents(t *testing.T) {
-	event, parser := encodePlainEvent(t), new(spanParser)
+	checkEditedEvents(t, encodePlainEvent(t))
+	checkEditedEvents(t, reverseFields(encodePlainEvent(t), tagEventAttribute))
+}
+
+func checkEditedEvents(t *testing.T, event []byte) {
+	parser := new(spanParser)
 	require.True(t, parser.skipPlainEvent(event))
 	checkEvent := func(candidate []byte) {
-		if !parser.skipPlainEvent(candidate) {
+		if !parser.skipPlainEvent(candidate) && validateMessage(eventMessage, candidate, 0) != nil {
 			return
 		}
 		if err := proto.Unmarshal(candidate, new(tracepb.Span_Event)); err != nil {

@@ -35,6 +35,7 @@ func FuzzScan(f *testing.F) {
 	f.Add(encodeTagged(EncodeNestedValue(otlp.MaxNesting)))
 	f.Add(EncodeField(1, EncodeField(1000, EncodeSpan(1, 1))))
 	f.Add(transcodeDocument(f, completeDocument))
+	f.Add(remarshalWithPdata(f, transcodeDocument(f, completeDocument)))
 	var scanner otlp.Scanner
 	rules := newRules("a", "b", otlp.StatusCodeKey)
 	f.Fuzz(func(t *testing.T, request []byte) {

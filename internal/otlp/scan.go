@@ -184,13 +184,12 @@ func (s *scanState) setResource(resource []byte) {
 		attribute := reader.getValue()
 		s.addBoundary(attribute, -minFieldOverhead)
 		reader.end = skipPlainAttributes(resource, reader.end, tagResourceAttribute, &s.keyFilter, s.boundaries)
-		scalarOffset := findScalarValue(attribute)
-		key := getAttributeKey(attribute, scalarOffset)
+		key, scalar := splitAttribute(attribute)
 		isService := serviceTerm == 0 && string(key) == serviceNameKey
 		if !s.keyFilter.mayContain(key) {
 			continue
 		}
-		value := s.getAttributeValue(attribute, scalarOffset)
+		value := s.getAttributeValue(attribute, scalar)
 		if isService {
 			s.serviceName, serviceTerm = appendValueText(s.serviceName[:0], value), xxh3.HashSeed(value, serviceSeed)
 		}

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 type scannedSpan struct {
@@ -79,6 +81,23 @@ func TestScanSummarizesSpansAndLinks(t *testing.T) {
 		}
 	}
 	require.Equal(t, []model.TraceID{NewTraceID(2)}, targets)
+}
+
+func remarshalWithPdata(t testing.TB, request []byte) []byte {
+	traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
+	require.NoError(t, err)
+	request, err = new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+	require.NoError(t, err)
+	return request
+}
+
+func TestSummariesDoNotDependOnTheFieldOrder(t *testing.T) {
+	for _, encoder := range []string{loadgen.EncoderGo, loadgen.EncoderJavaScript} {
+		for _, request := range GenerateRequests(t, loadgen.Config{Encoder: encoder, Profile: loadgen.ProfileDemo}, 2) {
+			require.Equal(t, scanSpans(t, request, newDefaultRules()),
+				scanSpans(t, remarshalWithPdata(t, request), newDefaultRules()))
+		}
+	}
 }
 
 func listRejectedSpans() map[string][]byte {

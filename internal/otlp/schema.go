@@ -15,6 +15,7 @@ const (
 	tagEventTime         = 1<<3 | 1
 	tagEventName         = 2<<3 | 2
 	tagEventAttribute    = 3<<3 | 2
+	tagEventDroppedCount = 4 << 3
 
 	tagTraceID       = 1<<3 | 2 // in Span and Link
 	tagSpanID        = 2<<3 | 2 // in Span and Link
@@ -28,6 +29,10 @@ const (
 	tagLink          = 13<<3 | 2
 	tagStatus        = 15<<3 | 2
 	tagSpanFlags     = 16<<3 | 5
+
+	tagDroppedAttributes = 10 << 3
+	tagDroppedEvents     = 12 << 3
+	tagDroppedLinks      = 14 << 3
 
 	tagStatusCode = 3 << 3
 

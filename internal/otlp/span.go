@@ -89,19 +89,31 @@ func (p *spanParser) addBoundary(data []byte, offset int) {
 	}
 }
 
-// skipPlainEvent reports whether event is a time, a short name and plain attributes, and is therefore valid.
+// skipPlainEvent reports whether event has only times, short names, small counts and plain attributes, and is
+// therefore valid.
 func (p *spanParser) skipPlainEvent(event []byte) bool {
-	const nameField = 9
-	if len(event) < nameField+2 || event[0] != tagEventTime || event[nameField] != tagEventName ||
-		event[nameField+1] >= 0x80 {
-		return false
+	offset := 0
+	for offset+2 <= len(event) {
+		switch tag, first := event[offset], int(event[offset+1]); {
+		case tag == tagEventTime:
+			offset += 9
+		case first >= 0x80:
+			return false
+		case tag == tagEventName:
+			p.addBoundary(event, offset)
+			offset += 2 + first
+		case tag == tagEventDroppedCount:
+			offset += 2
+		default:
+			end := skipPlainAttributes(event, offset, tagEventAttribute, &noKeys, p.boundaries)
+			if end == offset {
+				p.addBoundary(event, end)
+				return false
+			}
+			offset = end
+		}
 	}
-	p.addBoundary(event, nameField)
-	end := skipPlainAttributes(event, nameField+2+int(event[nameField+1]), tagEventAttribute, &noKeys, p.boundaries)
-	if end < len(event) {
-		p.addBoundary(event, end)
-	}
-	return end == len(event)
+	return offset == len(event)
 }
 
 // parseLeadingIDs decodes the IDs that most encoders write at fixed offsets, and returns the offset of the next field.
@@ -118,6 +130,18 @@ func (p *spanParser) parseLeadingIDs(data []byte) int {
 	}
 	p.parentID = data[parentIDField+2 : end]
 	return end
+}
+
+// parseTrailingIDs decodes fields, which start with the parent ID, if they are the three IDs in pdata's order.
+func (p *spanParser) parseTrailingIDs(fields []byte) bool {
+	spanIDField := 2 + int(fields[1])
+	traceIDField := spanIDField + 2 + spanIDSize
+	if len(fields) != traceIDField+2+traceIDSize || getLeadingTraceID(fields[traceIDField:]) == nil ||
+		binary.LittleEndian.Uint16(fields[spanIDField:]) != tagSpanID|spanIDSize<<8 {
+		return false
+	}
+	p.parentID, p.spanID, p.traceID = fields[2:spanIDField], fields[spanIDField+2:traceIDField], fields[traceIDField+2:]
+	return true
 }
 
 // parseCommonFields decodes the fields from data[offset] on that have a frequent and certainly valid encoding, and
@@ -137,6 +161,9 @@ func (p *spanParser) parseCommonFields(data []byte, offset int) int {
 		case tag == tagStartTime && len(field) >= 18 && field[9] == tagEndTime:
 			p.startTime, p.endTime = binary.LittleEndian.Uint64(field[1:9]), binary.LittleEndian.Uint64(field[10:18])
 			offset += 18
+		case tag == tagEndTime && len(field) >= 18 && field[9] == tagStartTime:
+			p.endTime, p.startTime = binary.LittleEndian.Uint64(field[1:9]), binary.LittleEndian.Uint64(field[10:18])
+			offset += 18
 		case first >= 0x80:
 			return offset
 		case tag == tagSpanName && 2+first <= len(field):
@@ -146,10 +173,12 @@ func (p *spanParser) parseCommonFields(data []byte, offset int) int {
 		case tag == tagSpanKind:
 			p.kind = int32(first)
 			offset += 2
-		case tag == tagStatus && first == 0:
+		case tag == tagStatus && first == 0, tag == tagDroppedAttributes, tag == tagDroppedEvents, tag == tagDroppedLinks:
 			offset += 2
 		case tag == tagSpanFlags&0x7f|0x80 && first == tagSpanFlags>>7 && len(field) >= 6:
 			offset += 6
+		case tag == tagParentID && p.parseTrailingIDs(field):
+			return len(data)
 		default:
 			return offset
 		}
@@ -159,14 +188,14 @@ func (p *spanParser) parseCommonFields(data []byte, offset int) int {
 
 // parseAttribute validates attribute and passes it to the labelers.
 func (p *spanParser) parseAttribute(attribute []byte) error {
-	scalarOffset := findScalarValue(attribute)
-	if scalarOffset == 0 {
+	key, scalar := splitAttribute(attribute)
+	if scalar == nil {
 		if err := validateMessage(keyValueMessage, attribute, 0); err != nil {
 			return fmt.Errorf("attributes: %w", err)
 		}
 	}
-	if key := getAttributeKey(attribute, scalarOffset); p.keyFilter.mayContain(key) {
-		value := p.getAttributeValue(attribute, scalarOffset)
+	if p.keyFilter.mayContain(key) {
+		value := p.getAttributeValue(attribute, scalar)
 		for index := range p.labelers {
 			p.labelers[index].addSpanAttribute(key, value)
 		}
@@ -174,19 +203,19 @@ func (p *spanParser) parseAttribute(attribute []byte) error {
 	return nil
 }
 
-// getAttributeKey returns the key of a valid attribute. scalarOffset is findScalarValue(attribute).
-func getAttributeKey(attribute []byte, scalarOffset int) []byte {
-	if scalarOffset != 0 {
-		return attribute[2 : scalarOffset-2]
+// splitAttribute returns the key of an attribute, and the value that splitScalarAttribute returns.
+func splitAttribute(attribute []byte) (key, scalar []byte) {
+	if key, scalar = splitScalarAttribute(attribute); scalar == nil {
+		key = findLastValue(attribute, tagKey)
 	}
-	return findLastValue(attribute, tagKey)
+	return key, scalar
 }
 
 // getAttributeValue returns the AnyValue of a valid attribute in label form. The result is valid until the
-// next call. scalarOffset is findScalarValue(attribute).
-func (p *spanParser) getAttributeValue(attribute []byte, scalarOffset int) []byte {
-	if scalarOffset != 0 && isNormalScalar(attribute[scalarOffset:]) {
-		return attribute[scalarOffset:]
+// next call. scalar is a result of splitAttribute.
+func (p *spanParser) getAttributeValue(attribute, scalar []byte) []byte {
+	if scalar != nil && isNormalScalar(scalar) {
+		return scalar
 	}
 	value := mergeOccurrences(attribute, tagValue)
 	p.valueBuffer = labelForm.appendMessage(p.valueBuffer[:0], anyValueMessage, value)

@@ -116,8 +116,10 @@ func (r *fieldReader) validateField(parent messageType, depth int) error {
 
 // validateMessage checks a message inside depth collections, and all messages in it, against the schema.
 func validateMessage(message messageType, data []byte, depth int) error {
-	if message == keyValueMessage && findScalarValue(data) != 0 {
-		return nil
+	if message == keyValueMessage {
+		if _, scalar := splitScalarAttribute(data); scalar != nil {
+			return nil
+		}
 	}
 	if message.isCollection() {
 		if depth++; depth > MaxNesting {
