@@ -129,8 +129,8 @@ func readRecords(source pebble.Reader) (map[GroupID]replicaRecord, error) {
 	return records, reader.Scan(nil, nil, func(key, value []byte) (bool, error) {
 		var record replicaRecord
 		err := codec.Decode(value, &record)
-		if record.FormatVersion > formatVersion {
-			err = fmt.Errorf("format version %d is newer than supported version %d", record.FormatVersion, formatVersion)
+		if err == nil && record.FormatVersion != formatVersion {
+			err = fmt.Errorf("%w %d: this build supports version %d", errUnsupportedVersion, record.FormatVersion, formatVersion)
 		}
 		records[GroupID(binary.BigEndian.Uint32(key))] = record
 		return true, err

@@ -38,7 +38,7 @@ func TestRestartRecoversAppliedMembership(t *testing.T) {
 		}
 		batch.Set(makeAppliedKey(MetadataGroup, 0), codec.Encode(logPosition{Term: 1, Index: 2}))
 		batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{
-			ID: 1, Term: 1, Commit: 2, Truncated: getFoundingPosition(),
+			FormatVersion: formatVersion, ID: 1, Term: 1, Commit: 2, Truncated: getFoundingPosition(),
 			Membership: founding, Proposed: proposed, ProposedIndex: 3,
 		}))
 		require.NoError(t, stored.commitBatch(batch, pebble.Sync))

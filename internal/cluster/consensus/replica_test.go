@@ -82,7 +82,7 @@ func TestNewerFormatVersionIsRefused(t *testing.T) {
 	require.NoError(t, s.database.Set(makeGroupKey(recordKeyTag, MetadataGroup), record, pebble.Sync))
 	require.NoError(t, s.database.Close())
 	_, err := s.openExisting()
-	require.ErrorContains(t, err, "format version 3 is newer")
+	require.ErrorContains(t, err, "unsupported format version 3")
 	require.False(t, s.hasQuarantine)
 }
 

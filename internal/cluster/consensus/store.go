@@ -55,6 +55,8 @@ type store struct {
 
 func (s *store) getPath(name string) string { return s.disk.PathJoin(s.directory, name) }
 
+func (s *store) getWALDirectory() string { return s.disk.PathJoin(s.directory, databaseName, "wal") }
+
 func isCorruption(err error) bool {
 	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrCorruption)
 }

@@ -6,13 +6,22 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Errors of opening a database that do not imply damage.
+var (
+	errUnsupportedVersion = errors.New("unsupported format version")
+	errStillOpen          = errors.New("the database has failed while opening")
 )
 
 // openExisting returns the records of the database, if one exists. A corrupt database is renamed
@@ -41,21 +50,63 @@ func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
 // openVerified checks the database in read-only mode first, because opening it for writing deletes the
 // tables that a damaged MANIFEST omits.
 func (s *store) openVerified() (map[GroupID]replicaRecord, error) {
-	if err := s.removeOptionsFiles(); err != nil {
-		return nil, err
-	}
 	description, err := pebble.Peek(s.getPath(databaseName), s.disk)
-	if err != nil || !description.Exists {
-		return nil, err
+	if err != nil {
+		return nil, err // Peek reads only file names, which include Pebble's format version.
+	}
+	if !description.Exists {
+		return nil, s.checkUnused()
 	}
 	if _, err := s.loadRecords(true); err != nil {
-		return nil, err
+		return nil, classifyOpenError(err)
 	}
-	if err := s.database.Close(); err != nil {
+	if err := errors.Join(s.database.Close(), s.removeOptionsFiles()); err != nil {
 		return nil, err
 	}
 	// New damage can make the second replay of the write-ahead log end before the first one did.
 	return s.loadRecords(false)
+}
+
+// classifyOpenError marks the error of a read-only open as corruption unless it has another known cause, because Pebble
+// marks only some of its errors. A failed system call says nothing about the content.
+func classifyOpenError(err error) error {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if isSystemError || errors.Is(err, errUnsupportedVersion) || errors.Is(err, errStillOpen) {
+		return err
+	}
+	return errors.Join(err, pebble.ErrCorruption)
+}
+
+// checkUnused returns a corruption error if a database without a MANIFEST marker has data. Without any, its creation
+// was interrupted.
+func (s *store) checkUnused() error {
+	for _, directory := range []string{s.getPath(databaseName), s.getWALDirectory()} {
+		names, err := s.disk.List(directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, name := range names {
+			if extension := path.Ext(name); extension == ".sst" || extension == ".blob" || extension == ".log" {
+				return fmt.Errorf("%s belongs to no MANIFEST: %w", name, pebble.ErrCorruption)
+			}
+		}
+	}
+	return nil
+}
+
+// checkBlobFiles returns an error if a blob file is missing or has the wrong size. Pebble checks only its tables.
+func (s *store) checkBlobFiles() error {
+	for file := range s.database.DebugCurrentVersion().BlobFiles.All() {
+		info, err := s.disk.Stat(s.disk.PathJoin(s.directory, databaseName, file.Physical.FileNum.String()+".blob"))
+		if err != nil {
+			return err
+		}
+		if uint64(info.Size()) != file.Physical.Size {
+			return fmt.Errorf("%s has %d bytes, expected %d: %w",
+				info.Name(), info.Size(), file.Physical.Size, pebble.ErrCorruption)
+		}
+	}
+	return nil
 }
 
 // loadRecords opens the database, checks it and returns its records. After an error the database is closed.
@@ -64,6 +115,9 @@ func (s *store) loadRecords(isReadOnly bool) (map[GroupID]replicaRecord, error) 
 		return nil, err
 	}
 	records, err := readRecords(s.database)
+	if isReadOnly { // Otherwise a compaction may delete a file during the check.
+		err = cmp.Or(err, s.checkBlobFiles())
+	}
 	if err = cmp.Or(err, s.checkVisibility(), s.checkContinuity()); err != nil {
 		return nil, cmp.Or(err, s.database.Close())
 	}
@@ -75,11 +129,21 @@ func (s *store) loadRecords(isReadOnly bool) (map[GroupID]replicaRecord, error) 
 func (s *store) removeOptionsFiles() error {
 	names, err := s.disk.List(s.getPath(databaseName))
 	for _, name := range names {
-		if strings.HasPrefix(name, "OPTIONS-") {
+		if isOptionsFile(name) {
 			err = errors.Join(err, s.disk.Remove(s.disk.PathJoin(s.directory, databaseName, name)))
 		}
 	}
 	return err
+}
+
+func isOptionsFile(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }
+
+// optionsFilter hides the files that removeOptionsFiles deletes, while the database must stay unchanged.
+type optionsFilter struct{ vfs.FS }
+
+func (f optionsFilter) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	return slices.DeleteFunc(names, isOptionsFile), err
 }
 
 func (s *store) quarantineDatabase(existingNames []string, cause error) error {
@@ -89,7 +153,7 @@ func (s *store) quarantineDatabase(existingNames []string, cause error) error {
 	}
 	s.logger.Error("Raft store is corrupt; its replicas will be copied from other nodes",
 		"moved_to", s.getPath(name), "error", cause)
-	s.database, s.hasQuarantine = nil, true
+	s.database, s.hasPanicked, s.hasQuarantine = nil, false, true
 	s.failure.Store(nil)
 	if err := s.disk.Rename(s.getPath(databaseName), s.getPath(name)); err != nil {
 		return err
@@ -108,7 +172,9 @@ func (s *store) openInMode(isReadOnly bool) error {
 		defer close(opened)
 		defer s.recoverWriteFailure(&err)
 		options := s.buildOptions(fatal)
-		options.ReadOnly = isReadOnly
+		if options.ReadOnly = isReadOnly; isReadOnly {
+			options.FS = optionsFilter{options.FS}
+		}
 		database, err = pebble.Open(s.getPath(databaseName), options)
 	}()
 	select {
@@ -117,6 +183,6 @@ func (s *store) openInMode(isReadOnly bool) error {
 		return err
 	case <-fatal:
 		// The cause is not wrapped, because a database that may still be open must not be quarantined.
-		return errors.New(s.getFailure().Error())
+		return fmt.Errorf("%w: %s", errStillOpen, s.getFailure().Error())
 	}
 }

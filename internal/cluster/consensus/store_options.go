@@ -29,7 +29,7 @@ const (
 )
 
 func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
-	walDirectory := s.disk.PathJoin(s.directory, databaseName, "wal")
+	walDirectory := s.getWALDirectory()
 	memTableSize := min(max(s.memoryBudget/memTablesPerCache, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		WALDir:                      walDirectory,

@@ -148,7 +148,7 @@ func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
 	s := &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
 	require.NoError(t, s.openDatabase())
 	batch := &Batch{writes: s.database.NewBatch()}
-	batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{ID: 1}))
+	batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{FormatVersion: formatVersion, ID: 1}))
 	require.NoError(t, s.commitBatch(batch, pebble.Sync))
 	snapshot := machine.TakeSnapshot()
 	require.NoError(t, s.database.Close())
