@@ -56,7 +56,7 @@ func TestHistoryChangesAndDifferenceAfterADeployment(t *testing.T) {
 	require.Equal(t, []time.Time{before.Start, after.Start}, []time.Time{history.FirstSeen, history.LastSeen})
 	require.Len(t, history.Buckets, 2)
 	require.EqualValues(t, 3, history.Buckets[0].OccurrenceCount)
-	require.Equal(t, []api.HistogramBin{{FromSeconds: 768e-6, ToSeconds: 1024e-6, Count: 3}},
+	require.Equal(t, []api.HistogramBin{{FromSeconds: 1e-3, ToSeconds: 1.1e-3, Count: 3}},
 		history.Buckets[0].RootDuration.Bins)
 }
 

@@ -37,9 +37,11 @@ func formatSortedSpans(traces ptrace.Traces) []string {
 
 // spanModifiers are the suffixes that buildTrace accepts.
 var spanModifiers = map[string]func(resource pcommon.Map, span ptrace.Span){
-	"client":   func(_ pcommon.Map, span ptrace.Span) { span.SetKind(ptrace.SpanKindClient) },
-	"server":   func(_ pcommon.Map, span ptrace.Span) { span.SetKind(ptrace.SpanKindServer) },
-	"consumer": func(_ pcommon.Map, span ptrace.Span) { span.SetKind(ptrace.SpanKindConsumer) },
+	"client":      func(_ pcommon.Map, span ptrace.Span) { span.SetKind(ptrace.SpanKindClient) },
+	"server":      func(_ pcommon.Map, span ptrace.Span) { span.SetKind(ptrace.SpanKindServer) },
+	"consumer":    func(_ pcommon.Map, span ptrace.Span) { span.SetKind(ptrace.SpanKindConsumer) },
+	"nearly-slow": func(_ pcommon.Map, span ptrace.Span) { span.SetEndTimestamp(span.StartTimestamp() + 1250e6 - 1) },
+
 	"slow":     func(_ pcommon.Map, span ptrace.Span) { span.SetEndTimestamp(span.StartTimestamp() + 1250e6) },
 	"error":    func(_ pcommon.Map, span ptrace.Span) { span.Status().SetCode(ptrace.StatusCodeError) },
 	"longer":   func(_ pcommon.Map, span ptrace.Span) { span.SetEndTimestamp(span.EndTimestamp() + 1) },

@@ -44,22 +44,29 @@ func TestChangedOptionsApplyOnceAndNeverShortenRetention(t *testing.T) {
 	}
 
 	flags := []string{"--retention=90d", "--tag-keys=tenant", "--max-group-traces=5000"}
+	flags = append(flags, "--max-sibling-count=2", "--duration-thresholds=1s")
 	config := restartWithFlags(flags...)
 	require.Equal(t, 90*day, config.Retention)
 	require.Equal(t, []string{"tenant"}, config.GetLatestIdentity().TagKeys)
+	require.Equal(t, 2, config.GetLatestIdentity().MaxSiblingCount)
+	require.Equal(t, []api.Duration{api.Duration(time.Second)}, config.GetLatestIdentity().DurationThresholds)
 	require.Equal(t, 5000, config.MaxGroupTraces)
 
-	harness.RunCommand(t, "config", "set", "--api", node.API, "--retention=30d", "--tag-keys=region")
+	harness.RunCommand(t, "config", "set", "--api", node.API, "--retention=30d", "--tag-keys=region",
+		"--max-sibling-count=0", "--duration-thresholds=")
 	node.WipeDisk()
 	config = restartWithFlags(flags...)
 	require.Equal(t, 30*day, config.Retention)
 	require.Equal(t, []string{"region"}, config.GetLatestIdentity().TagKeys)
 
-	require.Equal(t, 30*day, restartWithFlags("--retention=1d", "--tag-keys=tenant").Retention)
+	flags[0] = "--retention=1d"
+	require.Equal(t, 30*day, restartWithFlags(flags...).Retention)
 	output := harness.RunCommand(t, "status", "--wait", "--api", node.API)
 	require.Contains(t, output, "uses retention 720h0m0s, but these nodes were started with 24h0m0s: node-1.")
 	require.Contains(t, output, "started with 168h0m0s: node-0 node-2.")
 	require.Contains(t, output, `flowdedup config set --tag-keys "tenant"`)
+	require.Contains(t, output, `flowdedup config set --max-sibling-count 2`)
+	require.Contains(t, output, `flowdedup config set --duration-thresholds "1s"`)
 	log, err := os.ReadFile(node.LogFile)
 	require.NoError(t, err)
 	require.Regexp(t, "WARN.*option=retention value=24h0m0s cluster_value=720h0m0s", string(log))

@@ -44,6 +44,10 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	u.replaceBinary(u.Nodes[1], newBinary)
 	u.checkNewBucket()
 	u.requireFormatVersion(model.FormatVersion3)
+	for _, flag := range []string{"--max-sibling-count=1", "--duration-thresholds=1s"} {
+		result := harness.TryCommand(t, "config", "set", "--api", u.Nodes[1].API, flag)
+		require.Contains(t, result.Stderr, "requires format version 4")
+	}
 
 	// The old nodes take over from the new one, which then returns with the old binary.
 	u.Nodes[1].Kill()

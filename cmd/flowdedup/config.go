@@ -13,7 +13,7 @@ import (
 
 type configCommand struct {
 	Show     configShowCommand `cmd:"" default:"withargs" help:"Print the settings."`
-	Set      configSetCommand  `cmd:"" help:"Change limits at once, or tag keys from a bucket boundary on."`
+	Set      configSetCommand  `cmd:"" help:"Change limits at once, or flow identity from a bucket boundary on."`
 	NameRule struct {
 		Add    nameRuleAddCommand    `cmd:"" help:"Append a rule, from a bucket boundary on."`
 		Remove nameRuleRemoveCommand `cmd:"" help:"Remove a rule, from a bucket boundary on."`
@@ -36,12 +36,15 @@ type configSetCommand struct {
 	MaxGroupTraces        *int          `placeholder:"N" help:"Limit on the members of one link group."`
 	MaxBucketLinkedTraces *int          `placeholder:"N" help:"A bucket's budget for indirect members of large groups."`
 	TagKeys               *string       `placeholder:"A,B" help:"Attributes that are part of flow identity; '' for none."`
+	MaxSiblingCount       *siblingCount `placeholder:"N" help:"Equal sibling subtrees that count; 0 for all."`
+	DurationThresholds    *durationList `placeholder:"1s,10s" help:"Durations that divide flows into bands; '' for none."`
 }
 
 func (c *configSetCommand) Run(ctx context.Context) error {
 	return changeConfig(ctx, &c.apiFlags, api.ConfigChange{
 		Retention: c.Retention, MaxGroupTraces: c.MaxGroupTraces, MaxBucketLinkedTraces: c.MaxBucketLinkedTraces,
-		TagKeys: parseTagKeys(c.TagKeys),
+		TagKeys: parseList(c.TagKeys), MaxSiblingCount: (*int)(c.MaxSiblingCount),
+		DurationThresholds: api.ConvertDurations[api.Duration](c.DurationThresholds.getThresholds()),
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"reflect"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,10 +27,12 @@ type nodeFlags struct {
 	Partitions int           `help:"Number of trace partitions, fixed at creation. Default: by cluster size."`
 	Shards     int           `help:"Number of registry shards, fixed at creation. Default: by cluster size."`
 
-	TagKeys               *string      `list:"" placeholder:"KEY,..." help:"Tags of flow identity. May be empty."`
-	Retention             api.Duration `help:"Time for which buckets are kept. Only config set shortens it. Default: 7d."`
-	MaxGroupTraces        int          `help:"Limit on the members of a link group. Default: 100000."`
-	MaxBucketLinkedTraces int          `help:"Budget of a bucket for indirect members. Default: 2000000."`
+	TagKeys               *string       `list:"" placeholder:"KEY,..." help:"Tags of flow identity. May be empty."`
+	MaxSiblingCount       *siblingCount `placeholder:"N" help:"Equal sibling subtrees that count. Default: 0, for all."`
+	DurationThresholds    *durationList `list:"" placeholder:"DURATION,..." help:"Durations that divide flows into bands."`
+	Retention             api.Duration  `help:"Time for which buckets are kept. Only config set shortens it. Default: 7d."`
+	MaxGroupTraces        int           `help:"Limit on the members of a link group. Default: 100000."`
+	MaxBucketLinkedTraces int           `help:"Budget of a bucket for indirect members. Default: 2000000."`
 
 	MaxCommitDelay   time.Duration `help:"Time for which requests may accumulate before a commit. Default: 50ms."`
 	MaxConnectionAge time.Duration `help:"Time after which an OTLP client is asked to reconnect. Default: 3m."`
@@ -57,18 +60,56 @@ func (f *nodeFlags) getLimits() model.Limits {
 	}
 }
 
-// parseTagKeys returns nil if the flag is absent, and an empty slice if its value is empty.
-func parseTagKeys(flag *string) []string {
+// parseList returns nil if the flag is absent, and an empty slice if its value is empty.
+func parseList(flag *string) []string {
 	if flag == nil {
 		return nil
 	}
-	keys := []string{}
-	for key := range strings.SplitSeq(*flag, ",") {
-		if key = strings.TrimSpace(key); key != "" {
-			keys = append(keys, key)
+	elements := []string{}
+	for element := range strings.SplitSeq(*flag, ",") {
+		if element = strings.TrimSpace(element); element != "" {
+			elements = append(elements, element)
 		}
 	}
-	return keys
+	return elements
+}
+
+// siblingCount is a value of max_sibling_count.
+type siblingCount int
+
+func (c *siblingCount) UnmarshalText(text []byte) error {
+	count, err := strconv.ParseUint(string(text), 10, 31)
+	if err != nil {
+		return fmt.Errorf("%q is neither a positive number nor 0 for no limit", text)
+	}
+	*c = siblingCount(count)
+	return nil
+}
+
+// durationList is a value of duration_thresholds, such as 1s,10s.
+type durationList struct{ thresholds []time.Duration }
+
+func (l *durationList) UnmarshalText(text []byte) (err error) {
+	l.thresholds = []time.Duration{}
+	for _, element := range parseList(new(string(text))) {
+		var threshold api.Duration
+		if err := threshold.UnmarshalText([]byte(element)); err != nil {
+			return err
+		}
+		l.thresholds = append(l.thresholds, time.Duration(threshold))
+	}
+	l.thresholds, err = model.SortDurationThresholds(l.thresholds)
+	return err
+}
+
+func (l durationList) String() string { return model.FormatDurations(l.thresholds) }
+
+// getThresholds returns nil if the flag is absent, and an empty slice if its value is empty.
+func (l *durationList) getThresholds() []time.Duration {
+	if l == nil {
+		return nil
+	}
+	return l.thresholds
 }
 
 // formatNodeFlags returns the arguments that reproduce the nonzero nodeFlags of the parsed command.

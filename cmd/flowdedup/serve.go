@@ -78,7 +78,7 @@ func (c *serveCommand) Validate() error {
 				"(see `flowdedup credentials create --help`) or --insecure", address)
 		}
 	}
-	if err := otlp.ValidateRules(&model.IdentityRules{TagKeys: parseTagKeys(c.TagKeys)}); err != nil {
+	if err := otlp.ValidateRules(&model.IdentityRules{TagKeys: parseList(c.TagKeys)}); err != nil {
 		return fmt.Errorf("--tag-keys: %w", err)
 	}
 	return c.ExportHeaders.checkHeaders()
@@ -111,7 +111,9 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		Seeds:              c.Seeds,
 		Settings:           c.getSettings(),
 		Limits:             c.getLimits(),
-		TagKeys:            parseTagKeys(c.TagKeys),
+		TagKeys:            parseList(c.TagKeys),
+		MaxSiblingCount:    (*int)(c.MaxSiblingCount),
+		DurationThresholds: c.DurationThresholds.getThresholds(),
 		ExpectedNodeCount:  c.ExpectedNodes,
 		MemoryBudget:       int64(c.MemoryBudget),
 		DiskBudget:         int64(c.DiskBudget),

@@ -83,8 +83,11 @@ func decodeValue[Answer any](data []byte, _ *Continuation) (answer Answer, err e
 
 func decodeTime(data []byte) model.Time { return model.Time(binary.LittleEndian.Uint64(data)) }
 
-// externalParentFlag is above every span count. Only runs of format version 4 lead to it.
-const externalParentFlag = 1 << 34
+// These fields of a window's countAndFlags are above every span count, and are zero in format version 3.
+const (
+	externalParentFlag = 1 << 34
+	durationBandShift  = 35
+)
 
 // appendWindow appends the payload of a record in engine.windows. The epochs of positions are
 // relative to the epoch in which the window opened.
@@ -93,7 +96,8 @@ func appendWindow(
 ) []byte {
 	payload = append(payload, shape.Fingerprint[:]...)
 	countAndFlags := shape.SpanCount<<1 | convertToInt(shape.IsComplete)
-	payload = binary.AppendUvarint(payload, uint64(countAndFlags|externalParentFlag*convertToInt(shape.HasExternalParent)))
+	countAndFlags |= externalParentFlag*convertToInt(shape.HasExternalParent) | shape.DurationBand<<durationBandShift
+	payload = binary.AppendUvarint(payload, uint64(countAndFlags))
 	payload = binary.AppendUvarint(payload, uint64(len(positions)))
 	for _, position := range positions {
 		payload = binary.AppendUvarint(payload, uint64(position.Epoch))
@@ -108,8 +112,9 @@ func decodeWindow(settings *model.Settings, start model.Time, payload []byte) Wi
 	window, firstEpoch := Window{Start: start, Fingerprint: model.Fingerprint(payload)}, settings.GetEpoch(start)
 	payload = payload[len(window.Fingerprint):]
 	countAndFlags := consumeUvarint(&payload)
-	window.SpanCount, window.IsComplete = int(countAndFlags&^externalParentFlag>>1), countAndFlags&1 != 0
+	window.SpanCount, window.IsComplete = int(countAndFlags%externalParentFlag>>1), countAndFlags&1 != 0
 	window.HasExternalParent = countAndFlags&externalParentFlag != 0
+	window.DurationBand = int(countAndFlags >> durationBandShift)
 	window.Positions = make([]model.Position, min(consumeUvarint(&payload), uint64(len(payload))))
 	for index := range window.Positions {
 		window.Positions[index] = model.Position{

@@ -80,7 +80,7 @@ func (l *periodicLoad) getInput(epoch model.Epoch) epochInput {
 			binary.LittleEndian.PutUint64(run, uint64(epoch/loadPeriod)-uint64(run[1]))
 		}
 	}
-	return epochInput{epoch: epoch, slices: sources}
+	return epochInput{epoch: epoch, rules: model.EpochRules{Current: &model.IdentityRules{}}, slices: sources}
 }
 
 // benchmarkNode runs engines and combines their reports on one goroutine.

@@ -12,7 +12,7 @@ const (
 	// maxOrdinaryItems is the size of a cohort up to which closing it needs no reserved memory.
 	maxOrdinaryItems = 256 << 10
 	// closingSizePerItem is the size in bytes of the workspace for each span or run of a trace.
-	closingSizePerItem = 104
+	closingSizePerItem = 120
 )
 
 // runAddress locates a run in a retainedEpoch.
@@ -29,6 +29,7 @@ type retainedEpoch struct {
 	epoch model.Epoch
 	// A window that opened before previousLabelsTo uses summary.Span.PreviousLabel.
 	previousLabelsTo model.Time
+	rules            model.EpochRules
 	// addresses is the memory of the cohortPart values that refer to the epoch.
 	addresses []runAddress
 }
@@ -64,7 +65,7 @@ func (r *retainedEpoch) copyInput(input *epochInput, runCount int, sliceOffsets 
 		copy(r.Runs[sliceOffsets[index]:], slice.Runs)
 	}
 	r.Layout, r.epoch, r.previousLabelsTo = summary.GetLayout(input.rules), input.epoch, 0
-	if input.rules.Previous != nil {
+	if r.rules = input.rules; input.rules.Previous != nil {
 		r.previousLabelsTo = input.rules.Current.From
 	}
 	return sliceOffsets

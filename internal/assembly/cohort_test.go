@@ -22,7 +22,9 @@ func TestMemoryForClosingALargeTraceIsReservedAndReleased(t *testing.T) {
 	e := newEngine(engineConfig{
 		settings: h.settings, firstEpoch: epoch, scratch: scratchConfig{disk: vfs.NewMem(), blockSize: defaultBlockSize},
 	})
-	e.processEpoch(epochInput{epoch: epoch, slices: h.indexes[epoch][id.GetPartition(h.settings.PartitionCount)]}, work)
+	rules := model.EpochRules{Current: &model.IdentityRules{MaxSiblingCount: 1}}
+	sources := h.indexes[epoch][id.GetPartition(h.settings.PartitionCount)]
+	e.processEpoch(epochInput{epoch: epoch, rules: rules, slices: sources}, work)
 	reservedSize := e.getMemorySize()
 
 	var before, after runtime.MemStats

@@ -238,7 +238,7 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 			continue
 		}
 		work.loadTrace(source, &traces[index], start)
-		shape := work.hasher.Compute(work.spans)
+		shape := work.hasher.Compute(work.spans, source.parts[0].source.rules.GetTraceRules(start))
 		work.payload = appendWindow(work.payload[:0], &shape, work.positions, work.linkTargets)
 		e.windows.addRecord(start, id, work.payload)
 		for targets := range slices.Chunk(work.linkTargets, targetsPerRecord) {

@@ -73,7 +73,10 @@ func generateHistory(seed uint64) *history {
 	settings.ReportInterval = pickElement(random, 400*millisecond, time.Second, 3*time.Second)
 	h := newHistory(settings)
 	for from := 10 * time.Second; from < length; from += 15 * time.Second {
-		h.identity = append(h.identity, &model.IdentityRules{From: settings.Origin.Add(from)})
+		h.identity = append(h.identity, &model.IdentityRules{
+			From: settings.Origin.Add(from), MaxSiblingCount: int(from / time.Second % 2),
+			DurationThresholds: []time.Duration{from / 1000, from},
+		})
 	}
 	gap := getTraceGap(settings)
 	for number := range idCount {
@@ -283,7 +286,8 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 			spans = append(spans, span)
 		}
 	}
-	shape := new(fingerprint.Hasher).Compute(spans)
+	shape := new(fingerprint.Hasher).Compute(spans, h.identity.GetRules(key.Start))
+	window.DurationBand = shape.DurationBand
 	if window.HasExternalParent = shape.HasExternalParent; shape.Duration != model.NoDuration {
 		claim.Durations.Add(shape.Duration.GetBinIndex(), 1)
 	}

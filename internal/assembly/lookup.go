@@ -16,8 +16,9 @@ type Window struct {
 	Start       model.Time
 	Fingerprint model.Fingerprint
 	IsComplete  bool
-	// HasExternalParent is that of fingerprint.Shape.
+	// HasExternalParent and DurationBand are those of fingerprint.Shape.
 	HasExternalParent bool
+	DurationBand      int
 	// SpanCount counts copies of a span once.
 	SpanCount int
 	// Positions lists the requests that hold the in-window spans, in arrival order.

@@ -31,11 +31,13 @@ type Config struct {
 	IsInsecure bool
 
 	// These fields are described in metadata.Config.
-	Seeds             []string
-	Settings          model.Settings
-	Limits            model.Limits
-	TagKeys           []string
-	ExpectedNodeCount int
+	Seeds              []string
+	Settings           model.Settings
+	Limits             model.Limits
+	TagKeys            []string
+	MaxSiblingCount    *int
+	DurationThresholds []time.Duration
+	ExpectedNodeCount  int
 
 	// MemoryBudget and DiskBudget are in bytes.
 	MemoryBudget, DiskBudget int64

@@ -102,6 +102,7 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 	if n.metadata, err = metadata.New(metadata.Config{
 		Host: n.Host, Directory: n.Directory, Self: self, Seeds: n.Seeds,
 		Settings: n.Settings, Limits: n.Limits, TagKeys: n.TagKeys, ExpectedNodeCount: n.ExpectedNodeCount,
+		MaxSiblingCount: n.MaxSiblingCount, DurationThresholds: n.DurationThresholds,
 		Consensus: n.consensus, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err

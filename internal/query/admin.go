@@ -35,7 +35,6 @@ func (r *reader) getConfig(ctx context.Context) (any, error) {
 }
 
 func describeConfig(state *metadata.State, now model.Time) *api.Config {
-	current := state.Identity.GetRules(now)
 	config := &api.Config{
 		Window:                api.Duration(state.Settings.Window),
 		Bucket:                api.Duration(state.Settings.Bucket),
@@ -45,18 +44,27 @@ func describeConfig(state *metadata.State, now model.Time) *api.Config {
 		MaxBucketLinkedTraces: state.Limits.MaxBucketLinkedTraces,
 		PartitionCount:        state.Settings.PartitionCount,
 		ShardCount:            state.Settings.ShardCount,
-		TagKeys:               ensureNotNil(current.TagKeys),
-		NameRules:             ensureNotNil(current.NameRules),
+		FormatVersion:         int(state.FormatVersion),
+		IdentitySettings:      describeIdentity(state.Identity.GetRules(now)),
 		Scheduled:             []api.Identity{},
 	}
 	for _, rules := range state.Identity {
+		identity := api.Identity{From: rules.From.UTC(), IdentitySettings: describeIdentity(rules)}
 		if rules.From > now {
-			config.Scheduled = append(config.Scheduled, api.Identity{
-				From: rules.From.UTC(), TagKeys: ensureNotNil(rules.TagKeys), NameRules: ensureNotNil(rules.NameRules),
-			})
+			config.Scheduled = append(config.Scheduled, identity)
+		} else {
+			config.Applied = append(config.Applied, identity)
 		}
 	}
 	return config
+}
+
+func describeIdentity(rules *model.IdentityRules) api.IdentitySettings {
+	return api.IdentitySettings{
+		TagKeys: ensureNotNil(rules.TagKeys), NameRules: ensureNotNil(rules.NameRules),
+		MaxSiblingCount:    rules.MaxSiblingCount,
+		DurationThresholds: ensureNotNil(api.ConvertDurations[api.Duration](rules.DurationThresholds)),
+	}
 }
 
 func (h *Handler) changeConfig(request *http.Request, output *responseStream) error {
@@ -88,7 +96,14 @@ func (h *Handler) changeConfig(request *http.Request, output *responseStream) er
 
 // convertChange validates change and splits it into the two metadata operations.
 func convertChange(change *api.ConfigChange) (limits model.Limits, identity metadata.IdentityChange, err error) {
-	err = otlp.ValidateRules(&model.IdentityRules{TagKeys: change.TagKeys, NameRules: change.NameRules})
+	thresholds, err := model.SortDurationThresholds(api.ConvertDurations[time.Duration](change.DurationThresholds))
+	err = errors.Join(err, otlp.ValidateRules(&model.IdentityRules{TagKeys: change.TagKeys, NameRules: change.NameRules}))
+	if thresholds != nil {
+		identity.DurationThresholds = &thresholds
+	}
+	if identity.MaxSiblingCount = change.MaxSiblingCount; change.MaxSiblingCount != nil && *change.MaxSiblingCount < 0 {
+		err = fmt.Errorf("max_sibling_count is %d, but must be positive, or 0 for no limit", *change.MaxSiblingCount)
+	}
 	limits = model.Limits{
 		Retention:             time.Duration(getPositive("retention", change.Retention, &err)),
 		MaxGroupTraces:        getPositive("max_group_traces", change.MaxGroupTraces, &err),

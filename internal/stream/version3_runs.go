@@ -15,9 +15,9 @@ func (x *Indexes) convertVersion3Slices(state *metadata.State) {
 		for _, partition := range partitions {
 			for index := range partition {
 				if slice := &partition[index]; slice.isVersion3 {
-					writer.Output = writer.Output[:0]
+					start := len(writer.Output)
 					writer.ConvertVersion3Section(slice.Runs, summary.GetLayout(state.GetEpochRules(epoch)))
-					slice.Runs, slice.isVersion3 = slices.Clone(writer.Output), false
+					slice.Runs, slice.isVersion3 = slices.Clip(writer.Output[start:]), false
 				}
 			}
 		}

@@ -29,15 +29,18 @@ type Shape struct {
 	HasExternalParent bool
 	// Duration is that of the longest root or, without a root, of the only orphan.
 	Duration model.DurationCode
+	// DurationBand is the result of model.IdentityRules.FindDurationBand.
+	DurationBand int
 	// SpanCount counts copies of a span once.
 	SpanCount int
 }
 
 // The first word of a hash input.
 const (
-	singleSpanDomain  = 1
-	sharedNodeDomain  = 2
-	sharedLabelDomain = 3
+	singleSpanDomain   = 1
+	sharedNodeDomain   = 2
+	sharedLabelDomain  = 3
+	durationBandDomain = 4
 )
 
 // The first two nodes stand for the parents of the orphans and of the roots. Their pendingChildren
@@ -63,6 +66,8 @@ type node struct {
 	parent          int32
 	pendingChildren int32
 	isShared        bool
+	// isCrowded is true if the node has more children than model.IdentityRules.MaxSiblingCount.
+	isCrowded bool
 }
 
 // Hasher holds buffers that Compute reuses. The zero value is ready for use by one goroutine.
@@ -72,6 +77,8 @@ type Hasher struct {
 	queue []int32
 	// slots is an open-addressing table from span ID to node index. Zero marks an empty slot.
 	slots []int32
+	// siblingSlots is such a table for the distinct children of the crowded nodes.
+	siblingSlots []int32
 	// seed randomizes slots, so that no fixed set of span IDs causes long probe sequences.
 	seed uint64
 	// sharers holds the spans that differ from the first span with their ID.
@@ -80,7 +87,7 @@ type Hasher struct {
 
 // Compute returns the shape of the trace that consists of spans, in any order. It ignores the fields
 // PreviousLabel and HasError.
-func (h *Hasher) Compute(spans []summary.Span) Shape {
+func (h *Hasher) Compute(spans []summary.Span, rules *model.IdentityRules) Shape {
 	h.createNodes(spans)
 	lastRootSpan := h.resolveParents(spans)
 	if len(h.sharers) > 0 {
@@ -88,7 +95,11 @@ func (h *Hasher) Compute(spans []summary.Span) Shape {
 	}
 	roots, orphans := &h.nodes[rootParent], &h.nodes[orphanParent]
 	roots.pendingChildren, orphans.pendingChildren = 0, 0
-	shape := Shape{Fingerprint: h.hashForest(spans), SpanCount: len(h.nodes) - firstSpanNode + len(h.sharers)}
+	if rules.MaxSiblingCount > 0 {
+		h.markCrowdedNodes(rules.MaxSiblingCount)
+	}
+	hash := h.hashForest(spans, rules.MaxSiblingCount)
+	shape := Shape{SpanCount: len(h.nodes) - firstSpanNode + len(h.sharers)}
 	rootCount, orphanCount := -roots.pendingChildren, -orphans.pendingChildren
 	shape.IsComplete = rootCount == 1 && orphanCount == 0
 	switch {
@@ -99,6 +110,10 @@ func (h *Hasher) Compute(spans []summary.Span) Shape {
 	case orphanCount == 1:
 		shape.Duration, shape.HasExternalParent = h.describeOnlyOrphan(spans)
 	}
+	if shape.DurationBand = rules.FindDurationBand(shape.Duration); shape.DurationBand > 0 {
+		hash = hashWords(durationBandDomain, uint64(rules.GetBandThreshold(shape.DurationBand)), hash)
+	}
+	shape.Fingerprint = xxh3.Uint128{Hi: hash.high, Lo: hash.low}.Bytes()
 	return shape
 }
 
@@ -152,10 +167,15 @@ func (h *Hasher) createNodes(spans []summary.Span) {
 	h.nodes = h.nodes[:nodeCount]
 }
 
+// hashKey returns the start of the probe sequence of key in a table.
+func (h *Hasher) hashKey(key uint64) uint64 {
+	high, low := bits.Mul64(key^h.seed, 0x9e3779b97f4a7c15)
+	return high ^ low>>32
+}
+
 // findSlot returns the slot that holds id, or the empty slot in which id belongs.
 func (h *Hasher) findSlot(id uint64) *int32 {
-	high, low := bits.Mul64(id^h.seed, 0x9e3779b97f4a7c15)
-	for index := high ^ low>>32; ; index++ {
+	for index := h.hashKey(id); ; index++ {
 		if slot := &h.slots[index&uint64(len(h.slots)-1)]; *slot == 0 || h.nodes[*slot].id == id {
 			return slot
 		}
@@ -199,8 +219,8 @@ func (h *Hasher) mergeSharers(spans []summary.Span) {
 	}
 }
 
-// hashForest hashes every node after its children and returns the fingerprint.
-func (h *Hasher) hashForest(spans []summary.Span) model.Fingerprint {
+// hashForest hashes every node after its children and returns the hash of the forest.
+func (h *Hasher) hashForest(spans []summary.Span, maxSiblingCount int) digest {
 	// Every candidate is written to the queue, and the length advances only for a ready one. That
 	// compiles without branches, and the hashes of consecutive entries are mostly independent.
 	h.queue = slices.Grow(h.queue[:0], len(h.nodes))
@@ -213,7 +233,10 @@ func (h *Hasher) hashForest(spans []summary.Span) model.Fingerprint {
 	for next := 0; next < queueLength; next++ {
 		child := &nodes[queue[next]]
 		parent := &nodes[child.parent]
-		parent.sum.add(child.computeHash(spans))
+		hash := child.computeHash(spans)
+		if !parent.isCrowded || h.countEqualSiblings(queue[next], hash) <= maxSiblingCount {
+			parent.sum.add(hash)
+		}
 		parent.pendingChildren--
 		if queue[queueLength] = child.parent; parent.pendingChildren == 0 {
 			queueLength++
@@ -227,8 +250,7 @@ func (h *Hasher) hashForest(spans []summary.Span) model.Fingerprint {
 			queueLength++
 		}
 	}
-	forest := hashWords(nodes[rootParent].sum.low, nodes[rootParent].sum.high, nodes[orphanParent].sum)
-	return xxh3.Uint128{Hi: forest.high, Lo: forest.low}.Bytes()
+	return hashWords(nodes[rootParent].sum.low, nodes[rootParent].sum.high, nodes[orphanParent].sum)
 }
 
 func (n *node) computeHash(spans []summary.Span) digest {

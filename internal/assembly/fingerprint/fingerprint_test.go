@@ -42,7 +42,7 @@ func groupByID(spans []summary.Span) (labels map[uint64][]string, parents map[ui
 }
 
 // formatCanonicalForm applies the definition of flow identity directly. Shape.Fingerprint stays zero.
-func formatCanonicalForm(spans []summary.Span) (string, Shape) {
+func formatCanonicalForm(spans []summary.Span, rules *model.IdentityRules) (string, Shape) {
 	var shape Shape
 	labels, parents := groupByID(spans)
 	for _, nodeLabels := range labels {
@@ -62,6 +62,7 @@ func formatCanonicalForm(spans []summary.Span) (string, Shape) {
 		for id := range labels {
 			if isSelected(id) {
 				children := formatNodes(func(child uint64) bool { return !isOrphan(child) && parents[child][0] == id })
+				children = limitEqualElements(children, rules.MaxSiblingCount)
 				forms = append(forms, fmt.Sprint(slices.Sorted(slices.Values(labels[id])), children))
 			}
 		}
@@ -79,7 +80,21 @@ func formatCanonicalForm(spans []summary.Span) (string, Shape) {
 	shape.HasExternalParent = hasOneOrphanOnly && !slices.ContainsFunc(spans, func(span summary.Span) bool {
 		return isOrphan(span.ID) && (!span.IsEntry || labels[span.ParentID] != nil || len(parents[span.ID]) > 1)
 	})
-	return fmt.Sprint(roots, orphans), shape
+	reached := slices.DeleteFunc(slices.Clone(rules.DurationThresholds), func(threshold time.Duration) bool {
+		return shape.Duration == model.NoDuration || threshold > shape.Duration.GetDuration()
+	})
+	shape.DurationBand = len(reached)
+	return fmt.Sprint(roots, orphans, reached[max(len(reached)-1, 0):]), shape
+}
+
+// limitEqualElements returns sorted without the equal elements beyond maxCount, unless that is zero.
+func limitEqualElements(sorted []string, maxCount int) (kept []string) {
+	for index, element := range sorted {
+		if maxCount == 0 || index < maxCount || sorted[index-maxCount] != element {
+			kept = append(kept, element)
+		}
+	}
+	return kept
 }
 
 // generateSpans draws from few IDs and labels, so that equal flows, shared IDs, copies and cycles are common.
@@ -107,8 +122,12 @@ func TestFingerprintsAreEqualExactlyIfCanonicalFormsAre(t *testing.T) {
 	forms, fingerprints := map[model.Fingerprint]string{}, map[string]model.Fingerprint{}
 	for range traceCount {
 		spans := generateSpans(random)
-		actual := hasher.Compute(spans)
-		form, expected := formatCanonicalForm(spans)
+		// The forms of all rules share the maps, so a rule must not change the fingerprints that it does not affect.
+		rules := &model.IdentityRules{
+			MaxSiblingCount: random.IntN(3), DurationThresholds: [][]time.Duration{nil, {3}, {1, 3, 4}}[random.IntN(3)],
+		}
+		actual := hasher.Compute(spans, rules)
+		form, expected := formatCanonicalForm(spans, rules)
 		if _, isKnown := fingerprints[form]; !isKnown {
 			require.Empty(t, forms[actual.Fingerprint], "has the fingerprint of %s", form)
 			fingerprints[form], forms[actual.Fingerprint] = actual.Fingerprint, form
@@ -131,7 +150,8 @@ func TestShapeIgnoresOrderIDsTimesAndCopies(t *testing.T) {
 			changed[index].ParentID *= multiplier
 			changed[index].TimeDigest ^= summary.TimeDigest(timeMask)
 		}
-		require.Equal(t, new(Hasher).Compute(spans), new(Hasher).Compute(changed))
+		rules := &model.IdentityRules{MaxSiblingCount: rapid.IntRange(0, 2).Draw(t, "maxSiblingCount")}
+		require.Equal(t, new(Hasher).Compute(spans, rules), new(Hasher).Compute(changed, rules))
 	})
 }
 
@@ -155,7 +175,7 @@ func TestGoldenFingerprints(t *testing.T) {
 		{"cycle with a child", "1<2:7 2<1:8 3<2:9", "11879e42fb31974b24db850e933b9441", false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			shape := new(Hasher).Compute(parseSpans(t, test.spans))
+			shape := new(Hasher).Compute(parseSpans(t, test.spans), &model.IdentityRules{})
 			require.Equal(t, test.fingerprint, shape.Fingerprint.String())
 			require.Equal(t, test.isComplete, shape.IsComplete)
 		})
@@ -179,34 +199,38 @@ func TestEverySpanOfALargeTraceCounts(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var hasher Hasher
 	for name, spans := range buildTraces(200_000) {
-		shape := hasher.Compute(spans)
+		shape := hasher.Compute(spans, &model.IdentityRules{})
 		require.Equal(t, len(spans), shape.SpanCount, name)
 		require.Equal(t, name != "cycle", shape.IsComplete, name)
 		random.Shuffle(len(spans), func(a, b int) { spans[a], spans[b] = spans[b], spans[a] })
-		require.Equal(t, shape, hasher.Compute(slices.Concat(spans, spans)), name)
+		require.Equal(t, shape, hasher.Compute(slices.Concat(spans, spans), &model.IdentityRules{}), name)
 		spans[0].Label++
-		require.NotEqual(t, shape.Fingerprint, hasher.Compute(spans).Fingerprint, name)
+		require.NotEqual(t, shape.Fingerprint, hasher.Compute(spans, &model.IdentityRules{}).Fingerprint, name)
 	}
 }
 
 func TestComputeReusesItsBuffers(t *testing.T) {
 	var hasher Hasher
+	rules := &model.IdentityRules{MaxSiblingCount: 2, DurationThresholds: []time.Duration{1}}
 	for name, spans := range buildTraces(50) {
-		require.Zero(t, testing.AllocsPerRun(10, func() { hasher.Compute(spans) }), name)
+		require.Zero(t, testing.AllocsPerRun(10, func() { hasher.Compute(spans, rules) }), name)
 	}
 }
 
 func BenchmarkCompute(b *testing.B) {
+	thresholds := []time.Duration{time.Millisecond, time.Second, time.Minute}
 	for _, spanCount := range []uint64{7, 200_000} {
 		traces := buildTraces(spanCount)
 		for _, name := range []string{"tree", "chain", "star", "cycle", "shared"} {
-			b.Run(fmt.Sprintf("%s/spans=%d", name, spanCount), func(b *testing.B) {
-				var hasher Hasher
-				for spans := traces[name]; b.Loop(); {
-					hasher.Compute(spans)
-				}
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(spanCount), "ns/span")
-			})
+			for _, rules := range []*model.IdentityRules{{}, {MaxSiblingCount: 1, DurationThresholds: thresholds}} {
+				b.Run(fmt.Sprintf("%s/spans=%d/limit=%d", name, spanCount, rules.MaxSiblingCount), func(b *testing.B) {
+					var hasher Hasher
+					for spans := traces[name]; b.Loop(); {
+						hasher.Compute(spans, rules)
+					}
+					b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(spanCount), "ns/span")
+				})
+			}
 		}
 	}
 }

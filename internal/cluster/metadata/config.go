@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,12 +25,14 @@ type Config struct {
 	// Settings holds the values that the operator specified. A zero field takes its default in a new
 	// cluster and the cluster's value otherwise. A conflicting value makes Run fail.
 	Settings model.Settings
-	// Limits, TagKeys, NameRules and ExpectedNodeCount apply if this node creates the cluster. See also Options.
+	// The fields from Limits to ExpectedNodeCount apply if this node creates the cluster. See also Options.
 	// Zero values select the defaults. A TagKeys that is empty but not nil selects no keys.
-	Limits            model.Limits
-	TagKeys           []string
-	NameRules         []model.NameRule
-	ExpectedNodeCount int
+	Limits             model.Limits
+	TagKeys            []string
+	NameRules          []model.NameRule
+	MaxSiblingCount    *int
+	DurationThresholds []time.Duration
+	ExpectedNodeCount  int
 	// Consensus hosts the Raft groups. The Service opens the metadata group and places all groups.
 	Consensus *consensus.Service
 	Transport *transport.Transport

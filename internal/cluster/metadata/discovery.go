@@ -188,7 +188,10 @@ func (c *Config) buildConfiguration() (configuration, error) {
 	if err != nil {
 		return configuration{}, err
 	}
-	rules := &model.IdentityRules{TagKeys: c.TagKeys, NameRules: c.NameRules}
+	rules := &model.IdentityRules{TagKeys: c.TagKeys, NameRules: c.NameRules, DurationThresholds: c.DurationThresholds}
+	if c.MaxSiblingCount != nil {
+		rules.MaxSiblingCount = *c.MaxSiblingCount
+	}
 	if rules.TagKeys == nil {
 		rules.TagKeys = model.GetDefaultTagKeys()
 	}

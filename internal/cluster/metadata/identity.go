@@ -19,8 +19,10 @@ const (
 
 // IdentityChange names the identity rules to replace. A nil field keeps its latest value.
 type IdentityChange struct {
-	TagKeys   *[]string
-	NameRules *[]model.NameRule
+	TagKeys            *[]string
+	NameRules          *[]model.NameRule
+	MaxSiblingCount    *int
+	DurationThresholds *[]time.Duration
 	// ExpectedNameRules, unless nil, must equal the latest name rules for the change to apply.
 	ExpectedNameRules *[]model.NameRule
 }
@@ -40,11 +42,25 @@ func (s *Service) ChangeIdentity(ctx context.Context, change IdentityChange) (*m
 	if change.NameRules != nil && *change.NameRules == nil {
 		change.NameRules = &[]model.NameRule{}
 	}
+	if err := s.GetState().checkIdentityFormat(&change); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRejected, err)
+	}
 	response, err := s.executeOperation(ctx, operation{ChangeIdentity: &change})
 	if err != nil {
 		return nil, err
 	}
 	return response.Rules, nil
+}
+
+// checkIdentityFormat precedes the sending of change, because a leader of format version 3 would ignore some fields.
+func (s *State) checkIdentityFormat(change *IdentityChange) error {
+	var err error
+	if change.MaxSiblingCount != nil && *change.MaxSiblingCount != 0 {
+		err = s.RequireFormat(model.FormatVersion4, "max_sibling_count")
+	} else if change.DurationThresholds != nil && len(*change.DurationThresholds) > 0 {
+		err = s.RequireFormat(model.FormatVersion4, "duration_thresholds")
+	}
+	return err
 }
 
 func (s *State) setLimits(change model.Limits) error {
@@ -64,7 +80,14 @@ func (s *State) changeIdentity(change *IdentityChange) (*model.IdentityRules, er
 	if change.NameRules != nil {
 		rules.NameRules = *change.NameRules
 	}
-	if slices.Equal(rules.TagKeys, latest.TagKeys) && slices.Equal(rules.NameRules, latest.NameRules) {
+	if change.MaxSiblingCount != nil {
+		rules.MaxSiblingCount = *change.MaxSiblingCount
+	}
+	if change.DurationThresholds != nil {
+		rules.DurationThresholds = *change.DurationThresholds
+	}
+	if slices.Equal(rules.TagKeys, latest.TagKeys) && slices.Equal(rules.NameRules, latest.NameRules) &&
+		rules.MaxSiblingCount == latest.MaxSiblingCount && slices.Equal(rules.DurationThresholds, latest.DurationThresholds) {
 		return latest, nil
 	}
 	if change.ExpectedNameRules != nil && !slices.Equal(*change.ExpectedNameRules, latest.NameRules) {

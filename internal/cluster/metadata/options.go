@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"flowdedup/internal/platform/model"
 )
@@ -16,8 +17,10 @@ import (
 // Options holds the values that a node was started with for the changeable settings. A zero field is unspecified.
 type Options struct {
 	Limits model.Limits
-	// TagKeys selects no keys if it is empty but not nil.
-	TagKeys []string
+	// TagKeys and DurationThresholds select none if they are empty but not nil.
+	TagKeys            []string
+	DurationThresholds []time.Duration
+	MaxSiblingCount    *int
 }
 
 // OptionConflict is an option whose value differs from the cluster's setting.
@@ -45,11 +48,20 @@ func (s *State) ListOptionConflicts(options *Options) (conflicts []OptionConflic
 	addConflict(limits.MaxBucketLinkedTraces != 0, "max-bucket-linked-traces",
 		limits.MaxBucketLinkedTraces, s.Limits.MaxBucketLinkedTraces)
 	addConflict(different.TagKeys != nil, "tag-keys", formatKeys(different.TagKeys), formatKeys(current.TagKeys))
+	addConflict(different.DurationThresholds != nil, "duration-thresholds",
+		formatThresholds(different.DurationThresholds), formatThresholds(current.DurationThresholds))
+	if different.MaxSiblingCount != nil {
+		addConflict(true, "max-sibling-count", *different.MaxSiblingCount, *current.MaxSiblingCount)
+	}
 	return conflicts
 }
 
 func (s *State) getCurrentOptions() Options {
-	return Options{Limits: s.Limits, TagKeys: append([]string{}, s.Identity[len(s.Identity)-1].TagKeys...)}
+	latest := s.Identity[len(s.Identity)-1]
+	return Options{
+		Limits: s.Limits, TagKeys: append([]string{}, latest.TagKeys...), MaxSiblingCount: &latest.MaxSiblingCount,
+		DurationThresholds: append([]time.Duration{}, latest.DurationThresholds...),
+	}
 }
 
 // subtract returns o without the values that other specifies too.
@@ -59,6 +71,12 @@ func (o Options) subtract(other Options) Options {
 	clearIfEqual(&o.Limits.MaxBucketLinkedTraces, other.Limits.MaxBucketLinkedTraces)
 	if other.TagKeys != nil && formatKeys(o.TagKeys) == formatKeys(other.TagKeys) {
 		o.TagKeys = nil
+	}
+	if other.DurationThresholds != nil && slices.Equal(o.DurationThresholds, other.DurationThresholds) {
+		o.DurationThresholds = nil
+	}
+	if o.MaxSiblingCount != nil && other.MaxSiblingCount != nil && *o.MaxSiblingCount == *other.MaxSiblingCount {
+		o.MaxSiblingCount = nil
 	}
 	return o
 }
@@ -74,6 +92,22 @@ func formatKeys(keys []string) string {
 	return fmt.Sprintf("%q", strings.Join(slices.Compact(slices.Sorted(slices.Values(keys))), ","))
 }
 
+func formatThresholds(thresholds []time.Duration) string {
+	return fmt.Sprintf("%q", model.FormatDurations(thresholds))
+}
+
+// getIdentityChange returns the part of o that belongs to flow identity.
+func (o Options) getIdentityChange() IdentityChange {
+	change := IdentityChange{MaxSiblingCount: o.MaxSiblingCount}
+	if o.TagKeys != nil {
+		change.TagKeys = &o.TagKeys
+	}
+	if o.DurationThresholds != nil {
+		change.DurationThresholds = &o.DurationThresholds
+	}
+	return change
+}
+
 // selectOptionChange returns the part of options that a starting process of node applies.
 func (s *State) selectOptionChange(node model.NodeID, options Options) Options {
 	change := options.subtract(s.getCurrentOptions())
@@ -84,6 +118,9 @@ func (s *State) selectOptionChange(node model.NodeID, options Options) Options {
 	if previous == nil || previous.Options == nil {
 		// The options may be older than the settings. A longer retention is safe in either case.
 		return Options{Limits: model.Limits{Retention: change.Limits.Retention}}
+	}
+	if !s.AllowsFormat(model.FormatVersion4) {
+		change.MaxSiblingCount, change.DurationThresholds = nil, nil
 	}
 	return change.subtract(*previous.Options)
 }
@@ -96,8 +133,8 @@ func (s *Service) applyOptions(ctx context.Context, state *State) error {
 	if change.Limits != (model.Limits{}) {
 		operations = append(operations, operation{SetLimits: &change.Limits})
 	}
-	if change.TagKeys != nil {
-		operations = append(operations, operation{ChangeIdentity: &IdentityChange{TagKeys: &change.TagKeys}})
+	if identity := change.getIdentityChange(); identity != (IdentityChange{}) {
+		operations = append(operations, operation{ChangeIdentity: &identity})
 	}
 	for _, request := range operations {
 		response, err := s.sendOperation(ctx, request)

@@ -69,7 +69,10 @@ func New(config Config) (*Service, error) {
 	if _, err := config.buildConfiguration(); err != nil {
 		return nil, err
 	}
-	config.Self.Options = &Options{Limits: config.Limits, TagKeys: config.TagKeys}
+	config.Self.Options = &Options{
+		Limits: config.Limits, TagKeys: config.TagKeys,
+		MaxSiblingCount: config.MaxSiblingCount, DurationThresholds: config.DurationThresholds,
+	}
 	s := &Service{
 		config: config, clock: clusterClock{source: config.Host.Clock}, machine: newMachine(), joined: make(chan struct{}),
 	}

@@ -1,12 +1,26 @@
 package model
 
-// IdentityRules define span labels for the traces whose windows open at or after From. A value is
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// MaxDurationThresholds limits the length of IdentityRules.DurationThresholds.
+const MaxDurationThresholds = 31
+
+// IdentityRules define flow identity for the traces whose windows open at or after From. A value is
 // immutable, and From identifies it within a cluster.
 type IdentityRules struct {
 	// From is a bucket boundary, or zero for the cluster's first rules.
 	From      Time
 	TagKeys   []string
 	NameRules []NameRule
+	// MaxSiblingCount, unless zero, is the number of a node's equal child subtrees that count.
+	MaxSiblingCount int `cbor:",omitempty"`
+	// DurationThresholds is a result of SortDurationThresholds.
+	DurationThresholds []time.Duration `cbor:",omitempty"`
 }
 
 // NameRule rewrites span names for flow identity. Stored spans keep their names.
@@ -38,6 +52,55 @@ func GetDefaultTagKeys() []string {
 	}
 }
 
+// SortDurationThresholds returns the distinct values of thresholds in ascending order, and nil only for nil. It fails
+// unless a DurationCode compares exactly with each.
+func SortDurationThresholds(thresholds []time.Duration) ([]time.Duration, error) {
+	sorted := slices.Clone(thresholds)
+	slices.Sort(sorted)
+	if sorted = slices.Compact(sorted); len(sorted) > MaxDurationThresholds {
+		return nil, fmt.Errorf("there are %d duration thresholds, but the limit is %d", len(sorted), MaxDurationThresholds)
+	}
+	for _, threshold := range sorted {
+		if threshold <= 0 {
+			return nil, fmt.Errorf("duration threshold %s is not positive", threshold)
+		}
+		if rounded := EncodeDuration(threshold).GetDuration(); rounded != threshold {
+			return nil, fmt.Errorf("duration threshold %s has more than %d significant digits in seconds: use %s",
+				threshold, DurationDigits, rounded)
+		}
+	}
+	return sorted, nil
+}
+
+// FormatDurations returns durations as the value of a flag.
+func FormatDurations(durations []time.Duration) string {
+	texts := make([]string, len(durations))
+	for index, duration := range durations {
+		texts[index] = duration.String()
+	}
+	return strings.Join(texts, ",")
+}
+
+// FindDurationBand returns the number of DurationThresholds at or below duration, or zero for NoDuration.
+func (r *IdentityRules) FindDurationBand(duration DurationCode) int {
+	if len(r.DurationThresholds) == 0 || duration == NoDuration {
+		return 0
+	}
+	band, isEqual := slices.BinarySearch(r.DurationThresholds, duration.GetDuration())
+	if isEqual {
+		band++
+	}
+	return band
+}
+
+// GetBandThreshold returns the threshold at which a result of FindDurationBand starts, or zero for the first band.
+func (r *IdentityRules) GetBandThreshold(band int) time.Duration {
+	if band == 0 {
+		return 0
+	}
+	return r.DurationThresholds[band-1]
+}
+
 // GetRules returns the rules for a trace whose window opens at start.
 func (h IdentityHistory) GetRules(start Time) *IdentityRules {
 	index := len(h) - 1
@@ -54,6 +117,14 @@ func (h IdentityHistory) GetEpochRules(settings Settings, epoch Epoch) EpochRule
 		rules.Previous = oldest
 	}
 	return rules
+}
+
+// GetTraceRules returns the rules for a trace that is open in the epoch and whose window opened at start.
+func (r EpochRules) GetTraceRules(start Time) *IdentityRules {
+	if r.Previous != nil && start < r.Current.From {
+		return r.Previous
+	}
+	return r.Current
 }
 
 // GetVersion returns a number that is equal for equal rules of one cluster.

@@ -119,18 +119,28 @@ type Config struct {
 	MaxBucketLinkedTraces int      `json:"max_bucket_linked_traces"`
 	PartitionCount        int      `json:"partition_count"`
 	ShardCount            int      `json:"shard_count"`
-	// TagKeys and NameRules apply to the traces whose windows open now.
-	TagKeys   []string         `json:"tag_keys"`
-	NameRules []model.NameRule `json:"name_rules"`
-	// Scheduled lists the identity changes that have not taken effect, in ascending order of From.
+	// FormatVersion is the latest format version that every node reads.
+	FormatVersion int `json:"format_version"`
+	// IdentitySettings apply to the traces whose windows open now.
+	IdentitySettings
+	// Applied lists the identities of the retained buckets, and Scheduled those that have not taken effect. Both
+	// are in ascending order of From.
+	Applied   []Identity `json:"applied"`
 	Scheduled []Identity `json:"scheduled"`
+}
+
+// IdentitySettings define flow identity.
+type IdentitySettings struct {
+	TagKeys            []string         `json:"tag_keys"`
+	NameRules          []model.NameRule `json:"name_rules"`
+	MaxSiblingCount    int              `json:"max_sibling_count"`
+	DurationThresholds []Duration       `json:"duration_thresholds"`
 }
 
 // Identity is the definition of flow identity for the traces whose windows open at or after From.
 type Identity struct {
-	From      time.Time        `json:"from"`
-	TagKeys   []string         `json:"tag_keys"`
-	NameRules []model.NameRule `json:"name_rules"`
+	From time.Time `json:"from"`
+	IdentitySettings
 }
 
 // GetLatestIdentity returns the last scheduled identity, or else the current one with a zero From.
@@ -138,7 +148,7 @@ func (c *Config) GetLatestIdentity() Identity {
 	if len(c.Scheduled) > 0 {
 		return c.Scheduled[len(c.Scheduled)-1]
 	}
-	return Identity{TagKeys: c.TagKeys, NameRules: c.NameRules}
+	return Identity{IdentitySettings: c.IdentitySettings}
 }
 
 // ConfigChange is the request of PATCH /api/v1/config. A nil field keeps its value.
@@ -146,9 +156,12 @@ type ConfigChange struct {
 	Retention             *Duration `json:"retention,omitzero"`
 	MaxGroupTraces        *int      `json:"max_group_traces,omitzero"`
 	MaxBucketLinkedTraces *int      `json:"max_bucket_linked_traces,omitzero"`
-	// TagKeys and NameRules replace the whole list. An empty list that is not nil clears it.
-	TagKeys   []string         `json:"tag_keys,omitzero"`
-	NameRules []model.NameRule `json:"name_rules,omitzero"`
-	// ExpectedNameRules makes a change of TagKeys or NameRules fail unless it equals the latest name rules.
+	// MaxSiblingCount is 0 for no limit.
+	MaxSiblingCount *int `json:"max_sibling_count,omitzero"`
+	// These fields replace the whole list. An empty list that is not nil clears it.
+	DurationThresholds []Duration       `json:"duration_thresholds,omitzero"`
+	TagKeys            []string         `json:"tag_keys,omitzero"`
+	NameRules          []model.NameRule `json:"name_rules,omitzero"`
+	// ExpectedNameRules makes a change of flow identity fail unless it equals the latest name rules.
 	ExpectedNameRules []model.NameRule `json:"expected_name_rules,omitzero"`
 }

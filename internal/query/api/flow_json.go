@@ -20,6 +20,7 @@ func (f *Flow) AppendJSONFields(output []byte) []byte {
 	output = strconv.AppendUint(append(output, `,"occurrence_count":`...), f.OccurrenceCount, 10)
 	output = strconv.AppendUint(append(output, `,"error_count":`...), f.ErrorCount, 10)
 	output = f.RootDuration.appendJSON(append(output, `,"root_duration":`...))
+	output = appendSeconds(append(output, `,"duration_threshold_seconds":`...), f.DurationThresholdSeconds)
 	output = appendTime(append(output, `,"first_seen":`...), f.FirstSeen)
 	output = strconv.AppendBool(append(output, `,"new":`...), f.IsNew)
 	output = appendString(append(output, `,"root_service":`...), f.RootService)

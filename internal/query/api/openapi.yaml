@@ -298,12 +298,14 @@ components:
     Flow:
       type: object
       required: [bucket, fingerprint, complete, trace_id, window_start, stored_at, occurrence_count, error_count,
-        external_parent, root_duration, first_seen, new, root_service, root_name, span_count, member_count, truncated]
+        external_parent, root_duration, duration_threshold_seconds,
+        first_seen, new, root_service, root_name, span_count, member_count, truncated]
       properties:
         bucket: {$ref: "#/components/schemas/Time"}
         fingerprint: {$ref: "#/components/schemas/ID"}
         complete: {type: boolean}
         external_parent: {type: boolean}
+        duration_threshold_seconds: {type: number}
         trace_id: {$ref: "#/components/schemas/ID"}
         window_start: {$ref: "#/components/schemas/Time"}
         stored_at: {$ref: "#/components/schemas/Time"}
@@ -527,7 +529,7 @@ components:
     Config:
       type: object
       required: [window, bucket, lookback, retention, max_group_traces, max_bucket_linked_traces, partition_count,
-        shard_count, tag_keys, name_rules, scheduled]
+        shard_count, format_version, tag_keys, name_rules, max_sibling_count, duration_thresholds, applied, scheduled]
       properties:
         window: {$ref: "#/components/schemas/Duration"}
         bucket: {$ref: "#/components/schemas/Duration"}
@@ -539,14 +541,20 @@ components:
         shard_count: {type: integer}
         tag_keys: {type: array, items: {type: string}}
         name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
+        max_sibling_count: {type: integer}
+        duration_thresholds: {type: array, items: {$ref: "#/components/schemas/Duration"}}
+        format_version: {type: integer}
+        applied: {type: array, items: {$ref: "#/components/schemas/Identity"}}
         scheduled: {type: array, items: {$ref: "#/components/schemas/Identity"}}
     Identity:
       type: object
-      required: [from, tag_keys, name_rules]
+      required: [from, tag_keys, name_rules, max_sibling_count, duration_thresholds]
       properties:
         from: {$ref: "#/components/schemas/Time"}
         tag_keys: {type: array, items: {type: string}}
         name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
+        max_sibling_count: {type: integer}
+        duration_thresholds: {type: array, items: {$ref: "#/components/schemas/Duration"}}
     ConfigChange:
       type: object
       properties:
@@ -555,6 +563,8 @@ components:
         max_bucket_linked_traces: {type: integer}
         tag_keys: {type: array, items: {type: string}}
         name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
+        max_sibling_count: {type: integer, minimum: 0}
+        duration_thresholds: {type: array, items: {$ref: "#/components/schemas/Duration"}}
         expected_name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
     NameRule:
       type: object

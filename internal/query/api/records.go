@@ -56,6 +56,8 @@ type Flow struct {
 	ErrorCount uint64 `json:"error_count"`
 	// RootDuration covers the occurrences that have a root, or one orphan only.
 	RootDuration Histogram `json:"root_duration"`
+	// DurationThresholdSeconds is the highest of duration_thresholds that the occurrences reach, or 0.
+	DurationThresholdSeconds float64 `json:"duration_threshold_seconds"`
 	// FirstSeen is the start of the first bucket in which the flow was stored.
 	FirstSeen time.Time `json:"first_seen"`
 	// IsNew is true if FirstSeen is Bucket, and the flow is complete or has an external parent.

@@ -61,6 +61,18 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// ConvertDurations converts between Duration and time.Duration. It returns nil only for nil.
+func ConvertDurations[To, From ~int64](durations []From) []To {
+	if durations == nil {
+		return nil
+	}
+	converted := make([]To, len(durations))
+	for index, duration := range durations {
+		converted[index] = To(duration)
+	}
+	return converted
+}
+
 // Bounds is the lowest and the highest possible value of an estimate.
 type Bounds [2]float64
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -55,23 +56,26 @@ func (p *Printer) PrintConfig(config *api.Config) {
 	p.PrintRow("retention", config.Retention)
 	p.PrintRow("max_group_traces", config.MaxGroupTraces)
 	p.PrintRow("max_bucket_linked_traces", config.MaxBucketLinkedTraces)
-	p.printIdentity(config.TagKeys, config.NameRules)
+	p.printIdentity(&config.IdentitySettings)
 	for _, identity := range config.Scheduled {
 		p.PrintRow()
 		p.Printf("From the bucket that starts at %s:", api.FormatTime(identity.From))
-		p.printIdentity(identity.TagKeys, identity.NameRules)
+		p.printIdentity(&identity.IdentitySettings)
 	}
 }
 
-func (p *Printer) printIdentity(tagKeys []string, nameRules []model.NameRule) {
-	p.PrintRow("tag_keys", cmp.Or(strings.Join(tagKeys, ","), "(none)"))
-	if len(nameRules) == 0 {
+func (p *Printer) printIdentity(identity *api.IdentitySettings) {
+	p.PrintRow("max_sibling_count", identity.MaxSiblingCount)
+	thresholds := model.FormatDurations(api.ConvertDurations[time.Duration](identity.DurationThresholds))
+	p.PrintRow("duration_thresholds", cmp.Or(thresholds, "(none)"))
+	p.PrintRow("tag_keys", cmp.Or(strings.Join(identity.TagKeys, ","), "(none)"))
+	if len(identity.NameRules) == 0 {
 		p.PrintRow("name_rules", "(none)")
 		return
 	}
 	p.PrintRow()
 	p.PrintRow("NAME RULE", "SERVICE", "PATTERN", "REPLACEMENT")
-	for index, rule := range nameRules {
+	for index, rule := range identity.NameRules {
 		p.PrintRow(index+1, cmp.Or(rule.Service, "(all)"), rule.Pattern, rule.Replacement)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -95,6 +96,11 @@ func formatSeconds(seconds float64) string {
 		unit *= 10
 	}
 	return duration.Round(unit).String()
+}
+
+// formatThreshold returns a duration string with every digit of seconds.
+func formatThreshold(seconds float64) string {
+	return time.Duration(math.Round(seconds * float64(time.Second))).String()
 }
 
 // formatBounds returns the range of a percentile, or "-" if there is none.

@@ -41,6 +41,9 @@ func formatNotes(flow *api.Flow) string {
 	} else if !flow.IsComplete {
 		notes = append(notes, "incomplete")
 	}
+	if flow.DurationThresholdSeconds > 0 {
+		notes = append(notes, ">="+formatThreshold(flow.DurationThresholdSeconds))
+	}
 	if flow.MemberCount > 1 {
 		notes = append(notes, "linked")
 	}

@@ -22,7 +22,7 @@ func BenchmarkBuildAndEncode(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		builder.Reset()
 		require.NoError(b, builder.AddSpans(traces[index%len(traces)], rules))
-		size += len(builder.Encode(0))
+		size += len(builder.Encode(0, 0))
 	}
 	b.ReportMetric(float64(size)/float64(b.N), "bytes/shape")
 }

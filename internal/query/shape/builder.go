@@ -22,6 +22,7 @@ type Builder struct {
 	spans     []otlp.SpanDescription
 	size      int
 	isTrimmed bool
+	rules     model.IdentityRules
 	describer otlp.Describer
 	// part is the buffer of describer.
 	part    []otlp.SpanDescription
@@ -34,6 +35,7 @@ func (b *Builder) Reset() { b.spans, b.size, b.isTrimmed = b.spans[:0], 0, false
 
 // AddSpans adds the spans of data, a result of otlp.Merger, under rules.
 func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
+	b.rules = *rules
 	return otlp.StoredTrace{Data: data}.VisitParts(maxPartSize, func(part []byte) (err error) {
 		b.part, err = b.describer.AppendDescriptions(b.part[:0], part, rules)
 		for _, span := range b.part {
@@ -77,32 +79,17 @@ func (b *Builder) trimSpans() {
 	b.spans, b.isTrimmed = slices.Delete(b.spans, keptCount, len(b.spans)), true
 }
 
-// Encode returns the stored form of the shape of a trace with spanCount distinct spans. It is valid until Reset.
-func (b *Builder) Encode(spanCount int) []byte {
-	built := b.forest.buildShape(b.spans)
+// Encode returns the stored form of the shape of a trace with spanCount distinct spans, in a band of the rules of
+// AddSpans. It is valid until Reset.
+func (b *Builder) Encode(spanCount, durationBand int) []byte {
+	built := b.forest.buildShape(b.spans, b.rules.MaxSiblingCount)
+	built.DurationThreshold = b.rules.GetBandThreshold(durationBand)
 	if b.isTrimmed {
 		built.SpanCount = spanCount
-		built.removeOrphans()
+		// The parents of orphans may only have been trimmed.
+		hasRoot, nodes := built.Nodes[0].Parent == RootParent, built.Nodes
+		built.removeSubtrees(func(index int) bool { return hasRoot && nodes[index].Parent == OrphanParent })
 	}
 	b.encoded = built.AppendEncoding(b.encoded[:0])
 	return b.encoded
-}
-
-// removeOrphans removes the subtrees of the orphans, whose parents may only have been trimmed, if s has a root.
-func (s *Shape) removeOrphans() {
-	if s.Nodes[0].Parent != RootParent {
-		return
-	}
-	whole, nodeIndexes, labelIndexes := *s, map[int]int{RootParent: RootParent}, map[int]int{}
-	s.Nodes, s.Labels = nil, nil
-	for index, node := range whole.Nodes {
-		parent, isKept := nodeIndexes[node.Parent]
-		if !isKept {
-			continue
-		}
-		if _, isKnown := labelIndexes[node.Label]; !isKnown {
-			labelIndexes[node.Label], s.Labels = len(s.Labels), append(s.Labels, whole.Labels[node.Label])
-		}
-		nodeIndexes[index], s.Nodes = len(s.Nodes), append(s.Nodes, Node{Label: labelIndexes[node.Label], Parent: parent})
-	}
 }

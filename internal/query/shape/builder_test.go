@@ -28,7 +28,7 @@ func TestBuilderKeepsTheTopOfALargeTrace(t *testing.T) {
 	}
 	expected, err := Build(whole, rules)
 	require.NoError(t, err)
-	require.Equal(t, expected.AppendEncoding(nil), builder.Encode(spanCount))
+	require.Equal(t, expected.AppendEncoding(nil), builder.Encode(spanCount, 0))
 }
 
 func TestFilterMatchesConditionsInDifferentParts(t *testing.T) {

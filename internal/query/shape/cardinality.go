@@ -82,8 +82,9 @@ type CardinalityAnalysis struct {
 	templates  map[uint64]effect
 	plainNames map[uint64]bool
 
-	effects                                   []labelEffect
-	labelHashes, variantHashes, subtreeHashes []uint64
+	effects                    []labelEffect
+	labelHashes, variantHashes []uint64
+	hasher                     subtreeHasher
 }
 
 // NewCardinalityAnalysis returns an analysis of no flows.
@@ -120,15 +121,14 @@ func (a *CardinalityAnalysis) AddFlow(flow *Shape) {
 }
 
 // hashVariant returns the hash of the current flow without ignored.
-func (a *CardinalityAnalysis) hashVariant(flow *Shape, ignored *Cause) (hash uint64) {
+func (a *CardinalityAnalysis) hashVariant(flow *Shape, ignored *Cause) uint64 {
 	a.variantHashes = append(a.variantHashes[:0], a.labelHashes...)
 	for _, effect := range a.effects {
 		if effect.cause == ignored {
 			a.variantHashes[effect.label] += effect.delta
 		}
 	}
-	a.subtreeHashes, hash = flow.hashSubtrees(a.variantHashes, a.subtreeHashes)
-	return hash
+	return a.hasher.hashForest(flow, a.variantHashes, 0)
 }
 
 // addOperation appends the effects of the service and name of label, and returns their hash.

@@ -23,7 +23,9 @@ type tree struct {
 
 func newTree(s *Shape) *tree {
 	t := &tree{Shape: s, subtreeSizes: make([]int, len(s.Nodes)), children: make([][]int, len(s.Nodes))}
-	t.subtreeHashes, _ = s.hashSubtrees(s.hashLabels(nil), nil)
+	var hasher subtreeHasher
+	hasher.hashForest(s, s.hashLabels(nil), 0)
+	t.subtreeHashes = hasher.hashes
 	for index, node := range s.Nodes {
 		if node.Parent < 0 {
 			t.topLevel = append(t.topLevel, index)

@@ -4,14 +4,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
 )
 
 const (
-	encodingVersion = 1
+	// A shape has plainVersion unless it has a RepeatCount or a DurationThreshold, which format version 3 cannot cause.
+	plainVersion    = 1
+	encodingVersion = 2
 	// maxEncodedSize is the size from which AppendEncoding adds no further node.
 	maxEncodedSize = 16 << 10
 	// maxStringSize limits each service name, span name, tag key and tag value.
@@ -23,7 +27,13 @@ var errMalformed = errors.New("malformed shape")
 // AppendEncoding appends the stored form of s. It omits the nodes that start after maxEncodedSize bytes.
 func (s *Shape) AppendEncoding(output []byte) []byte {
 	sizeLimit := len(output) + maxEncodedSize
-	output = binary.AppendUvarint(append(output, encodingVersion), uint64(s.SpanCount))
+	if s.RepeatCount == 0 && s.DurationThreshold == 0 {
+		output = binary.AppendUvarint(append(output, plainVersion), uint64(s.SpanCount))
+	} else {
+		output = binary.AppendUvarint(append(output, encodingVersion), uint64(s.SpanCount))
+		output = binary.AppendUvarint(output, uint64(s.RepeatCount))
+		output = binary.AppendUvarint(output, uint64(model.EncodeDuration(s.DurationThreshold)))
+	}
 	// A search is faster than a map for the usual few strings, and maxEncodedSize bounds their number.
 	known := make([]string, 0, 64)
 	appendString := func(text string) {
@@ -76,11 +86,20 @@ type Decoder struct {
 func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 	d.unread, d.text, d.isMalformed = encoded, string(encoded), false
 	d.strings, d.tags = d.strings[:0], d.tags[:0]
-	if version := d.readNumber(); version != encodingVersion {
+	version := d.readNumber()
+	if version != plainVersion && version != encodingVersion {
 		return nil, fmt.Errorf("shape has format version %d, and this release reads version %d", version, encodingVersion)
 	}
 	result := &d.shape
 	*result = Shape{Labels: result.Labels[:0], Nodes: result.Nodes[:0], SpanCount: d.readNumber()}
+	if version == encodingVersion {
+		result.RepeatCount = d.readNumber()
+		threshold := model.DurationCode(d.readNumber())
+		if threshold == model.NoDuration || threshold > model.EncodeDuration(math.MaxInt64) {
+			return nil, errMalformed
+		}
+		result.DurationThreshold = threshold.GetDuration()
+	}
 	for len(d.unread) > 0 && !d.isMalformed {
 		node := Node{Parent: d.readNumber() + OrphanParent, Label: d.readNumber()}
 		if node.Parent >= len(result.Nodes) || node.Label > len(result.Labels) {

@@ -2,7 +2,9 @@ package shape
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"flowdedup/internal/otlp"
 )
@@ -15,6 +17,7 @@ type forest struct {
 	// byStart has the vertices in order of start time, and queue in the order of their nodes.
 	byStart, queue []*vertex
 	labelIndexes   map[uint64]int
+	hasher         subtreeHasher
 	shape          Shape
 }
 
@@ -29,12 +32,8 @@ type vertex struct {
 }
 
 // buildShape returns the shape of spans, which is valid until the next call.
-func (f *forest) buildShape(spans []otlp.SpanDescription) *Shape {
-	const maxReusedLabels = 256 // Clearing a map takes time in proportion to its capacity.
-	if f.labelIndexes == nil || len(f.labelIndexes) > maxReusedLabels {
-		f.labelIndexes = map[uint64]int{}
-	}
-	clear(f.labelIndexes)
+func (f *forest) buildShape(spans []otlp.SpanDescription, maxSiblingCount int) *Shape {
+	f.labelIndexes = resetMap(f.labelIndexes)
 	f.sortSpans(spans)
 	f.linkVertices()
 	f.shape = Shape{Nodes: f.shape.Nodes[:0], Labels: f.shape.Labels[:0], SpanCount: len(f.spans)}
@@ -45,6 +44,7 @@ func (f *forest) buildShape(spans []otlp.SpanDescription) *Shape {
 		}
 		f.addNode(f.queue[index])
 	}
+	f.hasher.removeRepeats(&f.shape, maxSiblingCount)
 	return &f.shape
 }
 
@@ -107,7 +107,8 @@ func (f *forest) addNode(added *vertex) {
 		f.labelIndexes[span.Label] = labelIndex
 		result.Labels = append(result.Labels, Label{Service: span.Service, Name: span.Operation, Tags: span.Tags})
 	}
-	result.Nodes = append(result.Nodes, Node{Label: labelIndex, Parent: added.parent})
+	duration := time.Duration(min(max(span.EndTime, span.StartTime)-span.StartTime, math.MaxInt64))
+	result.Nodes = append(result.Nodes, Node{Label: labelIndex, Parent: added.parent, Duration: duration})
 	for child := added.firstChild; child != nil; child = child.nextSibling {
 		f.enqueueVertex(child, len(result.Nodes)-1)
 	}

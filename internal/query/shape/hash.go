@@ -1,8 +1,6 @@
 package shape
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/otlp"
@@ -34,20 +32,4 @@ func (s *Shape) hashLabels(buffer []uint64) []uint64 {
 		buffer = append(buffer, s.Labels[index].hashOperation()+s.Labels[index].hashTags())
 	}
 	return buffer
-}
-
-// hashSubtrees returns the hash of each node's subtree, in buffer, and that of the forest. They
-// ignore the order of siblings.
-func (s *Shape) hashSubtrees(labelHashes, buffer []uint64) (subtrees []uint64, forest uint64) {
-	subtrees = slices.Grow(buffer[:0], len(s.Nodes))[:len(s.Nodes)]
-	clear(subtrees)
-	for index, node := range slices.Backward(s.Nodes) {
-		subtrees[index] = model.MixBits(model.MixBits(labelHashes[node.Label]) + subtrees[index])
-		if node.Parent >= 0 {
-			subtrees[node.Parent] += subtrees[index]
-		} else {
-			forest += subtrees[index]
-		}
-	}
-	return subtrees, forest
 }

@@ -7,6 +7,8 @@
 package shape
 
 import (
+	"time"
+
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 )
@@ -23,8 +25,11 @@ type Shape struct {
 	Labels []Label
 	// Nodes are in breadth-first order, roots first, so a parent precedes its children.
 	Nodes []Node
-	// SpanCount counts the trace's distinct spans. It exceeds len(Nodes) in a truncated shape.
-	SpanCount int
+	// SpanCount counts the trace's distinct spans. Nodes omits RepeatCount of them because of
+	// model.IdentityRules.MaxSiblingCount, and others in a truncated shape.
+	SpanCount, RepeatCount int
+	// DurationThreshold is the start of the flow's duration band, or zero.
+	DurationThreshold time.Duration
 }
 
 // Label is the part of a span that belongs to flow identity. Name is the result of the name rules.
@@ -37,10 +42,12 @@ type Label struct {
 type Node struct {
 	// Label is an index into Shape.Labels, and Parent an index into Shape.Nodes.
 	Label, Parent int
+	// Duration is not encoded.
+	Duration time.Duration
 }
 
 // IsTruncated reports whether the size limit of the encoding has removed nodes.
-func (s *Shape) IsTruncated() bool { return len(s.Nodes) < s.SpanCount }
+func (s *Shape) IsTruncated() bool { return len(s.Nodes)+s.RepeatCount < s.SpanCount }
 
 // GetRoot returns the label of the first root or, without one, of the first orphan.
 func (s *Shape) GetRoot() Label {
@@ -50,11 +57,11 @@ func (s *Shape) GetRoot() Label {
 	return s.Labels[0]
 }
 
-// Build returns the whole shape of data, a part of an otlp.StoredTrace, under rules.
+// Build returns the whole shape of data, a part of an otlp.StoredTrace, under rules. It has no DurationThreshold.
 func Build(data []byte, rules *model.IdentityRules) (*Shape, error) {
 	spans, err := otlp.DescribeTrace(data, rules)
 	if err != nil {
 		return nil, err
 	}
-	return new(forest).buildShape(spans), nil
+	return new(forest).buildShape(spans, rules.MaxSiblingCount), nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
@@ -37,7 +38,7 @@ func drawShape(t *rapid.T, isComplete bool) *Shape {
 			rapid.SampledFrom([]string{"", "user/1", "user/2", "q?id=1", "q?id=2"}).Draw(t, "name"), tags...)
 		spans[index].EndTime = uint64(index)
 	}
-	result := new(forest).buildShape(slices.Concat(spans, spans[:1]))
+	result := new(forest).buildShape(slices.Concat(spans, spans[:1]), 0)
 	require.Len(t, result.Nodes, len(spans), "every span but the copy is a node")
 	return result
 }
@@ -58,6 +59,11 @@ func TestEncodingRoundTripsAndDecodingSurvivesDamage(t *testing.T) {
 	var decoder Decoder
 	rapid.Check(t, func(t *rapid.T) {
 		original := drawShape(t, false)
+		original.RepeatCount = rapid.IntRange(0, 1).Draw(t, "repeatCount")
+		original.DurationThreshold = rapid.SampledFrom([]time.Duration{0, 1250 * time.Millisecond}).Draw(t, "threshold")
+		for index := range original.Nodes {
+			original.Nodes[index].Duration = 0
+		}
 		encoded := original.AppendEncoding(nil)
 		decoded, err := decoder.Decode(encoded)
 		require.NoError(t, err)
@@ -69,7 +75,7 @@ func TestEncodingRoundTripsAndDecodingSurvivesDamage(t *testing.T) {
 		}
 	})
 	_, err := decoder.Decode([]byte{encodingVersion + 1})
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestEncodingOfLargeTraceIsBounded(t *testing.T) {
@@ -77,7 +83,7 @@ func TestEncodingOfLargeTraceIsBounded(t *testing.T) {
 	for id := uint64(2); id <= 200_000; id++ {
 		spans = append(spans, otlp.SpanDescription{ID: id, ParentID: id - 1})
 	}
-	encoded := new(forest).buildShape(spans).AppendEncoding(nil)
+	encoded := new(forest).buildShape(spans, 0).AppendEncoding(nil)
 	require.Less(t, len(encoded), maxEncodedSize+maxStringSize)
 	decoded, err := new(Decoder).Decode(encoded)
 	require.NoError(t, err)
@@ -165,4 +171,21 @@ func TestSuggestedRules(t *testing.T) {
 		pattern := regexp.MustCompile(suggested.rule.Pattern)
 		require.Equal(t, expected, pattern.ReplaceAllString(name, suggested.rule.Replacement))
 	}
+}
+
+func TestSiblingLimitKeepsTheLongestOfEqualSubtrees(t *testing.T) {
+	spans := []otlp.SpanDescription{newSpan(1, 0, "shop", "list")}
+	for call := uint64(1); call <= 4; call++ {
+		spans = append(spans, newSpan(10*call, 1, "shop", "fetch"))
+		spans[len(spans)-1].EndTime = 10*call + call%3*100
+		for query := range 1 + call {
+			spans = append(spans, newSpan(10*call+1+query, 10*call, "store", "query"))
+		}
+	}
+	limited := new(forest).buildShape(spans, 2)
+	require.Equal(t, []Node{
+		{0, RootParent, 0}, {1, 0, 200}, {1, 0, 100}, {2, 1, 0}, {2, 1, 0}, {2, 2, 0}, {2, 2, 0},
+	}, limited.Nodes)
+	require.Equal(t, len(spans), limited.SpanCount)
+	require.False(t, limited.IsTruncated())
 }

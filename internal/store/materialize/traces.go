@@ -78,7 +78,7 @@ func (m *traceMerger) finishTrace() (*storedTrace, error) {
 	}
 	trace := &storedTrace{spanCount: spanCount}
 	if m.needsShape {
-		trace.shape = m.builder.Encode(m.source.SpanCount)
+		trace.shape = m.builder.Encode(m.source.SpanCount, m.source.DurationBand)
 	}
 	return trace, nil
 }

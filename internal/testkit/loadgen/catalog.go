@@ -51,6 +51,11 @@ const (
 	absentParent = maxTraceSpans
 )
 
+// getOffsets returns the span's times, in nanoseconds after the start of a trace that lasts traceNanoseconds.
+func (s *flowSpan) getOffsets(traceNanoseconds float64) (start, end uint64) {
+	return uint64(traceNanoseconds * float64(s.start)), uint64(traceNanoseconds * float64(s.end))
+}
+
 // visit is the spans that one service instance emits for one call.
 type visit struct {
 	service              int32

@@ -21,6 +21,7 @@ import (
 // Values of Config.Profile.
 const (
 	ProfileFinchline = "finchline"
+	ProfileLoops     = "loops"
 	ProfileDemo      = "demo"
 	ProfileCapture   = "capture"
 )
@@ -39,9 +40,9 @@ type Config struct {
 	Duration  time.Duration `help:"Time during which new traces start. 0 means until interrupted."`
 	Seed      uint64        `help:"Seed of trace IDs and contents. Default: random."`
 
-	Profile  string `help:"Traffic profile: ${enum}." enum:"finchline,demo,capture" default:"finchline"`
-	Flows    int    `help:"Recurring flows of the finchline profile; the first is the health check. Default: 40000."`
-	Services int    `help:"Services of the finchline profile. Default: 1400, fewer for few flows."`
+	Profile  string `help:"Traffic profile: ${enum}." enum:"finchline,loops,demo,capture" default:"finchline"`
+	Flows    int    `help:"Recurring flows of finchline and loops; the first is the health check. Default: 40000."`
+	Services int    `help:"Services of finchline and loops. Default: 1400, fewer for few flows."`
 
 	Captures []string `name:"capture" placeholder:"FILE" help:"OTLP files that the capture profile replays."`
 

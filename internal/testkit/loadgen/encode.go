@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -93,8 +92,7 @@ func (e *encoder) appendFragment(fragment Fragment) {
 	key, traceID := w.getTraceKey(fragment.Trace), w.GetTraceID(fragment.Trace)
 	spans := w.catalog.flows[fragment.Flow].spans
 	startTime := uint64(w.config.StartTime.UnixNano() + int64(w.getStartOffset(fragment.Trace)))
-	// The root's duration has a long tail: from 1 ms to 50 ms per span, with a median of 2 ms.
-	duration := float64(len(spans)) * float64(time.Millisecond) / (1 - 0.98*key.deriveFraction(saltDuration))
+	duration := drawNanoseconds(key, len(spans))
 	for index := int(fragment.firstSpan); index < int(fragment.firstSpan+fragment.spanCount); index++ {
 		span, spanID := &spans[index], deriveSpanID(key, index)
 		// Nearly every span has 128 to 16,383 bytes, so that its length is a varint of two bytes.
@@ -109,7 +107,8 @@ func (e *encoder) appendFragment(fragment Fragment) {
 		} else {
 			output = appendBytesField(output, fieldSpanName, span.operation.name)
 		}
-		start, end := startTime+uint64(duration*float64(span.start)), startTime+uint64(duration*float64(span.end))
+		start, end := span.getOffsets(duration)
+		start, end = startTime+start, startTime+end
 		output = appendTimestamp(appendTimestamp(output, fieldStartTime, start), fieldEndTime, end)
 		output = span.operation.appendFields(output, key, spanID, start, end)
 		output = setLengthPrefix(output, spanOffset-2, spanOffset)

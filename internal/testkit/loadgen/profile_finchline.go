@@ -26,18 +26,7 @@ type finchlineBuilder struct {
 // key, so that runs are comparable. Service names end in digits of key, so that runs with different seeds have
 // disjoint flows and can be verified on one cluster.
 func buildFinchlineCatalog(flowCount, serviceCount int, key randomKey) *catalog {
-	builder := finchlineBuilder{
-		random: rand.New(rand.NewPCG(1, 1)),
-		nouns: strings.Fields(`Account Balance Card Charge Customer Dispute Fee Invoice Ledger Limit Mandate Merchant
-			Order Payment Payout Quote Rate Receipt Refund Risk Session Token Transfer`),
-	}
-	for index := range serviceCount {
-		noun := strings.ToLower(builder.nouns[index%len(builder.nouns)])
-		builder.serviceNames = append(builder.serviceNames, fmt.Sprintf("%s-%d-%06x", noun, index, uint64(key)>>40))
-	}
-	result := newCatalog()
-	result.setZipfFlowCount(flowCount - 1)
-	result.addFlow(newHealthCheckCall(builder.serviceNames[0]))
+	builder, result := newFinchlineBuilder(flowCount, serviceCount, key)
 	const targetSize = (finchlineMeanSpanCount - healthCheckShare) / (1 - healthCheckShare)
 	excess := 0.0 // of the weighted mean size over targetSize, which the next flows compensate
 	for flowIndex := 1; flowIndex < flowCount; flowIndex++ {
@@ -49,6 +38,23 @@ func buildFinchlineCatalog(flowCount, serviceCount int, key randomKey) *catalog 
 	}
 	result.computeShares()
 	return result
+}
+
+// newFinchlineBuilder also returns a catalog for flowCount flows that has only the health check.
+func newFinchlineBuilder(flowCount, serviceCount int, key randomKey) (*finchlineBuilder, *catalog) {
+	builder := &finchlineBuilder{
+		random: rand.New(rand.NewPCG(1, 1)),
+		nouns: strings.Fields(`Account Balance Card Charge Customer Dispute Fee Invoice Ledger Limit Mandate Merchant
+			Order Payment Payout Quote Rate Receipt Refund Risk Session Token Transfer`),
+	}
+	for index := range serviceCount {
+		noun := strings.ToLower(builder.nouns[index%len(builder.nouns)])
+		builder.serviceNames = append(builder.serviceNames, fmt.Sprintf("%s-%d-%06x", noun, index, uint64(key)>>40))
+	}
+	result := newCatalog()
+	result.setZipfFlowCount(flowCount - 1)
+	result.addFlow(newHealthCheckCall(builder.serviceNames[0]))
+	return builder, result
 }
 
 func newHealthCheckCall(service string) *call {

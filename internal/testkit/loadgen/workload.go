@@ -42,12 +42,14 @@ func NewWorkload(config Config) (*Workload, error) {
 	switch config.Profile {
 	case ProfileFinchline:
 		w.catalog = buildFinchlineCatalog(config.Flows, config.Services, w.key)
+	case ProfileLoops:
+		w.catalog = buildLoopsCatalog(config.Flows, config.Services, w.key)
 	case ProfileDemo:
 		w.catalog = buildDemoCatalog()
 	case ProfileCapture:
 		w.catalog, err = buildCaptureCatalog(config.Captures)
 	default:
-		err = fmt.Errorf("profile is %q, expected finchline, demo or capture", config.Profile)
+		err = fmt.Errorf("profile is %q, expected finchline, loops, demo or capture", config.Profile)
 	}
 	w.layout, layoutError = newRequestLayout(config.Encoder)
 	w.flood, floodError = newFlood(&w.config, randomKey(config.Seed).deriveKey(1))
@@ -110,6 +112,19 @@ func (w *Workload) GetFlow(trace TraceNumber) int32 {
 		return change.failingFlow
 	}
 	return flowIndex
+}
+
+// drawNanoseconds returns the duration of a trace with spanCount spans. It has a long tail: from 1 ms to 50 ms per
+// span, with a median of 2 ms.
+func drawNanoseconds(traceKey randomKey, spanCount int) float64 {
+	return float64(spanCount) * float64(time.Millisecond) / (1 - 0.98*traceKey.deriveFraction(saltDuration))
+}
+
+// GetSpanDuration returns the duration of the span of trace at index, or 0 if it ends before its start.
+func (w *Workload) GetSpanDuration(trace TraceNumber, index int) time.Duration {
+	spans := w.catalog.flows[w.GetFlow(trace)].spans
+	start, end := spans[index].getOffsets(drawNanoseconds(w.getTraceKey(trace), len(spans)))
+	return time.Duration(max(start, end) - start)
 }
 
 // selectHost returns the index, within the shard, of the host that serves visit in the trace with traceKey.

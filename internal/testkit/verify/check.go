@@ -28,7 +28,7 @@ func (v *verifier) checkRecord(record *observedRecord, outcomes outcomeTable) {
 		BucketMs: record.bucketMs, OccurrenceCount: record.occurrenceCount,
 		Fingerprint: record.fingerprint, TraceID: record.traceID,
 	}
-	shape := v.getShape(representative.trace, representative.spans)
+	shape := v.getRepresentativeShape(record)
 	stored.Shape = shape.hash
 	if shape.isComplete != record.isComplete {
 		v.addRecordViolation(RuleIdentity, record, "expected complete to be %t", !record.isComplete)

@@ -61,18 +61,20 @@ type apiBucket struct {
 
 // apiRecord is a line of GET /api/v1/buckets/{start}/representatives.
 type apiRecord struct {
-	Bucket          time.Time      `json:"bucket"`
-	Fingerprint     hexID          `json:"fingerprint"`
-	IsComplete      bool           `json:"complete"`
-	TraceID         hexID          `json:"trace_id"`
-	WindowStart     time.Time      `json:"window_start"`
-	StoredAt        time.Time      `json:"stored_at"`
-	OccurrenceCount int64          `json:"occurrence_count"`
-	TraceIDs        []hexID        `json:"trace_ids"`
-	IsTruncated     bool           `json:"truncated"`
-	UnresolvedLinks []hexID        `json:"unresolved_links"`
-	Traces          jsontext.Value `json:"traces"`
-	FurtherWindows  []apiWindow    `json:"further_windows"`
+	Bucket            time.Time      `json:"bucket"`
+	Fingerprint       hexID          `json:"fingerprint"`
+	IsComplete        bool           `json:"complete"`
+	HasExternalParent bool           `json:"external_parent"`
+	RootDuration      apiHistogram   `json:"root_duration"`
+	TraceID           hexID          `json:"trace_id"`
+	WindowStart       time.Time      `json:"window_start"`
+	StoredAt          time.Time      `json:"stored_at"`
+	OccurrenceCount   int64          `json:"occurrence_count"`
+	TraceIDs          []hexID        `json:"trace_ids"`
+	IsTruncated       bool           `json:"truncated"`
+	UnresolvedLinks   []hexID        `json:"unresolved_links"`
+	Traces            jsontext.Value `json:"traces"`
+	FurtherWindows    []apiWindow    `json:"further_windows"`
 }
 
 // apiWindow is an element of apiRecord.FurtherWindows.

@@ -147,6 +147,12 @@ func TestDetectsP5Defects(t *testing.T) {
 
 func TestDetectsCountDefects(t *testing.T) {
 	requireDefectsViolate(t, RuleCounts, map[string]defect{
+		"duration of 0": newRecordDefect(func(record *referenceRecord, _ bool) { record.RootDuration.P50Seconds = new(0.0) }),
+		"orphan without a duration": newRecordDefect(func(record *referenceRecord, _ bool) {
+			if !record.IsComplete {
+				record.RootDuration.Bins = nil
+			}
+		}),
 		"one trace counted for another flow": {editRecords: func(records []referenceRecord, _ bool) []referenceRecord {
 			records[0].OccurrenceCount--
 			records[len(records)-1].OccurrenceCount++
@@ -160,10 +166,34 @@ func TestDetectsIdentityDefects(t *testing.T) {
 		"incomplete shape marked complete": newRecordDefect(func(record *referenceRecord, _ bool) {
 			record.IsComplete = true
 		}),
+		"external parent not marked": newRecordDefect(func(record *referenceRecord, _ bool) {
+			record.HasExternalParent = false
+		}),
 		"fingerprint depends on the bucket": newRecordDefect(func(record *referenceRecord, _ bool) {
 			record.Fingerprint[0] += byte(record.Bucket.Second())
 		}),
 	})
+}
+
+func TestDetectsIgnoredIdentitySettings(t *testing.T) {
+	for name, edit := range map[string]func(*apiIdentity){
+		"no sibling limit":        func(identity *apiIdentity) { identity.MaxSiblingCount = 0 },
+		"limit before its bucket": func(identity *apiIdentity) { identity.MaxSiblingCount = 2 },
+		"no thresholds":           func(identity *apiIdentity) { identity.DurationThresholds = nil },
+		"threshold 5% high": func(identity *apiIdentity) {
+			if len(identity.DurationThresholds) > 0 {
+				identity.DurationThresholds = []duration{{21 * time.Millisecond}, identity.DurationThresholds[1]}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(1)
+			s.scheduleIdentityChange()
+			s.server.editIdentity = edit
+			require.Contains(t, s.runAndMerge(t).Violations, RuleCounts)
+		})
+	}
 }
 
 func TestDetectsTimeDefects(t *testing.T) {

@@ -59,8 +59,11 @@ func (v *verifier) observeRecord(bucket *observedBucket, line *apiRecord) {
 		if current.members, err = decodeMembers(v.workload, line); err != nil {
 			v.addRecordViolation(RuleContent, current, "%v", err)
 		} else {
-			// Filling the cache here uses all cores. The replay and checkRecords use one.
-			v.getShape(current.members[0].trace, current.members[0].spans)
+			// Filling the cache here uses all cores, and checkRecords one. A later change of v.identities would affect
+			// only the shape's hash.
+			if expected := v.getRepresentativeShape(current); v.hasAllDurations {
+				v.checkDurations(current, line, expected)
+			}
 		}
 	}
 	if bucket.isSealed {

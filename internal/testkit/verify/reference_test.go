@@ -28,6 +28,8 @@ func getTestTagKeys() []string { return []string{"otel.status_code", "rpc.grpc.s
 
 func (id hexID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
+func (d duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
 // referenceTrace is one window of a trace ID.
 type referenceTrace struct {
 	id                   hexID
@@ -36,7 +38,9 @@ type referenceTrace struct {
 	links                []hexID
 	linkedMembers        []*referenceTrace // of the last read, since a group only grows
 	fingerprint          hexID
-	isComplete           bool
+	forest               *forest
+	// duration is negative if the trace has none.
+	duration time.Duration
 }
 
 // referenceRecord is a record before its members are encoded.
@@ -53,6 +57,8 @@ type defect struct {
 	editRecords func(records []referenceRecord, isSealed bool) []referenceRecord
 	// editSpan changes each returned span.
 	editSpan func(resolvedSpan)
+	// editIdentity changes the settings that are applied, but not those that are reported.
+	editIdentity func(*apiIdentity)
 	// Fractions of the requests.
 	lostFraction, savedRefusalFraction  float64
 	lateCountError, lateErrorCountError int64
@@ -64,6 +70,7 @@ type referenceServer struct {
 	defect
 	// Fractions of the attempts that fail in ways that the guarantees allow.
 	refusalFraction, unknownFraction float64
+	identities                       identityHistory
 
 	mutex                     sync.Mutex
 	random                    *rand.Rand
@@ -181,25 +188,47 @@ func (s *referenceServer) listMembers(representative *referenceTrace) []*referen
 	return members
 }
 
+func (s *referenceServer) identifyTrace(trace *referenceTrace) {
+	identity := s.identities.findIdentity(trace.opening.UnixMilli())
+	if s.editIdentity != nil {
+		s.editIdentity(&identity)
+	}
+	trace.forest, trace.duration = newForest(trace.spans), -1
+	for _, span := range trace.forest.listTimedSpans() {
+		trace.duration = max(trace.duration, time.Duration(span.EndTimestamp()-span.StartTimestamp()))
+	}
+	threshold := identity.findThreshold(trace.duration)
+	form := trace.forest.formatCanonicalForm(getTestTagKeys(), identity.MaxSiblingCount, threshold)
+	trace.fingerprint = xxh3.HashString128(form).Bytes()
+}
+
+func (r *referenceRecord) addDuration(trace *referenceTrace) {
+	if seconds := trace.duration.Seconds(); seconds >= 0 {
+		r.RootDuration.Bins = append(r.RootDuration.Bins, apiBin{0.99 * seconds, 1.01 * seconds, 1})
+	}
+}
+
 func (s *referenceServer) listRecords(start time.Time) (records []referenceRecord) {
 	for _, trace := range s.traces {
 		if !trace.opening.Truncate(testBucket).Equal(start) || !s.isClosed(trace) {
 			continue
 		}
 		if trace.fingerprint == (hexID{}) {
-			form, isComplete := formatCanonicalForm(trace.spans, getTestTagKeys())
-			trace.fingerprint, trace.isComplete = xxh3.HashString128(form).Bytes(), isComplete
+			s.identifyTrace(trace)
 		}
 		index := slices.IndexFunc(records, func(r referenceRecord) bool { return r.Fingerprint == trace.fingerprint })
 		if index >= 0 {
 			records[index].OccurrenceCount++
+			records[index].addDuration(trace)
 			records[index].repeats = append(records[index].repeats, trace)
 			continue
 		}
 		records = append(records, referenceRecord{members: s.listMembers(trace), apiRecord: apiRecord{
-			Bucket: start, Fingerprint: trace.fingerprint, IsComplete: trace.isComplete, TraceID: trace.id,
+			Bucket: start, Fingerprint: trace.fingerprint, IsComplete: trace.forest.isComplete(), TraceID: trace.id,
 			WindowStart: trace.opening, StoredAt: trace.opening.Add(testWindow), OccurrenceCount: 1,
+			HasExternalParent: trace.forest.hasExternalParent(),
 		}})
+		records[len(records)-1].addDuration(trace)
 	}
 	return records
 }
@@ -277,7 +306,7 @@ func (s *referenceServer) serveStatistics(*http.Request) ([]any, error) {
 func (s *referenceServer) serveSettings(*http.Request) ([]any, error) {
 	return []any{map[string]any{
 		"window": testWindow.String(), "bucket": testBucket.String(), "lookback": testLookback.String(),
-		"tag_keys": getTestTagKeys(),
+		"tag_keys": getTestTagKeys(), "format_version": 4, "applied": s.identities.Applied,
 	}}, nil
 }
 

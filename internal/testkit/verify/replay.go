@@ -70,7 +70,7 @@ func (v *verifier) replayWorkload() outcomeTable {
 	}
 	for key, expected := range sum.counts {
 		v.ledger.Expected = append(v.ledger.Expected, ExpectedFlow{
-			BucketMs: key.bucketMs, Shape: v.getShape(expected.example, key.shape.spans).hash,
+			BucketMs: key.bucketMs, Shape: v.getShape(expected.example, key.shape).hash,
 			MinCount: expected.count.Min, MaxCount: expected.count.Max, ExampleID: v.getTraceID(expected.example),
 		})
 	}
@@ -179,7 +179,8 @@ func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 // countWindows adds one trace ID's contribution to the lower and upper bounds of the occurrence counts.
 func (r *replay) countWindows(trace loadgen.TraceNumber, flow int32, result *outcome) {
 	getKey := func(w window) countKey {
-		return countKey{r.timing.getBucketStart(w.opening.Min), r.getShapeKey(trace, flow, w.spans)}
+		bucketMs := r.timing.getBucketStart(w.opening.Min)
+		return countKey{bucketMs, r.getShapeKey(trace, flow, w.spans, bucketMs)}
 	}
 	if result.certainCount == len(result.windows) {
 		for _, certain := range result.windows {

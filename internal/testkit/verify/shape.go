@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -19,42 +20,61 @@ type shapeKey struct {
 	flow  int32
 	spans loadgen.SpanSet
 	// onceOnlyTrace is 1 plus the trace's number if spans include a root with a unique name, and 0 otherwise.
-	onceOnlyTrace loadgen.TraceNumber
+	onceOnlyTrace   loadgen.TraceNumber
+	maxSiblingCount int
+	// threshold is the highest duration threshold that the trace reaches, or 0.
+	threshold time.Duration
 }
 
 // shape is the verifier's own identity of a flow.
 type shape struct {
-	hash       uint64 // of the canonical form
-	isComplete bool
+	hash                          uint64 // of the canonical form
+	isComplete, hasExternalParent bool
+	// timedSpans has the spans whose longest gives the trace its duration.
+	timedSpans loadgen.SpanSet
 }
 
-func (v *verifier) getShapeKey(trace loadgen.TraceNumber, flow int32, spans loadgen.SpanSet) shapeKey {
-	key := shapeKey{flow: flow, spans: spans}
+// getShapeKey returns the key for the given spans of trace in the bucket that starts at bucketMs.
+func (v *verifier) getShapeKey(trace loadgen.TraceNumber, flow int32, spans loadgen.SpanSet, bucketMs int64) shapeKey {
+	identity := v.identities.findIdentity(bucketMs)
+	key := shapeKey{flow: flow, spans: spans, maxSiblingCount: identity.MaxSiblingCount}
 	if spans&rootSpan != 0 && v.workload.IsOnceOnly(trace) {
 		key.onceOnlyTrace = trace + 1
+	}
+	if len(identity.DurationThresholds) > 0 {
+		traceDuration, _ := v.getTraceDuration(trace, v.getShape(trace, key))
+		key.threshold = identity.findThreshold(traceDuration)
 	}
 	return key
 }
 
-// getShape returns the shape of the given spans of trace. It is safe for concurrent use.
-func (v *verifier) getShape(trace loadgen.TraceNumber, spans loadgen.SpanSet) shape {
-	key := v.getShapeKey(trace, v.workload.GetFlow(trace), spans)
-	v.shapeMutex.Lock()
-	result, isCached := v.shapes[key]
-	v.shapeMutex.Unlock()
-	if !isCached {
-		var selected []resolvedSpan
-		for index, span := range slices.Collect(iterateSpans(regenerateTrace(v.workload, trace))) {
-			if spans&(1<<index) != 0 {
-				selected = append(selected, span)
-			}
-		}
-		form, isComplete := formatCanonicalForm(selected, v.config.TagKeys)
-		result = shape{xxh3.HashString(form), isComplete}
-		v.shapeMutex.Lock()
-		v.shapes[key] = result
-		v.shapeMutex.Unlock()
+// getRepresentativeShape returns the shape of the representative of record, which has members.
+func (v *verifier) getRepresentativeShape(record *observedRecord) shape {
+	trace, spans := record.members[0].trace, record.members[0].spans
+	return v.getShape(trace, v.getShapeKey(trace, v.workload.GetFlow(trace), spans, record.bucketMs))
+}
+
+// getShape returns the shape for key, which is one of trace. It is safe for concurrent use.
+func (v *verifier) getShape(trace loadgen.TraceNumber, key shapeKey) shape {
+	if cached, isCached := v.shapes.Load(key); isCached {
+		return cached.(shape)
 	}
+	var selected []resolvedSpan
+	all := slices.Collect(iterateSpans(regenerateTrace(v.workload, trace)))
+	for index, span := range all {
+		if key.spans&(1<<index) != 0 {
+			selected = append(selected, span)
+		}
+	}
+	spans := newForest(selected)
+	form := spans.formatCanonicalForm(v.config.TagKeys, key.maxSiblingCount, key.threshold)
+	result := shape{
+		hash: xxh3.HashString(form), isComplete: spans.isComplete(), hasExternalParent: spans.hasExternalParent(),
+	}
+	for _, span := range spans.listTimedSpans() {
+		result.timedSpans |= 1 << slices.Index(all, span)
+	}
+	v.shapes.Store(key, result)
 	return result
 }
 
@@ -87,34 +107,57 @@ func iterateSpans(traces ptrace.Traces) iter.Seq[resolvedSpan] {
 	}
 }
 
-// formatCanonicalForm returns a text that is equal for two traces exactly if they are the same flow, and whether the
-// trace is complete. Like all generated spans, spans must have distinct IDs and no parent cycle.
-func formatCanonicalForm(spans []resolvedSpan, tagKeys []string) (form string, isComplete bool) {
-	var formatTree func(parent resolvedSpan) string
-	formatTree = func(parent resolvedSpan) string {
-		var children []string
-		for _, span := range spans {
-			if span.ParentSpanID() == parent.SpanID() {
-				children = append(children, formatTree(span))
-			}
-		}
-		return formatLabel(parent, tagKeys) + formatMultiset(children)
-	}
-	var roots, orphans []string
+// forest is the spans of one trace. Like all generated spans, they must have distinct IDs and no parent cycle.
+type forest struct{ spans, roots, orphans []resolvedSpan }
+
+func newForest(spans []resolvedSpan) *forest {
+	f := &forest{spans: spans}
 	for _, span := range spans {
 		isParent := func(other resolvedSpan) bool { return other.SpanID() == span.ParentSpanID() }
 		if span.ParentSpanID().IsEmpty() {
-			roots = append(roots, formatTree(span))
+			f.roots = append(f.roots, span)
 		} else if !slices.ContainsFunc(spans, isParent) {
-			orphans = append(orphans, formatTree(span))
+			f.orphans = append(f.orphans, span)
 		}
 	}
-	return formatMultiset(roots) + formatMultiset(orphans), len(roots) == 1 && len(orphans) == 0
+	return f
 }
 
-func formatMultiset(elements []string) string {
-	slices.Sort(elements)
-	return "[" + strings.Join(elements, ",") + "]"
+func (f *forest) isComplete() bool { return len(f.roots) == 1 && len(f.orphans) == 0 }
+
+func (f *forest) hasExternalParent() bool {
+	return len(f.roots) == 0 && len(f.orphans) == 1 &&
+		(f.orphans[0].Kind() == ptrace.SpanKindServer || f.orphans[0].Kind() == ptrace.SpanKindConsumer)
+}
+
+// listTimedSpans returns the spans whose longest gives the trace its duration.
+func (f *forest) listTimedSpans() []resolvedSpan {
+	if len(f.roots) == 0 && len(f.orphans) == 1 {
+		return f.orphans
+	}
+	return f.roots
+}
+
+// formatCanonicalForm returns a text that is equal for two traces exactly if they are the same flow. threshold is the
+// highest duration threshold that the trace reaches, or 0.
+func (f *forest) formatCanonicalForm(tagKeys []string, maxSiblingCount int, threshold time.Duration) string {
+	var formatTrees func(tops []resolvedSpan, maxEqualCount int) string
+	formatTrees = func(tops []resolvedSpan, maxEqualCount int) string {
+		var forms []string
+		counts := map[string]int{}
+		for _, top := range tops {
+			children := slices.DeleteFunc(slices.Clone(f.spans), func(span resolvedSpan) bool {
+				return span.ParentSpanID() != top.SpanID()
+			})
+			form := formatLabel(top, tagKeys) + formatTrees(children, maxSiblingCount)
+			if counts[form]++; maxEqualCount == 0 || counts[form] <= maxEqualCount {
+				forms = append(forms, form)
+			}
+		}
+		slices.Sort(forms)
+		return "[" + strings.Join(forms, ",") + "]"
+	}
+	return formatTrees(f.roots, 0) + formatTrees(f.orphans, 0) + threshold.String()
 }
 
 func formatLabel(span resolvedSpan, tagKeys []string) string {

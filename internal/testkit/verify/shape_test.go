@@ -24,7 +24,7 @@ func parseSpans(text string) []resolvedSpan {
 }
 
 func TestCanonicalFormOfStructures(t *testing.T) {
-	base, _ := formatCanonicalForm(parseSpans("10a 21b 31c"), nil)
+	base := newForest(parseSpans("10a 21b 31c")).formatCanonicalForm(nil, 0, 0)
 	for text, expected := range map[string]struct{ isSameFlow, isComplete bool }{
 		"57c 67b 70a":     {true, true},
 		"10a 21b 31c 41c": {false, true},
@@ -32,10 +32,19 @@ func TestCanonicalFormOfStructures(t *testing.T) {
 		"19a 21b 31c":     {false, false},
 		"10a 21b 30c":     {false, false},
 	} {
-		form, isComplete := formatCanonicalForm(parseSpans(text), nil)
-		require.Equal(t, expected.isSameFlow, form == base, text)
-		require.Equal(t, expected.isComplete, isComplete, text)
+		spans := newForest(parseSpans(text))
+		require.Equal(t, expected.isSameFlow, spans.formatCanonicalForm(nil, 0, 0) == base, text)
+		require.Equal(t, expected.isComplete, spans.isComplete(), text)
 	}
+}
+
+func TestCanonicalFormLimitsEqualChildrenFromTheLeavesUp(t *testing.T) {
+	formatForm := func(text string, maxSiblingCount int) string {
+		return newForest(parseSpans(text)).formatCanonicalForm(nil, maxSiblingCount, 0)
+	}
+	require.Equal(t, formatForm("10a 21b 32c", 0), formatForm("10a 21b 32c 41b 54c 64c", 1))
+	require.Equal(t, formatForm("10a 21b 31b", 0), formatForm("10a 21b 31b 41b", 2))
+	require.Equal(t, formatForm("19a 29a", 0), formatForm("19a 29a", 1))
 }
 
 func TestLabelDistinguishesTagValues(t *testing.T) {

@@ -119,7 +119,6 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 		client:   newAPIClient(&load, &config),
 		timing:   timing{load.Window.Milliseconds(), load.Lookback.Milliseconds(), config.Bucket.Milliseconds()},
 		buckets:  map[int64]*observedBucket{},
-		shapes:   map[shapeKey]shape{},
 		ledger:   &Ledger{Seed: load.Seed, ShardIndex: load.ShardIndex, ShardCount: load.ShardCount},
 	}
 	defer v.client.closeConnections()
@@ -127,10 +126,17 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 	if v.ledger.LateSpansBefore, v.ledger.LateErrorsBefore, err = v.client.fetchLateCounts(ctx, startTimeout); err != nil {
 		return nil, err
 	}
+	if v.identities, err = v.client.fetchIdentityHistory(ctx, startTimeout); err != nil {
+		return nil, err
+	}
+	v.hasAllDurations = v.identities.FormatVersion >= 4
 	if err := v.observeLoad(ctx, loadContext, generator); err != nil {
 		return nil, err
 	}
 	if err := v.observeFinalState(ctx); err != nil {
+		return nil, err
+	}
+	if v.identities, err = v.client.fetchIdentityHistory(ctx, config.SealTimeout); err != nil {
 		return nil, err
 	}
 	config.Logger.Info("replaying the workload")
@@ -152,8 +158,11 @@ type verifier struct {
 	violations violationLog
 	ledger     *Ledger
 
-	shapeMutex sync.Mutex
-	shapes     map[shapeKey]shape
+	// identities is read before the load, and again once it is final.
+	identities identityHistory
+	// hasAllDurations is false if the cluster had format version 3, in which only roots have durations.
+	hasAllDurations bool
+	shapes          sync.Map // from shapeKey to shape
 }
 
 // observeLoad runs generator and polls the API until the load ends.

@@ -44,6 +44,17 @@ func newScenario(seed uint64) *scenario {
 	}
 }
 
+// scheduleIdentityChange sends loops, and limits siblings and adds duration thresholds from the second bucket on.
+func (s *scenario) scheduleIdentityChange() {
+	// The clock of package synctest starts at this time.
+	start := time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).Add(testClockOffset)
+	s.load.Profile, s.load.OnceOnlyFraction = loadgen.ProfileLoops, 0.05
+	s.server.identities.Applied = []apiIdentity{{
+		From: start.Truncate(testBucket).Add(testBucket), MaxSiblingCount: 2,
+		DurationThresholds: []duration{{20 * time.Millisecond}, {100 * time.Millisecond}},
+	}}
+}
+
 func (s *scenario) runShards(t *testing.T) []*Ledger {
 	ledgers := make([]*Ledger, s.load.ShardCount)
 	synctest.Test(t, func(t *testing.T) {
@@ -95,6 +106,7 @@ func TestCorrectServerPassesWithExactCounts(t *testing.T) {
 		"refusals":         func(s *scenario) { s.server.refusalFraction, s.load.RetryTimeout = 0.3, 2*time.Second },
 		"load ended early": func(s *scenario) { s.load.Duration, s.loadTimeout = 0, 9*time.Second },
 		"small samples":    func(s *scenario) { s.checks.SampleSize = 2 },
+		"identity change":  (*scenario).scheduleIdentityChange,
 		"batch links":      func(s *scenario) { s.load.BatchLinkFraction, s.checks.SampleSize = 0.2, 4 },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -145,6 +145,7 @@ func (s *server) startNode() {
 	started.Node = node.New(node.Config{
 		Host: s.Start(), ID: s.id, Directory: dataDirectory, Machine: string(s.id), Zone: s.zone, Listen: s.addresses,
 		Seeds: []string{"n0:4", "n1:4", "n2:4"}, Settings: c.Settings, ExpectedNodeCount: c.NodeCount,
+		MaxSiblingCount: &c.MaxSiblingCount, DurationThresholds: c.DurationThresholds,
 		MemoryBudget: 1 << 30, DiskBudget: 1 << 34, IsInsecure: true,
 		Logger: c.logger.With("on", s.id), Metrics: prometheus.NewRegistry(),
 	})

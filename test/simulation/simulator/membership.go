@@ -57,10 +57,13 @@ func (s *server) shrinkCluster(remove func()) {
 	}
 }
 
-// changeIdentity schedules name rules that match no span, so the expected flows stay the same.
+// changeIdentity schedules a sibling limit, duration thresholds, and name rules that match no span.
 func changeIdentity(s *server) {
-	rules := []model.NameRule{{Pattern: fmt.Sprint("^unused-", rand.Uint32()), Replacement: "unused"}}
-	_, err := s.client.ChangeConfig(context.Background(), api.ConfigChange{NameRules: rules})
+	_, err := s.client.ChangeConfig(context.Background(), api.ConfigChange{
+		NameRules:          []model.NameRule{{Pattern: fmt.Sprint("^unused-", rand.Uint32()), Replacement: "unused"}},
+		MaxSiblingCount:    new(rand.IntN(3)),
+		DurationThresholds: api.ConvertDurations[api.Duration](drawDurationThresholds()),
+	})
 	s.cluster.logger.Info("requested an identity change", "error", err)
 }
 

@@ -34,6 +34,9 @@ type scenario struct {
 	// AvoidsFaults makes clients skip the servers that have a fault. Requests then rarely have an
 	// unknown outcome, so the verifier knows the counts exactly and not as ranges.
 	AvoidsFaults bool
+	// MaxSiblingCount and DurationThresholds apply until the first change of flow identity.
+	MaxSiblingCount    int
+	DurationThresholds []time.Duration
 }
 
 func drawScenario() scenario {
@@ -53,7 +56,14 @@ func drawScenario() scenario {
 		SyncLatency:          simhost.Latency{Max: drawElement(millisecond, 5*millisecond, 20*millisecond)},
 		ConcurrentFaultCount: drawElement(1, 2, 2, 3),
 		AvoidsFaults:         drawElement(false, true),
+		MaxSiblingCount:      drawElement(0, 0, 1, 2),
+		DurationThresholds:   drawDurationThresholds(),
 	}
+}
+
+// drawDurationThresholds returns thresholds within the range of the generated traces' durations, or none.
+func drawDurationThresholds() []time.Duration {
+	return drawElement([]time.Duration{}, nil, []time.Duration{12 * time.Millisecond, 50 * time.Millisecond})
 }
 
 // newLargeScenario returns a scenario for nodeCount nodes with the default shard count. It limits the
@@ -69,6 +79,7 @@ func drawLoad(settings model.Settings) loadgen.Config {
 	return loadgen.Config{
 		Seed: rand.Uint64(), Duration: loadDuration, Window: settings.Window, Lookback: settings.Lookback,
 		Rate: 60, Flows: drawElement(3, 10, 30), Hosts: drawElement(3, 6), BatchSize: 32,
+		Profile:           drawElement(loadgen.ProfileFinchline, loadgen.ProfileFinchline, loadgen.ProfileLoops),
 		Protocol:          drawElement(loadgen.ProtocolGRPC, loadgen.ProtocolHTTP),
 		Compression:       drawElement("none", "none", "gzip", "snappy"),
 		OnceOnlyFraction:  drawElement(0.02, 0.2),
