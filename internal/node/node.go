@@ -113,7 +113,8 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 
 	n.reads = readbudget.New(n.MemoryBudget/readMemoryDivisor, n.Metrics)
 	n.queries = query.New(query.Config{
-		Node: n.ID, Metadata: n.metadata, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
+		Node: n.ID, Metadata: n.metadata, Transport: n.transport, Budget: n.reads, Gate: n.Gate,
+		Logger: n.Logger, Metrics: n.Metrics,
 	})
 	n.startComponent("API", func(ctx context.Context) error { return n.serveAPI(ctx, apiListener) })
 	return nil

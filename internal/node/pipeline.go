@@ -99,7 +99,8 @@ func (p *pipeline) startExport(client *registry.Client) error {
 	backend, err := export.NewBackend(n.Host.Network, n.ExportEndpoint, n.ExportHeaders)
 	if err == nil {
 		p.exporter = export.New(export.Config{
-			Backend: backend, Registry: p.registry, Client: client, Metadata: n.metadata, Logger: n.Logger, Metrics: n.Metrics,
+			Backend: backend, Registry: p.registry, Client: client, Metadata: n.metadata, ReadPool: n.reads.Export,
+			Logger: n.Logger, Metrics: n.Metrics,
 		})
 		n.startComponent("export", p.exporter.Run)
 	}

@@ -11,11 +11,11 @@ import (
 const maxCacheSize = 64 << 20
 
 // recordCache holds one record of a sealed bucket per flow. The shape and the counts of such a record
-// are final, but its group may have grown. The zero value is empty, and safe for concurrent use.
+// are final, but its group may have grown. It is safe for concurrent use.
 type recordCache struct {
-	mutex   sync.RWMutex
-	records map[model.Fingerprint]*registry.Record
-	size    int
+	mutex         sync.RWMutex
+	records       map[model.Fingerprint]*registry.Record
+	size, maxSize int
 }
 
 func estimateRecordSize(record *registry.Record) int {
@@ -53,7 +53,7 @@ func (c *recordCache) addRecords(records []*registry.Record, sealedEnd model.Tim
 		}
 	}
 	for fingerprint := range c.records {
-		if c.size <= maxCacheSize {
+		if c.size <= c.maxSize {
 			break
 		}
 		c.removeRecord(fingerprint)

@@ -16,7 +16,7 @@ func TestCacheHoldsOnlySealedRecordsWithinItsLimit(t *testing.T) {
 		key := registry.RecordKey{Bucket: bucket, Fingerprint: model.Fingerprint{flow}}
 		return &registry.Record{Key: key, Header: registry.Header{Shape: encodedShape}}
 	}
-	var cache recordCache
+	cache := recordCache{maxSize: maxCacheSize}
 	replaced, sealed, open := newRecord(0, 1), newRecord(10, 1), newRecord(sealedEnd, 1)
 	cache.addRecords([]*registry.Record{replaced, sealed, open}, sealedEnd)
 	require.Equal(t, []*registry.Record{nil, sealed, nil},

@@ -28,11 +28,13 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 			return errScanDone
 		}
 		flow, err := r.decoder.Decode(record.Shape)
-		if err == nil {
-			analysis.AddFlow(flow)
-			report.FlowCount++
+		if err != nil {
+			return err
 		}
-		return err
+		oldSize := analysis.GetSize()
+		analysis.AddFlow(flow)
+		report.FlowCount++
+		return r.retainMemory(ctx, analysis.GetSize()-oldSize)
 	})
 	if err != nil {
 		return nil, err

@@ -31,15 +31,16 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	}
 	// A flow that is absent from unsealed buckets may only be undecided, or due later in the bucket.
 	hasSealedBucket := max(current.From, retained.From) < min(current.To, sealedEnd)
-	var added, vanished []presence
+	added := topList[presence]{limit: max(limit, minRankedFlowCount), compare: comparePresences}
+	vanished := added
 	err = scanShards(ctx, r, scanConcurrency, r.Registry.VisitFlows, func(flow registry.Flow) error {
 		inCurrent, inBaseline := r.getPresence(&flow, current), r.getPresence(&flow, baseline)
 		switch {
 		case !flow.IsAnnounced:
 		case inCurrent.bucketCount > 0 && inBaseline.bucketCount == 0:
-			added = append(added, inCurrent)
+			return added.addItem(ctx, &r.requestMemory, inCurrent)
 		case inCurrent.bucketCount == 0 && inBaseline.bucketCount > 0 && hasSealedBucket:
-			vanished = append(vanished, inBaseline)
+			return vanished.addItem(ctx, &r.requestMemory, inBaseline)
 		}
 		return nil
 	})
@@ -49,13 +50,21 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	changes := &api.Changes{
 		From: current.From.UTC(), To: current.To.UTC(), BaselineFrom: baseline.From.UTC(), BaselineTo: baseline.To.UTC(),
 		IsFinal: max(current.To, baseline.To) <= sealedEnd, HasSealedBucket: hasSealedBucket,
-		NewCount: len(added), VanishedCount: len(vanished),
+		NewCount: added.count, VanishedCount: vanished.count,
 	}
-	if changes.New, err = r.rankChangedFlows(ctx, added, limit, true); err != nil {
+	if changes.New, err = r.rankChangedFlows(ctx, added.listItems(), limit, true); err != nil {
 		return nil, err
 	}
-	changes.Vanished, err = r.rankChangedFlows(ctx, vanished, limit, false)
+	changes.Vanished, err = r.rankChangedFlows(ctx, vanished.listItems(), limit, false)
 	return changes, err
+}
+
+// comparePresences orders flows by descending number of buckets, and then the newest first.
+func comparePresences(left, right presence) int {
+	if left.bucketCount != right.bucketCount {
+		return right.bucketCount - left.bucketCount
+	}
+	return right.newest.Compare(left.newest)
 }
 
 // rankChangedFlows returns up to limit flows by descending number of buckets and of traces. If
@@ -63,11 +72,8 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 func (r *reader) rankChangedFlows(
 	ctx context.Context, candidates []presence, limit int, areFailuresFirst bool,
 ) ([]api.ChangedFlow, error) {
-	slices.SortFunc(candidates, func(left, right presence) int {
-		return cmp.Or(right.bucketCount-left.bucketCount, right.newest.Compare(left.newest))
-	})
 	var keys []registry.RecordKey
-	for _, candidate := range takePrefix(candidates, max(limit, minRankedFlowCount)) {
+	for _, candidate := range candidates {
 		keys = append(keys, candidate.newest)
 	}
 	flows, err := r.describeKeys(ctx, keys)

@@ -78,13 +78,13 @@ func (r *reader) findNearestFlow(
 	buckets := alignToBuckets(model.TimeRange{From: first.From.Add(-nearestFlowRange), To: first.To}, r.state.Settings)
 	meter, targetRoot := shape.NewDistanceMeter(targetShape), targetShape.GetRoot()
 	var lowestCosts []int
-	err = r.scanShapes(ctx, buckets, registry.HeaderOnly, func(candidate flowRecord, candidateShape *shape.Shape) {
+	compareCandidate := func(candidate flowRecord, candidateShape *shape.Shape) error {
 		if !candidate.flow.IsAnnounced || candidate.flow.Fingerprint == target.flow.Fingerprint {
-			return
+			return nil
 		}
 		distance, isRelated := meter.MeasureDistance(candidateShape)
 		if !isRelated {
-			return
+			return nil
 		}
 		costs := []int{
 			0, 0, distance, -r.getPresence(candidate.flow, buckets).bucketCount, -int(candidate.record.Counts.TraceCount),
@@ -100,7 +100,9 @@ func (r *reader) findNearestFlow(
 		if nearest == nil || slices.Compare(costs, lowestCosts) < 0 {
 			nearest, lowestCosts = candidate.record, costs
 		}
-	})
+		return nil
+	}
+	err = r.scanShapes(ctx, buckets, registry.HeaderOnly, compareCandidate)
 	return nearest, err
 }
 

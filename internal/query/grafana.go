@@ -17,16 +17,19 @@ import (
 // jaegerDefaultRange is the recent time that the Jaeger routes cover when a request names no range.
 const jaegerDefaultRange = 24 * time.Hour
 
+// nameCopyCount counts a name, its JSON, and that in the response's buffer.
+const nameCopyCount = 3
+
 // scanShapes is scanNewestRecords with each record's shape, which is valid during the call.
 func (r *reader) scanShapes(
-	ctx context.Context, buckets model.TimeRange, detail registry.Detail, visit func(flowRecord, *shape.Shape),
+	ctx context.Context, buckets model.TimeRange, detail registry.Detail, visit func(flowRecord, *shape.Shape) error,
 ) error {
 	return r.scanNewestRecords(ctx, buckets, detail, func(item flowRecord) error {
 		decoded, err := r.decoder.Decode(item.record.Shape)
-		if err == nil {
-			visit(item, decoded)
+		if err != nil {
+			return err
 		}
-		return err
+		return visit(item, decoded)
 	})
 }
 
@@ -34,12 +37,14 @@ func (r *reader) scanShapes(
 func (r *reader) listRecentNames(ctx context.Context, getName func(*shape.Label) string) (any, error) {
 	buckets := alignToBuckets(model.TimeRange{From: r.getTime().Add(-jaegerDefaultRange), To: maxTime}, r.state.Settings)
 	names := map[string]bool{}
-	err := r.scanShapes(ctx, buckets, registry.WithoutCounts, func(_ flowRecord, flow *shape.Shape) {
+	err := r.scanShapes(ctx, buckets, registry.WithoutCounts, func(_ flowRecord, flow *shape.Shape) error {
+		addedSize := 0
 		for index := range flow.Labels {
 			if name := getName(&flow.Labels[index]); name != "" && !names[name] {
-				names[strings.Clone(name)] = true
+				names[strings.Clone(name)], addedSize = true, addedSize+entryMemory+nameCopyCount*len(name)
 			}
 		}
+		return r.retainMemory(ctx, addedSize)
 	})
 	return jaeger.NewResponse(slices.Sorted(maps.Keys(names))...), err
 }
@@ -69,7 +74,8 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 	buckets := alignToBuckets(model.TimeRange{From: max(end-length, 0), To: end}, r.state.Settings)
 	indexes := map[[2]string]int{}
 	var dependencies []jaeger.Dependency
-	err := r.scanShapes(ctx, buckets, registry.HeaderOnly, func(item flowRecord, flow *shape.Shape) {
+	err := r.scanShapes(ctx, buckets, registry.HeaderOnly, func(item flowRecord, flow *shape.Shape) error {
+		addedSize := 0
 		traceCount := item.record.Counts.TraceCount * uint64(r.getPresence(item.flow, buckets).bucketCount)
 		for _, node := range flow.Nodes {
 			if node.Parent < 0 {
@@ -84,9 +90,11 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 				index, parent, child = len(dependencies), strings.Clone(parent), strings.Clone(child)
 				indexes[[2]string{parent, child}] = index
 				dependencies = append(dependencies, jaeger.Dependency{Parent: parent, Child: child})
+				addedSize += 2*entryMemory + nameCopyCount*(len(parent)+len(child))
 			}
 			dependencies[index].CallCount += traceCount
 		}
+		return r.retainMemory(ctx, addedSize)
 	})
 	slices.SortFunc(dependencies, func(left, right jaeger.Dependency) int {
 		return cmp.Or(strings.Compare(left.Parent, right.Parent), strings.Compare(left.Child, right.Child))

@@ -79,19 +79,22 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	var flows []registry.Flow
 	err := r.scanNewestRecords(ctx, buckets, registry.WithoutCounts, func(item flowRecord) error {
 		isMatch, err := r.matchLabels(ctx, &search.labels, item.record)
-		if isMatch {
-			flows = append(flows, *item.flow)
+		if !isMatch {
+			return err
 		}
-		return err
+		const runSize = 16
+		flows = append(flows, *item.flow)
+		return r.retainMemory(ctx, entryMemory+runSize*cap(item.flow.Runs))
 	})
 	output.appendText(`{"data":[`)
 	for err == nil && buckets.From < buckets.To {
 		// Batches span more buckets as the search goes on, which saves round trips if matches are rare.
 		var keys []registry.RecordKey
-		for len(keys) < search.getBatchSize() && buckets.From < buckets.To {
+		for len(keys) < search.getBatchSize() && buckets.From < buckets.To && ctx.Err() == nil {
+			r.handler.config.Gate.YieldToRequests()
 			keys, buckets.To = r.appendNewestBucket(keys, flows, buckets)
 		}
-		err = search.searchRecords(ctx, keys)
+		err = cmp.Or(search.searchRecords(ctx, keys), ctx.Err())
 	}
 	if err != nil && !errors.Is(err, errScanDone) {
 		return err
@@ -151,6 +154,12 @@ func (s *traceSearch) searchRecords(ctx context.Context, keys []registry.RecordK
 // listMatches returns those of keys whose representatives match. It keeps no spans, which bounds its memory.
 func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey) ([]registry.RecordKey, error) {
 	defer s.recordProgress()
+	// Each shard returns up to a page, which is half as large as the estimate for a list of records.
+	size := min(len(keys), scanConcurrency) * pageMemory / 2
+	defer s.freeMemory(size)
+	if err := s.retainMemory(ctx, size); err != nil {
+		return nil, err
+	}
 	isMatch := make([]bool, len(keys))
 	matchTrace := func(index int, start model.Time, trace otlp.StoredTrace) (err error) {
 		if s.windowStarts.Contains(start) {
@@ -171,6 +180,7 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 
 // matchPart reports whether one span of part satisfies the whole search. It is safe for concurrent use.
 func (s *traceSearch) matchPart(part []byte, rules *model.IdentityRules) (bool, error) {
+	s.handler.config.Gate.YieldToRequests()
 	if hasDuration, err := otlp.HasSpanDuration(part, s.spans.MatchesDuration); !hasDuration {
 		return false, err
 	}
@@ -204,7 +214,7 @@ func (s *traceSearch) writeMatch(ctx context.Context, record *registry.Record) e
 	if err := s.output.beginElement(); err != nil {
 		return err
 	}
-	if err := writeJaegerTrace(s.output, record.Representative.ID, trace); err != nil {
+	if err := s.writeJaegerTrace(ctx, s.output, record.Representative.ID, trace); err != nil {
 		return err
 	}
 	if s.matchCount++; s.matchCount == s.limit {

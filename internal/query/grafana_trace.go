@@ -32,15 +32,23 @@ func (r *reader) streamJaegerTrace(ctx context.Context, output *responseStream) 
 		return err
 	}
 	output.appendText(`{"data":[`)
-	err = writeJaegerTrace(output, id, trace)
+	err = r.writeJaegerTrace(ctx, output, id, trace)
 	output.appendText(`],"total":1}`)
 	return err
 }
 
 // writeJaegerTrace writes a jaeger.Trace. Its processes follow all its spans and can be as large, so a trace of
 // several parts is read again for them.
-func writeJaegerTrace(output *responseStream, id model.TraceID, trace otlp.StoredTrace) error {
-	rewriter, err := jaeger.NewIDRewriter(trace, maxPartSize)
+func (r *reader) writeJaegerTrace(
+	ctx context.Context, output *responseStream, id model.TraceID, trace otlp.StoredTrace,
+) error {
+	rewriterSize := 0
+	defer func() { r.freeMemory(rewriterSize) }()
+	rewriter, err := jaeger.NewIDRewriter(trace, maxPartSize, func(size int) error {
+		r.handler.config.Gate.YieldToRequests()
+		rewriterSize += size
+		return r.retainMemory(ctx, size)
+	})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@
 //   - An answer is complete or it is an error. A failure before the first byte gives 503; a later one
 //     aborts the connection, so that the client sees no end of the body.
 //   - Memory does not grow with the size of a group: records are read and written page by page.
+//   - A read reserves its memory from the node's read budget, and yields the processor to ingest.
 //   - The status and declare-lost routes need neither a quorum nor a node that has joined.
 package query
 
@@ -25,6 +26,8 @@ import (
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/ui"
 	"flowdedup/internal/store/registry"
@@ -34,8 +37,9 @@ const (
 	// readTimeout limits the time in which a read makes no progress. It exceeds a leader failover.
 	readTimeout = 8 * time.Second
 	// adminTimeout limits a change, which may include the forced reconfiguration of every Raft group.
-	adminTimeout       = 30 * time.Second
-	maxConcurrentScans = 32
+	adminTimeout = 30 * time.Second
+	// maxConcurrentSummaries limits the reads of all shards' summaries. They do not wait behind the large reads.
+	maxConcurrentSummaries = 16
 )
 
 // Metadata is the part of metadata.Service that the API uses.
@@ -57,6 +61,8 @@ type Config struct {
 	Node      model.NodeID
 	Metadata  Metadata
 	Transport *transport.Transport
+	Budget    readbudget.Budget
+	Gate      *priority.Gate
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
 }
@@ -73,7 +79,7 @@ type Handler struct {
 	clients          atomic.Pointer[Clients]
 	mux              *http.ServeMux
 	crossOrigin      *http.CrossOriginProtection
-	scanSlots        *semaphore.Weighted
+	summarySlots     *semaphore.Weighted
 	cache            recordCache
 	requestDurations *prometheus.HistogramVec
 }
@@ -81,10 +87,11 @@ type Handler struct {
 // New returns a handler whose reads fail with 503 until SetClients is called.
 func New(config Config) *Handler {
 	h := &Handler{
-		config:      config,
-		mux:         http.NewServeMux(),
-		crossOrigin: http.NewCrossOriginProtection(),
-		scanSlots:   semaphore.NewWeighted(maxConcurrentScans),
+		config:       config,
+		mux:          http.NewServeMux(),
+		crossOrigin:  http.NewCrossOriginProtection(),
+		summarySlots: semaphore.NewWeighted(maxConcurrentSummaries),
+		cache:        recordCache{maxSize: int(min(config.Budget.CacheSize, maxCacheSize))},
 		requestDurations: promauto.With(config.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "flowdedup_api_request_duration_seconds",
 			Help: "Duration of API requests. An aborted response has code 503.",
@@ -149,7 +156,7 @@ func serveOpenAPI(_ *http.Request, output *responseStream) error {
 }
 
 func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, serve route) {
-	startTime, output := time.Now(), newResponseStream(writer)
+	startTime, output := time.Now(), newResponseStream(writer, h.config.Gate)
 	err := h.crossOrigin.Check(request)
 	if err != nil {
 		err = newError(http.StatusForbidden, "%v", err)
@@ -166,7 +173,9 @@ func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, 
 	default:
 		if code == http.StatusServiceUnavailable {
 			writer.Header().Set("Retry-After", "1")
-			err = fmt.Errorf("the cluster is unavailable (see `flowdedup status`): %w", err)
+			if !errors.Is(err, readbudget.ErrExhausted) {
+				err = fmt.Errorf("the cluster is unavailable (see `flowdedup status`): %w", err)
+			}
 		}
 		api.WriteError(writer, code, err.Error())
 	}

@@ -84,6 +84,9 @@ func (r *reader) getFlowHistory(ctx context.Context) (any, error) {
 }
 
 func (r *reader) describeKeys(ctx context.Context, keys []registry.RecordKey) ([]api.Flow, error) {
+	if err := r.retainMemory(ctx, len(keys)*recordMemory/2); err != nil {
+		return nil, err
+	}
 	flows := make([]api.Flow, 0, len(keys))
 	err := r.visitKeys(ctx, keys, registry.HeaderOnly, func(record *registry.Record) error {
 		flow, err := r.describeRecord(record)

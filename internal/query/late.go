@@ -21,6 +21,17 @@ func (c lateCounts) addCount(count model.LateCount) {
 	c[count.Service].Merge(&count)
 }
 
+// addLateCount is lateCounts.addCount within the read budget.
+func (r *reader) addLateCount(ctx context.Context, counts lateCounts, count *model.LateCount) error {
+	isNew := counts[count.Service] == nil
+	if counts.addCount(*count); !isNew {
+		return nil
+	}
+	return r.retainMemory(ctx, getLateCountMemory(count))
+}
+
+func getLateCountMemory(count *model.LateCount) int { return 4*entryMemory + len(count.Service) }
+
 func (c lateCounts) listByCount() []*model.LateCount {
 	return slices.SortedFunc(maps.Values(c), func(left, right *model.LateCount) int {
 		return cmp.Or(cmp.Compare(right.SpanCount, left.SpanCount), cmp.Compare(left.Service, right.Service))
@@ -75,7 +86,10 @@ func (r *reader) writeLateBuckets(
 			return nil, err
 		}
 		for _, count := range counts {
-			totals.addCount(*count)
+			r.freeMemory(getLateCountMemory(count))
+			if err := r.addLateCount(ctx, totals, count); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return totals, nil
@@ -89,7 +103,7 @@ func (r *reader) readLateCounts(ctx context.Context, starts model.TimeRange, ser
 	}
 	return counts, scanShards(ctx, r, scanConcurrency, source, func(count *model.LateCount) error {
 		if service == "" || count.Service == service {
-			counts.addCount(*count)
+			return r.addLateCount(ctx, counts, count)
 		}
 		return nil
 	})

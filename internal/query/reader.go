@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,12 +11,13 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
 )
 
 const (
-	// scanConcurrency is the number of shards that one scan reads at a time, each at most two pages ahead.
+	// scanConcurrency is the number of shards that one scan reads at a time, each at most one page ahead.
 	scanConcurrency = 16
 	// Pages with traces are four times as large.
 	traceScanConcurrency = scanConcurrency / 4
@@ -26,6 +28,7 @@ var errNotJoined = errors.New("this node has not joined the cluster")
 // reader is the state of one read request. Its methods run on the request's goroutine.
 type reader struct {
 	*Clients
+	requestMemory
 	handler    *Handler
 	parameters *parameters
 	state      *metadata.State
@@ -45,8 +48,11 @@ func (h *Handler) adaptStreamer(stream func(*reader, context.Context, *responseS
 		output.readTimer = time.AfterFunc(readTimeout, cancel)
 		defer output.readTimer.Stop()
 		ctx = registry.WithProgress(ctx, func() { output.readTimer.Reset(readTimeout) })
+		account := h.config.Budget.Requests.OpenAccount()
+		defer account.Close()
+		ctx = readbudget.WithAccount(ctx, account)
 		err := stream(&reader{
-			Clients: clients, handler: h, parameters: newParameters(request),
+			Clients: clients, requestMemory: requestMemory{account: account}, handler: h, parameters: newParameters(request),
 			state: h.config.Metadata.GetState(), timer: output.readTimer,
 		}, ctx, output)
 		if err != nil && ctx.Err() != nil {
@@ -72,6 +78,10 @@ func (r *reader) recordProgress() { r.timer.Reset(readTimeout) }
 
 // runOnShards calls run for all shards concurrently and returns the first error.
 func (r *reader) runOnShards(ctx context.Context, run func(context.Context, model.Shard) error) error {
+	if err := r.handler.summarySlots.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("this node is at its limit of %d concurrent summaries: %w", maxConcurrentSummaries, err)
+	}
+	defer r.handler.summarySlots.Release(1)
 	defer r.recordProgress()
 	return r.Registry.RunOnShards(ctx, run)
 }
@@ -83,10 +93,21 @@ type pageSource[Item any] func(ctx context.Context, shard model.Shard, emit func
 func scanShards[Item any](
 	ctx context.Context, r *reader, concurrency int, source pageSource[Item], visit func(Item) error,
 ) error {
-	if err := r.handler.scanSlots.Acquire(ctx, 1); err != nil {
-		return fmt.Errorf("this node is at its limit of %d concurrent scans: %w", maxConcurrentScans, err)
+	pageSize := pageMemory
+	if concurrency == traceScanConcurrency {
+		pageSize = tracePageMemory
 	}
-	defer r.handler.scanSlots.Release(1)
+	// A scan needs the page that it visits and the next one. It reads further ahead only with spare memory.
+	// Reserving for its results too keeps most scans from waiting a second time.
+	const resultMemory = 4 << 20
+	defer r.freeMemory(2 * pageSize)
+	if err := r.retainMemory(ctx, 2*pageSize+resultMemory); err != nil {
+		return err
+	}
+	r.freeMemory(resultMemory)
+	r.recordProgress()
+	concurrency = 1 + r.account.ReserveSpare(int64(pageSize), concurrency-1)
+	defer r.account.Release(int64((concurrency - 1) * pageSize))
 	var sources sync.WaitGroup
 	defer sources.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -96,12 +117,13 @@ func scanShards[Item any](
 	for current := range scans {
 		for ; startedCount < min(current+concurrency, len(scans)); startedCount++ {
 			shard := model.Shard(startedCount)
-			scans[shard].pages = make(chan []Item, 1)
+			scans[shard].pages = make(chan []Item)
 			sources.Go(func() { scans[shard].readPages(ctx, shard, source) })
 		}
 		for page := range scans[current].pages {
 			for _, item := range page {
-				if err := visit(item); err != nil {
+				r.handler.config.Gate.YieldToRequests()
+				if err := cmp.Or(ctx.Err(), visit(item)); err != nil {
 					return err
 				}
 			}

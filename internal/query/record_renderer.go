@@ -48,7 +48,7 @@ func (r *recordRenderer) addRecord(ctx context.Context, record *registry.Record)
 // flushRecords starts a batch for the pending records, and writes all but the last keptCount batches.
 func (r *recordRenderer) flushRecords(ctx context.Context, keptCount int) error {
 	if len(r.pending) > 0 {
-		batch := &renderBatch{result: make(chan error, 1)}
+		batch := &renderBatch{output: responseStream{gate: r.output.gate}, result: make(chan error, 1)}
 		batch.output.buffer = bufferpool.Get(jsonExpansion * min(r.pendingSize, renderBatchSize))[:0]
 		go batch.renderRecords(ctx, &reader{Clients: r.Clients, state: r.state}, r.pending)
 		r.batches, r.pending, r.pendingSize = append(r.batches, batch), nil, 0

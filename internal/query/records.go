@@ -35,6 +35,9 @@ func (r *reader) streamOneFlow(ctx context.Context, output *responseStream) (err
 	if key.Bucket, err = r.openBucket(ctx); err != nil {
 		return err
 	}
+	if err := r.retainMemory(ctx, pageMemory); err != nil {
+		return err
+	}
 	records, err := r.Registry.GetRecords(ctx, []registry.RecordKey{key}, registry.WithMembers)
 	if err != nil {
 		return err

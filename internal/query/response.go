@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"flowdedup/internal/platform/priority"
 )
 
 const (
@@ -21,12 +23,13 @@ type responseStream struct {
 	hasStarted bool
 	// readTimer, if set, is stopped during writes, so that a slow client does not cause readTimeout.
 	readTimer *time.Timer
+	gate      *priority.Gate
 }
 
-func newResponseStream(writer http.ResponseWriter) *responseStream {
+func newResponseStream(writer http.ResponseWriter, gate *priority.Gate) *responseStream {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
-	return &responseStream{writer: writer}
+	return &responseStream{writer: writer, gate: gate}
 }
 
 func (s *responseStream) setHeader(name, value string) { s.writer.Header().Set(name, value) }
@@ -48,7 +51,7 @@ func (s *responseStream) beginElement() error {
 }
 
 func (s *responseStream) flushIfFull() error {
-	if len(s.buffer) < flushSize || s.writer == nil {
+	if s.gate.YieldToRequests(); len(s.buffer) < flushSize || s.writer == nil {
 		return nil
 	}
 	return s.flush()
@@ -68,7 +71,9 @@ func (s *responseStream) writeBytes(data []byte) error {
 
 func (s *responseStream) flush() error {
 	data := s.buffer
-	s.buffer = s.buffer[:0]
+	if s.buffer = s.buffer[:0]; cap(data) > pageMemory {
+		s.buffer = nil // The reservation for a large span ends with its trace.
+	}
 	return s.sendBytes(data)
 }
 

@@ -179,7 +179,6 @@ func (r *reader) visitUnsortedPage(
 }
 
 // listSortedPage returns the keys of the page of s in order of rank, and the number of all matches.
-// It holds 24 bytes for each match.
 func (r *reader) listSortedPage(
 	ctx context.Context, bucket model.Time, s *selection,
 ) (keys []registry.RecordKey, matchCount int, err error) {
@@ -187,27 +186,37 @@ func (r *reader) listSortedPage(
 		rank        int64
 		fingerprint model.Fingerprint
 	}
-	var matches []match
-	err = r.scanMatches(ctx, registry.RecordQuery{Bucket: bucket}, s, func(record *registry.Record) error {
-		matches = append(matches, match{rank: s.getRank(record), fingerprint: record.Key.Fingerprint})
-		return nil
-	})
-	slices.SortFunc(matches, func(left, right match) int {
+	matches := topList[match]{limit: s.offset + min(s.limit, math.MaxInt-s.offset), compare: func(left, right match) int {
 		if left.rank != right.rank {
 			return cmp.Compare(right.rank, left.rank)
 		}
 		return left.fingerprint.Compare(right.fingerprint)
+	}}
+	err = r.scanMatches(ctx, registry.RecordQuery{Bucket: bucket}, s, func(record *registry.Record) error {
+		return matches.addItem(ctx, &r.requestMemory, match{rank: s.getRank(record), fingerprint: record.Key.Fingerprint})
 	})
-	for _, match := range takePrefix(matches[min(s.offset, len(matches)):], s.limit) {
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, match := range matches.listItems()[min(s.offset, matches.count):] {
 		keys = append(keys, registry.RecordKey{Bucket: bucket, Fingerprint: match.fingerprint})
 	}
-	return keys, len(matches), err
+	return keys, matches.count, nil
 }
 
 // visitKeys passes the record of each of keys, which were stored when they were listed, to visit.
 func (r *reader) visitKeys(
 	ctx context.Context, keys []registry.RecordKey, detail registry.Detail, visit func(*registry.Record) error,
 ) error {
+	size := min(len(keys), lookupBatchSize) * recordMemory
+	if detail > registry.HeaderOnly {
+		// Each shard returns up to a page of lists.
+		size += min(len(keys), traceScanConcurrency) * pageMemory
+	}
+	defer r.freeMemory(size)
+	if err := r.retainMemory(ctx, size); err != nil {
+		return err
+	}
 	for batch := range slices.Chunk(keys, lookupBatchSize) {
 		records, err := r.lookUpRecords(ctx, batch, detail)
 		if err != nil {

@@ -41,6 +41,8 @@ func (r *reader) streamTrace(ctx context.Context, output *responseStream) error 
 func writeResourceSpans(output *responseStream, trace otlp.StoredTrace) error {
 	return trace.VisitParts(maxPartSize, func(part []byte) (err error) {
 		if err = output.beginElement(); err == nil {
+			// The JSON of a large span is about as large, and growing a buffer in steps would copy it several times.
+			output.buffer = slices.Grow(output.buffer, len(part)+len(part)/8)
 			output.buffer, err = otlp.AppendResourceSpansJSON(output.buffer, part)
 		}
 		return err
@@ -74,12 +76,27 @@ func (r *reader) readTrace(
 	for _, starts := range startRanges {
 		for _, membership := range memberships {
 			if starts.Contains(membership.Member.Trace.Start) {
-				trace, err = r.Registry.GetTrace(ctx, membership.Member)
+				trace, err = r.openTrace(ctx, membership.Member)
 				return membership.Member, trace, err
 			}
 		}
 	}
 	return member, trace, newError(http.StatusNotFound, "trace %s is not stored; `flowdedup explain` says why", id)
+}
+
+// openTrace returns the spans of member, and retains the memory for converting them.
+func (r *reader) openTrace(ctx context.Context, member registry.Member) (otlp.StoredTrace, error) {
+	if err := r.retainMemory(ctx, tracePageMemory); err != nil {
+		return otlp.StoredTrace{}, err
+	}
+	r.recordProgress()
+	trace, err := r.Registry.GetTrace(ctx, member)
+	if trace.ReadAt == nil {
+		// Most traces are small, and the client may be slow.
+		r.freeMemory(max(tracePageMemory-jsonExpansion*len(trace.Data)-minReservationSize, 0))
+		r.trimMemory()
+	}
+	return trace, err
 }
 
 // maxDumpLineSize limits the protobuf size of one line of a dump, unless it is a single span. JSON is at
@@ -105,6 +122,9 @@ func (r *reader) streamDump(ctx context.Context, output *responseStream) error {
 			if members = members[1:]; isWritten[member] {
 				r.recordProgress()
 				return nil
+			}
+			if err := r.retainMemory(ctx, entryMemory); err != nil {
+				return err
 			}
 			isWritten[member], firstStarts[member.ID] = true, cmp.Or(firstStarts[member.ID], member.Start)
 			if firstStarts[member.ID] == member.Start {

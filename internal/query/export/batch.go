@@ -30,6 +30,8 @@ const (
 	// batchSize is the size of the stored traces after which the cursor is committed. It equals the
 	// registry's page size, so that no trace is read twice.
 	batchSize = 2 << 20
+	// batchMemory is for a batch as read, annotated, concatenated and marshaled.
+	batchMemory = 4 * batchSize
 	// maxPartSize divides large traces, and maxRequestSize is below gRPC's default limit of 4 MiB.
 	maxPartSize    = 256 << 10
 	maxRequestSize = 3 << 20
@@ -44,13 +46,13 @@ func (w *worker) sendPrefix(ctx context.Context, additions []registry.Addition) 
 		keys[index] = addition.Member.Trace
 	}
 	var parts [][]byte
-	size := 0
+	size, hasSentParts := 0, false
 	sendPending := func(ctx context.Context) error { return w.sendParts(ctx, parts) }
 	addPart := func(part []byte) (err error) {
 		// Only a large trace exceeds this size. The cursor cannot point into it, so a failed request is retried here.
 		if size >= 2*batchSize {
 			err = w.retryUntilSuccess(ctx, sendPending)
-			parts, size = nil, 0
+			parts, size, hasSentParts = nil, 0, true
 		}
 		parts, size = append(parts, annotatePart(part, &additions[traceCount])), size+len(part)
 		return err
@@ -65,7 +67,13 @@ func (w *worker) sendPrefix(ctx context.Context, additions []registry.Addition) 
 	if err != nil && !errors.Is(err, errBatchFull) || traceCount == 0 {
 		return 0, err
 	}
-	if err := w.retryUntilSuccess(ctx, sendPending); err != nil {
+	// Any other batch is read again after a failure, so that it holds no memory while the backend is down.
+	if hasSentParts {
+		err = w.retryUntilSuccess(ctx, sendPending)
+	} else {
+		err = sendPending(ctx)
+	}
+	if err != nil {
 		return 0, err
 	}
 	w.sentTraces.Add(float64(traceCount))

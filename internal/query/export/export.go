@@ -20,6 +20,7 @@ import (
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/store/registry"
 )
 
@@ -34,6 +35,7 @@ type Config struct {
 	Registry *registry.Service
 	Client   *registry.Client
 	Metadata metadata.View
+	ReadPool *readbudget.Pool
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
 }
@@ -147,6 +149,12 @@ func (w *worker) exportPage(ctx context.Context) error {
 	if additions, err = w.waitUntilSettled(ctx, additions); err != nil {
 		return err
 	}
+	account := w.config.ReadPool.OpenAccount()
+	defer account.Close()
+	if err := account.Reserve(ctx, batchMemory); err != nil {
+		return err
+	}
+	ctx = readbudget.WithAccount(ctx, account)
 	selected, err := w.selectAdditions(ctx, additions)
 	if err != nil {
 		return err

@@ -26,24 +26,33 @@ type spanEdit struct {
 	id, parentID uint64
 }
 
-// visitDescriptions passes the spans of trace to visit, in stored order.
-func visitDescriptions(trace otlp.StoredTrace, maxPartSize int, visit func(*otlp.SpanDescription)) error {
-	var describer otlp.Describer
-	var spans []otlp.SpanDescription
-	rules := new(model.IdentityRules)
-	return trace.VisitParts(maxPartSize, func(part []byte) (err error) {
-		spans, err = describer.AppendDescriptions(spans[:0], part, rules)
-		for index := range spans {
-			visit(&spans[index])
-		}
-		return err
-	})
-}
+// The memory for each span, and for each that shares its ID or is a child of one that does.
+const (
+	idMemory   = 24
+	editMemory = 384
+)
 
-// NewIDRewriter reads trace in parts of maxPartSize bytes, and reads it again if spans share an ID.
-func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int) (*IDRewriter, error) {
+// NewIDRewriter reads trace in parts of maxPartSize bytes, and reads it again if spans share an ID. After each part
+// it calls retainMemory with the size of what it has kept.
+func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int, retainMemory func(size int) error) (*IDRewriter, error) {
+	var describer otlp.Describer
+	var described []otlp.SpanDescription
+	rules := new(model.IdentityRules)
+	visitSpans := func(visit func(*otlp.SpanDescription) (keptSize int)) error {
+		return trace.VisitParts(maxPartSize, func(part []byte) (err error) {
+			described, err = describer.AppendDescriptions(described[:0], part, rules)
+			keptSize := 0
+			for index := range described {
+				keptSize += visit(&described[index])
+			}
+			return cmp.Or(err, retainMemory(keptSize))
+		})
+	}
 	var ids []uint64
-	err := visitDescriptions(trace, maxPartSize, func(span *otlp.SpanDescription) { ids = append(ids, span.ID) })
+	err := visitSpans(func(span *otlp.SpanDescription) int {
+		ids = append(ids, span.ID)
+		return idMemory
+	})
 	slices.Sort(ids)
 	isShared := func(id uint64) bool {
 		index, _ := slices.BinarySearch(ids, id)
@@ -54,13 +63,14 @@ func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int) (*IDRewriter, error)
 		return rewriter, err
 	}
 	var spans []otlp.SpanDescription
-	position := 0
-	err = visitDescriptions(trace, maxPartSize, func(span *otlp.SpanDescription) {
-		if isShared(span.ID) || isShared(span.ParentID) {
-			span.Name, span.Operation = "", ""
-			spans, rewriter.edits = append(spans, *span), append(rewriter.edits, spanEdit{position: position})
+	position := -1
+	err = visitSpans(func(span *otlp.SpanDescription) int {
+		if position++; !isShared(span.ID) && !isShared(span.ParentID) {
+			return 0
 		}
-		position++
+		span.Name, span.Operation = "", ""
+		spans, rewriter.edits = append(spans, *span), append(rewriter.edits, spanEdit{position: position})
+		return editMemory + len(span.Service)
 	})
 	rewriter.assignIDs(spans, ids)
 	return rewriter, err
