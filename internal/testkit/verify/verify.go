@@ -141,7 +141,7 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 	}
 	config.Logger.Info("replaying the workload")
 	v.checkRecords(v.replayWorkload())
-	v.ledger.HasFaults = config.HasFaults
+	v.ledger.HasFaults = config.HasFaults || load.CanCauseLateSpans()
 	v.ledger.Violations = v.violations.Violations
 	return v.ledger, nil
 }

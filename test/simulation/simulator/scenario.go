@@ -90,7 +90,24 @@ func drawLoad(settings model.Settings) loadgen.Config {
 		BatchLinkFraction: drawElement(0, 0, 0.4),
 		RequestTimeout:    requestTimeout,
 		RetryTimeout:      drawElement(time.Second, 5*time.Second, 20*time.Second),
+
+		Encoder:    drawElement(loadgen.EncoderPlain, loadgen.EncoderCollector, loadgen.EncoderGo, loadgen.EncoderJavaScript),
+		Flood:      drawFlood(),
+		FloodRatio: 0.1,
 	}
+}
+
+// drawFlood returns the kinds of a flood that shares the load's requests, or none for two thirds of the seeds.
+func drawFlood() []string {
+	if rand.N(3) != 0 {
+		return nil
+	}
+	return drawElement(
+		[]string{loadgen.FloodUniqueNames, loadgen.FloodHub},
+		[]string{loadgen.FloodUniqueNames, loadgen.FloodLargeResource},
+		[]string{loadgen.FloodUniqueServices, loadgen.FloodConstantTraceID},
+		[]string{loadgen.FloodUniqueServices, loadgen.FloodHub},
+	)
 }
 
 func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.Logger) {
