@@ -95,6 +95,31 @@ func (c *Cluster) AddNode() *Node {
 	return node
 }
 
+// PrepareCopy returns a stopped cluster of this build with the same node IDs and options. It has other ports, and data
+// directories that do not exist.
+func (c *Cluster) PrepareCopy() *Cluster {
+	c.t.Helper()
+	copied := &Cluster{Options: c.Options, t: c.t, config: c.config}
+	copied.config.Executable, copied.config.DataDirectory = GetBinary(c.t), c.t.TempDir()
+	copied.config.BasePort = ReservePorts(c.t, maxNodeCount*localcluster.PortsPerNode)
+	for index := range c.Nodes {
+		copied.Nodes = append(copied.Nodes, newNode(c.t, copied.config.DescribeNode(index)))
+	}
+	c.t.Cleanup(copied.cleanUp)
+	return copied
+}
+
+// StartNodes starts every node, none of which may be running, and waits until they accept spans.
+func (c *Cluster) StartNodes() {
+	c.t.Helper()
+	for _, node := range c.Nodes {
+		node.Start()
+	}
+	for _, node := range c.Nodes {
+		node.WaitUntilReady()
+	}
+}
+
 // GetLiveNode returns the first node that is running and not paused.
 func (c *Cluster) GetLiveNode() *Node {
 	c.t.Helper()

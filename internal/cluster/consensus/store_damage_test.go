@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -79,7 +78,7 @@ func TestStoreWithMissingOrResizedFileIsQuarantinedOrReadable(t *testing.T) {
 					keys += string(key)
 					return true, nil
 				}))
-				require.True(t, strings.HasPrefix("x0x1x2", keys), keys)
+				require.Contains(t, []string{"", "x0", "x0x1", "x0x1x2"}, keys)
 			})
 		}
 	}

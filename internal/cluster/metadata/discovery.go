@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -36,7 +37,10 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 		s.newerRecordAddress.Store(&request.Address)
 	}
 	s.recordWitness(request.Node, request.Version)
-	return &discoverResponse{Self: s.config.Self, LatestFormat: model.LatestFormatVersion, Record: s.record.Load()}, nil
+	return &discoverResponse{
+		Self: s.config.Self, LatestFormat: model.LatestFormatVersion, Record: s.record.Load(),
+		InstanceID: s.config.Transport.GetClusterID(), IsNewFork: s.isNewFork.Load(), HasLeader: s.hasLeaderContact(),
+	}, nil
 }
 
 func (s *Service) listFounderAddresses() []string {
@@ -67,8 +71,12 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 		func(ctx context.Context, address string) (*discoverResponse, error) {
 			response, err := discoverMethod.Call(ctx, s.config.Transport, address, request)
 			if err == nil {
-				response.calledAddress = address
 				s.recordWitness(response.Self.Process.Node, cmp.Or(response.Record, &clusterRecord{}).Version)
+			} else if transport.IsClusterMismatch(err) && slices.Contains(s.config.Seeds, address) {
+				response, err = identifyMethod.Call(ctx, s.config.Transport, address, &discoverRequest{})
+			}
+			if err == nil {
+				response.calledAddress = address
 			}
 			return response, err
 		})
@@ -88,8 +96,8 @@ func (s *Service) findCluster(ctx context.Context) error {
 		responses := s.runDiscoveryRound(ctx, isCreator)
 		founders, missing := s.matchFounders(responses)
 		var err error
-		if record := findNewestRecord(responses); record != nil {
-			err = s.adoptRecord(record, requestCount)
+		if members := s.selectSeedInstance(responses); len(members) > 0 {
+			err = s.adoptRecord(findNewestRecord(members), members[0].getInstanceID(), requestCount)
 		} else if isCreator && len(founders) == groupSize {
 			err = s.createCluster(founders)
 		}
@@ -134,22 +142,26 @@ func findNewestRecord(responses []*discoverResponse) *clusterRecord {
 
 // adoptRecord binds this node to record, unless it has told a creator that it has no cluster since
 // the round that found record began, when it had answered requestCount creator requests.
-func (s *Service) adoptRecord(record *clusterRecord, requestCount uint64) error {
+func (s *Service) adoptRecord(record *clusterRecord, instanceID, requestCount uint64) error {
 	s.adoptionMutex.Lock()
 	defer s.adoptionMutex.Unlock()
 	if s.creatorRequestCount.Load() != requestCount {
 		return nil
 	}
-	return s.bindToCluster(record)
+	return s.bindToCluster(record, instanceID)
 }
 
-func (s *Service) bindToCluster(record *clusterRecord) error {
+func (s *Service) bindToCluster(record *clusterRecord, instanceID uint64) error {
 	if err := s.checkRecord(record); err != nil {
+		return err
+	}
+	if err := s.saveLocation(s.getCurrentLocation(record, instanceID)); err != nil {
 		return err
 	}
 	if err := s.saveRecord(record); err != nil {
 		return err
 	}
+	s.config.Transport.SetClusterID(instanceID)
 	s.record.Store(record)
 	return nil
 }
@@ -178,7 +190,7 @@ func (s *Service) createCluster(founders []*discoverResponse) error {
 	}
 	group.Voters = sortNodes(group.Desired)
 	s.config.Logger.Info("creating a cluster", "founders", group.Desired)
-	return s.bindToCluster(record)
+	return s.bindToCluster(record, record.Configuration.ClusterID)
 }
 
 // buildConfiguration returns the configuration of a cluster that this node would create.
@@ -208,6 +220,12 @@ func (s *Service) rediscoverCluster(ctx context.Context) error {
 	record := s.record.Load()
 	responses := slices.DeleteFunc(s.runDiscoveryRound(ctx, false), func(response *discoverResponse) bool {
 		return response.Record == nil || response.Record.Configuration.ClusterID != record.Configuration.ClusterID
+	})
+	if err := s.followSeeds(ctx, responses); err != nil {
+		return err
+	}
+	responses = slices.DeleteFunc(responses, func(response *discoverResponse) bool {
+		return response.getInstanceID() != s.config.Transport.GetClusterID()
 	})
 	if newest := findNewestRecord(responses); newest != nil && newest.Version > record.Version {
 		record = newest

@@ -53,6 +53,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 		if isRegistered && !isClosed(s.joined) {
 			if uncertainty <= uncertaintyLimit {
 				s.config.Logger.Info("joined the cluster", "member_count", len(state.Members))
+				s.confirmLocation()
 				s.logOptionConflicts(state)
 				close(s.joined)
 			}
@@ -115,12 +116,17 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 // registerProcess tries to replace the process that state lists for this node. The next heartbeat
 // shows the outcome.
 func (s *Service) registerProcess(ctx context.Context, state *State) error {
-	if err := s.applyOptions(ctx, state); err != nil {
-		return err
-	}
 	request := &registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
 	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
 		request.Replaces = previous.Process.Incarnation
+		if previous.getReplica() == s.config.Self.getReplica() && previous.Address != s.startLocation.Address {
+			if err := s.checkNotRunningAt(ctx, previous.Address); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.applyOptions(ctx, state); err != nil {
+		return err
 	}
 	response, err := s.sendOperation(ctx, operation{Register: request})
 	if err == nil && response.Rejection != "" {

@@ -27,6 +27,8 @@ const (
 // Methods that every node serves.
 var (
 	discoverMethod = transport.Method[discoverRequest, discoverResponse]{Name: "metadata.Discover"}
+	// identifyMethod has no effect on the receiver if its request is empty.
+	identifyMethod = transport.Method[discoverRequest, discoverResponse]{Name: discoverMethod.Name, IsAnonymous: true}
 	pingMethod     = transport.Method[transport.Empty, pingResponse]{Name: "metadata.Ping"}
 	snapshotMethod = transport.Method[transport.Empty, snapshotResponse]{Name: "metadata.Snapshot"}
 )
@@ -54,6 +56,9 @@ type discoverResponse struct {
 	LatestFormat model.FormatVersion
 	// Record is nil if the node belongs to no cluster.
 	Record *clusterRecord
+	// InstanceID is read through getInstanceID. IsNewFork is true until the node has joined the instance that it forked.
+	InstanceID           uint64
+	IsNewFork, HasLeader bool
 
 	// calledAddress is set by the caller.
 	calledAddress string

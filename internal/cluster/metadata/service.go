@@ -42,6 +42,9 @@ type Service struct {
 	// adoptionMutex orders the first assignment of record with the answers to a creator.
 	adoptionMutex       sync.Mutex
 	creatorRequestCount atomic.Uint64
+	// startLocation is where the data directory had last joined when this process started.
+	startLocation location
+	isNewFork     atomic.Bool
 	// newerRecordAddress is that of the last discovery caller with a newer record. It leads a node with an
 	// old or empty disk to the cluster after all of its seeds and recorded peers have been removed.
 	newerRecordAddress atomic.Pointer[string]
@@ -79,8 +82,9 @@ func New(config Config) (*Service, error) {
 	s.view.Store(&stateView{state: &State{}, replaced: make(chan struct{})})
 	record, err := s.loadRecord()
 	if record != nil {
-		err = s.checkRecord(record)
-		config.Transport.SetClusterID(record.Configuration.ClusterID)
+		if err = s.checkRecord(record); err == nil {
+			err = s.loadLocation(record)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -130,12 +134,14 @@ func (s *Service) runMembership(ctx context.Context) error {
 
 func (s *Service) discoverCluster(ctx context.Context) error {
 	if s.record.Load() != nil {
+		if err := s.resolveMove(ctx); err != nil {
+			return err
+		}
 		return s.rediscoverCluster(ctx)
 	}
 	if err := s.findCluster(ctx); err != nil {
 		return err
 	}
-	s.config.Transport.SetClusterID(s.record.Load().Configuration.ClusterID)
 	s.declareMetadataGroup(s.record.Load(), nil)
 	return nil
 }

@@ -43,9 +43,10 @@ type frame struct {
 	timeout    time.Duration
 	body       []byte
 	attachment Attachment
-	// extraHoldTime and isCancellable are those of the Method. They are not sent.
+	// extraHoldTime, isCancellable and isAnonymous are those of the Method. They are not sent.
 	extraHoldTime time.Duration
 	isCancellable bool
+	isAnonymous   bool
 	// isBodyPooled is true if body comes from bufferpool.
 	isBodyPooled bool
 }

@@ -30,6 +30,8 @@ type Method[Request, Response any] struct {
 	ExtraHoldTime time.Duration
 	// IsCancellable ends the handler's context when the caller's is cancelled, unless the call takes a detour.
 	IsCancellable bool
+	// IsAnonymous omits the cluster ID from the request, so that a node of any cluster answers.
+	IsAnonymous bool
 }
 
 // Empty is a message without content.
@@ -98,6 +100,7 @@ func (m Method[Request, Response]) getID() uint32 { return uint32(xxh3.HashStrin
 func (m Method[Request, Response]) encodeRequest(request *Request) *frame {
 	encoded := encodeMessage(request)
 	encoded.method, encoded.extraHoldTime, encoded.isCancellable = m.getID(), m.ExtraHoldTime, m.IsCancellable
+	encoded.isAnonymous = m.IsAnonymous
 	return encoded
 }
 

@@ -119,7 +119,7 @@ func (t *Transport) sendResponse(ctx context.Context, conn *frameConn, callID ui
 
 func (t *Transport) runHandler(ctx context.Context, request *frame) (*frame, error) {
 	if own := t.clusterID.Load(); own != 0 && request.clusterID != 0 && own != request.clusterID {
-		return nil, fmt.Errorf("caller belongs to cluster %016x, this node to cluster %016x", request.clusterID, own)
+		return nil, fmt.Errorf("%s %016x, this node to cluster %016x", clusterMismatchText, request.clusterID, own)
 	}
 	registered, _ := t.handlers.Load(request.method)
 	handle, ok := registered.(handler)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,9 @@ var (
 	errProtocolVersion = errors.New("unsupported peer protocol version")
 	errUnresponsive    = errors.New("peer is unresponsive")
 )
+
+// clusterMismatchText is part of the protocol, because only the text of an error reaches the caller.
+const clusterMismatchText = "caller belongs to cluster"
 
 // Transport is a node's client and server for peer calls.
 type Transport struct {
@@ -63,6 +67,14 @@ func New(network host.Network, logger *slog.Logger) *Transport {
 // SetClusterID makes the transport reject calls from nodes that have set another ID.
 func (t *Transport) SetClusterID(id uint64) { t.clusterID.Store(id) }
 
+// GetClusterID returns the argument of the last SetClusterID, or zero.
+func (t *Transport) GetClusterID() uint64 { return t.clusterID.Load() }
+
+// IsClusterMismatch reports whether err is the error of a call to a node with another cluster ID.
+func IsClusterMismatch(err error) bool {
+	return err != nil && strings.Contains(err.Error(), clusterMismatchText)
+}
+
 // SetGate makes large frames on BulkLane yield to commits. It must precede Serve and the first call.
 func (t *Transport) SetGate(gate *priority.Gate) { t.gate = gate }
 
@@ -73,7 +85,9 @@ func (t *Transport) GetSentBytes() int64 { return t.sentBytes.Load() }
 func (t *Transport) Close() { t.cancel() }
 
 func (t *Transport) sendFrame(ctx context.Context, conn *frameConn, outgoing *frame) error {
-	outgoing.clusterID = t.clusterID.Load()
+	if !outgoing.isAnonymous {
+		outgoing.clusterID = t.clusterID.Load()
+	}
 	t.sentBytes.Add(int64(frameHeaderSize + len(outgoing.body) + outgoing.getAttachmentSize()))
 	return conn.writeFrame(ctx, outgoing)
 }
