@@ -9,7 +9,7 @@ import (
 
 type explainCommand struct {
 	apiFlags
-	TraceID model.TraceID `arg:"" help:"The trace ID, as 32 hex digits."`
+	TraceID model.TraceID `arg:"" help:"The trace ID, as 32 hex digits or as a traceparent."`
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {

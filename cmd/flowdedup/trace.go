@@ -18,7 +18,7 @@ import (
 
 type traceCommand struct {
 	apiFlags
-	TraceID     model.TraceID `arg:"" help:"The trace ID, as 32 hex digits."`
+	TraceID     model.TraceID `arg:"" help:"The trace ID, as 32 hex digits or as a traceparent."`
 	WindowStart time.Time     `placeholder:"TIME" help:"The window of a trace ID that was stored more than once."`
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzip"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	gzipMagic = "\x1f\x8b"
+	gzipMagic = "\x1f\x8b\x08"
 	zstdMagic = "\x28\xb5\x2f\xfd"
 	// protobufFirstByte is the tag of resource_spans. It is also a line feed.
 	protobufFirstByte = 0x0a
@@ -26,13 +27,25 @@ const (
 	protobufMarker = 0x12
 	// detectionSize is the length of the prefix from which a file's format is determined.
 	detectionSize = 64 << 10
+	// lengthPrefixSize is the size of the length that precedes a record.
+	lengthPrefixSize = 4
 )
 
+// jsonStart matches the start of a JSON object, which no record's length and first bytes do.
+var jsonStart = regexp.MustCompile(`^\x{feff}?\s*\{\s*"[a-z]`)
+
 // ReadRequests calls handleRequest with each request of an OTLP file, as protobuf in a buffer of its own, and with
-// its location in the file. The file is JSON, JSON Lines, one protobuf request, or protobuf requests that each follow
-// a 4-byte big-endian length. It may be compressed with gzip or zstd.
+// its location in the file. The file is JSON, JSON Lines, one protobuf request, or records: requests that each follow
+// a 4-byte big-endian length. The file may be compressed with gzip or zstd, and each record with zstd.
 func ReadRequests(file io.Reader, handleRequest func(request []byte, location string) error) error {
-	input := bufio.NewReader(file)
+	input := bufio.NewReaderSize(file, detectionSize)
+	if nulCount, isAmbiguous := skipLeadingNULs(input); isAmbiguous {
+		if err := readRecords(input, handleRequest); err != nil {
+			return fmt.Errorf("the file starts with %d NUL bytes, which may hide where its first record starts: %w",
+				nulCount, err)
+		}
+		return nil
+	}
 	magic, _ := input.Peek(len(zstdMagic)) // an error recurs on the next read
 	switch {
 	case bytes.HasPrefix(magic, []byte(gzipMagic)):
@@ -50,6 +63,32 @@ func ReadRequests(file io.Reader, handleRequest func(request []byte, location st
 		return readUncompressed(decoder, handleRequest)
 	}
 	return readUncompressed(input, handleRequest)
+}
+
+// skipLeadingNULs skips the hole that a writer leaves when its file is truncated for rotation. A record's length starts
+// with NUL bytes too, so before records it skips whole empty records, and isAmbiguous is true.
+func skipLeadingNULs(input *bufio.Reader) (nulCount int, isAmbiguous bool) {
+	for skippedCount := 0; ; {
+		prefix, _ := input.Peek(detectionSize) // an error recurs on the next read
+		content := bytes.TrimLeft(prefix, "\x00")
+		count := len(prefix) - len(content)
+		switch nulCount = skippedCount + count; {
+		case nulCount < lengthPrefixSize:
+			return nulCount, false
+		case count > detectionSize/2:
+			skipped, _ := input.Discard(detectionSize / 2) // The bytes are buffered.
+			skippedCount += skipped
+		case len(content) == 0, jsonStart.Match(content), isCompressed(content):
+			_, _ = input.Discard(count) // The bytes are buffered.
+			return nulCount, false
+		default:
+			return nulCount, true
+		}
+	}
+}
+
+func isCompressed(content []byte) bool {
+	return bytes.HasPrefix(content, []byte(gzipMagic)) || bytes.HasPrefix(content, []byte(zstdMagic))
 }
 
 func readUncompressed(file io.Reader, handleRequest func([]byte, string) error) error {
@@ -84,14 +123,45 @@ func readRecords(input io.Reader, handleRequest func([]byte, string) error) erro
 		if size > otlp.MaxRequestSize {
 			return fmt.Errorf("%s: %w", location, otlp.ErrTooLarge)
 		}
-		request := make([]byte, size)
-		if count, err := io.ReadFull(input, request); err != nil {
+		if size == 0 {
+			continue
+		}
+		record := make([]byte, size)
+		if count, err := io.ReadFull(input, record); err != nil {
 			return fmt.Errorf("%s: read %d of %d bytes: %w", location, count, size, err)
+		}
+		request, err := decodeRecord(record)
+		if err != nil {
+			return fmt.Errorf("%s: %w", location, err)
 		}
 		if err := handleRequest(request, location); err != nil {
 			return err
 		}
 	}
+}
+
+// decodeRecord returns the request of a record, which is protobuf or JSON, as such or as one zstd frame.
+func decodeRecord(record []byte) ([]byte, error) {
+	if bytes.HasPrefix(record, []byte(zstdMagic)) {
+		decompressed, release, err := otlp.Decompress(otlp.Zstd, record)
+		if err != nil {
+			return nil, err
+		}
+		record = bytes.Clone(decompressed)
+		release()
+	}
+	if bytes.HasPrefix(record, []byte("{")) {
+		return transcodeDocument(record)
+	}
+	return record, nil
+}
+
+func transcodeDocument(document []byte) ([]byte, error) {
+	document, err := convertDownload(document)
+	if err != nil {
+		return nil, err
+	}
+	return otlp.TranscodeJSON(nil, document)
 }
 
 // lineCounter is an io.Writer that counts line feeds.
@@ -107,7 +177,7 @@ func countLineFeeds(text []byte) int { return bytes.Count(text, []byte{'\n'}) }
 func readJSON(input io.Reader, handleRequest func([]byte, string) error) error {
 	var linesRead lineCounter
 	limited := &io.LimitedReader{R: io.TeeReader(input, &linesRead)}
-	decoder := jsontext.NewDecoder(limited, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	decoder := jsontext.NewDecoder(limited, jsonOptions)
 	for {
 		limited.N = otlp.MaxRequestSize + 1
 		document, err := decoder.ReadValue()
@@ -120,7 +190,7 @@ func readJSON(input io.Reader, handleRequest func([]byte, string) error) error {
 		var request []byte
 		switch {
 		case err == nil:
-			request, err = otlp.TranscodeJSON(nil, document)
+			request, err = transcodeDocument(document)
 		case limited.N == 0:
 			err = otlp.ErrTooLarge
 		case errors.Is(err, io.EOF):

@@ -25,7 +25,11 @@ func encodeSample(t *testing.T) (request []byte, line, record string) {
 	request = otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1), otlptest.EncodeSpan(1, 2))
 	document, err := otlp.AppendJSON(nil, request)
 	require.NoError(t, err)
-	return request, string(document), string(binary.BigEndian.AppendUint32(nil, uint32(len(request)))) + string(request)
+	return request, string(document), encodeRecord(request)
+}
+
+func encodeRecord(content []byte) string {
+	return string(binary.BigEndian.AppendUint32(nil, uint32(len(content)))) + string(content)
 }
 
 func readAllRequests(file []byte) (requests [][]byte, err error) {
@@ -49,11 +53,32 @@ func TestEveryFileFormatGivesTheSameRequests(t *testing.T) {
 		"indented":             indented.String() + indented.String(),
 		"UTF-16":               utf16,
 		"records":              record + record,
+		"JSON records":         strings.Repeat(encodeRecord([]byte(line)), 2),
+		"zstd records":         strings.Repeat(encodeRecord(otlptest.Compress(t, "zstd", request)), 2),
+		"zstd JSON records":    strings.Repeat(encodeRecord(otlptest.Compress(t, "zstd", []byte(line))), 2),
 	} {
 		for _, encoding := range []string{"identity", "gzip", "zstd"} {
 			requests, err := readAllRequests(otlptest.Compress(t, encoding, []byte(file)))
 			require.NoError(t, err, "%s, %s", name, encoding)
 			require.Equal(t, [][]byte{request, request}, requests, "%s, %s", name, encoding)
+		}
+	}
+}
+
+func TestLeadingNULBytesAreSkipped(t *testing.T) {
+	request, line, record := encodeSample(t)
+	for _, count := range []int{4, 5, 4096, detectionSize - 1, detectionSize, 3*detectionSize + 2} {
+		hole := strings.Repeat("\x00", count)
+		for _, encoding := range []string{"identity", "gzip", "zstd"} {
+			requests, err := readAllRequests(append([]byte(hole), otlptest.Compress(t, encoding, []byte(line))...))
+			require.NoError(t, err, "%d, %s", count, encoding)
+			require.Equal(t, [][]byte{request}, requests, "%d, %s", count, encoding)
+		}
+		if result, err := sendText(t, scriptedConnection{}, hole+record); count%lengthPrefixSize == 0 {
+			require.NoError(t, err, count)
+			require.Equal(t, Result{RequestCount: 1, AcceptedSpans: 2}, result)
+		} else {
+			require.ErrorContains(t, err, "NUL bytes", count)
 		}
 	}
 }
@@ -98,6 +123,8 @@ func TestErrorsNameTheLocationAndTheCause(t *testing.T) {
 		record + record[:10]:                          "record 2: read 6 of",
 		string(request[:50]):                          "protobuf request: malformed protobuf",
 		`{"data":[{"spans":[]}]}`:                     "no spans found",
+		`{"data":[{"traceID":"1"}]}`:                  "line 1: this is Jaeger's JSON format",
+		record + encodeRecord([]byte(zstdMagic)):      "record 2: ",
 		"":                                            "no spans found",
 	} {
 		_, err := sendText(t, scriptedConnection{}, file)

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"regexp"
 
 	"github.com/zeebo/xxh3"
 )
@@ -85,8 +86,19 @@ func (id TraceID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, i
 // MarshalText returns 32 lowercase hex digits.
 func (f Fingerprint) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, f[:]), nil }
 
-// UnmarshalText parses 32 hex digits in either case.
-func (id *TraceID) UnmarshalText(text []byte) error { return decodeHex("trace ID", id[:], text) }
+// traceparentPattern matches a W3C traceparent, with or without the header's name. Later versions may add fields.
+var traceparentPattern = regexp.MustCompile(
+	`(?i)^(?:traceparent\s*[:=]\s*)?[0-9a-f]{2}-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2}(?:$|-)`)
+
+// UnmarshalText parses 32 hex digits in either case, or a traceparent that contains them.
+func (id *TraceID) UnmarshalText(text []byte) error {
+	if len(text) > 2*len(id) {
+		if match := traceparentPattern.FindSubmatch(text); match != nil {
+			text = match[1]
+		}
+	}
+	return decodeHex("trace ID", id[:], text)
+}
 
 // UnmarshalText parses 32 hex digits in either case.
 func (f *Fingerprint) UnmarshalText(text []byte) error { return decodeHex("fingerprint", f[:], text) }
