@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -9,8 +8,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v4"
@@ -80,38 +77,19 @@ func isVariableSet(name string) bool {
 	return isSet
 }
 
-// checkCharacters refuses invisible characters outside comments. The YAML parser takes them for part of a value, or
-// reports a later line.
-func checkCharacters(content []byte) error {
-	if !utf8.Valid(content) {
-		return nil // The parser decodes UTF-16, and refuses anything else.
-	}
-	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
-		isComment, previous := false, ' '
-		for column, character := range []rune(line) {
-			isComment = isComment || character == '#' && unicode.IsSpace(previous)
-			isAllowed := unicode.IsPrint(character) || character == '\t' || character == '\r'
-			if !isAllowed && (!isComment || unicode.IsControl(character)) {
-				return fmt.Errorf("line %d: column %d has the invisible character %U", index+1, column+1, character)
-			}
-			previous = character
-		}
-	}
-	return nil
-}
-
 // parseConfigFile returns the value of each of flags that content sets.
 func parseConfigFile(content []byte, flags map[string]*kong.Flag) (map[*kong.Flag]any, error) {
-	if err := checkCharacters(content); err != nil {
+	text, err := decodeConfigText(content)
+	if err != nil {
 		return nil, err
 	}
 	values := map[*kong.Flag]any{}
 	var document yaml.Node
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder := yaml.NewDecoder(strings.NewReader(text))
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return values, nil
 	} else if err != nil {
-		return nil, err
+		return nil, explainSyntaxError(text, err)
 	}
 	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
 		return nil, errors.New("the file has content after its first YAML document")
@@ -154,6 +132,9 @@ func convertConfigValue(node *yaml.Node, flag *kong.Flag) (any, error) {
 		}
 		var pairs []string
 		for name, value := range entries {
+			if strings.TrimSpace(value) == "" {
+				return nil, fmt.Errorf("%s has a name without a value", flag.Name)
+			}
 			pairs = append(pairs, name+"="+value)
 		}
 		return kong.JoinEscaped(pairs, flag.Tag.MapSep), nil

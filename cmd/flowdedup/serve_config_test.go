@@ -9,6 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 )
 
 const requiredKeys = "data-dir: /data\nseeds: [a:1, b:1, c:1]\n"
@@ -71,6 +72,11 @@ func TestConfigFileErrorsNameLineAndValue(t *testing.T) {
 		"zone:\u00a0a\nid: b":    `line 3: column 6 has the invisible character U\+00A0`,
 		"id: a\u200b":            `line 3: column 6 has the invisible character U\+200B`,
 		"# \x01":                 `line 3: column 3 has the invisible character U\+0001`,
+		"# a\u2028zone: b":       `line 3: column 4 has the invisible character U\+2028`,
+		"id: a\rzone:\u00a0b":    `line 4: column 6 has the invisible character U\+00A0`,
+		"# Z\xfcrich":            "line 3: column 4 is not UTF-8",
+		"tag-keys:\n\t- a":       "line 4: .*indented with a tab",
+		"export-headers:\n  a:":  "line 3: export-headers has a name without a value",
 		"zone: a: b":             `(line |L)3`,
 		"---\nzone: a":           "after its first YAML document",
 	} {
@@ -78,6 +84,13 @@ func TestConfigFileErrorsNameLineAndValue(t *testing.T) {
 		require.Error(t, err, line)
 		require.Regexp(t, "config.yaml: .*"+expected, err.Error())
 	}
+}
+
+func TestInvisibleCharacterInUTF16IsReported(t *testing.T) {
+	content, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(requiredKeys + "id: a\u200b")
+	require.NoError(t, err)
+	_, err = parseServeCommand(t, content)
+	require.ErrorContains(t, err, "line 3: column 6 has the invisible character U+200B")
 }
 
 func TestMalformedExportHeadersAreNotQuoted(t *testing.T) {

@@ -174,13 +174,25 @@ func (c *lineCounter) Write(text []byte) (int, error) {
 
 func countLineFeeds(text []byte) int { return bytes.Count(text, []byte{'\n'}) }
 
+// readDocument returns the next value at the top level, or in an array at the top level.
+func readDocument(decoder *jsontext.Decoder) (jsontext.Value, error) {
+	for {
+		if kind := decoder.PeekKind(); kind != ']' && (kind != '[' || decoder.StackDepth() > 0) {
+			return decoder.ReadValue()
+		}
+		if _, err := decoder.ReadToken(); err != nil {
+			return nil, err
+		}
+	}
+}
+
 func readJSON(input io.Reader, handleRequest func([]byte, string) error) error {
 	var linesRead lineCounter
 	limited := &io.LimitedReader{R: io.TeeReader(input, &linesRead)}
 	decoder := jsontext.NewDecoder(limited, jsonOptions)
 	for {
 		limited.N = otlp.MaxRequestSize + 1
-		document, err := decoder.ReadValue()
+		document, err := readDocument(decoder)
 		unread := decoder.UnreadBuffer()
 		if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 			unread = unread[min(max(syntaxError.ByteOffset-decoder.InputOffset(), 0), int64(len(unread))):]
