@@ -49,6 +49,10 @@ func TestWebPage(t *testing.T) {
 		}
 		runScript(t, cluster, "default_bucket.js")
 	})
+	t.Run("incident", func(t *testing.T) {
+		t.Parallel()
+		runScript(t, harness.Start(t, harness.Options{Lookback: 5 * time.Minute}), "incident.js")
+	})
 	t.Run("late spans", func(t *testing.T) {
 		t.Parallel()
 		options := harness.Options{Window: time.Second, Bucket: 2 * time.Second, Lookback: 5 * time.Minute}

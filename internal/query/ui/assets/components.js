@@ -1,18 +1,18 @@
 /** The elements that several views share. */
 
 import { createElement, createLink, setAttributes, setStyle } from "./dom.js";
-import { formatCount, formatPercentile, formatTime, getServiceColor } from "./format.js";
+import { formatCount, formatPercentile, formatSeconds, formatTime, getServiceColor } from "./format.js";
 import { formatRoute } from "./routes.js";
 
 /** @import {Child} from "./dom.js" */
-/** @import {Flow} from "./types.js" */
+/** @import {Flow, Histogram} from "./types.js" */
 /** @template Row @typedef {{title: string, isNumber?: boolean, render: (row: Row) => Child | Child[]}} Column */
 
 /** @param {string} title @param {(Child | Child[])[]} children */
 export const createCard = (title, ...children) =>
   createElement("section.card", createElement("h2", title), ...children);
 
-/** @param {string} label @param {string} value @param {string} note */
+/** @param {string} label @param {string} value @param {Child} note */
 export const createTile = (label, value, note) => createElement("div.card",
   createElement("div.muted.small", label), createElement("strong", value), createElement("div.muted.small", note));
 
@@ -36,8 +36,18 @@ export const createOperation = (service, name) => createElement("span.operation"
 /** Indents element to its depth in a tree, up to 20 levels. @param {HTMLElement} element @param {number} depth */
 export const indentElement = (element, depth) => setStyle(element, { marginLeft: `${Math.min(depth, 20) * 12}px` });
 
+/** Shows the bounds of the estimate in a tooltip. @param {Histogram} histogram @param {"p50" | "p99"} percentile */
+export const createPercentile = (histogram, percentile) =>
+  setAttributes(createElement("span", formatPercentile(histogram, percentile)),
+    { title: histogram[`${percentile}_bounds_seconds`]?.map(formatSeconds).join(" to ") ?? "No duration" });
+
 /** @param {string} id */
 export const createTraceLink = (id) => createLink(formatRoute("trace", { id }), createElement("code", id));
+
+/** @param {string} subject Names the trace. */
+export const createLateWarning = (subject) => createNotice("warning",
+  `Spans of ${subject} arrived after its window and are not stored, so errors may be missing. `,
+  createLink(formatRoute("late"), "See the late spans and their errors"));
 
 /** @param {{fingerprint: string, bucket: string}} flow */
 export const formatFlowRoute = (flow) => formatRoute("flow", { fingerprint: flow.fingerprint, bucket: flow.bucket });
@@ -52,6 +62,9 @@ export const createFlowBadges = (flow) => [
   flow.new && createBadge("accent", "new"),
   flow.external_parent && createBadge("muted", "external parent", "Its root's parent is in another system."),
   !flow.complete && !flow.external_parent && createBadge("warning", "incomplete", "It has an orphan or several roots."),
+  flow.may_be_partial && createBadge("warning", "may be partial", "Spans were refused around the time of this trace."),
+  flow.duration_threshold_seconds > 0 && createBadge("warning", `≥ ${formatSeconds(flow.duration_threshold_seconds)}`,
+    "The traces of this duration band are a flow of their own."),
   flow.member_count > 1 && createBadge("muted", `${formatCount(flow.member_count - 1)} linked`),
   flow.truncated && createBadge("warning", "truncated"),
 ];
@@ -74,7 +87,7 @@ export const createFlowTable = (flows, emptyText) => createTable(flows, emptyTex
   { title: "Spans", isNumber: true, render: (flow) => formatCount(flow.span_count) },
   { title: "Traces in bucket", isNumber: true, render: (flow) => formatCount(flow.occurrence_count) },
   { title: "Errors", isNumber: true, render: (flow) => formatCount(flow.error_count) },
-  { title: "p50", isNumber: true, render: (flow) => formatPercentile(flow.root_duration, "p50_seconds") },
-  { title: "p99", isNumber: true, render: (flow) => formatPercentile(flow.root_duration, "p99_seconds") },
+  { title: "p50", isNumber: true, render: (flow) => createPercentile(flow.root_duration, "p50") },
+  { title: "p99", isNumber: true, render: (flow) => createPercentile(flow.root_duration, "p99") },
   { title: "First seen (UTC)", isNumber: true, render: (flow) => formatTime(flow.first_seen) },
 ]);

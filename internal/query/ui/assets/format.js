@@ -41,10 +41,10 @@ export function formatSeconds(seconds) {
 
 /**
  * Marks a percentile as an estimate, since it comes from the bins of histogram.
- * @param {import("./types.js").Histogram} histogram @param {"p50_seconds" | "p99_seconds"} percentile
+ * @param {import("./types.js").Histogram} histogram @param {"p50" | "p99"} percentile
  */
 export function formatPercentile(histogram, percentile) {
-  const seconds = histogram[percentile];
+  const seconds = histogram[`${percentile}_seconds`];
   return seconds === null ? "–" : `≈ ${formatSeconds(seconds)}`;
 }
 

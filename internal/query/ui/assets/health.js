@@ -1,16 +1,20 @@
 /** The cluster's health, which is shown above every view. */
 
 import { fetchStatus, statusTimeoutSeconds } from "./api.js";
-import { createBadge } from "./components.js";
+import { createBadge, createNotice } from "./components.js";
 import { createElement } from "./dom.js";
 import { renderAsynchronously } from "./loading.js";
 
-/** @import {Status} from "./types.js" */
+/** @import {Problem, Status} from "./types.js" */
 
 const refreshSeconds = 3;
 
 /** @type {string[]} The API addresses of the other nodes in the last status. */
 let otherAddresses = [];
+
+/** @param {string} colorClass @param {Problem} problem */
+const describeProblem = (colorClass, { description, remedy }) =>
+  createNotice(colorClass, description, " ", createElement("span.muted", remedy));
 
 /** @param {Status} status */
 function describeStatus(status) {
@@ -18,8 +22,8 @@ function describeStatus(status) {
   const colorClass = { ok: "good", degraded: "warning", delayed: "bad", unavailable: "bad" }[status.health];
   return createElement("div",
     createElement("p", createBadge(colorClass, status.health.toUpperCase()), " ", status.summary),
-    status.problems.concat(status.notices ?? []).map(({ description, remedy }) =>
-      createElement("p", description, " ", createElement("span.muted", remedy))));
+    status.problems.map((problem) => describeProblem("bad", problem)),
+    status.notices.map((notice) => describeProblem("warning", notice)));
 }
 
 /** @param {Error} error */

@@ -65,7 +65,7 @@ function createMemberRow(member, currentID) {
  */
 export function createLinkedTraceCard(record, currentID, currentStart) {
   /** @type {Member[]} */
-  const all = [...record.trace_ids.map((id) => ({ trace_id: id })), ...record.further_windows ?? []];
+  const all = [...record.trace_ids.map((id) => ({ trace_id: id })), ...record.further_windows];
   const windows = all.filter((member) => member.trace_id === currentID);
   const current = windows.find((member) => member.window_start === currentStart) ?? windows[0];
   const members = all.filter((member) => member !== current);

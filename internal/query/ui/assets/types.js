@@ -4,30 +4,33 @@
  * @typedef {{start: string, end: string, state: string, flow_count: number, incomplete_count: number,
  *   trace_count: number, span_count: number, late_span_count: number, may_have_lost_spans: boolean}} Bucket
  * @typedef {{from_seconds: number, to_seconds: number, count: number}} HistogramBin
- * @typedef {{p50_seconds: number | null, p99_seconds: number | null, bins: HistogramBin[]}} Histogram
+ * @typedef {{p50_seconds: number | null, p99_seconds: number | null,
+ *   p50_bounds_seconds: number[] | null, p99_bounds_seconds: number[] | null, bins: HistogramBin[]}} Histogram
  * @typedef {{bucket: string, fingerprint: string, complete: boolean, trace_id: string, window_start: string,
  *   occurrence_count: number, error_count: number, root_duration: Histogram, first_seen: string, new: boolean,
  *   root_service: string, root_name: string, span_count: number, member_count: number, truncated: boolean,
- *   external_parent: boolean}} Flow
+ *   external_parent: boolean, may_be_partial: boolean, duration_threshold_seconds: number}} Flow
  * @typedef {Flow & {trace_ids: string[], unresolved_links: string[],
- *   further_windows?: {trace_id: string, window_start: string}[]}} FlowRecord
+ *   further_windows: {trace_id: string, window_start: string}[]}} FlowRecord
  * @typedef {{first_seen: string, last_seen: string, bucket_count: number, buckets: Flow[]}} FlowHistory
  * @typedef {{from: string, to: string, baseline_from: string, baseline_to: string, final: boolean,
  *   has_sealed_bucket: boolean, new_count: number, vanished_count: number, new: Flow[], vanished: Flow[]}} Changes
  * @typedef {{change: "unchanged" | "added" | "removed" | "changed", depth: number, service: string, name: string,
- *   tags: string[], previous_tags: string[]}} SpanDifference
+ *   tags: string[], previous_tags: string[], duration_seconds: number | null,
+ *   previous_duration_seconds: number | null}} SpanDifference
  * @typedef {{nearest: Flow | null, spans: SpanDifference[], truncated: boolean}} Difference
  * @typedef {{window_start: string, status: string, summary: string, fingerprint?: string,
- *   records: Flow[]}} TraceWindow
+ *   has_late_spans: boolean, records: Flow[]}} TraceWindow
  * @typedef {{trace_id: string, status: string, summary: string, windows: TraceWindow[]}} Explanation
- * @typedef {{spans_accepted: number, spans_late: number, requests_refused: number, traces_decided: number,
- *   representatives_stored: number, linked_traces_stored: number, decision_lag_seconds: number}} Stats
+ * @typedef {{spans_accepted: number, spans_late: number, spans_late_with_error: number, requests_refused: number,
+ *   traces_decided: number, representatives_stored: number, linked_traces_stored: number,
+ *   decision_lag_seconds: number}} Stats
  * @typedef {{id: string, state: string, api_address: string, zone: string, partition_count: number,
  *   replica_count: number, stream_bytes: number, store_bytes: number}} ClusterNode
  * @typedef {{description: string, remedy?: string}} Problem
  * @typedef {{node: string, health: "ok" | "degraded" | "delayed" | "unavailable", summary: string,
- *   problems: Problem[], notices?: Problem[], nodes: ClusterNode[]}} Status
- * @typedef {{service: string, count: number, lateness: Histogram, max_lateness_seconds: number,
+ *   problems: Problem[], notices: Problem[], nodes: ClusterNode[]}} Status
+ * @typedef {{service: string, count: number, error_count: number, lateness: Histogram, max_lateness_seconds: number,
  *   window_for_p99: string, window_for_all: string, beyond_lookback: boolean, sample_trace_ids: string[]}} LateSpans
  * @typedef {{window: string, services: LateSpans[]}} LateReport
  * @typedef {{value_count: number, flow_count: number, excess_flow_count: number, examples: string[]}} Cardinality

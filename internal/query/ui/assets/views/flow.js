@@ -1,7 +1,7 @@
 import { fetchJSON } from "../api.js";
 import { fetchBuckets } from "../buckets.js";
 import { chartBucketCount, createBucketChart, createHistogramChart } from "../charts.js";
-import { createCard, createFlowBadges, createTraceLink, formatFlowRoute } from "../components.js";
+import { createCard, createFlowBadges, createLateWarning, createTraceLink, formatFlowRoute } from "../components.js";
 import { renderDifference } from "../difference.js";
 import { createElement } from "../dom.js";
 import { formatCount, formatPercentile, formatQuantity, formatSeconds, formatTime } from "../format.js";
@@ -11,11 +11,11 @@ import { renderAsynchronously } from "../loading.js";
 import { createWaterfall } from "../waterfall.js";
 
 /** @import {ColumnData} from "../charts.js" */
-/** @import {Flow, FlowHistory, FlowRecord, Histogram} from "../types.js" */
+/** @import {Explanation, Flow, FlowHistory, FlowRecord, Histogram} from "../types.js" */
 
 /** @param {Histogram} histogram */
 const formatPercentiles = (histogram) =>
-  `p50 ${formatPercentile(histogram, "p50_seconds")}, p99 ${formatPercentile(histogram, "p99_seconds")}`;
+  `p50 ${formatPercentile(histogram, "p50")}, p99 ${formatPercentile(histogram, "p99")}`;
 
 /** Charts the buckets around that of record. @param {FlowRecord} record */
 async function renderHistory(record) {
@@ -42,6 +42,14 @@ async function renderHistory(record) {
       createHistogramChart(record.root_duration)));
 }
 
+/** @param {FlowRecord} record */
+async function renderLateWarning(record) {
+  /** @type {Explanation} */
+  const { windows } = await fetchJSON(["traces", record.trace_id, "explanation"]);
+  return windows.some((candidate) => candidate.window_start === record.window_start && candidate.has_late_spans) &&
+    createLateWarning("the representative");
+}
+
 /** @param {string[]} ids */
 const createUnresolvedCard = (ids) => ids.length > 0 && createCard("Link targets that are not in the group",
   createIncrementalList("unresolved", ids, 20, (id) => createElement("div", createTraceLink(id))).element);
@@ -57,7 +65,8 @@ export async function renderFlow({ fingerprint, bucket }) {
         " ", createFlowBadges(record)),
       createElement("p.muted", `Bucket ${formatTime(record.bucket)} UTC · `,
         `traces: ${formatCount(record.occurrence_count)} · with errors: ${formatCount(record.error_count)} · `,
-        `first seen ${formatTime(record.first_seen)} · `, createElement("code", fingerprint))),
+        `first seen ${formatTime(record.first_seen)} · `, createElement("code", fingerprint)),
+      renderAsynchronously(() => renderLateWarning(record))),
     renderAsynchronously(() => renderHistory(record)),
     createCard("Difference from the nearest known flow", renderAsynchronously(() => renderDifference(fingerprint))),
     createCard("Representative trace",

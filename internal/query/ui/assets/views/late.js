@@ -1,10 +1,10 @@
 import { fetchJSON } from "../api.js";
 import { fetchBuckets } from "../buckets.js";
 import { createBucketChart } from "../charts.js";
-import { createCard, createClippedText, createTable, createTraceLink } from "../components.js";
+import { createCard, createClippedText, createPercentile, createTable, createTraceLink } from "../components.js";
 import { createElement } from "../dom.js";
 import { createFilterForm } from "../filters.js";
-import { formatCount, formatPercentile, formatQuantity, formatSeconds, formatTime } from "../format.js";
+import { formatCount, formatQuantity, formatSeconds, formatTime } from "../format.js";
 import { renderGrowingList } from "../lists.js";
 import { renderAsynchronously } from "../loading.js";
 import { formatRoute } from "../routes.js";
@@ -18,13 +18,17 @@ const firstRowCount = 50;
 /** Lateness is capped at the lookback. @param {LateSpans} late @param {string} text */
 const markLowerBound = (late, text) => (late.beyond_lookback ? `≥ ${text}` : text);
 
+/** @param {number} count */
+const createErrorCount = (count) => createElement(count > 0 ? "b.bad" : "span", formatCount(count));
+
 /** @type {Column<LateSpans>[]} */
 const columns = [
   { title: "Service", render: (late) => createClippedText(late.service) },
   { title: "Sample trace", render: (late) => late.sample_trace_ids.slice(0, 1).map(createTraceLink) },
   { title: "Late spans", isNumber: true, render: (late) => formatCount(late.count) },
-  { title: "Late by p50", isNumber: true, render: (late) => formatPercentile(late.lateness, "p50_seconds") },
-  { title: "p99", isNumber: true, render: (late) => formatPercentile(late.lateness, "p99_seconds") },
+  { title: "With errors", isNumber: true, render: (late) => createErrorCount(late.error_count) },
+  { title: "Late by p50", isNumber: true, render: (late) => createPercentile(late.lateness, "p50") },
+  { title: "p99", isNumber: true, render: (late) => createPercentile(late.lateness, "p99") },
   { title: "Max.", isNumber: true, render: (late) => markLowerBound(late, formatSeconds(late.max_lateness_seconds)) },
   { title: "Window for 99%", isNumber: true, render: (late) => markLowerBound(late, late.window_for_p99) },
   { title: "Window for all", isNumber: true, render: (late) => markLowerBound(late, late.window_for_all) },
@@ -60,7 +64,8 @@ export async function renderLateSpans(query) {
       serviceNames = report.services.map((late) => late.service);
       const services = report.services.filter((late) => matchesService(late.service, query.service ?? ""));
       return createCard(`Services that miss the ${report.window} window: ${formatCount(services.length)}`,
-        createElement("p.muted", describeRange(query)),
+        createElement("p.muted", describeRange(query),
+          " Late spans are not stored, and their errors are missing from the counts of flows."),
         createTable(services.slice(0, limit), "None.", columns), createMoreButton(services.length - limit));
     }),
   ];

@@ -1,6 +1,6 @@
 import { fetchJSON, formatAPIURL } from "../api.js";
 import {
-  createBadge, createCard, createFlowLink, createFlowTable, createTable, createTraceLink,
+  createBadge, createCard, createFlowLink, createFlowTable, createLateWarning, createTable, createTraceLink,
 } from "../components.js";
 import { createElement, createLink } from "../dom.js";
 import { formatCount, formatTime } from "../format.js";
@@ -43,6 +43,7 @@ function createWindowSection(id, traceWindow, spanID) {
   const isStored = status === "representative" || status === "linked";
   const section = createElement("div.stack",
     createCard(`Window opened at ${formatTime(start)} UTC`, createOutcome(traceWindow),
+      traceWindow.has_late_spans && createLateWarning("this trace"),
       ownRecords.length > 0 &&
         [createElement("h3", "Its flow, over all traces of the bucket"), createFlowTable(ownRecords, "")],
       status === "linked" && fingerprint && createElement("p", "Its own flow is ",
