@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/assembly/fingerprint"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/bufferpool"
@@ -53,7 +54,7 @@ func consumeSizedBytes(data *[]byte) (field []byte, isValid bool) {
 	return field, true
 }
 
-// answerWriter appends the answers to one request to a pooled buffer. The frequent answers are copies of scratch
+// answerWriter appends the answers to one request to a pooled buffer. The frequent answers are copies of checkpoint
 // records, so the owner neither decodes nor allocates.
 type answerWriter struct {
 	timeRange model.TimeRange
@@ -89,7 +90,7 @@ const (
 	durationBandShift  = 35
 )
 
-// appendWindow appends the payload of a record in engine.windows. The epochs of positions are
+// appendWindow appends the description of a closed window. The epochs of positions are
 // relative to the epoch in which the window opened.
 func appendWindow(
 	payload []byte, shape *fingerprint.Shape, positions []model.Position, linkTargets []model.TraceID,
@@ -111,16 +112,16 @@ func appendWindow(
 func decodeWindow(settings *model.Settings, start model.Time, payload []byte) Window {
 	window, firstEpoch := Window{Start: start, Fingerprint: model.Fingerprint(payload)}, settings.GetEpoch(start)
 	payload = payload[len(window.Fingerprint):]
-	countAndFlags := consumeUvarint(&payload)
+	countAndFlags := checkpoint.ConsumeUvarint(&payload)
 	window.SpanCount, window.IsComplete = int(countAndFlags%externalParentFlag>>1), countAndFlags&1 != 0
 	window.HasExternalParent = countAndFlags&externalParentFlag != 0
 	window.DurationBand = int(countAndFlags >> durationBandShift)
-	window.Positions = make([]model.Position, min(consumeUvarint(&payload), uint64(len(payload))))
+	window.Positions = make([]model.Position, min(checkpoint.ConsumeUvarint(&payload), uint64(len(payload))))
 	for index := range window.Positions {
 		window.Positions[index] = model.Position{
-			Epoch:   firstEpoch + model.Epoch(consumeUvarint(&payload)),
-			Stream:  model.StreamID(consumeUvarint(&payload)),
-			Ordinal: uint32(consumeUvarint(&payload)),
+			Epoch:   firstEpoch + model.Epoch(checkpoint.ConsumeUvarint(&payload)),
+			Stream:  model.StreamID(checkpoint.ConsumeUvarint(&payload)),
+			Ordinal: uint32(checkpoint.ConsumeUvarint(&payload)),
 		}
 	}
 	window.LinkTargets, _ = decodeTraceIDs(payload, nil)

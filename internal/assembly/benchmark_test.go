@@ -1,10 +1,13 @@
 package assembly
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -12,9 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/assembly/checkpoint"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
+	"flowdedup/internal/testkit/simhost"
 )
 
 // loadPeriod is the number of epochs after which a periodicLoad repeats with new trace IDs.
@@ -83,6 +90,22 @@ func (l *periodicLoad) getInput(epoch model.Epoch) epochInput {
 	return epochInput{epoch: epoch, rules: model.EpochRules{Current: &model.IdentityRules{}}, slices: sources}
 }
 
+// startStore returns a checkpoint store that has no peer and releases nothing.
+func startStore(t testing.TB, settings model.Settings, disk vfs.FS, directory string) *checkpoint.Store {
+	logger := slog.New(slog.DiscardHandler)
+	peers := transport.New(simhost.NewWorld(1).GetMachine("a").Start().Network, logger)
+	store, err := checkpoint.Open(checkpoint.Config{
+		Disk: disk, Directory: directory, Catalog: &testCluster{state: &metadata.State{Settings: settings}},
+		Transport: peers, CheckSpace: func() error { return nil }, Logger: logger,
+	})
+	require.NoError(t, err)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { store.Run(t.Context()) })
+	t.Cleanup(tasks.Wait)
+	t.Cleanup(peers.Close)
+	return store
+}
+
 // benchmarkNode runs engines and combines their reports on one goroutine.
 type benchmarkNode struct {
 	load       *periodicLoad
@@ -91,15 +114,13 @@ type benchmarkNode struct {
 	elapsed    time.Duration
 }
 
-func newBenchmarkNode(b *testing.B, config loadConfig, cursor model.Time) *benchmarkNode {
-	node, directory := &benchmarkNode{load: newPeriodicLoad(config)}, b.TempDir()
+func newBenchmarkNode(b *testing.B, config loadConfig) *benchmarkNode {
+	node := &benchmarkNode{load: newPeriodicLoad(config)}
+	store := startStore(b, node.load.settings, vfs.Default, b.TempDir())
 	for id := range config.partitionCount {
 		e := newEngine(engineConfig{
-			settings: node.load.settings, hashSeed: uint64(id), reportedTo: cursor,
-			retainedFrom: cursor.Add(-getTraceGap(node.load.settings)),
-			scratch:      scratchConfig{disk: vfs.Default, prefix: fmt.Sprint(directory, "/", id), blockSize: defaultBlockSize},
+			settings: node.load.settings, hashSeed: uint64(id), partition: model.Partition(id), store: store,
 		})
-		b.Cleanup(e.close)
 		node.partitions = append(node.partitions, &partition{id: model.Partition(id), engine: e})
 	}
 	return node
@@ -135,7 +156,7 @@ func BenchmarkSteadyState(b *testing.B) {
 		getPeakConfig(), {51, 117, 5, 5000, 5 * time.Minute}, {85, 585, 3, 300, 5 * time.Second},
 	} {
 		b.Run(fmt.Sprintf("partitions=%d/traces=%d", test.partitionCount, test.tracesPerSecond), func(b *testing.B) {
-			node := newBenchmarkNode(b, test, 0)
+			node := newBenchmarkNode(b, test)
 			initialHeapSize := measureHeapSize()
 			for range 100 + int(1.5*test.lookback.Seconds()) {
 				node.runEpoch(b)
@@ -153,20 +174,35 @@ func BenchmarkSteadyState(b *testing.B) {
 	}
 }
 
-// BenchmarkTakeover times the replay of one of 256 partitions at 6,000,000 spans per second.
+// BenchmarkTakeover times the takeover of one of 256 partitions at 6,000,000 spans per second, until it has closed the
+// windows of 10 seconds after the cursor. It excludes the reading of indexes.
 func BenchmarkTakeover(b *testing.B) {
-	var elapsed time.Duration
-	for b.Loop() {
-		const cursor = 660_000
+	const cursor = model.Time(1_000_000)
+	for _, lookback := range []time.Duration{30 * time.Second, 5 * time.Minute} {
 		config := getPeakConfig()
-		config.partitionCount = 1
-		node := newBenchmarkNode(b, config, cursor)
-		for node.partitions[0].engine.getClosedTo() < cursor+10_000 {
+		config.partitionCount, config.lookback = 1, lookback
+		node := newBenchmarkNode(b, config)
+		for node.partitions[0].engine.getClosedTo() < cursor {
 			node.runEpoch(b)
 		}
-		elapsed += node.elapsed
+		store, state := node.partitions[0].engine.store, &metadata.State{Settings: node.load.settings, Cursor: cursor}
+		state.AdvanceIndexWatermark()
+		b.Logf("checkpoint size: %.1f bytes a span", float64(store.GetStatus().StoredBytes+store.GetStatus().UnwrittenBytes)/
+			node.getSpanRate()/cursor.Sub(0).Seconds())
+		for name, source := range map[string]*checkpoint.Store{"checkpoint": store, "replay": nil} {
+			b.Run(fmt.Sprintf("lookback=%s/%s", lookback, name), func(b *testing.B) {
+				for node.elapsed = 0; b.Loop(); {
+					p := newPartition(0, state, cursor, cmp.Or(source, startStore(b, state.Settings, vfs.Default, b.TempDir())))
+					node.partitions[0], node.elapsed = p, node.elapsed-getCPUTime(b)
+					require.NoError(b, p.engine.restoreTables(&node.work, func() {}))
+					for node.elapsed += getCPUTime(b); p.engine.getClosedTo() < cursor.Add(10*time.Second); {
+						node.runEpoch(b)
+					}
+				}
+				b.ReportMetric(float64(node.elapsed)/float64(b.N), "ns/op")
+			})
+		}
 	}
-	b.ReportMetric(float64(elapsed)/float64(b.N), "ns/op")
 }
 
 // getCPUTime returns the process's CPU time, which includes the garbage collector and file writes.

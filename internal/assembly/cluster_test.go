@@ -1,6 +1,7 @@
 package assembly
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -30,6 +31,7 @@ type testCluster struct {
 	expected *expectation
 	world    *simhost.World
 	client   *Client
+	nodes    map[model.NodeID]testNode
 	// listingCount counts the calls of ListServices.
 	listingCount atomic.Int32
 
@@ -43,21 +45,31 @@ type testCluster struct {
 	// reads holds the partitions of each call of ReadIndexes.
 	reads       [][]model.Partition
 	submitCount int
+	// oldestRead is the lowest epoch that ReadIndexes has returned since it was last zero.
+	oldestRead   model.Epoch
+	discardCount int
 	// downShards refuse reports. If losesReplies is true, every second reply is an error.
 	downShards   []model.Shard
 	losesReplies bool
+}
+
+type testNode struct {
+	*Service
+	stop func()
 }
 
 func runCluster(t *testing.T, h *history, runTest func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
 			t: t, history: h, expected: h.computeExpectation(), world: simhost.NewWorld(1),
+			nodes:   map[model.NodeID]testNode{},
 			changed: make(chan struct{}), applied: make([][]*model.Report, h.settings.ShardCount),
 			state: &metadata.State{
 				FormatVersion: model.LatestFormatVersion,
 				ClusterID:     7, Settings: h.settings, Identity: h.identity, Frontier: h.settings.GetEpoch(h.settings.Origin) - 1,
-				Members: map[model.NodeID]*metadata.Member{"a": {Address: "a:1"}, "b": {Address: "b:1"}},
-				Streams: map[model.StreamID]*metadata.Stream{1: {ID: 1}},
+				Members:     map[model.NodeID]*metadata.Member{"a": {Address: "a:1"}, "b": {Address: "b:1"}, "c": {Address: "c:1"}},
+				Checkpoints: make([]metadata.CheckpointCopies, h.settings.PartitionCount),
+				Streams:     map[model.StreamID]*metadata.Stream{1: {ID: 1}},
 			},
 		}
 		for range h.settings.ShardCount {
@@ -77,21 +89,25 @@ func (c *testCluster) startNode(name string, maxOutputSize int) *Service {
 	listener, err := machine.Network.Listen(name + ":1")
 	require.NoError(c.t, err)
 	service, err := New(Config{
-		Disk: machine.Disk, Directory: "/scratch", Node: model.NodeID(name), View: c, Indexes: c, Registry: c,
-		Transport: peers, MemoryBudget: 256 << 10, Logger: logger,
+		Disk: machine.Disk, Directory: "/checkpoints", Node: model.NodeID(name), View: c, Indexes: c, Registry: c,
+		Transport: peers, MemoryBudget: 256 << 10, Logger: logger, CheckSpace: func() error { return nil },
 	})
 	require.NoError(c.t, err)
-	service.blockSize, service.maxOutputSize = 40, maxOutputSize
+	service.maxOutputSize = maxOutputSize
+	ctx, cancel := context.WithCancel(c.t.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { peers.Serve(listener) })
 	tasks.Go(func() {
-		err = service.Run(c.t.Context())
+		err = service.Run(ctx)
 		peers.Close()
 	})
-	c.t.Cleanup(func() {
+	stop := func() {
+		cancel()
 		tasks.Wait()
 		require.NoError(c.t, err)
-	})
+	}
+	c.t.Cleanup(stop)
+	c.nodes[model.NodeID(name)] = testNode{service, stop}
 	return service
 }
 
@@ -116,6 +132,7 @@ func (c *testCluster) update(change func(state *metadata.State)) {
 	defer c.mutex.Unlock()
 	c.state = new(*c.state)
 	c.state.Partitions = slices.Clone(c.state.Partitions)
+	c.state.Checkpoints = slices.Clone(c.state.Checkpoints)
 	change(c.state)
 	close(c.changed)
 	c.changed = make(chan struct{})
@@ -130,7 +147,7 @@ func (c *testCluster) assignAll(assignment metadata.Assignment) {
 // closeWindows advances the frontier until every window that opened before the given time has closed.
 func (c *testCluster) closeWindows(before model.Time) {
 	c.update(func(state *metadata.State) {
-		state.Frontier = state.Settings.GetEpoch(before.Add(state.Settings.Window)) + 1
+		state.Frontier = max(state.Frontier, state.Settings.GetEpoch(before.Add(state.Settings.Window))+1)
 	})
 	synctest.Wait()
 }
@@ -142,6 +159,54 @@ func (c *testCluster) advanceCursor(lag time.Duration) {
 		state.IndexWatermark, state.Cursor = state.GetIndexWatermark(), max(state.Cursor, state.Reported.Add(-lag))
 		state.AdvanceIndexWatermark()
 	})
+}
+
+// registerCheckpoint makes another node than its owner the standby of each partition, and waits until the metadata has
+// a checkpoint at State.Reported.
+func (c *testCluster) registerCheckpoint() {
+	c.update(func(state *metadata.State) {
+		for index, assignment := range state.Partitions {
+			state.Checkpoints[index].Standby = map[model.NodeID]model.NodeID{"a": "b", "b": "c", "c": "a"}[assignment.Owner]
+		}
+	})
+	state := c.GetState()
+	end := state.Settings.GetCheckpointInterval(state.Reported).From
+	if end <= state.Settings.Origin {
+		return
+	}
+	for index, copies := range state.Checkpoints {
+		for _, node := range []model.NodeID{state.Partitions[index].Owner, copies.Standby} {
+			isComplete := func(synced metadata.CheckpointRange) bool {
+				return int(synced.Partition) == index && synced.From <= state.GetCheckpointStart(end) && synced.To >= end
+			}
+			for attempt := 0; !slices.ContainsFunc(c.nodes[node].GetStatus().Checkpoints, isComplete); attempt++ {
+				if attempt == 20 {
+					// An owner that has replayed without a checkpoint lacks the oldest segments.
+					require.Zero(c.t, state.CheckpointTime)
+					return
+				}
+				c.update(func(*metadata.State) {})
+				time.Sleep(time.Second)
+			}
+		}
+	}
+	c.update(func(state *metadata.State) {
+		state.CheckpointTime = end
+		for index, copies := range state.Checkpoints {
+			state.Checkpoints[index].Holders = []model.NodeID{state.Partitions[index].Owner, copies.Standby}
+		}
+		state.AdvanceIndexWatermark()
+	})
+}
+
+func (c *testCluster) DiscardCheckpoints(_ context.Context, version metadata.CheckpointVersion) error {
+	c.update(func(state *metadata.State) {
+		if version == state.GetCheckpointVersion() {
+			state.CheckpointTime = 0
+			c.discardCount++
+		}
+	})
+	return nil
 }
 
 // finish closes the remaining windows and compares the applied reports with the expectation.
@@ -182,7 +247,7 @@ func (c *testCluster) ReadIndexes(_ context.Context, first, last model.Epoch, id
 	if last-first+1 == maxStepLength {
 		return nil, stream.ErrTooLarge
 	}
-	c.reads = append(c.reads, ids)
+	c.reads, c.oldestRead = append(c.reads, ids), min(cmp.Or(c.oldestRead, first), first)
 	return testIndexes{history: c.history, partitions: ids}, nil
 }
 

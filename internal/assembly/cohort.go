@@ -18,7 +18,8 @@ const (
 // runAddress locates a run in a retainedEpoch.
 type runAddress struct {
 	offset uint32
-	stream model.StreamID
+	// slice is an index in retainedEpoch.streams. arrivalOffset is the value that the run itself no longer has.
+	slice, arrivalOffset uint16
 }
 
 // retainedEpoch is a copy of one epoch's slices, which is kept until the last window that it can
@@ -27,6 +28,8 @@ type runAddress struct {
 type retainedEpoch struct {
 	summary.Section
 	epoch model.Epoch
+	// streams has the stream of each slice.
+	streams []model.StreamID
 	// A window that opened before previousLabelsTo uses summary.Span.PreviousLabel.
 	previousLabelsTo model.Time
 	rules            model.EpochRules
@@ -56,7 +59,9 @@ type cohort struct {
 // the offset of each slice to sliceOffsets.
 func (r *retainedEpoch) copyInput(input *epochInput, runCount int, sliceOffsets []uint32) []uint32 {
 	size := 0
+	r.streams = r.streams[:0]
 	for _, slice := range input.slices {
+		r.streams = append(r.streams, slice.Stream)
 		sliceOffsets = append(sliceOffsets, uint32(size))
 		size += len(slice.Runs)
 	}

@@ -20,7 +20,7 @@ func TestMemoryForClosingALargeTraceIsReservedAndReleased(t *testing.T) {
 	h.buildIndexes()
 	epoch, work := h.settings.GetEpoch(h.settings.Origin), new(workspace)
 	e := newEngine(engineConfig{
-		settings: h.settings, firstEpoch: epoch, scratch: scratchConfig{disk: vfs.NewMem(), blockSize: defaultBlockSize},
+		settings: h.settings, firstEpoch: epoch, store: startStore(t, h.settings, vfs.NewMem(), "/"),
 	})
 	rules := model.EpochRules{Current: &model.IdentityRules{MaxSiblingCount: 1}}
 	sources := h.indexes[epoch][id.GetPartition(h.settings.PartitionCount)]

@@ -1,11 +1,12 @@
 package assembly
 
 import (
+	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
@@ -16,7 +17,7 @@ const (
 	// linkGap separates the periods of a link target. A lookup reads at most this much of the
 	// partition's incoming links for each link that it finds.
 	linkGap = time.Second
-	// targetsPerRecord limits the link targets in one record of engine.outgoingLinks.
+	// targetsPerRecord limits the link targets in one record of checkpoint.OutgoingLinks.
 	targetsPerRecord = 128
 )
 
@@ -26,12 +27,15 @@ type engineConfig struct {
 	// hashSeed is equal on every node of a cluster.
 	hashSeed   uint64
 	firstEpoch model.Epoch
-	// retainedFrom is at least one window and one lookback after the start of firstEpoch, unless no
-	// span arrived before firstEpoch. Windows that seem to open earlier may consist of late spans.
+	// checkpoint is the range of the segments that replace the arrivals before firstEpoch, or zero.
+	checkpoint model.TimeRange
+	// Without a checkpoint, retainedFrom is at least one window and one lookback after the start of firstEpoch, unless
+	// no span arrived before firstEpoch. Windows that seem to open earlier may consist of late spans.
 	retainedFrom model.Time
 	// reportedTo is the start of the first interval whose output is needed.
 	reportedTo model.Time
-	scratch    scratchConfig
+	partition  model.Partition
+	store      *checkpoint.Store
 }
 
 // engine assembles one partition. It is not safe for concurrent use, except that lookups only read.
@@ -39,6 +43,8 @@ type engine struct {
 	engineConfig
 	// nextEpoch is the first epoch that has not been processed.
 	nextEpoch model.Epoch
+	// unrestored is checkpoint until restoreTables has succeeded, and then zero.
+	unrestored model.TimeRange
 
 	// In traces, a period starts with a window. In linkTargets, a period covers incoming links.
 	traces, linkTargets activityTable
@@ -46,14 +52,7 @@ type engine struct {
 	cohorts []cohort
 	// outputs holds the intervals that have content, in ascending order.
 	outputs []*intervalOutput
-
-	// windows has a record for each closed window, by start and trace ID.
-	windows scratchLog
-	// outgoingLinks has the link targets of each closed window, by its start. A record's ID and payload are targets.
-	outgoingLinks scratchLog
-	// incomingLinks has a record for each link, by arrival and target. The payload is the source, and then
-	// the age of the target's newest window if that is less than the trace gap.
-	incomingLinks scratchLog
+	records recorder
 }
 
 // epochInput is one epoch of one partition.
@@ -64,15 +63,16 @@ type epochInput struct {
 }
 
 func newEngine(config engineConfig) *engine {
-	return &engine{
-		engineConfig:  config,
-		nextEpoch:     config.firstEpoch,
-		traces:        activityTable{gap: uint32(getTraceGap(config.settings).Milliseconds())},
-		linkTargets:   activityTable{gap: uint32(min(linkGap, getTraceGap(config.settings)).Milliseconds())},
-		windows:       newScratchLog(config.scratch, "windows"),
-		outgoingLinks: newScratchLog(config.scratch, "outgoing"),
-		incomingLinks: newScratchLog(config.scratch, "incoming"),
+	e := &engine{
+		engineConfig: config,
+		nextEpoch:    config.firstEpoch,
+		unrestored:   config.checkpoint,
+		traces:       activityTable{gap: uint32(getTraceGap(config.settings).Milliseconds())},
+		linkTargets:  activityTable{gap: uint32(min(linkGap, getTraceGap(config.settings)).Milliseconds())},
 	}
+	recordedFrom := cmp.Or(config.checkpoint.To, max(config.retainedFrom, config.settings.Origin))
+	e.records = recorder{settings: &e.settings, partition: config.partition, store: config.store, sealedTo: recordedFrom}
+	return e
 }
 
 // getTraceGap returns the time without spans after which a trace ID opens a new window.
@@ -95,7 +95,7 @@ func (e *engine) processEpoch(input epochInput, work *workspace) {
 	e.advanceToEpoch(input.epoch+1, work)
 }
 
-// classifyRuns passes each run of input, in arrival order, to a cohort, a late count or incomingLinks.
+// classifyRuns passes each run of input, in arrival order, to a cohort, a late count or the incoming links.
 func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	layout, epochStart := summary.GetLayout(input.rules), e.settings.GetEpochStart(input.epoch)
 	epochEnd := epochStart.Add(e.settings.EpochLength)
@@ -115,9 +115,11 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 		}
 		start := e.traces.recordArrival(entry.getKey(), arrival, work)
 		lateness := arrival.Sub(start) - e.settings.Window
-		if lateness < 0 && start >= e.retainedFrom {
+		if lateness < 0 && start >= e.records.sealedTo {
 			e.assignCohort(entry, run.GetSpanCount(), start)
 			inWindowCount++
+		} else if lateness >= 0 && arrival >= e.records.sealedTo {
+			e.records.addLateArrival(model.TraceKey{ID: *run.GetTraceID(), Start: start}, arrival)
 		}
 		if arrival < e.reportedTo || entry.kind != summary.Spans {
 			continue
@@ -169,7 +171,7 @@ func (e *engine) retainEpoch(input *epochInput, runs []indexedRun, inWindowCount
 	freeAddresses := retained.addresses
 	for index := range runs {
 		if entry := &runs[index]; entry.isInWindow {
-			address := runAddress{work.sliceOffsets[entry.slice] + entry.offset, input.slices[entry.slice].Stream}
+			address := runAddress{work.sliceOffsets[entry.slice] + entry.offset, uint16(entry.slice), entry.arrivalOffset}
 			run := retained.getRun(address)
 			run.SetRequest(run.GetOrdinal(), int(entry.startOffset))
 			freeAddresses = e.cohorts[entry.cohort].addRun(retained, address, freeAddresses)
@@ -178,7 +180,7 @@ func (e *engine) retainEpoch(input *epochInput, runs []indexedRun, inWindowCount
 }
 
 func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Time, work *workspace) {
-	if arrival < e.retainedFrom {
+	if arrival < e.records.sealedTo {
 		return
 	}
 	e.linkTargets.advanceTime(arrival)
@@ -189,13 +191,13 @@ func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Ti
 	if start := e.traces.findStart(key, arrival); arrival.Sub(start) < getTraceGap(e.settings) && e.isClassified(start) {
 		work.payload = binary.AppendUvarint(work.payload, uint64(arrival-start))
 	}
-	e.incomingLinks.addRecord(arrival, run.GetTraceID(), work.payload)
+	e.records.getSegment(arrival).AddRecord(checkpoint.IncomingLinks, arrival, run.GetTraceID(), work.payload)
 }
 
 // isClassified reports whether the engine has read enough earlier spans to know if one at arrival opened a window.
 func (e *engine) isClassified(arrival model.Time) bool {
 	readFrom := e.settings.GetEpochStart(e.firstEpoch)
-	return readFrom <= e.settings.Origin || arrival.Sub(readFrom) >= getTraceGap(e.settings)
+	return e.checkpoint.To != 0 || readFrom <= e.settings.Origin || arrival.Sub(readFrom) >= getTraceGap(e.settings)
 }
 
 // getOutput returns the output of the interval that contains time. A missing interval is appended.
@@ -209,7 +211,7 @@ func (e *engine) getOutput(time model.Time) *intervalOutput {
 	return e.outputs[len(e.outputs)-1]
 }
 
-// advanceToEpoch sets nextEpoch and closes the cohorts whose windows have all ended before it.
+// advanceToEpoch sets nextEpoch, and closes the cohorts and the segments whose windows have all ended before it.
 func (e *engine) advanceToEpoch(nextEpoch model.Epoch, work *workspace) {
 	e.nextEpoch = nextEpoch
 	for len(e.cohorts) > 0 && e.settings.GetEpochStart(e.cohorts[0].epoch) < e.getClosedTo() {
@@ -219,6 +221,7 @@ func (e *engine) advanceToEpoch(nextEpoch model.Epoch, work *workspace) {
 		}
 		e.cohorts[0], e.cohorts = cohort{}, e.cohorts[1:]
 	}
+	e.records.sealSegments(e.getClosedTo())
 }
 
 // closeCohort fingerprints the traces of source, stores their windows and outputs their decisions.
@@ -233,17 +236,15 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 	traces := work.groupTraces(source, e.hashSeed)
 	for index := range traces {
 		id, start := &traces[index].id, epochStart+model.Time(traces[index].startOffset)
-		if start < e.retainedFrom {
-			// The trace was released while it was open, so source may lack some of its runs.
-			continue
-		}
 		work.loadTrace(source, &traces[index], start)
 		shape := work.hasher.Compute(work.spans, source.parts[0].source.rules.GetTraceRules(start))
-		work.payload = appendWindow(work.payload[:0], &shape, work.positions, work.linkTargets)
-		e.windows.addRecord(start, id, work.payload)
+		segment, lastArrival := e.records.getSegment(start), work.getLastArrival(&e.settings, source, &traces[index])
+		work.payload = binary.AppendUvarint(work.payload[:0], uint64(lastArrival-start))
+		work.payload = appendWindow(work.payload, &shape, work.positions, work.linkTargets)
+		segment.AddRecord(checkpoint.Windows, start, id, work.payload)
 		for targets := range slices.Chunk(work.linkTargets, targetsPerRecord) {
 			work.payload = appendIDBytes(work.payload[:0], targets[1:])
-			e.outgoingLinks.addRecord(start, &targets[0], work.payload)
+			segment.AddRecord(checkpoint.OutgoingLinks, start, &targets[0], work.payload)
 		}
 		if start < e.reportedTo {
 			continue
@@ -285,28 +286,13 @@ func (e *engine) releaseBefore(before model.Time, work *workspace) {
 	forgottenBefore := min(e.retainedFrom, e.getReadTo().Add(-gap))
 	e.traces.releaseBefore(forgottenBefore, gap, work)
 	e.linkTargets.releaseBefore(forgottenBefore, gap, work)
-	e.releaseLogs(e.retainedFrom)
 }
-
-func (e *engine) releaseLogs(before model.Time) {
-	e.windows.releaseBefore(before)
-	e.outgoingLinks.releaseBefore(before)
-	e.incomingLinks.releaseBefore(before)
-}
-
-// close deletes the engine's files.
-func (e *engine) close() { e.releaseLogs(math.MaxInt64) }
 
 func (e *engine) getMemorySize() int {
-	size := e.traces.getMemorySize() + e.linkTargets.getMemorySize() +
-		e.windows.getMemorySize() + e.outgoingLinks.getMemorySize() + e.incomingLinks.getMemorySize()
+	size := e.traces.getMemorySize() + e.linkTargets.getMemorySize() + e.records.getMemorySize()
 	closingSize := 0
 	for index := range e.cohorts {
 		size, closingSize = size+e.cohorts[index].getMemorySize(), max(closingSize, e.cohorts[index].getClosingSize())
 	}
 	return size + closingSize + getOutputSize(e.outputs)
-}
-
-func (e *engine) getScratchSize() int64 {
-	return e.windows.file.getSize() + e.outgoingLinks.file.getSize() + e.incomingLinks.file.getSize()
 }

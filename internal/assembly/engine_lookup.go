@@ -3,6 +3,7 @@ package assembly
 import (
 	"slices"
 
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/platform/model"
 )
 
@@ -11,13 +12,19 @@ const maxSkippedLinks = 1_000_000
 
 // visitWindow calls visit with the payload of the closed window of id that opened at start, if there is one.
 func (e *engine) visitWindow(id model.TraceID, start model.Time, visit func(payload []byte)) error {
-	_, err := e.windows.scanRecords(Continuation{Time: start}, start+1, func(entry record) bool {
-		if *entry.id == id {
-			visit(entry.payload)
+	_, err := e.records.scanRecords(checkpoint.Windows, Continuation{Time: start}, start+1, func(entry record) bool {
+		if *entry.ID == id {
+			visit(getWindowPayload(entry))
 		}
-		return *entry.id != id
+		return *entry.ID != id
 	})
 	return err
+}
+
+// getWindowPayload returns the result of appendWindow in a record of checkpoint.Windows.
+func getWindowPayload(entry record) []byte {
+	checkpoint.ConsumeUvarint(&entry.Payload)
+	return entry.Payload
 }
 
 // writeWindows writes the windows of id that opened in w.timeRange, a part of [retainedFrom, getClosedTo).
@@ -38,19 +45,19 @@ func (e *engine) writeWindows(w *answerWriter, id model.TraceID) error {
 	return nil
 }
 
-// scanIncomingLinks is scratchLog.scanRecords for the links of query that arrived in arrivals. It also stops, with
+// scanIncomingLinks is recorder.scanRecords for the links of query that arrived in arrivals. It also stops, with
 // a continuation, after maxSkippedLinks links to other targets.
 func (e *engine) scanIncomingLinks(
 	query LinkQuery, arrivals model.TimeRange, visit func(record) bool,
 ) (*Continuation, error) {
 	skippedCount := 0
 	for _, active := range e.linkTargets.listPeriods(getTableKey(&query.Target, e.hashSeed)) {
-		start, end := query.Next.advanceTo(max(active.first, arrivals.From)), min(active.last+1, arrivals.To)
+		start, end := query.Next.AdvanceTo(max(active.first, arrivals.From)), min(active.last+1, arrivals.To)
 		if start.Time >= end {
 			continue
 		}
-		next, err := e.incomingLinks.scanRecords(start, end, func(entry record) bool {
-			if *entry.id == query.Target {
+		next, err := e.records.scanRecords(checkpoint.IncomingLinks, start, end, func(entry record) bool {
+			if *entry.ID == query.Target {
 				return visit(entry)
 			}
 			skippedCount++
@@ -70,8 +77,8 @@ func (e *engine) writeIncomingLinks(w *answerWriter, query LinkQuery) (err error
 		if len(w.data) == end {
 			return false
 		}
-		w.writeBytes(entry.payload[:idSize])
-		w.writeTime(entry.time)
+		w.writeBytes(entry.Payload[:idSize])
+		w.writeTime(entry.Time)
 		return true
 	})
 	return err
@@ -86,8 +93,8 @@ func (e *engine) writeNearestStart(w *answerWriter, link Link) error {
 	// window exceeds lookback, it may instead have that of a later one, which is not always nearer.
 	var isFound bool
 	visit := func(entry record) bool {
-		if age := entry.payload[len(link.Target):]; len(age) > 0 {
-			if start := entry.time - model.Time(consumeUvarint(&age)); link.SourceStart.Sub(start) <= e.settings.Lookback {
+		if age := entry.Payload[len(link.Target):]; len(age) > 0 {
+			if start := entry.Time - model.Time(checkpoint.ConsumeUvarint(&age)); link.SourceStart.Sub(start) <= e.settings.Lookback {
 				starts = append(starts, start)
 			}
 		}
@@ -114,13 +121,13 @@ func (e *engine) writeNearestStart(w *answerWriter, link Link) error {
 // writeLinkTargets writes one page of the link targets of the windows that opened in w.timeRange, a part
 // of [retainedFrom, getClosedTo).
 func (e *engine) writeLinkTargets(w *answerWriter, query targetQuery) (err error) {
-	start, end := query.Next.advanceTo(w.timeRange.From), len(w.data)+max(w.pageSize, targetsPerRecord)*idSize
-	w.next, err = e.outgoingLinks.scanRecords(start, w.timeRange.To, func(entry record) bool {
-		if len(w.data)+idSize+len(entry.payload) > end {
+	start, end := query.Next.AdvanceTo(w.timeRange.From), len(w.data)+max(w.pageSize, targetsPerRecord)*idSize
+	w.next, err = e.records.scanRecords(checkpoint.OutgoingLinks, start, w.timeRange.To, func(entry record) bool {
+		if len(w.data)+idSize+len(entry.Payload) > end {
 			return false
 		}
-		w.writeBytes(entry.id[:])
-		w.writeBytes(entry.payload)
+		w.writeBytes(entry.ID[:])
+		w.writeBytes(entry.Payload)
 		return true
 	})
 	return err
@@ -129,9 +136,10 @@ func (e *engine) writeLinkTargets(w *answerWriter, query targetQuery) (err error
 // writeLinkSample writes the target and the source of the first page of links that arrived in w.timeRange.
 func (e *engine) writeLinkSample(w *answerWriter, _ targetQuery) error {
 	end := len(w.data) + 2*w.pageSize*idSize
-	_, err := e.incomingLinks.scanRecords(Continuation{Time: w.timeRange.From}, w.timeRange.To, func(entry record) bool {
-		w.writeBytes(entry.id[:])
-		w.writeBytes(entry.payload[:idSize])
+	start := Continuation{Time: w.timeRange.From}
+	_, err := e.records.scanRecords(checkpoint.IncomingLinks, start, w.timeRange.To, func(entry record) bool {
+		w.writeBytes(entry.ID[:])
+		w.writeBytes(entry.Payload[:idSize])
 		return len(w.data) < end
 	})
 	return err

@@ -1,15 +1,14 @@
 package assembly
 
 import (
-	"errors"
-
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
 
 // ErrReleased marks a lookup whose range starts before State.Cursor less the window and the
 // lookback. Only a caller with an outdated cursor gets it.
-var ErrReleased = errors.New("lookup range is below the release watermark")
+var ErrReleased = checkpoint.ErrReleased
 
 // Window describes one closed window of a trace ID.
 type Window struct {
@@ -27,25 +26,10 @@ type Window struct {
 	LinkTargets []model.TraceID
 }
 
-// Continuation locates a link in a partition's time-ordered list: Skip links after the first one at
-// Time. The zero value is the start of a result. It stays valid when a partition's owner changes.
-type Continuation struct {
-	_    struct{} `cbor:",toarray"`
-	Time model.Time
-	Skip int
-}
+// Continuation locates a link in a partition's time-ordered list.
+type Continuation = checkpoint.Continuation
 
-func (c Continuation) isBefore(other Continuation) bool {
-	return c.Time < other.Time || c.Time == other.Time && c.Skip < other.Skip
-}
-
-// advanceTo returns the later of c and the first item at time.
-func (c Continuation) advanceTo(time model.Time) Continuation {
-	if c.Time < time {
-		return Continuation{Time: time}
-	}
-	return c
-}
+type record = checkpoint.Record
 
 // LinkQuery selects the links to Target, starting at Next.
 type LinkQuery struct {

@@ -7,7 +7,7 @@ import (
 )
 
 type serviceMetrics struct {
-	indexBytes, restarts, scratchErrors, reports, claims prometheus.Counter
+	indexBytes, restarts, reports, claims prometheus.Counter
 }
 
 func newServiceMetrics(registerer prometheus.Registerer, getStatus func() Status) serviceMetrics {
@@ -19,12 +19,10 @@ func newServiceMetrics(registerer prometheus.Registerer, getStatus func() Status
 		func(s Status) int64 { return int64(len(s.Partitions)) })
 	addGauge("memory_bytes", "Memory of open traces, trace tables and unreported decisions.",
 		func(s Status) int64 { return s.MemoryBytes })
-	addGauge("scratch_bytes", "Size of the scratch files.", func(s Status) int64 { return s.ScratchBytes })
 	return serviceMetrics{
-		indexBytes:    factory.NewCounter("index_bytes_total", "Span summaries read, including replays."),
-		restarts:      factory.NewCounter("restarts_total", "Partitions discarded and replayed after an error."),
-		scratchErrors: factory.NewCounter("scratch_errors_total", "Failed writes and deletions of scratch files."),
-		reports:       factory.NewCounter("reports_total", "Reports submitted to the registry."),
-		claims:        factory.NewCounter("claims_total", "Claims in the submitted reports."),
+		indexBytes: factory.NewCounter("index_bytes_total", "Span summaries read, including replays."),
+		restarts:   factory.NewCounter("restarts_total", "Partitions discarded and started again after an error."),
+		reports:    factory.NewCounter("reports_total", "Reports submitted to the registry."),
+		claims:     factory.NewCounter("claims_total", "Claims in the submitted reports."),
 	}
 }

@@ -3,6 +3,7 @@ package assembly
 import (
 	"context"
 
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -45,9 +46,9 @@ func (o Occurrences) keepEarliest(flow model.Fingerprint, trace model.TraceKey) 
 func (q occurrenceQuery) getPartition(int) model.Partition { return q.Partition }
 
 func (e *engine) writeOccurrences(w *answerWriter, query occurrenceQuery) error {
-	next, starts := Occurrences{}, w.timeRange
-	_, err := e.windows.scanRecords(Continuation{Time: starts.From}, starts.To, func(entry record) bool {
-		flow, trace := model.Fingerprint(entry.payload), model.TraceKey{ID: *entry.id, Start: entry.time}
+	next, start := Occurrences{}, Continuation{Time: w.timeRange.From}
+	_, err := e.records.scanRecords(checkpoint.Windows, start, w.timeRange.To, func(entry record) bool {
+		flow, trace := model.Fingerprint(getWindowPayload(entry)), model.TraceKey{ID: *entry.ID, Start: entry.Time}
 		if after, isRequested := query.After[flow]; isRequested && trace.Compare(after) > 0 {
 			next.keepEarliest(flow, trace)
 		}

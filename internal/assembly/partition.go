@@ -3,18 +3,22 @@ package assembly
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 )
 
-// partition is one attempt of this node to assemble a partition. A replay uses a new value.
+// partition is one attempt of this node to assemble a partition. A takeover or a restart uses a new value.
 type partition struct {
 	id model.Partition
 
-	// engineMutex guards engine, which is nil after the partition was discarded.
+	// engineMutex guards engine.
 	engineMutex sync.RWMutex
 	engine      *engine
+	// isDiscarded makes a running step skip the partition.
+	isDiscarded atomic.Bool
 
 	// Service.mutex guards the remaining fields.
 	progress
@@ -33,9 +37,8 @@ type partition struct {
 type progress struct {
 	nextEpoch model.Epoch
 	// completeTo is the end of the last interval that the engine has output.
-	completeTo  model.Time
-	memorySize  int
-	scratchSize int64
+	completeTo model.Time
+	memorySize int
 }
 
 // getRetainedFrom returns the earliest time that a materializer may look up.
@@ -43,16 +46,23 @@ func getRetainedFrom(state *metadata.State) model.Time {
 	return state.Cursor.Add(-getTraceGap(state.Settings))
 }
 
-// newPartition returns a partition that replays from the index watermark of state and whose reports
-// start at reportedTo.
-func newPartition(id model.Partition, state *metadata.State, reportedTo model.Time, scratch scratchConfig) *partition {
+// newPartition returns a partition whose reports start at reportedTo. It starts from a checkpoint in store or, if state
+// has none, from the index watermark. It returns nil while store lacks a part of the checkpoint.
+func newPartition(id model.Partition, state *metadata.State, reportedTo model.Time, store *checkpoint.Store) *partition {
 	config := engineConfig{
 		settings:     state.Settings,
 		hashSeed:     state.ClusterID,
 		firstEpoch:   max(state.GetIndexWatermark(), state.Settings.GetEpoch(state.Settings.Origin)),
+		checkpoint:   findCheckpoint(state, store.ListRanges(id), reportedTo),
 		retainedFrom: getRetainedFrom(state),
 		reportedTo:   reportedTo,
-		scratch:      scratch,
+		partition:    id,
+		store:        store,
+	}
+	if config.checkpoint.To != 0 {
+		config.firstEpoch = state.Settings.GetEpoch(config.checkpoint.To)
+	} else if state.CheckpointTime != 0 {
+		return nil
 	}
 	return &partition{
 		id:         id,
@@ -97,11 +107,4 @@ func (p *partition) findOutput(time model.Time) *intervalOutput {
 		return nil
 	}
 	return p.outputs[index]
-}
-
-func (p *partition) closeEngine() {
-	p.engineMutex.Lock()
-	defer p.engineMutex.Unlock()
-	p.engine.close()
-	p.engine = nil
 }

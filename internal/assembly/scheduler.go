@@ -3,12 +3,12 @@ package assembly
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync"
 
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
@@ -24,8 +24,6 @@ const defaultMaxOutputSize = 16 << 20
 type scheduler struct {
 	*Service
 	tasks sync.WaitGroup
-	// createdCount makes the scratch file names of each attempt unique.
-	createdCount int
 }
 
 func (s *scheduler) run(ctx context.Context) {
@@ -43,7 +41,7 @@ func (s *scheduler) run(ctx context.Context) {
 	}
 	s.mutex.Lock()
 	for _, p := range s.partitions {
-		s.discardPartition(p)
+		p.isDiscarded.Store(true)
 	}
 	s.partitions = nil
 	s.mutex.Unlock()
@@ -55,45 +53,45 @@ func (s *scheduler) assignPartitions(state *metadata.State) {
 	previous := s.partitions
 	s.partitions = make([]*partition, 0, len(previous))
 	var failed []*partition
+	waiting := map[model.Partition]bool{}
+	// A partition that is further behind, such as one of a paused node, catches up sooner from the checkpoint.
+	oldestEpoch := max(state.GetIndexWatermark(), s.settings.GetEpoch(state.CheckpointTime.Add(-checkpoint.ReleaseDelay)))
 	for index, assignment := range state.Partitions {
 		id, reportedTo := model.Partition(index), max(state.Reported, s.settings.Origin)
 		isAssigned := assignment.Owner == s.config.Node || assignment.Successor == s.config.Node
 		if len(previous) > 0 && previous[0].id == id {
 			p := previous[0]
 			previous = previous[1:]
-			if p.failure == nil && !p.isInStep && p.nextEpoch < state.GetIndexWatermark() {
+			if p.failure == nil && !p.isInStep && p.nextEpoch < oldestEpoch {
 				p.failure = stream.ErrReleased
 			}
 			if isAssigned && p.failure == nil {
 				s.partitions = append(s.partitions, p)
 				continue
 			}
-			s.discardPartition(p)
+			p.isDiscarded.Store(true)
 			if isAssigned {
 				failed = append(failed, p)
 			}
 			if errors.Is(p.failure, errCursorRegressed) {
-				reportedTo = min(reportedTo, p.getReportedTo())
+				reportedTo = max(min(reportedTo, p.getReportedTo()), state.CheckpointTime)
 			}
 		}
-		if isAssigned {
-			s.partitions = append(s.partitions, newPartition(id, state, reportedTo, s.newScratchConfig(id)))
+		if !isAssigned {
+			continue
+		}
+		if p := newPartition(id, state, reportedTo, s.checkpoints); p != nil {
+			s.partitions = append(s.partitions, p)
+		} else {
+			waiting[id] = true
 		}
 	}
+	s.checkpoints.SetWaiting(waiting)
 	if len(failed) > 0 {
-		s.config.Logger.Warn("replaying partitions", "count", len(failed), "first", failed[0].id, "cause", failed[0].failure)
+		s.config.Logger.Warn("restarting partitions", "count", len(failed), "first", failed[0].id, "cause", failed[0].failure)
 		s.metrics.restarts.Add(float64(len(failed)))
 	}
 }
-
-func (s *scheduler) newScratchConfig(id model.Partition) scratchConfig {
-	s.createdCount++
-	prefix := s.config.Disk.PathJoin(s.config.Directory, fmt.Sprintf("%d-%d", id, s.createdCount))
-	return scratchConfig{disk: s.config.Disk, prefix: prefix, blockSize: s.blockSize, reportError: s.logScratchError}
-}
-
-// discardPartition frees p in the background, because its disk may hang.
-func (s *scheduler) discardPartition(p *partition) { s.tasks.Go(p.closeEngine) }
 
 // startSteps starts one step for each set of idle partitions that have the same next epoch.
 func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {

@@ -131,7 +131,7 @@ func (h lookupHandler[Query]) answerQueries(
 func (h lookupHandler[Query]) answerQuery(p *partition, w *answerWriter, query Query) error {
 	p.engineMutex.RLock()
 	defer p.engineMutex.RUnlock()
-	if p.engine == nil {
+	if p.engine.unrestored != (model.TimeRange{}) {
 		return errBehind
 	}
 	if err := h.checkRange(p.engine, w.timeRange); err != nil {

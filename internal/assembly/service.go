@@ -4,13 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/bits"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
@@ -29,43 +28,47 @@ type ReportSink interface {
 // Config holds the dependencies of a Service.
 type Config struct {
 	Disk vfs.FS
-	// Directory holds the scratch files. New deletes its content.
+	// Directory holds the checkpoint files.
 	Directory string
 	Node      model.NodeID
 	// View must already have the cluster's settings.
-	View      metadata.View
+	View      metadata.CheckpointCatalog
 	Indexes   IndexSource
 	Registry  ReportSink
 	Transport *transport.Transport
 	// MemoryBudget is the Status.MemoryBytes at which Status.IsFull becomes true. Zero means no limit.
 	MemoryBudget int64
-	Gate         *priority.Gate
-	Logger       *slog.Logger
-	Metrics      prometheus.Registerer
+	// CheckSpace fails while the node must not take copies of checkpoints for other nodes.
+	CheckSpace func() error
+	Gate       *priority.Gate
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Status is the progress and the resource use of a Service.
 type Status struct {
 	// Partitions covers the partitions that the node assembles as owner or successor, in ascending order.
-	Partitions   []metadata.PartitionProgress
-	MemoryBytes  int64
-	ScratchBytes int64
+	Partitions []metadata.PartitionProgress
+	// Checkpoints covers the partitions of which the node has synced segments, in ascending order.
+	Checkpoints     []metadata.CheckpointRange
+	MemoryBytes     int64
+	CheckpointBytes int64
 	// IsFull asks admission to refuse spans. Assembly continues, because that is what frees memory.
 	IsFull bool
 }
 
 // Service assembles the partitions that the metadata assigns to one node.
 type Service struct {
-	config   Config
-	settings model.Settings
-	metrics  serviceMetrics
-	// Tests lower blockSize and maxOutputSize.
-	blockSize, maxOutputSize int
-	workspaces               sync.Pool
+	config      Config
+	settings    model.Settings
+	metrics     serviceMetrics
+	checkpoints *checkpoint.Store
+	// Tests lower maxOutputSize.
+	maxOutputSize int
+	workspaces    sync.Pool
 	// schedulerWakeup is pending while the scheduler may have work that no new state announces.
-	schedulerWakeup   notify.Signal
-	scratchErrorCount atomic.Uint64
-	serviceNames      nameCache
+	schedulerWakeup notify.Signal
+	serviceNames    nameCache
 
 	mutex sync.Mutex
 	// partitions is in ascending order of ID. The slice is replaced, never modified.
@@ -76,25 +79,26 @@ type Service struct {
 	progressed notify.Broadcast
 }
 
-// New empties the scratch directory and registers the lookup handlers.
+// New opens the checkpoints and registers the lookup handlers.
 func New(config Config) (*Service, error) {
 	settings := config.View.GetState().Settings
 	if gap := getTraceGap(settings); gap > maxRetainedTime/4 {
 		return nil, fmt.Errorf("window plus lookback is %s, over the limit of %s", gap, maxRetainedTime/4)
 	}
-	if err := config.Disk.RemoveAll(config.Directory); err != nil {
-		return nil, fmt.Errorf("empty the scratch directory: %w", err)
-	}
-	if err := config.Disk.MkdirAll(config.Directory, 0o700); err != nil {
-		return nil, fmt.Errorf("create the scratch directory: %w", err)
-	}
 	s := &Service{
 		config:          config,
 		settings:        settings,
-		blockSize:       defaultBlockSize,
 		maxOutputSize:   defaultMaxOutputSize,
 		workspaces:      sync.Pool{New: func() any { return new(workspace) }},
 		schedulerWakeup: notify.NewSignal(),
+	}
+	var err error
+	if s.checkpoints, err = checkpoint.Open(checkpoint.Config{
+		Disk: config.Disk, Directory: config.Directory, Node: config.Node, Catalog: config.View, Transport: config.Transport,
+		CheckSpace: config.CheckSpace, Fetched: s.schedulerWakeup, Gate: config.Gate, Logger: config.Logger,
+		Metrics: config.Metrics,
+	}); err != nil {
+		return nil, err
 	}
 	s.metrics = newServiceMetrics(config.Metrics, s.GetStatus)
 	s.registerHandlers()
@@ -102,14 +106,15 @@ func New(config Config) (*Service, error) {
 }
 
 // Run assembles and reports until ctx ends. Disk errors do not end it: records that cannot be
-// written stay in memory, and a partition whose records cannot be read is replayed.
+// written stay in memory, and a partition whose records cannot be read is restarted.
 func (s *Service) Run(ctx context.Context) error {
-	var reporters sync.WaitGroup
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.checkpoints.Run(ctx) })
 	for shard := range s.settings.ShardCount {
-		reporters.Go(func() { (&reporter{Service: s, shard: model.Shard(shard)}).run(ctx) })
+		tasks.Go(func() { (&reporter{Service: s, shard: model.Shard(shard)}).run(ctx) })
 	}
 	(&scheduler{Service: s}).run(ctx)
-	reporters.Wait()
+	tasks.Wait()
 	return nil
 }
 
@@ -117,27 +122,22 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) GetStatus() Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	status := Status{Partitions: make([]metadata.PartitionProgress, 0, len(s.partitions))}
+	stored := s.checkpoints.GetStatus()
+	status := Status{
+		Partitions:  make([]metadata.PartitionProgress, 0, len(s.partitions)),
+		Checkpoints: stored.Ranges, MemoryBytes: stored.UnwrittenBytes, CheckpointBytes: stored.StoredBytes,
+	}
 	for _, p := range s.partitions {
 		status.Partitions = append(status.Partitions, metadata.PartitionProgress{
 			Partition: p.id, Epoch: p.nextEpoch - 1, Reported: p.getReportedTo(),
 		})
 		status.MemoryBytes += int64(p.memorySize + getOutputSize(p.outputs))
-		status.ScratchBytes += p.scratchSize
 	}
 	status.IsFull = s.config.MemoryBudget > 0 && status.MemoryBytes >= s.config.MemoryBudget
 	return status
 }
 
-// logScratchError counts every error, and logs those whose number is a power of two.
-func (s *Service) logScratchError(err error) {
-	s.metrics.scratchErrors.Inc()
-	if count := s.scratchErrorCount.Add(1); bits.OnesCount64(count) == 1 {
-		s.config.Logger.Warn("cannot write or delete a scratch file", "error", err, "error_count", count)
-	}
-}
-
-// failPartition makes the scheduler discard p and replay it. The caller holds mutex.
+// failPartition makes the scheduler discard p and start it again. The caller holds mutex.
 func (s *Service) failPartition(p *partition, cause error) {
 	if p.failure == nil {
 		p.failure = cause

@@ -132,11 +132,17 @@ func TestOwnerBelowTheWatermarkReplays(t *testing.T) {
 		c.assignAll(metadata.Assignment{Owner: "a", Successor: "b"})
 		c.startNode("a", defaultMaxOutputSize)
 		successor := c.startNode("b", defaultMaxOutputSize)
-		c.world.GetMachine("b").SetDiskHung(true)
+		synctest.Wait()
+		successor.mutex.Lock()
+		for _, p := range successor.partitions {
+			p.isInStep = true
+		}
+		stalled := &step{Service: successor, partitions: successor.partitions}
+		successor.mutex.Unlock()
 		c.closeWindows(c.history.settings.Origin.Add(50 * time.Second))
 		c.advanceCursor(0)
 		c.assignAll(metadata.Assignment{Owner: "b"})
-		c.world.GetMachine("b").SetDiskHung(false)
+		stalled.publishResults(nil, 0)
 		c.finish()
 		require.Positive(t, getRestartCount(t, successor))
 	})
@@ -154,25 +160,18 @@ func TestAssemblyContinuesInMemoryWhileWritesFail(t *testing.T) {
 				c.checkLookups(model.TimeRange{From: getRetainedFrom(c.GetState()), To: now}, 10)
 			}
 			c.finish()
-			require.Positive(t, service.scratchErrorCount.Load())
 			require.Zero(t, getRestartCount(t, service))
 		})
 	})
 }
 
-func TestCorruptScratchFilesCauseAReplay(t *testing.T) {
+func TestCorruptSegmentsWithoutACheckpointCauseAReplay(t *testing.T) {
 	runCluster(t, generateHistory(5), func(t *testing.T, c *testCluster) {
-		service, machine := c.startNode("a", defaultMaxOutputSize), c.world.GetMachine("a")
+		service := c.startNode("a", defaultMaxOutputSize)
 		c.finish()
-		for _, file := range machine.ListFiles() {
-			require.NoError(t, machine.FlipBit(file.Path, file.Size/2))
-		}
+		c.corruptSegments("a")
 		c.checkLookups(model.TimeRange{To: c.history.getEnd()}, 100)
 		require.Positive(t, getRestartCount(t, service))
-
-		c.assignAll(metadata.Assignment{Owner: "b"})
-		synctest.Wait()
-		require.Empty(t, machine.ListFiles())
 	})
 }
 
@@ -238,15 +237,16 @@ func TestHubIsPagedAndItsMemoryIsReleased(t *testing.T) {
 	runCluster(t, h, func(t *testing.T, c *testCluster) {
 		service := c.startNode("a", defaultMaxOutputSize)
 		c.finish()
+		c.closeWindows(c.GetTime())
 		c.checkLookups(model.TimeRange{To: h.getEnd()}, 1000)
 		require.True(t, service.GetStatus().IsFull)
-		require.Positive(t, service.GetStatus().ScratchBytes)
-		for range 4 {
+		require.Greater(t, service.GetStatus().CheckpointBytes, int64(1<<20))
+		for range 20 {
 			c.advanceCursor(0)
 			c.closeWindows(c.GetTime())
 		}
 		require.False(t, service.GetStatus().IsFull)
-		require.Empty(t, c.world.GetMachine("a").ListFiles())
+		require.Less(t, service.GetStatus().CheckpointBytes, int64(8<<10))
 	})
 }
 

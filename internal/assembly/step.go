@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -39,6 +40,8 @@ type step struct {
 type stepResult struct {
 	progress
 	outputs []*intervalOutput
+	// err is the reason for which the checkpoint could not be restored.
+	err error
 }
 
 func (s *step) run(ctx context.Context) {
@@ -61,6 +64,10 @@ func (s *step) run(ctx context.Context) {
 	s.metrics.indexBytes.Add(float64(size))
 	results := s.processPartitions(indexes, 1+size/bytesPerWorker)
 	indexes.Release()
+	if slices.ContainsFunc(results, func(result stepResult) bool { return result.err != nil }) {
+		// A disk error may persist.
+		_ = host.Sleep(ctx, retryDelay)
+	}
 	nextLength := (s.last - s.first + 1) * targetStepSize / model.Epoch(size+1)
 	lengthLimit := max(maxStepLength, model.Epoch(len(s.state.Members)/membersPerEpoch))
 	s.publishResults(results, min(max(nextLength, 1), lengthLimit))
@@ -95,8 +102,11 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	p := s.partitions[index]
 	p.engineMutex.Lock()
 	defer p.engineMutex.Unlock()
-	if p.engine == nil {
+	if p.isDiscarded.Load() {
 		return stepResult{}
+	}
+	if err := p.engine.restoreTables(work, s.yieldProcessor); err != nil {
+		return stepResult{progress: progress{nextEpoch: p.engine.nextEpoch}, err: err}
 	}
 	p.engine.releaseBefore(getRetainedFrom(s.state), work)
 	for epoch := s.first; epoch <= s.last; epoch++ {
@@ -104,9 +114,7 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 		input := epochInput{epoch: epoch, rules: rules[epoch-s.first], slices: indexes.GetSlices(epoch, index)}
 		p.engine.processEpoch(input, work)
 	}
-	result := stepResult{progress: progress{
-		nextEpoch: p.engine.nextEpoch, scratchSize: p.engine.getScratchSize(),
-	}}
+	result := stepResult{progress: progress{nextEpoch: p.engine.nextEpoch}}
 	result.outputs, result.completeTo = p.engine.takeOutputs()
 	result.memorySize = p.engine.getMemorySize()
 	return result
@@ -132,6 +140,9 @@ func (s *step) publishResults(results []stepResult, nextLength model.Epoch) {
 		p := s.partitions[index]
 		p.progress, p.stepLength = result.progress, nextLength
 		p.addOutputs(result.outputs)
+		if result.err != nil {
+			s.failPartition(p, result.err)
+		}
 	}
 	s.progressed.NotifyAll()
 	s.schedulerWakeup.NotifyOne()

@@ -102,8 +102,39 @@ func (t *activityTable) recordArrival(key tableKey, arrival model.Time, work *wo
 		newest.last = uint32(arrival)
 		return arrival - model.Time(newest.last-newest.first)
 	}
-	// The following periods move up, as far as the first slot that is empty or released.
-	moved, index := tableSlot{hash: key.hash, first: uint32(arrival), last: uint32(arrival)}, 0
+	t.insertSlot(sub, slots, tableSlot{hash: key.hash, first: uint32(arrival), last: uint32(arrival)}, work)
+	return arrival
+}
+
+// restorePeriod merges part into the period that it overlaps or continues, or adds it as a new one. The parts of one
+// period come in time order, but those of different periods need not.
+func (t *activityTable) restorePeriod(key tableKey, part period, work *workspace) {
+	sub := &t.subtables[key.subtable]
+	if sub.freeCount <= 0 {
+		t.rebuildSubtable(sub, work)
+	}
+	slots := sub.findSlots(key.hash)
+	for slots[0].hash == key.hash && t.decodeTime(slots[0].first) > part.last {
+		slots = slots[1:]
+	}
+	if found := &slots[0]; found.hash == key.hash && part.first-t.decodeTime(found.last) < model.Time(t.gap) {
+		found.last = uint32(max(part.last, t.decodeTime(found.last)))
+	} else {
+		t.insertSlot(sub, slots, tableSlot{hash: key.hash, first: uint32(part.first), last: uint32(part.last)}, work)
+	}
+}
+
+// reserveSlots makes room for periodCount periods in an empty table.
+func (t *activityTable) reserveSlots(periodCount int) {
+	for index := 0; index < len(t.subtables) && periodCount >= len(t.subtables); index++ {
+		t.resizeSubtable(&t.subtables[index], nil, periodCount/len(t.subtables))
+	}
+}
+
+// insertSlot puts moved at the start of slots, a suffix of sub. The following periods move up, as far as the first slot
+// that is empty or released.
+func (t *activityTable) insertSlot(sub *subtable, slots []tableSlot, moved tableSlot, work *workspace) {
+	index := 0
 	for ; moved.hash != 0 && !t.isReleased(moved); index++ {
 		moved, slots[index] = slots[index], moved
 	}
@@ -111,7 +142,6 @@ func (t *activityTable) recordArrival(key tableKey, arrival model.Time, work *wo
 	if index == len(slots) {
 		t.rebuildSubtable(sub, work)
 	}
-	return arrival
 }
 
 func (t *activityTable) isReleased(slot tableSlot) bool {
@@ -170,9 +200,14 @@ func (t *activityTable) rebuildSubtable(sub *subtable, work *workspace) {
 		live[liveCount] = slot
 		liveCount += convertToInt(slot.hash != 0) &^ convertToInt(t.isReleased(slot))
 	}
+	t.resizeSubtable(sub, live[:liveCount], liveCount)
+}
+
+// resizeSubtable replaces the content of sub with live, in a size that suits periodCount periods.
+func (t *activityTable) resizeSubtable(sub *subtable, live []tableSlot, periodCount int) {
 	t.slotCount -= len(sub.slots)
-	homeCount := liveCount*100/rebuiltLoadPercent + 2
-	for overflowCount := minOverflowSlots + homeCount/128; !sub.setSlots(live[:liveCount], homeCount, overflowCount); {
+	homeCount := periodCount*100/rebuiltLoadPercent + 2
+	for overflowCount := minOverflowSlots + homeCount/128; !sub.setSlots(live, homeCount, overflowCount); {
 		overflowCount *= 2
 	}
 	t.slotCount += len(sub.slots)

@@ -204,7 +204,9 @@ func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.T
 			continue
 		}
 		// The runs of one request are consecutive.
-		position := model.Position{Epoch: retained.epoch - source.epoch, Stream: grouped.stream, Ordinal: run.GetOrdinal()}
+		position := model.Position{
+			Epoch: retained.epoch - source.epoch, Stream: retained.streams[grouped.slice], Ordinal: run.GetOrdinal(),
+		}
 		if firstSpan == 0 || w.positions[len(w.positions)-1] != position {
 			w.positions = append(w.positions, position)
 		}
@@ -219,6 +221,12 @@ func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.T
 		slices.SortFunc(w.linkTargets, model.TraceID.Compare)
 		w.linkTargets = slices.Compact(w.linkTargets)
 	}
+}
+
+// getLastArrival returns the arrival of the last run of a trace from groupTraces.
+func (w *workspace) getLastArrival(settings *model.Settings, source *cohort, trace *groupedTrace) model.Time {
+	last := w.groupedRuns[trace.endRun-1]
+	return settings.GetEpochStart(source.parts[last.part].source.epoch) + model.Time(last.arrivalOffset)
 }
 
 // addDecision appends the decision for the loaded trace to decisions.

@@ -27,7 +27,7 @@ type diskSample struct {
 }
 
 // checkSpace fails if less than 1/divisor of a reserve is left. The reserves are for the writes that
-// release space or cannot be refused: indexes, scratch files and Raft. Other programs may fill the
+// release space or cannot be refused: indexes, checkpoints and Raft. Other programs may fill the
 // file system, so it has a reserve of its own.
 func (s *diskSample) checkSpace(divisor int64) error {
 	if s.budget-s.usedBytes < s.budget/5/divisor {

@@ -64,10 +64,14 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		return err
 	}
 	n.startComponent("streams", p.streams.Run)
+	if err := n.deleteScratchFiles(); err != nil {
+		return err
+	}
 	if p.assembler, err = assembly.New(assembly.Config{
-		Disk: n.Host.Disk, Directory: n.getPath("scratch"), Node: n.ID, View: n.metadata, Gate: n.Gate,
+		Disk: n.Host.Disk, Directory: n.getPath("checkpoints"), Node: n.ID, View: n.metadata, Gate: n.Gate,
 		Indexes: assembly.NewStreamSource(p.streams), Registry: clients.Registry, Transport: n.transport,
-		MemoryBudget: n.MemoryBudget / assemblyMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
+		MemoryBudget: n.MemoryBudget / assemblyMemoryDivisor, CheckSpace: p.disk.checkReplicaSpace,
+		Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}
@@ -139,7 +143,7 @@ func (p *pipeline) prefersFastReads() bool {
 func (p *pipeline) adjustBackgroundShare(ctx context.Context) error {
 	for {
 		state, changed := p.node.metadata.WatchState()
-		p.node.Gate.SetExcessLag(state.GetUnexplainedLag(), p.admission.IsHeavilyOverloaded())
+		p.node.Gate.SetExcessLag(state.GetExcessLag(), p.admission.IsHeavilyOverloaded())
 		if err := notify.Wait(ctx, changed); err != nil {
 			return err
 		}
@@ -180,7 +184,7 @@ func (p *pipeline) getLoad() admission.Load {
 }
 
 func (p *pipeline) getDiskUsage() int64 {
-	return p.streams.GetStatus().StoredBytes + p.assembler.GetStatus().ScratchBytes + p.node.consensus.GetStoredBytes()
+	return p.streams.GetStatus().StoredBytes + p.assembler.GetStatus().CheckpointBytes + p.node.consensus.GetStoredBytes()
 }
 
 func (p *pipeline) getNodeStatus() metadata.NodeStatus {
@@ -197,11 +201,11 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		IsStoreFull:      storeBytes >= p.node.DiskBudget/storeDiskDivisor,
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
-		IsBusy:           p.node.Gate.HasBackgroundWork(),
 		IsOverloaded:     p.admission.IsOverloaded(),
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Export:           p.exporter.GetStatus(),
 		Partitions:       assembler.Partitions,
+		Checkpoints:      assembler.Checkpoints,
 		Shards:           p.materializer.ListProgress(),
 	}
 }

@@ -77,7 +77,8 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 	}
 	if cluster.DegradedStreamCount+cluster.DegradedGroupCount > 0 {
 		addProblem(status, "Copies are restored automatically. Stop no other node and replace no other disk until then.",
-			"%d streams and %d Raft groups may lack a copy.", cluster.DegradedStreamCount, cluster.DegradedGroupCount)
+			"%d streams or checkpoints and %d Raft groups may lack a copy.",
+			cluster.DegradedStreamCount, cluster.DegradedGroupCount)
 	}
 	switch {
 	case delayCount > 0:

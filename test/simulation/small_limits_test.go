@@ -8,14 +8,16 @@ import (
 )
 
 // listSmallLimits lowers page, batch and cache sizes. The light load of a run then reaches the paging,
-// chunking, eviction and scratch file code that production reaches only under a heavy one.
+// chunking, eviction and checkpoint code that production reaches only under a heavy one.
 func listSmallLimits() []substitution {
 	return []substitution{
 		setConstant("assembly/client.go", "maxRequestQueries", 7),
 		setConstant("assembly/client.go", "targetPageSize", 3),
 		setConstant("assembly/engine_lookup.go", "maxSkippedLinks", 200),
 		setConstant("assembly/reporter.go", "maxReportEntries", 4),
-		setConstant("assembly/scratch_log.go", "defaultBlockSize", 100),
+		setConstant("assembly/checkpoint/log.go", "blockSize", 100),
+		setConstant("assembly/checkpoint/writer.go", "targetPackSize", 512),
+		setConstant("assembly/restore.go", "restoreBatchSize", 3),
 		setConstant("assembly/step.go", "targetStepSize", 2000),
 		setConstant("cluster/consensus/log.go", "appliedCacheSize", 1000),
 		setConstant("cluster/consensus/replica.go", "maxLogSize", 40_000),

@@ -125,6 +125,11 @@ func buildCurrentStatus(state *State, node model.NodeID) NodeStatus {
 				PartitionProgress{Partition: model.Partition(index), Epoch: state.Frontier, Reported: cursor})
 		}
 	}
+	for index, copies := range state.Checkpoints {
+		if assignment := state.Partitions[index]; node == assignment.Owner || node == copies.Standby {
+			status.Checkpoints = append(status.Checkpoints, CheckpointRange{Partition: model.Partition(index), To: cursor})
+		}
+	}
 	for index, group := range state.Shards {
 		if group.Leader == node {
 			status.Shards = append(status.Shards,

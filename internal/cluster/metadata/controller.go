@@ -38,6 +38,8 @@ type controller struct {
 	copyStalls map[model.StreamID]stallDetector
 	// completeCursor and cursor observe the fields of State with those names.
 	completeCursor, cursor stallDetector
+	// standbys is indexed by model.Partition.
+	standbys []standbyChoice
 
 	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
 	detectsFailuresFrom time.Duration
@@ -178,9 +180,10 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.completeHandovers(state)
 	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }
 	if !c.isAwaitingMembers(state, now) {
-		c.spreadReplays(state, isAssembler)
 		placePartitions(state, newCandidatePool(state, isAssembler, (*Member).isActive, (*Member).isLive))
 	}
+	c.maintainCheckpoints(state, now)
+	state.AdvanceIndexWatermark()
 	c.placeGroups(state, now)
 	c.maintainStreams(state, now)
 	c.updateRefusal(state, now)
@@ -216,7 +219,6 @@ func (c *controller) advanceCursors(state *State) {
 	state.Reported = max(state.Reported, lowest.Reported)
 	state.CompleteCursor = max(state.CompleteCursor, lowest.CompleteCursor)
 	state.Cursor = max(state.Cursor, lowest.Cursor)
-	state.AdvanceIndexWatermark()
 }
 
 func (c *controller) updateGroupLeaders(state *State) {

@@ -135,24 +135,6 @@ func TestStalledNodeLosesPartitionsAndLeadership(t *testing.T) {
 	}
 }
 
-func TestStallOfABusyNodeHasALongerTimeout(t *testing.T) {
-	t.Parallel()
-	for _, busyNodes := range [][]model.NodeID{{"node1"}, {"node0", "node2"}} {
-		loop := startControlLoop(t, newTestState(t, 4))
-		loop.runSteps(40)
-		loop.editHeartbeat = func(request *heartbeatRequest) bool {
-			if request.Status.IsBusy = slices.Contains(busyNodes, request.Process.Node); request.Process.Node == "node1" {
-				request.Status.Partitions = nil
-			}
-			return true
-		}
-		loop.runSteps(30)
-		require.Equal(t, 64, loop.state.countLoads()["node1"].partitionCount)
-		loop.runSteps(10)
-		require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
-	}
-}
-
 func TestReplayCountsAsProgressWhileOtherPartitionsWait(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 4))

@@ -18,10 +18,10 @@ type delta struct {
 	Cursor         model.Time
 	LastStreamID   model.StreamID
 	IndexWatermark model.Epoch `cbor:",omitempty"`
+	CheckpointTime model.Time  `cbor:",omitempty"`
 
-	Refusal                string     `cbor:",omitempty"`
-	FailoverTime           model.Time `cbor:",omitempty"`
-	DefersIncompleteShapes bool       `cbor:",omitempty"`
+	Refusal                string `cbor:",omitempty"`
+	DefersIncompleteShapes bool   `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
 	Configuration *configuration             `cbor:",omitempty"`
@@ -29,6 +29,7 @@ type delta struct {
 	Members       map[model.NodeID]*Member   `cbor:",omitempty"`
 	Streams       map[model.StreamID]*Stream `cbor:",omitempty"`
 	Partitions    map[int]Assignment         `cbor:",omitempty"`
+	Checkpoints   map[int]CheckpointCopies   `cbor:",omitempty"`
 	Shards        map[int]Group              `cbor:",omitempty"`
 }
 
@@ -56,6 +57,7 @@ func (s *State) setConfiguration(c configuration) {
 	s.FormatVersion = resolveFormat(c.FormatVersion)
 	if s.Partitions == nil {
 		s.Partitions = make([]Assignment, c.Settings.PartitionCount)
+		s.Checkpoints = make([]CheckpointCopies, c.Settings.PartitionCount)
 		s.Shards = make([]Group, c.Settings.ShardCount)
 	}
 }
@@ -74,13 +76,14 @@ func newDelta(base, next *State) *delta {
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
 		DefersIncompleteShapes: next.DefersIncompleteShapes,
-		FailoverTime:           next.FailoverTime,
+		CheckpointTime:         next.CheckpointTime,
 
 		Configuration: diffValues(base.getConfiguration(), next.getConfiguration()),
 		MetadataGroup: diffValues(base.MetadataGroup, next.MetadataGroup),
 		Members:       diffMaps(base.Members, next.Members),
 		Streams:       diffMaps(base.Streams, next.Streams),
 		Partitions:    diffSlices(base.Partitions, next.Partitions),
+		Checkpoints:   diffSlices(base.Checkpoints, next.Checkpoints),
 		Shards:        diffSlices(base.Shards, next.Shards),
 	}
 }
@@ -88,7 +91,7 @@ func newDelta(base, next *State) *delta {
 // isRoutine reports whether d changes nothing in base on which a node must act promptly.
 func (d *delta) isRoutine(base *State) bool {
 	return d.Frontier == base.Frontier && d.Refusal == "" && base.Refusal == "" && d.Configuration == nil &&
-		d.MetadataGroup == nil && len(d.Members)+len(d.Streams)+len(d.Partitions)+len(d.Shards) == 0
+		d.MetadataGroup == nil && len(d.Members)+len(d.Streams)+len(d.Partitions)+len(d.Checkpoints)+len(d.Shards) == 0
 }
 
 // applyDeltas returns the result of applying encodedDeltas in order to base. It skips those that do
@@ -117,9 +120,8 @@ func (d *delta) applyTo(state *State) {
 	state.Version, state.Time, state.Frontier = d.Version, d.Time, d.Frontier
 	state.Reported, state.CompleteCursor, state.Cursor = d.Reported, d.CompleteCursor, d.Cursor
 	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
-	state.IndexWatermark = d.IndexWatermark
+	state.IndexWatermark, state.CheckpointTime = d.IndexWatermark, d.CheckpointTime
 	state.DefersIncompleteShapes = d.DefersIncompleteShapes
-	state.FailoverTime = d.FailoverTime
 	if d.Configuration != nil {
 		state.setConfiguration(*d.Configuration)
 	}
@@ -129,6 +131,7 @@ func (d *delta) applyTo(state *State) {
 	patchMap(state.Members, d.Members)
 	patchMap(state.Streams, d.Streams)
 	patchSlice(state.Partitions, d.Partitions)
+	patchSlice(state.Checkpoints, d.Checkpoints)
 	patchSlice(state.Shards, d.Shards)
 }
 

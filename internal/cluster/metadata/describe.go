@@ -42,7 +42,9 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 		DegradedStreamCount: countDegradedStreams(state), DegradedGroupCount: c.countDegradedGroups(state, now),
 		CutOffNodes: c.listCutOffNodes(state), SlowestStage: c.findSlowestStage(state, now),
 	}
-	obstacles := append(c.listShardObstacles(state, now), listStreamObstacles(state)...)
+	degradedCount, obstacles := c.describeCheckpoints(state)
+	status.DegradedStreamCount += degradedCount
+	obstacles = slices.Concat(obstacles, c.listShardObstacles(state, now), listStreamObstacles(state))
 	loads := state.countLoads()
 	for _, member := range state.listMembers() {
 		node, load := c.observeNode(member.Process, now), loads[member.Process.Node]
@@ -53,7 +55,7 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 			StreamCount: load.streamCount, IsDrained: member.IsDraining && load.isDrained(),
 			LatestFormat: c.getAnnouncedFormat(state, member),
 		}
-		described.Status.Partitions, described.Status.Shards = nil, nil
+		described.Status.Partitions, described.Status.Checkpoints, described.Status.Shards = nil, nil, nil
 		status.Nodes = append(status.Nodes, described)
 		// In a large cluster, some node is cancelling a hedged block at any time.
 		if node.status.LacksStandby && member.isActive() && len(state.Members) <= promptClusterSize {

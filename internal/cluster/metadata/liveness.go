@@ -69,7 +69,7 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 		}
 		if isDown != member.IsDown {
 			c.logger.Info("member liveness changed", "member", id, "is_down", isDown)
-			state.editMember(id).IsDown, state.FailoverTime = isDown, state.Time
+			state.editMember(id).IsDown = isDown
 		}
 	}
 }

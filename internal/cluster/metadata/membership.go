@@ -100,8 +100,9 @@ func (s *State) removeDrainedNode(node model.NodeID) error {
 		return fmt.Errorf("node %q is active: drain it first", node)
 	}
 	if load := s.countLoads()[node]; !load.isDrained() {
-		return fmt.Errorf("node %q still holds %d partitions, %d Raft replicas and %d streams: "+
-			"wait until it is drained, or declare it lost", node, load.partitionCount, load.replicaCount, load.streamCount)
+		return fmt.Errorf("node %q still holds %d partitions, %d checkpoints, %d Raft replicas and %d streams: "+
+			"wait until it is drained, or declare it lost",
+			node, load.partitionCount, load.checkpointCount, load.replicaCount, load.streamCount)
 	}
 	member = s.editMember(node)
 	member.IsDraining, member.IsLeaving = true, true
@@ -141,6 +142,7 @@ func (s *State) deleteMember(node model.NodeID) {
 	s.Removed = append(slices.Clip(s.Removed), s.Members[node].getReplica())
 	s.Removed = s.Removed[max(0, len(s.Removed)-maxRemovedCount):]
 	delete(s.Members, node)
+	s.removeCheckpointCopies(node)
 	for _, group := range s.iterateGroups {
 		group.Desired, group.Voters = excludeNode(group.Desired, node), excludeNode(group.Voters, node)
 		if group.Leader == node {
@@ -170,16 +172,16 @@ func excludeNode(nodes []model.NodeID, excluded model.NodeID) []model.NodeID {
 
 // nodeLoad counts the work that the state assigns to one node.
 type nodeLoad struct {
-	partitionCount, replicaCount, leaderCount, streamCount int
+	partitionCount, checkpointCount, replicaCount, leaderCount, streamCount int
 	// drainStreamCount is the part of streamCount that the node has opened while draining.
 	drainStreamCount int
 }
 
 func (l *nodeLoad) isDrained() bool {
-	return l.partitionCount+l.replicaCount == 0 && l.streamCount == l.drainStreamCount
+	return l.partitionCount+l.checkpointCount+l.replicaCount == 0 && l.streamCount == l.drainStreamCount
 }
 
-func (l *nodeLoad) isEmpty() bool { return l.partitionCount+l.replicaCount+l.streamCount == 0 }
+func (l *nodeLoad) isEmpty() bool { return l.isDrained() && l.streamCount == 0 }
 
 // countLoads returns the load of every member.
 func (s *State) countLoads() map[model.NodeID]*nodeLoad {
@@ -197,6 +199,11 @@ func (s *State) countLoads() map[model.NodeID]*nodeLoad {
 		getLoad(assignment.Owner).partitionCount++
 		if s.Members[assignment.Successor].isLive() {
 			getLoad(assignment.Successor).partitionCount++
+		}
+	}
+	for _, copies := range s.Checkpoints {
+		for _, node := range copies.Holders {
+			getLoad(node).checkpointCount++
 		}
 	}
 	for _, group := range s.iterateGroups {

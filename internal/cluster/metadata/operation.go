@@ -32,6 +32,8 @@ type operation struct {
 	ConfirmCopy    *model.StreamID   `cbor:",omitempty"`
 	ConfirmTail    *model.StreamID   `cbor:",omitempty"`
 	TruncateExtent *extentTruncation `cbor:",omitempty"`
+
+	DiscardCheckpoints *CheckpointVersion `cbor:",omitempty"`
 }
 
 // applyTo executes the operation on a cloned state. After an error the state is unchanged.
@@ -68,6 +70,9 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 		return nil
 	case o.TruncateExtent != nil:
 		return state.truncateExtent(o.TruncateExtent)
+	case o.DiscardCheckpoints != nil:
+		state.discardCheckpoints(*o.DiscardCheckpoints)
+		return nil
 	default:
 		return errors.New("the metadata leader does not support this operation")
 	}

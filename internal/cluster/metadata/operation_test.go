@@ -65,6 +65,7 @@ func TestIndexWatermarkOfOlderReleaseNeverDecreases(t *testing.T) {
 	state := newTestState(t, 3)
 	state.Settings.Window, state.Settings.Lookback, state.IndexWatermark = time.Second, 5*time.Second, 0
 	loop := startControlLoop(t, state)
+	loop.omitCheckpoints("node0")
 	for loop.state.Cursor < state.Settings.Origin.Add(10*time.Second) {
 		previous := loop.state.GetIndexWatermark()
 		loop.runSteps(1)

@@ -28,6 +28,16 @@ func placePartitions(state *State, pool *candidatePool) {
 		targets[partition] = pool.chooseCandidate(uint64(partition), nil)
 		targets[partition].load++
 	}
+	// A node that has the checkpoint takes over without a transfer.
+	minLoad := len(targets) / len(pool.candidates)
+	for partition, copies := range state.Checkpoints {
+		for _, node := range copies.Holders {
+			if holder := pool.byNode[node]; targets[partition] == nil && holder != nil && holder.load < minLoad {
+				targets[partition] = holder
+				holder.load++
+			}
+		}
+	}
 	for partition, target := range targets {
 		if target == nil {
 			assignTarget(partition)
@@ -35,7 +45,6 @@ func placePartitions(state *State, pool *candidatePool) {
 	}
 	// The first pass removes the loads above the upper bound, and the second fills those below the
 	// lower bound.
-	minLoad := len(targets) / len(pool.candidates)
 	isUnderloaded := func(c *candidate) bool { return c.load < minLoad }
 	for _, maxLoad := range []int{minLoad + 1, minLoad} {
 		for partition, target := range targets {
@@ -82,7 +91,8 @@ func (c *controller) completeHandovers(state *State) {
 	tolerance := state.GetFrontierStep()
 	for index, assignment := range state.Partitions {
 		successor, hasStarted := c.findProgress(assignment.Successor, model.Partition(index))
-		if !hasStarted || !state.Members[assignment.Successor].isLive() || state.isEarlyInReplay(successor) {
+		hasReachedReports := hasStarted && successor.Epoch >= state.Settings.GetEpoch(state.Reported)
+		if !hasReachedReports || !state.IsLive(assignment.Successor) {
 			continue
 		}
 		owner, _ := c.findProgress(assignment.Owner, model.Partition(index))

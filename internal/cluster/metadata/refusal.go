@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Above a GetUnexplainedLag of maxExcessLag, the cluster refuses every request. Nodes that lack CPU time refuse
+	// Above a GetExcessLag of maxExcessLag, the cluster refuses every request. Nodes that lack CPU time refuse
 	// earlier by themselves, because a lag leaves less of it for requests.
 	maxExcessLag = 35 * time.Second
 	// Refusal lasts until resumeExcessLag. Unlike a partial refusal, it tears traces only at its two ends.
@@ -16,11 +16,6 @@ const (
 
 	assemblyLagReason = "trace assembly is too far behind"
 	storingLagReason  = "storing representatives is too far behind"
-
-	// A takeover leaves the other nodes little CPU time, and refusals would add retries and torn traces. The allowance
-	// for its lag falls to zero in the last third of failoverPeriod.
-	failoverLagAllowance = 15 * time.Second
-	failoverPeriod       = 3 * time.Minute
 
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
@@ -37,12 +32,6 @@ func (s *State) getLag(cursor model.Time) time.Duration {
 // GetExcessLag returns the decision lag beyond that of a cluster that keeps up.
 func (s *State) GetExcessLag() time.Duration {
 	return max(0, s.getLag(s.CompleteCursor)-getNormalLag(s))
-}
-
-// GetUnexplainedLag is GetExcessLag less the allowance for a recent failover.
-func (s *State) GetUnexplainedLag() time.Duration {
-	weight := min(max(3*(1-s.Time.Sub(s.FailoverTime).Seconds()/failoverPeriod.Seconds()), 0), 1)
-	return max(0, s.GetExcessLag()-time.Duration(weight*float64(failoverLagAllowance)))
 }
 
 func (c *controller) updateRefusal(state *State, now time.Duration) {
@@ -92,7 +81,7 @@ func findExcessiveLag(state *State) string {
 	if state.Refusal == assemblyLagReason || state.Refusal == storingLagReason {
 		limit = resumeExcessLag
 	}
-	switch lag := state.GetUnexplainedLag(); {
+	switch lag := state.GetExcessLag(); {
 	case lag <= limit:
 		return ""
 	case state.Reported.Sub(state.CompleteCursor) > lag/2:

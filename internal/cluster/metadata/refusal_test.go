@@ -17,16 +17,3 @@ func TestExcessLagExcludesTheNormalLag(t *testing.T) {
 	state.Time = state.Time.Add(time.Second)
 	require.Equal(t, time.Second, state.GetExcessLag())
 }
-
-func TestFailoverRaisesTheLimitOnLagTemporarily(t *testing.T) {
-	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 4))
-	loop.runSteps(60)
-	loop.dropHeartbeats("node3")
-	loop.runSteps(5)
-	loop.delayProgress(maxExcessLag + failoverLagAllowance)
-	loop.runSteps(100)
-	require.Empty(t, loop.state.Refusal)
-	loop.runSteps(100)
-	require.NotEmpty(t, loop.state.Refusal)
-}

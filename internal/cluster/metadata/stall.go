@@ -12,8 +12,6 @@ const (
 	// the same work on other nodes is ahead.
 	assemblyStallTimeout     = 10 * time.Second
 	materializerStallTimeout = 20 * time.Second
-	// busyStallAllowance extends them where a lack of CPU time explains the stall, to which moving work adds a replay.
-	busyStallAllowance = 20 * time.Second
 	// stallStepCount is the number of frontier steps that work may miss in addition.
 	stallStepCount = 4
 	// suspensionDuration is how long a stalled node is given no partitions and no shard leadership.
@@ -44,24 +42,10 @@ func getNormalLag(state *State) time.Duration {
 	return state.Settings.ReportInterval + time.Duration(state.GetFrontierStep()+3)*state.Settings.EpochLength
 }
 
-// hasStallTimedOut reports whether a stall of node has exceeded timeout. It allows for busy nodes, and for the long
-// frontier steps of a large cluster, between which nothing advances.
-func (c *controller) hasStallTimedOut(state *State, node model.NodeID, stall, timeout time.Duration) bool {
-	timeout += stallStepCount * time.Duration(state.GetFrontierStep()-1) * state.Settings.EpochLength
-	return stall > timeout && (stall > timeout+busyStallAllowance || !c.lacksCPUTime(node))
-}
-
-// lacksCPUTime reports whether node, or half of the nodes that it may be waiting for, is busy.
-func (c *controller) lacksCPUTime(node model.NodeID) bool {
-	busyCount := 0
-	for id, observed := range c.nodes {
-		if observed.status.IsBusy {
-			if busyCount++; id == node || 2*busyCount >= len(c.nodes)-1 {
-				return true
-			}
-		}
-	}
-	return false
+// hasStallTimedOut reports whether stall has exceeded timeout. It allows for the long frontier steps of a large cluster,
+// between which nothing advances.
+func hasStallTimedOut(state *State, stall, timeout time.Duration) bool {
+	return stall > timeout+stallStepCount*time.Duration(state.GetFrontierStep()-1)*state.Settings.EpochLength
 }
 
 // suspendStalledNodes suspends the nodes that send heartbeats but make no progress. That others are
@@ -78,7 +62,7 @@ func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
 		isOverloaded := shard.Reported.Sub(newest) > getNormalLag(state)
 		isBehind := !isOverloaded && shard.CompleteCursor < min(newest, shard.Reported)
 		stall := shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now)
-		if c.hasStallTimedOut(state, group.Leader, stall, materializerStallTimeout) {
+		if hasStallTimedOut(state, stall, materializerStallTimeout) {
 			shard.materializer.changedAt = now
 			c.suspendNode(state, group.Leader, "materializer", now)
 		}
@@ -105,7 +89,7 @@ func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
 			// The node has read its input, so only delivered reports count as progress.
 			position = int64(progress.Reported)
 		}
-		if c.hasStallTimedOut(state, id, node.assembly.measureStall(position, isBehind, now), assemblyStallTimeout) {
+		if hasStallTimedOut(state, node.assembly.measureStall(position, isBehind, now), assemblyStallTimeout) {
 			c.suspendNode(state, id, "assembly", now)
 		}
 	}

@@ -55,12 +55,15 @@ type State struct {
 	Cursor model.Time
 	// IndexWatermark is read through GetIndexWatermark. It is zero in a state encoded without this field.
 	IndexWatermark model.Epoch
+	// CheckpointTime is the time before which two nodes have synced the checkpoint segments of every partition. While it
+	// is zero, a takeover replays from IndexWatermark. It is at or before Reported.
+	CheckpointTime model.Time
+	// Checkpoints is indexed by model.Partition.
+	Checkpoints []CheckpointCopies
 	// Losses lists the arrival times of spans that may be lost because every copy was declared lost.
 	Losses []model.TimeRange
 	// Refusal is the reason for which the whole cluster refuses spans, or empty.
 	Refusal string
-	// FailoverTime is when a member was last marked down or up, or its replay was divided.
-	FailoverTime model.Time
 	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because other work is more urgent.
 	DefersIncompleteShapes bool
 }
@@ -154,7 +157,7 @@ func (s *State) GetBodyWatermark() model.Epoch {
 	return s.Settings.GetEpoch(s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback))
 }
 
-// GetIndexWatermark returns the oldest epoch whose index a partition takeover reads.
+// GetIndexWatermark returns the oldest epoch whose index is kept. It is never after GetBodyWatermark.
 func (s *State) GetIndexWatermark() model.Epoch {
 	if s.IndexWatermark != 0 {
 		return s.IndexWatermark
@@ -162,13 +165,22 @@ func (s *State) GetIndexWatermark() model.Epoch {
 	return s.Settings.GetEpoch(s.Cursor.Add(-2 * (s.Settings.Window + s.Settings.Lookback)))
 }
 
-// AdvanceIndexWatermark keeps the indexes that classify every span on which a lookup can depend. A recoverable trace
-// opened up to a lookback before Cursor, and its link can mean a window that is another lookback older. s must not
-// be published yet.
-func (s *State) AdvanceIndexWatermark() {
+// getReplayWatermark returns the oldest epoch that a takeover without a checkpoint reads, to classify every span on
+// which a lookup can depend. A recoverable trace opened up to a lookback before Cursor, and its link can mean a window
+// that is another lookback older.
+func (s *State) getReplayWatermark() model.Epoch {
 	gap := s.Settings.Window + s.Settings.Lookback
-	oldest := s.Cursor.Add(-max(gap, 2*s.Settings.Lookback))
-	s.IndexWatermark = max(s.GetIndexWatermark(), s.Settings.GetEpoch(oldest.Add(-gap)))
+	return s.Settings.GetEpoch(s.Cursor.Add(-max(gap, 2*s.Settings.Lookback) - gap))
+}
+
+// AdvanceIndexWatermark releases the indexes that neither a takeover nor a fetch needs. It gives up a checkpoint that is
+// so old that a replay needs fewer indexes. s must not be published yet.
+func (s *State) AdvanceIndexWatermark() {
+	replayed, checkpoint := s.getReplayWatermark(), s.Settings.GetEpoch(s.CheckpointTime)
+	s.IndexWatermark = max(s.GetIndexWatermark(), replayed, min(checkpoint, s.GetBodyWatermark()))
+	if s.CheckpointTime != 0 && checkpoint < replayed {
+		s.clearCheckpoints()
+	}
 }
 
 // groupSize is the number of replicas of a Raft group, and the minimum size of a cluster.
@@ -183,6 +195,9 @@ func (m *Member) isLive() bool { return m != nil && !m.IsDown }
 func (m *Member) getReplica() Replica {
 	return Replica{Node: m.Process.Node, StoreID: m.Process.StoreID}
 }
+
+// IsLive reports whether node is a member that is not down.
+func (s *State) IsLive(node model.NodeID) bool { return s.Members[node].isLive() }
 
 // IsRegistered reports whether process is the most recently registered run of a member.
 func (s *State) IsRegistered(process model.Process) bool {
@@ -209,12 +224,13 @@ func (s *State) iterateGroups(yield func(consensus.GroupID, *Group) bool) {
 	}
 }
 
-// clone returns a copy whose fields, map entries, Partitions and Shards may be assigned. Whatever
-// those reference is still shared with s.
+// clone returns a copy whose fields, map entries, Partitions, Checkpoints and Shards may be assigned.
+// Whatever those reference is still shared with s.
 func (s *State) clone() *State {
 	next := *s
 	next.Members, next.Streams = cloneMap(s.Members), cloneMap(s.Streams)
 	next.Partitions, next.Shards = slices.Clone(s.Partitions), slices.Clone(s.Shards)
+	next.Checkpoints = slices.Clone(s.Checkpoints)
 	return &next
 }
 

@@ -27,14 +27,14 @@ type NodeStatus struct {
 	IsAssemblyFull bool  `cbor:",omitempty"`
 	// IsOverloaded is true if the node has recently refused requests for lack of CPU time or bandwidth.
 	IsOverloaded bool `cbor:",omitempty"`
-	// IsBusy is true if the node has background work that is running or waiting for a processor.
-	IsBusy bool `cbor:",omitempty"`
 	// Export is nil until the node has started its pipeline.
 	Export *ExportStatus `cbor:",omitempty"`
 	// Counters counts from the start of this process.
 	Counters Counters
 	// Partitions covers the partitions that the node assembles as owner or successor.
 	Partitions []PartitionProgress `cbor:",omitempty"`
+	// Checkpoints has the newest synced range of each partition, in ascending order of partition.
+	Checkpoints []CheckpointRange `cbor:",omitempty"`
 	// Shards covers the shards that the node leads. Other replicas may be included.
 	Shards []ShardProgress `cbor:",omitempty"`
 }
@@ -92,15 +92,15 @@ type ClusterStatus struct {
 	SlowestStage Stage
 	// CutOffNodes lists the nodes that are an end of the most detours.
 	CutOffNodes []model.NodeID
-	// DegradedStreamCount and DegradedGroupCount count the streams and the Raft groups that are not known
-	// to have all of their copies on live nodes.
+	// DegradedStreamCount and DegradedGroupCount count the streams and checkpoints, and the Raft groups, that are not
+	// known to have all of their copies on live nodes.
 	DegradedStreamCount, DegradedGroupCount int
 }
 
 // MemberStatus describes one member in a ClusterStatus.
 type MemberStatus struct {
 	Member Member
-	// Status is the last one reported, without Partitions and Shards.
+	// Status is the last one reported, without Partitions, Checkpoints and Shards.
 	Status NodeStatus
 	// ClockSkew is the node's wall clock minus cluster time.
 	ClockSkew      time.Duration
@@ -110,7 +110,7 @@ type MemberStatus struct {
 	LeaderCount  int
 	// StreamCount counts the streams of which the node holds a copy.
 	StreamCount int
-	// IsDrained is true once a draining node holds no partition or replica, and no stream other than
+	// IsDrained is true once a draining node holds no partition, checkpoint or replica, and no stream other than
 	// those that it has opened during the drain.
 	IsDrained bool
 	// LatestFormat is the latest format version that the node is known to read. It is zero if the leader does not

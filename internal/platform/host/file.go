@@ -7,6 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// TemporarySuffix follows the path of a file that WriteFile has not finished.
+const TemporarySuffix = ".tmp"
+
 // ReadFile returns the content of the file at path.
 func ReadFile(disk vfs.FS, path string) ([]byte, error) {
 	file, err := disk.Open(path)
@@ -20,7 +23,7 @@ func ReadFile(disk vfs.FS, path string) ([]byte, error) {
 // WriteFile atomically and durably replaces the file at path, whose directory must exist. It may
 // modify data.
 func WriteFile(disk vfs.FS, path string, data []byte) error {
-	temporaryPath := path + ".tmp"
+	temporaryPath := path + TemporarySuffix
 	file, err := disk.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -251,7 +251,7 @@ func injectSingleCopyLoss(s *server) {
 	writer.startNode()
 }
 
-// injectBitFlips damages stream, Raft and scratch files. It spares the files that identify the data
+// injectBitFlips damages stream, Raft and checkpoint files. It spares the files that identify the data
 // directory: a node that cannot read them refuses to start.
 func injectBitFlips(s *server) {
 	s.isDamaged = true

@@ -1,0 +1,202 @@
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	fetchTimeout = 30 * time.Second
+	// fetchRetryDelay follows a call that has brought no segment.
+	fetchRetryDelay = 500 * time.Millisecond
+	// maxUnwrittenSize is the size of the unwritten segments at which fetching waits for the disk.
+	maxUnwrittenSize = 64 << 20
+)
+
+// callKey identifies a sequence of calls. Backfills have their own, because they wait for idle processors.
+type callKey struct {
+	source     model.NodeID
+	isBackfill bool
+}
+
+// fetchState is the progress of fetching one partition.
+type fetchState struct {
+	isInCall bool
+	// attemptCount selects the source. It increases when one fails or lacks a requested range.
+	attemptCount int
+	// exhausted lists the sources that have nothing further of the checkpoint of version.
+	exhausted []model.NodeID
+	version   metadata.CheckpointVersion
+}
+
+// fetcher copies the segments that the metadata requires of this node and that it has not built itself.
+type fetcher struct {
+	*Store
+	tasks sync.WaitGroup
+
+	// fetchMutex guards the remaining fields.
+	fetchMutex sync.Mutex
+	partitions []fetchState
+	// calls holds the function that cancels each running call.
+	calls map[callKey]context.CancelFunc
+}
+
+func newFetcher(store *Store) *fetcher {
+	partitionCount := store.config.Catalog.GetState().Settings.PartitionCount
+	return &fetcher{Store: store, partitions: make([]fetchState, partitionCount), calls: map[callKey]context.CancelFunc{}}
+}
+
+func (f *fetcher) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		state, changed := f.config.Catalog.WatchState()
+		if lost, isLost := f.startCalls(ctx, state); isLost {
+			f.config.Logger.Error("no node has a complete checkpoint", "partition", lost)
+			if err := f.config.Catalog.DiscardCheckpoints(ctx, state.GetCheckpointVersion()); err != nil {
+				f.config.Logger.Warn("cannot discard the checkpoints", "error", err)
+			}
+		}
+		select {
+		case <-changed:
+		case <-f.fetchWakeup:
+		case <-ctx.Done():
+		}
+	}
+	f.tasks.Wait()
+}
+
+// startCalls starts a call for each callKey that has none and that some partition needs. It returns a partition that
+// this node owns and cannot assemble, because every source has been asked for its checkpoint in vain.
+func (f *fetcher) startCalls(ctx context.Context, state *metadata.State) (lost model.Partition, isLost bool) {
+	f.fetchMutex.Lock()
+	defer f.fetchMutex.Unlock()
+	for key, cancel := range f.calls {
+		if !state.IsLive(key.source) {
+			cancel()
+		}
+	}
+	requests, hasSpace := map[callKey]*readRequest{}, f.config.CheckSpace() == nil
+	for index := range state.Checkpoints {
+		partition, fetch := model.Partition(index), &f.partitions[index]
+		missing, isUrgent := f.listMissing(state, partition, hasSpace)
+		if len(missing) == 0 || fetch.isInCall {
+			continue
+		}
+		if version := state.GetCheckpointVersion(); version != fetch.version {
+			fetch.version, fetch.exhausted = version, nil
+		}
+		sources := slices.DeleteFunc(state.ListCheckpointSources(partition),
+			func(node model.NodeID) bool { return node == f.config.Node })
+		mayHaveMore := func(node model.NodeID) bool { return !slices.Contains(fetch.exhausted, node) }
+		isIncomplete := missing[0].From < state.CheckpointTime
+		if isUrgent && isIncomplete && !slices.ContainsFunc(sources, mayHaveMore) {
+			lost, isLost = partition, true
+		}
+		sources = slices.DeleteFunc(sources, func(node model.NodeID) bool { return !state.IsLive(node) })
+		if len(sources) == 0 {
+			continue
+		}
+		key := callKey{sources[fetch.attemptCount%len(sources)], isIncomplete && !isUrgent}
+		if f.calls[key] == nil {
+			if requests[key] == nil {
+				requests[key] = &readRequest{IsBackfill: key.isBackfill}
+			}
+			requests[key].Queries = append(requests[key].Queries, readQuery{Partition: partition, Missing: missing})
+			fetch.isInCall = true
+		}
+	}
+	for key, request := range requests {
+		callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
+		f.calls[key] = cancel
+		f.tasks.Go(func() { f.runCall(callContext, state, key, request) })
+	}
+	return lost, isLost
+}
+
+// listMissing returns the ranges of partition to fetch now, and whether decisions wait for them.
+func (s *Store) listMissing(
+	state *metadata.State, partition model.Partition, hasSpace bool,
+) (missing []model.TimeRange, isUrgent bool) {
+	assignment, standby, node := state.Partitions[partition], state.Checkpoints[partition].Standby, s.config.Node
+	isHolder := node == assignment.Owner || node == assignment.Successor || node == standby
+	if !isHolder || !state.AllowsFormat(model.FormatVersion4) {
+		return nil, false
+	}
+	// Some owner has built every segment before state.Reported.
+	required := model.TimeRange{
+		From: state.GetCheckpointWatermark(), To: state.Settings.GetCheckpointInterval(state.Reported).From,
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	isUrgent = s.waiting[partition] && assignment.Owner == node
+	// Only assembly frees disk space, so an owner keeps what it needs in memory while writes fail.
+	if s.unwrittenSize >= maxUnwrittenSize && (!isUrgent || !s.hasWriteFailed) || !isUrgent && !hasSpace {
+		return nil, false
+	}
+	required.From = max(required.From, s.releasedBefore)
+	return s.getCopy(partition).covered.listMissing(required), isUrgent
+}
+
+func (f *fetcher) runCall(ctx context.Context, state *metadata.State, key callKey, request *readRequest) {
+	response, err := readMethod.Call(ctx, f.config.Transport, state.GetAddress(key.source), request)
+	if err == nil {
+		err = f.addResponse(response)
+	}
+	if err != nil || len(response.Segments) == 0 {
+		f.config.Logger.Debug("fetched no checkpoint segment", "source", key.source, "error", err)
+		_ = host.Sleep(ctx, fetchRetryDelay)
+	}
+	f.fetchMutex.Lock()
+	defer f.fetchMutex.Unlock()
+	for index, query := range request.Queries {
+		fetch := &f.partitions[query.Partition]
+		if fetch.isInCall = false; err == nil && index >= response.AnsweredCount {
+			continue
+		}
+		gap, isMissing := f.findGap(query)
+		if isMissing {
+			fetch.attemptCount++
+		}
+		if !isMissing || gap >= state.CheckpointTime {
+			fetch.exhausted = nil
+		} else if err == nil && !slices.Contains(fetch.exhausted, key.source) {
+			fetch.exhausted = append(fetch.exhausted, key.source)
+		}
+	}
+	f.calls[key]()
+	delete(f.calls, key)
+	f.fetchWakeup.NotifyOne()
+}
+
+func (s *Store) addResponse(response *readResponse) error {
+	data := response.Data
+	for _, segment := range response.Segments {
+		if segment.Size > len(data) {
+			return fmt.Errorf("a segment of %d bytes exceeds the remaining %d of the response", segment.Size, len(data))
+		}
+		segment.location.Store(&location{data: data[:segment.Size]})
+		data = data[segment.Size:]
+		s.AddSegment(segment)
+	}
+	s.fetchedBytes.Add(float64(len(response.Data)))
+	s.config.Fetched.NotifyOne()
+	return nil
+}
+
+// findGap returns the first time of query that the store does not cover.
+func (s *Store) findGap(query readQuery) (gap model.Time, isMissing bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, requested := range query.Missing {
+		if missing := s.getCopy(query.Partition).covered.listMissing(requested); len(missing) > 0 {
+			return missing[0].From, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,122 @@
+package metadata
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+// startCheckpointedLoop returns a cluster that is older than a replay from the index watermark.
+func startCheckpointedLoop(t *testing.T, nodeCount int) *controlLoop {
+	state := newTestState(t, nodeCount)
+	state.Settings.Lookback = state.Settings.Window
+	loop := startControlLoop(t, state)
+	loop.runSteps(200)
+	require.Equal(t, loop.state.Reported, loop.state.CheckpointTime)
+	require.Equal(t, loop.state.GetBodyWatermark(), loop.state.GetIndexWatermark())
+	return loop
+}
+
+func (l *controlLoop) omitCheckpoints(nodes ...model.NodeID) {
+	l.editHeartbeat = func(request *heartbeatRequest) bool {
+		if slices.Contains(nodes, request.Process.Node) {
+			request.Status.Checkpoints = nil
+		}
+		return true
+	}
+}
+
+func TestStandbysTakeOverAndCopyOnlyAfterTheReplacementDelay(t *testing.T) {
+	t.Parallel()
+	loop := startCheckpointedLoop(t, 5)
+	before := loop.state
+	loop.dropHeartbeats("node2")
+	loop.runSteps(6)
+	takenCounts, transferCount := map[model.NodeID]int{}, 0
+	for index, assignment := range loop.state.Partitions {
+		require.Equal(t, before.Checkpoints[index].Standby, loop.state.Checkpoints[index].Standby)
+		if before.Partitions[index].Owner == "node2" {
+			if takenCounts[assignment.Owner]++; assignment.Owner != before.Checkpoints[index].Standby {
+				transferCount++
+			}
+		}
+	}
+	require.Len(t, takenCounts, 4)
+	require.Less(t, transferCount, before.countLoads()["node2"].partitionCount/4)
+	require.Positive(t, loop.controller.describeCluster(loop.state, loop.now).DegradedStreamCount)
+
+	loop.runSteps(10)
+	require.LessOrEqual(t, loop.state.CheckpointTime.Sub(before.CheckpointTime), before.Settings.ReportInterval)
+	loop.runSteps(15)
+	require.Equal(t, loop.state.Reported, loop.state.CheckpointTime)
+	require.Zero(t, loop.state.countLoads()["node2"].checkpointCount)
+	require.Zero(t, loop.controller.describeCluster(loop.state, loop.now).DegradedStreamCount)
+}
+
+func TestIndexesAreKeptUntilBothCopiesAreSynced(t *testing.T) {
+	t.Parallel()
+	loop := startCheckpointedLoop(t, 3)
+	checkpointTime := loop.state.CheckpointTime
+	loop.omitCheckpoints("node1")
+	for loop.runSteps(1); loop.state.CheckpointTime != 0; loop.runSteps(1) {
+		require.Equal(t, checkpointTime, loop.state.CheckpointTime)
+		require.LessOrEqual(t, loop.state.GetIndexWatermark(), loop.state.Settings.GetEpoch(checkpointTime))
+	}
+	require.Equal(t, loop.state.getReplayWatermark(), loop.state.GetIndexWatermark())
+	require.Empty(t, loop.state.Losses)
+	loop.editHeartbeat = nil
+	loop.runSteps(1)
+	require.Equal(t, loop.state.Reported, loop.state.CheckpointTime)
+}
+
+func TestDrainWaitsForTheNewCopiesOfCheckpoints(t *testing.T) {
+	t.Parallel()
+	loop := startCheckpointedLoop(t, 4)
+	loop.omitCheckpoints("node0")
+	loop.requireOperation(operation{SetDraining: &drainChange{"node3", true}})
+	loop.runSteps(20)
+	require.Zero(t, loop.state.countLoads()["node3"].partitionCount)
+	require.Positive(t, loop.state.countLoads()["node3"].checkpointCount)
+	loop.editHeartbeat = nil
+	loop.runSteps(2)
+	require.True(t, loop.state.countLoads()["node3"].isDrained())
+}
+
+func TestLostCheckpointIsNamedAndThenRecordedAsALoss(t *testing.T) {
+	t.Parallel()
+	loop := startCheckpointedLoop(t, 5)
+	outdated := loop.state.GetCheckpointVersion()
+	loop.runSteps(5)
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		request.Status.Checkpoints, request.Status.Partitions = nil, nil
+		return request.Process.Node < "node3"
+	}
+	loop.runSteps(6)
+	require.Contains(t, loop.controller.describeCluster(loop.state, loop.now).WaitingFor,
+		`checkpoints have no complete copy outside down nodes ["node3" "node4"]: restart them or declare them lost`)
+
+	caller := loop.state.Members["node0"].Process
+	loop.requireOperation(operation{Caller: caller, DiscardCheckpoints: &outdated})
+	require.Empty(t, loop.state.Losses)
+	loop.requireOperation(operation{Caller: caller, DiscardCheckpoints: new(loop.state.GetCheckpointVersion())})
+	require.Zero(t, loop.state.CheckpointTime)
+	require.True(t, loop.state.Losses[0].Contains(loop.state.Cursor))
+}
+
+func TestFormatVersion3HasNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 3)
+	state.FormatVersion = model.FormatVersion3
+	loop := &controlLoop{TB: t, state: state, controller: newController(slog.New(slog.DiscardHandler), 0)}
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		request.LatestFormat = model.FormatVersion3
+		return true
+	}
+	loop.runSteps(60)
+	require.Zero(t, loop.state.CheckpointTime)
+	require.Zero(t, loop.state.Checkpoints[0])
+}
