@@ -53,6 +53,24 @@ func listPlantedBugs() []plantedBug {
 			expectedFailure: "violations of (P2|P4)",
 		},
 		{
+			name: "releasing before the second copy of a checkpoint is synced",
+			change: replaceText(
+				"internal/assembly/checkpoint/store.go",
+				"s.copies[partition].synced;",
+				"s.copies[partition].covered;",
+			),
+			expectedFailure: "checkpoint of partition .* is synced on [01] machines",
+		},
+		{
+			name: "a checkpoint without a late span's update",
+			change: replaceText(
+				"internal/assembly/recorder.go",
+				"segment.lateArrivals[window] = arrival",
+				"_ = window",
+			),
+			expectedFailure: "violations of (P1|P5|counts)",
+		},
+		{
 			name: "applying a report twice",
 			change: replaceText(
 				"internal/store/registry/reports.go",

@@ -56,7 +56,8 @@ type Config struct {
 
 	OnceOnlyFraction  float64 `name:"once-only" default:"0.00001" help:"Fraction of traces with a unique flow."`
 	StragglerFraction float64 `name:"stragglers" help:"Fraction of spans delayed by up to 0.7 windows."`
-	LateFraction      float64 `name:"late" help:"Fraction of spans delayed by 1 to 1.5 windows."`
+	LateFraction      float64 `name:"late" help:"Fraction of spans delayed by at least one window."`
+	MaxLateDelay      float64 `name:"max-late-delay" help:"The longest delay of those spans, in windows (default: 1.5)."`
 	DuplicateFraction float64 `name:"duplicates" help:"Fraction of requests sent again after their acknowledgement."`
 	PairLinkFraction  float64 `name:"pair-links" help:"Fraction of traces in linked pairs."`
 	BatchLinkFraction float64 `name:"batch-links" help:"Fraction of traces in groups where one links to 128."`
@@ -150,6 +151,7 @@ func (c *Config) validateRanges() error {
 	checkRange("once-only", c.OnceOnlyFraction, 0, 1)
 	checkRange("duplicates", c.DuplicateFraction, 0, 1)
 	checkRange("late", c.LateFraction, 0, 1)
+	checkRange("max-late-delay", c.getMaxLateDelay(), minLateDelay, 1000)
 	checkRange("stragglers + late", c.StragglerFraction+c.LateFraction, c.LateFraction, 1)
 	checkRange("pair-links", c.PairLinkFraction, 0, 1)
 	checkRange("pair-links + batch-links", c.PairLinkFraction+c.BatchLinkFraction, c.PairLinkFraction, 1)
@@ -166,3 +168,5 @@ func (c *Config) validateRanges() error {
 
 // IsFloodOnly reports whether the spans of the flood replace those of the profile.
 func (c *Config) IsFloodOnly() bool { return len(c.Flood) > 0 && c.FloodRatio == 0 }
+
+func (c *Config) getMaxLateDelay() float64 { return cmp.Or(c.MaxLateDelay, defaultMaxLateDelay) }

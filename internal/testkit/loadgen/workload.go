@@ -136,9 +136,9 @@ func (w *Workload) selectHost(traceKey randomKey, visit visit) int {
 
 // Delays of spans, in windows.
 const (
-	maxStragglerDelay = 0.7
-	minLateDelay      = 1.0
-	maxLateDelay      = 1.5
+	maxStragglerDelay   = 0.7
+	minLateDelay        = 1.0
+	defaultMaxLateDelay = 1.5
 )
 
 // getVisitDelay returns the time by which the export of visit is delayed because it is a straggler or late.
@@ -149,7 +149,7 @@ func (w *Workload) getVisitDelay(traceKey randomKey, visit visit) time.Duration 
 	}
 	fraction := traceKey.deriveFraction(saltDelay + uint64(visit.firstSpan))
 	if kind < w.config.LateFraction {
-		return scaleDuration(w.config.Window, minLateDelay+fraction*(maxLateDelay-minLateDelay))
+		return scaleDuration(w.config.Window, minLateDelay+fraction*(w.config.getMaxLateDelay()-minLateDelay))
 	}
 	return scaleDuration(w.config.Window, fraction*maxStragglerDelay)
 }
@@ -162,7 +162,7 @@ func (w *Workload) GetMaxOffset() time.Duration {
 		offset += w.getMaxLinkDelay()
 	}
 	if config.LateFraction > 0 {
-		offset += scaleDuration(config.Window, maxLateDelay)
+		offset += scaleDuration(config.Window, config.getMaxLateDelay())
 	} else if config.StragglerFraction > 0 {
 		offset += scaleDuration(config.Window, maxStragglerDelay)
 	}

@@ -54,7 +54,11 @@ func (c *cluster) watchInvariants() {
 			if older.Version > newest.Version {
 				older, newest = newest, older
 			}
-			if err := checkSuccession(older, newest); err != nil {
+			err := checkSuccession(older, newest)
+			if err == nil && newest == view.GetState() {
+				err = c.checkCheckpoint(older, newest)
+			}
+			if err != nil {
 				failRun("invariant: from metadata version %d to %d, seen on %s: %v", older.Version, newest.Version, s.id, err)
 			}
 		}

@@ -76,7 +76,7 @@ func newLargeScenario(nodeCount int) scenario {
 }
 
 func drawLoad(settings model.Settings) loadgen.Config {
-	return loadgen.Config{
+	load := loadgen.Config{
 		Seed: rand.Uint64(), Duration: loadDuration, Window: settings.Window, Lookback: settings.Lookback,
 		Rate: 60, Flows: drawElement(3, 10, 30), Hosts: drawElement(3, 6), BatchSize: 32,
 		Profile:           drawElement(loadgen.ProfileFinchline, loadgen.ProfileFinchline, loadgen.ProfileLoops),
@@ -95,6 +95,11 @@ func drawLoad(settings model.Settings) loadgen.Config {
 		Flood:      drawFlood(),
 		FloodRatio: 0.1,
 	}
+	if rand.N(4) == 0 {
+		// Some spans then open a second window, and some are late only because of an earlier late span.
+		load.LateFraction, load.MaxLateDelay = 0.4, 1.8*float64(settings.Window+settings.Lookback)/float64(settings.Window)
+	}
+	return load
 }
 
 // drawFlood returns the kinds of a flood that shares the load's requests, or none for two thirds of the seeds.
