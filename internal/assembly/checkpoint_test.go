@@ -85,12 +85,17 @@ func TestCorruptSegmentsAreFetchedFromTheOtherHolder(t *testing.T) {
 	runCluster(t, generateHistory(5), func(t *testing.T, c *testCluster) {
 		closedTo := c.startCheckpointedNodes()
 		c.corruptSegments("a")
-		for range 2 {
-			c.checkLookups(model.TimeRange{From: getRetainedFrom(c.GetState()), To: closedTo}, 100)
-			c.registerCheckpoint()
-			c.restartNode("a", false)
-			c.restartNode("b", true)
-		}
+		retained := model.TimeRange{From: getRetainedFrom(c.GetState()), To: closedTo}
+		c.checkLookups(retained, 100)
+		require.Positive(t, getRestartCount(t, c.nodes["a"].Service))
+		// The restart finds the damaged headers.
+		c.restartNode("a", false)
+		c.checkLookups(retained, 100)
+		c.registerCheckpoint()
+
+		c.nodes["b"].stop()
+		c.restartNode("a", false)
+		c.checkLookups(retained, 100)
 		c.finish()
 		require.Zero(t, c.discardCount)
 	})
