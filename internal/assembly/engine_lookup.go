@@ -94,7 +94,8 @@ func (e *engine) writeNearestStart(w *answerWriter, link Link) error {
 	var isFound bool
 	visit := func(entry record) bool {
 		if age := entry.Payload[len(link.Target):]; len(age) > 0 {
-			if start := entry.Time - model.Time(checkpoint.ConsumeUvarint(&age)); link.SourceStart.Sub(start) <= e.settings.Lookback {
+			start := entry.Time - model.Time(checkpoint.ConsumeUvarint(&age))
+			if link.SourceStart.Sub(start) <= e.settings.Lookback {
 				starts = append(starts, start)
 			}
 		}

@@ -48,7 +48,9 @@ func getRetainedFrom(state *metadata.State) model.Time {
 
 // newPartition returns a partition whose reports start at reportedTo. It starts from a checkpoint in store or, if state
 // has none, from the index watermark. It returns nil while store lacks a part of the checkpoint.
-func newPartition(id model.Partition, state *metadata.State, reportedTo model.Time, store *checkpoint.Store) *partition {
+func newPartition(
+	id model.Partition, state *metadata.State, reportedTo model.Time, store *checkpoint.Store,
+) *partition {
 	config := engineConfig{
 		settings:     state.Settings,
 		hashSeed:     state.ClusterID,

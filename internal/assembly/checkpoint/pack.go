@@ -46,7 +46,8 @@ func encodePack(segments []*Segment) []byte {
 	for _, segment := range segments {
 		size += segment.Size
 	}
-	data := append(bufferpool.Get(size)[:versionOffset], packVersion)
+	data := bufferpool.Get(size)[:versionOffset+1]
+	data[versionOffset] = packVersion
 	data = append(binary.LittleEndian.AppendUint32(data, uint32(len(array))), array...)
 	binary.LittleEndian.PutUint64(data, xxh3.Hash(data[versionOffset:]))
 	for _, segment := range segments {

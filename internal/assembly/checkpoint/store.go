@@ -2,8 +2,8 @@
 // replays only the open windows.
 //
 // A Segment is a pure function of the streams, its partition and its range of time. So segments from any owner, disk or
-// age are interchangeable, a node may keep any that it has, and a copy is only a set of ranges. The owner's lookups read
-// the same segments, which are therefore written once on each node.
+// age are interchangeable, a node may keep any that it has, and a copy is only a set of ranges. The owner's lookups
+// read the same segments, which are therefore written once on each node.
 package checkpoint
 
 import (
@@ -140,7 +140,8 @@ func (s *Store) insertSegment(segment *Segment) bool {
 	if segment.Size == 0 {
 		return true
 	}
-	if index := target.findSegment(added.To - 1); index < len(target.segments) && target.segments[index].Range.To == added.To {
+	index := target.findSegment(added.To - 1)
+	if index < len(target.segments) && target.segments[index].Range.To == added.To {
 		target.segments[index] = segment
 	} else {
 		target.segments = slices.Insert(target.segments, index, segment)

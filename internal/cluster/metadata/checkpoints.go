@@ -90,7 +90,8 @@ func (s *State) discardCheckpoints(version CheckpointVersion) {
 		return
 	}
 	s.clearCheckpoints()
-	if watermark := s.GetIndexWatermark(); watermark > max(s.getReplayWatermark(), s.Settings.GetEpoch(s.Settings.Origin)) {
+	watermark := s.GetIndexWatermark()
+	if watermark > max(s.getReplayWatermark(), s.Settings.GetEpoch(s.Settings.Origin)) {
 		s.addLoss(watermark, s.Settings.GetEpoch(s.Time))
 	}
 }
@@ -115,7 +116,7 @@ func (s *State) removeCheckpointCopies(node model.NodeID) {
 	}
 }
 
-// maintainCheckpoints places the standbys, and registers the newest checkpoint that all owners and standbys have synced.
+// maintainCheckpoints places the standbys, and registers the newest checkpoint that owners and standbys have synced.
 func (c *controller) maintainCheckpoints(state *State, now time.Duration) {
 	if !state.AllowsFormat(model.FormatVersion4) || state.Partitions[0].Owner == "" {
 		return

@@ -42,8 +42,8 @@ func getNormalLag(state *State) time.Duration {
 	return state.Settings.ReportInterval + time.Duration(state.GetFrontierStep()+3)*state.Settings.EpochLength
 }
 
-// hasStallTimedOut reports whether stall has exceeded timeout. It allows for the long frontier steps of a large cluster,
-// between which nothing advances.
+// hasStallTimedOut reports whether stall has exceeded timeout. It allows for the long frontier steps of a large
+// cluster, between which nothing advances.
 func hasStallTimedOut(state *State, stall, timeout time.Duration) bool {
 	return stall > timeout+stallStepCount*time.Duration(state.GetFrontierStep()-1)*state.Settings.EpochLength
 }

@@ -173,8 +173,8 @@ func (s *State) getReplayWatermark() model.Epoch {
 	return s.Settings.GetEpoch(s.Cursor.Add(-max(gap, 2*s.Settings.Lookback) - gap))
 }
 
-// AdvanceIndexWatermark releases the indexes that neither a takeover nor a fetch needs. It gives up a checkpoint that is
-// so old that a replay needs fewer indexes. s must not be published yet.
+// AdvanceIndexWatermark releases the indexes that neither a takeover nor a fetch needs. It gives up a checkpoint that
+// is so old that a replay needs fewer indexes. s must not be published yet.
 func (s *State) AdvanceIndexWatermark() {
 	replayed, checkpoint := s.getReplayWatermark(), s.Settings.GetEpoch(s.CheckpointTime)
 	s.IndexWatermark = max(s.GetIndexWatermark(), replayed, min(checkpoint, s.GetBodyWatermark()))

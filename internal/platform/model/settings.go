@@ -48,8 +48,8 @@ func (s Settings) GetInterval(t Time) TimeRange {
 	return TimeRange{From: start, To: min(start.Add(s.ReportInterval), bucket.To)}
 }
 
-// GetCheckpointInterval returns the checkpoint interval that contains t. Such intervals consist of whole epochs. They are
-// as long as report intervals, unless a window and a lookback would then have over maxCheckpointIntervals.
+// GetCheckpointInterval returns the checkpoint interval that contains t. The intervals consist of whole epochs. They
+// are as long as report intervals, unless a window and a lookback would then have over maxCheckpointIntervals.
 func (s Settings) GetCheckpointInterval(t Time) TimeRange {
 	const maxCheckpointIntervals = 128
 	length := max(s.ReportInterval, (s.Window+s.Lookback)/maxCheckpointIntervals, s.EpochLength).Truncate(s.EpochLength)
