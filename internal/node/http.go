@@ -43,6 +43,7 @@ func (n *Node) buildRoutes() http.Handler {
 		n.requireRight(credential.Metrics, promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{})))
 	routes.Handle("GET /healthz", newProbeHandler(func() error { return nil }))
 	routes.Handle("GET /readyz", newProbeHandler(n.CheckReadiness))
+	routes.Handle("GET /rolloutz", newProbeHandler(n.checkRollout))
 	if n.IsProfilingEnabled {
 		routes.Handle("GET /debug/pprof/", n.requireRight(credential.Admin, http.HandlerFunc(pprof.Index)))
 		routes.Handle("GET /debug/pprof/profile", n.requireRight(credential.Admin, http.HandlerFunc(pprof.Profile)))
@@ -90,6 +91,27 @@ func (n *Node) CheckReadiness() error {
 	default:
 		return running.checkAdmission()
 	}
+}
+
+// checkRollout is the readiness for an orchestrator that both routes clients and stops the next node by it. It waits
+// for this node's copies once, and ignores conditions of the whole cluster: they would fail it on every node, which
+// leaves the clients no endpoint and stops the rollout that repairs them.
+func (n *Node) checkRollout() error {
+	running := n.pipeline.Load()
+	switch {
+	case n.isStopping.Load():
+		return errStopping
+	case running == nil:
+		return errNotJoined
+	case running.streams.GetStatus().IsDiskFailed:
+		return errNotWritable
+	case !n.hasRestoredCopies.Load():
+		if err := n.metadata.CheckOwnCopies(); err != nil {
+			return err
+		}
+		n.hasRestoredCopies.Store(true)
+	}
+	return nil
 }
 
 func newProbeHandler(check func() error) http.HandlerFunc {

@@ -88,6 +88,9 @@ func TestHelmChart(t *testing.T) {
 	require.Contains(t, flags[0], "--config=")
 	flags[0] = "--config=" + writeTemporaryFile(t, []byte(configMap.Data["config.yaml"]))
 	requireValidOptions(t, flags...)
+	for _, expected := range []string{"path: /rolloutz", "FLOWDEDUP_SERVE_ZONE", "topologySpreadConstraints"} {
+		require.Contains(t, string(renderTemplate("statefulset.yaml")), expected)
+	}
 }
 
 // requireWorkingDemo runs the demo of binary in an empty directory until it has stored a flow.

@@ -8,6 +8,8 @@ insecure: false
 # At least 3. Drain and remove the highest ordinals before lowering it.
 replicas: 3
 clusterDomain: cluster.local
+# Pods are spread over zones where possible. With true, a pod that would unbalance them stays pending.
+requireZoneSpread: false
 
 # Keys of the configuration file, which are the flags of `flowdedup serve`.
 config:

@@ -149,13 +149,7 @@ func countDegradedStreams(state *State) (degradedCount int) {
 		if !stream.IsSealed {
 			openCounts[stream.Writer]++
 		}
-		completeCount := 0
-		for _, streamCopy := range stream.Copies {
-			if holder := state.Members[streamCopy.Node]; !holder.IsDown && stream.isCopyComplete(streamCopy, holder) {
-				completeCount++
-			}
-		}
-		if completeCount < streamCopyCount {
+		if state.countCompleteCopies(stream) < streamCopyCount {
 			degradedCount++
 		}
 	}

@@ -9,8 +9,8 @@ spec:
   replicas: {{ .Values.replicas }}
   # No node is ready until three have started.
   podManagementPolicy: Parallel
-  # A restarted node gets this time to restore its copies before the next one stops.
-  minReadySeconds: 60
+  # A ready node gets this time to take its partitions back. Some versions of Kubernetes ignore it under Parallel.
+  minReadySeconds: 30
   selector:
     matchLabels: {{- include "flowdedup.labels" . | nindent 6 }}
   template:
@@ -35,6 +35,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{- include "flowdedup.labels" . | nindent 18 }}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: {{ ternary "DoNotSchedule" "ScheduleAnyway" .Values.requireZoneSpread }}
+          labelSelector:
+            matchLabels: {{- include "flowdedup.labels" . | nindent 14 }}
       nodeSelector: {{ toJson .Values.nodeSelector }}
       tolerations: {{ toJson .Values.tolerations }}
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
@@ -52,6 +58,11 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: MACHINE_NAME
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            {{- if not .Values.config.zone }}
+            # Kubernetes copies this label from the machine from version 1.35 on. Without it the zone is empty.
+            - name: FLOWDEDUP_SERVE_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            {{- end }}
             {{- with .Values.env }}{{ toYaml . | nindent 12 }}{{ end }}
           ports:
             - {name: otlp-grpc, containerPort: 4317}
@@ -59,7 +70,8 @@ spec:
             - {name: api, containerPort: 4380}
             - {name: peer, containerPort: 4383}
           readinessProbe:
-            httpGet: {path: /readyz, port: api, scheme: {{ include "flowdedup.probeScheme" . }}}
+            # It passes once the node has restored its copies, which rollouts and the disruption budget wait for.
+            httpGet: {path: /rolloutz, port: api, scheme: {{ include "flowdedup.probeScheme" . }}}
             periodSeconds: 5
             timeoutSeconds: 3
           livenessProbe:

@@ -1,0 +1,64 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/model"
+)
+
+// CheckOwnCopies returns an error while the cluster's redundancy waits for a stream copy or a Raft replica of this
+// node, which must have joined. It ignores those that cannot be restored while other members are down.
+func (s *Service) CheckOwnCopies() error {
+	return s.GetState().checkCopies(s.config.Self.Process.Node, s.config.Consensus.ListStatuses())
+}
+
+func (s *State) checkCopies(node model.NodeID, statuses []consensus.GroupStatus) error {
+	streamCount, groupCount := 0, 0
+	for _, stream := range s.Streams {
+		if s.isCopyPending(stream, node) {
+			streamCount++
+		}
+	}
+	for id, group := range s.iterateGroups {
+		liveMembers := slices.DeleteFunc(s.lookUpMembers(group.Desired), func(m *Member) bool { return m.IsDown })
+		isCurrent := func(status consensus.GroupStatus) bool { return status.Group == id && isCurrentVoter(status, node) }
+		hasQuorum := len(liveMembers) > groupSize/2
+		if slices.Contains(group.Desired, node) && hasQuorum && !slices.ContainsFunc(statuses, isCurrent) {
+			groupCount++
+		}
+	}
+	if streamCount+groupCount > 0 {
+		return fmt.Errorf("the node has yet to restore %d stream copies and %d Raft replicas", streamCount, groupCount)
+	}
+	return nil
+}
+
+// isCopyPending reports whether stream lacks a copy that node can complete together with another live holder.
+func (s *State) isCopyPending(stream *Stream, node model.NodeID) bool {
+	index := stream.FindCopy(node)
+	if index < 0 || stream.isCopyComplete(stream.Copies[index], s.Members[node]) && stream.Tail == nil {
+		return false
+	}
+	isSource := func(c Copy) bool { return c.Node != node && s.Members[c.Node].isLive() }
+	hasSource := slices.ContainsFunc(stream.Copies, isSource)
+	return hasSource && (s.countCompleteCopies(stream) < streamCopyCount || stream.Tail != nil)
+}
+
+func isCurrentVoter(status consensus.GroupStatus, node model.NodeID) bool {
+	// An emptied node is a learner while the membership may still list its previous replica as a voter.
+	isLearner := func(replica consensus.ReplicaStatus) bool { return replica.Node == node && replica.IsLearner }
+	return status.IsLeader ||
+		status.WaitingFor == "" && len(status.Replicas) > 0 && !slices.ContainsFunc(status.Replicas, isLearner)
+}
+
+// countCompleteCopies counts the live nodes that are known to have every acknowledged request of stream.
+func (s *State) countCompleteCopies(stream *Stream) (completeCount int) {
+	for _, streamCopy := range stream.Copies {
+		if holder := s.Members[streamCopy.Node]; !holder.IsDown && stream.isCopyComplete(streamCopy, holder) {
+			completeCount++
+		}
+	}
+	return completeCount
+}
