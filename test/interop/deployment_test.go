@@ -5,6 +5,7 @@ package interop
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -140,19 +141,17 @@ func TestProfileProcedure(t *testing.T) {
 	runProgram(t, procedure.Directory, nil, "gzip", "--test", "cpu.pprof")
 }
 
-func TestCollectorAgentKeepsItsQueueAcrossACrash(t *testing.T) {
-	t.Parallel()
-	const traceCount = 50
-	binary := buildTool(t, "./collector")
-	cluster := harness.Start(t, harness.Options{})
-	node, port := cluster.Nodes[2], harness.ReservePorts(t, 2)
+// prepareAgent enables TLS on cluster. It returns the gRPC port of an agent that exports to node, and a function that
+// starts the agent.
+func prepareAgent(t *testing.T, cluster *harness.Cluster, node *harness.Node) (int, func() *localcluster.Process) {
+	binary, port := buildTool(t, "./collector"), harness.ReservePorts(t, 2)
 	argv := []string{
 		"/usr/bin/env", "FLOWDEDUP_ENDPOINT=" + node.OTLPGRPC, "FLOWDEDUP_CREDENTIALS=" + cluster.EnableTLS() + "/ingest",
 		fmt.Sprint("OTLP_GRPC_ADDRESS=127.0.0.1:", port), fmt.Sprint("OTLP_HTTP_ADDRESS=127.0.0.1:", port+1),
 		"QUEUE_DIRECTORY=" + t.TempDir(),
 		binary, "--config=" + repositoryRoot + "/deploy/collector/agent.yaml", "--set=service.telemetry.metrics.level=none",
 	}
-	startAgent := func() *localcluster.Process {
+	return port, func() *localcluster.Process {
 		agent, err := localcluster.StartProcess(argv, filepath.Join(t.TempDir(), "agent.log"))
 		require.NoError(t, err)
 		t.Cleanup(func() {
@@ -161,6 +160,56 @@ func TestCollectorAgentKeepsItsQueueAcrossACrash(t *testing.T) {
 		})
 		return agent
 	}
+}
+
+func TestCollectorAgentMasksCardNumbers(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	port, startAgent := prepareAgent(t, cluster, cluster.Nodes[0])
+	startAgent()
+	const card, timestamp, order = "4111111111111111", "1767225600000", "41111111-1111-4111-a111-111111111111"
+	attributes := map[string]any{
+		"url.full": "https://shop/pay?pan=" + card + "&time=" + timestamp, "spaced": "5555 5555 5555 4444",
+		"number": 378282246310005, "nested": []any{map[string]any{"pan": "2223-0031-2200-3222"}},
+		"order": order, "count": 12,
+	}
+	traces := harness.BuildTraces(
+		harness.Span{Trace: harness.NewTraceID(1), Name: "GET /cards/" + card, Attributes: attributes})
+	resource := traces.ResourceSpans().At(0)
+	resource.Resource().Attributes().PutStr("process.command_line", "pay "+card)
+	span := resource.ScopeSpans().At(0).Spans().At(0)
+	span.Status().SetMessage("declined: " + card)
+	event := span.Events().AppendEmpty()
+	event.SetName("charge " + card)
+	event.Attributes().PutStr("exception.message", "invalid card "+card)
+	request, err := new(ptrace.JSONMarshaler).MarshalTraces(traces)
+	require.NoError(t, err)
+
+	start := cluster.WaitUntilTime(time.Now())
+	harness.RunCommand(t, "send", fmt.Sprint("--endpoint=127.0.0.1:", port), fmt.Sprint("--timeout=", harness.Timeout),
+		writeTemporaryFile(t, request))
+	harness.WaitUntil(t, func(context.Context) error {
+		if cluster.GetStats().TracesDecided == 0 {
+			return errors.New("the trace is not decided")
+		}
+		return nil
+	})
+	records := cluster.ReadSealedRecords(start, time.Now())
+	require.Len(t, records, 1)
+	stored := string(records[0].Traces)
+	require.NotRegexp(t, card+"|5555 4444|378282246310005|2200-3222", stored)
+	require.Equal(t, 9, strings.Count(stored, "****"), stored)
+	for _, unchanged := range []string{timestamp, order, `"intValue":"12"`} {
+		require.Contains(t, stored, unchanged)
+	}
+}
+
+func TestCollectorAgentKeepsItsQueueAcrossACrash(t *testing.T) {
+	t.Parallel()
+	const traceCount = 50
+	cluster := harness.Start(t, harness.Options{})
+	node := cluster.Nodes[2]
+	port, startAgent := prepareAgent(t, cluster, node)
 	arguments := []string{"send", fmt.Sprint("--endpoint=127.0.0.1:", port), fmt.Sprint("--timeout=", harness.Timeout)}
 	for number := range traceCount {
 		request, err := new(ptrace.JSONMarshaler).MarshalTraces(

@@ -1,5 +1,5 @@
 // Command collector is an OpenTelemetry Collector distribution with the stock OTLP and OTLP JSON file receivers,
-// batch processor, OTLP exporters and file storage extension.
+// batch, redaction and transform processors, OTLP exporters and file storage extension.
 package main
 
 import (
@@ -7,6 +7,8 @@ import (
 	"log"
 
 	"github.com/open-telemetry/opentelemetry-collector-contrib/extension/storage/filestorage"
+	"github.com/open-telemetry/opentelemetry-collector-contrib/processor/redactionprocessor"
+	"github.com/open-telemetry/opentelemetry-collector-contrib/processor/transformprocessor"
 	"github.com/open-telemetry/opentelemetry-collector-contrib/receiver/otlpjsonfilereceiver"
 	"go.opentelemetry.io/collector/component"
 	"go.opentelemetry.io/collector/confmap"
@@ -38,7 +40,8 @@ func main() {
 
 func listFactories() (otelcol.Factories, error) {
 	receivers, receiverError := otelcol.MakeFactoryMap(otlpreceiver.NewFactory(), otlpjsonfilereceiver.NewFactory())
-	processors, processorError := otelcol.MakeFactoryMap(batchprocessor.NewFactory())
+	processors, processorError := otelcol.MakeFactoryMap(
+		batchprocessor.NewFactory(), redactionprocessor.NewFactory(), transformprocessor.NewFactory())
 	exporters, exporterError := otelcol.MakeFactoryMap(otlpexporter.NewFactory(), otlphttpexporter.NewFactory())
 	extensions, extensionError := otelcol.MakeFactoryMap(filestorage.NewFactory())
 	return otelcol.Factories{
