@@ -129,6 +129,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - flowdedup/internal/ingest/usage$
             - flowdedup/internal/platform
             - flowdedup/internal/otlp
             - flowdedup/internal/cluster

@@ -15,7 +15,7 @@ healed, and the `RST_STREAM` or FIN arrives behind them. The receiver appended e
 | TCP keepalive with `TCP_USER_TIMEOUT` | It covers partitions longer than the timeout, but no pause, and nothing beyond a TCP proxy. |
 | A PING round trip | It is exact and end to end, but only HTTP/2 has it. |
 
-Only the last combination was built; the rows above it are reasoning.
+The first row was measured, below. The other rows are reasoning; only their combination was built.
 
 ## Choice
 gRPC uses a PING. Its acknowledgement is queued behind every earlier cancellation, so a stream that is still open then was
@@ -28,3 +28,19 @@ where `POLLRDHUP` sees it. For partitions, keepalive resets the connection after
 connection cannot be told from one that has gone, and gets 503.
 
 Both protocols check again between the scan and the append.
+
+## Result
+Five 2-core servers and one client machine, 40,000 gzip spans/s for 220 s with 0.2% of them late, a 10 s timeout and the
+default window. One server was paused for 40 s, and another cut off for 30 s. Four clusters ran side by side, so both builds
+met the same faults. Each cell is one verified run: `spans_late`, and the late spans in acknowledged requests.
+
+| Client | 6669f42 | Now |
+|---|---|---|
+| gRPC, direct | 16,977 of 16,977 | 16,994 of 16,994 |
+| HTTP, direct | 21,866 of 16,746 | 16,746 of 16,746 |
+| gRPC, through a TCP proxy on the client's machine | 118,097 of 16,867 | 16,883 of 16,883 |
+| HTTP, likewise | 77,519 of 16,917 | 17,390 of 16,895 |
+
+I had expected the first row to fail. The generator sets `TCP_USER_TIMEOUT` for gRPC, so its kernel discards the stale bytes.
+The proxy does not, like an exporter without keepalive. The excess in the last cell is the size of one request. I did not
+find out whether it was in flight at the start of a fault, or overtook its FIN.

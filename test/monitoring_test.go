@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/query/api"
 )
 
 func TestAlertsDashboardAndManualNameExportedMetrics(t *testing.T) {
@@ -19,6 +21,8 @@ func TestAlertsDashboardAndManualNameExportedMetrics(t *testing.T) {
 	// A metric with labels is exported only after its first event.
 	cluster.requireRights(cluster.loadCertificate("read"), "", []string{"read"})
 	cluster.GetStats()
+	require.NoError(t, cluster.Nodes[0].Client.SetServiceLimit(t.Context(),
+		api.ServiceLimit{Service: "blocked", Mode: "fixed", SpansPerSecond: new(0.0)}))
 	var exported strings.Builder
 	for _, node := range cluster.Nodes {
 		_, metrics := node.TryGet(t.Context(), "/metrics")

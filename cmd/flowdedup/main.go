@@ -33,6 +33,7 @@ type commandLine struct {
 	Dump        dumpCommand        `cmd:"" help:"Write a bucket's traces to standard output as OTLP JSON Lines."`
 	Late        lateCommand        `cmd:"" help:"Show which services send late spans, and by how much."`
 	Cardinality cardinalityCommand `cmd:"" help:"Show what creates the most distinct flows."`
+	Services    servicesCommand    `cmd:"" help:"Show each service's traffic, and set or lift its limit."`
 	Node        nodeCommand        `cmd:"" help:"List and administer the nodes."`
 	Config      configCommand      `cmd:"" help:"Show and change the cluster-wide settings."`
 

@@ -85,6 +85,14 @@ groups:
         annotations:
           summary: Over 1% of the spans are late. Run flowdedup late.
           runbook: docs/operations.md#runbook
+      - alert: FlowdedupServiceLimited
+        expr: max by (job, service, reason) (flowdedup_service_limited{mode="automatic"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Spans of {{ $labels.service }} are rejected, because {{ $labels.reason }}.
+            Repair the service as flowdedup services says, or run flowdedup services unlimit.
+          runbook: docs/service-limits.md
       - alert: FlowdedupLateErrors
         expr: sum by (job) (increase(flowdedup_registry_late_errors_total[30m])) > 0
         labels: {severity: warning}

@@ -159,3 +159,13 @@ tests:
       - eval_time: 60m
         expr: count(ALERTS{alertname="FlowdedupCredentialsInvalid", alertstate="firing"})
         exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_service_limited{service="cart", mode="automatic"}', values: _x50 1+0x10}
+      - {series: 'flowdedup_service_limited{service="batch", mode="fixed"}', values: 1+0x60}
+    alert_rule_test:
+      - {eval_time: 49m, alertname: FlowdedupServiceLimited, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count by (service) (ALERTS{alertname="FlowdedupServiceLimited", alertstate="firing"})
+        exp_samples: [{labels: '{service="cart"}', value: 1}]

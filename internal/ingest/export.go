@@ -41,6 +41,11 @@ type export struct {
 	// payload is what StartAppend gets. Its buffer comes from memory.
 	payload []byte
 
+	// applyServiceLimits sets these. limitReason is empty unless it has rejected spans.
+	isMeasured       bool
+	limitReason      string
+	offeredSpanCount int
+
 	receivedAt time.Time
 	// submitRequest sets scanResult, and either waitForCommit or submitError.
 	scanResult    otlp.ScanResult
@@ -65,6 +70,7 @@ func (r *Receiver) admitExport(header grpcserver.Header) (*export, error) {
 	}
 	if r.config.Admit != nil {
 		if err := r.config.Admit(header.ClientAddress); err != nil {
+			r.config.RecordRefusal()
 			return nil, &requestError{refused, err}
 		}
 	}
@@ -197,6 +203,7 @@ func (e *export) waitForResult() (acknowledgement, error) {
 	} else if err != nil {
 		return acknowledgement{}, &requestError{unconfirmed, fmt.Errorf("the request may or may not be saved: %w", err)}
 	}
+	e.scanResult = e.addLimitedSpans(e.scanResult)
 	counters := &e.receiver.counters
 	counters.requests[accepted].Add(1)
 	counters.spansAccepted.Add(uint64(e.spanCount))
@@ -239,6 +246,13 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 	}
 	if err != nil {
 		return result, err
+	}
+	if needsScan, err := e.applyServiceLimits(request, batch, result); err != nil {
+		return result, err
+	} else if needsScan {
+		if result, err = e.scanRequest(e.payload, batch); err != nil {
+			return result, err
+		}
 	}
 	if batch.SpanCount == 0 {
 		return result, e.replacePayload(nil) // the append only assigns the arrival time

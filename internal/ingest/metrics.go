@@ -39,7 +39,7 @@ func (r *Receiver) registerMetrics() {
 	}
 	factory.AddCounter("spans_accepted_total", "Acknowledged spans.",
 		nil, metric.AdaptInteger(r.counters.spansAccepted.Load))
-	factory.AddCounter("spans_rejected_total", "Spans rejected for an invalid ID.",
+	factory.AddCounter("spans_rejected_total", "Spans of acknowledged requests that were invalid or limited.",
 		nil, metric.AdaptInteger(r.counters.spansRejected.Load))
 	factory.AddCounter("payload_bytes_total", "Logged payload bytes of acknowledged requests.",
 		nil, metric.AdaptInteger(r.counters.payloadBytes.Load))

@@ -89,6 +89,7 @@ func (r *Receiver) recordFailure(err error) *requestError {
 	switch {
 	case isClassified:
 	case errors.Is(err, errMemoryBudget):
+		r.config.RecordRefusal()
 		failure = &requestError{refused, err}
 	case errors.Is(err, otlp.ErrTooLarge), errors.Is(err, otlp.ErrContextTooLarge):
 		failure = &requestError{tooLarge, err}

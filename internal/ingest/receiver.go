@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/host"
@@ -65,6 +66,10 @@ type Config struct {
 	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must
 	// be cheap and must not block.
 	Admit func(clientAddress string) error
+	// FindRejections, unless nil, is usage.Meter.RecordRequest.
+	FindRejections func(request []byte, batch *summary.Batch) (rejections []usage.Rejection, hasOthers bool)
+	// RecordRefusal, unless nil, is called when spans are refused for overload or rejected by a service's limit.
+	RecordRefusal func()
 	// GetReadPause is grpcserver.Config.GetReadPause.
 	GetReadPause func() time.Duration
 
@@ -111,6 +116,9 @@ func New(config Config) *Receiver {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 5*time.Minute)
 	config.MaxConnectionAge = cmp.Or(config.MaxConnectionAge, 3*time.Minute)
 	config.ShutdownTimeout = cmp.Or(config.ShutdownTimeout, 5*time.Second)
+	if config.RecordRefusal == nil {
+		config.RecordRefusal = func() {}
+	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
 	receiver.batches.New = func() any { return new(summary.Batch) }

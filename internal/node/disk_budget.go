@@ -84,9 +84,13 @@ func (m *diskMonitor) checkReplicaSpace() error { return m.latest.Load().checkSp
 // getUsagePercent returns metadata.NodeStatus.DiskUsagePercent.
 func (m *diskMonitor) getUsagePercent() int {
 	sample := m.latest.Load()
-	limit := sample.budget
-	if sample.fileSystem.TotalBytes > 0 {
-		limit = min(limit, sample.usedBytes+int64(sample.fileSystem.AvailBytes))
+	return int(100 * sample.usedBytes / max(sample.getLimit(), 1))
+}
+
+// getLimit returns the budget, or the space that the file system has for the node if that is less.
+func (s *diskSample) getLimit() int64 {
+	if s.fileSystem.TotalBytes == 0 {
+		return s.budget
 	}
-	return int(100 * sample.usedBytes / max(limit, 1))
+	return min(s.budget, s.usedBytes+int64(s.fileSystem.AvailBytes))
 }

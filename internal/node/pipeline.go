@@ -2,15 +2,13 @@ package node
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/admission"
+	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/platform/host"
-	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/export"
 	"flowdedup/internal/store/materialize"
@@ -39,6 +37,8 @@ type pipeline struct {
 	materializer *materialize.Service
 	ranker       admission.Ranker
 	admission    *admission.Controller
+	usage        *usage.Meter
+	refusals     metadata.RefusalRecorder
 	receiver     *ingest.Receiver
 	// exporter is nil without an export endpoint.
 	exporter *export.Service
@@ -46,7 +46,9 @@ type pipeline struct {
 
 func (n *Node) startPipeline(ctx context.Context) (err error) {
 	p := &pipeline{node: n, disk: newDiskMonitor(&n.Config)}
+	p.usage, p.refusals.View = usage.NewMeter(n.metadata, n.transport), n.metadata
 	clients := query.Clients{
+		Usage:    p.usage,
 		Registry: registry.NewClient(n.transport, n.metadata), Assembly: assembly.NewClient(n.metadata, n.transport),
 	}
 	n.queries.SetClients(clients)
@@ -77,8 +79,8 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	}
 	n.startComponent("assembler", p.assembler.Run)
 	p.materializer = materialize.New(materialize.Config{
-		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor,
-		Registry:     p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
+		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
+		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		Metadata: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	n.startComponent("materializer", p.materializer.Run)
@@ -122,6 +124,7 @@ func (p *pipeline) startReceiver() error {
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetReadPause: p.getReadPause,
+		FindRejections: p.usage.RecordRequest, RecordRefusal: p.refusals.RecordRefusal,
 		PrefersFastReads: p.prefersFastReads, MaxConnectionAge: n.MaxConnectionAge,
 		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
@@ -137,50 +140,6 @@ func (p *pipeline) startReceiver() error {
 func (p *pipeline) prefersFastReads() bool {
 	const maxDiskUsagePercent = 40
 	return p.disk.getUsagePercent() < maxDiskUsagePercent && p.streams.HasFrequentReads()
-}
-
-// adjustBackgroundShare passes each state's lag to the Gate, until ctx ends.
-func (p *pipeline) adjustBackgroundShare(ctx context.Context) error {
-	for {
-		state, changed := p.node.metadata.WatchState()
-		p.node.Gate.SetExcessLag(state.GetExcessLag(), p.admission.IsHeavilyOverloaded())
-		if err := notify.Wait(ctx, changed); err != nil {
-			return err
-		}
-	}
-}
-
-// checkAdmission returns the reason for which the cluster or this node refuses every request, if any.
-func (p *pipeline) checkAdmission() error {
-	if state := p.node.metadata.GetState(); state.Refusal != "" {
-		return errors.New(state.Refusal)
-	}
-	return p.disk.checkRequestSpace()
-}
-
-// admitRequest returns the reason for which one request is refused, if any.
-func (p *pipeline) admitRequest(clientAddress string) error {
-	if err := p.checkAdmission(); err != nil {
-		return err
-	}
-	return p.admission.AdmitRequest(p.ranker.RankRequest(clientAddress, p.node.metadata.GetTime()))
-}
-
-// getReadPause is positive while the next requests of a refused connection are very likely to be refused too.
-func (p *pipeline) getReadPause() time.Duration {
-	if p.admission.IsHeavilyOverloaded() && p.ranker.HasTurns() {
-		return ingest.RetryDelay
-	}
-	return 0
-}
-
-func (p *pipeline) getLoad() admission.Load {
-	load := p.receiver.GetLoad()
-	load.QueueDelay, load.SchedulerDelay = p.streams.GetQueueDelay(), p.node.Gate.GetSchedulerDelay()
-	if p.streams.IsQueueFull() {
-		load.MemoryUsage = 1
-	}
-	return load
 }
 
 func (p *pipeline) getDiskUsage() int64 {
@@ -202,6 +161,8 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
 		IsOverloaded:     p.admission.IsOverloaded(),
+		Refusals:         p.refusals.ListPending(),
+		Usage:            p.getUsageReport(streams.StoredBytes, assembler.MemoryBytes),
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Export:           p.exporter.GetStatus(),
 		Partitions:       assembler.Partitions,

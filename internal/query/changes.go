@@ -32,15 +32,24 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	// A flow that is absent from unsealed buckets may only be undecided, or due later in the bucket.
 	hasSealedBucket := max(current.From, retained.From) < min(current.To, sealedEnd)
 	added := topList[presence]{limit: max(limit, minRankedFlowCount), compare: comparePresences}
-	vanished := added
-	err = scanShards(ctx, r, scanConcurrency, r.Registry.VisitFlows, func(flow registry.Flow) error {
-		inCurrent, inBaseline := r.getPresence(&flow, current), r.getPresence(&flow, baseline)
+	vanished, partial := added, added
+	source := func(ctx context.Context, shard model.Shard, emit func([]flowChange) error) error {
+		return r.Registry.VisitFlows(ctx, shard, func(flows []registry.Flow) error {
+			page, err := r.listFlowChanges(ctx, flows, current, baseline)
+			if err != nil {
+				return err
+			}
+			return emit(page)
+		})
+	}
+	err = scanShards(ctx, r, scanConcurrency, source, func(change flowChange) error {
 		switch {
-		case !flow.IsAnnounced:
-		case inCurrent.bucketCount > 0 && inBaseline.bucketCount == 0:
-			return added.addItem(ctx, &r.requestMemory, inCurrent)
-		case inCurrent.bucketCount == 0 && inBaseline.bucketCount > 0 && hasSealedBucket:
-			return vanished.addItem(ctx, &r.requestMemory, inBaseline)
+		case change.kind == newFlow:
+			return added.addItem(ctx, &r.requestMemory, change.presence)
+		case change.kind == partialFlow:
+			return partial.addItem(ctx, &r.requestMemory, change.presence)
+		case hasSealedBucket:
+			return vanished.addItem(ctx, &r.requestMemory, change.presence)
 		}
 		return nil
 	})
@@ -50,12 +59,58 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	changes := &api.Changes{
 		From: current.From.UTC(), To: current.To.UTC(), BaselineFrom: baseline.From.UTC(), BaselineTo: baseline.To.UTC(),
 		IsFinal: max(current.To, baseline.To) <= sealedEnd, HasSealedBucket: hasSealedBucket,
-		NewCount: added.count, VanishedCount: vanished.count,
+		NewCount: added.count, VanishedCount: vanished.count, PossiblyPartialCount: partial.count,
 	}
 	if changes.New, err = r.rankChangedFlows(ctx, added.listItems(), limit, true); err != nil {
 		return nil, err
 	}
+	if changes.PossiblyPartial, err = r.rankChangedFlows(ctx, partial.listItems(), limit, true); err != nil {
+		return nil, err
+	}
 	changes.Vanished, err = r.rankChangedFlows(ctx, vanished.listItems(), limit, false)
+	return changes, err
+}
+
+type changeKind int
+
+const (
+	newFlow changeKind = iota
+	// partialFlow has only marked records, in both ranges.
+	partialFlow
+	vanishedFlow
+)
+
+// flowChange is a flow with its presence in the range that has it.
+type flowChange struct {
+	presence
+	kind changeKind
+}
+
+// listFlowChanges is safe for concurrent use. Only an unmarked record shows that the baseline has a flow.
+func (r *reader) listFlowChanges(
+	ctx context.Context, flows []registry.Flow, current, baseline model.TimeRange,
+) (changes []flowChange, err error) {
+	flows = slices.DeleteFunc(flows, func(flow registry.Flow) bool { return !flow.IsAnnounced })
+	isKnown, err := r.findUnmarked(ctx, flows, baseline)
+	if err != nil {
+		return nil, err
+	}
+	unknown := flows[:0]
+	for index := range flows {
+		if isPresent := r.getPresence(&flows[index], current).bucketCount > 0; isKnown[index] && !isPresent {
+			changes = append(changes, flowChange{r.getPresence(&flows[index], baseline), vanishedFlow})
+		} else if !isKnown[index] && isPresent {
+			unknown = append(unknown, flows[index])
+		}
+	}
+	isNew, err := r.findUnmarked(ctx, unknown, current)
+	for index := range isNew {
+		change := flowChange{r.getPresence(&unknown[index], current), partialFlow}
+		if isNew[index] {
+			change.kind = newFlow
+		}
+		changes = append(changes, change)
+	}
 	return changes, err
 }
 

@@ -35,13 +35,18 @@ func (r *reader) getDifference(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	difference, previous := &api.Difference{}, &shape.Shape{}
+	if difference.Flow, err = r.describeRecord(ctx, target.record); err != nil {
+		return nil, err
+	}
 	if nearest.record != nil {
+		difference.Nearest = new(api.Flow)
+		if *difference.Nearest, err = r.describeRecord(ctx, nearest.record); err != nil {
+			return nil, err
+		}
 		if previous, err = r.decoder.Decode(nearest.record.Shape); err != nil {
 			return nil, err
 		}
-		difference.Nearest = new(convertRecord(nearest.record, previous))
 	}
-	difference.Flow = convertRecord(target.record, current)
 	difference.IsTruncated = current.IsTruncated() || previous.IsTruncated()
 	for _, row := range shape.ComputeDifference(current, previous) {
 		difference.Spans = append(difference.Spans, convertDifferenceRow(row))

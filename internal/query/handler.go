@@ -25,6 +25,7 @@ import (
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/platform/readbudget"
@@ -51,6 +52,7 @@ type Metadata interface {
 	GetCounters(ctx context.Context) (metadata.Counters, error)
 	SetLimits(ctx context.Context, limits model.Limits) error
 	ChangeIdentity(ctx context.Context, change metadata.IdentityChange) (*model.IdentityRules, error)
+	SetServiceLimit(ctx context.Context, change metadata.ServiceLimitChange) error
 	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
 	RemoveNode(ctx context.Context, node model.NodeID) error
 	DeclareLost(ctx context.Context, nodes []model.NodeID) error
@@ -71,6 +73,7 @@ type Config struct {
 type Clients struct {
 	Registry *registry.Client
 	Assembly *assembly.Client
+	Usage    *usage.Meter
 }
 
 // Handler serves the API and the web page. Requests with method GET only read.
@@ -127,6 +130,8 @@ func (h *Handler) listRoutes() map[string]route {
 		"GET /api/v1/config":                              h.adaptGetter((*reader).getConfig),
 		"PATCH /api/v1/config":                            h.changeConfig,
 		"POST /api/v1/nodes/{action}":                     h.changeNodes,
+		"GET /api/v1/services":                            h.adaptGetter((*reader).getServices),
+		"POST /api/v1/services/limit":                     h.changeServiceLimit,
 		"GET /api/v1/stats":                               h.adaptGetter((*reader).getStats),
 		"GET /api/v1/buckets":                             h.adaptGetter((*reader).getBucketList),
 		"GET /api/v1/buckets/{start}/representatives":     h.adaptStreamer((*reader).streamRepresentatives),

@@ -89,7 +89,7 @@ func (r *reader) describeKeys(ctx context.Context, keys []registry.RecordKey) ([
 	}
 	flows := make([]api.Flow, 0, len(keys))
 	err := r.visitKeys(ctx, keys, registry.HeaderOnly, func(record *registry.Record) error {
-		flow, err := r.describeRecord(record)
+		flow, err := r.describeRecord(ctx, record)
 		flows = append(flows, flow)
 		return err
 	})

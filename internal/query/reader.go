@@ -33,8 +33,9 @@ type reader struct {
 	parameters *parameters
 	state      *metadata.State
 	// timer cancels the request after readTimeout without progress.
-	timer   *time.Timer
-	decoder shape.Decoder
+	timer    *time.Timer
+	decoder  shape.Decoder
+	newFlows *newFlowCache
 }
 
 func (h *Handler) adaptStreamer(stream func(*reader, context.Context, *responseStream) error) route {
@@ -53,7 +54,7 @@ func (h *Handler) adaptStreamer(stream func(*reader, context.Context, *responseS
 		ctx = readbudget.WithAccount(ctx, account)
 		err := stream(&reader{
 			Clients: clients, requestMemory: requestMemory{account: account}, handler: h, parameters: newParameters(request),
-			state: h.config.Metadata.GetState(), timer: output.readTimer,
+			state: h.config.Metadata.GetState(), timer: output.readTimer, newFlows: new(newFlowCache),
 		}, ctx, output)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("no answer within %s: %w", readTimeout, err)

@@ -50,7 +50,8 @@ func (r *recordRenderer) flushRecords(ctx context.Context, keptCount int) error 
 	if len(r.pending) > 0 {
 		batch := &renderBatch{output: responseStream{gate: r.output.gate}, result: make(chan error, 1)}
 		batch.output.buffer = bufferpool.Get(jsonExpansion * min(r.pendingSize, renderBatchSize))[:0]
-		go batch.renderRecords(ctx, &reader{Clients: r.Clients, state: r.state}, r.pending)
+		shared := &reader{Clients: r.Clients, state: r.state, timer: r.timer, newFlows: r.newFlows}
+		go batch.renderRecords(ctx, shared, r.pending)
 		r.batches, r.pending, r.pendingSize = append(r.batches, batch), nil, 0
 	}
 	for ; len(r.batches) > keptCount; r.batches = r.batches[1:] {

@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"flowdedup/internal/query/api"
-	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
 )
 
@@ -76,16 +75,13 @@ func (r *reader) streamSelection(
 	return r.visitKeys(ctx, keys, detail, write)
 }
 
-func (r *reader) describeRecord(record *registry.Record) (api.Flow, error) {
+func (r *reader) describeRecord(ctx context.Context, record *registry.Record) (api.Flow, error) {
 	flowShape, err := r.decoder.Decode(record.Shape)
 	if err != nil {
 		return api.Flow{}, err
 	}
-	return convertRecord(record, flowShape), nil
-}
-
-func convertRecord(record *registry.Record, flowShape *shape.Shape) api.Flow {
 	root := flowShape.GetRoot()
+	isNew, err := r.isNewFlow(ctx, record)
 	return api.Flow{
 		Bucket:                   record.Key.Bucket.UTC(),
 		Fingerprint:              record.Key.Fingerprint,
@@ -99,20 +95,21 @@ func convertRecord(record *registry.Record, flowShape *shape.Shape) api.Flow {
 		RootDuration:             convertHistogram(record.Counts.Durations, math.MaxInt64),
 		DurationThresholdSeconds: convertToSeconds(flowShape.DurationThreshold),
 		FirstSeen:                record.FirstSeen.UTC(),
-		IsNew:                    isNewFlow(record),
+		IsNew:                    isNew,
+		MayBePartial:             r.isMarked(record),
 		RootService:              root.Service,
 		RootName:                 root.Name,
 		SpanCount:                flowShape.SpanCount,
 		MemberCount:              record.MemberCount,
 		IsTruncated:              record.IsTruncated,
-	}
+	}, err
 }
 
 // writeRecord writes one line: an api.Record with the lists that detail includes.
 func (r *reader) writeRecord(
 	ctx context.Context, output *responseStream, record *registry.Record, detail registry.Detail,
 ) error {
-	flow, err := r.describeRecord(record)
+	flow, err := r.describeRecord(ctx, record)
 	if err != nil {
 		return err
 	}

@@ -70,18 +70,15 @@ func parseSelection(p *parameters) *selection {
 	return s
 }
 
-func isNewFlow(record *registry.Record) bool {
-	return record.IsAnnounced() && record.FirstSeen == record.Key.Bucket
-}
-
 func (s *selection) hasFilter() bool {
 	return !s.labels.IsEmpty() || cmp.Or(s.isComplete, s.isNew, s.hasErrors) != nil ||
 		s.minCount > 0 || s.maxCount < math.MaxInt || s.newSince != 0
 }
 
+func matchesFlag(expected *bool, actual bool) bool { return expected == nil || *expected == actual }
+
 func (s *selection) matchesHeader(record *registry.Record) bool {
-	matchesFlag := func(expected *bool, actual bool) bool { return expected == nil || *expected == actual }
-	return matchesFlag(s.isComplete, record.IsComplete) && matchesFlag(s.isNew, isNewFlow(record)) &&
+	return matchesFlag(s.isComplete, record.IsComplete) &&
 		matchesFlag(s.hasErrors, record.Counts.ErrorCount > 0) &&
 		s.minCount <= record.Counts.TraceCount && record.Counts.TraceCount <= s.maxCount &&
 		(s.newSince == 0 || record.IsAnnounced() && record.FirstSeen >= s.newSince) &&
@@ -145,8 +142,13 @@ func (r *reader) scanMatches(
 	ctx context.Context, query registry.RecordQuery, s *selection, visit func(*registry.Record) error,
 ) error {
 	return r.scanBucket(ctx, query, func(record *registry.Record) error {
-		if !s.matchesHeader(record) {
+		if !s.matchesHeader(record) || s.newSince != 0 && r.isMarked(record) {
 			return nil
+		}
+		if s.isNew != nil {
+			if isNew, err := r.isNewFlow(ctx, record); err != nil || isNew != *s.isNew {
+				return err
+			}
 		}
 		if isMatch, err := r.matchLabels(ctx, &s.labels, record); !isMatch {
 			return err

@@ -41,6 +41,7 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	status.Notices = listNotices(cluster, state)
 	diagnoseCluster(status, cluster, state)
 	diagnoseExport(status, cluster)
+	diagnoseServices(status, state)
 	return output.appendJSON(status)
 }
 

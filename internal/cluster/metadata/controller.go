@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 )
 
@@ -40,6 +41,10 @@ type controller struct {
 	completeCursor, cursor stallDetector
 	// standbys is indexed by model.Partition.
 	standbys []standbyChoice
+
+	quotas quota.Policy
+	// hasUsage is true once every live member has reported its usage.
+	hasUsage bool
 
 	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
 	detectsFailuresFrom time.Duration
@@ -187,6 +192,8 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.placeGroups(state, now)
 	c.maintainStreams(state, now)
 	c.updateRefusal(state, now)
+	c.updateRefusalHistory(state)
+	c.updateServiceLimits(state)
 	state.pruneHistory()
 	state.deleteLeavingMembers()
 }

@@ -3,6 +3,7 @@ package metadata
 import (
 	"reflect"
 
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 )
 
@@ -31,6 +32,8 @@ type delta struct {
 	Partitions    map[int]Assignment         `cbor:",omitempty"`
 	Checkpoints   map[int]CheckpointCopies   `cbor:",omitempty"`
 	Shards        map[int]Group              `cbor:",omitempty"`
+	ServiceLimits map[string]*quota.Limit    `cbor:",omitempty"`
+	Refusals      *refusalChange             `cbor:",omitempty"`
 }
 
 // configuration holds the fields of State that rarely change.
@@ -85,13 +88,16 @@ func newDelta(base, next *State) *delta {
 		Partitions:    diffSlices(base.Partitions, next.Partitions),
 		Checkpoints:   diffSlices(base.Checkpoints, next.Checkpoints),
 		Shards:        diffSlices(base.Shards, next.Shards),
+		ServiceLimits: diffMaps(base.ServiceLimits, next.ServiceLimits),
+		Refusals:      diffRefusals(base.Refusals, next.Refusals),
 	}
 }
 
 // isRoutine reports whether d changes nothing in base on which a node must act promptly.
 func (d *delta) isRoutine(base *State) bool {
 	return d.Frontier == base.Frontier && d.Refusal == "" && base.Refusal == "" && d.Configuration == nil &&
-		d.MetadataGroup == nil && len(d.Members)+len(d.Streams)+len(d.Partitions)+len(d.Checkpoints)+len(d.Shards) == 0
+		d.MetadataGroup == nil && len(d.ServiceLimits) == 0 &&
+		len(d.Members)+len(d.Streams)+len(d.Partitions)+len(d.Checkpoints)+len(d.Shards) == 0
 }
 
 // applyDeltas returns the result of applying encodedDeltas in order to base. It skips those that do
@@ -133,6 +139,8 @@ func (d *delta) applyTo(state *State) {
 	patchSlice(state.Partitions, d.Partitions)
 	patchSlice(state.Checkpoints, d.Checkpoints)
 	patchSlice(state.Shards, d.Shards)
+	patchMap(state.ServiceLimits, d.ServiceLimits)
+	state.Refusals = d.Refusals.applyTo(state.Refusals)
 }
 
 func diffValues[Value any](base, next Value) *Value {

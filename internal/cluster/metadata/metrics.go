@@ -22,6 +22,15 @@ func (s *Service) registerMetrics() {
 		func(state *State) float64 { return float64(len(state.Losses)) })
 	addGauge("cluster_refusing", "1 while the whole cluster refuses requests.",
 		func(state *State) float64 { return metric.ConvertBool(state.Refusal != "") })
+	addGauge("cluster_limited_services", "Services whose spans are rejected by their limits.",
+		func(state *State) float64 { return float64(len(state.ListLimitedServices())) })
+	factory.AddGaugeVector("service_limited", "1 for each service whose spans are rejected by its limit.",
+		[]string{"service", "mode", "reason"}, func(emit func(float64, ...string)) {
+			state := s.GetState()
+			for _, name := range state.ListLimitedServices() {
+				emit(1, name, string(state.ServiceLimits[name].Mode), state.ServiceLimits[name].GetReason())
+			}
+		})
 	addGauge("cluster_assembly_lag_seconds", "Time since the close of the oldest unreported window.",
 		func(state *State) float64 { return state.getLag(state.Reported).Seconds() })
 	addGauge("cluster_decision_lag_seconds", "Time since the close of the oldest window that is not fully decided.",

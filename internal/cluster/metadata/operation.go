@@ -26,6 +26,8 @@ type operation struct {
 	SetLimits      *model.Limits   `cbor:",omitempty"`
 	ChangeIdentity *IdentityChange `cbor:",omitempty"`
 
+	SetServiceLimit *ServiceLimitChange `cbor:",omitempty"`
+
 	// OpenStream names the follower.
 	OpenStream     *model.Process    `cbor:",omitempty"`
 	SealStream     *Seal             `cbor:",omitempty"`
@@ -51,6 +53,8 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 		return state.declareLost(o.DeclareLost)
 	case o.SetLimits != nil:
 		return state.setLimits(*o.SetLimits)
+	case o.SetServiceLimit != nil:
+		return state.setServiceLimit(o.SetServiceLimit)
 	case o.ChangeIdentity != nil:
 		response.Rules, err = state.changeIdentity(o.ChangeIdentity)
 		return err

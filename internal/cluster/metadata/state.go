@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 )
 
@@ -64,6 +65,10 @@ type State struct {
 	Losses []model.TimeRange
 	// Refusal is the reason for which the whole cluster refuses spans, or empty.
 	Refusal string
+	// Refusals lists when any node refused spans for overload.
+	Refusals RefusalHistory
+	// ServiceLimits is indexed by quota.NormalizeName.
+	ServiceLimits map[string]*quota.Limit
 	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because other work is more urgent.
 	DefersIncompleteShapes bool
 }
@@ -229,6 +234,7 @@ func (s *State) iterateGroups(yield func(consensus.GroupID, *Group) bool) {
 func (s *State) clone() *State {
 	next := *s
 	next.Members, next.Streams = cloneMap(s.Members), cloneMap(s.Streams)
+	next.ServiceLimits = cloneMap(s.ServiceLimits)
 	next.Partitions, next.Shards = slices.Clone(s.Partitions), slices.Clone(s.Shards)
 	next.Checkpoints = slices.Clone(s.Checkpoints)
 	return &next

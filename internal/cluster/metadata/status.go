@@ -3,6 +3,7 @@ package metadata
 import (
 	"time"
 
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 )
 
@@ -29,6 +30,10 @@ type NodeStatus struct {
 	IsOverloaded bool `cbor:",omitempty"`
 	// Export is nil until the node has started its pipeline.
 	Export *ExportStatus `cbor:",omitempty"`
+	// Refusals lists the node's refusals that State.Refusals lacks.
+	Refusals RefusalHistory `cbor:",omitempty"`
+	// Usage is nil while the node starts.
+	Usage *quota.Report `cbor:",omitempty"`
 	// Counters counts from the start of this process.
 	Counters Counters
 	// Partitions covers the partitions that the node assembles as owner or successor.
@@ -100,7 +105,7 @@ type ClusterStatus struct {
 // MemberStatus describes one member in a ClusterStatus.
 type MemberStatus struct {
 	Member Member
-	// Status is the last one reported, without Partitions, Checkpoints and Shards.
+	// Status is the last one reported, without Partitions, Checkpoints, Shards and Usage.
 	Status NodeStatus
 	// ClockSkew is the node's wall clock minus cluster time.
 	ClockSkew      time.Duration

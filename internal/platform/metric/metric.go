@@ -9,13 +9,15 @@ import (
 // Factory creates and registers metrics. Its methods take a metric's name without the prefix.
 type Factory struct {
 	factory promauto.Factory
-	prefix  string
+	// registerer may be nil.
+	registerer prometheus.Registerer
+	prefix     string
 }
 
 // NewFactory returns a Factory for the names that start with prefix. With a nil registerer, the
 // metrics work but are not exported.
 func NewFactory(registerer prometheus.Registerer, prefix string) Factory {
-	return Factory{factory: promauto.With(registerer), prefix: prefix}
+	return Factory{factory: promauto.With(registerer), registerer: registerer, prefix: prefix}
 }
 
 // NewCounter returns a counter.
@@ -46,6 +48,21 @@ func (f Factory) AddCounter(name, help string, labels prometheus.Labels, getValu
 // AddGauge registers a gauge for which each scrape calls getValue.
 func (f Factory) AddGauge(name, help string, getValue func() float64) {
 	f.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: f.prefix + name, Help: help}, getValue)
+}
+
+// AddGaugeVector registers gauges whose label values change. Each scrape calls visit, which emits the current ones.
+func (f Factory) AddGaugeVector(
+	name, help string, labelNames []string, visit func(emit func(value float64, labelValues ...string)),
+) {
+	if f.registerer == nil {
+		return
+	}
+	description := prometheus.NewDesc(f.prefix+name, help, labelNames, nil)
+	f.registerer.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		visit(func(value float64, labelValues ...string) {
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labelValues...)
+		})
+	}))
 }
 
 // AdaptInteger converts getValue to the type that AddCounter and AddGauge take.

@@ -27,6 +27,7 @@ const (
 
 // Gate is safe for concurrent use. A nil Gate delays nothing, which suits virtual time.
 type Gate struct {
+	coreCount                    int
 	probe                        schedulerProbe
 	scans                        scanQueue
 	scanSlices, backgroundSlices *timeSliceQueue
@@ -40,11 +41,20 @@ func newGate(scanScheduler, backgroundScheduler scheduler) *Gate {
 	scanSlices := newTimeSliceQueue(scanScheduler, nil, scanPercent, 0)
 	backgroundSlices := newTimeSliceQueue(backgroundScheduler, scanSlices, minBackgroundPercent, burstTimeout)
 	return &Gate{
+		coreCount:        runtime.GOMAXPROCS(0),
 		scans:            scanQueue{slots: make(chan struct{}, max(runtime.NumCPU(), minScanSlots))},
 		scanSlices:       scanSlices,
 		backgroundSlices: backgroundSlices,
 		maintenance:      maintenanceQueue{background: backgroundSlices, head: make(chan struct{}, 1)},
 	}
+}
+
+// GetCoreCount returns the number of cores that the process may use.
+func (g *Gate) GetCoreCount() int {
+	if g == nil {
+		return 1
+	}
+	return g.coreCount
 }
 
 // BeginScan waits, in call order, until fewer requests are being scanned than there are cores. The others stay out

@@ -40,8 +40,10 @@ type Status struct {
 	// Summary says in sentences whether the promises hold.
 	Summary  string    `json:"summary"`
 	Problems []Problem `json:"problems"`
-	// Notices describe an unfinished upgrade and options without effect. They do not affect Health.
+	// Notices describe limited services, an unfinished upgrade and options without effect. They do not affect Health.
 	Notices []Problem `json:"notices"`
+	// LimitedServices names the services whose spans are rejected. Each has a notice.
+	LimitedServices []string `json:"limited_services,omitempty"`
 	// FormatVersion is absent until the node has reached a cluster.
 	FormatVersion model.FormatVersion `json:"format_version,omitempty"`
 	// Time and Leader are absent without a metadata quorum.

@@ -33,6 +33,9 @@ type Changes struct {
 	// New lists flows of the range that the baseline lacks, and Vanished the reverse, up to the limit.
 	New      []ChangedFlow `json:"new"`
 	Vanished []ChangedFlow `json:"vanished"`
+	// PossiblyPartial lists the flows that would be new, but have only records with Flow.MayBePartial.
+	PossiblyPartialCount int           `json:"possibly_partial_count"`
+	PossiblyPartial      []ChangedFlow `json:"possibly_partial"`
 }
 
 // ChangedFlow is a flow's newest record in the range that has it.

@@ -22,6 +22,7 @@ func (f *Flow) AppendJSONFields(output []byte) []byte {
 	output = f.RootDuration.appendJSON(append(output, `,"root_duration":`...))
 	output = appendSeconds(append(output, `,"duration_threshold_seconds":`...), f.DurationThresholdSeconds)
 	output = appendTime(append(output, `,"first_seen":`...), f.FirstSeen)
+	output = strconv.AppendBool(append(output, `,"may_be_partial":`...), f.MayBePartial)
 	output = strconv.AppendBool(append(output, `,"new":`...), f.IsNew)
 	output = appendString(append(output, `,"root_service":`...), f.RootService)
 	output = appendString(append(output, `,"root_name":`...), f.RootName)

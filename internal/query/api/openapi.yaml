@@ -191,6 +191,27 @@ paths:
           description: The totals.
           content: {application/json: {schema: {$ref: "#/components/schemas/Stats"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/services:
+    get:
+      operationId: listServices
+      summary: List the services that have a limit, and then the 5,000 most active ones.
+      responses:
+        "200":
+          description: Estimates for the last 5 to 10 minutes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ServiceList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/services/limit:
+    post:
+      operationId: setServiceLimit
+      summary: Replace the limit of a service.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ServiceLimit"}}}
+      responses:
+        "200":
+          description: The limit of the request.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ServiceLimit"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/status:
     get:
       operationId: getStatus
@@ -299,7 +320,7 @@ components:
       type: object
       required: [bucket, fingerprint, complete, trace_id, window_start, stored_at, occurrence_count, error_count,
         external_parent, root_duration, duration_threshold_seconds,
-        first_seen, new, root_service, root_name, span_count, member_count, truncated]
+        first_seen, may_be_partial, new, root_service, root_name, span_count, member_count, truncated]
       properties:
         bucket: {$ref: "#/components/schemas/Time"}
         fingerprint: {$ref: "#/components/schemas/ID"}
@@ -313,6 +334,7 @@ components:
         error_count: {type: integer, format: int64}
         root_duration: {$ref: "#/components/schemas/Histogram"}
         first_seen: {$ref: "#/components/schemas/Time"}
+        may_be_partial: {type: boolean, description: The cluster refused spans within a window of window_start.}
         new: {type: boolean}
         root_service: {type: string}
         root_name: {type: string}
@@ -418,6 +440,11 @@ components:
         new_count: {type: integer}
         vanished_count: {type: integer}
         new: {type: array, items: {$ref: "#/components/schemas/ChangedFlow"}}
+        possibly_partial_count: {type: integer}
+        possibly_partial:
+          type: array
+          description: The flows that would be new, but have only records with may_be_partial.
+          items: {$ref: "#/components/schemas/ChangedFlow"}
         vanished: {type: array, items: {$ref: "#/components/schemas/ChangedFlow"}}
     ChangedFlow:
       type: object
@@ -476,6 +503,33 @@ components:
         links_unresolved: {type: integer, format: int64}
         groups_truncated: {type: integer, format: int64}
         decision_lag_seconds: {type: number}
+    ServiceList:
+      type: object
+      required: [from, to, services]
+      properties:
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        services: {type: array, items: {$ref: "#/components/schemas/Service"}}
+    Service:
+      type: object
+      required: [name, spans_accepted, spans_refused, records_stored, limited, mode]
+      properties:
+        name: {type: string}
+        spans_accepted: {type: integer, format: int64}
+        spans_refused: {type: integer, format: int64, description: Each attempt that the service's limit has rejected.}
+        records_stored: {type: integer, format: int64}
+        limited: {type: string, description: "The reason for which its spans are rejected, or empty."}
+        limited_since: {$ref: "#/components/schemas/Time"}
+        remedy: {type: string}
+        mode: {type: string, enum: [automatic, fixed, unlimited]}
+        spans_per_second: {type: number}
+    ServiceLimit:
+      type: object
+      required: [service, mode]
+      properties:
+        service: {type: string}
+        mode: {type: string, enum: [automatic, fixed, unlimited]}
+        spans_per_second: {type: number, description: Required with the mode fixed. 0 rejects every span.}
     Status:
       type: object
       required: [node, health, summary, problems, notices, decision_lag_seconds, is_catching_up, nodes]
@@ -486,8 +540,9 @@ components:
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
         notices:
           type: array
-          description: An unfinished upgrade, and options of nodes that have no effect. They do not affect the health.
+          description: Limited services, an unfinished upgrade, and options of nodes that have no effect. They do not affect the health.
           items: {$ref: "#/components/schemas/Problem"}
+        limited_services: {type: array, items: {type: string}}
         format_version: {type: integer, description: The latest format version that every member reads.}
         time: {$ref: "#/components/schemas/Time"}
         leader: {type: string}

@@ -60,7 +60,9 @@ type Flow struct {
 	DurationThresholdSeconds float64 `json:"duration_threshold_seconds"`
 	// FirstSeen is the start of the first bucket in which the flow was stored.
 	FirstSeen time.Time `json:"first_seen"`
-	// IsNew is true if FirstSeen is Bucket, and the flow is complete or has an external parent.
+	// MayBePartial is true if the cluster refused spans within a window of WindowStart.
+	MayBePartial bool `json:"may_be_partial"`
+	// IsNew is true in the first record without MayBePartial of a flow that is complete or has an external parent.
 	IsNew       bool   `json:"new"`
 	RootService string `json:"root_service"`
 	RootName    string `json:"root_name"`

@@ -27,6 +27,10 @@ func (p *Printer) PrintChanges(changes *api.Changes) {
 		p.Printf("Some of these buckets are not sealed, so the result can still change.")
 	}
 	p.printChangedFlows("New", changes.NewCount, changes.New)
+	if changes.PossiblyPartialCount > 0 {
+		p.printChangedFlows("Possibly partial", changes.PossiblyPartialCount, changes.PossiblyPartial)
+		p.Printf("These were seen only while spans were refused, so they may be parts of other flows.")
+	}
 	if changes.HasSealedBucket {
 		p.printChangedFlows("Vanished", changes.VanishedCount, changes.Vanished)
 	} else {

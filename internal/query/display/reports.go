@@ -36,6 +36,9 @@ func formatNotes(flow *api.Flow) string {
 	if flow.IsNew {
 		notes = append(notes, "new")
 	}
+	if flow.MayBePartial {
+		notes = append(notes, "may-be-partial")
+	}
 	if flow.HasExternalParent {
 		notes = append(notes, "external-parent")
 	} else if !flow.IsComplete {

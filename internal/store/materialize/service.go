@@ -73,6 +73,8 @@ type Config struct {
 	Metadata metadata.View
 	// MemoryBudget sizes the fetches of linked traces, in bytes. Larger ones decompress each request fewer times.
 	MemoryBudget int64
+	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except in a record's first part.
+	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte)
 	Gate         *priority.Gate
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer

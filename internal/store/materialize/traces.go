@@ -54,6 +54,10 @@ func (m *traceMerger) beginTrace(source window) {
 
 // mergeChunk returns the next bytes of the stored trace.
 func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) ([]byte, error) {
+	var fingerprint model.Fingerprint
+	if m.needsShape && m.spans.SpanCount == 0 {
+		fingerprint = m.source.Fingerprint
+	}
 	data, err := m.spans.MergeFragments(chunk.Fragments)
 	if err == nil && m.needsShape {
 		err = m.builder.AddSpans(data, m.config.Metadata.GetState().Identity.GetRules(m.source.Start))
@@ -63,6 +67,9 @@ func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) ([]byte, error) {
 	}
 	m.isLost = m.isLost || chunk.IsLost
 	m.fetchedBytes.Add(float64(len(data)))
+	if m.config.ObserveTrace != nil {
+		m.config.ObserveTrace(fingerprint, m.source.Start, data)
+	}
 	return data, nil
 }
 

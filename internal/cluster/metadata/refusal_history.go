@@ -1,0 +1,146 @@
+package metadata
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// maxRefusalRanges bounds a RefusalHistory. Beyond it, the two closest ranges are joined.
+const maxRefusalRanges = 1024
+
+// RefusalHistory lists when spans were refused for overload or rejected by a service's limit. It is sorted,
+// disjoint and immutable.
+type RefusalHistory []model.TimeRange
+
+// addRange also joins the ranges that are within two windows of added, which changes no result of MayBePartial.
+func (h RefusalHistory) addRange(added model.TimeRange, window time.Duration) RefusalHistory {
+	if h.coversRange(added) {
+		return h
+	}
+	first := sort.Search(len(h), func(index int) bool { return added.From.Sub(h[index].To) <= 2*window })
+	end := first
+	for ; end < len(h) && h[end].From.Sub(added.To) <= 2*window; end++ {
+		added = model.TimeRange{From: min(added.From, h[end].From), To: max(added.To, h[end].To)}
+	}
+	h = slices.Concat(h[:first], RefusalHistory{added}, h[end:])
+	if len(h) > maxRefusalRanges {
+		closest := 1
+		for index := 2; index < len(h); index++ {
+			if h[index].From-h[index-1].To < h[closest].From-h[closest-1].To {
+				closest = index
+			}
+		}
+		h[closest-1].To = h[closest].To
+		h = slices.Delete(h, closest, closest+1)
+	}
+	return h
+}
+
+// findRange returns the first range that ends after moment, or an empty one.
+func (h RefusalHistory) findRange(moment model.Time) model.TimeRange {
+	if index := sort.Search(len(h), func(index int) bool { return h[index].To > moment }); index < len(h) {
+		return h[index]
+	}
+	return model.TimeRange{}
+}
+
+func (h RefusalHistory) coversRange(times model.TimeRange) bool {
+	found := h.findRange(times.From)
+	return found.From <= times.From && times.To <= found.To
+}
+
+// MayBePartial reports whether spans were refused within a window of start, so that a trace which opened then may lack
+// some. The answer is final a heartbeat after that window has closed.
+func (s *State) MayBePartial(start model.Time) bool {
+	return s.MayHavePartialTraces(model.TimeRange{From: start, To: start + 1})
+}
+
+// MayHavePartialTraces reports whether MayBePartial is true for any of starts.
+func (s *State) MayHavePartialTraces(starts model.TimeRange) bool {
+	near := model.TimeRange{From: starts.From.Add(-s.Settings.Window), To: starts.To.Add(s.Settings.Window)}
+	return s.Refusals.findRange(near.From).Overlaps(near)
+}
+
+// MayAllBePartial reports whether MayBePartial is true for all of starts.
+func (s *State) MayAllBePartial(starts model.TimeRange) bool {
+	found := s.Refusals.findRange(starts.From.Add(-s.Settings.Window))
+	return found.From.Add(-s.Settings.Window) <= starts.From && starts.To <= found.To.Add(s.Settings.Window)
+}
+
+// updateRefusalHistory waits for format 4, because a replica of format 3 drops State.Refusals.
+func (c *controller) updateRefusalHistory(state *State) {
+	if !state.AllowsFormat(model.FormatVersion4) {
+		return
+	}
+	for _, member := range state.listMembers() {
+		if node := c.nodes[member.Process.Node]; node != nil {
+			for _, refusal := range node.status.Refusals {
+				state.Refusals = state.Refusals.addRange(refusal, state.Settings.Window)
+			}
+		}
+	}
+	for len(state.Refusals) > 0 && state.isExpired(state.Refusals[0]) {
+		state.Refusals = state.Refusals[1:]
+	}
+}
+
+// isExpired reports whether no retained record opened within a window of times.
+func (s *State) isExpired(times model.TimeRange) bool {
+	return times.To < min(s.Time.Add(-s.Limits.Retention), s.Cursor).Add(-2*s.Settings.Bucket-s.Settings.Window)
+}
+
+// refusalChange turns one RefusalHistory into the next, which usually differs only in its last range.
+type refusalChange struct {
+	_         struct{} `cbor:",toarray"`
+	KeptCount int
+	Added     RefusalHistory
+}
+
+func diffRefusals(base, next RefusalHistory) *refusalChange {
+	if slices.Equal(base, next) {
+		return nil
+	}
+	keptCount := 0
+	for keptCount < min(len(base), len(next)) && base[keptCount] == next[keptCount] {
+		keptCount++
+	}
+	return &refusalChange{KeptCount: keptCount, Added: next[keptCount:]}
+}
+
+func (c *refusalChange) applyTo(base RefusalHistory) RefusalHistory {
+	if c == nil {
+		return base
+	}
+	return slices.Concat(base[:min(c.KeptCount, len(base))], c.Added)
+}
+
+// RefusalRecorder keeps the refusals of one node until the metadata has them. It is safe for concurrent use.
+type RefusalRecorder struct {
+	View View
+
+	mutex   sync.Mutex
+	pending RefusalHistory
+}
+
+// RecordRefusal adds the current time.
+func (r *RefusalRecorder) RecordRefusal() {
+	now := r.View.GetTime()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pending = r.pending.addRange(model.TimeRange{From: now, To: now + 1}, r.View.GetState().Settings.Window)
+}
+
+// ListPending returns NodeStatus.Refusals.
+func (r *RefusalRecorder) ListPending() RefusalHistory {
+	state := r.View.GetState()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pending = slices.DeleteFunc(slices.Clone(r.pending), func(times model.TimeRange) bool {
+		return state.Refusals.coversRange(times) || state.isExpired(times)
+	})
+	return r.pending
+}

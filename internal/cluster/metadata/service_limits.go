@@ -1,0 +1,91 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/model"
+)
+
+// transientLag exceeds the excess lag that the start of a bucket causes.
+const transientLag = 15 * time.Second
+
+// ServiceLimitChange is an operator's choice for one service.
+type ServiceLimitChange struct {
+	Service string
+	// Mode quota.Automatic deletes the service's limit.
+	Mode           quota.Mode
+	SpansPerSecond float64
+}
+
+// SetServiceLimit replaces the limit of a service.
+func (s *Service) SetServiceLimit(ctx context.Context, change ServiceLimitChange) error {
+	if err := s.GetState().RequireFormat(model.FormatVersion4, "a service's limit"); err != nil {
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	_, err := s.executeOperation(ctx, operation{SetServiceLimit: &change})
+	return err
+}
+
+func (s *State) setServiceLimit(change *ServiceLimitChange) error {
+	name, manualCount := quota.NormalizeName(change.Service), 0
+	for other, limit := range s.ServiceLimits {
+		if other != name && limit.Mode != quota.Automatic {
+			manualCount++
+		}
+	}
+	switch {
+	case change.Mode == quota.Automatic:
+		delete(s.ServiceLimits, name)
+	case manualCount >= quota.MaxLimitCount:
+		return fmt.Errorf("operators have set the limits of %d services, which is the maximum", manualCount)
+	case change.Mode == quota.Fixed && change.SpansPerSecond == 0:
+		s.ServiceLimits[name] = &quota.Limit{Mode: quota.Fixed, Since: s.Time}
+	default:
+		s.ServiceLimits[name] = &quota.Limit{
+			Mode: change.Mode, Since: s.Time, SpansPerSecond: change.SpansPerSecond, AdmittedShare: 1,
+		}
+	}
+	return nil
+}
+
+// ListLimitedServices returns the names of the services whose limits reject spans, in ascending order.
+func (s *State) ListLimitedServices() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.ServiceLimits)), func(name string) bool {
+		return !s.ServiceLimits[name].IsActive()
+	})
+}
+
+// updateServiceLimits waits for format 4, because a replica of format 3 drops State.ServiceLimits.
+func (c *controller) updateServiceLimits(state *State) {
+	if !state.AllowsFormat(model.FormatVersion4) {
+		return
+	}
+	report := &quota.Report{Services: map[string]*quota.Usage{}}
+	for _, member := range state.listMembers() {
+		node := c.nodes[member.Process.Node]
+		if node == nil || node.status.Usage == nil {
+			if !member.IsDown && !c.hasUsage {
+				return // A new leader would take the missing capacity for a shortage.
+			}
+		} else if !member.IsDown {
+			report.Add(node.status.Usage)
+		}
+	}
+	c.hasUsage = true
+	previous := maps.Clone(state.ServiceLimits)
+	c.quotas.UpdateLimits(quota.Input{
+		Time: state.Time, Settings: state.Settings, Retention: state.Limits.Retention,
+		IsBehind: state.GetExcessLag() > transientLag, Report: report,
+	}, state.ServiceLimits)
+	for name, limit := range diffMaps(previous, state.ServiceLimits) {
+		if limit.IsActive() != previous[name].IsActive() {
+			c.logger.Warn("a service's limit changed", "service", name, "is_limited", limit.IsActive(),
+				"reason", limit.GetReason())
+		}
+	}
+}

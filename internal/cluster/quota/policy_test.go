@@ -1,0 +1,178 @@
+package quota
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+// testCluster models three nodes of four cores with a store of 1 GiB, 3 GB for logs and memory for 20 million spans.
+type testCluster struct {
+	policy   Policy
+	limits   map[string]*Limit
+	now      model.Time
+	services map[string]*Usage
+	// accepted has the total of each past second.
+	accepted []Usage
+}
+
+func newTestCluster() *testCluster {
+	return &testCluster{limits: map[string]*Limit{}, services: map[string]*Usage{
+		"gateway": {Spans: 12_000, Bytes: 1_200_000}, "checkout": {Spans: 8000, Bytes: 800_000},
+	}}
+}
+
+func (c *testCluster) sumAccepted(measure Measure, secondCount int) (sum float64) {
+	for _, usage := range c.accepted[max(len(c.accepted)-secondCount, 0):] {
+		sum += usage[measure]
+	}
+	return sum
+}
+
+// runFor returns the highest fill of the logs and of the memory.
+func (c *testCluster) runFor(duration time.Duration) (maxFill float64) {
+	for range int(duration.Seconds()) {
+		report := &Report{Services: maps.Clone(c.services), StoreCapacity: 3 << 30, CoreCount: 12}
+		var accepted Usage
+		for name, rates := range c.services {
+			report.Total.Add(rates, 1)
+			if limit := c.limits[name]; limit == nil {
+				accepted.Add(rates, 1)
+			} else {
+				accepted.Add(rates, limit.AdmittedShare)
+			}
+		}
+		c.accepted, c.now = append(c.accepted, accepted), c.now.Add(time.Second)
+		report.LogFill, report.MemoryFill = c.sumAccepted(Bytes, 330)/3e9, c.sumAccepted(Spans, 30)/20e6
+		maxFill = max(maxFill, report.LogFill, report.MemoryFill)
+		c.policy.UpdateLimits(Input{
+			Time: c.now, Settings: model.Settings{Window: 30 * time.Second, Lookback: 5 * time.Minute},
+			Retention: 7 * 24 * time.Hour, Report: report,
+		}, c.limits)
+	}
+	return maxFill
+}
+
+func (c *testCluster) listLimited() []string { return slices.Sorted(maps.Keys(c.limits)) }
+
+func TestOnlyTheFloodIsLimitedUntilItsCauseEnds(t *testing.T) {
+	for cause, flood := range map[Cause]Usage{
+		UniqueNames:     {Spans: 50_000, Bytes: 5e6, NovelSpans: 50_000, NovelTraces: 50_000, NovelBytes: 18e6},
+		LargeSpans:      {Spans: 20, Bytes: 20e6},
+		ConstantTraceID: {Spans: 200_000, Bytes: 1e6, RepeatedSpans: 200_000},
+		HubOfLinks:      {Spans: 200_000, Bytes: 1e6, HubLinks: 200_000},
+		SpanRate:        {Spans: 2_000_000, Bytes: 1e6},
+	} {
+		for _, warmUpTime := range []time.Duration{time.Minute, 2 * time.Hour} {
+			cluster := newTestCluster()
+			cluster.runFor(warmUpTime)
+			cluster.services["flood"] = &flood
+			require.Less(t, cluster.runFor(15*time.Minute), 1.0, cause)
+			require.Equal(t, []string{"flood"}, cluster.listLimited(), cause)
+			require.Equal(t, cause, cluster.limits["flood"].Cause)
+			require.Less(t, cluster.sumAccepted(NovelBytes, 900), 0.15*(1<<30))
+
+			cluster.policy = Policy{} // The leader changes.
+			cluster.runFor(2 * time.Minute)
+			require.Equal(t, []string{"flood"}, cluster.listLimited(), cause)
+
+			cluster.services["flood"] = &Usage{Spans: 5000, Bytes: 500_000}
+			cluster.runFor(time.Minute)
+			require.Empty(t, cluster.limits, cause)
+		}
+	}
+}
+
+func TestLimitOutlastsTheBackoffOfClients(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["flood"] = &Usage{Spans: 50_000, NovelSpans: 50_000, NovelTraces: 50_000, NovelBytes: 18e6}
+	cluster.runFor(time.Minute)
+	limit := cluster.limits["flood"]
+	for range 60 {
+		delete(cluster.services, "flood")
+		cluster.runFor(40 * time.Second)
+		cluster.services["flood"] = &Usage{Spans: 512, NovelSpans: 512, NovelTraces: 512, NovelBytes: 180_000}
+		cluster.runFor(time.Second)
+		require.Same(t, limit, cluster.limits["flood"])
+	}
+}
+
+func TestNewFlowsWithKnownLabelsArePacedOverTheRetention(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["flood"] = &Usage{Spans: 1000, StoredBytes: 1e6}
+	cluster.runFor(2 * time.Minute)
+	require.Equal(t, NewFlows, cluster.limits["flood"].Cause)
+	cluster.services["flood"] = &Usage{Spans: 1000}
+	cluster.runFor(30 * time.Minute)
+	require.Equal(t, []string{"flood"}, cluster.listLimited())
+	cluster.runFor(31 * time.Minute)
+	require.Empty(t, cluster.limits)
+}
+
+func TestGrowthOfManyServicesIsNotLimited(t *testing.T) {
+	cluster := newTestCluster()
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+		cluster.services[name] = &Usage{Spans: 5000, Bytes: 500_000}
+	}
+	cluster.runFor(time.Hour)
+	// The store's pace is 1,775 bytes/s, and each service adds 10 times that. The logs and the memory overflow.
+	for _, rates := range cluster.services {
+		*rates = Usage{Spans: 20 * rates[Spans], Bytes: 20 * rates[Bytes], NovelBytes: 17_750, StoredBytes: 17_750}
+	}
+	require.Greater(t, cluster.runFor(30*time.Minute), 1.0)
+	require.Empty(t, cluster.limits)
+}
+
+func TestUsuallyLargeServiceIsNotBlamedForANewcomer(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["large"] = &Usage{Spans: 100, Bytes: 2e6}
+	cluster.runFor(3 * time.Hour)
+	cluster.services["large"][Bytes] = 3.5e6
+	cluster.runFor(3 * time.Hour)
+	cluster.services["newcomer"] = &Usage{Spans: 100, Bytes: 4e6}
+	require.Less(t, cluster.runFor(9*time.Minute), 1.0)
+	require.Equal(t, []string{"newcomer"}, cluster.listLimited())
+}
+
+func TestLargeSpansAreLimitedInANewCluster(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["flood"] = &Usage{Spans: 20, Bytes: 20e6}
+	require.Less(t, cluster.runFor(15*time.Minute), 1.0)
+	require.Equal(t, []string{"flood"}, cluster.listLimited())
+}
+
+func TestSteadyServiceIsNotBlamedByANewLeader(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["gateway"] = &Usage{Spans: 650_000, Bytes: 9e6}
+	for range 20 {
+		cluster.policy = Policy{}
+		cluster.runFor(time.Minute)
+		require.Empty(t, cluster.limits)
+	}
+}
+
+func TestOneFullDiskIsNoShortage(t *testing.T) {
+	report := &Report{}
+	for _, fill := range []float64{0.1, 1, 0.2} {
+		report.Add(&Report{LogFill: fill})
+	}
+	require.InDelta(t, 0.2, report.LogFill, 0)
+}
+
+func TestOperatorsOverrideThePolicy(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["flood"] = &Usage{Spans: 50_000, NovelSpans: 50_000, NovelTraces: 50_000, NovelBytes: 18e6}
+	cluster.limits["flood"] = &Limit{Mode: Unlimited, AdmittedShare: 1}
+	cluster.limits["gateway"] = &Limit{Mode: Fixed, SpansPerSecond: 3000, AdmittedShare: 1}
+	cluster.runFor(time.Minute)
+	require.False(t, cluster.limits["flood"].IsActive())
+	require.InEpsilon(t, 0.25, cluster.limits["gateway"].AdmittedShare, 0.1)
+	cluster.services["gateway"][Spans] = 2000
+	cluster.runFor(time.Minute)
+	require.False(t, cluster.limits["gateway"].IsActive())
+}

@@ -1,0 +1,90 @@
+// Package quota decides which services are limited, so that one service cannot exhaust what all of them share.
+//
+// Nodes measure the services' traffic (package ingest/usage) and send a Report in each heartbeat. The metadata leader
+// runs a Policy on their sum and publishes each Limit, which every node enforces. A limit starts when a resource runs
+// short, and ends when the traffic no longer shows its Cause. Rejected spans are measured too, so none has to be saved
+// to find that out (journal/service-limits.md).
+package quota
+
+import "time"
+
+// Measure is an index in Usage.
+type Measure int
+
+// The measures before StoredBytes cover the offered spans, whether or not they are rejected.
+const (
+	Spans Measure = iota
+	// Bytes is the size before compression.
+	Bytes
+	// NovelSpans counts the spans whose label no other recent span has had. Each of the NovelTraces that have one is
+	// a new flow, and NovelBytes estimates their stored size.
+	NovelSpans
+	NovelTraces
+	NovelBytes
+	// RepeatedSpans counts the spans of requests in which the service has only the trace ID of its previous request.
+	RepeatedSpans
+	// HubLinks counts the links that have the target of the service's previous link.
+	HubLinks
+	// StoredBytes is the size of the new flows and linked traces that were stored because of the service.
+	StoredBytes
+	measureCount
+)
+
+// Usage holds an amount, or a rate per second, for each Measure.
+type Usage [measureCount]float64
+
+// Add adds weight times other to u.
+func (u *Usage) Add(other *Usage, weight float64) {
+	for measure := range u {
+		u[measure] += weight * other[measure]
+	}
+}
+
+// getPerSpan returns the amount of measure for each span, or 0 without spans.
+func (u *Usage) getPerSpan(measure Measure) float64 {
+	if u[Spans] == 0 {
+		return 0
+	}
+	return u[measure] / u[Spans]
+}
+
+// updateAverage moves the exponential moving average u toward sample.
+func (u *Usage) updateAverage(sample *Usage, elapsed, timeConstant time.Duration) {
+	weight := min(elapsed.Seconds()/timeConstant.Seconds(), 1)
+	u.Add(u, -weight)
+	u.Add(sample, weight)
+}
+
+// Report describes one node in its last second, or the sum of all nodes.
+type Report struct {
+	Total Usage `cbor:"1,keyasint"`
+	// Services has the services with a Limit, and those with a large part of some measure of Total.
+	Services map[string]*Usage `cbor:"2,keyasint,omitempty"`
+	// LogFill and MemoryFill are the used parts of the space for logs and for assembly. At 1, spans are refused.
+	LogFill    float64 `cbor:"3,keyasint,omitempty"`
+	MemoryFill float64 `cbor:"4,keyasint,omitempty"`
+	// StoreCapacity is in bytes, and counts every replica.
+	StoreCapacity float64 `cbor:"5,keyasint,omitempty"`
+	CoreCount     int     `cbor:"6,keyasint,omitempty"`
+
+	// maxLogFill is the highest LogFill that Add has seen.
+	maxLogFill float64
+}
+
+// Add merges the report of one node into r. MemoryFill becomes the highest. LogFill becomes the second highest,
+// because a request is logged on two nodes, and one full disk is no service's fault.
+func (r *Report) Add(node *Report) {
+	// Storing runs on few cores of a node.
+	const maxStoringCores = 4
+	r.Total.Add(&node.Total, 1)
+	for name, usage := range node.Services {
+		if r.Services[name] == nil {
+			r.Services[name] = new(Usage)
+		}
+		r.Services[name].Add(usage, 1)
+	}
+	r.LogFill, r.maxLogFill = max(r.LogFill, min(r.maxLogFill, node.LogFill)), max(r.maxLogFill, node.LogFill)
+	r.MemoryFill = max(r.MemoryFill, node.MemoryFill)
+	r.StoreCapacity += node.StoreCapacity
+	r.CoreCount += min(node.CoreCount, maxStoringCores)
+}

@@ -1,0 +1,63 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/ingest/usage"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/summary"
+)
+
+// applyServiceLimits measures a scanned request, once. If limits reject some of its services, it makes the others the
+// payload and reports that the caller must scan it again. If they reject all, it refuses the request.
+func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result otlp.ScanResult) (bool, error) {
+	findRejections := e.receiver.config.FindRejections
+	if e.isMeasured || findRejections == nil || batch.SpanCount == 0 {
+		return false, nil
+	}
+	e.isMeasured = true
+	rejections, hasOthers := findRejections(request, batch)
+	if len(rejections) == 0 {
+		return false, nil
+	}
+	e.receiver.config.RecordRefusal()
+	e.limitReason, e.offeredSpanCount = describeRejections(rejections), batch.SpanCount+result.RejectedSpans
+	if !hasOthers {
+		return false, &requestError{refused, errors.New(e.limitReason)}
+	}
+	remainder, err := e.memory.Allocate(len(request))
+	if err != nil {
+		return false, err
+	}
+	remainder = remainder[:0]
+	otlp.VisitResources(request, func(serviceName, field []byte) {
+		name := quota.NormalizeName(string(serviceName))
+		if !slices.ContainsFunc(rejections, func(rejection usage.Rejection) bool { return rejection.Service == name }) {
+			remainder = append(remainder, field...)
+		}
+	})
+	e.memory.Free(e.payload)
+	e.payload, e.compression = remainder, otlp.None
+	return true, nil
+}
+
+func describeRejections(rejections []usage.Rejection) string {
+	reasons := make([]string, len(rejections))
+	for index, rejection := range rejections {
+		reasons[index] = fmt.Sprintf("service %q is limited: %s", rejection.Service, rejection.Limit.GetReason())
+	}
+	return strings.Join(reasons, "; ")
+}
+
+// addLimitedSpans returns the result of the last scan, with the spans that applyServiceLimits has removed.
+func (e *export) addLimitedSpans(result otlp.ScanResult) otlp.ScanResult {
+	if e.limitReason != "" {
+		result.RejectedSpans = e.offeredSpanCount - e.spanCount
+		result.RejectionReason = strings.TrimSuffix(e.limitReason+"; "+result.RejectionReason, "; ")
+	}
+	return result
+}

@@ -1,0 +1,134 @@
+// Package usage measures what each service sends to one node and what the node stores for it. Package quota turns
+// those measurements into limits.
+package usage
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// rateInterval is the least time over which a report's rates are measured.
+	rateInterval = time.Second
+	// A report has the services with over 1/reportedShareDivisor of some measure.
+	reportedShareDivisor = 16
+	// maxServiceCount bounds the services of a Meter. When it is reached, the less active half is forgotten.
+	maxServiceCount = 16 << 10
+)
+
+// service is the state of one service on this node.
+type service struct {
+	name string
+	// usage is the amount since Meter.measuredAt.
+	usage quota.Usage
+	// counts has the current and the previous count interval.
+	counts [2]Counts
+	// soleTraceID is the only trace ID of the service's previous request, or zero.
+	soleTraceID, linkTarget model.TraceID
+	// indexInRequest is the service's index in the result of measureBatch, if that entry names it.
+	indexInRequest int
+}
+
+// Meter is safe for concurrent use.
+type Meter struct {
+	view    metadata.View
+	network *transport.Transport
+	stored  storedSampler
+
+	mutex    sync.Mutex
+	services map[summary.ServiceHash]*service
+	labels   *noveltyTable
+	offers   []offer
+	// forgotten is the usage of the services that were evicted since measuredAt.
+	forgotten  quota.Usage
+	measuredAt time.Time
+	// report is immutable.
+	report *quota.Report
+	// countedAt is the start of the current count interval.
+	countedAt model.Time
+}
+
+// NewMeter registers the peer method of ListServices, unless network is nil.
+func NewMeter(view metadata.View, network *transport.Transport) *Meter {
+	m := &Meter{
+		view: view, network: network, services: map[summary.ServiceHash]*service{}, labels: new(noveltyTable),
+		measuredAt: time.Now(), report: &quota.Report{},
+	}
+	m.stored.labels, m.stored.fingerprints = new(noveltyTable), new(noveltyTable)
+	if network != nil {
+		countsMethod.Handle(network, m.handleCounts)
+	}
+	return m
+}
+
+// getService requires mutex.
+func (m *Meter) getService(described summary.Service) *service {
+	known := m.services[described.Hash]
+	if known == nil {
+		known = &service{name: quota.NormalizeName(described.Name)}
+		m.services[described.Hash] = known
+	}
+	return known
+}
+
+// evictServices requires mutex. It keeps the services that have a limit.
+func (m *Meter) evictServices() {
+	if len(m.services) <= maxServiceCount {
+		return
+	}
+	hashes := slices.SortedFunc(maps.Keys(m.services), func(a, b summary.ServiceHash) int {
+		return cmp.Or(compareCounts(m.services[a].sumCounts(), m.services[b].sumCounts()), cmp.Compare(a, b))
+	})
+	limits := m.view.GetState().ServiceLimits
+	for _, hash := range hashes[maxServiceCount/2:] {
+		if evicted := m.services[hash]; limits[evicted.name] == nil {
+			m.forgotten.Add(&evicted.usage, 1)
+			delete(m.services, hash)
+		}
+	}
+}
+
+// GetReport returns the Total and Services of the last complete interval. The caller must not modify Services.
+func (m *Meter) GetReport() quota.Report {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.advanceCountInterval()
+	elapsed := time.Since(m.measuredAt)
+	if elapsed < rateInterval*9/10 { // Heartbeats are a second apart, with jitter.
+		return *m.report
+	}
+	total := m.forgotten
+	for _, known := range m.services {
+		total.Add(&known.usage, 1)
+	}
+	report, limits := &quota.Report{Services: map[string]*quota.Usage{}}, m.view.GetState().ServiceLimits
+	report.Total.Add(&total, 1/elapsed.Seconds())
+	for _, known := range m.services {
+		if hasLargeShare(&known.usage, &total) || limits[known.name] != nil {
+			rates := cmp.Or(report.Services[known.name], new(quota.Usage))
+			rates.Add(&known.usage, 1/elapsed.Seconds())
+			report.Services[known.name] = rates
+		}
+		known.usage = quota.Usage{}
+	}
+	m.report, m.forgotten, m.measuredAt = report, quota.Usage{}, time.Now()
+	return *report
+}
+
+func hasLargeShare(usage, total *quota.Usage) bool {
+	for measure, amount := range usage {
+		if amount*reportedShareDivisor > total[measure] {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,176 @@
+package usage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+type fakeView struct {
+	metadata.View
+	state metadata.State
+}
+
+func (v *fakeView) GetState() *metadata.State { return &v.state }
+func (v *fakeView) GetTime() model.Time       { return model.Time(time.Now().UnixMilli()) }
+
+type testSpan struct {
+	service, name     string
+	trace, linkTarget uint64
+}
+
+func newTraceID(number uint64) (id pcommon.TraceID) {
+	binary.BigEndian.PutUint64(id[8:], number)
+	return id
+}
+
+func encodeSpans(t testing.TB, spans ...testSpan) []byte {
+	traces := ptrace.NewTraces()
+	for index, description := range spans {
+		resource := traces.ResourceSpans().AppendEmpty()
+		resource.Resource().Attributes().PutStr("service.name", description.service)
+		span := resource.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+		span.SetTraceID(newTraceID(description.trace))
+		span.SetSpanID(pcommon.SpanID{1, byte(index)})
+		span.SetName(description.name)
+		if description.linkTarget != 0 {
+			span.Links().AppendEmpty().SetTraceID(newTraceID(description.linkTarget))
+		}
+	}
+	request, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+	require.NoError(t, err)
+	return request
+}
+
+func newTestMeter() (*Meter, *metadata.State) {
+	view := &fakeView{state: metadata.State{
+		Settings: model.Settings{Window: time.Second, Bucket: time.Minute}, Identity: model.IdentityHistory{{}},
+	}}
+	return NewMeter(view, nil), &view.state
+}
+
+func recordSpans(t *testing.T, meter *Meter, spans ...testSpan) ([]Rejection, bool) {
+	var batch summary.Batch
+	request := encodeSpans(t, spans...)
+	_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: &model.IdentityRules{}}, &batch)
+	require.NoError(t, err)
+	return meter.RecordRequest(request, &batch)
+}
+
+func takeRates(meter *Meter) map[string]*quota.Usage {
+	time.Sleep(time.Second)
+	return meter.GetReport().Services
+}
+
+func TestEachCauseIsAttributedToItsServiceInSharedRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, _ := newTestMeter()
+		for number := range uint64(100) {
+			trace := 10 + 10*number
+			recordSpans(t, meter,
+				testSpan{service: "healthy", name: "pay", trace: trace, linkTarget: trace + 9},
+				testSpan{service: "names", name: fmt.Sprint(number), trace: trace},
+				testSpan{service: "hub", name: "pay", trace: trace + 1, linkTarget: 2},
+				testSpan{service: "constant", name: "pay", trace: 1},
+				testSpan{service: "large", name: strings.Repeat("x", 100_000), trace: trace + 2},
+				testSpan{service: "healthy", name: "pay", trace: trace + 3})
+		}
+		rates := takeRates(meter)
+		getCauses := func(service string) [4]int {
+			usage := rates[service]
+			return [4]int{
+				int(usage[quota.NovelTraces]), int(usage[quota.HubLinks]), int(usage[quota.RepeatedSpans]),
+				int(usage[quota.Bytes] / 100_000),
+			}
+		}
+		require.Equal(t, [4]int{1, 0, 0, 0}, getCauses("healthy"))
+		require.Equal(t, [4]int{100, 0, 0, 0}, getCauses("names"))
+		require.Equal(t, [4]int{1, 99, 0, 0}, getCauses("hub"))
+		require.Equal(t, [4]int{1, 0, 99, 0}, getCauses("constant"))
+		require.Equal(t, [4]int{1, 0, 0, 100}, getCauses("large"))
+		require.Equal(t, 200, int(rates["healthy"][quota.Spans]))
+	})
+}
+
+func TestRetriedUniqueNameStaysNovelWhileItIsRejected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, state := newTestMeter()
+		state.ServiceLimits = map[string]*quota.Limit{"flood": {Mode: quota.Automatic}}
+		for range 3 {
+			rejections, hasOthers := recordSpans(t, meter, testSpan{service: "flood", name: "1", trace: 1})
+			require.Equal(t, []Rejection{{"flood", state.ServiceLimits["flood"]}}, rejections)
+			require.False(t, hasOthers)
+		}
+		require.Equal(t, 3, int(takeRates(meter)["flood"][quota.NovelSpans]))
+	})
+}
+
+func TestUniqueKeysDoNotEvictRecurringOnes(t *testing.T) {
+	table, random := new(noveltyTable), rand.New(rand.NewPCG(1, 2))
+	keys := make([]uint64, 100_000)
+	for index := range keys {
+		keys[index] = random.Uint64()
+		require.Equal(t, novel, table.addKey(keys[index], 1))
+		require.Equal(t, recurring, table.addKey(keys[index], 2))
+	}
+	for range 5_000_000 {
+		table.addKey(random.Uint64(), 1)
+	}
+	for _, key := range keys {
+		require.Equal(t, recurring, table.addKey(key, 3))
+	}
+}
+
+func TestStoredTraceIsChargedToTheServiceThatMadeItNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, state := newTestMeter()
+		storeTrace := func(flow, trace uint64, start time.Duration, leafName string) {
+			meter.RecordStoredTrace(model.Fingerprint{byte(flow), 7: byte(flow)}, model.Time(0).Add(start), encodeSpans(t,
+				testSpan{service: "gateway", name: "a", trace: trace}, testSpan{service: "gateway", name: "b", trace: trace},
+				testSpan{service: "leaf", name: leafName, trace: trace}))
+		}
+		storeTrace(1, 1, 0, "known")
+		takeRates(meter)
+		storeTrace(1, 2, time.Minute, "known")
+		require.Empty(t, takeRates(meter), "a recurring flow is free")
+		storeTrace(2, 3, time.Minute, "unique")
+		rates := takeRates(meter)
+		require.Len(t, rates, 1)
+		require.Positive(t, rates["leaf"][quota.StoredBytes])
+
+		state.Refusals = metadata.RefusalHistory{{From: 60_000, To: 60_001}}
+		storeTrace(3, 4, time.Minute, "known")
+		require.Empty(t, takeRates(meter), "a torn shape is free")
+		storeTrace(4, 5, 2*time.Minute, "known")
+		require.Positive(t, takeRates(meter)["gateway"][quota.StoredBytes])
+	})
+}
+
+func TestUniqueServiceNamesTakeBoundedMemory(t *testing.T) {
+	meter, _ := newTestMeter()
+	for request := range 200 {
+		spans := []testSpan{{service: "healthy", trace: 1}}
+		for index := range 200 {
+			spans = append(spans, testSpan{service: fmt.Sprint(request, "-", index), trace: 1})
+		}
+		recordSpans(t, meter, spans...)
+	}
+	require.LessOrEqual(t, len(meter.services), maxServiceCount+200)
+	response, err := meter.handleCounts(t.Context(), nil)
+	require.NoError(t, err)
+	require.Equal(t, Counts{Name: "healthy", SpansAccepted: 200}, response.Services[0])
+}

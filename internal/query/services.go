@@ -1,0 +1,94 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/ingest/usage"
+	"flowdedup/internal/query/api"
+)
+
+// getServices lists the services that have a limit first, even those without recent traffic.
+func (r *reader) getServices(ctx context.Context) (any, error) {
+	counts, from := r.Usage.ListServices(ctx)
+	limits := r.state.ServiceLimits
+	list := &api.ServiceList{From: from.UTC(), To: r.getTime().UTC(), Services: []api.Service{}}
+	for _, name := range slices.Sorted(maps.Keys(limits)) {
+		service := usage.Counts{Name: name}
+		if index := slices.IndexFunc(counts, func(other usage.Counts) bool { return other.Name == name }); index >= 0 {
+			service = counts[index]
+		}
+		list.Services = append(list.Services, describeService(service, limits[name]))
+	}
+	for _, service := range counts {
+		if limits[service.Name] == nil {
+			list.Services = append(list.Services, describeService(service, nil))
+		}
+	}
+	return list, nil
+}
+
+func describeService(counts usage.Counts, limit *quota.Limit) api.Service {
+	service := api.Service{
+		Name: counts.Name, SpansAccepted: counts.SpansAccepted, SpansRefused: counts.SpansRefused,
+		RecordsStored: counts.RecordsStored, Limited: limit.GetReason(), Mode: string(quota.Automatic),
+	}
+	if limit.IsActive() {
+		service.Remedy, service.LimitedSince = limit.GetRemedy(), limit.Since.UTC()
+	}
+	if limit != nil {
+		if service.Mode = string(limit.Mode); limit.Mode == quota.Fixed {
+			service.SpansPerSecond = &limit.SpansPerSecond
+		}
+	}
+	return service
+}
+
+func (h *Handler) changeServiceLimit(request *http.Request, output *responseStream) error {
+	var body api.ServiceLimit
+	if err := decodeRequest(request, &body); err != nil {
+		return err
+	}
+	change := metadata.ServiceLimitChange{Service: body.Service, Mode: quota.Mode(body.Mode)}
+	switch isFixed := change.Mode == quota.Fixed; {
+	case body.Service == "":
+		return newError(http.StatusBadRequest, "the request names no service")
+	case !isFixed && change.Mode != quota.Automatic && change.Mode != quota.Unlimited:
+		return newError(http.StatusBadRequest, "mode is %.40q, expected automatic, fixed or unlimited", body.Mode)
+	case isFixed != (body.SpansPerSecond != nil):
+		return newError(http.StatusBadRequest, "spans_per_second is required with mode fixed, and only with it")
+	case isFixed && *body.SpansPerSecond < 0:
+		return newError(http.StatusBadRequest, "spans_per_second is %v, but must not be negative", *body.SpansPerSecond)
+	case isFixed:
+		change.SpansPerSecond = *body.SpansPerSecond
+	}
+	if h.clients.Load() == nil {
+		return errNotJoined
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), adminTimeout)
+	defer cancel()
+	if err := h.config.Metadata.SetServiceLimit(ctx, change); err != nil {
+		return fmt.Errorf("change the limit of service %q: %w", body.Service, err)
+	}
+	return output.appendJSON(body)
+}
+
+// diagnoseServices adds a notice for each limited service. Health is unaffected, because a node may be restarted.
+func diagnoseServices(status *api.Status, state *metadata.State) {
+	status.LimitedServices = state.ListLimitedServices()
+	for _, name := range status.LimitedServices {
+		limit := state.ServiceLimits[name]
+		status.Notices = append(status.Notices, api.Problem{
+			Description: fmt.Sprintf("Service %q is limited, and its spans are rejected: %s.", name, limit.GetReason()),
+			Remedy:      limit.GetRemedy(),
+		})
+	}
+	if len(status.LimitedServices) > 0 {
+		status.Summary += fmt.Sprintf(" Spans of the limited services %q are not acknowledged.", status.LimitedServices)
+	}
+}

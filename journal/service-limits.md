@@ -1,0 +1,41 @@
+# Service limits
+
+## Problem
+One service could make the whole cluster refuse. With 1 GiB of memory and 2 GiB of disk a node, unique span names at 50,000
+spans/s filled the store in 3 minutes, for the rest of the retention. 1 MB attributes at 20 spans/s filled the logs for 4.5
+minutes. One constant trace ID filled assembly memory.
+
+## Where to measure
+| Option | Judgement |
+|---|---|
+| What is stored for each service | It is the truth, but a window late: 40 s of the flood above are a quarter of that store. A limited service stores nothing, so finding out whether it is repaired costs another 40 s each time. |
+| What is offered, in the scan | It leads by a window, and works while the spans are rejected. It cannot see new flows whose labels are all known. |
+
+Both are used. The scan's labels go through a 4 MiB table in which labels that occur once cannot evict those that recur. A
+sample of the stored traces goes through another, so that a new flow is charged to the service with the new label and not
+to its root.
+
+The starting design refuses a connection that carries only a limited service from its headers. That was not built: it
+hides the evidence that ends the limit, and a Collector's next request can hold another service.
+
+## When to end
+Rates are a poor signal, because rejected clients back off, and retries multiply them. A limit therefore records the
+amount of its cause for each span, such as the share of novel labels, and lasts while that stays above half. A retry of
+the only span with a label counts as novel only while the service is limited. Otherwise a tool that repeats one request
+looked like a flood, which a unit test showed.
+
+A limit rejects everything. Admitting a fair share would tear the service's traces into yet more shapes.
+
+## What failed
+The simulation limited two healthy services when another program filled one node's disk: a new leader has no baseline, so
+every service had "doubled". That loses spans, because clients do not retry a partial success. Now the second fullest
+node decides, and a baseline is the mean since the leader started, unless the spans themselves are abnormal.
+
+## Partial records
+The starting design records refusals in each stream's epochs, and a flag in each record. Here nodes send the times of
+their refusals in heartbeats, and a read compares a record's opening with that list in the metadata. It needs no change to
+the log or the store, and a crash marks nothing by itself. The price is that a crash can lose its last second of refusals.
+
+Rejecting one service marks every record of that time, because a rejected leaf span leaves no trace in its caller. A
+permanent fixed limit therefore keeps all new flows under "possibly partial". Marking only the flows whose services are known
+to call the limited one would avoid that, and was not built.
