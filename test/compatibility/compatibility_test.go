@@ -67,7 +67,10 @@ func listTraceIDs(numbers ...int) (ids []model.TraceID) {
 func writeFixture(t *testing.T, path string) {
 	c := startCluster(t, nil)
 	time.Sleep(time.Until(time.Now().Truncate(bucket).Add(bucket + time.Second)))
-	c.sendSpans(listSpans(storedCheckout, droppedCheckout, storedRefund, linkedRepeat)...)
+	// Within one report interval, the trace of whichever node reports first would be the representative.
+	c.sendSpans(listSpans(storedCheckout)...)
+	time.Sleep(time.Second)
+	c.sendSpans(listSpans(droppedCheckout, storedRefund, linkedRepeat)...)
 	time.Sleep(window + time.Second)
 	c.waitUntilSealed(c.sendSpans(harness.Span{Trace: harness.NewTraceID(storedCheckout), ID: 3, Service: "mailer"}))
 
