@@ -42,12 +42,14 @@ func TestHistoryChangesAndDifferenceAfterADeployment(t *testing.T) {
 	require.Equal(t, changes.Vanished[0].Fingerprint, difference.Nearest.Fingerprint)
 	var rows []string
 	for _, span := range difference.Spans {
-		rows = append(rows, fmt.Sprint(span))
+		require.InDelta(t, 0.001, *span.DurationSeconds, 0)
+		require.Equal(t, span.Change == api.SpanAdded, span.PreviousDurationSeconds == nil)
+		rows = append(rows, fmt.Sprint([]any{span.Change, span.Depth, span.Service, span.Name, span.Tags, span.PreviousTags}))
 	}
 	require.Equal(t, []string{
-		"{unchanged 0 shop pay [] []}",
-		"{changed 1 bank Charge [http.status_code=503 otel.status_code=ERROR] [http.status_code=200]}",
-		"{added 2 bank Retry [] []}",
+		"[unchanged 0 shop pay [] []]",
+		"[changed 1 bank Charge [http.status_code=503 otel.status_code=ERROR] [http.status_code=200]]",
+		"[added 2 bank Retry [] []]",
 	}, rows)
 
 	list := runJSONInspection[api.Record](t, cluster, "flows", "--operation", "list")
@@ -123,9 +125,12 @@ func TestGrafanaJaegerRoutes(t *testing.T) {
 	}
 
 	// Grafana sends start and end in milliseconds here.
-	id := runJSONInspection[api.Record](t, cluster, "flows", "--operation", "pay").TraceID.String()
+	record := runJSONInspection[api.Record](t, cluster, "flows", "--operation", "pay")
+	id := record.TraceID.String()
 	trace := getAPI[jaeger.Response[jaeger.Trace]](t, node, "/api/traces/"+id+"?start=1&end=2").Data[0]
 	require.Equal(t, "bank", trace.Processes[trace.Spans[1].ProcessID].ServiceName)
+	require.Contains(t, trace.Processes[trace.Spans[0].ProcessID].Tags,
+		jaeger.Tag{Key: "flowdedup.fingerprint", Type: "string", Value: record.Fingerprint.String()})
 	require.EqualValues(t, 1000, trace.Spans[1].Duration)
 	require.Equal(t, []jaeger.Reference{{Type: "CHILD_OF", TraceID: id, SpanID: trace.Spans[0].SpanID}},
 		trace.Spans[1].References)

@@ -2,8 +2,13 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"net/url"
+	"strings"
 
+	"github.com/alecthomas/kong"
+
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/display"
 )
 
@@ -13,7 +18,7 @@ type cardinalityCommand struct {
 	Limit uint `default:"10" help:"Number of rows in each table."`
 }
 
-func (c *cardinalityCommand) Run(ctx context.Context) error {
+func (c *cardinalityCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	client := c.newClient()
 	bucket, err := c.findBucket(ctx, client)
 	if err != nil {
@@ -25,5 +30,19 @@ func (c *cardinalityCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return printResult(&c.apiFlags, report, (*display.Printer).PrintCardinalityReport)
+	return printResult(&c.apiFlags, report, func(printer *display.Printer, report *api.CardinalityReport) {
+		printer.PrintCardinalityReport(report, formatConnectionFlags(parsed))
+	})
+}
+
+// formatConnectionFlags returns the address and the credentials of the parsed command as arguments for a shell.
+func formatConnectionFlags(parsed *kong.Context) string {
+	var arguments []string
+	for _, flag := range parsed.Flags() {
+		isCredential := flag.Group != nil && flag.Group.Key == "Credentials"
+		if flag.Name == "api" || isCredential && !flag.Target.IsZero() {
+			arguments = append(arguments, "--"+flag.Name+"="+display.QuoteForShell(fmt.Sprint(flag.Target)))
+		}
+	}
+	return strings.Join(arguments, " ")
 }

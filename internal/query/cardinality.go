@@ -42,10 +42,25 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 	for _, cause := range analysis.ListCauses() {
 		addCause(report, cause)
 	}
+	report.Repetition = convertRepetition(analysis.MeasureRepetition(), limit)
 	report.Services = ensureNotNil(takePrefix(report.Services, limit))
 	report.Names = ensureNotNil(takePrefix(report.Names, limit))
 	report.TagKeys = ensureNotNil(takePrefix(report.TagKeys, limit))
 	return report, nil
+}
+
+func convertRepetition(repetition shape.Repetition, limit int) api.Repetition {
+	converted := api.Repetition{SuggestedMaxSiblingCount: repetition.SuggestedLimit, Operations: []api.RepeatedOperation{}}
+	for index, excessCount := range repetition.ExcessFlowCounts {
+		converted.Limits = append(converted.Limits,
+			api.SiblingLimit{MaxSiblingCount: index + 1, ExcessFlowCount: excessCount})
+	}
+	for _, operation := range takePrefix(repetition.Operations, limit) {
+		converted.Operations = append(converted.Operations, api.RepeatedOperation{
+			Service: operation.Service, Name: operation.Name, FlowCount: operation.FlowCount, MaxCount: operation.MaxCount,
+		})
+	}
+	return converted
 }
 
 func addCause(report *api.CardinalityReport, cause *shape.Cause) {

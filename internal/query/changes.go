@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -9,9 +8,6 @@ import (
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/store/registry"
 )
-
-// minRankedFlowCount is the number of new or vanished flows whose records are read in order to rank them.
-const minRankedFlowCount = 2000
 
 func (r *reader) getChanges(ctx context.Context) (any, error) {
 	summary, err := r.readSummary(ctx, model.TimeRange{})
@@ -25,31 +21,24 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	current := r.parameters.getBucketRange("", model.TimeRange{From: defaultStart, To: end}, settings)
 	baseline := r.parameters.getBucketRange("baseline_",
 		model.TimeRange{From: min(retained.From, current.From), To: current.From}, settings)
-	limit := r.parameters.getLimit(100, 50_000)
+	selection, isBrief := parseChangeSelection(r.parameters), r.parameters.getFlag("brief")
 	if r.parameters.err != nil {
 		return nil, r.parameters.err
 	}
 	// A flow that is absent from unsealed buckets may only be undecided, or due later in the bucket.
 	hasSealedBucket := max(current.From, retained.From) < min(current.To, sealedEnd)
-	added := topList[presence]{limit: max(limit, minRankedFlowCount), compare: comparePresences}
-	vanished, partial := added, added
-	source := func(ctx context.Context, shard model.Shard, emit func([]flowChange) error) error {
-		return r.Registry.VisitFlows(ctx, shard, func(flows []registry.Flow) error {
-			page, err := r.listFlowChanges(ctx, flows, current, baseline)
-			if err != nil {
-				return err
-			}
-			return emit(page)
-		})
-	}
+	// The flows of earlier identity settings have vanished with those settings, not in the range.
+	comparableFrom := r.state.Identity.GetRules(baseline.To - 1).From
+	added, vanished, partial := r.newChangeList(selection), r.newChangeList(selection), r.newChangeList(selection)
+	source := r.newChangeSource(current, baseline)
 	err = scanShards(ctx, r, scanConcurrency, source, func(change flowChange) error {
 		switch {
 		case change.kind == newFlow:
-			return added.addItem(ctx, &r.requestMemory, change.presence)
+			return added.addFlow(ctx, change.presence)
 		case change.kind == partialFlow:
-			return partial.addItem(ctx, &r.requestMemory, change.presence)
-		case hasSealedBucket:
-			return vanished.addItem(ctx, &r.requestMemory, change.presence)
+			return partial.addFlow(ctx, change.presence)
+		case hasSealedBucket && change.newest.Bucket >= comparableFrom:
+			return vanished.addFlow(ctx, change.presence)
 		}
 		return nil
 	})
@@ -59,15 +48,24 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	changes := &api.Changes{
 		From: current.From.UTC(), To: current.To.UTC(), BaselineFrom: baseline.From.UTC(), BaselineTo: baseline.To.UTC(),
 		IsFinal: max(current.To, baseline.To) <= sealedEnd, HasSealedBucket: hasSealedBucket,
-		NewCount: added.count, VanishedCount: vanished.count, PossiblyPartialCount: partial.count,
+		HasIdentityChanged: slices.ContainsFunc(r.state.Identity, func(rules *model.IdentityRules) bool {
+			return rules.From >= max(baseline.To, 1) && rules.From < current.To
+		}),
+		Shifted: []api.ShiftedFlow{}, Causes: []api.Cause{},
 	}
-	if changes.New, err = r.rankChangedFlows(ctx, added.listItems(), limit, true); err != nil {
+	if changes.New, changes.NewCount, err = added.readPage(ctx, true); err != nil {
 		return nil, err
 	}
-	if changes.PossiblyPartial, err = r.rankChangedFlows(ctx, partial.listItems(), limit, true); err != nil {
+	if changes.PossiblyPartial, changes.PossiblyPartialCount, err = partial.readPage(ctx, true); err != nil {
 		return nil, err
 	}
-	changes.Vanished, err = r.rankChangedFlows(ctx, vanished.listItems(), limit, false)
+	if changes.Vanished, changes.VanishedCount, err = vanished.readPage(ctx, false); err != nil || isBrief {
+		return changes, err
+	}
+	if changes.Causes, err = r.findCauses(ctx, added, baseline); err != nil {
+		return nil, err
+	}
+	changes.Shifted, changes.ShiftedCount, err = r.findShifts(ctx, selection, current, baseline)
 	return changes, err
 }
 
@@ -84,6 +82,18 @@ const (
 type flowChange struct {
 	presence
 	kind changeKind
+}
+
+func (r *reader) newChangeSource(current, baseline model.TimeRange) pageSource[flowChange] {
+	return func(ctx context.Context, shard model.Shard, emit func([]flowChange) error) error {
+		return r.Registry.VisitFlows(ctx, shard, func(flows []registry.Flow) error {
+			page, err := r.listFlowChanges(ctx, flows, current, baseline)
+			if err != nil {
+				return err
+			}
+			return emit(page)
+		})
+	}
 }
 
 // listFlowChanges is safe for concurrent use. Only an unmarked record shows that the baseline has a flow.
@@ -112,35 +122,4 @@ func (r *reader) listFlowChanges(
 		changes = append(changes, change)
 	}
 	return changes, err
-}
-
-// comparePresences orders flows by descending number of buckets, and then the newest first.
-func comparePresences(left, right presence) int {
-	if left.bucketCount != right.bucketCount {
-		return right.bucketCount - left.bucketCount
-	}
-	return right.newest.Compare(left.newest)
-}
-
-// rankChangedFlows returns up to limit flows by descending number of buckets and of traces. If
-// areFailuresFirst is set, the flows with errors among the first minRankedFlowCount precede the others.
-func (r *reader) rankChangedFlows(
-	ctx context.Context, candidates []presence, limit int, areFailuresFirst bool,
-) ([]api.ChangedFlow, error) {
-	var keys []registry.RecordKey
-	for _, candidate := range candidates {
-		keys = append(keys, candidate.newest)
-	}
-	flows, err := r.describeKeys(ctx, keys)
-	changed := make([]api.ChangedFlow, len(flows))
-	for index, flow := range flows {
-		changed[index] = api.ChangedFlow{Flow: flow, BucketCount: candidates[index].bucketCount}
-	}
-	slices.SortStableFunc(changed, func(left, right api.ChangedFlow) int {
-		if order := cmp.Compare(min(right.ErrorCount, 1), min(left.ErrorCount, 1)); order != 0 && areFailuresFirst {
-			return order
-		}
-		return cmp.Or(right.BucketCount-left.BucketCount, cmp.Compare(right.OccurrenceCount, left.OccurrenceCount))
-	})
-	return takePrefix(changed, limit), err
 }

@@ -16,6 +16,9 @@ import (
 // nearestFlowRange is the time before a flow's first bucket in which its nearest flow is sought.
 const nearestFlowRange = 24 * time.Hour
 
+// maxTimedSpanCount is the size of a representative above which a difference omits its durations.
+const maxTimedSpanCount = 20_000
+
 func (r *reader) getDifference(ctx context.Context) (any, error) {
 	target, err := r.readNewestRecord(ctx, "fingerprint")
 	if err != nil {
@@ -48,10 +51,45 @@ func (r *reader) getDifference(ctx context.Context) (any, error) {
 		}
 	}
 	difference.IsTruncated = current.IsTruncated() || previous.IsTruncated()
-	for _, row := range shape.ComputeDifference(current, previous) {
-		difference.Spans = append(difference.Spans, convertDifferenceRow(row))
+	hasDurations, err := r.loadSpanDurations(ctx, target.record, current)
+	if err != nil {
+		return nil, err
 	}
-	return difference, nil
+	hasPreviousDurations, err := r.loadSpanDurations(ctx, nearest.record, previous)
+	for _, row := range shape.ComputeDifference(current, previous) {
+		span := convertDifferenceRow(row)
+		if hasDurations && row.Current != nil {
+			span.DurationSeconds = new(convertToSeconds(row.Duration))
+		}
+		if hasPreviousDurations && row.Previous != nil {
+			span.PreviousDurationSeconds = new(convertToSeconds(row.PreviousDuration))
+		}
+		difference.Spans = append(difference.Spans, span)
+	}
+	return difference, err
+}
+
+// loadSpanDurations sets the durations in stored, the shape of record, from its representative, and reports whether
+// it could. record may be nil.
+func (r *reader) loadSpanDurations(ctx context.Context, record *registry.Record, stored *shape.Shape) (bool, error) {
+	if record == nil || record.SpanCount > maxTimedSpanCount {
+		return false, nil
+	}
+	size := record.SpanCount * recordMemory / 4
+	defer r.freeMemory(size)
+	if err := r.retainMemory(ctx, size); err != nil {
+		return false, err
+	}
+	trace, err := r.readRepresentative(ctx, record)
+	if err != nil {
+		return false, err
+	}
+	var builder shape.Builder
+	err = trace.VisitParts(maxPartSize, func(part []byte) error {
+		r.recordProgress()
+		return builder.AddSpans(part, r.state.Identity.GetRules(record.Representative.Start))
+	})
+	return err == nil && builder.CopyDurations(stored), err
 }
 
 // readNewestRecord returns the flow that the parameter name identifies, with its newest record.

@@ -214,7 +214,8 @@ func (s *traceSearch) writeMatch(ctx context.Context, record *registry.Record) e
 	if err := s.output.beginElement(); err != nil {
 		return err
 	}
-	if err := s.writeJaegerTrace(ctx, s.output, record.Representative.ID, trace); err != nil {
+	member := registry.Member{Record: record.Key, Trace: record.Representative}
+	if err := s.writeJaegerTrace(ctx, s.output, member, trace); err != nil {
 		return err
 	}
 	if s.matchCount++; s.matchCount == s.limit {

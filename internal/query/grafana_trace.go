@@ -10,7 +10,9 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/jaeger"
+	"flowdedup/internal/store/registry"
 )
 
 func (r *reader) streamJaegerTrace(ctx context.Context, output *responseStream) error {
@@ -27,12 +29,12 @@ func (r *reader) streamJaegerTrace(ctx context.Context, output *responseStream) 
 	if r.parameters.err != nil {
 		return r.parameters.err
 	}
-	_, trace, err := r.readTrace(ctx, id, searched, model.TimeRange{To: maxTime})
+	member, trace, err := r.readTrace(ctx, id, searched, model.TimeRange{To: maxTime})
 	if err != nil {
 		return err
 	}
 	output.appendText(`{"data":[`)
-	err = r.writeJaegerTrace(ctx, output, id, trace)
+	err = r.writeJaegerTrace(ctx, output, member, trace)
 	output.appendText(`],"total":1}`)
 	return err
 }
@@ -40,7 +42,7 @@ func (r *reader) streamJaegerTrace(ctx context.Context, output *responseStream) 
 // writeJaegerTrace writes a jaeger.Trace. Its processes follow all its spans and can be as large, so a trace of
 // several parts is read again for them.
 func (r *reader) writeJaegerTrace(
-	ctx context.Context, output *responseStream, id model.TraceID, trace otlp.StoredTrace,
+	ctx context.Context, output *responseStream, member registry.Member, trace otlp.StoredTrace,
 ) error {
 	rewriterSize := 0
 	defer func() { r.freeMemory(rewriterSize) }()
@@ -52,7 +54,7 @@ func (r *reader) writeJaegerTrace(
 	if err != nil {
 		return err
 	}
-	output.appendText(`{"traceID":"` + id.String() + `","spans":[`)
+	output.appendText(`{"traceID":"` + member.Trace.ID.String() + `","spans":[`)
 	var lastPart *jaeger.Trace
 	partCount, spanCount := 0, 0
 	err = visitJaegerParts(trace, func(part *jaeger.Trace) (err error) {
@@ -70,18 +72,24 @@ func (r *reader) writeJaegerTrace(
 	output.appendText(`],"processes":{`)
 	defer output.appendText("}}")
 	if partCount == 1 {
-		return writeJaegerProcesses(output, lastPart)
+		return writeJaegerProcesses(output, lastPart, member.Record)
 	}
-	return visitJaegerParts(trace, func(part *jaeger.Trace) error { return writeJaegerProcesses(output, part) })
+	return visitJaegerParts(trace, func(part *jaeger.Trace) error {
+		return writeJaegerProcesses(output, part, member.Record)
+	})
 }
 
-func writeJaegerProcesses(output *responseStream, part *jaeger.Trace) error {
+// writeJaegerProcesses adds the tags by which a user finds record, which stores the trace.
+func writeJaegerProcesses(output *responseStream, part *jaeger.Trace, record registry.RecordKey) error {
 	for _, id := range slices.Sorted(maps.Keys(part.Processes)) {
 		if err := output.beginElement(); err != nil {
 			return err
 		}
 		output.appendText(`"` + id + `":`)
-		if err := output.appendJSON(part.Processes[id]); err != nil {
+		process := part.Processes[id]
+		process.SetTag(api.FingerprintKey, record.Fingerprint.String())
+		process.SetTag(api.BucketKey, record.Bucket.String())
+		if err := output.appendJSON(process); err != nil {
 			return err
 		}
 	}

@@ -33,6 +33,12 @@ type Changes struct {
 	// New lists flows of the range that the baseline lacks, and Vanished the reverse, up to the limit.
 	New      []ChangedFlow `json:"new"`
 	Vanished []ChangedFlow `json:"vanished"`
+	// HasIdentityChanged is true if a setting of flow identity changes after the baseline and before the range's end.
+	HasIdentityChanged bool `json:"identity_changed"`
+	// Causes groups the first 2,000 new flows, in descending order of FlowCount. It is the same for every page.
+	Causes       []Cause       `json:"causes"`
+	ShiftedCount int           `json:"shifted_count"`
+	Shifted      []ShiftedFlow `json:"shifted"`
 	// PossiblyPartial lists the flows that would be new, but have only records with Flow.MayBePartial.
 	PossiblyPartialCount int           `json:"possibly_partial_count"`
 	PossiblyPartial      []ChangedFlow `json:"possibly_partial"`
@@ -76,6 +82,9 @@ type SpanDifference struct {
 	// Tags has elements "key=value". PreviousTags has those of the nearest flow, for SpanChanged.
 	Tags         []string `json:"tags"`
 	PreviousTags []string `json:"previous_tags"`
+	// These durations are of the two flows' representatives. Each is nil if its flow lacks the span or is very large.
+	DurationSeconds         *float64 `json:"duration_seconds"`
+	PreviousDurationSeconds *float64 `json:"previous_duration_seconds"`
 }
 
 // TraceStatus is what has become of one window of a trace ID.

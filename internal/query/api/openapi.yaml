@@ -130,7 +130,7 @@ paths:
   /api/v1/changes:
     get:
       operationId: getChanges
-      summary: List the complete flows that only one of two ranges has.
+      summary: List the flows that only one of two ranges has, or whose durations differ between them.
       description: By default the range starts at the newest sealed bucket, and the baseline is all that precedes it.
       parameters:
         - $ref: "#/components/parameters/from"
@@ -138,9 +138,12 @@ paths:
         - {name: baseline_from, in: query, schema: {$ref: "#/components/schemas/Time"}}
         - {name: baseline_to, in: query, schema: {$ref: "#/components/schemas/Time"}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 100}}
+        - {name: offset, in: query, description: Applies to each list., schema: {type: integer, minimum: 0}}
+        - {name: service, in: query, description: Only flows with a span of this service., schema: {type: string}}
+        - {name: brief, in: query, description: Leaves shifted and causes empty., schema: {type: boolean}}
       responses:
         "200":
-          description: The new and the vanished flows.
+          description: The new, the vanished and the shifted flows.
           content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/traces/{trace_id}:
@@ -381,7 +384,7 @@ components:
         sample_trace_ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
     CardinalityReport:
       type: object
-      required: [bucket, flow_count, sampled, services, names, tag_keys]
+      required: [bucket, flow_count, sampled, services, names, tag_keys, repetition]
       properties:
         bucket: {$ref: "#/components/schemas/Time"}
         flow_count: {type: integer}
@@ -389,6 +392,28 @@ components:
         services: {type: array, items: {$ref: "#/components/schemas/ServiceCardinality"}}
         names: {type: array, items: {$ref: "#/components/schemas/NameCardinality"}}
         tag_keys: {type: array, items: {$ref: "#/components/schemas/TagCardinality"}}
+        repetition: {$ref: "#/components/schemas/Repetition"}
+    Repetition:
+      type: object
+      required: [suggested_max_sibling_count, limits, operations]
+      properties:
+        suggested_max_sibling_count: {type: integer, description: 0 if repetition creates too few flows to matter.}
+        limits: {type: array, items: {$ref: "#/components/schemas/SiblingLimit"}}
+        operations: {type: array, items: {$ref: "#/components/schemas/RepeatedOperation"}}
+    SiblingLimit:
+      type: object
+      required: [max_sibling_count, excess_flow_count]
+      properties:
+        max_sibling_count: {type: integer}
+        excess_flow_count: {type: integer}
+    RepeatedOperation:
+      type: object
+      required: [service, name, flow_count, max_count]
+      properties:
+        service: {type: string}
+        name: {type: string}
+        flow_count: {type: integer}
+        max_count: {type: integer}
     Cardinality:
       type: object
       required: [value_count, flow_count, excess_flow_count, examples]
@@ -428,7 +453,8 @@ components:
         buckets: {type: array, items: {$ref: "#/components/schemas/Flow"}}
     Changes:
       type: object
-      required: [from, to, baseline_from, baseline_to, final, has_sealed_bucket, new_count, vanished_count, new,
+      required: [identity_changed, causes, shifted_count, shifted,
+        from, to, baseline_from, baseline_to, final, has_sealed_bucket, new_count, vanished_count, new,
         vanished]
       properties:
         from: {$ref: "#/components/schemas/Time"}
@@ -446,12 +472,36 @@ components:
           description: The flows that would be new, but have only records with may_be_partial.
           items: {$ref: "#/components/schemas/ChangedFlow"}
         vanished: {type: array, items: {$ref: "#/components/schemas/ChangedFlow"}}
+        identity_changed: {type: boolean}
+        causes: {type: array, items: {$ref: "#/components/schemas/Cause"}}
+        shifted_count: {type: integer}
+        shifted: {type: array, items: {$ref: "#/components/schemas/ShiftedFlow"}}
     ChangedFlow:
       type: object
       allOf: [{$ref: "#/components/schemas/Flow"}]
       required: [bucket_count]
       properties:
         bucket_count: {type: integer}
+    ShiftedFlow:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Flow"}]
+      required: [percentile, ratio, duration, baseline_duration]
+      properties:
+        percentile: {type: integer, enum: [50, 90]}
+        ratio: {type: number, description: The percentile's estimate in the range over that in the baseline.}
+        duration: {$ref: "#/components/schemas/Histogram"}
+        baseline_duration: {$ref: "#/components/schemas/Histogram"}
+    Cause:
+      type: object
+      required: [kind, service, name, description, flow_count, trace_count, fingerprints]
+      properties:
+        kind: {type: string, enum: [error, span, call, duration, repetition, combination]}
+        service: {type: string}
+        name: {type: string}
+        description: {type: string}
+        flow_count: {type: integer}
+        trace_count: {type: integer, format: int64}
+        fingerprints: {type: array, items: {$ref: "#/components/schemas/ID"}}
     Difference:
       type: object
       required: [flow, nearest, spans, truncated]
@@ -462,7 +512,7 @@ components:
         truncated: {type: boolean}
     SpanDifference:
       type: object
-      required: [change, depth, service, name, tags, previous_tags]
+      required: [change, depth, service, name, tags, previous_tags, duration_seconds, previous_duration_seconds]
       properties:
         change: {type: string, enum: [unchanged, added, removed, changed]}
         depth: {type: integer}
@@ -470,6 +520,8 @@ components:
         name: {type: string}
         tags: {type: array, items: {type: string}}
         previous_tags: {type: array, items: {type: string}}
+        duration_seconds: {type: number, nullable: true}
+        previous_duration_seconds: {type: number, nullable: true}
     Explanation:
       type: object
       required: [trace_id, status, summary, windows]

@@ -7,8 +7,13 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// WindowStartKey is the resource attribute that distinguishes the windows of one trace ID in OTLP output.
-const WindowStartKey = "flowdedup.window_start"
+// The resource attributes that are added to stored traces for other backends. WindowStartKey distinguishes the windows
+// of one trace ID.
+const (
+	FingerprintKey = "flowdedup.fingerprint"
+	BucketKey      = "flowdedup.bucket"
+	WindowStartKey = "flowdedup.window_start"
+)
 
 // BucketState is the stage of a bucket.
 type BucketState string
@@ -124,14 +129,40 @@ type LateSpans struct {
 // not distinguish flows.
 type CardinalityReport struct {
 	Bucket time.Time `json:"bucket"`
-	// FlowCount counts the complete flows analysed.
+	// FlowCount counts the flows analysed, which are complete or have an external parent.
 	FlowCount int `json:"flow_count"`
 	// IsSampled is true if the bucket exceeds the memory limit of the analysis, which then covers a
 	// uniform sample of FlowCount flows.
-	IsSampled bool                 `json:"sampled"`
-	Services  []ServiceCardinality `json:"services"`
-	Names     []NameCardinality    `json:"names"`
-	TagKeys   []TagCardinality     `json:"tag_keys"`
+	IsSampled  bool                 `json:"sampled"`
+	Services   []ServiceCardinality `json:"services"`
+	Names      []NameCardinality    `json:"names"`
+	TagKeys    []TagCardinality     `json:"tag_keys"`
+	Repetition Repetition           `json:"repetition"`
+}
+
+// Repetition measures how the numbers of equal siblings multiply flows.
+type Repetition struct {
+	// SuggestedMaxSiblingCount removes nearly all of those flows. It is 0 if there are too few to matter.
+	SuggestedMaxSiblingCount int `json:"suggested_max_sibling_count"`
+	// Limits has the values from 1 in ascending order.
+	Limits []SiblingLimit `json:"limits"`
+	// Operations is in descending order of FlowCount.
+	Operations []RepeatedOperation `json:"operations"`
+}
+
+// SiblingLimit is the effect of a value of max_sibling_count.
+type SiblingLimit struct {
+	MaxSiblingCount int `json:"max_sibling_count"`
+	ExcessFlowCount int `json:"excess_flow_count"`
+}
+
+// RepeatedOperation is the top span of subtrees that have equal siblings.
+type RepeatedOperation struct {
+	Service string `json:"service"`
+	Name    string `json:"name"`
+	// FlowCount counts the flows in which it repeats, and MaxCount is its highest number of equal siblings.
+	FlowCount int `json:"flow_count"`
+	MaxCount  int `json:"max_count"`
 }
 
 // Cardinality measures how the values of one part of the span label multiply flows.

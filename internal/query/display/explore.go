@@ -19,13 +19,17 @@ func (p *Printer) PrintFlowHistory(history *api.FlowHistory) {
 	}
 }
 
-// PrintChanges prints the new and the vanished flows.
+// PrintChanges prints the new flows with their causes, the vanished flows and those whose durations have shifted.
 func (p *Printer) PrintChanges(changes *api.Changes) {
 	p.Printf("From %s to %s, compared with %s to %s.", api.FormatTime(changes.From), api.FormatTime(changes.To),
 		api.FormatTime(changes.BaselineFrom), api.FormatTime(changes.BaselineTo))
 	if !changes.IsFinal {
 		p.Printf("Some of these buckets are not sealed, so the result can still change.")
 	}
+	if changes.HasIdentityChanged {
+		p.Printf("The settings of flow identity have changed since the baseline, which can make flows new or vanished.")
+	}
+	p.printCauses(changes)
 	p.printChangedFlows("New", changes.NewCount, changes.New)
 	if changes.PossiblyPartialCount > 0 {
 		p.printChangedFlows("Possibly partial", changes.PossiblyPartialCount, changes.PossiblyPartial)
@@ -37,6 +41,7 @@ func (p *Printer) PrintChanges(changes *api.Changes) {
 		p.PrintRow()
 		p.Printf("Vanished flows: unknown until a bucket of the range is sealed.")
 	}
+	p.printShiftedFlows(changes)
 	if changes.NewCount > 0 {
 		p.PrintRow()
 		p.Printf("`flowdedup diff FINGERPRINT` shows how a flow differs from the nearest known one.")
@@ -69,15 +74,17 @@ func (p *Printer) PrintDifference(difference *api.Difference) {
 	if difference.IsTruncated {
 		p.Printf("The flows are large, so only their upper levels are compared.")
 	}
+	p.Printf("Durations are those of each flow's newest representative.")
 	marks := map[api.SpanChange]string{api.SpanAdded: "+", api.SpanRemoved: "-", api.SpanChanged: "~"}
 	p.PrintRow()
-	p.PrintRow("", "SERVICE", "NAME", "TAGS")
+	p.PrintRow("", "SERVICE", "NAME", "DURATION", "OTHER FLOW", "TAGS")
 	for _, span := range difference.Spans {
 		tags := strings.Join(span.Tags, " ")
 		if len(span.PreviousTags) > 0 {
 			tags += " (was " + strings.Join(span.PreviousTags, " ") + ")"
 		}
-		p.PrintRow(marks[span.Change], shortenText(span.Service), indentText(span.Name, span.Depth), tags)
+		p.PrintRow(marks[span.Change], shortenText(span.Service), indentText(span.Name, span.Depth),
+			formatOptionalSeconds(span.DurationSeconds), formatOptionalSeconds(span.PreviousDurationSeconds), tags)
 	}
 }
 

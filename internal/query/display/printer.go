@@ -86,8 +86,8 @@ func EscapeText(text string) string {
 	return escaped.String()
 }
 
-// quoteForShell returns text as one literal word of a POSIX shell.
-func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+// QuoteForShell returns text as one literal word of a POSIX shell.
+func QuoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 
 // formatSeconds returns a duration string with at most three significant digits.
 func formatSeconds(seconds float64) string {
@@ -96,6 +96,14 @@ func formatSeconds(seconds float64) string {
 		unit *= 10
 	}
 	return duration.Round(unit).String()
+}
+
+// formatOptionalSeconds is formatSeconds, or "-" for nil.
+func formatOptionalSeconds(seconds *float64) string {
+	if seconds == nil {
+		return "-"
+	}
+	return formatSeconds(*seconds)
 }
 
 // formatThreshold returns a duration string with every digit of seconds.

@@ -85,9 +85,9 @@ func (p *Printer) PrintLateReport(report *api.LateReport) {
 	}
 }
 
-// PrintCardinalityReport prints the causes of distinct flows, and the command that removes the
-// largest cause among the span names.
-func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport) {
+// PrintCardinalityReport prints the causes of distinct flows, and the commands that remove repetition and the largest
+// cause among the span names. connectionFlags are the quoted flags with which those commands reach the cluster.
+func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport, connectionFlags string) {
 	scope := "the"
 	if report.IsSampled {
 		scope = "a sample of"
@@ -105,6 +105,8 @@ func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport) {
 		p.printCardinality(tag.Cardinality, tag.Key, strings.Join(tag.Examples, ", "))
 	}
 	p.PrintRow()
+	p.printRepetition(&report.Repetition, connectionFlags)
+	p.PrintRow()
 	if len(report.Names) == 0 {
 		p.Printf("No span names differ only in identifiers.")
 		return
@@ -116,8 +118,27 @@ func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport) {
 	rule := report.Names[0].SuggestedRule
 	p.PrintRow()
 	p.Printf("To merge the names of the first template, run:")
-	p.Printf("  flowdedup config name-rule add --service=%s --pattern=%s --replacement=%s",
-		quoteForShell(rule.Service), quoteForShell(rule.Pattern), quoteForShell(rule.Replacement))
+	p.Printf("  flowdedup config name-rule add %s --service=%s --pattern=%s --replacement=%s", connectionFlags,
+		QuoteForShell(rule.Service), QuoteForShell(rule.Pattern), QuoteForShell(rule.Replacement))
+}
+
+func (p *Printer) printRepetition(repetition *api.Repetition, connectionFlags string) {
+	if repetition.SuggestedMaxSiblingCount == 0 {
+		p.Printf("Loops of varying length create no or few of these flows: %d.", repetition.Limits[0].ExcessFlowCount)
+		return
+	}
+	p.PrintRow("FLOWS", "REPEATS UP TO", "SERVICE", "REPEATED SPAN")
+	for _, operation := range repetition.Operations {
+		p.PrintRow(operation.FlowCount, operation.MaxCount, shortenText(operation.Service), shortenText(operation.Name))
+	}
+	p.PrintRow()
+	p.PrintRow("EXCESS", "EQUAL SIBLINGS BEYOND")
+	for _, limit := range repetition.Limits {
+		p.PrintRow(limit.ExcessFlowCount, limit.MaxSiblingCount)
+	}
+	p.PrintRow()
+	p.Printf("To merge the flows that differ only in the lengths of loops, run:")
+	p.Printf("  flowdedup config set %s --max-sibling-count=%d", connectionFlags, repetition.SuggestedMaxSiblingCount)
 }
 
 func (p *Printer) printCardinality(cardinality api.Cardinality, texts ...string) {

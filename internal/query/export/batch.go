@@ -19,12 +19,8 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// The resource attributes that the export adds.
-const (
-	fingerprintKey = "flowdedup.fingerprint"
-	bucketKey      = "flowdedup.bucket"
-	roleKey        = "flowdedup.role"
-)
+// roleKey is a resource attribute that the export adds, like api.FingerprintKey.
+const roleKey = "flowdedup.role"
 
 const (
 	// batchSize is the size of the stored traces after which the cursor is committed. It equals the
@@ -87,8 +83,8 @@ func annotatePart(part []byte, addition *registry.Addition) []byte {
 		role = "representative"
 	}
 	return otlp.SetResourceAttributes(part, []otlp.Tag{
-		{Key: fingerprintKey, Value: addition.Member.Record.Fingerprint.String()},
-		{Key: bucketKey, Value: addition.Member.Record.Bucket.String()},
+		{Key: api.FingerprintKey, Value: addition.Member.Record.Fingerprint.String()},
+		{Key: api.BucketKey, Value: addition.Member.Record.Bucket.String()},
 		{Key: roleKey, Value: role},
 		{Key: api.WindowStartKey, Value: addition.Member.Trace.Start.String()},
 	})

@@ -65,6 +65,12 @@ type Process struct {
 	Tags        []Tag  `json:"tags"`
 }
 
+// SetTag appends a string tag, and removes the other tags of its key.
+func (p *Process) SetTag(key, value string) {
+	p.Tags = slices.DeleteFunc(p.Tags, func(tag Tag) bool { return tag.Key == key })
+	p.Tags = append(p.Tags, Tag{Key: key, Type: "string", Value: value})
+}
+
 // Dependency counts the calls from one service to another.
 type Dependency struct {
 	Parent    string `json:"parent"`

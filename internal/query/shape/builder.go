@@ -82,14 +82,31 @@ func (b *Builder) trimSpans() {
 // Encode returns the stored form of the shape of a trace with spanCount distinct spans, in a band of the rules of
 // AddSpans. It is valid until Reset.
 func (b *Builder) Encode(spanCount, durationBand int) []byte {
-	built := b.forest.buildShape(b.spans, b.rules.MaxSiblingCount)
+	built := b.buildShape(spanCount)
 	built.DurationThreshold = b.rules.GetBandThreshold(durationBand)
+	b.encoded = built.AppendEncoding(b.encoded[:0])
+	return b.encoded
+}
+
+// CopyDurations sets Node.Duration in stored, the decoded shape of b's trace. It returns false if stored has another
+// order, as shapes of earlier releases can.
+func (b *Builder) CopyDurations(stored *Shape) bool {
+	nodes := b.buildShape(stored.SpanCount).Nodes
+	nodes = nodes[:min(len(nodes), len(stored.Nodes))]
+	if !slices.EqualFunc(nodes, stored.Nodes, func(x, y Node) bool { return x.Label == y.Label && x.Parent == y.Parent }) {
+		return false
+	}
+	copy(stored.Nodes, nodes)
+	return true
+}
+
+func (b *Builder) buildShape(spanCount int) *Shape {
+	built := b.forest.buildShape(b.spans, b.rules.MaxSiblingCount)
 	if b.isTrimmed {
 		built.SpanCount = spanCount
 		// The parents of orphans may only have been trimmed.
 		hasRoot, nodes := built.Nodes[0].Parent == RootParent, built.Nodes
 		built.removeSubtrees(func(index int) bool { return hasRoot && nodes[index].Parent == OrphanParent })
 	}
-	b.encoded = built.AppendEncoding(b.encoded[:0])
-	return b.encoded
+	return built
 }

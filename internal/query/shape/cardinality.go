@@ -81,17 +81,21 @@ type CardinalityAnalysis struct {
 	// hashes of the span names without identifiers.
 	templates  map[uint64]effect
 	plainNames map[uint64]bool
+	// limitedFlows has the hash of each flow under each max_sibling_count, from 1.
+	limitedFlows [maxMeasuredLimit][]uint64
+	// repeated is indexed by the hash of service and name.
+	repeated map[uint64]*RepeatedOperation
 
 	effects                    []labelEffect
 	labelHashes, variantHashes []uint64
-	hasher                     subtreeHasher
+	hasher                     Hasher
 }
 
 // NewCardinalityAnalysis returns an analysis of no flows.
 func NewCardinalityAnalysis() *CardinalityAnalysis {
 	return &CardinalityAnalysis{
 		flows: map[uint64]bool{}, causes: map[uint64]*Cause{},
-		templates: map[uint64]effect{}, plainNames: map[uint64]bool{},
+		templates: map[uint64]effect{}, plainNames: map[uint64]bool{}, repeated: map[uint64]*RepeatedOperation{},
 	}
 }
 
@@ -111,7 +115,9 @@ func (a *CardinalityAnalysis) AddFlow(flow *Shape) {
 		}
 		a.labelHashes = append(a.labelHashes, hash)
 	}
-	a.flows[a.hashVariant(flow, nil)] = true
+	hash := a.hashVariant(flow, nil)
+	a.flows[hash] = true
+	a.addRepetition(flow, hash)
 	for _, effect := range a.effects {
 		if cause := effect.cause; cause.lastFlow != a.flowCount {
 			cause.lastFlow, cause.variants = a.flowCount, append(cause.variants, a.hashVariant(flow, cause))
@@ -128,7 +134,7 @@ func (a *CardinalityAnalysis) hashVariant(flow *Shape, ignored *Cause) uint64 {
 			a.variantHashes[effect.label] += effect.delta
 		}
 	}
-	return a.hasher.hashForest(flow, a.variantHashes, 0)
+	return a.hasher.hashForest(flow, a.variantHashes, 0) + flow.hashBand()
 }
 
 // addOperation appends the effects of the service and name of label, and returns their hash.

@@ -3,6 +3,7 @@ package shape
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // DifferenceRow is one span of the union of two shapes. Current is nil for a removed span, and
@@ -10,6 +11,8 @@ import (
 type DifferenceRow struct {
 	Depth             int
 	Current, Previous *Label
+	// Duration and PreviousDuration are those of the nodes.
+	Duration, PreviousDuration time.Duration
 }
 
 // tree is a shape with the derived data that matching needs.
@@ -23,8 +26,8 @@ type tree struct {
 
 func newTree(s *Shape) *tree {
 	t := &tree{Shape: s, subtreeSizes: make([]int, len(s.Nodes)), children: make([][]int, len(s.Nodes))}
-	var hasher subtreeHasher
-	hasher.hashForest(s, s.hashLabels(nil), 0)
+	var hasher Hasher
+	hasher.HashStructure(s)
 	t.subtreeHashes = hasher.hashes
 	for index, node := range s.Nodes {
 		if node.Parent < 0 {
@@ -40,8 +43,6 @@ func newTree(s *Shape) *tree {
 	}
 	return t
 }
-
-func (t *tree) getLabel(node int) *Label { return &t.Labels[t.Nodes[node].Label] }
 
 type comparison struct {
 	current, previous *tree
@@ -60,16 +61,19 @@ func ComputeDifference(current, previous *Shape) []DifferenceRow {
 func (c *comparison) appendSiblings(currentNodes, previousNodes []int, depth int) {
 	partners, unmatched := c.matchSiblings(currentNodes, previousNodes)
 	for _, node := range currentNodes {
-		row := DifferenceRow{Depth: depth, Current: c.current.getLabel(node)}
+		row := DifferenceRow{Depth: depth, Current: c.current.getLabel(node), Duration: c.current.Nodes[node].Duration}
 		var previousChildren []int
 		if partner, isMatched := partners[node]; isMatched {
 			row.Previous, previousChildren = c.previous.getLabel(partner), c.previous.children[partner]
+			row.PreviousDuration = c.previous.Nodes[partner].Duration
 		}
 		c.rows = append(c.rows, row)
 		c.appendSiblings(c.current.children[node], previousChildren, depth+1)
 	}
 	for _, node := range unmatched {
-		c.rows = append(c.rows, DifferenceRow{Depth: depth, Previous: c.previous.getLabel(node)})
+		c.rows = append(c.rows, DifferenceRow{
+			Depth: depth, Previous: c.previous.getLabel(node), PreviousDuration: c.previous.Nodes[node].Duration,
+		})
 		c.appendSiblings(nil, c.previous.children[node], depth+1)
 	}
 }

@@ -17,7 +17,7 @@ type forest struct {
 	// byStart has the vertices in order of start time, and queue in the order of their nodes.
 	byStart, queue []*vertex
 	labelIndexes   map[uint64]int
-	hasher         subtreeHasher
+	hasher         Hasher
 	shape          Shape
 }
 

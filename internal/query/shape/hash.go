@@ -33,3 +33,5 @@ func (s *Shape) hashLabels(buffer []uint64) []uint64 {
 	}
 	return buffer
 }
+
+func (s *Shape) hashBand() uint64 { return model.MixBits(uint64(s.DurationThreshold)) }

@@ -13,18 +13,25 @@ type siblingKey struct {
 	hash   uint64
 }
 
-// subtreeHasher hashes the subtrees of shapes, and keeps its memory between them. The zero value is ready.
-type subtreeHasher struct {
+// Hasher hashes the subtrees of shapes, and keeps its memory between them. The zero value is ready.
+type Hasher struct {
 	// hashes has the hash of each node's subtree.
 	hashes      []uint64
+	labelHashes []uint64
 	childCounts []int
 	// equalCounts covers the children of the nodes that have more children than the limit.
 	equalCounts map[siblingKey]int
 }
 
+// HashStructure returns a hash that is equal for the duration bands of one flow. It must not be stored.
+func (h *Hasher) HashStructure(s *Shape) uint64 {
+	h.labelHashes = s.hashLabels(h.labelHashes)
+	return h.hashForest(s, h.labelHashes, 0)
+}
+
 // hashForest sets h.hashes and returns the hash of the whole forest. Both ignore the order of siblings, and equal
 // siblings beyond maxSiblingCount unless that is zero.
-func (h *subtreeHasher) hashForest(s *Shape, labelHashes []uint64, maxSiblingCount int) (forest uint64) {
+func (h *Hasher) hashForest(s *Shape, labelHashes []uint64, maxSiblingCount int) (forest uint64) {
 	h.hashes = slices.Grow(h.hashes[:0], len(s.Nodes))[:len(s.Nodes)]
 	clear(h.hashes)
 	if maxSiblingCount > 0 {
@@ -34,7 +41,7 @@ func (h *subtreeHasher) hashForest(s *Shape, labelHashes []uint64, maxSiblingCou
 		hash := model.MixBits(model.MixBits(labelHashes[node.Label]) + h.hashes[index])
 		h.hashes[index] = hash
 		if node.Parent < 0 {
-			forest += hash
+			forest += model.MixBits(hash + uint64(node.Parent))
 			continue
 		}
 		if key := (siblingKey{node.Parent, hash}); maxSiblingCount > 0 && h.childCounts[node.Parent] > maxSiblingCount {
@@ -44,10 +51,10 @@ func (h *subtreeHasher) hashForest(s *Shape, labelHashes []uint64, maxSiblingCou
 		}
 		h.hashes[node.Parent] += hash
 	}
-	return forest + model.MixBits(uint64(s.DurationThreshold))
+	return forest
 }
 
-func (h *subtreeHasher) countChildren(s *Shape) {
+func (h *Hasher) countChildren(s *Shape) {
 	h.equalCounts = resetMap(h.equalCounts)
 	h.childCounts = slices.Grow(h.childCounts[:0], len(s.Nodes))[:len(s.Nodes)]
 	clear(h.childCounts)
@@ -70,11 +77,12 @@ func resetMap[Key comparable](values map[Key]int) map[Key]int {
 }
 
 // removeRepeats removes the equal siblings of s beyond maxSiblingCount, if that is not zero. The longest ones remain.
-func (h *subtreeHasher) removeRepeats(s *Shape, maxSiblingCount int) {
+func (h *Hasher) removeRepeats(s *Shape, maxSiblingCount int) {
 	if maxSiblingCount == 0 || len(s.Nodes) <= 1+maxSiblingCount {
 		return
 	}
-	h.hashForest(s, s.hashLabels(nil), maxSiblingCount)
+	h.labelHashes = s.hashLabels(h.labelHashes)
+	h.hashForest(s, h.labelHashes, maxSiblingCount)
 	getKey := func(index int) siblingKey { return siblingKey{s.Nodes[index].Parent, h.hashes[index]} }
 	var repeats []int
 	for index := range s.Nodes {

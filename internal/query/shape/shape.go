@@ -49,6 +49,8 @@ type Node struct {
 // IsTruncated reports whether the size limit of the encoding has removed nodes.
 func (s *Shape) IsTruncated() bool { return len(s.Nodes)+s.RepeatCount < s.SpanCount }
 
+func (s *Shape) getLabel(node int) *Label { return &s.Labels[s.Nodes[node].Label] }
+
 // GetRoot returns the label of the first root or, without one, of the first orphan.
 func (s *Shape) GetRoot() Label {
 	if len(s.Labels) == 0 {

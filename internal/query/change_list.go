@@ -1,0 +1,108 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
+)
+
+// rankedBlockSize is the number of new or vanished flows whose records are read together in order to rank them.
+const rankedBlockSize = 2000
+
+// changeSelection selects the flows and the page of each list of a request for changes.
+type changeSelection struct {
+	labels        shape.Filter
+	offset, limit int
+}
+
+func parseChangeSelection(p *parameters) *changeSelection {
+	return &changeSelection{
+		labels: shape.Filter{Service: p.getText("service")}, offset: p.getCount("offset", 0), limit: p.getLimit(100, 50_000),
+	}
+}
+
+// changeList collects the selected flows of one list of api.Changes.
+type changeList struct {
+	*reader
+	*changeSelection
+	// top ends with a whole block, so that the order of the list does not depend on the page.
+	top topList[presence]
+	// unfiltered holds flows until their records are read for the filter.
+	unfiltered []presence
+}
+
+func (r *reader) newChangeList(selection *changeSelection) *changeList {
+	blockCount := (selection.offset+selection.limit-1)/rankedBlockSize + 1
+	top := topList[presence]{limit: blockCount * rankedBlockSize, compare: comparePresences}
+	return &changeList{reader: r, changeSelection: selection, top: top}
+}
+
+// comparePresences orders flows by descending number of buckets, and then the newest first.
+func comparePresences(left, right presence) int {
+	if left.bucketCount != right.bucketCount {
+		return right.bucketCount - left.bucketCount
+	}
+	return right.newest.Compare(left.newest)
+}
+
+func (l *changeList) addFlow(ctx context.Context, flow presence) error {
+	if l.labels.IsEmpty() {
+		return l.top.addItem(ctx, &l.requestMemory, flow)
+	}
+	if l.unfiltered = append(l.unfiltered, flow); len(l.unfiltered) < lookupBatchSize {
+		return nil
+	}
+	return l.applyFilter(ctx)
+}
+
+func (l *changeList) applyFilter(ctx context.Context) error {
+	flows := l.unfiltered
+	l.unfiltered = flows[:0]
+	return l.visitKeys(ctx, listNewestKeys(flows), registry.WithoutCounts, func(record *registry.Record) error {
+		flow := flows[0]
+		flows = flows[1:]
+		if isMatch, err := l.matchLabels(ctx, &l.labels, record); !isMatch {
+			return err
+		}
+		return l.top.addItem(ctx, &l.requestMemory, flow)
+	})
+}
+
+func listNewestKeys(flows []presence) []registry.RecordKey {
+	keys := make([]registry.RecordKey, len(flows))
+	for index, flow := range flows {
+		keys[index] = flow.newest
+	}
+	return keys
+}
+
+// readPage returns the page and the length of the whole list, which is in descending order of the number of buckets.
+// Within each block, flows with more traces break ties, and if areFailuresFirst is set, those with errors come first.
+func (l *changeList) readPage(ctx context.Context, areFailuresFirst bool) ([]api.ChangedFlow, int, error) {
+	if err := l.applyFilter(ctx); err != nil {
+		return nil, 0, err
+	}
+	candidates := skipPrefix(l.top.listItems(), l.offset-l.offset%rankedBlockSize)
+	flows, err := l.describeKeys(ctx, listNewestKeys(candidates))
+	changed := make([]api.ChangedFlow, len(flows))
+	for index, flow := range flows {
+		changed[index] = api.ChangedFlow{Flow: flow, BucketCount: candidates[index].bucketCount}
+	}
+	for block := range slices.Chunk(changed, rankedBlockSize) {
+		slices.SortStableFunc(block, func(left, right api.ChangedFlow) int {
+			if order := cmp.Compare(min(right.ErrorCount, 1), min(left.ErrorCount, 1)); order != 0 && areFailuresFirst {
+				return order
+			}
+			return cmp.Or(right.BucketCount-left.BucketCount, cmp.Compare(right.OccurrenceCount, left.OccurrenceCount))
+		})
+	}
+	return takePrefix(skipPrefix(changed, l.offset%rankedBlockSize), l.limit), l.top.count, err
+}
+
+func skipPrefix[Element any](elements []Element, count int) []Element {
+	return elements[min(count, len(elements)):]
+}

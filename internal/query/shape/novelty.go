@@ -1,0 +1,184 @@
+package shape
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+)
+
+// NoveltyKind says why a flow differs from all known flows.
+type NoveltyKind string
+
+// The values of NoveltyKind. The first that applies to a flow explains it.
+const (
+	// A flow has a label that no known flow has. ErrorNovelty is a failing span at or below such a label.
+	ErrorNovelty NoveltyKind = "error"
+	SpanNovelty  NoveltyKind = "span"
+	// CallNovelty is a known label under a parent that it has in no known flow.
+	CallNovelty NoveltyKind = "call"
+	// The other kinds are attributed to the root. The flow is a known one in another duration band, a known one
+	// with other numbers of equal siblings, or neither.
+	DurationNovelty    NoveltyKind = "duration"
+	RepetitionNovelty  NoveltyKind = "repetition"
+	CombinationNovelty NoveltyKind = "combination"
+)
+
+// Novelty is a cause that new flows share.
+type Novelty struct {
+	Kind  NoveltyKind
+	Label Label
+	// Parent is set for CallNovelty, and Threshold for DurationNovelty.
+	Parent    Label
+	Threshold time.Duration
+	// Flows has the ascending indexes of the flows, in the order of AddNewFlow.
+	Flows []int
+}
+
+// NoveltyAnalysis groups new flows by their causes. Add the new flows first, and then the known ones, of which it keeps
+// nothing. The zero value is ready.
+type NoveltyAnalysis struct {
+	flows []*Shape
+	// isKnown has an entry for each feature of a new flow.
+	isKnown  map[uint64]bool
+	hasher   Hasher
+	features flowFeatures
+}
+
+// flowFeatures holds hashes of the parts of one flow.
+type flowFeatures struct {
+	// labels and calls have an element for each node. A call is a label together with its parent's operation.
+	labels, calls []uint64
+	// structure ignores the duration band, and unrepeated also the numbers of equal siblings.
+	structure, unrepeated uint64
+}
+
+// findFeatures returns a result that is valid until the next call.
+func (a *NoveltyAnalysis) findFeatures(flow *Shape) *flowFeatures {
+	f := &a.features
+	f.structure, f.labels, f.calls = a.hasher.HashStructure(flow), f.labels[:0], f.calls[:0]
+	f.unrepeated = model.MixBits(a.hasher.hashForest(flow, a.hasher.labelHashes, 1))
+	for _, node := range flow.Nodes {
+		// A known label is no new call at the top level.
+		label := a.hasher.labelHashes[node.Label]
+		call := label
+		if node.Parent >= 0 {
+			call = model.MixBits(label) + flow.getLabel(node.Parent).hashOperation()
+		}
+		f.labels, f.calls = append(f.labels, label), append(f.calls, call)
+	}
+	return f
+}
+
+func (f *flowFeatures) visitHashes(visit func(hash uint64)) {
+	for _, hashes := range [...][]uint64{f.labels, f.calls, {f.structure, f.unrepeated}} {
+		for _, hash := range hashes {
+			visit(hash)
+		}
+	}
+}
+
+// AddNewFlow keeps flow, and returns the approximate bytes that the analysis needs for it.
+func (a *NoveltyAnalysis) AddNewFlow(flow *Shape) (size int) {
+	if a.isKnown == nil {
+		a.isKnown = map[uint64]bool{}
+	}
+	a.flows = append(a.flows, flow)
+	a.findFeatures(flow).visitHashes(func(hash uint64) { a.isKnown[hash] = false })
+	return 4 * entrySize * len(flow.Nodes)
+}
+
+// AddKnownFlow marks the parts of the new flows that flow has too.
+func (a *NoveltyAnalysis) AddKnownFlow(flow *Shape) {
+	a.findFeatures(flow).visitHashes(func(hash uint64) {
+		if isKnown, isRelevant := a.isKnown[hash]; isRelevant && !isKnown {
+			a.isKnown[hash] = true
+		}
+	})
+}
+
+// ListNovelties assigns each new flow to that of its possible causes which most flows have. It returns the causes by
+// descending number of flows.
+func (a *NoveltyAnalysis) ListNovelties() []*Novelty {
+	candidates, flowCounts := make([][]uint64, len(a.flows)), map[uint64]int{}
+	novelties := map[uint64]*Novelty{}
+	for index, flow := range a.flows {
+		for _, novelty := range a.listCandidates(flow) {
+			if key := novelty.getKey(); !slices.Contains(candidates[index], key) {
+				candidates[index], novelties[key] = append(candidates[index], key), &novelty
+				flowCounts[key]++
+			}
+		}
+	}
+	for index, keys := range candidates {
+		key := slices.MaxFunc(keys, func(left, right uint64) int {
+			return cmp.Or(flowCounts[left]-flowCounts[right], cmp.Compare(left, right))
+		})
+		novelties[key].Flows = append(novelties[key].Flows, index)
+	}
+	maps.DeleteFunc(novelties, func(_ uint64, novelty *Novelty) bool { return len(novelty.Flows) == 0 })
+	return slices.SortedFunc(maps.Values(novelties), func(left, right *Novelty) int {
+		return cmp.Or(len(right.Flows)-len(left.Flows), left.Flows[0]-right.Flows[0])
+	})
+}
+
+func (n *Novelty) getKey() uint64 {
+	label := model.MixBits(hashPair(string(n.Kind), n.Threshold.String()) + n.Label.hashOperation() + n.Label.hashTags())
+	return label + n.Parent.hashOperation()
+}
+
+// listCandidates returns at least one possible cause of flow.
+func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
+	features := a.findFeatures(flow)
+	if candidates = a.listLabelCandidates(flow, features); len(candidates) > 0 {
+		return candidates
+	}
+	for index, node := range flow.Nodes {
+		if !a.isKnown[features.calls[index]] {
+			candidates = append(candidates,
+				Novelty{Kind: CallNovelty, Label: *flow.getLabel(index), Parent: *flow.getLabel(node.Parent)})
+		}
+	}
+	root := Novelty{Kind: CombinationNovelty, Label: Label{Service: flow.GetRoot().Service, Name: flow.GetRoot().Name}}
+	switch {
+	case len(candidates) > 0:
+		return candidates
+	case a.isKnown[features.structure] && !flow.IsTruncated():
+		root.Kind, root.Threshold = DurationNovelty, flow.DurationThreshold
+	case a.isKnown[features.unrepeated]:
+		root.Kind = RepetitionNovelty
+	}
+	return []Novelty{root}
+}
+
+// listLabelCandidates returns the deepest spans that have a new label, or that fail below such a span. A failure
+// changes the labels of the callers too, and only its origin is the same under every caller.
+func (a *NoveltyAnalysis) listLabelCandidates(flow *Shape, features *flowFeatures) (candidates []Novelty) {
+	isAffected, hasCandidateBelow := make([]bool, len(flow.Nodes)), make([]bool, len(flow.Nodes))
+	for index, node := range flow.Nodes {
+		isAffected[index] = !a.isKnown[features.labels[index]] || node.Parent >= 0 && isAffected[node.Parent]
+	}
+	for index, node := range slices.Backward(flow.Nodes) {
+		candidate := Novelty{Kind: SpanNovelty, Label: *flow.getLabel(index)}
+		if candidate.Label.isFailing() {
+			candidate.Kind = ErrorNovelty
+		}
+		isCandidate := !a.isKnown[features.labels[index]] || isAffected[index] && candidate.Kind == ErrorNovelty
+		if isCandidate && !hasCandidateBelow[index] {
+			candidates = append(candidates, candidate)
+		}
+		if node.Parent >= 0 && (isCandidate || hasCandidateBelow[index]) {
+			hasCandidateBelow[node.Parent] = true
+		}
+	}
+	return candidates
+}
+
+func (l *Label) isFailing() bool {
+	return slices.ContainsFunc(l.Tags, func(tag otlp.Tag) bool {
+		return tag.Key == "error.type" || tag.Key == otlp.StatusCodeKey && tag.Value == "ERROR"
+	})
+}
