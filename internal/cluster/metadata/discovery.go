@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -28,6 +29,10 @@ const (
 // therefore known to two founders, and a founder with an emptied disk cannot create a second one.
 
 func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*discoverResponse, error) {
+	if s.hasDamagedRecord && s.record.Load() == nil {
+		// A response without a record could make the founders create a second cluster.
+		return nil, errors.New("this node's cluster record is damaged")
+	}
 	if request.IsCreator {
 		s.adoptionMutex.Lock()
 		defer s.adoptionMutex.Unlock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -187,5 +188,37 @@ func TestWitnessThatLosesItsNewerRecordIsNotAwaited(t *testing.T) {
 		c.crashNodes(witness)
 		witness.wipeDisk()
 		c.startNodes(witness)
+	})
+}
+
+func TestDamagedRecordIsCopiedAndNeverCreatesACluster(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		clusterID := c.nodes[0].GetState().ClusterID
+		restartWithDamage := func(nodes ...*testNode) {
+			for _, node := range nodes {
+				node.stop()
+				for _, path := range []string{node.getRecordPath(), node.getLocationPath()} {
+					require.NoError(c, host.WriteFile(node.config.Host.Disk, path, []byte("damaged")))
+				}
+			}
+			c.crashNodes(nodes...)
+			for _, node := range nodes {
+				node.start()
+			}
+		}
+		restartWithDamage(c.nodes[:2]...)
+		for _, node := range c.nodes {
+			require.NoError(c, node.WaitUntilJoined(c.newContext()))
+			require.Equal(c, clusterID, node.GetState().ClusterID)
+		}
+		c.requireProgress(c.nodes...)
+
+		restartWithDamage(c.nodes...)
+		time.Sleep(time.Minute)
+		for _, node := range c.nodes {
+			require.Nil(c, node.record.Load())
+		}
 	})
 }

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -76,16 +77,25 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 
 // listOverdueMembers returns the live members that may have failed, or may be searching for the leader.
 func (c *controller) listOverdueMembers(state *State, now time.Duration) (overdue []*Member) {
+	if c.searchTime == 0 {
+		return nil
+	}
+	// A new leader's predecessor has probably failed, and need not wait until the other members have found the leader.
+	var silentVoters []*Member
 	maxAge := overdueHeartbeatAge + state.getHeartbeatExtension()
 	for id, node := range c.nodes {
-		if member := state.Members[id]; member.isLive() && now-node.lastSeenAt > maxAge {
+		switch member := state.Members[id]; {
+		case !member.isLive():
+		case !node.hasReported && slices.Contains(state.MetadataGroup.Voters, id):
+			silentVoters = append(silentVoters, member)
+		case now-node.lastSeenAt > maxAge:
 			overdue = append(overdue, member)
 		}
 	}
-	if c.searchTime == 0 || len(overdue) > len(state.Members)/overdueDivisor {
-		return nil
+	if len(overdue) > len(state.Members)/overdueDivisor {
+		return silentVoters
 	}
-	return overdue
+	return append(overdue, silentVoters...)
 }
 
 // pingOverdueMembers records in the background which overdue members fail a ping. The caller must hold l.mutex.

@@ -61,18 +61,21 @@ func (s *Service) getRecordPath() string {
 	return s.config.Host.Disk.PathJoin(s.config.Directory, recordFileName)
 }
 
-// loadRecord returns the stored record, or nil if the data directory belongs to no cluster.
+// loadRecord returns the stored record, or nil if the data directory has no readable one.
 func (s *Service) loadRecord() (*clusterRecord, error) {
 	data, err := host.ReadFile(s.config.Host.Disk, s.getRecordPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	record := &clusterRecord{}
-	if err == nil {
-		err = decodeVersioned(data, record)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", s.getRecordPath(), err)
+	}
+	record := &clusterRecord{}
+	if err := decodeVersioned(data, record); err != nil {
+		s.config.Logger.Error("the cluster record is damaged; it will be copied from a seed",
+			"path", s.getRecordPath(), "error", err)
+		s.hasDamagedRecord = true
+		return nil, nil
 	}
 	return record, nil
 }

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,10 +9,33 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// CheckOwnCopies returns an error while the cluster's redundancy waits for a stream copy or a Raft replica of this
-// node, which must have joined. It ignores those that cannot be restored while other members are down.
+// CheckOwnCopies returns an error while the cluster's redundancy waits for a stream copy, a checkpoint or a Raft replica
+// of this node, which must have joined. It ignores those that cannot be restored while other members are down.
 func (s *Service) CheckOwnCopies() error {
-	return s.GetState().checkCopies(s.config.Self.Process.Node, s.config.Consensus.ListStatuses())
+	state, node := s.GetState(), s.config.Self.Process.Node
+	return errors.Join(
+		state.checkCopies(node, s.config.Consensus.ListStatuses()),
+		state.checkCheckpoints(node, s.getNodeStatus().Checkpoints),
+	)
+}
+
+// checkCheckpoints relies on node staying a holder until either it or two others have the checkpoint.
+func (s *State) checkCheckpoints(node model.NodeID, ranges []CheckpointRange) error {
+	required, isComplete := s.GetCheckpointVersion(), map[model.Partition]bool{}
+	for _, synced := range ranges {
+		isComplete[synced.Partition] = synced.From <= required.From && synced.To >= required.To
+	}
+	pendingCount := 0
+	for index, copies := range s.Checkpoints {
+		if slices.Contains(copies.Holders, node) && !isComplete[model.Partition(index)] &&
+			slices.ContainsFunc(excludeNode(copies.Holders, node), s.IsLive) {
+			pendingCount++
+		}
+	}
+	if pendingCount > 0 {
+		return fmt.Errorf("the node has yet to restore %d checkpoints", pendingCount)
+	}
+	return nil
 }
 
 func (s *State) checkCopies(node model.NodeID, statuses []consensus.GroupStatus) error {

@@ -3,6 +3,7 @@ package metadata
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,4 +31,15 @@ func TestOwnCopiesWaitOnlyForWhatLiveMembersCanRestore(t *testing.T) {
 	require.ErrorContains(t, state.checkCopies("node0", behind), "0 stream copies and 2 Raft replicas")
 	state.editMember("node2").IsDown = true
 	require.NoError(t, state.checkCopies("node0", behind))
+}
+
+func TestOwnCheckpointsWaitForALiveHolder(t *testing.T) {
+	state := newTestState(t, 3)
+	state.CheckpointTime, state.Checkpoints[5].Holders = state.Time.Add(time.Minute), []model.NodeID{"node0", "node1"}
+	outdated := []CheckpointRange{{Partition: 5, To: state.Time}}
+	require.ErrorContains(t, state.checkCheckpoints("node0", outdated), "1 checkpoints")
+	require.NoError(t, state.checkCheckpoints("node0", []CheckpointRange{{Partition: 5, To: state.CheckpointTime}}))
+	require.NoError(t, state.checkCheckpoints("node2", nil))
+	state.editMember("node1").IsDown = true
+	require.NoError(t, state.checkCheckpoints("node0", nil))
 }

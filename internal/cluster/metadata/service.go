@@ -39,6 +39,8 @@ type Service struct {
 
 	// record is nil until the node belongs to a cluster.
 	record atomic.Pointer[clusterRecord]
+	// hasDamagedRecord is true if the directory belongs to a cluster although record was nil at the start.
+	hasDamagedRecord bool
 	// adoptionMutex orders the first assignment of record with the answers to a creator.
 	adoptionMutex       sync.Mutex
 	creatorRequestCount atomic.Uint64
