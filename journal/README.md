@@ -36,6 +36,8 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [service-limits.md](service-limits.md) | Limiting only the service that floods, and marking partial records |
 | [placement-and-refusal.md](placement-and-refusal.md) | Placement, cluster time, refusal and node removal |
 | [failover.md](failover.md) | Latency while a node fails, and failover that adds no work under overload |
+| [rolling-upgrade.md](rolling-upgrade.md) | The format version, and options that differ from a setting |
+| [copies-and-rollouts.md](copies-and-rollouts.md) | Restored copies, damaged Raft stores, and readiness on Kubernetes |
 | [security.md](security.md) | Node identity, rights, reloading and the cost of TLS |
 | [benchmarking.md](benchmarking.md) | Running clusters side by side, tuning the peers, and the cost of the read features |
 | [verifier.md](verifier.md) | Exact verification without memory for each trace |

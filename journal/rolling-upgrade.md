@@ -11,7 +11,7 @@ one refused. A version on each format detects that, and does nothing to prevent 
 |---|---|
 | Raise the peer protocol, and restart all nodes at once | An outage at every release that changes a format. |
 | Negotiate on each connection | Not enough. A Raft entry or a log block is read later by nodes that the writer never spoke to. |
-| Store each member's version in its `Member` | Built in thought only, and wrong. A leader of the first release decodes and encodes the registration, which drops the field, and an old replica drops it again in its checkpoint. |
+| Store each member's version in its `Member` | Not built. A leader of the first release decodes and encodes the registration, which drops the field, and an old replica drops it again in its checkpoint. |
 | An operator's command that finalizes the upgrade | It keeps a rollback possible for longer. But a forgotten command leaves the new features off, so the default would be wrong. |
 | Announce in every heartbeat, and let the leader raise one cluster-wide version | Chosen. |
 
