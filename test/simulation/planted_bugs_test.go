@@ -79,6 +79,15 @@ func listPlantedBugs() []plantedBug {
 			),
 			expectedFailure: "violations of counts",
 		},
+		{
+			name: "losing a segment in a merge",
+			change: replaceText(
+				"internal/store/registry/segments.go",
+				"slices.Replace(segments, index, index+len(deleted), added...)",
+				"slices.Replace(segments, index-min(index, len(deleted), 1), index+len(deleted), added...)",
+			),
+			expectedFailure: "violations of (P2|P3|counts)",
+		},
 	}
 }
 

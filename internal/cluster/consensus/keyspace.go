@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -57,12 +58,7 @@ func (r *Reader) VisitValues(keys [][]byte, visit func(index int, value []byte))
 	if r.source == nil || len(keys) == 0 {
 		return nil
 	}
-	order := make([]int, len(keys))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
-	for part := range slices.Chunk(order, maxSeeksPerIterator) {
+	for part := range slices.Chunk(sortIndexes(keys), maxSeeksPerIterator) {
 		if err := r.seekValues(keys, part, visit); err != nil {
 			return err
 		}
@@ -94,30 +90,77 @@ func (r *Reader) seekValues(keys [][]byte, order []int, visit func(index int, va
 	return nil
 }
 
-// VisitPrefixes calls visit with the index of each of prefixes with which a key starts. prefixes is in ascending order.
-// If there are few such keys, it needs far fewer seeks than VisitValues.
-func (r *Reader) VisitPrefixes(prefixes [][]byte, visit func(index int)) error {
-	if r.source == nil || len(prefixes) == 0 {
+// VisitPrefixes calls visit for the keys that start with each of prefixes that is not nil, until it returns false for
+// that prefix. The arguments are valid only during the call. If there are few keys between the lowest prefix and the
+// highest, it needs far fewer seeks than VisitValues.
+func (r *Reader) VisitPrefixes(prefixes [][]byte, visit func(index int, key, value []byte) bool) error {
+	order := sortIndexes(prefixes)
+	if len(order) == 0 {
 		return nil
 	}
-	lower, upper := r.getBounds(prefixes[0], GetPrefixEnd(prefixes[len(prefixes)-1]))
+	return r.useIterator(prefixes[order[0]], GetPrefixEnd(prefixes[order[len(order)-1]]), func(i *pebble.Iterator) error {
+		isValid := i.First()
+		for position, index := range order {
+			prefix := prefixes[index]
+			isRepeated := position > 0 && bytes.Equal(prefix, prefixes[order[position-1]])
+			if isRepeated || isValid && bytes.Compare(i.Key()[len(r.prefix):], prefix) < 0 {
+				if err := cmp.Or(i.Error(), r.beginStep()); err != nil {
+					return err
+				}
+				isValid = i.SeekGE(slices.Concat(r.prefix, prefix))
+			}
+			for ; isValid && bytes.HasPrefix(i.Key()[len(r.prefix):], prefix); isValid = i.Next() {
+				if value, err := i.ValueAndErr(); err != nil {
+					return err
+				} else if !visit(index, i.Key()[len(r.prefix):], value) {
+					break
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// sortIndexes returns the indexes of the keys that are not nil, in order of key.
+func sortIndexes(keys [][]byte) []int {
+	order := make([]int, 0, len(keys))
+	for index, key := range keys {
+		if key != nil {
+			order = append(order, index)
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	return order
+}
+
+// UseSeeker calls use with a function that returns the first key in [lower, upper) that is at least its argument, or
+// nil, and its value. These are valid until the next call, and the function until use returns.
+func (r *Reader) UseSeeker(
+	lower, upper []byte, use func(seek func(target []byte) (key, value []byte, err error)) error,
+) error {
+	return r.useIterator(lower, upper, func(i *pebble.Iterator) error {
+		return use(func(target []byte) (key, value []byte, err error) {
+			if err := r.beginStep(); err != nil || !i.SeekGE(slices.Concat(r.prefix, target)) {
+				return nil, nil, cmp.Or(err, i.Error())
+			}
+			value, err = i.ValueAndErr()
+			return i.Key()[len(r.prefix):], value, err
+		})
+	})
+}
+
+// useIterator calls use with an iterator over [lower, upper), unless r or that range is empty.
+func (r *Reader) useIterator(lower, upper []byte, use func(*pebble.Iterator) error) (err error) {
+	if r.source == nil || (upper != nil && bytes.Compare(lower, upper) >= 0) {
+		return nil
+	}
+	lower, upper = r.getBounds(lower, upper)
 	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
 	}
-	isValid := iterator.First()
-	for index, prefix := range prefixes {
-		if isValid && bytes.Compare(iterator.Key()[len(r.prefix):], prefix) < 0 {
-			if err := r.beginStep(); err != nil {
-				return errors.Join(err, iterator.Close())
-			}
-			isValid = iterator.SeekGE(slices.Concat(r.prefix, prefix))
-		}
-		if isValid && bytes.HasPrefix(iterator.Key()[len(r.prefix):], prefix) {
-			visit(index)
-		}
-	}
-	return errors.Join(iterator.Error(), iterator.Close())
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	return use(iterator)
 }
 
 // Scan calls visit for each key in [lower, upper) in ascending order, until visit returns false or
@@ -133,29 +176,22 @@ func (r *Reader) ScanReverse(lower, upper []byte, visit func(key, value []byte) 
 
 func (r *Reader) visitRange(
 	lower, upper []byte, start, advance func(*pebble.Iterator) bool, visit func(key, value []byte) (bool, error),
-) (err error) {
-	if r.source == nil || (upper != nil && bytes.Compare(lower, upper) >= 0) {
+) error {
+	return r.useIterator(lower, upper, func(iterator *pebble.Iterator) error {
+		for isValid := start(iterator); isValid; isValid = advance(iterator) {
+			if err := r.beginStep(); err != nil {
+				return err
+			}
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			if shouldContinue, err := visit(iterator.Key()[len(r.prefix):], value); err != nil || !shouldContinue {
+				return err
+			}
+		}
 		return nil
-	}
-	lower, upper = r.getBounds(lower, upper)
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for isValid := start(iterator); isValid; isValid = advance(iterator) {
-		if err := r.beginStep(); err != nil {
-			return err
-		}
-		value, err := iterator.ValueAndErr()
-		if err != nil {
-			return err
-		}
-		if shouldContinue, err := visit(iterator.Key()[len(r.prefix):], value); err != nil || !shouldContinue {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 func (r *Reader) getBounds(lower, upper []byte) (storeLower, storeUpper []byte) {
@@ -198,6 +234,21 @@ func (b *Batch) setParts(key, header, body []byte) {
 // Delete removes key.
 func (b *Batch) Delete(key []byte) {
 	b.err = errors.Join(b.err, b.writes.Delete(slices.Concat(b.prefix, key), nil))
+}
+
+// DeleteEach removes the keys in [lower, upper) one by one, without reading their values. It is for frequent deletions
+// of few keys, because each range that DeleteRange has removed slows the reads of the memtable.
+func (b *Batch) DeleteEach(lower, upper []byte) {
+	var keys [][]byte
+	b.err = errors.Join(b.err, b.useIterator(lower, upper, func(iterator *pebble.Iterator) error {
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			keys = append(keys, slices.Clone(iterator.Key()))
+		}
+		return nil
+	}))
+	for _, key := range keys {
+		b.err = errors.Join(b.err, b.writes.Delete(key, nil))
+	}
 }
 
 // DeleteRange removes the keys in [lower, upper). A nil upper is unbounded.

@@ -2,7 +2,6 @@ package materialize
 
 import (
 	"context"
-	"slices"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -11,29 +10,30 @@ import (
 // guaranteedGroupSize is the size up to which no limit truncates a group.
 const guaranteedGroupSize = 1000
 
-// maxCachedMembers is the size up to which a traversal keeps the members of a group in memory.
-const maxCachedMembers = 256
-
 // group is a record's header with the planned changes applied.
 type group struct {
 	// header is nil if the record has expired.
 	header *registry.Header
-	// members lists the committed members, or is nil if there are more than maxCachedMembers.
-	members []model.TraceKey
+	groupPlan
 }
 
-func (g *group) cacheMember(trace model.TraceKey) {
-	if g.members != nil && len(g.members) < maxCachedMembers {
-		g.members = append(g.members, trace)
-	} else {
-		g.members = nil
-	}
+// groupPlan is one group's part of the current plan.
+type groupPlan struct {
+	// planned has the table's numbers of the plannedCount additions, and dropped those that the commit omits.
+	planned, dropped numberSet
+	plannedCount     int
+	// followWeight is the part of the plan's weight that only following the additions needs.
+	followWeight int
+	// growth is nil while the plan does not change the group.
+	growth *registry.Growth
 }
 
-// isMember reports whether g has member, committed or planned.
-func (t *traversal) isMember(snapshot *registry.Snapshot, g *group, member registry.Member) bool {
-	return t.plan.isAdded[member] || slices.Contains(g.members, member.Trace) ||
-		(g.members == nil && snapshot.IsMember(member))
+// isMember reports whether g, the group of record, has the window with number, committed or planned.
+func (t *traversal) isMember(snapshot *registry.Snapshot, g *group, record registry.RecordKey, number int) bool {
+	entry := &t.plan.traces.entries[number]
+	starts := model.TimeRange{From: entry.Start, To: entry.Start + 1}
+	return g.planned.hasNumber(number) || g.header.Representative == entry.getKey() ||
+		g.header.MemberCount > 1+g.plannedCount && snapshot.IsMember(record, entry.placements, starts)
 }
 
 // canGrow reports whether tasks of queue can still add members to the group of header. A truncated
@@ -53,26 +53,17 @@ func (t *traversal) isOpen(v visit, queue registry.Queue) bool {
 	return g == nil || canGrow(g.header, queue, t.limits)
 }
 
-func (t *traversal) loadGroups(members []registry.Member) error {
-	return t.shard.Read(func(snapshot *registry.Snapshot) {
-		for _, member := range members {
-			t.loadGroup(snapshot, member.Record)
+// loadGroups loads those of records, which may have duplicates, that are not loaded.
+func (t *traversal) loadGroups(snapshot *registry.Snapshot, records []registry.RecordKey) {
+	var missing []registry.RecordKey
+	for _, record := range records {
+		if t.groups[record] == nil {
+			t.groups[record], missing = &group{}, append(missing, record)
 		}
-	})
-}
-
-func (t *traversal) loadGroup(snapshot *registry.Snapshot, record registry.RecordKey) *group {
-	g := t.groups[record]
-	if g == nil {
-		g = &group{header: snapshot.GetHeader(record)}
-		if g.header != nil && g.header.MemberCount <= maxCachedMembers {
-			if members := snapshot.ListFirstMembers(record, g.header); len(members) == g.header.MemberCount {
-				g.members = members
-			}
-		}
-		t.groups[record] = g
 	}
-	return g
+	for index, header := range snapshot.GetHeaders(missing) {
+		t.groups[missing[index]].header = header
+	}
 }
 
 // admitEdges plans the addition of each edge's neighbors to the groups that visit its node. It
@@ -80,7 +71,7 @@ func (t *traversal) loadGroup(snapshot *registry.Snapshot, record registry.Recor
 func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges []edgeSet) error {
 	for visitIndex, neighborIndex := 0, 0; len(edges) > 0; {
 		err := t.shard.Read(func(snapshot *registry.Snapshot) {
-			for len(edges) > 0 && !t.isPlanFull() {
+			for t.prepareEdges(ctx, snapshot, edges); len(edges) > 0 && !t.isPlanFull(); {
 				n, neighbors := edges[0].node, edges[0].neighbors
 				neighborIndex += t.admitNeighbors(snapshot, queue, n.trace, &n.visits[visitIndex], neighbors[neighborIndex:])
 				if neighborIndex == len(neighbors) {
@@ -91,7 +82,8 @@ func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges 
 				}
 			}
 		})
-		if err == nil && t.isPlanFull() {
+		// The table can also fill with windows that no group takes.
+		if err == nil && (t.isPlanFull() || len(t.plan.traces.entries) > 2*t.planLimit) {
 			err = t.commitPlan(ctx)
 		}
 		if err != nil {
@@ -106,9 +98,10 @@ func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges 
 func (t *traversal) admitNeighbors(
 	snapshot *registry.Snapshot, queue registry.Queue, trace model.TraceKey, v *visit, neighbors []neighbor,
 ) int {
-	g, handledCount := t.loadGroup(snapshot, v.record), len(neighbors)
+	g, handledCount := t.groups[v.record], len(neighbors)
 	deferred := deferral{member: registry.Member{Record: v.record, Trace: trace}, queue: queue}
-	for index, candidate := range neighbors {
+	for index := range neighbors {
+		candidate := &neighbors[index]
 		if !canGrow(g.header, queue, t.limits) {
 			break
 		}
@@ -134,7 +127,7 @@ func (t *traversal) admitNeighbors(
 // admitNeighbor follows the link between deferred.member and candidate for the group g of v, or makes it wait.
 // deferred collects the waiting links of that member, so that they share one task.
 func (t *traversal) admitNeighbor(
-	snapshot *registry.Snapshot, g *group, v *visit, candidate neighbor, deferred *deferral,
+	snapshot *registry.Snapshot, g *group, v *visit, candidate *neighbor, deferred *deferral,
 ) {
 	trace := deferred.member.Trace
 	newest := max(g.header.Representative.Start, trace.Start)
@@ -144,43 +137,47 @@ func (t *traversal) admitNeighbor(
 	if candidate.Start < newest.Add(-t.settings.Lookback) {
 		return
 	}
-	added := addition{window: candidate.window, visit: visit{record: v.record, anchor: v.anchor}}
 	// The members of a provisional group need not be connected, so it records the links between them too.
-	isMember, needsEdge := t.isMember(snapshot, g, added.getMember()), v.record.IsProvisional() && trace != added.getKey()
+	isMember := t.isMember(snapshot, g, v.record, candidate.number)
+	needsEdge := v.record.IsProvisional() && trace != candidate.getKey()
 	if (isMember && !needsEdge) || t.addPendingLink(snapshot, trace, candidate, v.anchor) ||
 		t.deferLink(deferred, v, candidate, max(newest, candidate.Start)) {
 		return
 	}
 	if needsEdge {
-		edge := registry.Edge{Bucket: v.record.GetBucketStart(), From: trace, To: added.getKey()}
+		edge := registry.Edge{Bucket: v.record.GetBucketStart(), From: trace, To: candidate.getKey()}
 		t.plan.addEdge(&t.plan.Links.Provisional.Edges, edge)
 	}
 	if !isMember {
-		t.admitMember(snapshot, g.header, deferred.queue, added)
+		added := addition{group: g, visit: visit{record: v.record, anchor: v.anchor}}
+		t.admitMember(snapshot, deferred.queue, added, candidate)
 	}
 }
 
-// admitMember plans added, or the truncation of its group if a limit excludes it.
+// admitMember plans candidate for the group of added, or the truncation of that group if a limit excludes it.
 func (t *traversal) admitMember(
-	snapshot *registry.Snapshot, header *registry.Header, queue registry.Queue, added addition,
+	snapshot *registry.Snapshot, queue registry.Queue, added addition, candidate *neighbor,
 ) {
 	if added.record.IsProvisional() {
-		t.admitProvisionalMember(header, added)
+		t.admitProvisionalMember(added, candidate)
 		return
 	}
-	memberCount := header.MemberCount
+	memberCount := added.group.header.MemberCount
 	if added.isBudgeted = queue == registry.IndirectLinks && memberCount >= guaranteedGroupSize; added.isBudgeted {
 		memberCount += t.countReserved(snapshot, added.record)
 	}
 	if isGroupFull(memberCount, t.limits) || (added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
-		t.truncateGroup(added.record)
+		t.truncateGroup(added.group, added.record)
 		return
 	}
-	header.MemberCount++
-	t.plan.addMember(added)
+	t.plan.addMember(added, candidate)
 }
 
-func (t *traversal) truncateGroup(record registry.RecordKey) {
-	t.groups[record].header.IsTruncated = true
-	t.plan.editGrowth(record).IsTruncated = true
+// truncateGroup also releases the group's followWeight, since its additions are not followed. So any number of groups
+// that are cut to the same traces fit in one plan. Version 3 has a list for each group, which the weight must bound.
+func (t *traversal) truncateGroup(g *group, record registry.RecordKey) {
+	g.header.IsTruncated, t.plan.editGrowth(g, record).IsTruncated = true, true
+	if t.sharesLists {
+		t.plan.weight, g.followWeight = t.plan.weight-g.followWeight, 0
+	}
 }

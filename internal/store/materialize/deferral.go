@@ -37,7 +37,7 @@ func (w *worker) getDueCursor(readTo model.Time) model.Time {
 
 // deferLink adds the link between d.member and candidate to d, unless it must be followed now. newest is the latest
 // start that is known to be on the path.
-func (t *traversal) deferLink(d *deferral, v *visit, candidate neighbor, newest model.Time) (isDeferred bool) {
+func (t *traversal) deferLink(d *deferral, v *visit, candidate *neighbor, newest model.Time) (isDeferred bool) {
 	if candidate.finalAt == 0 {
 		return false
 	}
@@ -78,7 +78,7 @@ func (t *traversal) isDeferredFrom(v visit, arrival model.Time) bool {
 // enqueueDeferrals adds the task of each planned deferral whose member was not dropped from the plan.
 func (t *traversal) enqueueDeferrals() {
 	for _, d := range t.plan.deferrals {
-		if isAdded, isPlanned := t.plan.isAdded[d.member]; isPlanned && !isAdded {
+		if t.isDropped(d.member) {
 			continue
 		}
 		// The oldest link is final by this time, and the others can then wait with a later anchor.

@@ -21,6 +21,9 @@ type neighbor struct {
 	finalAt model.Time
 	// isStored is true if the window was read from the shard, so that it need not be recoverable from the streams.
 	isStored bool
+	// prepareEdges sets number, the window's in the plan's table, and linksToNode, if it has a link to the other end.
+	number      int
+	linksToNode bool
 }
 
 // edgeSet joins node with each of neighbors.
@@ -76,24 +79,24 @@ func (t *traversal) locateNodes(current *level) error {
 	if current.hasLinkTargets {
 		return nil
 	}
-	members, records := make([]registry.Member, len(current.nodes)), make([]registry.RecordKey, len(current.nodes))
-	for index, n := range current.nodes {
-		// The newest record is the last to expire.
-		newest := slices.MaxFunc(n.visits, func(a, b visit) int { return a.record.Compare(b.record) })
-		members[index], records[index] = registry.Member{Record: newest.record, Trace: n.trace}, newest.record
-	}
 	return t.shard.Read(func(snapshot *registry.Snapshot) {
+		traces, records := make([]model.TraceKey, 0, len(current.nodes)), make([]registry.RecordKey, len(current.nodes))
+		for index, n := range current.nodes {
+			// The newest record is the last to expire.
+			records[index] = slices.MaxFunc(n.visits, func(a, b visit) int { return a.record.Compare(b.record) }).record
+		}
+		var hasLinks []bool
 		if current.queue == registry.DirectLinks {
 			// These are representatives, most of which have no links.
-			hasLinks := snapshot.SelectLinkingRecords(records)
-			members = slices.DeleteFunc(members, func(member registry.Member) bool { return !hasLinks[member.Record] })
+			hasLinks = snapshot.SelectLinkingRecords(records)
 		}
-		for index, location := range snapshot.LocateMembers(members) {
-			if members[index].Record.IsProvisional() {
-				// A task can be older than a provisional group, which is deleted and created again.
-				location, _ = snapshot.LocateTrace(members[index].Trace)
+		for index, n := range current.nodes {
+			if hasLinks == nil || hasLinks[index] {
+				traces = append(traces, n.trace)
 			}
-			current.index[members[index].Trace].location = location
+		}
+		for index, placements := range snapshot.LookupWindows(traces) {
+			current.index[traces[index]].location, _ = placements.Locate(traces[index].Start)
 		}
 	})
 }

@@ -27,43 +27,54 @@ func (s *Service) getPlanLimit() int {
 // plan is the part of a traversal that is not committed. It commits atomically.
 type plan struct {
 	registry.Outcome
-	// additions is in breadth-first order.
-	additions []addition
-	// followedCount is the number of additions whose links the plan has already followed.
-	followedCount int
-	// isAdded is false for an addition that was dropped.
-	isAdded       map[registry.Member]bool
-	growthIndexes map[registry.RecordKey]int
-	deferrals     []deferral
+	traces traceTable
+	// additions is in breadth-first order. The plan has followed the links of the first followedCount, and no longer
+	// extends the first closedCount.
+	additions                  []addition
+	followedCount, closedCount int
+	// groups lists those that have a growth.
+	groups    []*group
+	deferrals []deferral
 	// reservedCounts caches countReserved. Direct links are followed first, so no later deferral changes it.
 	reservedCounts map[registry.RecordKey]int
-	// weight counts the additions, their links, the watches, the edges and the deferrals.
+	// weight counts the planned members, their links, the watches, the edges and the deferrals.
 	weight int
 }
 
-// addition is a planned member.
+// addition is the planned members of a group whose numbers in the table are in [from, to).
 type addition struct {
-	window
+	group *group
 	visit
+	from, to   int
 	isBudgeted bool
-}
-
-func (a addition) getMember() registry.Member {
-	return registry.Member{Record: a.record, Trace: a.getKey()}
 }
 
 func newPlan() plan {
 	return plan{
-		Outcome: registry.Outcome{Links: &registry.LinkUpdate{}},
-		isAdded: map[registry.Member]bool{}, growthIndexes: map[registry.RecordKey]int{},
+		Outcome: registry.Outcome{Links: &registry.LinkUpdate{}}, traces: traceTable{numbers: map[model.TraceKey]int{}},
 	}
 }
 
-func (t *traversal) isPlanFull() bool { return t.plan.weight >= t.getPlanLimit() }
+func (t *traversal) isPlanFull() bool { return t.plan.weight >= t.planLimit }
 
-func (p *plan) addMember(added addition) {
-	p.additions, p.isAdded[added.getMember()] = append(p.additions, added), true
-	p.weight += 1 + len(added.LinkTargets)
+// addMember plans candidate as a member with the other fields of added.
+func (p *plan) addMember(added addition, candidate *neighbor) {
+	g, entry, last := added.group, &p.traces.entries[candidate.number], len(p.additions)-1
+	p.editGrowth(g, added.record)
+	g.planned.addNumber(candidate.number)
+	g.header.MemberCount, g.plannedCount = g.header.MemberCount+1, g.plannedCount+1
+	p.weight += 1 + len(candidate.LinkTargets)
+	if last < p.closedCount || p.additions[last].group != g || p.additions[last].to != candidate.number ||
+		p.additions[last].anchor != added.anchor || p.additions[last].isBudgeted != added.isBudgeted {
+		added.from, added.to = candidate.number, candidate.number+1
+		p.additions = append(p.additions, added)
+	} else if p.additions[last].to++; entry.isAdmitted && !added.isBudgeted {
+		// The member takes no memory and no row, and its link to the node cannot be unresolved.
+		if g.followWeight++; candidate.linksToNode {
+			g.followWeight++
+		}
+	}
+	entry.isAdmitted = true
 }
 
 func (p *plan) addWatch(watch registry.Watch) {
@@ -81,14 +92,12 @@ func (p *plan) addDeferral(d deferral) {
 	p.weight += 1 + d.getReservedCount()
 }
 
-// editGrowth returns the growth of record. It is valid until the next call.
-func (p *plan) editGrowth(record registry.RecordKey) *registry.Growth {
-	index, isPresent := p.growthIndexes[record]
-	if !isPresent {
-		index = len(p.Links.Growths)
-		p.growthIndexes[record], p.Links.Growths = index, append(p.Links.Growths, registry.Growth{Record: record})
+// editGrowth returns the growth of g, the group of record.
+func (p *plan) editGrowth(g *group, record registry.RecordKey) *registry.Growth {
+	if g.growth == nil {
+		g.growth, p.groups = &registry.Growth{Record: record}, append(p.groups, g)
 	}
-	return &p.Links.Growths[index]
+	return g.growth
 }
 
 // commitPlan stores the planned traces and members, enqueues those whose links remain to be
@@ -98,44 +107,51 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	if err := t.enforceBudgets(ctx); err != nil {
 		return err
 	}
-	writer, locations, err := t.storeAdditions(ctx)
+	writer, indexes, err := t.storeAdditions(ctx)
 	if err != nil {
 		return err
 	}
 	p, losses := &t.plan, t.config.Metadata.GetState().Losses
 	for index, added := range p.additions {
-		g, trace := t.groups[added.record], added.getKey()
-		arrivals := model.TimeRange{From: trace.Start, To: trace.Start.Add(t.settings.Window)}
-		location, isStored := locations[trace]
-		if !isStored || slices.ContainsFunc(losses, arrivals.Overlaps) {
-			t.markLoss(&p.Outcome, added.record.GetBucketStart())
-		}
-		if !isStored {
-			t.dropAddition(added)
-			continue
-		}
-		g.cacheMember(trace)
-		t.filter.addID(trace.ID)
-		growth := p.editGrowth(added.record)
-		growth.Traces = append(growth.Traces, registry.StoredTrace{TraceKey: trace, Location: location})
-		if added.isBudgeted {
-			growth.BudgetedCount++
-		}
-		if index >= p.followedCount && !g.header.IsTruncated {
-			id := registry.TaskID{Queue: registry.IndirectLinks, Anchor: added.anchor}
-			p.Links.Tasks = appendMember(p.Links.Tasks, registry.Task{ID: id, Action: registry.FollowLinks}, added.getMember())
+		for number := added.from; number < added.to; number++ {
+			start := p.traces.entries[number].Start
+			arrivals := model.TimeRange{From: start, To: start.Add(t.settings.Window)}
+			if indexes[number] < 0 || slices.ContainsFunc(losses, arrivals.Overlaps) {
+				t.markLoss(&p.Outcome, added.record.GetBucketStart())
+			}
+			if indexes[number] < 0 {
+				added.group.dropMember(number)
+				continue
+			}
+			if added.group.growth.Traces.AddIndex(indexes[number]); added.isBudgeted {
+				added.group.growth.BudgetedCount++
+			}
+			if index >= p.followedCount && !added.group.header.IsTruncated {
+				id := registry.TaskID{Queue: registry.IndirectLinks, Anchor: added.anchor}
+				member := registry.Member{Record: added.record, Trace: p.traces.entries[number].getKey()}
+				p.Links.Tasks = appendMember(p.Links.Tasks, registry.Task{ID: id, Action: registry.FollowLinks}, member)
+			}
 		}
 	}
 	t.enqueueDeferrals()
+	for _, g := range p.groups {
+		p.Links.Growths, g.groupPlan = append(p.Links.Growths, *g.growth), groupPlan{}
+	}
 	outcome := p.Outcome
 	t.plan = newPlan()
 	t.commitCount++
 	return t.commitOutcome(ctx, writer, outcome)
 }
 
-func (t *traversal) dropAddition(added addition) {
-	t.groups[added.record].header.MemberCount--
-	t.plan.isAdded[added.getMember()] = false
+func (g *group) dropMember(number int) {
+	g.header.MemberCount--
+	g.dropped.addNumber(number)
+}
+
+// isDropped reports whether the commit omits member, which was planned.
+func (t *traversal) isDropped(member registry.Member) bool {
+	number, isKnown := t.plan.traces.numbers[member.Trace]
+	return isKnown && t.groups[member.Record] != nil && t.groups[member.Record].dropped.hasNumber(number)
 }
 
 // enforceBudgets reserves budget for the additions that need it. It removes the last ones, and
@@ -144,7 +160,7 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 	available := map[model.Time]int{}
 	for _, added := range t.plan.additions {
 		if added.isBudgeted {
-			available[added.record.Bucket]++
+			available[added.record.Bucket] += added.to - added.from
 		}
 	}
 	for _, bucket := range slices.Sorted(maps.Keys(available)) {
@@ -159,26 +175,22 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		available[bucket] = grantedCount - usedCount
+		available[bucket] = max(grantedCount-usedCount, 0)
 	}
-	kept, followedCount := t.plan.additions[:0], t.plan.followedCount
-	for index, added := range t.plan.additions {
-		bucket := added.record.Bucket
-		if added.isBudgeted {
-			available[bucket]--
-		}
-		if !added.isBudgeted || available[bucket] >= 0 {
-			kept = append(kept, added)
+	for index := range t.plan.additions {
+		added := &t.plan.additions[index]
+		if !added.isBudgeted {
 			continue
 		}
-		t.isBudgetSpent[bucket] = true
-		t.dropAddition(added)
-		t.truncateGroup(added.record)
-		if index < followedCount {
-			t.plan.followedCount--
+		bucket := added.record.Bucket
+		for added.to-added.from > available[bucket] {
+			added.to--
+			added.group.dropMember(added.to)
+			t.truncateGroup(added.group, added.record)
+			t.isBudgetSpent[bucket] = true
 		}
+		available[bucket] -= added.to - added.from
 	}
-	t.plan.additions = kept
 	return nil
 }
 
@@ -195,47 +207,53 @@ func (l *linkWorker) getFetchDelay(traceCount int) time.Duration {
 	return start.Add(l.settings.Window).Sub(now)
 }
 
-// storeAdditions returns a writer with the planned traces that the shard does not have, and the
-// location of every planned trace that has no lost spans.
-func (t *traversal) storeAdditions(
-	ctx context.Context,
-) (*registry.Writer, map[model.TraceKey]registry.Location, error) {
-	locations, isSeen := map[model.TraceKey]registry.Location{}, make(map[model.TraceKey]bool, len(t.plan.additions))
+// storeAdditions sets the plan's LinkUpdate.Traces to the planned traces that have no lost spans. It returns a writer
+// with those that the shard lacks, and the index in that list, or -1, for each number of the table.
+func (t *traversal) storeAdditions(ctx context.Context) (writer *registry.Writer, indexes []int, err error) {
+	entries := t.plan.traces.entries
+	isPlanned, locations := make([]bool, len(entries)), make([]registry.Location, len(entries))
 	var missing []window
-	err := t.shard.Read(func(snapshot *registry.Snapshot) {
-		for _, added := range t.plan.additions {
-			trace := added.getKey()
-			if isSeen[trace] {
+	var missingNumbers []int
+	for _, added := range t.plan.additions {
+		for number := added.from; number < added.to; number++ {
+			if isPlanned[number] {
 				continue
 			}
-			if isSeen[trace] = true; t.filter.mayContain(trace.ID) {
-				if location, isStored := snapshot.LocateTrace(trace); isStored {
-					locations[trace] = location
-					continue
-				}
-				t.filter.recordFalsePositive(ctx, snapshot)
+			var isStored bool
+			entry := &entries[number]
+			if locations[number], isStored = entry.placements.Locate(entry.Start); !isStored {
+				missing, missingNumbers = append(missing, entry.window), append(missingNumbers, number)
 			}
-			missing = append(missing, added.window)
+			isPlanned[number] = true
+		}
+	}
+	writer, err = t.storeWindows(ctx, missing, func(index int, trace *storedTrace) {
+		if isPlanned[missingNumbers[index]] = trace != nil; trace != nil {
+			locations[missingNumbers[index]] = trace.location
 		}
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := host.Sleep(ctx, t.getFetchDelay(len(missing))); err != nil {
-		return nil, nil, err
-	}
-	writer := t.shard.NewWriter(getNewestStart(missing))
-	recordLocation := func(index int, trace *storedTrace) {
-		if trace != nil {
-			locations[missing[index].getKey()] = trace.location
+	indexes = slices.Repeat([]int{-1}, len(entries))
+	for number, links := 0, t.plan.Links; number < len(entries); number++ {
+		if trace := entries[number].getKey(); isPlanned[number] {
+			indexes[number] = len(links.Traces)
+			links.Traces = append(links.Traces, registry.StoredTrace{TraceKey: trace, Location: locations[number]})
+			t.filter.addID(trace.ID)
 		}
 	}
-	getWriter := func(int) *registry.Writer { return writer }
-	largeIndexes, err := t.linkFetcher.storeTraces(ctx, missing, getWriter, recordLocation)
+	return writer, indexes, err
+}
+
+// storeWindows returns a writer with the traces of windows, and passes each of them to visit.
+func (l *linkWorker) storeWindows(ctx context.Context, windows []window, visit traceVisitor) (*registry.Writer, error) {
+	if err := host.Sleep(ctx, l.getFetchDelay(len(windows))); err != nil {
+		return nil, err
+	}
+	writer := l.shard.NewWriter(getNewestStart(windows))
+	largeIndexes, err := l.linkFetcher.storeTraces(ctx, windows, func(int) *registry.Writer { return writer }, visit)
 	for ; err == nil && len(largeIndexes) > 0; largeIndexes = largeIndexes[1:] {
 		var trace *storedTrace
-		trace, err = t.storeLargeTrace(ctx, writer, missing[largeIndexes[0]], false)
-		recordLocation(largeIndexes[0], trace)
+		trace, err = l.storeLargeTrace(ctx, writer, windows[largeIndexes[0]], false)
+		visit(largeIndexes[0], trace)
 	}
-	return writer, locations, err
+	return writer, err
 }

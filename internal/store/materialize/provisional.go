@@ -39,7 +39,7 @@ func (t *traversal) isProvisionalGroupFull(header *registry.Header) bool {
 
 // addPendingLink plans the link from source to target as pending, unless it must be followed now or be deferred.
 func (t *traversal) addPendingLink(
-	snapshot *registry.Snapshot, target model.TraceKey, source neighbor, anchor model.Time,
+	snapshot *registry.Snapshot, target model.TraceKey, source *neighbor, anchor model.Time,
 ) (isPending bool) {
 	// After a backlog, the provisional members may have been followed with less reach than source has.
 	if source.finalAt == 0 || source.Start.Sub(target.Start) <= t.settings.Lookback ||
@@ -47,16 +47,17 @@ func (t *traversal) addPendingLink(
 		return false
 	}
 	bucket := t.settings.GetBucket(source.Start).From
-	added := addition{window: source.window, visit: visit{record: registry.GetProvisionalKey(bucket), anchor: anchor}}
-	g := t.loadGroup(snapshot, added.record)
+	record := registry.GetProvisionalKey(bucket)
+	t.loadGroups(snapshot, []registry.RecordKey{record})
+	g := t.groups[record]
 	if g.header == nil {
-		g.header = registry.NewProvisionalHeader(added.record)
+		g.header = registry.NewProvisionalHeader(record)
 	}
-	if !t.isMember(snapshot, g, added.getMember()) {
+	if !t.isMember(snapshot, g, record, source.number) {
 		if t.isProvisionalGroupFull(g.header) {
 			return false
 		}
-		t.admitProvisionalMember(g.header, added)
+		t.admitProvisionalMember(addition{group: g, visit: visit{record: record, anchor: anchor}}, source)
 	}
 	t.plan.addEdge(&t.plan.Links.Provisional.Pending, registry.Edge{Bucket: bucket, From: target, To: source.getKey()})
 	return true
@@ -64,20 +65,19 @@ func (t *traversal) addPendingLink(
 
 // admitProvisionalMember is admitMember for a provisional group. A full one stops growing, and a deferred task then
 // keeps the remaining traces recoverable until every pending link of its bucket is decided.
-func (t *traversal) admitProvisionalMember(header *registry.Header, added addition) {
-	if !t.isProvisionalGroupFull(header) {
-		header.MemberCount++
-		t.plan.addMember(added)
+func (t *traversal) admitProvisionalMember(added addition, candidate *neighbor) {
+	if !t.isProvisionalGroupFull(added.group.header) {
+		t.plan.addMember(added, candidate)
 		t.provisional.anchor = max(t.provisional.anchor, added.anchor)
 		t.plan.Links.Provisional.Anchor = t.provisional.anchor
 		return
 	}
-	t.truncateGroup(added.record)
+	t.truncateGroup(added.group, added.record)
 	bucket := added.record.GetBucketStart()
 	t.plan.Links.Tasks = appendMember(t.plan.Links.Tasks, registry.Task{
 		ID:  registry.TaskID{Queue: registry.DeferredIndirectLinks, Anchor: max(added.anchor, bucket)},
 		Due: t.getDueCursor(t.getWaitLimit(bucket)),
-	}, added.getMember())
+	}, registry.Member{Record: added.record, Trace: candidate.getKey()})
 }
 
 // readStoredNeighbor returns trace as the shard has stored it. Its Window is nil if the shard has not.
@@ -172,7 +172,7 @@ func (s *linkScan) decidePendingLink(snapshot *registry.Snapshot, link registry.
 		return
 	}
 	s.provisional.Edges = append(s.provisional.Edges, link)
-	memberships := slices.DeleteFunc(snapshot.ListMemberships([]model.TraceID{target.ID}),
+	memberships := slices.DeleteFunc(snapshot.AppendMemberships(nil, snapshot.LookupTraces([]model.TraceID{target.ID})[0]),
 		func(m registry.Membership) bool { return m.Member.Trace != target || m.Member.Record.IsProvisional() })
 	for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
 		s.addTask(queue, registry.AddMember, registry.Member{Record: member.Record, Trace: source})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/registry/registrytest"
@@ -153,7 +154,14 @@ func (f *fixture) injectNodeFault(random *rand.Rand) {
 	}
 }
 
-func TestGroupsCoverGuaranteedReach(t *testing.T) {
+func TestGroupsCoverGuaranteedReach(t *testing.T) { testGuaranteedReach(t, origin) }
+
+func TestGroupsCoverGuaranteedReachAcrossAnUpgrade(t *testing.T) {
+	testGuaranteedReach(t, origin+randomDuration/2)
+}
+
+// testGuaranteedReach uses format version 3 for the reports before upgradeAt.
+func testGuaranteedReach(t *testing.T, upgradeAt model.Time) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -163,6 +171,11 @@ func TestGroupsCoverGuaranteedReach(t *testing.T) {
 				p.failureProbability = 0.04 * float64(seed%3)
 				f := startFixture(t, seed, p)
 				for f.reported < origin+randomDuration {
+					f.EditState(func(state *metadata.State) {
+						if state.FormatVersion = model.FormatVersion3; f.reported >= upgradeAt {
+							state.FormatVersion = model.FormatVersion4
+						}
+					})
 					f.reportInterval()
 					time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
 					switch f.releaseData(); random.IntN(12) {

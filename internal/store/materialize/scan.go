@@ -59,12 +59,26 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 
 // matchTargets enqueues the members whose trace IDs are in targets.
 func (s *linkScan) matchTargets(ctx context.Context, targets []model.TraceID) error {
-	for len(targets) > 0 {
+	var ids []model.TraceID
+	for _, target := range targets {
+		if len(s.seenTargets) >= maxSeenTargets {
+			clear(s.seenTargets)
+		}
+		if s.filter.mayContain(target) && !s.seenTargets[target] {
+			s.seenTargets[target], ids = true, append(ids, target)
+		}
+	}
+	for len(ids) > 0 {
 		err := s.shard.Read(func(snapshot *registry.Snapshot) {
-			for ; len(targets) > 0 && s.memberCount < maxScanMembers; targets = targets[1:] {
-				if s.filter.mayContain(targets[0]) && !s.seenTargets[targets[0]] {
-					s.matchTarget(ctx, snapshot, targets[0])
+			var memberships []registry.Membership
+			for _, placements := range s.lookupTraces(ctx, snapshot, ids[:min(len(ids), maxBatchLinks)]) {
+				memberships, ids = snapshot.AppendMemberships(memberships, placements), ids[1:]
+				if len(memberships) >= maxScanMembers {
+					break
 				}
+			}
+			for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
+				s.addTask(queue, registry.FollowIncoming, member)
 			}
 		})
 		if err == nil {
@@ -77,32 +91,21 @@ func (s *linkScan) matchTargets(ctx context.Context, targets []model.TraceID) er
 	return nil
 }
 
-func (s *linkScan) matchTarget(ctx context.Context, snapshot *registry.Snapshot, target model.TraceID) {
-	if len(s.seenTargets) >= maxSeenTargets {
-		clear(s.seenTargets)
-	}
-	s.seenTargets[target] = true
-	memberships := snapshot.ListMemberships([]model.TraceID{target})
-	for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
-		s.addTask(queue, registry.FollowIncoming, member)
-	}
-	if len(memberships) == 0 {
-		s.filter.recordFalsePositive(ctx, snapshot)
-	}
-}
-
 // selectGrowingGroups yields those of memberships whose groups can take a neighbor now, with the queue for that task.
 func (s *linkScan) selectGrowingGroups(
 	snapshot *registry.Snapshot, memberships []registry.Membership,
 ) iter.Seq2[registry.Member, registry.Queue] {
 	return func(yield func(registry.Member, registry.Queue) bool) {
-		for _, membership := range memberships {
-			queue, member := registry.IndirectLinks, membership.Member
-			if membership.IsRepresentative {
+		records := make([]registry.RecordKey, len(memberships))
+		for index, membership := range memberships {
+			records[index] = membership.Member.Record
+		}
+		for index, header := range snapshot.GetHeaders(records) {
+			queue, member := registry.IndirectLinks, memberships[index].Member
+			if memberships[index].IsRepresentative {
 				queue = registry.DirectLinks
 			}
 			// The traversal of a group that is activated later covers this range itself.
-			header := snapshot.GetHeader(member.Record)
 			if canGrow(header, queue, s.limits) && (member.Record.IsProvisional() || snapshot.IsActivated(header)) &&
 				!yield(member, queue) {
 				return

@@ -1,10 +1,10 @@
 // Package materialize stores the traces that won a claim, and their link groups, in the registry.
 //
-// Six independent workers run on the leader of each shard: for the claims of complete flows, for
-// incomplete shapes, for links, for the claims of large traces, for late marks and for retention. The first three each
-// use a fetcher that the node's shards share. A large group or trace therefore never delays another representative.
-// A worker keeps nothing that it cannot read from the shard, so it handles
-// an error, or a change of leader, by starting again.
+// Seven independent workers run on the leader of each shard: for the claims of complete flows, for
+// incomplete shapes, for links, for the claims of large traces, for late marks, for merging segments and for retention.
+// The first three each use a fetcher that the node's shards share. A large group or trace therefore never delays
+// another representative. A worker keeps nothing that it cannot read from the shard, so it handles an error, or a
+// change of leader, by starting again.
 //
 // The link worker maintains this invariant: every link between a member and a window that opened
 // before the link cursor has been followed, or the member has a task in a queue. A task with anchor
@@ -162,6 +162,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("large", w.runLargeClaims)
 	startWorker("links", w.runLinks)
 	startWorker("late marks", w.runLateMarks)
+	startWorker("merges", w.shard.RunMerges)
 	startWorker("retention", w.runRetention)
 	workers.Wait()
 }

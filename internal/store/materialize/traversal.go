@@ -23,8 +23,11 @@ type traversal struct {
 	// isBudgetSpent is true for the buckets in which a reservation was not granted in full.
 	isBudgetSpent map[model.Time]bool
 	plan          plan
-	commitCount   int
-	provisional   provisionalState
+	// planLimit is getPlanLimit, and sharesLists is registry.Shard.UsesSegments.
+	planLimit   int
+	sharesLists bool
+	commitCount int
+	provisional provisionalState
 }
 
 // level is a set of traces whose links are followed together.
@@ -58,6 +61,7 @@ func newTraversal(l *linkWorker, maxAnchor model.Time, provisional provisionalSt
 	return &traversal{
 		linkWorker: l, limits: l.config.Metadata.GetState().Limits, maxAnchor: maxAnchor, plan: newPlan(),
 		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{}, provisional: provisional,
+		planLimit: l.getPlanLimit(), sharesLists: l.shard.UsesSegments(),
 	}
 }
 
@@ -117,10 +121,13 @@ func (t *traversal) followAdditions(ctx context.Context) error {
 		t.plan.followedCount < len(t.plan.additions) {
 		next, end := &level{queue: registry.IndirectLinks, hasLinkTargets: true}, len(t.plan.additions)
 		for _, added := range t.plan.additions[t.plan.followedCount:] {
-			if t.isOpen(added.visit, next.queue) {
-				next.addVisit(added.getKey(), added.visit).linkTargets = added.LinkTargets
+			if canGrow(added.group.header, next.queue, t.limits) {
+				for _, entry := range t.plan.traces.entries[added.from:added.to] {
+					next.addVisit(entry.getKey(), added.visit).linkTargets = entry.LinkTargets
+				}
 			}
 		}
+		t.plan.closedCount = end
 		if len(next.nodes) > 0 && t.cache.missCount-predictedAt >= t.getPredictionCost() {
 			if err := t.prefetchLevels(ctx, next); err != nil {
 				return err
@@ -148,7 +155,11 @@ func (t *traversal) runAction(
 		}
 		// Most representatives have no links, so their headers are read only when one is found.
 		if queue == registry.IndirectLinks {
-			if err := t.loadGroups(task.Members); err != nil {
+			records := make([]registry.RecordKey, len(task.Members))
+			for index, member := range task.Members {
+				records[index] = member.Record
+			}
+			if err := t.shard.Read(func(snapshot *registry.Snapshot) { t.loadGroups(snapshot, records) }); err != nil {
 				return err
 			}
 		}

@@ -7,17 +7,17 @@ import (
 )
 
 func (m *machine) appendAdditions(members []Member, now model.Time) {
-	for segment := range slices.Chunk(members, maxRowMembers) {
-		m.batch.Set(newKey(additionTable).addInteger(m.State.NextSequence), appendMembers(key{}.addTime(now), segment))
-		m.State.MemberCount += len(segment)
-		m.State.NextSequence += uint64(len(segment))
+	for chunk := range slices.Chunk(members, maxRowMembers) {
+		m.batch.Set(newKey(additionTable).addInteger(m.State.NextSequence), appendMembers(key{}.addTime(now), chunk))
+		m.State.MemberCount += len(chunk)
+		m.State.NextSequence += uint64(len(chunk))
 	}
 }
 
 func (s *Snapshot) listAdditions(from uint64) (additions []Addition) {
-	s.scanSegments(newKey(additionTable), from, func(sequence uint64, segment *decoder) bool {
-		storedAt := segment.readTime()
-		for _, member := range segment.readMembers() {
+	s.scanChunks(newKey(additionTable), from, func(sequence uint64, chunk *decoder) bool {
+		storedAt := chunk.readTime()
+		for _, member := range chunk.readMembers() {
 			if sequence >= from && member.Record.Bucket >= s.State.ExpiredBefore {
 				additions = append(additions, Addition{Sequence: sequence, Member: member, StoredAt: storedAt})
 			}

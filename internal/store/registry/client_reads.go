@@ -76,8 +76,8 @@ func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (fl
 }
 
 func (c *Client) visitFlowRows(ctx context.Context, shard model.Shard, prefix key, visit func([]Flow) error) error {
-	rows := scan{Lower: prefix, Upper: prefix.getEnd()}
-	return visitPages(ctx, c, listFlowsMethod, shard, rows, func(items []flowRows) error {
+	rows := scan{Lower: prefix, Upper: prefix.getEnd(), AcceptsEntries: true}
+	return visitPages(ctx, c, listFlowsMethod, shard, rows, func(items []flowPage) error {
 		flows, err := items[0].decodeFlows()
 		if len(flows) == 0 {
 			return err
@@ -157,7 +157,8 @@ func (c *Client) VisitRepresentatives(
 	})
 }
 
-// FindTrace returns every readable membership of every window of ids, ordered by window start and bucket.
+// FindTrace returns readable memberships of every window of ids, ordered by window start and bucket. They include the
+// window's own record, and from each shard up to maxFoundGroups others, with the first by StoredAt and record.
 func (c *Client) FindTrace(ctx context.Context, ids ...model.TraceID) ([]Membership, error) {
 	memberships, err := c.ListMemberships(ctx, ids...)
 	return slices.DeleteFunc(memberships, func(m Membership) bool { return m.Member.Record.IsProvisional() }), err

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -26,7 +25,6 @@ var errStaleSnapshot = errors.New("the counts were folded during the read")
 type countsCache struct {
 	journalLength uint64
 	journalSize   int
-	folded        foldedFlows
 
 	// mutex guards the fields below against the readers. Only the state machine writes them.
 	mutex sync.RWMutex
@@ -65,27 +63,21 @@ func (s *Snapshot) overlayCounts(records ...*Record) {
 	}
 }
 
-// loadFoldedCounts adds the flows of the packed claims that have rows in the counts table to the cache.
+// loadFoldedCounts adds the flows of the packed claims that are in the counts table to the cache.
 func (m *machine) loadFoldedCounts(bucket model.Time, claims []byte) {
 	var records []RecordKey
 	var claim storedClaim
 	for packed := (decoder{data: claims}); bucket <= m.State.NewestFoldedBucket && packed.hasMore(); {
 		packed.readClaim(&claim, 0)
 		claim.Record.Bucket = bucket
-		if !m.counts.folded.mayContain(claim.Record) {
-			continue
-		}
 		if _, isCached := m.counts.flows.getCounts(claim.Record); !isCached {
 			records = append(records, claim.Record)
 		}
 	}
 	slices.SortFunc(records, RecordKey.Compare)
 	records = slices.Compact(records)
-	getKey := func(index int) key { return newKey(countsTable).addRecord(records[index]) }
-	m.visitRows(len(records), getKey, func(index int, value []byte) {
-		row := decoder{data: value}
-		row.readCounts(&claim.counts)
-		m.recordError(row.err)
+	m.visitRecordValues(countsTable, records, func(index int, value *decoder) {
+		value.readCounts(&claim.counts)
 		m.counts.flows.addCounts(records[index], &claim.counts)
 	})
 }
@@ -144,7 +136,6 @@ func (m *machine) appendJournal(intervalStart model.Time, claims []byte) {
 
 func (m *machine) replayJournal() {
 	m.counts.resetFlows(invalidFoldCount)
-	m.counts.folded = newFoldedFlows(m.State.NewestFoldedBucket)
 	m.scanPrefix(newKey(journalTable), func(_, value *decoder) bool {
 		intervalStart := value.readTime()
 		m.countClaims(intervalStart, value.data, func(Member, bool) {})
@@ -162,18 +153,31 @@ func (m *machine) foldJournal() {
 	if m.counts.journalLength == 0 {
 		return
 	}
-	var row []byte
-	for _, record := range slices.SortedFunc(maps.Keys(m.counts.flows.indexes), RecordKey.Compare) {
-		counts, _ := m.counts.flows.getCounts(record)
-		row = appendCounts(row[:0], &counts)
-		m.batch.Set(newKey(countsTable).addRecord(record), row)
-		m.State.NewestFoldedBucket = max(m.State.NewestFoldedBucket, record.Bucket)
-		m.counts.folded.addRecord(record)
+	entries := slices.Clone(m.counts.flows.entries)
+	slices.SortFunc(entries, func(a, b countsEntry) int { return a.record.Compare(b.record) })
+	for bucket, entries := range groupByBucket(entries, func(e countsEntry) model.Time { return e.record.Bucket }) {
+		m.writeCounts(tableID{Bucket: bucket, Table: countsTable}, entries)
+		m.State.NewestFoldedBucket = max(m.State.NewestFoldedBucket, bucket)
 	}
-	m.counts.folded.removeBuckets(m.settings.GetBucket(m.State.Progress.Reported).From)
 	for index := range m.counts.journalLength {
 		m.batch.Delete(newKey(journalTable).addInteger(index))
 	}
 	m.State.FoldCount++
 	m.counts.resetFlows(m.State.FoldCount)
+}
+
+// writeCounts stores entries, which are in order of fingerprint, in the table id.
+func (m *machine) writeCounts(id tableID, entries []countsEntry) {
+	addEntry := func(fingerprint, value []byte) { m.batch.Set(append(id.getRowPrefix(), fingerprint...), value) }
+	if m.State.FormatVersion == formatVersion {
+		builder := id.newBuilder(id.Bucket, m.takeTaskNumber(), m.batch.Set)
+		addEntry = builder.AddEntry
+		defer func() { m.changeSegments(segmentChange{Table: id, Added: builder.Finish()}) }()
+	}
+	var value []byte
+	for index := range entries {
+		counts := m.counts.flows.getEntryCounts(&entries[index])
+		value = appendCounts(value[:0], &counts)
+		addEntry(entries[index].record.Fingerprint[:], value)
+	}
 }

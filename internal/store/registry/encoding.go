@@ -1,8 +1,10 @@
 package registry
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"slices"
 
 	"flowdedup/internal/platform/codec"
@@ -12,8 +14,9 @@ import (
 // A format version is the first byte of every command, and is stored in the state row.
 const (
 	// baseVersion is the oldest version of a command. A state row with a lower number has this version's layout.
-	baseVersion   = 3
-	formatVersion = 3
+	baseVersion = 3
+	// formatVersion has segments and lists. Only updates have it, and the first of them raises the state's version.
+	formatVersion = 4
 )
 
 // commandKind is the second byte of a command.
@@ -31,7 +34,7 @@ const (
 var errMalformed = errors.New("registry value is truncated or malformed")
 
 func encodeCommand(kind commandKind, body any) []byte {
-	return append([]byte{formatVersion, byte(kind)}, codec.Encode(body)...)
+	return append([]byte{baseVersion, byte(kind)}, codec.Encode(body)...)
 }
 
 // decoder reads the fields of a key or a packed value. After an error it returns zero values.
@@ -99,6 +102,21 @@ func growByDoubling[Slice ~[]Item, Item any](items Slice, count int) Slice {
 		return items
 	}
 	return slices.Grow(items, count+len(items))
+}
+
+// groupByBucket sorts items stably by bucket, and yields those of each bucket.
+func groupByBucket[Item any](items []Item, getBucket func(Item) model.Time) iter.Seq2[model.Time, []Item] {
+	slices.SortStableFunc(items, func(a, b Item) int { return cmp.Compare(getBucket(a), getBucket(b)) })
+	return func(yield func(model.Time, []Item) bool) {
+		for from, to := 0, 1; from < len(items); to++ {
+			if bucket := getBucket(items[from]); to == len(items) || getBucket(items[to]) != bucket {
+				if !yield(bucket, items[from:to]) {
+					return
+				}
+				from = to
+			}
+		}
+	}
 }
 
 func appendVarints(data []byte, values ...uint64) []byte {

@@ -12,6 +12,7 @@ type flowCounts struct {
 
 // countsEntry has its durations in flowCounts.bins[from:to], and may extend them to limit.
 type countsEntry struct {
+	record                 RecordKey
 	traceCount, errorCount uint64
 	from, to, limit        int32
 }
@@ -20,10 +21,13 @@ type countsEntry struct {
 func (f *flowCounts) getCounts(record RecordKey) (counts Counts, isFound bool) {
 	index, isFound := f.indexes[record]
 	if isFound {
-		entry := &f.entries[index]
-		counts = Counts{TraceCount: entry.traceCount, ErrorCount: entry.errorCount, Durations: f.bins[entry.from:entry.to]}
+		counts = f.getEntryCounts(&f.entries[index])
 	}
 	return counts, isFound
+}
+
+func (f *flowCounts) getEntryCounts(entry *countsEntry) Counts {
+	return Counts{TraceCount: entry.traceCount, ErrorCount: entry.errorCount, Durations: f.bins[entry.from:entry.to]}
 }
 
 // addCounts adds added to the counts of record, and reports whether record had no traces.
@@ -33,7 +37,7 @@ func (f *flowCounts) addCounts(record RecordKey, added *Counts) (isFirst bool) {
 		if f.indexes == nil {
 			f.indexes = map[RecordKey]int32{}
 		}
-		index, f.entries = int32(len(f.entries)), append(growByDoubling(f.entries, 1), countsEntry{})
+		index, f.entries = int32(len(f.entries)), append(growByDoubling(f.entries, 1), countsEntry{record: record})
 		f.indexes[record] = index
 	}
 	entry := &f.entries[index]

@@ -1,22 +1,23 @@
 package registry
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 
-	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 )
 
-// maxReplicatedRuns limits the runs of a flow row in a command. The rows of a batch of intermittent flows could
-// otherwise exceed consensus.MaxCommandSize.
-const maxReplicatedRuns = 16
+// An entry of the flow table is a part of a Flow: the flow is the union of its entries that have a retained run. So a
+// batch of records adds only their buckets, and expiry changes no entry.
+var flowIndex = tableID{Bucket: allBuckets, Table: flowTable}
 
 // Runs is a list of disjoint ranges in ascending order. It has a packed encoding, because a rare
 // flow has hundreds of them.
 type Runs []model.TimeRange
 
-// MarshalBinary encodes the differences of successive bounds as varints.
-func (r Runs) MarshalBinary() (data []byte, err error) {
+// AppendBinary appends the differences of successive bounds as varints.
+func (r Runs) AppendBinary(data []byte) ([]byte, error) {
 	var end model.Time
 	for _, run := range r {
 		data, end = appendVarints(data, uint64(run.From-end), uint64(run.To-run.From)), run.To
@@ -24,16 +25,28 @@ func (r Runs) MarshalBinary() (data []byte, err error) {
 	return data, nil
 }
 
-// UnmarshalBinary decodes the result of MarshalBinary.
+// MarshalBinary is AppendBinary to nothing.
+func (r Runs) MarshalBinary() ([]byte, error) { return r.AppendBinary(nil) }
+
+// UnmarshalBinary decodes the result of MarshalBinary into the array of r, if that is large enough.
 func (r *Runs) UnmarshalBinary(data []byte) error {
 	const typicalRunSize = 6
-	*r = make(Runs, 0, len(data)/typicalRunSize)
+	*r = slices.Grow((*r)[:0], len(data)/typicalRunSize)
 	packed := decoder{data: data}
 	for run := (model.TimeRange{}); packed.hasMore(); *r = append(*r, run) {
 		run.From = run.To + model.Time(packed.readVarint())
 		run.To = run.From + model.Time(packed.readVarint())
 	}
 	return packed.err
+}
+
+// addRun adds run, which starts at or after every other.
+func (r *Runs) addRun(run model.TimeRange) {
+	if last := len(*r) - 1; last >= 0 && (*r)[last].To >= run.From {
+		(*r)[last].To = max((*r)[last].To, run.To)
+	} else {
+		*r = append(*r, run)
+	}
 }
 
 // trimRuns removes the times that are less than before, and reports whether any run remains.
@@ -45,86 +58,131 @@ func (f *Flow) trimRuns(before model.Time) bool {
 	return len(f.Runs) > 0
 }
 
-// flowRows holds values of the flow table as stored, so that only the receiver decodes them.
-type flowRows struct {
-	Values        [][]byte
-	ExpiredBefore model.Time
+// inheritFrom adds the fields of other, apart from Runs, to f.
+func (f *Flow) inheritFrom(other *Flow) {
+	f.FirstSeen, f.IsAnnounced = min(f.FirstSeen, other.FirstSeen), f.IsAnnounced || other.IsAnnounced
 }
 
-// decodeFlows returns the flows that have a retained bucket.
-func (r flowRows) decodeFlows() ([]Flow, error) {
-	flows, count := make([]Flow, len(r.Values)), 0
-	for _, value := range r.Values {
-		if err := codec.Decode(value, &flows[count]); err != nil {
-			return nil, err
-		}
-		if flows[count].trimRuns(r.ExpiredBefore) {
-			count++
-		}
-	}
-	return flows[:count], nil
+// appendEntry appends the value of the entry for f, whose key is f.Fingerprint.
+func (f *Flow) appendEntry(data []byte) []byte {
+	data, _ = f.Runs.AppendBinary(appendFlaggedTime(data, 0, f.FirstSeen, f.IsAnnounced)) // It cannot fail.
+	return data
 }
 
-// readFlows overwrites each of flows with the stored flow of its fingerprint, if there is one.
-func (s *Snapshot) readFlows(flows []Flow) {
-	s.visitRows(len(flows), func(index int) key { return newKey(flowTable).addID(flows[index].Fingerprint) },
-		func(index int, value []byte) { s.decodeValue(value, &flows[index]) })
+func (f *Flow) readEntry(data []byte) error {
+	packed := decoder{data: data}
+	f.FirstSeen, f.IsAnnounced = packed.readFlaggedTime(0)
+	return cmp.Or(packed.err, f.Runs.UnmarshalBinary(packed.data))
 }
 
-// loadFlows returns the flows of records, which are in bucket order. It creates those that are not stored.
-func (s *Snapshot) loadFlows(records []*Record) map[model.Fingerprint]*Flow {
-	flows, byFingerprint := make([]Flow, 0, len(records)), make(map[model.Fingerprint]*Flow, len(records))
-	for index := range records {
-		if record := records[index].Key; byFingerprint[record.Fingerprint] == nil {
-			flows = append(flows, Flow{Fingerprint: record.Fingerprint, FirstSeen: record.Bucket})
-			byFingerprint[record.Fingerprint] = &flows[len(flows)-1]
+// combineFlows is combineValues for the flow table. The value is valid until the next call.
+func (s *Snapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRetained bool) {
+	if row != nil {
+		values = append(slices.Clip(values), s.convertVersion3Flow(row))
+	}
+	sum, part := &s.cache.flowSum, &s.cache.flowPart
+	*sum = Flow{FirstSeen: allBuckets, Runs: sum.Runs[:0]}
+	for _, entry := range slices.Backward(values) {
+		if s.recordError(part.readEntry(entry)); part.trimRuns(s.State.ExpiredBefore) {
+			sum.inheritFrom(part)
+			sum.Runs = append(sum.Runs, part.Runs...)
 		}
 	}
-	s.readFlows(flows)
-	return byFingerprint
+	runs := sum.Runs
+	slices.SortFunc(runs, func(a, b model.TimeRange) int { return cmp.Compare(a.From, b.From) })
+	sum.Runs = runs[:0]
+	for _, run := range runs {
+		sum.Runs.addRun(run)
+	}
+	s.cache.flowValue = sum.appendEntry(s.cache.flowValue[:0])
+	return s.cache.flowValue, len(runs) > 0
 }
 
-// addRecord adds the record of bucket. The claims of a flow are in one queue, so its buckets arrive in
-// ascending order.
-func (f *Flow) addRecord(header *Header, bucket model.TimeRange) {
-	f.IsAnnounced = f.IsAnnounced || header.IsAnnounced()
-	if last := len(f.Runs) - 1; last >= 0 && f.Runs[last].To == bucket.From {
-		f.Runs[last].To = bucket.To
-	} else {
-		f.Runs = append(f.Runs, bucket)
+// inheritFlows applies Flow.inheritFrom to each of flows, with its newest entry that has a retained run.
+func (s *Snapshot) inheritFlows(flows []Flow) {
+	isFound := make([]bool, len(flows))
+	var earlier Flow
+	inheritEntry := func(index int, _, value []byte) bool {
+		if s.recordError(earlier.readEntry(value)); earlier.trimRuns(s.State.ExpiredBefore) {
+			isFound[index] = true
+			flows[index].inheritFrom(&earlier)
+		}
+		return isFound[index]
 	}
+	s.lookupEntries(flowIndex, len(flows), func(index int) []byte { return flows[index].Fingerprint[:] }, inheritEntry)
+	s.visitPrefixes(len(flows), func(index int) key {
+		if isFound[index] {
+			return nil
+		}
+		return newKey(flowTable).addID(flows[index].Fingerprint)
+	}, func(index int, _, row []byte) bool { return inheritEntry(index, nil, s.convertVersion3Flow(row)) })
 }
 
-// extendFlows adds the bucket of each of keys, whose records are stored, to its flow.
-func (m *machine) extendFlows(keys []RecordKey) {
-	records := make([]*Record, 0, len(keys))
-	for index, header := range m.GetHeaders(keys) {
-		if header != nil {
-			records = append(records, &Record{Key: keys[index], Header: *header})
+// buildFlowSegment sets the FirstSeen of records, which are in order of key, and returns the change that adds them
+// to their flows.
+func (s *Snapshot) buildFlowSegment(records []*Record, emitRow func(key, value []byte)) segmentChange {
+	builder := flowIndex.newBuilder(records[len(records)-1].Key.Bucket, rand.Uint64(), emitRow)
+	records = slices.Clone(records)
+	slices.SortFunc(records, func(a, b *Record) int {
+		return cmp.Or(a.Key.Fingerprint.Compare(b.Key.Fingerprint), cmp.Compare(a.Key.Bucket, b.Key.Bucket))
+	})
+	flows := make([]Flow, 0, len(records))
+	for index, record := range records {
+		if index == 0 || record.Key.Fingerprint != records[index-1].Key.Fingerprint {
+			flows = append(flows, Flow{Fingerprint: record.Key.Fingerprint, FirstSeen: record.Key.Bucket})
 		}
 	}
-	flows := m.loadFlows(records)
-	for _, record := range records {
-		flow := flows[record.Key.Fingerprint]
-		flow.addRecord(&record.Header, m.settings.GetBucket(record.Key.Bucket))
-		m.batch.Set(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
+	s.inheritFlows(flows)
+	var runs Runs
+	var value []byte
+	for index := range flows {
+		flow := &flows[index]
+		for flow.Runs = runs[:0]; len(records) > 0 && records[0].Key.Fingerprint == flow.Fingerprint; records = records[1:] {
+			flow.addRecord(records[0], s.machine.settings)
+		}
+		runs, value = flow.Runs, flow.appendEntry(value[:0])
+		builder.AddEntry(flow.Fingerprint[:], value)
 	}
+	return segmentChange{Table: flowIndex, Added: builder.Finish()}
 }
 
-// trimFlows removes the expired buckets from the flows of members, and deletes those that have no others.
-func (m *machine) trimFlows(members []Member) {
-	var flows []Flow
-	for index, member := range members {
-		if index == 0 || member.Record != members[index-1].Record {
-			flows = append(flows, Flow{Fingerprint: member.Record.Fingerprint})
-		}
+// addRecord adds record, whose bucket is after those of f, and sets its FirstSeen.
+func (f *Flow) addRecord(record *Record, settings model.Settings) {
+	record.FirstSeen, f.IsAnnounced = f.FirstSeen, f.IsAnnounced || record.IsAnnounced()
+	f.Runs.addRun(settings.GetBucket(record.Key.Bucket))
+}
+
+// flowPage is a page of the flow table.
+type flowPage struct {
+	// Entries has the fingerprint of each flow, and its entry after a varint size.
+	Entries []byte `cbor:",omitempty"`
+	version3FlowPage
+}
+
+// listFlows returns a page with one item.
+func (s *Snapshot) listFlows(rows scan) page[flowPage] {
+	var item flowPage
+	next := readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (struct{}, int) {
+		item.Entries = append(growByDoubling(item.Entries, idSize+len(value.data)+integerSize), fingerprint.data...)
+		item.Entries = append(appendVarints(item.Entries, uint64(len(value.data))), value.data...)
+		// A decoded flow is several times as large.
+		return struct{}{}, 2 * (idSize + len(value.data))
+	}).Next
+	if !rows.AcceptsEntries {
+		item = s.convertFlowPageToVersion3(item)
 	}
-	m.readFlows(flows)
-	for _, flow := range flows {
-		if rowKey := newKey(flowTable).addID(flow.Fingerprint); flow.trimRuns(m.State.ExpiredBefore) {
-			m.batch.Set(rowKey, codec.Encode(&flow))
-		} else {
-			m.batch.Delete(rowKey)
-		}
+	return page[flowPage]{Items: []flowPage{item}, Next: next}
+}
+
+func (p flowPage) decodeFlows() (flows []Flow, err error) {
+	if len(p.Entries) == 0 {
+		return p.decodeVersion3Flows()
 	}
+	packed := decoder{data: p.Entries}
+	for packed.hasMore() && err == nil {
+		flow := Flow{Fingerprint: packed.readID()}
+		err = flow.readEntry(packed.readSizedBytes())
+		flows = append(growByDoubling(flows, 1), flow)
+	}
+	return flows, cmp.Or(packed.err, err)
 }

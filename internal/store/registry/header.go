@@ -34,12 +34,7 @@ func (d *decoder) readHeader() (header Header) {
 // GetHeaders returns the header, without Shape, of each of records, or nil where none is stored.
 func (s *Snapshot) GetHeaders(records []RecordKey) []*Header {
 	headers := make([]*Header, len(records))
-	s.visitRows(len(records), func(index int) key { return newKey(headerTable).addRecord(records[index]) },
-		func(index int, value []byte) {
-			row := decoder{data: value}
-			headers[index] = new(row.readHeader())
-			s.recordError(row.err)
-		})
+	s.visitRecordValues(headerTable, records, func(index int, value *decoder) { headers[index] = new(value.readHeader()) })
 	return headers
 }
 

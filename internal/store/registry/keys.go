@@ -14,6 +14,7 @@ const (
 	additionTable   table = 'a'
 	bucketTable     table = 'b'
 	countsTable     table = 'c'
+	manifestTable   table = 'd'
 	edgeTable       table = 'e'
 	flowTable       table = 'f'
 	grantTable      table = 'g'
@@ -24,13 +25,16 @@ const (
 	lateTable       table = 'l'
 	memberTable     table = 'm'
 	pendingTable    table = 'n'
+	sharerTable     table = 'o'
 	partitionTable  table = 'p'
 	queueTable      table = 'q'
 	stagingTable    table = 'r'
 	stateTable      table = 's'
 	blockTable      table = 't'
 	unresolvedTable table = 'u'
+	listTable       table = 'v'
 	watchTable      table = 'w'
+	segmentTable    table = 'x'
 )
 
 const (

@@ -41,8 +41,8 @@ func (s *Snapshot) hasLateMark(trace model.TraceKey) bool {
 // the clocks of successive leaders.
 func (s *Snapshot) FindAddition(storedAt model.Time) uint64 {
 	return uint64(sort.Search(int(s.State.NextSequence), func(sequence int) (isRecent bool) {
-		s.scanSegments(newKey(additionTable), uint64(sequence), func(first uint64, segment *decoder) bool {
-			isRecent = first <= uint64(sequence) && segment.readTime() >= storedAt
+		s.scanChunks(newKey(additionTable), uint64(sequence), func(first uint64, chunk *decoder) bool {
+			isRecent = first <= uint64(sequence) && chunk.readTime() >= storedAt
 			return false
 		})
 		return isRecent
@@ -51,9 +51,9 @@ func (s *Snapshot) FindAddition(storedAt model.Time) uint64 {
 
 // VisitAddedTraces calls visit with the trace of each retained addition whose sequence is in [from, to).
 func (s *Snapshot) VisitAddedTraces(from, to uint64, visit func(model.TraceKey)) {
-	s.scanSegments(newKey(additionTable), from, func(sequence uint64, segment *decoder) bool {
-		segment.readTime()
-		for _, member := range segment.readMembers() {
+	s.scanChunks(newKey(additionTable), from, func(sequence uint64, chunk *decoder) bool {
+		chunk.readTime()
+		for _, member := range chunk.readMembers() {
 			if from <= sequence && sequence < to {
 				visit(member.Trace)
 			}

@@ -59,13 +59,13 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	if err := validateCommand(command); err != nil {
 		return nil, err
 	}
-	m.batch, m.reader = batch, &batch.Reader
+	m.batch, m.reader, m.cache = batch, &batch.Reader, snapshotCache{}
 	var result commandResult
 	switch body := command[2:]; commandKind(command[1]) {
 	case reportCommand:
 		result = applyBody(m, body, m.applyReport)
 	case updateCommand:
-		result = m.applyRows(body)
+		result = m.applyRows(int(command[0]), body)
 	case reserveCommand:
 		result = applyBody(m, body, m.reserveBudget)
 	case exportCommand:
@@ -112,7 +112,7 @@ func (m *machine) Flush(batch *consensus.Batch) error {
 		}
 	}
 	clear(m.dirtyBuckets)
-	m.blocks = nil
+	m.cache = snapshotCache{}
 	if m.areCursorsDirty {
 		batch.Set(newKey(partitionTable), m.encodeCursors())
 		m.areCursorsDirty = false
@@ -166,15 +166,7 @@ func (m *machine) markLoss(starts model.TimeRange) {
 	}
 }
 
-// deleteRows deletes the rows of t whose first key field is in times. It is for tables that
-// are usually empty, where a range tombstone would cost more than the scan.
+// deleteRows deletes the rows of t whose first key field is in times. It is for tables that are usually empty.
 func (m *machine) deleteRows(t table, times model.TimeRange) {
-	var rowKeys []key
-	m.scanRows(newKey(t).addTime(times.From), newKey(t).addTime(times.To), func(rowKey, _ *decoder) bool {
-		rowKeys = append(rowKeys, append(newKey(t), rowKey.data...))
-		return true
-	})
-	for _, rowKey := range rowKeys {
-		m.batch.Delete(rowKey)
-	}
+	m.batch.DeleteEach(newKey(t).addTime(times.From), newKey(t).addTime(times.To))
 }

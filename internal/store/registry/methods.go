@@ -31,7 +31,7 @@ var (
 	getRepresentativesMethod = newReadMethod[[]RecordKey, []representativeData]("registry.GetRepresentatives")
 
 	listRecordsMethod = newReadMethod[scan, page[*Record]]("registry.ListRecords")
-	listFlowsMethod   = newReadMethod[scan, page[flowRows]]("registry.ListFlows")
+	listFlowsMethod   = newReadMethod[scan, page[flowPage]]("registry.ListFlows")
 	listLateMethod    = newReadMethod[scan, page[*model.LateCount]]("registry.ListLate")
 
 	listMembersMethod    = newReadMethod[memberRange, []model.TraceKey]("registry.ListMembers")
@@ -45,6 +45,8 @@ type scan struct {
 	Lower, Upper []byte
 	PageSize     int
 	Detail       Detail
+	// AcceptsEntries is false in a request for flows from a peer of version 3.
+	AcceptsEntries bool `cbor:",omitempty"`
 }
 
 // page is a prefix of the result of a scan. Next is the Lower of the remainder, or empty at the end.

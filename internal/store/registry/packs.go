@@ -159,7 +159,7 @@ func (p *packWriter) finishBlock() {
 
 // readBlock returns a decompressed block, or nil if it does not exist.
 func (s *Snapshot) readBlock(id blockID) []byte {
-	if block := s.blocks[id]; block != nil {
+	if block := s.cache.blocks[id]; block != nil {
 		return block
 	}
 	compressed := s.getRow(id.getKey())
@@ -168,11 +168,11 @@ func (s *Snapshot) readBlock(id blockID) []byte {
 	}
 	block, err := s2.Decode(nil, compressed)
 	s.recordError(err)
-	if s.blocks == nil || s.blockBytes >= maxCachedBlockBytes {
-		s.blocks, s.blockBytes = map[blockID][]byte{}, 0
+	if s.cache.blocks == nil || s.cache.blockBytes >= maxCachedBlockBytes {
+		s.cache.blocks, s.cache.blockBytes = map[blockID][]byte{}, 0
 	}
-	s.blocks[id] = block
-	s.blockBytes += len(block)
+	s.cache.blocks[id] = block
+	s.cache.blockBytes += len(block)
 	return block
 }
 

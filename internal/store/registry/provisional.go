@@ -96,16 +96,9 @@ func (m *machine) deleteProvisionalGroups() {
 }
 
 func (m *machine) deleteGroup(record RecordKey) {
-	var members StoredTraces
-	m.scanPrefix(newKey(memberTable).addRecord(record), func(_, segment *decoder) bool {
-		m.recordError(members.UnmarshalBinary(segment.data))
-		return true
-	})
-	for _, member := range members {
-		m.batch.Delete(getIndexKey(record, member.ID))
-	}
-	for _, t := range []table{headerTable, memberTable, unresolvedTable} {
-		m.batch.DeleteRange(newKey(t).addRecord(record), newKey(t).addRecord(record).getEnd())
+	m.deleteVersion3IndexRows(record)
+	for _, t := range []table{headerTable, listTable, memberTable, unresolvedTable} {
+		m.batch.DeleteRange(newKey(t).addTime(record.Bucket), newKey(t).addTime(record.Bucket+1))
 	}
 }
 
@@ -153,9 +146,9 @@ func (s *Snapshot) ListProvisionalNeighbors(buckets []model.Time, trace model.Tr
 // visitProvisionalIDs is VisitMemberIDs for the provisional groups.
 func (s *Snapshot) visitProvisionalIDs(visit func(model.TraceID) bool) {
 	s.scanRows(newKey(memberTable).addTime(provisionalOffset), newKey(memberTable).getEnd(),
-		func(_, segment *decoder) bool {
-			for segment.hasMore() {
-				if !visit(segment.readStoredTrace().ID) {
+		func(rowKey, row *decoder) bool {
+			for trace := range s.iterateMemberRow(rowKey.readTime(), row, 0) {
+				if !visit(trace.ID) {
 					return false
 				}
 			}

@@ -28,13 +28,15 @@ func (s *Snapshot) getSummary(starts model.TimeRange) *ShardSummary {
 
 // readPage reads the first page of rows. decodeRow returns an item and its size in bytes, or a size
 // of zero to omit the row.
-func readPage[Item any](s *Snapshot, rows scan, decodeRow func(rowKey, value *decoder) (Item, int)) page[Item] {
+func readPage[Item any](
+	s *Snapshot, rows scan, scanRange func(key, key, rowVisitor), decodeRow func(rowKey, value *decoder) (Item, int),
+) page[Item] {
 	var result page[Item]
 	pageSize, sizeLimit := 0, maxPageSize
 	if rows.Detail == WithTraces {
 		sizeLimit = maxTracePageSize
 	}
-	s.scanRows(rows.Lower, rows.Upper, func(rowKey, value *decoder) bool {
+	scanRange(rows.Lower, rows.Upper, func(rowKey, value *decoder) bool {
 		if count := len(result.Items); pageSize >= sizeLimit || rows.PageSize > 0 && count == rows.PageSize ||
 			s.isPageOverdue(count) {
 			result.Next = append(newKey(table(rows.Lower[0])), rowKey.data...)
@@ -48,17 +50,10 @@ func readPage[Item any](s *Snapshot, rows scan, decodeRow func(rowKey, value *de
 	return result
 }
 
-// listFlows returns a page with one item.
-func (s *Snapshot) listFlows(rows scan) page[flowRows] {
-	values := readPage(s, rows, func(_, value *decoder) ([]byte, int) { return slices.Clone(value.data), len(value.data) })
-	item := flowRows{Values: values.Items, ExpiredBefore: s.State.ExpiredBefore}
-	return page[flowRows]{Items: []flowRows{item}, Next: values.Next}
-}
-
 // listLateCounts reads a page of rows and sums them by service.
 func (s *Snapshot) listLateCounts(rows scan) page[*model.LateCount] {
 	sums := map[string]*model.LateCount{}
-	result := readPage(s, rows, func(_, value *decoder) (added *model.LateCount, size int) {
+	result := readPage(s, rows, s.scanRows, func(_, value *decoder) (added *model.LateCount, size int) {
 		var late model.LateCount
 		if s.decodeValue(value.data, &late); sums[late.Service] == nil {
 			added = &model.LateCount{Service: late.Service}
@@ -72,7 +67,7 @@ func (s *Snapshot) listLateCounts(rows scan) page[*model.LateCount] {
 }
 
 func (s *Snapshot) listRecords(rows scan) page[*Record] {
-	result := readPage(s, rows, func(rowKey, value *decoder) (*Record, int) {
+	result := readPage(s, rows, s.scanTable, func(rowKey, value *decoder) (*Record, int) {
 		record := &Record{Key: rowKey.readRecord(), Header: value.readHeader()}
 		return record, s.prefetchLists(record, rows.Detail)
 	})
@@ -82,7 +77,7 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 	}
 	// The counts table has the same order, with additional rows for the claims that are not stored.
 	upper := newKey(countsTable).addRecord(records[len(records)-1].Key).getEnd()
-	s.scanRows(newKey(countsTable).addRecord(records[0].Key), upper, func(rowKey, value *decoder) bool {
+	s.scanTable(newKey(countsTable).addRecord(records[0].Key), upper, func(rowKey, value *decoder) bool {
 		record := rowKey.readRecord()
 		for records[0].Key.Compare(record) < 0 {
 			records = records[1:]
@@ -111,12 +106,11 @@ func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 	if s.readContents(stored); selection.Detail == WithoutCounts {
 		return records
 	}
-	s.visitRows(len(stored), func(index int) key { return newKey(countsTable).addRecord(stored[index].Key) },
-		func(index int, value []byte) {
-			row := decoder{data: value}
-			row.readCounts(&stored[index].Counts)
-			s.recordError(row.err)
-		})
+	keys := make([]RecordKey, len(stored))
+	for index, record := range stored {
+		keys[index] = record.Key
+	}
+	s.visitRecordValues(countsTable, keys, func(index int, value *decoder) { value.readCounts(&stored[index].Counts) })
 	s.overlayCounts(stored...)
 	return records
 }

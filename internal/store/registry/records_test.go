@@ -53,6 +53,7 @@ func TestListsOfAGrowingGroupAreConsistent(t *testing.T) {
 		const linkCount = 17_000
 		f, member := startFixture(t), makeMember(0, origin)
 		growth, writer := registry.Growth{Record: member.Record}, f.getLeader().NewWriter(origin)
+		var stored registry.StoredTraces
 		var members []model.TraceKey
 		var targets []model.TraceID
 		expectedTraces := [][]byte{[]byte("consumer")}
@@ -64,12 +65,13 @@ func TestListsOfAGrowingGroupAreConsistent(t *testing.T) {
 				expectedTraces[number] = bytes.Repeat(trace.ID[:], 300_000)
 			}
 			location := writer.PutTrace(nil, expectedTraces[number])
-			growth.Traces = append(growth.Traces, registry.StoredTrace{TraceKey: trace, Location: location})
+			growth.Traces.AddIndex(len(stored))
+			stored = append(stored, registry.StoredTrace{TraceKey: trace, Location: location})
 		}
 		f.submitReport(makeReport(origin, 1, 0, 1))
 		f.storeClaims(expectedTraces[0], targets...)
 		recordBeforeGrowth := f.getRecord(member.Record)
-		outcome := registry.Outcome{Links: &registry.LinkUpdate{Growths: []registry.Growth{growth}}}
+		outcome := registry.Outcome{Links: &registry.LinkUpdate{Traces: stored, Growths: []registry.Growth{growth}}}
 		require.NoError(t, writer.Commit(t.Context(), outcome))
 		require.ErrorContains(t, f.getLeader().NewWriter(origin).Commit(t.Context(), outcome), "link version is 0")
 

@@ -27,10 +27,12 @@ func (m *machine) expireBuckets(before model.Time) commandResult {
 	if before = m.settings.GetBucket(min(before, m.State.GetSealedTo())).From; before > previous {
 		m.State.ExpiredBefore = before
 		for _, t := range []table{
-			bucketTable, countsTable, grantTable, headerTable, lateTable, memberTable, unresolvedTable,
+			bucketTable, countsTable, grantTable, headerTable, lateTable, listTable, manifestTable, memberTable, sharerTable,
+			unresolvedTable,
 		} {
 			m.batch.DeleteRange(newKey(t).addTime(previous), newKey(t).addTime(before))
 		}
+		m.expireSegments()
 		// The groups of retained buckets may share the traces of the preceding lookback.
 		for _, t := range []table{blockTable, lateMarkTable} {
 			m.batch.DeleteRange(newKey(t), newKey(t).addTime(before.Add(-m.settings.Lookback)))
@@ -44,21 +46,22 @@ func (m *machine) expireBuckets(before model.Time) commandResult {
 func (m *machine) sweepAdditions() int {
 	var members []Member
 	var end uint64
+	version3Count := 0
 	isRetained := func(member Member) bool { return member.Record.Bucket >= m.State.ExpiredBefore }
-	m.scanSegments(newKey(additionTable), 0, func(sequence uint64, row *decoder) bool {
+	m.scanChunks(newKey(additionTable), 0, func(sequence uint64, row *decoder) bool {
 		row.readTime()
-		segment := row.readMembers()
-		if slices.ContainsFunc(segment, isRetained) {
+		chunk := row.readMembers()
+		if slices.ContainsFunc(chunk, isRetained) {
 			return false
 		}
-		members, end = append(members, segment...), sequence+1
+		members, end = append(members, chunk...), sequence+1
+		if m.State.FormatVersion < formatVersion || sequence < m.State.Version3SequenceEnd {
+			version3Count = len(members)
+		}
 		return len(members) < maxSweptMembers
 	})
 	m.batch.DeleteRange(newKey(additionTable).addInteger(0), newKey(additionTable).addInteger(end))
-	m.trimFlows(members)
-	for _, member := range members {
-		m.batch.Delete(getIndexKey(member.Record, member.Trace.ID))
-	}
+	m.deleteVersion3Members(members[:version3Count])
 	m.State.MemberCount -= len(members)
 	return len(members)
 }

@@ -47,7 +47,7 @@ func New(config Config) *Service {
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
 	handleMethod(s, t, waitForQueueMethod, (*Shard).waitForQueue)
 	handleUnqueuedRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
-	handleUnqueuedRead(s, t, findTraceMethod, (*Snapshot).ListMemberships)
+	handleUnqueuedRead(s, t, findTraceMethod, (*Snapshot).findTraces)
 	handleRead(s, t, getRecordsMethod, (*Snapshot).getRecords)
 	handleRead(s, t, listRecordsMethod, (*Snapshot).listRecords)
 	handleRead(s, t, listFlowsMethod, (*Snapshot).listFlows)

@@ -8,22 +8,37 @@ import (
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/store/segment"
 )
 
 // Snapshot is a consistent view of one shard. It retains its first error, and after it behaves as if
 // empty. The function that supplied the snapshot returns that error.
 type Snapshot struct {
-	State      ShardState
-	machine    *machine
-	reader     *consensus.Reader
-	err        error
-	blocks     map[blockID][]byte
-	blockBytes int
+	State   ShardState
+	machine *machine
+	reader  *consensus.Reader
+	err     error
+	cache   snapshotCache
 	// largeReads is notified once, when rowCount reaches minLargeReadRows.
 	largeReads notify.Signal
 	rowCount   int
 	// pageDeadline, unless zero, is the time after which a page takes no further items.
 	pageDeadline time.Time
+}
+
+// snapshotCache holds decoded rows and buffers. The state machine empties it before each command.
+type snapshotCache struct {
+	blocks     map[blockID][]byte
+	blockBytes int
+	manifests  map[tableID][]segment.Segment
+	lists      map[listEntryID][]placement
+	// sharers has all rows of sharedList.
+	sharedList listEntryID
+	sharers    []sharer
+	lastSharer sharer
+	// The remaining fields are the buffers of combineFlows.
+	flowSum, flowPart Flow
+	flowValue         []byte
 }
 
 // minLargeReadRows is above the number of buckets at the default retention, whose list clients poll.
@@ -86,6 +101,17 @@ func (s *Snapshot) visitRows(count int, getKey func(index int) key, visit func(i
 	s.recordError(s.reader.VisitValues(keys, visit))
 }
 
+// visitPrefixes is consensus.Reader.VisitPrefixes. getPrefix returns nil for a prefix to omit. If the table has few
+// rows, it is far faster than visitRows.
+func (s *Snapshot) visitPrefixes(count int, getPrefix func(index int) key, visit func(int, []byte, []byte) bool) {
+	s.countRows(count)
+	prefixes := make([][]byte, count)
+	for index := range prefixes {
+		prefixes[index] = getPrefix(index)
+	}
+	s.recordError(s.reader.VisitPrefixes(prefixes, visit))
+}
+
 // getValue decodes the value of rowKey into destination, and reports whether the row exists.
 func (s *Snapshot) getValue(rowKey key, destination any) bool {
 	value := s.getRow(rowKey)
@@ -111,9 +137,9 @@ func (s *Snapshot) scanPrefix(prefix key, visit rowVisitor) {
 	s.scanRows(prefix, prefix.getEnd(), visit)
 }
 
-// scanSegments visits a list that is stored in segments, each under prefix and the index of its
-// first item. It starts with the segment that contains the item at index.
-func (s *Snapshot) scanSegments(prefix key, index uint64, visit func(firstIndex uint64, value *decoder) bool) {
+// scanChunks visits a list that is stored in chunks, each under prefix and the index of its
+// first item. It starts with the chunk that contains the item at index.
+func (s *Snapshot) scanChunks(prefix key, index uint64, visit func(firstIndex uint64, value *decoder) bool) {
 	upper := prefix.getEnd()
 	readIndex := func(rowKey *decoder) uint64 {
 		rowKey.readBytes(len(prefix) - 1)

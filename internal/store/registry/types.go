@@ -34,7 +34,7 @@ type Member struct {
 type Membership struct {
 	Member           Member
 	IsRepresentative bool
-	// StoredAt is the Addition.StoredAt of Member.
+	// StoredAt is the Addition.StoredAt of Member. It is later than that of the first group if Member has no addition.
 	StoredAt model.Time
 }
 
@@ -183,15 +183,19 @@ type ShardState struct {
 	ProvisionalFrom model.Time `cbor:",omitempty"`
 	// ProvisionalAnchor is the highest anchor with which a provisional group has taken a member.
 	ProvisionalAnchor model.Time `cbor:",omitempty"`
+	// SegmentVersion counts the changes of the tables' lists of segments.
+	SegmentVersion uint64 `cbor:",omitempty"`
+	// Version3SequenceEnd is the NextSequence at which FormatVersion became 4.
+	Version3SequenceEnd uint64 `cbor:",omitempty"`
 	// FoldCount counts the times that the journal of claims was folded into the counts table.
 	FoldCount uint64
-	// NewestFoldedBucket is the last bucket that has rows in the counts table.
+	// NewestFoldedBucket is the last bucket that has entries in the counts table.
 	NewestFoldedBucket model.Time
 	// ExpiredBefore is the start of the oldest bucket that retention has not removed.
 	ExpiredBefore model.Time
 	// Totals includes expired buckets.
 	Totals Totals
-	// MemberCount counts the members whose index rows retention has not deleted.
+	// MemberCount counts the additions that retention has not deleted.
 	MemberCount int
 	// NextSequence is the sequence of the next Addition.
 	NextSequence uint64
@@ -218,7 +222,7 @@ type Flow struct {
 	Runs Runs
 }
 
-// Addition records that a trace became a readable member of a group.
+// Addition records that a trace became readable: as a representative, or in the first group of a bucket that took it.
 type Addition struct {
 	// Sequence numbers the additions of one shard consecutively from zero.
 	Sequence         uint64

@@ -6,23 +6,18 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// Growth adds stored traces, none of which is a member yet, to a group.
-type Growth struct {
-	_      struct{} `cbor:",toarray"`
-	Record RecordKey
-	Traces StoredTraces
-	// BudgetedCount is the number of Traces to add to BucketSummary.BudgetedCount.
-	BudgetedCount int
-	IsTruncated   bool
-}
-
 // LinkUpdate is an atomic change by the link worker. Its fields apply in order.
 type LinkUpdate struct {
 	// Version must equal ShardState.LinkVersion, which proves that the groups are as the worker read them.
 	Version uint64
 	// Activated lists the first tasks of a queue of representatives. See TaskID.GetActivatedID.
 	Activated []TaskID `cbor:",omitempty"`
-	Growths   []Growth `cbor:",omitempty"`
+	// Traces has the distinct traces of Growths, which has each record at most once.
+	Traces  StoredTraces `cbor:",omitempty"`
+	Growths []Growth     `cbor:"GroupGrowths,omitempty"`
+	// PackNumber is set by Writer.Commit. No group has the traces in that pack yet.
+	PackNumber      uint64           `cbor:",omitempty"`
+	Version3Growths []version3Growth `cbor:"Growths,omitempty"`
 	// Tasks are enqueued under new numbers.
 	Tasks       []Task            `cbor:",omitempty"`
 	Watches     []Watch           `cbor:",omitempty"`
@@ -50,20 +45,27 @@ type update struct {
 	// Representatives packs the members whose records the rows create, as appendMembers does.
 	Representatives []byte `cbor:",omitempty"`
 	// Created holds the totals of those records.
-	Created []BucketSummary `cbor:",omitempty"`
-	// ExtendedFlows lists those of the records whose flows have over maxReplicatedRuns runs, and are not in the rows.
+	Created  []BucketSummary `cbor:",omitempty"`
+	Segments []segmentChange `cbor:",omitempty"`
+	// In version 3, ExtendedFlows lists the records whose flows have over maxReplicatedRuns runs, and are not in the rows.
 	ExtendedFlows []RecordKey `cbor:",omitempty"`
 	Outcome
 }
 
 // applyRows applies the body of an updateCommand: rows, an encoded update and the size of that update.
-func (m *machine) applyRows(body []byte) commandResult {
+func (m *machine) applyRows(version int, body []byte) commandResult {
 	end := max(len(body)-integerSize, 0)
 	start := end - int(min((&decoder{data: body[end:]}).readInteger(), uint64(end)))
-	return applyBody(m, body[start:end], func(u update) commandResult { return m.applyUpdate(body[:start], u) })
+	return applyBody(m, body[start:end], func(u update) commandResult { return m.applyUpdate(version, body[:start], u) })
 }
 
-func (m *machine) applyUpdate(rows []byte, body update) commandResult {
+func (m *machine) applyUpdate(version int, rows []byte, body update) commandResult {
+	if version < m.State.FormatVersion {
+		return commandResult{Rejection: fmt.Sprintf("update has version %d, expected %d", version, m.State.FormatVersion)}
+	}
+	if version == formatVersion && m.State.FormatVersion < formatVersion {
+		m.State.FormatVersion, m.State.Version3SequenceEnd = formatVersion, m.State.NextSequence
+	}
 	for _, id := range body.Required {
 		if m.getRow(id.getKey()) == nil {
 			return commandResult{Rejection: fmt.Sprintf("task %d is already finished", id.Number)}
@@ -75,7 +77,10 @@ func (m *machine) applyUpdate(rows []byte, body update) commandResult {
 		}
 	}
 	m.putRows(rows)
-	m.extendFlows(body.ExtendedFlows)
+	m.extendVersion3Flows(body.ExtendedFlows)
+	for _, change := range body.Segments {
+		m.changeSegments(change)
+	}
 	if members := (&decoder{data: body.Representatives}).readMembers(); len(members) > 0 {
 		m.putTask(Task{ID: body.Required[0].getNextID(), Members: members})
 		m.appendAdditions(members, body.Time)
@@ -86,7 +91,11 @@ func (m *machine) applyUpdate(rows []byte, body update) commandResult {
 	if links := body.Links; links != nil {
 		m.State.LinkVersion++
 		m.activateTasks(links.Activated, body.Finished)
-		m.growGroups(links.Growths, body.Time)
+		if version == formatVersion {
+			m.growGroups(links, body.Time, m.newListWriter(links, body.Time))
+		} else {
+			m.growGroups(links, body.Time, m.newVersion3MemberWriter(links, body.Time))
+		}
 		for _, task := range links.Tasks {
 			m.enqueueTasks(task)
 		}

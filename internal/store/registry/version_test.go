@@ -24,9 +24,9 @@ func TestCommandOfNewerVersionIsRefused(t *testing.T) {
 	command := encodeCommand(exportCommand, 0)
 	command[0] = formatVersion + 1
 	_, err := new(machine).Apply(nil, command)
-	require.ErrorContains(t, err, "supports versions up to 3")
+	require.ErrorContains(t, err, "supports versions up to 4")
 	_, err = checkRejection(new(Shard).proposeCommand(t.Context(), command))
-	require.ErrorContains(t, err, "supports versions up to 3")
+	require.ErrorContains(t, err, "supports versions up to 4")
 }
 
 func TestStateOfNewerVersionIsRefused(t *testing.T) {
@@ -42,6 +42,6 @@ func TestStateOfNewerVersionIsRefused(t *testing.T) {
 		require.NoError(t, err)
 
 		err = group.Read(t.Context(), newMachine(0, settings).Load)
-		require.ErrorContains(t, err, "has format version 4, but this program supports versions up to 3")
+		require.ErrorContains(t, err, "has format version 5, but this program supports versions up to 4")
 	})
 }

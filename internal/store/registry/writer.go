@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"flowdedup/internal/cluster/consensus"
@@ -27,16 +28,17 @@ type Representative struct {
 
 // rowBuffer collects rows as the beginnings of commands of kind updateCommand.
 type rowBuffer struct {
+	version byte
 	full    [][]byte
 	current []byte
 	// isAtomic keeps all further rows in current.
 	isAtomic bool
 }
 
-func (b *rowBuffer) addRow(rowKey key, value []byte) {
+func (b *rowBuffer) addRow(rowKey, value []byte) {
 	if !b.isAtomic && len(b.current)+len(rowKey)+len(value) > maxRowsSize {
 		b.full = append(b.full, b.current)
-		b.current = append(make([]byte, 0, maxRowsSize+blockSize), formatVersion, byte(updateCommand))
+		b.current = append(make([]byte, 0, maxRowsSize+blockSize), b.version, byte(updateCommand))
 	}
 	b.current = growByDoubling(b.current, 2*integerSize+len(rowKey)+len(value))
 	b.current = append(append(appendVarints(b.current, uint64(len(rowKey)), uint64(len(value))), rowKey...), value...)
@@ -53,10 +55,20 @@ type Writer struct {
 	records        []*Record
 }
 
+// UsesSegments reports whether new writers use format version 4. Once true, it stays true.
+func (s *Shard) UsesSegments() bool {
+	state, _ := s.machine.watchState()
+	return state.FormatVersion == formatVersion || s.view.GetState().AllowsFormat(model.FormatVersion4)
+}
+
 // NewWriter returns a Writer for traces that opened at or before newestStart. Its commands fail
 // unless the required tasks exist, so of two writers for the same task, only one takes effect.
 func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
-	w := &Writer{shard: s, required: required, rows: rowBuffer{current: []byte{formatVersion, byte(updateCommand)}}}
+	w := &Writer{shard: s, required: required, rows: rowBuffer{version: baseVersion}}
+	if s.UsesSegments() {
+		w.rows.version = formatVersion
+	}
+	w.rows.current = []byte{w.rows.version, byte(updateCommand)}
 	w.traces, w.shapes = newPackWriter(&w.blocks, newestStart), newPackWriter(&w.blocks, newestStart)
 	return w
 }
@@ -115,43 +127,51 @@ func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
 		return err
 	}
 	body := &update{Time: w.shard.view.GetTime(), Outcome: outcome}
+	if links := outcome.Links; links != nil && w.rows.version == baseVersion {
+		body.Links = convertLinksToVersion3(*links)
+	} else if links != nil {
+		links.PackNumber = w.traces.block.pack.number
+	}
 	if len(w.records) > 0 {
-		if err := w.shard.Read(func(snapshot *Snapshot) { w.addRecordRows(snapshot, body) }); err != nil {
+		if err := w.shard.Read(func(snapshot *Snapshot) { w.addRecords(snapshot, body) }); err != nil {
 			return err
 		}
 	}
 	return w.proposeRows(ctx, w.rows.current, body)
 }
 
-func (w *Writer) addRecordRows(snapshot *Snapshot, body *update) {
-	const typicalRecordSize = 400
+func (w *Writer) addRecords(snapshot *Snapshot, body *update) {
+	const typicalRecordSize = 256
 	w.rows.isAtomic, w.rows.current = true, slices.Grow(w.rows.current, len(w.records)*typicalRecordSize)
 	slices.SortFunc(w.records, func(a, b *Record) int { return a.Key.Compare(b.Key) })
-	flows := snapshot.loadFlows(w.records)
 	body.Representatives = make([]byte, 0, len(w.records)*memberSize)
-	// Each table gets its own pass, because Pebble inserts adjacent keys faster.
 	for _, record := range w.records {
-		flow := flows[record.Key.Fingerprint]
-		flow.addRecord(&record.Header, snapshot.machine.settings.GetBucket(record.Key.Bucket))
-		record.StoredAt, record.FirstSeen = body.Time, flow.FirstSeen
-		if len(flow.Runs) <= maxReplicatedRuns {
-			w.rows.addRow(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
-		} else {
-			body.ExtendedFlows = append(body.ExtendedFlows, record.Key)
-		}
+		record.StoredAt = body.Time
 		body.addRecord(record)
 	}
-	var row []byte
-	for _, record := range w.records {
-		row = appendHeader(row[:0], &record.Header)
-		w.rows.addRow(newKey(headerTable).addRecord(record.Key), row)
+	if w.rows.version == baseVersion {
+		w.addVersion3Records(snapshot, body)
+	} else {
+		w.addRecordSegments(snapshot, body)
 	}
-	for _, record := range w.records {
-		row = appendIndexEntry(row[:0], indexEntry{
-			start: record.Representative.Start, isRepresentative: true, storedAt: body.Time, location: record.location,
-		})
-		w.rows.addRow(getIndexKey(record.Key, record.Representative.ID), row)
+}
+
+// addRecordSegments adds the segments of the records, which are in order of key, to the rows and to body.
+func (w *Writer) addRecordSegments(snapshot *Snapshot, body *update) {
+	body.Segments = append(body.Segments, snapshot.buildFlowSegment(w.records, w.rows.addRow))
+	indexEntries := make([]indexEntry, 0, len(w.records))
+	var value []byte
+	for bucket, records := range groupByBucket(w.records, func(record *Record) model.Time { return record.Key.Bucket }) {
+		id := tableID{Bucket: bucket, Table: headerTable}
+		builder := id.newBuilder(bucket, rand.Uint64(), w.rows.addRow)
+		for _, record := range records {
+			value = appendHeader(value[:0], &record.Header)
+			builder.AddEntry(record.Key.Fingerprint[:], value)
+			indexEntries = append(indexEntries, indexEntry{hash: hashTraceID(record.Representative.ID), record: record.Key})
+		}
+		body.Segments = append(body.Segments, segmentChange{Table: id, Added: builder.Finish()})
 	}
+	body.Segments = append(body.Segments, buildIndexSegment(indexEntries, rand.Uint64(), w.rows.addRow))
 }
 
 func (w *Writer) proposeRows(ctx context.Context, rows []byte, body *update) error {

@@ -1,0 +1,121 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/segment"
+)
+
+// RunMerges keeps the number of segments in each table logarithmic, and at one in the tables of a sealed bucket. It
+// runs on the leader, and the other replicas only copy its output. It returns the first error.
+func (s *Shard) RunMerges(ctx context.Context) error {
+	// The tables of the buckets before mergedTo need no further merge.
+	for mergedTo := model.Time(0); ; {
+		var change *segmentChange
+		var seen ShardState
+		err := s.Read(func(snapshot *Snapshot) {
+			if seen, change = snapshot.State, snapshot.selectMerge(mergedTo); change == nil {
+				mergedTo = s.getSealedBucket(&seen)
+			}
+		})
+		if err == nil && change != nil {
+			err = s.mergeSegments(ctx, change)
+		} else if err == nil {
+			err = s.WaitUntil(ctx, func(state *ShardState) bool {
+				return state.SegmentVersion != seen.SegmentVersion || s.getSealedBucket(state) > mergedTo
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// getSealedBucket returns the start of the first bucket that is not sealed in state.
+func (s *Shard) getSealedBucket(state *ShardState) model.Time {
+	return s.machine.settings.GetBucket(state.GetSealedTo()).From
+}
+
+// selectMerge returns the smallest merge that a table of a bucket from the given start on needs, or nil.
+func (s *Snapshot) selectMerge(from model.Time) (selected *segmentChange) {
+	selectedSize := 0
+	s.scanRows(newKey(manifestTable).addTime(from), newKey(manifestTable).getEnd(), func(rowKey, value *decoder) bool {
+		change := &segmentChange{Table: tableID{Bucket: rowKey.readTime(), Table: table(rowKey.readBytes(1)[0])}}
+		s.decodeValue(value.data, &change.Replaced)
+		if change.Table.Bucket >= s.machine.settings.GetBucket(s.State.GetSealedTo()).From {
+			change.Replaced = segment.SelectMerge(change.Replaced)
+		}
+		size := 0
+		for _, input := range change.Replaced {
+			size += input.Size
+		}
+		if len(change.Replaced) > 1 && (selected == nil || size < selectedSize) {
+			selected, selectedSize = change, size
+		}
+		return true
+	})
+	return selected
+}
+
+// merge is the progress of mergeSegments.
+type merge struct {
+	*segmentChange
+	writer  *Writer
+	builder *segment.Builder
+	// nextKey is the first key that has not been read, and unreadCount the number of such entries.
+	nextKey     []byte
+	unreadCount int
+}
+
+// mergeSegments sets change.Added to the merge of change.Replaced, and commits change. It holds one command at a time
+// in memory, and no snapshot while it waits for the replicas.
+func (s *Shard) mergeSegments(ctx context.Context, change *segmentChange) error {
+	m := merge{segmentChange: change, writer: s.NewWriter(0)}
+	var newestBucket model.Time
+	for _, input := range change.Replaced {
+		newestBucket, m.unreadCount = max(newestBucket, getNewestBucket(input)), m.unreadCount+input.EntryCount
+	}
+	m.builder = change.Table.newBuilder(newestBucket, rand.Uint64(), m.writer.rows.addRow)
+	for hasMore := true; hasMore; {
+		if err := s.Read(func(snapshot *Snapshot) { hasMore = m.copyEntries(snapshot) }); err != nil {
+			return err
+		}
+		if !hasMore {
+			change.Added = m.builder.Finish()
+		}
+		if err := m.writer.Flush(ctx); err != nil {
+			return err
+		}
+	}
+	return m.writer.proposeRows(ctx, m.writer.rows.current, &update{Segments: []segmentChange{*change}})
+}
+
+// copyEntries adds entries to the builder until the writer has a full command. It returns false at the end, and if
+// an input has expired, in which case the commit deletes the output.
+func (m *merge) copyEntries(s *Snapshot) (hasMore bool) {
+	if m.findReplaced(s.listSegments(m.Table)) < 0 {
+		return false
+	}
+	s.useSegments(m.Table, m.Replaced, func(t segment.Table) error {
+		entries := t.NewIterator(m.nextKey)
+		for entries.Advance() {
+			if hasMore = len(m.writer.rows.full) > 0; hasMore {
+				m.nextKey = slices.Clone(entries.Key)
+				return nil
+			}
+			m.unreadCount -= len(entries.Values)
+			if value, isRetained := s.combineValues(m.Table.Table, entries.Key, nil, entries.Values); isRetained {
+				m.builder.AddEntry(entries.Key, value)
+			}
+		}
+		if entries.Err == nil && m.unreadCount != 0 {
+			return fmt.Errorf("table %q lacks %d entries: %w", m.Table.Table, m.unreadCount, segment.ErrDamaged)
+		}
+		return entries.Err
+	})
+	return hasMore
+}

@@ -1,0 +1,119 @@
+package registry
+
+import (
+	"slices"
+
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
+)
+
+// Version 3 has a row for each header, count, flow and membership, in place of segments. Reads merge these rows with
+// the segments until they expire, so no migration rewrites them.
+
+// maxReplicatedRuns limits the runs of a flow row in a command. The rows of a batch of intermittent flows could
+// otherwise exceed consensus.MaxCommandSize.
+const maxReplicatedRuns = 16
+
+// addVersion3Records is Writer.addRecordSegments with rows.
+func (w *Writer) addVersion3Records(snapshot *Snapshot, body *update) {
+	flows := snapshot.loadVersion3Flows(w.records)
+	for _, record := range w.records {
+		flow := flows[record.Key.Fingerprint]
+		if flow.addRecord(record, snapshot.machine.settings); len(flow.Runs) <= maxReplicatedRuns {
+			w.rows.addRow(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
+		} else {
+			body.ExtendedFlows = append(body.ExtendedFlows, record.Key)
+		}
+		w.rows.addRow(newKey(headerTable).addRecord(record.Key), appendHeader(nil, &record.Header))
+		w.rows.addRow(getVersion3IndexKey(record.Key, record.Representative.ID), appendVersion3Placement(
+			nil, StoredTrace{TraceKey: record.Representative, Location: record.location}, true, body.Time))
+	}
+}
+
+// readVersion3Flows overwrites each of flows with the row of its fingerprint, if there is one.
+func (s *Snapshot) readVersion3Flows(flows []Flow) {
+	s.visitRows(len(flows), func(index int) key { return newKey(flowTable).addID(flows[index].Fingerprint) },
+		func(index int, value []byte) { s.decodeValue(value, &flows[index]) })
+}
+
+// loadVersion3Flows returns the flows of records, which are in bucket order. It creates those that are not stored.
+func (s *Snapshot) loadVersion3Flows(records []*Record) map[model.Fingerprint]*Flow {
+	flows, byFingerprint := make([]Flow, 0, len(records)), make(map[model.Fingerprint]*Flow, len(records))
+	for index := range records {
+		if record := records[index].Key; byFingerprint[record.Fingerprint] == nil {
+			flows = append(flows, Flow{Fingerprint: record.Fingerprint, FirstSeen: record.Bucket})
+			byFingerprint[record.Fingerprint] = &flows[len(flows)-1]
+		}
+	}
+	s.readVersion3Flows(flows)
+	return byFingerprint
+}
+
+// extendVersion3Flows adds the bucket of each of keys, whose records are stored, to its flow.
+func (m *machine) extendVersion3Flows(keys []RecordKey) {
+	records := make([]*Record, 0, len(keys))
+	for index, header := range m.GetHeaders(keys) {
+		if header != nil {
+			records = append(records, &Record{Key: keys[index], Header: *header})
+		}
+	}
+	flows := m.loadVersion3Flows(records)
+	for _, record := range records {
+		flow := flows[record.Key.Fingerprint]
+		flow.addRecord(record, m.settings)
+		m.batch.Set(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
+	}
+}
+
+// deleteVersion3Members deletes the index rows of expired members, and removes the expired buckets from their flows.
+func (m *machine) deleteVersion3Members(members []Member) {
+	var flows []Flow
+	for index, member := range members {
+		m.batch.Delete(getVersion3IndexKey(member.Record, member.Trace.ID))
+		if index == 0 || member.Record != members[index-1].Record {
+			flows = append(flows, Flow{Fingerprint: member.Record.Fingerprint})
+		}
+	}
+	m.readVersion3Flows(flows)
+	for _, flow := range flows {
+		if rowKey := newKey(flowTable).addID(flow.Fingerprint); flow.trimRuns(m.State.ExpiredBefore) {
+			m.batch.Set(rowKey, codec.Encode(&flow))
+		} else {
+			m.batch.Delete(rowKey)
+		}
+	}
+}
+
+// convertVersion3Flow returns the entry that is equivalent to a row of the flow table.
+func (s *Snapshot) convertVersion3Flow(row []byte) []byte {
+	var flow Flow
+	s.decodeValue(row, &flow)
+	return flow.appendEntry(nil)
+}
+
+// version3FlowPage holds rows of the flow table, for a peer of version 3 or from one.
+type version3FlowPage struct {
+	Values        [][]byte   `cbor:",omitempty"`
+	ExpiredBefore model.Time `cbor:",omitempty"`
+}
+
+func (s *Snapshot) convertFlowPageToVersion3(source flowPage) (converted flowPage) {
+	flows, err := source.decodeFlows()
+	s.recordError(err)
+	for index := range flows {
+		converted.Values = append(converted.Values, codec.Encode(&flows[index]))
+	}
+	return converted
+}
+
+// decodeVersion3Flows returns the flows that have a retained bucket.
+func (p version3FlowPage) decodeVersion3Flows() ([]Flow, error) {
+	flows := make([]Flow, len(p.Values))
+	for index, value := range p.Values {
+		if err := codec.Decode(value, &flows[index]); err != nil {
+			return nil, err
+		}
+		flows[index].trimRuns(p.ExpiredBefore)
+	}
+	return slices.DeleteFunc(flows, func(flow Flow) bool { return len(flow.Runs) == 0 }), nil
+}

@@ -1,0 +1,80 @@
+package segment
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+const (
+	// pageSize is the size in bytes at which a page takes no further prefix. A lookup decompresses and walks one page.
+	pageSize = 8 << 10
+	// maxFilterKeys is the number of prefixes in each filter but the last.
+	maxFilterKeys = 8 << 10
+)
+
+// Builder encodes one segment. Its memory does not depend on the size of the segment.
+type Builder struct {
+	segment    Segment
+	prefixSize int
+	emitRow    func(key, value []byte)
+	// lastPrefix is empty before the first entry.
+	lastPrefix       []byte
+	page, compressed []byte
+	hashes           []uint64
+}
+
+// NewBuilder returns a Builder that passes its rows to emitRow, which must copy them.
+func NewBuilder(id []byte, prefixSize int, emitRow func(key, value []byte)) *Builder {
+	return &Builder{segment: Segment{ID: id}, prefixSize: prefixSize, emitRow: emitRow}
+}
+
+// AddEntry copies an entry, whose key must be greater than that of the previous one.
+func (b *Builder) AddEntry(key, value []byte) {
+	if prefix := key[:b.prefixSize]; !bytes.Equal(prefix, b.lastPrefix) {
+		if len(b.page) >= pageSize {
+			b.segment.HasFilter = true
+			b.emitPage()
+		}
+		if len(b.hashes) >= maxFilterKeys {
+			b.segment.HasFilter = true
+			b.emitFilter()
+		}
+		b.lastPrefix, b.hashes = append(b.lastPrefix[:0], prefix...), append(b.hashes, xxh3.Hash(prefix))
+	}
+	b.page = protowire.AppendBytes(protowire.AppendBytes(b.page, key), value)
+	b.segment.EntryCount++
+}
+
+// Finish emits the remaining rows. A segment without entries has none, and must not be added to a table.
+func (b *Builder) Finish() Segment {
+	if b.segment.EntryCount > 0 {
+		b.lastPrefix = getMaxPrefix(b.prefixSize)
+		if b.emitPage(); b.segment.HasFilter {
+			b.emitFilter()
+		}
+	}
+	return b.segment
+}
+
+func (b *Builder) getRowKey(kind rowKind) []byte {
+	return slices.Concat(b.segment.ID, []byte{byte(kind)}, b.lastPrefix)
+}
+
+func (b *Builder) emitPage() {
+	b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], b.page)
+	b.emitRow(b.getRowKey(pageRow), b.compressed)
+	b.segment.Size, b.page = b.segment.Size+len(b.page), b.page[:0]
+}
+
+func (b *Builder) emitFilter() {
+	filter := NewFilter(len(b.hashes))
+	for _, hash := range b.hashes {
+		filter.AddHash(hash)
+	}
+	b.emitRow(b.getRowKey(filterRow), filter)
+	b.hashes = b.hashes[:0]
+}

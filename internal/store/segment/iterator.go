@@ -1,0 +1,84 @@
+package segment
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Iterator visits the distinct keys of a table in ascending order.
+type Iterator struct {
+	// Key and Values are valid until the next call of Advance. Values has the value in each segment that has Key, the
+	// newest first.
+	Key    []byte
+	Values [][]byte
+	// Err is the error that ended the iteration.
+	Err error
+
+	from, maxPrefix []byte
+	// cursors has those that have not ended, the newest first, and current those that are at Key.
+	cursors, current []*cursor
+}
+
+// cursor is a position in one segment.
+type cursor struct {
+	id                 []byte
+	page               rowReader
+	key, value, unread []byte
+}
+
+// NewIterator returns an Iterator that is before the first key of at least from.
+func (t Table) NewIterator(from []byte) *Iterator {
+	i := &Iterator{from: from, maxPrefix: getMaxPrefix(t.PrefixSize)}
+	for _, segment := range slices.Backward(t.Segments) {
+		i.cursors = append(i.cursors, &cursor{id: segment.ID, page: rowReader{store: t.Store, kind: pageRow}})
+	}
+	i.current = slices.Clone(i.cursors)
+	return i
+}
+
+// Advance moves to the next key. It returns false at the end and after an error.
+func (i *Iterator) Advance() bool {
+	for _, c := range i.current {
+		hasEntry := i.advanceCursor(c)
+		for hasEntry && i.Key == nil && bytes.Compare(c.key, i.from) < 0 {
+			hasEntry = i.advanceCursor(c)
+		}
+		if !hasEntry {
+			i.cursors = slices.DeleteFunc(i.cursors, func(other *cursor) bool { return other == c })
+		}
+	}
+	if i.current, i.Values = i.current[:0], i.Values[:0]; i.Err != nil || len(i.cursors) == 0 {
+		return false
+	}
+	i.Key = i.cursors[0].key
+	for _, c := range i.cursors {
+		order := bytes.Compare(c.key, i.Key)
+		if order < 0 {
+			i.Key, i.current, i.Values = c.key, i.current[:0], i.Values[:0]
+		}
+		if order <= 0 {
+			i.current, i.Values = append(i.current, c), append(i.Values, c.value)
+		}
+	}
+	return true
+}
+
+func (i *Iterator) advanceCursor(c *cursor) (hasEntry bool) {
+	if len(c.unread) == 0 {
+		if i.Err != nil || bytes.Equal(c.page.bound, i.maxPrefix) {
+			return false
+		}
+		from := i.from[:min(len(i.from), len(i.maxPrefix))]
+		if len(c.page.bound) > 0 {
+			from = append(slices.Clip(c.page.bound), 0)
+		}
+		if i.Err = c.page.loadRow(c.id, from); i.Err != nil {
+			return false
+		}
+		c.unread = c.page.data
+	}
+	if c.key, c.value, c.unread = cutEntry(c.unread); len(c.key) < len(i.maxPrefix) {
+		i.Err = ErrDamaged
+	}
+	return i.Err == nil
+}
