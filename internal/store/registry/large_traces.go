@@ -54,9 +54,9 @@ func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
 	if !isFound || start.Offset < 0 || start.Offset > whole.size {
 		return nil
 	}
-	part := whole
-	part.offset, part.size = whole.offset+start.Offset, min(whole.size-start.Offset, maxInlineTraceSize)
-	return &tracePart{Data: s.readDataList([]Location{part})[0], TotalSize: whole.size, Copy: appendLocation(nil, whole)}
+	data := make([]byte, min(whole.size-start.Offset, maxInlineTraceSize))
+	s.readData([]Location{whole}, start.Offset, [][]byte{data})
+	return &tracePart{Data: data, TotalSize: whole.size, Copy: appendLocation(nil, whole)}
 }
 
 // newTraceVisitor returns a function that passes the traces of successive pages to visit. open receives the index

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
@@ -70,6 +72,9 @@ func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
 	}
 	w.rows.current = []byte{w.rows.version, byte(updateCommand)}
 	w.traces, w.shapes = newPackWriter(&w.blocks, newestStart), newPackWriter(&w.blocks, newestStart)
+	if w.rows.version == formatVersion {
+		w.traces.sharedOffsets = map[xxh3.Uint128]int{}
+	}
 	return w
 }
 

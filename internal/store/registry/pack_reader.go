@@ -1,0 +1,148 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"flowdedup/internal/platform/model"
+)
+
+// maxCachedBlockBytes limits the decompressed blocks that one Snapshot keeps.
+const maxCachedBlockBytes = 4 << 20
+
+// readBlock returns a decompressed block, or nil if it does not exist.
+func (s *Snapshot) readBlock(id blockID) []byte {
+	if block := s.cache.blocks[id]; block != nil {
+		return block
+	}
+	compressed := s.getRow(id.getKey())
+	if compressed == nil {
+		return nil
+	}
+	block, err := s2.Decode(nil, compressed)
+	s.recordError(err)
+	if s.cache.blocks == nil || s.cache.blockBytes >= maxCachedBlockBytes {
+		s.cache.blocks, s.cache.blockBytes = map[blockID][]byte{}, 0
+	}
+	s.cache.blocks[id] = block
+	s.cache.blockBytes += len(block)
+	return block
+}
+
+// readPack returns size bytes of pack, starting at offset.
+func (s *Snapshot) readPack(pack packID, offset, size int) []byte {
+	data := make([]byte, size)
+	for unread := data; len(unread) > 0; {
+		block := s.readBlock(blockID{pack: pack, index: offset / blockSize})
+		if len(block) <= offset%blockSize {
+			s.recordError(errMalformed)
+			return nil
+		}
+		copiedSize := copy(unread, block[offset%blockSize:])
+		unread, offset = unread[copiedSize:], offset+copiedSize
+	}
+	return data
+}
+
+// blockPart is a part of a result, and starts at offset in a block.
+type blockPart struct {
+	offset      int
+	destination []byte
+}
+
+// packRead is a set of ranges to copy out of packs.
+type packRead struct {
+	ids   []blockID
+	parts map[blockID][]blockPart
+}
+
+func (r *packRead) addRange(pack packID, offset int, destination []byte) {
+	for len(destination) > 0 {
+		id, size := blockID{pack: pack, index: offset / blockSize}, min(len(destination), blockSize-offset%blockSize)
+		if r.parts == nil {
+			r.parts = map[blockID][]blockPart{}
+		}
+		if r.parts[id] == nil {
+			r.ids = append(r.ids, id)
+		}
+		r.parts[id] = append(r.parts[id], blockPart{offset: offset % blockSize, destination: destination[:size]})
+		destination, offset = destination[size:], offset+size
+	}
+}
+
+// addData adds the ranges that fill destination with the data of location from start on.
+func (r *packRead) addData(location Location, references *decoder, start int, destination []byte) {
+	addPiece := func(offset, size int) {
+		skippedSize := min(start, size)
+		size = min(size-skippedSize, len(destination))
+		r.addRange(location.pack, offset+skippedSize, destination[:size])
+		start, destination = start-skippedSize, destination[size:]
+	}
+	storedOffset := location.getReferencesOffset() + location.referencesSize
+	for references.hasMore() {
+		next := reference{gap: int(references.readVarint()), size: int(references.readVarint())}
+		next.offset = int(references.readVarint())
+		addPiece(storedOffset, next.gap)
+		addPiece(next.offset, next.size)
+		storedOffset += next.gap
+	}
+	addPiece(storedOffset, start+len(destination))
+}
+
+// readDataList returns the data of locations.
+func (s *Snapshot) readDataList(locations []Location) [][]byte {
+	results := make([][]byte, len(locations))
+	for index, location := range locations {
+		results[index] = make([]byte, location.size)
+	}
+	s.readData(locations, 0, results)
+	return results
+}
+
+// readData fills each of destinations with the data of its location, from start on.
+func (s *Snapshot) readData(locations []Location, start int, destinations [][]byte) {
+	var referenceRead, dataRead packRead
+	references := make([]decoder, len(locations))
+	for index, location := range locations {
+		references[index].data = make([]byte, location.referencesSize)
+		referenceRead.addRange(location.pack, location.getReferencesOffset(), references[index].data)
+	}
+	s.copyRanges(referenceRead)
+	for index, location := range locations {
+		dataRead.addData(location, &references[index], start, destinations[index])
+		s.recordError(references[index].err)
+	}
+	s.copyRanges(dataRead)
+}
+
+// copyRanges reads each block once, through one iterator and into one buffer, because scattered locations need a block
+// of their own for a few hundred bytes each.
+func (s *Snapshot) copyRanges(read packRead) {
+	ids, parts := read.ids, read.parts
+	if len(ids) == 0 {
+		return
+	}
+	buffer, foundCount := make([]byte, blockSize), 0
+	s.visitRows(len(ids), func(index int) key { return ids[index].getKey() }, func(index int, compressed []byte) {
+		block, err := s2.Decode(buffer, compressed)
+		s.recordError(err)
+		for _, part := range parts[ids[index]] {
+			if copy(part.destination, block[min(part.offset, len(block)):]) < len(part.destination) {
+				s.recordError(errMalformed)
+			}
+		}
+		foundCount++
+	})
+	if foundCount < len(ids) {
+		s.recordError(errMalformed)
+	}
+}
+
+// ListLinkTargets returns the targets of the links of the trace at location.
+func (s *Snapshot) ListLinkTargets(location Location) (targets []model.TraceID) {
+	for target := range slices.Chunk(s.readPack(location.pack, location.offset, location.linkCount*idSize), idSize) {
+		targets = append(targets, model.TraceID(target))
+	}
+	return targets
+}
