@@ -39,7 +39,7 @@ type Merger struct {
 	buffer     []byte
 	// contexts holds the resources and scopes of the last call.
 	contexts []lazyHash
-	// normalized holds the messages that the last call rewrote, and result its result. spare is the result that
+	// normalized holds the messages of the last call, and result its result. spare is the result that
 	// Reset freed.
 	normalized, result, spare []byte
 	spareSpans                map[uint64]spanCandidate
@@ -120,20 +120,15 @@ func (m *Merger) addContext(container messageType, fields []byte) (*lazyHash, er
 	return &m.contexts[len(m.contexts)-1], err
 }
 
-// normalizeMessage validates data and returns its normal form, which may be data itself.
+// normalizeMessage validates data and returns its normal form.
 func (m *Merger) normalizeMessage(message messageType, data []byte) ([]byte, error) {
-	var fields normalFields
 	start := len(m.normalized)
-	switch {
-	case !fields.locateFields(message, data, 0):
-		if err := validateMessage(message, data, 0); err != nil {
-			return nil, err
-		}
+	if extended, isCommon := appendCommonMessage(m.normalized, message, data, 0); isCommon {
+		m.normalized = extended
+	} else if err := validateMessage(message, data, 0); err != nil {
+		return nil, err
+	} else {
 		m.normalized = normalForm.appendMessage(m.normalized, message, data)
-	case fields.needsCopy:
-		m.normalized = fields.appendFields(m.normalized, data)
-	default:
-		return data, nil
 	}
 	return m.normalized[start:], nil
 }

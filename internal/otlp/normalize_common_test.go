@@ -5,9 +5,26 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 )
 
-func TestIsNormalAgreesWithNormalizeForEveryChangedByte(t *testing.T) {
+// requireCommonFormIsNormal changes each byte of data, which is common, to each value.
+func requireCommonFormIsNormal(t *testing.T, message messageType, data []byte) {
+	_, isCommon := appendCommonMessage(nil, message, data, 0)
+	require.True(t, isCommon)
+	for offset := range data {
+		changed := slices.Clone(data)
+		for value := range 256 {
+			changed[offset] = byte(value)
+			if actual, isCommon := appendCommonMessage([]byte{1}, message, changed, 0); isCommon {
+				require.NoError(t, validateMessage(message, changed, 0))
+				require.Equal(t, normalForm.appendMessage([]byte{1}, message, changed), actual)
+			}
+		}
+	}
+}
+
+func TestCommonRequestIsNormalizedForEveryChangedByte(t *testing.T) {
 	request, err := TranscodeJSON(nil, []byte(`{"resourceSpans":[{"resource":{},"schemaUrl":"u","scopeSpans":[{"spans":[{
 		"spanId":"0000000000000001","name":"é","kind":300,"startTimeUnixNano":"1","flags":1,"status":{"code":-1},
 		"droppedLinksCount":4000000000,"attributes":[
@@ -17,20 +34,17 @@ func TestIsNormalAgreesWithNormalizeForEveryChangedByte(t *testing.T) {
 	require.NoError(t, err)
 	request, err = Normalize(request)
 	require.NoError(t, err)
-	require.True(t, isNormal(tracesDataMessage, request, 0))
-	for offset := range request {
-		changed := slices.Clone(request)
-		for value := range 256 {
-			if changed[offset] = byte(value); isNormal(tracesDataMessage, changed, 0) {
-				normalized, err := Normalize(changed)
-				require.NoError(t, err)
-				require.Equal(t, normalized, changed)
-			}
-		}
-	}
+	requireCommonFormIsNormal(t, tracesDataMessage, request)
+
+	// The Collector's encoder writes the fields of every message last to first.
+	traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
+	require.NoError(t, err)
+	request, err = new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+	require.NoError(t, err)
+	requireCommonFormIsNormal(t, tracesDataMessage, request)
 }
 
-func TestLocatedFieldsEqualTheRewrittenSpanForEveryChangedByte(t *testing.T) {
+func TestCommonSpanIsNormalizedForEveryChangedByte(t *testing.T) {
 	encodeAttribute := func(key string, value ...byte) []byte {
 		attribute := appendBytesField(appendBytesField(nil, tagKey, []byte(key)), tagValue, value)
 		return appendBytesField(nil, tagSpanAttribute, attribute)
@@ -41,17 +55,5 @@ func TestLocatedFieldsEqualTheRewrittenSpanForEveryChangedByte(t *testing.T) {
 		encodeAttribute("first.key", tagStringValue, 2, 'a', 'b'), encodeAttribute("k", tagBoolValue, 1),
 		encodeAttribute("code", tagIntValue, 0xc8, 1), encodeAttribute("last.key", tagStringValue, 1, 'c'),
 		[]byte{tagStatus, 0, tagEndTime, 0, 0, 0, 0, 0, 0, 0, 0})
-	require.True(t, new(normalFields).locateFields(spanMessage, span, 0))
-	for offset := range span {
-		changed := slices.Clone(span)
-		for value := range 256 {
-			var fields normalFields
-			if changed[offset] = byte(value); fields.locateFields(spanMessage, changed, 0) {
-				require.NoError(t, validateMessage(spanMessage, changed, 0))
-				expected := normalForm.appendMessage(nil, spanMessage, changed)
-				require.Equal(t, expected, fields.appendFields(nil, changed))
-				require.True(t, fields.needsCopy || slices.Equal(expected, changed))
-			}
-		}
-	}
+	requireCommonFormIsNormal(t, spanMessage, span)
 }

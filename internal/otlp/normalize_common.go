@@ -1,0 +1,186 @@
+package otlp
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// appendCommonMessage validates data and appends its normal form, if that only reorders and omits fields. That holds
+// for the messages of all usual senders, and costs a fraction of validateMessage and form.appendMessage. It fails,
+// with a nil result, for anything else, and for anything nested in more than one collection.
+func appendCommonMessage(output []byte, message messageType, data []byte, depth int) (extended []byte, isCommon bool) {
+	if message.isCollection() {
+		if depth++; depth > 1 {
+			return nil, false
+		}
+	}
+	var fields fieldExtents
+	if !fields.locateFields(message, data) {
+		return nil, false
+	}
+	for remaining := fields.keptFields; remaining != 0; remaining &= remaining - 1 {
+		number := bits.TrailingZeros32(remaining)
+		field, extent := &schema[message][number], fields.extents[number]
+		if field.kind != messageKind {
+			output = append(output, data[extent.start:extent.end]...)
+			continue
+		}
+		for reader := (fieldReader{data: data[:extent.end], end: int(extent.start)}); ; {
+			if field.message == keyValueMessage {
+				output, reader.end = appendScalarAttributes(output, reader.data, reader.end)
+			}
+			if reader.end == len(reader.data) {
+				break
+			}
+			start := 0
+			output, start = beginValue(append(output, data[extent.start]))
+			if !reader.readField() {
+				return nil, false
+			}
+			if output, isCommon = appendCommonMessage(output, field.message, reader.getValue(), depth); !isCommon {
+				return nil, false
+			}
+			output = endValue(output, start)
+		}
+	}
+	return output, true
+}
+
+// fieldExtents has the adjacent occurrences of each field of a message, by its number.
+type fieldExtents struct {
+	extents [maxFieldNumber + 1]struct{ start, end uint32 }
+	// keptFields has a bit for each field that is present and is not omitted as a default.
+	keptFields uint32
+}
+
+// locateFields reports whether all fields of data are known, and those that are not messages are in normal form or
+// have their default value.
+func (f *fieldExtents) locateFields(message messageType, data []byte) bool {
+	reader, isOneOf, presentFields := fieldReader{data: data}, message == anyValueMessage, uint32(0)
+	for offset, previous := 0, uint64(0); offset < len(data); offset = reader.end {
+		if !reader.readField() {
+			return false
+		}
+		number := reader.tag >> 3
+		field := message.findField(number)
+		if field == nil || isOneOf && offset > 0 || !reader.hasNormalPrefix(field, offset) {
+			return false
+		}
+		extent := &f.extents[number]
+		if presentFields&(1<<number) == 0 {
+			presentFields, extent.start = presentFields|1<<number, uint32(offset)
+		} else if number != previous || !field.isRepeated {
+			return false
+		}
+		isNormal, isDefault := classifyValue(field.kind, reader.getValue())
+		if !isNormal {
+			return false
+		}
+		if !isDefault || isOneOf || field.isRepeated {
+			f.keptFields |= 1 << number
+		}
+		if field.message == keyValueMessage {
+			reader.end = skipShortFields(data, reader.end, data[offset])
+		}
+		extent.end, previous = uint32(reader.end), number
+	}
+	return true
+}
+
+// skipShortFields skips the fields of under 128 bytes from data[offset] on that have tag.
+func skipShortFields(data []byte, offset int, tag byte) int {
+	for offset+2 <= len(data) && data[offset] == tag && data[offset+1] < 0x80 && offset+2+int(data[offset+1]) <= len(data) {
+		offset += 2 + int(data[offset+1])
+	}
+	return offset
+}
+
+// hasNormalPrefix reports whether the current field, which starts at offset, has the wire type of field, and a
+// minimal tag and length.
+func (r *fieldReader) hasNormalPrefix(field *fieldSchema, offset int) bool {
+	// The tag of a known field is below 256.
+	wireType, size := protowire.Type(r.tag&7), 1+int(r.tag>>7)
+	if wireType == protowire.BytesType {
+		if size++; r.end-r.start >= 0x80 {
+			size += protowire.SizeVarint(uint64(r.end-r.start)) - 1
+		}
+	}
+	return wireType == field.kind.getWireType() && size == r.start-offset
+}
+
+// classifyValue regards every message as normal, and as different from the default.
+func classifyValue(kind fieldKind, value []byte) (isNormal, isDefault bool) {
+	switch kind {
+	case messageKind:
+		return true, false
+	case stringKind:
+		return isValidUTF8(value), len(value) == 0
+	case idKind, bytesKind:
+		return true, len(value) == 0
+	case fixed64Kind:
+		return true, binary.LittleEndian.Uint64(value) == 0
+	}
+	var buffer [10]byte
+	number := decodeNumber(kind, value)
+	return string(appendNumber(buffer[:0], kind, number)) == string(value), number == 0
+}
+
+// appendScalarAttributes takes data that has only attributes of one field from offset on. It appends the first of them,
+// key first, while they are valid and no form changes their key or their value. It returns the offset of the next.
+func appendScalarAttributes(output, data []byte, offset int) (extended []byte, end int) {
+	shift := len(output) - offset
+	for asciiEnd := offset; offset < len(data) && data[offset+1] < 0x80; {
+		end := offset + 2 + int(data[offset+1])
+		// Tags and short lengths are ASCII too, so one pass validates the strings of many attributes.
+		if asciiEnd <= offset {
+			asciiEnd = skipASCII(data, offset)
+		}
+		attribute := data[offset+2 : end]
+		key, value := splitScalarAttribute(attribute)
+		if len(key) == 0 ||
+			(end > asciiEnd || value[0] != tagStringValue) && (!isValidUTF8(key) || !isNormalScalar(value)) {
+			break
+		}
+		// The attributes that start with their key are copied together.
+		if attribute[0] == tagValue {
+			output = append(output, data[len(output)-shift:offset+2]...)
+			output = append(append(output, attribute[2+len(value):]...), attribute[:2+len(value)]...)
+		}
+		offset = end
+	}
+	return append(output, data[len(output)-shift:offset]...), offset
+}
+
+// skipNormalAttributes skips the fields from data[offset] on that have tag and satisfy isNormalScalarAttribute.
+func skipNormalAttributes(data []byte, offset int, tag byte) int {
+	for asciiEnd := offset; offset+2 <= len(data) && data[offset] == tag; {
+		end := offset + 2 + int(data[offset+1])
+		if end > len(data) {
+			break
+		}
+		// Tags and short lengths are ASCII too, so one pass validates the strings of many attributes.
+		if asciiEnd <= offset {
+			asciiEnd = skipASCII(data, offset)
+		}
+		attribute := data[offset+2 : end]
+		valueOffset := findScalarValue(attribute)
+		isASCIIString := end <= asciiEnd && valueOffset > 4 && attribute[valueOffset] == tagStringValue
+		if !isASCIIString && !isNormalScalarAttribute(attribute) {
+			break
+		}
+		offset = end
+	}
+	return offset
+}
+
+// skipASCII skips bytes below 0x80 from data[offset] on. It may stop within the last 8 bytes of data.
+func skipASCII(data []byte, offset int) int {
+	for ; offset+8 <= len(data); offset += 8 {
+		if highBits := binary.LittleEndian.Uint64(data[offset:offset+8]) & 0x8080808080808080; highBits != 0 {
+			return offset + bits.TrailingZeros64(highBits)/8
+		}
+	}
+	return offset
+}
