@@ -25,6 +25,8 @@ const (
 	payloadGrowthFactor = 16
 
 	maxPooledBatchSize = 1 << 20
+	// maxEncodedRequestSize bounds the encoder's own buffers, which the memory budget does not cover.
+	maxEncodedRequestSize = 8 << 20
 	// maxScanAttempts bounds the scans of a request whose rules change before it is appended.
 	maxScanAttempts = 3
 )
@@ -38,8 +40,9 @@ type export struct {
 	isJSON      bool
 	// declaredSize is the size of the complete payload, or negative if it is unknown.
 	declaredSize int
-	// payload is what StartAppend gets. Its buffer comes from memory.
+	// StartAppend gets encoded if that has data, and otherwise payload. Their buffers come from memory.
 	payload []byte
+	encoded otlp.Payload
 
 	// applyServiceLimits sets these. limitReason is empty unless it has rejected spans.
 	isMeasured       bool
@@ -165,13 +168,23 @@ func (e *export) submitRequest() {
 	defer receiver.config.Gate.EndScan()
 	batch := receiver.batches.Get().(*summary.Batch)
 	e.submitError = e.startAppend(batch)
-	e.spanCount, e.payloadSize = batch.SpanCount, len(e.payload)
+	e.spanCount, e.payloadSize = batch.SpanCount, len(e.getLoggedPayload().Data)
 	if cap(batch.Runs) <= maxPooledBatchSize {
 		receiver.batches.Put(batch)
 	}
+	if e.encoded.Data != nil {
+		e.memory.Free(e.payload)
+	}
 	// The next request reuses the buffer while it is in the CPU's cache. Its charge remains, for the Appender's copy.
-	bufferpool.Put(e.payload)
-	e.payload = nil
+	bufferpool.Put(e.getLoggedPayload().Data)
+	e.payload, e.encoded = nil, otlp.Payload{}
+}
+
+func (e *export) getLoggedPayload() otlp.Payload {
+	if e.encoded.Data != nil {
+		return e.encoded
+	}
+	return otlp.Payload{Compression: e.compression, Data: e.payload}
 }
 
 func (e *export) startAppend(batch *summary.Batch) (err error) {
@@ -183,7 +196,7 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 		if e.caller.IsAbandoned() {
 			return errAbandoned
 		}
-		if e.waitForCommit, err = e.receiver.config.Appender.StartAppend(e.compression, e.payload, batch); err == nil {
+		if e.waitForCommit, err = e.receiver.config.Appender.StartAppend(e.getLoggedPayload(), batch); err == nil {
 			return nil
 		} else if !errors.Is(err, stream.ErrStaleRules) {
 			break
@@ -260,19 +273,22 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 	return result, e.memory.reserveBytes(int64(len(batch.Runs)))
 }
 
-// scanRequest scans the content of the payload. It also compresses an uncompressed payload, if memory allows, which
-// takes less CPU time than it saves in replication (journal/field-compression.md). See also Config.PrefersFastReads.
+// scanRequest scans the content of the payload. If memory allows it also encodes that, unless the result is larger than
+// the payload.
 func (e *export) scanRequest(request []byte, batch *summary.Batch) (otlp.ScanResult, error) {
-	const maxSizeFactor = 4
-	var buffer []byte
-	prefersFastReads := e.receiver.config.PrefersFastReads
-	if e.compression == otlp.None || e.compression == otlp.Gzip && prefersFastReads != nil && prefersFastReads() {
-		buffer, _ = e.memory.Allocate(min(len(request), maxSizeFactor*len(e.payload)))
-	}
+	e.memory.Free(e.encoded.Data)
 	rules := e.receiver.config.Appender.GetRules()
-	result, compressed, err := e.receiver.scanner.ScanAndCompress(request, rules, batch, buffer)
-	if compressed != nil && err == nil && len(compressed) <= len(buffer) {
-		buffer, e.payload, e.compression = e.payload, compressed, otlp.FieldLZ
+	e.encoded = otlp.Payload{Compression: otlp.Columns, Dictionary: e.receiver.config.Appender.GetDictionary(rules)}
+	var buffer []byte
+	if e.encoded.Dictionary != nil && len(request) <= maxEncodedRequestSize {
+		buffer, _ = e.memory.Allocate(len(e.payload))
+	}
+	if buffer == nil {
+		return e.receiver.scanner.Scan(request, rules, batch)
+	}
+	result, encoded, err := e.receiver.scanner.ScanAndEncode(request, rules, batch, e.encoded.Dictionary, buffer)
+	if encoded != nil && len(encoded) < len(e.payload) && batch.SpanCount > 0 {
+		e.encoded.Data, buffer = encoded, nil
 	}
 	e.memory.Free(buffer)
 	return result, err

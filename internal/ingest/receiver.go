@@ -43,7 +43,9 @@ const shutdownResponseTimeout = time.Second
 type Appender interface {
 	// StartAppend does not block, and does not refer to its arguments after it returns. If it fails, or if the
 	// waiter returns stream.ErrRefused, the request is not saved. The waiter has its own timeout.
-	StartAppend(compression otlp.Compression, payload []byte, batch *summary.Batch) (stream.CommitWaiter, error)
+	StartAppend(payload otlp.Payload, batch *summary.Batch) (stream.CommitWaiter, error)
+	// GetDictionary returns nil if requests must be logged as received.
+	GetDictionary(rules model.EpochRules) *otlp.Dictionary
 	// GetRules returns the rules for a scan that starts now.
 	GetRules() model.EpochRules
 }
@@ -59,8 +61,6 @@ type Config struct {
 	// Authorize checks a request's Authorization header and TLS state, which is nil without TLS. An error is sent
 	// as UNAUTHENTICATED or 401, or as PERMISSION_DENIED or 403 if it has that gRPC status. It must not block.
 	Authorize func(authorization string, state *tls.ConnectionState) error
-	// PrefersFastReads, unless nil, reports whether to log gzip requests in a larger form that is faster to decompress.
-	PrefersFastReads func() bool
 	// WrapHandler, unless nil, adds middleware to OTLP/HTTP.
 	WrapHandler func(http.Handler) http.Handler
 	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must

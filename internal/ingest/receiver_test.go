@@ -51,20 +51,27 @@ type fixture struct {
 	waitForExit func() error
 	// ruleChangeCount is the number of coming appends that a change of the rules precedes.
 	ruleChangeCount atomic.Int64
+	allowsColumns   atomic.Bool
+	dictionaries    otlp.Dictionaries
 }
 
 func (f *fixture) GetRules() model.EpochRules {
 	return model.EpochRules{Current: &model.IdentityRules{From: model.Time(f.rulesFrom.Load())}}
 }
 
-func (f *fixture) StartAppend(
-	compression otlp.Compression, payload []byte, batch *summary.Batch,
-) (stream.CommitWaiter, error) {
+func (f *fixture) GetDictionary(rules model.EpochRules) *otlp.Dictionary {
+	if !f.allowsColumns.Load() {
+		return nil
+	}
+	return f.dictionaries.GetDictionary(rules)
+}
+
+func (f *fixture) StartAppend(payload otlp.Payload, batch *summary.Batch) (stream.CommitWaiter, error) {
 	if f.ruleChangeCount.Add(-1) >= 0 {
 		f.rulesFrom.Add(1000)
 		return nil, stream.ErrStaleRules
 	}
-	call := appendCall{compression, bytes.Clone(payload), batch.RulesVersion, make(chan error, 1)}
+	call := appendCall{payload.Compression, bytes.Clone(payload.Data), batch.RulesVersion, make(chan error, 1)}
 	f.calls <- call
 	return func(ctx context.Context) (model.Time, error) {
 		select {
@@ -174,37 +181,27 @@ func TestConnectionIsReadDuringABacklogOfScans(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestUncompressedPayloadIsCompressed(t *testing.T) {
+func TestSmallerOfThePayloadAndItsColumnsIsAppended(t *testing.T) {
 	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
-		f.ruleChangeCount.Store(1) // The second scan reads the compressed payload.
-		request := encodeRequest(1 << 20)
-		call := f.sendAndSave(t, "identity", request)
-		require.Less(t, len(call.payload), len(request)/10)
-		requireContent(t, request, call)
-	})
-}
-
-func TestGzipPayloadIsRecompressedForFastReadsUnlessItWouldGrowTooMuch(t *testing.T) {
-	runForEachProtocol(t, Config{PrefersFastReads: func() bool { return true }}, func(t *testing.T, f *fixture) {
-		name := make([]byte, 1001)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(name)
-		// Unlike gzip, FieldLZ does not find the copies within a span name.
-		for copyCount, expected := range map[int]otlp.Compression{1: otlp.FieldLZ, 8: otlp.Gzip} {
-			f.ruleChangeCount.Store(1) // The second scan reads the recompressed payload.
-			span := otlptest.EncodeSpan(1, 1, otlptest.EncodeField(5, bytes.Repeat(name, copyCount)))
-			request := bytes.Repeat(otlptest.EncodeRequest(span), 3)
-			call := f.sendAndSave(t, "gzip", otlptest.Compress(t, "gzip", request))
-			require.Equal(t, expected, call.compression)
-			requireContent(t, request, call)
+		f.allowsColumns.Store(true)
+		random := make([]byte, 1000)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+		for _, encoding := range []string{"identity", "gzip", "deflate", "zstd", "snappy"} {
+			var spans []byte
+			for number := range uint64(100) {
+				spans = append(spans, otlptest.EncodeSpan(1, 1, otlptest.EncodeField(5, random),
+					otlptest.EncodeFixed64(7, number), otlptest.EncodeFixed64(8, number))...)
+			}
+			f.ruleChangeCount.Store(2) // The later scans read the payload again, and find its template.
+			payload := otlptest.Compress(t, encoding, otlptest.EncodeRequest(spans))
+			call := f.sendAndSave(t, encoding, payload)
+			require.Equal(t, otlp.Columns, call.compression, encoding)
+			require.Less(t, len(call.payload), len(random), encoding)
 		}
+		call := f.sendAndSave(t, "identity", encodeRequest(0))
+		require.Equal(t, otlp.None, call.compression)
+		require.Equal(t, encodeRequest(0), call.payload)
 	})
-}
-
-func requireContent(t *testing.T, expected []byte, call appendCall) {
-	decompressed, release, err := otlp.Decompress(call.compression, call.payload)
-	require.NoError(t, err)
-	defer release()
-	require.True(t, bytes.Equal(expected, decompressed))
 }
 
 func TestJSONIsAppendedAsProtobuf(t *testing.T) {

@@ -125,8 +125,8 @@ func (p *pipeline) startReceiver() error {
 		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetReadPause: p.getReadPause,
 		FindRejections: p.usage.RecordRequest, RecordRefusal: p.refusals.RecordRefusal,
-		PrefersFastReads: p.prefersFastReads, MaxConnectionAge: n.MaxConnectionAge,
-		GRPCListener: n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
+		MaxConnectionAge: n.MaxConnectionAge,
+		GRPCListener:     n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	p.admission = admission.New(p.getLoad, n.Metrics)
@@ -134,12 +134,6 @@ func (p *pipeline) startReceiver() error {
 	n.startComponent("receiver", p.receiver.Run)
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)
 	return nil
-}
-
-// prefersFastReads trades disk space for CPU time, but never more than half of the space at which requests are refused.
-func (p *pipeline) prefersFastReads() bool {
-	const maxDiskUsagePercent = 40
-	return p.disk.getUsagePercent() < maxDiskUsagePercent && p.streams.HasFrequentReads()
 }
 
 func (p *pipeline) getDiskUsage() int64 {

@@ -3,8 +3,6 @@ package otlp
 import (
 	"encoding/binary"
 	"math/bits"
-
-	"flowdedup/internal/otlp/fieldlz"
 )
 
 // keyFilter is a set of attribute keys with false positives, indexed by hashKeySuffix.
@@ -82,18 +80,16 @@ const attributeWindowSize = 272
 
 // skipPlainAttributes skips fields from data[offset] on that have tag, that splitScalarAttribute recognizes, and whose
 // keys are not in filter. Such attributes are most of a request and need no further work. It also stops at a varint of
-// over 8 bytes and near the end of data's capacity. It adds the skipped fields to boundaries, unless that is nil.
-func skipPlainAttributes(data []byte, offset int, tag uint32, filter *keyFilter, boundaries *fieldlz.Boundaries) int {
+// over 8 bytes and near the end of data's capacity.
+func skipPlainAttributes(data []byte, offset int, tag uint32, filter *keyFilter) int {
 	if offset+2 < len(data) && data[offset+2] == tagValue {
-		return skipValueFirstAttributes(data, offset, tag|tagValue<<16, filter, boundaries)
+		return skipValueFirstAttributes(data, offset, tag|tagValue<<16, filter)
 	}
-	return skipKeyFirstAttributes(data, offset, tag|tagKey<<16, filter, boundaries)
+	return skipKeyFirstAttributes(data, offset, tag|tagKey<<16, filter)
 }
 
 // skipKeyFirstAttributes makes no calls, so that its state stays in registers.
-func skipKeyFirstAttributes(
-	data []byte, offset int, tags uint32, filter *keyFilter, boundaries *fieldlz.Boundaries,
-) int {
+func skipKeyFirstAttributes(data []byte, offset int, tags uint32, filter *keyFilter) int {
 	for offset >= 0 && offset <= cap(data)-attributeWindowSize {
 		field := (*[attributeWindowSize]byte)(data[offset : offset+attributeWindowSize : offset+attributeWindowSize])
 		// The field starts with the tag and the length of the KeyValue, and of its key.
@@ -107,17 +103,12 @@ func skipKeyFirstAttributes(
 		if binary.LittleEndian.Uint32(value[:]) != encodeStringHeader(uint32(valueSize)) && !isShortNumber(value, valueSize) {
 			break
 		}
-		if boundaries != nil {
-			boundaries.AddBoundary(data, offset)
-		}
 		offset = end
 	}
 	return offset
 }
 
-func skipValueFirstAttributes(
-	data []byte, offset int, tags uint32, filter *keyFilter, boundaries *fieldlz.Boundaries,
-) int {
+func skipValueFirstAttributes(data []byte, offset int, tags uint32, filter *keyFilter) int {
 	for offset >= 0 && offset <= cap(data)-attributeWindowSize {
 		field := (*[attributeWindowSize]byte)(data[offset : offset+attributeWindowSize : offset+attributeWindowSize])
 		size, valueSize := int(field[1]), int(field[3])
@@ -130,9 +121,6 @@ func skipValueFirstAttributes(
 		value := (*[12]byte)(field[2:])
 		if binary.LittleEndian.Uint32(value[:]) != encodeStringHeader(uint32(valueSize)) && !isShortNumber(value, valueSize) {
 			break
-		}
-		if boundaries != nil {
-			boundaries.AddBoundary(data, offset)
 		}
 		offset = end
 	}

@@ -46,10 +46,9 @@ func TestFastPathsSkipOnlyValidEvents(t *testing.T) {
 }
 
 func checkEditedEvents(t *testing.T, event []byte) {
-	parser := new(spanParser)
-	require.True(t, parser.skipPlainEvent(event))
+	require.True(t, skipPlainEvent(event))
 	checkEvent := func(candidate []byte) {
-		if !parser.skipPlainEvent(candidate) && validateMessage(eventMessage, candidate, 0) != nil {
+		if !skipPlainEvent(candidate) && validateMessage(eventMessage, candidate, 0) != nil {
 			return
 		}
 		if err := proto.Unmarshal(candidate, new(tracepb.Span_Event)); err != nil {

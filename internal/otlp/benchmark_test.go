@@ -1,7 +1,6 @@
 package otlp_test
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -27,8 +26,8 @@ func runOnEachLoad(b *testing.B, benchmark func(b *testing.B, requests [][]byte)
 
 // measurePerSpan calls process with the index of each of requests, and reports the time per span: the mean,
 // and that of the fastest pass, which other load on the machine affects less.
-func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) error) {
-	var spanCount, byteCount int
+func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) error) (spanCount int) {
+	byteCount := 0
 	for _, request := range requests {
 		spanCount += len(scanSpans(b, request, newDefaultRules()))
 		byteCount += len(request)
@@ -47,6 +46,7 @@ func measurePerSpan(b *testing.B, requests [][]byte, process func(index int) err
 	b.ReportMetric(float64(fastestPass.Nanoseconds())/float64(spanCount), "min-ns/span")
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*spanCount), "ns/span")
 	b.ReportMetric(float64(byteCount)/float64(spanCount), "B/span")
+	return spanCount
 }
 
 func BenchmarkScan(b *testing.B) {
@@ -55,18 +55,46 @@ func BenchmarkScan(b *testing.B) {
 	})
 }
 
-func BenchmarkScanAndCompress(b *testing.B) {
+// encodeRequests returns the records of requests, encoded with a dictionary that has already seen them.
+func encodeRequests(b *testing.B, requests [][]byte) (log *columnLog, records [][]byte) {
+	log = newColumnLog(newDefaultRules())
+	for _, request := range slices.Concat(requests, requests) {
+		_, record, err := log.scanner.ScanAndEncode(
+			request, log.rules, new(summary.Batch), log.dictionary, make([]byte, 2*len(request)))
+		require.NoError(b, err)
+		records = append(records, record)
+	}
+	for _, record := range records[len(requests):] {
+		log.addRecord(b, record)
+	}
+	return log, records[len(requests):]
+}
+
+// BenchmarkScanAndEncode reports the bytes of a log that has each request once, with the definitions.
+func BenchmarkScanAndEncode(b *testing.B) {
 	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
-		var scanner otlp.Scanner
 		var batch summary.Batch
-		rules, output := newDefaultRules(), make([]byte, otlp.MaxRequestSize)
-		var inputSize, outputSize int
-		measurePerSpan(b, requests, func(index int) error {
-			_, compressed, err := scanner.ScanAndCompress(requests[index], rules, &batch, output)
-			inputSize, outputSize = inputSize+len(requests[index]), outputSize+cmp.Or(len(compressed), len(requests[index]))
+		log, _ := encodeRequests(b, requests)
+		output := make([]byte, otlp.MaxRequestSize)
+		spanCount := measurePerSpan(b, requests, func(index int) error {
+			_, _, err := log.scanner.ScanAndEncode(requests[index], log.rules, &batch, log.dictionary, output)
 			return err
 		})
-		b.ReportMetric(100*float64(outputSize)/float64(inputSize), "%size")
+		b.ReportMetric(float64(log.size)/float64(spanCount), "logged-B/span")
+	})
+}
+
+func BenchmarkScanColumns(b *testing.B) {
+	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
+		var batch summary.Batch
+		var scanner *otlp.ColumnScanner
+		log, records := encodeRequests(b, requests)
+		measurePerSpan(b, requests, func(index int) error {
+			if index == 0 {
+				scanner, _ = otlp.NewColumnScanner(log.rules, log.readDefinition)
+			}
+			return scanner.ScanRecord(records[index], &batch)
+		})
 	})
 }
 
@@ -85,16 +113,19 @@ func measureScan(b *testing.B, requests [][]byte, rules model.EpochRules) {
 	})
 }
 
-func BenchmarkExtractTraces(b *testing.B) {
-	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
-	var ids []model.TraceID
-	for _, request := range requests {
-		ids = append(ids, scanSpans(b, request, newDefaultRules())[0].traceID)
-	}
-	var extractor otlp.Extractor
-	measurePerSpan(b, requests, func(index int) error {
-		_, err := extractor.ExtractTraces(requests[index], ids[index:index+1])
-		return err
+// BenchmarkExtractFromColumns reads one trace of each request.
+func BenchmarkExtractFromColumns(b *testing.B) {
+	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
+		var ids []model.TraceID
+		for _, request := range requests {
+			ids = append(ids, scanSpans(b, request, newDefaultRules())[0].traceID)
+		}
+		var extractor otlp.Extractor
+		log, records := encodeRequests(b, requests)
+		measurePerSpan(b, requests, func(index int) error {
+			_, err := extractor.ExtractFromColumns(records[index], log.readDefinition, ids[index:index+1])
+			return err
+		})
 	})
 }
 

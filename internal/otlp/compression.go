@@ -12,7 +12,6 @@ import (
 	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
 
-	"flowdedup/internal/otlp/fieldlz"
 	"flowdedup/internal/otlp/inflate"
 	"flowdedup/internal/platform/bufferpool"
 )
@@ -26,11 +25,23 @@ const (
 	Gzip
 	Zstd
 	Snappy
-	// FieldLZ is what a node applies to an uncompressed request. Clients cannot send it.
+	// FieldLZ is what a node of format version 3 applied to an uncompressed request. Clients cannot send it.
 	FieldLZ
 	// Deflate is the zlib format. It is never logged.
 	Deflate
+	// Columns is a result of Scanner.ScanAndEncode, and Definitions one of Dictionary.EncodeDefinitions. Neither can be
+	// decompressed into a request.
+	Columns
+	Definitions
 )
+
+// Payload is a request as it is logged.
+type Payload struct {
+	Compression Compression
+	Data        []byte
+	// Dictionary has the entries that Columns refer to.
+	Dictionary *Dictionary
+}
 
 const (
 	snappyStreamHeader = "\xff\x06\x00\x00sNaPpY"
@@ -118,7 +129,7 @@ func getDeclaredSize(compression Compression, payload []byte) int {
 	case compression == Zstd && header.Decode(payload) == nil:
 		return int(header.FrameContentSize)
 	case compression == FieldLZ:
-		return fieldlz.GetDecodedSize(payload)
+		return getFieldLZSize(payload)
 	}
 	return 0
 }
@@ -137,7 +148,7 @@ func decodePayload(compression Compression, output, payload []byte) (int, error)
 	case compression == Snappy:
 		return decodeSnappyBlock(output, payload)
 	case compression == FieldLZ:
-		return fieldlz.Decode(output, payload)
+		return decodeFieldLZ(output, payload)
 	}
 	return 0, errors.ErrUnsupported
 }

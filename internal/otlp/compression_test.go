@@ -12,8 +12,6 @@ import (
 
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
-	"flowdedup/internal/otlp/summary"
-	"flowdedup/internal/testkit/loadgen"
 )
 
 // countingAllocator records the bytes that are allocated and not freed.
@@ -84,24 +82,4 @@ func TestDataAfterAZlibStreamIsRefused(t *testing.T) {
 	payload := Compress(t, "deflate", []byte("request"))
 	_, _, err := otlp.Decompress(otlp.Deflate, slices.Concat(payload, payload))
 	require.ErrorContains(t, err, "follow the zlib stream")
-}
-
-func requireDecompressedRequest(t *testing.T, expected, compressed []byte) {
-	request, release, err := otlp.Decompress(otlp.FieldLZ, compressed)
-	require.NoError(t, err)
-	defer release()
-	require.True(t, bytes.Equal(expected, request))
-}
-
-func TestScanHalvesRequestsWithoutChangingTheirSummaries(t *testing.T) {
-	var scanner otlp.Scanner
-	for _, request := range GenerateRequests(t, loadgen.Config{}, 4) {
-		var expected, actual summary.Batch
-		_, err := scanner.Scan(request, newDefaultRules(), &expected)
-		require.NoError(t, err)
-		_, compressed, err := scanner.ScanAndCompress(request, newDefaultRules(), &actual, make([]byte, len(request)/2))
-		require.NoError(t, err)
-		requireDecompressedRequest(t, request, compressed)
-		require.Equal(t, expected.Runs, actual.Runs)
-	}
 }

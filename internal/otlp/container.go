@@ -45,10 +45,10 @@ func (i *spanIterator) hasNewScope() bool { return i.context.scope == nil }
 // getContext returns the context of the current span. Spans of one container share the returned memory.
 func (i *spanIterator) getContext() spanContext {
 	if i.hasNewResource() {
-		i.context.resource = getContainerFields(i.scopes.data)
+		i.context.resource = getContainerFields(i.scopes.data, new([]byte))
 	}
 	if i.hasNewScope() {
-		i.context.scope = getContainerFields(i.spans.data)
+		i.context.scope = getContainerFields(i.spans.data, new([]byte))
 	}
 	return i.context
 }
@@ -57,19 +57,24 @@ func (i *spanIterator) getError() error {
 	return cmp.Or(i.spans.getError(), i.scopes.getError(), i.resources.getError())
 }
 
-// getContainerFields returns the header and schema URL fields of container. The result is not nil, and is a copy
-// only if there are several.
-func getContainerFields(container []byte) []byte {
-	fields := []byte{}
+// getContainerFields returns the header and schema URL fields of container. The result is not nil. It is a copy, in
+// buffer, only if there are several.
+func getContainerFields(container []byte, buffer *[]byte) []byte {
+	fields, count := []byte{}, 0
 	reader := fieldReader{data: container}
 	for offset := 0; reader.readField(); offset = reader.end {
-		switch field := container[offset:reader.end:reader.end]; {
-		case reader.tag != tagContainerHeader && reader.tag != tagContainerSchemaURL:
-		case len(fields) == 0:
-			fields = field
-		default:
-			fields = append(fields, field...)
+		if reader.tag != tagContainerHeader && reader.tag != tagContainerSchemaURL {
+			continue
 		}
+		field := container[offset:reader.end]
+		if count++; count == 1 {
+			fields = field
+			continue
+		} else if count == 2 {
+			*buffer = append((*buffer)[:0], fields...)
+		}
+		*buffer = append(*buffer, field...)
+		fields = *buffer
 	}
 	return fields
 }

@@ -114,7 +114,7 @@ func (s *scanState) listTags(message []byte, attributeTag uint64) (tags []Tag) {
 	}
 	for reader := (fieldReader{data: message}); reader.findField(attributeTag); {
 		attribute := reader.getValue()
-		reader.end = skipPlainAttributes(message, reader.end, uint32(attributeTag), &s.keyFilter, nil)
+		reader.end = skipPlainAttributes(message, reader.end, uint32(attributeTag), &s.keyFilter)
 		key, scalar := splitAttribute(attribute)
 		if tag := labeler.findTag(key); tag != nil {
 			text := appendValueText(make([]byte, 0, 32), s.getAttributeValue(attribute, scalar))

@@ -6,13 +6,15 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-const filterIndexBits = 12
+const (
+	filterIndexBits = 12
+	goldenRatio     = 0x9e3779b97f4a7c15
+)
 
 // traceFilter is a one-hash Bloom filter that saves a map lookup for most spans of other traces.
 type traceFilter [1 << filterIndexBits / 64]uint64
 
 func (f *traceFilter) locateBit(traceID []byte) (word *uint64, mask uint64) {
-	const goldenRatio = 0x9e3779b97f4a7c15
 	folded := binary.LittleEndian.Uint64(traceID) + binary.BigEndian.Uint64(traceID[8:])
 	index := folded * goldenRatio >> (64 - filterIndexBits)
 	return &f[index/64], 1 << (index % 64)
@@ -24,18 +26,13 @@ type Extractor struct {
 	builders  []traceBuilder
 	fragments [][]byte
 	parser    spanParser
+	decoder   columnDecoder
 }
 
 // ExtractTraces returns, for each of ids, a TracesData with the spans of that trace which Scan accepted in request,
 // or nil if there are none. The fragments do not refer to the memory of request, and are valid until the next call.
 func (e *Extractor) ExtractTraces(request []byte, ids []model.TraceID) ([][]byte, error) {
-	var filter traceFilter
-	e.resetBuffers(len(ids))
-	for index, id := range ids {
-		word, mask := filter.locateBit(id[:])
-		*word |= mask
-		e.indexes[id] = index
-	}
+	filter := e.selectTraces(ids)
 	iterator := newSpanIterator(request)
 	for iterator.readSpan() {
 		span := iterator.getSpan()
@@ -45,21 +42,38 @@ func (e *Extractor) ExtractTraces(request []byte, ids []model.TraceID) ([][]byte
 				continue
 			}
 		}
-		if word, mask := filter.locateBit(traceID); *word&mask == 0 {
-			continue
-		}
-		index, isRequested := e.indexes[model.TraceID(traceID)]
-		if !isRequested {
+		builder := e.findBuilder(&filter, traceID)
+		if builder == nil {
 			continue
 		}
 		if err := e.parser.parseSpan(span); err != nil {
 			return nil, err
 		}
 		if e.parser.getRejection() == "" {
-			e.builders[index].addSpan(iterator.getContext(), span)
+			builder.addSpan(iterator.getContext(), span)
 		}
 	}
 	return e.collectFragments(ids), iterator.getError()
+}
+
+func (e *Extractor) selectTraces(ids []model.TraceID) (filter traceFilter) {
+	e.resetBuffers(len(ids))
+	for index, id := range ids {
+		word, mask := filter.locateBit(id[:])
+		*word |= mask
+		e.indexes[id] = index
+	}
+	return filter
+}
+
+// findBuilder returns nil unless traceID is selected.
+func (e *Extractor) findBuilder(filter *traceFilter, traceID []byte) *traceBuilder {
+	if word, mask := filter.locateBit(traceID); *word&mask != 0 {
+		if index, isSelected := e.indexes[model.TraceID(traceID)]; isSelected {
+			return &e.builders[index]
+		}
+	}
+	return nil
 }
 
 func (e *Extractor) resetBuffers(traceCount int) {

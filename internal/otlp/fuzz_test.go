@@ -44,10 +44,7 @@ func FuzzScan(f *testing.F) {
 		// pdata does not count the spans of the deprecated field.
 		hasDeprecatedTag := bytes.Contains(request, EncodeField(1000)[:2])
 		var batch summary.Batch
-		result, compressed, err := scanner.ScanAndCompress(request, rules, &batch, make([]byte, len(request)))
-		if compressed != nil {
-			requireDecompressedRequest(t, request, compressed)
-		}
+		result, err := scanner.Scan(request, rules, &batch)
 		if errors.Is(err, otlp.ErrNeedsNormalization) {
 			var normalized []byte
 			if normalized, err = otlp.Normalize(request); err == nil {

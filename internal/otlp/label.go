@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strings"
@@ -29,6 +30,8 @@ const (
 	statusSeed  = 0xa4093822299f31d0
 
 	nameCacheSize = 1 << 15
+	// maxMaskedTags is the number of tags up to which spanTerms can be used.
+	maxMaskedTags = 64
 )
 
 // labeler computes label hashes under one set of rules. It is not safe for concurrent use.
@@ -44,20 +47,38 @@ type labeler struct {
 	// nameCache is a direct-mapped cache of the terms of rewritten names. It is allocated on first use.
 	nameCache *[nameCacheSize]struct{ key, term uint64 }
 
-	// serviceRules has the indexes of the name rules that apply to the current resource.
-	serviceRules []int
-	serviceTerm  uint64
-	resourceSum  uint64
-	spanSum      uint64
+	// resource points to parsedResource, or to a result of saveResourceTerms.
+	resource       *resourceTerms
+	parsedResource resourceTerms
+	spanSum        uint64
 	// generation identifies the current resource or span.
 	generation uint64
 }
 
+// resourceTerms is what a resource contributes to the labels of its spans.
+type resourceTerms struct {
+	// sum includes serviceTerm.
+	sum, serviceTerm uint64
+	// tagTerms is indexed like labeler.tags, with zero for a key that the resource lacks. tagMask marks the others.
+	tagTerms []uint64
+	tagMask  uint64
+	// serviceRules has the indexes of the name rules that apply.
+	serviceRules []int
+}
+
+// spanTerms is what a span contributes to its label, whatever its resource.
+type spanTerms struct {
+	// sum excludes nameTerm, which holds if no name rule applies.
+	sum, nameTerm uint64
+	// tagMask marks the tags that the span has, by their index.
+	tagMask uint64
+	name    []byte
+}
+
 type tagState struct {
-	key  string
-	seed uint64
-	// resourceTerm is zero if the current resource lacks the key.
-	resourceTerm uint64
+	key   string
+	seed  uint64
+	index int
 	// generation is that of the last resource or span that had the key.
 	generation uint64
 }
@@ -76,10 +97,14 @@ func ValidateRules(rules *model.IdentityRules) error {
 	return new(labeler).setRules(rules)
 }
 
+// haveEqualLabels reports whether a and b are both nil, or give every span the same label.
+func haveEqualLabels(a, b *model.IdentityRules) bool {
+	return a == b || a != nil && b != nil && slices.Equal(a.TagKeys, b.TagKeys) && slices.Equal(a.NameRules, b.NameRules)
+}
+
 // setRules compiles rules, unless they equal the labeler's.
 func (l *labeler) setRules(rules *model.IdentityRules) error {
-	if l.rules == rules || l.rules != nil &&
-		slices.Equal(l.rules.TagKeys, rules.TagKeys) && slices.Equal(l.rules.NameRules, rules.NameRules) {
+	if haveEqualLabels(l.rules, rules) {
 		return nil
 	}
 	compiled := labeler{rules: rules}
@@ -88,7 +113,7 @@ func (l *labeler) setRules(rules *model.IdentityRules) error {
 			compiled.hasStatusCode = true
 			continue
 		}
-		compiled.tags = append(compiled.tags, tagState{key: key, seed: xxh3.HashString(key)})
+		compiled.tags = append(compiled.tags, tagState{key: key, seed: xxh3.HashString(key), index: len(compiled.tags)})
 	}
 	for index, rule := range rules.NameRules {
 		pattern, err := regexp.Compile(rule.Pattern)
@@ -97,46 +122,80 @@ func (l *labeler) setRules(rules *model.IdentityRules) error {
 		}
 		compiled.patterns = append(compiled.patterns, pattern)
 	}
+	compiled.parsedResource.tagTerms = make([]uint64, len(compiled.tags))
 	*l = compiled
+	l.resource = &l.parsedResource
 	return nil
 }
 
 func (l *labeler) beginResource() {
 	l.generation++
-	l.resourceSum = 0
-	for index := range l.tags {
-		l.tags[index].resourceTerm = 0
-	}
+	l.resource = &l.parsedResource
+	l.resource.sum, l.resource.tagMask = 0, 0
+	clear(l.resource.tagTerms)
 }
 
 // addResourceAttribute takes value in label form.
 func (l *labeler) addResourceAttribute(key, value []byte) {
 	if tag := l.claimTag(key); tag != nil {
-		tag.resourceTerm = xxh3.HashSeed(value, tag.seed)
-		l.resourceSum += tag.resourceTerm
+		l.resource.tagTerms[tag.index] = xxh3.HashSeed(value, tag.seed)
+		l.resource.sum += l.resource.tagTerms[tag.index]
+		l.resource.tagMask |= 1 << tag.index
 	}
 }
 
 // setService selects the name rules of the service. term is zero for a resource without service.name.
 func (l *labeler) setService(name []byte, term uint64) {
-	l.serviceTerm, l.serviceRules = term, l.serviceRules[:0]
+	resource := l.resource
+	resource.sum, resource.serviceTerm, resource.serviceRules = resource.sum+term, term, resource.serviceRules[:0]
 	for index, rule := range l.rules.NameRules {
 		if rule.Service == "" || rule.Service == string(name) {
-			l.serviceRules = append(l.serviceRules, index)
+			resource.serviceRules = append(resource.serviceRules, index)
 		}
 	}
 }
 
+// saveResourceTerms returns an immutable copy of the current resource's terms.
+func (l *labeler) saveResourceTerms() resourceTerms {
+	saved := *l.resource
+	saved.tagTerms, saved.serviceRules = slices.Clone(saved.tagTerms), slices.Clone(saved.serviceRules)
+	return saved
+}
+
 func (l *labeler) beginSpan() {
 	l.generation++
-	l.spanSum = l.serviceTerm + l.resourceSum
+	l.spanSum = l.resource.sum
 }
 
 // addSpanAttribute takes value in label form.
 func (l *labeler) addSpanAttribute(key, value []byte) {
 	if tag := l.claimTag(key); tag != nil {
-		l.spanSum += xxh3.HashSeed(value, tag.seed) - tag.resourceTerm
+		l.spanSum += xxh3.HashSeed(value, tag.seed) - l.resource.tagTerms[tag.index]
 	}
+}
+
+// saveSpanTerms returns the terms of the current span. They refer to the memory of name.
+func (l *labeler) saveSpanTerms(name []byte, statusCode int32) spanTerms {
+	saved := spanTerms{sum: l.spanSum - l.resource.sum + l.computeStatusTerm(statusCode), name: repairUTF8(name)}
+	saved.nameTerm = hashName(saved.name)
+	for index, tag := range l.tags {
+		if tag.generation == l.generation {
+			saved.sum, saved.tagMask = saved.sum+l.resource.tagTerms[index], saved.tagMask|1<<index
+		}
+	}
+	return saved
+}
+
+// computeSavedLabel returns the label hash of a span with terms in the current resource.
+func (l *labeler) computeSavedLabel(terms *spanTerms) uint64 {
+	sum, nameTerm := l.resource.sum+terms.sum, terms.nameTerm
+	for overridden := terms.tagMask & l.resource.tagMask; overridden != 0; overridden &= overridden - 1 {
+		sum -= l.resource.tagTerms[bits.TrailingZeros64(overridden)]
+	}
+	if len(l.resource.serviceRules) > 0 {
+		nameTerm = l.computeNameTerm(terms.name)
+	}
+	return hashSum(sum + nameTerm)
 }
 
 // claimTag returns the state of key if it is a tag key and this is its first occurrence in the resource or span.
@@ -164,22 +223,30 @@ func (l *labeler) computeLabel(name []byte, statusCode int32) uint64 {
 }
 
 func (l *labeler) combineTerms(nameTerm uint64, statusCode int32) uint64 {
-	var buffer [8]byte
-	sum := l.spanSum + nameTerm
-	if l.hasStatusCode && statusCode != 0 {
-		sum += xxh3.HashSeed(binary.LittleEndian.AppendUint32(buffer[:0], uint32(statusCode)), statusSeed)
+	return hashSum(l.spanSum + nameTerm + l.computeStatusTerm(statusCode))
+}
+
+func (l *labeler) computeStatusTerm(statusCode int32) uint64 {
+	if !l.hasStatusCode || statusCode == 0 {
+		return 0
 	}
+	var buffer [4]byte
+	return xxh3.HashSeed(binary.LittleEndian.AppendUint32(buffer[:0], uint32(statusCode)), statusSeed)
+}
+
+func hashSum(sum uint64) uint64 {
+	var buffer [8]byte
 	return xxh3.Hash(binary.LittleEndian.AppendUint64(buffer[:0], sum))
 }
 
 func (l *labeler) computeNameTerm(name []byte) uint64 {
-	if len(l.serviceRules) == 0 {
+	if len(l.resource.serviceRules) == 0 {
 		return hashName(name)
 	}
 	if l.nameCache == nil {
 		l.nameCache = new([nameCacheSize]struct{ key, term uint64 })
 	}
-	key := xxh3.HashSeed(name, l.serviceTerm)
+	key := xxh3.HashSeed(name, l.resource.serviceTerm)
 	entry := &l.nameCache[key%nameCacheSize]
 	if entry.key != key {
 		entry.key, entry.term = key, hashName(l.rewriteName(name))
@@ -191,7 +258,7 @@ func hashName(name []byte) uint64 { return xxh3.HashSeed(name, nameSeed) }
 
 // rewriteName applies the current service's name rules in order.
 func (l *labeler) rewriteName(name []byte) []byte {
-	for _, index := range l.serviceRules {
+	for _, index := range l.resource.serviceRules {
 		name = l.patterns[index].ReplaceAll(name, []byte(l.rules.NameRules[index].Replacement))
 	}
 	return name

@@ -58,7 +58,7 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 			extents[number].first = uint32(offset)
 		}
 		if tag := message.getAttributeTag(); reader.tag == uint64(tag) {
-			reader.end = skipPlainAttributes(data, reader.end, tag, &noKeys, nil)
+			reader.end = skipPlainAttributes(data, reader.end, tag, &noKeys)
 		}
 		extents[number].lastValue, extents[number].end = uint32(reader.start), uint32(reader.end)
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"flowdedup/internal/otlp/fieldlz"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/model"
 )
 
@@ -39,8 +39,11 @@ type ScanResult struct {
 
 type scanState struct {
 	spanParser
+	spanEncoder
 	labelerStorage [2]labeler
-	serviceName    []byte
+	// serviceName is that of the last parsed resource, and savedResource is nil if that is the current one.
+	serviceName   []byte
+	savedResource *resourceSummary
 	// isServiceInBatch is true after the first accepted span of the current resource.
 	isServiceInBatch bool
 	batch            *summary.Batch
@@ -50,34 +53,48 @@ type scanState struct {
 
 	// repeatedSize is the request's total toward maxRepeatedSize.
 	repeatedSize int
-	encoder      fieldlz.Encoder
+}
+
+// resourceSummary is what a resource contributes to the summaries of its spans.
+type resourceSummary struct {
+	service summary.Service
+	terms   [2]resourceTerms
 }
 
 // Scan validates an ExportTraceServiceRequest and replaces the content of batch with the summaries of its accepted
 // spans. After an error the request must not be logged, and the content of batch is undefined.
 func (s *Scanner) Scan(request []byte, rules model.EpochRules, batch *summary.Batch) (ScanResult, error) {
-	result, _, err := s.ScanAndCompress(request, rules, batch, nil)
+	result, _, err := s.scanRequest(request, rules, batch, scanOptions{})
 	return result, err
 }
 
 // ScanLogged is Scan for a request from a log. It ignores field 1000 of ResourceSpans, like the writers of format 3,
 // whose logs can have it.
 func (s *Scanner) ScanLogged(request []byte, rules model.EpochRules, batch *summary.Batch) error {
-	_, _, err := s.scanRequest(request, rules, batch, nil, true)
+	_, _, err := s.scanRequest(request, rules, batch, scanOptions{isLogged: true})
 	return err
 }
 
-// ScanAndCompress is Scan, and also compresses request with FieldLZ into the capacity of output. compressed is nil if
-// it would not fit or not be smaller than request.
-func (s *Scanner) ScanAndCompress(
-	request []byte, rules model.EpochRules, batch *summary.Batch, output []byte,
-) (result ScanResult, compressed []byte, err error) {
-	return s.scanRequest(request, rules, batch, output, false)
+// ScanAndEncode is Scan, and also encodes the accepted spans as Columns into the capacity of output. encoded is nil if
+// it would not fit. dictionary must be for rules. If it is nil, nothing is encoded.
+func (s *Scanner) ScanAndEncode(
+	request []byte, rules model.EpochRules, batch *summary.Batch, dictionary *Dictionary, output []byte,
+) (result ScanResult, encoded []byte, err error) {
+	if dictionary != nil && !dictionary.hasRules(rules) {
+		panic("the dictionary has the label terms of other rules")
+	}
+	return s.scanRequest(request, rules, batch, scanOptions{dictionary: dictionary, output: output})
+}
+
+type scanOptions struct {
+	isLogged   bool
+	dictionary *Dictionary
+	output     []byte
 }
 
 func (s *Scanner) scanRequest(
-	request []byte, rules model.EpochRules, batch *summary.Batch, output []byte, isLogged bool,
-) (result ScanResult, compressed []byte, err error) {
+	request []byte, rules model.EpochRules, batch *summary.Batch, options scanOptions,
+) (result ScanResult, encoded []byte, err error) {
 	batch.Reset(rules)
 	if len(request) > MaxRequestSize {
 		return ScanResult{}, nil, ErrTooLarge
@@ -85,23 +102,29 @@ func (s *Scanner) scanRequest(
 	state, ok := s.states.Get().(*scanState)
 	if !ok {
 		state = new(scanState)
-		state.boundaries = &state.encoder.Boundaries
 	}
 	defer s.releaseState(state)
 	if err := state.setRules(rules); err != nil {
 		return ScanResult{}, nil, err
 	}
-	state.batch, state.result, state.repeatedSize, state.isLogged = batch, ScanResult{}, 0, isLogged
-	state.encoder.Reset(output, request)
+	state.batch, state.result, state.repeatedSize, state.isLogged = batch, ScanResult{}, 0, options.isLogged
+	if state.dictionary = options.dictionary; state.dictionary != nil {
+		state.writer.Reset()
+	}
 	err = state.scanChildren(tracesDataMessage, request, tagResourceSpans, state.scanResourceSpans)
-	batch.EndRun()
-	return state.result, state.encoder.Finish(), err
+	if batch.EndRun(); err == nil && state.dictionary != nil {
+		encoded = state.writer.Finish(options.output, state.dictionary.generation)
+	}
+	return state.result, encoded, err
 }
 
 func (s *Scanner) releaseState(state *scanState) {
-	state.spanFields, state.batch = spanFields{}, nil
-	if max(cap(state.linkTargets), cap(state.valueBuffer), cap(state.serviceName)) > maxRetainedElements {
+	state.spanFields, state.batch, state.dictionary, state.hintReader.spans = spanFields{}, nil, nil, fieldReader{}
+	state.match.Values, state.resourceContext.Fields, state.scopeContext.Fields = template.Values{}, nil, nil
+	if max(cap(state.linkTargets), cap(state.valueBuffer), cap(state.serviceName), cap(state.resourceBuffer),
+		cap(state.scopeBuffer), cap(state.spanBuffer)) > maxRetainedElements {
 		state.linkTargets, state.valueBuffer, state.serviceName = nil, nil, nil
+		state.resourceBuffer, state.scopeBuffer, state.spanBuffer = nil, nil, nil
 	}
 	s.states.Put(state)
 }
@@ -124,21 +147,47 @@ func (s *scanState) setRules(rules model.EpochRules) error {
 	return nil
 }
 
-func (s *scanState) scanResourceSpans(data []byte) error {
+func (s *scanState) scanResourceSpans(data []byte) (err error) {
 	// The resource may follow the spans whose labels depend on it.
-	resource := mergeOccurrences(data, tagContainerHeader)
-	if err := validateMessage(resourceMessage, resource, 0); err != nil {
-		return fmt.Errorf("resource: %w", err)
+	s.resourceContext, err = s.useContext(resourceSpansMessage, getContainerFields(data, &s.resourceBuffer))
+	if err != nil {
+		return err
 	}
-	s.setResource(resource)
-	return s.scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
+	s.isResourcePending = true
+	err = s.scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
+	if s.isServiceInBatch {
+		s.batch.ServiceSizes[len(s.batch.ServiceSizes)-1] += len(data)
+	}
+	return err
 }
 
-func (s *scanState) scanScopeSpans(data []byte) error {
+func (s *scanState) scanScopeSpans(data []byte) (err error) {
+	if s.scopeContext, err = s.useContext(scopeSpansMessage, getContainerFields(data, &s.scopeBuffer)); err != nil {
+		return err
+	}
+	if s.isScopePending = true; s.dictionary != nil {
+		s.hintReader.spans, s.hintReader.next = fieldReader{data: data}, s.hintReader.count
+		return s.scanChildren(scopeSpansMessage, data, tagContainerChild, s.encodeSpan)
+	}
 	return s.scanChildren(scopeSpansMessage, data, tagContainerChild, s.scanSpan)
 }
 
-// scanChildren calls scan for the fields of data that have childTag, and validates the other fields.
+// parseContext validates a result of getContainerFields, and makes a resource the current one.
+func (s *scanState) parseContext(message messageType, fields []byte) error {
+	header := message.findField(tagContainerHeader >> 3)
+	for reader := (fieldReader{data: fields}); reader.findField(tagContainerHeader); {
+		if err := validateMessage(header.message, reader.getValue(), 0); err != nil {
+			return fmt.Errorf("%s: %w", header.name, err)
+		}
+	}
+	if message == resourceSpansMessage {
+		s.setResource(mergeOccurrences(fields, tagContainerHeader))
+	}
+	return nil
+}
+
+// scanChildren calls scan for the fields of data that have childTag, and validates the other fields, except the
+// header of a container.
 func (s *scanState) scanChildren(message messageType, data []byte, childTag uint64, scan func([]byte) error) error {
 	reader := fieldReader{data: data}
 	contextSize, index := 0, 0
@@ -147,9 +196,11 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 			if reader.tag == tagDeprecatedScopeSpans && message == resourceSpansMessage && !s.isLogged {
 				return ErrNeedsNormalization
 			}
-			s.addBoundary(data, reader.start)
 			if message.findField(reader.tag>>3) != nil {
 				contextSize += len(reader.getValue()) + minFieldOverhead
+			}
+			if reader.tag == tagContainerHeader {
+				continue
 			}
 			if err := reader.validateField(message, 0); err != nil {
 				return err
@@ -178,12 +229,11 @@ func (s *scanState) setResource(resource []byte) {
 	for index := range s.labelers {
 		s.labelers[index].beginResource()
 	}
-	s.serviceName, s.isServiceInBatch = append(s.serviceName[:0], UnknownService...), false
+	s.serviceName, s.savedResource, s.isServiceInBatch = append(s.serviceName[:0], UnknownService...), nil, false
 	var serviceTerm uint64
 	for reader := (fieldReader{data: resource}); reader.findField(tagResourceAttribute); {
 		attribute := reader.getValue()
-		s.addBoundary(attribute, -minFieldOverhead)
-		reader.end = skipPlainAttributes(resource, reader.end, tagResourceAttribute, &s.keyFilter, s.boundaries)
+		reader.end = skipPlainAttributes(resource, reader.end, tagResourceAttribute, &s.keyFilter)
 		key, scalar := splitAttribute(attribute)
 		isService := serviceTerm == 0 && string(key) == serviceNameKey
 		if !s.keyFilter.mayContain(key) {
@@ -202,39 +252,65 @@ func (s *scanState) setResource(resource []byte) {
 	}
 }
 
+// saveResource returns the summary of the last parsed resource, for restoreResource.
+func (s *scanState) saveResource() *resourceSummary {
+	saved := &resourceSummary{service: summary.NewTruncatedService(s.serviceName)}
+	for index := range s.labelers {
+		saved.terms[index] = s.labelers[index].saveResourceTerms()
+	}
+	return saved
+}
+
+func (s *scanState) restoreResource(saved *resourceSummary) {
+	for index := range s.labelers {
+		s.labelers[index].resource = &saved.terms[index]
+	}
+	s.savedResource, s.isServiceInBatch = saved, false
+}
+
 func (s *scanState) scanSpan(data []byte) error {
-	s.encoder.EncodeFields()
+	_, err := s.summarizeSpan(data)
+	return err
+}
+
+// summarizeSpan parses a span, and adds its summary or counts its rejection.
+func (s *scanState) summarizeSpan(data []byte) (isAccepted bool, err error) {
 	if err := s.parseSpan(data); err != nil {
-		return err
+		return false, err
 	}
 	if reason := s.getRejection(); reason != "" {
 		if s.result.RejectedSpans++; s.result.RejectedSpans == 1 {
 			s.result.RejectionReason = cmp.Or(findNote(data), reason)
 		}
-		return nil
+		return false, nil
 	}
 	traceID := model.TraceID(s.traceID)
 	if leadingID := getLeadingTraceID(data); leadingID != nil && model.TraceID(leadingID) != traceID {
-		return ErrNeedsNormalization
+		return false, ErrNeedsNormalization
 	}
 	span := summary.Span{
-		ID:         decodeSpanID(s.spanID),
-		ParentID:   decodeSpanID(s.parentID),
-		Label:      s.labelers[0].computeLabel(s.name, s.statusCode),
-		TimeDigest: summary.NewTimeDigest(s.startTime, s.endTime),
-		HasError:   s.statusCode == statusCodeError,
-		IsEntry:    s.kind == serverKind || s.kind == consumerKind,
+		ID: decodeSpanID(s.spanID), ParentID: decodeSpanID(s.parentID),
+		Label: s.labelers[0].computeLabel(s.name, s.statusCode), HasError: s.hasError(), IsEntry: s.isEntry(),
 	}
 	if len(s.labelers) > 1 {
 		span.PreviousLabel = s.labelers[1].computeLabel(s.name, s.statusCode)
 	}
-	if !s.isServiceInBatch {
-		s.batch.SetService(s.serviceName)
-		s.isServiceInBatch = true
-	}
-	s.batch.AddSpan(&traceID, span, max(s.endTime, s.startTime)-s.startTime)
+	s.addSummary((*[traceIDSize]byte)(&traceID), span, s.startTime, s.endTime)
 	for _, target := range s.linkTargets {
 		s.batch.AddLink(traceID, target)
 	}
-	return nil
+	return true, nil
+}
+
+// addSummary completes span and adds it to the batch.
+func (s *scanState) addSummary(traceID *[traceIDSize]byte, span summary.Span, startTime, endTime uint64) {
+	if !s.isServiceInBatch {
+		if s.isServiceInBatch = true; s.savedResource != nil {
+			s.batch.SetKnownService(s.savedResource.service)
+		} else {
+			s.batch.SetService(s.serviceName)
+		}
+	}
+	span.TimeDigest = summary.NewTimeDigest(startTime, endTime)
+	s.batch.AddSpan((*model.TraceID)(traceID), span, max(endTime, startTime)-startTime)
 }

@@ -142,7 +142,7 @@ func listMalformedRequests() map[string][]byte {
 		"attributes: attribute nesting exceeds":          encode(EncodeAttribute(9, "k", tooDeep)),
 		"links: attribute nesting exceeds":               encode(EncodeField(13, EncodeAttribute(4, "k", tooDeep))),
 		"resource: attribute nesting exceeds":            EncodeField(1, EncodeField(1, EncodeAttribute(1, "k", tooDeep))),
-		"scopeSpans[0]: attribute nesting exceeds":       EncodeRequest(EncodeField(1, EncodeAttribute(3, "k", tooDeep))),
+		"scopeSpans[0]: scope: attribute nesting":        EncodeRequest(EncodeField(1, EncodeAttribute(3, "k", tooDeep))),
 		"resource: malformed protobuf: unexpected ":      EncodeField(1, EncodeString(1, "\x10"), EncodeString(1, "\x01")),
 	}
 }

@@ -19,6 +19,7 @@ const (
 
 	tagTraceID       = 1<<3 | 2 // in Span and Link
 	tagSpanID        = 2<<3 | 2 // in Span and Link
+	tagTraceState    = 3<<3 | 2
 	tagParentID      = 4<<3 | 2
 	tagSpanName      = 5<<3 | 2
 	tagSpanKind      = 6 << 3

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"flowdedup/internal/otlp/fieldlz"
 	"flowdedup/internal/platform/model"
 )
 
@@ -19,8 +18,6 @@ type spanParser struct {
 	// keyFilter has service.name and the labelers' tag keys.
 	keyFilter   keyFilter
 	valueBuffer []byte
-	// boundaries, unless nil, gets the fields that tend to start like an earlier one.
-	boundaries *fieldlz.Boundaries
 }
 
 // The values of Span.SpanKind for spans that receive a request or a message.
@@ -43,7 +40,6 @@ func (p *spanParser) parseSpan(data []byte) error {
 	for index := range p.labelers {
 		p.labelers[index].beginSpan()
 	}
-	p.addBoundary(data, 0)
 	reader := fieldReader{data: data, end: p.parseCommonFields(data, p.parseLeadingIDs(data))}
 	for ; reader.end < len(data) && reader.readField(); reader.end = p.parseCommonFields(data, reader.end) {
 		var err error
@@ -67,11 +63,10 @@ func (p *spanParser) parseSpan(data []byte) error {
 		case tagStatus:
 			err = p.parseStatus(value)
 		case tagEvent:
-			if !p.skipPlainEvent(value) {
+			if !skipPlainEvent(value) {
 				err = reader.validateField(spanMessage, 0)
 			}
 		case tagLink:
-			p.addBoundary(value, 0)
 			err = p.parseLink(value)
 		default:
 			err = reader.validateField(spanMessage, 0)
@@ -83,15 +78,9 @@ func (p *spanParser) parseSpan(data []byte) error {
 	return reader.getError()
 }
 
-func (p *spanParser) addBoundary(data []byte, offset int) {
-	if p.boundaries != nil {
-		p.boundaries.AddBoundary(data, offset)
-	}
-}
-
 // skipPlainEvent reports whether event has only times, short names, small counts and plain attributes, and is
 // therefore valid.
-func (p *spanParser) skipPlainEvent(event []byte) bool {
+func skipPlainEvent(event []byte) bool {
 	offset := 0
 	for offset+2 <= len(event) {
 		switch tag, first := event[offset], int(event[offset+1]); {
@@ -100,14 +89,12 @@ func (p *spanParser) skipPlainEvent(event []byte) bool {
 		case first >= 0x80:
 			return false
 		case tag == tagEventName:
-			p.addBoundary(event, offset)
 			offset += 2 + first
 		case tag == tagEventDroppedCount:
 			offset += 2
 		default:
-			end := skipPlainAttributes(event, offset, tagEventAttribute, &noKeys, p.boundaries)
+			end := skipPlainAttributes(event, offset, tagEventAttribute, &noKeys)
 			if end == offset {
-				p.addBoundary(event, end)
 				return false
 			}
 			offset = end
@@ -152,9 +139,8 @@ func (p *spanParser) parseCommonFields(data []byte, offset int) int {
 		tag, first := field[0], int(field[1])
 		switch {
 		case tag == tagSpanAttribute:
-			end := skipPlainAttributes(data, offset, tagSpanAttribute, &p.keyFilter, p.boundaries)
+			end := skipPlainAttributes(data, offset, tagSpanAttribute, &p.keyFilter)
 			if end < len(data) && data[end] == tagSpanAttribute {
-				p.addBoundary(data, end)
 				return end
 			}
 			offset = end
@@ -167,7 +153,6 @@ func (p *spanParser) parseCommonFields(data []byte, offset int) int {
 		case first >= 0x80:
 			return offset
 		case tag == tagSpanName && 2+first <= len(field):
-			p.addBoundary(data, offset)
 			p.name = field[2 : 2+first]
 			offset += 2 + first
 		case tag == tagSpanKind:
@@ -255,6 +240,20 @@ func (p *spanParser) parseLink(data []byte) error {
 		p.linkTargets = append(p.linkTargets, model.TraceID(traceID))
 	}
 	return reader.getError()
+}
+
+func (f *spanFields) hasError() bool { return f.statusCode == statusCodeError }
+
+func (f *spanFields) isEntry() bool { return f.kind == serverKind || f.kind == consumerKind }
+
+// isTagKey reports whether a labeler uses the attribute key.
+func (p *spanParser) isTagKey(key []byte) bool {
+	for index := 0; index < len(p.labelers) && p.keyFilter.mayContain(key); index++ {
+		if p.labelers[index].findTag(key) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func isOptionalID(id []byte, size int) bool { return len(id) == size || len(id) == 0 }

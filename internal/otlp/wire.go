@@ -132,7 +132,7 @@ func validateMessage(message messageType, data []byte, depth int) error {
 			return err
 		}
 		if attributeTag != 0 {
-			reader.end = skipPlainAttributes(data, reader.end, attributeTag, &noKeys, nil)
+			reader.end = skipPlainAttributes(data, reader.end, attributeTag, &noKeys)
 		}
 	}
 	return reader.getError()

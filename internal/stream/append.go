@@ -45,9 +45,11 @@ var (
 
 // commitGroup is the requests of one epoch that are synced together as one block.
 type commitGroup struct {
-	epoch                   model.Epoch
-	rules                   model.EpochRules
-	block                   epochlog.Block
+	epoch model.Epoch
+	rules model.EpochRules
+	block epochlog.Block
+	// recordsSize is the size of block without the definitions that its first attempt adds.
+	recordsSize             int
 	summary                 epochlog.BlockSummary
 	size                    int64
 	requestCount, spanCount int64
@@ -87,9 +89,7 @@ type CommitWaiter func(ctx context.Context) (model.Time, error)
 
 // StartAppend queues a copy of a request and its summaries for the next commit. It does not block. Its errors are
 // ErrRefused and ErrStaleRules.
-func (s *Service) StartAppend(
-	compression otlp.Compression, payload []byte, batch *summary.Batch,
-) (CommitWaiter, error) {
+func (s *Service) StartAppend(payload otlp.Payload, batch *summary.Batch) (CommitWaiter, error) {
 	if batch.SpanCount == 0 {
 		return func(context.Context) (model.Time, error) { return s.config.Catalog.GetTime(), nil }, nil
 	}
@@ -99,12 +99,10 @@ func (s *Service) StartAppend(
 	} else if !status.IsWritable {
 		return nil, errNoFollower
 	}
-	record := epochlog.Record{Compression: compression, Payload: payload}
-	group, arrival, err := s.queue.addRecord(s.config.Catalog, record, batch)
+	group, arrival, err := s.queue.addRecord(s.config.Catalog, payload, batch)
 	if err != nil {
 		return nil, err
 	}
-	s.readRatio.addCounts(1, 0)
 	return func(ctx context.Context) (model.Time, error) { return arrival, group.waitForCommit(ctx) }, nil
 }
 
@@ -129,7 +127,7 @@ func (g *commitGroup) waitForCommit(ctx context.Context) error {
 }
 
 func (q *appendQueue) addRecord(
-	view metadata.View, record epochlog.Record, batch *summary.Batch,
+	view metadata.View, payload otlp.Payload, batch *summary.Batch,
 ) (*commitGroup, model.Time, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -146,10 +144,12 @@ func (q *appendQueue) addRecord(
 	case q.isFull():
 		return nil, 0, errQueueFull
 	}
+	record := epochlog.Record{Compression: payload.Compression, Payload: payload.Data}
 	size := int64(len(record.Payload) + len(batch.Runs))
 	group := q.getOpenGroup(rules, size)
 	record.ArrivalOffset = int(arrival - state.Settings.GetEpochStart(q.epoch))
-	group.summary.AddRecord(group.block.AppendRecord(record), record.ArrivalOffset, batch)
+	group.summary.AddRecord(group.block.AppendRecord(record), record.ArrivalOffset, batch, payload.Dictionary)
+	group.recordsSize = len(group.block)
 	group.size, group.updatedAt = group.size+size, time.Now()
 	group.requestCount++
 	group.spanCount += int64(batch.SpanCount)

@@ -12,11 +12,12 @@ import (
 
 // attempt is the write of one block to both copies of one stream. A failure stops the stream.
 type attempt struct {
-	stream    *outputStream
-	epoch     model.Epoch
-	offset    int64
-	block     epochlog.Block
-	startTime time.Time
+	stream      *outputStream
+	epoch       model.Epoch
+	offset      int64
+	block       epochlog.Block
+	definitions []epochlog.DefinitionRecord
+	startTime   time.Time
 	// isLocalDone is true once this node's disk has answered.
 	isLocalDone   atomic.Bool
 	unsyncedCount atomic.Int32

@@ -2,6 +2,7 @@ package stream_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -134,15 +135,17 @@ func encodeRequest(t *testing.T, id model.TraceID) []byte {
 	span := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
 	span.SetTraceID(pcommon.TraceID(id))
 	span.SetSpanID(pcommon.SpanID{1})
+	// The blocks of an epoch share templates, and several of them define one.
+	span.SetName(fmt.Sprint("operation ", id[0]%2))
+	span.SetStartTimestamp(1)
+	span.SetEndTimestamp(2)
 	request, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
 	require.NoError(t, err)
 	return request
 }
 
-func (c *testCluster) appendPayload(
-	compression otlp.Compression, payload []byte, batch *summary.Batch,
-) (model.Time, error) {
-	waitForCommit, err := c.writer.service.StartAppend(compression, payload, batch)
+func (c *testCluster) appendPayload(payload otlp.Payload, batch *summary.Batch) (model.Time, error) {
+	waitForCommit, err := c.writer.service.StartAppend(payload, batch)
 	if err != nil {
 		return 0, err
 	}
@@ -154,9 +157,15 @@ func (c *testCluster) appendRequest() error {
 	id := model.TraceID{c.requestCount}
 	request := encodeRequest(c.t, id)
 	var batch summary.Batch
-	_, err := new(otlp.Scanner).Scan(request, c.writer.service.GetRules(), &batch)
+	rules := c.writer.service.GetRules()
+	payload := otlp.Payload{Compression: otlp.Columns, Dictionary: c.writer.service.GetDictionary(rules)}
+	var err error
+	_, payload.Data, err = new(otlp.Scanner).ScanAndEncode(request, rules, &batch, payload.Dictionary, make([]byte, 1000))
 	require.NoError(c.t, err)
-	arrival, err := c.appendPayload(otlp.None, request, &batch)
+	if payload.Data == nil || c.requestCount%5 == 0 {
+		payload = otlp.Payload{Data: request}
+	}
+	arrival, err := c.appendPayload(payload, &batch)
 	if err == nil {
 		c.acknowledged[id] = arrival
 	}

@@ -92,7 +92,7 @@ func (c *committer) commitBlock(ctx context.Context, group *commitGroup) error {
 		return err
 	}
 
-	c.getLog(winner.stream, group).addGroup(winner.offset, group)
+	c.getLog(winner.stream, group).addGroup(winner, group)
 	c.hedging.observeWinner(winner, winner != attempts[0])
 	latency := time.Since(startTime)
 	c.service.metrics.commitSeconds.Observe(latency.Seconds())

@@ -28,6 +28,8 @@ type copyRequest struct {
 	epochlog.Derivation
 	Kind   epochlog.FileKind
 	Offset int64
+	// NeedsRuns asks for an index that is usable without the log.
+	NeedsRuns bool `cbor:",omitempty"`
 }
 
 // copyResponse has the data as its attachment. An empty one means that the holder, although it is
@@ -38,7 +40,7 @@ type copyResponse struct{ transport.Attachment }
 // blocks repair each other.
 func (s *Service) copyLog(ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation) error {
 	err := s.store.RestoreLog(derivation.Key, derivation.LogSize, func(offset int64) ([]byte, error) {
-		return s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.LogFile, offset}, false)
+		return s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.LogFile, offset, false}, false)
 	})
 	if err == nil {
 		s.metrics.repairedFiles.Inc()
@@ -46,10 +48,11 @@ func (s *Service) copyLog(ctx context.Context, stream *metadata.Stream, derivati
 	return err
 }
 
+// copyIndex copies an index. If hasLog, it could be derived instead, and need not have the runs.
 func (s *Service) copyIndex(
-	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, isOptional bool,
+	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, hasLog bool,
 ) error {
-	encoded, err := s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.IndexFile, 0}, isOptional)
+	encoded, err := s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.IndexFile, 0, !hasLog}, hasLog)
 	if err != nil {
 		return err
 	}
@@ -91,7 +94,7 @@ func (s *Service) handleCopy(_ context.Context, request *copyRequest) (*copyResp
 	if request.Kind == epochlog.LogFile {
 		data, err = s.store.ReadBlocks(request.Key, request.Offset, min(request.Offset+copyChunkSize, request.LogSize))
 	} else {
-		data, err = s.readWholeIndex(request.Derivation)
+		data, err = s.readWholeIndex(request.Derivation, request.NeedsRuns)
 	}
 	if errors.Is(err, epochlog.ErrMissing) && s.isFileRetained(s.config.Catalog.GetState(), request.getFile()) {
 		return &copyResponse{}, nil
@@ -101,12 +104,15 @@ func (s *Service) handleCopy(_ context.Context, request *copyRequest) (*copyResp
 
 // readWholeIndex derives a missing index, because a holder that has only the log, such as that of a tail, has not lost
 // the data.
-func (s *Service) readWholeIndex(derivation epochlog.Derivation) (encoded []byte, err error) {
+func (s *Service) readWholeIndex(derivation epochlog.Derivation, needsRuns bool) (encoded []byte, err error) {
 	extent := metadata.Extent{Epoch: derivation.Epoch, Size: derivation.LogSize}
 	if local := getDerivation(s.config.Catalog.GetState(), derivation.Stream, extent); local != derivation {
 		return nil, fmt.Errorf("rules version of %v is %d, not %d", local.Key, local.RulesVersion, derivation.RulesVersion)
 	}
 	err = s.useIndex(derivation.Stream, extent, func(index epochlog.Index) (err error) {
+		if err := index.CheckStoredRuns(); err != nil && needsRuns {
+			return err
+		}
 		encoded, err = index.ReadAll()
 		return err
 	})

@@ -15,7 +15,8 @@ type recordKey struct {
 
 // extraction is one read of a request, for all the calls that need it.
 type extraction struct {
-	record recordKey
+	record    recordKey
+	directory *epochlog.Directory
 	// subscriptions is final once the extraction has started.
 	subscriptions []subscription
 	// done is closed when the extraction ends or loses its last subscription.
@@ -41,12 +42,14 @@ func newExtractionQueue() *extractionQueue {
 	return &extractionQueue{slots: make(chan struct{}, slotCount), waiting: map[recordKey]*extraction{}}
 }
 
-func (q *extractionQueue) addSubscription(record recordKey, added subscription) *extraction {
+func (q *extractionQueue) addSubscription(
+	record recordKey, directory *epochlog.Directory, added subscription,
+) *extraction {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	waiting := q.waiting[record]
 	if waiting == nil {
-		waiting = &extraction{record: record, done: make(chan struct{})}
+		waiting = &extraction{record: record, directory: directory, done: make(chan struct{})}
 		q.waiting[record] = waiting
 	}
 	waiting.subscriptions = append(waiting.subscriptions, added)

@@ -94,25 +94,28 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 // enqueueExtractions subscribes call to each of its requests, except in the epochs whose index this node lacks.
 func (s *Service) enqueueExtractions(call *extractCall) {
 	var epoch epochlog.Key
-	var locations []epochlog.RecordLocation
+	var directory *epochlog.Directory
 	for from, to := 0, 0; from < len(call.keys); from = to {
 		position := call.keys[from].Position
 		for to < len(call.keys) && call.keys[to].Position == position {
 			to++
 		}
 		if position.Stream != epoch.Stream || position.Epoch != epoch.Epoch {
-			epoch, locations = epochlog.Key{Stream: position.Stream, Epoch: position.Epoch}, nil
+			epoch, directory = epochlog.Key{Stream: position.Stream, Epoch: position.Epoch}, nil
 			_ = s.useFinalIndex(epoch, func(index epochlog.Index) (err error) {
-				locations, err = index.ListRecordLocations()
+				directory, err = index.ReadDirectory()
 				return err
 			})
 		}
-		if int(position.Ordinal) < len(locations) {
-			record := recordKey{epoch, locations[position.Ordinal]}
-			call.extractions = append(call.extractions, s.extractions.addSubscription(record, subscription{call, from, to}))
+		if directory == nil {
 			continue
 		}
-		for index := from; index < to && len(locations) > 0; index++ {
+		if int(position.Ordinal) < len(directory.Records) {
+			record, subscribed := recordKey{epoch, directory.Records[position.Ordinal]}, subscription{call, from, to}
+			call.extractions = append(call.extractions, s.extractions.addSubscription(record, directory, subscribed))
+			continue
+		}
+		for index := from; index < to && len(directory.Records) > 0; index++ {
 			call.addFragments(index, [][]byte{{}})
 		}
 	}
@@ -141,18 +144,13 @@ func (s *Service) runExtraction(e *extraction, extractor *otlp.Extractor) {
 	defer close(e.done)
 	s.config.Gate.YieldToRequests()
 	s.metrics.extractedRequests.Inc()
-	s.readRatio.addCounts(0, 1)
 	ids := make([]model.TraceID, 0, 64)
 	for _, subscribed := range e.subscriptions {
 		for _, key := range subscribed.call.keys[subscribed.from:subscribed.to] {
 			ids = append(ids, key.ID)
 		}
 	}
-	var fragments [][]byte
-	err := s.store.UseRequest(e.record.Key, e.record.location, func(request []byte) (err error) {
-		fragments, err = extractor.ExtractTraces(request, ids)
-		return err
-	})
+	fragments, err := s.store.ExtractTraces(e.record.Key, e.directory, e.record.location, extractor, ids)
 	if s.reportReadError(e.record.Key, err); err != nil {
 		return
 	}

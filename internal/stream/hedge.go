@@ -117,18 +117,22 @@ func (c *committer) checkStreams(group *commitGroup, wasSent bool) error {
 }
 
 func (c *committer) addAttempt(attempts []*attempt, stream *outputStream, group *commitGroup) []*attempt {
-	block := group.block
+	block := &group.block
 	if len(attempts) > 0 {
-		block = slices.Clone(block)
+		block = new(slices.Clone(group.block[:group.recordsSize]))
 		c.service.metrics.hedgedCommits.Inc()
 	}
-	return append(attempts, c.service.startAttempt(stream, group.epoch, stream.getLogSize(group.epoch), block))
+	definitions := c.getLog(stream, group).defined.CompleteBlock(block, &group.summary)
+	started := c.service.startAttempt(stream, group.epoch, stream.getLogSize(group.epoch), *block)
+	started.definitions = definitions
+	return append(attempts, started)
 }
 
 // cancelAttempt appends a cancellation after the block of an attempt that lost, in the background. The stream
 // stays open, because replacing it needs the metadata leader and leaves the writer without a standby meanwhile.
 func (c *committer) cancelAttempt(loser *attempt, log *committedLog) {
 	s, stream := c.service, loser.stream
+	log.defined = epochlog.DefinedEntries{}
 	stream.isCancelling.Store(true)
 	log.isCancelling.Store(true)
 	s.tasks.Go(func() {

@@ -69,7 +69,7 @@ func (s *Service) handleReadRuns(ctx context.Context, request *readRunsRequest) 
 			pending = slices.DeleteFunc(pending, func(id model.StreamID) bool {
 				extents, isFinal := s.replicas.getFinalExtents(id, request.First, request.Last)
 				if isFinal {
-					s.appendStreamRuns(response, id, extents, request.Partitions)
+					s.appendStreamRuns(ctx, response, id, extents, request.Partitions)
 				}
 				return isFinal
 			})
@@ -85,13 +85,14 @@ func (s *Service) handleReadRuns(ctx context.Context, request *readRunsRequest) 
 
 // appendStreamRuns adds the stream to response, unless one of its extents is unreadable or does not fit.
 func (s *Service) appendStreamRuns(
-	response *readRunsResponse, id model.StreamID, extents []metadata.Extent, partitions []model.Partition,
+	ctx context.Context, response *readRunsResponse, id model.StreamID, extents []metadata.Extent,
+	partitions []model.Partition,
 ) {
 	var indexes []indexSizes
 	var isVersion4 []bool
 	var parts [][]byte
 	for _, extent := range extents {
-		if response.readSize >= maxResponseSize {
+		if response.readSize >= maxResponseSize || ctx.Err() != nil {
 			response.IsPartial = true
 			return
 		}

@@ -10,6 +10,7 @@ type metrics struct {
 	commitSeconds     prometheus.Histogram
 	hedgedCommits     prometheus.Counter
 	derivedIndexes    prometheus.Counter
+	unreadIndexes     prometheus.Counter
 	repairedFiles     prometheus.Counter
 	extractedRequests prometheus.Counter
 }
@@ -20,7 +21,8 @@ func newMetrics(s *Service) *metrics {
 		metric.AdaptInteger(s.store.GetStoredBytes))
 	factory.AddGauge("queued_bytes", "Size of the requests that wait for a group commit.",
 		metric.AdaptInteger(s.queue.getSize))
-	factory.AddGauge("read_ratio", "Recent reads for traces to store, per logged request.", s.readRatio.getRatio)
+	factory.AddGauge("dictionary_bytes", "Size of the templates, resources and scopes that requests are encoded with.",
+		metric.AdaptInteger(s.dictionaries.GetSize))
 	factory.AddCounter("written_bytes_total", "Bytes written to stream files.", nil,
 		metric.AdaptInteger(s.store.GetWrittenBytes))
 	return &metrics{
@@ -28,6 +30,7 @@ func newMetrics(s *Service) *metrics {
 			prometheus.ExponentialBuckets(0.0005, 2, 14)),
 		hedgedCommits:  factory.NewCounter("hedged_commits_total", "Blocks repeated on a standby stream."),
 		derivedIndexes: factory.NewCounter("derived_indexes_total", "Epoch indexes rebuilt from a log."),
+		unreadIndexes:  factory.NewCounter("unread_indexes_total", "Epoch indexes written whole because assembly lagged."),
 		repairedFiles:  factory.NewCounter("repaired_files_total", "Stream files restored from another copy."),
 		extractedRequests: factory.NewCounter("extracted_requests_total",
 			"Reads of a logged request for the spans of traces to store."),

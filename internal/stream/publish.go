@@ -28,6 +28,7 @@ type committedLog struct {
 	size    int64
 	rules   model.EpochRules
 	builder epochlog.IndexBuilder
+	defined epochlog.DefinedEntries
 	// hasMixedRules is true if this node learned of a rule change during the epoch. The holders then
 	// derive the index from the log.
 	hasMixedRules bool
@@ -41,10 +42,10 @@ type closedEpoch struct {
 	logs    map[*outputStream]*committedLog
 }
 
-func (l *committedLog) addGroup(offset int64, group *commitGroup) {
-	l.size = offset + group.block.GetPaddedSize()
+func (l *committedLog) addGroup(winner *attempt, group *commitGroup) {
+	l.size = winner.getEnd()
 	l.hasMixedRules = l.hasMixedRules || group.rules.GetVersion() != l.rules.GetVersion()
-	l.builder.AddBlock(offset, &group.summary)
+	l.builder.AddBlock(winner.offset, &group.summary, winner.definitions)
 }
 
 // publication is one stream's part of a closedEpoch. log is nil if the stream got no block.
@@ -63,6 +64,7 @@ func (s *Service) runPublisher(ctx context.Context, closedEpochs <-chan closedEp
 			dueAt := s.config.Catalog.GetState().Settings.GetEpochStart(closed.through + 2)
 			s.config.Gate.WaitForScanBacklog(dueAt.Sub(s.config.Catalog.GetTime()))
 			s.publishEpoch(closed, backlogs)
+			s.evictIndexes()
 		case <-ctx.Done():
 			return
 		}
@@ -105,7 +107,8 @@ func (s *Service) publishStream(stream *outputStream, next publication) {
 	}
 }
 
-// buildIndex writes the index of log to the local disk and returns it.
+// buildIndex writes the index of log to the local disk and returns it. From format version 4 on it has no runs: the
+// assemblers read them from this node's memory, and a later reader makes a holder derive them from the log.
 func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 	state := s.config.Catalog.GetState()
 	derivation := epochlog.Derivation{
@@ -116,13 +119,29 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		IsVersion3:     !state.AllowsFormat(model.FormatVersion4),
 	}
 	index := log.builder.Encode(derivation, summary.GetLayout(log.rules), s.config.Gate)
-	if err := s.store.WriteIndex(derivation.Key, index); err != nil {
+	stored := epochlog.OmitRuns(derivation, index)
+	if err := s.store.WriteIndex(derivation.Key, stored); err != nil {
 		// Readers use the follower's copy, or one that is derived from the log.
 		s.config.Logger.Warn("cannot write an epoch index", "stream", id, "epoch", log.epoch, "error", err)
 	} else {
-		s.store.CacheIndex(derivation, index, getIndexCacheTime(state))
+		s.store.CacheIndex(derivation, index)
+		s.cachedIndexes = append(s.cachedIndexes, cachedIndex{derivation.Key, time.Now().Add(getIndexCacheTime(state))})
 	}
-	return index
+	return stored
+}
+
+type cachedIndex struct {
+	epochlog.Key
+	expiresAt time.Time
+}
+
+func (s *Service) evictIndexes() {
+	for ; len(s.cachedIndexes) > 0 && time.Now().After(s.cachedIndexes[0].expiresAt); s.cachedIndexes = s.cachedIndexes[1:] {
+		// After an error the runs are derived when they are read.
+		if isWritten, _ := s.store.EvictIndex(s.cachedIndexes[0].Key); isWritten {
+			s.metrics.unreadIndexes.Inc()
+		}
+	}
 }
 
 func getIndexCacheTime(state *metadata.State) time.Duration {

@@ -61,14 +61,14 @@ func (s *Service) isHolder(state *metadata.State, id model.StreamID) bool {
 }
 
 func (s *Service) releaseFile(state *metadata.State, file epochlog.File) error {
-	// An index outlives its log, after which it cannot be derived.
+	// An index can outlive its log, after which its runs cannot be derived.
 	if file.Kind == epochlog.LogFile && s.isFileRetained(state, epochlog.File{Key: file.Key, Kind: epochlog.IndexFile}) {
 		extents, isFinal := s.replicas.getFinalExtents(file.Stream, file.Epoch, file.Epoch)
 		if !isFinal {
 			return nil
 		}
 		if len(extents) > 0 {
-			err := s.useFinalIndex(file.Key, func(epochlog.Index) error { return nil })
+			err := s.useFinalIndex(file.Key, epochlog.Index.CheckStoredRuns)
 			if err != nil && !errors.Is(err, epochlog.ErrMissing) {
 				return err
 			}

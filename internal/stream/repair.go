@@ -166,7 +166,11 @@ func (s *Service) restoreFiles(
 	ctx context.Context, state *metadata.State, stream *metadata.Stream, extent metadata.Extent, isSuspect bool,
 ) error {
 	derivation := getDerivation(state, stream.ID, extent)
+	needsLog := extent.Epoch >= state.GetBodyWatermark()
 	checkIndex := func(index epochlog.Index) error {
+		if err := index.CheckStoredRuns(); err != nil && !needsLog {
+			return err
+		}
 		if !isSuspect {
 			return nil
 		}
@@ -176,7 +180,6 @@ func (s *Service) restoreFiles(
 	}
 	// An index is written after its log, so an intact index shows that the log was complete.
 	hasIndex := s.store.UseIndex(derivation, checkIndex) == nil
-	needsLog := extent.Epoch >= state.GetBodyWatermark()
 	logFile := epochlog.File{Key: derivation.Key, Kind: epochlog.LogFile}
 	if needsLog && (isSuspect || !hasIndex || s.store.GetFileSize(logFile) < extent.Size) {
 		if size, _ := s.store.MeasureLog(derivation.Key); size < extent.Size {

@@ -76,12 +76,14 @@ type Service struct {
 	committerWakeup notify.Signal
 	writerProbes    streamTasks
 
-	scanner     otlp.Scanner
-	derivations singleflight.Group
-	extractions *extractionQueue
-	readRatio   readRatio
-	damage      damageSet
-	cells       cellCache
+	scanner      otlp.Scanner
+	derivations  singleflight.Group
+	extractions  *extractionQueue
+	dictionaries otlp.Dictionaries
+	// cachedIndexes belongs to the publisher, and is ordered by age.
+	cachedIndexes []cachedIndex
+	damage        damageSet
+	cells         cellCache
 	// failedHolders holds the nodes that recently failed to answer a read.
 	failedHolders failureLog
 
@@ -153,6 +155,15 @@ func (s *Service) WaitUntilWritable(ctx context.Context) {
 func (s *Service) GetRules() model.EpochRules {
 	state := s.config.Catalog.GetState()
 	return state.GetEpochRules(state.Settings.GetEpoch(s.config.Catalog.GetTime()))
+}
+
+// GetDictionary returns the dictionary with which a scan under rules encodes its request. It is nil while a member
+// cannot read otlp.Columns.
+func (s *Service) GetDictionary(rules model.EpochRules) *otlp.Dictionary {
+	if !s.config.Catalog.GetState().AllowsFormat(model.FormatVersion4) {
+		return nil
+	}
+	return s.dictionaries.GetDictionary(rules)
 }
 
 // repeatOnChange calls step now, after each change of the metadata or of a replica, and at least

@@ -27,7 +27,7 @@ func (c *testCluster) appendCopies(count int, edit func(ptrace.Span)) (request [
 	require.NoError(c.t, err)
 	payload, settings := snappy.Encode(nil, request), c.metadata.GetState().Settings
 	for range count {
-		arrival, err := c.appendPayload(otlp.Snappy, payload, &batch)
+		arrival, err := c.appendPayload(otlp.Payload{Compression: otlp.Snappy, Data: payload}, &batch)
 		require.NoError(c.t, err)
 		epochs = append(epochs, settings.GetEpoch(arrival))
 		time.Sleep(settings.EpochLength)

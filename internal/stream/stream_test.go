@@ -160,7 +160,7 @@ func TestBatchScannedUnderOtherRulesIsNotSaved(t *testing.T) {
 		batch.Reset(model.EpochRules{Current: &model.IdentityRules{From: 1}})
 		batch.AddSpan(&model.TraceID{1}, summary.Span{ID: 1}, 0)
 		batch.EndRun()
-		_, err := c.appendPayload(otlp.None, nil, &batch)
+		_, err := c.appendPayload(otlp.Payload{}, &batch)
 		require.ErrorIs(t, err, stream.ErrStaleRules)
 	})
 }

@@ -31,12 +31,19 @@ func NewService(name string) Service {
 	return Service{Hash: ServiceHash(xxh3.HashString(name)) & serviceHashMask, Name: name}
 }
 
+// NewTruncatedService returns the Service for a name of any size.
+func NewTruncatedService(name []byte) Service {
+	return NewService(string(name[:min(len(name), maxServiceNameSize)]))
+}
+
 // Batch collects the summaries of one request. Call Reset before the first span and EndRun after the last.
 type Batch struct {
 	// In Section, no template is shared, and the ordinal and the arrival offset are still zero.
 	Section
-	Services  []Service
-	SpanCount int
+	Services []Service
+	// ServiceSizes has, for each of Services, the bytes of its ResourceSpans in the scanned request.
+	ServiceSizes []int
+	SpanCount    int
 	// RulesVersion is the model.EpochRules version of the labels.
 	RulesVersion uint64
 
@@ -54,6 +61,7 @@ func (b *Batch) Reset(rules model.EpochRules) {
 	*b = Batch{
 		Section:      Section{Runs: b.Runs[:0], Layout: GetLayout(rules)},
 		Services:     b.Services[:0],
+		ServiceSizes: b.ServiceSizes[:0],
 		RulesVersion: rules.GetVersion(),
 		openSpans:    b.openSpans[:0],
 	}
@@ -61,13 +69,17 @@ func (b *Batch) Reset(rules model.EpochRules) {
 
 // SetService sets the service.name of the spans that are added next.
 func (b *Batch) SetService(name []byte) {
-	name = name[:min(len(name), maxServiceNameSize)]
-	if len(b.Services) > 0 && b.Services[len(b.Services)-1].Name == string(name) {
-		return
+	if len(b.Services) == 0 || b.Services[len(b.Services)-1].Name != string(name) {
+		b.SetKnownService(NewTruncatedService(name))
 	}
-	b.EndRun()
-	service := NewService(string(name))
-	b.Services, b.service = append(b.Services, service), service.Hash
+}
+
+// SetKnownService is SetService for a result of NewTruncatedService.
+func (b *Batch) SetKnownService(service Service) {
+	if len(b.Services) == 0 || b.Services[len(b.Services)-1] != service {
+		b.EndRun()
+		b.Services, b.ServiceSizes, b.service = append(b.Services, service), append(b.ServiceSizes, 0), service.Hash
+	}
 }
 
 // AddSpan adds a span of traceID that lasts durationNanos.

@@ -25,8 +25,8 @@ func BenchmarkBuildIndex(b *testing.B) {
 			var builder IndexBuilder
 			for index := range batches {
 				var block BlockSummary
-				block.AddRecord(RecordLocation{}, 0, &batches[index])
-				builder.AddBlock(0, &block)
+				block.AddRecord(RecordLocation{}, 0, &batches[index], nil)
+				builder.AddBlock(0, &block, nil)
 			}
 			size = len(builder.Encode(Derivation{PartitionCount: 256}, summary.SingleLabel, nil))
 		}

@@ -3,6 +3,8 @@ package epochlog
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,16 +14,19 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// An index file is a header followed by its sections: the record locations, the service names and
-// the runs of each partition. Integers are little-endian.
+// An index file is a header followed by its sections: the locations, the service names and the runs of each partition.
+// Integers are little-endian.
 //
 //	header:   checksum (4) | version (1) | log size (8) | rules version (8) |
 //	          for each section: end offset (4) and checksum (4)
+//	locations: record count (4) | location of each | location and listing of each Definitions record
 //	location: offset (8) | size (4) | checksum (4)
 //
-// The header's checksum covers the Key and the rest of the header.
+// The header's checksum covers the Key and the rest of the header. Version 3 has only the records' locations.
 const (
-	indexVersion       = 4
+	indexVersion = 4
+	// runlessVersion is indexVersion without the runs, which can be derived from the log.
+	runlessVersion     = 5
 	oldestIndexVersion = 3
 	indexVersionOffset = 4
 	sectionTableOffset = 21
@@ -51,6 +56,9 @@ func (d Derivation) getHeaderSize() int {
 type Index struct {
 	inputFile
 	header []byte
+	// cached is the content of an index in memory, and isRead tells the partitions that ReadRuns has returned from it.
+	cached []byte
+	isRead []atomic.Bool
 }
 
 // WriteIndex durably stores the result of IndexBuilder.Encode or Index.ReadAll.
@@ -115,7 +123,7 @@ func verifyIndexHeader(key Key, header []byte) error {
 	if binary.LittleEndian.Uint32(header) != computeHeaderChecksum(key, header) {
 		return fmt.Errorf("%w: invalid index header of %v", ErrMissing, key)
 	}
-	return checkVersion(header[indexVersionOffset], oldestIndexVersion, indexVersion)
+	return checkVersion(header[indexVersionOffset], oldestIndexVersion, runlessVersion)
 }
 
 func computeHeaderChecksum(key Key, header []byte) uint32 {
@@ -123,11 +131,9 @@ func computeHeaderChecksum(key Key, header []byte) uint32 {
 }
 
 // setIndexHeader fills the header of encoded, whose sections end at sectionEnds.
-func setIndexHeader(encoded []byte, derivation Derivation, sectionEnds []int) {
+func setIndexHeader(encoded []byte, derivation Derivation, version byte, sectionEnds []int) {
 	header := encoded[:derivation.getHeaderSize()]
-	if header[indexVersionOffset] = indexVersion; derivation.IsVersion3 {
-		header[indexVersionOffset] = oldestIndexVersion
-	}
+	header[indexVersionOffset] = version
 	binary.LittleEndian.PutUint64(header[5:], uint64(derivation.LogSize))
 	binary.LittleEndian.PutUint64(header[13:], derivation.RulesVersion)
 	start := len(header)
@@ -140,11 +146,39 @@ func setIndexHeader(encoded []byte, derivation Derivation, sectionEnds []int) {
 	binary.LittleEndian.PutUint32(header, computeHeaderChecksum(derivation.Key, header))
 }
 
+// OmitRuns returns a result of IndexBuilder.Encode without its runs. One of version 3 keeps them.
+func OmitRuns(derivation Derivation, encoded []byte) []byte {
+	index := Index{header: encoded[:derivation.getHeaderSize()]}
+	if index.IsVersion3() {
+		return encoded
+	}
+	_, locationsEnd, _ := index.getSection(locationSection)
+	_, end, _ := index.getSection(serviceSection)
+	sectionEnds := slices.Repeat([]int{end}, firstPartitionSection+derivation.PartitionCount)
+	sectionEnds[locationSection], encoded = locationsEnd, slices.Clone(encoded[:end])
+	setIndexHeader(encoded, derivation, runlessVersion, sectionEnds)
+	return encoded
+}
+
+// CheckStoredRuns returns ErrMissing unless the runs are on disk, where they outlive the log.
+func (x Index) CheckStoredRuns() error {
+	if x.header[indexVersionOffset] == runlessVersion || x.cached != nil && !x.IsVersion3() {
+		return fmt.Errorf("%w: the index file of %v has no runs", ErrMissing, x.key)
+	}
+	return nil
+}
+
 // ReadRuns returns the concatenated runs of partitions, in memory from bufferpool, and the size of
 // each partition's.
 func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int, err error) {
+	if x.cached == nil && x.CheckStoredRuns() != nil {
+		return nil, nil, x.CheckStoredRuns()
+	}
 	totalSize := 0
 	for _, partition := range partitions {
+		if x.cached != nil {
+			x.isRead[partition].Store(true)
+		}
 		start, end, _ := x.getSection(firstPartitionSection + int(partition))
 		sizes = append(sizes, end-start)
 		totalSize += end - start
@@ -162,28 +196,6 @@ func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int,
 func (x Index) IsVersion3() bool { return x.header[indexVersionOffset] == oldestIndexVersion }
 
 func (x Index) getRulesVersion() uint64 { return binary.LittleEndian.Uint64(x.header[13:]) }
-
-// ListRecordLocations returns the location of each record, indexed by ordinal.
-func (x Index) ListRecordLocations() ([]RecordLocation, error) {
-	section, err := x.appendSection(nil, locationSection)
-	defer bufferpool.Put(section)
-	locations := make([]RecordLocation, len(section)/locationSize)
-	for ordinal := range locations {
-		entry := section[ordinal*locationSize:]
-		locations[ordinal] = RecordLocation{
-			Offset:   int64(binary.LittleEndian.Uint64(entry)),
-			Size:     binary.LittleEndian.Uint32(entry[8:]),
-			Checksum: binary.LittleEndian.Uint32(entry[12:]),
-		}
-	}
-	return locations, err
-}
-
-func appendLocation(section []byte, location RecordLocation) []byte {
-	section = binary.LittleEndian.AppendUint64(section, uint64(location.Offset))
-	section = binary.LittleEndian.AppendUint32(section, location.Size)
-	return binary.LittleEndian.AppendUint32(section, location.Checksum)
-}
 
 // ListServices returns the services that the runs refer to.
 func (x Index) ListServices() ([]summary.Service, error) {

@@ -1,13 +1,13 @@
 package epochlog
 
 import (
-	"fmt"
+	"encoding/binary"
+	"slices"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/codec"
-	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
 	"flowdedup/internal/platform/priority"
 )
@@ -23,12 +23,17 @@ type BlockSummary struct {
 }
 
 // recordSummary describes a record whose runs are BlockSummary.runs[start:end].
-type recordSummary struct{ start, end, arrivalOffset int }
+type recordSummary struct {
+	start, end, arrivalOffset int
+	dictionary                *otlp.Dictionary
+}
 
-// AddRecord copies the summaries of the block's next record.
-func (s *BlockSummary) AddRecord(location RecordLocation, arrivalOffset int, batch *summary.Batch) {
+// AddRecord copies the summaries of the block's next record. dictionary is that of its otlp.Payload.
+func (s *BlockSummary) AddRecord(
+	location RecordLocation, arrivalOffset int, batch *summary.Batch, dictionary *otlp.Dictionary,
+) {
 	s.locations = append(s.locations, location)
-	s.records = append(s.records, recordSummary{len(s.runs), len(s.runs) + len(batch.Runs), arrivalOffset})
+	s.records = append(s.records, recordSummary{len(s.runs), len(s.runs) + len(batch.Runs), arrivalOffset, dictionary})
 	s.runs = bufferpool.Append(s.runs, batch.Runs)
 	s.services = append(s.services, batch.Services...)
 }
@@ -36,12 +41,12 @@ func (s *BlockSummary) AddRecord(location RecordLocation, arrivalOffset int, bat
 // IndexBuilder builds the index of one log. The zero value is empty.
 type IndexBuilder struct {
 	// records is indexed by ordinal. Its runs are in buffers.
-	records       []indexedRecord
-	buffers       [][]byte
-	runsSize      int
-	locations     []byte
-	services      []summary.Service
-	knownServices map[summary.ServiceHash]bool
+	records                []indexedRecord
+	buffers                [][]byte
+	runsSize               int
+	locations, definitions []byte
+	services               []summary.Service
+	knownServices          map[summary.ServiceHash]bool
 }
 
 type indexedRecord struct {
@@ -54,7 +59,11 @@ type runLocation struct{ ordinal, start, end uint32 }
 
 // AddBlock adds the log's next block, which starts at offset. The builder takes over the memory of
 // block.
-func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary) {
+func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary, definitions []DefinitionRecord) {
+	for _, record := range definitions {
+		record.location.Offset += offset
+		b.definitions = append(appendLocation(b.definitions, record.location), record.listing...)
+	}
 	b.buffers, b.runsSize = append(b.buffers, block.runs), b.runsSize+len(block.runs)
 	for _, record := range block.records {
 		b.records = append(b.records, indexedRecord{block.runs[record.start:record.end], record.arrivalOffset})
@@ -77,17 +86,19 @@ func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary) {
 // Encode sorts the runs by partition, keeping their order within each, and returns the index file.
 // The builder cannot be used afterwards.
 func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout, gate *priority.Gate) []byte {
+	version, locations, appendRun := byte(oldestIndexVersion), b.locations, (*summary.SectionWriter).AppendVersion3Run
+	// A log with definitions shows that the cluster has format version 4, even if this node's metadata is behind.
+	if !derivation.IsVersion3 || len(b.definitions) > 0 {
+		version, appendRun = indexVersion, (*summary.SectionWriter).AppendRun
+		locations = slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(b.records))), locations, b.definitions)
+	}
 	services, headerSize := codec.Encode(b.services), derivation.getHeaderSize()
-	maxSize := alignUp(int64(headerSize + len(b.locations) + len(services) + b.runsSize))
+	maxSize := alignUp(int64(headerSize + len(locations) + len(services) + b.runsSize))
 	writer := summary.SectionWriter{Output: make([]byte, headerSize, maxSize)}
 	sectionEnds := make([]int, 0, firstPartitionSection+derivation.PartitionCount)
-	for _, section := range [...][]byte{locationSection: b.locations, serviceSection: services} {
+	for _, section := range [...][]byte{locationSection: locations, serviceSection: services} {
 		writer.Output = append(writer.Output, section...)
 		sectionEnds = append(sectionEnds, len(writer.Output))
-	}
-	appendRun := (*summary.SectionWriter).AppendRun
-	if derivation.IsVersion3 {
-		appendRun = (*summary.SectionWriter).AppendVersion3Run
 	}
 	for _, locations := range b.partitionRuns(derivation.PartitionCount, layout, gate) {
 		gate.YieldToCommits()
@@ -103,7 +114,7 @@ func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout, gate
 	for _, buffer := range b.buffers {
 		bufferpool.Put(buffer)
 	}
-	setIndexHeader(writer.Output, derivation, sectionEnds)
+	setIndexHeader(writer.Output, derivation, version, sectionEnds)
 	return writer.Output
 }
 
@@ -124,38 +135,4 @@ func (b *IndexBuilder) partitionRuns(partitionCount int, layout summary.Layout, 
 		}
 	}
 	return partitions
-}
-
-// DeriveIndex scans a log under rules and writes its index.
-func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, scanner *otlp.Scanner) error {
-	var builder IndexBuilder
-	var batch summary.Batch
-	// A block is added only once the next one is known not to cancel it.
-	var blockSummary BlockSummary
-	var blockOffset int64
-	err := s.visitBlocks(derivation.Key, 0, derivation.LogSize, func(offset int64, block Block) error {
-		if !block.isCancellation() {
-			builder.AddBlock(blockOffset, &blockSummary)
-		}
-		blockSummary, blockOffset = BlockSummary{}, offset
-		for location := range block.iterateRecords {
-			s.gate.YieldToCommits()
-			record := decodeRecord(block.getEncodedRecord(location))
-			err := record.useRequest(func(request []byte) error { return scanner.ScanLogged(request, rules, &batch) })
-			if err != nil {
-				return fmt.Errorf("scan the record at offset %d of %v: %w", offset+location.Offset, derivation.Key, err)
-			}
-			blockSummary.AddRecord(location, record.ArrivalOffset, &batch)
-		}
-		return nil
-	})
-	if err == nil {
-		// An index shows that its log is durable, but a killed process may have left the log unsynced.
-		err = s.syncLog(derivation.Key)
-	}
-	if err != nil {
-		return err
-	}
-	builder.AddBlock(blockOffset, &blockSummary)
-	return s.WriteIndex(derivation.Key, builder.Encode(derivation, summary.GetLayout(rules), s.gate))
 }

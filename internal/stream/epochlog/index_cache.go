@@ -3,10 +3,10 @@ package epochlog
 import (
 	"bytes"
 	"sync"
-	"time"
+	"sync/atomic"
 )
 
-// indexCache maps a File to an Index with the content that is on disk.
+// indexCache maps a File to an Index with the runs, which the file on disk may lack.
 type indexCache struct{ indexes sync.Map }
 
 func (c *indexCache) removeFile(file File) { c.indexes.Delete(file) }
@@ -17,11 +17,25 @@ func (c *indexCache) findIndex(key Key) (Index, bool) {
 	return index, isCached
 }
 
-// CacheIndex serves the reads of the next duration from encoded, which WriteIndex has stored and
-// which the caller must not change or recycle.
-func (s *Store) CacheIndex(derivation Derivation, encoded []byte, duration time.Duration) {
-	file := File{derivation.Key, IndexFile}
-	input := inputFile{store: s, key: derivation.Key, content: bytes.NewReader(encoded)}
-	s.recentIndexes.indexes.Store(file, Index{inputFile: input, header: encoded[:derivation.getHeaderSize()]})
-	time.AfterFunc(duration, func() { s.recentIndexes.removeFile(file) })
+// CacheIndex serves reads from encoded, a result of IndexBuilder.Encode, until EvictIndex. WriteIndex must have stored
+// encoded or the result of OmitRuns. The caller must not change or recycle encoded.
+func (s *Store) CacheIndex(derivation Derivation, encoded []byte) {
+	s.recentIndexes.indexes.Store(File{derivation.Key, IndexFile}, Index{
+		inputFile: inputFile{store: s, key: derivation.Key, content: bytes.NewReader(encoded)},
+		header:    encoded[:derivation.getHeaderSize()],
+		cached:    encoded, isRead: make([]atomic.Bool, derivation.PartitionCount),
+	})
+}
+
+// EvictIndex ends a call of CacheIndex. If a partition's runs have not been read, and are only in memory, it first
+// writes the index: assembly is behind, and deriving them would slow it further.
+func (s *Store) EvictIndex(key Key) (isWritten bool, err error) {
+	defer s.recentIndexes.removeFile(File{key, IndexFile})
+	index, isCached := s.recentIndexes.findIndex(key)
+	for partition := 0; isCached && !index.IsVersion3() && partition < len(index.isRead); partition++ {
+		if !index.isRead[partition].Load() {
+			return true, s.WriteIndex(key, index.cached)
+		}
+	}
+	return false, nil
 }

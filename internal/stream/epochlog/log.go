@@ -8,30 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"flowdedup/internal/platform/bufferpool"
-	"flowdedup/internal/platform/host"
 )
-
-// UseRequest passes the decompressed request at location in the log of key to use. The request is
-// valid until use returns.
-func (s *Store) UseRequest(key Key, location RecordLocation, use func(request []byte) error) error {
-	log, err := s.openFile(File{key, LogFile})
-	if err != nil {
-		return err
-	}
-	defer log.close()
-	host.EnableDirectIO(log.file)
-	start := alignDown(location.Offset)
-	pages, buffer := getAlignedBuffer(int(alignUp(location.Offset+int64(location.Size)) - start))
-	defer bufferpool.Put(buffer)
-	if err := log.readAt(pages, start); err != nil {
-		return err
-	}
-	encoded := pages[location.Offset-start:][:location.Size]
-	if !isRecordIntact(encoded, location) {
-		return fmt.Errorf("%w: invalid record at offset %d of %v", ErrMissing, location.Offset, key)
-	}
-	return decodeRecord(encoded).useRequest(use)
-}
 
 // ReadBlocks returns the consecutive intact blocks that start in [offset, end), with their padding,
 // in memory from bufferpool. It fails only if it cannot read the first one.

@@ -41,9 +41,9 @@ func TestIndexOfNewerVersionIsRefused(t *testing.T) {
 	derivation := Derivation{Key: Key{Stream: 1, Epoch: 1}, PartitionCount: 1}
 	encoded := new(IndexBuilder).Encode(derivation, summary.SingleLabel, nil)
 	const versionOffset = 4
-	encoded[versionOffset]++
+	encoded[versionOffset] = runlessVersion + 1
 	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(derivation.Key, encoded[:derivation.getHeaderSize()]))
 	require.NoError(t, store.WriteIndex(derivation.Key, encoded))
 
-	requireVersionError(t, store.UseIndex(derivation, func(Index) error { return nil }), indexVersion)
+	requireVersionError(t, store.UseIndex(derivation, func(Index) error { return nil }), runlessVersion)
 }

@@ -4,18 +4,13 @@ package main
 
 import (
 	"bytes"
-	"compress/gzip"
 	"context"
-	"encoding/binary"
-	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"syscall"
 	"time"
 
-	"flowdedup/internal/otlp"
-	"flowdedup/internal/otlp/fieldlz"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/testkit/loadgen"
 	"flowdedup/internal/testkit/simhost"
@@ -80,9 +75,9 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	if !isPrompt || rand.N(durabilitySampleInterval) != 0 {
 		return
 	}
-	copyCount := 0
+	copyCount, spans := 0, newRequestContent(body)
 	for _, s := range c.servers {
-		if s.lastDataLoss.After(startTime) || s.hasSyncedCopy(body) {
+		if s.lastDataLoss.After(startTime) || s.hasSyncedCopy(body, spans) {
 			copyCount++
 		}
 	}
@@ -104,36 +99,11 @@ func (s *server) isHealthySince(moment time.Time) bool {
 	return !s.hasFault && s.lastFaultEnd.Add(2*requestTimeout).Before(moment)
 }
 
-// hasSyncedCopy looks for body as sent, and for its request as a node compresses it.
-func (s *server) hasSyncedCopy(body []byte) bool {
-	synced, request := s.CloneSyncedFiles(), body
-	if reader, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
-		if request, err = io.ReadAll(reader); err != nil {
-			failRun("the generator sent invalid gzip: %v", err)
-		}
-	}
+// hasSyncedCopy looks for body as sent, and for its request as a node encodes it.
+func (s *server) hasSyncedCopy(body []byte, spans requestContent) bool {
+	synced := s.CloneSyncedFiles()
 	return slices.ContainsFunc(s.listStreamFiles(), func(file simhost.File) bool {
 		content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
-		return bytes.Contains(content, body) || hasCompressedRecord(content, request)
+		return bytes.Contains(content, body) || spans.isInColumns(content, slices.Contains(s.damagedPaths, file.Path))
 	})
-}
-
-// hasCompressedRecord reports whether a FieldLZ record in log decodes to body (docs/formats/streams.md).
-func hasCompressedRecord(log, body []byte) bool {
-	// marker is a record's compression and decompressed size. Its payload size is payloadSizeDistance bytes before.
-	const payloadSizeDistance = 6
-	marker := binary.LittleEndian.AppendUint32([]byte{byte(otlp.FieldLZ)}, uint32(len(body)))
-	decoded := make([]byte, len(body))
-	for offset := payloadSizeDistance; offset < len(log); offset++ {
-		distance := bytes.Index(log[offset:], marker)
-		if offset += distance; distance < 0 {
-			return false
-		}
-		payloadEnd := offset + 1 + int(binary.LittleEndian.Uint32(log[offset-payloadSizeDistance:]))
-		_, err := fieldlz.Decode(decoded, log[offset+1:min(payloadEnd, len(log))])
-		if err == nil && bytes.Equal(decoded, body) {
-			return true
-		}
-	}
-	return false
 }

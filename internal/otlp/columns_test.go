@@ -1,0 +1,320 @@
+package otlp_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/columns"
+	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/loadgen"
+)
+
+// columnLog encodes requests, and keeps their definitions as a log does.
+type columnLog struct {
+	scanner    otlp.Scanner
+	dictionary *otlp.Dictionary
+	rules      model.EpochRules
+	defined    columns.EntrySet
+	entries    [][]byte
+	// size counts the records and the definitions.
+	size int
+}
+
+func newColumnLog(rules model.EpochRules) *columnLog {
+	return &columnLog{dictionary: new(otlp.Dictionaries).GetDictionary(rules), rules: rules, entries: make([][]byte, 1<<16)}
+}
+
+func (l *columnLog) readDefinition(_ uint32, id columns.EntryID) ([]byte, error) {
+	if l.entries[id] == nil {
+		return nil, fmt.Errorf("entry %d is not defined", id)
+	}
+	return l.entries[id], nil
+}
+
+func (l *columnLog) addRecord(t testing.TB, record []byte) {
+	l.size += len(record)
+	if missing := l.defined.AppendMissing(nil, record); len(missing) > 0 {
+		definitions := l.dictionary.EncodeDefinitions(missing)
+		entries, err := columns.DecodeDefinitions(definitions)
+		require.NoError(t, err)
+		for index, id := range missing {
+			l.entries[id] = append([]byte{}, entries[index]...)
+		}
+		l.size += len(definitions)
+	}
+}
+
+// checkRequest requires that encoding request changes neither the result of its scan nor any extracted byte, and that
+// its summaries can be derived under other rules too. It returns the fragments of all traces, or nil after an error.
+func (l *columnLog) checkRequest(t testing.TB, request []byte) (record, fragments []byte) {
+	var expected, actual summary.Batch
+	expectedResult, expectedError := l.scanner.Scan(request, l.rules, &expected)
+	result, record, err := l.scanner.ScanAndEncode(request, l.rules, &actual, l.dictionary, make([]byte, 4*len(request)+99))
+	require.Equal(t, expectedError, err)
+	if err != nil {
+		return nil, nil
+	}
+	require.Equal(t, expectedResult, result)
+	require.Equal(t, expected.ServiceSizes, actual.ServiceSizes)
+	requireEqualBatches(t, &expected, &actual)
+	l.addRecord(t, record)
+
+	otherRules := newRules("request.id", "id", "size", "long")
+	otherRules.Previous = l.rules.Current
+	for _, rules := range []model.EpochRules{l.rules, otherRules} {
+		require.NoError(t, l.scanner.ScanLogged(request, rules, &expected))
+		derivation, err := otlp.NewColumnScanner(rules, l.readDefinition)
+		require.NoError(t, err)
+		require.NoError(t, derivation.ScanRecord(record, &actual))
+		requireEqualBatches(t, &expected, &actual)
+	}
+	ids := []model.TraceID{NewTraceID(12345)}
+	for _, span := range decodeBatch(&expected) {
+		ids = append(ids, span.traceID)
+	}
+	expectedFragments, err := new(otlp.Extractor).ExtractTraces(request, ids)
+	require.NoError(t, err)
+	actualFragments, err := new(otlp.Extractor).ExtractFromColumns(record, l.readDefinition, ids)
+	require.NoError(t, err)
+	require.True(t, slices.EqualFunc(expectedFragments, actualFragments, bytes.Equal), "%x", request)
+	return record, slices.Concat(actualFragments...)
+}
+
+func requireEqualBatches(t testing.TB, expected, actual *summary.Batch) {
+	require.True(t, bytes.Equal(expected.Runs, actual.Runs))
+	require.True(t, slices.Equal(expected.Services, actual.Services))
+}
+
+func TestGeneratedRequestsSurviveEncodingInEveryFieldOrder(t *testing.T) {
+	for _, encoder := range []string{loadgen.EncoderGo, loadgen.EncoderCollector, loadgen.EncoderJavaScript} {
+		log, requestSize := newColumnLog(newDefaultRules()), 0
+		var record, fragments []byte
+		requests := GenerateRequests(t, loadgen.Config{Encoder: encoder, Flows: 30}, 6)
+		for _, request := range requests {
+			record, fragments = log.checkRequest(t, request)
+			requestSize = len(request)
+		}
+		require.Less(t, len(record), requestSize/5, encoder)
+		expected, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(requests[len(requests)-1])
+		require.NoError(t, err)
+		actual, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(fragments)
+		require.NoError(t, err)
+		require.Equal(t, ListSpans(t, expected), ListSpans(t, actual))
+	}
+}
+
+// spanVariations draws spans of a few shapes, in which each kind of field varies in each way.
+type spanVariations struct{ *rand.Rand }
+
+func (v spanVariations) drawText() string {
+	return [...]string{
+		"constant", fmt.Sprintf("id-%07x-%x", v.Uint32()>>4, v.Uint32()>>28), fmt.Sprint(v.IntN(2000)), "", "#", "\xff",
+		fmt.Sprintf("%040X", v.Uint64()), fmt.Sprintf("%070x", v.Uint64()), strings.Repeat("x", 100+v.IntN(40)),
+	}[v.IntN(9)]
+}
+
+// selectField returns usual, except for one in 30 calls.
+func (v spanVariations) selectField(usual []byte, others ...[]byte) []byte {
+	if v.IntN(30) > 0 {
+		return usual
+	}
+	return others[v.IntN(len(others))]
+}
+
+func (v spanVariations) drawSpan() []byte {
+	text, start := EncodeString(1, v.drawText()), v.Uint64()>>v.IntN(64)
+	event := func(attribute []byte) []byte {
+		return EncodeField(11, EncodeFixed64(1, start+uint64(v.IntN(9000))-99), EncodeString(2, "event"), attribute)
+	}
+	return EncodeSpan(uint64(v.IntN(40)), uint64(v.IntN(300)),
+		v.selectField(nil, EncodeString(3, v.drawText())),
+		v.selectField(EncodeField(4, []byte{0, 0, 0, 0, 0, 0, 0, byte(v.IntN(256))}), nil, EncodeField(4), EncodeString(4, "x")),
+		v.selectField(EncodeString(5, fmt.Sprint("name ", v.IntN(4))), EncodeString(5, fmt.Sprint("name ", v.Int()))),
+		v.selectField(EncodeVarint(6, 2), EncodeVarint(6, 3)),
+		EncodeFixed64(7, start), v.selectField(EncodeFixed64(8, start+v.Uint64()>>v.IntN(64)), nil),
+		EncodeAttribute(9, "id", v.selectField(EncodeString(1, fmt.Sprintf("%05x-%033x", v.IntN(1<<20), v.Uint64())), text)),
+		EncodeAttribute(9, "size", v.selectField(EncodeVarint(3, uint64(v.IntN(300))), EncodeNestedValue(3), nil)),
+		EncodeAttribute(9, "a", v.selectField(EncodeString(1, "200"), EncodeString(1, "500"), text)),
+		v.selectField(EncodeAttribute(9, "long", EncodeString(1, strings.Repeat("y", 130+v.IntN(2)))),
+			EncodeAttribute(9, "b", text), EncodeAttribute(9, "long", EncodeString(1, strings.Repeat("z", 3000)))),
+		v.selectField(event(nil), event(EncodeAttribute(3, "detail", text)), bytes.Repeat(event(nil), 14)),
+		v.selectField(nil, encodeLink(uint64(v.IntN(50))), bytes.Repeat(encodeLink(7), 200), EncodeString(99, v.drawText())),
+		v.selectField(EncodeField(15), EncodeField(15, EncodeString(2, v.drawText()), EncodeVarint(3, uint64(v.IntN(3))))))
+}
+
+func (v spanVariations) drawRequest() (request []byte) {
+	for range v.IntN(4) {
+		resource := EncodeResource(fmt.Sprint("service ", v.IntN(3)), v.selectField(nil,
+			EncodeAttribute(1, "a", EncodeString(1, "resource")), EncodeAttribute(1, "b", EncodeString(1, v.drawText()))))
+		for range v.IntN(3) {
+			scope := v.selectField(nil, EncodeField(1, EncodeString(1, v.drawText())), EncodeString(3, "url"))
+			for range v.IntN(12) {
+				scope = append(scope, v.drawSpan()...)
+			}
+			resource = append(resource, EncodeField(2, scope)...)
+		}
+		request = append(request, EncodeField(1, resource, v.selectField(nil, EncodeString(3, "url")))...)
+	}
+	return request
+}
+
+func newVariationRules() model.EpochRules {
+	rules := newRules("a", "b", otlp.StatusCodeKey)
+	rules.Current.NameRules = []model.NameRule{{Service: "service 1", Pattern: `\d+`, Replacement: "N"}}
+	return rules
+}
+
+// reverseIfValid returns request in pdata's field order, if pdata accepts it.
+func reverseIfValid(t testing.TB, request []byte) []byte {
+	if _, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request); err != nil {
+		return request
+	}
+	return remarshalWithPdata(t, request)
+}
+
+func TestVaryingAndDamagedRequestsSurviveEncoding(t *testing.T) {
+	for seed := range uint64(12) {
+		log, variations := newColumnLog(newVariationRules()), spanVariations{rand.New(rand.NewPCG(seed, 1))}
+		for range 60 {
+			request := variations.drawRequest()
+			if seed%2 == 1 {
+				request = reverseIfValid(t, request)
+			}
+			log.checkRequest(t, request)
+			for range min(len(request), 4) {
+				damaged := slices.Clone(request)
+				damaged[variations.IntN(len(damaged))] ^= 1 << variations.IntN(8)
+				log.checkRequest(t, damaged)
+			}
+		}
+	}
+}
+
+// A span that matches a template is not parsed, so no change of one byte may get past the template.
+func TestEveryEditedByteOfAKnownSpanIsValidated(t *testing.T) {
+	encode := func(number uint64) []byte {
+		return EncodeRequest(EncodeSpan(1, 1, EncodeString(5, "n"), EncodeFixed64(7, 1), EncodeFixed64(8, 1),
+			EncodeAttribute(9, "h", EncodeString(1, fmt.Sprintf("%03x", number))), EncodeAttribute(9, "c", EncodeVarint(3, number)),
+			EncodeField(9, EncodeString(1, "c"), EncodeField(2, EncodeVarint(3, number)), EncodeVarint(3, 1)),
+			EncodeField(11, EncodeVarint(4, number))))
+	}
+	for _, reorder := range []func(testing.TB, []byte) []byte{reverseIfValid, func(_ testing.TB, r []byte) []byte { return r }} {
+		request := reorder(t, encode(200))
+		for offset, original := range request {
+			log := newColumnLog(newVariationRules())
+			for number := range uint64(4) {
+				log.checkRequest(t, reorder(t, encode(130+number)))
+			}
+			for _, value := range []byte{0, 1, 'a', 'g', 0x80, original + 1, original - 1, original ^ 0x80} {
+				request[offset] = value
+				log.checkRequest(t, request)
+			}
+			request[offset] = original
+		}
+	}
+}
+
+// FuzzEncode encodes the second request with the templates of the first.
+func FuzzEncode(f *testing.F) {
+	variations := spanVariations{rand.New(rand.NewPCG(1, 2))}
+	for range 8 {
+		first, second := EncodeRequest(variations.drawSpan(), variations.drawSpan()), EncodeRequest(variations.drawSpan())
+		f.Add(first, second)
+		f.Add(reverseIfValid(f, first), reverseIfValid(f, second))
+	}
+	f.Add(transcodeDocument(f, completeDocument), remarshalWithPdata(f, transcodeDocument(f, completeDocument)))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		log := newColumnLog(newVariationRules())
+		for _, request := range [][]byte{first, first, second, first, second} {
+			_, fragments := log.checkRequest(t, request)
+			expected, expectedError := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
+			actual, actualError := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(fragments)
+			if fragments != nil && errors.Join(expectedError, actualError) == nil {
+				require.Equal(t, ListSpans(t, expected), ListSpans(t, actual))
+			}
+		}
+	})
+}
+
+func TestDamagedColumnsAndDefinitionsNeverPanic(t *testing.T) {
+	log, variations := newColumnLog(newVariationRules()), spanVariations{rand.New(rand.NewPCG(1, 3))}
+	failureCount := 0
+	for range 60 {
+		record, _ := log.checkRequest(t, variations.drawRequest())
+		for range 100 {
+			damaged, entry := slices.Clip(slices.Clone(record)), log.entries[variations.IntN(40)]
+			damaged[variations.IntN(len(damaged))] ^= 1 << variations.IntN(8)
+			flipEntryBit := func() {}
+			if len(entry) > 0 {
+				offset, bit := variations.IntN(len(entry))>>variations.IntN(4), byte(1)<<variations.IntN(8)
+				flipEntryBit = func() { entry[offset] ^= bit }
+			}
+			flipEntryBit()
+			derivation, err := otlp.NewColumnScanner(log.rules, log.readDefinition)
+			require.NoError(t, err)
+			_, err = new(otlp.Extractor).ExtractFromColumns(damaged, log.readDefinition, []model.TraceID{NewTraceID(1)})
+			if errors.Join(err, derivation.ScanRecord(damaged, new(summary.Batch))) != nil {
+				failureCount++
+			}
+			flipEntryBit()
+		}
+	}
+	require.Positive(t, failureCount)
+}
+
+func TestConcurrentScansShareOneDictionary(t *testing.T) {
+	dictionary := new(otlp.Dictionaries).GetDictionary(newVariationRules())
+	var scans sync.WaitGroup
+	for seed := range uint64(4) {
+		log, variations := newColumnLog(newVariationRules()), spanVariations{rand.New(rand.NewPCG(seed, 4))}
+		log.dictionary = dictionary
+		scans.Go(func() {
+			for range 50 {
+				log.checkRequest(t, variations.drawRequest())
+			}
+		})
+	}
+	scans.Wait()
+}
+
+func TestUniqueNamesAddNoEntriesAndRepeatedOnesRotateTheDictionary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dictionaries otlp.Dictionaries
+		log := newColumnLog(newRules())
+		log.dictionary = dictionaries.GetDictionary(log.rules)
+		sendNames := func(firstName, nameCount, copyCount int) {
+			var spans []byte
+			for name := range nameCount {
+				spans = append(spans, bytes.Repeat(EncodeSpan(1, 1, EncodeString(5, fmt.Sprint(firstName+name)),
+					EncodeFixed64(7, 1), EncodeFixed64(8, 2)), copyCount)...)
+			}
+			_, record, err := log.scanner.ScanAndEncode(EncodeRequest(spans), log.rules, new(summary.Batch), log.dictionary,
+				make([]byte, len(spans)))
+			require.NoError(t, err)
+			require.NotNil(t, record)
+		}
+		sendNames(0, 70_000, 1)
+		require.Less(t, dictionaries.GetSize(), int64(5000))
+
+		sendNames(100_000, 70_000, 2)
+		require.InDelta(t, 32<<20, dictionaries.GetSize(), 1<<20)
+		log.checkRequest(t, EncodeRequest(EncodeSpan(1, 1, EncodeString(5, "new"), EncodeFixed64(7, 1), EncodeFixed64(8, 2))))
+		require.Same(t, log.dictionary, dictionaries.GetDictionary(log.rules))
+		time.Sleep(time.Minute)
+		require.NotSame(t, log.dictionary, dictionaries.GetDictionary(log.rules))
+	})
+}

@@ -1,0 +1,167 @@
+package otlp
+
+import (
+	"errors"
+
+	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/platform/model"
+)
+
+var errMalformedTemplate = errors.New("malformed template")
+
+// DefinitionReader returns the content of an entry that a record of Columns refers to, which must not change afterwards.
+type DefinitionReader func(generation uint32, id columns.EntryID) ([]byte, error)
+
+// columnDecoder rebuilds parts of one record of Columns.
+type columnDecoder struct {
+	columns.Reader
+	readDefinition DefinitionReader
+	spanBuffer     []byte
+}
+
+// decodeContext returns the fields of a resource or a scope.
+func (d *columnDecoder) decodeContext(context columns.Reference) ([]byte, error) {
+	if context.ID == columns.Inline {
+		return d.GetLiterals(context)
+	}
+	return d.readDefinition(d.Generation, context.ID)
+}
+
+// decodeSpan returns the current span, which is valid until the next call.
+func (d *columnDecoder) decodeSpan() ([]byte, error) {
+	literals, err := d.GetLiterals(d.Span)
+	if err != nil || d.Span.ID == columns.Inline {
+		return literals, err
+	}
+	definition, err := d.readDefinition(d.Generation, d.Span.ID)
+	if err == nil {
+		d.spanBuffer, err = template.Definition(definition).AppendSpan(d.spanBuffer[:0], &d.Values, literals)
+	}
+	return d.spanBuffer, err
+}
+
+// ExtractFromColumns is ExtractTraces for a record of Columns. It rebuilds only the spans of ids.
+func (e *Extractor) ExtractFromColumns(
+	record []byte, readDefinition DefinitionReader, ids []model.TraceID,
+) ([][]byte, error) {
+	filter, decoder := e.selectTraces(ids), &e.decoder
+	decoder.readDefinition = readDefinition
+	err := decoder.Reset(record)
+	for err == nil && decoder.ReadGroup() {
+		var context spanContext
+		for hasContext := false; err == nil && decoder.ReadSpan(); {
+			builder := e.findBuilder(&filter, decoder.Values.TraceID[:])
+			if builder == nil {
+				continue
+			}
+			var span []byte
+			var resourceError, scopeError error
+			if !hasContext {
+				context.resource, resourceError = decoder.decodeContext(decoder.Resource)
+				context.scope, scopeError = decoder.decodeContext(decoder.Scope)
+			}
+			span, err = decoder.decodeSpan()
+			hasContext, err = true, errors.Join(err, resourceError, scopeError)
+			builder.addSpan(context, span)
+		}
+	}
+	return e.collectFragments(ids), errors.Join(err, decoder.GetError())
+}
+
+// ColumnScanner derives the summaries of the Columns records of one log. They equal those that the scan of each
+// request gives under the same rules, whatever rules its writer had.
+type ColumnScanner struct {
+	state   scanState
+	rules   model.EpochRules
+	decoder columnDecoder
+	// tables has the entries that were used so far, by generation and ID.
+	tables map[uint32]*[]*derivedEntry
+	table  *[]*derivedEntry
+}
+
+// derivedEntry is a template or a resource.
+type derivedEntry struct {
+	templateSummary
+	resource *resourceSummary
+}
+
+// NewColumnScanner returns a scanner for the log whose entries readDefinition provides.
+func NewColumnScanner(rules model.EpochRules, readDefinition DefinitionReader) (*ColumnScanner, error) {
+	c := &ColumnScanner{rules: rules, tables: map[uint32]*[]*derivedEntry{}}
+	c.decoder.readDefinition = readDefinition
+	return c, c.state.setRules(rules)
+}
+
+// ScanRecord replaces the content of batch with the summaries of record.
+func (c *ColumnScanner) ScanRecord(record []byte, batch *summary.Batch) error {
+	batch.Reset(c.rules)
+	c.state.batch = batch
+	decoder := &c.decoder
+	err := decoder.Reset(record)
+	if c.table = c.tables[decoder.Generation]; c.table == nil {
+		c.table = new([]*derivedEntry)
+		c.tables[decoder.Generation] = c.table
+	}
+	for isFirst := true; err == nil && decoder.ReadGroup(); isFirst = false {
+		if decoder.HasNewResource || isFirst {
+			err = c.useResource()
+		}
+		for err == nil && decoder.ReadSpan() {
+			err = c.scanSpan()
+		}
+	}
+	batch.EndRun()
+	return errors.Join(err, decoder.GetError())
+}
+
+func (c *ColumnScanner) locateEntry(id columns.EntryID) **derivedEntry {
+	if int(id) >= len(*c.table) {
+		*c.table = append(*c.table, make([]*derivedEntry, int(id)+1-len(*c.table))...)
+	}
+	return &(*c.table)[id]
+}
+
+func (c *ColumnScanner) useResource() error {
+	id := c.decoder.Resource.ID
+	entry := c.locateEntry(id)
+	if *entry != nil && (*entry).resource != nil {
+		c.state.restoreResource((*entry).resource)
+		return nil
+	}
+	fields, err := c.decoder.decodeContext(c.decoder.Resource)
+	if err == nil {
+		err = c.state.parseContext(resourceSpansMessage, fields)
+	}
+	if err == nil && id != columns.Inline {
+		*entry = &derivedEntry{resource: c.state.saveResource()}
+	}
+	return err
+}
+
+func (c *ColumnScanner) scanSpan() error {
+	decoder := &c.decoder
+	if id := decoder.Span.ID; id != columns.Inline {
+		entry := c.locateEntry(id)
+		if *entry == nil {
+			definition, err := decoder.readDefinition(decoder.Generation, id)
+			if err != nil {
+				return err
+			}
+			*entry = new(derivedEntry)
+			if (*entry).templateSummary, err = c.state.summarizeTemplate(definition); err != nil {
+				return err
+			}
+		}
+		if common := &(*entry).templateSummary; common.isComplete {
+			c.state.addTemplateSpan(common, &decoder.Values)
+			return nil
+		}
+	}
+	span, err := decoder.decodeSpan()
+	if err == nil {
+		_, err = c.state.summarizeSpan(span)
+	}
+	return err
+}

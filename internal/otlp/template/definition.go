@@ -1,0 +1,196 @@
+// Package template matches spans against byte patterns, and rebuilds spans from those patterns.
+//
+// A template is a span without its IDs, times and variable values. The package knows where those parts are, and
+// nothing else of OTLP, so a template works for any field order. docs/formats/templates.md has the format.
+package template
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+)
+
+// Kind tells what fills a Part.
+type Kind uint8
+
+// The kinds of Part. Each of the first five occurs at most once, and only ParentID is optional.
+const (
+	TraceID Kind = iota
+	SpanID
+	ParentID
+	StartTime
+	EndTime
+	EventTime
+	// Digits are lowercase hexadecimal digits in a string.
+	Digits
+	// ValueSlot is a length and that many bytes, inside a field whose own length has one byte.
+	ValueSlot
+	// LongValueSlot is a ValueSlot inside a field whose length has two bytes.
+	LongValueSlot
+	// FieldSlot is the length and the content of a field of the span.
+	FieldSlot
+)
+
+// IsValueSlot is also true for LongValueSlot.
+func (k Kind) IsValueSlot() bool { return k == ValueSlot || k == LongValueSlot }
+
+// The limits of a template.
+const (
+	maxExampleSize = 32 << 10
+	maxSlots       = 31
+	maxEventTimes  = 12
+	maxDigitRuns   = 16
+	maxRunDigits   = 32
+	maxDigitsSize  = 128
+	// MaxPackedSize bounds Values.Packed.
+	MaxPackedSize = maxDigitsSize + maxEventTimes*binary.MaxVarintLen64
+
+	partSize = 4
+)
+
+// DigitPlaceholder stands for a digit in an example.
+const DigitPlaceholder = '#'
+
+var errCorrupt = errors.New("a span's values do not fit its template")
+
+// Part is a variable part of a template.
+type Part struct {
+	Kind Kind
+	// Offset is the part's position in the example.
+	Offset int
+	// Argument is the number of Digits, or the distance from a ValueSlot back to the length of its field.
+	Argument int
+}
+
+// getSize returns the part's size in the example.
+func (p Part) getSize() int {
+	switch p.Kind {
+	case TraceID:
+		return 16
+	case Digits:
+		return p.Argument
+	case ValueSlot, LongValueSlot, FieldSlot:
+		return 1
+	}
+	return 8
+}
+
+// Definition is an encoded template.
+//
+//	definition: part count (1) | parts, by offset | example
+//	part:       kind (1) | argument (1) | offset (2)
+//
+// The example is a valid span with zero IDs and times, empty slots and DigitPlaceholder for each digit.
+type Definition []byte
+
+// GetExample returns the example, or nil for a nil Definition.
+func (d Definition) GetExample() []byte {
+	if len(d) == 0 {
+		return nil
+	}
+	return d[min(1+int(d[0])*partSize, len(d)):]
+}
+
+// IterateParts yields the parts in the order of their offsets.
+func (d Definition) IterateParts(yield func(Part) bool) {
+	for start := 1; start+partSize <= len(d)-len(d.GetExample()); start += partSize {
+		part := Part{Kind: Kind(d[start]), Argument: int(d[start+1]), Offset: int(binary.LittleEndian.Uint16(d[start+2:]))}
+		if !yield(part) {
+			return
+		}
+	}
+}
+
+// Values has what distinguishes one span from the others of its template.
+type Values struct {
+	TraceID *[16]byte
+	// SpanID and ParentID are big-endian.
+	SpanID, ParentID   uint64
+	StartTime, EndTime uint64
+	// Packed has each run of digits, two in a byte, and then each event's offset from StartTime as a signed varint.
+	Packed []byte
+}
+
+// AppendSpan appends the span that has values, and whose slots are concatenated in literals.
+func (d Definition) AppendSpan(output []byte, values *Values, literals []byte) ([]byte, error) {
+	digitsSize := 0
+	for part := range d.IterateParts {
+		if part.Kind == Digits {
+			digitsSize += (part.Argument + 1) / 2
+		}
+	}
+	if len(d) == 0 || digitsSize > len(values.Packed) {
+		return nil, errCorrupt
+	}
+	source := partSource{values: values, digits: values.Packed, eventTimes: values.Packed[digitsSize:], literals: literals}
+	example, copiedSize := d.GetExample(), 0
+	for part := range d.IterateParts {
+		if part.Offset < copiedSize || part.Offset+part.getSize() > len(example) {
+			return nil, errCorrupt
+		}
+		if output = source.appendPart(append(output, example[copiedSize:part.Offset]...), part); output == nil {
+			return nil, errCorrupt
+		}
+		copiedSize = part.Offset + part.getSize()
+	}
+	if len(source.eventTimes)+len(source.literals) > 0 {
+		return nil, errCorrupt
+	}
+	return append(output, example[copiedSize:]...), nil
+}
+
+// partSource holds the values that a span has not used yet.
+type partSource struct {
+	values                       *Values
+	digits, eventTimes, literals []byte
+}
+
+// appendPart returns nil if the values are too short.
+func (s *partSource) appendPart(output []byte, part Part) []byte {
+	switch part.Kind {
+	case TraceID:
+		return append(output, s.values.TraceID[:]...)
+	case SpanID:
+		return binary.BigEndian.AppendUint64(output, s.values.SpanID)
+	case ParentID:
+		return binary.BigEndian.AppendUint64(output, s.values.ParentID)
+	case StartTime:
+		return binary.LittleEndian.AppendUint64(output, s.values.StartTime)
+	case EndTime:
+		return binary.LittleEndian.AppendUint64(output, s.values.EndTime)
+	case EventTime:
+		offset, size := binary.Varint(s.eventTimes)
+		if size <= 0 {
+			return nil
+		}
+		s.eventTimes = s.eventTimes[size:]
+		return binary.LittleEndian.AppendUint64(output, s.values.StartTime+uint64(offset))
+	case Digits:
+		size, end := (part.Argument+1)/2, len(output)+part.Argument
+		output, s.digits = hex.AppendEncode(output, s.digits[:size]), s.digits[size:]
+		return output[:end]
+	}
+	size := measureSlot(s.literals)
+	if size == 0 || part.Kind.IsValueSlot() && (part.Argument < 2 || part.Argument > len(output)) {
+		return nil
+	}
+	if length := output[len(output)-min(part.Argument, len(output)):]; part.Kind == ValueSlot {
+		length[0] += byte(size - 1)
+	} else if part.Kind == LongValueSlot {
+		binary.LittleEndian.PutUint16(length, uint16(encodeLongLength(int(length[0]&0x7f)+size-1)))
+	}
+	output, s.literals = append(output, s.literals[:size]...), s.literals[size:]
+	return output
+}
+
+// encodeLongLength returns the little-endian value of a varint of two bytes. It exceeds 16 bits if size is too large.
+func encodeLongLength(size int) int { return size&0x7f | 0x80 | size>>7<<8 | size>>14<<16 }
+
+// measureSlot returns the size of the length and the content at the start of data, or zero if they are incomplete.
+func measureSlot(data []byte) int {
+	size, prefixSize := binary.Uvarint(data)
+	if prefixSize <= 0 || size > uint64(len(data)-prefixSize) {
+		return 0
+	}
+	return prefixSize + int(size)
+}

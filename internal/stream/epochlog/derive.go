@@ -1,0 +1,97 @@
+package epochlog
+
+import (
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+// logScanner summarizes the blocks of one log, in order.
+type logScanner struct {
+	store    *Store
+	rules    model.EpochRules
+	requests *otlp.Scanner
+	columns  *otlp.ColumnScanner
+	batch    summary.Batch
+	// definitions and entries include those of cancelled blocks, which equal any later ones with the same IDs.
+	definitions definitionTable
+	entries     map[RecordLocation][][]byte
+}
+
+// DeriveIndex scans a log under rules and writes its index, with the runs.
+func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, requests *otlp.Scanner) (err error) {
+	scanner := logScanner{store: s, rules: rules, requests: requests, entries: map[RecordLocation][][]byte{}}
+	getEntries := func(location RecordLocation) ([][]byte, error) { return scanner.entries[location], nil }
+	if scanner.columns, err = otlp.NewColumnScanner(rules, scanner.definitions.newReader(getEntries)); err != nil {
+		return err
+	}
+	var builder IndexBuilder
+	// A block is added only once the next one is known not to cancel it.
+	var blockSummary BlockSummary
+	var definitions []DefinitionRecord
+	var blockOffset int64
+	err = s.visitBlocks(derivation.Key, 0, derivation.LogSize, func(offset int64, block Block) (err error) {
+		if !block.isCancellation() {
+			builder.AddBlock(blockOffset, &blockSummary, definitions)
+		}
+		blockSummary, blockOffset = BlockSummary{}, offset
+		if definitions, err = scanner.readDefinitions(block); err == nil {
+			err = scanner.scanRecords(block, &blockSummary)
+		}
+		if err != nil {
+			return fmt.Errorf("scan the block at offset %d of %v: %w", offset, derivation.Key, err)
+		}
+		return nil
+	})
+	if err == nil {
+		// An index shows that its log is durable, but a killed process may have left the log unsynced.
+		err = s.syncLog(derivation.Key)
+	}
+	if err != nil {
+		return err
+	}
+	builder.AddBlock(blockOffset, &blockSummary, definitions)
+	return s.WriteIndex(derivation.Key, builder.Encode(derivation, summary.GetLayout(rules), s.gate))
+}
+
+func (l *logScanner) readDefinitions(block Block) (records []DefinitionRecord, err error) {
+	for location := range block.iterateRecords {
+		record := decodeRecord(block.getEncodedRecord(location))
+		if record.Compression != otlp.Definitions {
+			continue
+		}
+		// The offset is relative to the block, so the table gets one that is unique in the log.
+		unique := RecordLocation{Offset: int64(len(l.entries))}
+		if l.entries[unique], err = columns.DecodeDefinitions(record.Payload); err != nil {
+			return nil, err
+		}
+		listing, _, _ := columns.CutListing(record.Payload)
+		l.definitions.addRecord(DefinitionRecord{unique, listing})
+		records = append(records, DefinitionRecord{location, slices.Clone(listing)})
+	}
+	return records, nil
+}
+
+func (l *logScanner) scanRecords(block Block, contents *BlockSummary) (err error) {
+	for location := range block.iterateRecords {
+		l.store.gate.YieldToCommits()
+		record := decodeRecord(block.getEncodedRecord(location))
+		switch record.Compression {
+		case otlp.Definitions:
+			continue
+		case otlp.Columns:
+			err = l.columns.ScanRecord(record.Payload, &l.batch)
+		default:
+			err = record.useRequest(func(request []byte) error { return l.requests.ScanLogged(request, l.rules, &l.batch) })
+		}
+		if err != nil {
+			return fmt.Errorf("record at offset %d: %w", location.Offset, err)
+		}
+		contents.AddRecord(location, record.ArrivalOffset, &l.batch, nil)
+	}
+	return nil
+}

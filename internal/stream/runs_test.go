@@ -1,0 +1,107 @@
+package stream_test
+
+import (
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+// countIndexVersions counts the node's index files by their version, which is 5 for one without runs.
+func (n *testNode) countIndexVersions(t *testing.T) map[byte]int {
+	counts := map[byte]int{}
+	for _, file := range n.ListFiles() {
+		if path.Ext(file.Path) == ".index" {
+			content, err := host.ReadFile(n.CloneSyncedFiles(), file.Path)
+			require.NoError(t, err)
+			counts[content[4]]++
+		}
+	}
+	return counts
+}
+
+func TestRunsAreWrittenOnlyIfAssemblyHasNotReadThem(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		require.NoError(t, c.appendRequest())
+		c.requireAcknowledgedRequests(c.standby)
+		time.Sleep(settleTime)
+		require.Equal(t, map[byte]int{5: 1}, c.writer.countIndexVersions(t))
+
+		require.NoError(t, c.appendRequest())
+		time.Sleep(settleTime)
+		require.Equal(t, map[byte]int{4: 1, 5: 1}, c.writer.countIndexVersions(t))
+		require.Equal(t, map[byte]int{5: 2}, c.follower.countIndexVersions(t))
+		c.requireAcknowledgedRequests(c.standby)
+	})
+}
+
+func TestRunsOutliveTheirLogOnEveryCopy(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		first := c.metadata.GetTime()
+		c.appendRequests()
+		c.requireAcknowledgedRequests(c.standby)
+		settings, end := c.metadata.GetState().Settings, c.metadata.GetTime()
+		time.Sleep(settleTime)
+		// The writer's copy is restored when the follower has not released its logs yet.
+		c.metadata.updateState(func(state *metadata.State) { state.Settings.ReportInterval = time.Hour })
+		time.Sleep(settleTime)
+		c.metadata.updateState(func(state *metadata.State) {
+			state.Cursor = end.Add(settings.Window + settings.Lookback + settings.EpochLength)
+			state.IndexWatermark = settings.GetEpoch(first)
+		})
+		crashNodes(c.writer)
+		c.writer.replaceDisk()
+		c.startNode(c.writer)
+		time.Sleep(settleTime)
+		require.Equal(t, map[byte]int{4: 3}, c.writer.countIndexVersions(t))
+
+		crashNodes(c.follower)
+		indexes, err := c.standby.service.ReadIndexes(
+			t.Context(), settings.GetEpoch(first), settings.GetEpoch(end), []model.Partition{0, 1, 2, 3})
+		require.NoError(t, err)
+		require.Positive(t, indexes.GetSize())
+		require.Empty(t, c.metadata.GetState().Losses)
+	})
+}
+
+func TestLogsOfFormatVersion3HaveNoColumnsAndWholeIndexes(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.metadata.updateState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion3 })
+		require.Nil(t, c.writer.service.GetDictionary(c.writer.service.GetRules()))
+		require.NoError(t, c.appendRequest())
+		time.Sleep(settleTime)
+		require.Equal(t, map[byte]int{3: 1}, c.follower.countIndexVersions(t))
+
+		// One epoch has records of both formats.
+		require.NoError(t, c.appendRequest())
+		c.metadata.updateState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
+		c.appendRequests()
+		crashNodes(c.writer)
+		c.requireAcknowledgedRequests(c.standby)
+	})
+}
+
+func TestHedgedBlockDefinesWhatOnlyTheOtherStreamHad(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		for range 8 {
+			require.NoError(t, c.appendRequest())
+		}
+		for _, slowNode := range []*testNode{c.follower, c.standby} {
+			slowNode.delaySyncs(100 * time.Millisecond)
+			require.NoError(t, c.appendRequest())
+			slowNode.delaySyncs(0)
+			time.Sleep(200 * time.Millisecond)
+		}
+		for range 4 {
+			require.NoError(t, c.appendRequest())
+		}
+		c.requireAcknowledgedRequests(c.standby)
+		crashNodes(c.writer)
+		c.requireAcknowledgedRequests(c.standby)
+	})
+}

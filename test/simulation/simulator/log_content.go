@@ -1,0 +1,107 @@
+//go:build simulation
+
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+// The sizes in docs/formats/streams.md.
+const (
+	blockAlignment   = 4096
+	blockHeaderSize  = 9
+	recordHeaderSize = 11
+)
+
+// requestContent is the spans of a request, by trace.
+type requestContent struct {
+	ids       []model.TraceID
+	fragments [][]byte
+	// spanTraceIDs has the trace ID of each span, in order.
+	spanTraceIDs []model.TraceID
+}
+
+func newRequestContent(body []byte) (content requestContent) {
+	request := body
+	for _, compression := range []otlp.Compression{otlp.Gzip, otlp.Snappy} {
+		if decompressed, _, err := otlp.Decompress(compression, body); err == nil {
+			request = decompressed
+		}
+	}
+	var batch summary.Batch
+	_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: new(model.IdentityRules)}, &batch)
+	for _, run := range batch.IterateRuns() {
+		content.ids = append(content.ids, *run.GetTraceID())
+		for range run.GetSpanCount() {
+			content.spanTraceIDs = append(content.spanTraceIDs, *run.GetTraceID())
+		}
+	}
+	if err == nil {
+		content.fragments, err = new(otlp.Extractor).ExtractTraces(request, content.ids)
+	}
+	if err != nil {
+		failRun("the generator sent an invalid request: %v", err)
+	}
+	return content
+}
+
+// isInColumns reports whether one record of log, with the definitions in that log, has every span unchanged. If the
+// log is damaged, an earlier block may have lost a definition, so a record with exactly the spans' trace IDs counts too.
+func (c requestContent) isInColumns(log []byte, isDamaged bool) bool {
+	type entryKey struct {
+		generation uint32
+		id         columns.EntryID
+	}
+	entries := map[entryKey][]byte{}
+	for _, payload := range listPayloads(log, otlp.Definitions) {
+		listing, _, _ := columns.CutListing(payload)
+		decoded, _ := columns.DecodeDefinitions(payload) // A damaged record defines nothing.
+		for index, entry := range decoded {
+			entries[entryKey{listing.GetGeneration(), listing.GetID(index)}] = entry
+		}
+	}
+	readDefinition := func(generation uint32, id columns.EntryID) ([]byte, error) {
+		if entry, isDefined := entries[entryKey{generation, id}]; isDefined {
+			return entry, nil
+		}
+		return nil, fmt.Errorf("entry %d is not defined", id)
+	}
+	return slices.ContainsFunc(listPayloads(log, otlp.Columns), func(record []byte) bool {
+		fragments, err := new(otlp.Extractor).ExtractFromColumns(record, readDefinition, c.ids)
+		return err == nil && slices.EqualFunc(fragments, c.fragments, bytes.Equal) ||
+			isDamaged && slices.Equal(listTraceIDs(record), c.spanTraceIDs)
+	})
+}
+
+func listTraceIDs(record []byte) (ids []model.TraceID) {
+	var reader columns.Reader
+	for _ = reader.Reset(record); reader.ReadGroup(); {
+		for reader.ReadSpan() {
+			ids = append(ids, *reader.Values.TraceID)
+		}
+	}
+	return ids
+}
+
+// listPayloads tries a block at every aligned offset, so that a damaged size hides no later block.
+func listPayloads(log []byte, compression otlp.Compression) (payloads [][]byte) {
+	for ; len(log) >= blockAlignment; log = log[blockAlignment:] {
+		block := log[:min(int(binary.LittleEndian.Uint32(log[4:])), len(log))]
+		for start := blockHeaderSize; start+recordHeaderSize <= len(block); {
+			end := start + recordHeaderSize + int(binary.LittleEndian.Uint32(block[start+4:]))
+			if end <= len(block) && otlp.Compression(block[start+recordHeaderSize-1]) == compression {
+				payloads = append(payloads, block[start+recordHeaderSize:end])
+			}
+			start = end
+		}
+	}
+	return payloads
+}
