@@ -35,7 +35,8 @@ type columnLog struct {
 }
 
 func newColumnLog(rules model.EpochRules) *columnLog {
-	return &columnLog{dictionary: new(otlp.Dictionaries).GetDictionary(rules), rules: rules, entries: make([][]byte, 1<<16)}
+	dictionary := new(otlp.Dictionaries).GetDictionary(rules)
+	return &columnLog{dictionary: dictionary, rules: rules, entries: make([][]byte, 1<<16)}
 }
 
 func (l *columnLog) readDefinition(_ uint32, id columns.EntryID) ([]byte, error) {
@@ -63,7 +64,8 @@ func (l *columnLog) addRecord(t testing.TB, record []byte) {
 func (l *columnLog) checkRequest(t testing.TB, request []byte) (record, fragments []byte) {
 	var expected, actual summary.Batch
 	expectedResult, expectedError := l.scanner.Scan(request, l.rules, &expected)
-	result, record, err := l.scanner.ScanAndEncode(request, l.rules, &actual, l.dictionary, make([]byte, 4*len(request)+99))
+	output := make([]byte, 4*len(request)+99)
+	result, record, err := l.scanner.ScanAndEncode(request, l.rules, &actual, l.dictionary, output)
 	require.Equal(t, expectedError, err)
 	if err != nil {
 		return nil, nil
@@ -142,7 +144,8 @@ func (v spanVariations) drawSpan() []byte {
 	}
 	return EncodeSpan(uint64(v.IntN(40)), uint64(v.IntN(300)),
 		v.selectField(nil, EncodeString(3, v.drawText())),
-		v.selectField(EncodeField(4, []byte{0, 0, 0, 0, 0, 0, 0, byte(v.IntN(256))}), nil, EncodeField(4), EncodeString(4, "x")),
+		v.selectField(EncodeField(4, []byte{0, 0, 0, 0, 0, 0, 0, byte(v.IntN(256))}),
+			nil, EncodeField(4), EncodeString(4, "x")),
 		v.selectField(EncodeString(5, fmt.Sprint("name ", v.IntN(4))), EncodeString(5, fmt.Sprint("name ", v.Int()))),
 		v.selectField(EncodeVarint(6, 2), EncodeVarint(6, 3)),
 		EncodeFixed64(7, start), v.selectField(EncodeFixed64(8, start+v.Uint64()>>v.IntN(64)), nil),
@@ -208,13 +211,19 @@ func TestVaryingAndDamagedRequestsSurviveEncoding(t *testing.T) {
 func TestEveryEditedByteOfAKnownSpanIsValidated(t *testing.T) {
 	encode := func(number uint64) []byte {
 		return EncodeRequest(EncodeSpan(1, 1, EncodeString(5, "n"), EncodeFixed64(7, 1), EncodeFixed64(8, 1),
-			EncodeAttribute(9, "h", EncodeString(1, fmt.Sprintf("%03x", number))), EncodeAttribute(9, "c", EncodeVarint(3, number)),
+			EncodeAttribute(9, "h", EncodeString(1, fmt.Sprintf("%03x", number))),
+			EncodeAttribute(9, "l", EncodeString(1, strings.Repeat("x", int(number)))),
+			EncodeAttribute(9, "c", EncodeVarint(3, number)),
 			EncodeField(9, EncodeString(1, "c"), EncodeField(2, EncodeVarint(3, number)), EncodeVarint(3, 1)),
 			EncodeField(11, EncodeVarint(4, number))))
 	}
-	for _, reorder := range []func(testing.TB, []byte) []byte{reverseIfValid, func(_ testing.TB, r []byte) []byte { return r }} {
+	keepOrder := func(_ testing.TB, request []byte) []byte { return request }
+	for _, reorder := range []func(testing.TB, []byte) []byte{reverseIfValid, keepOrder} {
 		request := reorder(t, encode(200))
 		for offset, original := range request {
+			if original == 'x' {
+				continue
+			}
 			log := newColumnLog(newVariationRules())
 			for number := range uint64(4) {
 				log.checkRequest(t, reorder(t, encode(130+number)))

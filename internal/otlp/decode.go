@@ -11,7 +11,7 @@ import (
 
 var errMalformedTemplate = errors.New("malformed template")
 
-// DefinitionReader returns the content of an entry that a record of Columns refers to, which must not change afterwards.
+// DefinitionReader returns the content of an entry that a record of Columns refers to. It must never change.
 type DefinitionReader func(generation uint32, id columns.EntryID) ([]byte, error)
 
 // columnDecoder rebuilds parts of one record of Columns.

@@ -3,8 +3,8 @@
 // A request passes through it in this order:
 //
 //	Decompress, TranscodeJSON   payload -> ExportTraceServiceRequest
-//	Scanner.Scan                request -> span summaries, before the acknowledgement
-//	Extractor.ExtractTraces     logged request -> one fragment per trace ID
+//	Scanner.ScanAndEncode       request -> span summaries and a record of Columns, before the acknowledgement
+//	Extractor                   logged record or request -> one fragment per trace ID
 //	Merger.MergeFragments       fragments -> stored trace, in normal form
 //	AppendJSON, DescribeTrace   stored trace -> API responses
 //
@@ -12,6 +12,7 @@
 //   - If Scan accepts a request, every later step succeeds on it and sees exactly the spans that Scan summarized.
 //   - Every step follows protobuf's rules: fields come in any order, the last occurrence of a scalar or oneof
 //     counts, occurrences of a singular message are merged, and unknown fields are kept.
+//   - A record of Columns yields the same summaries and the same fragments, byte for byte, as its request.
 //   - Each byte of invalid UTF-8 in a string stands for U+FFFD, in labels and in stored traces.
 //   - Label hashes are part of the fingerprint, so they never change (docs/formats/labels.md).
 package otlp

@@ -197,7 +197,7 @@ func (f *templateField) tryAddAttribute(builder *template.Builder) bool {
 		builder.TryAddValueSlot(f.data, f.valueStart, lengthStart, value.end)
 }
 
-// findText returns the offset of the text in an AnyValue that is exactly one string of under 16 KiB, and otherwise zero.
+// findText returns the offset of the text in an AnyValue that is exactly one string of under 16 KiB, or else zero.
 func findText(value []byte) int {
 	switch size := len(value); {
 	case size < 2 || value[0] != tagStringValue:

@@ -136,11 +136,12 @@ type cachedIndex struct {
 }
 
 func (s *Service) evictIndexes() {
-	for ; len(s.cachedIndexes) > 0 && time.Now().After(s.cachedIndexes[0].expiresAt); s.cachedIndexes = s.cachedIndexes[1:] {
+	for len(s.cachedIndexes) > 0 && time.Now().After(s.cachedIndexes[0].expiresAt) {
 		// After an error the runs are derived when they are read.
 		if isWritten, _ := s.store.EvictIndex(s.cachedIndexes[0].Key); isWritten {
 			s.metrics.unreadIndexes.Inc()
 		}
+		s.cachedIndexes = s.cachedIndexes[1:]
 	}
 }
 

@@ -126,7 +126,8 @@ func (w *Writer) addTraceID(id *[traceIDSize]byte) uint64 {
 	*(*[traceIDSize]byte)(ids[count*traceIDSize:]) = *id
 	distance := getDistance(count, *last)
 	earlier := (*[traceIDSize]byte)(ids[(count-distance)*traceIDSize:])
-	distance &= maskIfZero((binary.LittleEndian.Uint64(earlier[:]) ^ low) | (binary.LittleEndian.Uint64(earlier[8:]) ^ high))
+	earlierLow, earlierHigh := binary.LittleEndian.Uint64(earlier[:]), binary.LittleEndian.Uint64(earlier[8:])
+	distance &= maskIfZero((earlierLow ^ low) | (earlierHigh ^ high))
 	*last = uint32(count - distance)
 	w.extendColumn(traceIDColumn, int(traceIDSize&maskIfZero(distance)))
 	return distance

@@ -15,7 +15,9 @@ var byteMasks = func() (table [256]uint64) {
 }()
 
 // matchChunksPortably compares the constant bytes of span, which includes its padding, and packs its digits.
-func matchChunksPortably(m *Matcher, span []byte, shifts *[maxSlots + 1]int32, digits *[maxDigitsSize + Padding]byte) bool {
+func matchChunksPortably(
+	m *Matcher, span []byte, shifts *[maxSlots + 1]int32, digits *[maxDigitsSize + Padding]byte,
+) bool {
 	var difference uint64
 	for index := range m.chunks {
 		chunk := &m.chunks[index]

@@ -23,8 +23,9 @@ func drawTemplate(random *rand.Rand) (definition Definition, span []byte) {
 		size := Part{Kind: kind}.getSize()
 		builder.AddFixedField([]byte{byte(kind)}, kind, size)
 		span = append(append(span, byte(kind)), drawDigits(random, size)...)
-		field := append(bytes.Repeat([]byte{'-'}, random.IntN(50)), drawDigits(random, random.IntN(50))...)
-		earlier := bytes.Map(func(character rune) rune { return map[bool]rune{true: '-', false: '#'}[character == '-'] }, field)
+		prefix, digits := bytes.Repeat([]byte{'-'}, random.IntN(50)), drawDigits(random, random.IntN(50))
+		field := slices.Concat(prefix, digits)
+		earlier := slices.Concat(prefix, bytes.Repeat([]byte{DigitPlaceholder}, len(digits)))
 		if builder.TryAddDigits(field, earlier, 0, len(field)) {
 			span = append(span, field...)
 		}

@@ -54,7 +54,7 @@ func newRequestContent(body []byte) (content requestContent) {
 }
 
 // isInColumns reports whether one record of log, with the definitions in that log, has every span unchanged. If the
-// log is damaged, an earlier block may have lost a definition, so a record with exactly the spans' trace IDs counts too.
+// log is damaged, an earlier block may have lost a definition, so a record with the spans' trace IDs counts too.
 func (c requestContent) isInColumns(log []byte, isDamaged bool) bool {
 	type entryKey struct {
 		generation uint32
