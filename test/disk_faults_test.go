@@ -81,13 +81,13 @@ func TestSmallDiskBudgetRefusesReclaimsAndResumes(t *testing.T) {
 		Flags: []string{fmt.Sprint("--disk-budget=", diskBudget)}, IsCPUIntensive: true,
 	})
 	load := cluster.StartLoad(func(config *loadgen.Config, _ *verify.Config) {
-		config.Rate, config.OnceOnlyFraction, config.RetryTimeout = 20_000, 0.001, time.Millisecond
+		config.Rate, config.OnceOnlyFraction, config.RetryTimeout = 60_000, 0.001/3, time.Millisecond
 	})
 	for _, node := range cluster.Nodes {
 		load.WaitForRefusal(node, "disk budget")
 	}
-	// Each acknowledged byte is stored twice, so this is twice the sum of the budgets.
-	expectedBytes := int64(diskBudget * len(cluster.Nodes))
+	// A sixth of each acknowledged byte is stored, twice. So this fills the whole budgets once more.
+	expectedBytes := int64(3 * diskBudget * len(cluster.Nodes))
 	harness.WaitUntil(t, func(context.Context) error {
 		if actualBytes := load.GetSummary().AcknowledgedBytes; actualBytes < expectedBytes {
 			return fmt.Errorf("%d bytes are acknowledged, expected %d", actualBytes, expectedBytes)

@@ -71,7 +71,6 @@ func (l *columnLog) checkRequest(t testing.TB, request []byte) (record, fragment
 		return nil, nil
 	}
 	require.Equal(t, expectedResult, result)
-	require.Equal(t, expected.ServiceSizes, actual.ServiceSizes)
 	requireEqualBatches(t, &expected, &actual)
 	l.addRecord(t, record)
 

@@ -154,11 +154,7 @@ func (s *scanState) scanResourceSpans(data []byte) (err error) {
 		return err
 	}
 	s.isResourcePending = true
-	err = s.scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
-	if s.isServiceInBatch {
-		s.batch.ServiceSizes[len(s.batch.ServiceSizes)-1] += len(data)
-	}
-	return err
+	return s.scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
 }
 
 func (s *scanState) scanScopeSpans(data []byte) (err error) {

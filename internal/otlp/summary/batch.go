@@ -40,10 +40,8 @@ func NewTruncatedService(name []byte) Service {
 type Batch struct {
 	// In Section, no template is shared, and the ordinal and the arrival offset are still zero.
 	Section
-	Services []Service
-	// ServiceSizes has, for each of Services, the bytes of its ResourceSpans in the scanned request.
-	ServiceSizes []int
-	SpanCount    int
+	Services  []Service
+	SpanCount int
 	// RulesVersion is the model.EpochRules version of the labels.
 	RulesVersion uint64
 
@@ -61,7 +59,6 @@ func (b *Batch) Reset(rules model.EpochRules) {
 	*b = Batch{
 		Section:      Section{Runs: b.Runs[:0], Layout: GetLayout(rules)},
 		Services:     b.Services[:0],
-		ServiceSizes: b.ServiceSizes[:0],
 		RulesVersion: rules.GetVersion(),
 		openSpans:    b.openSpans[:0],
 	}
@@ -78,7 +75,7 @@ func (b *Batch) SetService(name []byte) {
 func (b *Batch) SetKnownService(service Service) {
 	if len(b.Services) == 0 || b.Services[len(b.Services)-1] != service {
 		b.EndRun()
-		b.Services, b.ServiceSizes, b.service = append(b.Services, service), append(b.ServiceSizes, 0), service.Hash
+		b.Services, b.service = append(b.Services, service), service.Hash
 	}
 }
 
