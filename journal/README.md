@@ -29,6 +29,8 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [store-speed.md](store-speed.md) | The cost of storing representatives and linked traces |
 | [large-traces.md](large-traces.md) | Storing and reading a trace that is larger than memory |
 | [read-path.md](read-path.md) | Searching and comparing a day of flows |
+| [read-budget.md](read-budget.md) | One memory budget for all reads, without deadlock |
+| [full-disk.md](full-disk.md) | Stopping storing before a disk is full, and getting the space back |
 | [raft-storage.md](raft-storage.md) | One event loop and one Pebble store for all Raft groups |
 | [raft-rejoining.md](raft-rejoining.md) | Rejoining with an old or empty disk |
 | [metadata-replication.md](metadata-replication.md) | Sending the cluster's state to 1,000 nodes |

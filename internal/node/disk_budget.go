@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -9,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
-	"flowdedup/internal/platform/host"
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/metric"
 )
 
@@ -17,6 +18,8 @@ const (
 	diskSampleInterval = 500 * time.Millisecond
 	// maxFileSystemReserve bounds the fixed part of the free space at which a node refuses requests.
 	maxFileSystemReserve = 1 << 30
+	// writeMargin is for the Raft commands that the shards' leaders admit at the same time.
+	writeMargin = 16 << 20
 )
 
 // diskSample is one measurement of a node's disk.
@@ -24,22 +27,69 @@ type diskSample struct {
 	budget, usedBytes int64
 	// fileSystem is zero if its usage is unknown.
 	fileSystem vfs.DiskUsage
+	// margin is free space that the file system keeps in addition to the reserve.
+	margin int64
 }
 
-// checkSpace fails if less than 1/divisor of a reserve is left. The reserves are for the writes that
-// release space or cannot be refused: indexes, checkpoints and Raft. Other programs may fill the
-// file system, so it has a reserve of its own.
-func (s *diskSample) checkSpace(divisor int64) error {
-	if s.budget-s.usedBytes < s.budget/5/divisor {
+// A disk has a reserve, for the writes that release space or cannot be refused: indexes, checkpoints, Raft's own state
+// and compactions. Each other writer stops when only a part of the reserve is left. Storing outlasts the streams,
+// because they are released only after it.
+type reserveDivisor int64
+
+const (
+	requestDivisor      reserveDivisor = 1
+	streamCopyDivisor   reserveDivisor = 2
+	storingDivisor      reserveDivisor = 3
+	shardReplicaDivisor reserveDivisor = 6
+)
+
+// getFreeBytes returns the space above 1/divisor of the reserve, within the budget and on the file system. Other
+// programs may fill the file system, so it has a reserve of its own.
+func (s *diskSample) getFreeBytes(divisor reserveDivisor) (inBudget, onFileSystem int64) {
+	inBudget = s.budget - s.usedBytes - s.budget/5/int64(divisor)
+	if s.fileSystem.TotalBytes == 0 {
+		return inBudget, inBudget
+	}
+	reserve := min(int64(s.fileSystem.TotalBytes)/10, maxFileSystemReserve) + s.usedBytes/10
+	margin := s.margin
+	if divisor == shardReplicaDivisor {
+		margin = 0
+	}
+	return inBudget, int64(s.fileSystem.AvailBytes) - margin - reserve/int64(divisor)
+}
+
+// checkSpace fails if less than 1/divisor of a reserve is left.
+func (s *diskSample) checkSpace(divisor reserveDivisor) error {
+	switch inBudget, onFileSystem := s.getFreeBytes(divisor); {
+	case inBudget < 0:
 		return fmt.Errorf("the node uses %s of its disk budget of %s",
 			humanize.IBytes(uint64(s.usedBytes)), humanize.IBytes(uint64(s.budget)))
-	}
-	reserve := (min(s.fileSystem.TotalBytes/10, maxFileSystemReserve) + uint64(s.usedBytes)/10) / uint64(divisor)
-	if s.fileSystem.TotalBytes > 0 && s.fileSystem.AvailBytes < reserve {
+	case onFileSystem < 0:
 		return fmt.Errorf("the node's file system has %s free, less than the reserve of %s",
-			humanize.IBytes(s.fileSystem.AvailBytes), humanize.IBytes(reserve))
+			humanize.IBytes(s.fileSystem.AvailBytes), humanize.IBytes(s.fileSystem.AvailBytes+uint64(-onFileSystem)))
 	}
 	return nil
+}
+
+// getLimit returns the budget, or the space that the node could use on the file system if that is less.
+func (s *diskSample) getLimit() int64 {
+	if s.fileSystem.TotalBytes == 0 {
+		return s.budget
+	}
+	return min(s.budget, s.usedBytes+int64(s.fileSystem.AvailBytes))
+}
+
+// getStoreSpace describes the disk for store. NeedsCompaction is metadata.NodeStatus.IsStoreFull.
+func (s *diskSample) getStoreSpace(store *consensus.Service) consensus.DiskSpace {
+	// The other replicas have as much to flush, and may be on the same file system.
+	const sharedFlushCount = 4
+	inBudget, onFileSystem := s.getFreeBytes(storingDivisor)
+	unflushedBytes := store.GetUnflushedBytes()
+	freeBytes := min(inBudget-unflushedBytes, onFileSystem-sharedFlushCount*unflushedBytes)
+	return consensus.DiskSpace{
+		FreeBytes: freeBytes, IsExhausted: s.checkSpace(shardReplicaDivisor) != nil,
+		NeedsCompaction: freeBytes <= 0 || store.GetStoredBytes() >= s.getLimit()/storeDiskDivisor,
+	}
 }
 
 // diskMonitor samples the disk in the background, so that admission never blocks on it.
@@ -61,25 +111,37 @@ func newDiskMonitor(config *Config) *diskMonitor {
 	return monitor
 }
 
-func (m *diskMonitor) run(ctx context.Context, getUsedBytes func() int64) error {
+// run keeps the sample, and store's view of it, current until ctx ends.
+func (m *diskMonitor) run(ctx context.Context, store *consensus.Service, getUsedBytes func() int64) error {
+	timer := time.NewTimer(diskSampleInterval)
+	defer timer.Stop()
 	for {
-		m.takeSample(getUsedBytes())
-		if err := host.Sleep(ctx, diskSampleInterval); err != nil {
-			return err
+		m.updateStoreSpace(store, getUsedBytes())
+		timer.Reset(diskSampleInterval)
+		select {
+		case <-timer.C:
+		case <-store.WatchStoredBytes():
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }
 
+func (m *diskMonitor) updateStoreSpace(store *consensus.Service, usedBytes int64) {
+	m.takeSample(usedBytes)
+	store.SetDiskSpace(m.latest.Load().getStoreSpace(store))
+}
+
 func (m *diskMonitor) takeSample(usedBytes int64) {
 	usage, _ := m.config.Host.Disk.GetDiskUsage(m.config.Directory) // Package stream detects a failed disk.
-	m.latest.Store(&diskSample{budget: m.config.DiskBudget, usedBytes: usedBytes, fileSystem: usage})
+	m.latest.Store(&diskSample{budget: m.config.DiskBudget, usedBytes: usedBytes, fileSystem: usage, margin: writeMargin})
 }
 
 // checkRequestSpace fails while the node must refuse its own clients.
-func (m *diskMonitor) checkRequestSpace() error { return m.latest.Load().checkSpace(1) }
+func (m *diskMonitor) checkRequestSpace() error { return m.latest.Load().checkSpace(requestDivisor) }
 
 // checkReplicaSpace fails while the node must also refuse other nodes' records.
-func (m *diskMonitor) checkReplicaSpace() error { return m.latest.Load().checkSpace(2) }
+func (m *diskMonitor) checkReplicaSpace() error { return m.latest.Load().checkSpace(streamCopyDivisor) }
 
 // getUsagePercent returns metadata.NodeStatus.DiskUsagePercent.
 func (m *diskMonitor) getUsagePercent() int {
@@ -87,10 +149,16 @@ func (m *diskMonitor) getUsagePercent() int {
 	return int(100 * sample.usedBytes / max(sample.getLimit(), 1))
 }
 
-// getLimit returns the budget, or the space that the file system has for the node if that is less.
-func (s *diskSample) getLimit() int64 {
-	if s.fileSystem.TotalBytes == 0 {
-		return s.budget
+// getShortage returns metadata.NodeStatus.DiskShortage.
+func (m *diskMonitor) getShortage() string {
+	if err := m.checkRequestSpace(); err != nil {
+		return err.Error()
 	}
-	return min(s.budget, s.usedBytes+int64(s.fileSystem.AvailBytes))
+	return ""
+}
+
+// getMaxSize returns the most that the node could ever store.
+func (m *diskMonitor) getMaxSize() int64 {
+	sample := m.latest.Load()
+	return min(sample.budget, cmp.Or(int64(sample.fileSystem.TotalBytes), sample.budget))
 }

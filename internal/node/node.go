@@ -28,6 +28,7 @@ type Node struct {
 	supervisor
 
 	process   model.Process
+	disk      *diskMonitor
 	transport *transport.Transport
 	consensus *consensus.Service
 	metadata  *metadata.Service
@@ -69,7 +70,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer cancel()
 	n.requestStop = cancel
 
-	err = n.startControlPlane(peerListener, apiListener)
+	err = n.startControlPlane(ctx, peerListener, apiListener)
 	if err == nil && n.metadata.WaitUntilJoined(ctx) == nil {
 		err = n.startPipeline(ctx)
 	}
@@ -81,7 +82,7 @@ func (n *Node) Run(ctx context.Context) error {
 	return errors.Join(err, n.stopComponents())
 }
 
-func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err error) {
+func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener net.Listener) (err error) {
 	self := metadata.Member{
 		Process: n.process, Machine: n.Machine, Zone: n.Zone,
 		Address:    n.getAdvertisedAddress(n.Listen.Peer),
@@ -93,16 +94,20 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 		n.startComponent("credentials", n.Guard.Run)
 	}
 	n.startTransport(peerListener)
+	n.disk = newDiskMonitor(&n.Config)
+	// Raft and the metadata cannot continue after a failed write. Streams and assembly can.
+	waitingHost := n.Host
+	waitingHost.Disk = host.NewSpaceWaitingDisk(ctx, n.Host.Disk, n.Logger)
 	if n.consensus, err = consensus.New(consensus.Config{
-		Host: n.Host, Directory: n.getPath("raft"), Process: n.process, Address: self.Address,
-		MemoryBudget: n.MemoryBudget / storeMemoryDivisor, DiskBudget: n.DiskBudget, Gate: n.Gate,
+		Host: waitingHost, Directory: n.getPath("raft"), Process: n.process, Address: self.Address,
+		MemoryBudget: n.MemoryBudget / storeMemoryDivisor, DiskBudget: n.disk.getMaxSize(), Gate: n.Gate,
 		Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}
 	n.startComponent("consensus", n.consensus.Run)
 	if n.metadata, err = metadata.New(metadata.Config{
-		Host: n.Host, Directory: n.Directory, Self: self, Seeds: n.Seeds,
+		Host: waitingHost, Directory: n.Directory, Self: self, Seeds: n.Seeds,
 		Settings: n.Settings, Limits: n.Limits, TagKeys: n.TagKeys, ExpectedNodeCount: n.ExpectedNodeCount,
 		MaxSiblingCount: n.MaxSiblingCount, DurationThresholds: n.DurationThresholds,
 		Consensus: n.consensus, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
@@ -116,7 +121,7 @@ func (n *Node) startControlPlane(peerListener, apiListener net.Listener) (err er
 	n.reads = readbudget.New(n.MemoryBudget/readMemoryDivisor, n.Metrics)
 	n.queries = query.New(query.Config{
 		Node: n.ID, Metadata: n.metadata, Transport: n.transport, Budget: n.reads, Gate: n.Gate,
-		Logger: n.Logger, Metrics: n.Metrics,
+		GetDiskShortage: n.disk.getShortage, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	n.startComponent("API", func(ctx context.Context) error { return n.serveAPI(ctx, apiListener) })
 	return nil

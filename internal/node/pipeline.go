@@ -45,7 +45,7 @@ type pipeline struct {
 }
 
 func (n *Node) startPipeline(ctx context.Context) (err error) {
-	p := &pipeline{node: n, disk: newDiskMonitor(&n.Config)}
+	p := &pipeline{node: n, disk: n.disk}
 	p.usage, p.refusals.View = usage.NewMeter(n.metadata, n.transport), n.metadata
 	clients := query.Clients{
 		Usage:    p.usage,
@@ -83,11 +83,14 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		Metadata: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	})
+	p.disk.updateStoreSpace(n.consensus, p.getDiskUsage())
 	n.startComponent("materializer", p.materializer.Run)
 	if err := p.startExport(clients.Registry); err != nil {
 		return err
 	}
-	n.startComponent("disk monitor", func(ctx context.Context) error { return p.disk.run(ctx, p.getDiskUsage) })
+	n.startComponent("disk monitor", func(ctx context.Context) error {
+		return p.disk.run(ctx, n.consensus, p.getDiskUsage)
+	})
 	p.streams.WaitUntilWritable(ctx)
 	if err := p.startReceiver(); err != nil {
 		return err
@@ -143,6 +146,7 @@ func (p *pipeline) getDiskUsage() int64 {
 func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 	streams, assembler, receiver := p.streams.GetStatus(), p.assembler.GetStatus(), p.receiver.GetStatus()
 	storeBytes := p.node.consensus.GetStoredBytes()
+	storeSpace := p.disk.latest.Load().getStoreSpace(p.node.consensus)
 	return metadata.NodeStatus{
 		IsWritable:       streams.IsWritable,
 		LacksStandby:     !streams.HasStandby,
@@ -151,7 +155,9 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		StreamBytes:      streams.StoredBytes,
 		DiskUsagePercent: p.disk.getUsagePercent(),
 		StoreBytes:       storeBytes,
-		IsStoreFull:      storeBytes >= p.node.DiskBudget/storeDiskDivisor,
+		IsStoreFull:      storeSpace.NeedsCompaction,
+		IsStoringPaused:  storeSpace.FreeBytes <= 0,
+		DiskShortage:     p.disk.getShortage(),
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
 		IsOverloaded:     p.admission.IsOverloaded(),

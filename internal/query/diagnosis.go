@@ -70,6 +70,7 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 	status.Summary = "All promises hold: acknowledged spans are on two nodes, and every flow is stored on time."
 	addDelays(status, cluster, state)
 	delayCount := len(status.Problems)
+	addDiskShortages(status, cluster)
 	addNodeFailures(status)
 	if len(cluster.CutOffNodes) > 0 {
 		addProblem(status, "Repair the peer network. The nodes' logs name the unreachable peers.",
@@ -101,17 +102,17 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 }
 
 func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metadata.State) {
+	addPausedStoring(status, cluster)
 	for _, obstacle := range cluster.WaitingFor {
 		addProblem(status, "", "Decisions wait because %s.", obstacle)
 	}
-	isStoreFull := func(node metadata.MemberStatus) bool { return node.Status.IsStoreFull }
 	remedy := "Add nodes with `flowdedup serve`. If the flow count has grown, `flowdedup cardinality` names the cause."
 	stage := cluster.SlowestStage
 	switch {
 	case len(cluster.WaitingFor) > 0:
 		remedy = "Repair what decisions wait for."
-	case slices.ContainsFunc(cluster.Nodes, isStoreFull):
-		remedy = "Add nodes or disk space, or shorten the retention with `flowdedup config set --retention`."
+	case cluster.IsStoreFull:
+		remedy = diskSpaceRemedy
 	case stage.StallDuration > 0:
 		remedy = "Check the log, the disk and the peer network of the stalled stage's node. Stopping it moves its work."
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
-	fullNodes := []metadata.MemberStatus{{Status: metadata.NodeStatus{IsStoreFull: true}}}
+	fullNodes := []metadata.MemberStatus{{Status: metadata.NodeStatus{IsStoringPaused: true, DiskShortage: "0 B"}}}
 	for pattern, testCase := range map[string]struct {
 		cluster metadata.ClusterStatus
 		node    api.Node
@@ -22,12 +22,14 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		`^ok All promises hold.*\[\]$`: {
 			cluster: metadata.ClusterStatus{DecisionLag: 10 * time.Second}, node: api.Node{State: api.NodeDraining},
 		},
-		`^ok .*declared lost.*flowdedup buckets`: {losses: []model.TimeRange{{From: 1000, To: 2000}}},
-		`^degraded .*failed disk: n1.*restart`:   {node: api.Node{ID: "n1", State: api.NodeDiskFailed}},
-		`^degraded .*no replicated log.*n1`:      {node: api.Node{ID: "n1", State: api.NodeUp}},
-		`^delayed .*1m0s behind.*Add nodes`:      {cluster: metadata.ClusterStatus{DecisionLag: time.Minute}},
-		`^delayed .*wait because shard 3`:        {cluster: metadata.ClusterStatus{WaitingFor: []string{"shard 3"}}},
-		`^delayed .*refuses spans.*--retention`:  {cluster: metadata.ClusterStatus{Refusal: "full", Nodes: fullNodes}},
+		`^ok .*declared lost.*flowdedup buckets`:  {losses: []model.TimeRange{{From: 1000, To: 2000}}},
+		`^degraded .*failed disk: n1.*restart`:    {node: api.Node{ID: "n1", State: api.NodeDiskFailed}},
+		`^degraded .*no replicated log.*n1`:       {node: api.Node{ID: "n1", State: api.NodeUp}},
+		`^delayed .*1m0s behind.*Add nodes`:       {cluster: metadata.ClusterStatus{DecisionLag: time.Minute}},
+		`^delayed .*wait because shard 3`:         {cluster: metadata.ClusterStatus{WaitingFor: []string{"shard 3"}}},
+		`^delayed .*refuses spans.*--retention`:   {cluster: metadata.ClusterStatus{Refusal: "full", IsStoreFull: true}},
+		`^delayed .*Storing waits.*--disk-budget`: {cluster: metadata.ClusterStatus{IsStoreFull: true, Nodes: fullNodes}},
+		`^degraded .*lack of disk space: 0 B`:     {cluster: metadata.ClusterStatus{Nodes: fullNodes}},
 		`^delayed .*stalled: assembly on node "n1" .* for 1m0s.*Check the log`: {
 			cluster: metadata.ClusterStatus{
 				SlowestStage: metadata.Stage{Name: "assembly", Node: "n1", StallDuration: time.Minute},

@@ -65,8 +65,10 @@ type Config struct {
 	Transport *transport.Transport
 	Budget    readbudget.Budget
 	Gate      *priority.Gate
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// GetDiskShortage returns metadata.NodeStatus.DiskShortage of this node.
+	GetDiskShortage func() string
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
 }
 
 // Clients holds the dependencies that exist once the node has joined.

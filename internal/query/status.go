@@ -30,6 +30,9 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	status.FormatVersion = state.FormatVersion
 	if err != nil {
 		status.Nodes = h.pingMembers(request.Context(), state)
+		if shortage := h.config.GetDiskShortage(); shortage != "" {
+			addDiskShortage(status, h.config.Node, shortage)
+		}
 		diagnoseWithoutQuorum(status, state)
 		return output.appendJSON(status)
 	}

@@ -68,18 +68,19 @@ func writeFixture(t *testing.T, path string) {
 	c := startCluster(t, nil)
 	time.Sleep(time.Until(time.Now().Truncate(bucket).Add(bucket + time.Second)))
 	// Within one report interval, the trace of whichever node reports first would be the representative.
-	c.sendSpans(listSpans(storedCheckout)...)
+	c.SendSpans(listSpans(storedCheckout)...)
 	time.Sleep(time.Second)
-	c.sendSpans(listSpans(droppedCheckout, storedRefund, linkedRepeat)...)
+	c.SendSpans(listSpans(droppedCheckout, storedRefund, linkedRepeat)...)
 	time.Sleep(window + time.Second)
-	c.waitUntilSealed(c.sendSpans(harness.Span{Trace: harness.NewTraceID(storedCheckout), ID: 3, Service: "mailer"}))
+	c.WaitUntilSealed(c.SendSpans(harness.Span{Trace: harness.NewTraceID(storedCheckout), ID: 3, Service: "mailer"}))
 
 	// A restart moves the Raft state from Pebble's write-ahead log to its tables, so the fixture has both.
-	c.stopNodes()
-	c.startNodes()
-	c.sendSpans(listSpans(undecidedCheckout, undecidedAudit)...)
+	c.StopNodes()
+	c.StartNodes()
+	c.WaitUntilReady()
+	c.SendSpans(listSpans(undecidedCheckout, undecidedAudit)...)
 	synctest.Wait()
-	writeArchive(t, path, c.machines)
+	writeArchive(t, path, c.Machines)
 }
 
 // requireGroup requires that record has exactly the spans of the given traces, the representative first.
@@ -99,16 +100,16 @@ func checkFixture(t *testing.T, path string) {
 	defer archive.Close()
 	time.Sleep(downtime)
 	c := startCluster(t, archive)
-	buckets := c.waitUntilSealed(time.Now())
+	buckets := c.WaitUntilSealed(time.Now())
 	require.Len(t, buckets, 2)
 
-	stored, undecided := c.readRecords(buckets[0]), c.readRecords(buckets[1])
+	stored, undecided := c.ReadRecords(buckets[0]), c.ReadRecords(buckets[1])
 	require.Len(t, stored, 2)
 	requireGroup(t, stored["checkout"], 3, storedCheckout)
 	requireGroup(t, stored["refund"], 1, storedRefund, linkedRepeat)
 	require.Equal(t, listTraceIDs(missingTrace), stored["refund"].UnresolvedLinks)
 	require.EqualValues(t, 1, stored["refund"].ErrorCount)
-	_, err = c.client.GetTrace(t.Context(), harness.NewTraceID(linkedRepeat), nil)
+	_, err = c.Client.GetTrace(t.Context(), harness.NewTraceID(linkedRepeat), nil)
 	require.NoError(t, err)
 
 	require.Len(t, undecided, 2)
@@ -117,7 +118,7 @@ func checkFixture(t *testing.T, path string) {
 	require.Equal(t, stored["checkout"].Fingerprint, undecided["checkout"].Fingerprint)
 	require.Equal(t, buckets[0].Start, undecided["checkout"].FirstSeen)
 
-	late, err := c.client.GetLateReport(t.Context(), nil)
+	late, err := c.Client.GetLateReport(t.Context(), nil)
 	require.NoError(t, err)
 	require.Len(t, late.Late, 1)
 	require.Equal(t, "mailer", late.Late[0].Service)

@@ -45,6 +45,8 @@ type delivery struct {
 	Chunk *snapshotChunk `cbor:",omitempty"`
 	// SourceLast, if set, is the sender's last log position, and the only message is part of a log copy.
 	SourceLast *logPosition `cbor:",omitempty"`
+	// IsExhausted is the sender's DiskSpace.IsExhausted.
+	IsExhausted bool `cbor:",omitempty"`
 }
 
 type envelope struct {
@@ -57,6 +59,8 @@ type envelope struct {
 type deliveryResponse struct {
 	// FencingToken differs from that of the request if the delivery was rejected.
 	FencingToken uint64
+	// FreeBytes is the receiver's DiskSpace.FreeBytes, or nil if it knows no limit.
+	FreeBytes *int64 `cbor:",omitempty"`
 }
 
 type outgoingMessage struct {
@@ -179,11 +183,15 @@ func (s *Service) sendDelivery(
 	defer cancel()
 	request.From, request.FromAddress = s.config.Process.Node, s.config.Address
 	request.To, request.Parts = peer.node, parts
+	request.IsExhausted = s.store.space.getOwnSpace().IsExhausted
 	for {
 		request.FencingToken = peer.outgoingToken.Load()
 		response, err := method.Call(ctx, s.config.Transport, address, request)
-		if err != nil || response.FencingToken == request.FencingToken {
+		if err != nil {
 			return err
+		}
+		if s.store.space.recordReport(peer.node, response.FreeBytes); response.FencingToken == request.FencingToken {
+			return nil
 		}
 		peer.outgoingToken.Store(response.FencingToken)
 	}
@@ -199,7 +207,7 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 	}
 	return callEventLoop(ctx, s, func(reply func(*deliveryResponse, error)) {
 		peer := s.getPeer(request.From)
-		response := &deliveryResponse{FencingToken: peer.incomingToken}
+		response := &deliveryResponse{FencingToken: peer.incomingToken, FreeBytes: s.store.space.getFreeBytes()}
 		if request.FencingToken != peer.incomingToken {
 			reply(response, nil)
 			return
@@ -210,7 +218,8 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 			return
 		}
 		for index, message := range messages {
-			if r := s.resolveRecipient(request.Envelopes[index].Group, peer, message); r != nil {
+			group := request.Envelopes[index].Group
+			if r := s.resolveRecipient(group, peer, message); r != nil && !s.lacksSpaceFor(group, request) {
 				if r.receiveMessage(message); isFromLeader(message) {
 					r.replicatedIndex = request.Envelopes[index].ReplicatedIndex
 				}
@@ -223,7 +232,7 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 // receiveTransfer handles the only message of request, which an outgoingTransfer has sent.
 func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, reply func(error)) {
 	r := s.resolveRecipient(request.Envelopes[0].Group, s.getPeer(request.From), message)
-	if r == nil {
+	if r == nil || s.lacksSpaceFor(r.group.id, request) {
 		reply(errors.New("replica is not ready for a snapshot or log copy"))
 		return
 	}

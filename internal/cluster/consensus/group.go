@@ -62,8 +62,13 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 }
 
 // ProposeWithRows is Propose with rows, which it consumes. If command is empty, the result is nil. MaxCommandSize
-// limits both together.
+// limits both together. Unlike Propose, it waits while the leader or a majority of the voters lacks disk space.
 func (g *Group) ProposeWithRows(ctx context.Context, rows AttachedRows, command []byte) (any, error) {
+	release, err := g.reserveSpace(ctx, int64(rows.GetSize()+len(command)))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	if rows.GetSize() == 0 {
 		return g.Propose(ctx, command)
 	}

@@ -216,7 +216,8 @@ type Batch struct {
 	Reader
 	writes *pebble.Batch
 	// err holds the write errors, which fail the commit.
-	err error
+	err              error
+	hasRangeDeletion bool
 }
 
 // Set stores value under key.
@@ -254,6 +255,6 @@ func (b *Batch) DeleteEach(lower, upper []byte) {
 // DeleteRange removes the keys in [lower, upper). A nil upper is unbounded.
 func (b *Batch) DeleteRange(lower, upper []byte) {
 	if lower, upper = b.getBounds(lower, upper); bytes.Compare(lower, upper) < 0 {
-		b.err = errors.Join(b.err, b.writes.DeleteRange(lower, upper, nil))
+		b.err, b.hasRangeDeletion = errors.Join(b.err, b.writes.DeleteRange(lower, upper, nil)), true
 	}
 }

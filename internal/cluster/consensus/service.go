@@ -96,14 +96,22 @@ func New(config Config) (*Service, error) {
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.store = &store{
-		disk:      config.Gate.WrapPebbleDisk(config.Host.Disk),
+		space: spaceTracker{
+			measured: notify.NewSignal(), updated: notify.NewSignal(), reports: map[model.NodeID]spaceReport{},
+		},
 		directory: config.Directory, logger: config.Logger, failed: notify.NewSignal(),
 		memoryBudget: config.MemoryBudget, diskBudget: config.DiskBudget,
+	}
+	s.store.disk = compactionPacer{
+		FS: config.Gate.WrapPebbleDisk(config.Host.Disk), ctx: s.lifetime, resumeTime: &s.store.compactionResumeTime,
 	}
 	s.writes = newWorkQueue(&s.workers, s.commitWrites)
 	var err error
 	if s.storedRecords, err = s.store.openExisting(); err != nil {
 		return nil, fmt.Errorf("open Raft store in %s: %w", config.Directory, err)
+	}
+	if s.store.database != nil {
+		s.store.measureUsage()
 	}
 	controlMethod.Handle(config.Transport, s.handleDelivery)
 	bulkMethod.Handle(config.Transport, s.handleDelivery)
@@ -115,6 +123,7 @@ func New(config Config) (*Service, error) {
 
 // Run drives the replicas until ctx ends, which returns nil, or until the disk fails.
 func (s *Service) Run(ctx context.Context) error {
+	s.workers.Go(s.reclaimSpace)
 	s.runEventLoop(ctx)
 	for _, group := range s.listGroups() {
 		group.stopReplica()

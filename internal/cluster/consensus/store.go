@@ -41,7 +41,14 @@ type store struct {
 	hasQuarantine bool
 	failure       atomic.Pointer[error]
 	storedBytes   atomic.Int64
-	usageReadAt   time.Time
+	// usageReadAt belongs to the log writer. unmeasuredBytes is the size of the batches since storedBytes was set.
+	usageReadAt     time.Time
+	unmeasuredBytes atomic.Int64
+	unflushedBytes  atomic.Int64
+	space           spaceTracker
+	// rangeDeletionCount counts the committed batches that delete a range.
+	rangeDeletionCount   atomic.Int64
+	compactionResumeTime atomic.Pointer[time.Time]
 
 	// commitMutex keeps writers out of Pebble after it has panicked with its locks held.
 	commitMutex sync.Mutex
@@ -103,8 +110,11 @@ func (s *store) getFailure() error {
 // commitBatch applies and releases batch. Batches become durable in the order of their commits.
 func (s *store) commitBatch(batch *Batch, options *pebble.WriteOptions) error {
 	err := s.recordFailure(batch.err)
-	if err == nil {
+	if s.unmeasuredBytes.Add(int64(batch.writes.Len())); err == nil {
 		err = s.startCommit(batch.writes, options)
+	}
+	if batch.hasRangeDeletion {
+		s.rangeDeletionCount.Add(1)
 	}
 	if err == nil && options.Sync {
 		err = s.recordFailure(batch.writes.SyncWait())
@@ -128,15 +138,23 @@ func (s *store) startCommit(writes *pebble.Batch, options *pebble.WriteOptions) 
 	return s.recordFailure(s.database.Apply(writes, options))
 }
 
-// refreshUsage updates storedBytes. Only the log writer calls it.
+// refreshUsage calls measureUsage if that is due. Only the log writer calls it.
 func (s *store) refreshUsage() {
-	if time.Since(s.usageReadAt) >= usageRefreshInterval {
+	if time.Since(s.usageReadAt) >= usageRefreshInterval || s.space.isMeasurementDue(s.unmeasuredBytes.Load()) {
 		s.usageReadAt = time.Now()
-		metrics := s.database.Metrics()
-		// Pebble v2.1 starts this counter at zero when it opens existing blob files. All files here are local.
-		metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
-		s.storedBytes.Store(int64(metrics.DiskSpaceUsage()))
+		s.measureUsage()
 	}
+}
+
+// measureUsage updates storedBytes.
+func (s *store) measureUsage() {
+	s.unmeasuredBytes.Store(0)
+	metrics := s.database.Metrics()
+	// Pebble v2.1 starts this counter at zero when it opens existing blob files. All files here are local.
+	metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
+	s.storedBytes.Store(int64(metrics.DiskSpaceUsage()))
+	s.unflushedBytes.Store(int64(metrics.WAL.Size))
+	s.space.measured.NotifyOne()
 }
 
 // readSnapshot calls read with a consistent view of the database, which stays open meanwhile.

@@ -51,7 +51,7 @@ func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
 			},
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					_ = s.recordFailure(err)
+					s.handleBackgroundError(err)
 					time.Sleep(backgroundRetryDelay)
 				}
 			},

@@ -42,6 +42,7 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 		DegradedStreamCount: countDegradedStreams(state), DegradedGroupCount: c.countDegradedGroups(state, now),
 		CutOffNodes: c.listCutOffNodes(state), SlowestStage: c.findSlowestStage(state, now),
 	}
+	status.IsStoreFull = slices.ContainsFunc(state.Shards, c.isStoreFull)
 	degradedCount, obstacles := c.describeCheckpoints(state)
 	status.DegradedStreamCount += degradedCount
 	obstacles = slices.Concat(obstacles, c.listShardObstacles(state, now), listStreamObstacles(state))

@@ -28,3 +28,14 @@ func compareDiskSpace(a, b *Member) int {
 		return -1
 	}
 }
+
+// isStoreFull reports whether a majority of the replicas of group has no room. A shard works without a minority.
+func (c *controller) isStoreFull(group Group) bool {
+	fullCount := 0
+	for _, id := range group.Voters {
+		if node := c.nodes[id]; node != nil && node.status.IsStoreFull {
+			fullCount++
+		}
+	}
+	return 2*fullCount > len(group.Voters)
+}

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"flowdedup/internal/platform/model"
@@ -50,17 +51,8 @@ func (c *controller) updateRefusal(state *State, now time.Duration) {
 
 // findFullBudget returns the reason for refusal if a byte budget is exhausted, or "".
 func (c *controller) findFullBudget(state *State) string {
-	for _, group := range state.Shards {
-		// A shard works while a majority of its replicas has room.
-		fullCount := 0
-		for _, id := range group.Voters {
-			if node := c.nodes[id]; node != nil && node.status.IsStoreFull {
-				fullCount++
-			}
-		}
-		if 2*fullCount > len(group.Voters) {
-			return "the store is at its byte budget"
-		}
+	if slices.ContainsFunc(state.Shards, c.isStoreFull) {
+		return "the store is at its byte budget"
 	}
 	var fullNode model.NodeID
 	for id, node := range c.nodes {

@@ -59,7 +59,7 @@ func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
 	for index, group := range state.Shards {
 		shard := c.observeShard(model.Shard(index))
 		// A backlog on every shard is overload, to which moving work would only add replays.
-		isOverloaded := shard.Reported.Sub(newest) > getNormalLag(state)
+		isOverloaded := shard.Reported.Sub(newest) > getNormalLag(state) || c.isStoreFull(group)
 		isBehind := !isOverloaded && shard.CompleteCursor < min(newest, shard.Reported)
 		stall := shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now)
 		if hasStallTimedOut(state, stall, materializerStallTimeout) {

@@ -23,6 +23,10 @@ type NodeStatus struct {
 	// StoreBytes is the size of the node's registry replicas, and IsStoreFull is true at its budget.
 	StoreBytes  int64 `cbor:",omitempty"`
 	IsStoreFull bool  `cbor:",omitempty"`
+	// IsStoringPaused is true while the node has no disk space for more stored traces. It implies IsStoreFull.
+	IsStoringPaused bool `cbor:",omitempty"`
+	// DiskShortage says why the node has no disk space for requests, or is empty.
+	DiskShortage string `cbor:",omitempty"`
 	// AssemblyBytes is the assembler's memory, and IsAssemblyFull is true at its budget.
 	AssemblyBytes  int64 `cbor:",omitempty"`
 	IsAssemblyFull bool  `cbor:",omitempty"`
@@ -92,6 +96,8 @@ type ClusterStatus struct {
 	IsCatchingUp bool `cbor:",omitempty"`
 	// Refusal is State.Refusal.
 	Refusal string
+	// IsStoreFull is true if a majority of some shard's replicas has NodeStatus.IsStoreFull.
+	IsStoreFull bool `cbor:",omitempty"`
 	// WaitingFor names, in sentences, the failures that block decisions.
 	WaitingFor   []string
 	SlowestStage Stage

@@ -22,8 +22,8 @@ func TestGrowingReadsAllFinishWithinCapacityPlusOneRead(t *testing.T) {
 				random, account := rand.New(rand.NewPCG(seed, 0)), pool.OpenAccount()
 				defer account.Close()
 				for range stepCount {
-					if !assert.NoError(t, account.Reserve(t.Context(), 1+random.Int64N(maxStepSize))) {
-						return
+					if err := account.Reserve(t.Context(), 1+random.Int64N(maxStepSize)); err != nil {
+						t.Error(err)
 					}
 					account.ReserveSpare(10, 3)
 					assert.LessOrEqual(t, pool.GetReservedSize(), int64(capacity+stepCount*maxStepSize))

@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+)
+
+// Storing stops before a disk is full, so that the commands which free space can still commit (journal/full-disk.md).
+// Each response to a delivery tells the sender how much the receiver may still store.
+const (
+	// maxUncheckedSize is the size up to which a command needs no free space. Such commands advance the cursors on
+	// which the release of streams and the expiry of buckets depend.
+	maxUncheckedSize = 1 << 10
+	// spaceAmplification converts the size of a running proposal to disk space. It is written to the log, applied and
+	// flushed, and other leaders propose to the same replicas.
+	spaceAmplification = 8
+	// spaceReportLifetime is the time after which a silent peer no longer counts as having space.
+	spaceReportLifetime = 3 * time.Second
+	// The disk is measured again after writes of 1/measurementsPerFreeSpace of its free space, or of minMeasuredSize.
+	measurementsPerFreeSpace = 16
+	minMeasuredSize          = 256 << 10
+)
+
+// DiskSpace describes a node's disk.
+type DiskSpace struct {
+	// FreeBytes is the space that Group.ProposeWithRows may use. It may be negative.
+	FreeBytes int64
+	// IsExhausted is true if the node has used up a part of the reserve beyond FreeBytes too. Its replicas of the shards
+	// then ignore the leaders that have space, and catch up later.
+	IsExhausted bool
+	// NeedsCompaction is true if deleted rows must be removed from the disk at once.
+	NeedsCompaction bool
+}
+
+type spaceReport struct {
+	freeBytes  *int64
+	receivedAt time.Time
+}
+
+// spaceTracker is safe for concurrent use. Without its signals, it notifies nobody.
+type spaceTracker struct {
+	// own is nil for a disk without a limit.
+	own atomic.Pointer[DiskSpace]
+	// measured is notified after the store's size has been measured, and updated after own has been set.
+	measured, updated notify.Signal
+
+	mutex   sync.Mutex
+	reports map[model.NodeID]spaceReport
+	// proposedBytes is the size of this node's running proposals.
+	proposedBytes int64
+	changed       notify.Broadcast
+}
+
+// SetDiskSpace replaces the last description of the node's disk. Until the first call, it has no limit.
+func (s *Service) SetDiskSpace(space DiskSpace) {
+	s.store.space.own.Store(&space)
+	s.store.space.applyChange(func() {})
+	if space.NeedsCompaction {
+		s.store.space.updated.NotifyOne()
+	}
+}
+
+// GetUnflushedBytes returns the size of the writes that a flush will put on the disk a second time.
+func (s *Service) GetUnflushedBytes() int64 { return s.store.unflushedBytes.Load() }
+
+// WatchStoredBytes returns a channel that is ready when SetDiskSpace is due because GetStoredBytes has changed.
+func (s *Service) WatchStoredBytes() <-chan struct{} { return s.store.space.measured }
+
+func (t *spaceTracker) applyChange(change func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	change()
+	t.changed.NotifyAll()
+}
+
+func (t *spaceTracker) getOwnSpace() DiskSpace {
+	if own := t.own.Load(); own != nil {
+		return *own
+	}
+	return DiskSpace{FreeBytes: math.MaxInt64}
+}
+
+// getFreeBytes returns deliveryResponse.FreeBytes.
+func (t *spaceTracker) getFreeBytes() *int64 {
+	if own := t.own.Load(); own != nil {
+		return &own.FreeBytes
+	}
+	return nil
+}
+
+func (t *spaceTracker) recordReport(node model.NodeID, freeBytes *int64) {
+	t.applyChange(func() { t.reports[node] = spaceReport{freeBytes: freeBytes, receivedAt: time.Now()} })
+}
+
+// isMeasurementDue reports whether writtenBytes could have used a noticeable part of the free space.
+func (t *spaceTracker) isMeasurementDue(writtenBytes int64) bool {
+	return writtenBytes >= max(t.getOwnSpace().FreeBytes/measurementsPerFreeSpace, minMeasuredSize)
+}
+
+// tryReserve counts a proposal of size bytes if the leader and a majority of the voters in status have space.
+// Otherwise it returns a channel to wait for.
+func (t *spaceTracker) tryReserve(status GroupStatus, size int64) (changed <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	neededBytes := spaceAmplification * t.proposedBytes
+	voterCount, spaciousCount := 0, 0
+	for _, replica := range status.Replicas {
+		if replica.IsLearner {
+			continue
+		}
+		voterCount++
+		report := t.reports[replica.Node]
+		if replica.Node == status.Leader || time.Since(report.receivedAt) < spaceReportLifetime &&
+			(report.freeBytes == nil || *report.freeBytes > neededBytes) {
+			spaciousCount++
+		}
+	}
+	// On any other node the proposal fails at once.
+	if status.IsLeader && (t.getOwnSpace().FreeBytes <= neededBytes || 2*spaciousCount <= voterCount) {
+		return t.changed.WatchNext()
+	}
+	t.proposedBytes += size
+	return nil
+}
+
+// reserveSpace waits until the group has disk space for a command of size bytes. release must follow the proposal.
+func (g *Group) reserveSpace(ctx context.Context, size int64) (release func(), err error) {
+	space := &g.service.store.space
+	for size > maxUncheckedSize {
+		changed := space.tryReserve(g.GetStatus(), size)
+		if changed == nil {
+			return func() { space.applyChange(func() { space.proposedBytes -= size }) }, nil
+		}
+		if err := notify.Wait(ctx, changed); err != nil {
+			return nil, err
+		}
+	}
+	return func() {}, nil
+}
+
+// lacksSpaceFor reports whether this node must ignore the messages of request for group. While the sender's disk is
+// full too, it proposes only what frees space, and reads need this replica.
+func (s *Service) lacksSpaceFor(group GroupID, request *delivery) bool {
+	isExhausted := s.store.space.getOwnSpace().IsExhausted
+	return group != MetadataGroup && isExhausted && (!request.IsExhausted || request.Chunk != nil)
+}

@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/notify"
+)
+
+const (
+	// compactionSliceSize is the size of the tables that one compaction rewrites, which bounds its temporary space.
+	compactionSliceSize = 32 << 20
+	// After a compaction of the whole store, the next waits compactionPauseFactor times as long as that took.
+	compactionPauseFactor = 4
+	minCompactionPause    = 2 * time.Second
+	// fullDiskPause delays Pebble's immediate retry of a compaction that has filled the disk.
+	fullDiskPause = 10 * time.Second
+)
+
+// reclaimSpace compacts the store whenever it is full and ranges have been deleted, until the service stops. Pebble
+// compacts in proportion to the writes, and a full store has almost none.
+func (s *Service) reclaimSpace() {
+	compactedCount := int64(-1)
+	for notify.Wait(s.lifetime, s.store.space.updated) == nil {
+		startTime, deletionCount := time.Now(), s.store.rangeDeletionCount.Load()
+		// The database is open once it has a size.
+		if s.GetStoredBytes() == 0 || s.store.getFailure() != nil {
+			continue
+		}
+		if deletionCount != compactedCount {
+			if err := s.store.compactAll(s.lifetime); err == nil {
+				compactedCount = deletionCount
+			} else if s.lifetime.Err() == nil {
+				s.config.Logger.Warn("cannot compact the full Raft store", "error", err)
+			}
+		}
+		s.store.measureUsage()
+		_ = host.Sleep(s.lifetime, max(compactionPauseFactor*time.Since(startTime), minCompactionPause))
+	}
+}
+
+// compactAll rewrites the tables, but not the blob files, which have most of the bytes.
+func (s *store) compactAll(ctx context.Context) (err error) {
+	defer s.recoverWriteFailure(&err)
+	levels, err := s.database.SSTables()
+	if err != nil {
+		return err
+	}
+	start, size := []byte{0}, uint64(0)
+	for _, table := range levels[len(levels)-1] {
+		if size += table.Size; size < compactionSliceSize || bytes.Compare(start, table.Largest.UserKey) >= 0 {
+			continue
+		}
+		if err := s.database.Compact(ctx, start, table.Largest.UserKey, false); err != nil {
+			return err
+		}
+		start, size = table.Largest.UserKey, 0
+	}
+	return s.database.Compact(ctx, start, []byte{0xff}, false)
+}
+
+// compactionPacer delays the files of compactions after one has failed for lack of space.
+type compactionPacer struct {
+	vfs.FS
+	ctx        context.Context
+	resumeTime *atomic.Pointer[time.Time]
+}
+
+func (p compactionPacer) Unwrap() vfs.FS { return p.FS }
+
+func (p compactionPacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if resumeTime := p.resumeTime.Load(); resumeTime != nil && host.IsCompaction(category) {
+		_ = host.Sleep(p.ctx, time.Until(*resumeTime))
+	}
+	return p.FS.Create(name, category)
+}
+
+// handleBackgroundError fails the store, unless a flush or a compaction lacked space. Pebble repeats those.
+func (s *store) handleBackgroundError(err error) {
+	if !host.IsDiskFull(err) {
+		_ = s.recordFailure(err)
+		return
+	}
+	s.compactionResumeTime.Store(new(time.Now().Add(fullDiskPause)))
+	s.logger.Warn("a flush or compaction lacks disk space, and will be repeated", "error", err.Error())
+}

@@ -1,0 +1,210 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/test/harness"
+	"flowdedup/test/simcluster"
+)
+
+const fullDiskSize = 128 << 20
+
+// fullDiskCluster runs on simulated disks.
+type fullDiskCluster struct {
+	*simcluster.Cluster
+	t         *testing.T
+	bucket    time.Duration
+	flowCount int
+}
+
+// burst is a set of acknowledged traces in one bucket, each a flow of its own.
+type burst struct {
+	arrival   time.Time
+	flowCount int
+}
+
+func startOnSimulatedDisks(t *testing.T, capacity, budget int64, window time.Duration) *fullDiskCluster {
+	settings := model.Settings{Window: window, Bucket: window * 3 / 2, Lookback: window, ShardCount: 4}
+	c := &fullDiskCluster{Cluster: simcluster.New(t, settings), t: t, bucket: settings.Bucket}
+	c.DiskBudget = budget
+	for _, machine := range c.Machines {
+		machine.SetDiskCapacity(capacity)
+	}
+	c.StartNodes()
+	c.WaitUntilReady()
+	// A limit on the service would keep the store from filling.
+	require.NoError(t, c.Client.SetServiceLimit(t.Context(), api.ServiceLimit{Service: "service", Mode: "unlimited"}))
+	return c
+}
+
+// runInVirtualTime uses a window in which a whole burst is acknowledged before any of it is stored.
+func runInVirtualTime(t *testing.T, capacity, budget int64, run func(*fullDiskCluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { run(startOnSimulatedDisks(t, capacity, budget, 20*time.Second)) })
+}
+
+// runInRealTime is for writes that wait for space. Pebble holds a mutex meanwhile, which would stop virtual time.
+func runInRealTime(t *testing.T, run func(*fullDiskCluster)) {
+	t.Parallel()
+	run(startOnSimulatedDisks(t, fullDiskSize, 1<<30, 4*time.Second))
+}
+
+// sendBurst sends incompressible traces that take percent of fullDiskSize in the store, and two thirds of that in
+// each node's logs.
+func (c *fullDiskCluster) sendBurst(percent int) (sent burst) {
+	const traceSize, requestTraceCount = 16 << 10, 16
+	c.WaitUntilReady()
+	time.Sleep(time.Until(time.Now().Truncate(c.bucket).Add(c.bucket + time.Second)))
+	random := rand.NewChaCha8([32]byte{byte(c.flowCount), byte(c.flowCount >> 8)})
+	for request := range fullDiskSize / 100 * percent / traceSize / requestTraceCount {
+		spans := make([]harness.Span, requestTraceCount)
+		for index := range spans {
+			value := make([]byte, traceSize)
+			_, _ = random.Read(value) // It returns no errors.
+			c.flowCount++
+			spans[index] = harness.Span{
+				Trace: harness.NewTraceID(c.flowCount), Name: fmt.Sprint(c.flowCount),
+				Attributes: map[string]any{"value": value},
+			}
+		}
+		sent = burst{arrival: c.SendSpansTo(request%len(c.Machines), spans...), flowCount: sent.flowCount + len(spans)}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return sent
+}
+
+func (c *fullDiskCluster) requireStored(sent burst) {
+	buckets := c.WaitUntilSealed(sent.arrival)
+	index := slices.IndexFunc(buckets, func(bucket api.Bucket) bool { return bucket.End.After(sent.arrival) })
+	require.Len(c.t, c.ReadRecords(buckets[index]), sent.flowCount)
+}
+
+// waitForStatus waits until the status has health, and a problem or a remedy with each of texts.
+func (c *fullDiskCluster) waitForStatus(health api.Health, texts ...string) {
+	harness.WaitUntil(c.t, func(ctx context.Context) error {
+		status, err := c.Client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		isMissing := func(text string) bool { return !strings.Contains(fmt.Sprint(status.Problems), text) }
+		if status.Health != health || slices.ContainsFunc(texts, isMissing) {
+			return fmt.Errorf("the health is %s, with problems %v", status.Health, status.Problems)
+		}
+		return nil
+	})
+}
+
+func (c *fullDiskCluster) getUsedBytes(index int) (usedBytes int64) {
+	for _, file := range c.Machines[index].ListFiles() {
+		usedBytes += file.Size
+	}
+	return usedBytes
+}
+
+// fillByStoring stores one burst, and then sends another that the disks cannot store. It requires that the cluster
+// stays usable, also after a restart.
+func (c *fullDiskCluster) fillByStoring() (stored, waiting burst) {
+	stored = c.sendBurst(32)
+	c.requireStored(stored)
+	time.Sleep(3 * c.bucket)
+	waiting = c.sendBurst(40)
+	for restartCount := range 2 {
+		c.waitForStatus(api.HealthDelayed, "Storing waits for disk space", "--disk-budget", "--retention")
+		time.Sleep(time.Minute)
+		for index := range c.Machines {
+			require.Less(c.t, c.getUsedBytes(index), int64(fullDiskSize))
+		}
+		c.requireStored(stored)
+		_, err := c.Client.ChangeConfig(c.t.Context(), api.ConfigChange{MaxGroupTraces: new(5000 + restartCount)})
+		require.NoError(c.t, err)
+		if restartCount == 0 {
+			c.StopNodes()
+			c.StartNodes()
+		}
+	}
+	return stored, waiting
+}
+
+func TestLowerRetentionResumesStoringOnAFullFileSystem(t *testing.T) {
+	runInVirtualTime(t, fullDiskSize, 1<<30, func(c *fullDiskCluster) {
+		_, waiting := c.fillByStoring()
+		retention := api.Duration(time.Since(waiting.arrival).Truncate(time.Second) + c.bucket)
+		_, err := c.Client.ChangeConfig(c.t.Context(), api.ConfigChange{Retention: &retention})
+		require.NoError(c.t, err)
+		c.requireStored(waiting)
+		c.waitForStatus(api.HealthOK)
+		c.requireStored(c.sendBurst(1))
+	})
+}
+
+func TestLargerBudgetResumesStoring(t *testing.T) {
+	runInVirtualTime(t, 0, fullDiskSize, func(c *fullDiskCluster) {
+		stored, waiting := c.fillByStoring()
+		c.StopNodes()
+		c.DiskBudget *= 4
+		c.StartNodes()
+		c.requireStored(waiting)
+		c.requireStored(stored)
+		c.waitForStatus(api.HealthOK)
+	})
+}
+
+// fillFileSystem leaves freeBytes on the disk at index, as another program would. It returns the function that undoes
+// that.
+func (c *fullDiskCluster) fillFileSystem(index int, freeBytes int64) (removeFile func()) {
+	disk := c.Hosts[index].Disk
+	file, err := disk.Create("/other", vfs.WriteCategoryUnspecified)
+	require.NoError(c.t, err)
+	_, err = file.Write(make([]byte, fullDiskSize-c.getUsedBytes(index)-freeBytes))
+	require.NoError(c.t, errors.Join(err, file.Close()))
+	return func() { require.NoError(c.t, disk.Remove("/other")) }
+}
+
+func TestOneDiskThatAnotherProgramFillsDelaysNothing(t *testing.T) {
+	t.Parallel()
+	for _, freeBytes := range []int64{0, 512 << 10} {
+		t.Run(fmt.Sprint(freeBytes), func(t *testing.T) {
+			runInRealTime(t, func(c *fullDiskCluster) {
+				sent := c.sendBurst(3)
+				removeFile := c.fillFileSystem(2, freeBytes)
+				c.requireStored(sent)
+				c.waitForStatus(api.HealthDegraded, `"c" refuses spans for lack of disk space`)
+				removeFile()
+				c.waitForStatus(api.HealthOK)
+				c.WaitUntilReady()
+			})
+		})
+	}
+}
+
+func TestNodesOutliveDisksThatAnotherProgramFills(t *testing.T) {
+	runInRealTime(t, func(c *fullDiskCluster) {
+		sent := c.sendBurst(3)
+		var removals []func()
+		for index := range c.Machines {
+			removals = append(removals, c.fillFileSystem(index, 0))
+		}
+		time.Sleep(20 * time.Second)
+		status, err := c.Client.GetStatus(c.t.Context())
+		require.NoError(c.t, err)
+		require.Contains(c.t, fmt.Sprint(status.Problems), "file system has 0 B free")
+		for _, removeFile := range removals {
+			removeFile()
+		}
+		c.requireStored(sent)
+		c.waitForStatus(api.HealthOK)
+	})
+}

@@ -1,0 +1,136 @@
+// Package simcluster runs three whole nodes on simulated machines, inside testing/synctest.
+package simcluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/node"
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/testkit/simhost"
+	"flowdedup/test/harness"
+)
+
+// Cluster is a cluster of the nodes a, b and c.
+type Cluster struct {
+	// Client calls node a.
+	Client   *api.Client
+	Machines []*simhost.Machine
+	// Hosts is parallel to Machines.
+	Hosts []host.Host
+	// DiskBudget applies from the next StartNodes on.
+	DiskBudget int64
+	// StopNodes shuts the running nodes down and waits for them.
+	StopNodes func()
+
+	t        *testing.T
+	settings model.Settings
+	nodes    []*node.Node
+}
+
+// New returns a cluster with empty disks, whose nodes StartNodes starts. They stop when t ends, and t fails if one of
+// them exits with an error.
+func New(t *testing.T, settings model.Settings) *Cluster {
+	world := simhost.NewWorld(1)
+	c := &Cluster{t: t, settings: settings, Client: api.NewClient("a:4380"), DiskBudget: 1 << 30, StopNodes: func() {}}
+	network := world.GetMachine("client").Start().Network
+	c.Client.HTTPClient = &http.Client{Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return network.Dial(ctx, address)
+		},
+	}}
+	for _, name := range []string{"a", "b", "c"} {
+		machine := world.GetMachine(name)
+		c.Machines, c.Hosts = append(c.Machines, machine), append(c.Hosts, machine.Start())
+	}
+	t.Cleanup(func() { c.StopNodes() })
+	return c
+}
+
+// StartNodes starts the nodes without waiting for them.
+func (c *Cluster) StartNodes() {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running sync.WaitGroup
+	c.StopNodes = func() {
+		cancel()
+		running.Wait()
+	}
+	nodes := make([]*node.Node, len(c.Machines))
+	for index, machine := range c.Machines {
+		name := machine.String()
+		nodes[index] = node.New(node.Config{
+			Host: c.Hosts[index], ID: model.NodeID(name), Machine: name, Directory: "/data", IsInsecure: true,
+			Listen: node.Addresses{
+				OTLPGRPC: name + ":4317", OTLPHTTP: name + ":4318", API: name + ":4380", Peer: name + ":4383",
+			},
+			Seeds:        []string{"a:4383", "b:4383", "c:4383"},
+			Settings:     c.settings,
+			MemoryBudget: 1 << 30, DiskBudget: c.DiskBudget, Metrics: prometheus.NewRegistry(),
+			Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
+		})
+		running.Go(func() { assert.NoError(c.t, nodes[index].Run(ctx)) })
+	}
+	c.nodes = nodes
+}
+
+// WaitUntilReady waits until every node accepts spans.
+func (c *Cluster) WaitUntilReady() {
+	for _, started := range c.nodes {
+		harness.WaitUntil(c.t, func(context.Context) error { return started.CheckReadiness() })
+	}
+}
+
+// SendSpans sends spans in one request, and returns its arrival time.
+func (c *Cluster) SendSpans(spans ...harness.Span) time.Time {
+	return c.SendSpansTo(0, spans...)
+}
+
+// SendSpansTo is SendSpans for the node at index.
+func (c *Cluster) SendSpansTo(index int, spans ...harness.Span) time.Time {
+	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(spans...))
+	require.NoError(c.t, err)
+	address := c.Machines[index].String() + ":4318"
+	arrival, err := localcluster.PostTraces(c.t.Context(), c.Client.HTTPClient.Do, address, body)
+	require.NoError(c.t, err)
+	return arrival
+}
+
+// WaitUntilSealed waits until the bucket of arrival is sealed, and returns every bucket that has traces.
+func (c *Cluster) WaitUntilSealed(arrival time.Time) (buckets []api.Bucket) {
+	isSealed := func(b api.Bucket) bool { return b.End.After(arrival) && b.State == api.BucketSealed }
+	harness.WaitUntil(c.t, func(ctx context.Context) (err error) {
+		if buckets, err = c.Client.ListBuckets(ctx); err == nil && !slices.ContainsFunc(buckets, isSealed) {
+			return fmt.Errorf("the bucket of %s is not sealed", arrival)
+		}
+		return err
+	})
+	return slices.DeleteFunc(buckets, func(b api.Bucket) bool { return b.TraceCount == 0 })
+}
+
+// ReadRecords returns the records of source by the name of their root span.
+func (c *Cluster) ReadRecords(source api.Bucket) map[string]*api.Record {
+	require.False(c.t, source.MayHaveLostSpans)
+	records := map[string]*api.Record{}
+	for record, err := range c.Client.ListRepresentatives(c.t.Context(), source.Start, nil) {
+		require.NoError(c.t, err)
+		require.NotContains(c.t, records, record.RootName)
+		records[record.RootName] = record
+	}
+	return records
+}
