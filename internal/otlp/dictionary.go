@@ -20,15 +20,13 @@ const (
 	// entryOverhead is charged for an entry's structures.
 	entryOverhead = 384
 
-	hintBits     = 15
 	sightingBits = 15
 )
 
 // Dictionary holds the templates, resources and scopes that a node's requests repeat, with their label terms under one
 // set of rules. Entries are immutable. It is safe for concurrent use.
 type Dictionary struct {
-	// hints has, for the hash of a span's name and size, templates that such spans have matched.
-	hints [1 << hintBits]atomic.Pointer[spanTemplate]
+	hints hintTable
 	// sightings has recent hashes that have no entry. What occurs only once never gets one.
 	sightings [1 << sightingBits]atomic.Uint32
 

@@ -97,13 +97,16 @@ func (s *scanState) writeSpan(span []byte, matched *spanTemplate, traceID []byte
 
 // matchHints returns a template that span matches with valid slots, or nil.
 func (s *scanState) matchHints(span []byte, hints spanHints) *spanTemplate {
-	for rank, index := range hints {
-		hinted := s.dictionary.hints[index].Load()
-		if hinted != nil && s.matchTemplate(span, hinted) && (!hinted.isComplete || s.checkSlots(span, hinted)) {
-			if rank == len(hints)-1 {
-				s.dictionary.setHints(hints, hinted)
+	table := &s.dictionary.hints
+	for rank, key := range hints {
+		for hinted, way := table.findTemplate(key, 0); hinted != nil; hinted, way = table.findTemplate(key, way) {
+			if s.matchTemplate(span, hinted) && (!hinted.isComplete || s.checkSlots(span, hinted)) {
+				// Moving a sample of the matches to the front orders the hints by frequency, with few writes.
+				if rank > 0 || way > 1 && s.match.SpanID%64 == 0 {
+					table.addHint(hints[0], hinted)
+				}
+				return hinted
 			}
-			return hinted
 		}
 	}
 	return nil
@@ -155,7 +158,8 @@ func (s *scanState) learnTemplate(span []byte, hints spanHints) *spanTemplate {
 		return nil
 	}
 	if matched := s.matchShape(span, specific); matched != nil {
-		s.dictionary.setHints(hints, matched)
+		s.dictionary.hints.addHint(hints[0], matched)
+		s.dictionary.hints.addHint(hints[1], matched)
 		return matched
 	}
 	return s.matchShape(span, general)

@@ -3,6 +3,7 @@ package otlp
 import (
 	"encoding/binary"
 	"math/bits"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -10,24 +11,49 @@ import (
 	"flowdedup/internal/platform/prefetch"
 )
 
-// lookaheadSpans is the number of spans whose templates are loaded into the CPU's cache together.
-const lookaheadSpans = 16
+const (
+	hintSetBits = 14
+	hintWays    = 4
+	// lookaheadSpans is the number of spans whose templates are loaded into the CPU's cache together.
+	lookaheadSpans = 16
+)
 
-// spanHints has the indexes in Dictionary.hints of the last two templates for a span's name and size, and of the last
-// one for its name.
-type spanHints [3]uint32
+// hintKey is a hash of a span's name and kind, and perhaps of its size.
+type hintKey uint32
 
-func locateHints(span []byte) spanHints {
-	nameHash := xxh3.Hash(guessName(span))
-	first := uint32((nameHash + uint64(len(span))) * goldenRatio >> (64 - hintBits))
-	return spanHints{first, first ^ 1, uint32(nameHash >> (64 - hintBits))}
+// spanHints has a span's key with its size, and the one without.
+type spanHints [2]hintKey
+
+func computeHints(span []byte) spanHints {
+	nameHash := xxh3.Hash(guessNameAndKind(span))
+	return spanHints{hintKey((nameHash + uint64(len(span))) * goldenRatio >> 32), hintKey(nameHash)}
 }
 
-func (d *Dictionary) setHints(hints spanHints, matched *spanTemplate) {
-	if replaced := d.hints[hints[0]].Swap(matched); replaced != nil && replaced != matched {
-		d.hints[hints[1]].Store(replaced)
+// hintTable remembers the templates that spans with a key have matched. A lost update only loses a hint.
+type hintTable struct {
+	// An entry has the low half of a key above the ID of a template. The newest comes first in its set.
+	sets      [1 << hintSetBits][hintWays]atomic.Uint32
+	templates [maxEntryID + 1]atomic.Pointer[spanTemplate]
+}
+
+// findTemplate returns the first template of key from way on and the way after it, or nil.
+func (t *hintTable) findTemplate(key hintKey, way int) (hinted *spanTemplate, nextWay int) {
+	for set := &t.sets[key>>(32-hintSetBits)]; way < hintWays; way++ {
+		if entry := set[way].Load(); entry>>16 == uint32(uint16(key)) {
+			return t.templates[uint16(entry)].Load(), way + 1
+		}
 	}
-	d.hints[hints[2]].Store(matched)
+	return nil, way
+}
+
+func (t *hintTable) addHint(key hintKey, matched *spanTemplate) {
+	set, added := &t.sets[key>>(32-hintSetBits)], uint32(key)<<16|uint32(matched.id)
+	t.templates[matched.id].Store(matched)
+	for way, entry := 0, added; way < hintWays; way++ {
+		if entry = set[way].Swap(entry); entry == added {
+			return
+		}
+	}
 }
 
 // hintReader reads the spans of a ScopeSpans ahead of the scan. A template is three dependent loads away from its span,
@@ -49,11 +75,12 @@ func (r *hintReader) readHints(dictionary *Dictionary) spanHints {
 
 func (r *hintReader) prefetchTemplates(dictionary *Dictionary) {
 	for r.next, r.count = 0, 0; r.count < lookaheadSpans && r.spans.findField(tagContainerChild); r.count++ {
-		r.hints[r.count] = locateHints(r.spans.getValue())
+		r.hints[r.count] = computeHints(r.spans.getValue())
+		prefetch.LoadBytes(dictionary.hints.sets[r.hints[r.count][0]>>(32-hintSetBits):], 1)
 	}
 	var templates [lookaheadSpans]*spanTemplate
 	for index := range r.count {
-		templates[index] = dictionary.hints[r.hints[index][0]].Load()
+		templates[index], _ = dictionary.hints.findTemplate(r.hints[index][0], 0)
 	}
 	for _, hinted := range templates[:r.count] {
 		if hinted != nil {
@@ -67,8 +94,9 @@ func (r *hintReader) prefetchTemplates(dictionary *Dictionary) {
 	}
 }
 
-// guessName returns the name of a span that has not been validated. A wrong result only misses a hint.
-func guessName(span []byte) []byte {
+// guessNameAndKind returns bytes of a span that has not been validated: its name, and its kind if that is adjacent.
+// A wrong result only misses a hint.
+func guessNameAndKind(span []byte) []byte {
 	const idsSize = 2*minFieldOverhead + traceIDSize + spanIDSize
 	reader := fieldReader{data: span}
 	if len(span) > 2*idsSize && span[0] == tagTraceID {
@@ -83,11 +111,15 @@ func guessName(span []byte) []byte {
 	if !reader.findField(tagSpanName) {
 		return nil
 	}
+	if reader.end+2 <= len(span) && span[reader.end] == tagSpanKind {
+		reader.end += 2
+	}
 	return reader.getValue()
 }
 
 // findTrailingName searches fields, a span of pdata without its trace and span IDs, from the end: there come the
-// parent ID, the flags and the name.
+// parent ID, the flags and the name. The result also has the name's prefix, and two bytes of the kind or the start time
+// before that.
 func findTrailingName(fields []byte) []byte {
 	const parentFieldSize, flagsFieldSize, lowBits = minFieldOverhead + spanIDSize, 6, 0x0101010101010101
 	end := len(fields) - minFieldOverhead
@@ -103,7 +135,7 @@ func findTrailingName(fields []byte) []byte {
 		difference := (binary.BigEndian.Uint64(window[:]) ^ tagSpanName*lowBits) |
 			(binary.BigEndian.Uint64(window[1:]) ^ (0x0706050403020100 + uint64(size)*lowBits))
 		if isZero := (difference - lowBits) &^ difference & (0x80 * lowBits); isZero != 0 {
-			return fields[end-size-bits.TrailingZeros64(isZero)/8 : end]
+			return fields[max(end-size-bits.TrailingZeros64(isZero)/8-4, 0):end]
 		}
 	}
 	return nil

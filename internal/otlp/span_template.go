@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// A span with more than maxTemplateFields fields gets no template.
+	// A span with more fields, or more events and links, gets no template.
 	maxTemplateFields = 160
+	maxTemplateEvents = 32
 	// A larger field is always a slot.
 	maxConstantFieldSize = 12 << 10
 )
@@ -82,8 +83,12 @@ func (s *scanState) addTemplateSpan(common *templateSummary, values *template.Va
 func (s *scanState) hashShapes(span []byte) (specific, general uint64, isSuitable bool) {
 	specific = xxh3.HashSeed(s.name, uint64(s.statusCode))
 	reader := fieldReader{data: span}
+	eventCount := 0
 	for count, offset := 0, 0; reader.readField(); count, offset = count+1, reader.end {
-		if count == maxTemplateFields {
+		if reader.tag == tagEvent || reader.tag == tagLink {
+			eventCount++
+		}
+		if count == maxTemplateFields || eventCount > maxTemplateEvents {
 			return 0, 0, false
 		}
 		term := reader.tag
