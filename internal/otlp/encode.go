@@ -31,7 +31,7 @@ func (s *scanState) useContext(message messageType, fields []byte) (columns.Cont
 	var hash uint64
 	isAdmitted := false
 	if s.dictionary != nil && len(fields) <= exemptContextSize {
-		hash = xxh3.HashSeed(fields, uint64(message)*goldenRatio)
+		hash = xxh3.Hash(fields) + uint64(message)*goldenRatio
 		entry, isTaken := s.dictionary.findContext(hash, fields)
 		if entry != nil && (entry.resource != nil) == (message == resourceSpansMessage) {
 			if entry.resource != nil {
