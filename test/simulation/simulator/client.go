@@ -75,6 +75,9 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	if !isPrompt || rand.N(durabilitySampleInterval) != 0 {
 		return
 	}
+	if response.RejectedSpans > 0 {
+		body = removeFlood(body)
+	}
 	copyCount, spans := 0, newRequestContent(body)
 	for _, s := range c.servers {
 		if s.lastDataLoss.After(startTime) || s.hasSyncedCopy(body, spans) {

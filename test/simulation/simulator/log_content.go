@@ -12,6 +12,7 @@ import (
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/loadgen"
 )
 
 // The sizes in docs/formats/streams.md.
@@ -29,13 +30,27 @@ type requestContent struct {
 	spanTraceIDs []model.TraceID
 }
 
-func newRequestContent(body []byte) (content requestContent) {
-	request := body
+func decompressBody(body []byte) []byte {
 	for _, compression := range []otlp.Compression{otlp.Gzip, otlp.Snappy} {
-		if decompressed, _, err := otlp.Decompress(compression, body); err == nil {
-			request = decompressed
+		if request, _, err := otlp.Decompress(compression, body); err == nil {
+			return request
 		}
 	}
+	return body
+}
+
+// removeFlood returns what a node saves of body while it limits the flooding service.
+func removeFlood(body []byte) (request []byte) {
+	otlp.VisitResources(decompressBody(body), func(serviceName, field []byte) {
+		if string(serviceName) != loadgen.FloodService {
+			request = append(request, field...)
+		}
+	})
+	return request
+}
+
+func newRequestContent(body []byte) (content requestContent) {
+	request := decompressBody(body)
 	var batch summary.Batch
 	_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: new(model.IdentityRules)}, &batch)
 	for _, run := range batch.IterateRuns() {
