@@ -1,4 +1,4 @@
-// Package compatibility opens the data directories that earlier versions wrote.
+// Package compatibility opens the data directories that releases wrote.
 //
 // The nodes run on simulated machines in the virtual time of testing/synctest, which always starts on
 // 2000-01-01. A fixture therefore needs no free port and never reaches the end of its retention.
@@ -24,7 +24,7 @@ import (
 // downtime is the time from the creation of a fixture's cluster until a test starts it again.
 const downtime = time.Hour
 
-var newFixtureName = flag.String("new-fixture", "", "write testdata/NAME.zip with this version")
+var newFixtureName = flag.String("new-fixture", "", "write testdata/NAME*.zip with this version")
 
 // The traces of every fixture. Those from storedCheckout to linkedRepeat are in a sealed bucket. Those
 // from undecidedCheckout on are acknowledged, and their windows are open.
@@ -126,22 +126,35 @@ func checkFixture(t *testing.T, path string) {
 	require.Equal(t, listTraceIDs(storedCheckout), late.Late[0].SampleTraceIDs)
 }
 
-func TestFixturesOfEarlierVersionsOpen(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.zip")
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { checkFixture(t, path) })
-		})
+// scenarios lists the fixtures of each release, by the suffix of their file names.
+var scenarios = []struct {
+	suffix       string
+	write, check func(t *testing.T, path string)
+}{
+	{".zip", writeFixture, checkFixture},
+	{"-backlog.zip", writeBacklogFixture, checkBacklogFixture},
+}
+
+func TestFixturesOfReleasesOpen(t *testing.T) {
+	for _, scenario := range scenarios {
+		paths, err := filepath.Glob("testdata/format-[0-9]" + scenario.suffix)
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			t.Run(filepath.Base(path), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { scenario.check(t, path) })
+			})
+		}
 	}
 }
 
 func TestFixtureOfThisVersionOpens(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "fixture.zip")
-	if *newFixtureName != "" {
-		path = filepath.Join("testdata", *newFixtureName+".zip")
+	for _, scenario := range scenarios {
+		path := filepath.Join(t.TempDir(), "fixture"+scenario.suffix)
+		if *newFixtureName != "" {
+			path = filepath.Join("testdata", *newFixtureName+scenario.suffix)
+		}
+		synctest.Test(t, func(t *testing.T) { scenario.write(t, path) })
+		synctest.Test(t, func(t *testing.T) { scenario.check(t, path) })
 	}
-	synctest.Test(t, func(t *testing.T) { writeFixture(t, path) })
-	synctest.Test(t, func(t *testing.T) { checkFixture(t, path) })
 }

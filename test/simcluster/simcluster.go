@@ -30,6 +30,7 @@ import (
 type Cluster struct {
 	// Client calls node a.
 	Client   *api.Client
+	World    *simhost.World
 	Machines []*simhost.Machine
 	// Hosts is parallel to Machines.
 	Hosts []host.Host
@@ -48,6 +49,7 @@ type Cluster struct {
 func New(t *testing.T, settings model.Settings) *Cluster {
 	world := simhost.NewWorld(1)
 	c := &Cluster{t: t, settings: settings, Client: api.NewClient("a:4380"), DiskBudget: 1 << 30, StopNodes: func() {}}
+	c.World = world
 	network := world.GetMachine("client").Start().Network
 	c.Client.HTTPClient = &http.Client{Transport: &http.Transport{
 		DisableKeepAlives: true,

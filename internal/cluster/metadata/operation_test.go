@@ -60,7 +60,7 @@ func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
 	require.Empty(t, loop.state.Streams)
 }
 
-func TestIndexWatermarkOfOlderReleaseNeverDecreases(t *testing.T) {
+func TestIndexWatermarkNeverDecreases(t *testing.T) {
 	t.Parallel()
 	state := newTestState(t, 3)
 	state.Settings.Window, state.Settings.Lookback, state.IndexWatermark = time.Second, 5*time.Second, 0

@@ -9,8 +9,8 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// CheckOwnCopies returns an error while the cluster's redundancy waits for a stream copy, a checkpoint or a Raft replica
-// of this node, which must have joined. It ignores those that cannot be restored while other members are down.
+// CheckOwnCopies returns an error while the cluster's redundancy waits for a stream copy, a checkpoint or a Raft
+// replica of this node, which must have joined. It ignores those that cannot be restored while other members are down.
 func (s *Service) CheckOwnCopies() error {
 	state, node := s.GetState(), s.config.Self.Process.Node
 	return errors.Join(

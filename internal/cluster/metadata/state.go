@@ -54,7 +54,7 @@ type State struct {
 	CompleteCursor model.Time
 	// Cursor is the window start before which every shard has finished all of its work.
 	Cursor model.Time
-	// IndexWatermark is read through GetIndexWatermark. It is zero in a state encoded without this field.
+	// IndexWatermark is read through GetIndexWatermark. It is zero until the first version sets it.
 	IndexWatermark model.Epoch
 	// CheckpointTime is the time before which two nodes have synced the checkpoint segments of every partition. While it
 	// is zero, a takeover replays from IndexWatermark. It is at or before Reported.
