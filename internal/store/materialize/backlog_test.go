@@ -1,13 +1,14 @@
 package materialize_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 )
 
@@ -28,21 +29,17 @@ func TestCursorAdvancesWithinABacklog(t *testing.T) {
 	})
 }
 
-func TestDeferredIncompleteShapesAreStoredAfterwards(t *testing.T) {
+func TestIncompleteShapesWaitForABacklogOfCompleteFlows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		complete, incomplete := newTrace(0, 0, 2), newTrace(1, 0, 4)
-		incomplete.isIncomplete = true
-		f := startFixture(t, 1, newPipeline(1, []*trace{complete, incomplete}))
-		f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = true })
-		for range 3 {
-			f.reportInterval()
-			f.WaitUntil("the complete flow is stored", func() bool {
-				return f.GetSummary(0).Progress.CompleteCursor == f.reported
-			})
-			time.Sleep(time.Second)
-		}
-		require.Len(t, f.readGroups(), 1)
-		f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = false })
+		early, incomplete, blocked := newTrace(0, 0, 2), newTrace(1, interval, 4), newTrace(2, 2*interval, 6)
+		early.isIncomplete, incomplete.isIncomplete = true, true
+		p := newPipeline(1, []*trace{early, incomplete, blocked})
+		p.blockedID = blocked.ID
+		f := startFixture(t, 1, p)
+		f.reportBacklog(3)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, listKeys(early), slices.Collect(maps.Keys(f.readGroups())))
+		close(p.unblocked)
 		f.runUntil(4 * interval)
 		require.Contains(t, f.readGroups(), incomplete.TraceKey)
 	})
@@ -76,22 +73,6 @@ func TestOnlyABacklogIsFetchedInConcurrentBatches(t *testing.T) {
 	}
 }
 
-func TestOnlyFewIncompleteShapesShareTheFetchOfCompleteFlows(t *testing.T) {
-	for shapeCount, expectedFetchSize := range map[int]int{2: 3, 10: 10} {
-		synctest.Test(t, func(t *testing.T) {
-			var traces []*trace
-			for number := range 1 + shapeCount {
-				traces = append(traces, newTrace(number, 0, 2*(number+1)))
-				traces[number].isIncomplete = number > 0
-			}
-			f := startFixture(t, 1, newPipeline(1, traces))
-			f.runUntil(4 * interval)
-			require.EqualValues(t, shapeCount, f.getTotals().IncompleteCount)
-			require.Equal(t, expectedFetchSize, f.pipeline.maxFetchSize)
-		})
-	}
-}
-
 // startBacklog makes intervalCount intervals eligible at once. Each has flowCount complete flows and as many incomplete
 // shapes in shard 0.
 func startBacklog(t *testing.T, intervalCount, flowCount int) *fixture {
@@ -106,14 +87,6 @@ func startBacklog(t *testing.T, intervalCount, flowCount int) *fixture {
 	return f
 }
 
-func TestBacklogFetchesEachIntervalOnceForBothQueues(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startBacklog(t, 8, 20)
-		require.Equal(t, 8, f.pipeline.fetchCallCount)
-		require.Equal(t, 2*20, f.pipeline.maxFetchSize)
-	})
-}
-
 func TestIncompleteShapesAreStoredAfterTheCompleteFlowsOfTheirInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flowCount = 20
@@ -121,9 +94,13 @@ func TestIncompleteShapesAreStoredAfterTheCompleteFlowsOfTheirInterval(t *testin
 		additions, err := f.Client.ListAdditions(t.Context(), 0, 0)
 		require.NoError(t, err)
 		require.Len(t, additions, 4*2*flowCount)
-		groups := f.readGroups()
+		groups, completeCounts := f.readGroups(), map[model.Time]int{}
 		for index, addition := range additions {
-			require.Equal(t, index/flowCount%2 == 0, groups[addition.Member.Trace].IsComplete, "addition %d", index)
+			if trace := addition.Member.Trace; groups[trace].IsComplete {
+				completeCounts[trace.Start]++
+			} else {
+				require.Equal(t, flowCount, completeCounts[trace.Start], "addition %d", index)
+			}
 		}
 	})
 }
@@ -145,20 +122,15 @@ func TestFetchWaitsForADelayedShardOnlyForHalfAnInterval(t *testing.T) {
 }
 
 func TestOldIncompleteShapesDoNotDelayCompleteFlows(t *testing.T) {
-	// The workers of the two queues compete for the shape, so one run may not show the defect.
-	for seed := range uint64(8) {
-		synctest.Test(t, func(t *testing.T) {
-			shape, flow := newTrace(0, 0, 2), newTrace(1, 3*interval, 4)
-			shape.isIncomplete = true
-			p := newPipeline(1, []*trace{shape, flow})
-			p.blockedID = shape.ID
-			f := startFixture(t, seed, p)
-			f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = true })
-			f.reportBacklog(3)
-			time.Sleep(time.Second)
-			f.EditState(func(state *metadata.State) { state.DefersIncompleteShapes = false })
-			f.reportInterval()
-			f.WaitUntil("the flow is stored", func() bool { return f.GetSummary(0).Progress.CompleteCursor == f.reported })
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		shape, flow := newTrace(0, 0, 2), newTrace(1, 3*interval, 4)
+		shape.isIncomplete = true
+		p := newPipeline(1, []*trace{shape, flow})
+		p.blockedID = shape.ID
+		f := startFixture(t, 1, p)
+		f.reportBacklog(3)
+		time.Sleep(time.Second)
+		f.reportInterval()
+		f.WaitUntil("the flow is stored", func() bool { return f.GetSummary(0).Progress.CompleteCursor == f.reported })
+	})
 }

@@ -2,7 +2,6 @@ package materialize
 
 import (
 	"context"
-	"slices"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -12,49 +11,29 @@ import (
 type claimBatch struct {
 	outcome registry.Outcome
 	writer  *registry.Writer
+	// claims and windows have equal lengths.
+	claims  []registry.Member
+	windows []window
 	// lost lists the claims whose traces have lost spans.
 	lost []registry.Member
 }
 
-// claimFetch is the claims of the batches that share one fetch. Its slices have equal lengths.
-type claimFetch struct {
-	claims  []registry.Member
-	windows []window
-	batches []*claimBatch
-}
-
-func (f *claimFetch) getWriter(index int) *registry.Writer { return f.batches[index].writer }
-
-func (f *claimFetch) addTrace(index int, trace *storedTrace) {
-	if claim, batch := f.claims[index], f.batches[index]; trace == nil {
-		batch.lost = append(batch.lost, claim)
+func (b *claimBatch) addTrace(index int, trace *storedTrace) {
+	if trace == nil {
+		b.lost = append(b.lost, b.claims[index])
 	} else {
-		batch.writer.PutRepresentative(newRepresentative(claim, f.windows[index], trace))
+		b.writer.PutRepresentative(newRepresentative(b.claims[index], b.windows[index], trace))
 	}
 }
 
-// storeSelectedClaims is storeClaims for the results of selectBatches, of which any may be empty.
-func (w *worker) storeSelectedClaims(
-	ctx context.Context, selectBatches func(*registry.Snapshot) (taskLists [][]registry.Task, limit model.Time),
-) error {
-	var taskLists [][]registry.Task
-	var limit model.Time
-	err := w.shard.Read(func(snapshot *registry.Snapshot) { taskLists, limit = selectBatches(snapshot) })
-	taskLists = slices.DeleteFunc(taskLists, func(tasks []registry.Task) bool { return len(tasks) == 0 })
-	if err != nil || len(taskLists) == 0 {
-		return err
+// storeClaims fetches and commits the traces of tasks. If spans of a claimed trace were lost, it marks the bucket and
+// searches the windows that opened before limit for another trace.
+func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit model.Time) error {
+	batch, first := &claimBatch{}, tasks[0].ID
+	claims := make([]registry.Member, 0, countMembers(tasks))
+	for _, task := range tasks {
+		claims, batch.outcome.Finished = append(claims, task.Members...), append(batch.outcome.Finished, task.ID)
 	}
-	return w.storeClaims(ctx, taskLists, limit)
-}
-
-// storeClaims fetches the traces of taskLists together, and then commits each list in turn. If spans of a claimed
-// trace were lost, it marks the bucket and searches the windows that opened before limit for another trace.
-func (w *worker) storeClaims(ctx context.Context, taskLists [][]registry.Task, limit model.Time) error {
-	var claims []registry.Member
-	for _, task := range slices.Concat(taskLists...) {
-		claims = append(claims, task.Members...)
-	}
-	first := taskLists[0][0].ID
 	if len(claims) >= minSharedTraces {
 		w.waitForOtherShards(ctx, first)
 	}
@@ -62,65 +41,56 @@ func (w *worker) storeClaims(ctx context.Context, taskLists [][]registry.Task, l
 	if err != nil {
 		return err
 	}
-	fetch, batches := &claimFetch{claims: claims[:0]}, make([]*claimBatch, len(taskLists))
-	for index, tasks := range taskLists {
-		batches[index] = w.addBatch(fetch, tasks, table)
-	}
-	largeIndexes, err := w.storeClaimedTraces(ctx, first.Queue, fetch)
+	w.findClaimedWindows(batch, claims, table)
+	batch.writer = w.shard.NewWriter(getNewestStart(batch.windows), batch.outcome.Finished...)
+	largeIndexes, err := w.storeClaimedTraces(ctx, first.Queue, batch)
+	// A trace that takes minutes holds back neither the other claims nor Progress.CompleteCursor, so it causes no
+	// refusal and no failover.
 	for _, index := range largeIndexes {
-		outcome := &fetch.batches[index].outcome
-		id := registry.TaskID{Queue: registry.LargeClaims, Anchor: outcome.Finished[0].Anchor}
-		outcome.Claims = append(outcome.Claims, registry.Task{ID: id, Members: fetch.claims[index : index+1]})
+		id := registry.TaskID{Queue: registry.LargeClaims, Anchor: first.Anchor}
+		batch.outcome.Claims = append(batch.outcome.Claims, registry.Task{ID: id, Members: batch.claims[index : index+1]})
 	}
-	for _, batch := range batches {
-		if err == nil && len(batch.lost) > 0 {
-			err = w.replaceClaims(ctx, &batch.outcome, batch.lost, limit)
-		}
-		if err == nil {
-			err = batch.writer.Commit(ctx, batch.outcome)
-		}
+	if err == nil && len(batch.lost) > 0 {
+		err = w.replaceClaims(ctx, &batch.outcome, batch.lost, limit)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return batch.writer.Commit(ctx, batch.outcome)
 }
 
-// addBatch adds the claims of tasks whose windows are in table to fetch.
-func (w *worker) addBatch(fetch *claimFetch, tasks []registry.Task, table windowTable) *claimBatch {
-	batch, firstIndex := &claimBatch{}, len(fetch.windows)
-	for _, task := range tasks {
-		batch.outcome.Finished = append(batch.outcome.Finished, task.ID)
-		for _, claim := range task.Members {
-			claimed := table.getWindow(claim.Trace)
-			if claimed.Window != nil && claimed.Fingerprint == claim.Record.Fingerprint {
-				fetch.claims, fetch.windows = append(fetch.claims, claim), append(fetch.windows, claimed)
-				fetch.batches = append(fetch.batches, batch)
-				continue
-			}
-			if claim.Trace.ID != (model.TraceID{}) {
-				w.lostTraces.Inc()
-			}
-			batch.lost = append(batch.lost, claim)
+// findClaimedWindows moves each of claims to batch, as lost unless table has its window.
+func (w *worker) findClaimedWindows(batch *claimBatch, claims []registry.Member, table windowTable) {
+	batch.claims, batch.windows = claims[:0], make([]window, 0, len(claims))
+	for _, claim := range claims {
+		claimed := table.getWindow(claim.Trace)
+		if claimed.Window != nil && claimed.Fingerprint == claim.Record.Fingerprint {
+			batch.claims, batch.windows = append(batch.claims, claim), append(batch.windows, claimed)
+			continue
 		}
+		if claim.Trace.ID != (model.TraceID{}) {
+			w.lostTraces.Inc()
+		}
+		batch.lost = append(batch.lost, claim)
 	}
-	batch.writer = w.shard.NewWriter(getNewestStart(fetch.windows[firstIndex:]), batch.outcome.Finished...)
-	return batch
 }
 
-// storeClaimedTraces is fetcher.storeTraces for a fetch whose first batch is from queue.
+// storeClaimedTraces is fetcher.storeTraces for a batch from queue.
 func (w *worker) storeClaimedTraces(
-	ctx context.Context, queue registry.Queue, fetch *claimFetch,
+	ctx context.Context, queue registry.Queue, batch *claimBatch,
 ) (largeIndexes []int, err error) {
 	if queue == registry.CompleteClaims {
-		return w.completeFetcher.storeTraces(ctx, fetch.windows, fetch.getWriter, fetch.addTrace)
+		return w.completeFetcher.storeTraces(ctx, batch.windows, batch.writer, batch.addTrace)
 	}
 	if queue == registry.IncompleteClaims {
-		return w.incompleteFetcher.storeTraces(ctx, fetch.windows, fetch.getWriter, fetch.addTrace)
+		return w.incompleteFetcher.storeTraces(ctx, batch.windows, batch.writer, batch.addTrace)
 	}
-	for index, source := range fetch.windows {
-		trace, err := w.storeLargeTrace(ctx, fetch.getWriter(index), source, true)
+	for index, source := range batch.windows {
+		trace, err := w.storeLargeTrace(ctx, batch.writer, source, true)
 		if err != nil {
 			return nil, err
 		}
-		fetch.addTrace(index, trace)
+		batch.addTrace(index, trace)
 	}
 	return nil, nil
 }

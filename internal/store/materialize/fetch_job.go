@@ -22,7 +22,7 @@ type fetchJob struct {
 
 	// Only the caller's goroutine uses the remaining fields.
 	windows      []window
-	getWriter    func(index int) *registry.Writer
+	writer       *registry.Writer
 	visit        traceVisitor
 	merger       traceMerger
 	largeIndexes []int
@@ -40,10 +40,10 @@ type fetchResult struct {
 
 type resultEntry struct{ windowIndex, traceIndex int }
 
-// storeTraces passes each trace of windows to its writer and to visit. It omits the large traces, which would delay
+// storeTraces passes each trace of windows to writer and to visit. It omits the large traces, which would delay
 // the other jobs, and returns their indexes for storeLargeTrace.
 func (f *fetcher) storeTraces(
-	ctx context.Context, windows []window, getWriter func(index int) *registry.Writer, visit traceVisitor,
+	ctx context.Context, windows []window, writer *registry.Writer, visit traceVisitor,
 ) (largeIndexes []int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -51,7 +51,7 @@ func (f *fetcher) storeTraces(
 	defer f.jobCount.Add(-1)
 	job := &fetchJob{
 		lifetime: ctx, items: make([]fetchItem, 0, len(windows)), newestStart: getNewestStart(windows),
-		results: make(chan *fetchResult), windows: windows, getWriter: getWriter, visit: visit,
+		results: make(chan *fetchResult), windows: windows, writer: writer, visit: visit,
 		merger: traceMerger{Service: f.Service, needsShape: !f.isForLinks},
 	}
 	for index, source := range windows {
@@ -66,9 +66,8 @@ func (f *fetcher) storeTraces(
 		case jobs <- job:
 		case result := <-job.results:
 			remainingCount -= len(result.entries)
-			err = job.consumeResult(result)
-			for index := 0; index < len(result.entries) && err == nil && remainingCount > 0; index++ {
-				err = getWriter(result.entries[index].windowIndex).Flush(ctx)
+			if err = job.consumeResult(result); err == nil && remainingCount > 0 {
+				err = writer.Flush(ctx)
 			}
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -106,7 +105,7 @@ func (j *fetchJob) storeTrace(index int, fetched stream.FetchedTrace) error {
 		return err
 	}
 	if trace != nil {
-		trace.location = j.getWriter(index).PutTrace(j.windows[index].LinkTargets, data)
+		trace.location = j.writer.PutTrace(j.windows[index].LinkTargets, data)
 	}
 	j.visit(index, trace)
 	return nil

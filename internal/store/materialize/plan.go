@@ -249,7 +249,7 @@ func (l *linkWorker) storeWindows(ctx context.Context, windows []window, visit t
 		return nil, err
 	}
 	writer := l.shard.NewWriter(getNewestStart(windows))
-	largeIndexes, err := l.linkFetcher.storeTraces(ctx, windows, func(int) *registry.Writer { return writer }, visit)
+	largeIndexes, err := l.linkFetcher.storeTraces(ctx, windows, writer, visit)
 	for ; err == nil && len(largeIndexes) > 0; largeIndexes = largeIndexes[1:] {
 		var trace *storedTrace
 		trace, err = l.storeLargeTrace(ctx, writer, windows[largeIndexes[0]], false)

@@ -128,7 +128,6 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	for id, shard := range s.config.Registry.ListShards() {
 		w := &worker{Service: s, shard: shard, logger: s.config.Logger.With("shard", id)}
-		w.incompleteLock = semaphore.NewWeighted(1)
 		goroutines.Go(func() { shard.RunWhileLeader(ctx, w.leadShard) })
 	}
 	goroutines.Wait()
@@ -140,8 +139,6 @@ type worker struct {
 	*Service
 	shard  *registry.Shard
 	logger *slog.Logger
-	// incompleteLock is held by the worker that stores incomplete shapes.
-	incompleteLock *semaphore.Weighted
 }
 
 func (w *worker) leadShard(ctx context.Context) {
@@ -157,9 +154,9 @@ func (w *worker) leadShard(ctx context.Context) {
 			}
 		})
 	}
-	startWorker("complete", w.runCompleteClaims)
-	startWorker("incomplete", w.runIncompleteClaims)
-	startWorker("large", w.runLargeClaims)
+	startWorker("complete", func(ctx context.Context) error { return w.runClaims(ctx, registry.CompleteClaims) })
+	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, registry.IncompleteClaims) })
+	startWorker("large", func(ctx context.Context) error { return w.runClaims(ctx, registry.LargeClaims) })
 	startWorker("links", w.runLinks)
 	startWorker("late marks", w.runLateMarks)
 	startWorker("merges", w.shard.RunMerges)
