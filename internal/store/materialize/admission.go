@@ -22,8 +22,6 @@ type groupPlan struct {
 	// planned has the table's numbers of the plannedCount additions, and dropped those that the commit omits.
 	planned, dropped numberSet
 	plannedCount     int
-	// followWeight is the part of the plan's weight that only following the additions needs.
-	followWeight int
 	// growth is nil while the plan does not change the group.
 	growth *registry.Growth
 }
@@ -149,7 +147,7 @@ func (t *traversal) admitNeighbor(
 		t.plan.addEdge(&t.plan.Links.Provisional.Edges, edge)
 	}
 	if !isMember {
-		added := addition{group: g, visit: visit{record: v.record, anchor: v.anchor}}
+		added := addition{group: g, visit: visit{record: v.record, anchor: v.anchor}, isLeaf: candidate.isLeaf}
 		t.admitMember(snapshot, deferred.queue, added, candidate)
 	}
 }
@@ -170,14 +168,9 @@ func (t *traversal) admitMember(
 		t.truncateGroup(added.group, added.record)
 		return
 	}
-	t.plan.addMember(added, candidate)
+	t.addMember(added, candidate)
 }
 
-// truncateGroup also releases the group's followWeight, since its additions are not followed. So any number of groups
-// that are cut to the same traces fit in one plan. Version 3 has a list for each group, which the weight must bound.
 func (t *traversal) truncateGroup(g *group, record registry.RecordKey) {
 	g.header.IsTruncated, t.plan.editGrowth(g, record).IsTruncated = true, true
-	if t.sharesLists {
-		t.plan.weight, g.followWeight = t.plan.weight-g.followWeight, 0
-	}
 }

@@ -26,7 +26,7 @@ func TestFlowsThatLinkToOneHubShareTheirMembers(t *testing.T) {
 
 		require.EqualValues(t, flowCount*999+1, f.getTotals().LinkedCount)
 		require.Less(t, f.GetSummary(0).NextSequence+f.GetSummary(1).NextSequence, uint64(2*flowCount))
-		require.Less(t, f.GetSummary(0).LinkVersion, uint64(12), "truncated groups share a plan")
+		require.Less(t, f.GetSummary(0).LinkVersion, uint64(12), "the groups share a plan")
 		memberships, err := f.Client.FindTrace(t.Context(), hub.ID)
 		require.NoError(t, err)
 		require.Len(t, memberships, 40, "each shard returns at most 20 groups")

@@ -21,9 +21,9 @@ type neighbor struct {
 	finalAt model.Time
 	// isStored is true if the window was read from the shard, so that it need not be recoverable from the streams.
 	isStored bool
-	// prepareEdges sets number, the window's in the plan's table, and linksToNode, if it has a link to the other end.
-	number      int
-	linksToNode bool
+	// prepareEdges sets number, the window's in the plan's table, and isLeaf.
+	number int
+	isLeaf bool
 }
 
 // edgeSet joins node with each of neighbors.

@@ -45,8 +45,8 @@ type plan struct {
 type addition struct {
 	group *group
 	visit
-	from, to   int
-	isBudgeted bool
+	from, to           int
+	isBudgeted, isLeaf bool
 }
 
 func newPlan() plan {
@@ -58,23 +58,30 @@ func newPlan() plan {
 func (t *traversal) isPlanFull() bool { return t.plan.weight >= t.planLimit }
 
 // addMember plans candidate as a member with the other fields of added.
-func (p *plan) addMember(added addition, candidate *neighbor) {
+func (t *traversal) addMember(added addition, candidate *neighbor) {
+	p := &t.plan
 	g, entry, last := added.group, &p.traces.entries[candidate.number], len(p.additions)-1
 	p.editGrowth(g, added.record)
 	g.planned.addNumber(candidate.number)
 	g.header.MemberCount, g.plannedCount = g.header.MemberCount+1, g.plannedCount+1
-	p.weight += 1 + len(candidate.LinkTargets)
-	if last < p.closedCount || p.additions[last].group != g || p.additions[last].to != candidate.number ||
-		p.additions[last].anchor != added.anchor || p.additions[last].isBudgeted != added.isBudgeted {
+	isExtension := last >= p.closedCount && p.additions[last].isContinuedBy(&added, candidate.number)
+	if isExtension {
+		p.additions[last].to++
+	} else {
 		added.from, added.to = candidate.number, candidate.number+1
 		p.additions = append(p.additions, added)
-	} else if p.additions[last].to++; entry.isAdmitted && !added.isBudgeted {
-		// The member takes no memory and no row, and its link to the node cannot be unresolved.
-		if g.followWeight++; candidate.linksToNode {
-			g.followWeight++
-		}
+	}
+	// A further group's leaf takes no memory, row or task, so all groups of a hub fit in one plan. The weight of a
+	// budgeted member bounds those that enforceBudgets drops.
+	if isFree := isExtension && entry.isAdmitted && added.isLeaf && !added.isBudgeted && t.sharesLists; !isFree {
+		p.weight += 1 + len(candidate.LinkTargets)
 	}
 	entry.isAdmitted = true
+}
+
+func (a *addition) isContinuedBy(next *addition, number int) bool {
+	return a.group == next.group && a.to == number && a.anchor == next.anchor &&
+		a.isBudgeted == next.isBudgeted && a.isLeaf == next.isLeaf
 }
 
 func (p *plan) addWatch(watch registry.Watch) {
@@ -126,7 +133,7 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 			if added.group.growth.Traces.AddIndex(indexes[number]); added.isBudgeted {
 				added.group.growth.BudgetedCount++
 			}
-			if index >= p.followedCount && !added.group.header.IsTruncated {
+			if index >= p.followedCount && !added.isLeaf && !added.group.header.IsTruncated {
 				id := registry.TaskID{Queue: registry.IndirectLinks, Anchor: added.anchor}
 				member := registry.Member{Record: added.record, Trace: p.traces.entries[number].getKey()}
 				p.Links.Tasks = appendMember(p.Links.Tasks, registry.Task{ID: id, Action: registry.FollowLinks}, member)

@@ -67,7 +67,7 @@ func (t *traversal) addPendingLink(
 // keeps the remaining traces recoverable until every pending link of its bucket is decided.
 func (t *traversal) admitProvisionalMember(added addition, candidate *neighbor) {
 	if !t.isProvisionalGroupFull(added.group.header) {
-		t.plan.addMember(added, candidate)
+		t.addMember(added, candidate)
 		t.provisional.anchor = max(t.provisional.anchor, added.anchor)
 		t.plan.Links.Provisional.Anchor = t.provisional.anchor
 		return

@@ -121,7 +121,7 @@ func (t *traversal) followAdditions(ctx context.Context) error {
 		t.plan.followedCount < len(t.plan.additions) {
 		next, end := &level{queue: registry.IndirectLinks, hasLinkTargets: true}, len(t.plan.additions)
 		for _, added := range t.plan.additions[t.plan.followedCount:] {
-			if canGrow(added.group.header, next.queue, t.limits) {
+			if !added.isLeaf && canGrow(added.group.header, next.queue, t.limits) {
 				for _, entry := range t.plan.traces.entries[added.from:added.to] {
 					next.addVisit(entry.getKey(), added.visit).linkTargets = entry.LinkTargets
 				}
