@@ -1,9 +1,9 @@
 package otlp
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"flowdedup/internal/platform/model"
@@ -38,7 +38,12 @@ func DescribeTrace(data []byte, rules *model.IdentityRules) ([]SpanDescription, 
 }
 
 // Describer keeps the compiled rules between traces. The zero value is ready.
-type Describer struct{ state scanState }
+type Describer struct {
+	state scanState
+	// tags and text are the buffers of listTags.
+	tags []Tag
+	text []byte
+}
 
 // AppendDescriptions appends the result of DescribeTrace to spans. data must be valid, as a result of Merger is.
 func (d *Describer) AppendDescriptions(
@@ -49,20 +54,17 @@ func (d *Describer) AppendDescriptions(
 		return nil, err
 	}
 	labeler := &state.labelers[0]
+	labeler.keepsValues = true
 	var service string
 	var resourceTags []Tag
 	for iterator := newSpanIterator(data); iterator.readSpan(); {
 		if iterator.hasNewResource() {
 			resource := mergeOccurrences(iterator.getContext().resource, tagContainerHeader)
 			state.setResource(resource)
-			service, resourceTags = reuseString(service, state.serviceName), state.listTags(resource, tagResourceAttribute)
+			service, resourceTags = reuseString(service, state.serviceName), d.listTags(nil, 0)
 		}
 		if err := state.parseSpan(iterator.getSpan()); err != nil {
 			return nil, err
-		}
-		tags := append(state.listTags(iterator.getSpan(), tagSpanAttribute), resourceTags...)
-		if labeler.hasStatusCode && state.statusCode != 0 {
-			tags = append(tags, Tag{Key: StatusCodeKey, Value: formatStatusCode(state.statusCode)})
 		}
 		name, operation := string(state.name), labeler.rewriteName(state.name)
 		spans = append(spans, SpanDescription{
@@ -71,7 +73,7 @@ func (d *Describer) AppendDescriptions(
 			Service:   service,
 			Name:      name,
 			Operation: reuseString(name, operation),
-			Tags:      sortDistinct(tags, compareTagKeys),
+			Tags:      d.listTags(resourceTags, state.statusCode),
 			Label:     labeler.combineTerms(hashName(operation), state.statusCode),
 			StartTime: state.startTime,
 			EndTime:   state.endTime,
@@ -105,26 +107,25 @@ func HasSpanDuration(data []byte, matches func(time.Duration) bool) (bool, error
 	return false, iterator.getError()
 }
 
-// listTags returns the first value of each tag key among the attributes of message, which have attributeTag.
-// message is the resource or the span that s has parsed last.
-func (s *scanState) listTags(message []byte, attributeTag uint64) (tags []Tag) {
-	labeler := &s.labelers[0]
-	if !slices.ContainsFunc(labeler.tags, func(tag tagState) bool { return tag.generation == labeler.generation }) {
-		return nil
-	}
-	for reader := (fieldReader{data: message}); reader.findField(attributeTag); {
-		attribute := reader.getValue()
-		reader.end = skipPlainAttributes(message, reader.end, uint32(attributeTag), &s.keyFilter)
-		key, scalar := splitAttribute(attribute)
-		if tag := labeler.findTag(key); tag != nil {
-			text := appendValueText(make([]byte, 0, 32), s.getAttributeValue(attribute, scalar))
-			tags = append(tags, Tag{Key: tag.key, Value: string(text)})
+// listTags returns the tags of the resource or the span that was parsed last, together with those of inherited whose
+// keys it lacks. The result may be inherited itself.
+func (d *Describer) listTags(inherited []Tag, statusCode int32) []Tag {
+	labeler, tags := &d.state.labelers[0], d.tags[:0]
+	for index := range labeler.tags {
+		if tag := &labeler.tags[index]; tag.generation == labeler.generation {
+			d.text = appendValueText(d.text[:0], tag.value)
+			tags = append(tags, Tag{Key: tag.key, Value: string(d.text)})
 		}
 	}
-	return sortDistinct(tags, compareTagKeys)
+	if labeler.hasStatusCode && statusCode != 0 {
+		tags = append(tags, Tag{Key: StatusCodeKey, Value: formatStatusCode(statusCode)})
+	}
+	if len(tags) == 0 {
+		return inherited
+	}
+	d.tags = append(tags, inherited...)
+	return slices.Clone(sortDistinct(d.tags, func(a, b Tag) int { return strings.Compare(a.Key, b.Key) }))
 }
-
-func compareTagKeys(a, b Tag) int { return cmp.Compare(a.Key, b.Key) }
 
 // sortDistinct sorts elements in place and keeps the first of those that compare equal.
 func sortDistinct[T any](elements []T, compare func(a, b T) int) []T {

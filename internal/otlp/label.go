@@ -53,6 +53,8 @@ type labeler struct {
 	spanSum        uint64
 	// generation identifies the current resource or span.
 	generation uint64
+	// keepsValues makes claimTag set tagState.value.
+	keepsValues bool
 }
 
 // resourceTerms is what a resource contributes to the labels of its spans.
@@ -79,8 +81,9 @@ type tagState struct {
 	key   string
 	seed  uint64
 	index int
-	// generation is that of the last resource or span that had the key.
+	// generation is that of the last resource or span that had the key, and value its value in label form.
 	generation uint64
+	value      []byte
 }
 
 // ValidateRules returns an error that names the first unusable tag key or name rule.
@@ -137,7 +140,7 @@ func (l *labeler) beginResource() {
 
 // addResourceAttribute takes value in label form.
 func (l *labeler) addResourceAttribute(key, value []byte) {
-	if tag := l.claimTag(key); tag != nil {
+	if tag := l.claimTag(key, value); tag != nil {
 		l.resource.tagTerms[tag.index] = xxh3.HashSeed(value, tag.seed)
 		l.resource.sum += l.resource.tagTerms[tag.index]
 		l.resource.tagMask |= 1 << tag.index
@@ -169,7 +172,7 @@ func (l *labeler) beginSpan() {
 
 // addSpanAttribute takes value in label form.
 func (l *labeler) addSpanAttribute(key, value []byte) {
-	if tag := l.claimTag(key); tag != nil {
+	if tag := l.claimTag(key, value); tag != nil {
 		l.spanSum += xxh3.HashSeed(value, tag.seed) - l.resource.tagTerms[tag.index]
 	}
 }
@@ -199,12 +202,14 @@ func (l *labeler) computeSavedLabel(terms *spanTerms) uint64 {
 }
 
 // claimTag returns the state of key if it is a tag key and this is its first occurrence in the resource or span.
-func (l *labeler) claimTag(key []byte) *tagState {
+func (l *labeler) claimTag(key, value []byte) *tagState {
 	tag := l.findTag(key)
 	if tag == nil || tag.generation == l.generation {
 		return nil
 	}
-	tag.generation = l.generation
+	if tag.generation = l.generation; l.keepsValues {
+		tag.value = append(tag.value[:0], value...)
+	}
 	return tag
 }
 

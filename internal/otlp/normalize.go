@@ -85,9 +85,9 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 // appendRepeatedField appends each field of data that has tag.
 func (f form) appendRepeatedField(output []byte, tag uint64, field *fieldSchema, data []byte) []byte {
 	for reader := (fieldReader{data: data}); ; {
-		if start := reader.end; field.message == keyValueMessage {
-			reader.end = skipNormalAttributes(data, start, byte(tag))
-			output = append(output, data[start:reader.end]...)
+		if field.message == keyValueMessage {
+			end := skipShortFields(data, reader.end, byte(tag))
+			output, reader.end = appendScalarAttributes(output, data[:end], reader.end)
 		}
 		if !reader.findField(tag) {
 			return output
@@ -163,12 +163,6 @@ func (f form) appendField(output []byte, number int, field *fieldSchema, value [
 		return output[:originalSize]
 	}
 	return output
-}
-
-// isNormalScalarAttribute reports whether findScalarValue recognizes attribute and all forms leave it unchanged.
-func isNormalScalarAttribute(attribute []byte) bool {
-	offset := findScalarValue(attribute)
-	return offset > 4 && isValidUTF8(attribute[2:offset-2]) && isNormalScalar(attribute[offset:])
 }
 
 // isNormalScalar reports whether all forms leave value, an AnyValue that findScalarValue recognized, unchanged.

@@ -153,28 +153,6 @@ func appendScalarAttributes(output, data []byte, offset int) (extended []byte, e
 	return append(output, data[len(output)-shift:offset]...), offset
 }
 
-// skipNormalAttributes skips the fields from data[offset] on that have tag and satisfy isNormalScalarAttribute.
-func skipNormalAttributes(data []byte, offset int, tag byte) int {
-	for asciiEnd := offset; offset+2 <= len(data) && data[offset] == tag; {
-		end := offset + 2 + int(data[offset+1])
-		if end > len(data) {
-			break
-		}
-		// Tags and short lengths are ASCII too, so one pass validates the strings of many attributes.
-		if asciiEnd <= offset {
-			asciiEnd = skipASCII(data, offset)
-		}
-		attribute := data[offset+2 : end]
-		valueOffset := findScalarValue(attribute)
-		isASCIIString := end <= asciiEnd && valueOffset > 4 && attribute[valueOffset] == tagStringValue
-		if !isASCIIString && !isNormalScalarAttribute(attribute) {
-			break
-		}
-		offset = end
-	}
-	return offset
-}
-
 // skipASCII skips bytes below 0x80 from data[offset] on. It may stop within the last 8 bytes of data.
 func skipASCII(data []byte, offset int) int {
 	for ; offset+8 <= len(data); offset += 8 {
