@@ -27,6 +27,9 @@ const (
 	responsePartSize = 256 << 10
 )
 
+// extractors keeps a buffer for each trace of a request between calls.
+var extractors = sync.Pool{New: func() any { return new(otlp.Extractor) }}
+
 // extractCall is one call of extractMethod.
 type extractCall struct {
 	keys        []fragmentKey
@@ -123,7 +126,8 @@ func (s *Service) enqueueExtractions(call *extractCall) {
 
 // runExtractions runs those of call's extractions that no other goroutine has started, until call is full.
 func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
-	var extractor otlp.Extractor
+	extractor := extractors.Get().(*otlp.Extractor)
+	defer extractors.Put(extractor)
 	for ctx.Err() == nil && !call.isFull() {
 		index := int(call.nextIndex.Add(1)) - 1
 		if index >= len(call.extractions) {
@@ -132,7 +136,7 @@ func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
 		select {
 		case s.extractions.slots <- struct{}{}:
 			if s.extractions.claimExtraction(call.extractions[index]) {
-				s.runExtraction(call.extractions[index], &extractor)
+				s.runExtraction(call.extractions[index], extractor)
 			}
 			<-s.extractions.slots
 		case <-ctx.Done():

@@ -81,7 +81,7 @@ func writeEntry(batch *Batch, group GroupID, generation uint32, entry *raftpb.En
 		data = detachValues(batch, makeMachinePrefix(group, generation), data)
 	}
 	header := append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), byte(entry.GetType()))
-	batch.setParts(makeLogKey(group, entry.GetIndex()), header, data)
+	batch.SetParts(makeLogKey(group, entry.GetIndex()), header, data)
 }
 
 // deleteEntries deletes the entries first to last. Frequent range tombstones would slow down every read.

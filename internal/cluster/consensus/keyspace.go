@@ -221,10 +221,10 @@ type Batch struct {
 }
 
 // Set stores value under key.
-func (b *Batch) Set(key, value []byte) { b.setParts(key, nil, value) }
+func (b *Batch) Set(key, value []byte) { b.SetParts(key, nil, value) }
 
-// setParts stores the concatenation of header and body under key.
-func (b *Batch) setParts(key, header, body []byte) {
+// SetParts stores the concatenation of header and body under key.
+func (b *Batch) SetParts(key, header, body []byte) {
 	b.gate.YieldToRequests()
 	operation := b.writes.SetDeferred(len(b.prefix)+len(key), len(header)+len(body))
 	copy(operation.Key[copy(operation.Key, b.prefix):], key)

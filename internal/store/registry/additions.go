@@ -6,11 +6,12 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-func (m *machine) appendAdditions(members []Member, now model.Time) {
-	for chunk := range slices.Chunk(members, maxRowMembers) {
-		m.batch.Set(newKey(additionTable).addInteger(m.State.NextSequence), appendMembers(key{}.addTime(now), chunk))
-		m.State.MemberCount += len(chunk)
-		m.State.NextSequence += uint64(len(chunk))
+// appendAdditions takes a result of appendMembers.
+func (m *machine) appendAdditions(members []byte, now model.Time) {
+	for chunk := range slices.Chunk(members, maxRowMembers*memberSize) {
+		m.batch.SetParts(newKey(additionTable).addInteger(m.State.NextSequence), key{}.addTime(now), chunk)
+		m.State.MemberCount += len(chunk) / memberSize
+		m.State.NextSequence += uint64(len(chunk) / memberSize)
 	}
 }
 

@@ -40,7 +40,8 @@ func (c *countsCache) isFull() bool {
 func (c *countsCache) resetFlows(foldCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.journalLength, c.journalSize, c.flows, c.foldCount = 0, 0, flowCounts{}, foldCount
+	c.journalLength, c.journalSize, c.foldCount = 0, 0, foldCount
+	c.flows.removeAll()
 }
 
 // overlayCounts replaces the folded counts of records with the cached ones, which are at least as
@@ -128,7 +129,7 @@ func (d *decoder) readClaim(claim *storedClaim, intervalStart model.Time) {
 func (m *machine) appendJournal(intervalStart model.Time, claims []byte) {
 	if len(claims) > 0 {
 		rowKey := newKey(journalTable).addInteger(m.counts.journalLength)
-		m.batch.Set(rowKey, append(key{}.addTime(intervalStart), claims...))
+		m.batch.SetParts(rowKey, key{}.addTime(intervalStart), claims)
 		m.counts.journalLength++
 		m.counts.journalSize += len(claims)
 	}

@@ -56,3 +56,12 @@ func (f *flowCounts) addCounts(record RecordKey, added *Counts) (isFirst bool) {
 	entry.errorCount += added.ErrorCount
 	return isFirst
 }
+
+// removeAll empties f. It keeps the memory unless most of that was unused.
+func (f *flowCounts) removeAll() {
+	if len(f.entries) <= cap(f.entries)/4 {
+		*f = flowCounts{}
+	}
+	clear(f.indexes)
+	f.entries, f.bins = f.entries[:0], f.bins[:0]
+}

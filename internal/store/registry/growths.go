@@ -112,5 +112,5 @@ func (m *machine) growGroups(links *LinkUpdate, now model.Time, members memberWr
 			m.editBucket(growth.Record.Bucket).BudgetedCount += growth.BudgetedCount
 		}
 	}
-	m.appendAdditions(members.finishGrowths(), now)
+	m.appendAdditions(appendMembers(nil, members.finishGrowths()), now)
 }

@@ -137,10 +137,14 @@ func (s *Snapshot) IsActivated(header *Header) bool {
 
 // enqueueTasks stores the members of template in tasks with new numbers.
 func (m *machine) enqueueTasks(template Task) {
-	task := template
-	for task.Members = range slices.Chunk(template.Members, maxRowMembers) {
-		task.ID.Number = m.takeTaskNumber()
-		m.putTask(task)
+	m.enqueuePackedTasks(template, appendMembers(nil, template.Members))
+}
+
+// enqueuePackedTasks is enqueueTasks for members that are a result of appendMembers.
+func (m *machine) enqueuePackedTasks(template Task, members []byte) {
+	for chunk := range slices.Chunk(members, maxRowMembers*memberSize) {
+		template.ID.Number = m.takeTaskNumber()
+		m.putTask(template, chunk)
 	}
 }
 
@@ -149,12 +153,13 @@ func (m *machine) takeTaskNumber() uint64 {
 	return m.State.NextTaskNumber - 1
 }
 
-func (m *machine) putTask(task Task) {
+// putTask stores task with the packed members in place of its own.
+func (m *machine) putTask(task Task, members []byte) {
 	value := key{byte(task.Action)}
 	if task.ID.Queue.isDeferred() {
 		value = value.addTime(task.Due)
 	}
-	m.batch.Set(task.ID.getKey(), appendMembers(value, task.Members))
+	m.batch.SetParts(task.ID.getKey(), value, members)
 	m.State.QueueHeads[task.ID.Queue] = min(m.State.QueueHeads[task.ID.Queue], task.ID.Anchor)
 }
 
@@ -167,9 +172,10 @@ func (m *machine) deleteTasks(ids []TaskID) {
 	for queue := range queueCount {
 		if isChanged[queue] {
 			head := noAnchor
-			if tasks := m.ListTasks(queue, noAnchor, 1); len(tasks) > 0 {
-				head = tasks[0].ID.Anchor
-			}
+			m.scanTasks(queue, noAnchor, func(task Task, _ *decoder) bool {
+				head = task.ID.Anchor
+				return false
+			})
 			m.State.QueueHeads[queue] = head
 		}
 	}
@@ -183,11 +189,11 @@ func (m *machine) activateTasks(ids, finished []TaskID) {
 		if !row.hasMore() {
 			continue
 		}
-		task := Task{ID: id.GetActivatedID(), Action: Action(row.readVarint()), Members: row.readMembers()}
+		task := Task{ID: id.GetActivatedID(), Action: Action(row.readVarint())}
 		m.recordError(row.err)
 		m.State.LastActivated[id.Queue] = id
 		if !slices.Contains(finished, task.ID) {
-			m.putTask(task)
+			m.putTask(task, row.data)
 		}
 	}
 	m.deleteTasks(ids)

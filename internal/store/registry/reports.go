@@ -100,14 +100,14 @@ func (m *machine) applyContent(part *reportPart) bool {
 
 // applyClaims counts the packed claims of one report, and enqueues those that are the first of their flow.
 func (m *machine) applyClaims(intervalStart model.Time, claims []byte) Totals {
-	var winners [queueCount][]Member
+	var winners [IncompleteClaims + 1]key
 	totals := m.countClaims(intervalStart, claims, func(member Member, isComplete bool) {
 		queue := GetClaimQueue(isComplete)
-		winners[queue] = append(winners[queue], member)
+		winners[queue] = growByDoubling(winners[queue], memberSize).addRecord(member.Record).addTrace(member.Trace)
 	})
 	m.appendJournal(intervalStart, claims)
 	for queue, members := range winners {
-		m.enqueueTasks(Task{ID: TaskID{Queue: Queue(queue), Anchor: intervalStart}, Members: members})
+		m.enqueuePackedTasks(Task{ID: TaskID{Queue: Queue(queue), Anchor: intervalStart}}, members)
 	}
 	return totals
 }

@@ -81,9 +81,9 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 	for _, change := range body.Segments {
 		m.changeSegments(change)
 	}
-	if members := (&decoder{data: body.Representatives}).readMembers(); len(members) > 0 {
-		m.putTask(Task{ID: body.Required[0].getNextID(), Members: members})
-		m.appendAdditions(members, body.Time)
+	if len(body.Representatives) > 0 {
+		m.putTask(Task{ID: body.Required[0].getNextID()}, body.Representatives)
+		m.appendAdditions(body.Representatives, body.Time)
 	}
 	for _, bucket := range body.Created {
 		m.addTotals(bucket.Start, bucket.Totals)

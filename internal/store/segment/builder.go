@@ -7,6 +7,8 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/platform/bufferpool"
 )
 
 const (
@@ -22,9 +24,9 @@ type Builder struct {
 	prefixSize int
 	emitRow    func(key, value []byte)
 	// lastPrefix is empty before the first entry.
-	lastPrefix       []byte
-	page, compressed []byte
-	hashes           []uint64
+	lastPrefix []byte
+	page       []byte
+	hashes     []uint64
 }
 
 // NewBuilder returns a Builder that passes its rows to emitRow, which must copy them.
@@ -65,8 +67,9 @@ func (b *Builder) getRowKey(kind rowKind) []byte {
 }
 
 func (b *Builder) emitPage() {
-	b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], b.page)
-	b.emitRow(b.getRowKey(pageRow), b.compressed)
+	compressed := s2.Encode(bufferpool.Get(s2.MaxEncodedLen(len(b.page))), b.page)
+	b.emitRow(b.getRowKey(pageRow), compressed)
+	bufferpool.Put(compressed)
 	b.segment.Size, b.page = b.segment.Size+len(b.page), b.page[:0]
 }
 

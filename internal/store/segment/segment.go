@@ -80,7 +80,10 @@ func (r *rowReader) loadRow(id, from []byte) error {
 	}
 	if r.bound = append(r.bound[:0], bound...); r.kind == filterRow {
 		r.data = append(r.data[:0], value...)
-	} else if r.data, err = s2.Decode(r.data[:cap(r.data)], value); err != nil {
+		return nil
+	}
+	// A page exceeds pageSize by its last entries.
+	if r.data, err = s2.Decode(slices.Grow(r.data[:0], pageSize+pageSize/8), value); err != nil {
 		return fmt.Errorf("segment %x: %w: %w", id, ErrDamaged, err)
 	}
 	return nil
