@@ -16,7 +16,10 @@ func VisitContexts(data []byte, minSize int, visit func(offset, size int)) {
 // returns a reader for the remaining fields, which has the offsets of parent.
 func visitContainerFields(parent fieldReader, minSize int, visit func(offset, size int)) fieldReader {
 	reader := fieldReader{data: parent.data[:parent.end], end: parent.start}
-	for reader.end < parent.end && reader.data[reader.end] != tagContainerChild && reader.readField() {
+	for reader.end < parent.end && reader.data[reader.end] != tagContainerChild {
+		if !reader.readField() {
+			break
+		}
 	}
 	if size := reader.end - parent.start; size >= minSize {
 		visit(parent.start, size)

@@ -123,8 +123,9 @@ func (d *Describer) listTags(inherited []Tag, statusCode int32) []Tag {
 	if len(tags) == 0 {
 		return inherited
 	}
-	d.tags = append(tags, inherited...)
-	return slices.Clone(sortDistinct(d.tags, func(a, b Tag) int { return strings.Compare(a.Key, b.Key) }))
+	tags = append(tags, inherited...)
+	d.tags = tags
+	return slices.Clone(sortDistinct(tags, func(a, b Tag) int { return strings.Compare(a.Key, b.Key) }))
 }
 
 // sortDistinct sorts elements in place and keeps the first of those that compare equal.

@@ -34,7 +34,7 @@ func appendCommonMessage(output []byte, message messageType, data []byte, depth 
 			if reader.end == len(reader.data) {
 				break
 			}
-			start := 0
+			var start int
 			output, start = beginValue(append(output, data[extent.start]))
 			if !reader.readField() {
 				return nil, false
@@ -91,7 +91,7 @@ func (f *fieldExtents) locateFields(message messageType, data []byte) bool {
 
 // skipShortFields skips the fields of under 128 bytes from data[offset] on that have tag.
 func skipShortFields(data []byte, offset int, tag byte) int {
-	for offset+2 <= len(data) && data[offset] == tag && data[offset+1] < 0x80 && offset+2+int(data[offset+1]) <= len(data) {
+	for offset+2 <= len(data) && data[offset] == tag && int(data[offset+1]) < min(0x80, len(data)-offset-1) {
 		offset += 2 + int(data[offset+1])
 	}
 	return offset

@@ -63,7 +63,7 @@ func (d *decoder) readLocation() Location {
 	return location
 }
 
-// reference replaces size bytes of a location's data, after gap bytes that are stored, with those at offset in its pack.
+// reference replaces size bytes of a location's data, after gap stored bytes, with those at offset in its pack.
 type reference struct{ gap, size, offset int }
 
 // StoredTrace is a trace with the location of its link targets and its TracesData.
