@@ -43,6 +43,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [security.md](security.md) | Node identity, rights, reloading and the cost of TLS |
 | [benchmarking.md](benchmarking.md) | Running clusters side by side, tuning the peers, and the cost of the read features |
 | [verifier.md](verifier.md) | Exact verification without memory for each trace |
+| [web-page.md](web-page.md) | How the web page avoids false statements at long buckets |
 | [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |
 | [independent-check.md](independent-check.md) | The promises under faults and overload, on separate machines |
 | [contract-check.md](contract-check.md) | The required behaviour checked with a separate client, and the bound on trace size |

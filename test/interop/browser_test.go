@@ -33,6 +33,7 @@ func TestWebPage(t *testing.T) {
 			"CHROMIUM=" + chromium, "PAGE_URL=http://" + cluster.Nodes[1].API + "/", "MARKUP_NAME=" + markupName,
 			"OTLP_URL=http://" + cluster.Nodes[0].OTLPHTTP + "/v1/traces", fmt.Sprint("NODE_PID=", cluster.Nodes[1].PID),
 			fmt.Sprint("BUCKET_MILLISECONDS=", cluster.Bucket.Milliseconds()),
+			fmt.Sprint("RECOGNITION_MILLISECONDS=", (cluster.Window + cluster.Lookback).Milliseconds()),
 		}, "node", script)
 	}
 	t.Run("demo", func(t *testing.T) {
@@ -57,6 +58,10 @@ func TestWebPage(t *testing.T) {
 		t.Parallel()
 		options := harness.Options{Window: time.Second, Bucket: 2 * time.Second, Lookback: 5 * time.Minute}
 		runScript(t, harness.Start(t, options), "late.js")
+	})
+	t.Run("further windows", func(t *testing.T) {
+		t.Parallel()
+		runScript(t, harness.Start(t, harness.Options{}), "windows.js")
 	})
 	t.Run("token", func(t *testing.T) {
 		t.Parallel()

@@ -41,6 +41,11 @@ export async function sendSpans(spans) {
 
 export const fetchAPI = async (path) => (await fetch(`${process.env.PAGE_URL}api/v1/${path}`)).json();
 
+export async function sendChange(method, path, change) {
+  const response = await fetch(`${process.env.PAGE_URL}api/v1/${path}`, { method, body: JSON.stringify(change) });
+  assert.ok(response.ok, await response.text());
+}
+
 /** Polls the API's path until isExpected accepts the response, which it returns. */
 export async function waitUntilResponse(path, isExpected) {
   for (const deadline = Date.now() + 120_000; ; await setTimeout(200)) {

@@ -94,14 +94,16 @@ test("searching or applying again reads again", () => runOnPage(async (page) => 
 }));
 
 test("the span rate follows the traffic", () => runOnPage(async (page) => {
-  // Sends 500 spans/s on average, also if a request is delayed.
+  // Sends 500 spans/s, whatever the latency of the requests.
   const start = Date.now();
   let isSending = true;
   const sender = (async () => {
-    for (let batch = 0; isSending; batch++) {
-      await sendSpans(listNumbers(50, 10_000 + 50 * batch).map((trace) => ({ trace })));
-      await setTimeout(start + 100 * (batch + 1) - Date.now());
+    const requests = [];
+    while (isSending) {
+      requests.push(sendSpans(listNumbers(50, 10_000 + 50 * requests.length).map((trace) => ({ trace }))));
+      await setTimeout(Math.max(start + 100 * requests.length - Date.now(), 1));
     }
+    await Promise.all(requests);
   })();
   try {
     await getTile(page, "Spans per second").getByText(/^(4[5-9]|5[0-4])\d$/).waitFor();
@@ -115,6 +117,7 @@ test("the span rate follows the traffic", () => runOnPage(async (page) => {
 test("the health is unknown while the page's node hangs", () => runOnPage(async (page) => {
   const healthy = page.getByText("OK", { exact: true });
   await healthy.waitFor();
+  await waitForView(page, "Nodes");
   process.kill(Number(process.env.NODE_PID), "SIGSTOP");
   try {
     await page.getByText("This node has not answered").waitFor();

@@ -1,7 +1,9 @@
 // The steps of an engineer in an incident: find a service, a change, a span and a linked trace, and go back.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { formatSpanID, formatTraceID, listNumbers, sendSpans, waitUntilSealed } from "./cluster.js";
+import {
+  formatSpanID, formatTraceID, listNumbers, sendChange, sendSpans, waitUntilResponse, waitUntilSealed,
+} from "./cluster.js";
 import { findTrace, getCard, openRoute, runOnPage, submitField, waitForView } from "./page.js";
 
 const longErrorType = `com.example.${"payments.".repeat(12)}DeclinedException`;
@@ -19,9 +21,14 @@ const buildBatch = (trace, isError) => [
 const buildCheckout = (trace, names, isError) => [{ trace, service: "checkout", name: "order" },
   ...names.map((name, index) => ({ trace, id: 2 + index, parent: 1, service: "checkout", name, isError }))];
 
-const before = await waitUntilSealed(await sendSpans([...buildBatch(1, false), ...buildCheckout(2, ["Charge"], false)]));
+const buildSearches = (first, duration) =>
+  listNumbers(200, first).map((trace) => ({ trace, service: "search", name: "find", duration }));
+
+const before = await waitUntilSealed(await sendSpans(
+  [...buildBatch(1, false), ...buildCheckout(2, ["Charge"], false), ...buildSearches(1000, 100)]));
 const after = await waitUntilSealed(await sendSpans([
-  ...buildBatch(11, true), ...buildCheckout(12, ["Charge"], true),
+  ...buildBatch(11, true), ...buildCheckout(12, ["Charge"], true), ...buildSearches(2000, 300),
+  ...listNumbers(40, 2).flatMap((count) => buildCheckout(300 + count, Array(count).fill("Charge"), true)),
   ...listNumbers(130, 100).map((trace) => ({ trace, service: "payment", name: `route ${trace}` })),
   { trace: 13, service: "payout", name: "publish" }, { trace: 13, id: 2, parent: 1, service: "payout", name: "send" },
   { trace: 14, service: "ledger", name: "consume", links: [[13, 2]] },
@@ -66,6 +73,7 @@ test("the difference shows only its changes, with whole tags", () => runOnPage(a
   const tag = page.locator(".difference .badge", { hasText: longErrorType });
   assert.ok(await tag.evaluate((element) =>
     element.scrollWidth <= element.clientWidth && element.getBoundingClientRect().right < innerWidth));
+  assert.deepEqual(await page.locator(".difference .number").allTextContents(), ["5.05 s", "5.05 s", "1 ms", "1 ms"]);
   await page.getByLabel("Changes only").uncheck();
   assert.ok(await page.locator(".difference").count() > 100);
   assert.match(await getCard(page, "Duration per bucket").getByRole("link").getAttribute("title"), /p50 ≈ 5\S* s/);
@@ -122,10 +130,30 @@ test("an error leaves the form, and can be retried", () => runOnPage(async (page
 }, {}, { allowsFailedRequests: true }));
 
 test("Changes lists every flow", () => runOnPage(async (page) => {
-  await openRoute(page, changesRoute, "137 new", "incident-changes");
-  const card = getCard(page, "137 new");
-  for (const count of [87, 37]) await card.getByRole("button", { name: `Show more (${count} left)` }).click();
-  await card.locator("tbody tr").nth(136).waitFor();
+  await openRoute(page, changesRoute, "177 new");
+  const card = getCard(page, "177 new");
+  for (const count of [127, 77]) await card.getByRole("button", { name: `Show more (${count} left)` }).click();
+  await card.locator("tbody tr").nth(176).waitFor();
+}));
+
+test("Changes shows shifts and causes, and filters by service", () => runOnPage(async (page) => {
+  await openRoute(page, changesRoute, "1 slower or faster");
+  assert.match(await getCard(page, "slower or faster").locator("tbody").textContent(), /find.*p50 ≈ (2\.9|3)× slower/);
+  assert.match(await getCard(page, "Causes").locator("tbody").textContent(), /"Charge" in checkout.* fails41/);
+  const firstCauses = (await getCard(page, "177 new").locator("td .small").allTextContents()).slice(0, 5);
+  assert.equal(new Set(firstCauses).size, 5);
+  await page.getByRole("button", { name: "Difference" }).first().click();
+  await page.locator("tr.details .difference").first().waitFor();
+  await waitForView(page, "177 new", "incident-changes");
+  await submitField(page, "Service", "BATCH");
+  await waitForView(page, /^1 new/);
+  await getCard(page, "1 new").getByText(/"commit" in batch.* fails/).waitFor();
+}));
+
+test("Cardinality gives the command that merges loops", () => runOnPage(async (page) => {
+  await openRoute(page, `#/cardinality?bucket=${after.start}`, "Loops", "incident-cardinality");
+  const command = await getCard(page, "Loops").locator("code").textContent();
+  assert.ok(command.startsWith(`flowdedup config set --api='${process.env.PAGE_URL}' --max-sibling-count=`), command);
 }));
 
 test("durations have ordinary units, or a dash", () => runOnPage(async (page) => {
@@ -154,4 +182,26 @@ test("late errors are shown on the overview, the trace and its flow", () => runO
   await page.getByText("Spans of this trace arrived after its window").waitFor();
   await page.getByRole("link", { name: "order" }).click();
   await page.getByText("Spans of the representative arrived after its window").waitFor();
+}));
+
+test("a duration band has a badge", () => runOnPage(async (page) => {
+  await sendChange("PATCH", "config", { duration_thresholds: ["1s"] });
+  await waitUntilResponse("config", (config) => config.scheduled.length === 0);
+  const bucket = await waitUntilSealed(await sendSpans([{ trace: 21, name: "banded", duration: 2000 }]));
+  await openRoute(page, `#/flows?bucket=${bucket.start}&operation=banded`, "1 matching");
+  await page.locator(".badge").getByText("≥ 1 s").waitFor();
+}));
+
+test("a limited service is announced, and the flows that it cuts are listed apart", () => runOnPage(async (page) => {
+  await sendChange("POST", "services/limit", { service: "payout", mode: "fixed", spans_per_second: 0 });
+  const badge = page.getByRole("link", { name: "1 service limited" });
+  await openRoute(page, flowsRoute, "matching");
+  await badge.click();
+  await waitForView(page, "Services", "incident-services");
+  assert.match(await page.locator("tbody tr").first().textContent(), /^payoutlimited0 spans\/s/);
+
+  const bucket = await waitUntilSealed(
+    await sendSpans([{ trace: 22, name: "cut" }, { trace: 22, id: 2, parent: 1, service: "payout" }]));
+  await openRoute(page, `#/changes?from=${bucket.start}&service=service`, "1 possibly partial", "incident-partial");
+  await getCard(page, "possibly partial").getByText("may be partial").waitFor();
 }));

@@ -1,12 +1,11 @@
 /** The elements that several views share. */
 
 import { createElement, createLink, setAttributes, setStyle } from "./dom.js";
-import { formatCount, formatPercentile, formatSeconds, formatTime, getServiceColor } from "./format.js";
+import { formatCount, formatPercentile, formatSeconds, getServiceColor } from "./format.js";
 import { formatRoute } from "./routes.js";
 
 /** @import {Child} from "./dom.js" */
 /** @import {Flow, Histogram} from "./types.js" */
-/** @template Row @typedef {{title: string, isNumber?: boolean, render: (row: Row) => Child | Child[]}} Column */
 
 /** @param {string} title @param {(Child | Child[])[]} children */
 export const createCard = (title, ...children) =>
@@ -68,26 +67,3 @@ export const createFlowBadges = (flow) => [
   flow.member_count > 1 && createBadge("muted", `${formatCount(flow.member_count - 1)} linked`),
   flow.truncated && createBadge("warning", "truncated"),
 ];
-
-/** @template Row @param {Row[]} rows @param {string} emptyText @param {Column<Row>[]} columns */
-export function createTable(rows, emptyText, columns) {
-  if (rows.length === 0) return createElement("p.muted", emptyText);
-  /** @param {string} tagName @param {(column: Column<Row>) => Child | Child[]} getContent */
-  const createRow = (tagName, getContent) => createElement("tr",
-    columns.map((column) => createElement(column.isNumber ? `${tagName}.number` : tagName, getContent(column))));
-  return createElement("table",
-    createElement("thead", createRow("th", (column) => column.title)),
-    createElement("tbody", rows.map((row) => createRow("td", (column) => column.render(row)))));
-}
-
-/** @param {Flow[]} flows @param {string} emptyText */
-export const createFlowTable = (flows, emptyText) => createTable(flows, emptyText, [
-  { title: "Root span", render: (flow) => [createFlowLink(flow), ...createFlowBadges(flow)] },
-  { title: "Fingerprint", render: (flow) => createElement("code.muted", flow.fingerprint.slice(0, 8)) },
-  { title: "Spans", isNumber: true, render: (flow) => formatCount(flow.span_count) },
-  { title: "Traces in bucket", isNumber: true, render: (flow) => formatCount(flow.occurrence_count) },
-  { title: "Errors", isNumber: true, render: (flow) => formatCount(flow.error_count) },
-  { title: "p50", isNumber: true, render: (flow) => createPercentile(flow.root_duration, "p50") },
-  { title: "p99", isNumber: true, render: (flow) => createPercentile(flow.root_duration, "p99") },
-  { title: "First seen (UTC)", isNumber: true, render: (flow) => formatTime(flow.first_seen) },
-]);

@@ -3,7 +3,7 @@
 import { fetchJSON } from "./api.js";
 import { createBadge, createFlowLink, createNotice, createOperation, indentElement } from "./components.js";
 import { createElement, setAttributes } from "./dom.js";
-import { formatCount, formatQuantity } from "./format.js";
+import { formatCount, formatQuantity, formatSeconds } from "./format.js";
 import { createIncrementalList } from "./lists.js";
 import { getHistoryValue, setHistoryValue } from "./routes.js";
 
@@ -13,7 +13,8 @@ import { getHistoryValue, setHistoryValue } from "./routes.js";
 const maxUnfilteredSpanCount = 40;
 
 /** @param {SpanDifference} span */
-function createDifferenceRow({ change, depth, service, name, tags, previous_tags: previousTags }) {
+function createDifferenceRow(span) {
+  const { change, depth, service, name, tags, previous_tags: previousTags } = span;
   const colorClass = { unchanged: "", added: "good", removed: "bad", changed: "warning" }[change];
   const addedTags = ["added", "changed"].includes(change) ? tags.filter((tag) => !previousTags.includes(tag)) : [];
   return createElement(`div.difference.${colorClass}`,
@@ -21,7 +22,9 @@ function createDifferenceRow({ change, depth, service, name, tags, previous_tags
     indentElement(createElement("div", createOperation(service, name),
       addedTags.map((tag) => createBadge(colorClass, tag)),
       previousTags.filter((tag) => !tags.includes(tag)).map((tag) => createElement("del.badge.muted", tag)),
-      !colorClass && tags.includes("otel.status_code=ERROR") && createBadge("bad", "fails in both flows")), depth));
+      !colorClass && tags.includes("otel.status_code=ERROR") && createBadge("bad", "fails in both flows")), depth),
+    [span.previous_duration_seconds, span.duration_seconds].map((seconds) =>
+      createElement("div.number.muted.small", seconds === null ? "–" : formatSeconds(seconds))));
 }
 
 /** Returns the changed spans and their ancestors. @param {SpanDifference[]} spans In depth-first order. */
@@ -49,8 +52,11 @@ function createSpanList(spans) {
     showSpans();
   });
   showSpans();
-  return [createElement("label.toolbar", checkbox, "Changes only", createElement("span.muted.small",
-    `with their ancestors, of ${formatQuantity(spans.length, "span")}`)), container];
+  const toggle = createElement("label.toolbar", checkbox, "Changes only",
+    createElement("span.muted.small", `with their ancestors, of ${formatQuantity(spans.length, "span")}`));
+  const titles = ["That flow", "This flow"].map((title) => setAttributes(createElement("div.number.muted.small", title),
+    { title: "The span's duration in the flow's newest representative" }));
+  return [createElement("div.difference-header", toggle, titles), container];
 }
 
 /** @param {string} fingerprint */

@@ -2,12 +2,16 @@
 
 import { fetchStatus, statusTimeoutSeconds } from "./api.js";
 import { createBadge, createNotice } from "./components.js";
-import { createElement } from "./dom.js";
+import { createElement, createLink } from "./dom.js";
+import { formatQuantity } from "./format.js";
 import { renderAsynchronously } from "./loading.js";
+import { formatRoute } from "./routes.js";
 
 /** @import {Problem, Status} from "./types.js" */
 
 const refreshSeconds = 3;
+/** Each limited service has a notice, and many would displace the view. */
+const maxNoticeCount = 3;
 
 /** @type {string[]} The API addresses of the other nodes in the last status. */
 let otherAddresses = [];
@@ -21,9 +25,14 @@ function describeStatus(status) {
   otherAddresses = status.nodes.filter(({ id }) => id !== status.node).map((node) => node.api_address);
   const colorClass = { ok: "good", degraded: "warning", delayed: "bad", unavailable: "bad" }[status.health];
   return createElement("div",
-    createElement("p", createBadge(colorClass, status.health.toUpperCase()), " ", status.summary),
+    createElement("p", createBadge(colorClass, status.health.toUpperCase()), " ",
+      status.limited_services && createLink(formatRoute("services"),
+        createBadge("bad", `${formatQuantity(status.limited_services.length, "service")} limited`)),
+      status.summary),
     status.problems.map((problem) => describeProblem("bad", problem)),
-    status.notices.map((notice) => describeProblem("warning", notice)));
+    status.notices.slice(0, maxNoticeCount).map((notice) => describeProblem("warning", notice)),
+    status.notices.length > maxNoticeCount &&
+      createElement("p.muted", `flowdedup status lists all ${status.notices.length} notices.`));
 }
 
 /** @param {Error} error */

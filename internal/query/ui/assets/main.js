@@ -11,6 +11,7 @@ import { renderFlow } from "./views/flow.js";
 import { renderFlows } from "./views/flows.js";
 import { renderLateSpans } from "./views/late.js";
 import { renderOverview } from "./views/overview.js";
+import { renderServices } from "./views/services.js";
 import { renderTrace } from "./views/trace.js";
 
 /** @import {Child} from "./dom.js" */
@@ -20,6 +21,7 @@ const views = new Map(Object.entries({
   "#/flow": renderFlow,
   "#/changes": renderChanges,
   "#/trace": renderTrace,
+  "#/services": renderServices,
   "#/late": renderLateSpans,
   "#/cardinality": renderCardinality,
 }));

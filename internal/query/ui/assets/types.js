@@ -13,8 +13,12 @@
  * @typedef {Flow & {trace_ids: string[], unresolved_links: string[],
  *   further_windows: {trace_id: string, window_start: string}[]}} FlowRecord
  * @typedef {{first_seen: string, last_seen: string, bucket_count: number, buckets: Flow[]}} FlowHistory
+ * @typedef {Flow & {percentile: number, ratio: number, duration: Histogram, baseline_duration: Histogram}} ShiftedFlow
+ * @typedef {{kind: string, description: string, flow_count: number, trace_count: number, fingerprints: string[]}} Cause
  * @typedef {{from: string, to: string, baseline_from: string, baseline_to: string, final: boolean,
- *   has_sealed_bucket: boolean, new_count: number, vanished_count: number, new: Flow[], vanished: Flow[]}} Changes
+ *   has_sealed_bucket: boolean, new_count: number, vanished_count: number, new: Flow[], vanished: Flow[],
+ *   possibly_partial_count: number, possibly_partial: Flow[], shifted_count: number, shifted: ShiftedFlow[],
+ *   causes: Cause[], identity_changed: boolean}} Changes
  * @typedef {{change: "unchanged" | "added" | "removed" | "changed", depth: number, service: string, name: string,
  *   tags: string[], previous_tags: string[], duration_seconds: number | null,
  *   previous_duration_seconds: number | null}} SpanDifference
@@ -29,15 +33,20 @@
  *   replica_count: number, stream_bytes: number, store_bytes: number}} ClusterNode
  * @typedef {{description: string, remedy?: string}} Problem
  * @typedef {{node: string, health: "ok" | "degraded" | "delayed" | "unavailable", summary: string,
- *   problems: Problem[], notices: Problem[], nodes: ClusterNode[]}} Status
+ *   problems: Problem[], notices: Problem[], limited_services?: string[], nodes: ClusterNode[]}} Status
  * @typedef {{service: string, count: number, error_count: number, lateness: Histogram, max_lateness_seconds: number,
  *   window_for_p99: string, window_for_all: string, beyond_lookback: boolean, sample_trace_ids: string[]}} LateSpans
  * @typedef {{window: string, services: LateSpans[]}} LateReport
+ * @typedef {{name: string, spans_accepted: number, spans_refused: number, records_stored: number, limited: string,
+ *   remedy?: string, mode: string, spans_per_second?: number}} Service
+ * @typedef {{from: string, services: Service[]}} ServiceList
+ * @typedef {{suggested_max_sibling_count: number, limits: {max_sibling_count: number, excess_flow_count: number}[],
+ *   operations: {service: string, name: string, flow_count: number, max_count: number}[]}} Repetition
  * @typedef {{value_count: number, flow_count: number, excess_flow_count: number, examples: string[]}} Cardinality
  * @typedef {{service: string, pattern: string, replacement: string}} NameRule
  * @typedef {{flow_count: number, sampled: boolean, services: (Cardinality & {service: string})[],
  *   names: (Cardinality & {service: string, template: string, suggested_rule: NameRule})[],
- *   tag_keys: (Cardinality & {key: string})[]}} CardinalityReport
+ *   tag_keys: (Cardinality & {key: string})[], repetition: Repetition}} CardinalityReport
  */
 
 /**

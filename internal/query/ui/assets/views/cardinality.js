@@ -1,13 +1,14 @@
 import { fetchJSON } from "../api.js";
 import { createBucketFrame } from "../bucket_view.js";
-import { createCard, createClippedText, createOperation, createTable } from "../components.js";
+import { createCard, createClippedText, createOperation } from "../components.js";
 import { createElement, createLink } from "../dom.js";
 import { formatCount } from "../format.js";
 import { renderAsynchronously } from "../loading.js";
 import { formatRoute } from "../routes.js";
+import { createTable } from "../tables.js";
 
-/** @import {Column} from "../components.js" */
-/** @import {Cardinality, CardinalityReport, NameRule} from "../types.js" */
+/** @import {Column} from "../tables.js" */
+/** @import {Cardinality, CardinalityReport, Repetition} from "../types.js" */
 
 /** @type {Column<Cardinality>[]} */
 const countColumns = [
@@ -18,14 +19,34 @@ const countColumns = [
 ];
 
 /**
- * Returns a command that is safe to paste: quoted, and with RE2 escapes for control characters.
- * @param {NameRule} rule
+ * Shows a command for this cluster that is safe to paste: quoted, and with RE2 escapes for control characters.
+ * @param {string} title @param {string} subcommand @param {Record<string, string>} values
  */
-function formatRuleCommand(rule) {
-  const flags = Object.entries(rule).map(([name, value]) => `--${name}='${value.replaceAll("'", "'\\''")}'`);
-  return `flowdedup config name-rule add ${flags.join(" ")}`
+function createCommand(title, subcommand, values) {
+  const flags = Object.entries({ api: new URL(".", location.href).href, ...values })
+    .map(([name, value]) => `--${name}='${value.replaceAll("'", "'\\''")}'`);
+  const command = `flowdedup ${subcommand} ${flags.join(" ")}`
     .replace(/\p{C}/gu, (character) => `\\x{${character.codePointAt(0)?.toString(16)}}`);
+  return createElement("div", createElement("h3", title), createElement("code.command", command));
 }
+
+/** @param {Repetition} repetition */
+const createRepetitionCard = ({ suggested_max_sibling_count: suggestedCount, limits, operations }) =>
+  createCard("Loops of different lengths", suggestedCount === 0
+    ? createElement("p.muted", "Too few flows differ only in their numbers of equal siblings to matter.")
+    : [
+      createElement("div.columns",
+        createElement("div", createTable(operations, "", [
+          { title: "Repeated span", render: (operation) => createOperation(operation.service, operation.name) },
+          { title: "Repeats up to", isNumber: true, render: (operation) => formatCount(operation.max_count) },
+          { title: "Flows", isNumber: true, render: (operation) => formatCount(operation.flow_count) },
+        ])),
+        createElement("div", createTable(limits, "", [
+          { title: "Equal siblings beyond", isNumber: true, render: (row) => formatCount(row.max_sibling_count) },
+          { title: "Excess flows", isNumber: true, render: (row) => formatCount(row.excess_flow_count) },
+        ]))),
+      createCommand("To merge these flows", "config set", { "max-sibling-count": String(suggestedCount) }),
+    ]);
 
 /** @param {string} bucket */
 async function renderReport(bucket) {
@@ -36,13 +57,14 @@ async function renderReport(bucket) {
     createLink(formatRoute("flows", { bucket, [name]: value }), createClippedText(value));
   return createElement("div.stack",
     createElement("p.muted",
-      `${report.sampled ? "A sample of " : ""}${formatCount(report.flow_count)} complete flows. `,
+      `${report.sampled ? "A sample of " : ""}${formatCount(report.flow_count)} flows. `,
       "Excess flows would disappear if a row's values did not distinguish flows."),
+    createRepetitionCard(report.repetition),
     createCard("Span names that differ only in identifiers",
       createTable(report.names, "None.",
         [{ title: "Template", render: (name) => createOperation(name.service, name.template) }, ...countColumns]),
-      report.names.length > 0 && createElement("div", createElement("h3", "To merge the names of the first template"),
-        createElement("code", formatRuleCommand(report.names[0].suggested_rule)))),
+      report.names.length > 0 && createCommand("To merge the names of the first template",
+        "config name-rule add", report.names[0].suggested_rule)),
     createCard("Span names by service", createTable(report.services, "None.",
       [{ title: "Service", render: ({ service }) => createFilterLink("service", service) }, ...countColumns])),
     createCard("Tag keys", createTable(report.tag_keys, "None.",

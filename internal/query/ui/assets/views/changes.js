@@ -1,15 +1,57 @@
 import { fetchJSON } from "../api.js";
 import { findRecentStart, tryFetchBuckets } from "../buckets.js";
-import { createCard, createFlowTable } from "../components.js";
-import { createElement } from "../dom.js";
+import { createBadge, createCard, createNotice, createPercentile } from "../components.js";
+import { renderDifference } from "../difference.js";
+import { createElement, createLink } from "../dom.js";
 import { createFilterForm } from "../filters.js";
-import { formatCount, formatTime } from "../format.js";
-import { renderGrowingList } from "../lists.js";
+import { formatCompact, formatCount, formatQuantity, formatTime } from "../format.js";
+import { createIncrementalList, renderGrowingList } from "../lists.js";
+import { renderAsynchronously } from "../loading.js";
+import { formatRoute } from "../routes.js";
+import { completeServiceName, serviceField } from "../service_filter.js";
+import { createDetailsColumn, createRootColumn, createTable, flowFigureColumns } from "../tables.js";
 
-/** @import {Changes} from "../types.js" */
+/** @import {Child} from "../dom.js" */
+/** @import {Column} from "../tables.js" */
+/** @import {Cause, Changes, Flow, ShiftedFlow} from "../types.js" */
 
 const firstRowCount = 50;
 const maxRowCount = 50_000;
+const maxCauseCount = 10;
+
+/** @param {Cause} cause */
+const createFingerprintList = ({ fingerprints }) =>
+  createIncrementalList(`cause ${fingerprints[0]}`, fingerprints, 20, (fingerprint) =>
+    createElement("div", createLink(formatRoute("flow", { fingerprint }), createElement("code", fingerprint)))).element;
+
+/** @type {Column<Cause>[]} */
+const causeColumns = [
+  { title: "Kind", render: ({ kind }) => createBadge(kind === "error" ? "bad" : "muted", kind) },
+  {
+    title: "Cause",
+    render: ({ description, fingerprints }) =>
+      createLink(formatRoute("flow", { fingerprint: fingerprints[0] }), createElement("bdi.wrapped", description)),
+  },
+  { title: "New flows", isNumber: true, render: (cause) => formatCount(cause.flow_count) },
+  { title: "Traces", isNumber: true, render: (cause) => formatCount(cause.trace_count) },
+  createDetailsColumn("Flows", createFingerprintList),
+];
+
+/** @param {ShiftedFlow} flow */
+function createShiftBadge({ percentile, ratio }) {
+  const text = `p${percentile} ≈ ${formatCompact(Number(Math.max(ratio, 1 / ratio).toPrecision(2)))}×`;
+  return ratio > 1 ? createBadge("bad", `${text} slower`) : createBadge("good", `${text} faster`);
+}
+
+/** @type {Column<ShiftedFlow>[]} */
+const shiftColumns = [
+  createRootColumn(),
+  { title: "Shift", render: createShiftBadge },
+  { title: "p50 before", isNumber: true, render: (flow) => createPercentile(flow.baseline_duration, "p50") },
+  { title: "p50 after", isNumber: true, render: (flow) => createPercentile(flow.duration, "p50") },
+  { title: "p99 before", isNumber: true, render: (flow) => createPercentile(flow.baseline_duration, "p99") },
+  { title: "p99 after", isNumber: true, render: (flow) => createPercentile(flow.duration, "p99") },
+];
 
 /** @param {Changes} changes @param {Record<string, string>} query */
 function describeRanges(changes, query) {
@@ -19,6 +61,48 @@ function describeRanges(changes, query) {
       ? `${range}. No earlier bucket exists to compare with, so every flow is new.`
       : `${range}, compared with ${formatTime(changes.baseline_from)} to ${formatTime(changes.baseline_to)}.`,
     !changes.final && " Some of these buckets are not sealed, so the result can still change.");
+}
+
+/** Each new flow names its own cause, so only the causes that several share are listed. @param {Cause[]} causes */
+function createCauseCard(causes) {
+  const shared = causes.filter((cause) => cause.flow_count > 1);
+  return shared.length > 0 && createCard("Causes that new flows share",
+    createTable(shared.slice(0, maxCauseCount), "", causeColumns),
+    shared.length > maxCauseCount && createElement("p.muted",
+      `The rows below name ${formatQuantity(shared.length - maxCauseCount, "smaller cause")}.`));
+}
+
+/** Keeps one cause from filling the first screen. @param {Flow[]} flows @param {Map<string, string>} causes */
+function moveRepeatedCausesLast(flows, causes) {
+  const groups = Map.groupBy(flows, ({ fingerprint }) => causes.get(fingerprint) ?? fingerprint);
+  return [...groups.values()].map((group) => group[0]).concat([...groups.values()].flatMap((group) => group.slice(1)));
+}
+
+/** @param {Changes} changes @param {(remainingCount: number) => Child} createMoreButton */
+function createListCards(changes, createMoreButton) {
+  const causes = new Map(changes.causes.flatMap((cause) => cause.fingerprints.map((key) => [key, cause.description])));
+  /** @type {Column<Flow>[]} */
+  const flowColumns = [
+    createRootColumn((flow) => causes.get(flow.fingerprint)),
+    ...flowFigureColumns,
+    createDetailsColumn("Difference", (flow) => renderAsynchronously(() => renderDifference(flow.fingerprint))),
+  ];
+  /** @template Row @param {string} kind @param {number} count @param {Row[]} rows @param {Column<Row>[]} columns */
+  const createListCard = (kind, count, rows, columns, note = "") => createCard(`${formatCount(count)} ${kind}`,
+    note && createElement("p.muted", note), createTable(rows, "None.", columns), createMoreButton(count - rows.length));
+  // A vanished flow's last record is new if it was also its first.
+  const vanished = changes.vanished.map((flow) => ({ ...flow, new: false }));
+  return [
+    changes.shifted_count > 0 &&
+      createListCard("slower or faster", changes.shifted_count, changes.shifted, shiftColumns),
+    createListCard("new", changes.new_count, moveRepeatedCausesLast(changes.new, causes), flowColumns),
+    changes.possibly_partial_count > 0 &&
+      createListCard("possibly partial", changes.possibly_partial_count, changes.possibly_partial, flowColumns,
+        "These were seen only while spans were refused, so they may be parts of other flows."),
+    changes.has_sealed_bucket
+      ? createListCard("vanished", changes.vanished_count, vanished, flowColumns)
+      : createCard("Vanished", createElement("p.muted", "Unknown until a bucket of this range is sealed.")),
+  ];
 }
 
 /** @param {Record<string, string>} query */
@@ -32,18 +116,20 @@ export async function renderChanges(query) {
       { name: "to", label: "To (default: now)", type: "datetime-local" },
       { name: "baseline_from", label: "Baseline from (default: oldest bucket)", type: "datetime-local" },
       { name: "baseline_to", label: "Baseline to (default: From)", type: "datetime-local" },
+      serviceField,
     ]),
     renderGrowingList("changes", firstRowCount, async (limit, createMoreButton) => {
       /** @type {Changes} */
       const changes = await fetchJSON(["changes"], { ...query, limit: Math.min(limit, maxRowCount) });
+      const matchCount =
+        changes.new_count + changes.vanished_count + changes.shifted_count + changes.possibly_partial_count;
       return createElement("div.stack",
         describeRanges(changes, query),
-        createCard(`${formatCount(changes.new_count)} new`,
-          createFlowTable(changes.new, "None."), createMoreButton(changes.new_count - changes.new.length)),
-        changes.has_sealed_bucket
-          ? createCard(`${formatCount(changes.vanished_count)} vanished`, createFlowTable(changes.vanished, "None."),
-            createMoreButton(changes.vanished_count - changes.vanished.length))
-          : createCard("Vanished", createElement("p.muted", "Unknown until a bucket of this range is sealed.")));
+        matchCount === 0 && await completeServiceName("changes", query),
+        changes.identity_changed && createNotice("warning",
+          "A setting of flow identity has changed in this time, so the flows that it affects are new and vanished."),
+        createCauseCard(changes.causes),
+        createListCards(changes, (remainingCount) => limit < maxRowCount && createMoreButton(remainingCount)));
     }),
   ];
 }

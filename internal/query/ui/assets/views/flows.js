@@ -1,10 +1,11 @@
 import { fetchResponse, formatAPIURL } from "../api.js";
 import { createBucketFrame } from "../bucket_view.js";
-import { createCard, createFlowTable, createNotice } from "../components.js";
+import { createCard, createNotice } from "../components.js";
 import { createElement } from "../dom.js";
 import { formatCount } from "../format.js";
 import { renderGrowingList } from "../lists.js";
 import { completeServiceName, serviceField } from "../service_filter.js";
+import { createFlowTable } from "../tables.js";
 
 /** @import {Field} from "../filters.js" */
 

@@ -1,7 +1,7 @@
 import { fetchJSON } from "../api.js";
 import { fetchBuckets } from "../buckets.js";
 import { createBucketChart } from "../charts.js";
-import { createCard, createClippedText, createPercentile, createTable, createTraceLink } from "../components.js";
+import { createCard, createClippedText, createPercentile, createTraceLink } from "../components.js";
 import { createElement } from "../dom.js";
 import { createFilterForm } from "../filters.js";
 import { formatCount, formatQuantity, formatSeconds, formatTime } from "../format.js";
@@ -9,8 +9,9 @@ import { renderGrowingList } from "../lists.js";
 import { renderAsynchronously } from "../loading.js";
 import { formatRoute } from "../routes.js";
 import { matchesService } from "../service_filter.js";
+import { createTable } from "../tables.js";
 
-/** @import {Column} from "../components.js" */
+/** @import {Column} from "../tables.js" */
 /** @import {LateReport, LateSpans} from "../types.js" */
 
 const firstRowCount = 50;

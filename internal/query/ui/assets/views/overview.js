@@ -1,11 +1,12 @@
 import { fetchJSON, fetchStatus } from "../api.js";
 import { fetchBuckets, findDefaultBucket, findRecentStart } from "../buckets.js";
 import { createBucketChart } from "../charts.js";
-import { createBadge, createCard, createFlowTable, createTable, createTile } from "../components.js";
+import { createBadge, createCard, createTile } from "../components.js";
 import { createElement, createLink } from "../dom.js";
 import { formatBytes, formatCompact, formatCount, formatQuantity, formatSeconds, formatTime } from "../format.js";
 import { renderAsynchronously } from "../loading.js";
 import { formatRoute } from "../routes.js";
+import { createFlowTable, createTable } from "../tables.js";
 
 /** @import {Changes, Stats} from "../types.js" */
 /** @typedef {{seconds: number, spanCount: number}} RateSample */
@@ -63,14 +64,15 @@ async function renderTraffic(samples) {
 }
 
 async function renderNewFlows() {
+  const from = findRecentStart(await fetchBuckets());
   /** @type {Changes} */
-  const changes = await fetchJSON(["changes"], { from: findRecentStart(await fetchBuckets()), limit: 6 });
+  const changes = await fetchJSON(["changes"], { from, limit: 6, brief: "true" });
   return createCard(`New flows since ${formatTime(changes.from)} UTC`,
     changes.new_count > 0 && changes.baseline_from === changes.baseline_to &&
       createElement("p.muted", "This is the cluster's first bucket, so every flow is new."),
     createFlowTable(changes.new, "None."),
-    changes.new_count > changes.new.length &&
-      createLink(formatRoute("changes"), `All ${formatCount(changes.new_count)} new flows`));
+    createElement("p", createLink(formatRoute("changes", { from }),
+      `All changes (${formatQuantity(changes.new_count, "new flow")}), with causes and shifts in duration`)));
 }
 
 async function renderNodes() {

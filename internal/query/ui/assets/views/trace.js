@@ -1,12 +1,11 @@
 import { fetchJSON, formatAPIURL } from "../api.js";
-import {
-  createBadge, createCard, createFlowLink, createFlowTable, createLateWarning, createTable, createTraceLink,
-} from "../components.js";
+import { createBadge, createCard, createFlowLink, createLateWarning, createTraceLink } from "../components.js";
 import { createElement, createLink } from "../dom.js";
 import { formatCount, formatTime } from "../format.js";
 import { createLinkedTraceCard } from "../links.js";
 import { refreshPeriodically, renderAsynchronously } from "../loading.js";
 import { formatRoute } from "../routes.js";
+import { createFlowTable, createTable } from "../tables.js";
 import { createWaterfall } from "../waterfall.js";
 
 /** @import {Explanation, Flow, FlowRecord, TraceWindow} from "../types.js" */
