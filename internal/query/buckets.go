@@ -24,6 +24,9 @@ type storeSummary struct {
 
 // readSummary returns the state of the store with the buckets that start in starts.
 func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*storeSummary, error) {
+	if err := r.retainSummaryMemory(ctx, starts); err != nil {
+		return nil, err
+	}
 	var mutex sync.Mutex
 	summary := &storeSummary{cursor: maxTime, completeCursor: maxTime, buckets: map[model.Time]registry.BucketSummary{}}
 	return summary, r.runOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
@@ -45,6 +48,18 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 		}
 		return nil
 	})
+}
+
+// retainSummaryMemory makes a summary wait for the read budget if starts has far more buckets than the default settings
+// retain.
+func (r *reader) retainSummaryMemory(ctx context.Context, starts model.TimeRange) error {
+	const maxUnreservedCount, maxSize = 4096, 256 << 20
+	settings, now := r.state.Settings, r.getTime()
+	from := max(starts.From, settings.Origin, now.Add(-r.state.Limits.Retention))
+	if to := min(starts.To, now); to > from && to.Sub(from)/settings.Bucket > maxUnreservedCount {
+		return r.retainMemory(ctx, min(int(to.Sub(from)/settings.Bucket)*settings.ShardCount*entryMemory, maxSize))
+	}
+	return nil
 }
 
 // getRetainedRange returns the range from the oldest retained bucket to the end of the open one.

@@ -68,7 +68,7 @@ func (r *reader) collectEvidence(
 	for _, window := range state.Windows {
 		windows[window.Start] = windowEvidence{assembled: window}
 	}
-	memberships, err := r.Registry.FindTrace(ctx, id)
+	memberships, err := r.findTrace(ctx, id)
 	for _, membership := range memberships {
 		evidence := windows[membership.Member.Trace.Start]
 		position := len(evidence.groups)

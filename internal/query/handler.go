@@ -39,8 +39,8 @@ const (
 	readTimeout = 8 * time.Second
 	// adminTimeout limits a change, which may include the forced reconfiguration of every Raft group.
 	adminTimeout = 30 * time.Second
-	// maxConcurrentSummaries limits the reads of all shards' summaries. They do not wait behind the large reads.
-	maxConcurrentSummaries = 16
+	// maxUnqueuedReads limits the concurrent summaries and trace lookups. They do not wait behind the large reads.
+	maxUnqueuedReads = 16
 )
 
 // Metadata is the part of metadata.Service that the API uses.
@@ -84,7 +84,7 @@ type Handler struct {
 	clients          atomic.Pointer[Clients]
 	mux              *http.ServeMux
 	crossOrigin      *http.CrossOriginProtection
-	summarySlots     *semaphore.Weighted
+	unqueuedSlots    *semaphore.Weighted
 	cache            recordCache
 	requestDurations *prometheus.HistogramVec
 }
@@ -92,11 +92,11 @@ type Handler struct {
 // New returns a handler whose reads fail with 503 until SetClients is called.
 func New(config Config) *Handler {
 	h := &Handler{
-		config:       config,
-		mux:          http.NewServeMux(),
-		crossOrigin:  http.NewCrossOriginProtection(),
-		summarySlots: semaphore.NewWeighted(maxConcurrentSummaries),
-		cache:        recordCache{maxSize: int(min(config.Budget.CacheSize, maxCacheSize))},
+		config:        config,
+		mux:           http.NewServeMux(),
+		crossOrigin:   http.NewCrossOriginProtection(),
+		unqueuedSlots: semaphore.NewWeighted(maxUnqueuedReads),
+		cache:         recordCache{maxSize: int(min(config.Budget.CacheSize, maxCacheSize))},
 		requestDurations: promauto.With(config.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "flowdedup_api_request_duration_seconds",
 			Help: "Duration of API requests. An aborted response has code 503.",

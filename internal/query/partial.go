@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/store/registry"
 )
 
@@ -19,6 +20,7 @@ func (r *reader) findUnmarked(ctx context.Context, flows []registry.Flow, bucket
 	var keys []registry.RecordKey
 	var indexes []int
 	readKeys := func() error {
+		defer r.recordProgress()
 		records, err := r.Registry.GetRecords(ctx, keys, registry.HeaderOnly)
 		for position, record := range records {
 			// A record that has just expired is no longer evidence.
@@ -104,6 +106,8 @@ func (r *reader) isNewFlow(ctx context.Context, record *registry.Record) (bool, 
 		err := r.Registry.VisitFlows(ctx, shard, addFlows)
 		if err == nil {
 			cache.shards[shard] = found
+			// Unlike retainMemory, the account is safe for concurrent use.
+			err = readbudget.GetAccount(ctx).Reserve(ctx, int64(len(found)*entryMemory/2))
 		}
 		return found[key.Fingerprint], err
 	}

@@ -46,7 +46,11 @@ func (h *Handler) adaptStreamer(stream func(*reader, context.Context, *responseS
 		}
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
-		output.readTimer = time.AfterFunc(readTimeout, cancel)
+		output.readTimer = time.AfterFunc(readTimeout, func() {
+			if !output.isWriting.Load() {
+				cancel()
+			}
+		})
 		defer output.readTimer.Stop()
 		ctx = registry.WithProgress(ctx, func() { output.readTimer.Reset(readTimeout) })
 		account := h.config.Budget.Requests.OpenAccount()
@@ -77,14 +81,28 @@ func (r *reader) getTime() model.Time { return r.handler.config.Metadata.GetTime
 
 func (r *reader) recordProgress() { r.timer.Reset(readTimeout) }
 
+// runUnqueuedRead calls read, which asks every shard for little and so does not wait for the read budget.
+func (r *reader) runUnqueuedRead(ctx context.Context, read func() error) error {
+	if err := r.handler.unqueuedSlots.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("this node is at its limit of %d concurrent lookups: %w", maxUnqueuedReads, err)
+	}
+	defer r.handler.unqueuedSlots.Release(1)
+	defer r.recordProgress()
+	r.handler.config.Gate.YieldToRequests()
+	return read()
+}
+
 // runOnShards calls run for all shards concurrently and returns the first error.
 func (r *reader) runOnShards(ctx context.Context, run func(context.Context, model.Shard) error) error {
-	if err := r.handler.summarySlots.Acquire(ctx, 1); err != nil {
-		return fmt.Errorf("this node is at its limit of %d concurrent summaries: %w", maxConcurrentSummaries, err)
-	}
-	defer r.handler.summarySlots.Release(1)
-	defer r.recordProgress()
-	return r.Registry.RunOnShards(ctx, run)
+	return r.runUnqueuedRead(ctx, func() error { return r.Registry.RunOnShards(ctx, run) })
+}
+
+func (r *reader) findTrace(ctx context.Context, id model.TraceID) (memberships []registry.Membership, err error) {
+	err = r.runUnqueuedRead(ctx, func() error {
+		memberships, err = r.Registry.FindTrace(ctx, id)
+		return err
+	})
+	return memberships, err
 }
 
 // pageSource passes the pages of one shard to emit. It runs on a goroutine of its own.

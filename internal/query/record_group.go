@@ -24,6 +24,11 @@ type groupWriter struct {
 func (r *reader) writeGroup(
 	ctx context.Context, output *responseStream, record *registry.Record, detail registry.Detail,
 ) error {
+	size := record.MemberCount * entryMemory / 2
+	defer r.freeMemory(size)
+	if err := r.retainMemory(ctx, size); err != nil {
+		return err
+	}
 	w := groupWriter{reader: r, output: output, record: record}
 	if err := w.writeTraceIDs(ctx); err != nil {
 		return err

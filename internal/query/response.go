@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/platform/priority"
@@ -21,8 +22,9 @@ type responseStream struct {
 	writer     http.ResponseWriter
 	buffer     []byte
 	hasStarted bool
-	// readTimer, if set, is stopped during writes, so that a slow client does not cause readTimeout.
+	// readTimer, if set, has no effect while isWriting, so that a slow client does not cause readTimeout.
 	readTimer *time.Timer
+	isWriting atomic.Bool
 	gate      *priority.Gate
 }
 
@@ -78,7 +80,9 @@ func (s *responseStream) flush() error {
 }
 
 func (s *responseStream) sendBytes(data []byte) error {
-	if s.readTimer != nil && s.readTimer.Stop() {
+	if s.readTimer != nil {
+		s.isWriting.Store(true)
+		defer s.isWriting.Store(false)
 		defer s.readTimer.Reset(readTimeout)
 	}
 	// SetWriteDeadline fails only for a writer without a connection, or if Write fails too.

@@ -69,7 +69,7 @@ func hasMatchingPart(trace otlp.StoredTrace, matches func(part []byte) (bool, er
 func (r *reader) readTrace(
 	ctx context.Context, id model.TraceID, startRanges ...model.TimeRange,
 ) (member registry.Member, trace otlp.StoredTrace, err error) {
-	memberships, err := r.Registry.FindTrace(ctx, id)
+	memberships, err := r.findTrace(ctx, id)
 	if err != nil {
 		return member, trace, err
 	}

@@ -57,6 +57,12 @@ type throttlingError struct {
 	retryAfter time.Duration
 }
 
+// isThrottled reports whether the backend has said that err is due to its load.
+func isThrottled(err error) bool {
+	_, isThrottling := errors.AsType[throttlingError](err)
+	return isThrottling || status.Code(err) == codes.ResourceExhausted
+}
+
 func getRetryAfter(err error) time.Duration {
 	throttling, _ := errors.AsType[throttlingError](err)
 	return min(throttling.retryAfter, maxRetryAfter)
@@ -180,9 +186,10 @@ func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*export
 	case !slices.Contains(retryableHTTPCodes, code):
 		return nil, fmt.Errorf("%w with HTTP status %d", errRejected, code)
 	}
+	err = fmt.Errorf("the backend returned HTTP status %d", reply.StatusCode)
 	seconds, _ := strconv.Atoi(reply.Header.Get("Retry-After")) // 0 selects the default delay
-	return nil, throttlingError{
-		error:      fmt.Errorf("the backend returned HTTP status %d", reply.StatusCode),
-		retryAfter: time.Duration(seconds) * time.Second,
+	if seconds > 0 || reply.StatusCode == http.StatusTooManyRequests {
+		err = throttlingError{error: err, retryAfter: time.Duration(seconds) * time.Second}
 	}
+	return nil, err
 }

@@ -90,52 +90,59 @@ func annotatePart(part []byte, addition *registry.Addition) []byte {
 	})
 }
 
+// isSuspect reports whether the content of a request may be the cause of err.
+func (w *worker) isSuspect(err error) bool {
+	// A trace can also make a backend crash, hang or close the connection.
+	isOverdue := !w.failingSince.IsZero() && time.Since(w.failingSince) > maxRetryTime
+	return errors.Is(err, errRejected) || err != nil && isOverdue && !isThrottled(err) && !errors.Is(err, context.Canceled)
+}
+
 // sendParts sends parts as one request, or in halves if that is too large or the backend rejects it. A single part
 // that is the cause of a rejection is counted and skipped.
-func (s *Service) sendParts(ctx context.Context, parts [][]byte) error {
+func (w *worker) sendParts(ctx context.Context, parts [][]byte) error {
 	if body := slices.Concat(parts...); len(parts) == 1 || len(body) <= maxRequestSize {
 		// A request has the encoding of TracesData, and unknown fields are marshaled unchanged.
 		request := new(exportRequest)
 		request.ProtoReflect().SetUnknown(body)
-		err := s.sendSpans(ctx, request)
-		if !errors.Is(err, errRejected) {
+		err := w.sendSpans(ctx, request)
+		if !w.isSuspect(err) {
 			return err
 		}
 		if len(parts) == 1 {
-			return s.resolveRejection(ctx, request, err)
+			return w.resolveRejection(ctx, request, err)
 		}
 	}
-	if err := s.sendParts(ctx, parts[:len(parts)/2]); err != nil {
+	if err := w.sendParts(ctx, parts[:len(parts)/2]); err != nil {
 		return err
 	}
-	return s.sendParts(ctx, parts[len(parts)/2:])
+	return w.sendParts(ctx, parts[len(parts)/2:])
 }
 
-func (s *Service) sendSpans(ctx context.Context, request *exportRequest) error {
-	response, err := s.config.Backend.sendRequest(ctx, request)
-	s.rejectedSpans.Add(float64(max(response.GetPartialSuccess().GetRejectedSpans(), 0)))
+func (w *worker) sendSpans(ctx context.Context, request *exportRequest) error {
+	response, err := w.config.Backend.sendRequest(ctx, request)
+	w.rejectedSpans.Add(float64(max(response.GetPartialSuccess().GetRejectedSpans(), 0)))
 	return err
 }
 
 // resolveRejection skips request if its content is the cause of rejection. It fails if the backend rejects other
 // requests too, because no trace may be skipped for an outage or a wrong configuration.
-func (s *Service) resolveRejection(ctx context.Context, request *exportRequest, rejection error) error {
+func (w *worker) resolveRejection(ctx context.Context, request *exportRequest, rejection error) error {
 	// The Collector accepts an empty request without running its pipeline, so that reveals no outage.
 	isAmbiguous, probe := !errors.Is(rejection, errContentRejected), new(exportRequest)
 	if isAmbiguous {
 		probe = newProbeRequest()
 	}
-	if _, err := s.config.Backend.sendRequest(ctx, probe); err != nil {
+	if _, err := w.config.Backend.sendRequest(ctx, probe); err != nil {
 		return fmt.Errorf("send a probe request: %w", err)
 	}
 	if isAmbiguous {
 		// An outage may have ended just before the probe.
-		if rejection = s.sendSpans(ctx, request); !errors.Is(rejection, errRejected) {
+		if rejection = w.sendSpans(ctx, request); !w.isSuspect(rejection) {
 			return rejection
 		}
 	}
-	s.rejectedTraces.Inc()
-	s.config.Logger.Warn("skipping a trace in the export", "error", rejection)
+	w.rejectedTraces.Inc()
+	w.config.Logger.Warn("skipping a trace in the export", "error", rejection)
 	return nil
 }
 

@@ -1,13 +1,16 @@
 package export
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,11 +66,12 @@ func startGRPCBackend(t *testing.T) (backend *grpcBackend, endpoint string) {
 	return backend, "grpc://" + listener.Addr().String()
 }
 
-func newTestService(t *testing.T, endpoint string, headers map[string]string) *Service {
+func newTestWorker(t *testing.T, endpoint string, headers map[string]string) *worker {
 	backend, err := NewBackend(host.NewSystemHost().Network, endpoint, headers)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, backend.Close()) })
-	return New(Config{Backend: backend, Registry: new(registry.Service), Logger: slog.New(slog.DiscardHandler)})
+	config := Config{Backend: backend, Registry: new(registry.Service), Logger: slog.New(slog.DiscardHandler)}
+	return &worker{Service: New(config)}
 }
 
 // buildParts returns the export form of one trace for each list of span names.
@@ -90,35 +94,59 @@ func buildParts(t *testing.T, traces ...[]string) (parts [][]byte) {
 
 func TestLargeTraceIsSplitAndOnlyRejectedTracesAreSkipped(t *testing.T) {
 	backend, endpoint := startGRPCBackend(t)
-	service := newTestService(t, endpoint, map[string]string{"Authorization": "Bearer test"})
+	exporter := newTestWorker(t, endpoint, map[string]string{"Authorization": "Bearer test"})
 	large := slices.Repeat([]string{strings.Repeat("x", 1000)}, 10_000)
 	oversizedSpan := []string{strings.Repeat("x", 5<<20)}
 	parts := buildParts(t, []string{"first"}, []string{"invalid"}, large, oversizedSpan, []string{"last"})
-	require.NoError(t, service.sendParts(t.Context(), parts))
+	require.NoError(t, exporter.sendParts(t.Context(), parts))
 	require.Equal(t, slices.Concat([]string{"first"}, large, []string{"last"}), backend.spanNames)
-	require.InDelta(t, 2, testutil.ToFloat64(service.rejectedTraces), 0)
+	require.InDelta(t, 2, testutil.ToFloat64(exporter.rejectedTraces), 0)
 }
 
 func TestTraceThatCausesAnInternalErrorIsSkipped(t *testing.T) {
 	backend, endpoint := startGRPCBackend(t)
-	service := newTestService(t, endpoint, map[string]string{"Authorization": "Bearer test"})
+	exporter := newTestWorker(t, endpoint, map[string]string{"Authorization": "Bearer test"})
 	parts := buildParts(t, []string{"first"}, []string{"nested"}, []string{"last"})
-	require.NoError(t, service.sendParts(t.Context(), parts))
+	require.NoError(t, exporter.sendParts(t.Context(), parts))
 	require.Equal(t, []string{"first", "export probe", "last"}, backend.spanNames)
-	require.InDelta(t, 1, testutil.ToFloat64(service.rejectedTraces), 0)
+	require.InDelta(t, 1, testutil.ToFloat64(exporter.rejectedTraces), 0)
 }
 
 func TestOutageWithInternalErrorsSkipsNothing(t *testing.T) {
 	for failureCount := range 10 {
 		backend, endpoint := startGRPCBackend(t)
 		backend.failureCount = failureCount
-		service := newTestService(t, endpoint, map[string]string{"Authorization": "Bearer test"})
+		exporter := newTestWorker(t, endpoint, map[string]string{"Authorization": "Bearer test"})
 		parts := buildParts(t, []string{"first"}, []string{"second"}, []string{"last"})
-		for attempt := 0; service.sendParts(t.Context(), parts) != nil; attempt++ {
+		for attempt := 0; exporter.sendParts(t.Context(), parts) != nil; attempt++ {
 			require.Less(t, attempt, failureCount)
 		}
 		require.Subset(t, backend.spanNames, []string{"first", "second", "last"})
 	}
+}
+
+func TestTraceThatKeepsBreakingTheConnectionIsSkippedButAThrottledOneIsNot(t *testing.T) {
+	var lastCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch body, _ := io.ReadAll(request.Body); {
+		case bytes.Contains(body, []byte("crash")):
+			panic(http.ErrAbortHandler)
+		case bytes.Contains(body, []byte("throttled")):
+			writer.WriteHeader(http.StatusTooManyRequests)
+		case bytes.Contains(body, []byte("last")):
+			lastCount.Add(1)
+		}
+	}))
+	defer server.Close()
+	exporter, parts := newTestWorker(t, server.URL, nil), buildParts(t, []string{"crash"}, []string{"last"})
+	exporter.failingSince = time.Now().Add(-maxRetryTime / 2)
+	require.Error(t, exporter.sendParts(t.Context(), parts))
+
+	exporter.failingSince = time.Now().Add(-2 * maxRetryTime)
+	require.NoError(t, exporter.sendParts(t.Context(), parts))
+	require.EqualValues(t, 1, lastCount.Load())
+	require.Error(t, exporter.sendParts(t.Context(), buildParts(t, []string{"throttled"})))
+	require.InDelta(t, 1, testutil.ToFloat64(exporter.rejectedTraces), 0)
 }
 
 func TestMisconfigurationSkipsNothing(t *testing.T) {
@@ -129,10 +157,10 @@ func TestMisconfigurationSkipsNothing(t *testing.T) {
 	}))
 	defer server.Close()
 	for _, endpoint := range []string{grpcEndpoint, server.URL + "/wrong", server.URL + "/rejects-all", server.URL} {
-		service := newTestService(t, endpoint, nil)
-		err := service.sendParts(t.Context(), buildParts(t, []string{"span"}))
+		exporter := newTestWorker(t, endpoint, nil)
+		err := exporter.sendParts(t.Context(), buildParts(t, []string{"span"}))
 		require.Error(t, err, endpoint)
-		require.Zero(t, testutil.ToFloat64(service.rejectedTraces))
+		require.Zero(t, testutil.ToFloat64(exporter.rejectedTraces))
 		if endpoint == server.URL {
 			require.Equal(t, 7*time.Second, getRetryAfter(err))
 		}

@@ -27,6 +27,8 @@ import (
 const (
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 8 * time.Second
+	// After maxRetryTime, the content of a request is suspected of causing even a failure that OTLP retries.
+	maxRetryTime = 5 * time.Minute
 )
 
 // Config configures a Service.
@@ -106,6 +108,8 @@ type worker struct {
 	cursor uint64
 	// pendingSince is the StoredAt of that addition, or zero if there is none.
 	pendingSince atomic.Int64
+	// failingSince is the time of the first failure after the last success, or zero.
+	failingSince time.Time
 }
 
 func (w *worker) leadShard(ctx context.Context) {
@@ -119,6 +123,11 @@ func (w *worker) leadShard(ctx context.Context) {
 func (w *worker) retryUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt(ctx)
+		if err == nil || ctx.Err() != nil {
+			w.failingSince = time.Time{}
+		} else if w.failingSince.IsZero() {
+			w.failingSince = time.Now()
+		}
 		if err == nil || host.Sleep(ctx, max(delay/2+rand.N(delay/2), getRetryAfter(err))) != nil {
 			return err
 		}
