@@ -9,6 +9,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 |---|---|
 | [architecture.md](architecture.md) | Where the code departs from the starting design |
 | [tail-samplers.md](tail-samplers.md) | How existing tail samplers treat late spans and rebalancing |
+| [flow-identity.md](flow-identity.md) | Durations in summaries, the sibling limit, duration bands, and a real application |
 | [grpc-receiver.md](grpc-receiver.md) | A gRPC server in place of grpc-go, and the memory budget for requests |
 | [abandoned-requests.md](abandoned-requests.md) | Requests that TCP delivers after their clients have given up |
 | [gzip-decoder.md](gzip-decoder.md) | A one-shot gzip decoder |

@@ -44,8 +44,11 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	u.replaceBinary(u.Nodes[1], newBinary)
 	u.checkNewBucket()
 	u.requireFormatVersion(model.FormatVersion3)
-	for _, flag := range []string{"--max-sibling-count=1", "--duration-thresholds=1s"} {
-		result := harness.TryCommand(t, "config", "set", "--api", u.Nodes[1].API, flag)
+	for _, arguments := range [][]string{
+		{"set", "--max-sibling-count=1"}, {"set", "--duration-thresholds=1s"},
+		{"name-rule", "add", "--pattern=a", "--ignore"},
+	} {
+		result := harness.TryCommand(t, append(append([]string{"config"}, arguments...), "--api", u.Nodes[1].API)...)
 		require.Contains(t, result.Stderr, "requires format version 4")
 	}
 

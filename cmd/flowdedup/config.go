@@ -52,12 +52,13 @@ type nameRuleAddCommand struct {
 	apiFlags
 	Service     string `help:"The service.name whose spans the rule applies to. Default: every service."`
 	Pattern     string `required:"" help:"An RE2 expression. Every match in a span name is replaced."`
-	Replacement string `required:"" help:"The text that replaces each match."`
+	Replacement string `required:"" xor:"action" help:"The text that replaces each match."`
+	Ignore      bool   `required:"" xor:"action" help:"Leave matching leaf spans out of identity, unless they fail."`
 }
 
 // Run repeats the change while concurrent commands change the list.
 func (c *nameRuleAddCommand) Run(ctx context.Context) error {
-	rule := model.NameRule{Service: c.Service, Pattern: c.Pattern, Replacement: c.Replacement}
+	rule := model.NameRule{Service: c.Service, Pattern: c.Pattern, Replacement: c.Replacement, IsIgnored: c.Ignore}
 	var change api.ConfigChange
 	var changeError error
 	for {

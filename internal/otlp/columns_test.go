@@ -176,7 +176,9 @@ func (v spanVariations) drawRequest() (request []byte) {
 
 func newVariationRules() model.EpochRules {
 	rules := newRules("a", "b", otlp.StatusCodeKey)
-	rules.Current.NameRules = []model.NameRule{{Service: "service 1", Pattern: `\d+`, Replacement: "N"}}
+	rules.Current.NameRules = []model.NameRule{
+		{Service: "service 1", Pattern: `\d+`, Replacement: "N"}, {Pattern: "^name 3$", IsIgnored: true},
+	}
 	return rules
 }
 

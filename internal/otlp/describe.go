@@ -21,8 +21,9 @@ type SpanDescription struct {
 	Name, Operation string
 	// Tags has the tag keys that have a value, in ascending order. A status code of UNSET is omitted.
 	Tags []Tag
-	// Label is the hash that Scan computes.
-	Label uint64
+	// Label is the hash that Scan computes, unless IsIgnored makes that model.IgnoredLabel.
+	Label     uint64
+	IsIgnored bool
 	// StartTime and EndTime are Unix nanoseconds.
 	StartTime, EndTime uint64
 	// Kind is a value of OTLP's SpanKind.
@@ -75,6 +76,7 @@ func (d *Describer) AppendDescriptions(
 			Operation: reuseString(name, operation),
 			Tags:      d.listTags(resourceTags, state.statusCode),
 			Label:     labeler.combineTerms(hashName(operation), state.statusCode),
+			IsIgnored: canIgnoreSpan(decodeSpanID(state.parentID), state.hasError()) && labeler.isIgnoredName(operation),
 			StartTime: state.startTime,
 			EndTime:   state.endTime,
 			Kind:      state.kind,

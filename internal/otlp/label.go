@@ -45,7 +45,7 @@ type labeler struct {
 	hasStatusCode bool
 	patterns      []*regexp.Regexp
 	// nameCache is a direct-mapped cache of the terms of rewritten names. It is allocated on first use.
-	nameCache *[nameCacheSize]struct{ key, term uint64 }
+	nameCache *[nameCacheSize]cachedName
 
 	// resource points to parsedResource, or to a result of saveResourceTerms.
 	resource       *resourceTerms
@@ -66,6 +66,12 @@ type resourceTerms struct {
 	tagMask  uint64
 	// serviceRules has the indexes of the name rules that apply.
 	serviceRules []int
+}
+
+// cachedName is the result of the name rules for the service and span name that key identifies.
+type cachedName struct {
+	key, term uint64
+	isIgnored bool
 }
 
 // spanTerms is what a span contributes to its label, whatever its resource.
@@ -95,6 +101,11 @@ func ValidateRules(rules *model.IdentityRules) error {
 		// Attribute keys are matched as sent, so a key must not depend on the replacement of invalid UTF-8.
 		if strings.ContainsRune(key, utf8.RuneError) {
 			return fmt.Errorf("tag key %q has invalid UTF-8 or U+FFFD", key)
+		}
+	}
+	for index, rule := range rules.NameRules {
+		if rule.IsIgnored && rule.Replacement != "" {
+			return fmt.Errorf("name rule %d has both ignore and a replacement", index+1)
 		}
 	}
 	return new(labeler).setRules(rules)
@@ -190,13 +201,16 @@ func (l *labeler) saveSpanTerms(name []byte, statusCode int32) spanTerms {
 }
 
 // computeSavedLabel returns the label hash of a span with terms in the current resource.
-func (l *labeler) computeSavedLabel(terms *spanTerms) uint64 {
+func (l *labeler) computeSavedLabel(terms *spanTerms, isIgnorable bool) uint64 {
 	sum, nameTerm := l.resource.sum+terms.sum, terms.nameTerm
 	for overridden := terms.tagMask & l.resource.tagMask; overridden != 0; overridden &= overridden - 1 {
 		sum -= l.resource.tagTerms[bits.TrailingZeros64(overridden)]
 	}
 	if len(l.resource.serviceRules) > 0 {
-		nameTerm = l.computeNameTerm(terms.name)
+		var isIgnored bool
+		if nameTerm, isIgnored = l.computeNameTerm(terms.name); isIgnored && isIgnorable {
+			return model.IgnoredLabel
+		}
 	}
 	return hashSum(sum + nameTerm)
 }
@@ -223,8 +237,12 @@ func (l *labeler) findTag(key []byte) *tagState {
 }
 
 // computeLabel returns the label hash of the current span.
-func (l *labeler) computeLabel(name []byte, statusCode int32) uint64 {
-	return l.combineTerms(l.computeNameTerm(repairUTF8(name)), statusCode)
+func (l *labeler) computeLabel(name []byte, statusCode int32, isIgnorable bool) uint64 {
+	nameTerm, isIgnored := l.computeNameTerm(repairUTF8(name))
+	if isIgnored && isIgnorable {
+		return model.IgnoredLabel
+	}
+	return l.combineTerms(nameTerm, statusCode)
 }
 
 func (l *labeler) combineTerms(nameTerm uint64, statusCode int32) uint64 {
@@ -244,19 +262,20 @@ func hashSum(sum uint64) uint64 {
 	return xxh3.Hash(binary.LittleEndian.AppendUint64(buffer[:0], sum))
 }
 
-func (l *labeler) computeNameTerm(name []byte) uint64 {
+func (l *labeler) computeNameTerm(name []byte) (term uint64, isIgnored bool) {
 	if len(l.resource.serviceRules) == 0 {
-		return hashName(name)
+		return hashName(name), false
 	}
 	if l.nameCache == nil {
-		l.nameCache = new([nameCacheSize]struct{ key, term uint64 })
+		l.nameCache = new([nameCacheSize]cachedName)
 	}
 	key := xxh3.HashSeed(name, l.resource.serviceTerm)
 	entry := &l.nameCache[key%nameCacheSize]
 	if entry.key != key {
-		entry.key, entry.term = key, hashName(l.rewriteName(name))
+		rewritten := l.rewriteName(name)
+		*entry = cachedName{key, hashName(rewritten), l.isIgnoredName(rewritten)}
 	}
-	return entry.term
+	return entry.term, entry.isIgnored
 }
 
 func hashName(name []byte) uint64 { return xxh3.HashSeed(name, nameSeed) }
@@ -264,7 +283,19 @@ func hashName(name []byte) uint64 { return xxh3.HashSeed(name, nameSeed) }
 // rewriteName applies the current service's name rules in order.
 func (l *labeler) rewriteName(name []byte) []byte {
 	for _, index := range l.resource.serviceRules {
-		name = l.patterns[index].ReplaceAll(name, []byte(l.rules.NameRules[index].Replacement))
+		if rule := &l.rules.NameRules[index]; !rule.IsIgnored {
+			name = l.patterns[index].ReplaceAll(name, []byte(rule.Replacement))
+		}
 	}
 	return name
+}
+
+// canIgnoreSpan reports whether a name rule may ignore a span.
+func canIgnoreSpan(parentID uint64, hasError bool) bool { return parentID != 0 && !hasError }
+
+// isIgnoredName reports whether one of the current service's rules ignores a result of rewriteName.
+func (l *labeler) isIgnoredName(name []byte) bool {
+	return slices.ContainsFunc(l.resource.serviceRules, func(index int) bool {
+		return l.rules.NameRules[index].IsIgnored && l.patterns[index].Match(name)
+	})
 }

@@ -150,7 +150,22 @@ func TestNameRulesAndPreviousLabel(t *testing.T) {
 	}
 }
 
+func TestIgnoreRuleMatchesRewrittenNamesOfChildrenThatSucceed(t *testing.T) {
+	rewrite := model.NameRule{Pattern: `\d+`, Replacement: "N"}
+	rules := &model.IdentityRules{NameRules: []model.NameRule{{Pattern: "^connect N$", IsIgnored: true}, rewrite}}
+	connect, failure := EncodeString(5, "connect 1"), EncodeField(15, EncodeVarint(3, 2))
+	parent := EncodeString(4, "12345678")
+	request := EncodeRequest(EncodeSpan(1, 1, parent, connect), EncodeSpan(1, 2, parent, connect, failure),
+		EncodeSpan(1, 3, parent, EncodeString(5, "query")), EncodeSpan(1, 4, connect))
+	rewritingRules := &model.IdentityRules{NameRules: []model.NameRule{rewrite}}
+	expected := scanSpans(t, request, model.EpochRules{Current: rewritingRules})
+	expected[0].Label = model.IgnoredLabel
+	require.Equal(t, expected, scanSpans(t, request, model.EpochRules{Current: rules}))
+}
+
 func TestValidateRules(t *testing.T) {
+	ambiguous := []model.NameRule{{Pattern: "a", Replacement: "b", IsIgnored: true}}
+	require.ErrorContains(t, otlp.ValidateRules(&model.IdentityRules{NameRules: ambiguous}), "both ignore and")
 	require.NoError(t, otlp.ValidateRules(newDefaultRules().Current))
 	require.ErrorContains(t, otlp.ValidateRules(newRules("a", "").Current), "empty")
 	require.ErrorContains(t, otlp.ValidateRules(newRules("\xff").Current), "UTF-8")

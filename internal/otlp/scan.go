@@ -285,11 +285,12 @@ func (s *scanState) summarizeSpan(data []byte) (isAccepted bool, err error) {
 		return false, ErrNeedsNormalization
 	}
 	span := summary.Span{
-		ID: decodeSpanID(s.spanID), ParentID: decodeSpanID(s.parentID),
-		Label: s.labelers[0].computeLabel(s.name, s.statusCode), HasError: s.hasError(), IsEntry: s.isEntry(),
+		ID: decodeSpanID(s.spanID), ParentID: decodeSpanID(s.parentID), HasError: s.hasError(), IsEntry: s.isEntry(),
 	}
+	isIgnorable := canIgnoreSpan(span.ParentID, span.HasError)
+	span.Label = s.labelers[0].computeLabel(s.name, s.statusCode, isIgnorable)
 	if len(s.labelers) > 1 {
-		span.PreviousLabel = s.labelers[1].computeLabel(s.name, s.statusCode)
+		span.PreviousLabel = s.labelers[1].computeLabel(s.name, s.statusCode, isIgnorable)
 	}
 	s.addSummary((*[traceIDSize]byte)(&traceID), span, s.startTime, s.endTime)
 	for _, target := range s.linkTargets {

@@ -68,12 +68,13 @@ func (s *scanState) summarizeTemplate(definition template.Definition) (result te
 
 // addTemplateSpan adds the summary of a span whose templateSummary is complete.
 func (s *scanState) addTemplateSpan(common *templateSummary, values *template.Values) {
+	isIgnorable := canIgnoreSpan(values.ParentID, common.hasError)
 	span := summary.Span{
-		ID: values.SpanID, ParentID: values.ParentID, Label: s.labelers[0].computeSavedLabel(&common.terms[0]),
+		ID: values.SpanID, ParentID: values.ParentID, Label: s.labelers[0].computeSavedLabel(&common.terms[0], isIgnorable),
 		HasError: common.hasError, IsEntry: common.isEntry,
 	}
 	if len(s.labelers) > 1 {
-		span.PreviousLabel = s.labelers[1].computeSavedLabel(&common.terms[1])
+		span.PreviousLabel = s.labelers[1].computeSavedLabel(&common.terms[1], isIgnorable)
 	}
 	s.addSummary(values.TraceID, span, values.StartTime, values.EndTime)
 }

@@ -43,6 +43,11 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 		addCause(report, cause)
 	}
 	report.Repetition = convertRepetition(analysis.MeasureRepetition(), limit)
+	if setup := &analysis.ConnectionSetup; setup.FlowCount > 0 {
+		report.ConnectionSetup = &api.ConnectionSetup{
+			FlowCount: setup.FlowCount, Names: setup.Names, SuggestedRule: setup.GetRule(),
+		}
+	}
 	report.Services = ensureNotNil(takePrefix(report.Services, limit))
 	report.Names = ensureNotNil(takePrefix(report.Names, limit))
 	report.TagKeys = ensureNotNil(takePrefix(report.TagKeys, limit))

@@ -233,9 +233,11 @@ func (h *Hasher) hashForest(spans []summary.Span, maxSiblingCount int) digest {
 	for next := 0; next < queueLength; next++ {
 		child := &nodes[queue[next]]
 		parent := &nodes[child.parent]
-		hash := child.computeHash(spans)
-		if !parent.isCrowded || h.countEqualSiblings(queue[next], hash) <= maxSiblingCount {
-			parent.sum.add(hash)
+		if !child.isIgnored(spans) {
+			hash := child.computeHash(spans)
+			if !parent.isCrowded || h.countEqualSiblings(queue[next], hash) <= maxSiblingCount {
+				parent.sum.add(hash)
+			}
 		}
 		parent.pendingChildren--
 		if queue[queueLength] = child.parent; parent.pendingChildren == 0 {
@@ -251,6 +253,12 @@ func (h *Hasher) hashForest(spans []summary.Span, maxSiblingCount int) digest {
 		}
 	}
 	return hashWords(nodes[rootParent].sum.low, nodes[rootParent].sum.high, nodes[orphanParent].sum)
+}
+
+// isIgnored reports whether n, whose children have been hashed, adds nothing to its parent. The sum of a shared node
+// is not zero.
+func (n *node) isIgnored(spans []summary.Span) bool {
+	return spans[n.firstSpan].Label == model.IgnoredLabel && n.sum == digest{} && n.parent >= firstSpanNode
 }
 
 func (n *node) computeHash(spans []summary.Span) digest {

@@ -234,3 +234,15 @@ func BenchmarkCompute(b *testing.B) {
 		}
 	}
 }
+
+func TestIgnoredSpansCountOnlyAtTheTopOrAboveOtherSpans(t *testing.T) {
+	computeFingerprint := func(text string) model.Fingerprint {
+		spans := parseSpans(t, strings.ReplaceAll(text, "x", fmt.Sprint(uint64(model.IgnoredLabel))))
+		return new(Hasher).Compute(spans, &model.IdentityRules{MaxSiblingCount: 1}).Fingerprint
+	}
+	plain := computeFingerprint("1<0:1 2<1:2")
+	require.Equal(t, plain, computeFingerprint("1<0:1 2<1:2 3<1:x 4<3:x 5<1:2 6<5:x"))
+	for _, text := range []string{"1<0:1 3<1:x 2<3:2", "1<0:1 2<1:2 3<0:x", "1<0:1 2<1:2 3<9:x", "1<0:1 2<1:2 2<1:x"} {
+		require.NotEqual(t, plain, computeFingerprint(text), text)
+	}
+}

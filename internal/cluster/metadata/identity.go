@@ -54,13 +54,16 @@ func (s *Service) ChangeIdentity(ctx context.Context, change IdentityChange) (*m
 
 // checkIdentityFormat precedes the sending of change, because a leader of format version 3 would ignore some fields.
 func (s *State) checkIdentityFormat(change *IdentityChange) error {
-	var err error
-	if change.MaxSiblingCount != nil && *change.MaxSiblingCount != 0 {
-		err = s.RequireFormat(model.FormatVersion4, "max_sibling_count")
-	} else if change.DurationThresholds != nil && len(*change.DurationThresholds) > 0 {
-		err = s.RequireFormat(model.FormatVersion4, "duration_thresholds")
+	isIgnored := func(rule model.NameRule) bool { return rule.IsIgnored }
+	switch {
+	case change.MaxSiblingCount != nil && *change.MaxSiblingCount != 0:
+		return s.RequireFormat(model.FormatVersion4, "max_sibling_count")
+	case change.DurationThresholds != nil && len(*change.DurationThresholds) > 0:
+		return s.RequireFormat(model.FormatVersion4, "duration_thresholds")
+	case change.NameRules != nil && slices.ContainsFunc(*change.NameRules, isIgnored):
+		return s.RequireFormat(model.FormatVersion4, "a name rule that ignores spans")
 	}
-	return err
+	return nil
 }
 
 func (s *State) setLimits(change model.Limits) error {

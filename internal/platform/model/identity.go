@@ -23,6 +23,9 @@ type IdentityRules struct {
 	DurationThresholds []time.Duration `cbor:",omitempty"`
 }
 
+// IgnoredLabel is the label hash of a child span that is not part of flow identity, unless one of its children is.
+const IgnoredLabel = 0x082efa98ec4e6c89
+
 // NameRule rewrites span names for flow identity. Stored spans keep their names.
 type NameRule struct {
 	// Service restricts the rule to one service.name. Empty matches every service.
@@ -30,6 +33,9 @@ type NameRule struct {
 	// Pattern is an RE2 expression. Every match is replaced.
 	Pattern     string `json:"pattern"`
 	Replacement string `json:"replacement"`
+	// IsIgnored makes the rule replace nothing. A span whose rewritten name matches then gets IgnoredLabel, unless it has
+	// no parent ID or its status is ERROR.
+	IsIgnored bool `json:"ignore,omitempty" cbor:"IsIgnored,omitempty"`
 }
 
 // IdentityHistory lists a cluster's rules in ascending order of From. It is never empty, and

@@ -384,7 +384,7 @@ components:
         sample_trace_ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
     CardinalityReport:
       type: object
-      required: [bucket, flow_count, sampled, services, names, tag_keys, repetition]
+      required: [bucket, flow_count, sampled, services, names, tag_keys, repetition, connection_setup]
       properties:
         bucket: {$ref: "#/components/schemas/Time"}
         flow_count: {type: integer}
@@ -393,6 +393,14 @@ components:
         names: {type: array, items: {$ref: "#/components/schemas/NameCardinality"}}
         tag_keys: {type: array, items: {$ref: "#/components/schemas/TagCardinality"}}
         repetition: {$ref: "#/components/schemas/Repetition"}
+        connection_setup: {nullable: true, allOf: [{$ref: "#/components/schemas/ConnectionSetup"}]}
+    ConnectionSetup:
+      type: object
+      required: [flow_count, names, suggested_rule]
+      properties:
+        flow_count: {type: integer}
+        names: {type: array, items: {type: string}}
+        suggested_rule: {$ref: "#/components/schemas/NameRule"}
     Repetition:
       type: object
       required: [suggested_max_sibling_count, limits, operations]
@@ -680,3 +688,4 @@ components:
         service: {type: string}
         pattern: {type: string}
         replacement: {type: string}
+        ignore: {type: boolean, description: Leaves the matching spans out of flow identity. replacement must be empty.}

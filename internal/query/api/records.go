@@ -138,6 +138,17 @@ type CardinalityReport struct {
 	Names      []NameCardinality    `json:"names"`
 	TagKeys    []TagCardinality     `json:"tag_keys"`
 	Repetition Repetition           `json:"repetition"`
+	// ConnectionSetup is nil if no flow has such a span.
+	ConnectionSetup *ConnectionSetup `json:"connection_setup"`
+}
+
+// ConnectionSetup covers the spans in which a client opens a connection. They occur in few and arbitrary requests, so
+// they keep creating new flows.
+type ConnectionSetup struct {
+	FlowCount int      `json:"flow_count"`
+	Names     []string `json:"names"`
+	// SuggestedRule ignores such spans.
+	SuggestedRule model.NameRule `json:"suggested_rule"`
 }
 
 // Repetition measures how the numbers of equal siblings multiply flows.

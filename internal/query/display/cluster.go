@@ -76,6 +76,9 @@ func (p *Printer) printIdentity(identity *api.IdentitySettings) {
 	p.PrintRow()
 	p.PrintRow("NAME RULE", "SERVICE", "PATTERN", "REPLACEMENT")
 	for index, rule := range identity.NameRules {
+		if rule.IsIgnored {
+			rule.Replacement = "(ignored)"
+		}
 		p.PrintRow(index+1, cmp.Or(rule.Service, "(all)"), rule.Pattern, rule.Replacement)
 	}
 }

@@ -85,8 +85,8 @@ func (p *Printer) PrintLateReport(report *api.LateReport) {
 	}
 }
 
-// PrintCardinalityReport prints the causes of distinct flows, and the commands that remove repetition and the largest
-// cause among the span names. connectionFlags are the quoted flags with which those commands reach the cluster.
+// PrintCardinalityReport prints the causes of distinct flows, and the commands that remove repetition, connection
+// setup and the largest cause among the span names. connectionFlags are the quoted flags that reach the cluster.
 func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport, connectionFlags string) {
 	scope := "the"
 	if report.IsSampled {
@@ -107,6 +107,14 @@ func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport, connecti
 	p.PrintRow()
 	p.printRepetition(&report.Repetition, connectionFlags)
 	p.PrintRow()
+	if setup := report.ConnectionSetup; setup != nil {
+		p.Printf("%d flows open a connection (%s). Any request may do that, so such spans keep creating new flows.",
+			setup.FlowCount, strings.Join(setup.Names, ", "))
+		p.Printf("To ignore them unless they fail, run:")
+		p.Printf("  flowdedup config name-rule add %s --pattern=%s --ignore",
+			connectionFlags, QuoteForShell(setup.SuggestedRule.Pattern))
+		p.PrintRow()
+	}
 	if len(report.Names) == 0 {
 		p.Printf("No span names differ only in identifiers.")
 		return
@@ -124,7 +132,7 @@ func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport, connecti
 
 func (p *Printer) printRepetition(repetition *api.Repetition, connectionFlags string) {
 	if repetition.SuggestedMaxSiblingCount == 0 {
-		p.Printf("Loops of varying length create no or few of these flows: %d.", repetition.Limits[0].ExcessFlowCount)
+		p.Printf("Flows that exist only because of the length of a loop: %d", repetition.Limits[0].ExcessFlowCount)
 		return
 	}
 	p.PrintRow("FLOWS", "REPEATS UP TO", "SERVICE", "REPEATED SPAN")

@@ -72,6 +72,8 @@ type labelEffect struct {
 // CardinalityAnalysis finds what creates distinct flows. For each flow and each cause in it, it hashes
 // the flow again without the cause; flows whose hashes then collide exist only because of the cause.
 type CardinalityAnalysis struct {
+	ConnectionSetup ConnectionSetup
+
 	flowCount int
 	byteCount int
 	flows     map[uint64]bool
@@ -118,6 +120,7 @@ func (a *CardinalityAnalysis) AddFlow(flow *Shape) {
 	hash := a.hashVariant(flow, nil)
 	a.flows[hash] = true
 	a.addRepetition(flow, hash)
+	a.ConnectionSetup.addFlow(flow)
 	for _, effect := range a.effects {
 		if cause := effect.cause; cause.lastFlow != a.flowCount {
 			cause.lastFlow, cause.variants = a.flowCount, append(cause.variants, a.hashVariant(flow, cause))

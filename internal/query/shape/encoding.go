@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A shape has plainVersion unless it has a RepeatCount or a DurationThreshold, which format version 3 cannot cause.
+	// A shape has plainVersion unless it has a IgnoredCount or a DurationThreshold, which format version 3 cannot cause.
 	plainVersion    = 1
 	encodingVersion = 2
 	// maxEncodedSize is the size from which AppendEncoding adds no further node.
@@ -27,11 +27,11 @@ var errMalformed = errors.New("malformed shape")
 // AppendEncoding appends the stored form of s. It omits the nodes that start after maxEncodedSize bytes.
 func (s *Shape) AppendEncoding(output []byte) []byte {
 	sizeLimit := len(output) + maxEncodedSize
-	if s.RepeatCount == 0 && s.DurationThreshold == 0 {
+	if s.IgnoredCount == 0 && s.DurationThreshold == 0 {
 		output = binary.AppendUvarint(append(output, plainVersion), uint64(s.SpanCount))
 	} else {
 		output = binary.AppendUvarint(append(output, encodingVersion), uint64(s.SpanCount))
-		output = binary.AppendUvarint(output, uint64(s.RepeatCount))
+		output = binary.AppendUvarint(output, uint64(s.IgnoredCount))
 		output = binary.AppendUvarint(output, uint64(model.EncodeDuration(s.DurationThreshold)))
 	}
 	// A search is faster than a map for the usual few strings, and maxEncodedSize bounds their number.
@@ -93,7 +93,7 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 	result := &d.shape
 	*result = Shape{Labels: result.Labels[:0], Nodes: result.Nodes[:0], SpanCount: d.readNumber()}
 	if version == encodingVersion {
-		result.RepeatCount = d.readNumber()
+		result.IgnoredCount = d.readNumber()
 		threshold := model.DurationCode(d.readNumber())
 		if threshold == model.NoDuration || threshold > model.EncodeDuration(math.MaxInt64) {
 			return nil, errMalformed

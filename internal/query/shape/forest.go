@@ -44,8 +44,24 @@ func (f *forest) buildShape(spans []otlp.SpanDescription, maxSiblingCount int) *
 		}
 		f.addNode(f.queue[index])
 	}
+	f.removeIgnoredLeaves()
 	f.hasher.removeRepeats(&f.shape, maxSiblingCount)
 	return &f.shape
+}
+
+// removeIgnoredLeaves removes the children that a name rule ignores, unless they have other descendants.
+func (f *forest) removeIgnoredLeaves() {
+	if !slices.ContainsFunc(f.spans, func(span *otlp.SpanDescription) bool { return span.IsIgnored }) {
+		return
+	}
+	isKept := make([]bool, len(f.queue))
+	for index, node := range slices.Backward(f.shape.Nodes) {
+		isKept[index] = isKept[index] || node.Parent < 0 || !f.queue[index].span.IsIgnored
+		if isKept[index] && node.Parent >= 0 {
+			isKept[node.Parent] = true
+		}
+	}
+	f.shape.IgnoredCount = f.shape.removeSubtrees(func(index int) bool { return !isKept[index] })
 }
 
 // sortSpans sets f.spans to spans without their copies.

@@ -99,7 +99,7 @@ func (h *Hasher) removeRepeats(s *Shape, maxSiblingCount int) {
 		isRemoved[index] = h.equalCounts[getKey(index)] > maxSiblingCount
 		h.equalCounts[getKey(index)]--
 	}
-	s.RepeatCount = s.removeSubtrees(func(index int) bool { return isRemoved[index] })
+	s.IgnoredCount += s.removeSubtrees(func(index int) bool { return isRemoved[index] })
 }
 
 // removeSubtrees removes the nodes whose indexes are selected, with their descendants, and returns their number.

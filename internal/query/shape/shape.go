@@ -25,9 +25,9 @@ type Shape struct {
 	Labels []Label
 	// Nodes are in breadth-first order, roots first, so a parent precedes its children.
 	Nodes []Node
-	// SpanCount counts the trace's distinct spans. Nodes omits RepeatCount of them because of
-	// model.IdentityRules.MaxSiblingCount, and others in a truncated shape.
-	SpanCount, RepeatCount int
+	// SpanCount counts the trace's distinct spans. Nodes omits IgnoredCount of them because of
+	// model.IdentityRules.MaxSiblingCount or name rules, and others in a truncated shape.
+	SpanCount, IgnoredCount int
 	// DurationThreshold is the start of the flow's duration band, or zero.
 	DurationThreshold time.Duration
 }
@@ -47,7 +47,7 @@ type Node struct {
 }
 
 // IsTruncated reports whether the size limit of the encoding has removed nodes.
-func (s *Shape) IsTruncated() bool { return len(s.Nodes)+s.RepeatCount < s.SpanCount }
+func (s *Shape) IsTruncated() bool { return len(s.Nodes)+s.IgnoredCount < s.SpanCount }
 
 func (s *Shape) getLabel(node int) *Label { return &s.Labels[s.Nodes[node].Label] }
 

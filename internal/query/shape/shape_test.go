@@ -59,7 +59,7 @@ func TestEncodingRoundTripsAndDecodingSurvivesDamage(t *testing.T) {
 	var decoder Decoder
 	rapid.Check(t, func(t *rapid.T) {
 		original := drawShape(t, false)
-		original.RepeatCount = rapid.IntRange(0, 1).Draw(t, "repeatCount")
+		original.IgnoredCount = rapid.IntRange(0, 1).Draw(t, "ignoredCount")
 		original.DurationThreshold = rapid.SampledFrom([]time.Duration{0, 1250 * time.Millisecond}).Draw(t, "threshold")
 		for index := range original.Nodes {
 			original.Nodes[index].Duration = 0
