@@ -24,6 +24,8 @@ const (
 	fetchMemoryDivisor    = 16
 	storeMemoryDivisor    = 24
 	storeDiskDivisor      = 2
+	// runCacheDivisor applies to the share of assembly.
+	runCacheDivisor = 3
 )
 
 // pipeline holds the components that need the cluster's metadata.
@@ -147,6 +149,9 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 	streams, assembler, receiver := p.streams.GetStatus(), p.assembler.GetStatus(), p.receiver.GetStatus()
 	storeBytes := p.node.consensus.GetStoredBytes()
 	storeSpace := p.disk.latest.Load().getStoreSpace(p.node.consensus)
+	// The runs that spare a takeover their derivation get a part of what assembly leaves of its share.
+	assemblyBudget := p.node.MemoryBudget / assemblyMemoryDivisor
+	p.streams.SetCacheBudget(min(assemblyBudget/runCacheDivisor, assemblyBudget-assembler.MemoryBytes))
 	return metadata.NodeStatus{
 		IsWritable:       streams.IsWritable,
 		LacksStandby:     !streams.HasStandby,

@@ -125,7 +125,8 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		s.config.Logger.Warn("cannot write an epoch index", "stream", id, "epoch", log.epoch, "error", err)
 	} else {
 		s.store.CacheIndex(derivation, index)
-		s.cachedIndexes = append(s.cachedIndexes, cachedIndex{derivation.Key, time.Now().Add(getIndexCacheTime(state))})
+		cached := cachedIndex{derivation.Key, time.Now().Add(getIndexCacheTime(state)), int64(cap(index))}
+		s.cachedIndexes, s.cachedSize = append(s.cachedIndexes, cached), s.cachedSize+cached.size
 	}
 	return stored
 }
@@ -133,17 +134,29 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 type cachedIndex struct {
 	epochlog.Key
 	expiresAt time.Time
+	size      int64
 }
 
+// evictIndexes keeps the runs after the checkpoint while memory allows. A takeover reads them from every stream, and
+// deriving them costs several times the rest of it.
 func (s *Service) evictIndexes() {
+	state := s.config.Catalog.GetState()
+	// A successor starts at the checkpoint, which advances meanwhile.
+	neededFrom := state.Settings.GetEpoch(state.CheckpointTime.Add(-state.Settings.ReportInterval))
 	for len(s.cachedIndexes) > 0 && time.Now().After(s.cachedIndexes[0].expiresAt) {
+		if state.CheckpointTime != 0 && s.cachedIndexes[0].Epoch >= neededFrom && s.cachedSize <= s.cacheBudget.Load() {
+			return
+		}
 		// After an error the runs are derived when they are read.
 		if isWritten, _ := s.store.EvictIndex(s.cachedIndexes[0].Key); isWritten {
 			s.metrics.unreadIndexes.Inc()
 		}
-		s.cachedIndexes = s.cachedIndexes[1:]
+		s.cachedIndexes, s.cachedSize = s.cachedIndexes[1:], s.cachedSize-s.cachedIndexes[0].size
 	}
 }
+
+// SetCacheBudget sets the memory, in bytes, for the runs that only a takeover would read. It starts at zero.
+func (s *Service) SetCacheBudget(size int64) { s.cacheBudget.Store(size) }
 
 func getIndexCacheTime(state *metadata.State) time.Duration {
 	return time.Duration(state.GetFrontierStep())*state.Settings.EpochLength + indexReadDelay

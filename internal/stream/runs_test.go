@@ -105,3 +105,28 @@ func TestHedgedBlockDefinesWhatOnlyTheOtherStreamHad(t *testing.T) {
 		c.requireAcknowledgedRequests(c.standby)
 	})
 }
+
+func TestRunsAfterTheCheckpointStayInMemoryWithinTheBudget(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		checkpointTime := c.metadata.GetTime()
+		for _, testCase := range []struct {
+			budget               int64
+			advancesCheckpoint   bool
+			expectedWrittenCount int
+		}{{1 << 20, false, 0}, {1, false, 1}, {1 << 20, true, 2}} {
+			c.writer.service.SetCacheBudget(testCase.budget)
+			c.metadata.updateState(func(state *metadata.State) { state.CheckpointTime = checkpointTime })
+			if testCase.budget > 1 {
+				require.NoError(t, c.appendRequest())
+			}
+			time.Sleep(settleTime)
+			if testCase.advancesCheckpoint {
+				now := c.metadata.GetTime()
+				c.metadata.updateState(func(state *metadata.State) { state.CheckpointTime = now })
+				time.Sleep(settleTime)
+			}
+			// No assembler reads the runs, so each eviction writes them.
+			require.Equal(t, testCase.expectedWrittenCount, c.writer.countIndexVersions(t)[4])
+		}
+	})
+}

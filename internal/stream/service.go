@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -80,8 +81,10 @@ type Service struct {
 	derivations  singleflight.Group
 	extractions  *extractionQueue
 	dictionaries otlp.Dictionaries
-	// cachedIndexes belongs to the publisher, and is ordered by age.
+	// cachedIndexes, which is ordered by age, and cachedSize belong to the publisher.
 	cachedIndexes []cachedIndex
+	cachedSize    int64
+	cacheBudget   atomic.Int64
 	damage        damageSet
 	cells         cellCache
 	// failedHolders holds the nodes that recently failed to answer a read.

@@ -66,9 +66,13 @@ type Store struct {
 	config                    Config
 	errorCount, fetchedBytes  prometheus.Counter
 	writerWakeup, fetchWakeup notify.Signal
-	// packs and nextPackNumber belong to runWriter.
+
+	// These fields belong to runWriter.
 	packs          []*pack
 	nextPackNumber uint64
+	// emptyPack is the newest pack if that has no records, and emptySegments is its content.
+	emptyPack     *pack
+	emptySegments []*Segment
 
 	// mutex is never held during I/O.
 	mutex          sync.RWMutex

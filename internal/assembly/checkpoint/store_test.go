@@ -126,3 +126,25 @@ func TestPackOfNewerVersionIsRefused(t *testing.T) {
 	_, err = disk.Stat(testPackPath)
 	require.NoError(t, err)
 }
+
+func TestPacksWithoutRecordsReplaceEachOther(t *testing.T) {
+	disk, expected := writeTestPack(t)
+	store, err := openStore(t, disk)
+	require.NoError(t, err)
+	for time := model.Time(testEnd); time < 2*testEnd; time++ {
+		store.AddSegment(new(Builder).BuildSegment(model.Partition(time%2), model.TimeRange{From: time, To: time + 2}))
+		require.NoError(t, store.writePack())
+		require.NoError(t, store.deleteReleasedPacks())
+	}
+	names, err := disk.List("/checkpoints")
+	require.NoError(t, err)
+	require.Len(t, names, 2)
+
+	reopened, err := openStore(t, disk)
+	require.NoError(t, err)
+	require.Equal(t, store.GetStatus(), reopened.GetStatus())
+	require.Equal(t, []model.TimeRange{{To: 2 * testEnd}}, reopened.ListRanges(0))
+	actual, err := readPages(reopened, 1000)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -140,6 +141,11 @@ func (s *Store) writePack() error {
 		return nil
 	}
 	s.config.Gate.YieldToRequests()
+	count, replaced := len(segments), (*pack)(nil)
+	if contentSize == 0 {
+		// The files of an idle cluster must not accumulate while the watermark stands still.
+		segments, replaced = mergeEmptySegments(slices.Concat(s.emptySegments, segments)), s.emptyPack
+	}
 	data, written := encodePack(segments), s.newPack(fmt.Sprintf(packPattern, s.nextPackNumber))
 	defer bufferpool.Put(data)
 	written.size = int64(len(data))
@@ -155,15 +161,38 @@ func (s *Store) writePack() error {
 		return err
 	}
 	written.locateSegments(segments, written.size-int64(contentSize))
-	for _, segment := range segments {
+	for _, segment := range s.unwritten[:count] {
 		s.getCopy(segment.Partition).synced.addRange(segment.Range)
 	}
 	s.packs, s.nextPackNumber, s.storedSize = append(s.packs, written), s.nextPackNumber+1, s.storedSize+len(data)
-	s.unwritten, s.unwrittenSize = slices.Delete(s.unwritten, 0, len(segments)), s.unwrittenSize-contentSize
+	s.unwritten, s.unwrittenSize = slices.Delete(s.unwritten, 0, count), s.unwrittenSize-contentSize
+	if s.emptyPack, s.emptySegments = nil, nil; contentSize == 0 {
+		s.emptyPack, s.emptySegments = written, segments
+	}
+	if replaced != nil {
+		// The next call of deleteReleasedPacks deletes it.
+		replaced.end = math.MinInt64
+	}
 	if s.unwrittenSize > 0 {
 		s.writerWakeup.NotifyOne()
 	}
 	return nil
+}
+
+// mergeEmptySegments returns the fewest segments that cover the same as segments, which have no records.
+func mergeEmptySegments(segments []*Segment) (merged []*Segment) {
+	ranges := map[model.Partition]rangeSet{}
+	for _, segment := range segments {
+		covered := ranges[segment.Partition]
+		covered.addRange(segment.Range)
+		ranges[segment.Partition] = covered
+	}
+	for _, partition := range slices.Sorted(maps.Keys(ranges)) {
+		for _, timeRange := range ranges[partition] {
+			merged = append(merged, new(Builder).BuildSegment(partition, timeRange))
+		}
+	}
+	return merged
 }
 
 // takePack returns the prefix of segments for one pack, and the sum of their sizes.
