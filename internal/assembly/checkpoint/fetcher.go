@@ -144,6 +144,9 @@ func (s *Store) listMissing(
 }
 
 func (f *fetcher) runCall(ctx context.Context, state *metadata.State, key callKey, request *readRequest) {
+	if key.isBackfill {
+		f.config.Gate.YieldToDecisions()
+	}
 	response, err := readMethod.Call(ctx, f.config.Transport, state.GetAddress(key.source), request)
 	if err == nil {
 		err = f.addResponse(response)
