@@ -16,7 +16,7 @@ shard on the same node, so the budget has fixed parts: requests, shards, export 
 | Question | Options | Choice |
 |---|---|---|
 | A read needs more after it has started | Reserve the worst case, which allows one read at a time. Wait, which deadlocks once every holder waits. Fail, which a span larger than the pool always would. | One read of a pool may overdraw it. That one never waits, so all finish, and the peak is the pool plus one read. |
-| Read-ahead | A fixed number of shards | One shard, and more only from the first half of the pool. A lone scan keeps its speed where memory allows. |
+| Read-ahead | A fixed number of shards | One shard, and more only from the first half of the pool. |
 | Between the steps of a request | Release and queue again | Keep the reservation, or an almost finished request would time out behind new ones. |
 | Status pages and decisions | The same queue | Summaries and trace lookups do not queue. |
 
@@ -33,7 +33,16 @@ on a shared machine. Times include the clients' retries after a 503.
 | 6 of one 60 MiB span, as OTLP/JSON | 1 GiB | 793 MiB, 3.5 s | 363 MiB, 3.3 s |
 | The same through the Jaeger route | 1 GiB | 979 MiB, 5.0 s | 474 MiB, 7.9 s |
 
-The changes were not measured one by one.
+The original case had three local nodes with budgets of 1 GiB, 1.65 million flows from `gen --flood unique-names`, and 20
+clients that repeated `/api/v1/changes` for 35 s during 20,000 spans/s. It ran once for each build. The later one also has
+the store's segments, so the difference is not the budget's alone.
+
+| | Peak resident size | Answers: 200, 503 | Refused requests | Acknowledgement p99 |
+|---|---|---|---|---|
+| 6669f42 | 3,899 MiB | 0, 80 | 1,737 | 13.7 s |
+| With the budget | 359 MiB | 66, 29 | 0 | 61 ms |
+
+The parts of the design were not measured one by one, nor was the speed of a single large read.
 
 ## Cost
 A slow client keeps its reservation until it has accepted nothing for a minute. With a budget of 1 GiB, two stalled

@@ -208,3 +208,21 @@ func TestNodesOutliveDisksThatAnotherProgramFills(t *testing.T) {
 		c.waitForStatus(api.HealthOK)
 	})
 }
+
+func TestNodesThatStartOnFullDisksWaitForSpace(t *testing.T) {
+	runInRealTime(t, func(c *fullDiskCluster) {
+		sent := c.sendBurst(3)
+		c.StopNodes()
+		var removals []func()
+		for index := range c.Machines {
+			removals = append(removals, c.fillFileSystem(index, 0))
+		}
+		c.StartNodes()
+		time.Sleep(3 * time.Second)
+		for _, removeFile := range removals {
+			removeFile()
+		}
+		c.WaitUntilReady()
+		c.requireStored(sent)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -71,8 +72,14 @@ func (c *upCommand) buildClusterConfig(serveFlags []string) (config localcluster
 
 func (c *upCommand) runCluster(ctx context.Context, config localcluster.Config) error {
 	fmt.Printf("Starting %d nodes. Data and logs are in %s\n", config.NodeCount, config.DataDirectory)
+	// A cluster with full disks serves its API, but does not become ready.
+	const usualStartTime = 15 * time.Second
+	hint := time.AfterFunc(usualStartTime, func() {
+		fmt.Fprintf(os.Stderr, "Some nodes do not accept spans yet. `flowdedup status --api %s` says why.\n",
+			config.DescribeNode(0).API)
+	})
 	cluster, err := localcluster.Start(ctx, config)
-	if err != nil {
+	if hint.Stop(); err != nil {
 		return err
 	}
 	defer cluster.Stop()
