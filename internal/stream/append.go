@@ -71,8 +71,8 @@ type appendQueue struct {
 	mutex    sync.Mutex
 	groups   []*commitGroup
 	isClosed bool
-	// lastBlockSize predicts the capacity that the next block needs.
-	lastBlockSize int
+	// lastBlockSize and lastRunsSize predict the capacities that the next group needs.
+	lastBlockSize, lastRunsSize int
 	// epochRecords and epochSummarySize count the requests that arrived in epoch.
 	epoch            model.Epoch
 	epochRecords     int
@@ -175,6 +175,7 @@ func (q *appendQueue) getOpenGroup(rules model.EpochRules, size int64) *commitGr
 	}
 	group := &commitGroup{epoch: q.epoch, rules: rules, createdAt: time.Now()}
 	group.block = bufferpool.Get(min(2*q.lastBlockSize, maxGroupSize))[:0]
+	group.summary.ReserveRuns(q.lastRunsSize)
 	outcome, finish := context.WithCancelCause(context.Background())
 	timeout := time.AfterFunc(appendTimeout, func() { finish(errAppendTimeout) })
 	group.outcome, group.finish = outcome, func(cause error) {
@@ -220,7 +221,7 @@ func (q *appendQueue) takeGroup(view metadata.View) (group *commitGroup, openEpo
 	q.groups = q.groups[1:]
 	q.size.Add(-group.size)
 	q.updateSignals()
-	q.lastBlockSize = len(group.block)
+	q.lastBlockSize, q.lastRunsSize = len(group.block), group.summary.GetRunsSize()
 	return group, group.epoch
 }
 

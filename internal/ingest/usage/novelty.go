@@ -1,5 +1,10 @@
 package usage
 
+import (
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/prefetch"
+)
+
 const (
 	// A noveltyTable has 2^20 entries in 4 MiB.
 	noveltySetCount = 1 << 17
@@ -25,6 +30,17 @@ const (
 	retried
 	novel
 )
+
+// prefetchLabels needs no lock. Without it, the lookups wait for memory one at a time while they hold the lock.
+func (t *noveltyTable) prefetchLabels(batch *summary.Batch) {
+	for offset, run := range batch.IterateRuns() {
+		if run.GetKind() == summary.Spans {
+			for _, label := range batch.IterateLabels(offset) {
+				prefetch.LoadBytes(t.sets[label%noveltySetCount][:], 1)
+			}
+		}
+	}
+}
 
 func (t *noveltyTable) addKey(key, occurrence uint64) novelty {
 	set, tag := &t.sets[key%noveltySetCount], uint32(key>>32)|occurrenceMask

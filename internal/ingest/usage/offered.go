@@ -38,6 +38,7 @@ type Rejection struct {
 // reject their spans, and whether the request has others.
 func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejections []Rejection, hasOthers bool) {
 	limits, sizes := m.view.GetState().ServiceLimits, measureLargeServices(request, batch)
+	m.labels.prefetchLabels(batch)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.evictServices()

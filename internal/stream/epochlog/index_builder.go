@@ -28,6 +28,12 @@ type recordSummary struct {
 	dictionary                *otlp.Dictionary
 }
 
+// ReserveRuns gives an empty summary room for size bytes of runs.
+func (s *BlockSummary) ReserveRuns(size int) { s.runs = bufferpool.Get(size)[:0] }
+
+// GetRunsSize returns the bytes of the runs.
+func (s *BlockSummary) GetRunsSize() int { return len(s.runs) }
+
 // AddRecord copies the summaries of the block's next record. dictionary is that of its otlp.Payload.
 func (s *BlockSummary) AddRecord(
 	location RecordLocation, arrivalOffset int, batch *summary.Batch, dictionary *otlp.Dictionary,
