@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/model"
 )
 
@@ -19,6 +20,8 @@ const (
 	minDictionaryAge  = 30 * time.Second
 	// entryOverhead is charged for an entry's structures.
 	entryOverhead = 384
+	// A smaller dictionary is not worth a huge page.
+	minArenaSize = 256 << 10
 
 	sightingBits = 15
 )
@@ -42,6 +45,7 @@ type Dictionary struct {
 	// definitions is indexed by columns.EntryID.
 	definitions [][]byte
 	size        int
+	arena       template.Arena
 }
 
 // contextEntry is a valid resource or scope.
@@ -136,7 +140,9 @@ func (d *Dictionary) addTemplate(shape uint64, added *spanTemplate) (isAdded boo
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if added.id = d.addDefinition(added.definition, added.matcher.GetMemorySize()); added.id != columns.Inline {
-		d.templates[shape] = added
+		if d.templates[shape] = added; d.size > minArenaSize {
+			d.arena.AddMatcher(&added.matcher)
+		}
 	}
 	return added.id != columns.Inline
 }

@@ -34,9 +34,9 @@ type Writer struct {
 	// groupStart is the offset of the open group's first row, and literalStart that of the next span's literals.
 	groupStart, literalStart int
 	startTime                uint64
-	// The tables map an ID's hash to its last index in its column. They need no reset, because a hit is verified.
-	traceIDs, spanIDs [1 << tableBits]uint32
-	compressed        []byte
+	traceIDs                 idWindow[[2]uint64]
+	spanIDs                  idWindow[uint64]
+	compressed               []byte
 }
 
 // Reset starts a record.
@@ -117,38 +117,44 @@ func (w *Writer) extendColumn(column, size int) {
 	w.columns[column] = w.columns[column][:len(w.columns[column])+size]
 }
 
+// idWindow has the last IDs of a column, which a reference can reach. It needs no reset, because a hit is verified.
+type idWindow[ID any] struct {
+	// ids is indexed by an ID's position in the column, and positions by its hash. Positions wrap around.
+	ids       [maxDistance + 1]ID
+	positions [1 << tableBits]uint8
+}
+
 // addTraceID and addSpanID return a reference. Whether an ID is new is unpredictable, so they do not branch on it.
 func (w *Writer) addTraceID(id *[traceIDSize]byte) uint64 {
 	low, high := binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])
-	ids, last := w.columns[traceIDColumn], &w.traceIDs[(low+bits.ReverseBytes64(high))*goldenRatio>>(64-tableBits)]
-	count := uint64(len(ids) / traceIDSize)
-	ids = ids[:len(ids)+traceIDSize]
-	*(*[traceIDSize]byte)(ids[count*traceIDSize:]) = *id
-	distance := getDistance(count, *last)
-	earlier := (*[traceIDSize]byte)(ids[(count-distance)*traceIDSize:])
-	earlierLow, earlierHigh := binary.LittleEndian.Uint64(earlier[:]), binary.LittleEndian.Uint64(earlier[8:])
-	distance &= maskIfZero((earlierLow ^ low) | (earlierHigh ^ high))
-	*last = uint32(count - distance)
+	column, position := w.columns[traceIDColumn], &w.traceIDs.positions[hashID(low+bits.ReverseBytes64(high))]
+	earlier, count := &w.traceIDs.ids[*position], uint64(len(column)/traceIDSize)
+	distance := updatePosition(position, count, (earlier[0]^low)|(earlier[1]^high))
+	w.traceIDs.ids[uint8(count)] = [2]uint64{low, high}
+	*(*[traceIDSize]byte)(column[len(column) : len(column)+traceIDSize]) = *id
 	w.extendColumn(traceIDColumn, int(traceIDSize&maskIfZero(distance)))
 	return distance
 }
 
 func (w *Writer) addSpanID(id uint64) uint64 {
-	ids, last := w.columns[spanIDColumn], &w.spanIDs[id*goldenRatio>>(64-tableBits)]
-	count := uint64(len(ids) / spanIDSize)
-	ids = ids[:len(ids)+spanIDSize]
-	binary.BigEndian.PutUint64(ids[count*spanIDSize:], id)
-	distance := getDistance(count, *last)
-	distance &= maskIfZero(binary.BigEndian.Uint64(ids[(count-distance)*spanIDSize:]) ^ id)
-	*last = uint32(count - distance)
+	column, position := w.columns[spanIDColumn], &w.spanIDs.positions[hashID(id)]
+	count := uint64(len(column) / spanIDSize)
+	distance := updatePosition(position, count, w.spanIDs.ids[*position]^id)
+	w.spanIDs.ids[uint8(count)] = id
+	binary.BigEndian.PutUint64(column[len(column):len(column)+spanIDSize], id)
 	w.extendColumn(spanIDColumn, int(spanIDSize&maskIfZero(distance)))
 	return distance
 }
 
-// getDistance returns count - index if a reference can hold that, and otherwise zero.
-func getDistance(count uint64, index uint32) uint64 {
-	distance := count - uint64(index)
-	return distance & maskIfZero(distance/(maxDistance+1))
+func hashID(id uint64) uint64 { return id * goldenRatio >> (64 - tableBits) }
+
+// updatePosition returns the reference to an ID in a column of count IDs, and sets position to that of the ID.
+// difference is zero if the window has the ID at position.
+func updatePosition(position *uint8, count, difference uint64) (distance uint64) {
+	distance = uint64(uint8(count) - *position)
+	distance &= maskIfZero(difference | (count-distance)>>63)
+	*position = uint8(count - distance)
+	return distance
 }
 
 // maskIfZero returns all ones for zero, and otherwise zero.

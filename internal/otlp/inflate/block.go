@@ -113,8 +113,8 @@ func (d *Decoder) setFixedCodes() bool {
 }
 
 func (d *Decoder) setCodes(literalLengths, distanceLengths []uint8) bool {
-	return d.literals.setCode(literalLengths, literalIndexBits, describeLiteralSymbol) &&
-		d.distances.setCode(distanceLengths, distanceIndexBits, describeDistanceSymbol)
+	return d.literals.setCode(literalLengths, literalIndexBits, literalEntries) &&
+		d.distances.setCode(distanceLengths, distanceIndexBits, distanceEntries)
 }
 
 // readDynamicCodes reads a block header (RFC 1951, section 3.2.7) and reports whether it is valid.
@@ -127,7 +127,7 @@ func (d *Decoder) readDynamicCodes(s *stream) bool {
 	}
 	headerTable := &d.distances
 	if literalCount > maxLengthSymbol+1 || distanceCount > maxDistanceSymbol+1 ||
-		!headerTable.setCode(headerLengths[:], codeLengthIndexBits, describeCodeLengthSymbol) {
+		!headerTable.setCode(headerLengths[:], codeLengthIndexBits, codeLengthEntries) {
 		return false
 	}
 	lengths := make([]uint8, 0, literalCodeCount+distanceCodeCount)

@@ -51,6 +51,21 @@ func (t *huffmanTable) lookUpSubtable(primary entry, input uint64, indexBits uin
 	return t[(uint64(primary>>16)+input>>indexBits&(1<<(primary>>8%64)-1))%tableSize]
 }
 
+// The entries of each alphabet's symbols, without their code lengths. They are constant.
+var (
+	literalEntries    = listEntries(describeLiteralSymbol)
+	distanceEntries   = listEntries(describeDistanceSymbol)
+	codeLengthEntries = listEntries(func(symbol int) entry { return newEntry(symbol, 0) })
+)
+
+func listEntries(describeSymbol func(int) entry) *[literalCodeCount]entry {
+	var entries [literalCodeCount]entry
+	for symbol := range entries {
+		entries[symbol] = describeSymbol(symbol)
+	}
+	return &entries
+}
+
 func describeLiteralSymbol(symbol int) entry {
 	switch index := symbol - endOfBlockSymbol - 1; {
 	case symbol < endOfBlockSymbol:
@@ -77,11 +92,9 @@ func describeDistanceSymbol(symbol int) entry {
 	return invalidFlag
 }
 
-func describeCodeLengthSymbol(symbol int) entry { return newEntry(symbol, 0) }
-
 // setCode fills the table for the canonical code in which each symbol has codeLengths[symbol] bits, and reports
 // whether that is a valid code. Like zlib, it allows an incomplete code only if that is empty or one 1-bit code.
-func (t *huffmanTable) setCode(codeLengths []uint8, indexBits int, describeSymbol func(int) entry) bool {
+func (t *huffmanTable) setCode(codeLengths []uint8, indexBits int, symbolEntries *[literalCodeCount]entry) bool {
 	var storage [literalCodeCount]uint16
 	symbols, isComplete := sortSymbols(codeLengths, &storage)
 	if !isComplete && len(symbols) > 0 && (len(symbols) > 1 || codeLengths[symbols[0]] > 1) {
@@ -101,7 +114,7 @@ func (t *huffmanTable) setCode(codeLengths []uint8, indexBits int, describeSymbo
 		length, index := int(codeLengths[symbol]), int(bits.Reverse16(code))
 		code += 1 << (16 - length)
 		growPrimary(min(length, indexBits))
-		decoded := describeSymbol(int(symbol)) + entry(length<<8+length)
+		decoded := symbolEntries[symbol] + entry(length<<8+length)
 		if length <= indexBits {
 			t[index] = decoded
 			continue

@@ -5,6 +5,7 @@ import (
 	"math"
 	"unsafe"
 
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/prefetch"
 )
 
@@ -113,6 +114,20 @@ func buildChunks(example []byte, isVariable []bool, segmentEnds []int) []chunk {
 func (m *Matcher) GetMemorySize() int {
 	return cap(m.chunks)*int(unsafe.Sizeof(chunk{})) + cap(m.slots)*int(unsafe.Sizeof(slot{})) +
 		cap(m.eventTimes)*int(unsafe.Sizeof(location{}))
+}
+
+// Arena keeps the constant bytes of many matchers in huge pages. In small ones, most spans would miss the TLB.
+type Arena struct{ free []chunk }
+
+// AddMatcher moves the constant bytes of m, which is not in use yet.
+func (a *Arena) AddMatcher(m *Matcher) {
+	const slabSize = 2 << 20
+	if len(a.free) < len(m.chunks) {
+		// A chunk has no pointers, and the slab never returns to the pool.
+		a.free = unsafe.Slice((*chunk)(unsafe.Pointer(&bufferpool.Get(slabSize)[0])), slabSize/unsafe.Sizeof(chunk{}))
+	}
+	count := copy(a.free, m.chunks)
+	m.chunks, a.free = a.free[:count:count], a.free[count:]
 }
 
 // Prefetch starts to load what MatchSpan reads through m.
