@@ -54,17 +54,18 @@ func TestPodsAreReadyWhileOneIsDownOrAllRefuse(t *testing.T) {
 	waitUntilPodIsReady(t, cluster.Nodes[0])
 	cluster.Nodes[2].Restart()
 
-	rollOut := func(diskBudget string) {
-		for _, node := range slices.Backward(cluster.Nodes) {
-			node.Stop()
-			node.Argv = append(node.Argv, "--disk-budget="+diskBudget)
-			node.Start()
-			waitUntilPodIsReady(t, node)
-		}
+	for _, node := range cluster.Nodes {
+		node.Stop()
+		node.Argv = append(node.Argv, "--disk-budget=1KiB")
+		node.Start()
 	}
-	rollOut("1KiB")
 	waitForMetric(t, cluster.Nodes[0], "flowdedup_cluster_refusing 1")
-	rollOut("1GiB")
+	for _, node := range slices.Backward(cluster.Nodes) {
+		node.Stop()
+		node.Argv = append(node.Argv, "--disk-budget=1GiB")
+		node.Start()
+		waitUntilPodIsReady(t, node)
+	}
 	cluster.Nodes[0].WaitUntilReady()
 	requireFlowNames(t, cluster, start, sendNamedFlow(cluster.Nodes[0], 2), "flow 1", "flow 2")
 }

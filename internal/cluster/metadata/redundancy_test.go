@@ -29,7 +29,9 @@ func TestOwnCopiesWaitOnlyForWhatLiveMembersCanRestore(t *testing.T) {
 
 	state.editMember("node1").IsDown = true
 	require.ErrorContains(t, state.checkCopies("node0", behind), "0 stream copies and 2 Raft replicas")
-	state.editMember("node2").IsDown = true
+	state.editMember("node2").IsDiskFilling = true
+	require.Error(t, state.checkCopies("node0", behind))
+	state.Refusal = "the store is full"
 	require.NoError(t, state.checkCopies("node0", behind))
 }
 
