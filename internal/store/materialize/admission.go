@@ -146,9 +146,12 @@ func (t *traversal) admitNeighbor(
 		edge := registry.Edge{Bucket: v.record.GetBucketStart(), From: trace, To: candidate.getKey()}
 		t.plan.addEdge(&t.plan.Links.Provisional.Edges, edge)
 	}
-	if !isMember {
-		added := addition{group: g, visit: visit{record: v.record, anchor: v.anchor}, isLeaf: candidate.isLeaf}
-		t.admitMember(snapshot, deferred.queue, added, candidate)
+	if isMember {
+		return
+	}
+	added := addition{group: g, visit: visit{record: v.record, anchor: v.anchor}, isLeaf: candidate.isLeaf && !needsEdge}
+	if t.admitMember(snapshot, deferred.queue, added, candidate); added.isLeaf && g.planned.hasNumber(candidate.number) {
+		t.watchLeafLinks(v.record, candidate, trace)
 	}
 }
 

@@ -42,3 +42,24 @@ func TestFlowsThatLinkToOneHubShareTheirMembers(t *testing.T) {
 		}
 	})
 }
+
+func TestSourcesOfAnOldHubTakeNoTaskForEachGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flowCount, sourceCount = 800, 199
+		traces := []*trace{newTrace(0, 0, 0)}
+		for number := 1; number <= flowCount; number++ {
+			traces = append(traces, newTrace(number, 0, 2*number, 0))
+		}
+		// These links are pending, because the hub is more than a lookback old.
+		p := newPipeline(1, append(traces, makeSources(10_000, sourceCount, lookback+window, 0)...))
+		f := startFixture(t, 1, p)
+		f.runUntil(lookback + window + bucket)
+		before := f.GetSummary(0)
+		require.EqualValues(t, flowCount*flowCount, before.Totals.LinkedCount)
+		f.runUntil(3 * (lookback + window))
+
+		after := f.GetSummary(0)
+		require.EqualValues(t, flowCount*(flowCount+sourceCount), after.Totals.LinkedCount)
+		require.Less(t, after.NextTaskNumber, uint64(50), "each task, list and index segment takes a number")
+	})
+}

@@ -24,6 +24,8 @@ type neighbor struct {
 	// prepareEdges sets number, the window's in the plan's table, and isLeaf.
 	number int
 	isLeaf bool
+	// isPending is true once addPendingLink has planned the link, which then holds for every group.
+	isPending bool
 }
 
 // edgeSet joins node with each of neighbors.
@@ -167,9 +169,13 @@ func (t *traversal) followIncoming(ctx context.Context, current *level, from mod
 // counts if it arrived in a window of its source, and no other window of its target is nearer.
 func (t *traversal) admitSources(ctx context.Context, current *level, nodes []*node, pages []assembly.LinkPage) error {
 	var ids []model.TraceID
-	for _, page := range pages {
+	for index, page := range pages {
 		for _, link := range page.Links {
 			ids = append(ids, link.Source)
+		}
+		// markLeaves needs the windows of a target whose sources may be ambiguous.
+		if target := nodes[index].trace; len(page.Links) > 0 && !t.getUnambiguousStarts(t.cursor).Contains(target.Start) {
+			ids = append(ids, target.ID)
 		}
 	}
 	table, err := t.lookupNeighbors(ctx, ids, t.getReach(current))

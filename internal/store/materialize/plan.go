@@ -85,6 +85,13 @@ func (a *addition) isContinuedBy(next *addition, number int) bool {
 }
 
 func (p *plan) addWatch(watch registry.Watch) {
+	if count := len(p.Links.Watches); count > 0 {
+		if last := &p.Links.Watches[count-1]; last.Record == watch.Record && last.Target == watch.Target &&
+			last.Queue == watch.Queue {
+			last.Deadline = max(last.Deadline, watch.Deadline)
+			return
+		}
+	}
 	p.Links.Watches = append(p.Links.Watches, watch)
 	p.weight++
 }

@@ -41,6 +41,9 @@ func (t *traversal) isProvisionalGroupFull(header *registry.Header) bool {
 func (t *traversal) addPendingLink(
 	snapshot *registry.Snapshot, target model.TraceKey, source *neighbor, anchor model.Time,
 ) (isPending bool) {
+	if source.isPending {
+		return true
+	}
 	// After a backlog, the provisional members may have been followed with less reach than source has.
 	if source.finalAt == 0 || source.Start.Sub(target.Start) <= t.settings.Lookback ||
 		t.getReadTo() >= t.getWaitLimit(source.Start) || source.Start < t.provisional.anchor {
@@ -60,6 +63,7 @@ func (t *traversal) addPendingLink(
 		t.admitProvisionalMember(addition{group: g, visit: visit{record: record, anchor: anchor}}, source)
 	}
 	t.plan.addEdge(&t.plan.Links.Provisional.Pending, registry.Edge{Bucket: bucket, From: target, To: source.getKey()})
+	source.isPending = true
 	return true
 }
 
@@ -80,38 +84,47 @@ func (t *traversal) admitProvisionalMember(added addition, candidate *neighbor) 
 	}, registry.Member{Record: added.record, Trace: candidate.getKey()})
 }
 
-// readStoredNeighbor returns trace as the shard has stored it. Its Window is nil if the shard has not.
-func readStoredNeighbor(snapshot *registry.Snapshot, trace model.TraceKey) neighbor {
-	location, isStored := snapshot.LocateTrace(trace)
-	if !isStored {
-		return neighbor{}
+// readStoredNeighbors returns traces as the shard has stored them. A Window is nil if the shard has not.
+func readStoredNeighbors(snapshot *registry.Snapshot, traces []model.TraceKey) []neighbor {
+	neighbors := make([]neighbor, len(traces))
+	for index, placements := range snapshot.LookupWindows(traces) {
+		if location, isStored := placements.Locate(traces[index].Start); isStored {
+			stored := &assembly.Window{Start: traces[index].Start, LinkTargets: snapshot.ListLinkTargets(location)}
+			neighbors[index] = neighbor{window: window{id: traces[index].ID, Window: stored}, isStored: true}
+		}
 	}
-	stored := &assembly.Window{Start: trace.Start, LinkTargets: snapshot.ListLinkTargets(location)}
-	return neighbor{window: window{id: trace.ID, Window: stored}, isStored: true}
+	return neighbors
 }
 
 // followProvisionalEdges adds the traces that the edges of provisional groups join with current's traces.
 func (t *traversal) followProvisionalEdges(ctx context.Context, current *level) error {
-	cache := map[model.TraceKey]neighbor{}
-	for nodes := current.nodes; len(nodes) > 0 && len(t.provisional.buckets) > 0; {
+	// remaining holds the neighbors of source that are not in a batch yet.
+	var source *node
+	var remaining []model.TraceKey
+	for nodes := current.nodes; len(nodes)+len(remaining) > 0 && len(t.provisional.buckets) > 0; {
 		var edges []edgeSet
+		var ids []model.TraceID
 		err := t.shard.Read(func(snapshot *registry.Snapshot) {
-			for linkCount := 0; len(nodes) > 0 && linkCount < maxBatchLinks; nodes = nodes[1:] {
-				edge := edgeSet{node: nodes[0]}
-				if !t.filter.mayContain(edge.node.trace.ID) {
-					continue
-				}
-				for _, trace := range snapshot.ListProvisionalNeighbors(t.provisional.buckets, edge.node.trace) {
-					if _, isCached := cache[trace]; !isCached {
-						cache[trace] = readStoredNeighbor(snapshot, trace)
-					}
-					edge.neighbors = append(edge.neighbors, cache[trace])
-				}
-				if linkCount += len(edge.neighbors); len(edge.neighbors) > 0 {
-					edges = append(edges, edge)
+			var traces []model.TraceKey
+			for len(nodes)+len(remaining) > 0 && len(traces) < maxBatchLinks {
+				if count := min(len(remaining), maxBatchLinks-len(traces)); count > 0 {
+					edges, ids = append(edges, edgeSet{node: source, neighbors: make([]neighbor, count)}), append(ids, source.trace.ID)
+					traces, remaining = append(traces, remaining[:count]...), remaining[count:]
+				} else if source, nodes = nodes[0], nodes[1:]; t.filter.mayContain(source.trace.ID) {
+					remaining = snapshot.ListProvisionalNeighbors(t.provisional.buckets, source.trace)
 				}
 			}
+			neighbors := readStoredNeighbors(snapshot, traces)
+			for _, edge := range edges {
+				neighbors = neighbors[copy(edge.neighbors, neighbors):]
+			}
+			for _, trace := range traces {
+				ids = append(ids, trace.ID)
+			}
 		})
+		if err == nil {
+			_, err = t.lookupNeighbors(ctx, ids, t.getReach(current)) // It fills the cache for markLeaves.
+		}
 		if err == nil {
 			err = t.admitEdges(ctx, current.queue, edges)
 		}
@@ -123,7 +136,7 @@ func (t *traversal) followProvisionalEdges(ctx context.Context, current *level) 
 }
 
 // decidePendingLinks drops the pending links whose target has opened a nearer window in the range of the scan, and
-// enqueues the sources of those that have become final.
+// turns those that have become final into edges, which the groups of their targets then follow.
 func (s *linkScan) decidePendingLinks(ctx context.Context) error {
 	for next := []byte(nil); ; {
 		var links []registry.Edge
@@ -172,9 +185,13 @@ func (s *linkScan) decidePendingLink(snapshot *registry.Snapshot, link registry.
 		return
 	}
 	s.provisional.Edges = append(s.provisional.Edges, link)
+	if s.decidedTarget == target { // The links of a bucket are in order of target.
+		return
+	}
+	s.decidedTarget = target
 	memberships := slices.DeleteFunc(snapshot.AppendMemberships(nil, snapshot.LookupTraces([]model.TraceID{target.ID})[0]),
 		func(m registry.Membership) bool { return m.Member.Trace != target || m.Member.Record.IsProvisional() })
 	for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
-		s.addTask(queue, registry.AddMember, registry.Member{Record: member.Record, Trace: source})
+		s.addTask(queue, registry.FollowLinks, member)
 	}
 }

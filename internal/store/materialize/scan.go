@@ -28,6 +28,8 @@ type linkScan struct {
 	// finished lists the deferred tasks that tasks replaces.
 	finished    []registry.TaskID
 	provisional registry.ProvisionalUpdate
+	// decidedTarget is the last target of a final link whose groups have got a task.
+	decidedTarget model.TraceKey
 }
 
 // advanceCursor scans the windows that opened between the link cursor and to, and moves the cursor to to.

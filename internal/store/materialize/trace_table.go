@@ -2,9 +2,7 @@ package materialize
 
 import (
 	"context"
-	"slices"
 
-	"flowdedup/internal/assembly"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -62,9 +60,8 @@ func (t *traversal) prepareEdges(ctx context.Context, snapshot *registry.Snapsho
 	var numbers []int
 	table := &t.plan.traces
 	for _, edge := range edges {
-		mayHaveLeaves := len(t.provisional.buckets) == 0
+		t.markLeaves(snapshot, edge)
 		for _, v := range edge.node.visits {
-			mayHaveLeaves = mayHaveLeaves && !v.record.IsProvisional() && t.cache.from <= v.anchor.Add(-t.settings.Lookback)
 			if t.groups[v.record] == nil {
 				records = append(records, v.record)
 			}
@@ -81,28 +78,13 @@ func (t *traversal) prepareEdges(ctx context.Context, snapshot *registry.Snapsho
 					ids, numbers = append(ids, candidate.id), append(numbers, number)
 				}
 			}
-			candidate.number, candidate.isLeaf = number, mayHaveLeaves && t.isLeaf(candidate, edge.node.trace)
+			candidate.number = number
 		}
 	}
 	t.loadGroups(snapshot, records)
 	for index, placements := range t.lookupTraces(ctx, snapshot, ids) {
 		table.entries[numbers[index]].placements = placements
 	}
-}
-
-// isLeaf reports whether every link to or from candidate, since the start of the cache, certainly joins it with
-// parent. A group of parent then need not follow them. The producers of a batch and the sources of a hub are leaves.
-func (t *traversal) isLeaf(candidate *neighbor, parent model.TraceKey) bool {
-	incoming, isCached := t.cache.incoming[candidate.id]
-	parentArrivals := model.TimeRange{From: parent.Start, To: parent.Start.Add(t.settings.Window)}
-	isOtherSource := func(link assembly.IncomingLink) bool {
-		return link.Source != parent.ID || !parentArrivals.Contains(link.Arrival)
-	}
-	isOtherTarget := func(target model.TraceID) bool {
-		return target != parent.ID || !t.getUnambiguousStarts(candidate.Start).Contains(parent.Start)
-	}
-	return isCached && incoming.Next == nil && candidate.getKey() != parent &&
-		!slices.ContainsFunc(incoming.Links, isOtherSource) && !slices.ContainsFunc(candidate.LinkTargets, isOtherTarget)
 }
 
 // lookupTraces is Snapshot.LookupTraces for IDs that have passed the filter.

@@ -204,7 +204,7 @@ func (t *traversal) addNodes(ctx context.Context, current *level) error {
 		for index, n := range current.nodes {
 			added := neighbor{window: table.getWindow(n.trace)}
 			if added.Window == nil {
-				added = readStoredNeighbor(snapshot, n.trace)
+				added = readStoredNeighbors(snapshot, []model.TraceKey{n.trace})[0]
 			}
 			edges[index] = edgeSet{node: n, neighbors: []neighbor{added}}
 		}
