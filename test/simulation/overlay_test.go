@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -18,6 +19,9 @@ import (
 
 // maxReplayableNodeCount is the largest cluster whose run is fully determined by its seed.
 const maxReplayableNodeCount = 100
+
+// wholeMatch stands for the replaced text in a substitution's replacement.
+const wholeMatch = "${0}"
 
 // substitution replaces the only match of pattern in a source file, for one build. A relative path
 // starts at the module's root.
@@ -84,6 +88,23 @@ func listRuntimeSubstitutions(directory string) []substitution {
 	}
 }
 
+// listWorkHooks makes the nodes report their work to the processor model of the simulator.
+func listWorkHooks() []substitution {
+	reportWork := func(file, function, arguments string) substitution {
+		return substitution{
+			"internal/" + file, regexp.MustCompile(`(?m)^func \(\w+ \*\w+\) ` + function + `\(.*\{$`),
+			wholeMatch + "model.ReportWork(" + arguments + ")",
+		}
+	}
+	return []substitution{
+		insertBefore("internal/platform/model/time.go", "// Time is cluster time", "var ReportWork func(string, int)"),
+		reportWork("ingest/usage/offered.go", "RecordRequest", `"scan", batch.SpanCount`),
+		reportWork("cluster/metadata/refusal_history.go", "RecordRefusal", `"refuse", 1`),
+		reportWork("assembly/workspace.go", "addDecision", `"assemble", len(w.spans)`),
+		reportWork("ingest/usage/stored.go", "RecordStoredTrace", `"store", 1`),
+	}
+}
+
 // simulator is a build of the simulator with its arguments.
 type simulator struct {
 	// binaries holds the paths for even seeds, with small limits, and for odd seeds.
@@ -94,10 +115,22 @@ type simulator struct {
 
 func buildSimulator(t *testing.T, bugs ...substitution) simulator {
 	t.Helper()
+	if *faults == "overload" {
+		return buildOverloadSimulator(t)
+	}
 	return simulator{nodeCount: *nodeCount, faults: *faults, binaries: [2]string{
 		buildBinary(t, "simulator-even", append(listSmallLimits(), bugs...)),
 		buildBinary(t, "simulator-odd", bugs),
 	}}
+}
+
+// buildOverloadSimulator has no small limits, which would change the cost of storing.
+func buildOverloadSimulator(t *testing.T) simulator {
+	t.Helper()
+	// A context cannot have 900 children here.
+	binary := buildBinary(t, "simulator-overload", []substitution{replaceText("internal/testkit/loadgen/generator.go",
+		"context.WithTimeout(ctx, ", "context.WithTimeout(context.WithoutCancel(ctx), ")})
+	return simulator{faults: "overload", binaries: [2]string{binary, binary}}
 }
 
 func buildBinary(t *testing.T, name string, substitutions []substitution) string {
@@ -108,7 +141,7 @@ func buildBinary(t *testing.T, name string, substitutions []substitution) string
 	replacements := map[string]string{
 		runtimeDirectory + "/simulation.go": moduleDirectory + "/test/simulation/testdata/runtime_simulation.go",
 	}
-	for index, change := range append(listRuntimeSubstitutions(runtimeDirectory), substitutions...) {
+	for index, change := range slices.Concat(listRuntimeSubstitutions(runtimeDirectory), listWorkHooks(), substitutions) {
 		if !filepath.IsAbs(change.path) {
 			change.path = filepath.Join(moduleDirectory, change.path)
 		}
@@ -117,7 +150,8 @@ func buildBinary(t *testing.T, name string, substitutions []substitution) string
 		require.Len(t, change.pattern.FindAllIndex(source, -1), 1,
 			"matches of %q in %s; adapt the substitution to the changed source", change.pattern, change.path)
 		replacements[change.path] = filepath.Join(directory, strconv.Itoa(index)+".overlay")
-		modified := change.pattern.ReplaceAllLiteral(source, []byte(change.replacement))
+		replacement := strings.Replace(change.replacement, wholeMatch, string(change.pattern.Find(source)), 1)
+		modified := change.pattern.ReplaceAllLiteral(source, []byte(replacement))
 		require.NoError(t, os.WriteFile(replacements[change.path], modified, 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"sync/atomic"
@@ -30,7 +31,7 @@ var (
 	firstSeed = flag.Int("first-seed", 1, "first seed of TestSeeds")
 	seedCount = flag.Int("seed-count", 100, "number of seeds of TestSeeds")
 	nodeCount = flag.Int("nodes", 0, "number of nodes; 0 draws 3 to 6")
-	faults    = flag.String("faults", "mixed", "fault schedule of TestSeeds: mixed or partial-partition")
+	faults    = flag.String("faults", "mixed", "fault schedule of TestSeeds: mixed, partial-partition or overload")
 )
 
 // runResult is the outcome of one seed.
@@ -113,6 +114,14 @@ func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
 			return assert.Empty(t, result.failure, "seed %d with -nodes %d", result.seed, size.nodeCount)
 		})
 	}
+}
+
+// Each seed has another kind of client.
+func TestOverloadIsSurvived(t *testing.T) {
+	runSeeds(t, buildOverloadSimulator(t), 1, 3, func(result runResult) bool {
+		t.Logf("seed %d: %s", result.seed, regexp.MustCompile(`msg=overload .*`).Find(result.history))
+		return assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
+	})
 }
 
 func TestSeedReplaysItsRun(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 	shareDoublingLag = 5 * time.Second
 )
 
-// Gate is safe for concurrent use. A nil Gate delays nothing, which suits virtual time.
+// Gate is safe for concurrent use. A nil Gate delays nothing.
 type Gate struct {
 	coreCount                    int
 	probe                        schedulerProbe
@@ -35,14 +35,17 @@ type Gate struct {
 }
 
 // NewGate returns the Gate for a process.
-func NewGate() *Gate { return newGate(newGoScheduler(), newGoScheduler()) }
+func NewGate() *Gate {
+	return NewGateWithSchedulers(runtime.GOMAXPROCS(0), newGoScheduler(), newGoScheduler())
+}
 
-func newGate(scanScheduler, backgroundScheduler scheduler) *Gate {
+// NewGateWithSchedulers returns a Gate for other processors than the runtime's. It uses no Scheduler concurrently.
+func NewGateWithSchedulers(coreCount int, scanScheduler, backgroundScheduler Scheduler) *Gate {
 	scanSlices := newTimeSliceQueue(scanScheduler, nil, scanPercent, 0)
 	backgroundSlices := newTimeSliceQueue(backgroundScheduler, scanSlices, minBackgroundPercent, burstTimeout)
 	return &Gate{
-		coreCount:        runtime.GOMAXPROCS(0),
-		scans:            scanQueue{slots: make(chan struct{}, max(runtime.NumCPU(), minScanSlots))},
+		coreCount:        coreCount,
+		scans:            scanQueue{slots: make(chan struct{}, max(coreCount, minScanSlots))},
 		scanSlices:       scanSlices,
 		backgroundSlices: backgroundSlices,
 		maintenance:      maintenanceQueue{background: backgroundSlices, head: make(chan struct{}, 1)},

@@ -23,21 +23,21 @@ type fakeScheduler struct {
 	callCount  atomic.Int64
 }
 
-func (s *fakeScheduler) getLoad() schedulerLoad {
+func (s *fakeScheduler) GetLoad() SchedulerLoad {
 	s.callCount.Add(1)
 	hasBacklog := time.Now().Before(s.backlogEnd)
-	return schedulerLoad{hasBacklog: hasBacklog, hasIdleProcessor: !hasBacklog}
+	return SchedulerLoad{HasBacklog: hasBacklog, HasIdleProcessor: !hasBacklog}
 }
 
-func (*fakeScheduler) waitForNetworkPoll() { time.Sleep(pollInterval) }
+func (*fakeScheduler) WaitForNetworkPoll() { time.Sleep(pollInterval) }
 
 // busyScheduler has neither a backlog nor an idle processor.
 type busyScheduler struct{ fakeScheduler }
 
-func (*busyScheduler) getLoad() schedulerLoad { return schedulerLoad{} }
+func (*busyScheduler) GetLoad() SchedulerLoad { return SchedulerLoad{} }
 
 func newGateWithBacklog(duration time.Duration) *Gate {
-	return newGate(&fakeScheduler{}, &fakeScheduler{backlogEnd: time.Now().Add(duration)})
+	return NewGateWithSchedulers(1, &fakeScheduler{}, &fakeScheduler{backlogEnd: time.Now().Add(duration)})
 }
 
 func measureYield(gate *Gate) time.Duration {
@@ -108,7 +108,7 @@ func TestHeavyOverloadRaisesBackgroundShareAtAnyLag(t *testing.T) {
 func TestShortGapsInABacklogDoNotLowerTheShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := &fakeScheduler{}
-		gate := newGate(nil, scheduler)
+		gate := NewGateWithSchedulers(1, nil, scheduler)
 		require.InDelta(t, minBackgroundPercent, measurePercent(func() {
 			scheduler.backlogEnd = time.Now().Add(4 * pollInterval)
 			gate.YieldToRequests()
@@ -119,7 +119,7 @@ func TestShortGapsInABacklogDoNotLowerTheShare(t *testing.T) {
 func TestEachBurstStopsBackgroundWorkDespiteLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := &fakeScheduler{}
-		gate := newGate(nil, scheduler)
+		gate := NewGateWithSchedulers(1, nil, scheduler)
 		gate.SetExcessLag(2*shareDoublingLag, false)
 		for range 2 {
 			scheduler.backlogEnd = time.Now().Add(burstTimeout)
@@ -131,7 +131,7 @@ func TestEachBurstStopsBackgroundWorkDespiteLag(t *testing.T) {
 
 func TestMaintenanceLeavesTheShareToBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := newGate(nil, &busyScheduler{})
+		gate := NewGateWithSchedulers(1, nil, &busyScheduler{})
 		var workers sync.WaitGroup
 		for range 2 {
 			workers.Go(func() { assert.Greater(t, measurePercent(gate.YieldToRequests), 4.0) })
@@ -145,7 +145,7 @@ func TestMaintenanceLeavesTheShareToBackgroundWork(t *testing.T) {
 
 func TestPebbleYieldsInFlushesButNotInCommits(t *testing.T) {
 	scheduler := &fakeScheduler{}
-	gate := newGate(nil, scheduler)
+	gate := NewGateWithSchedulers(1, nil, scheduler)
 	database, err := pebble.Open("", &pebble.Options{FS: gate.WrapPebbleDisk(vfs.NewMem())})
 	require.NoError(t, err)
 	defer database.Close()
@@ -199,7 +199,7 @@ func TestWaitForScanBacklogEndsWithTheBacklogOrTheTimeout(t *testing.T) {
 func TestBurstOfScansRunsAfterCommitsAndBeforeBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backlogEnd := time.Now().Add(minBurstTime + 2*pollInterval)
-		gate := newGate(&fakeScheduler{backlogEnd: backlogEnd}, &fakeScheduler{backlogEnd: backlogEnd.Add(-pollInterval)})
+		gate := NewGateWithSchedulers(1, &fakeScheduler{backlogEnd: backlogEnd}, &fakeScheduler{backlogEnd: backlogEnd.Add(-pollInterval)})
 		for startTime := time.Now(); time.Since(startTime) < minBurstTime; gate.EndScan() {
 			gate.BeginScan()
 			time.Sleep(timeSlice)

@@ -9,4 +9,4 @@ type pollWaiter struct{}
 
 func newPollWaiter() pollWaiter { return pollWaiter{} }
 
-func (pollWaiter) waitForNetworkPoll() { runtime.Gosched() }
+func (pollWaiter) WaitForNetworkPoll() { runtime.Gosched() }

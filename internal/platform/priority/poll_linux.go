@@ -23,7 +23,7 @@ func newPollWaiter() (waiter pollWaiter) {
 	return waiter
 }
 
-func (w pollWaiter) waitForNetworkPoll() {
+func (w pollWaiter) WaitForNetworkPoll() {
 	isSignalled := false
 	// Every write is a new edge-triggered event, so the 64-bit counter is never read.
 	signalOnce := func(descriptor uintptr) (isDone bool) {

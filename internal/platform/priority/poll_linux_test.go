@@ -26,9 +26,9 @@ func TestBacklogEndsOnlyAfterReadyDescriptorsAreRead(t *testing.T) {
 	scheduler := newGoScheduler()
 	_, err = writer.WriteString("request")
 	require.NoError(t, err)
-	require.False(t, scheduler.getLoad().hasIdleProcessor)
-	for hasBacklog := true; hasBacklog; hasBacklog = scheduler.getLoad().hasBacklog {
-		scheduler.waitForNetworkPoll()
+	require.False(t, scheduler.GetLoad().HasIdleProcessor)
+	for hasBacklog := true; hasBacklog; hasBacklog = scheduler.GetLoad().HasBacklog {
+		scheduler.WaitForNetworkPoll()
 	}
 	require.EqualValues(t, 2, wakeupCount.Load())
 }

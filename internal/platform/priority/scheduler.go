@@ -2,7 +2,7 @@ package priority
 
 import "runtime/metrics"
 
-// goScheduler implements scheduler. It is not safe for concurrent use.
+// goScheduler implements Scheduler. It is not safe for concurrent use.
 type goScheduler struct {
 	pollWaiter
 	samples [4]metrics.Sample
@@ -17,13 +17,13 @@ func newGoScheduler() *goScheduler {
 	}}
 }
 
-func (s *goScheduler) getLoad() schedulerLoad {
+func (s *goScheduler) GetLoad() SchedulerLoad {
 	metrics.Read(s.samples[:])
 	processorCount, runningCount := s.samples[0].Value.Uint64(), s.samples[1].Value.Uint64()
 	runnableCount, systemCallCount := s.samples[2].Value.Uint64(), s.samples[3].Value.Uint64()
-	return schedulerLoad{
-		hasIdleProcessor: runningCount < processorCount,
+	return SchedulerLoad{
+		HasIdleProcessor: runningCount < processorCount,
 		// A system call keeps its processor at first.
-		hasBacklog: runnableCount > 0 && runnableCount+runningCount+systemCallCount > processorCount,
+		HasBacklog: runnableCount > 0 && runnableCount+runningCount+systemCallCount > processorCount,
 	}
 }

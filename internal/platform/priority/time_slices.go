@@ -17,23 +17,24 @@ const (
 	activityTimeout = 10 * time.Millisecond
 )
 
-// scheduler is what timeSliceQueue needs of the Go scheduler.
-type scheduler interface {
-	getLoad() schedulerLoad
-	// waitForNetworkPoll returns after the goroutines with expired timers or ready sockets have become runnable.
-	waitForNetworkPoll()
+// Scheduler is what a Gate needs of the Go scheduler.
+type Scheduler interface {
+	GetLoad() SchedulerLoad
+	// WaitForNetworkPoll returns after the goroutines with expired timers or ready sockets have become runnable.
+	WaitForNetworkPoll()
 }
 
-type schedulerLoad struct {
-	hasIdleProcessor bool
-	// hasBacklog is true if a runnable goroutine waits for a processor.
-	hasBacklog bool
+// SchedulerLoad describes the processors at one moment.
+type SchedulerLoad struct {
+	HasIdleProcessor bool
+	// HasBacklog is true if a runnable goroutine waits for a processor.
+	HasBacklog bool
 }
 
 // timeSliceQueue is a priority level. Its goroutines get time slices, in call order, when no other is runnable.
 // During a lasting backlog, they get sharePercent of the time.
 type timeSliceQueue struct {
-	scheduler scheduler
+	scheduler Scheduler
 	// higher, unless nil, is the level whose waiting goroutines go first.
 	higher       *timeSliceQueue
 	sharePercent atomic.Int64
@@ -49,7 +50,7 @@ type timeSliceQueue struct {
 }
 
 func newTimeSliceQueue(
-	scheduler scheduler, higher *timeSliceQueue, sharePercent int64, burstTimeout time.Duration,
+	scheduler Scheduler, higher *timeSliceQueue, sharePercent int64, burstTimeout time.Duration,
 ) *timeSliceQueue {
 	q := &timeSliceQueue{
 		scheduler: scheduler, higher: higher, burstTimeout: burstTimeout, head: make(chan struct{}, 1), origin: time.Now(),
@@ -87,19 +88,19 @@ func (q *timeSliceQueue) waitForTimeSlice() {
 // waitForBacklog waits until no other goroutine needs the processor, or the level is starved because its deficit has
 // reached maxDeficit.
 func (q *timeSliceQueue) waitForBacklog(maxDeficit time.Duration) (isStarved bool) {
-	load := q.scheduler.getLoad()
+	load := q.scheduler.GetLoad()
 	// Only an idle processor polls the network, so without one a backlog can be hidden in the sockets.
-	mustWait := load.hasBacklog || !load.hasIdleProcessor
+	mustWait := load.HasBacklog || !load.HasIdleProcessor
 	for round := 0; mustWait && q.deficit < maxDeficit; round++ {
 		startTime := time.Now()
 		// Two levels that both polled would each see the other as a backlog.
 		if round >= maxPollCount || q.higher.hasWaiters() {
 			time.Sleep(timeSlice)
 		} else {
-			q.scheduler.waitForNetworkPoll()
+			q.scheduler.WaitForNetworkPoll()
 		}
 		q.deficit += time.Since(startTime)
-		mustWait = q.higher.hasWaiters() || q.scheduler.getLoad().hasBacklog
+		mustWait = q.higher.hasWaiters() || q.scheduler.GetLoad().HasBacklog
 	}
 	return q.deficit >= maxDeficit
 }

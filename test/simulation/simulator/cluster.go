@@ -39,6 +39,7 @@ type cluster struct {
 	clientNetwork host.Network
 	servers       []*server
 	lastProcessID uint16
+	processors    map[uint16]*processor
 
 	// unreliable is the only server whose disk may currently lose synced data.
 	unreliable *server
@@ -92,6 +93,7 @@ func startCluster(parameters scenario, logger *slog.Logger) *cluster {
 	c.requestStarts = make(chan struct{})
 	c.world.SetNetworkLatency(c.NetworkLatency)
 	c.clientNetwork = c.world.GetMachine("client").Start().Network
+	c.processors, reportWork = map[uint16]*processor{}, c.runWork
 	setPanicHandler(c.handlePanic)
 	for range c.NodeCount {
 		c.addServer()
@@ -146,7 +148,7 @@ func (s *server) startNode() {
 		Host: s.Start(), ID: s.id, Directory: dataDirectory, Machine: string(s.id), Zone: s.zone, Listen: s.addresses,
 		Seeds: []string{"n0:4", "n1:4", "n2:4"}, Settings: c.Settings, ExpectedNodeCount: c.NodeCount,
 		MaxSiblingCount: &c.MaxSiblingCount, DurationThresholds: c.DurationThresholds,
-		MemoryBudget: 1 << 30, DiskBudget: 1 << 34, IsInsecure: true,
+		MemoryBudget: 1 << 30, DiskBudget: 1 << 34, IsInsecure: true, Gate: c.startProcessor(started.id),
 		Logger: c.logger.With("on", s.id), Metrics: prometheus.NewRegistry(),
 	})
 	s.process = started

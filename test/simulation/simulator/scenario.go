@@ -37,6 +37,8 @@ type scenario struct {
 	// MaxSiblingCount and DurationThresholds apply until the first change of flow identity.
 	MaxSiblingCount    int
 	DurationThresholds []time.Duration
+	// WorkCosts has the processor time for one unit of each kind of work. Other work takes none.
+	WorkCosts map[string]time.Duration
 }
 
 func drawScenario() scenario {

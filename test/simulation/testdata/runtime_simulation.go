@@ -102,3 +102,6 @@ func setProcessStopped(id uint16, isStopped bool) {
 		}
 	})
 }
+
+//go:linkname getCurrentProcess main.getCurrentProcess
+func getCurrentProcess() uint16 { return getSimulatedProcess() }
