@@ -1,7 +1,7 @@
 # Admission under overload
 
 The sections up to [Bursts](#bursts) describe the first design, and that section the second. [Turns](#turns) describes the
-product.
+third, which [slices](admission-slices.md) have replaced.
 
 ## Problem
 

@@ -48,11 +48,13 @@ type reservation struct {
 
 func (b *memoryBudget) getAdmissionLimit() int64 { return max(b.limit/4*3, requestOverhead) }
 
-// GetLoad describes the requests that have arrived. It leaves the delays to the caller.
+// GetLoad describes the requests that have arrived. They may have 5/8 of the budget, which leaves the rest to uploads
+// and starved clients. The caller sets QueueDelay and MaxSpanRate.
 func (r *Receiver) GetLoad() admission.Load {
 	return admission.Load{
 		PendingCount: r.budget.pendingCount.Load(), AnsweredCount: r.budget.releasedCount.Load(),
-		MemoryUsage: float64(r.budget.usedBytes.Load()-r.budget.uploadBytes.Load()) / float64(r.budget.getAdmissionLimit()),
+		SpanCount:   int64(r.counters.spansAccepted.Load()),
+		MemoryUsage: float64(r.budget.usedBytes.Load()-r.budget.uploadBytes.Load()) / float64(r.budget.limit/8*5+1),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
@@ -59,7 +60,7 @@ type export struct {
 }
 
 // admitExport decides on a request from its headers.
-func (r *Receiver) admitExport(header grpcserver.Header) (*export, error) {
+func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Header) (*export, error) {
 	if r.config.Authorize != nil {
 		if err := r.config.Authorize(header.Authorization, header.TLS); status.Code(err) == codes.PermissionDenied {
 			return nil, &requestError{forbidden, err}
@@ -72,7 +73,7 @@ func (r *Receiver) admitExport(header grpcserver.Header) (*export, error) {
 		return nil, &requestError{unsupported, err}
 	}
 	if r.config.Admit != nil {
-		if err := r.config.Admit(header.ClientAddress); err != nil {
+		if err := r.config.Admit(client); err != nil {
 			r.config.RecordRefusal()
 			return nil, &requestError{refused, err}
 		}
@@ -188,6 +189,9 @@ func (e *export) getLoggedPayload() otlp.Payload {
 }
 
 func (e *export) startAppend(batch *summary.Batch) (err error) {
+	if e.caller.IsAbandoned() {
+		return errAbandoned
+	}
 	for range maxScanAttempts {
 		if e.scanResult, err = e.scanPayload(batch); err != nil {
 			return err

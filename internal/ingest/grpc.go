@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/net/http2/hpack"
 
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 )
@@ -27,8 +28,7 @@ type grpcCall struct {
 
 func (r *Receiver) serveGRPC(ctx context.Context) error {
 	err := grpcserver.Serve(ctx, r.config.GRPCListener, grpcserver.Config{
-		Handler:              r.startCall,
-		GetReadPause:         r.config.GetReadPause,
+		NewHandler:           r.newHandler,
 		DrawConnectionExpiry: r.drawConnectionExpiry,
 		AcceptEncoding:       supportedEncodings,
 		MaxConnections:       r.config.MaxConnections,
@@ -43,12 +43,27 @@ func (r *Receiver) serveGRPC(ctx context.Context) error {
 	return nil
 }
 
-func (r *Receiver) startCall(header grpcserver.Header) (grpcserver.Call, error) {
+// grpcHandler implements grpcserver.Handler.
+type grpcHandler struct {
+	*Receiver
+	client admission.Client
+}
+
+func (r *Receiver) newHandler() grpcserver.Handler { return &grpcHandler{Receiver: r} }
+
+func (r *grpcHandler) GetReadPause() time.Duration {
+	if r.config.GetReadPause == nil {
+		return 0
+	}
+	return r.config.GetReadPause(&r.client)
+}
+
+func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, error) {
 	if header.Method != otlp.ExportMethod {
 		cause := fmt.Errorf("method %.100q is not supported: the only method is %s", header.Method, otlp.ExportMethod)
 		return nil, r.recordFailure(&requestError{unsupported, cause})
 	}
-	export, err := r.admitExport(header)
+	export, err := r.admitExport(&r.client, header)
 	if err != nil {
 		return nil, r.recordFailure(err)
 	}

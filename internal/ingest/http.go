@@ -136,9 +136,9 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 	if err := checkRoute(request); err != nil {
 		return acknowledgement{}, err
 	}
-	export, err := r.admitExport(grpcserver.Header{
+	export, err := r.admitExport(&getConnection(request).client, grpcserver.Header{
 		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
-		ClientAddress: request.RemoteAddr, TLS: request.TLS, Caller: httpCaller{request},
+		TLS: request.TLS, Caller: httpCaller{request},
 	})
 	if err != nil {
 		return acknowledgement{}, err

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/platform/host"
 )
 
@@ -22,6 +23,7 @@ type httpConnection struct {
 	socket host.MonitoredConn
 	// The response to the first request after expiresAt closes the connection.
 	expiresAt time.Time
+	client    admission.Client
 }
 
 // attachConnection is http.Server.ConnContext.

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
@@ -65,13 +66,13 @@ type Config struct {
 	WrapHandler func(http.Handler) http.Handler
 	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must
 	// be cheap and must not block.
-	Admit func(clientAddress string) error
+	Admit func(client *admission.Client) error
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
 	FindRejections func(request []byte, batch *summary.Batch) (rejections []usage.Rejection, hasOthers bool)
 	// RecordRefusal, unless nil, is called when spans are refused for overload or rejected by a service's limit.
 	RecordRefusal func()
-	// GetReadPause is grpcserver.Config.GetReadPause.
-	GetReadPause func() time.Duration
+	// GetReadPause, unless nil, returns the time for which a refused gRPC connection is not read.
+	GetReadPause func(client *admission.Client) time.Duration
 
 	// MaxInFlightBytes is the memory budget for unanswered requests. The default is 256 MiB.
 	MaxInFlightBytes int64

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
@@ -172,7 +173,7 @@ func TestConnectionIsReadDuringABacklogOfScans(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	f := startFixture(t, otlptest.GRPC, Config{Gate: gate}, nil)
-	call, err := f.startCall(grpcserver.Header{Method: otlp.ExportMethod, Caller: waitingCaller{}})
+	call, err := f.newHandler().StartCall(grpcserver.Header{Method: otlp.ExportMethod, Caller: waitingCaller{}})
 	require.NoError(t, err)
 	call.EndMessage() // The connection's goroutine makes this call, so it must not wait for the other scans.
 	close(scansEnd)
@@ -249,7 +250,7 @@ func TestStaleRulesCauseAnotherScan(t *testing.T) {
 }
 
 func TestAdmissionPrecedesDecoding(t *testing.T) {
-	config := Config{Admit: func(string) error { return errors.New("disk full") }}
+	config := Config{Admit: func(*admission.Client) error { return errors.New("disk full") }}
 	runForEachProtocol(t, config, func(t *testing.T, f *fixture) {
 		f.client.Send(t, "gzip", make([]byte, 8<<20)).RequireStatus(t, codes.Unavailable, 503, "disk full")
 		require.Empty(t, f.calls)
@@ -375,7 +376,8 @@ func TestStalledHTTPBodyTimesOut(t *testing.T) {
 }
 
 func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
-	f := startFixture(t, otlptest.JSON, Config{Admit: func(string) error { return errors.New("disk full") }}, nil)
+	config := Config{Admit: func(*admission.Client) error { return errors.New("disk full") }}
+	f := startFixture(t, otlptest.JSON, config, nil)
 	refusedRequest := httpRequestHead + "Content-Length: 1000000\r\n\r\n" + string(make([]byte, 1_000_000))
 	lastRequest := "GET /v1/traces HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n"
 	responses := readUntilClosed(t, f.client.Address, refusedRequest+refusedRequest+lastRequest)
@@ -384,7 +386,7 @@ func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
 
 func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
 	receiver := New(Config{})
-	export, err := receiver.admitExport(grpcserver.Header{})
+	export, err := receiver.admitExport(nil, grpcserver.Header{})
 	require.NoError(t, err)
 	require.NoError(t, export.setDeclaredSize(otlp.MaxRequestSize))
 	require.NoError(t, export.appendPayload([]byte{0}))

@@ -1,29 +1,14 @@
 package node
 
 import (
-	"context"
 	"errors"
-	"time"
 
 	"flowdedup/internal/cluster/quota"
-	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/admission"
-	"flowdedup/internal/platform/notify"
 )
 
 // maxRequestDiskPercent is the disk usage at which a node refuses requests.
 const maxRequestDiskPercent = 80
-
-// adjustBackgroundShare passes each state's lag to the Gate, until ctx ends.
-func (p *pipeline) adjustBackgroundShare(ctx context.Context) error {
-	for {
-		state, changed := p.node.metadata.WatchState()
-		p.node.Gate.SetExcessLag(state.GetExcessLag(), p.admission.IsHeavilyOverloaded())
-		if err := notify.Wait(ctx, changed); err != nil {
-			return err
-		}
-	}
-}
 
 // checkAdmission returns the reason for which the cluster or this node refuses every request, if any.
 func (p *pipeline) checkAdmission() error {
@@ -34,26 +19,18 @@ func (p *pipeline) checkAdmission() error {
 }
 
 // admitRequest returns the reason for which one request is refused, if any.
-func (p *pipeline) admitRequest(clientAddress string) error {
+func (p *pipeline) admitRequest(client *admission.Client) error {
 	if err := p.checkAdmission(); err != nil {
 		return err
 	}
-	return p.admission.AdmitRequest(p.ranker.RankRequest(clientAddress, p.node.metadata.GetTime()))
-}
-
-// getReadPause is positive while the next requests of a refused connection are very likely to be refused too.
-func (p *pipeline) getReadPause() time.Duration {
-	if p.admission.IsHeavilyOverloaded() && p.ranker.HasTurns() {
-		return ingest.RetryDelay
-	}
-	return 0
+	return p.admission.AdmitRequest(client)
 }
 
 func (p *pipeline) getLoad() admission.Load {
 	load := p.receiver.GetLoad()
-	load.QueueDelay, load.SchedulerDelay = p.streams.GetQueueDelay(), p.node.Gate.GetSchedulerDelay()
+	load.QueueDelay, load.MaxSpanRate = p.streams.GetQueueDelay(), p.node.metadata.GetState().MaxSpanRate
 	if p.streams.IsQueueFull() {
-		load.MemoryUsage = 1
+		load.MemoryUsage = max(load.MemoryUsage, 1)
 	}
 	return load
 }

@@ -37,7 +37,6 @@ type pipeline struct {
 	streams      *stream.Service
 	assembler    *assembly.Service
 	materializer *materialize.Service
-	ranker       admission.Ranker
 	admission    *admission.Controller
 	usage        *usage.Meter
 	refusals     metadata.RefusalRecorder
@@ -126,16 +125,16 @@ func (p *pipeline) startReceiver() error {
 		return err
 	}
 	grpcListener, httpListener = p.batcher.WrapListener(grpcListener), p.batcher.WrapListener(httpListener)
+	p.admission = admission.New(p.getLoad, n.metadata.GetTime)
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
-		Gate: n.Gate, ReadBatcher: p.batcher, GetReadPause: p.getReadPause,
+		Gate: n.Gate, ReadBatcher: p.batcher, GetReadPause: p.admission.GetReadPause,
 		FindRejections: p.usage.RecordRequest, RecordRefusal: p.refusals.RecordRefusal,
 		MaxConnectionAge: n.MaxConnectionAge,
 		GRPCListener:     n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
-	p.admission = admission.New(p.getLoad, n.Metrics)
-	n.startComponent("background share", p.adjustBackgroundShare)
+	p.admission.RegisterMetrics(n.Metrics)
 	n.startComponent("receiver", p.receiver.Run)
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)
 	return nil

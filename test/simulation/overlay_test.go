@@ -127,9 +127,13 @@ func buildSimulator(t *testing.T, bugs ...substitution) simulator {
 // buildOverloadSimulator has no small limits, which would change the cost of storing.
 func buildOverloadSimulator(t *testing.T) simulator {
 	t.Helper()
-	// A context cannot have 900 children here.
-	binary := buildBinary(t, "simulator-overload", []substitution{replaceText("internal/testkit/loadgen/generator.go",
-		"context.WithTimeout(ctx, ", "context.WithTimeout(context.WithoutCancel(ctx), ")})
+	binary := buildBinary(t, "simulator-overload", []substitution{
+		// A context cannot have 900 children here.
+		replaceText("internal/testkit/loadgen/generator.go",
+			"context.WithTimeout(ctx, ", "context.WithTimeout(context.WithoutCancel(ctx), "),
+		// The simulated cores are that much slower than real ones.
+		setConstant("cluster/metadata/pacing.go", "minSpanRate", 50),
+	})
 	return simulator{faults: "overload", binaries: [2]string{binary, binary}}
 }
 

@@ -42,6 +42,7 @@ type controller struct {
 	// standbys is indexed by model.Partition.
 	standbys []standbyChoice
 
+	pacer  pacer
 	quotas quota.Policy
 	// hasUsage is true once every live member has reported its usage.
 	hasUsage bool

@@ -178,6 +178,24 @@ func TestLargeClusterAllowsForRetryDelaysBeforeMarkingMembersDown(t *testing.T) 
 	require.True(t, loop.state.Members["node9"].IsDown)
 }
 
+func TestWorkIsNotMovedToOverloadedNodes(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 4))
+	loop.runSteps(40)
+	expected, isOverloaded := loop.state.Partitions, true
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		if request.Status.IsOverloaded = isOverloaded; request.Process.Node == "node1" {
+			request.Status.Partitions = nil
+		}
+		return true
+	}
+	loop.runSteps(30)
+	require.Equal(t, expected, loop.state.Partitions)
+	isOverloaded = false
+	loop.runSteps(5)
+	require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
+}
+
 func TestClusterWideStallMovesNothing(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 4))
@@ -242,28 +260,17 @@ func (l *controlLoop) delayProgress(delay time.Duration, nodes ...model.NodeID) 
 	}
 }
 
-func TestRefusalForLagHasHysteresis(t *testing.T) {
+func TestEverythingIsRefusedOnlyAboveTheMaximumLag(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
 	getRefusal := func(delay time.Duration) string {
 		loop.delayProgress(delay, "node0", "node1", "node2")
-		loop.runSteps(60)
+		loop.runSteps(90)
 		return loop.state.Refusal
 	}
 	require.Empty(t, getRefusal(maxExcessLag))
 	require.Equal(t, assemblyLagReason, getRefusal(maxExcessLag+10*time.Second))
-	require.Equal(t, assemblyLagReason, getRefusal(resumeExcessLag+10*time.Second))
-	require.Empty(t, getRefusal(resumeExcessLag))
 	require.Empty(t, getRefusal(maxExcessLag))
-}
-
-func TestIncompleteShapesWaitForBacklogOfCompleteFlows(t *testing.T) {
-	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
-	state := loop.state.clone()
-	state.Reported = state.CompleteCursor.Add(2 * maxCompleteBacklog)
-	loop.controller.updateRefusal(state, loop.now)
-	require.True(t, state.DefersIncompleteShapes)
 }
 
 func TestTakeoverDelayCausesNoRefusal(t *testing.T) {

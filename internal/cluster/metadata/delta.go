@@ -21,8 +21,8 @@ type delta struct {
 	IndexWatermark model.Epoch `cbor:",omitempty"`
 	CheckpointTime model.Time  `cbor:",omitempty"`
 
-	Refusal                string `cbor:",omitempty"`
-	DefersIncompleteShapes bool   `cbor:",omitempty"`
+	Refusal     string  `cbor:",omitempty"`
+	MaxSpanRate float64 `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
 	Configuration *configuration             `cbor:",omitempty"`
@@ -78,8 +78,8 @@ func newDelta(base, next *State) *delta {
 		BaseVersion: base.Version, Version: next.Version, Time: next.Time, Frontier: next.Frontier,
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
-		DefersIncompleteShapes: next.DefersIncompleteShapes,
-		CheckpointTime:         next.CheckpointTime,
+		MaxSpanRate:    next.MaxSpanRate,
+		CheckpointTime: next.CheckpointTime,
 
 		Configuration: diffValues(base.getConfiguration(), next.getConfiguration()),
 		MetadataGroup: diffValues(base.MetadataGroup, next.MetadataGroup),
@@ -127,7 +127,7 @@ func (d *delta) applyTo(state *State) {
 	state.Reported, state.CompleteCursor, state.Cursor = d.Reported, d.CompleteCursor, d.Cursor
 	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
 	state.IndexWatermark, state.CheckpointTime = d.IndexWatermark, d.CheckpointTime
-	state.DefersIncompleteShapes = d.DefersIncompleteShapes
+	state.MaxSpanRate = d.MaxSpanRate
 	if d.Configuration != nil {
 		state.setConfiguration(*d.Configuration)
 	}

@@ -22,6 +22,8 @@ func (s *Service) registerMetrics() {
 		func(state *State) float64 { return float64(len(state.Losses)) })
 	addGauge("cluster_refusing", "1 while the whole cluster refuses requests.",
 		func(state *State) float64 { return metric.ConvertBool(state.Refusal != "") })
+	addGauge("cluster_max_span_rate", "Spans per second that each node may accept while decisions lag, or 0.",
+		func(state *State) float64 { return state.MaxSpanRate })
 	addGauge("cluster_limited_services", "Services whose spans are rejected by their limits.",
 		func(state *State) float64 { return float64(len(state.ListLimitedServices())) })
 	factory.AddGaugeVector("service_limited", "1 for each service whose spans are rejected by its limit.",

@@ -9,20 +9,11 @@ import (
 )
 
 const (
-	// Above a GetExcessLag of maxExcessLag, the cluster refuses every request. Nodes that lack CPU time refuse
-	// earlier by themselves, because a lag leaves less of it for requests.
-	maxExcessLag = 35 * time.Second
-	// Refusal lasts until resumeExcessLag. Unlike a partial refusal, it tears traces only at its two ends.
-	resumeExcessLag = 15 * time.Second
-
 	assemblyLagReason = "trace assembly is too far behind"
 	storingLagReason  = "storing representatives is too far behind"
 
 	// minRefusalDuration is how long refusal continues after a budget was full.
 	minRefusalDuration = 2 * time.Second
-	// Above maxCompleteBacklog, complete flows are stored alone. It is below maxExcessLag, so that incomplete shapes
-	// cause no refusal, and above the backlog of a steady overload, because deferred shapes retain streams.
-	maxCompleteBacklog = 30 * time.Second
 )
 
 // getLag returns the time since the close of a window that opened at cursor.
@@ -36,7 +27,8 @@ func (s *State) GetExcessLag() time.Duration {
 }
 
 func (c *controller) updateRefusal(state *State, now time.Duration) {
-	state.DefersIncompleteShapes = state.Reported.Sub(state.CompleteCursor) > maxCompleteBacklog
+	c.pacer.addSample(state, c.nodes)
+	state.MaxSpanRate = c.pacer.getMaxSpanRate(state)
 	reason := findExcessiveLag(state)
 	if fullBudget := c.findFullBudget(state); fullBudget != "" {
 		reason, c.lastFullBudgetAt = fullBudget, now
@@ -69,12 +61,8 @@ func (c *controller) findFullBudget(state *State) string {
 // findExcessiveLag returns the reason for refusal if decisions are too far behind, or "".
 // It ignores State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
 func findExcessiveLag(state *State) string {
-	limit := maxExcessLag
-	if state.Refusal == assemblyLagReason || state.Refusal == storingLagReason {
-		limit = resumeExcessLag
-	}
 	switch lag := state.GetExcessLag(); {
-	case lag <= limit:
+	case lag <= maxExcessLag:
 		return ""
 	case state.Reported.Sub(state.CompleteCursor) > lag/2:
 		return storingLagReason

@@ -5,14 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 )
-
-// transientLag exceeds the excess lag that the start of a bucket causes.
-const transientLag = 15 * time.Second
 
 // ServiceLimitChange is an operator's choice for one service.
 type ServiceLimitChange struct {

@@ -99,11 +99,18 @@ func (c *controller) suspendNode(state *State, id model.NodeID, stage string, no
 	if member := state.Members[id]; !member.isLive() || c.isSuspended(member, now) {
 		return
 	}
-	suspendedCount := 0
-	for _, member := range state.Members {
+	suspendedCount, overloadedCount := 0, 0
+	for other, member := range state.Members {
 		if member.isLive() && c.isSuspended(member, now) {
 			suspendedCount++
 		}
+		if member.isLive() && other != id && c.nodes[other].status.IsOverloaded {
+			overloadedCount++
+		}
+	}
+	// Overloaded nodes have no time for a replay. If the stall is real, they stop counting at maxExcessLag.
+	if 2*overloadedCount >= len(state.Members) {
+		return
 	}
 	if suspendedCount < min(len(state.Members)/suspensionDivisor+1, maxSuspendedCount) {
 		c.logger.Warn("moving work off a member that makes no progress", "member", id, "stage", stage)

@@ -65,12 +65,12 @@ type State struct {
 	Losses []model.TimeRange
 	// Refusal is the reason for which the whole cluster refuses spans, or empty.
 	Refusal string
+	// MaxSpanRate is the spans per second that each node may accept while decisions lag, or 0 for any number.
+	MaxSpanRate float64
 	// Refusals lists when any node refused spans for overload.
 	Refusals RefusalHistory
 	// ServiceLimits is indexed by quota.NormalizeName.
 	ServiceLimits map[string]*quota.Limit
-	// DefersIncompleteShapes is true while no incomplete shapes are to be stored, because other work is more urgent.
-	DefersIncompleteShapes bool
 }
 
 // Member is a node of the cluster.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"strconv"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,26 +16,34 @@ import (
 // serviceTime is the time that modelNode needs for one request.
 const serviceTime = 10 * time.Millisecond
 
+// spansPerRequest is the size of modelNode's requests.
+const spansPerRequest = 100
+
 // modelNode is a Controller in front of a FIFO queue, on the virtual time of package synctest.
 type modelNode struct {
 	controller     *Controller
-	ranker         Ranker
+	clients        []Client
 	maxQueueLength int
-	clientCount    int
+	maxSpanRate    float64
 	random         *rand.Rand
 	arrivalTimes   []time.Time
 	answeredCount  int64
 	isStalled      bool
 }
 
+func getTime() model.Time { return model.Time(time.Now().UnixMilli()) }
+
 type loadResult struct {
 	servedCount, refusedCount int
 	maxDelay                  time.Duration
+	// phaseCounts has the requests that were admitted in each half of a slice.
+	phaseCounts [2]int
 }
 
 func newModelNode(clientCount int) *modelNode {
-	node := &modelNode{maxQueueLength: math.MaxInt, clientCount: clientCount, random: rand.New(rand.NewPCG(1, 1))}
-	node.controller = New(node.getLoad, nil)
+	node := &modelNode{maxQueueLength: math.MaxInt, clients: make([]Client, clientCount)}
+	node.random = rand.New(rand.NewPCG(1, 1))
+	node.controller = New(node.getLoad, getTime)
 	return node
 }
 
@@ -45,6 +51,7 @@ func (n *modelNode) getLoad() Load {
 	return Load{
 		QueueDelay: n.getDelay(), PendingCount: int64(len(n.arrivalTimes)), AnsweredCount: n.answeredCount,
 		MemoryUsage: float64(len(n.arrivalTimes)) / float64(n.maxQueueLength),
+		SpanCount:   spansPerRequest * n.answeredCount, MaxSpanRate: n.maxSpanRate,
 	}
 }
 
@@ -60,8 +67,8 @@ func (n *modelNode) runLoad(loadFactor float64, duration time.Duration) (result 
 	dueCount := 0.0
 	for range duration / serviceTime {
 		for dueCount += loadFactor; dueCount >= 1; dueCount-- {
-			rank := n.ranker.RankRequest(fmt.Sprint(n.random.IntN(n.clientCount)), model.Time(time.Now().UnixMilli()))
-			if n.controller.AdmitRequest(rank) == nil {
+			if n.controller.AdmitRequest(&n.clients[n.random.IntN(len(n.clients))]) == nil {
+				result.phaseCounts[getTime().Sub(getTime().Truncate(slicePeriod))*2/slicePeriod]++
 				n.arrivalTimes = append(n.arrivalTimes, time.Now())
 			} else {
 				result.refusedCount++
@@ -85,8 +92,8 @@ func TestOverloadKeepsThroughputAndEnds(t *testing.T) {
 				node := newModelNode(clientCount)
 				node.runLoad(loadFactor, 40*time.Second)
 				result := node.runLoad(loadFactor, time.Minute)
-				require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.15)
-				require.Less(t, result.maxDelay, 2*time.Second)
+				require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.01)
+				require.Less(t, result.maxDelay, 3*time.Second)
 				require.True(t, node.controller.IsOverloaded())
 
 				node.runLoad(0.7, 20*time.Second)
@@ -136,56 +143,59 @@ func TestRefusalEndsWithTheQueueOfAStall(t *testing.T) {
 		require.Zero(t, node.runLoad(0.5, 2*time.Second).refusedCount)
 		require.Positive(t, node.runLoad(0.5, time.Minute).refusedCount)
 		node.isStalled = false
-		node.runLoad(0.5, maxWait/2)
+		node.runLoad(0.5, slicePeriod)
 		require.Zero(t, node.runLoad(0.5, time.Minute).refusedCount)
 	})
 }
 
-func TestOnlyLastingOverloadIsHeavy(t *testing.T) {
+func TestRequestsAreAdmittedAtTheStartOfEachSlice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := newModelNode(100)
-		node.runLoad(0.7, time.Minute)
-		require.Positive(t, node.runLoad(3, 2*time.Second).refusedCount)
-		for range 100 {
-			require.False(t, node.controller.IsHeavilyOverloaded())
-			node.runLoad(0.7, 100*time.Millisecond)
-		}
+		node := newModelNode(10)
 		node.runLoad(3, 10*time.Second)
-		require.True(t, node.controller.IsHeavilyOverloaded())
-		node.runLoad(0.7, 10*time.Second)
-		require.False(t, node.controller.IsHeavilyOverloaded())
+		require.Zero(t, node.runLoad(3, time.Minute).phaseCounts[1])
 	})
 }
 
-func TestEveryHostIsAdmittedForWholeTurnsOnAnyConnection(t *testing.T) {
-	for share, expected := range map[float64]string{0.28: "^((ff){0,3}tt)+(ff){0,3}$", 0.02: "^(ff|tt)*tt(ff)*$"} {
-		var ranker Ranker
-		histories := make([]string, 100)
-		for elapsed := time.Duration(0); elapsed < 100*turnLength; elapsed += turnLength / 2 {
-			for client := range histories {
-				rank := ranker.RankRequest(fmt.Sprintf("10.0.0.%d:%d", client, elapsed/time.Second), model.Time(0).Add(elapsed))
-				histories[client] += strconv.FormatBool(rank < share)[:1]
-			}
+func TestClientThatMissesEverySliceIsAdmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, client := newModelNode(10), new(Client)
+		node.runLoad(3, 10*time.Second)
+		node.runLoad(3, slicePeriod-getTime().Sub(getTime().Truncate(slicePeriod))+slicePeriod*3/4)
+		for range starvationCount {
+			require.Error(t, node.controller.AdmitRequest(client))
+			node.runLoad(3, slicePeriod)
 		}
-		require.NotEqual(t, histories[0], histories[1])
-		for _, history := range histories {
-			require.Regexp(t, expected, history)
-			require.InDelta(t, share*float64(len(history)), strings.Count(history, "t"), 2)
-		}
-	}
+		require.NoError(t, node.controller.AdmitRequest(client))
+		require.Error(t, node.controller.AdmitRequest(client))
+	})
 }
 
-// A busy node reads several requests of a connection at once.
-func TestRanksAreRandomOnlyWithFewClients(t *testing.T) {
-	for clientCount, expected := range map[int]bool{1: false, 8: false, 300: true} {
-		var ranker Ranker
-		random := rand.New(rand.NewPCG(1, 1))
-		for range 1000 {
-			address := fmt.Sprint("10.0.0.1:", random.IntN(clientCount))
-			for range 4 {
-				ranker.RankRequest(address, 0)
-			}
+func TestHeadersWithoutBodiesFillTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, client := newModelNode(10), new(Client)
+		node.runLoad(3, 10*time.Second)
+		node.runLoad(3, slicePeriod-getTime().Sub(getTime().Truncate(slicePeriod)))
+		admittedCount := 0
+		for ; node.controller.AdmitRequest(client) == nil; admittedCount++ {
+			require.Less(t, admittedCount, int(slicePeriod/serviceTime))
 		}
-		require.Equal(t, expected, ranker.HasTurns(), "%d clients", clientCount)
-	}
+		require.Positive(t, admittedCount)
+
+		require.Zero(t, node.controller.GetReadPause(client))
+		for range pauseCount {
+			require.Error(t, node.controller.AdmitRequest(client))
+		}
+		require.Equal(t, slicePeriod-sampleInterval/2, node.controller.GetReadPause(client))
+	})
+}
+
+func TestMaxSpanRateIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newModelNode(3)
+		node.runLoad(0.9, 10*time.Second)
+		node.maxSpanRate = 40 * spansPerRequest
+		require.InEpsilon(t, 40*60, node.runLoad(0.9, time.Minute).servedCount, 0.05)
+		node.maxSpanRate = 0
+		require.Zero(t, node.runLoad(0.9, time.Minute).refusedCount)
+	})
 }

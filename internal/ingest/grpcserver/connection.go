@@ -45,7 +45,7 @@ type connection struct {
 	writer *responseWriter
 	calls  sync.WaitGroup
 
-	clientAddress string
+	handler Handler
 	// requests are the streams whose messages are still arriving or wait for a probe, oldest first.
 	requests     []*request
 	probe        livenessProbe
@@ -53,8 +53,8 @@ type connection struct {
 	// consumedWindow is the part of the connection's window that is not granted again yet.
 	consumedWindow uint32
 	statuses       *statusEncoder
-	// duePause is the result of Config.GetReadPause, from a refusal until the input has been read.
-	duePause time.Duration
+	// pauseEnd follows from Handler.GetReadPause.
+	pauseEnd time.Time
 	// lastRefusal is zero unless new streams have the reduced window.
 	lastRefusal time.Time
 	// expiresAt is zero once the client has been told that the connection ends.
@@ -67,7 +67,7 @@ type connection struct {
 
 func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *connection {
 	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
-	c.clientAddress = socket.RemoteAddr().String()
+	c.handler = config.NewHandler()
 	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
 	c.probe.sentAt, c.expiresAt = time.Now(), config.DrawConnectionExpiry()
 	c.input.readSocket = c.readSocket

@@ -173,7 +173,7 @@ func TestRefusalPausesOnlyAConnectionWithoutTransfers(t *testing.T) {
 		client.writeRequest(7, echoMethod, framedMessage, true)
 		client.requireFrames("WINDOW_UPDATE")
 		client.requireEcho()
-		require.Equal(t, emptyInputTimeout+server.readPause, time.Since(start))
+		require.Equal(t, server.readPause, time.Since(start))
 	})
 }
 

@@ -11,8 +11,8 @@ const (
 
 // schedulePause follows a refusal.
 func (c *connection) schedulePause() {
-	if c.config.GetReadPause != nil {
-		c.duePause, c.input.expectedSize = c.config.GetReadPause(), max(c.input.expectedSize, pausedReadSize)
+	if pause := c.handler.GetReadPause(); pause > 0 {
+		c.pauseEnd, c.input.expectedSize = time.Now().Add(pause), max(c.input.expectedSize, pausedReadSize)
 	}
 }
 
@@ -20,17 +20,17 @@ func (c *connection) schedulePause() {
 // one write can answer all of it. If there is none, it sends the answers, pauses and returns 0.
 func (c *connection) readOrPause(buffer []byte) (count int) {
 	if len(c.requests) > 0 {
-		c.duePause = 0
+		c.pauseEnd = time.Time{}
 	}
-	if c.duePause == 0 || c.writer.getQueuedSize() > maxFrameSize {
+	if c.pauseEnd.IsZero() || c.writer.getQueuedSize() > maxFrameSize {
 		return 0
 	}
 	// An error other than the timeout recurs on the next read.
 	_ = c.socket.SetReadDeadline(time.Now().Add(emptyInputTimeout))
 	if count, _ = c.socket.Read(buffer); count == 0 {
 		c.writer.flushFrames()
-		time.Sleep(c.duePause)
-		c.duePause = 0
+		time.Sleep(time.Until(c.pauseEnd))
+		c.pauseEnd = time.Time{}
 	}
 	return count
 }

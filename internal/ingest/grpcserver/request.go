@@ -72,7 +72,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 }
 
 func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) (Call, error) {
-	header := Header{Method: frame.PseudoValue("path"), ClientAddress: c.clientAddress, TLS: c.tls, Caller: request}
+	header := Header{Method: frame.PseudoValue("path"), TLS: c.tls, Caller: request}
 	var contentType string
 	for _, field := range frame.RegularFields() {
 		switch field.Name {
@@ -95,7 +95,7 @@ func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) 
 	case frame.StreamEnded():
 		return nil, status.Error(codes.InvalidArgument, "the request has no message")
 	}
-	return c.config.Handler(header)
+	return c.handler.StartCall(header)
 }
 
 // readData consumes a DATA frame. Unlike http2.Framer, it does not copy the payload to a buffer of its own.

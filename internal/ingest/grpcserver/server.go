@@ -30,8 +30,6 @@ type Header struct {
 	// Encoding is the grpc-encoding header.
 	Encoding      string
 	Authorization string
-	// ClientAddress is the remote address of the connection.
-	ClientAddress string
 	// TLS is nil on a plaintext connection.
 	TLS    *tls.ConnectionState
 	Caller Caller
@@ -44,9 +42,15 @@ type Caller interface {
 	IsAbandoned() bool
 }
 
-// Handler starts a call before any of its message is read. It must not block. An error, here or from a method of
-// Call, is sent to the client as status.Convert(err). Errors with equal text must have equal statuses.
-type Handler func(Header) (Call, error)
+// Handler serves one connection. Its methods must not block.
+type Handler interface {
+	// StartCall precedes the reading of the call's message. An error, here or from a method of Call, is sent to the
+	// client as status.Convert(err). Errors with equal text must have equal statuses.
+	StartCall(Header) (Call, error)
+	// GetReadPause follows an error of StartCall, and returns how long that is likely to keep failing. The connection is
+	// not read for that time, so that one read and one write serve several calls.
+	GetReadPause() time.Duration
+}
 
 // Call receives one request message. The server ends it with exactly one of Finish and Abort.
 type Call interface {
@@ -70,12 +74,10 @@ type Response struct {
 	Message  []byte
 }
 
-// Config configures Serve. All fields but GetReadPause are required.
+// Config configures Serve. All fields are required.
 type Config struct {
-	Handler Handler
-	// GetReadPause, unless nil, returns how long Handler is likely to keep failing a connection. That
-	// connection is not read for that time, so that one read and one write serve several calls.
-	GetReadPause func() time.Duration
+	// NewHandler is called for each connection.
+	NewHandler func() Handler
 	// DrawConnectionExpiry returns the time after which a request ends a new connection gracefully.
 	DrawConnectionExpiry func() time.Time
 	// AcceptEncoding is the value of the grpc-accept-encoding header.

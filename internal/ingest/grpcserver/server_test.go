@@ -42,6 +42,16 @@ type echoServer struct {
 	openCalls, finishedCalls atomic.Int64
 }
 
+func (s *echoServer) StartCall(header Header) (Call, error) {
+	if !strings.HasSuffix(header.Method, "Echo") {
+		return nil, status.Error(codes.Unavailable, refusalMessage)
+	}
+	s.openCalls.Add(1)
+	return &echoCall{server: s, caller: header.Caller, method: header.Method}, nil
+}
+
+func (s *echoServer) GetReadPause() time.Duration { return s.readPause }
+
 type echoCall struct {
 	server  *echoServer
 	caller  Caller
@@ -80,14 +90,7 @@ func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 			MaxConnections: 2, HandshakeTimeout: 10 * time.Second, TransferTimeout: 30 * time.Second,
 			IdleTimeout: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
 			DrawConnectionExpiry: func() time.Time { return time.Now().Add(maxConnectionAge) },
-			GetReadPause:         func() time.Duration { return server.readPause },
-			Handler: func(header Header) (Call, error) {
-				if !strings.HasSuffix(header.Method, "Echo") {
-					return nil, status.Error(codes.Unavailable, refusalMessage)
-				}
-				server.openCalls.Add(1)
-				return &echoCall{server: server, caller: header.Caller, method: header.Method}, nil
-			},
+			NewHandler:           func() Handler { return server },
 		}
 		done := make(chan error)
 		go func() { done <- Serve(ctx, server.listener, config) }()

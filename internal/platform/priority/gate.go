@@ -4,7 +4,6 @@
 package priority
 
 import (
-	"math"
 	"runtime"
 	"time"
 )
@@ -15,20 +14,13 @@ const (
 	burstTimeout = 2 * time.Second
 
 	// The levels' shares of the time during a lasting backlog.
-	scanPercent          = 50
-	minBackgroundPercent = 10
-	maxBackgroundPercent = 80
-	// overloadBackgroundPercent keeps the lag low while requests are refused anyway (journal/overload.md).
-	overloadBackgroundPercent = 50
-	// Above transientLag, which the start of a bucket causes, the background share doubles with each shareDoublingLag.
-	transientLag     = 10 * time.Second
-	shareDoublingLag = 5 * time.Second
+	scanPercent       = 50
+	backgroundPercent = 33
 )
 
 // Gate is safe for concurrent use. A nil Gate delays nothing.
 type Gate struct {
 	coreCount                    int
-	probe                        schedulerProbe
 	scans                        scanQueue
 	scanSlices, backgroundSlices *timeSliceQueue
 	maintenance                  maintenanceQueue
@@ -42,7 +34,7 @@ func NewGate() *Gate {
 // NewGateWithSchedulers returns a Gate for other processors than the runtime's. It uses no Scheduler concurrently.
 func NewGateWithSchedulers(coreCount int, scanScheduler, backgroundScheduler Scheduler) *Gate {
 	scanSlices := newTimeSliceQueue(scanScheduler, nil, scanPercent, 0)
-	backgroundSlices := newTimeSliceQueue(backgroundScheduler, scanSlices, minBackgroundPercent, burstTimeout)
+	backgroundSlices := newTimeSliceQueue(backgroundScheduler, scanSlices, backgroundPercent, burstTimeout)
 	return &Gate{
 		coreCount:        coreCount,
 		scans:            scanQueue{slots: make(chan struct{}, max(coreCount, minScanSlots))},
@@ -94,14 +86,6 @@ func (g *Gate) WaitForScanBacklog(timeout time.Duration) {
 	}
 }
 
-// GetSchedulerDelay returns the time for which a runnable goroutine waits for a processor.
-func (g *Gate) GetSchedulerDelay() time.Duration {
-	if g == nil {
-		return 0
-	}
-	return g.probe.measureDelay(time.Now())
-}
-
 // YieldToCommits is YieldToRequests for work that must keep up with the scans, such as building an epoch's index.
 func (g *Gate) YieldToCommits() {
 	if g != nil {
@@ -127,16 +111,3 @@ func (g *Gate) YieldToDecisions() {
 
 // HasBackgroundWork reports whether background work is running or waiting.
 func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.isActive() }
-
-// SetExcessLag sets the share of background work from the decision lag beyond the normal one. The lag of a failover
-// leaves requests the time that they need, and that of an overload slows them until decisions keep up.
-func (g *Gate) SetExcessLag(lag time.Duration, isHeavilyOverloaded bool) {
-	if g != nil {
-		percent := minBackgroundPercent * math.Exp2(max((lag-transientLag).Seconds()/shareDoublingLag.Seconds(), 0))
-		// Without lag, the only backlog is of incomplete shapes, which must not prolong an overload.
-		if isHeavilyOverloaded && lag > 0 {
-			percent = max(percent, overloadBackgroundPercent)
-		}
-		g.backgroundSlices.sharePercent.Store(int64(min(percent, maxBackgroundPercent)))
-	}
-}

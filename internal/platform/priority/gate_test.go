@@ -70,7 +70,7 @@ func TestLastingBacklogStarvesNoBackgroundGoroutine(t *testing.T) {
 		}
 		workers.Wait()
 		for _, runTime := range runTimes {
-			require.InDelta(t, (time.Minute-burstTimeout).Seconds()/10, runTime.Seconds(), 0.1)
+			require.InEpsilon(t, (time.Minute-burstTimeout).Seconds()*backgroundPercent/100, runTime.Seconds(), 0.017)
 		}
 	})
 }
@@ -85,23 +85,12 @@ func measurePercent(yield func()) float64 {
 	return 100 * runTime.Minutes()
 }
 
-func TestBackgroundShareRisesWithLag(t *testing.T) {
-	for lagSeconds, expected := range map[int]float64{0: 10, 10: 10, 12: 13, 15: 20, 20: 40, 25: 80, 9e4: 80} {
-		synctest.Test(t, func(t *testing.T) {
-			for _, yield := range []func(*Gate){(*Gate).YieldToRequests, (*Gate).YieldToDecisions} {
-				gate := newGateWithBacklog(time.Hour)
-				gate.SetExcessLag(time.Duration(lagSeconds)*time.Second, false)
-				require.InDelta(t, expected, measurePercent(func() { yield(gate) }), 1)
-			}
-		})
-	}
-}
-
-func TestHeavyOverloadRaisesBackgroundShareAtAnyLag(t *testing.T) {
+func TestLastingBacklogLeavesTheBackgroundShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := newGateWithBacklog(time.Hour)
-		gate.SetExcessLag(time.Second, true)
-		require.InDelta(t, overloadBackgroundPercent, measurePercent(gate.YieldToRequests), 1)
+		for _, yield := range []func(*Gate){(*Gate).YieldToRequests, (*Gate).YieldToDecisions} {
+			gate := newGateWithBacklog(time.Hour)
+			require.InDelta(t, backgroundPercent, measurePercent(func() { yield(gate) }), 1)
+		}
 	})
 }
 
@@ -109,18 +98,17 @@ func TestShortGapsInABacklogDoNotLowerTheShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := &fakeScheduler{}
 		gate := NewGateWithSchedulers(1, nil, scheduler)
-		require.InDelta(t, minBackgroundPercent, measurePercent(func() {
+		require.InDelta(t, backgroundPercent, measurePercent(func() {
 			scheduler.backlogEnd = time.Now().Add(4 * pollInterval)
 			gate.YieldToRequests()
 		}), 1)
 	})
 }
 
-func TestEachBurstStopsBackgroundWorkDespiteLag(t *testing.T) {
+func TestEachBurstStopsBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := &fakeScheduler{}
 		gate := NewGateWithSchedulers(1, nil, scheduler)
-		gate.SetExcessLag(2*shareDoublingLag, false)
 		for range 2 {
 			scheduler.backlogEnd = time.Now().Add(burstTimeout)
 			require.Equal(t, burstTimeout, measureYield(gate))
@@ -132,6 +120,8 @@ func TestEachBurstStopsBackgroundWorkDespiteLag(t *testing.T) {
 func TestMaintenanceLeavesTheShareToBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGateWithSchedulers(1, nil, &busyScheduler{})
+		// At this share the polls alone pace the level, so its goroutines never hold a long slice.
+		gate.backgroundSlices.sharePercent = 10
 		var workers sync.WaitGroup
 		for range 2 {
 			workers.Go(func() { assert.Greater(t, measurePercent(gate.YieldToRequests), 4.0) })
@@ -199,7 +189,8 @@ func TestWaitForScanBacklogEndsWithTheBacklogOrTheTimeout(t *testing.T) {
 func TestBurstOfScansRunsAfterCommitsAndBeforeBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backlogEnd := time.Now().Add(minBurstTime + 2*pollInterval)
-		gate := NewGateWithSchedulers(1, &fakeScheduler{backlogEnd: backlogEnd}, &fakeScheduler{backlogEnd: backlogEnd.Add(-pollInterval)})
+		gate := NewGateWithSchedulers(1,
+			&fakeScheduler{backlogEnd: backlogEnd}, &fakeScheduler{backlogEnd: backlogEnd.Add(-pollInterval)})
 		for startTime := time.Now(); time.Since(startTime) < minBurstTime; gate.EndScan() {
 			gate.BeginScan()
 			time.Sleep(timeSlice)
@@ -210,18 +201,6 @@ func TestBurstOfScansRunsAfterCommitsAndBeforeBackgroundWork(t *testing.T) {
 		}()
 		synctest.Wait()
 		require.InDelta(t, 2*pollInterval, measureYield(gate), float64(timeSlice))
-	})
-}
-
-func TestProbeReportsItsWaitAndExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := &Gate{probe: schedulerProbe{startedAt: time.Now(), isWaiting: true}}
-		time.Sleep(time.Second)
-		require.Equal(t, time.Second, gate.GetSchedulerDelay())
-		gate.probe.runProbe()
-		require.Equal(t, time.Second, gate.probe.lastDelay)
-		time.Sleep(time.Minute)
-		require.Zero(t, gate.GetSchedulerDelay())
 	})
 }
 

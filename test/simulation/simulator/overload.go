@@ -18,8 +18,8 @@ import (
 	"flowdedup/internal/testkit/verify"
 )
 
-// Three nodes of one slow core get a verified steady load. For floodBucketCount buckets, a flood with other flows raises
-// that to three times their capacity.
+// Three nodes of one slow core get a verified steady load. For floodBucketCount buckets, a flood with other flows
+// raises that to three times their capacity.
 const (
 	overloadBucket   = time.Minute
 	floodBucketCount = 3
@@ -34,7 +34,8 @@ const (
 	storingCost       = 10 * time.Millisecond
 	refusalCost       = 500 * time.Microsecond
 
-	overloadFlowCount = 200
+	// Each flow has about as many spans in a bucket as one of 40,000 has at a million spans/s and the default bucket.
+	overloadFlowCount, overloadServiceCount = 40, 30
 	// capacity, in spans per second, leaves the time for storing each flow of both loads once in a bucket.
 	capacity = 3 * float64(time.Second-2*overloadFlowCount*storingCost/3/(overloadBucket/time.Second)) /
 		float64(scanCost+assemblyCost)
@@ -51,7 +52,7 @@ type clientKind struct {
 
 var clientKinds = []clientKind{
 	{"one attempt", 10 * time.Second, time.Second, time.Second, time.Millisecond, 10},
-	{"SDK", 10 * time.Second, time.Millisecond, time.Millisecond, 10 * time.Second, 10},
+	{"SDK", 10 * time.Second, time.Millisecond, time.Millisecond, 10 * time.Second, 3},
 	{"Collector", 5 * time.Second, 5 * time.Second, 30 * time.Second, time.Minute, 20},
 }
 
@@ -65,7 +66,7 @@ type overloadResult struct {
 	ShapeCount, NewCount int
 	// LostShare is the part of the steady load's spans during the flood that its clients dropped.
 	LostShare float64
-	// LongestRefusal is the longest time for which all attempts of a connection failed.
+	// LongestRefusal is the longest time from a failure on a connection to the start of its next success.
 	LongestRefusal, LongestAttempt time.Duration
 	// RecoveryTime is from the flood's last attempt to the last refusal.
 	RecoveryTime, MaxLag time.Duration
@@ -134,7 +135,8 @@ func runOverload(seed uint64, logger *slog.Logger) {
 func (r *overloadRun) newGenerator(kind clientKind, share float64, duration time.Duration) *loadgen.Generator {
 	load := loadgen.Config{
 		Seed: rand.Uint64(), Rate: share * capacity, Duration: duration, Flows: overloadFlowCount,
-		Window: r.Settings.Window, Lookback: r.Settings.Lookback, BatchSize: overloadBatchSize, IsolateHosts: true,
+		Services: overloadServiceCount,
+		Window:   r.Settings.Window, Lookback: r.Settings.Lookback, BatchSize: overloadBatchSize, IsolateHosts: true,
 		RequestTimeout: kind.requestTimeout, RetryDelay: kind.retryDelay, MaxRetryDelay: kind.maxRetryDelay,
 		RetryTimeout: kind.retryTimeout, MaxQueuedSpans: int(kind.queuedSeconds * share * capacity), Dial: r.dialServer,
 		WrapSender: func(sender loadgen.Sender) loadgen.Sender { return r.recordAttempts(sender, share == floodShare) },
@@ -169,13 +171,15 @@ func (r *overloadRun) recordAttempts(sender loadgen.Sender, isFlood bool) loadge
 		response := sender.Send(ctx, connection, body)
 		r.result.LongestAttempt = max(r.result.LongestAttempt, time.Since(startTime))
 		if response.Outcome == loadgen.OutcomeAcknowledged {
+			if since, isRefused := refusedSince[connection]; isRefused {
+				r.result.LongestRefusal = max(r.result.LongestRefusal, startTime.Sub(since))
+			}
 			delete(refusedSince, connection)
 			return response
 		}
 		if r.lastRefusal = time.Now(); refusedSince[connection].IsZero() {
 			refusedSince[connection] = r.lastRefusal
 		}
-		r.result.LongestRefusal = max(r.result.LongestRefusal, time.Since(refusedSince[connection]))
 		return response
 	})
 }
@@ -226,11 +230,17 @@ func (r *overloadRun) listFingerprints(bucket time.Time, isUnaffected bool) (fin
 	return fingerprints
 }
 
+// checkResult allows for the cost of refusing and of storing torn shapes, which is a quarter of the processor time when
+// clients retry. A client with a full queue also drops requests at random, which tears traces in any slice.
 func (r *overloadRun) checkResult(kind clientKind) {
-	result := r.result
+	result, minMeanShare, minWholeShare := r.result, 0.8, 0.95
+	if kind.retryTimeout > time.Second {
+		minMeanShare, minWholeShare = 0.7, 0.7
+	}
 	retriesEverySecond := kind.maxRetryDelay <= time.Second
-	if result.MeanShare < 0.8 || result.LowestShare < 0.5 || result.WholeShare < 0.95 || result.NewCount > 0 ||
-		retriesEverySecond && result.LongestRefusal > 10*time.Second || result.RecoveryTime > 30*time.Second {
+	if result.MeanShare < minMeanShare || result.LowestShare < 0.5 || result.WholeShare < minWholeShare ||
+		result.NewCount > 0 || retriesEverySecond && result.LongestRefusal > 12*time.Second ||
+		result.RecoveryTime > 30*time.Second {
 		failRun("overload: %s clients see %s", kind.name, result)
 	}
 }

@@ -1,0 +1,98 @@
+package metadata
+
+import (
+	"slices"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// transientLag exceeds the excess lag that the start of a bucket causes. Up to it, nothing is paced.
+	transientLag = 10 * time.Second
+	// The cluster accepts spans as fast as it finishes them if their lag is going to be targetLag.
+	targetLag = 30 * time.Second
+	// Above maxExcessLag it refuses everything, which leaves time before the deadline of 2 minutes.
+	maxExcessLag = 60 * time.Second
+	// The rate of finishing is the highest mean over finishInterval within maxExcessLag, so that a stall does not hide it.
+	finishInterval = 15 * time.Second
+	// minSpanRate is the rate of one node below which a lag is not caused by the number of spans.
+	minSpanRate = 10_000
+)
+
+// pacer derives State.MaxSpanRate from the work that the cluster owes: the spans that it has acknowledged but not
+// decided. That grows with each acknowledgement, whereas the lag shows them only a window later.
+type pacer struct {
+	// history has a sample for each control step since the cursor, and for at least maxExcessLag.
+	history []pacingSample
+	// counts has the last Counters.SpansAccepted of each process.
+	counts map[model.Process]uint64
+}
+
+type pacingSample struct {
+	time model.Time
+	// accepted counts the spans since the leader started, and finished those of them before State.CompleteCursor.
+	accepted, finished float64
+	// busiest sums the spans of the node with the most in each step.
+	busiest float64
+}
+
+// findSample returns the last sample at or before moment, or the first one.
+func (p *pacer) findSample(moment model.Time) pacingSample {
+	index, _ := slices.BinarySearchFunc(p.history, moment+1, func(sample pacingSample, target model.Time) int {
+		return int(sample.time - target)
+	})
+	return p.history[max(index-1, 0)]
+}
+
+func (p *pacer) addSample(state *State, nodes map[model.NodeID]*observedNode) {
+	sample, counts, maxIncrease := pacingSample{}, make(map[model.Process]uint64, len(nodes)), 0.0
+	if len(p.history) > 0 {
+		sample = p.history[len(p.history)-1]
+	}
+	for _, node := range nodes {
+		count := node.status.Counters.SpansAccepted
+		if previous, isKnown := p.counts[node.process]; isKnown && count > previous {
+			sample.accepted, maxIncrease = sample.accepted+float64(count-previous), max(maxIncrease, float64(count-previous))
+		}
+		if node.hasReported {
+			counts[node.process] = count
+		}
+	}
+	sample.time, sample.busiest = state.Time, sample.busiest+maxIncrease
+	p.history, p.counts = append(p.history, sample), counts
+	p.history[len(p.history)-1].finished = p.findSample(state.CompleteCursor).accepted
+	// At a higher lag everything is refused, and the history is of no use.
+	for oldest := state.Time.Add(-state.Settings.Window - 2*maxExcessLag); p.history[0].time < oldest; {
+		p.history = p.history[1:]
+	}
+}
+
+// getMaxSpanRate returns the limit for each node, or 0 for none.
+func (p *pacer) getMaxSpanRate(state *State) float64 {
+	lag, latest := state.GetExcessLag(), p.history[len(p.history)-1]
+	if lag <= transientLag {
+		return 0
+	} else if state.CompleteCursor.Add(-finishInterval) < p.history[0].time {
+		return state.MaxSpanRate // A new leader has not seen enough spans finish.
+	}
+	finishRate := 0.0
+	for _, sample := range p.history {
+		if state.Time.Sub(sample.time) <= maxExcessLag {
+			earlier := p.findSample(sample.time.Add(-finishInterval))
+			finishRate = max(finishRate, (sample.finished-earlier.finished)/finishInterval.Seconds())
+		}
+	}
+	// A pipeline that has finished this little has had no spans before, or is stalled. Neither shows its capacity.
+	const maxOwedMultiple = 8
+	owed := latest.accepted - latest.finished
+	if owed > maxOwedMultiple*(latest.finished-p.findSample(state.Time.Add(-maxExcessLag)).finished) {
+		return state.MaxSpanRate
+	}
+	targetAge := state.Settings.Window + getNormalLag(state) + targetLag
+	clusterRate := 2*finishRate - owed/targetAge.Seconds()
+	earlier := p.findSample(state.Time.Add(-finishInterval))
+	busiestShare := max((latest.busiest-earlier.busiest)/max(latest.accepted-earlier.accepted, 1),
+		1/float64(len(state.Members)))
+	return max(clusterRate*busiestShare, minSpanRate)
+}
