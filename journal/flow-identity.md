@@ -86,5 +86,11 @@ needs about a thousand traces, and real traces are not independent, since one pa
 It reports real changes whatever their cause: in one of the three quiet minutes, two flows became faster as the
 machine's load fell.
 
+The first version held the histograms of all compared flows, about 2 kB each, which 40,000 busy flows would take past a small
+read budget. A request now holds 16 MiB of them, or more if the node can spare it, and scans the buckets again for the flows
+that did not fit. With 37,500 flows a bucket on a busy machine, causes and shifts took a request from 0.06 s to 2.0 to 2.3 s
+while three buckets of each range were compared, and to 1.3 to 1.7 s with the present limit of 20,000 records. So the
+overview asks for neither.
+
 New flows are grouped by the deepest span that the baseline lacks. Grouping by the feature that most flows share would merge
 two unrelated failures under one route's status 500, so that count only chooses among a flow's deepest candidates.

@@ -48,6 +48,7 @@ func (b *benchmark) listQueries(ctx context.Context, buckets []api.Bucket) ([]qu
 		{"flows, text search", page + "rare&search=refund+select", record, 1},
 		{"flow history, all buckets", "/api/v1/flows/" + frequent[0].Fingerprint.String(), `"trace_id"`, len(buckets)},
 		{"nearest flow and difference", "/api/v1/flows/" + added[0].Fingerprint.String() + "/difference", record, 2},
+		{"changes, brief", "/api/v1/changes?brief=true&from=" + recent, record, 2},
 		{"changes, last 6 buckets", "/api/v1/changes?from=" + recent, record, 2},
 		{"changes, half against half", "/api/v1/changes?from=" + api.FormatTime(buckets[len(buckets)/2].Start), record, 2},
 		{"cardinality", bucket + "/cardinality", `"excess_flow_count"`, 20},

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -11,6 +12,9 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
+// maxNoveltySize limits the memory, and so the time, for grouping large flows.
+const maxNoveltySize = 16 << 20
+
 // findCauses groups the first block of added, after its readPage, by what no flow of baseline has.
 func (r *reader) findCauses(ctx context.Context, added *changeList, baseline model.TimeRange) ([]api.Cause, error) {
 	keys := listNewestKeys(takePrefix(added.top.listItems(), rankedBlockSize))
@@ -19,15 +23,22 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 	}
 	var analysis shape.NoveltyAnalysis
 	var traceCounts []uint64
+	totalSize := 0
+	defer func() { r.freeMemory(totalSize) }()
 	err := r.visitKeys(ctx, keys, registry.HeaderOnly, func(record *registry.Record) error {
+		if totalSize > maxNoveltySize {
+			return errScanDone
+		}
 		flow, err := new(shape.Decoder).Decode(record.Shape)
 		if err != nil {
 			return err
 		}
 		traceCounts = append(traceCounts, record.Counts.TraceCount)
-		return r.retainMemory(ctx, 4*len(record.Shape)+analysis.AddNewFlow(flow))
+		size := 4*len(record.Shape) + analysis.AddNewFlow(flow)
+		totalSize += size
+		return r.retainMemory(ctx, size)
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errScanDone) {
 		return nil, err
 	}
 	err = r.scanShapes(ctx, baseline, registry.WithoutCounts, func(known flowRecord, flow *shape.Shape) error {

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
-	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
 )
 
@@ -19,7 +17,7 @@ const (
 	// The durations of each range come from its newest buckets with flows: maxComparedBuckets of them, or as many as
 	// it takes to reach maxComparedRecords.
 	maxComparedBuckets = 3
-	maxComparedRecords = 200_000
+	maxComparedRecords = 20_000
 	// minComparedCount is the number of traces below which a record is ignored. It spares most records of a large
 	// bucket, which could not show a shift.
 	minComparedCount = 3
@@ -31,14 +29,6 @@ const (
 	confidenceDeviations = 3
 	minCertainRatio      = 1.2
 )
-
-// durationComparison covers all duration bands of one flow, because a shift moves traces between them.
-type durationComparison struct {
-	current, baseline model.Histogram
-	// shown is the record of the current range with the most traces.
-	shown      registry.RecordKey
-	shownCount uint64
-}
 
 // shift is a durationComparison in which percentile has changed by ratio.
 type shift struct {
@@ -61,7 +51,7 @@ func listComparedBuckets(summary *storeSummary, times model.TimeRange) (starts [
 }
 
 // findShifts returns the selected page of the flows whose durations differ between two ranges, and their total
-// number. Slower flows come first, and then those with more traces.
+// number.
 func (r *reader) findShifts(
 	ctx context.Context, selection *changeSelection, current, baseline model.TimeRange,
 ) ([]api.ShiftedFlow, int, error) {
@@ -70,22 +60,38 @@ func (r *reader) findShifts(
 	if err != nil {
 		return nil, 0, err
 	}
-	comparisons, err := r.collectDurations(ctx, &selection.labels,
-		listComparedBuckets(summary, current), listComparedBuckets(summary, baseline))
+	currentStarts, baselineStarts := listComparedBuckets(summary, current), listComparedBuckets(summary, baseline)
+	if len(currentStarts) == 0 || len(baselineStarts) == 0 {
+		return []api.ShiftedFlow{}, 0, nil
+	}
+	defer r.freeMemory(collectedUnitSize)
+	if err := r.retainMemory(ctx, collectedUnitSize); err != nil {
+		return nil, 0, err
+	}
+	spareSize := collectedUnitSize * r.account.ReserveSpare(collectedUnitSize, maxSpareUnits)
+	defer r.account.Release(int64(spareSize))
+	scanBuckets := func(collector *durationCollector) error {
+		for index, start := range slices.Concat(currentStarts, baselineStarts) {
+			if err := r.collectDurations(ctx, collector, &selection.labels, start, index < len(currentStarts)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	shifts := topList[shift]{limit: selection.offset + selection.limit, compare: compareShifts}
+	err = visitComparisons(collectedUnitSize+spareSize, scanBuckets, func(comparison *durationComparison) error {
+		found, isShifted := comparison.findShift()
+		if !isShifted {
+			return nil
+		}
+		oldLength := len(shifts.items)
+		err := shifts.addItem(ctx, &r.requestMemory, found)
+		return cmp.Or(err, r.retainMemory(ctx, (len(shifts.items)-oldLength)*recordMemory))
+	})
 	if err != nil {
 		return nil, 0, err
 	}
-	var shifts []shift
-	for _, comparison := range comparisons {
-		if found, isShifted := comparison.findShift(); isShifted {
-			shifts = append(shifts, found)
-		}
-	}
-	slices.SortFunc(shifts, func(left, right shift) int {
-		return cmp.Or(cmp.Compare(right.ratio, 1)-cmp.Compare(left.ratio, 1),
-			cmp.Compare(right.current.GetCount(), left.current.GetCount()), left.shown.Compare(right.shown))
-	})
-	page := takePrefix(skipPrefix(shifts, selection.offset), selection.limit)
+	page := skipPrefix(shifts.listItems(), selection.offset)
 	keys := make([]registry.RecordKey, len(page))
 	for index, found := range page {
 		keys[index] = found.shown
@@ -99,57 +105,13 @@ func (r *reader) findShifts(
 			BaselineDuration: convertHistogram(page[index].baseline, math.MaxInt64),
 		}
 	}
-	return shifted, len(shifts), err
+	return shifted, shifts.count, err
 }
 
-// collectDurations returns the comparisons of the flows of current that match labels, by the hash of their structure.
-func (r *reader) collectDurations(
-	ctx context.Context, labels *shape.Filter, current, baseline []model.Time,
-) (map[uint64]*durationComparison, error) {
-	const binMemory = 32
-	if len(current) == 0 || len(baseline) == 0 {
-		return map[uint64]*durationComparison{}, nil
-	}
-	comparisons := map[uint64]*durationComparison{}
-	var hasher shape.Hasher
-	addRecord := func(record *registry.Record, isCurrent bool) error {
-		flow, err := r.decoder.Decode(record.Shape)
-		if err != nil {
-			return err
-		}
-		key := hasher.HashStructure(flow)
-		if flow.IsTruncated() {
-			// The traces of one flow can be cut differently, and those of several flows equally.
-			key = binary.LittleEndian.Uint64(record.Key.Fingerprint[:])
-		}
-		comparison := comparisons[key]
-		switch {
-		case isCurrent:
-			comparison = cmp.Or(comparison, new(durationComparison))
-			comparison.current.Merge(record.Counts.Durations)
-			if comparisons[key] = comparison; record.Counts.TraceCount > comparison.shownCount {
-				comparison.shown, comparison.shownCount = record.Key, record.Counts.TraceCount
-			}
-		case comparison != nil:
-			comparison.baseline.Merge(record.Counts.Durations)
-		default:
-			return nil
-		}
-		return r.retainMemory(ctx, entryMemory+binMemory*len(record.Counts.Durations))
-	}
-	selected := &selection{labels: *labels, minCount: minComparedCount, maxCount: math.MaxInt}
-	for index, start := range slices.Concat(current, baseline) {
-		err := r.scanMatches(ctx, registry.RecordQuery{Bucket: start}, selected, func(record *registry.Record) error {
-			if !record.IsAnnounced() {
-				return nil
-			}
-			return addRecord(record, index < len(current))
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return comparisons, nil
+// compareShifts puts slower flows first, and then those with more traces.
+func compareShifts(left, right shift) int {
+	return cmp.Or(cmp.Compare(right.ratio, 1)-cmp.Compare(left.ratio, 1),
+		cmp.Compare(right.shownCount, left.shownCount), left.shown.Compare(right.shown))
 }
 
 // findShift tests the median, and then the 90th percentile.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
 )
 
 // drawHistogram returns count log-normal durations whose logarithms have the standard deviation spread.
@@ -52,4 +53,27 @@ func TestShiftsOfTheMedianAndOfTheTailAreFound(t *testing.T) {
 	comparison.current.Merge(drawHistogram(random, 200, 10*median, spread))
 	found, _ := comparison.findShift()
 	require.Equal(t, 90, found.percentile)
+}
+
+func TestComparisonsBeyondTheMemoryLimitTakeFurtherPasses(t *testing.T) {
+	const flowCount, maxSize = 1000, 50_000
+	record := &registry.Record{Counts: registry.Counts{TraceCount: 2, Durations: model.Histogram{{Index: 200, Count: 2}}}}
+	passCount, visitedCount := 0, 0
+	scan := func(collector *durationCollector) error {
+		passCount++
+		for _, isCurrent := range []bool{true, true, false} {
+			for flow := range uint64(flowCount) {
+				collector.addRecord(model.MixBits(flow), record, isCurrent)
+				require.LessOrEqual(t, collector.size, maxSize)
+			}
+		}
+		return nil
+	}
+	require.NoError(t, visitComparisons(maxSize, scan, func(comparison *durationComparison) error {
+		visitedCount++
+		require.Equal(t, []uint64{4, 2}, []uint64{comparison.current.GetCount(), comparison.baseline.GetCount()})
+		return nil
+	}))
+	require.Equal(t, flowCount, visitedCount)
+	require.InDelta(t, 8, passCount, 2)
 }

@@ -35,7 +35,7 @@ type Changes struct {
 	Vanished []ChangedFlow `json:"vanished"`
 	// HasIdentityChanged is true if a setting of flow identity changes after the baseline and before the range's end.
 	HasIdentityChanged bool `json:"identity_changed"`
-	// Causes groups the first 2,000 new flows, in descending order of FlowCount. It is the same for every page.
+	// Causes groups the first 2,000 new flows, or fewer large ones, in descending order of FlowCount.
 	Causes       []Cause       `json:"causes"`
 	ShiftedCount int           `json:"shifted_count"`
 	Shifted      []ShiftedFlow `json:"shifted"`

@@ -30,14 +30,18 @@ func (*ConnectionSetup) GetRule() model.NameRule {
 
 func (c *ConnectionSetup) addFlow(flow *Shape) {
 	hasSetup := false
+	var hasChild []bool
 	for index, node := range flow.Nodes {
 		label := flow.getLabel(index)
 		nameIndex := slices.Index(connectionSpanNames[:], label.Name)
 		if nameIndex < 0 || node.Parent < 0 || label.isFailing() {
 			continue
 		}
+		if hasChild == nil {
+			hasChild = markParents(flow)
+		}
 		// A rule would leave a span with children.
-		if slices.ContainsFunc(flow.Nodes[index:], func(other Node) bool { return other.Parent == index }) {
+		if hasChild[index] {
 			continue
 		}
 		hasSetup = true
@@ -48,4 +52,14 @@ func (c *ConnectionSetup) addFlow(flow *Shape) {
 	if hasSetup {
 		c.FlowCount++
 	}
+}
+
+func markParents(flow *Shape) []bool {
+	hasChild := make([]bool, len(flow.Nodes))
+	for _, node := range flow.Nodes {
+		if node.Parent >= 0 {
+			hasChild[node.Parent] = true
+		}
+	}
+	return hasChild
 }

@@ -40,6 +40,7 @@ const after = await waitUntilSealed(await sendSpans([
   { trace: 16, id: 2, parent: 1, service: "edge", name: "client half", kind: client, start: 0.2 },
   { trace: 16, id: 3, parent: 2, service: "backend", name: "query", start: 0.3 },
   { trace: 17, id: 1, parent: 9, service: "partner", name: "webhook", kind: server },
+  { trace: 17, id: 2, parent: 1, service: "partner", name: "tcp.connect" },
   { trace: 18, parent: 9, service: "torn", name: "orphan" }, { trace: 18, id: 2, parent: 8, service: "torn" },
 ]));
 await waitUntilSealed(await sendSpans([{ trace: 12, id: 9, service: "checkout", isError: true }]));
@@ -150,10 +151,11 @@ test("Changes shows shifts and causes, and filters by service", () => runOnPage(
   await getCard(page, "1 new").getByText(/"commit" in batch.* fails/).waitFor();
 }));
 
-test("Cardinality gives the command that merges loops", () => runOnPage(async (page) => {
+test("Cardinality gives the commands for loops and for connection setup", () => runOnPage(async (page) => {
   await openRoute(page, `#/cardinality?bucket=${after.start}`, "Loops", "incident-cardinality");
   const command = await getCard(page, "Loops").locator("code").textContent();
   assert.ok(command.startsWith(`flowdedup config set --api='${process.env.PAGE_URL}' --max-sibling-count=`), command);
+  assert.match(await getCard(page, "Connection setup").locator("code").textContent(), /tcp\\\.connect.* --ignore='true'$/);
 }));
 
 test("durations have ordinary units, or a dash", () => runOnPage(async (page) => {

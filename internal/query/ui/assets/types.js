@@ -44,9 +44,11 @@
  *   operations: {service: string, name: string, flow_count: number, max_count: number}[]}} Repetition
  * @typedef {{value_count: number, flow_count: number, excess_flow_count: number, examples: string[]}} Cardinality
  * @typedef {{service: string, pattern: string, replacement: string}} NameRule
+ * @typedef {{flow_count: number, names: string[], suggested_rule: NameRule}} ConnectionSetup
  * @typedef {{flow_count: number, sampled: boolean, services: (Cardinality & {service: string})[],
  *   names: (Cardinality & {service: string, template: string, suggested_rule: NameRule})[],
- *   tag_keys: (Cardinality & {key: string})[], repetition: Repetition}} CardinalityReport
+ *   tag_keys: (Cardinality & {key: string})[], repetition: Repetition,
+ *   connection_setup: ConnectionSetup | null}} CardinalityReport
  */
 
 /**

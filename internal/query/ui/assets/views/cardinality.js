@@ -8,7 +8,7 @@ import { formatRoute } from "../routes.js";
 import { createTable } from "../tables.js";
 
 /** @import {Column} from "../tables.js" */
-/** @import {Cardinality, CardinalityReport, Repetition} from "../types.js" */
+/** @import {Cardinality, CardinalityReport, ConnectionSetup, Repetition} from "../types.js" */
 
 /** @type {Column<Cardinality>[]} */
 const countColumns = [
@@ -48,6 +48,13 @@ const createRepetitionCard = ({ suggested_max_sibling_count: suggestedCount, lim
       createCommand("To merge these flows", "config set", { "max-sibling-count": String(suggestedCount) }),
     ]);
 
+/** @param {ConnectionSetup} setup */
+const createConnectionCard = (setup) => createCard("Connection setup",
+  createElement("p.muted", `Flows that open a connection (${setup.names.join(", ")}): ${formatCount(setup.flow_count)}. `,
+    "Any request may do that, so such spans keep creating new flows."),
+  createCommand("To ignore them unless they fail", "config name-rule add",
+    { pattern: setup.suggested_rule.pattern, ignore: "true" }));
+
 /** @param {string} bucket */
 async function renderReport(bucket) {
   /** @type {CardinalityReport} */
@@ -60,6 +67,7 @@ async function renderReport(bucket) {
       `${report.sampled ? "A sample of " : ""}${formatCount(report.flow_count)} flows. `,
       "Excess flows would disappear if a row's values did not distinguish flows."),
     createRepetitionCard(report.repetition),
+    report.connection_setup !== null && createConnectionCard(report.connection_setup),
     createCard("Span names that differ only in identifiers",
       createTable(report.names, "None.",
         [{ title: "Template", render: (name) => createOperation(name.service, name.template) }, ...countColumns]),

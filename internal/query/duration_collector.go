@@ -1,0 +1,108 @@
+package query
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"math"
+	"unsafe"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
+)
+
+// A request for changes holds collectedUnitSize bytes of histograms at once, and more units if the node can spare them.
+const (
+	collectedUnitSize = 16 << 20
+	maxSpareUnits     = 15
+)
+
+// durationComparison covers all duration bands of one flow, because a shift moves traces between them.
+type durationComparison struct {
+	current, baseline model.Histogram
+	// shown is the record of the current range with the most traces.
+	shown      registry.RecordKey
+	shownCount uint64
+}
+
+func (c *durationComparison) getSize() int {
+	return 2*entryMemory + (cap(c.current)+cap(c.baseline))*int(unsafe.Sizeof(model.HistogramBin{}))
+}
+
+// durationCollector holds the comparisons of the flows whose keys are in [firstKey, lastKey]. When those exceed
+// maxSize, it lowers lastKey and leaves the other flows to another pass.
+type durationCollector struct {
+	firstKey, lastKey uint64
+	size, maxSize     int
+	comparisons       map[uint64]*durationComparison
+}
+
+// addRecord must get the records of the current range first.
+func (c *durationCollector) addRecord(key uint64, record *registry.Record, isCurrent bool) {
+	comparison := c.comparisons[key]
+	if comparison == nil {
+		if !isCurrent || key < c.firstKey || key > c.lastKey {
+			return
+		}
+		comparison = new(durationComparison)
+		c.comparisons[key], c.size = comparison, c.size+comparison.getSize()
+	}
+	c.size -= comparison.getSize()
+	if !isCurrent {
+		comparison.baseline.Merge(record.Counts.Durations)
+	} else if comparison.current.Merge(record.Counts.Durations); record.Counts.TraceCount > comparison.shownCount {
+		comparison.shown, comparison.shownCount = record.Key, record.Counts.TraceCount
+	}
+	for c.size += comparison.getSize(); c.size > c.maxSize && len(c.comparisons) > 1; {
+		c.lastKey -= (c.lastKey-c.firstKey)/4 + 1
+		maps.DeleteFunc(c.comparisons, func(key uint64, other *durationComparison) bool {
+			if key > c.lastKey {
+				c.size -= other.getSize()
+			}
+			return key > c.lastKey
+		})
+	}
+}
+
+// visitComparisons passes the comparison of each flow to visit. scan adds the same records in each call.
+func visitComparisons(maxSize int, scan func(*durationCollector) error, visit func(*durationComparison) error) error {
+	for firstKey := uint64(0); ; {
+		collector := &durationCollector{
+			firstKey: firstKey, lastKey: math.MaxUint64, maxSize: maxSize, comparisons: map[uint64]*durationComparison{},
+		}
+		if err := scan(collector); err != nil {
+			return err
+		}
+		for _, comparison := range collector.comparisons {
+			if err := visit(comparison); err != nil {
+				return err
+			}
+		}
+		if collector.lastKey == math.MaxUint64 {
+			return nil
+		}
+		firstKey = collector.lastKey + 1
+	}
+}
+
+// collectDurations adds the records of the bucket at start that match labels, by the hash of their structure.
+func (r *reader) collectDurations(
+	ctx context.Context, collector *durationCollector, labels *shape.Filter, start model.Time, isCurrent bool,
+) error {
+	var hasher shape.Hasher
+	selected := &selection{labels: *labels, minCount: minComparedCount, maxCount: math.MaxInt}
+	return r.scanMatches(ctx, registry.RecordQuery{Bucket: start}, selected, func(record *registry.Record) error {
+		flow, err := r.decoder.Decode(record.Shape)
+		if err != nil || !record.IsAnnounced() {
+			return err
+		}
+		key := hasher.HashStructure(flow)
+		if flow.IsTruncated() {
+			// The traces of one flow can be cut differently, and those of several flows equally.
+			key = binary.LittleEndian.Uint64(record.Key.Fingerprint[:])
+		}
+		collector.addRecord(key, record, isCurrent)
+		return nil
+	})
+}
