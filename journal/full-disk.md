@@ -23,14 +23,15 @@ replica's replication at a sixth.
 A node measures its disk again after writes of a sixteenth of the free space. Commands of up to 1 KiB pass unchecked, or a
 cursor with nothing to store could not advance, and no stream would be released.
 
-A replica at the last level ignores only the leaders that are above it. If it ignored all, a file system that three nodes
-share would stop reads too.
+A leader sends a replica at the last level only heartbeats, but only while the other replicas are a majority with space.
+Otherwise a file system that three nodes share would stop reads too.
 
 ## What failed
 | Attempt | Result |
 |---|---|
 | Reserves only in proportion to the disk | On simulated disks of 48 MiB, three leaders each admitted a command of 1 MiB into a reserve of 3 MiB, and the disks filled. A file system now has a fixed margin of 16 MiB. |
 | Counting only what is on disk | Three nodes with budgets of 2 GiB on one tmpfs of 1 GiB filled it to the last byte. Each had up to six memtables to flush, which no measurement showed. With four times the unflushed bytes counted, the same load stopped with 52 MiB free. |
+| A replica at the last level ignores every node that is above it | With two such replicas, the one whose budget had just been raised never caught up, because its leader ignored its responses. A rolling restart that raised the budgets stopped after one node. |
 
 ## Getting the space back
 A range deletion frees nothing until it is flushed and compacted, and Pebble compacts in proportion to the writes, of

@@ -54,17 +54,24 @@ func TestPodsAreReadyWhileOneIsDownOrAllRefuse(t *testing.T) {
 	waitUntilPodIsReady(t, cluster.Nodes[0])
 	cluster.Nodes[2].Restart()
 
-	for _, node := range cluster.Nodes {
+	restartWithBudget := func(node *harness.Node, diskBudget string) {
 		node.Stop()
-		node.Argv = append(node.Argv, "--disk-budget=1KiB")
+		node.Argv = append(node.Argv, "--disk-budget="+diskBudget)
 		node.Start()
 	}
+	// A replica without space falls behind while the others have some, so a rollout would rightly stop at the first pod.
+	for _, node := range cluster.Nodes {
+		restartWithBudget(node, "1KiB")
+	}
 	waitForMetric(t, cluster.Nodes[0], "flowdedup_cluster_refusing 1")
-	for _, node := range slices.Backward(cluster.Nodes) {
-		node.Stop()
-		node.Argv = append(node.Argv, "--disk-budget=1GiB")
-		node.Start()
-		waitUntilPodIsReady(t, node)
+	for _, diskBudget := range []string{"2KiB", "1GiB"} {
+		for _, node := range cluster.Nodes {
+			waitUntilPodIsReady(t, node)
+		}
+		for _, node := range slices.Backward(cluster.Nodes) {
+			restartWithBudget(node, diskBudget)
+			waitUntilPodIsReady(t, node)
+		}
 	}
 	cluster.Nodes[0].WaitUntilReady()
 	requireFlowNames(t, cluster, start, sendNamedFlow(cluster.Nodes[0], 2), "flow 1", "flow 2")

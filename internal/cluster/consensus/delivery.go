@@ -45,8 +45,6 @@ type delivery struct {
 	Chunk *snapshotChunk `cbor:",omitempty"`
 	// SourceLast, if set, is the sender's last log position, and the only message is part of a log copy.
 	SourceLast *logPosition `cbor:",omitempty"`
-	// IsExhausted is the sender's DiskSpace.IsExhausted.
-	IsExhausted bool `cbor:",omitempty"`
 }
 
 type envelope struct {
@@ -59,8 +57,7 @@ type envelope struct {
 type deliveryResponse struct {
 	// FencingToken differs from that of the request if the delivery was rejected.
 	FencingToken uint64
-	// FreeBytes is the receiver's DiskSpace.FreeBytes, or nil if it knows no limit.
-	FreeBytes *int64 `cbor:",omitempty"`
+	Space        reportedSpace
 }
 
 type outgoingMessage struct {
@@ -112,7 +109,7 @@ func (s *Service) stageMessage(sender *replica, message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp && sender.group.id != MetadataGroup {
 		box = &peer.bulk
 	}
-	if box.queuedBytes.Load() > maxOutboxSize {
+	if box.queuedBytes.Load() > maxOutboxSize || box == &peer.bulk && sender.isPausedForSpace(message.GetTo()) {
 		sender.node.ReportUnreachable(message.GetTo())
 		return
 	}
@@ -183,14 +180,13 @@ func (s *Service) sendDelivery(
 	defer cancel()
 	request.From, request.FromAddress = s.config.Process.Node, s.config.Address
 	request.To, request.Parts = peer.node, parts
-	request.IsExhausted = s.store.space.getOwnSpace().IsExhausted
 	for {
 		request.FencingToken = peer.outgoingToken.Load()
 		response, err := method.Call(ctx, s.config.Transport, address, request)
 		if err != nil {
 			return err
 		}
-		if s.store.space.recordReport(peer.node, response.FreeBytes); response.FencingToken == request.FencingToken {
+		if s.store.space.recordReport(peer.node, response.Space); response.FencingToken == request.FencingToken {
 			return nil
 		}
 		peer.outgoingToken.Store(response.FencingToken)
@@ -207,7 +203,7 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 	}
 	return callEventLoop(ctx, s, func(reply func(*deliveryResponse, error)) {
 		peer := s.getPeer(request.From)
-		response := &deliveryResponse{FencingToken: peer.incomingToken, FreeBytes: s.store.space.getFreeBytes()}
+		response := &deliveryResponse{FencingToken: peer.incomingToken, Space: s.store.space.getReportedSpace()}
 		if request.FencingToken != peer.incomingToken {
 			reply(response, nil)
 			return
@@ -218,8 +214,7 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 			return
 		}
 		for index, message := range messages {
-			group := request.Envelopes[index].Group
-			if r := s.resolveRecipient(group, peer, message); r != nil && !s.lacksSpaceFor(group, request) {
+			if r := s.resolveRecipient(request.Envelopes[index].Group, peer, message); r != nil {
 				if r.receiveMessage(message); isFromLeader(message) {
 					r.replicatedIndex = request.Envelopes[index].ReplicatedIndex
 				}
@@ -232,7 +227,9 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 // receiveTransfer handles the only message of request, which an outgoingTransfer has sent.
 func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, reply func(error)) {
 	r := s.resolveRecipient(request.Envelopes[0].Group, s.getPeer(request.From), message)
-	if r == nil || s.lacksSpaceFor(r.group.id, request) {
+	// A snapshot of several chunks takes much space beside the state that it replaces.
+	if r == nil || r.group.id != MetadataGroup && request.Chunk != nil && !request.Chunk.IsLast &&
+		s.store.space.getOwnSpace().IsExhausted {
 		reply(errors.New("replica is not ready for a snapshot or log copy"))
 		return
 	}

@@ -31,15 +31,21 @@ const (
 type DiskSpace struct {
 	// FreeBytes is the space that Group.ProposeWithRows may use. It may be negative.
 	FreeBytes int64
-	// IsExhausted is true if the node has used up a part of the reserve beyond FreeBytes too. Its replicas of the shards
-	// then ignore the leaders that have space, and catch up later.
+	// IsExhausted is true if the node has used up a part of the reserve beyond FreeBytes too. The shards that have a
+	// majority without it then send it no entries, and it catches up later.
 	IsExhausted bool
 	// NeedsCompaction is true if deleted rows must be removed from the disk at once.
 	NeedsCompaction bool
 }
 
+// reportedSpace is the part of DiskSpace that peers learn. Its zero value is a disk without a limit.
+type reportedSpace struct {
+	FreeBytes   *int64 `cbor:",omitempty"`
+	IsExhausted bool   `cbor:",omitempty"`
+}
+
 type spaceReport struct {
-	freeBytes  *int64
+	reportedSpace
 	receivedAt time.Time
 }
 
@@ -86,16 +92,32 @@ func (t *spaceTracker) getOwnSpace() DiskSpace {
 	return DiskSpace{FreeBytes: math.MaxInt64}
 }
 
-// getFreeBytes returns deliveryResponse.FreeBytes.
-func (t *spaceTracker) getFreeBytes() *int64 {
+func (t *spaceTracker) getReportedSpace() reportedSpace {
 	if own := t.own.Load(); own != nil {
-		return &own.FreeBytes
+		return reportedSpace{FreeBytes: &own.FreeBytes, IsExhausted: own.IsExhausted}
 	}
-	return nil
+	return reportedSpace{}
 }
 
-func (t *spaceTracker) recordReport(node model.NodeID, freeBytes *int64) {
-	t.applyChange(func() { t.reports[node] = spaceReport{freeBytes: freeBytes, receivedAt: time.Now()} })
+func (t *spaceTracker) recordReport(node model.NodeID, space reportedSpace) {
+	t.applyChange(func() { t.reports[node] = spaceReport{reportedSpace: space, receivedAt: time.Now()} })
+}
+
+// hasMajority reports whether a majority of the voters in a leader's status satisfies isFit. It needs the mutex.
+func (t *spaceTracker) hasMajority(status GroupStatus, isFit func(reportedSpace) bool) bool {
+	voterCount, fitCount := 0, 0
+	for _, replica := range status.Replicas {
+		report := t.reports[replica.Node]
+		if replica.Node == status.Leader {
+			report = spaceReport{reportedSpace: t.getReportedSpace(), receivedAt: time.Now()}
+		}
+		if !replica.IsLearner {
+			if voterCount++; time.Since(report.receivedAt) < spaceReportLifetime && isFit(report.reportedSpace) {
+				fitCount++
+			}
+		}
+	}
+	return 2*fitCount > voterCount
 }
 
 // isMeasurementDue reports whether writtenBytes could have used a noticeable part of the free space.
@@ -109,20 +131,9 @@ func (t *spaceTracker) tryReserve(status GroupStatus, size int64) (changed <-cha
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	neededBytes := spaceAmplification * t.proposedBytes
-	voterCount, spaciousCount := 0, 0
-	for _, replica := range status.Replicas {
-		if replica.IsLearner {
-			continue
-		}
-		voterCount++
-		report := t.reports[replica.Node]
-		if replica.Node == status.Leader || time.Since(report.receivedAt) < spaceReportLifetime &&
-			(report.freeBytes == nil || *report.freeBytes > neededBytes) {
-			spaciousCount++
-		}
-	}
+	hasSpace := func(space reportedSpace) bool { return space.FreeBytes == nil || *space.FreeBytes > neededBytes }
 	// On any other node the proposal fails at once.
-	if status.IsLeader && (t.getOwnSpace().FreeBytes <= neededBytes || 2*spaciousCount <= voterCount) {
+	if status.IsLeader && (!hasSpace(t.getReportedSpace()) || !t.hasMajority(status, hasSpace)) {
 		return t.changed.WatchNext()
 	}
 	t.proposedBytes += size
@@ -144,9 +155,15 @@ func (g *Group) reserveSpace(ctx context.Context, size int64) (release func(), e
 	return func() {}, nil
 }
 
-// lacksSpaceFor reports whether this node must ignore the messages of request for group. While the sender's disk is
-// full too, it proposes only what frees space, and reads need this replica.
-func (s *Service) lacksSpaceFor(group GroupID, request *delivery) bool {
-	isExhausted := s.store.space.getOwnSpace().IsExhausted
-	return group != MetadataGroup && isExhausted && (!request.IsExhausted || request.Chunk != nil)
+// isPausedForSpace reports whether this leader sends the replica id only heartbeats. Without a majority elsewhere it
+// needs the replica for expiry and for reads, and proposes little else.
+func (r *replica) isPausedForSpace(id uint64) bool {
+	if r.group.id == MetadataGroup {
+		return false
+	}
+	space := &r.service.store.space
+	space.mutex.Lock()
+	defer space.mutex.Unlock()
+	return space.reports[r.getPeer(id).node].IsExhausted &&
+		space.hasMajority(r.group.GetStatus(), func(other reportedSpace) bool { return !other.IsExhausted })
 }

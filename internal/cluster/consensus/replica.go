@@ -133,7 +133,9 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 			message.Commit = nil
 		}
 	case raftpb.MsgHeartbeatResp:
-		if r.leadership != nil && !r.leadership.acceptHeartbeatResponse(message.GetFrom()) {
+		// Raft answers with the entries that the sender lacks.
+		if from := message.GetFrom(); r.leadership != nil &&
+			(r.isPausedForSpace(from) || !r.leadership.acceptHeartbeatResponse(from)) {
 			return
 		}
 	case raftpb.MsgAppResp:
