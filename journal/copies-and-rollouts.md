@@ -40,9 +40,6 @@ One probe decides both whether a pod gets traffic and whether the next pod may s
 | The cluster's health, once after the start | While another node is down or full, a restarted pod never gets traffic, and the rollout that would help stops. |
 | The node's own copies, once after the start | Chosen, as `/rolloutz`. |
 
-It ignores copies that the other nodes cannot help to restore. That first meant only nodes that are down. Once full replicas
-ignored those with space, the first enlarged pod never caught up, so it now also means full nodes of a refusing cluster.
-
 `TestRolloutWaitsForCopies` empties each node in turn as soon as the previous one passes, under verified load. No real
 Kubernetes has run the chart's pods.
 

@@ -10,7 +10,7 @@ import (
 )
 
 // CheckOwnCopies returns an error while the cluster's redundancy waits for a stream copy, a checkpoint or a Raft
-// replica of this node, which must have joined. It ignores those that cannot be restored while others are down or full.
+// replica of this node, which must have joined. It ignores those that cannot be restored while other members are down.
 func (s *Service) CheckOwnCopies() error {
 	state, node := s.GetState(), s.config.Self.Process.Node
 	return errors.Join(
@@ -45,13 +45,10 @@ func (s *State) checkCopies(node model.NodeID, statuses []consensus.GroupStatus)
 			streamCount++
 		}
 	}
-	// A replica on a full disk ignores one that has space, so the rollout that enlarges the disks must not wait for it.
-	cannotReplicate := func(m *Member) bool {
-		return m.IsDown || m.IsDiskFilling && s.Refusal != "" && m.Process.Node != node
-	}
 	for id, group := range s.iterateGroups {
+		liveMembers := slices.DeleteFunc(s.lookUpMembers(group.Desired), func(m *Member) bool { return m.IsDown })
 		isCurrent := func(status consensus.GroupStatus) bool { return status.Group == id && isCurrentVoter(status, node) }
-		hasQuorum := len(slices.DeleteFunc(s.lookUpMembers(group.Desired), cannotReplicate)) > groupSize/2
+		hasQuorum := len(liveMembers) > groupSize/2
 		if slices.Contains(group.Desired, node) && hasQuorum && !slices.ContainsFunc(statuses, isCurrent) {
 			groupCount++
 		}

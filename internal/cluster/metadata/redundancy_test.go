@@ -29,9 +29,7 @@ func TestOwnCopiesWaitOnlyForWhatLiveMembersCanRestore(t *testing.T) {
 
 	state.editMember("node1").IsDown = true
 	require.ErrorContains(t, state.checkCopies("node0", behind), "0 stream copies and 2 Raft replicas")
-	state.editMember("node2").IsDiskFilling = true
-	require.Error(t, state.checkCopies("node0", behind))
-	state.Refusal = "the store is full"
+	state.editMember("node2").IsDown = true
 	require.NoError(t, state.checkCopies("node0", behind))
 }
 
