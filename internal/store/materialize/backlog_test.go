@@ -105,9 +105,9 @@ func TestIncompleteShapesAreStoredAfterTheCompleteFlowsOfTheirInterval(t *testin
 	})
 }
 
-func TestFetchWaitsForADelayedShardOnlyForHalfAnInterval(t *testing.T) {
+func TestFetchWaitsOnlyBrieflyForADelayedShard(t *testing.T) {
 	const claimsPerShard = 20
-	for delay, expectedSize := range map[model.Time]int{interval / 4: 2 * claimsPerShard, interval: claimsPerShard} {
+	for delay, expectedSize := range map[model.Time]int{interval / 100: 2 * claimsPerShard, interval / 4: claimsPerShard} {
 		synctest.Test(t, func(t *testing.T) {
 			var traces []*trace
 			for number := range 2 * claimsPerShard {

@@ -34,9 +34,6 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	for _, task := range tasks {
 		claims, batch.outcome.Finished = append(claims, task.Members...), append(batch.outcome.Finished, task.ID)
 	}
-	if len(claims) >= minSharedTraces {
-		w.waitForOtherShards(ctx, first)
-	}
 	table, err := w.lookupMembers(ctx, claims)
 	if err != nil {
 		return err

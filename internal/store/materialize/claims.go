@@ -2,7 +2,6 @@ package materialize
 
 import (
 	"context"
-	"fmt"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -74,15 +73,4 @@ func countMembers(tasks []registry.Task) (count int) {
 		count += len(task.Members)
 	}
 	return count
-}
-
-// waitForOtherShards waits, for half a report interval at most, until all shards have stored the claims before first.
-// Leaders that drifted apart in a backlog would each make the holders decompress every request again.
-func (w *worker) waitForOtherShards(ctx context.Context, first registry.TaskID) {
-	// A failure costs only that sharing.
-	_, _, _ = w.barriers.Do(fmt.Sprint(first.Queue, first.Anchor), func() (any, error) {
-		ctx, cancel := context.WithTimeout(ctx, w.settings.ReportInterval/2)
-		defer cancel()
-		return nil, w.config.Shards.WaitForClaims(ctx, first.Queue, first.Anchor)
-	})
 }

@@ -47,8 +47,6 @@ func (f *fetcher) storeTraces(
 ) (largeIndexes []int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	f.jobCount.Add(1)
-	defer f.jobCount.Add(-1)
 	job := &fetchJob{
 		lifetime: ctx, items: make([]fetchItem, 0, len(windows)), newestStart: getNewestStart(windows),
 		results: make(chan *fetchResult), windows: windows, writer: writer, visit: visit,

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
 )
@@ -28,22 +26,19 @@ const (
 	// maxConcurrentBatches limits the batches of a backlog that are in memory, under the largest memory budget.
 	maxConcurrentBatches = 2
 	// timePerTrace is the approximate time in which one core of a busy node stores a trace.
-	timePerTrace = 200 * time.Microsecond
-	// An idle fetcher delays a job of at least minSharedTraces by up to a step, a fraction of a report interval, because
-	// the node's other shards are about to submit jobs for the same requests. On a busy node, claims take more steps.
-	minSharedTraces   = 16
-	gatherStepDivisor = 20
-	maxGatherSteps    = 10
+	timePerTrace = 50 * time.Microsecond
+	// An idle fetcher delays a job of at least minSharedTraces by up to a fraction of a report interval, because the
+	// node's other shards are about to submit jobs for the same requests.
+	minSharedTraces = 16
+	gatherDivisor   = 20
 )
 
 // fetcher fetches one class of traces for all shards that a node leads, oldest first, so that the shards share the
-// decompression of each request. While it is on schedule, it occupies one core of the node at most. A backlog gets
+// read of each request. While it is on schedule, it occupies one core of the node at most. A backlog gets
 // a core for each shard, and its next batch is fetched meanwhile if the memory budget allows.
 type fetcher struct {
 	*Service
-	jobs chan *fetchJob
-	// jobCount counts the running calls of storeTraces.
-	jobCount  atomic.Int32
+	jobs      chan *fetchJob
 	spanLimit int
 	// A batch of a backlog takes one of the slotCount slots, and any other batch takes all.
 	slots     *semaphore.Weighted
@@ -114,28 +109,20 @@ func (f *fetcher) isBehind() bool {
 
 // gatherJobs returns first and the jobs that the node's other shards submit soon after it.
 func (f *fetcher) gatherJobs(ctx context.Context, first *fetchJob) []*fetchJob {
-	steps := time.NewTicker(f.settings.ReportInterval / gatherStepDivisor)
-	defer steps.Stop()
-	jobs, isWaiting := []*fetchJob{first}, len(first.items) >= minSharedTraces
-	for stepCount := 0; isWaiting && len(jobs) < int(f.ledShardCount.Load()); {
+	timer := time.NewTimer(f.settings.ReportInterval / gatherDivisor)
+	defer timer.Stop()
+	jobs := []*fetchJob{first}
+	for len(first.items) >= minSharedTraces && len(jobs) < int(f.ledShardCount.Load()) {
 		select {
 		case job := <-f.jobs:
 			jobs = append(jobs, job)
-		case <-steps.C:
-			stepCount++
-			isWaiting = stepCount < maxGatherSteps && f == f.completeFetcher && f.expectsClaims(first.newestStart)
+		case <-timer.C:
+			return jobs
 		case <-ctx.Done():
-			isWaiting = false
+			return jobs
 		}
 	}
 	return jobs
-}
-
-// expectsClaims reports whether a shard without a job has yet to store its complete flows that opened by start.
-func (f *fetcher) expectsClaims(start model.Time) bool {
-	unfinished := slices.DeleteFunc(f.config.Registry.ListProgress(),
-		func(progress metadata.ShardProgress) bool { return progress.CompleteCursor > start })
-	return len(unfinished) > int(f.jobCount.Load())
 }
 
 // addJobs adds the items of jobs and of the queued jobs to pending.

@@ -209,7 +209,7 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 }
 
 // getFetchDelay returns the time until a fetch of traceCount linked traces should start. A large fetch reads most
-// requests of the cursor's step, and holders decompress a request once for all concurrent fetches. So the shards start
+// requests of the cursor's step, and holders read a request once for all concurrent fetches. So the shards start
 // theirs together, at the end of an interval, unless the cursor lags.
 func (l *linkWorker) getFetchDelay(traceCount int) time.Duration {
 	const minAlignedTraces, maxLagIntervals = 256, 3

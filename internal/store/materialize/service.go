@@ -21,7 +21,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/metadata"
@@ -59,7 +58,6 @@ type Streams interface {
 
 // Shards reaches the shards that any node leads. registry.Client implements it.
 type Shards interface {
-	WaitForClaims(ctx context.Context, queue registry.Queue, end model.Time) error
 	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
 }
@@ -93,8 +91,6 @@ type Service struct {
 	// chunkSlots bounds the chunks of large traces in memory.
 	chunkSlots    *semaphore.Weighted
 	ledShardCount atomic.Int32
-	// barriers merges the calls of waitForOtherShards.
-	barriers singleflight.Group
 	// lateCursors holds, for each shard, the last cursor for which runLateMarks has finished on this node.
 	lateCursors []atomic.Int64
 }

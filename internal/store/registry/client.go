@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
@@ -67,18 +65,6 @@ func (c *Client) proposeCommand(
 	ctx context.Context, shard model.Shard, kind commandKind, body any,
 ) (commandResult, error) {
 	return checkRejection(callShard(ctx, c, proposeMethod, shard, encodeCommand(kind, body)))
-}
-
-// WaitForClaims blocks until every shard has stored the claims of queue from the intervals that start before end.
-func (c *Client) WaitForClaims(ctx context.Context, queue Queue, end model.Time) error {
-	var calls errgroup.Group
-	for shard := range model.Shard(len(c.shards)) {
-		calls.Go(func() error {
-			_, err := callShard(ctx, c, waitForQueueMethod, shard, TaskID{Queue: queue, Anchor: end})
-			return err
-		})
-	}
-	return calls.Wait()
 }
 
 // AdvanceExportCursor raises ShardState.ExportCursor to sequence, the first addition not yet exported.

@@ -20,8 +20,7 @@ type response[Result any] struct {
 type method[Argument, Result any] = transport.Method[request[Argument], response[Result]]
 
 var (
-	proposeMethod      = method[[]byte, commandResult]{Name: "registry.Propose", Lane: transport.BulkLane}
-	waitForQueueMethod = method[TaskID, transport.Empty]{Name: "registry.WaitForQueue", Lane: transport.BulkLane}
+	proposeMethod = method[[]byte, commandResult]{Name: "registry.Propose", Lane: transport.BulkLane}
 
 	getSummaryMethod = newReadMethod[model.TimeRange, *ShardSummary]("registry.GetSummary")
 	findTraceMethod  = newReadMethod[[]model.TraceID, []Membership]("registry.FindTrace")

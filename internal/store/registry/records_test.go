@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -226,23 +225,6 @@ func TestIntermittentFlowKeepsEveryRun(t *testing.T) {
 		var flows []registry.Flow
 		require.NoError(t, f.Client.VisitFlows(t.Context(), 0, registrytest.CollectPages(&flows)))
 		require.Equal(t, []registry.Flow{expected}, flows)
-	})
-}
-
-func TestWaitForClaimsWaitsForEveryShard(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t)
-		_, err := f.Client.SubmitReport(t.Context(), 1, makeReport(origin, 0, 0, 1))
-		require.NoError(t, err)
-		result := make(chan error, 1)
-		go func() { result <- f.Client.WaitForClaims(t.Context(), registry.CompleteClaims, origin+interval) }()
-		time.Sleep(time.Second)
-		require.Empty(t, result, "shard 0 lacks the interval's report")
-		f.submitReport(makeReport(origin, 1, 0, 1))
-		time.Sleep(time.Second)
-		require.Empty(t, result, "shard 0 has a claim")
-		f.storeClaims([]byte("spans"))
-		require.NoError(t, <-result)
 	})
 }
 

@@ -45,7 +45,7 @@ func New(config Config) *Service {
 		s.shards = append(s.shards, shard)
 	}
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
-	handleMethod(s, t, waitForQueueMethod, (*Shard).waitForQueue)
+	s.handleVersion3Methods(t)
 	handleUnqueuedRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
 	handleUnqueuedRead(s, t, findTraceMethod, (*Snapshot).findTraces)
 	handleRead(s, t, getRecordsMethod, (*Snapshot).getRecords)

@@ -7,7 +7,6 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
-	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 )
@@ -45,14 +44,6 @@ func (s *Shard) WaitUntil(ctx context.Context, isReady func(*ShardState) bool) e
 			return err
 		}
 	}
-}
-
-// waitForQueue blocks until the queue of id has no task, and can get no claim, with a lower anchor than id's.
-func (s *Shard) waitForQueue(ctx context.Context, id TaskID) (transport.Empty, error) {
-	return transport.Empty{}, s.WaitUntil(ctx, func(state *ShardState) bool {
-		// On any other node, the read barrier of WaitUntil redirects the caller.
-		return !s.group.GetStatus().IsLeader || min(state.Progress.Reported, state.QueueHeads[id.Queue]) >= id.Anchor
-	})
 }
 
 // Read calls read with a snapshot of the local replica, which includes every command that this node
