@@ -12,6 +12,10 @@ const (
 	minIdleTime  = 2 * time.Millisecond
 )
 
+// With processorsPerReserve or more, one in that many processors is kept free of scans, which then need not yield.
+// Yielding starts them one at a time, which stopped a node at about three busy cores (journal/single-node.md).
+const processorsPerReserve = 4
+
 // scanQueue limits the concurrent scans, and starts the waiting ones in arrival order.
 type scanQueue struct {
 	slots chan struct{}
@@ -21,9 +25,41 @@ type scanQueue struct {
 	// queuedAt is when the oldest waiting scan, or the one before it, was queued.
 	queuedAt           time.Time
 	busySince, lastEnd time.Time
+	// withheldCount slots are occupied by no scan. hasReserve is true if that leaves processors free.
+	withheldCount int
+	hasReserve    bool
 }
 
-func (q *scanQueue) acquireSlot() (isBurst bool) {
+// SetProcessorCount follows a change of GOMAXPROCS. A decrease takes effect as far as slots are free, so the caller
+// repeats the call.
+func (g *Gate) SetProcessorCount(count int) {
+	if g != nil {
+		g.scans.limitSlots(count)
+	}
+}
+
+func (q *scanQueue) limitSlots(processorCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	limit := cap(q.slots)
+	if processorCount >= processorsPerReserve {
+		limit = min(limit, processorCount-processorCount/processorsPerReserve)
+	}
+	for ; q.withheldCount > cap(q.slots)-limit; q.withheldCount-- {
+		<-q.slots
+	}
+	for isFree := true; isFree && q.withheldCount < cap(q.slots)-limit; {
+		select {
+		case q.slots <- struct{}{}:
+			q.withheldCount++
+		default:
+			isFree = false
+		}
+	}
+	q.hasReserve = processorCount >= processorsPerReserve && cap(q.slots)-q.withheldCount < processorCount
+}
+
+func (q *scanQueue) acquireSlot() (mustYield bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	startTime := time.Now()
@@ -37,7 +73,7 @@ func (q *scanQueue) acquireSlot() (isBurst bool) {
 	q.slots <- struct{}{}
 	q.mutex.Lock()
 	q.waitingCount, q.activeCount, q.queuedAt = q.waitingCount-1, q.activeCount+1, startTime
-	return time.Since(q.busySince) >= minBurstTime
+	return !q.hasReserve && time.Since(q.busySince) >= minBurstTime
 }
 
 func (q *scanQueue) releaseSlot() {

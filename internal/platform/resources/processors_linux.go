@@ -30,6 +30,7 @@ const (
 // A query ends sooner than the samples would show it, so largeReads restores the initial value at once.
 func ScaleProcessors(ctx context.Context, gate *priority.Gate, largeReads notify.Signal) {
 	limit := runtime.GOMAXPROCS(0)
+	gate.SetProcessorCount(limit)
 	if limit == 1 || os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
@@ -40,7 +41,7 @@ func ScaleProcessors(ctx context.Context, gate *priority.Gate, largeReads notify
 		case <-ctx.Done():
 			return
 		case <-largeReads:
-			runtime.GOMAXPROCS(limit)
+			setProcessorCount(gate, limit)
 			count, quietSamples, previous, singleProcessor = limit, 0, readSchedulerTotals(), singleProcessorPolicy{}
 			continue
 		case <-time.After(processorSampleInterval):
@@ -52,7 +53,8 @@ func ScaleProcessors(ctx context.Context, gate *priority.Gate, largeReads notify
 		isSlow := current.slowWaits-previous.slowWaits > max(maxSlowShare*(current.waits-previous.waits), 1)
 		previous = current
 		switch quietSamples++; {
-		case isSlow || utilization > maxUtilization:
+		// The gate holds scans back from a busy processor, so their queue shows a shortage that the utilization hides.
+		case isSlow || utilization > maxUtilization || gate.GetScanDelay() >= maxScanDelay:
 			count, quietSamples = min(2*count, limit), 0
 		case 2*utilization > maxUtilization:
 			quietSamples = 0
@@ -60,11 +62,16 @@ func ScaleProcessors(ctx context.Context, gate *priority.Gate, largeReads notify
 			count, quietSamples = max(count/2, minProcessorCount), 0
 		}
 		if singleProcessor.addSample(usedCores, gate.GetScanDelay(), gate.HasBackgroundWork()) {
-			runtime.GOMAXPROCS(1)
+			setProcessorCount(gate, 1)
 		} else {
-			runtime.GOMAXPROCS(count)
+			setProcessorCount(gate, count)
 		}
 	}
+}
+
+func setProcessorCount(gate *priority.Gate, count int) {
+	runtime.GOMAXPROCS(count)
+	gate.SetProcessorCount(count)
 }
 
 type schedulerTotals struct {
