@@ -51,7 +51,7 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 			continue
 		}
 		if message == anyValueMessage {
-			presentFields = 0
+			presentFields &= 1 << number // Another member of the oneof is replaced, and the same one is merged.
 		}
 		if presentFields&(1<<number) == 0 {
 			presentFields |= 1 << number
