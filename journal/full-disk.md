@@ -32,6 +32,7 @@ Otherwise a file system that three nodes share would stop reads too.
 | Reserves only in proportion to the disk | On simulated disks of 48 MiB, three leaders each admitted a command of 1 MiB into a reserve of 3 MiB, and the disks filled. A file system now has a fixed margin of 16 MiB. |
 | Counting only what is on disk | Three nodes with budgets of 2 GiB on one tmpfs of 1 GiB filled it to the last byte. Each had up to six memtables to flush, which no measurement showed. With four times the unflushed bytes counted, the same load stopped with 52 MiB free. |
 | A replica at the last level ignores every node that is above it | With two such replicas, the one whose budget had just been raised never caught up, because its leader ignored its responses. A rolling restart that raised the budgets stopped after one node. |
+| Checking only the storing of traces | One of three runs on that tmpfs left 5 MiB free, with 255,000 claims reported but not stored. Reports now wait too, and the next run left 57 MiB. No partition is moved meanwhile. |
 
 ## Getting the space back
 A range deletion frees nothing until it is flushed and compacted, and Pebble compacts in proportion to the writes, of

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"flowdedup/internal/platform/model"
@@ -81,9 +82,11 @@ func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
 			slowest[assignment.Owner] = progress
 		}
 	}
+	// Reports wait for disk space on whichever node they come from.
+	mayLackSpace := slices.ContainsFunc(state.Shards, c.isStoreFull)
 	for id, node := range c.nodes {
 		progress, isOwner := slowest[id]
-		isBehind := isOwner && progress.Reported < newest
+		isBehind := isOwner && progress.Reported < newest && !mayLackSpace
 		position := int64(progress.Epoch) + int64(progress.Reported)
 		if progress.Epoch+2*state.GetFrontierStep() >= state.Frontier {
 			// The node has read its input, so only delivered reports count as progress.

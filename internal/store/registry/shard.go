@@ -64,7 +64,8 @@ func (s *Shard) proposeCommand(ctx context.Context, command []byte) (commandResu
 	if err := s.waitForReportBatch(ctx, command); err != nil {
 		return commandResult{}, err
 	}
-	return convertResult(s.group.Propose(ctx, command))
+	// The claims of a report take disk space too, which ProposeWithRows waits for.
+	return convertResult(s.group.ProposeWithRows(ctx, consensus.AttachedRows{}, command))
 }
 
 func (s *Shard) waitForReportBatch(ctx context.Context, command []byte) error {
