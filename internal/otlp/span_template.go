@@ -31,7 +31,7 @@ type spanTemplate struct {
 
 // templateSummary is the part of a summary that a template decides under some rules.
 type templateSummary struct {
-	// isComplete is false if a span must be parsed, because a variable part can affect its label, status or links.
+	// isComplete is false if a span must be parsed, because it has links or a variable part can affect its summary.
 	isComplete        bool
 	hasError, isEntry bool
 	terms             [2]spanTerms
@@ -43,7 +43,7 @@ func (s *scanState) summarizeTemplate(definition template.Definition) (result te
 	if err := s.parseSpan(example); err != nil {
 		return result, err
 	}
-	result = templateSummary{isComplete: true, hasError: s.hasError(), isEntry: s.isEntry()}
+	result = templateSummary{isComplete: len(s.linkTargets) == 0, hasError: s.hasError(), isEntry: s.isEntry()}
 	for index := range s.labelers {
 		result.isComplete = result.isComplete && len(s.labelers[index].tags) <= maxMaskedTags
 		result.terms[index] = s.labelers[index].saveSpanTerms(s.name, s.statusCode)

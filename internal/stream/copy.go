@@ -106,7 +106,8 @@ func (s *Service) handleCopy(_ context.Context, request *copyRequest) (*copyResp
 // the data.
 func (s *Service) readWholeIndex(derivation epochlog.Derivation, needsRuns bool) (encoded []byte, err error) {
 	extent := metadata.Extent{Epoch: derivation.Epoch, Size: derivation.LogSize}
-	if local := getDerivation(s.config.Catalog.GetState(), derivation.Stream, extent); local != derivation {
+	local := getDerivation(s.config.Catalog.GetState(), derivation.Stream, extent)
+	if local.RulesVersion != derivation.RulesVersion {
 		return nil, fmt.Errorf("rules version of %v is %d, not %d", local.Key, local.RulesVersion, derivation.RulesVersion)
 	}
 	err = s.useIndex(derivation.Stream, extent, func(index epochlog.Index) (err error) {

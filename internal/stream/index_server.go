@@ -147,15 +147,17 @@ func (s *Service) useIndex(id model.StreamID, extent metadata.Extent, use func(e
 	if err := s.store.UseIndex(derivation, use); !errors.Is(err, epochlog.ErrMissing) {
 		return err
 	}
-	_, err, _ := s.derivations.Do(fmt.Sprint(id, extent, derivation.RulesVersion), func() (any, error) {
+	derived, err, _ := s.derivations.Do(fmt.Sprint(id, extent, derivation.RulesVersion), func() (any, error) {
 		s.metrics.derivedIndexes.Inc()
-		return nil, s.store.DeriveIndex(derivation, state.GetEpochRules(extent.Epoch), &s.scanner)
+		return s.store.DeriveIndex(derivation, state.GetEpochRules(extent.Epoch), &s.scanner)
 	})
-	// If the log is missing, releaseFile may have replaced it with the index since the first attempt.
-	if err != nil && !errors.Is(err, epochlog.ErrMissing) {
+	if errors.Is(err, epochlog.ErrMissing) {
+		// releaseFile may have replaced the log with the index since the first attempt.
+		return s.store.UseIndex(derivation, use)
+	} else if err != nil {
 		return err
 	}
-	return s.store.UseIndex(derivation, use)
+	return use(derived.(epochlog.Index))
 }
 
 func getDerivation(state *metadata.State, id model.StreamID, extent metadata.Extent) epochlog.Derivation {

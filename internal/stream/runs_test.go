@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"log/slog"
 	"path"
 	"testing"
 	"time"
@@ -8,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 // countIndexVersions counts the node's index files by their version, which is 5 for one without runs.
@@ -128,5 +131,55 @@ func TestRunsAfterTheCheckpointStayInMemoryWithinTheBudget(t *testing.T) {
 			// No assembler reads the runs, so each eviction writes them.
 			require.Equal(t, testCase.expectedWrittenCount, c.writer.countIndexVersions(t)[4])
 		}
+	})
+}
+
+// Only assembly frees disk space, so it must not need any.
+func TestRunsAreDerivedOnAFullDiskWhichKeepsTheirLog(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		first := c.metadata.GetTime()
+		c.appendRequests()
+		c.requireAcknowledgedRequests(c.standby)
+		settings, end := c.metadata.GetState().Settings, c.metadata.GetTime()
+		time.Sleep(settleTime)
+		for _, node := range []*testNode{c.writer, c.follower, c.standby} {
+			node.SetDiskCapacity(1)
+		}
+		c.requireAcknowledgedRequests(c.standby)
+
+		c.metadata.updateState(func(state *metadata.State) {
+			state.Cursor = end.Add(settings.Window + settings.Lookback + settings.EpochLength)
+			state.IndexWatermark = settings.GetEpoch(first)
+		})
+		time.Sleep(settleTime)
+		c.follower.SetDiskCapacity(0)
+		time.Sleep(settleTime)
+		require.Equal(t, map[byte]int{4: 3}, c.follower.countIndexVersions(t))
+	})
+}
+
+func TestNodeOfThePreviousReleaseCopiesAnIndex(t *testing.T) {
+	// version3Request has the fields that such a node sends.
+	type version3Request struct {
+		epochlog.File
+		LogSize        int64
+		RulesVersion   uint64
+		PartitionCount int
+	}
+	method := transport.Method[version3Request, struct{ transport.Attachment }]{Name: "stream.Copy"}
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.metadata.updateState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion3 })
+		require.NoError(t, c.appendRequest())
+		position := c.requireAcknowledgedSummaries(c.standby)[0].Positions[0]
+		peers := transport.New(c.world.GetMachine("old").Start().Network, slog.New(slog.DiscardHandler))
+		defer peers.Close()
+		state := c.metadata.GetState()
+		response, err := method.Call(t.Context(), peers, state.GetAddress(c.writer.process.Node), &version3Request{
+			File:    epochlog.File{Key: epochlog.Key{Stream: position.Stream, Epoch: position.Epoch}, Kind: epochlog.IndexFile},
+			LogSize: 4096, PartitionCount: state.Settings.PartitionCount,
+			RulesVersion: state.GetEpochRules(position.Epoch).GetVersion(),
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 3, response.Data[4])
 	})
 }

@@ -22,12 +22,15 @@ type logScanner struct {
 	entries     map[RecordLocation][][]byte
 }
 
-// DeriveIndex scans a log under rules and writes its index, with the runs.
-func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, requests *otlp.Scanner) (err error) {
+// DeriveIndex scans a log under rules, writes its index with the runs, and returns it in memory. Reading must not need
+// disk space, so only Index.CheckStoredRuns reports a failed write.
+func (s *Store) DeriveIndex(
+	derivation Derivation, rules model.EpochRules, requests *otlp.Scanner,
+) (index Index, err error) {
 	scanner := logScanner{store: s, rules: rules, requests: requests, entries: map[RecordLocation][][]byte{}}
 	getEntries := func(location RecordLocation) ([][]byte, error) { return scanner.entries[location], nil }
 	if scanner.columns, err = otlp.NewColumnScanner(rules, scanner.definitions.newReader(getEntries)); err != nil {
-		return err
+		return Index{}, err
 	}
 	var builder IndexBuilder
 	// A block is added only once the next one is known not to cancel it.
@@ -52,10 +55,12 @@ func (s *Store) DeriveIndex(derivation Derivation, rules model.EpochRules, reque
 		err = s.syncLog(derivation.Key)
 	}
 	if err != nil {
-		return err
+		return Index{}, err
 	}
 	builder.AddBlock(blockOffset, &blockSummary, definitions)
-	return s.WriteIndex(derivation.Key, builder.Encode(derivation, summary.GetLayout(rules), s.gate))
+	index = s.newMemoryIndex(derivation, builder.Encode(derivation, summary.GetLayout(rules), s.gate))
+	index.unstoredCause = s.WriteIndex(derivation.Key, index.cached)
+	return index, nil
 }
 
 func (l *logScanner) readDefinitions(block Block) (records []DefinitionRecord, err error) {

@@ -38,6 +38,8 @@ const (
 	firstPartitionSection = 2
 )
 
+var errNoStoredRuns = fmt.Errorf("%w: the index file has no runs", ErrMissing)
+
 // Derivation identifies the inputs of an index. Indexes with equal derivations are identical.
 type Derivation struct {
 	Key
@@ -45,7 +47,7 @@ type Derivation struct {
 	RulesVersion   uint64
 	PartitionCount int
 	// IsVersion3 selects the format of a new index. An existing index may have either.
-	IsVersion3 bool
+	IsVersion3 bool `cbor:"-"`
 }
 
 func (d Derivation) getHeaderSize() int {
@@ -59,6 +61,8 @@ type Index struct {
 	// cached is the content of an index in memory, and isRead tells the partitions that ReadRuns has returned from it.
 	cached []byte
 	isRead []atomic.Bool
+	// unstoredCause is nil if the runs are on disk.
+	unstoredCause error
 }
 
 // WriteIndex durably stores the result of IndexBuilder.Encode or Index.ReadAll.
@@ -116,7 +120,11 @@ func (s *Store) openIndexFile(key Key, headerSize int) (Index, error) {
 		input.close()
 		return Index{}, err
 	}
-	return Index{inputFile: input, header: header}, nil
+	index := Index{inputFile: input, header: header}
+	if header[indexVersionOffset] == runlessVersion {
+		index.unstoredCause = errNoStoredRuns
+	}
+	return index, nil
 }
 
 func verifyIndexHeader(key Key, header []byte) error {
@@ -160,19 +168,14 @@ func OmitRuns(derivation Derivation, encoded []byte) []byte {
 	return encoded
 }
 
-// CheckStoredRuns returns ErrMissing unless the runs are on disk, where they outlive the log.
-func (x Index) CheckStoredRuns() error {
-	if x.header[indexVersionOffset] == runlessVersion || x.cached != nil && !x.IsVersion3() {
-		return fmt.Errorf("%w: the index file of %v has no runs", ErrMissing, x.key)
-	}
-	return nil
-}
+// CheckStoredRuns returns ErrMissing, or the error of their write, unless the runs are on disk and so outlive the log.
+func (x Index) CheckStoredRuns() error { return x.unstoredCause }
 
 // ReadRuns returns the concatenated runs of partitions, in memory from bufferpool, and the size of
 // each partition's.
 func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int, err error) {
-	if x.cached == nil && x.CheckStoredRuns() != nil {
-		return nil, nil, x.CheckStoredRuns()
+	if x.cached == nil && x.unstoredCause != nil {
+		return nil, nil, x.unstoredCause
 	}
 	totalSize := 0
 	for _, partition := range partitions {

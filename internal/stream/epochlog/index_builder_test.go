@@ -28,7 +28,9 @@ func TestLogOfDerivedIndexSurvivesPowerLoss(t *testing.T) {
 
 	rules := model.IdentityHistory{{}}.GetEpochRules(model.Settings{}, key.Epoch)
 	derivation := Derivation{Key: key, LogSize: blockAlignment, PartitionCount: 1}
-	require.NoError(t, store.DeriveIndex(derivation, rules, &otlp.Scanner{}))
+	index, err := store.DeriveIndex(derivation, rules, &otlp.Scanner{})
+	require.NoError(t, err)
+	require.NoError(t, index.CheckStoredRuns())
 	synced, err := host.ReadFile(machine.CloneSyncedFiles(), store.getPath(File{key, LogFile}))
 	require.NoError(t, err)
 	require.Len(t, synced, blockAlignment)

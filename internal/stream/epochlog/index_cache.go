@@ -20,11 +20,19 @@ func (c *indexCache) findIndex(key Key) (Index, bool) {
 // CacheIndex serves reads from encoded, a result of IndexBuilder.Encode, until EvictIndex. WriteIndex must have stored
 // encoded or the result of OmitRuns. The caller must not change or recycle encoded.
 func (s *Store) CacheIndex(derivation Derivation, encoded []byte) {
-	s.recentIndexes.indexes.Store(File{derivation.Key, IndexFile}, Index{
+	index := s.newMemoryIndex(derivation, encoded)
+	if !index.IsVersion3() {
+		index.unstoredCause = errNoStoredRuns
+	}
+	s.recentIndexes.indexes.Store(File{derivation.Key, IndexFile}, index)
+}
+
+func (s *Store) newMemoryIndex(derivation Derivation, encoded []byte) Index {
+	return Index{
 		inputFile: inputFile{store: s, key: derivation.Key, content: bytes.NewReader(encoded)},
 		header:    encoded[:derivation.getHeaderSize()],
 		cached:    encoded, isRead: make([]atomic.Bool, derivation.PartitionCount),
-	})
+	}
 }
 
 // EvictIndex ends a call of CacheIndex. If a partition's runs have not been read, and are only in memory, it first
@@ -32,7 +40,7 @@ func (s *Store) CacheIndex(derivation Derivation, encoded []byte) {
 func (s *Store) EvictIndex(key Key) (isWritten bool, err error) {
 	defer s.recentIndexes.removeFile(File{key, IndexFile})
 	index, isCached := s.recentIndexes.findIndex(key)
-	for partition := 0; isCached && !index.IsVersion3() && partition < len(index.isRead); partition++ {
+	for partition := 0; isCached && index.unstoredCause != nil && partition < len(index.isRead); partition++ {
 		if !index.isRead[partition].Load() {
 			return true, s.WriteIndex(key, index.cached)
 		}
