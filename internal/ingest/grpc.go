@@ -11,6 +11,7 @@ import (
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/callstack"
 )
 
 // An uncompressed request of up to maxInlineSize is scanned on its connection's goroutine, which has it in the CPU's
@@ -93,6 +94,7 @@ func (c *grpcCall) EndMessage() {
 func (c *grpcCall) Finish() (grpcserver.Response, error) {
 	defer c.releaseMemory()
 	if !c.isSubmitted {
+		callstack.Grow()
 		c.submitRequest()
 	}
 	result, err := c.waitForResult()

@@ -58,7 +58,7 @@ func (s *scanState) encodeSpan(span []byte) error {
 		s.spanBuffer = append(slices.Grow(s.spanBuffer[:0], len(span)+template.Padding), span...)
 		span = s.spanBuffer
 	}
-	hints := s.hintReader.readHints(s.dictionary)
+	hints := s.hintReader.readHints(&s.dictionary.hints)
 	matched := s.matchHints(span, hints)
 	if matched != nil && matched.isComplete && s.match.SpanID != 0 && *s.match.TraceID != [traceIDSize]byte{} {
 		s.addTemplateSpan(&matched.templateSummary, &s.match.Values)

@@ -14,8 +14,10 @@ import (
 const (
 	hintSetBits = 14
 	hintWays    = 4
-	// lookaheadSpans is the number of spans whose templates are loaded into the CPU's cache together.
-	lookaheadSpans = 16
+	// lookaheadSpans is the number of spans whose hints are read together.
+	lookaheadSpans = 64
+	// prefetchDistance is the number of spans by which each load of a template's memory precedes the next.
+	prefetchDistance = 2
 )
 
 // hintKey is a hash of a span's name and kind, and perhaps of its size.
@@ -59,38 +61,51 @@ func (t *hintTable) addHint(key hintKey, matched *spanTemplate) {
 // hintReader reads the spans of a ScopeSpans ahead of the scan. A template is three dependent loads away from its span,
 // and thousands are in use, so one span at a time would mostly wait for memory.
 type hintReader struct {
-	spans       fieldReader
-	hints       [lookaheadSpans]spanHints
+	spans fieldReader
+	hints [lookaheadSpans]spanHints
+	// templates has the first hinted template of each span, and is nil from count on.
+	templates   [lookaheadSpans + 2*prefetchDistance]*spanTemplate
 	next, count int
 }
 
-// readHints returns the hints of the next span.
-func (r *hintReader) readHints(dictionary *Dictionary) spanHints {
+// readHints returns the hints of the next span. It spreads the prefetches over the spans, because a burst of them
+// fills the processor's miss buffers and then overlaps with no work.
+func (r *hintReader) readHints(table *hintTable) spanHints {
 	if r.next == r.count {
-		r.prefetchTemplates(dictionary)
+		r.readSpans(table)
 	}
+	r.templates[r.next+2*prefetchDistance].prefetchFields()
+	r.templates[r.next+prefetchDistance].prefetchMatcher()
 	r.next++
 	return r.hints[r.next-1]
 }
 
-func (r *hintReader) prefetchTemplates(dictionary *Dictionary) {
+func (r *hintReader) readSpans(table *hintTable) {
 	for r.next, r.count = 0, 0; r.count < lookaheadSpans && r.spans.findField(tagContainerChild); r.count++ {
 		r.hints[r.count] = computeHints(r.spans.getValue())
-		prefetch.LoadBytes(dictionary.hints.sets[r.hints[r.count][0]>>(32-hintSetBits):], 1)
+		prefetch.LoadBytes(table.sets[r.hints[r.count][0]>>(32-hintSetBits):], 1)
 	}
-	var templates [lookaheadSpans]*spanTemplate
 	for index := range r.count {
-		templates[index], _ = dictionary.hints.findTemplate(r.hints[index][0], 0)
+		r.templates[index], _ = table.findTemplate(r.hints[index][0], 0)
 	}
-	for _, hinted := range templates[:r.count] {
-		if hinted != nil {
-			prefetch.LoadBytes(unsafe.Slice(hinted, 1), int(unsafe.Offsetof(hinted.terms)+unsafe.Sizeof(hinted.terms[0])))
-		}
+	clear(r.templates[r.count:][:2*prefetchDistance])
+	for _, hinted := range r.templates[:2*prefetchDistance] {
+		hinted.prefetchFields()
 	}
-	for _, hinted := range templates[:r.count] {
-		if hinted != nil {
-			hinted.matcher.Prefetch()
-		}
+	for _, hinted := range r.templates[:prefetchDistance] {
+		hinted.prefetchMatcher()
+	}
+}
+
+func (t *spanTemplate) prefetchFields() {
+	if t != nil {
+		prefetch.LoadBytes(unsafe.Slice(t, 1), int(unsafe.Offsetof(t.terms)+unsafe.Sizeof(t.terms[0])))
+	}
+}
+
+func (t *spanTemplate) prefetchMatcher() {
+	if t != nil {
+		t.matcher.Prefetch()
 	}
 }
 

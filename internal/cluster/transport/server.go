@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/callstack"
 	"flowdedup/internal/platform/host"
 )
 
@@ -73,7 +74,7 @@ func (t *Transport) serveConnection(accepted net.Conn) {
 			handlerContext = cancellable.addCall(ctx, request.callID)
 		}
 		calls.Go(func() {
-			growStack(0)
+			callstack.Grow()
 			t.sendResponse(ctx, conn, request.callID, t.answerRequest(handlerContext, request))
 			if isCancellable {
 				cancellable.cancelCall(request.callID)
@@ -81,15 +82,6 @@ func (t *Transport) serveConnection(accepted net.Conn) {
 			<-slots
 		})
 	}
-}
-
-// growStack enlarges a new goroutine's stack while it is still empty. Growing it in steps inside the decoder copies
-// and unwinds every frame, which is a fifth of the cost of a small call (journal/idle-cost.md).
-//
-//go:noinline
-func growStack(index int) byte {
-	var padding [6 << 10]byte
-	return padding[index]
 }
 
 // answerRequest runs the handler of request and returns its response or its error as a frame.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/prefetch"
 )
 
 // A log defines the entries that its records refer to, so it needs no other file.
@@ -44,6 +45,7 @@ func (s *EntrySet) addEntry(missing []EntryID, id EntryID) []EntryID {
 
 // EncodeDefinitions returns the definitions of ids, in memory from bufferpool. entries is indexed by ID.
 func EncodeDefinitions(generation uint32, ids []EntryID, entries [][]byte) []byte {
+	const maxPrefetchSize = 512
 	size := 0
 	for _, id := range ids {
 		size += protowire.SizeBytes(len(entries[id]))
@@ -52,7 +54,9 @@ func EncodeDefinitions(generation uint32, ids []EntryID, entries [][]byte) []byt
 	defer bufferpool.Put(contents)
 	output := bufferpool.Get(listingHeaderSize + 2*len(ids) + s2.MaxEncodedLen(size))[:0]
 	output = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(output, generation), uint16(len(ids)))
-	for _, id := range ids {
+	for index, id := range ids {
+		ahead := entries[ids[min(index+prefetch.Distance/2, len(ids)-1)]]
+		prefetch.LoadBytes(ahead, min(len(ahead), maxPrefetchSize))
 		output, contents = binary.LittleEndian.AppendUint16(output, uint16(id)), protowire.AppendBytes(contents, entries[id])
 	}
 	return output[:len(output)+len(s2.Encode(output[len(output):cap(output)], contents))]
