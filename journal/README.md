@@ -16,6 +16,8 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [otlp-scanner.md](otlp-scanner.md) | Validating and labelling spans without decoding them |
 | [disk-writes.md](disk-writes.md) | Direct I/O, and compression with Snappy |
 | [field-compression.md](field-compression.md) | Compressing every uncompressed request during its scan |
+| [template-log.md](template-log.md) | Logging spans as templates and columns, and not writing their summaries |
+| [single-node.md](single-node.md) | Why one node stopped at three busy cores |
 | [wake-ups.md](wake-ups.md) | Commit pacing, timers, buffers and the processor count |
 | [read-batching.md](read-batching.md) | Reading client sockets once per commit, group size and huge pages |
 | [scheduling.md](scheduling.md) | Priority for requests over background work, and running on one processor |

@@ -44,3 +44,8 @@ Two later attempts ran beside the product's decoder on one core. The cells are t
 |---|---|---|---|---|
 | The inner loop in assembly (`experiments/inflate-assembly.patch`) | -9, -10% | -8, -8% | -1% | About 2% of a node's time, for a second decoder of untrusted input without bounds checks |
 | Two literals in a table entry (`experiments/inflate-literal-pairs.patch`) | -7, -7% | +9, +10% | +2% | It helps only the generated load, with its many hexadecimal digits. |
+
+A third attempt had no branch between literals and matches ([patch](experiments/inflate-branch-free.patch)). Each step of its AVX2
+loop makes two lookups, for a length and a distance or for up to four literals. I expected half the time. The loop took 18% less over
+four loads, but its tables cost about 10 µs a block. In all, it was 3% slower on generated requests of 512 spans, 24% on the captures,
+and 36 to 132% on requests of 32 spans. Keeping short non-overlapping matches in the portable loop changed nothing.
