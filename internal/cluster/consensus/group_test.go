@@ -170,21 +170,70 @@ func TestDiskErrorStopsOnlyItsNode(t *testing.T) {
 func TestFollowerBehindTruncatedLogReceivesSnapshot(t *testing.T) {
 	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
 		f.Nodes[2].Crash()
-		command := append([]byte("key0="), make([]byte, 1<<20)...)
-		for range 70 {
-			_, err := f.getGroup(f.Nodes[0]).Propose(t.Context(), command)
-			require.NoError(t, err)
-		}
-		time.Sleep(time.Second)
+		f.exceedLogSizeLimit()
 		f.Nodes[2].Start()
 		f.requireReplicatedState(0)
-		const name = "flowdedup_raft_snapshots_installed_total"
-		families, err := f.Nodes[2].GetInstance().Metrics.(prometheus.Gatherer).Gather()
-		require.NoError(t, err)
-		counts := map[string]int{}
-		for _, family := range families {
-			counts[family.GetName()] = int(family.Metric[0].GetCounter().GetValue())
-		}
-		require.Equal(t, 1, counts[name])
+		require.Equal(t, 1, f.countInstalledSnapshots(2))
 	})
+}
+
+func (f *fixture) exceedLogSizeLimit() {
+	command := append([]byte("key0="), make([]byte, 1<<20)...)
+	for range 70 {
+		_, err := f.getGroup(f.Nodes[0]).Propose(f.t.Context(), command)
+		require.NoError(f.t, err)
+	}
+	time.Sleep(time.Second)
+}
+
+func (f *fixture) countInstalledSnapshots(nodeIndex int) int {
+	families, err := f.Nodes[nodeIndex].GetInstance().Metrics.(prometheus.Gatherer).Gather()
+	require.NoError(f.t, err)
+	counts := map[string]int{}
+	for _, family := range families {
+		counts[family.GetName()] = int(family.Metric[0].GetCounter().GetValue())
+	}
+	return counts["flowdedup_raft_snapshots_installed_total"]
+}
+
+func TestLogIsKeptDuringAnInterruptedSnapshot(t *testing.T) {
+	runInVirtualTime(t, 4, func(t *testing.T, f *fixture) {
+		f.writeKeys(24, 1<<20)
+		f.World.SetNetworkLatency(simhost.Latency{Min: 50 * time.Millisecond, Max: 50 * time.Millisecond})
+		f.setDesiredNodes(0, 1, 3)
+		time.Sleep(2 * time.Second)
+		f.World.Isolate(f.Nodes[3].Machine)
+		f.exceedLogSizeLimit()
+		require.Zero(t, f.countInstalledSnapshots(3))
+		f.World.Heal()
+		f.requireReplicatedState(0)
+		require.Equal(t, 1, f.countInstalledSnapshots(3))
+	})
+}
+
+func TestSnapshotContinuesAfterFailedChunks(t *testing.T) {
+	for name, interrupt := range map[string]func(*fixture){
+		"connection resets": func(f *fixture) { f.Nodes[3].Machine.ResetConnections() },
+		"lost responses": func(f *fixture) {
+			f.World.PartitionOneWay(f.Nodes[3].Machine, f.Nodes[0].Machine)
+			time.Sleep(25 * time.Second)
+			f.World.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runInVirtualTime(t, 4, func(t *testing.T, f *fixture) {
+				f.writeKeys(24, 1<<20)
+				f.World.SetNetworkLatency(simhost.Latency{Min: 50 * time.Millisecond, Max: 50 * time.Millisecond})
+				f.setDesiredNodes(0, 1, 3)
+				// A chunk takes a round trip, so no interval suffices for the whole snapshot.
+				for faultCount := 0; f.Nodes[3].GetStatus(testGroup).AppliedIndex == 0; faultCount++ {
+					require.Less(t, faultCount, 40, "the snapshot makes no progress")
+					time.Sleep(1500 * time.Millisecond)
+					interrupt(f)
+				}
+				f.requireReplicatedState(0)
+			})
+		})
+	}
 }

@@ -32,6 +32,7 @@ type follower struct {
 	isRolledBack bool
 	// hasHeartbeatResponse is true if Raft has received one since the last tick.
 	hasHeartbeatResponse bool
+	isReceivingSnapshot  bool
 }
 
 func (l *leadership) getFollower(id uint64) *follower {
@@ -69,10 +70,12 @@ func (l *leadership) hasInactiveMember() bool {
 	return slices.ContainsFunc(l.replica.group.record.Membership.Members, func(m member) bool { return !l.isActive(m) })
 }
 
-// isEntryNeeded reports whether an active member lacks the entry at index.
+// isEntryNeeded reports whether the entry at index is missing on a member that is active, or whose snapshot will
+// continue after an interruption.
 func (l *leadership) isEntryNeeded(index uint64) bool {
 	return slices.ContainsFunc(l.replica.group.record.Membership.Members, func(m member) bool {
-		return l.isActive(m) && l.getFollower(m.ID).matchIndex < index
+		state := l.getFollower(m.ID)
+		return (l.isActive(m) || state.isReceivingSnapshot) && state.matchIndex < index
 	})
 }
 

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/host"
 )
 
 const (
@@ -18,7 +21,12 @@ const (
 	snapshotChunkSize      = 1 << 20
 	// snapshotIdleTicks is the time without a chunk after which a partial snapshot is deleted.
 	snapshotIdleTicks = 300
+	// A failed chunk is sent again after chunkRetryDelay, for as long as the receiver keeps the earlier chunks.
+	chunkRetryDelay   = tickInterval
+	chunkRetryTimeout = snapshotIdleTicks * tickInterval
 )
+
+var errSnapshotSuperseded = errors.New("snapshot transfer was superseded")
 
 // snapshotChunk is a run of consecutive keys of a state generation.
 type snapshotChunk struct {
@@ -66,6 +74,8 @@ func (r *replica) startSnapshot(message *raftpb.Message) {
 	}
 	peer := r.getPeer(message.GetTo())
 	transfer := r.newTransfer(peer, message)
+	recipient := leader.getFollower(message.GetTo())
+	recipient.isReceivingSnapshot = true
 	r.service.workers.Go(func() {
 		status := raft.SnapshotFinish
 		if err := transfer.streamSnapshot(leader.lifetime); err != nil {
@@ -73,7 +83,7 @@ func (r *replica) startSnapshot(message *raftpb.Message) {
 			r.logger.Info("cannot send Raft snapshot", "peer", peer.node, "error", err)
 		}
 		r.postEvent(func() {
-			if r.leadership == leader {
+			if recipient.isReceivingSnapshot = false; r.leadership == leader {
 				r.node.ReportSnapshot(message.GetTo(), status)
 			}
 		})
@@ -134,7 +144,22 @@ func (o *outgoingTransfer) sendChunk(ctx context.Context, data []byte) error {
 	o.group.getGate().YieldToDecisions()
 	chunk := o.chunk
 	o.chunk.Sequence++
-	return o.sendMessage(ctx, &chunk, data)
+	for deadline := time.Now().Add(chunkRetryTimeout); ; {
+		err := o.sendMessage(ctx, &chunk, data)
+		// A transfer without progress gives up its slot at once, because the peer may be down.
+		if err == nil || chunk.Sequence == 0 || isTransferRejection(err) || time.Now().After(deadline) {
+			return err
+		}
+		if host.Sleep(ctx, chunkRetryDelay) != nil {
+			return err
+		}
+	}
+}
+
+// isTransferRejection reports whether the receiver has ended the transfer. A peer's error arrives as text.
+func isTransferRejection(err error) bool {
+	text := err.Error()
+	return strings.Contains(text, errSnapshotSuperseded.Error()) || strings.Contains(text, errCopyNotNeeded.Error())
 }
 
 func (o *outgoingTransfer) sendMessage(ctx context.Context, chunk *snapshotChunk, data []byte) error {
@@ -160,11 +185,12 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 		r.discardIncomingSnapshot()
 		r.incoming.transferID = chunk.TransferID
 	}
-	if chunk.TransferID != r.incoming.transferID || chunk.Sequence != r.incoming.nextSequence {
-		reply(errors.New("snapshot transfer was superseded"))
+	if chunk.TransferID != r.incoming.transferID || chunk.Sequence > r.incoming.nextSequence {
+		reply(errSnapshotSuperseded)
 		return
 	}
-	r.incoming.nextSequence, r.incoming.idleTicks = chunk.Sequence+1, 0
+	// A chunk whose response was lost arrives again, with the same keys and values.
+	r.incoming.nextSequence, r.incoming.idleTicks = max(r.incoming.nextSequence, chunk.Sequence+1), 0
 	prefix := makeStatePrefix(r.group.id, record.Generation+1)
 	r.service.writes.pushItems(logWrite{onDurable: func() { reply(nil) }, write: func(batch *Batch) {
 		for pair := range slices.Chunk(chunk.fields, 2) {
