@@ -98,3 +98,17 @@ No protocol covers the remaining case. If every node that was active at time T r
 reaches no other node, each sees exactly what it would see after a power loss at T, from which the cluster must restart
 by itself. That second group now ends on contact: a node exits when its leader commits a lower version than one that
 another node has recorded under other voters.
+
+## A failure during the founding
+A founding replica looks like one whose disk was rolled back to before the founding, so it waited for every member. A node
+that failed in a cluster's first second therefore blocked its groups until it returned. That happened in 22 of the 30
+cases of `TestClusterStartsWithoutAFounderThatFailsDuringCreation`.
+
+| Option | Outcome |
+|---|---|
+| Let a majority with founding logs start | Unsafe: one of the two may be rolled back, and the third may hold the only copy of an entry. `TestFounderThatIsRolledBackToTheFoundingWaitsForEveryMember` is that history. Not built. |
+| Found the group again under a new ID after a timeout | It needs proof that the first group never committed, which is the same question. Not built. |
+| Record the processes that were running when the founders were chosen | Chosen. Such a process is older than the group, so no earlier process can have voted for it, and plain Raft is safe. |
+
+The founder still probes once and adopts what it learns. It loses the exemption if it finds a replica on its disk, or if a
+forced reconfiguration has asked about the group. A founder that restarts while another is down waits like any replica.

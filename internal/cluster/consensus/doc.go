@@ -11,7 +11,8 @@
 //  1. A replica's disk may be old or empty at any start, so it processes no Raft message until it
 //     has probed every other member and desired node (validate.go). It then adopts the highest term,
 //     does not vote in that term, and neither votes nor campaigns until its log is as advanced as every
-//     voter's was. Without a leader it copies that log from the voter (catch_up.go).
+//     voter's was. Without a leader it copies that log from the voter (catch_up.go). Only a process
+//     that is older than its group (Placement.FoundingProcesses) need not wait for every response.
 //  2. A probe fences the prober's earlier processes: their messages are rejected afterwards.
 //  3. A leader replaces a replica that has lost acknowledged entries with a learner under a new ID.
 //  4. Replica IDs and membership versions only increase. A replica deletes its data only on evidence

@@ -16,6 +16,7 @@ import (
 	"flowdedup/internal/cluster/consensus/consensustest"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
 
@@ -93,6 +94,10 @@ func newFixture(t testing.TB, seed uint64, nodeCount int) *fixture {
 	founders := consensustest.ListPeers(0, 1, 2)
 	f := &fixture{t: t, expected: map[string]string{}}
 	f.placement = consensus.Placement{Founders: founders, Desired: founders}
+	for _, founder := range founders {
+		f.placement.FoundingProcesses = append(f.placement.FoundingProcesses,
+			model.Process{Node: founder.Node, StoreID: founder.StoreID, Incarnation: 1})
+	}
 	f.Cluster = consensustest.NewCluster(t, seed, nodeCount, f.setUpInstance)
 	f.transport = transport.New(f.World.GetMachine("client").Start().Network, f.Nodes[0].GetInstance().Logger)
 	t.Cleanup(f.transport.Close)

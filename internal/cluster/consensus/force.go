@@ -57,7 +57,7 @@ func (s *Service) attemptReconfiguration(
 	ctx context.Context, id GroupID, addresses []string, lost []model.NodeID, isLastAttempt bool,
 ) (isForced bool, err error) {
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
-	request := &probeRequest{Group: id, From: s.config.Process, FromAddress: s.config.Address}
+	request := &probeRequest{Group: id, From: s.config.Process, FromAddress: s.config.Address, IsForcing: true}
 	results := s.probeGroup(ctx, request, addresses, isLost)
 	if results.hasCurrentQuorum() {
 		return false, nil

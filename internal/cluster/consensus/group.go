@@ -40,6 +40,9 @@ type Group struct {
 	// record is zero if this node has never had a replica.
 	record  replicaRecord
 	replica *replica
+	// mayHaveHistory is true if this process has found a replica on its disk, or has been asked about one for a forced
+	// reconfiguration.
+	mayHaveHistory bool
 }
 
 func newGroup(service *Service, id GroupID, machine StateMachine) *Group {

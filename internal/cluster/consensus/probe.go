@@ -25,6 +25,8 @@ type probeRequest struct {
 	// ReplicaID and Last describe the prober's replica if it awaits validation. Otherwise they are zero.
 	ReplicaID uint64
 	Last      logPosition
+	// IsForcing is true if the prober may continue the group without a quorum of its members.
+	IsForcing bool `cbor:",omitempty"`
 }
 
 type probeResponse struct {
@@ -53,6 +55,7 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 			reply(nil, err)
 			return
 		}
+		group.mayHaveHistory = group.mayHaveHistory || request.IsForcing
 		response := &probeResponse{Node: s.config.Process.Node, Address: s.config.Address, Record: group.record}
 		if r := group.replica; r != nil {
 			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()

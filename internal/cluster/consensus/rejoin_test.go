@@ -122,6 +122,23 @@ func TestFounderIsWipedDuringFounding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1, 3)
 		f.Nodes[0].WipeDisk()
+		f.writeKeys(5, 10)
+		f.Nodes[0].Start()
+		f.requireReplicatedState(0)
+	})
+}
+
+func TestFounderThatIsRolledBackToTheFoundingWaitsForEveryMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, 3)
+		f.World.Isolate(f.Nodes[2].Machine)
+		f.writeKeys(5, 10)
+		f.Nodes[0].Crash()
+		f.Nodes[1].Crash()
+		f.Nodes[1].Machine.WipeDisk() // The store ID stays.
+		f.Nodes[1].Start()
+		f.Nodes[2].Machine.ResetConnections()
+		f.World.Heal()
 		f.requireUnavailable()
 		f.Nodes[0].Start()
 		f.requireReplicatedState(0)

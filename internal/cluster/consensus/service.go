@@ -242,6 +242,7 @@ func (s *Service) refreshGroups() {
 			s.startedGroups[group.id] = group
 			if record, isStored := s.storedRecords[group.id]; isStored {
 				delete(s.storedRecords, group.id)
+				group.mayHaveHistory = true
 				group.restartReplica(record, nil)
 			}
 		}

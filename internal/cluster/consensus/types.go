@@ -38,6 +38,9 @@ type Placement struct {
 	// IDs, for the life of the cluster. A node whose replica exists already, or that is not a founder,
 	// may omit them.
 	Founders []Peer
+	// FoundingProcesses, if set, were running on Founders before any replica of the group existed. They cannot have
+	// an outdated replica, so they start without the members that do not respond.
+	FoundingProcesses []model.Process
 	// Desired lists the nodes that should hold a replica, in order of preference as leader. Store IDs are
 	// ignored. If it is empty, the group keeps its current nodes.
 	Desired []Peer

@@ -141,6 +141,13 @@ func (r *replica) adoptBounds(mostAdvanced *probeResponse, term uint64) {
 	}
 }
 
+// isInFoundingProcess reports whether r is a founder that no earlier process can have run.
+func (r *replica) isInFoundingProcess() bool {
+	g := r.group
+	return !g.mayHaveHistory && r.id <= uint64(len(g.placement.Founders)) &&
+		slices.Contains(g.placement.FoundingProcesses, r.service.config.Process)
+}
+
 // findObstacle returns the reason for which results, whose first is local, do not validate the replica, or "".
 func (r *replica) findObstacle(results probeResults) string {
 	if slices.ContainsFunc(results, func(response *probeResponse) bool { return response.IsProberRolledBack }) {
@@ -149,7 +156,7 @@ func (r *replica) findObstacle(results probeResults) string {
 	if !slices.ContainsFunc(results.listMembers(), func(m member) bool { return m.ID == r.id }) {
 		return ", which is not in the newest known membership"
 	}
-	if results.isProberLearner() {
+	if results.isProberLearner() || r.isInFoundingProcess() {
 		return ""
 	}
 	// Every known member may have an old disk, and the group may have moved to the desired nodes since.

@@ -190,7 +190,7 @@ func (s *Service) createCluster(founders []*discoverResponse) error {
 			return fmt.Errorf("two of the first three seeds %q have the node ID %q",
 				s.listFounderAddresses(), founder.Process.Node)
 		}
-		group.Founders = append(group.Founders, founder.getReplica())
+		group.addFounder(founder)
 		group.Desired = append(group.Desired, founder.Process.Node)
 	}
 	group.Voters = sortNodes(group.Desired)

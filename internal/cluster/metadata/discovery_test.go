@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -221,4 +222,36 @@ func TestDamagedRecordIsCopiedAndNeverCreatesACluster(t *testing.T) {
 			require.Nil(c, node.record.Load())
 		}
 	})
+}
+
+func TestClusterStartsWithoutAFounderThatFailsDuringCreation(t *testing.T) {
+	for failedIndex := range groupSize {
+		for delay := time.Duration(0); delay < time.Second; delay = 2*delay + time.Millisecond {
+			t.Run(fmt.Sprint("node", failedIndex, " after ", delay), func(t *testing.T) {
+				t.Parallel()
+				runClusterTest(t, groupSize, func(c *testCluster) {
+					failed := c.nodes[failedIndex]
+					survivors := slices.Delete(slices.Clone(c.nodes), failedIndex, failedIndex+1)
+					for _, node := range c.nodes {
+						node.start()
+					}
+					// The cluster exists once a survivor has its record.
+					for survivors[0].record.Load() == nil && survivors[1].record.Load() == nil {
+						time.Sleep(100 * time.Microsecond)
+					}
+					time.Sleep(delay)
+					c.crashNodes(failed)
+					c.waitUntil("every group has a leader among the survivors", func() bool {
+						state := survivors[0].GetState()
+						return state.Version > 0 && !slices.ContainsFunc(state.Shards, func(shard Group) bool {
+							return shard.Leader == "" || shard.Leader == failed.getID()
+						})
+					})
+					c.requireProgress(survivors...)
+					c.startNodes(failed)
+					c.requireProgress(c.nodes...)
+				})
+			})
+		}
+	}
 }

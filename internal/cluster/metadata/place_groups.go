@@ -96,10 +96,15 @@ func fillGroup(state *State, group *Group, pool *candidatePool, key uint64) {
 	}
 	if len(group.Founders) == 0 {
 		for _, member := range state.lookUpMembers(group.Desired) {
-			group.Founders = append(group.Founders, member.getReplica())
+			group.addFounder(member)
 		}
 		group.Voters = sortNodes(group.Desired)
 	}
+}
+
+func (g *Group) addFounder(member *Member) {
+	g.Founders = append(g.Founders, member.getReplica())
+	g.FoundingProcesses = append(g.FoundingProcesses, member.Process)
 }
 
 // isBetter reports whether moving a replica from member to replacement separates it further from
@@ -154,7 +159,7 @@ func (g *Group) isSettled() bool { return slices.Equal(sortNodes(g.Desired), g.V
 
 // getPlacement converts g for package consensus.
 func (g *Group) getPlacement(getAddress func(model.NodeID) string) consensus.Placement {
-	var placement consensus.Placement
+	placement := consensus.Placement{FoundingProcesses: g.FoundingProcesses}
 	for _, founder := range g.Founders {
 		placement.Founders = append(placement.Founders,
 			consensus.Peer{Node: founder.Node, StoreID: founder.StoreID, Address: getAddress(founder.Node)})

@@ -109,6 +109,8 @@ type Group struct {
 	// Founders are the replicas that create the group. They are empty until the group is placed, and
 	// never change afterwards.
 	Founders []Replica
+	// FoundingProcesses were running on Founders when they were chosen. A build of format version 3 drops the field.
+	FoundingProcesses []model.Process `cbor:",omitempty"`
 	// Desired lists the nodes that should hold the group, the preferred leader first.
 	Desired []model.NodeID
 	// Voters lists the voting replicas in ascending order, as last reported by Leader.
