@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -26,6 +27,13 @@ type directoryIdentity struct {
 	Version model.FormatVersion `json:"version"`
 	Node    model.NodeID        `json:"node"`
 	StoreID uint64              `json:"store_id,string"`
+	// Checksum is empty in a file that a build of format version 3 has written.
+	Checksum string `json:"checksum"`
+}
+
+// computeChecksum omits Version, in which no flipped bit gives another supported value.
+func (i directoryIdentity) computeChecksum() string {
+	return fmt.Sprintf("%016x", xxh3.HashStringSeed(string(i.Node), i.StoreID))
 }
 
 // openDataDirectory creates directory if necessary, locks it, and checks that it belongs to node.
@@ -66,7 +74,7 @@ func createDirectory(disk vfs.FS, path string) error {
 	return host.SyncDirectory(disk, parent)
 }
 
-// readIdentity returns the content of the identity file at path, unless its version is unsupported.
+// readIdentity returns the content of the identity file at path, unless it is damaged or of an unsupported version.
 func readIdentity(disk vfs.FS, path string) (identity directoryIdentity, err error) {
 	data, err := host.ReadFile(disk, path)
 	if err == nil {
@@ -75,6 +83,10 @@ func readIdentity(disk vfs.FS, path string) (identity directoryIdentity, err err
 	if err == nil && (identity.Version < model.OldestFormatVersion || identity.Version > model.LatestFormatVersion) {
 		err = fmt.Errorf("the data directory has format version %d, but this build supports versions %d to %d",
 			identity.Version, model.OldestFormatVersion, model.LatestFormatVersion)
+	}
+	isUnchecked := identity.Checksum == "" && identity.Version == model.FormatVersion3
+	if err == nil && !isUnchecked && identity.Checksum != identity.computeChecksum() {
+		err = errors.New("the checksum does not match the content: restore the file, or empty the data directory")
 	}
 	return identity, err
 }
@@ -106,6 +118,7 @@ func createStoreID(disk vfs.FS, path string, node model.NodeID) (uint64, error) 
 }
 
 func writeIdentity(disk vfs.FS, path string, identity directoryIdentity) error {
+	identity.Checksum = identity.computeChecksum()
 	data, err := json.Marshal(identity)
 	if err != nil {
 		return err

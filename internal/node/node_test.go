@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -87,4 +89,23 @@ func TestComponentsStopInReverseOrderAfterFailure(t *testing.T) {
 		require.EqualError(t, components.stopComponents(), "failing: short write\nhung did not stop within 15s")
 		require.Equal(t, []string{"second", "first"}, stopped)
 	})
+}
+
+func TestFlippedBitNeverChangesTheStoreID(t *testing.T) {
+	for version := model.OldestFormatVersion; version <= model.LatestFormatVersion; version++ {
+		disk := vfs.NewMem()
+		expected, err := loadStoreID(disk, "/node.json", "node")
+		require.NoError(t, err)
+		require.NoError(t, raiseDirectoryVersion(disk, "/", version))
+		data, err := host.ReadFile(disk, "/node.json")
+		require.NoError(t, err)
+		for bit := range 8 * len(data) {
+			damaged := slices.Clone(data)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			require.NoError(t, host.WriteFile(disk, "/node.json", damaged))
+			if storeID, err := loadStoreID(disk, "/node.json", "node"); err == nil {
+				require.Equal(t, expected, storeID, "%s", damaged)
+			}
+		}
+	}
 }

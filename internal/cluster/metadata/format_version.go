@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
@@ -51,20 +52,28 @@ func (c *controller) raiseFormatVersion(state *State) {
 }
 
 func encodeVersioned(version model.FormatVersion, value any) []byte {
-	return append([]byte{encodeVersionByte(version)}, s2.Encode(nil, codec.Encode(value))...)
+	return compressVersioned(version, codec.Encode(value))
+}
+
+func compressVersioned(version model.FormatVersion, encoded []byte) []byte {
+	return append([]byte{encodeVersionByte(version)}, s2.Encode(nil, encoded)...)
 }
 
 func decodeVersioned(data []byte, destination any) error {
-	if len(data) == 0 {
-		return fmt.Errorf("decode %T: the value is empty", destination)
-	}
-	if version := decodeVersionByte(data[0]); version < model.OldestFormatVersion || version > model.LatestFormatVersion {
-		return fmt.Errorf("unsupported metadata format version %d: this build supports versions %d to %d",
-			version, model.OldestFormatVersion, model.LatestFormatVersion)
-	}
-	encoded, err := s2.Decode(nil, data[1:])
+	encoded, err := decompressVersioned(data)
 	if err != nil {
-		return fmt.Errorf("decompress %T: %w", destination, err)
+		return fmt.Errorf("decode %T: %w", destination, err)
 	}
 	return codec.Decode(encoded, destination)
+}
+
+func decompressVersioned(data []byte) ([]byte, error) {
+	if len(data) == 0 {
+		return nil, errors.New("the value is empty")
+	}
+	if version := decodeVersionByte(data[0]); version < model.OldestFormatVersion || version > model.LatestFormatVersion {
+		return nil, fmt.Errorf("unsupported metadata format version %d: this build supports versions %d to %d",
+			version, model.OldestFormatVersion, model.LatestFormatVersion)
+	}
+	return s2.Decode(nil, data[1:])
 }

@@ -43,7 +43,7 @@ func (s *Service) loadLocation(record *clusterRecord) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read %s: %w", s.getLocationPath(), err)
 	}
-	if decodeVersioned(data, &s.startLocation) != nil {
+	if decodeFile(data, &s.startLocation) != nil {
 		// The record can change before the node has joined, so a later start could not detect this move.
 		if err := s.saveLocation(inferLocation(record, s.config.Self.Process.Node)); err != nil && s.hasMoved() {
 			return err
@@ -80,7 +80,7 @@ func (s *Service) getCurrentLocation(record *clusterRecord, instanceID uint64) l
 }
 
 func (s *Service) writeLocation(stored location) error {
-	data := encodeVersioned(model.OldestFormatVersion, stored)
+	data := encodeFile(model.OldestFormatVersion, stored)
 	if err := host.WriteFile(s.config.Host.Disk, s.getLocationPath(), data); err != nil {
 		return fmt.Errorf("write %s: %w", s.getLocationPath(), err)
 	}

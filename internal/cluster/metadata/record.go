@@ -71,7 +71,7 @@ func (s *Service) loadRecord() (*clusterRecord, error) {
 		return nil, fmt.Errorf("read %s: %w", s.getRecordPath(), err)
 	}
 	record := &clusterRecord{}
-	if err := decodeVersioned(data, record); err != nil {
+	if err := decodeFile(data, record); err != nil {
 		s.config.Logger.Error("the cluster record is damaged; it will be copied from a seed",
 			"path", s.getRecordPath(), "error", err)
 		s.hasDamagedRecord = true
@@ -81,7 +81,7 @@ func (s *Service) loadRecord() (*clusterRecord, error) {
 }
 
 func (s *Service) saveRecord(record *clusterRecord) error {
-	data := encodeVersioned(record.Configuration.FormatVersion, record)
+	data := encodeFile(record.Configuration.FormatVersion, record)
 	if err := host.WriteFile(s.config.Host.Disk, s.getRecordPath(), data); err != nil {
 		return fmt.Errorf("write %s: %w", s.getRecordPath(), err)
 	}
