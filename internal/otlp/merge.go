@@ -10,7 +10,10 @@ import (
 	"flowdedup/internal/platform/prefetch"
 )
 
-const maxPrefetchSize = 2 << 10
+const (
+	maxPrefetchSize     = 2 << 10
+	minContextBlockSize = 16 << 10
+)
 
 // lazyHash is a message whose comparison form is hashed at most once.
 type lazyHash struct {
@@ -32,17 +35,18 @@ type Merger struct {
 	SpanCount int
 
 	builder traceBuilder
-	// firstSpans has the first span of each span ID, or the zero value once that is in digests. Most traces need
-	// one call and repeat no ID, so they are never hashed. It is nil from the second call on.
+	// firstSpans has the first span of each span ID as it is in its fragment, or the zero value once that is in digests.
+	// Most traces need one call and repeat no ID, so they are never hashed. It is nil from the second call on.
 	firstSpans map[uint64]spanCandidate
 	digests    map[[16]byte]struct{}
-	buffer     []byte
+	// currentSpan and earlierSpan hold a normal form each, and buffer a comparison form.
+	currentSpan, earlierSpan, buffer []byte
 	// contexts holds the resources and scopes of the last call.
 	contexts []lazyHash
-	// normalized holds the messages of the last call, and result its result. spare is the result that
-	// Reset freed.
-	normalized, result, spare []byte
-	spareSpans                map[uint64]spanCandidate
+	// contextBlock holds the data of the latest contexts, and result the result of the last call. spare is the result
+	// that Reset freed.
+	contextBlock, result, spare []byte
+	spareSpans                  map[uint64]spanCandidate
 }
 
 // Reset prepares m for another trace, and invalidates the last result of MergeFragments.
@@ -53,7 +57,8 @@ func (m *Merger) Reset() {
 	}
 	clear(m.firstSpans)
 	*m = Merger{
-		buffer: m.buffer, contexts: m.contexts, normalized: m.normalized, spare: m.result[:0], spareSpans: m.firstSpans,
+		currentSpan: m.currentSpan, earlierSpan: m.earlierSpan, buffer: m.buffer,
+		contexts: m.contexts, contextBlock: m.contextBlock, spare: m.result[:0], spareSpans: m.firstSpans,
 	}
 }
 
@@ -63,7 +68,7 @@ func (m *Merger) Reset() {
 func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 	for _, first := range m.firstSpans {
 		if first.span != nil {
-			m.addDigest(first)
+			m.addEarlierDigest(first)
 		}
 	}
 	if m.firstSpans, m.spareSpans = m.spareSpans, nil; m.SpanCount == 0 && m.firstSpans == nil {
@@ -75,7 +80,7 @@ func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 		// The fragments of a trace are scattered over large responses.
 		prefetch.LoadBytes(fragment, min(len(fragment), maxPrefetchSize))
 	}
-	m.builder.output, m.normalized, m.spare = slices.Grow(m.spare, size), m.normalized[:0], nil
+	m.builder.output, m.contextBlock, m.spare = slices.Grow(m.spare, size), m.contextBlock[:0], nil
 	m.contexts = slices.Delete(m.contexts, 0, len(m.contexts))
 	defer func() { m.builder = traceBuilder{} }()
 	for index, fragment := range fragments {
@@ -103,39 +108,45 @@ func (m *Merger) addFragment(fragment []byte) (err error) {
 				return err
 			}
 		}
-		if candidate.span, err = m.normalizeMessage(spanMessage, iterator.getSpan()); err != nil {
+		candidate.span = iterator.getSpan()
+		if m.currentSpan, err = appendValidatedMessage(m.currentSpan[:0], spanMessage, candidate.span); err != nil {
 			return err
 		}
 		if m.registerSpan(candidate) {
-			m.builder.addSpan(spanContext{resource: candidate.resource.data, scope: candidate.scope.data}, candidate.span)
+			m.builder.addSpan(spanContext{resource: candidate.resource.data, scope: candidate.scope.data}, m.currentSpan)
 			m.SpanCount++
 		}
 	}
 	return iterator.getError()
 }
 
-func (m *Merger) addContext(container messageType, fields []byte) (*lazyHash, error) {
-	fields, err := m.normalizeMessage(container, fields)
-	m.contexts = append(m.contexts, lazyHash{data: fields})
-	return &m.contexts[len(m.contexts)-1], err
-}
-
-// normalizeMessage validates data and returns its normal form.
-func (m *Merger) normalizeMessage(message messageType, data []byte) ([]byte, error) {
-	start := len(m.normalized)
-	if extended, isCommon := appendCommonMessage(m.normalized, message, data, 0); isCommon {
-		m.normalized = extended
-	} else if err := validateMessage(message, data, 0); err != nil {
-		return nil, err
-	} else {
-		m.normalized = normalForm.appendMessage(m.normalized, message, data)
+func (m *Merger) addContext(container messageType, fields []byte) (_ *lazyHash, err error) {
+	// Growing the block would copy the earlier contexts, which keep the previous block alive.
+	if cap(m.contextBlock)-len(m.contextBlock) < len(fields) {
+		m.contextBlock = make([]byte, 0, max(len(fields), minContextBlockSize))
 	}
-	return m.normalized[start:], nil
+	start := len(m.contextBlock)
+	if m.contextBlock, err = appendValidatedMessage(m.contextBlock, container, fields); err != nil {
+		return nil, err
+	}
+	m.contexts = append(m.contexts, lazyHash{data: m.contextBlock[start:]})
+	return &m.contexts[len(m.contexts)-1], nil
 }
 
-// registerSpan reports whether candidate differs from all earlier spans.
+// appendValidatedMessage validates data and appends its normal form.
+func appendValidatedMessage(output []byte, message messageType, data []byte) ([]byte, error) {
+	if extended, isCommon := appendCommonMessage(output, message, data, 0); isCommon {
+		return extended, nil
+	}
+	if err := validateMessage(message, data, 0); err != nil {
+		return nil, err
+	}
+	return normalForm.appendMessage(output, message, data), nil
+}
+
+// registerSpan reports whether candidate, whose normal form is currentSpan, differs from all earlier spans.
 func (m *Merger) registerSpan(candidate spanCandidate) bool {
-	reader := fieldReader{data: candidate.span}
+	reader := fieldReader{data: m.currentSpan}
 	if m.firstSpans != nil && reader.findField(tagSpanID) {
 		spanID := decodeSpanID(reader.getValue())
 		first, isRepeated := m.firstSpans[spanID]
@@ -144,11 +155,19 @@ func (m *Merger) registerSpan(candidate spanCandidate) bool {
 			return true
 		}
 		if first.span != nil {
-			m.addDigest(first)
+			m.addEarlierDigest(first)
 			m.firstSpans[spanID] = spanCandidate{}
 		}
 	}
+	candidate.span = m.currentSpan
 	return m.addDigest(candidate)
+}
+
+// addEarlierDigest is addDigest for an element of firstSpans.
+func (m *Merger) addEarlierDigest(first spanCandidate) {
+	m.earlierSpan, _ = appendValidatedMessage(m.earlierSpan[:0], spanMessage, first.span) // addFragment has validated it.
+	first.span = m.earlierSpan
+	m.addDigest(first)
 }
 
 // addDigest adds the hash of the comparison forms of candidate's span and context, and reports whether it is new.
