@@ -4,7 +4,6 @@ package usage
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +20,7 @@ const (
 	rateInterval = time.Second
 	// A report has the services with over 1/reportedShareDivisor of some measure.
 	reportedShareDivisor = 16
-	// maxServiceCount bounds the services of a Meter. When it is reached, the less active half is forgotten.
+	// maxServiceCount bounds the services of a Meter. Beyond it, at least the less active half is forgotten.
 	maxServiceCount = 16 << 10
 )
 
@@ -48,8 +47,8 @@ type Meter struct {
 	services map[summary.ServiceHash]*service
 	labels   *noveltyTable
 	offers   []offer
-	// forgotten is the usage of the services that were evicted since measuredAt.
-	forgotten  quota.Usage
+	// unlisted stands for the services that were evicted or found no room. Its name is that of no limit.
+	unlisted   service
 	measuredAt time.Time
 	// report is immutable.
 	report *quota.Report
@@ -61,7 +60,7 @@ type Meter struct {
 func NewMeter(view metadata.View, network *transport.Transport) *Meter {
 	m := &Meter{
 		view: view, network: network, services: map[summary.ServiceHash]*service{}, labels: new(noveltyTable),
-		measuredAt: time.Now(), report: &quota.Report{},
+		measuredAt: time.Now(), report: &quota.Report{}, unlisted: service{name: "\xff"},
 	}
 	m.stored.labels, m.stored.fingerprints = new(noveltyTable), new(noveltyTable)
 	if network != nil {
@@ -70,11 +69,15 @@ func NewMeter(view metadata.View, network *transport.Transport) *Meter {
 	return m
 }
 
-// getService requires mutex.
+// getService requires mutex. Once one request has filled the table, its further services count as unlisted.
 func (m *Meter) getService(described summary.Service) *service {
 	known := m.services[described.Hash]
 	if known == nil {
-		known = &service{name: quota.NormalizeName(described.Name)}
+		name := quota.NormalizeName(described.Name)
+		if len(m.services) >= 2*maxServiceCount && m.view.GetState().ServiceLimits[name] == nil {
+			return &m.unlisted
+		}
+		known = &service{name: name}
 		m.services[described.Hash] = known
 	}
 	return known
@@ -85,13 +88,15 @@ func (m *Meter) evictServices() {
 	if len(m.services) <= maxServiceCount {
 		return
 	}
-	hashes := slices.SortedFunc(maps.Keys(m.services), func(a, b summary.ServiceHash) int {
-		return cmp.Or(compareCounts(m.services[a].sumCounts(), m.services[b].sumCounts()), cmp.Compare(a, b))
-	})
-	limits := m.view.GetState().ServiceLimits
-	for _, hash := range hashes[maxServiceCount/2:] {
-		if evicted := m.services[hash]; limits[evicted.name] == nil {
-			m.forgotten.Add(&evicted.usage, 1)
+	activities := make([]uint64, 0, len(m.services))
+	for _, known := range m.services {
+		activities = append(activities, known.sumCounts().getSum())
+	}
+	slices.Sort(activities)
+	maxEvicted, limits := activities[len(activities)-maxServiceCount/2], m.view.GetState().ServiceLimits
+	for hash, known := range m.services {
+		if known.sumCounts().getSum() <= maxEvicted && limits[known.name] == nil {
+			m.unlisted.usage.Add(&known.usage, 1)
 			delete(m.services, hash)
 		}
 	}
@@ -106,7 +111,7 @@ func (m *Meter) GetReport() quota.Report {
 	if elapsed < rateInterval*9/10 { // Heartbeats are a second apart, with jitter.
 		return *m.report
 	}
-	total := m.forgotten
+	total := m.unlisted.usage
 	for _, known := range m.services {
 		total.Add(&known.usage, 1)
 	}
@@ -120,7 +125,7 @@ func (m *Meter) GetReport() quota.Report {
 		}
 		known.usage = quota.Usage{}
 	}
-	m.report, m.forgotten, m.measuredAt = report, quota.Usage{}, time.Now()
+	m.report, m.unlisted.usage, m.measuredAt = report, quota.Usage{}, time.Now()
 	return *report
 }
 

@@ -161,7 +161,7 @@ func TestStoredTraceIsChargedToTheServiceThatMadeItNew(t *testing.T) {
 }
 
 func TestUniqueServiceNamesTakeBoundedMemory(t *testing.T) {
-	meter, _ := newTestMeter()
+	meter, state := newTestMeter()
 	for request := range 200 {
 		spans := []testSpan{{service: "healthy", trace: 1}}
 		for index := range 200 {
@@ -170,6 +170,14 @@ func TestUniqueServiceNamesTakeBoundedMemory(t *testing.T) {
 		recordSpans(t, meter, spans...)
 	}
 	require.LessOrEqual(t, len(meter.services), maxServiceCount+200)
+	var spans []testSpan
+	for index := range 3 * maxServiceCount {
+		spans = append(spans, testSpan{service: fmt.Sprint(index), trace: 1})
+	}
+	state.ServiceLimits = map[string]*quota.Limit{spans[len(spans)-1].service: {Mode: quota.Fixed}}
+	rejections, _ := recordSpans(t, meter, spans...)
+	require.Len(t, rejections, 1)
+	require.Len(t, meter.services, 2*maxServiceCount+1)
 	response, err := meter.handleCounts(t.Context(), nil)
 	require.NoError(t, err)
 	require.Equal(t, Counts{Name: "healthy", SpansAccepted: 200}, response.Services[0])
