@@ -12,7 +12,7 @@ import (
 
 const (
 	// recordOverhead is the stored size of a record apart from its spans.
-	recordOverhead = 256
+	recordOverhead = 480
 	// Up to maxProratedSpanSize bytes a span, the bytes of a request are divided among its services by span count.
 	maxProratedSpanSize = 2 << 10
 )
