@@ -26,6 +26,19 @@ looked like a flood, which a unit test showed.
 
 A limit rejects everything. Admitting a fair share would tear the service's traces into yet more shapes.
 
+## Results
+Three nodes with the budgets above and the default window, on a busy shared machine. A verified load of 10,000 spans/s ran
+beside each flood, which had requests of its own for 90 s. That load had no refusal and no violation. Each row is one run.
+
+| Flood | Limited after | Flood spans accepted | Limit ended after the flood |
+|---|---|---|---|
+| Unique names, 50,000 spans/s | 9 s | 372,000, a fifth of the store | not recorded |
+| 1 MB attributes, 20 spans/s | 32 s | 615 | 48 s |
+| One trace ID, 200,000 spans/s | 8 s | 1,464,000 | 47 s |
+| A hub of links, 50,000 spans/s | 25 s | 1,218,000 | 47 s |
+
+The first run estimated 335 bytes for a record that took 550, which is corrected.
+
 ## What failed
 The simulation limited two healthy services when another program filled one node's disk: a new leader has no baseline, so
 every service had "doubled". That loses spans, because clients do not retry a partial success. Now the second fullest
@@ -34,7 +47,11 @@ node decides, and a baseline is the mean since the leader started, unless the sp
 ## Partial records
 The starting design records refusals in each stream's epochs, and a flag in each record. Here nodes send the times of
 their refusals in heartbeats, and a read compares a record's opening with that list in the metadata. It needs no change to
-the log or the store, and a crash marks nothing by itself. The price is that a crash can lose its last second of refusals.
+the log or the store, and a crash marks nothing by itself.
+
+With heartbeats alone, a crash lost its last second of refusals. Counting a node that was close to refusing would only
+narrow that gap, because a burst fills the queue between two heartbeats. The first refusal therefore waits for a commit of
+a period that reaches four heartbeats ahead, and heartbeats extend it. The price is those 4 s of further marks.
 
 Rejecting one service marks every record of that time, because a rejected leaf span leaves no trace in its caller. A
 permanent fixed limit therefore keeps all new flows under "possibly partial". Marking only the flows whose services are known

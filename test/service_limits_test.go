@@ -99,6 +99,18 @@ func TestRejectedSpansAreNeverSavedAndTheirTracesAreMarked(t *testing.T) {
 	}
 }
 
+func TestRejectionJustBeforeACrashMarksItsTrace(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	runInspection(t, cluster, "services", "limit", "audit", "--spans-per-second=0")
+	trace := harness.NewTraceID(1)
+	arrival := cluster.Nodes[1].SendSpans(harness.Span{Trace: trace, Name: "charge"})
+	exportSpans(t, cluster.Nodes[0], otlptest.Protobuf, harness.Span{Trace: trace, ID: 2, Parent: 1, Service: "audit"}).
+		RequireStatus(t, codes.Unavailable, 503, "limited")
+	cluster.Nodes[0].Kill()
+	require.True(t, cluster.ReadSealedRecords(arrival, arrival)[0].MayBePartial)
+}
+
 func TestManyFlowsFirstSeenDuringARejectionAreNewOnceAfterIt(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})

@@ -69,7 +69,8 @@ type Config struct {
 	Admit func(client *admission.Client) error
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
 	FindRejections func(request []byte, batch *summary.Batch) (rejections []usage.Rejection, hasOthers bool)
-	// RecordRefusal, unless nil, is called when spans are refused for overload or rejected by a service's limit.
+	// RecordRefusal, unless nil, precedes each refusal for overload and each rejection by a service's limit. It may
+	// block briefly.
 	RecordRefusal func()
 	// GetReadPause, unless nil, returns the time for which a refused gRPC connection is not read.
 	GetReadPause func(client *admission.Client) time.Duration

@@ -47,7 +47,7 @@ type pipeline struct {
 
 func (n *Node) startPipeline(ctx context.Context) (err error) {
 	p := &pipeline{node: n, disk: n.disk}
-	p.usage, p.refusals.View = usage.NewMeter(n.metadata, n.transport), n.metadata
+	p.usage, p.refusals.Service = usage.NewMeter(n.metadata, n.transport), n.metadata
 	clients := query.Clients{
 		Usage:    p.usage,
 		Registry: registry.NewClient(n.transport, n.metadata), Assembly: assembly.NewClient(n.metadata, n.transport),

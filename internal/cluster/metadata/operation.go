@@ -27,6 +27,7 @@ type operation struct {
 	ChangeIdentity *IdentityChange `cbor:",omitempty"`
 
 	SetServiceLimit *ServiceLimitChange `cbor:",omitempty"`
+	AddRefusal      *model.TimeRange    `cbor:",omitempty"`
 
 	// OpenStream names the follower.
 	OpenStream     *model.Process    `cbor:",omitempty"`
@@ -53,6 +54,9 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 		return state.declareLost(o.DeclareLost)
 	case o.SetLimits != nil:
 		return state.setLimits(*o.SetLimits)
+	case o.AddRefusal != nil:
+		state.Refusals = state.Refusals.addRange(*o.AddRefusal, state.Settings.Window)
+		return nil
 	case o.SetServiceLimit != nil:
 		return state.setServiceLimit(o.SetServiceLimit)
 	case o.ChangeIdentity != nil:

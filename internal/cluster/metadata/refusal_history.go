@@ -3,7 +3,6 @@ package metadata
 import (
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
 	"flowdedup/internal/platform/model"
@@ -54,7 +53,7 @@ func (h RefusalHistory) coversRange(times model.TimeRange) bool {
 }
 
 // MayBePartial reports whether spans were refused within a window of start, so that a trace which opened then may lack
-// some. The answer is final a heartbeat after that window has closed.
+// some. The answer is final once that window has closed.
 func (s *State) MayBePartial(start model.Time) bool {
 	return s.MayHavePartialTraces(model.TimeRange{From: start, To: start + 1})
 }
@@ -116,31 +115,4 @@ func (c *refusalChange) applyTo(base RefusalHistory) RefusalHistory {
 		return base
 	}
 	return slices.Concat(base[:min(c.KeptCount, len(base))], c.Added)
-}
-
-// RefusalRecorder keeps the refusals of one node until the metadata has them. It is safe for concurrent use.
-type RefusalRecorder struct {
-	View View
-
-	mutex   sync.Mutex
-	pending RefusalHistory
-}
-
-// RecordRefusal adds the current time.
-func (r *RefusalRecorder) RecordRefusal() {
-	now := r.View.GetTime()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.pending = r.pending.addRange(model.TimeRange{From: now, To: now + 1}, r.View.GetState().Settings.Window)
-}
-
-// ListPending returns NodeStatus.Refusals.
-func (r *RefusalRecorder) ListPending() RefusalHistory {
-	state := r.View.GetState()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.pending = slices.DeleteFunc(slices.Clone(r.pending), func(times model.TimeRange) bool {
-		return state.Refusals.coversRange(times) || state.isExpired(times)
-	})
-	return r.pending
 }

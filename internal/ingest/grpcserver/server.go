@@ -42,7 +42,7 @@ type Caller interface {
 	IsAbandoned() bool
 }
 
-// Handler serves one connection. Its methods must not block.
+// Handler serves one connection. The connection is not read while its methods run.
 type Handler interface {
 	// StartCall precedes the reading of the call's message. An error, here or from a method of Call, is sent to the
 	// client as status.Convert(err). Errors with equal text must have equal statuses.
