@@ -120,8 +120,6 @@ func TestEachBurstStopsBackgroundWork(t *testing.T) {
 func TestMaintenanceLeavesTheShareToBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGateWithSchedulers(1, nil, &busyScheduler{})
-		// At this share the polls alone pace the level, so its goroutines never hold a long slice.
-		gate.backgroundSlices.sharePercent = 10
 		var workers sync.WaitGroup
 		for range 2 {
 			workers.Go(func() { assert.Greater(t, measurePercent(gate.YieldToRequests), 4.0) })

@@ -17,8 +17,17 @@ type maintenanceQueue struct {
 	background *timeSliceQueue
 	// head is a lock.
 	head chan struct{}
+	// ownSliceEnd is background.sliceEnd, if this queue has obtained that slice. It belongs to head.
+	ownSliceEnd int64
 	// sliceEnd is in nanoseconds after background.origin.
 	sliceEnd atomic.Int64
+}
+
+// isBackgroundBusy reports whether a goroutine of the background level waits, or is in a slice that it has obtained.
+// A starved level gets long slices, during which none waits.
+func (q *maintenanceQueue) isBackgroundBusy() bool {
+	end := q.background.sliceEnd.Load()
+	return q.background.hasWaiters() || end != q.ownSliceEnd && q.background.getTime() < end+int64(timeSlice)
 }
 
 func (q *maintenanceQueue) waitForTimeSlice() {
@@ -27,9 +36,13 @@ func (q *maintenanceQueue) waitForTimeSlice() {
 	}
 	q.head <- struct{}{}
 	defer func() { <-q.head }()
-	for startTime := time.Now(); q.background.hasWaiters() && time.Since(startTime) < maxMaintenanceWait; {
+	for startTime := time.Now(); q.isBackgroundBusy() && time.Since(startTime) < maxMaintenanceWait; {
 		time.Sleep(maintenancePollInterval)
 	}
+	previousEnd := q.background.sliceEnd.Load()
 	q.background.waitForTimeSlice()
+	if end := q.background.sliceEnd.Load(); end != previousEnd && !q.background.hasWaiters() {
+		q.ownSliceEnd = end
+	}
 	q.sliceEnd.Store(q.background.getTime() + int64(timeSlice))
 }
