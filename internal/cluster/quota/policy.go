@@ -81,7 +81,10 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) {
 			limits[name] = adaptFixedLimit(limit, history.recent[Spans])
 		case isRejected && p.hasEnded(input, limit, history, &buckets):
 			delete(limits, name)
-			history.resetLevels(&buckets)
+			// A limit for NewFlows ends without evidence of a repair. A reset in each cycle would exceed the pace.
+			if limit.Cause != NewFlows {
+				history.resetLevels(&buckets)
+			}
 		}
 		if limit != nil && limit.Mode != Automatic {
 			history.levels = [bucketCount]float64{}

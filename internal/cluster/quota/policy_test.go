@@ -114,6 +114,22 @@ func TestNewFlowsWithKnownLabelsArePacedOverTheRetention(t *testing.T) {
 	require.Empty(t, cluster.limits)
 }
 
+func TestLastingFloodOfNewFlowsGetsOnlyThePaceOfTheStore(t *testing.T) {
+	const capacity, secondCount, windowSeconds = 1 << 30, 12 * 3600, 30
+	const pace = capacity / (7 * 24 * 3600.0)
+	cluster, storedBytes := newTestCluster(), 0.0
+	isAdmitted := make([]bool, secondCount+windowSeconds)
+	for second := range secondCount {
+		cluster.services["flood"] = &Usage{Spans: 1000}
+		if isAdmitted[second+windowSeconds] = cluster.limits["flood"] == nil; isAdmitted[second] {
+			cluster.services["flood"][StoredBytes] = 10 * pace
+			storedBytes += 10 * pace
+		}
+		cluster.runFor(time.Second)
+	}
+	require.InEpsilon(t, incidentShare*capacity+secondCount*pace, storedBytes, 0.02)
+}
+
 func TestGrowthOfManyServicesIsNotLimited(t *testing.T) {
 	cluster := newTestCluster()
 	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
