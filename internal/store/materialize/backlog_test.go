@@ -87,6 +87,14 @@ func startBacklog(t *testing.T, intervalCount, flowCount int) *fixture {
 	return f
 }
 
+func TestBacklogFetchesEachIntervalOnceForEachQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startBacklog(t, 8, 20)
+		require.Equal(t, 2*8, f.pipeline.fetchCallCount)
+		require.Equal(t, 20, f.pipeline.maxFetchSize)
+	})
+}
+
 func TestIncompleteShapesAreStoredAfterTheCompleteFlowsOfTheirInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flowCount = 20
@@ -94,12 +102,13 @@ func TestIncompleteShapesAreStoredAfterTheCompleteFlowsOfTheirInterval(t *testin
 		additions, err := f.Client.ListAdditions(t.Context(), 0, 0)
 		require.NoError(t, err)
 		require.Len(t, additions, 4*2*flowCount)
-		groups, completeCounts := f.readGroups(), map[model.Time]int{}
+		groups, counts := f.readGroups(), map[bool]int{}
 		for index, addition := range additions {
-			if trace := addition.Member.Trace; groups[trace].IsComplete {
-				completeCounts[trace.Start]++
-			} else {
-				require.Equal(t, flowCount, completeCounts[trace.Start], "addition %d", index)
+			trace := addition.Member.Trace
+			isComplete, intervalIndex := groups[trace].IsComplete, int((trace.Start-origin)/interval)
+			require.Equal(t, counts[isComplete]/flowCount, intervalIndex, "addition %d is out of order", index)
+			if counts[isComplete]++; !isComplete {
+				require.GreaterOrEqual(t, counts[true], (intervalIndex+1)*flowCount, "addition %d", index)
 			}
 		}
 	})
