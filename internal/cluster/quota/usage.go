@@ -21,9 +21,9 @@ const (
 	NovelSpans
 	NovelTraces
 	NovelBytes
-	// RepeatedSpans counts the spans of requests in which the service has only the trace ID of its previous request.
+	// RepeatedSpans counts the spans of requests in which the service has only one trace ID, which has lasted.
 	RepeatedSpans
-	// HubLinks counts the links that have the target of the service's previous link.
+	// HubLinks counts the links to a trace that unusually many have linked to.
 	HubLinks
 	// StoredBytes is the size of the new flows and linked traces that were stored because of the service.
 	StoredBytes

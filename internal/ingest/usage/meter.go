@@ -30,9 +30,8 @@ type service struct {
 	// usage is the amount since Meter.measuredAt.
 	usage quota.Usage
 	// counts has the current and the previous count interval.
-	counts [2]Counts
-	// soleTraceID is the only trace ID of the service's previous request, or zero.
-	soleTraceID, linkTarget model.TraceID
+	counts    [2]Counts
+	soleTrace soleTrace
 	// indexInRequest is the service's index in the result of measureBatch, if that entry names it.
 	indexInRequest int
 }
@@ -46,6 +45,7 @@ type Meter struct {
 	mutex    sync.Mutex
 	services map[summary.ServiceHash]*service
 	labels   *noveltyTable
+	targets  linkTargets
 	offers   []offer
 	// unlisted stands for the services that were evicted or found no room. Its name is that of no limit.
 	unlisted   service

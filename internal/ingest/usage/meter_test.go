@@ -79,6 +79,12 @@ func takeRates(meter *Meter) map[string]*quota.Usage {
 func TestEachCauseIsAttributedToItsServiceInSharedRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		meter, _ := newTestMeter()
+		for range maxUsualLinkCount - 1 {
+			recordSpans(t, meter, testSpan{service: "earlier", trace: 1, linkTarget: 2})
+		}
+		recordSpans(t, meter, testSpan{service: "constant", trace: 1})
+		time.Sleep(maxUsualTraceTime)
+		takeRates(meter)
 		for number := range uint64(100) {
 			trace := 10 + 10*number
 			recordSpans(t, meter,
@@ -100,7 +106,7 @@ func TestEachCauseIsAttributedToItsServiceInSharedRequests(t *testing.T) {
 		require.Equal(t, [4]int{1, 0, 0, 0}, getCauses("healthy"))
 		require.Equal(t, [4]int{100, 0, 0, 0}, getCauses("names"))
 		require.Equal(t, [4]int{1, 99, 0, 0}, getCauses("hub"))
-		require.Equal(t, [4]int{1, 0, 99, 0}, getCauses("constant"))
+		require.Equal(t, [4]int{1, 0, 100, 0}, getCauses("constant"))
 		require.Equal(t, [4]int{1, 0, 0, 100}, getCauses("large"))
 		require.Equal(t, 200, int(rates["healthy"][quota.Spans]))
 	})

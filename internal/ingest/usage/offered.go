@@ -1,8 +1,6 @@
 package usage
 
 import (
-	"encoding/binary"
-
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/otlp"
@@ -98,7 +96,7 @@ func (m *Meter) measureBatch(offers []offer, batch *summary.Batch, labels *novel
 			current, currentHash = &offers[known.indexInRequest], hash
 		}
 		if linksStart < offset {
-			current.addLinks(summary.Section{Runs: batch.Runs[linksStart:offset]})
+			current.addLinks(summary.Section{Runs: batch.Runs[linksStart:offset]}, &m.targets)
 		}
 		current.addRun(batch, offset, labels)
 		linksStart = offset + len(run)
@@ -106,13 +104,10 @@ func (m *Meter) measureBatch(offers []offer, batch *summary.Batch, labels *novel
 	return offers
 }
 
-func (o *offer) addLinks(links summary.Section) {
+func (o *offer) addLinks(links summary.Section, targets *linkTargets) {
 	for _, link := range links.IterateRuns() {
-		if link.GetKind() == summary.OutgoingLink {
-			if link.GetLinkedTraceID() == o.linkTarget {
-				o.amounts[quota.HubLinks]++
-			}
-			o.linkTarget = link.GetLinkedTraceID()
+		if link.GetKind() == summary.OutgoingLink && targets.addLink(link.GetLinkedTraceID()) {
+			o.amounts[quota.HubLinks]++
 		}
 	}
 }
@@ -123,7 +118,7 @@ func (o *offer) addRun(batch *summary.Batch, offset int, labels *noveltyTable) {
 	o.hasSeveralTraces = o.hasSeveralTraces || o.amounts[quota.Spans] > 0 && *traceID != o.traceID
 	o.traceID = *traceID
 	o.amounts[quota.Spans] += float64(run.GetSpanCount())
-	salt := binary.LittleEndian.Uint64(traceID[:]) + binary.BigEndian.Uint64(traceID[8:])*31
+	salt := foldTraceID(traceID)
 	for id, label := range batch.IterateLabels(offset) {
 		if labels.addKey(label, salt+id) >= o.minNovelty {
 			if o.amounts[quota.NovelSpans]++; *traceID != o.novelTraceID {
@@ -139,11 +134,8 @@ func (o *offer) finishMeasures() {
 	amounts := &o.amounts
 	novelShare := amounts[quota.NovelSpans] / amounts[quota.Spans]
 	amounts[quota.NovelBytes] = float64(int(amounts[quota.Bytes]*novelShare)) + amounts[quota.NovelTraces]*recordOverhead
-	if o.hasSeveralTraces {
-		o.traceID = model.TraceID{}
-	} else if o.traceID == o.soleTraceID {
+	if !o.hasSeveralTraces && o.soleTrace.addRequest(o.traceID, int(amounts[quota.Spans])) {
 		amounts[quota.RepeatedSpans] = amounts[quota.Spans]
 	}
-	o.soleTraceID = o.traceID
 	o.usage.Add(amounts, 1)
 }

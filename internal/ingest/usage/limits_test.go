@@ -1,0 +1,83 @@
+package usage
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+// findLimitCause sends 100 requests of 500 spans a second to a cluster of three cores, for two minutes. It returns the
+// cause of the first limit, or "". getSpan describes all spans of a request.
+func findLimitCause(t *testing.T, getSpan func(request uint64) testSpan) quota.Cause {
+	const requestRate, requestSpanCount = 100, 500
+	meter, state := newTestMeter()
+	var policy quota.Policy
+	var previous testSpan
+	var request []byte
+	var batch summary.Batch
+	limits := map[string]*quota.Limit{}
+	for number := range uint64(120 * requestRate) {
+		if span := getSpan(number); span != previous {
+			spans := make([]testSpan, requestSpanCount)
+			for index := range spans {
+				if spans[index] = span; span.trace == 0 {
+					spans[index].trace = uint64(1e9 + index)
+				}
+			}
+			previous, request, batch = span, encodeSpans(t, spans...), summary.Batch{}
+			_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: &model.IdentityRules{}}, &batch)
+			require.NoError(t, err)
+		}
+		meter.RecordRequest(request, &batch)
+		if time.Sleep(time.Second / requestRate); number%requestRate == requestRate-1 {
+			report := meter.GetReport()
+			report.StoreCapacity, report.CoreCount = 3<<30, 3
+			policy.UpdateLimits(quota.Input{
+				Time: meter.view.GetTime(), Settings: state.Settings, Retention: time.Hour, Report: &report,
+			}, limits)
+		}
+		if limit := limits[""]; limit != nil {
+			return limit.Cause
+		}
+	}
+	return ""
+}
+
+func TestOnlyALastingTraceIDOrLinkTargetIsLimited(t *testing.T) {
+	for name, test := range map[string]struct {
+		getSpan       func(request uint64) testSpan
+		expectedCause quota.Cause
+	}{
+		"successive traces of 10,000 spans":  {getSpan: func(n uint64) testSpan { return testSpan{trace: 1 + n/20} }},
+		"successive traces of 200,000 spans": {getSpan: func(n uint64) testSpan { return testSpan{trace: 1 + n/400} }},
+		"batches of 1,000 consumers":         {getSpan: func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/2} }},
+		"constant trace ID":                  {func(uint64) testSpan { return testSpan{trace: 1} }, quota.ConstantTraceID},
+		"constant trace ID in 9 of 10 requests": {
+			func(n uint64) testSpan { return testSpan{trace: min(n%10, 1)} }, quota.ConstantTraceID,
+		},
+		"constant trace ID beside other traces": {
+			func(n uint64) testSpan { return testSpan{trace: max(1, n*(n%10/9))} }, quota.ConstantTraceID,
+		},
+		"4 hubs at once":  {func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/2%4} }, quota.HubOfLinks},
+		"hub":             {func(uint64) testSpan { return testSpan{linkTarget: 1} }, quota.HubOfLinks},
+		"successive hubs": {func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/200} }, quota.HubOfLinks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				require.Equal(t, test.expectedCause, findLimitCause(t, func(request uint64) testSpan {
+					span := test.getSpan(request)
+					span.name = "process"
+					return span
+				}))
+			})
+		})
+	}
+}

@@ -1,0 +1,69 @@
+package usage
+
+import (
+	"encoding/binary"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// Healthy services repeat IDs too: a large trace fills many requests, and the consumers of a batch link to one
+// producer. An ID is abnormal only once it has outlasted those.
+const (
+	maxUsualTraceSpans = 200_000
+	maxUsualTraceTime  = 5 * time.Second
+	maxUsualLinkCount  = 1000
+
+	// maxLead is the number of votes for other IDs after which an ID that has ended is replaced.
+	maxLead         = 256
+	linkTargetCount = 1024
+)
+
+// frequentID is the Boyer-Moore majority vote over recent IDs, so that a few others do not restart its count.
+type frequentID struct {
+	id   model.TraceID
+	lead int
+	// count is the sum of the amounts of id.
+	count int
+}
+
+// addVote reports whether id is now the frequent one.
+func (f *frequentID) addVote(id model.TraceID, amount int) bool {
+	if id != f.id {
+		if f.lead--; f.lead >= 0 {
+			return false
+		}
+		*f = frequentID{id: id}
+	}
+	f.lead, f.count = min(f.lead+1, maxLead), f.count+amount
+	return true
+}
+
+// soleTrace follows the requests in which a service has only one trace ID.
+type soleTrace struct {
+	frequentID
+	startedAt time.Time
+}
+
+func (t *soleTrace) addRequest(id model.TraceID, spanCount int) (isConstant bool) {
+	if !t.addVote(id, spanCount) {
+		return false
+	}
+	if t.count == spanCount {
+		t.startedAt = time.Now()
+		return false
+	}
+	return t.count > maxUsualTraceSpans || time.Since(t.startedAt) > maxUsualTraceTime
+}
+
+// linkTargets follows the targets of all services' links, divided by hash.
+type linkTargets [linkTargetCount]frequentID
+
+func (t *linkTargets) addLink(target model.TraceID) (isHub bool) {
+	frequent := &t[foldTraceID(&target)%linkTargetCount]
+	return frequent.addVote(target, 1) && frequent.count > maxUsualLinkCount
+}
+
+func foldTraceID(id *model.TraceID) uint64 {
+	return binary.LittleEndian.Uint64(id[:]) + binary.BigEndian.Uint64(id[8:])*31
+}
