@@ -84,8 +84,7 @@ func readIdentity(disk vfs.FS, path string) (identity directoryIdentity, err err
 		err = fmt.Errorf("the data directory has format version %d, but this build supports versions %d to %d",
 			identity.Version, model.OldestFormatVersion, model.LatestFormatVersion)
 	}
-	isUnchecked := identity.Checksum == "" && identity.Version == model.FormatVersion3
-	if err == nil && !isUnchecked && identity.Checksum != identity.computeChecksum() {
+	if err == nil && identity.Checksum != "" && identity.Checksum != identity.computeChecksum() {
 		err = errors.New("the checksum does not match the content: restore the file, or empty the data directory")
 	}
 	return identity, err

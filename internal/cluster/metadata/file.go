@@ -12,7 +12,7 @@ import (
 )
 
 // A file holds a versioned CBOR map whose last entry is a checksum of all preceding bytes. A build of format version 3
-// ignores that entry.
+// ignores that entry, and writes none.
 const (
 	// checksumPrefix is the text string "Checksum", and the header of a byte string of checksumSize.
 	checksumPrefix = "\x68Checksum\x48"
@@ -32,11 +32,8 @@ func decodeFile(data []byte, destination any) error {
 		return err
 	}
 	content := encoded[:max(len(encoded)-checksumSize, 0)]
-	if !bytes.HasSuffix(content, []byte(checksumPrefix)) {
-		if !mayLackChecksum(data) {
-			return errors.New("the checksum is missing")
-		}
-	} else if binary.BigEndian.Uint64(encoded[len(content):]) != xxh3.Hash(content) {
+	hasChecksum := bytes.HasSuffix(content, []byte(checksumPrefix))
+	if hasChecksum && binary.BigEndian.Uint64(encoded[len(content):]) != xxh3.Hash(content) {
 		return errors.New("the checksum does not match the content")
 	}
 	return codec.Decode(encoded, destination)

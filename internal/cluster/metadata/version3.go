@@ -23,6 +23,3 @@ func decodeVersionByte(encoded byte) model.FormatVersion {
 func resolveFormat(field model.FormatVersion) model.FormatVersion {
 	return max(field, model.FormatVersion3)
 }
-
-// mayLackChecksum reports whether a build of version 3 can have written file, which is not empty.
-func mayLackChecksum(file []byte) bool { return file[0] == version3Byte }
