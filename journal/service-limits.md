@@ -44,6 +44,18 @@ The simulation limited two healthy services when another program filled one node
 every service had "doubled". That loses spans, because clients do not retry a partial success. Now the second fullest
 node decides, and a baseline is the mean since the leader started, unless the spans themselves are abnormal.
 
+A review found four more faults, each with a unit test of the meter or the policy:
+
+| Traffic | Fault | Change |
+|---|---|---|
+| 50,000 spans/s in successive traces of 10,000 spans, or in batches of 1,000 consumers of one producer | Limited for a constant trace ID or a hub, because every repeat of the previous ID counted | An ID counts only after 200,000 spans or 5 s, or 1,000 links. A majority vote keeps other IDs from restarting that count. |
+| New flows with known labels at ten times the pace | Each end of the limit forgave 0.5% of the store, so 12 hours stored 2.4 times the allowance | That cause's limit forgives nothing. |
+| A bounded but large set of span names, which recurs in each bucket | Never limited, so the store filled and refused everyone | Recurring flows count once the store is 80% full. |
+| Any, on one or two nodes | The store's size was divided by three replicas | It is divided by those that exist. |
+
+Still open: a flood that pauses for a window and a half is forgiven 0.5% of the store each time, and a stored trace's size is
+estimated as half of its OTLP size, which is far too high for large shared resources.
+
 ## Partial records
 The starting design records refusals in each stream's epochs, and a flag in each record. Here nodes send the times of
 their refusals in heartbeats, and a read compares a record's opening with that list in the metadata. It needs no change to

@@ -45,6 +45,7 @@ func (p *pipeline) getUsageReport(streamBytes, assemblyBytes int64) *quota.Repor
 	}
 	report.MemoryFill = float64(assemblyBytes) / float64(p.node.MemoryBudget/assemblyMemoryDivisor)
 	report.StoreCapacity = float64(min(p.node.DiskBudget/storeDiskDivisor, diskLimit))
+	report.StoreFill = float64(p.node.consensus.GetStoredBytes()) / max(report.StoreCapacity, 1)
 	report.CoreCount = p.node.Gate.GetCoreCount()
 	return &report
 }

@@ -1,12 +1,19 @@
 package quota
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"time"
+)
 
 const (
-	// storeReplicaCount is the number of copies of a record.
+	// storeReplicaCount is the number of copies of a record, unless the cluster has fewer nodes.
 	storeReplicaCount = 3
 	// incidentShare is the part of the store that one service may use ahead of the store's pace.
 	incidentShare = 0.1
+	// recurringShare is the same with recurring flows included. Those are the cluster's usual work, and their size is an
+	// estimate, so it applies only above minRecurringFill.
+	recurringShare, minRecurringFill = 0.5, 0.8
 
 	// storingRatePerCore is the traces per second that a core stores besides its other work.
 	storingRatePerCore = 5000
@@ -33,8 +40,9 @@ type leakyBucket struct {
 }
 
 const (
-	storedBytesBucket = 3
-	bucketCount       = 4
+	// The buckets from firstStoredBucket on measure what is stored, and the others what is offered.
+	firstStoredBucket = 3
+	bucketCount       = 5
 )
 
 type bucketSet [bucketCount]leakyBucket
@@ -42,18 +50,24 @@ type bucketSet [bucketCount]leakyBucket
 // getBuckets paces the store over the retention. NovelBytes predicts StoredBytes a window ahead, but misses the flows
 // whose labels are all known.
 func getBuckets(input Input) bucketSet {
-	capacity := input.Report.StoreCapacity / storeReplicaCount
+	replicaCount := min(cmp.Or(input.Report.nodeCount, storeReplicaCount), storeReplicaCount)
+	capacity := input.Report.StoreCapacity / float64(replicaCount)
 	pace, storingRate := capacity/input.Retention.Seconds(), float64(input.Report.CoreCount*storingRatePerCore)
 	if input.IsBehind {
 		storingRate /= behindDivisor
+	}
+	recurringSize := math.Inf(1)
+	if input.Report.StoreFill > minRecurringFill {
+		recurringSize = recurringShare * capacity
 	}
 	return bucketSet{
 		{StoreSpace, NovelBytes, Spans, pace, incidentShare * capacity, []Cause{UniqueNames}},
 		{StoringTime, NovelTraces, HubLinks, storingRate, storingRate * maxStoringBacklog.Seconds(),
 			[]Cause{HubOfLinks, UniqueNames}},
 		{AssemblyMemory, RepeatedSpans, Spans, maxOneTraceRate, maxOneTraceSpans, []Cause{ConstantTraceID}},
-		storedBytesBucket: {StoreSpace, StoredBytes, Spans, pace, incidentShare * capacity,
+		firstStoredBucket: {StoreSpace, StoredBytes, Spans, pace, incidentShare * capacity,
 			[]Cause{ConstantTraceID, UniqueNames, HubOfLinks, NewFlows}},
+		{StoreSpace, StoredBytes, RecurringBytes, pace, recurringSize, []Cause{NewFlows}},
 	}
 }
 
@@ -68,7 +82,7 @@ func (b *leakyBucket) getInflow(rates *Usage) float64 {
 func (h *serviceHistory) updateLevels(buckets *bucketSet, elapsed time.Duration, isRejected bool) {
 	for index := range buckets {
 		bucket, inflow := &buckets[index], 0.0
-		if !isRejected || index == storedBytesBucket {
+		if !isRejected || index >= firstStoredBucket {
 			inflow = bucket.getInflow(&h.latest)
 		}
 		level := h.levels[index] + (inflow-bucket.rate)*elapsed.Seconds()

@@ -182,8 +182,10 @@ func (p *Policy) hasEnded(input Input, limit *Limit, history *serviceHistory, bu
 	switch signal := limit.Cause.getSignal(&history.latest); {
 	case limit.Cause == NewFlows:
 		// Only storing shows this cause, so the limit lasts until the store's pace has caught up.
-		if history.levels[storedBytesBucket] > buckets[storedBytesBucket].size {
-			history.causeSeenAt = input.Time
+		for index := firstStoredBucket; index < bucketCount; index++ {
+			if history.levels[index] > buckets[index].size {
+				history.causeSeenAt = input.Time
+			}
 		}
 	case signal > 0 && signal >= limit.Threshold:
 		history.causeSeenAt = input.Time

@@ -180,6 +180,14 @@ func TestOneFullDiskIsNoShortage(t *testing.T) {
 	require.InDelta(t, 0.2, report.LogFill, 0)
 }
 
+func TestPaceCountsOnlyTheReplicasThatExist(t *testing.T) {
+	report := &Report{}
+	for _, expectedPace := range []float64{1200, 1200, 1200, 1600} {
+		report.Add(&Report{StoreCapacity: 1200})
+		require.InDelta(t, expectedPace, getBuckets(Input{Retention: time.Second, Report: report})[0].rate, 0)
+	}
+}
+
 func TestOperatorsOverrideThePolicy(t *testing.T) {
 	cluster := newTestCluster()
 	cluster.services["flood"] = &Usage{Spans: 50_000, NovelSpans: 50_000, NovelTraces: 50_000, NovelBytes: 18e6}

@@ -27,6 +27,8 @@ const (
 	HubLinks
 	// StoredBytes is the size of the new flows and linked traces that were stored because of the service.
 	StoredBytes
+	// RecurringBytes is the same for the flows that an earlier bucket has too.
+	RecurringBytes
 	measureCount
 )
 
@@ -66,13 +68,17 @@ type Report struct {
 	// StoreCapacity is in bytes, and counts every replica.
 	StoreCapacity float64 `cbor:"5,keyasint,omitempty"`
 	CoreCount     int     `cbor:"6,keyasint,omitempty"`
+	// StoreFill is the used part of StoreCapacity.
+	StoreFill float64 `cbor:"7,keyasint,omitempty"`
 
+	// nodeCount is the number of calls of Add.
+	nodeCount int
 	// maxLogFill is the highest LogFill that Add has seen.
 	maxLogFill float64
 }
 
-// Add merges the report of one node into r. MemoryFill becomes the highest. LogFill becomes the second highest,
-// because a request is logged on two nodes, and one full disk is no service's fault.
+// Add merges the report of one node into r. MemoryFill and StoreFill become the highest. LogFill becomes the second
+// highest, because a request is logged on two nodes, and one full disk is no service's fault.
 func (r *Report) Add(node *Report) {
 	// Storing runs on few cores of a node.
 	const maxStoringCores = 4
@@ -84,7 +90,8 @@ func (r *Report) Add(node *Report) {
 		r.Services[name].Add(usage, 1)
 	}
 	r.LogFill, r.maxLogFill = max(r.LogFill, min(r.maxLogFill, node.LogFill)), max(r.maxLogFill, node.LogFill)
-	r.MemoryFill = max(r.MemoryFill, node.MemoryFill)
+	r.MemoryFill, r.StoreFill = max(r.MemoryFill, node.MemoryFill), max(r.StoreFill, node.StoreFill)
+	r.nodeCount++
 	r.StoreCapacity += node.StoreCapacity
 	r.CoreCount += min(node.CoreCount, maxStoringCores)
 }

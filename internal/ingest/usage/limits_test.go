@@ -1,11 +1,16 @@
 package usage
 
 import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/otlp"
@@ -78,6 +83,39 @@ func TestOnlyALastingTraceIDOrLinkTargetIsLimited(t *testing.T) {
 					return span
 				}))
 			})
+		})
+	}
+}
+
+// The leaf has one of merchantCount span names, so the same flows are stored in each bucket. They would fill the store
+// in 40 buckets.
+func TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore(t *testing.T) {
+	const merchantCount, fillingBucketCount = 600, 40
+	for _, test := range []struct {
+		retention time.Duration
+		// sizeRatio is the real size of a record divided by its estimate.
+		sizeRatio     float64
+		expectedNames []string
+	}{{24 * time.Hour, 1, []string{"leaf"}}, {24 * time.Hour, 0.5, nil}, {fillingBucketCount * time.Minute, 1, nil}} {
+		synctest.Test(t, func(t *testing.T) {
+			meter, state := newTestMeter()
+			bucket, limits, policy := state.Settings.Bucket, map[string]*quota.Limit{}, quota.Policy{}
+			for number := 0; number < fillingBucketCount*merchantCount*9/10 && len(limits) == 0; number++ {
+				name, gateway := strconv.Itoa(1000+number%merchantCount), testSpan{service: "gateway", trace: uint64(1 + number)}
+				data := encodeSpans(t, gateway, gateway, testSpan{service: "leaf", name: name, trace: gateway.trace})
+				var fingerprint model.Fingerprint
+				binary.LittleEndian.PutUint64(fingerprint[:], xxh3.HashString(name))
+				meter.RecordStoredTrace(fingerprint, meter.view.GetTime(), data)
+				time.Sleep(bucket / merchantCount)
+				report := meter.GetReport()
+				recordSize := len(data)/storeCompressionRatio + recordOverhead
+				report.StoreCapacity, report.CoreCount = float64(3*fillingBucketCount*merchantCount*recordSize), 3
+				report.StoreFill = test.sizeRatio * float64(number) / (fillingBucketCount * merchantCount)
+				policy.UpdateLimits(quota.Input{
+					Time: meter.view.GetTime(), Settings: state.Settings, Retention: test.retention, Report: &report,
+				}, limits)
+			}
+			require.Equal(t, test.expectedNames, slices.Sorted(maps.Keys(limits)))
 		})
 	}
 }

@@ -19,6 +19,8 @@ const (
 // labels cannot make another's look new.
 type noveltyTable struct {
 	sets [noveltySetCount][noveltyWayCount]uint32
+	// salt is mixed into the keys, so that each value selects a set of keys of its own.
+	salt uint64
 }
 
 // novelty classifies an occurrence of a key.
@@ -43,6 +45,7 @@ func (t *noveltyTable) prefetchLabels(batch *summary.Batch) {
 }
 
 func (t *noveltyTable) addKey(key, occurrence uint64) novelty {
+	key ^= t.salt
 	set, tag := &t.sets[key%noveltySetCount], uint32(key>>32)|occurrenceMask
 	for _, entry := range set {
 		if entry == tag {

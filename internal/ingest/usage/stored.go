@@ -20,6 +20,8 @@ const (
 	sampleDistance  = 64 << 10
 	// storeCompressionRatio is a low estimate.
 	storeCompressionRatio = 2
+	// saltMultiplier spreads a bucket's number over all bits.
+	saltMultiplier = 0x9e3779b97f4a7c15
 )
 
 // storedSampler selects the stored traces to scan.
@@ -51,12 +53,13 @@ func (s *storedSampler) drawWeight(traceSize int) float64 {
 
 // RecordStoredTrace attributes the spans of a window that opened at start. fingerprint is zero unless data is the first
 // part of a representative. The trace belongs to the service with the most novel labels, which has made it a new flow,
-// or else to the one with the most spans.
+// or else to the one with the most spans. For a recurring flow, a label is novel if it is the first in its bucket.
 func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Time, data []byte) {
 	state, isRecord := m.view.GetState(), fingerprint != model.Fingerprint{}
+	bucketNumber := uint64(state.Settings.GetBucket(start).From.Sub(0) / state.Settings.Bucket)
 	m.stored.mutex.Lock()
-	isRecurring := isRecord && m.stored.fingerprints.addKey(binary.LittleEndian.Uint64(fingerprint[:]),
-		uint64(state.Settings.GetBucket(start).From.Sub(0)/state.Settings.Bucket)) == recurring
+	isRecurring := isRecord &&
+		m.stored.fingerprints.addKey(binary.LittleEndian.Uint64(fingerprint[:]), bucketNumber) == recurring
 	weight := m.stored.drawWeight(len(data))
 	m.stored.mutex.Unlock()
 	if weight == 0 {
@@ -70,6 +73,10 @@ func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Tim
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.evictServices()
+	measure := quota.StoredBytes
+	if m.stored.labels.salt = 0; isRecurring {
+		measure, m.stored.labels.salt = quota.RecurringBytes, (bucketNumber+1)*saltMultiplier
+	}
 	owner := slices.MaxFunc(m.measureBatch(nil, &batch, m.stored.labels), func(a, b offer) int {
 		return cmp.Or(cmp.Compare(a.amounts[quota.NovelSpans], b.amounts[quota.NovelSpans]),
 			cmp.Compare(a.amounts[quota.Spans], b.amounts[quota.Spans]))
@@ -77,9 +84,8 @@ func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Tim
 	if isRecord {
 		owner.counts[0].RecordsStored += uint64(weight)
 	}
-	// Storing a recurring flow is the cluster's job, and a shape that a refusal has torn is no fault of its services.
-	isTorn := isRecord && owner.amounts[quota.NovelSpans] == 0 && state.MayBePartial(start)
-	if !isRecurring && !isTorn {
-		owner.usage[quota.StoredBytes] += float64(int(weight * float64(len(data)/storeCompressionRatio+recordOverhead)))
+	// A shape that a refusal has torn is no fault of its services.
+	if isTorn := isRecord && owner.amounts[quota.NovelSpans] == 0 && state.MayBePartial(start); !isTorn {
+		owner.usage[measure] += float64(int(weight * float64(len(data)/storeCompressionRatio+recordOverhead)))
 	}
 }
