@@ -12,7 +12,7 @@ const (
 	// maxBatchMembers limits the members of the tasks that one traversal takes.
 	maxBatchMembers = 8192
 	// intervalsPerScan is the usual step of the link cursor. Linked traces are spread over many requests,
-	// and a longer step decompresses each of them fewer times.
+	// and a longer step reads each of them fewer times.
 	intervalsPerScan = 4
 )
 

@@ -69,7 +69,7 @@ type Config struct {
 	Index    Index
 	Streams  Streams
 	Metadata metadata.View
-	// MemoryBudget sizes the fetches of linked traces, in bytes. Larger ones decompress each request fewer times.
+	// MemoryBudget sizes the fetches of linked traces, in bytes. Larger ones read each request fewer times.
 	MemoryBudget int64
 	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except in a record's first part.
 	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte)
