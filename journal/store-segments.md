@@ -21,13 +21,13 @@ whose pages are Pebble rows of 8 KiB. The leader builds three segments for a bat
 | Unsealed buckets | Segments too, with a Bloom filter for each 8,192 keys | A table in memory until sealing: its size is the user's number of flows. The pointer-free table of counts stays at 32,768 flows, and is flushed as one segment. |
 | A flow's history | Each batch adds its buckets, and reads and merges take the union | Rewriting the flow: a read for each record, and up to 3 kB for an intermittent flow. Expiry now changes no entry. |
 | A group's growth | A header row that overrides the segment, computed by each replica | Rows from the leader: one member with a million links exceeds a command, and its rows cannot be staged. |
-| The old rows | Reads merge them with the segments until they expire | A migration: nothing has to be rewritten, so nothing can be interrupted. Writing and applying version 3 is 300 lines in four files. |
+| The old rows | Reads merge them with the segments until they expire | A migration: nothing has to be rewritten, so nothing can be interrupted. Writing and applying version 3 is 270 lines in four files. |
 
 `TestMergesBoundSegmentsAndRewrites` models a week of 120,000 batches. An entry is rewritten 4.8 times, or 3.9 with a burst
 at each bucket's start, and a table has under 45 segments.
 
 With every trace a new flow (`bench --rate 80000 --flows 400 --once-only 0.75`), segments alone took the extra CPU time of
-a record from 133 to 101 µs, in a store of 300,000 records. With a million records, compactions took 2 µs a record.
+a record from 142 to 108 µs, in a store of 300,000 records. With a million records, compactions took 2 µs a record.
 
 ## One pass over a trace
 
@@ -51,14 +51,14 @@ It still parses the merged trace again. Feeding it from the merger would save ab
 | S2 with a dictionary | 910 | 7.2 |
 | Zstandard, fastest level | 761 | 15.2 |
 
-A byte that is stored costs about 0.02 µs on three replicas, so Zstandard would save 6 µs for 13. I had expected the log's
+A byte that is stored costs about 0.024 µs on three replicas, so Zstandard would save 7 µs for 13. I had expected the log's
 templates to halve the size, but a shard's batch repeats too few of them to pay for a dictionary.
 
 ## Shared resources
 
 A resource or scope of at least 512 bytes that an earlier trace of the pack has becomes a reference to those bytes. For
-19,700 flows under a resource of 15 kB, the leaders proposed 7.6 MB instead of 146 MB. The generator's resource is
-compressible, so the old figure is half of its raw size.
+19,700 flows under a resource of 15 kB, the leaders proposed 7.6 MB instead of 146 MB. A block held two copies of
+that resource, so the old figure is half of the raw size.
 
 ## Hubs
 
@@ -69,7 +69,7 @@ space linear, but not the work: each group still followed each member, through a
   nothing for groups that stay whole.
 - Chosen: a neighbor whose links all lead back to its parent is a leaf. That is decided once for all groups, which take it
   with a bit in a bitmap and no task. The producers of a batch are leaves too.
-- The simulation then still missed the sealing deadline in about one seed in 500. A hub that lasts longer than a lookback has
+- Seeds of the simulation with a hub then still missed the sealing deadline. A hub that lasts longer than a lookback has
   pending links, and each final one gave every group a task. The groups now follow the hub's edges once for each step.
 
 | Flows on one hub, `gen --flood unique-names,hub` | Memberships | CPU-s, with about 5 of idling | Proposed, MB | Sealed after, s |
@@ -78,7 +78,7 @@ space linear, but not the work: each group still followed each member, through a
 | 4,740 | 6.7 million | 12 | 15 | 5 |
 | 19,900 | 21.9 million | 24 | 31 | 5 |
 
-Work is still done for each membership, at about 0.3 µs, but the limits on groups bound that to 1,000 for each flow. Two cases
+Work is still done for each membership, at about 0.7 µs, but the limits on groups bound that to 1,000 for each flow. Two cases
 take a row or a task for each membership as before: sources that also link to traces outside the group, and sources with
 links of their own that must be followed.
 
@@ -94,3 +94,55 @@ links of their own that must be followed.
 **The aligned start of large link fetches stays.** Without it, requests were read 2.4 times instead of 1.7 under batches
 of 128 links, and each read is one from the disk.
 
+## Result
+
+6669f42 and 13f2f75 alternated three times on a dedicated 32-core AMD EPYC machine, with seven verified loads at once on four
+cores each. Three of the six runs exceeded my time limit of 130 s while the host withheld CPU time, and gave no figures. So the
+old build has one run and the new build two. Each load is `bench --no-align --window 5s --lookback 15s --bucket 30s
+--duration 30s --compression gzip --data-dir /dev/shm`, and each figure is relative to the same load without its last option.
+The stores are small, which favours the old build: its compactions grow with the store.
+
+| Load | Measure | Target | 6669f42 | 13f2f75 |
+|---|---|---|---|---|
+| `--rate 80000 --flows 400 --once-only 0.75` | µs for each record | 35 | 108 | 93, 86 |
+| The same with `--encoder collector` | µs for each record | 35 | 162 | 93, 89 |
+| `--rate 200000 --flows 2000 --once-only 0.06` | µs for each further record | 60 | 167 | 130, 132 |
+| `--rate 200000 --flows 2000 --batch-links 0.2` | % of normal throughput | 90 | 70 | 77, 78 |
+
+**All three targets are missed.** The rows were a third of the cost, as the profile had said. Reading columns gained little
+where nearly every span of a request is stored, and the new build also attributes stored traces to services.
+
+| Step, with the Collector's order | µs a record, from one profile | Estimated floor | Why it stays |
+|---|---|---|---|
+| Pebble's log, memtable and blob files, three replicas | 17 | 6 | 1.7 kB is written twice and copied five times on each |
+| Allocation and collection | 13 | 2 | 20 kB, half of it for copies of Raft entries |
+| Extraction and its peer traffic | 11 | 4 | Spans are rebuilt from templates, and each request is opened and read |
+| Applying, three replicas | 8 | 3 | The table of counts, and Pebble's cost for each command |
+| Raft and its peer traffic | 7 | 4 | |
+| Merging; the shape; packing | 7; 7; 4 | 3; 3; 3 | The trace is not in the CPU's cache |
+| Building and merging segments | 5 | 3 | |
+| Lookups, attribution and the rest | 15 | 4 | |
+| Total | 94 | 35 | |
+
+The target equals that floor, which needs packs in files outside Pebble and entries that Raft does not copy. With 6% of
+once-only traces, opening and reading every request adds about 10 µs to each record. A linked trace is still fetched,
+merged and replicated by each of about four shards that have a record in its batch, and only sharing it across shards
+would reach 90%.
+
+### A week
+
+`bench/reads --buckets 1008 --flows 2000`, with buckets of 1 s: two million records, a twentieth of a real week's. One run.
+
+| Query | Median ms | Max ms |
+|---|---|---|
+| Trace by ID, 2,016 distinct | 8 (p99 28) | 62 |
+| Buckets; pages of flows; cardinality; late spans | 15 to 71 | 102 |
+| A flow's history over all buckets | 101 | 135 |
+| Nearest flow | 25 | 166 (empty cache) |
+| Changes: last 6 buckets; half against half | 263; 488 | 329; 553 |
+| Search for an absent tag over all buckets | 459 | 590 |
+
+A lookup by ID reads one filter of each segment, so it grows with the logarithm of the store. It is under a tenth of that
+query's CPU time, and the calls to 16 shards are most of the rest. Queries that read each flow's newest record will not meet 500 ms
+on a real week: its 140,000 distinct flows exceed the cache of 80,000 records, and each miss decompresses a page and a block.
+That size was not measured.

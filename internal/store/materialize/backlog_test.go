@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/model"
 )
 
@@ -123,6 +124,11 @@ func TestFetchWaitsOnlyBrieflyForADelayedShard(t *testing.T) {
 				traces = append(traces, newTrace(number, 0, number+1))
 			}
 			f := startFixture(t, 1, newPipeline(1, traces))
+			f.WaitUntil("one node leads both shards", func() bool {
+				first, second := f.Nodes[0].GetStatus(consensus.GetShardGroup(0)), f.Nodes[0].GetStatus(consensus.GetShardGroup(1))
+				return first.IsSettled && second.IsSettled
+			})
+			f.GetSummary(1) // The client learns the leader of the delayed shard before it reports.
 			f.shardDelay = delay.Sub(0)
 			f.runUntil(4 * interval)
 			require.Equal(t, expectedSize, f.pipeline.maxFetchSize)
