@@ -26,6 +26,8 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [index-replication.md](index-replication.md) | Sending the epoch index to the follower against rebuilding it |
 | [index-encoding.md](index-encoding.md) | A smaller index, and where each span's bytes go |
 | [assembly-engine.md](assembly-engine.md) | The memory layout of open and closed traces |
+| [checkpoints.md](checkpoints.md) | A takeover without a long replay |
+| [late-spans.md](late-spans.md) | The lasting warning of late spans, late spans of many services, and the audit of assembly |
 | [claims.md](claims.md) | Exact counts, and one winner for each flow |
 | [link-groups.md](link-groups.md) | Following links in time order |
 | [link-speed.md](link-speed.md) | The cost of linked traces |
