@@ -19,3 +19,21 @@ func (s *Snapshot) CountSegments() (maxCount int) {
 	})
 	return maxCount
 }
+
+// CountUnlistedRows returns the number of rows of segments that are in no manifest: the output of unfinished merges.
+func (s *Snapshot) CountUnlistedRows() (count int) {
+	isListed := map[string]bool{}
+	s.scanPrefix(newKey(manifestTable), func(rowKey, _ *decoder) bool {
+		for _, listed := range s.listSegments(tableID{Bucket: rowKey.readTime(), Table: table(rowKey.readBytes(1)[0])}) {
+			isListed[string(listed.ID[1:])] = true
+		}
+		return true
+	})
+	s.scanPrefix(newKey(segmentTable), func(rowKey, _ *decoder) bool {
+		if !isListed[string(rowKey.readBytes(2*integerSize))] {
+			count++
+		}
+		return true
+	})
+	return count
+}
