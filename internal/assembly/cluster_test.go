@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -91,6 +92,7 @@ func (c *testCluster) startNode(name string, maxOutputSize int) *Service {
 	service, err := New(Config{
 		Disk: machine.Disk, Directory: "/checkpoints", Node: model.NodeID(name), View: c, Indexes: c, Registry: c,
 		Transport: peers, MemoryBudget: 256 << 10, Logger: logger, CheckSpace: func() error { return nil },
+		Metrics: prometheus.NewRegistry(),
 	})
 	require.NoError(c.t, err)
 	service.maxOutputSize = maxOutputSize

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,11 +27,20 @@ func runSeeds(t *testing.T, seedCount uint64, runTest func(t *testing.T, seed ui
 }
 
 func getRestartCount(t *testing.T, service *Service) float64 {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(service.metrics.restarts)
-	families, err := registry.Gather()
+	return getCounter(t, service, "restarts_total")
+}
+
+// getCounter returns the counter whose name ends with suffix.
+func getCounter(t *testing.T, service *Service, suffix string) float64 {
+	families, err := service.config.Metrics.(prometheus.Gatherer).Gather()
 	require.NoError(t, err)
-	return families[0].GetMetric()[0].GetCounter().GetValue()
+	for _, family := range families {
+		if strings.HasSuffix(family.GetName(), suffix) {
+			return family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	require.FailNow(t, "unknown counter", suffix)
+	return 0
 }
 
 func TestReportsAndLookupsMatchTheModelWhilePartitionsMove(t *testing.T) {
@@ -160,6 +170,7 @@ func TestAssemblyContinuesInMemoryWhileWritesFail(t *testing.T) {
 				c.checkLookups(model.TimeRange{From: getRetainedFrom(c.GetState()), To: now}, 10)
 			}
 			c.finish()
+			require.Positive(t, getCounter(t, service, "checkpoint_errors_total"))
 			require.Zero(t, getRestartCount(t, service))
 		})
 	})

@@ -71,6 +71,15 @@ func listPlantedBugs() []plantedBug {
 			expectedFailure: "violations of (P1|P5|counts)",
 		},
 		{
+			name: "ending a link lookup at the limit on skipped links",
+			change: replaceText(
+				"internal/assembly/engine_lookup.go",
+				"if next != nil || err != nil {",
+				"if skippedCount > maxSkippedLinks { return nil, nil } else if next != nil || err != nil {",
+			),
+			expectedFailure: "violations of P4",
+		},
+		{
 			name: "applying a report twice",
 			change: replaceText(
 				"internal/store/registry/reports.go",

@@ -1,0 +1,54 @@
+package assembly
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+func TestLinksBehindThoseOfAHubAreFoundOnALaterPage(t *testing.T) {
+	settings, work := newTestSettings(), new(workspace)
+	e := newEngine(engineConfig{settings: settings, store: startStore(t, settings, vfs.NewMem(), "/")})
+	hub, target, windowStart := newTraceID(1), newTraceID(2), settings.Origin
+	addLinks := func(source, target model.TraceID, arrival model.Time, count int) {
+		var batch summary.Batch
+		batch.AddLink(source, target)
+		key, incoming := getTableKey(&target, e.hashSeed), summary.Run(batch.Runs[len(batch.Runs)/2:])
+		for range count {
+			e.addIncomingLink(incoming, key, arrival, work)
+		}
+	}
+	e.traces.advanceTime(windowStart + 10)
+	e.traces.recordArrival(getTableKey(&target, e.hashSeed), windowStart, work)
+	expected := []IncomingLink{
+		{Source: newTraceID(3), Arrival: windowStart + 1}, {Source: newTraceID(4), Arrival: windowStart + 1},
+	}
+	addLinks(newTraceID(5), hub, windowStart+1, maxSkippedLinks+1)
+	for _, link := range expected {
+		addLinks(link.Source, target, link.Arrival, 1)
+	}
+
+	arrivals, query := model.TimeRange{From: windowStart + 1, To: windowStart + 2}, LinkQuery{Target: target}
+	for _, expectedLinks := range [][]IncomingLink{nil, expected} {
+		w := &answerWriter{timeRange: arrivals, pageSize: 10}
+		require.NoError(t, e.writeIncomingLinks(w, query))
+		page, err := decodeLinkPage(w.data, w.next)
+		require.NoError(t, err)
+		require.Equal(t, expectedLinks, page.Links)
+		if require.Equal(t, expectedLinks == nil, page.Next != nil); page.Next != nil {
+			query.Next = *page.Next
+		}
+	}
+
+	// Once the window is released, only the first link has its start.
+	e.retainedFrom = arrivals.From
+	w := &answerWriter{timeRange: arrivals}
+	require.NoError(t, e.writeNearestStart(w, Link{Target: target, SourceStart: arrivals.From}))
+	nearest, err := decodeValue[model.Time](w.data, nil)
+	require.NoError(t, err)
+	require.Equal(t, windowStart, nearest)
+}
