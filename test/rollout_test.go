@@ -48,11 +48,11 @@ func TestPodsAreReadyWhileOneIsDownOrAllRefuse(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})
 	start := sendNamedFlow(cluster.Nodes[2], 1)
-	cluster.WaitUntilSealed(start)
 	cluster.Nodes[2].Kill()
 	waitForMetric(t, cluster.Nodes[0], "flowdedup_cluster_members_down 1")
 	waitUntilPodIsReady(t, cluster.Nodes[0])
 	cluster.Nodes[2].Restart()
+	cluster.WaitUntilSealed(start)
 
 	restartWithBudget := func(node *harness.Node, diskBudget string) {
 		node.Stop()
