@@ -175,3 +175,22 @@ The host withheld 107 CPU-seconds from the first new run and none from the first
 conditions. Most queries gain about a quarter, and take 10 to 60% more CPU time. **Cardinality and dependencies gain
 nothing, and a trace by ID still has about twice the p99 of e886078**, so there is a second cause that I did not find.
 A store of 144 buckets was not measured.
+
+## Changes with causes and shifts
+`GET /api/v1/changes` took ten times as long with causes and shifts as without. Its steps ran in sequence. The histograms also
+reserved all of the spare read memory, so the two scans that filled them read one shard at a time.
+
+`bench/reads --buckets 7 --repeats 9`, three nodes with four processors and 8 GiB each, 40,000 flows a bucket. Other work kept
+the machine's 32 cores at a load of about 45, so the times are provisional. Each figure is the median of one run.
+
+| Build | Last 6 buckets, ms | CPU time of all nodes, ms |
+|---|---|---|
+| Before | 848, 920, 1,099 | 1,510 to 1,580 |
+| Reserve for histograms by the number of records, alone | 657 | 1,610 |
+| Find shifts beside the other steps, alone | 460 | 1,500 |
+| Both | 491, 782 | 1,480 to 1,580 |
+| Both, and decode shapes on the shards' goroutines (chosen) | 486 to 605 in 7 runs | 1,540 to 1,690 |
+
+Decoding on the shards' goroutines leaves the request's goroutine 4% of the CPU time instead of 22%, but its gain in
+latency is within this machine's noise. No step reduces the total CPU time: a request still lists the flows twice, and reads
+about 120,000 shapes.

@@ -41,13 +41,7 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 	if err != nil && !errors.Is(err, errScanDone) {
 		return nil, err
 	}
-	err = r.scanShapes(ctx, baseline, registry.WithoutCounts, func(known flowRecord, flow *shape.Shape) error {
-		if known.flow.IsAnnounced {
-			analysis.AddKnownFlow(flow)
-		}
-		return nil
-	})
-	if err != nil {
+	if err := r.addKnownFlows(ctx, &analysis, baseline); err != nil {
 		return nil, err
 	}
 	var causes []api.Cause
@@ -63,6 +57,27 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 		causes = append(causes, cause)
 	}
 	return causes, nil
+}
+
+// addKnownFlows passes the flows of baseline to analysis, on the goroutines of their shards.
+func (r *reader) addKnownFlows(ctx context.Context, analysis *shape.NoveltyAnalysis, baseline model.TimeRange) error {
+	addPage := func(page []flowRecord) ([]struct{}, error) {
+		var decoder shape.Decoder
+		var finder shape.FeatureFinder
+		for _, known := range page {
+			r.handler.config.Gate.YieldToRequests()
+			flow, err := decoder.Decode(known.record.Shape)
+			if err != nil {
+				return nil, err
+			}
+			if known.flow.IsAnnounced {
+				analysis.AddKnownFlow(&finder, flow)
+			}
+		}
+		return nil, nil
+	}
+	source := convertPages(r.newNewestRecordSource(baseline, registry.WithoutCounts), addPage)
+	return scanShards(ctx, r, scanConcurrency, source, func(struct{}) error { return nil })
 }
 
 func describeNovelty(novelty *shape.Novelty) string {

@@ -37,17 +37,17 @@ type shift struct {
 	ratio      float64
 }
 
-// listComparedBuckets returns the starts of the buckets from which the durations of times come.
-func listComparedBuckets(summary *storeSummary, times model.TimeRange) (starts []model.Time) {
-	recordCount := uint64(0)
+// listComparedBuckets returns the starts of the buckets from which the durations of times come, and the number of
+// their records.
+func listComparedBuckets(summary *storeSummary, times model.TimeRange) (starts []model.Time, recordCount int) {
 	for _, start := range slices.Backward(slices.Sorted(maps.Keys(summary.buckets))) {
 		totals := summary.buckets[start].Totals
-		count := totals.CompleteCount + totals.IncompleteCount
+		count := int(totals.CompleteCount + totals.IncompleteCount)
 		if times.Contains(start) && count > 0 && len(starts) < maxComparedBuckets && recordCount < maxComparedRecords {
 			starts, recordCount = append(starts, start), recordCount+count
 		}
 	}
-	return starts
+	return starts, recordCount
 }
 
 // findShifts returns the selected page of the flows whose durations differ between two ranges, and their total
@@ -60,7 +60,8 @@ func (r *reader) findShifts(
 	if err != nil {
 		return nil, 0, err
 	}
-	currentStarts, baselineStarts := listComparedBuckets(summary, current), listComparedBuckets(summary, baseline)
+	currentStarts, recordCount := listComparedBuckets(summary, current)
+	baselineStarts, _ := listComparedBuckets(summary, baseline)
 	if len(currentStarts) == 0 || len(baselineStarts) == 0 {
 		return []api.ShiftedFlow{}, 0, nil
 	}
@@ -68,7 +69,9 @@ func (r *reader) findShifts(
 	if err := r.retainMemory(ctx, collectedUnitSize); err != nil {
 		return nil, 0, err
 	}
-	spareSize := collectedUnitSize * r.account.ReserveSpare(collectedUnitSize, maxSpareUnits)
+	// The scans read several shards at a time only with the spare memory that this leaves.
+	spareUnits := min(recordCount*typicalComparisonSize/collectedUnitSize, maxSpareUnits)
+	spareSize := collectedUnitSize * r.account.ReserveSpare(collectedUnitSize, spareUnits)
 	defer r.account.Release(int64(spareSize))
 	scanBuckets := func(collector *durationCollector) error {
 		for index, start := range slices.Concat(currentStarts, baselineStarts) {

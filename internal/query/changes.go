@@ -25,19 +25,50 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	if r.parameters.err != nil {
 		return nil, r.parameters.err
 	}
-	// A flow that is absent from unsealed buckets may only be undecided, or due later in the bucket.
-	hasSealedBucket := max(current.From, retained.From) < min(current.To, sealedEnd)
+	changes := &api.Changes{
+		From: current.From.UTC(), To: current.To.UTC(), BaselineFrom: baseline.From.UTC(), BaselineTo: baseline.To.UTC(),
+		IsFinal: max(current.To, baseline.To) <= sealedEnd,
+		// A flow that is absent from unsealed buckets may only be undecided, or due later in the bucket.
+		HasSealedBucket: max(current.From, retained.From) < min(current.To, sealedEnd),
+		HasIdentityChanged: slices.ContainsFunc(r.state.Identity, func(rules *model.IdentityRules) bool {
+			return rules.From >= max(baseline.To, 1) && rules.From < current.To
+		}),
+		Shifted: []api.ShiftedFlow{}, Causes: []api.Cause{},
+	}
+	if isBrief {
+		_, err = r.listChangedFlows(ctx, changes, selection, current, baseline)
+		return changes, err
+	}
+	finishShifts, stopShifts := r.startStep(ctx, shiftsMemory, func(ctx context.Context, r *reader) (err error) {
+		changes.Shifted, changes.ShiftedCount, err = r.findShifts(ctx, selection, current, baseline)
+		return err
+	})
+	defer stopShifts()
+	added, err := r.listChangedFlows(ctx, changes, selection, current, baseline)
+	if err != nil {
+		return nil, err
+	}
+	if changes.Causes, err = r.findCauses(ctx, added, baseline); err != nil {
+		return nil, err
+	}
+	return changes, finishShifts()
+}
+
+// listChangedFlows sets the new, possibly partial and vanished flows of changes, and returns the list of the new ones.
+func (r *reader) listChangedFlows(
+	ctx context.Context, changes *api.Changes, selection *changeSelection, current, baseline model.TimeRange,
+) (*changeList, error) {
 	// The flows of earlier identity settings have vanished with those settings, not in the range.
 	comparableFrom := r.state.Identity.GetRules(baseline.To - 1).From
 	added, vanished, partial := r.newChangeList(selection), r.newChangeList(selection), r.newChangeList(selection)
 	source := r.newChangeSource(current, baseline)
-	err = scanShards(ctx, r, scanConcurrency, source, func(change flowChange) error {
+	err := scanShards(ctx, r, scanConcurrency, source, func(change flowChange) error {
 		switch {
 		case change.kind == newFlow:
 			return added.addFlow(ctx, change.presence)
 		case change.kind == partialFlow:
 			return partial.addFlow(ctx, change.presence)
-		case hasSealedBucket && change.newest.Bucket >= comparableFrom:
+		case changes.HasSealedBucket && change.newest.Bucket >= comparableFrom:
 			return vanished.addFlow(ctx, change.presence)
 		}
 		return nil
@@ -45,28 +76,14 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := &api.Changes{
-		From: current.From.UTC(), To: current.To.UTC(), BaselineFrom: baseline.From.UTC(), BaselineTo: baseline.To.UTC(),
-		IsFinal: max(current.To, baseline.To) <= sealedEnd, HasSealedBucket: hasSealedBucket,
-		HasIdentityChanged: slices.ContainsFunc(r.state.Identity, func(rules *model.IdentityRules) bool {
-			return rules.From >= max(baseline.To, 1) && rules.From < current.To
-		}),
-		Shifted: []api.ShiftedFlow{}, Causes: []api.Cause{},
-	}
 	if changes.New, changes.NewCount, err = added.readPage(ctx, true); err != nil {
 		return nil, err
 	}
 	if changes.PossiblyPartial, changes.PossiblyPartialCount, err = partial.readPage(ctx, true); err != nil {
 		return nil, err
 	}
-	if changes.Vanished, changes.VanishedCount, err = vanished.readPage(ctx, false); err != nil || isBrief {
-		return changes, err
-	}
-	if changes.Causes, err = r.findCauses(ctx, added, baseline); err != nil {
-		return nil, err
-	}
-	changes.Shifted, changes.ShiftedCount, err = r.findShifts(ctx, selection, current, baseline)
-	return changes, err
+	changes.Vanished, changes.VanishedCount, err = vanished.readPage(ctx, false)
+	return added, err
 }
 
 type changeKind int

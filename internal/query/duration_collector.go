@@ -16,6 +16,10 @@ import (
 const (
 	collectedUnitSize = 16 << 20
 	maxSpareUnits     = 15
+	// typicalComparisonSize allows for about 25 bins in each range. Most flows of a large bucket have few traces.
+	typicalComparisonSize = 1 << 10
+	// shiftsMemory is the least that findShifts needs.
+	shiftsMemory = collectedUnitSize + 3*pageMemory
 )
 
 // durationComparison covers all duration bands of one flow, because a shift moves traces between them.
@@ -90,19 +94,44 @@ func visitComparisons(maxSize int, scan func(*durationCollector) error, visit fu
 func (r *reader) collectDurations(
 	ctx context.Context, collector *durationCollector, labels *shape.Filter, start model.Time, isCurrent bool,
 ) error {
+	source := convertPages(r.newRecordSource(registry.RecordQuery{Bucket: start}), r.hashRecords)
+	err := scanShards(ctx, r, scanConcurrency, source, func(hashed hashedRecord) error {
+		isMatch, err := r.matchLabels(ctx, labels, hashed.record)
+		if isMatch {
+			collector.addRecord(hashed.key, hashed.record, isCurrent)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.confirmRetained(ctx, start)
+}
+
+type hashedRecord struct {
+	key    uint64
+	record *registry.Record
+}
+
+// hashRecords omits the records that are not compared. It is safe for concurrent use.
+func (r *reader) hashRecords(records []*registry.Record) (hashed []hashedRecord, err error) {
+	var decoder shape.Decoder
 	var hasher shape.Hasher
-	selected := &selection{labels: *labels, minCount: minComparedCount, maxCount: math.MaxInt}
-	return r.scanMatches(ctx, registry.RecordQuery{Bucket: start}, selected, func(record *registry.Record) error {
-		flow, err := r.decoder.Decode(record.Shape)
-		if err != nil || !record.IsAnnounced() {
-			return err
+	for _, record := range records {
+		if record.Counts.TraceCount < minComparedCount || !record.IsAnnounced() {
+			continue
+		}
+		r.handler.config.Gate.YieldToRequests()
+		flow, err := decoder.Decode(record.Shape)
+		if err != nil {
+			return nil, err
 		}
 		key := hasher.HashStructure(flow)
 		if flow.IsTruncated() {
 			// The traces of one flow can be cut differently, and those of several flows equally.
 			key = binary.LittleEndian.Uint64(record.Key.Fingerprint[:])
 		}
-		collector.addRecord(key, record, isCurrent)
-		return nil
-	})
+		hashed = append(hashed, hashedRecord{key, record})
+	}
+	return hashed, nil
 }

@@ -107,7 +107,11 @@ type flowRecord struct {
 func (r *reader) scanNewestRecords(
 	ctx context.Context, buckets model.TimeRange, detail registry.Detail, visit func(flowRecord) error,
 ) error {
-	source := func(ctx context.Context, shard model.Shard, emit func([]flowRecord) error) error {
+	return scanShards(ctx, r, scanConcurrency, r.newNewestRecordSource(buckets, detail), visit)
+}
+
+func (r *reader) newNewestRecordSource(buckets model.TimeRange, detail registry.Detail) pageSource[flowRecord] {
+	return func(ctx context.Context, shard model.Shard, emit func([]flowRecord) error) error {
 		return r.Registry.VisitFlows(ctx, shard, func(flows []registry.Flow) error {
 			for batch := range slices.Chunk(flows, 2*lookupBatchSize) {
 				page, err := r.lookUpNewestRecords(ctx, batch, buckets, detail)
@@ -121,7 +125,6 @@ func (r *reader) scanNewestRecords(
 			return nil
 		})
 	}
-	return scanShards(ctx, r, scanConcurrency, source, visit)
 }
 
 func (r *reader) lookUpNewestRecords(

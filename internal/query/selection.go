@@ -127,14 +127,17 @@ func (r *reader) scanBucket(ctx context.Context, query registry.RecordQuery, vis
 	if query.Detail == registry.WithTraces {
 		concurrency = traceScanConcurrency
 	}
-	source := func(ctx context.Context, shard model.Shard, emit func([]*registry.Record) error) error {
-		return r.Registry.VisitRecords(ctx, shard, query, emit)
-	}
-	err := scanShards(ctx, r, concurrency, source, visit)
+	err := scanShards(ctx, r, concurrency, r.newRecordSource(query), visit)
 	if err != nil && !errors.Is(err, errScanDone) {
 		return err
 	}
 	return r.confirmRetained(ctx, query.Bucket)
+}
+
+func (r *reader) newRecordSource(query registry.RecordQuery) pageSource[*registry.Record] {
+	return func(ctx context.Context, shard model.Shard, emit func([]*registry.Record) error) error {
+		return r.Registry.VisitRecords(ctx, shard, query, emit)
+	}
 }
 
 // scanMatches is scanBucket for the records that pass the filters of s.

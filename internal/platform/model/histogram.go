@@ -65,6 +65,10 @@ func (h *Histogram) Add(index BinIndex, count uint64) {
 
 // Merge adds the counts of other.
 func (h *Histogram) Merge(other Histogram) {
+	if len(*h) == 0 {
+		*h = append(*h, other...)
+		return
+	}
 	position := 0
 	for _, bin := range other {
 		for position < len(*h) && (*h)[position].Index < bin.Index {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/otlp"
@@ -43,7 +44,12 @@ type Novelty struct {
 type NoveltyAnalysis struct {
 	flows []*Shape
 	// isKnown has an entry for each feature of a new flow.
-	isKnown  map[uint64]bool
+	isKnown map[uint64]*atomic.Bool
+	finder  FeatureFinder
+}
+
+// FeatureFinder holds the buffers of one goroutine. The zero value is ready.
+type FeatureFinder struct {
 	hasher   Hasher
 	features flowFeatures
 }
@@ -57,13 +63,13 @@ type flowFeatures struct {
 }
 
 // findFeatures returns a result that is valid until the next call.
-func (a *NoveltyAnalysis) findFeatures(flow *Shape) *flowFeatures {
-	f := &a.features
-	f.structure, f.labels, f.calls = a.hasher.HashStructure(flow), f.labels[:0], f.calls[:0]
-	f.unrepeated = model.MixBits(a.hasher.hashForest(flow, a.hasher.labelHashes, 1))
+func (finder *FeatureFinder) findFeatures(flow *Shape) *flowFeatures {
+	f := &finder.features
+	f.structure, f.labels, f.calls = finder.hasher.HashStructure(flow), f.labels[:0], f.calls[:0]
+	f.unrepeated = model.MixBits(finder.hasher.hashForest(flow, finder.hasher.labelHashes, 1))
 	for _, node := range flow.Nodes {
 		// A known label is no new call at the top level.
-		label := a.hasher.labelHashes[node.Label]
+		label := finder.hasher.labelHashes[node.Label]
 		call := label
 		if node.Parent >= 0 {
 			call = model.MixBits(label) + flow.getLabel(node.Parent).hashOperation()
@@ -84,18 +90,22 @@ func (f *flowFeatures) visitHashes(visit func(hash uint64)) {
 // AddNewFlow keeps flow, and returns the approximate bytes that the analysis needs for it.
 func (a *NoveltyAnalysis) AddNewFlow(flow *Shape) (size int) {
 	if a.isKnown == nil {
-		a.isKnown = map[uint64]bool{}
+		a.isKnown = map[uint64]*atomic.Bool{}
 	}
 	a.flows = append(a.flows, flow)
-	a.findFeatures(flow).visitHashes(func(hash uint64) { a.isKnown[hash] = false })
+	a.finder.findFeatures(flow).visitHashes(func(hash uint64) {
+		if a.isKnown[hash] == nil {
+			a.isKnown[hash] = new(atomic.Bool)
+		}
+	})
 	return 4 * entrySize * len(flow.Nodes)
 }
 
-// AddKnownFlow marks the parts of the new flows that flow has too.
-func (a *NoveltyAnalysis) AddKnownFlow(flow *Shape) {
-	a.findFeatures(flow).visitHashes(func(hash uint64) {
-		if isKnown, isRelevant := a.isKnown[hash]; isRelevant && !isKnown {
-			a.isKnown[hash] = true
+// AddKnownFlow marks the parts of the new flows that flow has too. Calls with distinct finders may be concurrent.
+func (a *NoveltyAnalysis) AddKnownFlow(finder *FeatureFinder, flow *Shape) {
+	finder.findFeatures(flow).visitHashes(func(hash uint64) {
+		if isKnown := a.isKnown[hash]; isKnown != nil && !isKnown.Load() {
+			isKnown.Store(true)
 		}
 	})
 }
@@ -132,12 +142,12 @@ func (n *Novelty) getKey() uint64 {
 
 // listCandidates returns at least one possible cause of flow.
 func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
-	features := a.findFeatures(flow)
+	features := a.finder.findFeatures(flow)
 	if candidates = a.listLabelCandidates(flow, features); len(candidates) > 0 {
 		return candidates
 	}
 	for index, node := range flow.Nodes {
-		if !a.isKnown[features.calls[index]] {
+		if !a.isKnown[features.calls[index]].Load() {
 			candidates = append(candidates,
 				Novelty{Kind: CallNovelty, Label: *flow.getLabel(index), Parent: *flow.getLabel(node.Parent)})
 		}
@@ -146,9 +156,9 @@ func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
 	switch {
 	case len(candidates) > 0:
 		return candidates
-	case a.isKnown[features.structure] && !flow.IsTruncated():
+	case a.isKnown[features.structure].Load() && !flow.IsTruncated():
 		root.Kind, root.Threshold = DurationNovelty, flow.DurationThreshold
-	case a.isKnown[features.unrepeated]:
+	case a.isKnown[features.unrepeated].Load():
 		root.Kind = RepetitionNovelty
 	}
 	return []Novelty{root}
@@ -159,14 +169,14 @@ func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
 func (a *NoveltyAnalysis) listLabelCandidates(flow *Shape, features *flowFeatures) (candidates []Novelty) {
 	isAffected, hasCandidateBelow := make([]bool, len(flow.Nodes)), make([]bool, len(flow.Nodes))
 	for index, node := range flow.Nodes {
-		isAffected[index] = !a.isKnown[features.labels[index]] || node.Parent >= 0 && isAffected[node.Parent]
+		isAffected[index] = !a.isKnown[features.labels[index]].Load() || node.Parent >= 0 && isAffected[node.Parent]
 	}
 	for index, node := range slices.Backward(flow.Nodes) {
 		candidate := Novelty{Kind: SpanNovelty, Label: *flow.getLabel(index)}
 		if candidate.Label.isFailing() {
 			candidate.Kind = ErrorNovelty
 		}
-		isCandidate := !a.isKnown[features.labels[index]] || isAffected[index] && candidate.Kind == ErrorNovelty
+		isCandidate := !a.isKnown[features.labels[index]].Load() || isAffected[index] && candidate.Kind == ErrorNovelty
 		if isCandidate && !hasCandidateBelow[index] {
 			candidates = append(candidates, candidate)
 		}

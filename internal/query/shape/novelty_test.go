@@ -43,7 +43,7 @@ func TestNewFlowsAreGroupedByTheirOrigin(t *testing.T) {
 	slow.DurationThreshold = time.Second
 	analysis.AddNewFlow(slow)
 	for _, text := range []string{"0cart 1call 2stock", "0pay 1call 2stock 1charge", "0list 1charge!"} {
-		analysis.AddKnownFlow(parseShape(text))
+		analysis.AddKnownFlow(new(FeatureFinder), parseShape(text))
 	}
 
 	var groups []string

@@ -1,0 +1,46 @@
+package query
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+)
+
+// startStep starts a part of the request that depends on no other part, and needs about size bytes. step runs at once,
+// with a reader of its own, if the node can spare that memory. Otherwise it runs within finish, which returns its
+// error. stop must be called before the request ends.
+func (r *reader) startStep(
+	ctx context.Context, size int64, step func(context.Context, *reader) error,
+) (finish func() error, stop func()) {
+	// With this reservation, neither reader waits in the pool's queue behind requests that wait for the other.
+	if r.account.ReserveSpare(size, 1) == 0 {
+		return func() error { return step(ctx, r) }, func() {}
+	}
+	concurrent := *r
+	concurrent.requestMemory, concurrent.decoder = requestMemory{account: r.account, reservedSize: size}, shape.Decoder{}
+	ctx, cancel := context.WithCancel(ctx)
+	var running errgroup.Group
+	running.Go(func() error { return step(ctx, &concurrent) })
+	return running.Wait, func() {
+		cancel()
+		_ = running.Wait() // Either finish has returned the error, or the request has failed with another.
+	}
+}
+
+// convertPages returns a source that applies convert to each page of source, on the goroutine of its shard.
+func convertPages[Input, Output any](
+	source pageSource[Input], convert func([]Input) ([]Output, error),
+) pageSource[Output] {
+	return func(ctx context.Context, shard model.Shard, emit func([]Output) error) error {
+		return source(ctx, shard, func(page []Input) error {
+			converted, err := convert(page)
+			if err != nil {
+				return err
+			}
+			return emit(converted)
+		})
+	}
+}
