@@ -17,7 +17,7 @@ type configCommand struct {
 	NameRule struct {
 		Add    nameRuleAddCommand    `cmd:"" help:"Append a rule, from a bucket boundary on."`
 		Remove nameRuleRemoveCommand `cmd:"" help:"Remove a rule, from a bucket boundary on."`
-	} `cmd:"" help:"Change the rules that rewrite span names for flow identity."`
+	} `cmd:"" help:"Change the rules that rewrite span names or ignore spans in flow identity."`
 }
 
 type configShowCommand struct{ apiFlags }

@@ -22,7 +22,7 @@ type flowsCommand struct {
 	MinCount   uint64   `help:"Only flows with at least this many traces."`
 	MaxCount   uint64   `help:"Only flows with at most this many traces."`
 	Errors     bool     `help:"Only flows with failed traces."`
-	New        bool     `help:"Only flows first seen in the bucket."`
+	New        bool     `help:"Only flows that are new in the bucket."`
 	Complete   bool     `xor:"shape" help:"Only complete flows."`
 	Incomplete bool     `xor:"shape" help:"Only incomplete shapes."`
 	Sort       string   `default:"count" enum:"count,rare,errors,slow,new,fingerprint" help:"Order: ${enum}."`

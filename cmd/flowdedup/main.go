@@ -28,7 +28,7 @@ type commandLine struct {
 	Trace       traceCommand       `cmd:"" help:"Print a stored trace."`
 	Explain     explainCommand     `cmd:"" help:"Say what has become of a trace ID."`
 	History     historyCommand     `cmd:"" help:"Show a flow's counts and durations in each bucket."`
-	Changes     changesCommand     `cmd:"" help:"List new and vanished flows."`
+	Changes     changesCommand     `cmd:"" help:"List new, vanished and shifted flows."`
 	Diff        diffCommand        `cmd:"" help:"Show how a flow differs from the nearest known flow."`
 	Dump        dumpCommand        `cmd:"" help:"Write a bucket's traces to standard output as OTLP JSON Lines."`
 	Late        lateCommand        `cmd:"" help:"Show which services send late spans, and by how much."`

@@ -37,7 +37,7 @@ exporters:
     endpoint: dns:///${env:FLOWDEDUP_ENDPOINT}
     balancer_name: round_robin
     compression: zstd
-    # This exceeds the 20 s after which a node answers that it could not confirm a request.
+    # This exceeds the time for a scan plus the 8 s after which a node answers that it could not confirm a request.
     timeout: 30s
     tls:
       ca_file: ${env:FLOWDEDUP_CREDENTIALS}/ca.crt

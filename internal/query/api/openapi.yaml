@@ -38,7 +38,9 @@ paths:
         - {name: new, in: query, schema: {type: boolean}}
         - name: new_since
           in: query
-          description: The flow is complete and was first seen in the bucket of this time or later.
+          description: >-
+            first_seen is in the bucket of this time or later, the record is not may_be_partial, and the flow is
+            complete or has an external parent.
           schema: {$ref: "#/components/schemas/Time"}
         - {name: min_count, in: query, description: Lowest occurrence_count., schema: {type: integer, minimum: 0}}
         - {name: max_count, in: query, description: Highest occurrence_count., schema: {type: integer, minimum: 0}}
@@ -267,7 +269,7 @@ components:
     to: {name: to, in: query, description: Exclusive and rounded up., schema: {$ref: "#/components/schemas/Time"}}
   responses:
     Error:
-      description: 400 for invalid input, 403 for a cross-origin change, 404 if not stored, 503 if unavailable.
+      description: 400 for invalid input, 401 or 403 if not permitted, 404 if not stored, 503 if unavailable.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Time: {type: string, format: date-time}
