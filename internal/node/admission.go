@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/ingest/admission"
+	"flowdedup/internal/platform/notify"
 )
 
 // maxRequestDiskPercent is the disk usage at which a node refuses requests.
@@ -21,9 +23,21 @@ func (p *pipeline) checkAdmission() error {
 // admitRequest returns the reason for which one request is refused, if any.
 func (p *pipeline) admitRequest(client *admission.Client) error {
 	if err := p.checkAdmission(); err != nil {
+		p.admission.CountRefusal(client)
 		return err
 	}
 	return p.admission.AdmitRequest(client)
+}
+
+// adjustBackgroundShare raises the share only in an overload, because a failover's lag must not delay requests.
+func (p *pipeline) adjustBackgroundShare(ctx context.Context) error {
+	for {
+		state, changed := p.node.metadata.WatchState()
+		p.node.Gate.SetBehind(state.Refusal != "" || state.IsBehind() && p.admission.IsOverloaded())
+		if err := notify.Wait(ctx, changed); err != nil {
+			return err
+		}
+	}
 }
 
 func (p *pipeline) getLoad() admission.Load {

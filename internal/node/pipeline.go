@@ -135,6 +135,7 @@ func (p *pipeline) startReceiver() error {
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	p.admission.RegisterMetrics(n.Metrics)
+	n.startComponent("background share", p.adjustBackgroundShare)
 	n.startComponent("receiver", p.receiver.Run)
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)
 	return nil

@@ -20,6 +20,9 @@ const (
 	minSpanRate = 10_000
 )
 
+// IsBehind reports whether decisions lag by more than a transient does.
+func (s *State) IsBehind() bool { return s.GetExcessLag() > transientLag }
+
 // pacer derives State.MaxSpanRate from the work that the cluster owes: the spans that it has acknowledged but not
 // decided. That grows with each acknowledgement, whereas the lag shows them only a window later.
 type pacer struct {
@@ -70,8 +73,8 @@ func (p *pacer) addSample(state *State, nodes map[model.NodeID]*observedNode) {
 
 // getMaxSpanRate returns the limit for each node, or 0 for none.
 func (p *pacer) getMaxSpanRate(state *State) float64 {
-	lag, latest := state.GetExcessLag(), p.history[len(p.history)-1]
-	if lag <= transientLag {
+	latest := p.history[len(p.history)-1]
+	if !state.IsBehind() {
 		return 0
 	} else if state.CompleteCursor.Add(-finishInterval) < p.history[0].time {
 		return state.MaxSpanRate // A new leader has not seen enough spans finish.

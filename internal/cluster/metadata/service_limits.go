@@ -76,7 +76,7 @@ func (c *controller) updateServiceLimits(state *State) {
 	previous := maps.Clone(state.ServiceLimits)
 	c.quotas.UpdateLimits(quota.Input{
 		Time: state.Time, Settings: state.Settings, Retention: state.Limits.Retention,
-		IsBehind: state.GetExcessLag() > transientLag, Report: report,
+		IsBehind: state.IsBehind(), Report: report,
 	}, state.ServiceLimits)
 	for name, limit := range diffMaps(previous, state.ServiceLimits) {
 		if limit.IsActive() != previous[name].IsActive() {

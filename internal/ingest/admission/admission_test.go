@@ -199,3 +199,16 @@ func TestMaxSpanRateIsKept(t *testing.T) {
 		require.Zero(t, node.runLoad(0.9, time.Minute).refusedCount)
 	})
 }
+
+func TestRetriesDuringAClusterWideRefusalArePausedButAreNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, client := newModelNode(1).controller, new(Client)
+		time.Sleep(slicePeriod - getTime().Sub(getTime().Truncate(slicePeriod)))
+		for range pauseCount {
+			require.Zero(t, controller.GetReadPause(client))
+			controller.CountRefusal(client)
+		}
+		require.Equal(t, slicePeriod-sampleInterval/2, controller.GetReadPause(client))
+		require.False(t, controller.IsOverloaded())
+	})
+}

@@ -77,6 +77,8 @@ type Controller struct {
 	// arrivedCount counts the requests that had arrived before the slice.
 	arrivedCount int64
 	lastRefusal  model.Time
+	// blockedSlice is the slice of the last CountRefusal.
+	blockedSlice model.Time
 
 	// sampled is the load at sampledAt, and answerRates has the latest requests per second first.
 	sampled         Load
@@ -124,11 +126,24 @@ func (c *Controller) AdmitRequest(client *Client) error {
 		c.admittedCount++
 		return nil
 	}
-	if client.refusalCount++; client.refusalCount == 1 {
-		client.refusedSince = now
-	}
+	client.addRefusal(now)
 	c.lastRefusal = now
 	return c.closure
+}
+
+// CountRefusal follows a refusal whose cause is not the queue, and lets GetReadPause bound its retries too.
+func (c *Controller) CountRefusal(client *Client) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.getTime()
+	client.addRefusal(now)
+	c.blockedSlice = now.Truncate(slicePeriod)
+}
+
+func (c *Client) addRefusal(now model.Time) {
+	if c.refusalCount++; c.refusalCount == 1 {
+		c.refusedSince = now
+	}
 }
 
 func (c *Controller) takeSample(now model.Time, load Load) {
@@ -170,12 +185,16 @@ func (c *Controller) GetReadPause(client *Client) time.Duration {
 	load := c.getLoad()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.closure == nil || client.refusalCount < pauseCount {
-		return 0
-	}
 	now := c.getTime()
-	pause := c.slice.Add(slicePeriod).Sub(now)
-	if !errors.Is(c.closure, errPaced) {
+	slice := now.Truncate(slicePeriod)
+	pause := slice.Add(slicePeriod).Sub(now)
+	switch {
+	case client.refusalCount < pauseCount:
+		return 0
+	case slice == c.blockedSlice:
+	case slice != c.slice || c.closure == nil:
+		return 0
+	case !errors.Is(c.closure, errPaced):
 		pause = min(pause, c.predictWait(now, load))
 	}
 	return max(pause-sampleInterval/2, 0)

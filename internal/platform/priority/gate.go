@@ -16,6 +16,8 @@ const (
 	// The levels' shares of the time during a lasting backlog.
 	scanPercent       = 50
 	backgroundPercent = 33
+	// behindPercent replaces backgroundPercent while decisions lag, so that accepted spans go before new ones.
+	behindPercent = 75
 )
 
 // Gate is safe for concurrent use. A nil Gate delays nothing.
@@ -111,3 +113,14 @@ func (g *Gate) YieldToDecisions() {
 
 // HasBackgroundWork reports whether background work is running or waiting.
 func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.isActive() }
+
+// SetBehind selects the share of background work.
+func (g *Gate) SetBehind(isBehind bool) {
+	percent := int64(backgroundPercent)
+	if isBehind {
+		percent = behindPercent
+	}
+	if g != nil {
+		g.backgroundSlices.sharePercent.Store(percent)
+	}
+}

@@ -90,6 +90,9 @@ func TestLastingBacklogLeavesTheBackgroundShare(t *testing.T) {
 		for _, yield := range []func(*Gate){(*Gate).YieldToRequests, (*Gate).YieldToDecisions} {
 			gate := newGateWithBacklog(time.Hour)
 			require.InDelta(t, backgroundPercent, measurePercent(func() { yield(gate) }), 1)
+			gate = newGateWithBacklog(time.Hour)
+			gate.SetBehind(true)
+			require.InDelta(t, behindPercent, measurePercent(func() { yield(gate) }), 1)
 		}
 	})
 }

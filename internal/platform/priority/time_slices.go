@@ -37,7 +37,7 @@ type timeSliceQueue struct {
 	scheduler Scheduler
 	// higher, unless nil, is the level whose waiting goroutines go first.
 	higher       *timeSliceQueue
-	sharePercent int
+	sharePercent atomic.Int64
 	// burstTimeout is the time for which a new backlog can stop the level entirely.
 	burstTimeout time.Duration
 	// head is a lock. Its holder is the only goroutine that uses scheduler and deficit.
@@ -50,12 +50,13 @@ type timeSliceQueue struct {
 }
 
 func newTimeSliceQueue(
-	scheduler Scheduler, higher *timeSliceQueue, sharePercent int, burstTimeout time.Duration,
+	scheduler Scheduler, higher *timeSliceQueue, sharePercent int64, burstTimeout time.Duration,
 ) *timeSliceQueue {
-	return &timeSliceQueue{
+	q := &timeSliceQueue{
 		scheduler: scheduler, higher: higher, burstTimeout: burstTimeout, head: make(chan struct{}, 1), origin: time.Now(),
-		sharePercent: sharePercent,
 	}
+	q.sharePercent.Store(sharePercent)
+	return q
 }
 
 func (q *timeSliceQueue) getTime() int64 { return int64(time.Since(q.origin)) }
@@ -75,7 +76,7 @@ func (q *timeSliceQueue) waitForTimeSlice() {
 	if isLongSlice := q.getTime()+int64(timeSlice) < q.sliceEnd.Load(); isLongSlice {
 		return
 	}
-	share, runTime := float64(q.sharePercent)/100, timeSlice
+	share, runTime := float64(q.sharePercent.Load())/100, timeSlice
 	waitPerRunTime := (1 - share) / share
 	if isStarved := q.waitForBacklog(q.burstTimeout + scaleDuration(sharePeriod, 1-share)); isStarved {
 		runTime = min(scaleDuration(q.deficit-q.burstTimeout, 1/waitPerRunTime), sharePeriod)
