@@ -53,7 +53,8 @@ These runs had 200 flows, except for the last two rows.
 | **33%** | 10; 22; 17 | 0; 1; 23 |
 | 50% | 11; 14; 15 | 0; 1; 20 |
 
-A constant replaces the controller. A third leaves requests more time after a failure than a half does, which was not measured.
+A third leaves requests more time after a failure than a half does, which was not measured. In the model that one constant
+could replace the controller. On [real machines](#real-machines) it could not.
 
 ## Pacing
 Sharing the core already slows admission when decisions need CPU time. With storing six times as costly, pacing changed
@@ -77,12 +78,35 @@ Three nodes shared one core of a machine with a load average of 48, so their cap
 gzip spans/s for 70 s, with retries for 8 s, a 10 s window and 30 s buckets, and acknowledged 328,000. Sampled seconds ranged
 from 58,000 to 493,000. The run was verified without a violation, no service was limited, and the slowest attempt took 7.1 s.
 
+## Real machines
+Three clusters of three one-core virtual machines ran side by side, without TLS, with 2-minute buckets and a 20 s lookback. A
+closed loop of gzip requests reached 590,000 spans/s. A load of 410,000 with 4,000 flows was joined by 1,360,000 with 4,000
+others. The machines' network tunnels run on the same core, so a refusal costs more than in the model. Each row is one run.
+
+| Design | Clients | Acknowledged, of capacity | Worst 10 s | Refusals after the flood |
+|---|---|---|---|---|
+| Slices, constant share, flood of 300 s | SDK; Collector; shared queue | Everything was refused for minutes | 0% | For 2 minutes or more |
+| **Slices, 75% while behind**, flood of 240 s | SDK | 60% | 44% | For 70 s |
+| **The same** | Collector | 48% | 0%, for 47 s | Still after 120 s, at times of everything |
+| Turns, on the same store and log | SDK | 72% | 49% | For 40 s, and again at 70 s |
+
+In the first row, a compiler that I started on one node of each cluster took its core for four minutes. The collapse had begun
+before that. **No design meets the targets of 80%, 50% and 30 s, and the model was too kind.** Slices stored about 80,000
+shapes a bucket and turns 35,000 to 48,000. In profiles of the first row, extraction took 21 to 34% of a process that was behind
+in storing, and refusing up to 43%. Pacing did not prevent the Collector's outage. My guess is that its rate of finishing comes
+from spans that were cheaper to store than the owed ones.
+
+Slices stay, because turns refuse a client for minutes and kept a third to a half of the flows whole in the model. Neither was
+measured here. The next steps are to count owed records instead of spans, and to make extraction for torn shapes cheaper.
+
+Retries during a refusal of everything had no read pause in the first row, and rose from 5,700 to 10,900 a second. They now have it.
+
 ## Constants
 Named numeric constants, at 6669f42 and now:
 
 | Admission | Priority | Refusal and pacing | Stall detection | Runtime settings | Total |
 |---|---|---|---|---|---|
-| 25; 9 | 17; 12 | 6; 7 | 8; 6 | 26; 26 | 82; 60 |
+| 25; 9 | 17; 13 | 6; 7 | 8; 6 | 26; 26 | 82; 61 |
 
 That is not half. The runtime settings each bought measured CPU time ([wake-ups.md](wake-ups.md)), and I had no quiet machine on
 which to remove them. [Service limits](service-limits.md) add 37 constants, most of them bounds on memory.

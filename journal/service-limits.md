@@ -39,6 +39,11 @@ beside each flood, which had requests of its own for 90 s. That load had no refu
 
 The first run estimated 335 bytes for a record that took 550, which is corrected.
 
+The same floods then shared every request of the verified load for 15 minutes, on three 2-core virtual machines that ran
+the four clusters side by side. No request was refused, and there was no violation. The limits began after 4, 28, 6 and 23 s,
+and ended 45 s after the flood. Those for large spans and one trace ID were retested after 10 minutes, and began again
+after 16 and 7 s.
+
 ## What failed
 The simulation limited two healthy services when another program filled one node's disk: a new leader has no baseline, so
 every service had "doubled". That loses spans, because clients do not retry a partial success. Now the second fullest
