@@ -26,7 +26,10 @@ const (
 	payloadGrowthFactor = 16
 
 	maxPooledBatchSize = 1 << 20
-	// maxEncodedRequestSize bounds the encoder's own buffers, which the memory budget does not cover.
+	// The encoder's own buffers take about encoderSizeFactor times the request. Up to maxPooledRequestSize they are the
+	// pooled ones of a scan, and above it they are charged to the memory budget.
+	encoderSizeFactor     = 2
+	maxPooledRequestSize  = 512 << 10
 	maxEncodedRequestSize = 8 << 20
 	// maxScanAttempts bounds the scans of a request whose rules change before it is appended.
 	maxScanAttempts = 3
@@ -284,7 +287,10 @@ func (e *export) scanRequest(request []byte, batch *summary.Batch) (otlp.ScanRes
 	rules := e.receiver.config.Appender.GetRules()
 	e.encoded = otlp.Payload{Compression: otlp.Columns, Dictionary: e.receiver.config.Appender.GetDictionary(rules)}
 	var buffer []byte
-	if e.encoded.Dictionary != nil && len(request) <= maxEncodedRequestSize {
+	budget, encoderSize := e.memory.budget, getEncoderSize(len(request))
+	if e.encoded.Dictionary != nil && len(request) <= maxEncodedRequestSize &&
+		budget.acquireBytes(encoderSize, budget.limit) {
+		defer budget.usedBytes.Add(-encoderSize)
 		buffer, _ = e.memory.Allocate(len(e.payload))
 	}
 	if buffer == nil {
@@ -296,6 +302,14 @@ func (e *export) scanRequest(request []byte, batch *summary.Batch) (otlp.ScanRes
 	}
 	e.memory.Free(buffer)
 	return result, err
+}
+
+// getEncoderSize returns the bytes to charge for the encoder's buffers.
+func getEncoderSize(requestSize int) int64 {
+	if requestSize <= maxPooledRequestSize {
+		return 0
+	}
+	return encoderSizeFactor * int64(requestSize)
 }
 
 func (e *export) transcodeJSON(document []byte) error {

@@ -205,6 +205,17 @@ func TestSmallerOfThePayloadAndItsColumnsIsAppended(t *testing.T) {
 	})
 }
 
+func TestLargeRequestIsEncodedOnlyWithinTheMemoryBudget(t *testing.T) {
+	span := otlptest.EncodeSpan(1, 1, otlptest.EncodeField(5, make([]byte, 1000)),
+		otlptest.EncodeFixed64(7, 1), otlptest.EncodeFixed64(8, 2))
+	request := otlptest.EncodeRequest(bytes.Repeat(span, 3000))
+	for budget, expected := range map[int64]otlp.Compression{4 << 20: otlp.None, 64 << 20: otlp.Columns} {
+		f := startFixture(t, otlptest.GRPC, Config{MaxInFlightBytes: budget}, nil)
+		f.allowsColumns.Store(true)
+		require.Equal(t, expected, f.sendAndSave(t, "identity", request).compression, "budget of %d bytes", budget)
+	}
+}
+
 func TestJSONIsAppendedAsProtobuf(t *testing.T) {
 	document, err := otlp.AppendJSON(nil, encodeRequest(0))
 	require.NoError(t, err)

@@ -301,6 +301,21 @@ func TestConcurrentScansShareOneDictionary(t *testing.T) {
 	scans.Wait()
 }
 
+func TestDictionaryStaysWithinItsMemoryBudget(t *testing.T) {
+	dictionaries := otlp.Dictionaries{MemoryBudget: 1 << 20}
+	log := newColumnLog(newRules())
+	log.dictionary = dictionaries.GetDictionary(log.rules)
+	var spans []byte
+	for name := range 5000 {
+		span := EncodeSpan(1, 1, EncodeString(5, fmt.Sprint(name)), EncodeFixed64(7, 1), EncodeFixed64(8, 2))
+		spans = append(spans, bytes.Repeat(span, 2)...)
+	}
+	// The second request matches the templates that the first one has added.
+	log.checkRequest(t, EncodeRequest(spans))
+	log.checkRequest(t, EncodeRequest(spans))
+	require.InDelta(t, 1<<20, dictionaries.GetSize(), 1000)
+}
+
 func TestUniqueNamesAddNoEntriesAndRepeatedOnesRotateTheDictionary(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var dictionaries otlp.Dictionaries

@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// A dictionary takes no further entry at maxDictionarySize bytes or maxEntryID. It is then replaced, but not before
+	// A dictionary takes no further entry at its maxSize bytes or at maxEntryID. It is then replaced, but not before
 	// minDictionaryAge, so that a flood of new shapes cannot keep the usual ones from being learned and used.
 	maxDictionarySize = 32 << 20
 	maxEntryID        = math.MaxUint16
@@ -36,6 +37,7 @@ type Dictionary struct {
 	generation uint32
 	rules      model.EpochRules
 	createdAt  time.Time
+	maxSize    int
 	isFull     atomic.Bool
 
 	mutex sync.RWMutex
@@ -57,6 +59,10 @@ type contextEntry struct {
 
 // Dictionaries provides a process's current Dictionary. The zero value is ready, and safe for concurrent use.
 type Dictionaries struct {
+	// MemoryBudget, unless it is zero, lowers the size limit of a dictionary, in bytes. It must not change after the
+	// first call.
+	MemoryBudget int64
+
 	mutex   sync.Mutex
 	current *Dictionary
 }
@@ -75,6 +81,7 @@ func (d *Dictionaries) GetDictionary(rules model.EpochRules) *Dictionary {
 	d.current = &Dictionary{
 		generation: generation, rules: rules, createdAt: time.Now(), definitions: make([][]byte, columns.FirstEntryID),
 		templates: map[uint64]*spanTemplate{}, contexts: map[uint64]*contextEntry{},
+		maxSize: int(min(cmp.Or(d.MemoryBudget, maxDictionarySize), maxDictionarySize)),
 	}
 	return d.current
 }
@@ -161,6 +168,6 @@ func (d *Dictionary) addDefinition(definition []byte, extraSize int) columns.Ent
 		return columns.Inline
 	}
 	d.definitions, d.size = append(d.definitions, definition), d.size+len(definition)+extraSize+entryOverhead
-	d.isFull.Store(d.size >= maxDictionarySize || len(d.definitions) > maxEntryID)
+	d.isFull.Store(d.size >= d.maxSize || len(d.definitions) > maxEntryID)
 	return columns.EntryID(len(d.definitions) - 1)
 }

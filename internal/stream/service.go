@@ -45,6 +45,9 @@ type Config struct {
 	ReadBatcher *host.ReadBatcher
 	// MaxCommitDelay bounds the time for which requests accumulate between commits. The default is 50 ms.
 	MaxCommitDelay time.Duration
+	// TemplateBudget is the memory, in bytes, that the dictionary and the cache of definitions share equally. Zero leaves
+	// each at its own maximum.
+	TemplateBudget int64
 	// CheckSpace, if set, returns an error while the disk has no room for other nodes' records. It is
 	// called for each block, so it must not block.
 	CheckSpace func() error
@@ -101,6 +104,8 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("open stream directory %s: %w", config.Directory, err)
 	}
 	s := &Service{config: config, store: store, queue: newAppendQueue(), extractions: newExtractionQueue()}
+	s.dictionaries.MemoryBudget = config.TemplateBudget / 2
+	store.SetDefinitionBudget(config.TemplateBudget / 2)
 	s.committerWakeup = notify.NewSignal()
 	s.replicas = newReplicaTable(config.Catalog, store)
 	s.outputs = &outputSet{service: s}

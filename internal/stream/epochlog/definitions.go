@@ -1,6 +1,7 @@
 package epochlog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -121,7 +122,12 @@ type definitionCache struct {
 	mutex   sync.Mutex
 	records map[definitionKey][][]byte
 	size    int
+	// memoryBudget, unless it is zero, lowers maxCachedDefinitionsSize.
+	memoryBudget int64
 }
+
+// SetDefinitionBudget bounds the cache of decoded definitions, in bytes. It must precede the first extraction.
+func (s *Store) SetDefinitionBudget(size int64) { s.recentDefinitions.memoryBudget = size }
 
 func (c *definitionCache) findEntries(key definitionKey) [][]byte {
 	c.mutex.Lock()
@@ -131,9 +137,10 @@ func (c *definitionCache) findEntries(key definitionKey) [][]byte {
 
 func (c *definitionCache) addEntries(key definitionKey, entries [][]byte) {
 	const sliceSize = 24
+	maxSize := min(cmp.Or(c.memoryBudget, maxCachedDefinitionsSize), maxCachedDefinitionsSize)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.records == nil || c.size > maxCachedDefinitionsSize {
+	if c.records == nil || int64(c.size) > maxSize {
 		c.records, c.size = map[definitionKey][][]byte{}, 0
 	}
 	c.records[key], c.size = entries, c.size+blockAlignment
