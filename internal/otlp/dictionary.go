@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
 )
 
@@ -21,7 +22,7 @@ const (
 	minDictionaryAge  = 30 * time.Second
 	// entryOverhead is charged for an entry's structures.
 	entryOverhead = 384
-	// A smaller dictionary is not worth a huge page.
+	// A smaller dictionary is not worth a huge page, and one with a lowered limit cannot afford its unused part.
 	minArenaSize = 256 << 10
 
 	sightingBits = 15
@@ -47,7 +48,9 @@ type Dictionary struct {
 	// definitions is indexed by columns.EntryID.
 	definitions [][]byte
 	size        int
-	arena       template.Arena
+	// arena and freeTemplates are in huge pages.
+	arena         template.Arena
+	freeTemplates []spanTemplate
 }
 
 // contextEntry is a valid resource or scope.
@@ -142,16 +145,24 @@ func (d *Dictionary) findContext(hash uint64, fields []byte) (entry *contextEntr
 	return entry, true
 }
 
-// addTemplate assigns added its ID and makes it the template of shape, unless the dictionary is full.
-func (d *Dictionary) addTemplate(shape uint64, added *spanTemplate) (isAdded bool) {
+// addTemplate assigns added its ID and makes it, or a copy, the template of shape. It returns that template, or nil if
+// the dictionary is full.
+func (d *Dictionary) addTemplate(shape uint64, added *spanTemplate) *spanTemplate {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if added.id = d.addDefinition(added.definition, added.matcher.GetMemorySize()); added.id != columns.Inline {
-		if d.templates[shape] = added; d.size > minArenaSize {
-			d.arena.AddMatcher(&added.matcher)
-		}
+	if added.id = d.addDefinition(added.definition, added.matcher.GetMemorySize()); added.id == columns.Inline {
+		return nil
 	}
-	return added.id != columns.Inline
+	if d.size > minArenaSize && d.maxSize == maxDictionarySize {
+		if len(d.freeTemplates) == 0 {
+			d.freeTemplates = bufferpool.AllocateHugePages[spanTemplate](bufferpool.HugePageSize)
+		}
+		d.arena.AddMatcher(&added.matcher)
+		d.freeTemplates[0] = *added
+		added, d.freeTemplates = &d.freeTemplates[0], d.freeTemplates[1:]
+	}
+	d.templates[shape] = added
+	return added
 }
 
 // addContext assigns added its ID, which is columns.Inline if the dictionary is full.

@@ -186,8 +186,8 @@ func (s *scanState) matchShape(span []byte, shape uint64) *spanTemplate {
 	}
 	common, err := s.summarizeTemplate(definition)
 	added := &spanTemplate{templateSummary: common, matcher: template.NewMatcher(definition), definition: definition}
-	if err != nil || !s.matchTemplate(span, added) || !s.dictionary.addTemplate(shape, added) {
+	if err != nil || !s.matchTemplate(span, added) {
 		return nil
 	}
-	return added
+	return s.dictionary.addTemplate(shape, added)
 }

@@ -59,7 +59,7 @@ type Meter struct {
 // NewMeter registers the peer method of ListServices, unless network is nil.
 func NewMeter(view metadata.View, network *transport.Transport) *Meter {
 	m := &Meter{
-		view: view, network: network, services: map[summary.ServiceHash]*service{}, labels: new(noveltyTable),
+		view: view, network: network, services: map[summary.ServiceHash]*service{}, labels: newHugeNoveltyTable(),
 		measuredAt: time.Now(), report: &quota.Report{}, unlisted: service{name: "\xff"},
 	}
 	m.stored.labels, m.stored.fingerprints = new(noveltyTable), new(noveltyTable)

@@ -1,7 +1,10 @@
 package usage
 
 import (
+	"unsafe"
+
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/prefetch"
 )
 
@@ -21,6 +24,12 @@ type noveltyTable struct {
 	sets [noveltySetCount][noveltyWayCount]uint32
 	// salt is mixed into the keys, so that each value selects a set of keys of its own.
 	salt uint64
+}
+
+// newHugeNoveltyTable returns a table in huge pages. In small ones, most lookups would miss the TLB.
+func newHugeNoveltyTable() *noveltyTable {
+	// The table has no pointers.
+	return (*noveltyTable)(unsafe.Pointer(&bufferpool.AllocateHugePages[uint32](int(unsafe.Sizeof(noveltyTable{})))[0]))
 }
 
 // novelty classifies an occurrence of a key.

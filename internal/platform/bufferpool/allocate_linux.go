@@ -1,24 +1,10 @@
 package bufferpool
 
-import (
-	"unsafe"
+import "golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-)
-
-const hugePageSize = 2 << 20
-
-// allocateBuffer backs a large buffer with transparent huge pages, where the system allows it. A direct write then
-// pins few pages, and copies miss the TLB less (journal/read-batching.md).
-func allocateBuffer(capacity int) []byte {
-	if capacity < hugePageSize {
-		return make([]byte, capacity)
-	}
-	buffer := make([]byte, capacity+hugePageSize)
+// adviseHugePages requests huge pages for aligned, a part of allocation, which is new and zero.
+func adviseHugePages(allocation, aligned []byte) {
 	// This discards any small pages, so the alignment padding is not resident. The content remains zero.
-	_ = unix.Madvise(buffer, unix.MADV_DONTNEED)
-	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % hugePageSize)
-	buffer = buffer[start:][:capacity:capacity]
-	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)
-	return buffer
+	_ = unix.Madvise(allocation, unix.MADV_DONTNEED)
+	_ = unix.Madvise(aligned, unix.MADV_HUGEPAGE)
 }

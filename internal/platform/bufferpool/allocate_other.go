@@ -2,4 +2,5 @@
 
 package bufferpool
 
-func allocateBuffer(capacity int) []byte { return make([]byte, capacity) }
+// adviseHugePages has no effect, because only Linux has transparent huge pages.
+func adviseHugePages(_, _ []byte) {}
