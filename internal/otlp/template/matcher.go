@@ -131,7 +131,12 @@ func (a *Arena) AddMatcher(m *Matcher) {
 }
 
 // Prefetch starts to load what MatchSpan reads through m.
-func (m *Matcher) Prefetch() { prefetch.LoadBytes(m.chunks, len(m.chunks)*int(unsafe.Sizeof(chunk{}))) }
+func (m *Matcher) Prefetch() {
+	if m.slotCount > 0 {
+		prefetch.LoadBytes(m.slots, 1)
+	}
+	prefetch.LoadBytes(m.chunks, len(m.chunks)*int(unsafe.Sizeof(chunk{})))
+}
 
 // MatchSpan reports whether span has the template's constant bytes, and if so fills match. It builds match.Packed in
 // packed, which is empty and has a capacity of MaxPackedSize + Padding. span has Padding bytes of spare capacity.

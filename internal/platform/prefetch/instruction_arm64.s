@@ -5,9 +5,13 @@ TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVD address+0(FP), R0
 	MOVD size+8(FP), R1
 
+	// Start at the boundary of a cache line, so that an unaligned range includes its last line.
+	ADD R0, R1
+	AND $-64, R0
+
 loop:
 	PRFM (R0), PLDL1KEEP
 	ADD  $64, R0
-	SUBS $64, R1
-	BGT  loop
+	CMP  R1, R0
+	BLO  loop
 	RET
