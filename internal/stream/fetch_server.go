@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -28,7 +27,7 @@ const (
 )
 
 // extractors keeps a buffer for each trace of a request between calls.
-var extractors = sync.Pool{New: func() any { return new(otlp.Extractor) }}
+var extractors = sync.Pool{New: func() any { return new(epochlog.Extractor) }}
 
 // extractCall is one call of extractMethod.
 type extractCall struct {
@@ -126,8 +125,9 @@ func (s *Service) enqueueExtractions(call *extractCall) {
 
 // runExtractions runs those of call's extractions that no other goroutine has started, until call is full.
 func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
-	extractor := extractors.Get().(*otlp.Extractor)
+	extractor := extractors.Get().(*epochlog.Extractor)
 	defer extractors.Put(extractor)
+	defer extractor.CloseLog()
 	for ctx.Err() == nil && !call.isFull() {
 		index := int(call.nextIndex.Add(1)) - 1
 		if index >= len(call.extractions) {
@@ -144,7 +144,7 @@ func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
 	}
 }
 
-func (s *Service) runExtraction(e *extraction, extractor *otlp.Extractor) {
+func (s *Service) runExtraction(e *extraction, extractor *epochlog.Extractor) {
 	defer close(e.done)
 	s.config.Gate.YieldToRequests()
 	s.metrics.extractedRequests.Inc()

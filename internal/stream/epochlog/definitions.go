@@ -84,10 +84,13 @@ func (t *definitionTable) addRecord(record DefinitionRecord) {
 		t.positions = map[uint32][]definitionPosition{}
 	}
 	positions := t.positions[record.listing.GetGeneration()]
+	length := len(positions)
 	for index := range record.listing.GetCount() {
-		id := int(record.listing.GetID(index))
-		positions = append(positions, make([]definitionPosition, max(id+1-len(positions), 0))...)
-		positions[id] = definitionPosition{uint32(len(t.locations)), uint32(index)}
+		length = max(length, int(record.listing.GetID(index))+1)
+	}
+	positions = append(positions, make([]definitionPosition, length-len(positions))...)
+	for index := range record.listing.GetCount() {
+		positions[record.listing.GetID(index)] = definitionPosition{uint32(len(t.locations)), uint32(index)}
 	}
 	t.positions[record.listing.GetGeneration()] = positions
 }

@@ -57,16 +57,40 @@ func decodeLocation(entry []byte) RecordLocation {
 	}
 }
 
+// Extractor keeps its buffers and its last log file between requests. The zero value is ready. Its user calls CloseLog
+// before it becomes idle.
+type Extractor struct {
+	otlp.Extractor
+	log inputFile
+}
+
+// CloseLog closes the last log file, if there is one.
+func (e *Extractor) CloseLog() {
+	e.log.close()
+	e.log = inputFile{}
+}
+
+func (e *Extractor) openLog(store *Store, key Key) error {
+	if e.log.store == store && e.log.key == key {
+		return nil
+	}
+	e.CloseLog()
+	log, err := store.openFile(File{key, LogFile})
+	if err == nil {
+		host.EnableDirectIO(log.file)
+		e.log = log
+	}
+	return err
+}
+
 // ExtractTraces returns what extractor.ExtractTraces returns for the request at location in the log of key.
 func (s *Store) ExtractTraces(
-	key Key, directory *Directory, location RecordLocation, extractor *otlp.Extractor, ids []model.TraceID,
+	key Key, directory *Directory, location RecordLocation, extractor *Extractor, ids []model.TraceID,
 ) (fragments [][]byte, err error) {
-	log, err := s.openFile(File{key, LogFile})
-	if err != nil {
+	if err := extractor.openLog(s, key); err != nil {
 		return nil, err
 	}
-	defer log.close()
-	host.EnableDirectIO(log.file)
+	log := extractor.log
 	err = log.useRecord(location, func(record Record) error {
 		if record.Compression == otlp.Columns {
 			fragments, err = extractor.ExtractFromColumns(record.Payload, directory.definitions.newReader(log.readEntries), ids)
@@ -77,6 +101,9 @@ func (s *Store) ExtractTraces(
 			return err
 		})
 	})
+	if err != nil {
+		extractor.CloseLog() // A repair may replace the file.
+	}
 	return fragments, err
 }
 
