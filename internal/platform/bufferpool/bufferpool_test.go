@@ -1,9 +1,11 @@
 package bufferpool_test
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +49,22 @@ func TestAppendKeepsTheContentWhenItGrows(t *testing.T) {
 		buffer, expected = bufferpool.Append(buffer, data), append(expected, data...)
 	}
 	require.Equal(t, expected, buffer)
+}
+
+func TestHugePagesKeepPointersAcrossACollection(t *testing.T) {
+	type element struct {
+		value   *int
+		padding [16]byte
+	}
+	elements := bufferpool.AllocateHugePages[element](bufferpool.HugePageSize)
+	require.InDelta(t, bufferpool.HugePageSize/int(unsafe.Sizeof(element{})), len(elements), 1)
+	for index := range elements {
+		require.Equal(t, element{}, elements[index])
+		elements[index] = element{value: new(index), padding: [16]byte{1}}
+	}
+	runtime.GC()
+	for index := range elements {
+		require.Equal(t, index, *elements[index].value)
+	}
+	require.Len(t, bufferpool.AllocateHugePages[byte](2*bufferpool.HugePageSize), 2*bufferpool.HugePageSize)
 }
