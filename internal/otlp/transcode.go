@@ -3,6 +3,7 @@ package otlp
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -171,9 +172,32 @@ func (t *transcoder) transcodeScalar(number int, field *fieldSchema) error {
 	return nil
 }
 
+// jsonFieldHints is indexed by message and hashJSONKey, and has the number of a field whose name has that hash. It is
+// constant.
+var jsonFieldHints = func() (hints [len(schema)][math.MaxUint8 + 1]uint8) {
+	for message, fields := range schema {
+		for number, field := range fields {
+			if field.name != "" {
+				hints[message][hashJSONKey([]byte(field.name))] = uint8(number)
+			}
+		}
+	}
+	return hints
+}()
+
+func hashJSONKey(key []byte) uint8 {
+	if len(key) == 0 {
+		return 0
+	}
+	return key[0] + key[len(key)/2] + uint8(len(key))*12
+}
+
 // findJSONField returns the number of the field with a lowerCamelCase or snake_case key, or zero.
 func (m messageType) findJSONField(key []byte) int {
 	fields := schema[m]
+	if hint := jsonFieldHints[m][hashJSONKey(key)]; fields[hint].name == string(key) {
+		return int(hint)
+	}
 	for number := range fields {
 		if fields[number].name == string(key) {
 			return number
@@ -253,6 +277,9 @@ func parseNumber(field *fieldSchema, text []byte) (number uint64, isValid bool) 
 	case int64Kind:
 		return parseInteger(text, true, 64)
 	case fixed64Kind:
+		if number, isValid = parseTimestamp(text); isValid {
+			return number, true
+		}
 		return parseInteger(text, false, 64)
 	case uint32Kind, fixed32Kind:
 		return parseInteger(text, false, 32)
@@ -266,6 +293,29 @@ func parseNumber(field *fieldSchema, text []byte) (number uint64, isValid bool) 
 		}
 	}
 	return parseInteger(text, true, 32)
+}
+
+// parseTimestamp recognizes exactly 19 digits, which every time in nanoseconds since 2001 has. They cannot overflow.
+func parseTimestamp(text []byte) (number uint64, isValid bool) {
+	const digitCount, zeros, highBits = 19, 0x3030303030303030, 0x8080808080808080
+	if len(text) != digitCount {
+		return 0, false
+	}
+	// Each word has eight digits, with the most significant in its low byte. The first one is padded with zeros.
+	words := [...]uint64{
+		binary.LittleEndian.Uint64(text)<<40 | zeros>>24, binary.LittleEndian.Uint64(text[3:]),
+		binary.LittleEndian.Uint64(text[11:]),
+	}
+	for _, word := range words {
+		// A byte above 9 has its high bit set either before or after adding 0x76.
+		if word ^= zeros; (word|(word+0x7676767676767676))&highBits != 0 {
+			return 0, false
+		}
+		word = (word*10 + word>>8) & 0x00ff00ff00ff00ff
+		word = (word*100 + word>>16) & 0x0000ffff0000ffff
+		number = number*100_000_000 + (word*10_000+word>>32)&math.MaxUint32
+	}
+	return number, true
 }
 
 // parseInteger also accepts a fraction or an exponent if the value is integral, as protobuf's JSON mapping requires.
