@@ -44,8 +44,7 @@ type Payload struct {
 }
 
 const (
-	snappyStreamHeader = "\xff\x06\x00\x00sNaPpY"
-	zstdMaxBlockSize   = 128 << 10
+	zstdMaxBlockSize = 128 << 10
 	// typicalRatio sizes the first output buffer for a payload that declares no plausible size.
 	typicalRatio = 8
 	// maxPlausibleRatio bounds the memory that a payload obtains by merely declaring a size.
@@ -54,7 +53,7 @@ const (
 )
 
 // Pools of decoders, which carry no state from one payload to the next.
-var gzipDecoders, zstdDecoders, snappyDecoders sync.Pool
+var gzipDecoders, zstdDecoders sync.Pool
 
 // String returns the name that the Content-Encoding and grpc-encoding headers use.
 func (c Compression) String() string {
@@ -192,16 +191,6 @@ func decodeZstd(output, payload []byte) (size int, err error) {
 	}
 	// DecodeAll may move its result to a new array. Otherwise source and destination are equal, and copy is free.
 	return copy(output, decoded), err
-}
-
-func decodeSnappyStream(output, payload []byte) (int, error) {
-	decoder, ok := snappyDecoders.Get().(*snappy.Reader)
-	if !ok {
-		decoder = snappy.NewReader(nil)
-	}
-	defer snappyDecoders.Put(decoder)
-	decoder.Reset(bytes.NewReader(payload))
-	return readToEnd(output, decoder)
 }
 
 func decodeSnappyBlock(output, payload []byte) (int, error) {

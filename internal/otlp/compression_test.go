@@ -2,6 +2,7 @@ package otlp_test
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -82,4 +83,29 @@ func TestDataAfterAZlibStreamIsRefused(t *testing.T) {
 	payload := Compress(t, "deflate", []byte("request"))
 	_, _, err := otlp.Decompress(otlp.Deflate, slices.Concat(payload, payload))
 	require.ErrorContains(t, err, "follow the zlib stream")
+}
+
+func FuzzSnappyStreamAgreesWithTheLibrary(f *testing.F) {
+	random := make([]byte, 100)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	const header, headerSize = "\xff\x06\x00\x00sNaPpY", 10
+	chunks := slices.Concat(Compress(f, "snappy", bytes.Repeat(random[:10], 20))[headerSize:],
+		[]byte("\xfe\x02\x00\x00ab\x80\x00\x00\x00\xff\x06\x00\x00S2sTwO"), Compress(f, "snappy", random[:20]))
+	f.Add(Compress(f, "snappy", bytes.Repeat(random, 1000))[headerSize:])
+	for index := range chunks {
+		f.Add(chunks[:index+1])
+		for _, mask := range []byte{0x01, 0x02, 0x80} {
+			edited := bytes.Clone(chunks)
+			edited[index] ^= mask
+			f.Add(edited)
+		}
+	}
+	f.Fuzz(func(t *testing.T, chunks []byte) {
+		payload := append([]byte(header), chunks...)
+		expected, expectedError := io.ReadAll(snappy.NewReader(bytes.NewReader(payload)))
+		request, release, err := otlp.Decompress(otlp.Snappy, payload)
+		defer release()
+		require.Equal(t, expectedError == nil, err == nil, "the library returns %v, and Decompress %v", expectedError, err)
+		require.True(t, err != nil || bytes.Equal(expected, request))
+	})
 }
