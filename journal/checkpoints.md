@@ -67,7 +67,14 @@ those 20 minutes, so the gains are not separated.
 In the verified run, 328 million spans had no violation, and the four other nodes refused and failed no request. **Their slowest
 requests took 445, 514, 720 and 1,270 ms, so one node missed the target of 1 s.** That node was the slowest machine. In the
 samples that I examined, the latency peaked about 36 s into a pause, while replicas and copies were being recreated, and not
-during the takeover. Admission and the background share were replaced after this run, which was not repeated.
+during the takeover.
+
+Admission and the background share were replaced after that run. One unverified pause on the later code (`c13d7b7`), after under
+five minutes of load, had a highest lag of 13 s, over 12 s until 9 s after the fault. **But two of the other nodes refused 633
+requests, and their slowest took 2.2 and 3.2 s.** That was 25 to 30 s into the pause, when the recreation of copies began (44 MB/s
+of checkpoints, beside streams and Raft snapshots) and met the clients' second resend. I infer that maintenance now takes the
+constant background share from requests, and that its transfers cost far more than the time slice that admits them. Nothing was
+tried against it.
 
 Takeover CPU time is the survivors' time in assembly and in serving runs over the 20 s after a SIGKILL, less that of 20 s before
 it, from profiles of the second build. The run with a 30 s `lookback` was not verified.
