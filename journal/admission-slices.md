@@ -96,6 +96,9 @@ shapes a bucket and turns 35,000 to 48,000. In profiles of the first row, extrac
 in storing, and refusing up to 43%. Pacing did not prevent the Collector's outage. My guess is that its rate of finishing comes
 from spans that were cheaper to store than the owed ones.
 
+The steady loads of the last three rows were verified without a violation. Complete flows were stored within 60 s of their
+bucket's close, and incomplete shapes delayed sealing by up to 201 s.
+
 Slices stay, because turns refuse a client for minutes and kept a third to a half of the flows whole in the model. Neither was
 measured here. The next steps are to count owed records instead of spans, and to make extraction for torn shapes cheaper.
 
