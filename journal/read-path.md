@@ -189,8 +189,9 @@ the machine's 32 cores at a load of about 45, so the times are provisional. Each
 | Reserve for histograms by the number of records, alone | 657 | 1,610 |
 | Find shifts beside the other steps, alone | 460 | 1,500 |
 | Both | 491, 782 | 1,480 to 1,580 |
-| Both, and decode shapes on the shards' goroutines (chosen) | 486 to 605 in 7 runs | 1,540 to 1,690 |
+| Both, and decode shapes on the shards' goroutines | 486 to 605 in 7 runs | 1,540 to 1,690 |
+| Also drop records with fewer than 3 traces in the shard (chosen) | 443, 451 | 1,430 to 1,460 |
 
 Decoding on the shards' goroutines leaves the request's goroutine 4% of the CPU time instead of 22%, but its gain in
-latency is within this machine's noise. No step reduces the total CPU time: a request still lists the flows twice, and reads
-about 120,000 shapes.
+latency is within this machine's noise. Only the last step reduces the total CPU time. It drops the baseline's records here,
+and would drop most of both ranges under skewed traffic, which was not measured. A request still lists the flows twice.

@@ -94,7 +94,8 @@ func visitComparisons(maxSize int, scan func(*durationCollector) error, visit fu
 func (r *reader) collectDurations(
 	ctx context.Context, collector *durationCollector, labels *shape.Filter, start model.Time, isCurrent bool,
 ) error {
-	source := convertPages(r.newRecordSource(registry.RecordQuery{Bucket: start}), r.hashRecords)
+	query := registry.RecordQuery{Bucket: start, MinTraceCount: minComparedCount}
+	source := convertPages(r.newRecordSource(query), r.hashRecords)
 	err := scanShards(ctx, r, scanConcurrency, source, func(hashed hashedRecord) error {
 		isMatch, err := r.matchLabels(ctx, labels, hashed.record)
 		if isMatch {

@@ -144,6 +144,7 @@ func (r *reader) newRecordSource(query registry.RecordQuery) pageSource[*registr
 func (r *reader) scanMatches(
 	ctx context.Context, query registry.RecordQuery, s *selection, visit func(*registry.Record) error,
 ) error {
+	query.MinTraceCount = s.minCount
 	return r.scanBucket(ctx, query, func(record *registry.Record) error {
 		if !s.matchesHeader(record) || s.newSince != 0 && r.isMarked(record) {
 			return nil

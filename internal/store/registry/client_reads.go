@@ -56,7 +56,7 @@ func (c *Client) VisitRecords(
 		Lower:    newKey(headerTable).addTime(query.Bucket).addID(query.From),
 		Upper:    newKey(headerTable).addTime(query.Bucket + 1),
 		PageSize: query.FirstPageSize,
-		Detail:   query.Detail,
+		Detail:   query.Detail, MinTraceCount: query.MinTraceCount,
 	}, visit)
 }
 

@@ -71,10 +71,18 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 		record := &Record{Key: rowKey.readRecord(), Header: value.readHeader()}
 		return record, s.prefetchLists(record, rows.Detail)
 	})
-	records := result.Items
-	if s.readContents(records); len(records) == 0 || rows.Detail == WithoutCounts {
-		return result
+	if len(result.Items) > 0 && rows.Detail != WithoutCounts {
+		s.scanCounts(result.Items)
+		s.overlayCounts(result.Items...)
+		isRare := func(record *Record) bool { return record.Counts.TraceCount < rows.MinTraceCount }
+		result.Items = slices.DeleteFunc(result.Items, isRare)
 	}
+	s.readContents(result.Items)
+	return result
+}
+
+// scanCounts reads the stored counts of records, which are consecutive.
+func (s *Snapshot) scanCounts(records []*Record) {
 	// The counts table has the same order, with additional rows for the claims that are not stored.
 	upper := newKey(countsTable).addRecord(records[len(records)-1].Key).getEnd()
 	s.scanTable(newKey(countsTable).addRecord(records[0].Key), upper, func(rowKey, value *decoder) bool {
@@ -87,8 +95,6 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 		}
 		return true
 	})
-	s.overlayCounts(result.Items...)
-	return result
 }
 
 func (s *Snapshot) getRecords(selection recordSelection) []*Record {

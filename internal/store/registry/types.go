@@ -119,6 +119,8 @@ type RecordQuery struct {
 	// FirstPageSize limits the records of the first page, and the limit doubles with each page. With zero,
 	// only a page's size in bytes is limited.
 	FirstPageSize int
+	// MinTraceCount lets a shard omit the records with fewer traces. One of version 3 does not.
+	MinTraceCount uint64
 }
 
 // Totals are the sums of one shard, over one bucket or over the life of the cluster.
