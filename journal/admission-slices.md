@@ -56,6 +56,9 @@ These runs had 200 flows, except for the last two rows.
 A third leaves requests more time after a failure than a half does, which was not measured. In the model that one constant
 could replace the controller. On [real machines](#real-machines) it could not.
 
+Maintenance keeps its former tenth. With the third, [a pause of one node](checkpoints.md) made two healthy ones refuse 633
+requests while copies were restored. That cause is an inference, and the run was not repeated.
+
 ## Pacing
 Sharing the core already slows admission when decisions need CPU time. With storing six times as costly, pacing changed
 nothing: 70% was acknowledged with and without it, and **refusals had not ended 140 s after the flood**, because the backlog of
@@ -109,7 +112,7 @@ Named numeric constants, at 6669f42 and now:
 
 | Admission | Priority | Refusal and pacing | Stall detection | Runtime settings | Total |
 |---|---|---|---|---|---|
-| 25; 9 | 17; 13 | 6; 7 | 8; 6 | 26; 26 | 82; 61 |
+| 25; 9 | 17; 14 | 6; 7 | 8; 6 | 26; 26 | 82; 62 |
 
 That is not half. The runtime settings each bought measured CPU time ([wake-ups.md](wake-ups.md)), and I had no quiet machine on
 which to remove them. [Service limits](service-limits.md) add 37 constants, most of them bounds on memory.

@@ -87,12 +87,12 @@ func measurePercent(yield func()) float64 {
 
 func TestLastingBacklogLeavesTheBackgroundShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, yield := range []func(*Gate){(*Gate).YieldToRequests, (*Gate).YieldToDecisions} {
-			gate := newGateWithBacklog(time.Hour)
-			require.InDelta(t, backgroundPercent, measurePercent(func() { yield(gate) }), 1)
-			gate = newGateWithBacklog(time.Hour)
-			gate.SetBehind(true)
-			require.InDelta(t, behindPercent, measurePercent(func() { yield(gate) }), 1)
+		for isBehind, expected := range map[bool]int{false: backgroundPercent, true: behindPercent} {
+			gate, otherGate := newGateWithBacklog(time.Hour), newGateWithBacklog(time.Hour)
+			gate.SetBehind(isBehind)
+			otherGate.SetBehind(isBehind)
+			require.InDelta(t, expected, measurePercent(gate.YieldToRequests), 1)
+			require.InDelta(t, maintenancePercent, measurePercent(otherGate.YieldToDecisions), 1)
 		}
 	})
 }
@@ -127,10 +127,10 @@ func TestMaintenanceLeavesTheShareToBackgroundWork(t *testing.T) {
 		for range 2 {
 			workers.Go(func() { assert.Greater(t, measurePercent(gate.YieldToRequests), 4.0) })
 		}
-		maintenancePercent := measurePercent(gate.YieldToDecisions)
+		percent := measurePercent(gate.YieldToDecisions)
 		workers.Wait()
-		require.Greater(t, maintenancePercent, 0.5)
-		require.Less(t, maintenancePercent, 2.0)
+		require.Greater(t, percent, 0.5)
+		require.Less(t, percent, 2.0)
 	})
 }
 

@@ -9,10 +9,12 @@ const (
 	// maxMaintenanceWait keeps maintenance from stopping entirely in an overloaded cluster.
 	maxMaintenanceWait      = 100 * time.Millisecond
 	maintenancePollInterval = 5 * time.Millisecond
+	// maintenancePercent is low, because restoring copies coincides with the requests that clients resend after a failure.
+	maintenancePercent = 10
 )
 
 // maintenanceQueue gives its goroutines the time slices of background that no other goroutine waits for. So it takes
-// no further share from requests, and has the whole background share on a node that has just joined.
+// no further share from requests, and has maintenancePercent of the time on a node without other work.
 type maintenanceQueue struct {
 	background *timeSliceQueue
 	// head is a lock.
@@ -40,7 +42,7 @@ func (q *maintenanceQueue) waitForTimeSlice() {
 		time.Sleep(maintenancePollInterval)
 	}
 	previousEnd := q.background.sliceEnd.Load()
-	q.background.waitForTimeSlice()
+	q.background.waitWithShare(maintenancePercent)
 	if end := q.background.sliceEnd.Load(); end != previousEnd && !q.background.hasWaiters() {
 		q.ownSliceEnd = end
 	}

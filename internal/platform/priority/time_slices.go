@@ -67,7 +67,10 @@ func (q *timeSliceQueue) isActive() bool {
 	return q.hasWaiters() || q.getTime() < q.sliceEnd.Load()+int64(activityTimeout)
 }
 
-func (q *timeSliceQueue) waitForTimeSlice() {
+func (q *timeSliceQueue) waitForTimeSlice() { q.waitWithShare(q.sharePercent.Load()) }
+
+// waitWithShare is waitForTimeSlice with percent in place of sharePercent.
+func (q *timeSliceQueue) waitWithShare(percent int64) {
 	if q.getTime() < q.sliceEnd.Load() {
 		return
 	}
@@ -76,7 +79,7 @@ func (q *timeSliceQueue) waitForTimeSlice() {
 	if isLongSlice := q.getTime()+int64(timeSlice) < q.sliceEnd.Load(); isLongSlice {
 		return
 	}
-	share, runTime := float64(q.sharePercent.Load())/100, timeSlice
+	share, runTime := float64(percent)/100, timeSlice
 	waitPerRunTime := (1 - share) / share
 	if isStarved := q.waitForBacklog(q.burstTimeout + scaleDuration(sharePeriod, 1-share)); isStarved {
 		runTime = min(scaleDuration(q.deficit-q.burstTimeout, 1/waitPerRunTime), sharePeriod)
