@@ -99,6 +99,47 @@ Definitions are a fixed cost of each epoch, so they weigh more at these rates of
 | Huge pages. The trial moved the templates' fields too; the product moves only their constant bytes. | 398 to 355 ns in a node |
 | Spreading the prefetches over the spans | Within the noise |
 
+## A second pass over whole nodes
+
+The method: clusters of three nodes side by side on the shared Zen 5 machine, on tmpfs, with a 5 s window and lookback, 20 s
+buckets and 13,333 flows, measured for 20 s. Each figure is **one run**, and totals vary by about 2% between clusters that run at
+once. So a change's gain is the time of its own functions in the nodes' profiles, which have 16 to 19 CPU-seconds in all.
+
+| Change | Load | CPU-seconds before, after |
+|---|---|---|
+| The templates' fields in huge pages | snappy; small requests | Scan and encoding: 2.45, 2.12; 1.99, 1.73 |
+| The meter's label table in huge pages | The same | Meter: 0.61, 0.30; 0.31, 0.39. Only large requests gain. |
+| A prefetch includes the last cache line of an unaligned range, and a template's slots are prefetched | Small requests | Scan and encoding: 1.73, 1.80. **No measured gain**; kept because the range was wrong. |
+| An extraction worker keeps its log open, and the table of definitions grows once for each record | Small requests | Extraction: 0.72, 0.47. Reading the directory: 0.08, 0.03 |
+| Framed snappy is decoded without the library reader's two copies | snappy | Decompression: 1.49 to 1.61 in earlier runs, 1.31 |
+| JSON keys by hash, and 19-digit times by words | JSON | Keys and numbers: 9.0% of the time, 5.8%. The whole transcoder stayed at a third, so the gain is uncertain. |
+
+| Thousand spans per CPU-second | `6669f42` | Now | Ratio | Ratio before this pass |
+|---|---|---|---|---|
+| 32 spans a request, 200,000 spans/s | 260 | 247 | **0.95** | 0.91 |
+| JSON, 150,000 spans/s | 202 | 210 | 1.04 | 0.93 (the table above) |
+| zstd, 400,000 spans/s, while simulations ran | 409 | 394 | **0.96** | 0.94 (the table above) |
+| snappy, 400,000 spans/s | 481 | 489 | 1.02 | 0.98 |
+| One unique name for 20 other spans, 200,000 spans/s | 205 | 256 | 1.25 | |
+| Uncompressed, as row A but at 400,000 spans/s | 522 | 542 | **1.04** | |
+| gzip, as row C but at 400,000 spans/s | 422 | 426 | **1.01** | |
+
+**Small requests and zstd are still slower, and rows A and C are far from 1.35 times.** The profile is flat. With zstd, the new
+build saves 1.3 s of system calls and 0.6 s of extraction. It adds 0.6 s of encoding, 0.5 s for the meter, 0.4 s each for
+definitions, assembly and checkpoints, and 0.2 s of garbage collection. Small requests mostly wait for the cold memory of 2,000
+connections. On tmpfs the saved disk writes cost only a copy; a real disk was not measured.
+
+| Not kept | Result |
+|---|---|
+| The whole Go heap in huge pages ([patch](experiments/huge-page-heap.patch)) | 435,000 to 463,000 spans per CPU-second with snappy, for 8% more resident memory. Collapsing pages refills memory that the runtime has released and no longer counts, so the budget would not hold. About half of the gain was in the scan and the meter, whose tables now have huge pages. |
+| A prefetch distance of 4 spans instead of 2 | Scan and encoding: 2.12, 2.26 |
+
+Stack growth is 1 to 2.5% of the time, in many kinds of goroutine, and was left alone.
+
+**Memory.** The dictionary and the cache of definitions could take 32 MiB each under any budget. Each now also stops at 1/32 of
+the budget, and such a smaller dictionary uses no huge pages. The encoder's buffers for a request above 512 KiB are charged to
+the budget of requests, and a request for which that has no room is logged as received.
+
 ## Not built
 
 - **Templates of templates.** The generated templates differ only in a name and two or three short values. One template with slots

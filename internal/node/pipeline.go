@@ -22,6 +22,7 @@ const (
 	ingestMemoryDivisor   = 8
 	readMemoryDivisor     = 8
 	fetchMemoryDivisor    = 16
+	templateMemoryDivisor = 16
 	storeMemoryDivisor    = 24
 	storeDiskDivisor      = 2
 	// runCacheDivisor applies to the share of assembly.
@@ -62,7 +63,8 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	if p.streams, err = stream.New(stream.Config{
 		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: n.metadata,
 		Transport: n.transport, ReadBatcher: p.batcher, CheckSpace: p.disk.checkReplicaSpace,
-		MaxCommitDelay: n.MaxCommitDelay, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+		MaxCommitDelay: n.MaxCommitDelay, TemplateBudget: n.MemoryBudget / templateMemoryDivisor,
+		Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}
