@@ -528,3 +528,77 @@ find neither, since they damage no file and lose no unsynced write.
 |---|---|
 | d783a10: a damaged manifest hid a store's tables, whose keys later replaced newer ones. | Read, with no finding. The Python client kept every promise under 19 faults. A rolling upgrade and one after SIGKILL of all had no violation and exact trace counts. No store was quarantined. |
 | 380a860: a power loss while opening could quarantine an intact store. | Read, with no finding. **No run of this check includes it.** |
+
+## Sixth check, on one machine, on commit c97015a
+
+Made by another model, which wrote no product code before the check, and then one fix (8a2aafa) that has had no second check.
+
+**No run on c97015a found lost data, a wrong answer or a record after its deadline. With a memory budget of 128 MiB, one bucket was
+first seen sealed after 137 s.**
+
+### Method
+
+A Go client that shares no code with the product starts real processes, injects the faults, and records every attempt. Each
+attempt carries one trace with a unique flow, whose record shows whether and when the attempt was saved. So an unknown outcome
+becomes a known one, and **every expected count is exact**, not a range. The client reads buckets from random nodes during the
+faults, reads all of them at the end, and receives the export.
+
+A quarter of the spans are the three captures. The others have events, nested values, `trace_state`, unknown fields, invalid
+UTF-8, copies, late spans, reappearing IDs, shared IDs, cycles, hubs and chains. They are sent over gRPC and HTTP with every
+compression, as JSON, and as protobuf in the orders of pdata and the SDKs, in random order, and with padded varints and repeated
+or split fields. Tag keys, name rules, `max_sibling_count`, `duration_thresholds` and one service's limit change during each run.
+
+| Promise | Compared with the client's own computation |
+|---|---|
+| P1 | Acknowledged attempts are saved at their header's arrival time, and refused attempts and rejected services never are. `partial_success` has the exact count. |
+| P2 | Every flow has a record, whose `stored_at` is within 2 minutes. |
+| P3 | Flows and fingerprints correspond one to one. No later read lacks a record or a member. |
+| P4 | Every field of every stored span, in records and the export, and for 300 traces in `/traces`. The guaranteed reach, `further_windows` and `unresolved_links`. |
+| P5 | Late spans and late errors, per bucket and service |
+| Records | Occurrence, error, trace and span counts, every duration's bin, thresholds, `complete`, `external_parent`, and `may_be_partial` after refusals and rejections |
+
+### Runs on c97015a
+
+The four ran at once, each once. Window, bucket and lookback were 2, 5 and 10 s, and 5, 10 and 20 s with five nodes.
+
+| Run | Offered spans/s | Faults | Spans; traces; late spans, all exact | Last record after close | Violations |
+|---|---|---|---|---|---|
+| Three nodes | 50,000 | 9 | 6,238,502; 980,143; 113,183 | 34 s | 0 |
+| Five nodes | 15,000 | 12 | 2,982,442; 488,598; 71,445 | 42 s | 0 |
+| Rolling upgrade from 6669f42 | 10,000 | 12 | 1,750,374; 286,480; 46,579 | 28 s | 0 |
+| Hubs, large traces and a retention of 110 s | 2,000 | 17 | 1,200,665; 75,645; 29,497 | 26 s | 0 |
+
+The 50 faults were 9 kills or series of kills, 10 pauses of one or all nodes, 7 empty and 6 old disks, 13 kills of all (3 with one
+disk emptied), 3 nodes declared lost and 2 drained. On seven earlier commits, 18 runs with 276 faults had no violation. One of
+them, on 5f596d1, had the default window, bucket and lookback, five nodes and 55 faults in 16 minutes. On 6669f42 the client reports
+the merged windows of one trace ID. The other runs led to the findings and errors below.
+
+### Findings
+
+| Finding | State |
+|---|---|
+| An array or map value sent in two parts lost its first part. No known encoder does that. | Fixed in 8a2aafa |
+| A link with a padded tag could be missing from its group. | Found independently, and fixed, in a1e456e. The client shows it on 8a2aafa and not on 9ebe1ac. |
+| With a memory budget of 128 MiB, hubs and emptied disks, storing falls behind: the last record came after 100 s, and a bucket was first seen sealed after 137 s, which includes the client's polling delay. | Open. In a repetition, one node's heap was at its limit, and it had collected garbage 5,052 times. At 3 GiB, with the same load and 10 emptied disks, the last record came after 7 s. |
+
+Other reports were the client's errors. It took a zero and an empty parent ID for different spans. It expected `external_parent`
+when a client and a server span share the orphan's ID, and now accepts either answer. With a retention of 50 s, buckets expired before
+it had read them as sealed, so two runs are void. Its shell also ended one node with SIGHUP.
+
+### Known faults of 6669f42, with other inputs
+
+These ran once each, on commits from c5ab0a7 to e0180a4, and found no fault: deprecated and unknown span fields, 40 bad JSON values,
+a configuration from a pipe, changed options, late errors, external parents, environments, shared span IDs, traces that the export
+backend rejects, abandoned requests, 106,000 late services, 36 concurrent reads, 360 slow uploads, a restore drill, unsupported
+directory versions, and two kinds of damage to each of the 15 kinds of file. A damaged `node.json` stops its node until an operator acts.
+
+On file systems of 400 MiB that storing filled, no node exited, and reads, `config set` and a restart of all worked. A larger
+file system, a shorter retention and, separately, a larger budget each resumed the work with nothing lost. A shorter retention
+did not when the acknowledged spans alone needed more space. When another program left only 8 MiB, the nodes used that within 20 s,
+and reads failed. With 25 MiB they kept working.
+
+### Not checked
+
+Power loss and whether an acknowledgement follows its fsync, partitions, slow disks, wrong clocks, TLS, separate machines, sustained
+overload, latency, rules with `ignore`, the order in which limits truncate a group, the web page and Helm. The client asserts the deadline
+for records, but for sealing only in the last bucket. It was written for this check and is not in the repository.
