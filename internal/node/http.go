@@ -78,14 +78,23 @@ func (n *Node) serveAPI(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
+// getServingPipeline fails before the node has joined, and once it is stopping.
+func (n *Node) getServingPipeline() (*pipeline, error) {
+	if n.isStopping.Load() {
+		return nil, errStopping
+	}
+	if running := n.pipeline.Load(); running != nil {
+		return running, nil
+	}
+	return nil, errNotJoined
+}
+
 // CheckReadiness returns nil while the node accepts spans.
 func (n *Node) CheckReadiness() error {
-	running := n.pipeline.Load()
+	running, err := n.getServingPipeline()
 	switch {
-	case n.isStopping.Load():
-		return errStopping
-	case running == nil:
-		return errNotJoined
+	case err != nil:
+		return err
 	case !running.streams.GetStatus().IsWritable:
 		return errNotWritable
 	default:
@@ -97,12 +106,10 @@ func (n *Node) CheckReadiness() error {
 // for this node's copies once, and ignores conditions of the whole cluster: they would fail it on every node, which
 // leaves the clients no endpoint and stops the rollout that repairs them.
 func (n *Node) checkRollout() error {
-	running := n.pipeline.Load()
+	running, err := n.getServingPipeline()
 	switch {
-	case n.isStopping.Load():
-		return errStopping
-	case running == nil:
-		return errNotJoined
+	case err != nil:
+		return err
 	case running.streams.GetStatus().IsDiskFailed:
 		return errNotWritable
 	case !n.hasRestoredCopies.Load():
