@@ -34,6 +34,8 @@ type fieldLayout struct {
 	message *messageLayout
 	// fallback is written if the message lacks the field.
 	fallback []byte
+	// isAttribute is true if message is a KeyValue.
+	isAttribute bool
 }
 
 // newRequestLayout returns the layout of an ExportTraceServiceRequest of encoder, or nil for EncoderPlain.
@@ -68,20 +70,20 @@ func (t exporterTraits) buildLayout() *messageLayout {
 	value := new(messageLayout)
 	keyValue := t.newMessage(copyFields(1), nestField(2, value), copyFields(3))
 	*value = *t.newMessage(copyFields(1, 2, 3, 4), nestField(5, t.newMessage(nestField(1, value))),
-		nestField(6, t.newMessage(nestField(1, keyValue))), copyFields(7, 8))
-	event := t.newMessage(copyFields(1, 2), nestField(3, keyValue), t.newCountField(4))
-	link := t.newMessage(copyFields(1, 2, 3), nestField(4, keyValue), t.newCountField(5), t.newFlagsField(6))
+		nestField(6, t.newMessage(nestAttributes(1, keyValue))), copyFields(7, 8))
+	event := t.newMessage(copyFields(1, 2), nestAttributes(3, keyValue), t.newCountField(4))
+	link := t.newMessage(copyFields(1, 2, 3), nestAttributes(4, keyValue), t.newCountField(5), t.newFlagsField(6))
 	status := t.newMessage(copyFields(2), t.newCountField(fieldStatusCode))
 	parent := copyFields(fieldParentSpanID)
 	if t.isPdata {
 		parent[0].fallback = appendBytesField(nil, fieldParentSpanID, "")
 	}
 	span := t.newMessage(copyFields(1, 2, 3), parent, t.newFlagsField(16), copyFields(5, 6, 7, 8),
-		nestField(fieldSpanAttributes, keyValue), t.newCountField(10), nestField(fieldSpanEvents, event),
+		nestAttributes(fieldSpanAttributes, keyValue), t.newCountField(10), nestField(fieldSpanEvents, event),
 		t.newCountField(12), nestField(fieldSpanLinks, link), t.newCountField(14), nestField(fieldSpanStatus, status))
-	scope := t.newMessage(copyFields(1, 2), nestField(3, keyValue), copyFields(4))
+	scope := t.newMessage(copyFields(1, 2), nestAttributes(3, keyValue), copyFields(4))
 	scopeSpans := t.newMessage(nestField(fieldHeader, scope), nestField(fieldChildren, span), copyFields(3))
-	resource := t.newMessage(nestField(fieldResourceAttributes, keyValue), t.newCountField(2), copyFields(3))
+	resource := t.newMessage(nestAttributes(fieldResourceAttributes, keyValue), t.newCountField(2), copyFields(3))
 	resourceSpans := t.newMessage(nestField(fieldHeader, resource), nestField(fieldChildren, scopeSpans), copyFields(3))
 	return t.newMessage(nestField(fieldResourceSpans, resourceSpans))
 }
@@ -120,6 +122,10 @@ func nestField(number protowire.Number, message *messageLayout) messageLayout {
 	return messageLayout{{number: number, message: message}}
 }
 
+func nestAttributes(number protowire.Number, keyValue *messageLayout) messageLayout {
+	return messageLayout{{number: number, message: keyValue, isAttribute: true}}
+}
+
 // parsedField is a field with its tag.
 type parsedField struct {
 	number protowire.Number
@@ -133,7 +139,10 @@ type layoutWriter struct{ stack []parsedField }
 func (w *layoutWriter) appendMessage(output, message []byte, layout messageLayout) []byte {
 	first, presentFields := len(w.stack), uint32(0)
 	for len(message) > 0 {
-		number, _, size := protowire.ConsumeField(message)
+		number, size := protowire.Number(message[0]>>3), getShortFieldSize(message)
+		if size == 0 {
+			number, _, size = protowire.ConsumeField(message)
+		}
 		w.stack = append(w.stack, parsedField{number, message[:size]})
 		message, presentFields = message[size:], presentFields|1<<number
 	}
@@ -148,6 +157,8 @@ func (w *layoutWriter) appendMessage(output, message []byte, layout messageLayou
 			case field.number != rule.number:
 			case rule.message == nil:
 				output = append(output, field.data...)
+			case rule.isAttribute && isScalarAttribute(field.data):
+				output = appendScalarAttribute(output, field.data, *rule.message)
 			default:
 				content, _ := protowire.ConsumeBytes(field.data[1:])
 				prefixSize := len(field.data) - len(content)
@@ -159,6 +170,33 @@ func (w *layoutWriter) appendMessage(output, message []byte, layout messageLayou
 	}
 	w.stack = w.stack[:first]
 	return output
+}
+
+// getShortFieldSize returns the size of the first field of message if it has a one-byte tag and length, or else 0.
+func getShortFieldSize(message []byte) int {
+	if len(message) < 2 || protowire.Type(message[0]&0x87) != protowire.BytesType || message[1] >= 0x80 {
+		return 0
+	}
+	return 2 + int(message[1])
+}
+
+// isScalarAttribute reports whether field is a short KeyValue with a key, and then a value that nests no message.
+func isScalarAttribute(field []byte) bool {
+	if getShortFieldSize(field) <= 2 || field[2] != encodeTag(fieldKey, protowire.BytesType) {
+		return false
+	}
+	value := field[2+getShortFieldSize(field[2:]):]
+	return len(value) > 2 && getShortFieldSize(value) == len(value) &&
+		value[0] == encodeTag(fieldValue, protowire.BytesType) && value[2]>>3 <= fieldIntValue
+}
+
+// appendScalarAttribute is a faster appendMessage for most fields of a request.
+func appendScalarAttribute(output, field []byte, keyValue messageLayout) []byte {
+	if keyValue[0].number == fieldKey {
+		return append(output, field...)
+	}
+	keyEnd := 2 + getShortFieldSize(field[2:])
+	return append(append(append(output, field[0], field[1]), field[keyEnd:]...), field[2:keyEnd]...)
 }
 
 // setLengthPrefix replaces output[prefixStart:contentStart] with the varint size of output[contentStart:].

@@ -177,7 +177,8 @@ func TestInvalidConfigNamesTheOption(t *testing.T) {
 func BenchmarkBuildRequests(b *testing.B) {
 	for _, compression := range []string{compressionNone, compressionGzip, compressionZstd, compressionSnappy} {
 		b.Run(compression, func(b *testing.B) {
-			builder := bodyBuilder{workload: newTestWorkload(b, Config{Rate: 200_000, Compression: compression})}
+			config := Config{Rate: 200_000, Compression: compression, Encoder: EncoderCollector}
+			builder := bodyBuilder{workload: newTestWorkload(b, config)}
 			spanCount, byteCount := 0, 0
 			for request := range builder.workload.IterateRequests() {
 				if !b.Loop() {
