@@ -56,6 +56,7 @@ type Sample struct {
 	ElapsedSeconds float64   `json:"elapsed_seconds"`
 	QueuedSpans    int       `json:"queued_spans"`
 	Counters
+	Endpoints []EndpointSummary `json:"endpoints"`
 }
 
 func (s Sample) String() string {
@@ -100,6 +101,7 @@ func (s Summary) String() string {
 type accumulator struct {
 	counters  Counters
 	latencies LatencyHistogram
+	endpoints []EndpointSummary
 }
 
 func (a *accumulator) getCounters() Counters {
@@ -112,7 +114,7 @@ func (a *accumulator) getCounters() Counters {
 type statistics struct {
 	mutex           sync.Mutex
 	total, interval accumulator
-	summary         Summary // without Counters
+	summary         Summary // without Counters and Endpoints
 	queuedSpans     int
 	// queueSizes divides queuedSpans by host modulo its length.
 	queueSizes []int
@@ -122,9 +124,9 @@ func newStatistics(endpoints []string, queueCount int) *statistics {
 	s := &statistics{queueSizes: make([]int, queueCount)}
 	for _, target := range s.listAccumulators() {
 		target.latencies = NewLatencyHistogram()
-	}
-	for _, address := range endpoints {
-		s.summary.Endpoints = append(s.summary.Endpoints, EndpointSummary{Address: address})
+		for _, address := range endpoints {
+			target.endpoints = append(target.endpoints, EndpointSummary{Address: address})
+		}
 	}
 	return s
 }
@@ -173,12 +175,12 @@ func (s *statistics) addAttempt(endpointIndex int, response Response, duration t
 	for _, target := range s.listAccumulators() {
 		countOutcome(&target.counters.Attempts, response.Outcome)
 		target.counters.RejectedSpans += response.RejectedSpans
-	}
-	endpoint := &s.summary.Endpoints[endpointIndex]
-	countOutcome(&endpoint.Attempts, response.Outcome)
-	endpoint.MaxAttemptMs = max(endpoint.MaxAttemptMs, duration.Seconds()*1000)
-	if response.Err != nil {
-		endpoint.LastError = response.Err.Error()
+		endpoint := &target.endpoints[endpointIndex]
+		countOutcome(&endpoint.Attempts, response.Outcome)
+		endpoint.MaxAttemptMs = max(endpoint.MaxAttemptMs, duration.Seconds()*1000)
+		if response.Err != nil {
+			endpoint.LastError = response.Err.Error()
+		}
 	}
 	if response.Outcome == OutcomeAcknowledged && response.ArrivalMs == 0 {
 		s.summary.MissingArrivalCount++
@@ -190,7 +192,11 @@ func (s *statistics) takeSample(startTime time.Time) Sample {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.summary.ElapsedSeconds = time.Since(startTime).Seconds()
-	sample := Sample{time.Now(), s.summary.ElapsedSeconds, s.queuedSpans, s.interval.getCounters()}
+	sample := Sample{time.Now(), s.summary.ElapsedSeconds, s.queuedSpans, s.interval.getCounters(), nil}
+	for index, endpoint := range s.interval.endpoints {
+		sample.Endpoints = append(sample.Endpoints, endpoint)
+		s.interval.endpoints[index] = EndpointSummary{Address: endpoint.Address}
+	}
 	s.interval.counters = Counters{}
 	s.interval.latencies.microseconds.Reset()
 	return sample
@@ -201,6 +207,6 @@ func (s *statistics) getSummary() Summary {
 	defer s.mutex.Unlock()
 	summary := s.summary
 	summary.Counters = s.total.getCounters()
-	summary.Endpoints = slices.Clone(summary.Endpoints)
+	summary.Endpoints = slices.Clone(s.total.endpoints)
 	return summary
 }
