@@ -1,7 +1,6 @@
 package otlp_test
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -110,46 +109,6 @@ func measureScan(b *testing.B, requests [][]byte, rules model.EpochRules) {
 	measurePerSpan(b, requests, func(index int) error {
 		_, err := scanner.Scan(requests[index], rules, &batch)
 		return err
-	})
-}
-
-// BenchmarkExtractFromColumns reads one trace of each request.
-func BenchmarkExtractFromColumns(b *testing.B) {
-	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
-		var ids []model.TraceID
-		for _, request := range requests {
-			ids = append(ids, scanSpans(b, request, newDefaultRules())[0].traceID)
-		}
-		var extractor otlp.Extractor
-		log, records := encodeRequests(b, requests)
-		measurePerSpan(b, requests, func(index int) error {
-			_, err := extractor.ExtractFromColumns(records[index], log.readDefinition, ids[index:index+1])
-			return err
-		})
-	})
-}
-
-func BenchmarkMergeFragments(b *testing.B) {
-	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
-	var fragments [][][]byte
-	for _, request := range requests {
-		ids := map[model.TraceID]bool{}
-		for _, span := range scanSpans(b, request, newDefaultRules()) {
-			ids[span.traceID] = true
-		}
-		extracted, err := new(otlp.Extractor).ExtractTraces(request, slices.Collect(maps.Keys(ids)))
-		require.NoError(b, err)
-		fragments = append(fragments, extracted)
-	}
-	var merger otlp.Merger
-	measurePerSpan(b, requests, func(index int) error {
-		for fragment := range slices.Chunk(fragments[index], 1) {
-			merger.Reset()
-			if _, err := merger.MergeFragments(fragment); err != nil {
-				return err
-			}
-		}
-		return nil
 	})
 }
 

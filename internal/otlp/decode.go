@@ -7,6 +7,7 @@ import (
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/prefetch"
 )
 
 var errMalformedTemplate = errors.New("malformed template")
@@ -18,7 +19,7 @@ type DefinitionReader func(generation uint32, id columns.EntryID) ([]byte, error
 type columnDecoder struct {
 	columns.Reader
 	readDefinition DefinitionReader
-	spanBuffer     []byte
+	rebuilder      template.Rebuilder
 }
 
 // decodeContext returns the fields of a resource or a scope.
@@ -29,6 +30,19 @@ func (d *columnDecoder) decodeContext(context columns.Reference) ([]byte, error)
 	return d.readDefinition(d.Generation, context.ID)
 }
 
+// prefetchTemplates overlaps the cache misses of the spans at cursors. decodeSpan reports any error.
+func (d *columnDecoder) prefetchTemplates(cursors []columns.Cursor) {
+	for index := range cursors {
+		if id := d.GetTemplateID(&cursors[index]); id != columns.Inline {
+			definition, err := d.readDefinition(d.Generation, id)
+			if err != nil {
+				return
+			}
+			prefetch.LoadBytes(definition, min(len(definition), maxPrefetchSize))
+		}
+	}
+}
+
 // decodeSpan returns the current span, which is valid until the next call.
 func (d *columnDecoder) decodeSpan() ([]byte, error) {
 	literals, err := d.GetLiterals(d.Span)
@@ -36,38 +50,10 @@ func (d *columnDecoder) decodeSpan() ([]byte, error) {
 		return literals, err
 	}
 	definition, err := d.readDefinition(d.Generation, d.Span.ID)
-	if err == nil {
-		d.spanBuffer, err = template.Definition(definition).AppendSpan(d.spanBuffer[:0], &d.Values, literals)
+	if err != nil {
+		return nil, err
 	}
-	return d.spanBuffer, err
-}
-
-// ExtractFromColumns is ExtractTraces for a record of Columns. It rebuilds only the spans of ids.
-func (e *Extractor) ExtractFromColumns(
-	record []byte, readDefinition DefinitionReader, ids []model.TraceID,
-) ([][]byte, error) {
-	filter, decoder := e.selectTraces(ids), &e.decoder
-	decoder.readDefinition = readDefinition
-	err := decoder.Reset(record)
-	for err == nil && decoder.ReadGroup() {
-		var context spanContext
-		for hasContext := false; err == nil && decoder.ReadSpan(); {
-			builder := e.findBuilder(&filter, decoder.Values.TraceID[:])
-			if builder == nil {
-				continue
-			}
-			var span []byte
-			var resourceError, scopeError error
-			if !hasContext {
-				context.resource, resourceError = decoder.decodeContext(decoder.Resource)
-				context.scope, scopeError = decoder.decodeContext(decoder.Scope)
-			}
-			span, err = decoder.decodeSpan()
-			hasContext, err = true, errors.Join(err, resourceError, scopeError)
-			builder.addSpan(context, span)
-		}
-	}
-	return e.collectFragments(ids), errors.Join(err, decoder.GetError())
+	return d.rebuilder.RebuildSpan(definition, &d.Values, literals)
 }
 
 // ColumnScanner derives the summaries of the Columns records of one log. They equal those that the scan of each

@@ -1,38 +1,48 @@
 package otlp
 
 import (
-	"encoding/binary"
+	"errors"
+	"slices"
 
+	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/platform/model"
 )
 
 const (
-	filterIndexBits = 12
-	goldenRatio     = 0x9e3779b97f4a7c15
+	goldenRatio = 0x9e3779b97f4a7c15
+	// maxOutputBufferSize bounds the memory for fragments that an Extractor keeps between requests.
+	maxOutputBufferSize = 1 << 20
 )
 
-// traceFilter is a one-hash Bloom filter that saves a map lookup for most spans of other traces.
-type traceFilter [1 << filterIndexBits / 64]uint64
-
-func (f *traceFilter) locateBit(traceID []byte) (word *uint64, mask uint64) {
-	folded := binary.LittleEndian.Uint64(traceID) + binary.BigEndian.Uint64(traceID[8:])
-	index := folded * goldenRatio >> (64 - filterIndexBits)
-	return &f[index/64], 1 << (index % 64)
-}
-
-// Extractor keeps its buffers between requests. The zero value is ready.
+// Extractor first selects the spans of some traces in a request, and then writes one trace after the other. It keeps
+// its buffers between requests. The zero value is ready.
 type Extractor struct {
-	indexes   map[model.TraceID]int
-	builders  []traceBuilder
+	traces traceSet
+	// spans is in the request's order. lists has the spans of each ID of traces, unless that repeats an earlier ID.
+	spans    []selectedSpan
+	lists    []spanList
+	contexts []spanContext
+
+	// The spans are in requestSpans, or at cursors.
+	parser       spanParser
+	requestSpans [][]byte
+	decoder      columnDecoder
+	selections   []uint32
+	cursors      []columns.Cursor
+
+	output    []byte
 	fragments [][]byte
-	parser    spanParser
-	decoder   columnDecoder
 }
+
+// selectedSpan has indexes in Extractor.contexts and Extractor.spans.
+type selectedSpan struct{ context, next int32 }
+
+type spanList struct{ first, last, count int32 }
 
 // ExtractTraces returns, for each of ids, a TracesData with the spans of that trace which Scan accepted in request,
 // or nil if there are none. The fragments do not refer to the memory of request, and are valid until the next call.
 func (e *Extractor) ExtractTraces(request []byte, ids []model.TraceID) ([][]byte, error) {
-	filter := e.selectTraces(ids)
+	e.beginRequest(ids)
 	iterator := newSpanIterator(request)
 	for iterator.readSpan() {
 		span := iterator.getSpan()
@@ -42,66 +52,111 @@ func (e *Extractor) ExtractTraces(request []byte, ids []model.TraceID) ([][]byte
 				continue
 			}
 		}
-		builder := e.findBuilder(&filter, traceID)
-		if builder == nil {
+		selection := *e.traces.findSlot((*model.TraceID)(traceID))
+		if selection == 0 {
 			continue
 		}
 		if err := e.parser.parseSpan(span); err != nil {
 			return nil, err
 		}
-		if e.parser.getRejection() == "" {
-			builder.addSpan(iterator.getContext(), span)
+		if e.parser.getRejection() != "" {
+			continue
 		}
+		if iterator.hasNewScope() {
+			e.contexts = append(e.contexts, iterator.getContext())
+		}
+		e.requestSpans = append(e.requestSpans, span)
+		e.selectSpan(selection)
 	}
-	return e.collectFragments(ids), iterator.getError()
+	if err := iterator.getError(); err != nil {
+		return nil, err
+	}
+	return e.writeFragments(func(index int32) ([]byte, error) { return e.requestSpans[index], nil })
 }
 
-func (e *Extractor) selectTraces(ids []model.TraceID) (filter traceFilter) {
-	e.resetBuffers(len(ids))
-	for index, id := range ids {
-		word, mask := filter.locateBit(id[:])
-		*word |= mask
-		e.indexes[id] = index
+// ExtractFromColumns is ExtractTraces for a record of Columns. It rebuilds only the spans of ids.
+func (e *Extractor) ExtractFromColumns(
+	record []byte, readDefinition DefinitionReader, ids []model.TraceID,
+) ([][]byte, error) {
+	e.beginRequest(ids)
+	decoder := &e.decoder
+	decoder.readDefinition = readDefinition
+	if err := decoder.Reset(record); err != nil {
+		return nil, err
 	}
-	return filter
+	for column := decoder.GetTraceIDs(); len(column) >= traceIDSize; column = column[traceIDSize:] {
+		e.selections = append(e.selections, *e.traces.findSlot((*model.TraceID)(column)))
+	}
+	for decoder.ReadGroup() {
+		if e.cursors = decoder.SelectSpans(e.cursors, e.selections); len(e.cursors) == len(e.spans) {
+			continue
+		}
+		resource, resourceError := decoder.decodeContext(decoder.Resource)
+		scope, scopeError := decoder.decodeContext(decoder.Scope)
+		if resourceError != nil || scopeError != nil {
+			return nil, errors.Join(resourceError, scopeError)
+		}
+		for e.contexts = append(e.contexts, spanContext{resource, scope}); len(e.spans) < len(e.cursors); {
+			e.selectSpan(e.cursors[len(e.spans)].Selection)
+		}
+	}
+	if err := decoder.GetError(); err != nil {
+		return nil, err
+	}
+	decoder.prefetchTemplates(e.cursors)
+	return e.writeFragments(func(index int32) ([]byte, error) {
+		if err := decoder.ReadSpanAt(&e.cursors[index]); err != nil {
+			return nil, err
+		}
+		return decoder.decodeSpan()
+	})
 }
 
-// findBuilder returns nil unless traceID is selected.
-func (e *Extractor) findBuilder(filter *traceFilter, traceID []byte) *traceBuilder {
-	if word, mask := filter.locateBit(traceID); *word&mask != 0 {
-		if index, isSelected := e.indexes[model.TraceID(traceID)]; isSelected {
-			return &e.builders[index]
-		}
-	}
-	return nil
+func (e *Extractor) beginRequest(ids []model.TraceID) {
+	e.traces.setIDs(ids)
+	e.lists = append(e.lists[:0], make([]spanList, len(ids))...)
+	e.spans, e.selections, e.cursors = e.spans[:0], e.selections[:0], e.cursors[:0]
+	e.contexts, e.requestSpans = e.contexts[:0], e.requestSpans[:0]
+	e.fragments = slices.Delete(e.fragments, 0, len(e.fragments))
 }
 
-func (e *Extractor) resetBuffers(traceCount int) {
-	const maxReusedSize = 16 << 10
-	if clear(e.indexes); e.indexes == nil {
-		e.indexes = make(map[model.TraceID]int, traceCount)
+// selectSpan adds the next span, which has the last context, to the trace with a slot's value of selection.
+func (e *Extractor) selectSpan(selection uint32) {
+	list, index := &e.lists[selection-1], int32(len(e.spans))
+	e.spans = append(e.spans, selectedSpan{context: int32(len(e.contexts) - 1)})
+	if list.count == 0 {
+		list.first = index
+	} else {
+		e.spans[list.last].next = index
 	}
-	for index := range e.fragments {
-		builder := &e.builders[index]
-		if *builder = (traceBuilder{output: builder.output[:0]}); cap(builder.output) > maxReusedSize {
-			builder.output = nil
-		}
-	}
-	e.builders = append(e.builders, make([]traceBuilder, max(traceCount-len(e.builders), 0))...)
-	e.fragments = append(e.fragments[:0], make([][]byte, traceCount)...)
+	list.last, list.count = index, list.count+1
 }
 
-func (e *Extractor) collectFragments(ids []model.TraceID) [][]byte {
-	for index := range ids {
-		if builder := &e.builders[index]; len(builder.output) > 0 {
-			builder.output = builder.closeContainers()
-			e.fragments[index] = builder.output
+// writeFragments calls getSpan with indexes in e.spans. It then drops the references to the request.
+func (e *Extractor) writeFragments(getSpan func(index int32) ([]byte, error)) ([][]byte, error) {
+	defer clear(e.contexts)
+	defer clear(e.requestSpans)
+	unused, totalSize := e.output[:0], 0
+	for traceIndex, list := range e.lists {
+		var fragment []byte
+		if list.count > 0 {
+			builder := traceBuilder{output: unused}
+			for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
+				span, err := getSpan(index)
+				if err != nil {
+					return nil, err
+				}
+				builder.addSpan(e.contexts[e.spans[index].context], span)
+			}
+			fragment = builder.closeContainers()
+			unused, totalSize = fragment[len(fragment):], totalSize+len(fragment)
+		} else if first := int(*e.traces.findSlot(&e.traces.ids[traceIndex])) - 1; first < traceIndex {
+			fragment = e.fragments[first]
 		}
+		e.fragments = append(e.fragments, slices.Clip(fragment))
 	}
-	if hasDuplicates := len(e.indexes) < len(ids); hasDuplicates {
-		for index, id := range ids {
-			e.fragments[index] = e.fragments[e.indexes[id]]
-		}
+	if totalSize > cap(e.output) && cap(e.output) < maxOutputBufferSize {
+		e.output = make([]byte, 0, min(2*totalSize, maxOutputBufferSize))
 	}
-	return e.fragments
+	return e.fragments, nil
 }

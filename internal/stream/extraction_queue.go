@@ -8,14 +8,23 @@ import (
 	"flowdedup/internal/stream/epochlog"
 )
 
-type recordKey struct {
+// extractionSize is the size in bytes of the ranges into which extractions divide a log. With the end of its last
+// record, a range usually fits in a pooled buffer of 512 KiB.
+const extractionSize = 448 << 10
+
+// rangeKey identifies the records that start in one range of a log.
+type rangeKey struct {
 	epochlog.Key
-	location epochlog.RecordLocation
+	index int64
 }
 
-// extraction is one read of a request, for all the calls that need it.
+func getRangeKey(directory *epochlog.Directory, ordinal uint32) rangeKey {
+	return rangeKey{directory.Key, directory.Records[ordinal].Offset / extractionSize}
+}
+
+// extraction is one read of the requests in a range, for all the calls that need any of them.
 type extraction struct {
-	record    recordKey
+	key       rangeKey
 	directory *epochlog.Directory
 	// subscriptions is final once the extraction has started.
 	subscriptions []subscription
@@ -23,34 +32,54 @@ type extraction struct {
 	done chan struct{}
 }
 
-// subscription is call.keys[from:to], which name one request.
+// subscription is call.keys[from:to], which name requests of one range.
 type subscription struct {
 	call     *extractCall
 	from, to int
 }
 
+// listOrdinals returns the distinct ordinals of the subscriptions, in ascending order.
+func (e *extraction) listOrdinals() (ordinals []uint32) {
+	for _, subscribed := range e.subscriptions {
+		for _, key := range subscribed.call.keys[subscribed.from:subscribed.to] {
+			if len(ordinals) == 0 || ordinals[len(ordinals)-1] != key.Ordinal {
+				ordinals = append(ordinals, key.Ordinal)
+			}
+		}
+	}
+	slices.Sort(ordinals)
+	return slices.Compact(ordinals)
+}
+
+// takeRequest removes the leading keys of s that have ordinal, and returns them.
+func (s *subscription) takeRequest(ordinal uint32) subscription {
+	from := s.from
+	for s.from < s.to && s.call.keys[s.from].Ordinal == ordinal {
+		s.from++
+	}
+	return subscription{s.call, from, s.from}
+}
+
 // extractionQueue holds the extractions that have not started, so that further calls can subscribe to them.
 type extractionQueue struct {
-	// slots bounds the requests that are being decompressed.
+	// slots bounds the extractions that run.
 	slots   chan struct{}
 	mutex   sync.Mutex
-	waiting map[recordKey]*extraction
+	waiting map[rangeKey]*extraction
 }
 
 func newExtractionQueue() *extractionQueue {
 	slotCount := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)
-	return &extractionQueue{slots: make(chan struct{}, slotCount), waiting: map[recordKey]*extraction{}}
+	return &extractionQueue{slots: make(chan struct{}, slotCount), waiting: map[rangeKey]*extraction{}}
 }
 
-func (q *extractionQueue) addSubscription(
-	record recordKey, directory *epochlog.Directory, added subscription,
-) *extraction {
+func (q *extractionQueue) addSubscription(key rangeKey, directory *epochlog.Directory, added subscription) *extraction {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	waiting := q.waiting[record]
+	waiting := q.waiting[key]
 	if waiting == nil {
-		waiting = &extraction{record: record, directory: directory, done: make(chan struct{})}
-		q.waiting[record] = waiting
+		waiting = &extraction{key: key, directory: directory, done: make(chan struct{})}
+		q.waiting[key] = waiting
 	}
 	waiting.subscriptions = append(waiting.subscriptions, added)
 	return waiting
@@ -61,13 +90,13 @@ func (q *extractionQueue) cancelSubscriptions(call *extractCall) (started []*ext
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, e := range call.extractions {
-		if q.waiting[e.record] != e {
+		if q.waiting[e.key] != e {
 			started = append(started, e)
 			continue
 		}
 		e.subscriptions = slices.DeleteFunc(e.subscriptions, func(s subscription) bool { return s.call == call })
 		if len(e.subscriptions) == 0 {
-			delete(q.waiting, e.record)
+			delete(q.waiting, e.key)
 			close(e.done)
 		}
 	}
@@ -78,9 +107,9 @@ func (q *extractionQueue) cancelSubscriptions(call *extractCall) (started []*ext
 func (q *extractionQueue) claimExtraction(candidate *extraction) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.waiting[candidate.record] != candidate {
+	if q.waiting[candidate.key] != candidate {
 		return false
 	}
-	delete(q.waiting, candidate.record)
+	delete(q.waiting, candidate.key)
 	return true
 }

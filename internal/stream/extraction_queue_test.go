@@ -9,7 +9,7 @@ import (
 func TestSharedExtractionOutlivesACancelledCall(t *testing.T) {
 	queue, cancelled, remaining := newExtractionQueue(), new(extractCall), new(extractCall)
 	for _, call := range []*extractCall{cancelled, remaining} {
-		call.extractions = []*extraction{queue.addSubscription(recordKey{}, nil, subscription{call: call})}
+		call.extractions = []*extraction{queue.addSubscription(rangeKey{}, nil, subscription{call: call})}
 	}
 	shared := remaining.extractions[0]
 	require.Same(t, shared, cancelled.extractions[0])
@@ -19,6 +19,6 @@ func TestSharedExtractionOutlivesACancelledCall(t *testing.T) {
 	require.False(t, queue.claimExtraction(shared))
 	require.Len(t, shared.subscriptions, 1)
 	require.Same(t, remaining, shared.subscriptions[0].call)
-	require.NotSame(t, shared, queue.addSubscription(recordKey{}, nil, subscription{call: new(extractCall)}))
+	require.NotSame(t, shared, queue.addSubscription(rangeKey{}, nil, subscription{call: new(extractCall)}))
 	require.Len(t, queue.cancelSubscriptions(remaining), 1)
 }

@@ -3,6 +3,7 @@ package stream
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -63,6 +64,9 @@ func decodeFragmentKeys(data []byte) ([]fragmentKey, error) {
 			Stream: model.StreamID(binary.LittleEndian.Uint64(key)), Epoch: model.Epoch(binary.LittleEndian.Uint64(key[8:])),
 			Ordinal: binary.LittleEndian.Uint32(key[16:]),
 		}})
+	}
+	if !slices.IsSortedFunc(keys, func(a, b fragmentKey) int { return comparePosition(&a, &b) }) {
+		return nil, errors.New("fragment keys are not in ascending order of position")
 	}
 	return keys, nil
 }

@@ -18,16 +18,13 @@ const (
 	// steps along a chain of links, do not wait.
 	minGatherRecords = 32
 	gatherDivisor    = 20
-	// extractionsPerCall is the number of requests that one call reads in parallel.
+	// extractionsPerCall is the number of ranges that one call reads in parallel.
 	extractionsPerCall = 4
 	// After maxExtractionTime a call returns what it has, which bounds the work that a failed call repeats.
 	maxExtractionTime = minReadTimeout / 3
 	// responsePartSize is the usual size of the buffers in which a call collects its fragments.
 	responsePartSize = 256 << 10
 )
-
-// extractors keeps a buffer for each trace of a request between calls.
-var extractors = sync.Pool{New: func() any { return new(epochlog.Extractor) }}
 
 // extractCall is one call of extractMethod.
 type extractCall struct {
@@ -74,7 +71,7 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 	call := &extractCall{
 		keys: keys, sizeLimit: min(request.MaxSize, maxResponseSize-1) + 1, deadline: time.Now().Add(maxExtractionTime),
 	}
-	if s.enqueueExtractions(call); len(call.extractions) >= minGatherRecords {
+	if requestCount := s.enqueueExtractions(call); requestCount >= minGatherRecords {
 		_ = host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval/gatherDivisor)
 	}
 	var workers sync.WaitGroup
@@ -94,40 +91,46 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 }
 
 // enqueueExtractions subscribes call to each of its requests, except in the epochs whose index this node lacks.
-func (s *Service) enqueueExtractions(call *extractCall) {
-	var epoch epochlog.Key
-	var directory *epochlog.Directory
+func (s *Service) enqueueExtractions(call *extractCall) (requestCount int) {
 	for from, to := 0, 0; from < len(call.keys); from = to {
-		position := call.keys[from].Position
-		for to < len(call.keys) && call.keys[to].Position == position {
+		epoch := epochlog.Key{Stream: call.keys[from].Stream, Epoch: call.keys[from].Epoch}
+		for ; to < len(call.keys) && call.keys[to].Stream == epoch.Stream && call.keys[to].Epoch == epoch.Epoch; to++ {
+			if to == from || call.keys[to].Ordinal != call.keys[to-1].Ordinal {
+				requestCount++
+			}
+		}
+		var directory *epochlog.Directory
+		_ = s.useFinalIndex(epoch, func(index epochlog.Index) (err error) {
+			directory, err = index.ReadDirectory()
+			return err
+		})
+		if directory != nil {
+			s.subscribeToLog(directory, subscription{call, from, to})
+		}
+	}
+	return requestCount
+}
+
+// subscribeToLog divides keys, which name requests of the log of directory, among the extractions of that log.
+func (s *Service) subscribeToLog(directory *epochlog.Directory, keys subscription) {
+	call := keys.call
+	for keys.to > keys.from && int(call.keys[keys.to-1].Ordinal) >= len(directory.Records) {
+		if keys.to--; len(directory.Records) > 0 {
+			call.addFragments(keys.to, [][]byte{{}})
+		}
+	}
+	for from, to := keys.from, keys.from; from < keys.to; from = to {
+		key := getRangeKey(directory, call.keys[from].Ordinal)
+		for to < keys.to && getRangeKey(directory, call.keys[to].Ordinal) == key {
 			to++
 		}
-		if position.Stream != epoch.Stream || position.Epoch != epoch.Epoch {
-			epoch, directory = epochlog.Key{Stream: position.Stream, Epoch: position.Epoch}, nil
-			_ = s.useFinalIndex(epoch, func(index epochlog.Index) (err error) {
-				directory, err = index.ReadDirectory()
-				return err
-			})
-		}
-		if directory == nil {
-			continue
-		}
-		if int(position.Ordinal) < len(directory.Records) {
-			record, subscribed := recordKey{epoch, directory.Records[position.Ordinal]}, subscription{call, from, to}
-			call.extractions = append(call.extractions, s.extractions.addSubscription(record, directory, subscribed))
-			continue
-		}
-		for index := from; index < to && len(directory.Records) > 0; index++ {
-			call.addFragments(index, [][]byte{{}})
-		}
+		shared := s.extractions.addSubscription(key, directory, subscription{call, from, to})
+		call.extractions = append(call.extractions, shared)
 	}
 }
 
 // runExtractions runs those of call's extractions that no other goroutine has started, until call is full.
 func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
-	extractor := extractors.Get().(*epochlog.Extractor)
-	defer extractors.Put(extractor)
-	defer extractor.CloseLog()
 	for ctx.Err() == nil && !call.isFull() {
 		index := int(call.nextIndex.Add(1)) - 1
 		if index >= len(call.extractions) {
@@ -136,7 +139,7 @@ func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
 		select {
 		case s.extractions.slots <- struct{}{}:
 			if s.extractions.claimExtraction(call.extractions[index]) {
-				s.runExtraction(call.extractions[index], extractor)
+				s.runExtraction(call.extractions[index])
 			}
 			<-s.extractions.slots
 		case <-ctx.Done():
@@ -144,23 +147,37 @@ func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
 	}
 }
 
-func (s *Service) runExtraction(e *extraction, extractor *epochlog.Extractor) {
+func (s *Service) runExtraction(e *extraction) {
 	defer close(e.done)
-	s.config.Gate.YieldToRequests()
-	s.metrics.extractedRequests.Inc()
-	ids := make([]model.TraceID, 0, 64)
-	for _, subscribed := range e.subscriptions {
-		for _, key := range subscribed.call.keys[subscribed.from:subscribed.to] {
-			ids = append(ids, key.ID)
-		}
-	}
-	fragments, err := s.store.ExtractTraces(e.record.Key, e.directory, e.record.location, extractor, ids)
-	if s.reportReadError(e.record.Key, err); err != nil {
+	extractor, err := s.store.OpenExtractor(e.directory)
+	if s.reportReadError(e.key.Key, err); err != nil {
 		return
 	}
-	for _, subscribed := range e.subscriptions {
-		count := subscribed.to - subscribed.from
-		subscribed.call.addFragments(subscribed.from, fragments[:count])
-		fragments = fragments[count:]
+	defer extractor.Close()
+	ids, receivers := make([]model.TraceID, 0, 256), make([]subscription, 0, len(e.subscriptions))
+	for ordinals := e.listOrdinals(); len(ordinals) > 0; ordinals = ordinals[1:] {
+		ids, receivers = ids[:0], receivers[:0]
+		for index := range e.subscriptions {
+			if taken := e.subscriptions[index].takeRequest(ordinals[0]); taken.from < taken.to && !taken.call.isFull() {
+				receivers = append(receivers, taken)
+				for _, key := range taken.call.keys[taken.from:taken.to] {
+					ids = append(ids, key.ID)
+				}
+			}
+		}
+		if len(ids) == 0 {
+			continue
+		}
+		s.config.Gate.YieldToRequests()
+		s.metrics.extractedRequests.Inc()
+		fragments, err := extractor.ExtractTraces(ordinals, ids)
+		if s.reportReadError(e.key.Key, err); err != nil {
+			continue
+		}
+		for _, receiver := range receivers {
+			count := receiver.to - receiver.from
+			receiver.call.addFragments(receiver.from, fragments[:count])
+			fragments = fragments[count:]
+		}
 	}
 }

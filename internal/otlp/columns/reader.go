@@ -117,8 +117,7 @@ func (r *Reader) ReadSpan() bool {
 	values.TraceID = (*[traceIDSize]byte)(columns[traceIDColumn][traceID:])
 	values.SpanID = binary.BigEndian.Uint64(columns[spanIDColumn][spanID:])
 	values.ParentID = binary.BigEndian.Uint64(columns[spanIDColumn][parentID:])
-	start := readInteger(columns[timeColumn][times:], startSize)
-	values.StartTime += start>>1 ^ -(start & 1)
+	values.StartTime += decodeZigzag(readInteger(columns[timeColumn][times:], startSize))
 	values.EndTime = values.StartTime + readInteger(columns[timeColumn][times+startSize:], durationSize)
 	values.Packed = columns[packedColumn][packed:offsets[packedColumn]]
 	literalSize := 0
@@ -143,6 +142,8 @@ func readInteger(data []byte, size int) uint64 {
 	}
 	return binary.LittleEndian.Uint64(data[:8]) << (uint(-8*size) % 64) >> (uint(-8*size) % 64)
 }
+
+func decodeZigzag(value uint64) uint64 { return value>>1 ^ -(value & 1) }
 
 // GetLiterals returns the literals of reference, which are valid until Reset.
 func (r *Reader) GetLiterals(reference Reference) (literals []byte, err error) {

@@ -49,7 +49,7 @@ func TestAssemblyEqualsPortableCodeAndAcceptsOnlyWhatIsRebuilt(t *testing.T) {
 		if isMatch {
 			matchCount++
 			require.Equal(t, expected[:matcher.digitsSize], match.Packed)
-			rebuilt, err := definition.AppendSpan(nil, &match.Values, nil)
+			rebuilt, err := new(Rebuilder).RebuildSpan(definition, &match.Values, nil)
 			require.NoError(t, err)
 			require.Equal(t, span, rebuilt)
 		}

@@ -4,11 +4,7 @@
 // nothing else of OTLP, so a template works for any field order. docs/formats/templates.md has the format.
 package template
 
-import (
-	"encoding/binary"
-	"encoding/hex"
-	"errors"
-)
+import "encoding/binary"
 
 // Kind tells what fills a Part.
 type Kind uint8
@@ -51,8 +47,6 @@ const (
 // DigitPlaceholder stands for a digit in an example.
 const DigitPlaceholder = '#'
 
-var errCorrupt = errors.New("a span's values do not fit its template")
-
 // Part is a variable part of a template.
 type Part struct {
 	Kind Kind
@@ -94,11 +88,15 @@ func (d Definition) GetExample() []byte {
 // IterateParts yields the parts in the order of their offsets.
 func (d Definition) IterateParts(yield func(Part) bool) {
 	for start := 1; start+partSize <= len(d)-len(d.GetExample()); start += partSize {
-		part := Part{Kind: Kind(d[start]), Argument: int(d[start+1]), Offset: int(binary.LittleEndian.Uint16(d[start+2:]))}
-		if !yield(part) {
+		if !yield(decodePart(d[start:])) {
 			return
 		}
 	}
+}
+
+func decodePart(data []byte) Part {
+	word := binary.LittleEndian.Uint32(data)
+	return Part{Kind: Kind(word), Argument: int(word >> 8 & 0xff), Offset: int(word >> 16)}
 }
 
 // Values has what distinguishes one span from the others of its template.
@@ -109,78 +107,6 @@ type Values struct {
 	StartTime, EndTime uint64
 	// Packed has each run of digits, two in a byte, and then each event's offset from StartTime as a signed varint.
 	Packed []byte
-}
-
-// AppendSpan appends the span that has values, and whose slots are concatenated in literals.
-func (d Definition) AppendSpan(output []byte, values *Values, literals []byte) ([]byte, error) {
-	digitsSize := 0
-	for part := range d.IterateParts {
-		if part.Kind == Digits {
-			digitsSize += (part.Argument + 1) / 2
-		}
-	}
-	if len(d) == 0 || digitsSize > len(values.Packed) {
-		return nil, errCorrupt
-	}
-	source := partSource{values: values, digits: values.Packed, eventTimes: values.Packed[digitsSize:], literals: literals}
-	example, copiedSize := d.GetExample(), 0
-	for part := range d.IterateParts {
-		if part.Offset < copiedSize || part.Offset+part.getSize() > len(example) {
-			return nil, errCorrupt
-		}
-		if output = source.appendPart(append(output, example[copiedSize:part.Offset]...), part); output == nil {
-			return nil, errCorrupt
-		}
-		copiedSize = part.Offset + part.getSize()
-	}
-	if len(source.eventTimes)+len(source.literals) > 0 {
-		return nil, errCorrupt
-	}
-	return append(output, example[copiedSize:]...), nil
-}
-
-// partSource holds the values that a span has not used yet.
-type partSource struct {
-	values                       *Values
-	digits, eventTimes, literals []byte
-}
-
-// appendPart returns nil if the values are too short.
-func (s *partSource) appendPart(output []byte, part Part) []byte {
-	switch part.Kind {
-	case TraceID:
-		return append(output, s.values.TraceID[:]...)
-	case SpanID:
-		return binary.BigEndian.AppendUint64(output, s.values.SpanID)
-	case ParentID:
-		return binary.BigEndian.AppendUint64(output, s.values.ParentID)
-	case StartTime:
-		return binary.LittleEndian.AppendUint64(output, s.values.StartTime)
-	case EndTime:
-		return binary.LittleEndian.AppendUint64(output, s.values.EndTime)
-	case EventTime:
-		offset, size := binary.Varint(s.eventTimes)
-		if size <= 0 {
-			return nil
-		}
-		s.eventTimes = s.eventTimes[size:]
-		return binary.LittleEndian.AppendUint64(output, s.values.StartTime+uint64(offset))
-	case Digits:
-		size, end := (part.Argument+1)/2, len(output)+part.Argument
-		output, s.digits = hex.AppendEncode(output, s.digits[:size]), s.digits[size:]
-		return output[:end]
-	}
-	size := measureSlot(s.literals)
-	if size == 0 || part.Kind.IsValueSlot() && (part.Argument < 2 || part.Argument > len(output)) {
-		return nil
-	}
-	if length := output[len(output)-min(part.Argument, len(output)):]; part.Kind == ValueSlot {
-		length[0] += byte(size - 1)
-	} else if part.Kind == LongValueSlot {
-		binary.LittleEndian.PutUint16(length, uint16(encodeLongLength(int(length[0]&0x7f)+size-1)))
-	}
-	output, s.literals = append(output, s.literals[:size]...), s.literals[size:]
-	return output
 }
 
 // encodeLongLength returns the little-endian value of a varint of two bytes. It exceeds 16 bits if size is too large.

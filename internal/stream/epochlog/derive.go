@@ -17,9 +17,8 @@ type logScanner struct {
 	requests *otlp.Scanner
 	columns  *otlp.ColumnScanner
 	batch    summary.Batch
-	// definitions and entries include those of cancelled blocks, which equal any later ones with the same IDs.
-	definitions definitionTable
-	entries     map[RecordLocation][][]byte
+	// entries is indexed by generation. It includes those of cancelled blocks, which equal any later ones with their IDs.
+	entries map[uint32]*entryTable
 }
 
 // DeriveIndex scans a log under rules, writes its index with the runs, and returns it in memory. Reading must not need
@@ -27,9 +26,8 @@ type logScanner struct {
 func (s *Store) DeriveIndex(
 	derivation Derivation, rules model.EpochRules, requests *otlp.Scanner,
 ) (index Index, err error) {
-	scanner := logScanner{store: s, rules: rules, requests: requests, entries: map[RecordLocation][][]byte{}}
-	getEntries := func(location RecordLocation) ([][]byte, error) { return scanner.entries[location], nil }
-	if scanner.columns, err = otlp.NewColumnScanner(rules, scanner.definitions.newReader(getEntries)); err != nil {
+	scanner := logScanner{store: s, rules: rules, requests: requests, entries: map[uint32]*entryTable{}}
+	if scanner.columns, err = otlp.NewColumnScanner(rules, scanner.getEntry); err != nil {
 		return Index{}, err
 	}
 	var builder IndexBuilder
@@ -69,16 +67,30 @@ func (l *logScanner) readDefinitions(block Block) (records []DefinitionRecord, e
 		if record.Compression != otlp.Definitions {
 			continue
 		}
-		// The offset is relative to the block, so the table gets one that is unique in the log.
-		unique := RecordLocation{Offset: int64(len(l.entries))}
-		if l.entries[unique], err = columns.DecodeDefinitions(record.Payload); err != nil {
+		listing, _, err := columns.CutListing(record.Payload)
+		if err == nil {
+			err = l.getEntryTable(listing.GetGeneration()).addDefinitions(record.Payload)
+		}
+		if err != nil {
 			return nil, err
 		}
-		listing, _, _ := columns.CutListing(record.Payload)
-		l.definitions.addRecord(DefinitionRecord{unique, listing})
 		records = append(records, DefinitionRecord{location, slices.Clone(listing)})
 	}
 	return records, nil
+}
+
+func (l *logScanner) getEntryTable(generation uint32) *entryTable {
+	if l.entries[generation] == nil {
+		l.entries[generation] = new(entryTable)
+	}
+	return l.entries[generation]
+}
+
+func (l *logScanner) getEntry(generation uint32, id columns.EntryID) ([]byte, error) {
+	if entry := l.getEntryTable(generation).findEntry(id); entry != nil {
+		return entry, nil
+	}
+	return nil, newUndefinedEntryError(generation, id)
 }
 
 func (l *logScanner) scanRecords(block Block, contents *BlockSummary) (err error) {

@@ -1,8 +1,8 @@
 package epochlog
 
 import (
-	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/columns"
@@ -11,129 +11,131 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// Directory locates the records of one log. It is immutable.
-type Directory struct {
-	// Records is indexed by ordinal.
-	Records     []RecordLocation
-	definitions definitionTable
-}
+// maxReadGap is the distance in bytes up to which one read of two records takes less CPU time than two reads.
+const maxReadGap = 64 << 10
 
-// ReadDirectory decodes the location section.
-func (x Index) ReadDirectory() (*Directory, error) {
-	section, err := x.appendSection(nil, locationSection)
-	defer bufferpool.Put(section)
-	if err != nil {
-		return nil, err
-	}
-	rest, recordCount := section, len(section)/locationSize
-	if !x.IsVersion3() {
-		rest, recordCount = section[4:], int(binary.LittleEndian.Uint32(section))
-	}
-	directory := &Directory{Records: make([]RecordLocation, recordCount)}
-	for ordinal := range directory.Records {
-		directory.Records[ordinal], rest = decodeLocation(rest), rest[locationSize:]
-	}
-	for len(rest) > 0 {
-		record := DefinitionRecord{location: decodeLocation(rest)}
-		if record.listing, rest, err = columns.CutListing(rest[locationSize:]); err != nil {
-			return nil, fmt.Errorf("index of %v: %w", x.key, err)
-		}
-		directory.definitions.addRecord(record)
-	}
-	return directory, nil
-}
+var spanExtractors = sync.Pool{New: func() any { return new(otlp.Extractor) }}
 
-func appendLocation(section []byte, location RecordLocation) []byte {
-	section = binary.LittleEndian.AppendUint64(section, uint64(location.Offset))
-	section = binary.LittleEndian.AppendUint32(section, location.Size)
-	return binary.LittleEndian.AppendUint32(section, location.Checksum)
-}
-
-func decodeLocation(entry []byte) RecordLocation {
-	return RecordLocation{
-		Offset:   int64(binary.LittleEndian.Uint64(entry)),
-		Size:     binary.LittleEndian.Uint32(entry[8:]),
-		Checksum: binary.LittleEndian.Uint32(entry[12:]),
-	}
-}
-
-// Extractor keeps its buffers and its last log file between requests. The zero value is ready. Its user calls CloseLog
-// before it becomes idle.
+// Extractor reads traces from the requests of one log. It is not safe for concurrent use.
 type Extractor struct {
-	otlp.Extractor
-	log inputFile
+	log       inputFile
+	directory *Directory
+	spans     *otlp.Extractor
+	pages     pageRange
+	// entries is the table of generation, or nil.
+	entries    *entryTable
+	generation uint32
 }
 
-// CloseLog closes the last log file, if there is one.
-func (e *Extractor) CloseLog() {
-	e.log.close()
-	e.log = inputFile{}
-}
-
-func (e *Extractor) openLog(store *Store, key Key) error {
-	if e.log.store == store && e.log.key == key {
-		return nil
-	}
-	e.CloseLog()
-	log, err := store.openFile(File{key, LogFile})
-	if err == nil {
-		host.EnableDirectIO(log.file)
-		e.log = log
-	}
-	return err
-}
-
-// ExtractTraces returns what extractor.ExtractTraces returns for the request at location in the log of key.
-func (s *Store) ExtractTraces(
-	key Key, directory *Directory, location RecordLocation, extractor *Extractor, ids []model.TraceID,
-) (fragments [][]byte, err error) {
-	if err := extractor.openLog(s, key); err != nil {
+// OpenExtractor opens the log of directory. The caller must close the result.
+func (s *Store) OpenExtractor(directory *Directory) (*Extractor, error) {
+	log, err := s.openFile(File{directory.Key, LogFile})
+	if err != nil {
 		return nil, err
 	}
-	log := extractor.log
-	err = log.useRecord(location, func(record Record) error {
-		if record.Compression == otlp.Columns {
-			fragments, err = extractor.ExtractFromColumns(record.Payload, directory.definitions.newReader(log.readEntries), ids)
-			return err
+	host.EnableDirectIO(log.file)
+	return &Extractor{log: log, directory: directory, spans: spanExtractors.Get().(*otlp.Extractor)}, nil
+}
+
+// Close closes the log and recycles the buffers.
+func (e *Extractor) Close() {
+	e.log.close()
+	bufferpool.Put(e.pages.buffer)
+	spanExtractors.Put(e.spans)
+	*e = Extractor{}
+}
+
+// ExtractTraces returns what otlp.Extractor.ExtractTraces returns for the request with ordinals[0]. The other ordinals
+// ascend, and are those of the next calls: it reads the nearby ones ahead.
+func (e *Extractor) ExtractTraces(ordinals []uint32, ids []model.TraceID) (fragments [][]byte, err error) {
+	location := e.directory.Records[ordinals[0]]
+	// A short file or a bad sector must not hide the intact records before it.
+	if !e.pages.hasRecord(location) && e.readAhead(ordinals) != nil {
+		if err := e.readAhead(ordinals[:1]); err != nil {
+			return nil, err
 		}
-		return record.useRequest(func(request []byte) error {
-			fragments, err = extractor.ExtractTraces(request, ids)
-			return err
-		})
-	})
-	if err != nil {
-		extractor.CloseLog() // A repair may replace the file.
 	}
+	record, err := e.pages.getRecord(e.directory.Key, location)
+	if err != nil {
+		return nil, err
+	}
+	if record.Compression == otlp.Columns {
+		return e.spans.ExtractFromColumns(record.Payload, e.readDefinition, ids)
+	}
+	err = record.useRequest(func(request []byte) error {
+		fragments, err = e.spans.ExtractTraces(request, ids)
+		return err
+	})
 	return fragments, err
 }
 
-// readEntries returns the entries of a Definitions record.
-func (f inputFile) readEntries(location RecordLocation) (entries [][]byte, err error) {
-	cache, key := &f.store.recentDefinitions, definitionKey{f.key, location}
-	if entries = cache.findEntries(key); entries != nil {
-		return entries, nil
+// readAhead replaces e.pages with the records of ordinals, up to the first gap above maxReadGap.
+func (e *Extractor) readAhead(ordinals []uint32) (err error) {
+	start := e.directory.Records[ordinals[0]].Offset
+	end := start
+	for _, ordinal := range ordinals {
+		location := e.directory.Records[ordinal]
+		if location.Offset-end > maxReadGap {
+			break
+		}
+		end = location.getEnd()
 	}
-	err = f.useRecord(location, func(record Record) error {
-		entries, err = columns.DecodeDefinitions(record.Payload)
-		return err
-	})
-	if err == nil {
-		cache.addEntries(key, entries)
-	}
-	return entries, err
+	bufferpool.Put(e.pages.buffer)
+	e.pages, err = e.log.readPages(start, end)
+	return err
 }
 
-// useRecord passes a record of a log to use, until whose return it is valid.
-func (f inputFile) useRecord(location RecordLocation, use func(Record) error) error {
-	start := alignDown(location.Offset)
-	pages, buffer := getAlignedBuffer(int(alignUp(location.Offset+int64(location.Size)) - start))
-	defer bufferpool.Put(buffer)
-	if err := f.readAt(pages, start); err != nil {
-		return err
+func (e *Extractor) readDefinition(generation uint32, id columns.EntryID) ([]byte, error) {
+	if e.entries == nil || e.generation != generation {
+		e.entries, e.generation = e.log.store.recentEntries.getTable(dictionaryKey{e.log.key.Stream, generation}), generation
 	}
-	encoded := pages[location.Offset-start:][:location.Size]
+	if entry := e.entries.findEntry(id); entry != nil {
+		return entry, nil
+	}
+	location, err := e.directory.findDefinition(generation, id)
+	if err != nil {
+		return nil, err
+	}
+	pages, err := e.log.readPages(location.Offset, location.getEnd())
+	if err != nil {
+		return nil, err
+	}
+	defer bufferpool.Put(pages.buffer)
+	record, err := pages.getRecord(e.directory.Key, location)
+	if err == nil {
+		err = e.entries.addDefinitions(record.Payload)
+	}
+	return e.entries.findEntry(id), err
+}
+
+func (l RecordLocation) getEnd() int64 { return l.Offset + int64(l.Size) }
+
+// pageRange is the part of a log that starts at offset. buffer is from bufferpool, and holds data.
+type pageRange struct {
+	offset       int64
+	data, buffer []byte
+}
+
+// readPages returns the aligned range that covers [start, end).
+func (f inputFile) readPages(start, end int64) (pageRange, error) {
+	pages := pageRange{offset: alignDown(start)}
+	pages.data, pages.buffer = getAlignedBuffer(int(alignUp(end) - pages.offset))
+	if err := f.readAt(pages.data, pages.offset); err != nil {
+		bufferpool.Put(pages.buffer)
+		return pageRange{}, err
+	}
+	return pages, nil
+}
+
+func (p *pageRange) hasRecord(location RecordLocation) bool {
+	return p.offset <= location.Offset && location.getEnd() <= p.offset+int64(len(p.data))
+}
+
+// getRecord verifies and returns the record at location in the log of key. It refers to the memory of p.
+func (p *pageRange) getRecord(key Key, location RecordLocation) (Record, error) {
+	encoded := p.data[location.Offset-p.offset:][:location.Size]
 	if !isRecordIntact(encoded, location) {
-		return fmt.Errorf("%w: invalid record at offset %d of %v", ErrMissing, location.Offset, f.key)
+		return Record{}, fmt.Errorf("%w: invalid record at offset %d of %v", ErrMissing, location.Offset, key)
 	}
-	return use(decodeRecord(encoded))
+	return decodeRecord(encoded), nil
 }

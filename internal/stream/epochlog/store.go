@@ -67,12 +67,12 @@ type File struct {
 
 // Store is a directory of log and index files. It is safe for concurrent use.
 type Store struct {
-	disk              vfs.FS
-	directory         string
-	gate              *priority.Gate
-	health            healthTracker
-	recentIndexes     indexCache
-	recentDefinitions definitionCache
+	disk          vfs.FS
+	directory     string
+	gate          *priority.Gate
+	health        healthTracker
+	recentIndexes indexCache
+	recentEntries entryCache
 
 	abandonedFiles  sync.Map // set of File
 	lastTemporaryID atomic.Uint64

@@ -1,0 +1,96 @@
+package otlp_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+)
+
+// storingInput has the traces of some requests. Its slices are indexed by request.
+type storingInput struct {
+	requests [][]byte
+	ids      [][]model.TraceID
+	// traces has the fragments of each trace that starts in the request.
+	traces [][]*[][]byte
+}
+
+func newStoringInput(b *testing.B, requests [][]byte) storingInput {
+	input, fragmentsByID := storingInput{requests: requests}, map[model.TraceID]*[][]byte{}
+	for _, request := range requests {
+		var ids []model.TraceID
+		var traces []*[][]byte
+		for _, span := range scanSpans(b, request, newDefaultRules()) {
+			if !slices.Contains(ids, span.traceID) {
+				ids = append(ids, span.traceID)
+			}
+		}
+		fragments, err := new(otlp.Extractor).ExtractTraces(request, ids)
+		require.NoError(b, err)
+		for index, id := range ids {
+			if fragmentsByID[id] == nil {
+				fragmentsByID[id] = new([][]byte)
+				traces = append(traces, fragmentsByID[id])
+			}
+			*fragmentsByID[id] = append(*fragmentsByID[id], padFragment(fragments[index]))
+		}
+		input.ids, input.traces = append(input.ids, ids), append(input.traces, traces)
+	}
+	return input
+}
+
+// padFragment returns a copy of fragment with spare capacity, as in a response.
+func padFragment(fragment []byte) []byte { return slices.Grow(bytes.Clone(fragment), 512) }
+
+// BenchmarkStoreTraces measures the steps between a log and a pack. Times are divided by all spans of the requests.
+func BenchmarkStoreTraces(b *testing.B) {
+	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
+		input := newStoringInput(b, requests)
+		b.Run("extract one trace", func(b *testing.B) { input.measureExtraction(b, 1) })
+		b.Run("extract all traces", func(b *testing.B) { input.measureExtraction(b, otlp.MaxRequestSize) })
+		b.Run("merge", func(b *testing.B) { input.measureMerging(b, func([]byte) error { return nil }) })
+		b.Run("merge and build the shape", func(b *testing.B) {
+			var builder shape.Builder
+			rules := newDefaultRules().Current
+			input.measureMerging(b, func(trace []byte) error {
+				builder.Reset()
+				err := builder.AddSpans(trace, rules)
+				builder.Encode(0, 0)
+				return err
+			})
+		})
+	})
+}
+
+func (i storingInput) measureExtraction(b *testing.B, maxTraceCount int) {
+	var extractor otlp.Extractor
+	log, records := encodeRequests(b, i.requests)
+	readDefinition := log.readDefinition
+	measurePerSpan(b, i.requests, func(index int) error {
+		ids := i.ids[index]
+		_, err := extractor.ExtractFromColumns(records[index], readDefinition, ids[:min(len(ids), maxTraceCount)])
+		return err
+	})
+}
+
+func (i storingInput) measureMerging(b *testing.B, useTrace func([]byte) error) {
+	var merger otlp.Merger
+	measurePerSpan(b, i.requests, func(index int) error {
+		for _, fragments := range i.traces[index] {
+			merger.Reset()
+			trace, err := merger.MergeFragments(*fragments)
+			if err == nil {
+				err = useTrace(trace)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,94 @@
+package epochlog
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"sync"
+
+	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/platform/model"
+)
+
+// maxCachedEntriesSize bounds the decoded definitions that a Store keeps for extractions.
+const maxCachedEntriesSize = 32 << 20
+
+// entryTable holds decoded entries of one generation of a dictionary. It is safe for concurrent use.
+type entryTable struct {
+	mutex sync.RWMutex
+	// entries is indexed by ID.
+	entries [][]byte
+	size    int
+}
+
+// findEntry returns nil if the table lacks id.
+func (t *entryTable) findEntry(id columns.EntryID) (entry []byte) {
+	t.mutex.RLock()
+	if int(id) < len(t.entries) {
+		entry = t.entries[id]
+	}
+	t.mutex.RUnlock()
+	return entry
+}
+
+// addDefinitions adds the entries of a Definitions record's payload.
+func (t *entryTable) addDefinitions(payload []byte) error {
+	const sliceSize = 24
+	entries, err := columns.DecodeDefinitions(payload)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, entry := range entries {
+		id := int(columns.Listing(payload).GetID(index))
+		if addedCount := id + 1 - len(t.entries); addedCount > 0 {
+			t.entries, t.size = append(t.entries, make([][]byte, addedCount)...), t.size+addedCount*sliceSize
+		}
+		if t.entries[id] == nil {
+			t.entries[id], t.size = bytes.Clone(entry), t.size+len(entry)
+		}
+	}
+	return err
+}
+
+func (t *entryTable) getSize() int64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return int64(t.size)
+}
+
+func newUndefinedEntryError(generation uint32, id columns.EntryID) error {
+	return fmt.Errorf("the log does not define entry %d of generation %d", id, generation)
+}
+
+// dictionaryKey identifies a dictionary, because a stream has one writing process, which never reuses a generation.
+type dictionaryKey struct {
+	stream     model.StreamID
+	generation uint32
+}
+
+// entryCache keeps entries from one epoch to the next, so an extraction reads only the definitions that are new.
+type entryCache struct {
+	mutex  sync.Mutex
+	tables map[dictionaryKey]*entryTable
+	// memoryBudget, unless it is zero, lowers maxCachedEntriesSize.
+	memoryBudget int64
+}
+
+// SetDefinitionBudget bounds the cache of decoded definitions, in bytes. It must precede the first extraction.
+func (s *Store) SetDefinitionBudget(size int64) { s.recentEntries.memoryBudget = size }
+
+// getTable first empties the cache if it is full. Tables that are in use stay valid.
+func (c *entryCache) getTable(key dictionaryKey) *entryTable {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var size int64
+	for _, table := range c.tables {
+		size += blockAlignment + table.getSize()
+	}
+	if c.tables == nil || size > min(cmp.Or(c.memoryBudget, maxCachedEntriesSize), maxCachedEntriesSize) {
+		c.tables = map[dictionaryKey]*entryTable{}
+	}
+	if c.tables[key] == nil {
+		c.tables[key] = new(entryTable)
+	}
+	return c.tables[key]
+}
