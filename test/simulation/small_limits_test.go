@@ -50,6 +50,7 @@ func listSmallLimits() []substitution {
 		setConstant("store/segment/segment.go", "tierBits", 1),
 		setConstant("stream/copy.go", "copyChunkSize", 100),
 		setConstant("stream/fetch_client.go", "maxFragmentsPerCall", 20),
+		setConstant("stream/extraction_queue.go", "extractionSize", 6000),
 	}
 }
 
