@@ -67,6 +67,10 @@ type Config struct {
 	FloodStart time.Duration `help:"Time after which requests have the flood of --flood-ratio."`
 	FloodEnd   time.Duration `help:"Time after which they no longer have it. Default: never."`
 
+	IncidentFlows int           `help:"Failing variants of finchline's flows, which half of an incident's traces have."`
+	IncidentStart time.Duration `help:"Time at which that incident starts."`
+	IncidentEnd   time.Duration `help:"Time at which it ends. Default: never."`
+
 	ShardIndex int `help:"Index of this client machine, from 0."`
 	ShardCount int `help:"Number of client machines. All need the same other options and seed."`
 
@@ -163,6 +167,13 @@ func (c *Config) validateRanges() error {
 	if c.FloodRatio == 0 && c.FloodStart+c.FloodEnd != 0 {
 		failures = append(failures, errors.New("flood-start and flood-end require flood-ratio"))
 	}
+	checkRange("incident-flows", float64(c.IncidentFlows), 0, 1e7)
+	if c.IncidentFlows > 0 && (c.Profile != ProfileFinchline || c.Flows < 2) {
+		failures = append(failures, errors.New("incident-flows requires profile finchline with at least 2 flows"))
+	}
+	if c.IncidentFlows == 0 && c.IncidentStart+c.IncidentEnd != 0 {
+		failures = append(failures, errors.New("incident-start and incident-end require incident-flows"))
+	}
 	return errors.Join(failures...)
 }
 
@@ -170,3 +181,8 @@ func (c *Config) validateRanges() error {
 func (c *Config) IsFloodOnly() bool { return len(c.Flood) > 0 && c.FloodRatio == 0 }
 
 func (c *Config) getMaxLateDelay() float64 { return cmp.Or(c.MaxLateDelay, defaultMaxLateDelay) }
+
+// isInPeriod treats an end of 0 as never.
+func isInPeriod(offset, start, end time.Duration) bool {
+	return offset >= start && (end == 0 || offset < end)
+}

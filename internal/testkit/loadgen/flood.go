@@ -79,7 +79,7 @@ func (c *Config) CanCauseLateSpans() bool {
 // getSpanCount returns the number of spans that f adds to request. It rounds up or down at random.
 func (f *flood) getSpanCount(request *Request) int {
 	config := f.config
-	if request.Offset < config.FloodStart || config.FloodEnd > 0 && request.Offset >= config.FloodEnd {
+	if !isInPeriod(request.Offset, config.FloodStart, config.FloodEnd) {
 		return 0
 	}
 	if config.FloodRatio == 0 {

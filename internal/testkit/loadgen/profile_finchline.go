@@ -25,17 +25,20 @@ type finchlineBuilder struct {
 // buildFinchlineCatalog returns flowCount flows over serviceCount services. Their structure is the same for every
 // key, so that runs are comparable. Service names end in digits of key, so that runs with different seeds have
 // disjoint flows and can be verified on one cluster.
-func buildFinchlineCatalog(flowCount, serviceCount int, key randomKey) *catalog {
+func buildFinchlineCatalog(flowCount, incidentFlowCount, serviceCount int, key randomKey) *catalog {
 	builder, result := newFinchlineBuilder(flowCount, serviceCount, key)
 	const targetSize = (finchlineMeanSpanCount - healthCheckShare) / (1 - healthCheckShare)
 	excess := 0.0 // of the weighted mean size over targetSize, which the next flows compensate
+	var roots []*call
 	for flowIndex := 1; flowIndex < flowCount; flowIndex++ {
 		share := result.getTraceShare(flowIndex)
 		size := minFlowSpans + builder.random.ExpFloat64()*(targetSize-minFlowSpans) - excess/share/4
 		size = min(max(math.Round(size), minFlowSpans), maxTraceSpans)
 		excess += share * (size - targetSize)
-		result.addFlow(builder.buildCallTree(flowIndex, int(size)))
+		roots = append(roots, builder.buildCallTree(flowIndex, int(size)))
+		result.addFlow(roots[flowIndex-1])
 	}
+	builder.addIncidentFlows(result, roots, incidentFlowCount)
 	result.computeShares()
 	return result
 }

@@ -41,7 +41,7 @@ func NewWorkload(config Config) (*Workload, error) {
 	var err, layoutError, floodError error
 	switch config.Profile {
 	case ProfileFinchline:
-		w.catalog = buildFinchlineCatalog(config.Flows, config.Services, w.key)
+		w.catalog = buildFinchlineCatalog(config.Flows, config.IncidentFlows, config.Services, w.key)
 	case ProfileLoops:
 		w.catalog = buildLoopsCatalog(config.Flows, config.Services, w.key)
 	case ProfileDemo:
@@ -106,6 +106,9 @@ func (w *Workload) getStartOffset(trace TraceNumber) time.Duration {
 // GetFlow returns the Flow of the fragments of trace.
 func (w *Workload) GetFlow(trace TraceNumber) int32 {
 	key := w.getTraceKey(trace)
+	if flowIndex, isFailed := w.selectIncidentFlow(trace, key); isFailed {
+		return flowIndex
+	}
 	flowIndex := w.catalog.selectFlow(key.deriveFraction(saltFlow))
 	if change := w.catalog.regression; change != nil && flowIndex == change.baseFlow &&
 		w.getStartOffset(trace) >= change.startOffset && key.deriveFraction(saltRegression) < change.fraction {
