@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/stream"
 )
 
 // RetryDelay is the hint that a refusal carries.
@@ -88,6 +89,9 @@ func (r *Receiver) recordFailure(err error) *requestError {
 	failure, isClassified := errors.AsType[*requestError](err)
 	switch {
 	case isClassified:
+		if errors.Is(failure.cause, stream.ErrQueueFull) {
+			r.config.RecordRefusal()
+		}
 	case errors.Is(err, errMemoryBudget):
 		r.config.RecordRefusal()
 		failure = &requestError{refused, err}

@@ -68,7 +68,7 @@ type Config struct {
 	// be cheap and must not block.
 	Admit func(client *admission.Client) error
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
-	FindRejections func(request []byte, batch *summary.Batch) (rejections []usage.Rejection, hasOthers bool)
+	FindRejections func(request []byte, batch *summary.Batch) usage.Rejection
 	// RecordRefusal, unless nil, precedes each refusal for overload and each rejection by a service's limit. It may
 	// block briefly.
 	RecordRefusal func()

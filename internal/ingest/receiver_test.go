@@ -250,6 +250,17 @@ func TestOnlyAnUnsavedRequestIsRefused(t *testing.T) {
 	})
 }
 
+func TestFullAppendQueueIsRecordedAsOverload(t *testing.T) {
+	var refusalCount atomic.Int64
+	f := startFixture(t, otlptest.Protobuf, Config{RecordRefusal: func() { refusalCount.Add(1) }}, nil)
+	for expectedCount, cause := range []error{stream.ErrRefused, stream.ErrQueueFull} {
+		waitForResponse := f.client.StartRequest(t, "identity", encodeRequest(0))
+		(<-f.calls).result <- cause
+		waitForResponse().RequireStatus(t, codes.Unavailable, 503, "")
+		require.EqualValues(t, expectedCount, refusalCount.Load())
+	}
+}
+
 func TestStaleRulesCauseAnotherScan(t *testing.T) {
 	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
 		f.ruleChangeCount.Store(1)

@@ -2,12 +2,9 @@ package ingest
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"strings"
 
 	"flowdedup/internal/cluster/quota"
-	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 )
@@ -20,13 +17,13 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 		return false, nil
 	}
 	e.isMeasured = true
-	rejections, hasOthers := findRejections(request, batch)
-	if len(rejections) == 0 {
+	rejection := findRejections(request, batch)
+	if len(rejection.Services) == 0 {
 		return false, nil
 	}
 	e.receiver.config.RecordRefusal()
-	e.limitReason, e.offeredSpanCount = describeRejections(rejections), batch.SpanCount+result.RejectedSpans
-	if !hasOthers {
+	e.limitReason, e.offeredSpanCount = strings.Join(rejection.Reasons, "; "), batch.SpanCount+result.RejectedSpans
+	if !rejection.HasOthers {
 		return false, &requestError{refused, errors.New(e.limitReason)}
 	}
 	remainder, err := e.memory.Allocate(len(request))
@@ -35,22 +32,13 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 	}
 	remainder = remainder[:0]
 	otlp.VisitResources(request, func(serviceName, field []byte) {
-		name := quota.NormalizeName(string(serviceName))
-		if !slices.ContainsFunc(rejections, func(rejection usage.Rejection) bool { return rejection.Service == name }) {
+		if !rejection.Services[quota.NormalizeName(string(serviceName))] {
 			remainder = append(remainder, field...)
 		}
 	})
 	e.memory.Free(e.payload)
 	e.payload, e.compression = remainder, otlp.None
 	return true, nil
-}
-
-func describeRejections(rejections []usage.Rejection) string {
-	reasons := make([]string, len(rejections))
-	for index, rejection := range rejections {
-		reasons[index] = fmt.Sprintf("service %q is limited: %s", rejection.Service, rejection.Limit.GetReason())
-	}
-	return strings.Join(reasons, "; ")
 }
 
 // addLimitedSpans returns the result of the last scan, with the spans that applyServiceLimits has removed.

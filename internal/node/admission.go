@@ -51,7 +51,7 @@ func (p *pipeline) getLoad() admission.Load {
 
 // getUsageReport returns metadata.NodeStatus.Usage.
 func (p *pipeline) getUsageReport(streamBytes, assemblyBytes int64) *quota.Report {
-	report, diskLimit := p.usage.GetReport(), p.disk.latest.Load().getLimit()
+	report, diskLimit := p.usage.GetReport(p.registry.GetWrittenBytes()), p.disk.latest.Load().getLimit()
 	freeBytes := max(diskLimit*maxRequestDiskPercent/100-p.disk.latest.Load().usedBytes, 1)
 	// If small logs lack space, something else has filled the disk.
 	if streamBytes > p.node.DiskBudget/100 {

@@ -40,7 +40,6 @@ type pipeline struct {
 	materializer *materialize.Service
 	admission    *admission.Controller
 	usage        *usage.Meter
-	refusals     metadata.RefusalRecorder
 	receiver     *ingest.Receiver
 	// exporter is nil without an export endpoint.
 	exporter *export.Service
@@ -48,7 +47,7 @@ type pipeline struct {
 
 func (n *Node) startPipeline(ctx context.Context) (err error) {
 	p := &pipeline{node: n, disk: n.disk}
-	p.usage, p.refusals.Service = usage.NewMeter(n.metadata, n.transport), n.metadata
+	p.usage = usage.NewMeter(n.metadata, n.transport)
 	clients := query.Clients{
 		Usage:    p.usage,
 		Registry: registry.NewClient(n.transport, n.metadata), Assembly: assembly.NewClient(n.metadata, n.transport),
@@ -131,7 +130,7 @@ func (p *pipeline) startReceiver() error {
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetReadPause: p.admission.GetReadPause,
-		FindRejections: p.usage.RecordRequest, RecordRefusal: p.refusals.RecordRefusal,
+		FindRejections: p.usage.RecordRequest, RecordRefusal: n.metadata.RecordRefusal,
 		MaxConnectionAge: n.MaxConnectionAge,
 		GRPCListener:     n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
@@ -168,7 +167,6 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
 		IsOverloaded:     p.admission.IsOverloaded(),
-		Refusals:         p.refusals.ListPending(),
 		Usage:            p.getUsageReport(streams.StoredBytes, assembler.MemoryBytes),
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Export:           p.exporter.GetStatus(),

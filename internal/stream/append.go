@@ -31,12 +31,13 @@ const (
 var (
 	// ErrRefused means that the request was not saved.
 	ErrRefused = errors.New("cannot log the request")
+	// ErrQueueFull is the ErrRefused of an overload.
+	ErrQueueFull = fmt.Errorf("%w: the append queue is full", ErrRefused)
 	// ErrStaleRules means that the request was not saved and must be scanned again under GetRules.
 	ErrStaleRules = errors.New("identity rules changed during the scan")
 
 	errNoFollower    = fmt.Errorf("%w: no other node is available for the second copy", ErrRefused)
 	errDiskFailed    = fmt.Errorf("%w: the disk is stalled or failing", ErrRefused)
-	errQueueFull     = fmt.Errorf("%w: the append queue is full", ErrRefused)
 	errQueueClosed   = fmt.Errorf("%w: %w", ErrRefused, errShutdown)
 	errAppendTimeout = fmt.Errorf("request was not synced on two nodes within %v", appendTimeout)
 	// errCommitted is the cause with which a committed group's outcome ends.
@@ -142,7 +143,7 @@ func (q *appendQueue) addRecord(
 	case rules.GetVersion() != batch.RulesVersion:
 		return nil, 0, ErrStaleRules
 	case q.isFull():
-		return nil, 0, errQueueFull
+		return nil, 0, ErrQueueFull
 	}
 	record := epochlog.Record{Compression: payload.Compression, Payload: payload.Data}
 	size := int64(len(record.Payload) + len(batch.Runs))

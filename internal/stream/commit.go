@@ -78,7 +78,7 @@ func (c *committer) closeEpochsBefore(ctx context.Context, openEpoch model.Epoch
 func (c *committer) commitBlock(ctx context.Context, group *commitGroup) error {
 	startTime := time.Now()
 	if startTime.Sub(group.createdAt) > appendTimeout/2 {
-		return errQueueFull
+		return ErrQueueFull
 	}
 	attempts, winner, err := c.runAttempts(ctx, group)
 	for _, attempt := range attempts {

@@ -47,6 +47,8 @@ type controller struct {
 	// hasUsage is true once every live member has reported its usage.
 	hasUsage bool
 
+	// inheritedTime is the State.Time of the previous leader's last version.
+	inheritedTime model.Time
 	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
 	detectsFailuresFrom time.Duration
 	lastJoinAt          time.Duration

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"reflect"
 
 	"flowdedup/internal/cluster/quota"
@@ -25,15 +26,16 @@ type delta struct {
 	MaxSpanRate float64 `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
-	Configuration *configuration             `cbor:",omitempty"`
-	MetadataGroup *Group                     `cbor:",omitempty"`
-	Members       map[model.NodeID]*Member   `cbor:",omitempty"`
-	Streams       map[model.StreamID]*Stream `cbor:",omitempty"`
-	Partitions    map[int]Assignment         `cbor:",omitempty"`
-	Checkpoints   map[int]CheckpointCopies   `cbor:",omitempty"`
-	Shards        map[int]Group              `cbor:",omitempty"`
-	ServiceLimits map[string]*quota.Limit    `cbor:",omitempty"`
-	Refusals      *refusalChange             `cbor:",omitempty"`
+	Configuration  *configuration             `cbor:",omitempty"`
+	MetadataGroup  *Group                     `cbor:",omitempty"`
+	Members        map[model.NodeID]*Member   `cbor:",omitempty"`
+	Streams        map[model.StreamID]*Stream `cbor:",omitempty"`
+	Partitions     map[int]Assignment         `cbor:",omitempty"`
+	Checkpoints    map[int]CheckpointCopies   `cbor:",omitempty"`
+	Shards         map[int]Group              `cbor:",omitempty"`
+	ServiceLimits  map[string]*quota.Limit    `cbor:",omitempty"`
+	ServiceHistory *quota.Snapshot            `cbor:",omitempty"`
+	Refusals       *refusalChange             `cbor:",omitempty"`
 }
 
 // configuration holds the fields of State that rarely change.
@@ -81,15 +83,16 @@ func newDelta(base, next *State) *delta {
 		MaxSpanRate:    next.MaxSpanRate,
 		CheckpointTime: next.CheckpointTime,
 
-		Configuration: diffValues(base.getConfiguration(), next.getConfiguration()),
-		MetadataGroup: diffValues(base.MetadataGroup, next.MetadataGroup),
-		Members:       diffMaps(base.Members, next.Members),
-		Streams:       diffMaps(base.Streams, next.Streams),
-		Partitions:    diffSlices(base.Partitions, next.Partitions),
-		Checkpoints:   diffSlices(base.Checkpoints, next.Checkpoints),
-		Shards:        diffSlices(base.Shards, next.Shards),
-		ServiceLimits: diffMaps(base.ServiceLimits, next.ServiceLimits),
-		Refusals:      diffRefusals(base.Refusals, next.Refusals),
+		Configuration:  diffValues(base.getConfiguration(), next.getConfiguration()),
+		MetadataGroup:  diffValues(base.MetadataGroup, next.MetadataGroup),
+		Members:        diffMaps(base.Members, next.Members),
+		Streams:        diffMaps(base.Streams, next.Streams),
+		Partitions:     diffSlices(base.Partitions, next.Partitions),
+		Checkpoints:    diffSlices(base.Checkpoints, next.Checkpoints),
+		Shards:         diffSlices(base.Shards, next.Shards),
+		ServiceLimits:  diffMaps(base.ServiceLimits, next.ServiceLimits),
+		ServiceHistory: diffPointers(base.ServiceHistory, next.ServiceHistory),
+		Refusals:       diffRefusals(base.Refusals, next.Refusals),
 	}
 }
 
@@ -140,6 +143,7 @@ func (d *delta) applyTo(state *State) {
 	patchSlice(state.Checkpoints, d.Checkpoints)
 	patchSlice(state.Shards, d.Shards)
 	patchMap(state.ServiceLimits, d.ServiceLimits)
+	state.ServiceHistory = cmp.Or(d.ServiceHistory, state.ServiceHistory)
 	state.Refusals = d.Refusals.applyTo(state.Refusals)
 }
 
@@ -148,6 +152,13 @@ func diffValues[Value any](base, next Value) *Value {
 		return nil
 	}
 	return &next
+}
+
+func diffPointers[Value any](base, next *Value) *Value {
+	if base == next {
+		return nil
+	}
+	return next
 }
 
 func diffMaps[Key comparable, Value any](base, next map[Key]*Value) map[Key]*Value {

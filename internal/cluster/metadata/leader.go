@@ -89,6 +89,7 @@ func (s *Service) newLeader() *leader {
 }
 
 func (l *leader) run(ctx context.Context) error {
+	l.controller.inheritedTime = l.machine.getState().Time
 	if err := l.commitBatch(ctx, nil, true); err != nil {
 		return err
 	}

@@ -26,6 +26,9 @@ func (s *State) GetExcessLag() time.Duration {
 	return max(0, s.getLag(s.CompleteCursor)-getNormalLag(s))
 }
 
+// isLagInStoring reports whether most of the excess lag follows assembly.
+func (s *State) isLagInStoring() bool { return s.Reported.Sub(s.CompleteCursor) > s.GetExcessLag()/2 }
+
 func (c *controller) updateRefusal(state *State, now time.Duration) {
 	c.pacer.addSample(state, c.nodes)
 	state.MaxSpanRate = c.pacer.getMaxSpanRate(state)
@@ -61,10 +64,10 @@ func (c *controller) findFullBudget(state *State) string {
 // findExcessiveLag returns the reason for refusal if decisions are too far behind, or "".
 // It ignores State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
 func findExcessiveLag(state *State) string {
-	switch lag := state.GetExcessLag(); {
-	case lag <= maxExcessLag:
+	switch {
+	case state.GetExcessLag() <= maxExcessLag:
 		return ""
-	case state.Reported.Sub(state.CompleteCursor) > lag/2:
+	case state.isLagInStoring():
 		return storingLagReason
 	}
 	return assemblyLagReason

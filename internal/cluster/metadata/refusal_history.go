@@ -47,6 +47,10 @@ func (h RefusalHistory) findRange(moment model.Time) model.TimeRange {
 	return model.TimeRange{}
 }
 
+func (h RefusalHistory) containsTime(moment model.Time) bool {
+	return h.findRange(moment).Contains(moment)
+}
+
 func (h RefusalHistory) coversRange(times model.TimeRange) bool {
 	found := h.findRange(times.From)
 	return found.From <= times.From && times.To <= found.To

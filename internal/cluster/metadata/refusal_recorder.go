@@ -2,12 +2,16 @@ package metadata
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
 
@@ -16,44 +20,92 @@ const (
 	refusalLeaseSteps = 4
 	// refusalCommitTimeout bounds the wait for a leader that has just failed.
 	refusalCommitTimeout = time.Second
+
+	refusalsFileName = "refusals"
 )
 
-// RefusalRecorder adds the refusals of one node to State.Refusals before a client learns of them, so that a crash of
-// the node cannot leave a torn trace unmarked. It is safe for concurrent use.
-type RefusalRecorder struct {
-	Service *Service
+// refusalRecorder holds the refusals of one node until State.Refusals has them.
+type refusalRecorder struct {
 	commits singleflight.Group
 
-	mutex sync.Mutex
-	// pending has the refusals that the state may lack.
+	mutex   sync.Mutex
 	pending RefusalHistory
+
+	// fileLock is held during a write.
+	fileLock *semaphore.Weighted
+	// saved is the content of the file.
+	saved RefusalHistory
 }
 
-// RecordRefusal returns once the state covers the current time, which takes a commit at the start of an overload.
-// Without a leader it does not wait, and a later heartbeat reports the refusal.
-func (r *RefusalRecorder) RecordRefusal() {
-	state, now := r.Service.GetState(), r.Service.GetTime()
+type refusalsFile struct{ Refusals RefusalHistory }
+
+// RecordRefusal must precede a refusal, so that a crash of the node cannot leave a torn trace unmarked. It returns once
+// State.Refusals covers the current time, which takes a commit at the start of an overload. Without a leader it syncs
+// a file instead, and a later heartbeat of this process or the next reports the refusal.
+func (s *Service) RecordRefusal() {
+	state, now, recorder := s.GetState(), s.GetTime(), &s.refusals
 	lease := model.TimeRange{From: now, To: now.Add(refusalLeaseSteps * state.getHeartbeatInterval())}
-	r.mutex.Lock()
-	r.pending = r.pending.addRange(lease, state.Settings.Window)
-	r.mutex.Unlock()
+	recorder.mutex.Lock()
+	recorder.pending = recorder.pending.addRange(lease, state.Settings.Window)
+	recorder.mutex.Unlock()
 	if !state.AllowsFormat(model.FormatVersion4) {
 		return
 	}
 	// A commit that is already running may cover only earlier times, or only later ones.
-	for attempt := 0; attempt < 2 && !r.isRecorded(now) && r.Service.hasLeaderContact(); attempt++ {
-		if _, err, _ := r.commits.Do("", func() (any, error) {
-			ctx, cancel := context.WithTimeout(context.Background(), refusalCommitTimeout)
-			defer cancel()
-			return r.Service.executeOperation(ctx, operation{AddRefusal: &lease})
-		}); err != nil {
+	var err error
+	for attempt := 0; !s.GetState().Refusals.containsTime(now); attempt++ {
+		if attempt == 2 || err != nil || !s.hasLeaderContact() {
+			s.saveRefusals(now)
 			return
 		}
+		_, err, _ = recorder.commits.Do("", func() (any, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), refusalCommitTimeout)
+			defer cancel()
+			return s.executeOperation(ctx, operation{AddRefusal: &lease})
+		})
 	}
 }
 
-func (r *RefusalRecorder) isRecorded(moment model.Time) bool {
-	return r.Service.GetState().Refusals.findRange(moment).Contains(moment)
+func (s *Service) getRefusalsPath() string {
+	return s.config.Host.Disk.PathJoin(s.config.Directory, refusalsFileName)
+}
+
+// saveRefusals returns once a write of the file has included moment, which is pending or in the state.
+func (s *Service) saveRefusals(moment model.Time) {
+	_ = s.refusals.fileLock.Acquire(context.Background(), 1) // It fails only when the context ends.
+	defer s.refusals.fileLock.Release(1)
+	if s.refusals.saved.containsTime(moment) {
+		return
+	}
+	s.refusals.saved = s.listPendingRefusals()
+	data := encodeFile(model.FormatVersion4, refusalsFile{s.refusals.saved})
+	if err := host.WriteFile(s.config.Host.Disk, s.getRefusalsPath(), data); err != nil {
+		s.config.Logger.Warn("cannot store the times of refusals", "path", s.getRefusalsPath(), "error", err)
+	}
+}
+
+func (s *Service) loadRefusals() {
+	var file refusalsFile
+	data, err := host.ReadFile(s.config.Host.Disk, s.getRefusalsPath())
+	if err == nil {
+		err = decodeFile(data, &file)
+	}
+	if err == nil {
+		s.refusals.pending = file.Refusals
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.config.Logger.Warn("cannot read the times of refusals", "path", s.getRefusalsPath(), "error", err)
+	}
+}
+
+// listPendingRefusals returns NodeStatus.Refusals.
+func (s *Service) listPendingRefusals() RefusalHistory {
+	state := s.GetState()
+	s.refusals.mutex.Lock()
+	defer s.refusals.mutex.Unlock()
+	s.refusals.pending = slices.DeleteFunc(slices.Clone(s.refusals.pending), func(times model.TimeRange) bool {
+		return state.Refusals.coversRange(times) || state.isExpired(times)
+	})
+	return s.refusals.pending
 }
 
 // getHeartbeatInterval returns the usual time between two heartbeats of a node.
@@ -61,13 +113,15 @@ func (s *State) getHeartbeatInterval() time.Duration {
 	return s.Settings.EpochLength + s.getHeartbeatExtension()
 }
 
-// ListPending returns NodeStatus.Refusals.
-func (r *RefusalRecorder) ListPending() RefusalHistory {
-	state := r.Service.GetState()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.pending = slices.DeleteFunc(slices.Clone(r.pending), func(times model.TimeRange) bool {
-		return state.Refusals.coversRange(times) || state.isExpired(times)
-	})
-	return r.pending
+// assumeRefusal covers the time from the last heartbeat of a silent node until it counts as failed. The node may have
+// refused spans then, and may never return with its file.
+func (c *controller) assumeRefusal(state *State, node *observedNode, now time.Duration) {
+	silentFrom := c.inheritedTime
+	if node.hasReported {
+		silentFrom = state.Time.Add(node.lastSeenAt - now)
+	}
+	if state.AllowsFormat(model.FormatVersion4) {
+		unknown := model.TimeRange{From: silentFrom, To: silentFrom.Add(downTimeout)}
+		state.Refusals = state.Refusals.addRange(unknown, state.Settings.Window)
+	}
 }

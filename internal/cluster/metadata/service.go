@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/model"
@@ -58,6 +59,7 @@ type Service struct {
 	view        atomic.Pointer[stateView]
 	// contactAt is when the last heartbeat response arrived, or nil.
 	contactAt atomic.Pointer[time.Time]
+	refusals  refusalRecorder
 }
 
 type stateView struct {
@@ -80,6 +82,7 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{
 		config: config, clock: clusterClock{source: config.Host.Clock}, machine: newMachine(), joined: make(chan struct{}),
+		refusals: refusalRecorder{fileLock: semaphore.NewWeighted(1)},
 	}
 	s.view.Store(&stateView{state: &State{}, replaced: make(chan struct{})})
 	record, err := s.loadRecord()
@@ -92,6 +95,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.record.Store(record)
+	s.loadRefusals()
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {
 		return time.Duration(cmp.Or(len(s.GetState().Members), config.ExpectedNodeCount)) * retryJitterPerNode
@@ -157,11 +161,12 @@ func (s *Service) WaitUntilJoined(ctx context.Context) error {
 // safe for concurrent use.
 func (s *Service) SetStatusSource(getStatus func() NodeStatus) { s.statusSource.Store(&getStatus) }
 
-func (s *Service) getNodeStatus() NodeStatus {
+func (s *Service) getNodeStatus() (status NodeStatus) {
 	if getStatus := s.statusSource.Load(); getStatus != nil {
-		return (*getStatus)()
+		status = (*getStatus)()
 	}
-	return NodeStatus{}
+	status.Refusals = s.listPendingRefusals()
+	return status
 }
 
 // GetState implements View.

@@ -74,9 +74,9 @@ func (c *controller) updateServiceLimits(state *State) {
 	}
 	c.hasUsage = true
 	previous := maps.Clone(state.ServiceLimits)
-	c.quotas.UpdateLimits(quota.Input{
-		Time: state.Time, Settings: state.Settings, Retention: state.Limits.Retention,
-		IsBehind: state.IsBehind(), Report: report,
+	state.ServiceHistory = c.quotas.UpdateLimits(quota.Input{
+		Time: state.Time, Settings: state.Settings, Retention: state.Limits.Retention, Cursor: state.Cursor,
+		IsStoringBehind: state.IsBehind() && state.isLagInStoring(), Snapshot: state.ServiceHistory, Report: report,
 	}, state.ServiceLimits)
 	for name, limit := range diffMaps(previous, state.ServiceLimits) {
 		if limit.IsActive() != previous[name].IsActive() {

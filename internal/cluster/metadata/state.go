@@ -71,6 +71,8 @@ type State struct {
 	Refusals RefusalHistory
 	// ServiceLimits is indexed by quota.NormalizeName.
 	ServiceLimits map[string]*quota.Limit
+	// ServiceHistory is nil until a leader has measured the services.
+	ServiceHistory *quota.Snapshot
 }
 
 // Member is a node of the cluster.

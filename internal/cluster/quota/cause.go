@@ -7,12 +7,13 @@ type Cause string
 
 // The values of Cause.
 const (
-	ConstantTraceID Cause = "spans of one trace ID"
-	UniqueNames     Cause = "unique span names or tag values"
-	LargeSpans      Cause = "large spans"
-	HubOfLinks      Cause = "links to one trace"
-	NewFlows        Cause = "new flows and linked traces"
-	SpanRate        Cause = "span rate"
+	ConstantTraceID    Cause = "spans of one trace ID"
+	UniqueNames        Cause = "unique span names or tag values"
+	UniqueServiceNames Cause = "unique service names"
+	LargeSpans         Cause = "large spans"
+	HubOfLinks         Cause = "links to one trace"
+	NewFlows           Cause = "new flows and linked traces"
+	SpanRate           Cause = "span rate"
 )
 
 // causeDefinition recognizes a Cause by the amount of measure for each span. Unlike a rate, that does not change when
@@ -29,6 +30,7 @@ var causeTable = []causeDefinition{
 	{ConstantTraceID, RepeatedSpans, 0.5, "Repair the service's trace ID generator or context propagation."},
 	{UniqueNames, NovelSpans, 0.01,
 		"Remove the IDs from its span names, or add a rule with `flowdedup config name-rule add`."},
+	{UniqueServiceNames, NovelSpans, 0.01, "Move the IDs from its service.name to service.instance.id."},
 	{LargeSpans, Bytes, 8 << 10, "Shorten its attributes, as OTEL_ATTRIBUTE_VALUE_LENGTH_LIMIT does."},
 	{HubOfLinks, HubLinks, 0.1, "Stop linking its spans to one long-lived span."},
 	{NewFlows, StoredBytes, 0, "Find what multiplies its flows with `flowdedup cardinality`, or add disk space."},

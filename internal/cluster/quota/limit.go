@@ -19,6 +19,15 @@ func NormalizeName(name string) string {
 	return strings.ToValidUTF8(name[:min(len(name), maxNameSize)], "")
 }
 
+// GetNamePattern returns the pseudo-service that stands for name in a flood of unique names. It keeps the words that
+// precede both the first digit and the last word: "cart-job-*" for "cart-job-7f9c-xk2" and for "cart-job-abc".
+func GetNamePattern(name string) string {
+	if index := strings.IndexAny(name, "0123456789"); index >= 0 {
+		name = name[:index]
+	}
+	return name[:strings.LastIndexAny(name, "-_.:/@ ")+1] + "*"
+}
+
 // Mode tells who has set a Limit, and how.
 type Mode string
 
@@ -59,6 +68,8 @@ type Limit struct {
 
 // IsActive reports whether l exists and rejects spans.
 func (l *Limit) IsActive() bool { return l != nil && l.AdmittedShare < 1 }
+
+func (l *Limit) isAutomatic() bool { return l != nil && l.Mode == Automatic }
 
 // GetReason returns why the service's spans are rejected, or "" unless IsActive.
 func (l *Limit) GetReason() string {

@@ -10,11 +10,7 @@ import (
 )
 
 const (
-	// Rates are averaged over recentTime, and a service's usual rates over baselineTime.
-	recentTime   = 3 * time.Second
-	baselineTime = time.Hour
-	// retestTime is the age at which a limit for logs or memory ends if they are no longer short. It bounds the harm of
-	// a wrong Cause, and repeating the limit costs little, because those resources are freed within minutes.
+	// retestTime is the age at which a limit ends if its resource is no longer short. It bounds the harm of a wrong one.
 	retestTime = 10 * time.Minute
 	// minGrowthShare is the part of the cluster's growth that makes one service its cause.
 	minGrowthShare = 1.0 / 3
@@ -27,14 +23,17 @@ type Input struct {
 	Time      model.Time
 	Settings  model.Settings
 	Retention time.Duration
-	// IsBehind is true while decisions lag by more than a transient does.
-	IsBehind bool
+	// Cursor is the window start before which everything is stored.
+	Cursor model.Time
+	// IsStoringBehind is true while storing, and not assembly, delays decisions by more than a transient does.
+	IsStoringBehind bool
+	// Snapshot is the last result of UpdateLimits on any leader, or nil.
+	Snapshot *Snapshot
 	// Report is the sum over the live nodes.
 	Report *Report
 }
 
-// Policy starts and ends automatic limits, and adapts fixed ones. A new one continues the limits that exist. Its zero
-// value is ready.
+// Policy starts and ends automatic limits, and adapts fixed ones. Its zero value is ready.
 type Policy struct {
 	updatedAt model.Time
 	services  map[string]*serviceHistory
@@ -45,59 +44,52 @@ type Policy struct {
 	baselineWeight float64
 }
 
-// serviceHistory is what a Policy remembers of one service.
-type serviceHistory struct {
-	// latest is the sample of the current step.
-	latest, recent, baseline Usage
-	// levels has the level of each leakyBucket.
-	levels      [bucketCount]float64
-	causeSeenAt model.Time
-}
-
-// UpdateLimits runs one step, and changes the entries of limits.
-func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) {
-	elapsed := min(input.Time.Sub(p.updatedAt), recentTime)
+// UpdateLimits runs one step, and changes the entries of limits. It returns the next Input.Snapshot.
+func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 	if p.services == nil {
-		p.services, elapsed = map[string]*serviceHistory{}, 0
+		p.restoreSnapshot(input.Snapshot, input.Time)
 	}
+	elapsed, buckets := min(input.Time.Sub(p.updatedAt), recentTime), getBuckets(input)
 	p.updatedAt = input.Time
 	p.trackServices(input, limits)
 	p.log.addSample(input.Report.LogFill, elapsed)
 	p.memory.addSample(input.Report.MemoryFill, elapsed)
-	p.total.addSample(elapsed, true)
+	p.total.updateAverages(elapsed, true)
 	p.baselineWeight += (1 - p.baselineWeight) * elapsed.Seconds() / baselineTime.Seconds()
-	buckets := getBuckets(input)
 	for _, name := range slices.Sorted(maps.Keys(p.services)) {
 		history, limit := p.services[name], limits[name]
-		isRejected := limit != nil && limit.Mode == Automatic
-		history.addSample(elapsed, !isRejected)
-		history.updateLevels(&buckets, elapsed, isRejected)
+		history.updateAverages(elapsed, !limit.isAutomatic())
+		history.updateLevels(buckets, input.Settings.Window, elapsed, limit.isAutomatic())
 		switch {
+		case limit == nil && history.isRejected: // An operator has lifted the limit.
+			history.resetLevels(buckets)
 		case limit == nil:
-			if started := p.findLimit(input, history, &buckets); started != nil && countAutomatic(limits) < MaxLimitCount {
+			if started := p.findLimit(input, name, buckets); started != nil && countAutomatic(limits) < MaxLimitCount {
 				limits[name], history.causeSeenAt = started, input.Time
 			}
-		case limit.Mode == Fixed:
-			limits[name] = adaptFixedLimit(limit, history.recent[Spans])
-		case isRejected && p.hasEnded(input, limit, history, &buckets):
-			delete(limits, name)
-			// A limit for NewFlows ends without evidence of a repair. A reset in each cycle would exceed the pace.
-			if limit.Cause != NewFlows {
-				history.resetLevels(&buckets)
+		case limit.Mode != Automatic:
+			if history.durableHistory = (durableHistory{Baseline: history.Baseline}); limit.Mode == Fixed {
+				limits[name] = adaptFixedLimit(limit, history.recent[Spans])
 			}
+		case p.hasEnded(input, limit, history, buckets):
+			delete(limits, name)
+			history.resetLevels(buckets)
 		}
-		if limit != nil && limit.Mode != Automatic {
-			history.levels = [bucketCount]float64{}
-		}
+		history.isRejected = limits[name].isAutomatic()
 	}
+	if input.Snapshot != nil && input.Time.Sub(input.Snapshot.Time) < recentTime {
+		return input.Snapshot
+	}
+	return p.takeSnapshot(buckets)
 }
 
-// trackServices sets the latest sample of each history, and forgets the services that have left no trace in it.
+// trackServices sets the latest sample of each history, and deletes the histories of idle services.
 func (p *Policy) trackServices(input Input, limits map[string]*Limit) {
+	isCrowded := len(p.services) >= maxTrackedServices
 	for name, history := range p.services {
 		history.latest = Usage{}
-		isCrowded := len(p.services) >= maxTrackedServices && slices.Max(history.levels[:]) == 0
-		if limits[name] == nil && input.Report.Services[name] == nil && (isCrowded || history.isIdle()) {
+		isIdle := isCrowded || history.recent[Spans]+history.Baseline[Spans] < 1
+		if isIdle && !history.hasLevels() && limits[name] == nil && input.Report.Services[name] == nil {
 			delete(p.services, name)
 		}
 	}
@@ -121,21 +113,14 @@ func (p *Policy) trackServices(input Input, limits map[string]*Limit) {
 	}
 }
 
-func (h *serviceHistory) addSample(elapsed time.Duration, isUsual bool) {
-	h.recent.updateAverage(&h.latest, elapsed, recentTime)
-	if isUsual {
-		h.baseline.updateAverage(&h.latest, elapsed, baselineTime)
-	}
-}
-
-func (h *serviceHistory) isIdle() bool {
-	return h.recent[Spans]+h.baseline[Spans] < 1 && slices.Max(h.levels[:]) == 0
-}
-
 // findLimit returns the limit that a service needs, or nil.
-func (p *Policy) findLimit(input Input, history *serviceHistory, buckets *bucketSet) *Limit {
+func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit {
+	history := p.services[name]
 	startLimit := func(resource Resource, causes ...Cause) *Limit {
 		cause := findCause(&history.recent, causes...)
+		if name == GetNamePattern(name) {
+			cause = UniqueServiceNames
+		}
 		return &Limit{
 			Mode: Automatic, Since: input.Time, Resource: resource, Cause: cause,
 			Threshold: cause.getSignal(&history.recent) / 2,
@@ -152,13 +137,17 @@ func (p *Policy) findLimit(input Input, history *serviceHistory, buckets *bucket
 	return nil
 }
 
-// isShort reports whether the logs or the open traces are about to fill their space. It looks ahead by half of the
-// time for which they hold a span.
+// isShort reports whether storing lags, or the logs or the open traces are about to fill their space. It looks ahead
+// by half of the time for which they hold a span.
 func (p *Policy) isShort(input Input, resource Resource) bool {
-	if resource == LogSpace {
+	switch resource {
+	case LogSpace:
 		return p.log.isShort((input.Settings.Window + input.Settings.Lookback) / 2)
+	case AssemblyMemory:
+		return p.memory.isShort(input.Settings.Window / 2)
+	default:
+		return input.IsStoringBehind
 	}
-	return p.memory.isShort(input.Settings.Window / 2)
 }
 
 // isOffender reports whether a service stands out in the growth of measure. If many services grow together, or there is
@@ -169,30 +158,42 @@ func (p *Policy) isOffender(history *serviceHistory, measure Measure, defect Cau
 	if findCause(&history.recent, defect, SpanRate) == SpanRate {
 		minShare, baselineScale = minGrowthShare, 1/p.baselineWeight
 	}
-	usual := history.baseline[measure] * baselineScale
-	growth, totalGrowth := history.recent[measure]-usual, p.total.recent[measure]-p.total.baseline[measure]*baselineScale
+	usual := history.Baseline[measure] * baselineScale
+	growth, totalGrowth := history.recent[measure]-usual, p.total.recent[measure]-p.total.Baseline[measure]*baselineScale
 	// The sums differ by rounding errors.
-	hasOthers := p.total.baseline[Spans]-history.baseline[Spans] > history.baseline[Spans]*1e-6
+	hasOthers := p.total.Baseline[Spans]-history.Baseline[Spans] > history.Baseline[Spans]*1e-6
 	return hasOthers && growth > max(usual, minShare*p.total.recent[measure], minGrowthShare*totalGrowth)
 }
 
 // hasEnded reports whether the cause of an automatic limit has been absent for longer than clients wait between
-// retries.
+// retries. Each reset doubles that time, so a flood that pauses gets only a few.
 func (p *Policy) hasEnded(input Input, limit *Limit, history *serviceHistory, buckets *bucketSet) bool {
-	switch signal := limit.Cause.getSignal(&history.latest); {
-	case limit.Cause == NewFlows:
-		// Only storing shows this cause, so the limit lasts until the store's pace has caught up.
-		for index := firstStoredBucket; index < bucketCount; index++ {
-			if history.levels[index] > buckets[index].size {
-				history.causeSeenAt = input.Time
-			}
-		}
-	case signal > 0 && signal >= limit.Threshold:
+	quietSeconds := max(input.Settings.Window*3/2, 2*recentTime).Seconds()
+	// Only storing shows NewFlows, so that cause lasts until the store's pace has caught up.
+	hasCause := history.exceedsStoreFill(buckets, maxFillAfterLimit)
+	if limit.Cause != NewFlows {
+		signal := limit.Cause.getSignal(&history.latest)
+		hasCause, quietSeconds = signal > 0 && signal >= limit.Threshold, math.Ldexp(quietSeconds, history.ResetCount)
+	}
+	if hasCause {
 		history.causeSeenAt = input.Time
 	}
-	isRetested := limit.Resource == LogSpace || limit.Resource == AssemblyMemory
-	return input.Time.Sub(history.causeSeenAt) > max(input.Settings.Window*3/2, 2*recentTime) ||
-		isRetested && input.Time.Sub(limit.Since) > retestTime && !p.isShort(input, limit.Resource)
+	if input.Cursor.Sub(limit.Since) < recentTime {
+		return false // The flood's accepted traces would be charged after the reset, and start another limit.
+	}
+	return input.Time.Sub(history.causeSeenAt).Seconds() > quietSeconds ||
+		input.Time.Sub(limit.Since) > retestTime && p.canRetest(input, limit, history, buckets)
+}
+
+// canRetest reports whether the resource of limit has room to accept the service again.
+func (p *Policy) canRetest(input Input, limit *Limit, history *serviceHistory, buckets *bucketSet) bool {
+	if limit.Resource == StoreSpace {
+		// A retest of NewFlows stores a window of the flood for the whole retention, so there is only one.
+		return !history.exceedsStoreFill(buckets, 0) || limit.Cause == NewFlows && history.ResetCount == 0
+	}
+	return !p.isShort(input, limit.Resource) && !slices.ContainsFunc(buckets[:], func(bucket leakyBucket) bool {
+		return bucket.resource == limit.Resource && history.recent[bucket.measure] > bucket.rate
+	})
 }
 
 // adaptFixedLimit returns limit itself unless its share of offeredRate is off by a tenth.

@@ -11,6 +11,11 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+const (
+	testCapacity = 1 << 30
+	testPace     = testCapacity / (7 * 24 * 3600.0)
+)
+
 // testCluster models three nodes of four cores with a store of 1 GiB, 3 GB for logs and memory for 20 million spans.
 type testCluster struct {
 	policy   Policy
@@ -19,6 +24,10 @@ type testCluster struct {
 	services map[string]*Usage
 	// accepted has the total of each past second.
 	accepted []Usage
+	snapshot *Snapshot
+	// storingDelay is added to the window, and storedBytes is the sum of NewStoredBytes.
+	storingDelay int
+	storedBytes  float64
 }
 
 func newTestCluster() *testCluster {
@@ -37,22 +46,31 @@ func (c *testCluster) sumAccepted(measure Measure, secondCount int) (sum float64
 // runFor returns the highest fill of the logs and of the memory.
 func (c *testCluster) runFor(duration time.Duration) (maxFill float64) {
 	for range int(duration.Seconds()) {
-		report := &Report{Services: maps.Clone(c.services), StoreCapacity: 3 << 30, CoreCount: 12}
+		report := &Report{Services: map[string]*Usage{"flood": {}}, StoreCapacity: 3 << 30, CoreCount: 12}
 		var accepted Usage
 		for name, rates := range c.services {
+			report.Services[name] = new(*rates)
 			report.Total.Add(rates, 1)
 			if limit := c.limits[name]; limit == nil {
 				accepted.Add(rates, 1)
 			} else {
 				accepted.Add(rates, limit.AdmittedShare)
 			}
+			if name != "flood" {
+				accepted[NewStoredBytes] -= rates[NewStoredBytes]
+			}
 		}
+		// The flood's accepted spans are stored a window later.
+		delay := 30 + c.storingDelay
+		stored := c.sumAccepted(NewStoredBytes, delay) - c.sumAccepted(NewStoredBytes, delay-1)
+		report.Services["flood"][NewStoredBytes], c.storedBytes = stored, c.storedBytes+stored
 		c.accepted, c.now = append(c.accepted, accepted), c.now.Add(time.Second)
 		report.LogFill, report.MemoryFill = c.sumAccepted(Bytes, 330)/3e9, c.sumAccepted(Spans, 30)/20e6
 		maxFill = max(maxFill, report.LogFill, report.MemoryFill)
-		c.policy.UpdateLimits(Input{
+		c.snapshot = c.policy.UpdateLimits(Input{
 			Time: c.now, Settings: model.Settings{Window: 30 * time.Second, Lookback: 5 * time.Minute},
-			Retention: 7 * 24 * time.Hour, Report: report,
+			Retention: 7 * 24 * time.Hour, Report: report, Snapshot: c.snapshot,
+			Cursor: c.now.Add(-time.Duration(delay) * time.Second), IsStoringBehind: c.storingDelay > 10,
 		}, c.limits)
 	}
 	return maxFill
@@ -62,7 +80,7 @@ func (c *testCluster) listLimited() []string { return slices.Sorted(maps.Keys(c.
 
 func TestOnlyTheFloodIsLimitedUntilItsCauseEnds(t *testing.T) {
 	for cause, flood := range map[Cause]Usage{
-		UniqueNames:     {Spans: 50_000, Bytes: 5e6, NovelSpans: 50_000, NovelTraces: 50_000, NovelBytes: 18e6},
+		UniqueNames:     *newUniqueNamesFlood(30_000),
 		LargeSpans:      {Spans: 20, Bytes: 20e6},
 		ConstantTraceID: {Spans: 200_000, Bytes: 1e6, RepeatedSpans: 200_000},
 		HubOfLinks:      {Spans: 200_000, Bytes: 1e6, HubLinks: 200_000},
@@ -90,44 +108,97 @@ func TestOnlyTheFloodIsLimitedUntilItsCauseEnds(t *testing.T) {
 
 func TestLimitOutlastsTheBackoffOfClients(t *testing.T) {
 	cluster := newTestCluster()
-	cluster.services["flood"] = &Usage{Spans: 50_000, NovelSpans: 50_000, NovelTraces: 50_000, NovelBytes: 18e6}
+	cluster.services["flood"] = newUniqueNamesFlood(30_000)
 	cluster.runFor(time.Minute)
 	limit := cluster.limits["flood"]
 	for range 60 {
 		delete(cluster.services, "flood")
 		cluster.runFor(40 * time.Second)
-		cluster.services["flood"] = &Usage{Spans: 512, NovelSpans: 512, NovelTraces: 512, NovelBytes: 180_000}
+		cluster.services["flood"] = newUniqueNamesFlood(512)
 		cluster.runFor(time.Second)
 		require.Same(t, limit, cluster.limits["flood"])
 	}
 }
 
-func TestNewFlowsWithKnownLabelsArePacedOverTheRetention(t *testing.T) {
+func newUniqueNamesFlood(spanRate float64) *Usage {
+	return &Usage{
+		Spans: spanRate, NovelSpans: spanRate, NovelTraces: spanRate,
+		NovelBytes: 600 * spanRate, NewStoredBytes: 600 * spanRate,
+	}
+}
+
+func TestFloodsAreLimitedAlthoughTheLeaderKeepsChanging(t *testing.T) {
+	for _, flood := range []*Usage{newUniqueNamesFlood(1000), {Spans: 200_000, Bytes: 20e6}} {
+		cluster := newTestCluster()
+		cluster.runFor(time.Hour)
+		cluster.services["flood"] = flood
+		for range 30 {
+			cluster.policy = Policy{}
+			require.Less(t, cluster.runFor(15*time.Second), 1.0)
+		}
+		require.Equal(t, []string{"flood"}, cluster.listLimited())
+		require.Less(t, cluster.storedBytes, 0.15*testCapacity)
+	}
+}
+
+func TestFloodThatPausesGetsFewResets(t *testing.T) {
 	cluster := newTestCluster()
-	cluster.services["flood"] = &Usage{Spans: 1000, StoredBytes: 1e6}
+	for range 6 * 60 / 3 {
+		cluster.services["flood"] = newUniqueNamesFlood(5000)
+		cluster.runFor(time.Minute)
+		cluster.services["flood"] = &Usage{Spans: 5000}
+		cluster.runFor(2 * time.Minute)
+	}
+	require.Less(t, cluster.storedBytes, (incidentShare+0.02)*testCapacity+6*3600*testPace)
 	cluster.runFor(2 * time.Minute)
+	require.Empty(t, cluster.limits)
+}
+
+func TestWrongPredictionOfStoredBytesDoesNotAccumulate(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["flood"] = &Usage{Spans: 100, NovelSpans: 2, NovelBytes: 2 * 15_000, NewStoredBytes: 2 * 600}
+	cluster.runFor(3 * time.Hour)
+	require.Empty(t, cluster.limits)
+}
+
+func TestLimitOutlastsTheStoringOfItsFlood(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.storingDelay, cluster.services["flood"] = 40, newUniqueNamesFlood(11_000)
+	cluster.runFor(22 * time.Second)
+	require.Equal(t, UniqueNames, cluster.limits["flood"].Cause)
+	cluster.storingDelay, cluster.services["flood"] = 60, &Usage{Spans: 11_000}
+	cluster.runFor(2 * time.Minute)
+	require.Empty(t, cluster.limits)
+}
+
+func TestLimitForStoringTimeEndsAfterTheLag(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.storingDelay, cluster.services["steady"] = 20, &Usage{Spans: 20_000, HubLinks: 20_000}
+	cluster.runFor(time.Minute)
+	require.Equal(t, []string{"steady"}, cluster.listLimited())
+	cluster.storingDelay = 0
+	cluster.runFor(retestTime)
+	require.Empty(t, cluster.limits)
+}
+
+func TestNewFlowsWithKnownLabelsAreRetested(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["flood"] = &Usage{Spans: 1000, NewStoredBytes: 1e6}
+	cluster.runFor(3 * time.Minute)
 	require.Equal(t, NewFlows, cluster.limits["flood"].Cause)
 	cluster.services["flood"] = &Usage{Spans: 1000}
-	cluster.runFor(30 * time.Minute)
-	require.Equal(t, []string{"flood"}, cluster.listLimited())
-	cluster.runFor(31 * time.Minute)
+	cluster.runFor(retestTime)
 	require.Empty(t, cluster.limits)
 }
 
 func TestLastingFloodOfNewFlowsGetsOnlyThePaceOfTheStore(t *testing.T) {
-	const capacity, secondCount, windowSeconds = 1 << 30, 12 * 3600, 30
-	const pace = capacity / (7 * 24 * 3600.0)
-	cluster, storedBytes := newTestCluster(), 0.0
-	isAdmitted := make([]bool, secondCount+windowSeconds)
-	for second := range secondCount {
-		cluster.services["flood"] = &Usage{Spans: 1000}
-		if isAdmitted[second+windowSeconds] = cluster.limits["flood"] == nil; isAdmitted[second] {
-			cluster.services["flood"][StoredBytes] = 10 * pace
-			storedBytes += 10 * pace
-		}
-		cluster.runFor(time.Second)
+	for _, rate := range []float64{10 * testPace, 500 * testPace} {
+		cluster := newTestCluster()
+		cluster.services["flood"] = &Usage{Spans: 1000, NewStoredBytes: rate}
+		cluster.runFor(12 * time.Hour)
+		// The limit and its one retest are each a window late.
+		require.InDelta(t, incidentShare*testCapacity+12*3600*testPace, cluster.storedBytes, 0.006*testCapacity+2*31*rate)
 	}
-	require.InEpsilon(t, incidentShare*capacity+secondCount*pace, storedBytes, 0.02)
 }
 
 func TestGrowthOfManyServicesIsNotLimited(t *testing.T) {
@@ -138,7 +209,7 @@ func TestGrowthOfManyServicesIsNotLimited(t *testing.T) {
 	cluster.runFor(time.Hour)
 	// The store's pace is 1,775 bytes/s, and each service adds 10 times that. The logs and the memory overflow.
 	for _, rates := range cluster.services {
-		*rates = Usage{Spans: 20 * rates[Spans], Bytes: 20 * rates[Bytes], NovelBytes: 17_750, StoredBytes: 17_750}
+		*rates = Usage{Spans: 20 * rates[Spans], Bytes: 20 * rates[Bytes], NovelBytes: 17_750, NewStoredBytes: 17_750}
 	}
 	require.Greater(t, cluster.runFor(30*time.Minute), 1.0)
 	require.Empty(t, cluster.limits)
@@ -172,6 +243,25 @@ func TestSteadyServiceIsNotBlamedByANewLeader(t *testing.T) {
 	}
 }
 
+func TestUsuallyLargeSpansAreNotBlamedByANewLeader(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.limits["large"] = &Limit{Mode: Unlimited, AdmittedShare: 1}
+	cluster.services["large"] = &Usage{Spans: 100, Bytes: 6.5e6}
+	require.Greater(t, cluster.runFor(2*time.Hour), 0.9)
+	cluster.policy, cluster.limits = Policy{}, map[string]*Limit{}
+	cluster.runFor(time.Minute)
+	require.Empty(t, cluster.limits)
+}
+
+func TestGetNamePattern(t *testing.T) {
+	for name, expected := range map[string]string{
+		"cart-job-7f9c-xk2": "cart-job-*", "cart-job-abc": "cart-job-*", "worker12": "*", "": "*", "cart-*": "cart-*",
+		"fe80c1d2-77aa": "*", "unknown_service:tmp8": "unknown_service:*",
+	} {
+		require.Equal(t, expected, GetNamePattern(name))
+	}
+}
+
 func TestOneFullDiskIsNoShortage(t *testing.T) {
 	report := &Report{}
 	for _, fill := range []float64{0.1, 1, 0.2} {
@@ -190,7 +280,7 @@ func TestPaceCountsOnlyTheReplicasThatExist(t *testing.T) {
 
 func TestOperatorsOverrideThePolicy(t *testing.T) {
 	cluster := newTestCluster()
-	cluster.services["flood"] = &Usage{Spans: 50_000, NovelSpans: 50_000, NovelTraces: 50_000, NovelBytes: 18e6}
+	cluster.services["flood"] = newUniqueNamesFlood(30_000)
 	cluster.limits["flood"] = &Limit{Mode: Unlimited, AdmittedShare: 1}
 	cluster.limits["gateway"] = &Limit{Mode: Fixed, SpansPerSecond: 3000, AdmittedShare: 1}
 	cluster.runFor(time.Minute)

@@ -6,7 +6,10 @@
 // to find that out (journal/service-limits.md).
 package quota
 
-import "time"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // Measure is an index in Usage.
 type Measure int
@@ -25,10 +28,10 @@ const (
 	RepeatedSpans
 	// HubLinks counts the links to a trace that unusually many have linked to.
 	HubLinks
-	// StoredBytes is the size of the new flows and linked traces that were stored because of the service.
+	// StoredBytes is the size of the traces that were stored because of the service. NewStoredBytes omits the flows
+	// that an earlier bucket has too.
 	StoredBytes
-	// RecurringBytes is the same for the flows that an earlier bucket has too.
-	RecurringBytes
+	NewStoredBytes
 	measureCount
 )
 
@@ -50,11 +53,21 @@ func (u *Usage) getPerSpan(measure Measure) float64 {
 	return u[measure] / u[Spans]
 }
 
-// updateAverage moves the exponential moving average u toward sample.
-func (u *Usage) updateAverage(sample *Usage, elapsed, timeConstant time.Duration) {
-	weight := min(elapsed.Seconds()/timeConstant.Seconds(), 1)
-	u.Add(u, -weight)
-	u.Add(sample, weight)
+// MarshalBinary rounds u up to varints, which take a fifth of the size of floats in a heartbeat.
+func (u *Usage) MarshalBinary() (data []byte, err error) {
+	for _, amount := range u {
+		data = binary.AppendUvarint(data, uint64(math.Ceil(amount)))
+	}
+	return data, nil
+}
+
+// UnmarshalBinary sets the measures that data lacks to zero, and ignores those of a later release.
+func (u *Usage) UnmarshalBinary(data []byte) error {
+	for measure := range u {
+		amount, size := binary.Uvarint(data)
+		u[measure], data = float64(amount), data[max(size, 0):]
+	}
+	return nil
 }
 
 // Report describes one node in its last second, or the sum of all nodes.

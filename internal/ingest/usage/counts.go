@@ -70,7 +70,9 @@ func (m *Meter) handleCounts(context.Context, *transport.Empty) (*countsResponse
 	m.mutex.Lock()
 	counts := make([]Counts, 0, len(m.services))
 	for _, known := range m.services {
-		counts = append(counts, known.sumCounts())
+		if sum := known.sumCounts(); sum.getSum() > 0 {
+			counts = append(counts, sum)
+		}
 	}
 	m.mutex.Unlock()
 	slices.SortFunc(counts, compareCounts)

@@ -2,6 +2,7 @@ package usage
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -42,7 +43,7 @@ func findLimitCause(t *testing.T, getSpan func(request uint64) testSpan) quota.C
 		}
 		meter.RecordRequest(request, &batch)
 		if time.Sleep(time.Second / requestRate); number%requestRate == requestRate-1 {
-			report := meter.GetReport()
+			report := takeReport(meter)
 			report.StoreCapacity, report.CoreCount = 3<<30, 3
 			policy.UpdateLimits(quota.Input{
 				Time: meter.view.GetTime(), Settings: state.Settings, Retention: time.Hour, Report: &report,
@@ -93,7 +94,7 @@ func TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore(t *testing.T) {
 	const merchantCount, fillingBucketCount = 600, 40
 	for _, test := range []struct {
 		retention time.Duration
-		// sizeRatio is the real size of a record divided by its estimate.
+		// sizeRatio is the size of a record on disk divided by its written size.
 		sizeRatio     float64
 		expectedNames []string
 	}{{24 * time.Hour, 1, []string{"leaf"}}, {24 * time.Hour, 0.5, nil}, {fillingBucketCount * time.Minute, 1, nil}} {
@@ -107,8 +108,8 @@ func TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore(t *testing.T) {
 				binary.LittleEndian.PutUint64(fingerprint[:], xxh3.HashString(name))
 				meter.RecordStoredTrace(fingerprint, meter.view.GetTime(), data)
 				time.Sleep(bucket / merchantCount)
-				report := meter.GetReport()
-				recordSize := len(data)/storeCompressionRatio + recordOverhead
+				report := takeReport(meter)
+				recordSize := len(data) + recordOverhead
 				report.StoreCapacity, report.CoreCount = float64(3*fillingBucketCount*merchantCount*recordSize), 3
 				report.StoreFill = test.sizeRatio * float64(number) / (fillingBucketCount * merchantCount)
 				policy.UpdateLimits(quota.Input{
@@ -118,4 +119,48 @@ func TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore(t *testing.T) {
 			require.Equal(t, test.expectedNames, slices.Sorted(maps.Keys(limits)))
 		})
 	}
+}
+
+func TestUniqueServiceNamesAreLimitedByTheirPattern(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, state := newTestMeter()
+		state.ServiceLimits = map[string]*quota.Limit{}
+		policy, trace := quota.Policy{}, uint64(0)
+		runSecond := func(uniqueCount int, names ...string) Rejection {
+			var spans []testSpan
+			for index := range uniqueCount {
+				names = append(names, fmt.Sprintf("job-%d-%d", trace, index))
+			}
+			for _, name := range slices.Concat(names, names) {
+				trace++
+				spans = append(spans, testSpan{service: name, name: "run", trace: trace})
+			}
+			rejection := recordSpans(t, meter, spans...)
+			time.Sleep(time.Second)
+			report := takeReport(meter)
+			report.StoreCapacity, report.CoreCount = 30<<20, 3
+			policy.UpdateLimits(quota.Input{
+				Time: meter.view.GetTime(), Cursor: meter.view.GetTime(), Settings: state.Settings, Retention: time.Hour,
+				Report: &report,
+			}, state.ServiceLimits)
+			return rejection
+		}
+		for range 4 {
+			runSecond(1400, "job-scheduler")
+		}
+		require.Empty(t, state.ServiceLimits, "the services of a cold start are no flood")
+		for range 5 {
+			runSecond(1400, "job-scheduler")
+		}
+		rejection := runSecond(100, "job-scheduler", "newcomer")
+		require.Len(t, rejection.Services, 101)
+		require.False(t, rejection.Services["job-scheduler"] || rejection.Services["newcomer"])
+		require.Equal(t,
+			[]string{`service "job-*" is limited: its unique service names would exhaust the cluster's store space`},
+			rejection.Reasons)
+		for range 8 {
+			runSecond(0, "job-scheduler", "job")
+		}
+		require.Empty(t, state.ServiceLimits)
+	})
 }

@@ -22,6 +22,8 @@ const (
 	reportedShareDivisor = 16
 	// maxServiceCount bounds the services of a Meter. Beyond it, at least the less active half is forgotten.
 	maxServiceCount = 16 << 10
+	// Once a node has seen maxUsualNameCount service names, each further one is charged to its pattern until it recurs.
+	maxUsualNameCount = maxServiceCount / 2
 )
 
 // service is the state of one service on this node.
@@ -34,6 +36,10 @@ type service struct {
 	soleTrace soleTrace
 	// indexInRequest is the service's index in the result of measureBatch, if that entry names it.
 	indexInRequest int
+	// lookupCredit is the number of further spans whose labels are all looked up.
+	lookupCredit int
+	// hasRecurred is true once two different requests have had the name.
+	hasRecurred bool
 }
 
 // Meter is safe for concurrent use.
@@ -44,9 +50,10 @@ type Meter struct {
 
 	mutex    sync.Mutex
 	services map[summary.ServiceHash]*service
-	labels   *noveltyTable
 	targets  linkTargets
 	offers   []offer
+
+	offeredLabels, storedLabels *noveltyTable
 	// unlisted stands for the services that were evicted or found no room. Its name is that of no limit.
 	unlisted   service
 	measuredAt time.Time
@@ -59,10 +66,11 @@ type Meter struct {
 // NewMeter registers the peer method of ListServices, unless network is nil.
 func NewMeter(view metadata.View, network *transport.Transport) *Meter {
 	m := &Meter{
-		view: view, network: network, services: map[summary.ServiceHash]*service{}, labels: newHugeNoveltyTable(),
-		measuredAt: time.Now(), report: &quota.Report{}, unlisted: service{name: "\xff"},
+		view: view, network: network, services: map[summary.ServiceHash]*service{},
+		offeredLabels: new(noveltyTable), storedLabels: new(noveltyTable),
+		measuredAt: time.Now(), report: &quota.Report{}, unlisted: service{name: "\xff", hasRecurred: true},
 	}
-	m.stored.labels, m.stored.fingerprints = new(noveltyTable), new(noveltyTable)
+	m.stored.fingerprints = new(noveltyTable)
 	if network != nil {
 		countsMethod.Handle(network, m.handleCounts)
 	}
@@ -77,7 +85,7 @@ func (m *Meter) getService(described summary.Service) *service {
 		if len(m.services) >= 2*maxServiceCount && m.view.GetState().ServiceLimits[name] == nil {
 			return &m.unlisted
 		}
-		known = &service{name: name}
+		known = &service{name: name, lookupCredit: 1}
 		m.services[described.Hash] = known
 	}
 	return known
@@ -103,7 +111,8 @@ func (m *Meter) evictServices() {
 }
 
 // GetReport returns the Total and Services of the last complete interval. The caller must not modify Services.
-func (m *Meter) GetReport() quota.Report {
+// totalWritten is the stored size of all traces that RecordStoredTrace has had.
+func (m *Meter) GetReport(totalWritten int64) quota.Report {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advanceCountInterval()
@@ -116,12 +125,18 @@ func (m *Meter) GetReport() quota.Report {
 		total.Add(&known.usage, 1)
 	}
 	report, limits := &quota.Report{Services: map[string]*quota.Usage{}}, m.view.GetState().ServiceLimits
-	report.Total.Add(&total, 1/elapsed.Seconds())
+	storedRatio := m.stored.finishInterval(totalWritten, elapsed)
+	addRates := func(rates *quota.Usage, amounts quota.Usage) *quota.Usage {
+		amounts[quota.StoredBytes] *= storedRatio
+		amounts[quota.NewStoredBytes] *= storedRatio
+		rates.Add(&amounts, 1/elapsed.Seconds())
+		return rates
+	}
+	addRates(&report.Total, total)
 	for _, known := range m.services {
-		if hasLargeShare(&known.usage, &total) || limits[known.name] != nil {
-			rates := cmp.Or(report.Services[known.name], new(quota.Usage))
-			rates.Add(&known.usage, 1/elapsed.Seconds())
-			report.Services[known.name] = rates
+		if hasLargeShare(&known.usage, &total) || limits[known.name] != nil && known.usage != (quota.Usage{}) {
+			report.Services[known.name] = addRates(cmp.Or(report.Services[known.name], new(quota.Usage)), known.usage)
+			known.lookupCredit++ // A large service's next request is looked up, however few requests it sends.
 		}
 		known.usage = quota.Usage{}
 	}

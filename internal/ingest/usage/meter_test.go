@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
@@ -63,7 +64,7 @@ func newTestMeter() (*Meter, *metadata.State) {
 	return NewMeter(view, nil), &view.state
 }
 
-func recordSpans(t *testing.T, meter *Meter, spans ...testSpan) ([]Rejection, bool) {
+func recordSpans(t *testing.T, meter *Meter, spans ...testSpan) Rejection {
 	var batch summary.Batch
 	request := encodeSpans(t, spans...)
 	_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: &model.IdentityRules{}}, &batch)
@@ -71,9 +72,14 @@ func recordSpans(t *testing.T, meter *Meter, spans ...testSpan) ([]Rejection, bo
 	return meter.RecordRequest(request, &batch)
 }
 
+// takeReport models a store that writes as many bytes as meter has estimated.
+func takeReport(meter *Meter) quota.Report {
+	return meter.GetReport(meter.stored.totalWritten + int64(meter.stored.size))
+}
+
 func takeRates(meter *Meter) map[string]*quota.Usage {
 	time.Sleep(time.Second)
-	return meter.GetReport().Services
+	return takeReport(meter).Services
 }
 
 func TestEachCauseIsAttributedToItsServiceInSharedRequests(t *testing.T) {
@@ -117,9 +123,9 @@ func TestRetriedUniqueNameStaysNovelWhileItIsRejected(t *testing.T) {
 		meter, state := newTestMeter()
 		state.ServiceLimits = map[string]*quota.Limit{"flood": {Mode: quota.Automatic}}
 		for range 3 {
-			rejections, hasOthers := recordSpans(t, meter, testSpan{service: "flood", name: "1", trace: 1})
-			require.Equal(t, []Rejection{{"flood", state.ServiceLimits["flood"]}}, rejections)
-			require.False(t, hasOthers)
+			rejection := recordSpans(t, meter, testSpan{service: "flood", name: "1", trace: 1})
+			require.Equal(t, map[string]bool{"flood": true}, rejection.Services)
+			require.False(t, rejection.HasOthers)
 		}
 		require.Equal(t, 3, int(takeRates(meter)["flood"][quota.NovelSpans]))
 	})
@@ -154,18 +160,18 @@ func TestStoredTraceIsChargedToTheServiceThatMadeItNew(t *testing.T) {
 		storeTrace(1, 2, time.Minute, "known")
 		rates := takeRates(meter)
 		require.Len(t, rates, 1)
-		require.Zero(t, rates["gateway"][quota.StoredBytes], "a recurring flow is not new")
-		require.Positive(t, rates["gateway"][quota.RecurringBytes])
+		require.Zero(t, rates["gateway"][quota.NewStoredBytes], "a recurring flow is not new")
+		require.Positive(t, rates["gateway"][quota.StoredBytes])
 		storeTrace(2, 3, time.Minute, "unique")
 		rates = takeRates(meter)
 		require.Len(t, rates, 1)
-		require.Positive(t, rates["leaf"][quota.StoredBytes])
+		require.Positive(t, rates["leaf"][quota.NewStoredBytes])
 
 		state.Refusals = metadata.RefusalHistory{{From: 60_000, To: 60_001}}
 		storeTrace(3, 4, time.Minute, "known")
 		require.Empty(t, takeRates(meter), "a torn shape is free")
 		storeTrace(4, 5, 2*time.Minute, "known")
-		require.Positive(t, takeRates(meter)["gateway"][quota.StoredBytes])
+		require.Positive(t, takeRates(meter)["gateway"][quota.NewStoredBytes])
 	})
 }
 
@@ -184,10 +190,70 @@ func TestUniqueServiceNamesTakeBoundedMemory(t *testing.T) {
 		spans = append(spans, testSpan{service: fmt.Sprint(index), trace: 1})
 	}
 	state.ServiceLimits = map[string]*quota.Limit{spans[len(spans)-1].service: {Mode: quota.Fixed}}
-	rejections, _ := recordSpans(t, meter, spans...)
-	require.Len(t, rejections, 1)
+	require.Len(t, recordSpans(t, meter, spans...).Services, 1)
 	require.Len(t, meter.services, 2*maxServiceCount+1)
 	response, err := meter.handleCounts(t.Context(), nil)
 	require.NoError(t, err)
 	require.Equal(t, Counts{Name: "healthy", SpansAccepted: 200}, response.Services[0])
+}
+
+func TestStoredTracesAreChargedWhatTheStoreWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const traceRate, storedSize = 200, 600
+		meter, _ := newTestMeter()
+		data := encodeSpans(t, testSpan{service: "verbose", name: strings.Repeat("x", 15_000), trace: 1})
+		for second := range int64(10) {
+			for range traceRate {
+				meter.RecordStoredTrace(model.Fingerprint{}, 0, data)
+			}
+			time.Sleep(time.Second)
+			rates := meter.GetReport((second + 1) * traceRate * storedSize).Services["verbose"]
+			require.InEpsilon(t, traceRate*storedSize, rates[quota.NewStoredBytes], 0.05)
+		}
+	})
+}
+
+func TestFloodOfASmallServiceIsFoundAndThenCountedExactly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 30 * lookupRatio
+		meter, _ := newTestMeter()
+		for number := range uint64(requestCount) {
+			recordSpans(t, meter, testSpan{service: "small", name: "usual", trace: 1 + number})
+		}
+		known := meter.services[summary.NewService("small").Hash]
+		require.Zero(t, known.lookupCredit)
+		for round := range 2 {
+			known.usage = quota.Usage{}
+			for number := range uint64(requestCount) {
+				recordSpans(t, meter, testSpan{service: "small", name: fmt.Sprint(round, number), trace: 1 + number})
+			}
+		}
+		require.InDelta(t, requestCount, known.usage[quota.NovelSpans], 0)
+	})
+}
+
+// The requests have 512 spans of 16 services, in runs of two spans. Each of 1,400 services has 100 labels.
+func BenchmarkRecordRequest(b *testing.B) {
+	const requestSpanCount = 512
+	meter, _ := newTestMeter()
+	batches := make([]summary.Batch, 2000)
+	for index := range batches {
+		batch := &batches[index]
+		batch.Reset(model.EpochRules{Current: &model.IdentityRules{}})
+		var service uint64
+		for number := range uint64(requestSpanCount) {
+			if number%32 == 0 {
+				service = rand.Uint64N(1400)
+				batch.SetService(fmt.Append(nil, service))
+			}
+			traceID := model.TraceID(newTraceID(uint64(index)<<16 + number/2))
+			label := xxh3.HashString(fmt.Sprint(service, rand.N(100)))
+			batch.AddSpan(&traceID, summary.Span{ID: rand.Uint64(), Label: label}, 1)
+		}
+		batch.EndRun()
+	}
+	for index := 0; b.Loop(); index++ {
+		meter.RecordRequest(nil, &batches[index%len(batches)])
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestSpanCount), "ns/span")
 }

@@ -1,12 +1,6 @@
 package usage
 
-import (
-	"unsafe"
-
-	"flowdedup/internal/otlp/summary"
-	"flowdedup/internal/platform/bufferpool"
-	"flowdedup/internal/platform/prefetch"
-)
+import "flowdedup/internal/otlp/summary"
 
 const (
 	// A noveltyTable has 2^20 entries in 4 MiB.
@@ -16,20 +10,19 @@ const (
 	// An entry has the high bits of its key, and either the low bits of the key's first occurrence or recurringMark.
 	occurrenceMask = 0xff
 	recurringMark  = 0xff
+
+	// hashMultiplier spreads a number over all bits.
+	hashMultiplier = 0x9e3779b97f4a7c15
 )
 
 // noveltyTable remembers which hashed keys recur. Keys that occur once do not evict those, so one service's unique
 // labels cannot make another's look new.
 type noveltyTable struct {
 	sets [noveltySetCount][noveltyWayCount]uint32
-	// salt is mixed into the keys, so that each value selects a set of keys of its own.
+	// salt is mixed into the labels, so that each value selects a set of keys of its own.
 	salt uint64
-}
-
-// newHugeNoveltyTable returns a table in huge pages. In small ones, most lookups would miss the TLB.
-func newHugeNoveltyTable() *noveltyTable {
-	// The table has no pointers.
-	return (*noveltyTable)(unsafe.Pointer(&bufferpool.AllocateHugePages[uint32](int(unsafe.Sizeof(noveltyTable{})))[0]))
+	// novelNameCount is the number of distinct service names.
+	novelNameCount int
 }
 
 // novelty classifies an occurrence of a key.
@@ -40,21 +33,19 @@ const (
 	// retried repeats the key's only occurrence.
 	retried
 	novel
+	// ignored is above the novelty of every occurrence.
+	ignored
 )
 
-// prefetchLabels needs no lock. Without it, the lookups wait for memory one at a time while they hold the lock.
-func (t *noveltyTable) prefetchLabels(batch *summary.Batch) {
-	for offset, run := range batch.IterateRuns() {
-		if run.GetKind() == summary.Spans {
-			for _, label := range batch.IterateLabels(offset) {
-				prefetch.LoadBytes(t.sets[label%noveltySetCount][:], 1)
-			}
-		}
+func (t *noveltyTable) addServiceName(hash summary.ServiceHash, occurrence uint64) novelty {
+	result := t.addKey(uint64(hash)*hashMultiplier, occurrence)
+	if result == novel {
+		t.novelNameCount++
 	}
+	return result
 }
 
 func (t *noveltyTable) addKey(key, occurrence uint64) novelty {
-	key ^= t.salt
 	set, tag := &t.sets[key%noveltySetCount], uint32(key>>32)|occurrenceMask
 	for _, entry := range set {
 		if entry == tag {

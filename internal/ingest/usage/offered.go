@@ -1,6 +1,10 @@
 package usage
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/otlp"
@@ -13,50 +17,69 @@ const (
 	recordOverhead = 480
 	// Up to maxProratedSpanSize bytes a span, the bytes of a request are divided among its services by span count.
 	maxProratedSpanSize = 2 << 10
+	// A lookup of a label misses the CPU's cache. A service's labels are therefore looked up in one request of
+	// lookupRatio, and each novel one causes lookupRatio further lookups. No count is extrapolated, so none is too high.
+	lookupRatio = 128
 )
 
 // offer is the part of one service in one request.
 type offer struct {
 	*service
-	amounts quota.Usage
-	// traceID is that of the last run, and novelTraceID that of the last run with a novel span.
+	// account is service, or the pattern of its name if that is one of a flood of unique names.
+	account *service
+	// minNovelty is the least novelty of a span that counts as novel.
+	minNovelty novelty
+
+	spanCount, novelSpanCount, novelTraceCount, hubLinkCount int
+	// traceID is that of the first run, and novelTraceID that of the last run with a novel span.
 	traceID, novelTraceID model.TraceID
 	hasSeveralTraces      bool
-	// minNovelty is retried for a limited service, whose retries have not been stored.
-	minNovelty novelty
 }
 
-// Rejection is a service whose spans a request must not save.
+// Rejection lists the services whose spans a request must not save.
 type Rejection struct {
-	Service string
-	Limit   *quota.Limit
+	// Services is indexed by quota.NormalizeName.
+	Services map[string]bool
+	// Reasons has a sentence for each limit.
+	Reasons   []string
+	HasOthers bool
 }
 
-// RecordRequest measures an uncompressed request, whose scan has filled batch. It returns the services whose limits
-// reject their spans, and whether the request has others.
-func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejections []Rejection, hasOthers bool) {
+func (r *Rejection) addService(offered *offer, limit *quota.Limit) {
+	if r.Services == nil {
+		r.Services = map[string]bool{}
+	}
+	if name := offered.account.name; !r.Services[name] {
+		r.Services[name] = true
+		r.Reasons = append(r.Reasons, fmt.Sprintf("service %q is limited: %s", name, limit.GetReason()))
+	}
+	r.Services[offered.name] = true
+}
+
+// RecordRequest measures an uncompressed request, whose scan has filled batch.
+func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection Rejection) {
 	limits, sizes := m.view.GetState().ServiceLimits, measureLargeServices(request, batch)
-	m.labels.prefetchLabels(batch)
+	meanSpanSize := float64(len(request)) / float64(batch.SpanCount)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.evictServices()
-	m.offers = m.measureBatch(m.offers[:0], batch, m.labels)
-	for index := range m.offers {
-		offered := &m.offers[index]
-		spanCount := offered.amounts[quota.Spans]
-		if offered.amounts[quota.Bytes] = sizes[offered.name]; sizes == nil {
-			offered.amounts[quota.Bytes] = float64(len(request) * int(spanCount) / batch.SpanCount)
+	offers := m.measureBatch(batch, m.offeredLabels)
+	for index := range offers {
+		offered := &offers[index]
+		size := meanSpanSize * float64(offered.spanCount)
+		if sizes != nil {
+			size = sizes[offered.name]
 		}
-		offered.finishMeasures()
-		if limit := limits[offered.name]; limit.IsActive() && !admission.IsInShare(m.view.GetTime(), limit.AdmittedShare) {
-			rejections = append(rejections, Rejection{offered.name, limit})
-			offered.counts[0].SpansRefused += uint64(spanCount)
+		offered.chargeAccount(size)
+		limit := limits[offered.account.name]
+		if limit.IsActive() && !admission.IsInShare(m.view.GetTime(), limit.AdmittedShare) {
+			rejection.addService(offered, limit)
+			offered.account.counts[0].SpansRefused += uint64(offered.spanCount)
 		} else {
-			hasOthers = true
-			offered.counts[0].SpansAccepted += uint64(spanCount)
+			rejection.HasOthers = true
+			offered.counts[0].SpansAccepted += uint64(offered.spanCount)
 		}
 	}
-	return rejections, hasOthers
+	return rejection
 }
 
 // measureLargeServices returns the bytes of each service, or nil if span counts are a good enough guide.
@@ -70,72 +93,94 @@ func measureLargeServices(request []byte, batch *summary.Batch) (sizes map[strin
 	return sizes
 }
 
-// measureBatch appends an offer for each service of batch. It requires mutex.
-func (m *Meter) measureBatch(offers []offer, batch *summary.Batch, labels *noveltyTable) []offer {
+// measureBatch returns an offer for each service of batch. It requires mutex, which also protects the result.
+func (m *Meter) measureBatch(batch *summary.Batch, labels *noveltyTable) []offer {
+	m.evictServices()
+	m.offers = m.offers[:0]
 	var current *offer
-	limits := m.view.GetState().ServiceLimits
 	// batch.Services has an entry for each change of the service between runs.
-	remaining, currentHash := batch.Services, summary.ServiceHash(0)
+	remaining := batch.Services
 	// A link is encoded while the run of its span is still open, so it belongs to the next run of spans.
-	linksStart := 0
+	hubLinkCount := 0
 	for offset, run := range batch.IterateRuns() {
-		if run.GetKind() != summary.Spans {
+		if kind := run.GetKind(); kind != summary.Spans {
+			if kind == summary.OutgoingLink && labels == m.offeredLabels && m.targets.addLink(run.GetLinkedTraceID()) {
+				hubLinkCount++
+			}
 			continue
 		}
-		if hash := batch.GetService(offset); current == nil || hash != currentHash {
-			for remaining[0].Hash != hash {
-				remaining = remaining[1:]
-			}
-			known := m.getService(remaining[0])
-			if known.indexInRequest >= len(offers) || offers[known.indexInRequest].service != known {
-				known.indexInRequest, offers = len(offers), append(offers, offer{service: known, minNovelty: novel})
-				if limits[known.name].IsActive() {
-					offers[known.indexInRequest].minNovelty = retried
-				}
-			}
-			current, currentHash = &offers[known.indexInRequest], hash
+		if hash := batch.GetService(offset); current == nil || hash != remaining[0].Hash {
+			remaining = remaining[slices.IndexFunc(remaining, func(next summary.Service) bool { return next.Hash == hash }):]
+			current = m.getOffer(remaining[0], run.GetTraceID(), labels)
 		}
-		if linksStart < offset {
-			current.addLinks(summary.Section{Runs: batch.Runs[linksStart:offset]}, &m.targets)
-		}
-		current.addRun(batch, offset, labels)
-		linksStart = offset + len(run)
-	}
-	return offers
-}
-
-func (o *offer) addLinks(links summary.Section, targets *linkTargets) {
-	for _, link := range links.IterateRuns() {
-		if link.GetKind() == summary.OutgoingLink && targets.addLink(link.GetLinkedTraceID()) {
-			o.amounts[quota.HubLinks]++
+		current.spanCount += run.GetSpanCount()
+		current.hubLinkCount, hubLinkCount = current.hubLinkCount+hubLinkCount, 0
+		current.hasSeveralTraces = current.hasSeveralTraces || *run.GetTraceID() != current.traceID
+		if current.minNovelty != ignored {
+			current.addLabels(batch, offset, labels)
 		}
 	}
+	return m.offers
 }
 
-func (o *offer) addRun(batch *summary.Batch, offset int, labels *noveltyTable) {
-	run := summary.Run(batch.Runs[offset:])
-	traceID := run.GetTraceID()
-	o.hasSeveralTraces = o.hasSeveralTraces || o.amounts[quota.Spans] > 0 && *traceID != o.traceID
-	o.traceID = *traceID
-	o.amounts[quota.Spans] += float64(run.GetSpanCount())
+// getOffer returns the element of m.offers for a service, and appends it for the service's first run.
+func (m *Meter) getOffer(described summary.Service, traceID *model.TraceID, labels *noveltyTable) *offer {
+	known := m.getService(described)
+	if index := known.indexInRequest; index < len(m.offers) && m.offers[index].service == known {
+		return &m.offers[index]
+	}
+	known.indexInRequest = len(m.offers)
+	m.offers = append(m.offers, offer{service: known, account: known, traceID: *traceID, minNovelty: novel})
+	added, isOffered := &m.offers[known.indexInRequest], labels == m.offeredLabels
+	limits := m.view.GetState().ServiceLimits
+	if !known.hasRecurred {
+		nameNovelty := labels.addServiceName(described.Hash, foldTraceID(traceID))
+		known.hasRecurred = nameNovelty == recurring && isOffered
+		if nameNovelty != recurring && labels.novelNameCount > maxUsualNameCount && limits[known.name] == nil {
+			pattern := m.getService(summary.NewService(quota.GetNamePattern(known.name)))
+			if nameNovelty == novel || limits[pattern.name].IsActive() {
+				added.account = pattern
+			}
+		}
+	}
+	switch {
+	case !isOffered:
+	case limits[added.account.name].IsActive():
+		added.minNovelty = retried // The first attempt was rejected, and not stored.
+	case added.account.lookupCredit <= 0 && rand.N(lookupRatio) > 0:
+		added.minNovelty = ignored
+	}
+	return added
+}
+
+func (o *offer) addLabels(batch *summary.Batch, offset int, labels *noveltyTable) {
+	traceID := summary.Run(batch.Runs[offset:]).GetTraceID()
 	salt := foldTraceID(traceID)
 	for id, label := range batch.IterateLabels(offset) {
-		if labels.addKey(label, salt+id) >= o.minNovelty {
-			if o.amounts[quota.NovelSpans]++; *traceID != o.novelTraceID {
-				o.amounts[quota.NovelTraces]++
+		if labels.addKey(label^labels.salt, salt+id) >= o.minNovelty {
+			if o.novelSpanCount++; *traceID != o.novelTraceID {
+				o.novelTraceCount++
 				o.novelTraceID = *traceID
 			}
 		}
 	}
 }
 
-// finishMeasures derives the remaining amounts, and adds all to the service.
-func (o *offer) finishMeasures() {
-	amounts := &o.amounts
-	novelShare := amounts[quota.NovelSpans] / amounts[quota.Spans]
-	amounts[quota.NovelBytes] = float64(int(amounts[quota.Bytes]*novelShare)) + amounts[quota.NovelTraces]*recordOverhead
-	if !o.hasSeveralTraces && o.soleTrace.addRequest(o.traceID, int(amounts[quota.Spans])) {
-		amounts[quota.RepeatedSpans] = amounts[quota.Spans]
+// chargeAccount adds the offer, which has size bytes, to its account.
+func (o *offer) chargeAccount(size float64) {
+	account, spanCount := o.account, float64(o.spanCount)
+	account.usage[quota.Spans] += spanCount
+	account.usage[quota.Bytes] += size
+	account.usage[quota.HubLinks] += float64(o.hubLinkCount)
+	account.lookupCredit = max(min(account.lookupCredit, lookupRatio*lookupRatio)-o.spanCount, 0) +
+		o.novelSpanCount*lookupRatio
+	if o.novelSpanCount > 0 {
+		account.usage[quota.NovelSpans] += float64(o.novelSpanCount)
+		account.usage[quota.NovelTraces] += float64(o.novelTraceCount)
+		account.usage[quota.NovelBytes] += size*float64(o.novelSpanCount)/spanCount +
+			float64(o.novelTraceCount*recordOverhead)
 	}
-	o.usage.Add(amounts, 1)
+	if !o.hasSeveralTraces && account.soleTrace.addRequest(o.traceID, o.spanCount) {
+		account.usage[quota.RepeatedSpans] += spanCount
+	}
 }

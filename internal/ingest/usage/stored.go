@@ -3,6 +3,7 @@ package usage
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,34 +15,29 @@ import (
 )
 
 const (
-	// In each rateInterval, the first exactSampleSize bytes of stored traces are scanned. After that, one trace is
+	// After each report, the first exactSampleSize bytes of stored traces are scanned. After that, one trace is
 	// scanned for each sampleDistance bytes.
 	exactSampleSize = 1 << 20
 	sampleDistance  = 64 << 10
-	// storeCompressionRatio is a low estimate.
-	storeCompressionRatio = 2
-	// saltMultiplier spreads a bucket's number over all bits.
-	saltMultiplier = 0x9e3779b97f4a7c15
+	// calibrationTime is long enough to include the commits of the traces that were estimated in it.
+	calibrationTime = 30 * time.Second
 )
 
-// storedSampler selects the stored traces to scan.
+// storedSampler selects the stored traces to scan, and converts their estimated sizes to stored ones.
 type storedSampler struct {
 	scanner otlp.Scanner
-	// labels belongs to Meter.mutex.
-	labels *noveltyTable
 
 	mutex        sync.Mutex
 	fingerprints *noveltyTable
-	// size counts the bytes since startedAt.
-	size      int
-	startedAt time.Time
+	// size is the sum of the estimates since the last report, and totalWritten the argument of that report.
+	size         int
+	totalWritten int64
+	// recentEstimated and recentWritten are sums that decay over calibrationTime.
+	recentEstimated, recentWritten float64
 }
 
 // drawWeight returns the number of traces for which one of traceSize bytes stands, which is 0 for most.
 func (s *storedSampler) drawWeight(traceSize int) float64 {
-	if time.Since(s.startedAt) >= rateInterval {
-		s.size, s.startedAt = s.size%sampleDistance, time.Now()
-	}
 	switch s.size += traceSize; {
 	case s.size <= exactSampleSize:
 		return 1
@@ -51,16 +47,28 @@ func (s *storedSampler) drawWeight(traceSize int) float64 {
 	return max(sampleDistance/float64(traceSize), 1)
 }
 
+// finishInterval returns the bytes that the store writes for an estimated byte, after compression and the sharing of
+// resources. All services together are thus charged what the store has really written.
+func (s *storedSampler) finishInterval(totalWritten int64, elapsed time.Duration) float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	decay := math.Exp(-elapsed.Seconds() / calibrationTime.Seconds())
+	s.recentEstimated = s.recentEstimated*decay + float64(s.size)
+	s.recentWritten = s.recentWritten*decay + float64(totalWritten-s.totalWritten)
+	s.size, s.totalWritten = 0, totalWritten
+	return s.recentWritten / max(s.recentEstimated, 1)
+}
+
 // RecordStoredTrace attributes the spans of a window that opened at start. fingerprint is zero unless data is the first
 // part of a representative. The trace belongs to the service with the most novel labels, which has made it a new flow,
 // or else to the one with the most spans. For a recurring flow, a label is novel if it is the first in its bucket.
 func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Time, data []byte) {
-	state, isRecord := m.view.GetState(), fingerprint != model.Fingerprint{}
-	bucketNumber := uint64(state.Settings.GetBucket(start).From.Sub(0) / state.Settings.Bucket)
+	state, isRecord, size := m.view.GetState(), fingerprint != model.Fingerprint{}, len(data)+recordOverhead
+	bucketNumber := uint64(start.Sub(0) / state.Settings.Bucket)
 	m.stored.mutex.Lock()
 	isRecurring := isRecord &&
 		m.stored.fingerprints.addKey(binary.LittleEndian.Uint64(fingerprint[:]), bucketNumber) == recurring
-	weight := m.stored.drawWeight(len(data))
+	weight := m.stored.drawWeight(size)
 	m.stored.mutex.Unlock()
 	if weight == 0 {
 		return
@@ -72,20 +80,20 @@ func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Tim
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.evictServices()
-	measure := quota.StoredBytes
-	if m.stored.labels.salt = 0; isRecurring {
-		measure, m.stored.labels.salt = quota.RecurringBytes, (bucketNumber+1)*saltMultiplier
+	if m.storedLabels.salt = 0; isRecurring {
+		m.storedLabels.salt = (bucketNumber + 1) * hashMultiplier
 	}
-	owner := slices.MaxFunc(m.measureBatch(nil, &batch, m.stored.labels), func(a, b offer) int {
-		return cmp.Or(cmp.Compare(a.amounts[quota.NovelSpans], b.amounts[quota.NovelSpans]),
-			cmp.Compare(a.amounts[quota.Spans], b.amounts[quota.Spans]))
+	owner := slices.MaxFunc(m.measureBatch(&batch, m.storedLabels), func(a, b offer) int {
+		return cmp.Or(cmp.Compare(a.novelSpanCount, b.novelSpanCount), cmp.Compare(a.spanCount, b.spanCount))
 	})
 	if isRecord {
-		owner.counts[0].RecordsStored += uint64(weight)
+		owner.counts[0].RecordsStored += uint64(math.Round(weight))
 	}
 	// A shape that a refusal has torn is no fault of its services.
-	if isTorn := isRecord && owner.amounts[quota.NovelSpans] == 0 && state.MayBePartial(start); !isTorn {
-		owner.usage[measure] += float64(int(weight * float64(len(data)/storeCompressionRatio+recordOverhead)))
+	if isRecord && owner.novelSpanCount == 0 && state.MayBePartial(start) {
+		return
+	}
+	if owner.account.usage[quota.StoredBytes] += weight * float64(size); !isRecurring {
+		owner.account.usage[quota.NewStoredBytes] += weight * float64(size)
 	}
 }

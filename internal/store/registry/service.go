@@ -99,3 +99,11 @@ func (s *Service) listLeaderStates() (states []ShardState) {
 	}
 	return states
 }
+
+// GetWrittenBytes returns the size of one copy of the records and traces that this process has stored as a leader.
+func (s *Service) GetWrittenBytes() (size int64) {
+	for _, shard := range s.shards {
+		size += shard.writtenBytes.Load()
+	}
+	return size
+}

@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
@@ -26,6 +27,8 @@ type Shard struct {
 	machine  *machine
 	group    *consensus.Group
 	openedAt time.Time
+	// writtenBytes is the size of what this node's Writers have proposed.
+	writtenBytes atomic.Int64
 }
 
 // RunWhileLeader calls lead for each term in which this node leads the shard, until ctx ends.

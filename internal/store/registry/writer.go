@@ -111,6 +111,7 @@ func (w *Writer) PutRepresentative(r Representative) {
 // Flush proposes the full commands, which bounds the writer's memory.
 func (w *Writer) Flush(ctx context.Context) error {
 	for _, blocks := range w.blocks.full {
+		w.shard.writtenBytes.Add(int64(blocks.GetSize()))
 		if _, err := w.shard.proposeOwnCommand(ctx, blocks, nil); err != nil {
 			return err
 		}
@@ -183,6 +184,7 @@ func (w *Writer) proposeRows(ctx context.Context, rows []byte, body *update) err
 	body.Required = w.required
 	encoded := codec.Encode(body)
 	command := key(append(rows, encoded...)).addInteger(uint64(len(encoded)))
+	w.shard.writtenBytes.Add(int64(w.blocks.current.GetSize() + len(command)))
 	_, err := w.shard.proposeOwnCommand(ctx, w.blocks.current, command)
 	w.blocks.current = consensus.AttachedRows{}
 	return err
