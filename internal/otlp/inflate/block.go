@@ -11,6 +11,8 @@ const (
 	dynamicBlock
 )
 
+const fixedEndOfBlockBits = 7
+
 // codeLengthOrder is the order in which a block header lists the code lengths of the code length alphabet.
 const codeLengthOrder = "\x10\x11\x12\x00\x08\x07\x09\x06\x0a\x05\x0b\x04\x0c\x03\x0d\x02\x0e\x01\x0f"
 
@@ -65,12 +67,18 @@ func (s *stream) readBytes(count int) ([]byte, error) {
 }
 
 func (d *Decoder) decodeBlocks(s *stream) (err error) {
-	for isLast := false; !isLast && err == nil; {
+	for isLast := false; !isLast && err == nil && !s.isTruncated(); {
 		isLast = s.readBits(1) == 1
 		switch blockType := s.readBits(2); {
 		case blockType == storedBlock:
 			err = s.copyStoredBlock()
-		case blockType == fixedBlock && d.setFixedCodes(), blockType == dynamicBlock && d.readDynamicCodes(s):
+		case blockType == fixedBlock && s.peekBits(fixedEndOfBlockBits) == 0:
+			// Some encoders end each stream with an empty block, which needs no tables.
+			s.skipBits(fixedEndOfBlockBits)
+		case blockType == fixedBlock && d.setFixedCodes():
+			err = d.decodeSymbols(s)
+		case blockType == dynamicBlock && d.readDynamicCodes(s):
+			d.decodeInLanes(s)
 			err = d.decodeSymbols(s)
 		default:
 			err = errCorrupt
@@ -113,8 +121,8 @@ func (d *Decoder) setFixedCodes() bool {
 }
 
 func (d *Decoder) setCodes(literalLengths, distanceLengths []uint8) bool {
-	return d.literals.setCode(literalLengths, literalIndexBits, literalEntries) &&
-		d.distances.setCode(distanceLengths, distanceIndexBits, distanceEntries)
+	return d.builder.buildTable(&d.literals, literalLengths, primaryBits, literalEntries) &&
+		d.builder.buildTable(&d.distances, distanceLengths, primaryBits, distanceEntries)
 }
 
 // readDynamicCodes reads a block header (RFC 1951, section 3.2.7) and reports whether it is valid.
@@ -127,27 +135,42 @@ func (d *Decoder) readDynamicCodes(s *stream) bool {
 	}
 	headerTable := &d.distances
 	if literalCount > maxLengthSymbol+1 || distanceCount > maxDistanceSymbol+1 ||
-		!headerTable.setCode(headerLengths[:], codeLengthIndexBits, codeLengthEntries) {
+		!d.builder.buildTable(headerTable, headerLengths[:], codeLengthBits, literalEntries) {
 		return false
 	}
-	lengths := make([]uint8, 0, literalCodeCount+distanceCodeCount)
-	for len(lengths) < literalCount+distanceCount {
-		decoded := headerTable[s.peekBits(codeLengthIndexBits)]
-		s.skipBits(int(decoded.getBitCount()))
-		length, repeatCount := uint8(decoded>>16), 1
+	var storage [literalCodeCount + distanceCodeCount]uint8
+	lengths := storage[:literalCount+distanceCount]
+	return s.readCodeLengths(headerTable, lengths) && d.setCodes(lengths[:literalCount], lengths[literalCount:])
+}
+
+// readCodeLengths fills lengths, which is zero, and reports whether the input is valid.
+func (s *stream) readCodeLengths(table *huffmanTable, lengths []uint8) bool {
+	for index := 0; index < len(lengths); {
+		decoded := table[s.peekBits(codeLengthBits)]
+		buffer, count := s.bitBuffer>>decoded.getBitCount(), s.bitCount-int(decoded.getBitCount())
+		// The fast path takes single lengths that are not the last.
+		for ; decoded < 16<<valueShift && decoded.isLiteral() && count >= codeLengthBits && index+1 < len(lengths); index++ {
+			lengths[index], decoded = decoded.getLiteral(), table[buffer%(1<<codeLengthBits)]
+			buffer, count = buffer>>decoded.getBitCount(), count-int(decoded.getBitCount())
+		}
+		s.bitBuffer, s.bitCount = buffer, count
+		length, repeatCount := decoded.getLiteral(), 1
 		switch {
-		case decoded&invalidFlag != 0, length == 16 && len(lengths) == 0:
+		case decoded.isInvalid(), length == 16 && index == 0:
 			return false
 		case length == 16:
-			length, repeatCount = lengths[len(lengths)-1], 3+s.readBits(2)
+			length, repeatCount = lengths[index-1], 3+s.readBits(2)
 		case length == 17:
 			length, repeatCount = 0, 3+s.readBits(3)
 		case length == 18:
 			length, repeatCount = 0, 11+s.readBits(7)
 		}
-		for range repeatCount {
-			lengths = append(lengths, length)
+		if index += repeatCount; index > len(lengths) {
+			return false
+		}
+		for ; length != 0 && repeatCount > 0; repeatCount-- {
+			lengths[index-repeatCount] = length
 		}
 	}
-	return len(lengths) == literalCount+distanceCount && d.setCodes(lengths[:literalCount], lengths[literalCount:])
+	return true
 }

@@ -1,8 +1,8 @@
 // Package inflate decompresses gzip data (RFC 1951 and RFC 1952) from one buffer into another.
 //
-// Inflation is most of a node's CPU time for gzip clients. With the whole input and output in memory, a decoder needs
+// Inflation is a node's most costly step for gzip clients. With the whole input and output in memory, a decoder needs
 // no sliding window, no reader interface and no resumable state, which makes it several times faster than the
-// streaming libraries (journal/gzip-decoder.md). The package uses no unsafe code, and is fuzzed against compress/gzip.
+// streaming libraries (journal/gzip-decoder.md). Both its portable and its amd64 path are fuzzed against compress/gzip.
 package inflate
 
 import (
@@ -33,6 +33,8 @@ var (
 // Decoder holds the decoding tables. The zero value is ready. It is not safe for concurrent use.
 type Decoder struct {
 	literals, distances huffmanTable
+	builder             tableBuilder
+	lanes               laneState
 	// hasFixedCodes is true if the tables hold the fixed codes.
 	hasFixedCodes bool
 }

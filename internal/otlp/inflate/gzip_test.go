@@ -50,6 +50,7 @@ func TestDecodeGzipRestoresDataAtEveryLevel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var decoder Decoder
 	for iteration := range 600 {
+		decoder.lanes.isDisabled = iteration%5 == 0
 		data := generateData(random, random.IntN(1<<random.IntN(20)))
 		input := compressData(t, data, gzip.HuffmanOnly+iteration%12, gzip.Header{})
 		output := make([]byte, len(data)+random.IntN(2)*random.IntN(600))
@@ -63,21 +64,81 @@ func TestDecodeGzipRestoresDataAtEveryLevel(t *testing.T) {
 	}
 }
 
-// checkAgainstStandardLibrary requires that decoder and compress/gzip both fail on input or give the same output.
+// checkAgainstStandardLibrary requires that both paths of decoder and compress/gzip all fail on input or give the same
+// output.
 func checkAgainstStandardLibrary(t *testing.T, decoder *Decoder, input []byte) {
+	const guardSize = 512
 	var expected []byte
 	reader, expectedError := gzip.NewReader(bytes.NewReader(input))
 	if expectedError == nil {
 		expected, expectedError = io.ReadAll(reader)
 	}
-	output := make([]byte, len(expected)+len(input)%2*1000)
-	size, err := decoder.DecodeGzip(output, input)
-	if expectedError != nil {
-		require.Error(t, err, "compress/gzip: %v", expectedError)
-		return
+	for _, decoder.lanes.isDisabled = range []bool{true, false} {
+		memory := make([]byte, len(expected)+len(input)%2*1000+guardSize)
+		output, guard := memory[:len(memory)-guardSize], memory[len(memory)-guardSize:]
+		size, err := decoder.DecodeGzip(output, input)
+		require.Equal(t, make([]byte, guardSize), guard, "the decoder wrote past the end of output")
+		if expectedError != nil {
+			require.Error(t, err, "compress/gzip: %v", expectedError)
+			continue
+		}
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, output[:size]))
 	}
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(expected, output[:size]))
+}
+
+// checkBlocks takes a DEFLATE stream and adds the matching trailer, so that mutations are not all checksum errors.
+func checkBlocks(t *testing.T, decoder *Decoder, blocks []byte) {
+	source := bytes.NewReader(blocks)
+	data, _ := io.ReadAll(flate.NewReader(source))
+	input := append([]byte(plainHeader), blocks[:len(blocks)-source.Len()]...)
+	input = binary.LittleEndian.AppendUint32(input, crc32.ChecksumIEEE(data))
+	checkAgainstStandardLibrary(t, decoder, binary.LittleEndian.AppendUint32(input, uint32(len(data))))
+	checkAgainstStandardLibrary(t, decoder, append([]byte(plainHeader), blocks...))
+}
+
+func TestMutationsOfLongBlocksMatchStandardLibrary(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	var decoder Decoder
+	for iteration := range 12 {
+		blocks := compressData(t, generateData(random, 40_000), gzip.HuffmanOnly+iteration, gzip.Header{})[headerSize:]
+		for range 25 {
+			mutated := slices.Clone(blocks)
+			mutated[random.IntN(len(mutated))] ^= 1 << random.IntN(8)
+			checkBlocks(t, &decoder, mutated)
+		}
+		checkBlocks(t, &decoder, blocks[:random.IntN(len(blocks))])
+	}
+}
+
+// Codes of almost equal lengths synchronize slowly, and the longest matches of one byte never do.
+func TestCodesThatDoNotSynchronizeAreDecoded(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	var decoder Decoder
+	checkAgainstStandardLibrary(t, &decoder, compressData(t, make([]byte, 4<<20), gzip.BestCompression, gzip.Header{}))
+	for _, symbolCount := range []int{1, 7, 31, 127} {
+		data := make([]byte, 20_000)
+		for index := range data {
+			data[index] = byte(random.IntN(symbolCount))
+		}
+		checkAgainstStandardLibrary(t, &decoder, compressData(t, data, gzip.HuffmanOnly, gzip.Header{}))
+	}
+}
+
+// The dictionary makes the encoder refer to bytes before the start of the output.
+func TestDistanceBeforeOutputIsCorrupt(t *testing.T) {
+	random := rand.New(rand.NewPCG(11, 12))
+	dictionary := []byte("bytes that only the dictionary has")
+	for _, prefixSize := range []int{0, 2000, 20_000} {
+		input := bytes.NewBufferString(plainHeader)
+		writer, err := flate.NewWriterDict(input, flate.BestCompression, dictionary)
+		require.NoError(t, err)
+		_, err = writer.Write(slices.Concat(generateData(random, prefixSize), dictionary, generateData(random, 20_000)))
+		require.NoError(t, err)
+		require.NoError(t, writer.Close())
+		_, err = new(Decoder).DecodeGzip(make([]byte, 1<<20), input.Bytes())
+		require.ErrorIs(t, err, errCorrupt)
+	}
 }
 
 func TestEveryTruncationAndBitFlipMatchesStandardLibrary(t *testing.T) {
@@ -99,20 +160,12 @@ func TestEveryTruncationAndBitFlipMatchesStandardLibrary(t *testing.T) {
 	}
 }
 
-// FuzzDecodeGzip takes a DEFLATE stream and adds the matching trailer, so that mutations are not all checksum errors.
 func FuzzDecodeGzip(f *testing.F) {
 	random := rand.New(rand.NewPCG(5, 6))
 	for level := gzip.HuffmanOnly; level <= gzip.BestCompression; level++ {
-		f.Add(compressData(f, generateData(random, 1500), level, gzip.Header{})[headerSize:])
+		f.Add(compressData(f, generateData(random, 1500<<(level&3)), level, gzip.Header{})[headerSize:])
 	}
 	f.Add([]byte("\xcb\x48\xcd\xc9\xc9\x57\xc8\x40\x27\x01")) // fixed codes, with a match
 	var decoder Decoder
-	f.Fuzz(func(t *testing.T, blocks []byte) {
-		source := bytes.NewReader(blocks)
-		data, _ := io.ReadAll(flate.NewReader(source))
-		input := append([]byte(plainHeader), blocks[:len(blocks)-source.Len()]...)
-		input = binary.LittleEndian.AppendUint32(input, crc32.ChecksumIEEE(data))
-		checkAgainstStandardLibrary(t, &decoder, binary.LittleEndian.AppendUint32(input, uint32(len(data))))
-		checkAgainstStandardLibrary(t, &decoder, append([]byte(plainHeader), blocks...))
-	})
+	f.Fuzz(func(t *testing.T, blocks []byte) { checkBlocks(t, &decoder, blocks) })
 }

@@ -12,22 +12,22 @@ const chunkSize = 16
 func (d *Decoder) decodeSymbols(s *stream) error {
 	for !s.isTruncated() {
 		d.decodeCommonSymbols(s)
-		decoded, length := s.readSymbol(&d.literals, literalIndexBits)
+		decoded, length := s.readSymbol(&d.literals)
 		switch {
-		case decoded&endOfBlockFlag != 0:
-			return nil
-		case decoded&invalidFlag != 0:
+		case decoded.isInvalid():
 			return errCorrupt
+		case decoded&exceptionFlag != 0:
+			return nil
 		case s.outputSize == len(s.output):
 			return io.ErrShortBuffer
-		case decoded&literalFlag != 0:
-			s.output[s.outputSize] = byte(decoded >> 16)
+		case decoded.isLiteral():
+			s.output[s.outputSize] = decoded.getLiteral()
 			s.outputSize++
 			continue
 		}
-		decoded, distance := s.readSymbol(&d.distances, distanceIndexBits)
-		source, end := s.outputSize-distance, s.outputSize+length
-		if decoded&invalidFlag != 0 || source < 0 {
+		decoded, distance := s.readSymbol(&d.distances)
+		source, end := s.outputSize-1-distance, s.outputSize+minMatchLength+length
+		if decoded.isInvalid() || source < 0 {
 			return errCorrupt
 		}
 		if end > len(s.output) {
@@ -40,9 +40,9 @@ func (d *Decoder) decodeSymbols(s *stream) error {
 	return io.ErrUnexpectedEOF
 }
 
-func (s *stream) readSymbol(table *huffmanTable, indexBits int) (decoded entry, value int) {
-	if decoded = table[s.peekBits(indexBits)]; decoded&subtableFlag != 0 {
-		decoded = table.lookUpSubtable(decoded, s.bitBuffer, uint(indexBits))
+func (s *stream) readSymbol(table *huffmanTable) (decoded entry, value int) {
+	if decoded = table[s.peekBits(primaryBits)]; decoded&subtableFlag != 0 {
+		decoded = table.getSubtable(decoded)[s.bitBuffer>>primaryBits%(1<<subtableBits)]
 	}
 	value = decoded.decodeValue(s.bitBuffer)
 	s.skipBits(int(decoded.getBitCount()))
@@ -54,34 +54,34 @@ func (s *stream) readSymbol(table *huffmanTable, indexBits int) (decoded entry, 
 // so that its state stays in registers.
 func (d *Decoder) decodeCommonSymbols(s *stream) {
 	output, size := slices.Clip(s.output), s.outputSize
-	decoded := d.literals[s.peekBits(literalIndexBits)]
+	decoded := d.literals[s.peekBits(primaryBits)]
 	buffer, count := s.bitBuffer, s.bitCount
 	for s.inputOffset <= len(s.input)-8 && size < len(output)-maxMatchLength-2*chunkSize {
 		// A refill leaves 64 correct bits. An iteration consumes at most 44, so the next lookup need not wait for
 		// the next refill.
 		s.inputOffset, buffer, count = refillBits(s.input, s.inputOffset, buffer, count)
-		if decoded&literalFlag != 0 {
+		if decoded.isLiteral() {
 			literals := (*[4]byte)(output[size : size+4])
-			literals[0], size = byte(decoded>>16), size+1
-			if decoded, buffer, count = d.skipSymbol(decoded, buffer, count); decoded&literalFlag == 0 {
+			literals[0], size = decoded.getLiteral(), size+1
+			if decoded, buffer, count = d.skipSymbol(decoded, buffer, count); !decoded.isLiteral() {
 				continue
 			}
-			literals[1], size = byte(decoded>>16), size+1
-			if decoded, buffer, count = d.skipSymbol(decoded, buffer, count); decoded&literalFlag == 0 {
+			literals[1], size = decoded.getLiteral(), size+1
+			if decoded, buffer, count = d.skipSymbol(decoded, buffer, count); !decoded.isLiteral() {
 				continue
 			}
-			literals[2], size = byte(decoded>>16), size+1
-			if decoded, buffer, count = d.skipSymbol(decoded, buffer, count); decoded&literalFlag == 0 {
+			literals[2], size = decoded.getLiteral(), size+1
+			if decoded, buffer, count = d.skipSymbol(decoded, buffer, count); !decoded.isLiteral() {
 				continue
 			}
-			literals[3], size = byte(decoded>>16), size+1
+			literals[3], size = decoded.getLiteral(), size+1
 			decoded, buffer, count = d.skipSymbol(decoded, buffer, count)
 			continue
 		}
-		end, distanceBits := size+decoded.decodeValue(buffer), buffer>>decoded.getBitCount()
-		distanceEntry := d.distances[distanceBits%(1<<distanceIndexBits)]
-		distance := distanceEntry.decodeValue(distanceBits)
-		if (decoded|distanceEntry)&(subtableFlag|endOfBlockFlag|invalidFlag) != 0 || distance < chunkSize || distance > size {
+		end, distanceBits := size+minMatchLength+decoded.decodeValue(buffer), buffer>>decoded.getBitCount()
+		distanceEntry := d.distances[distanceBits%(1<<primaryBits)]
+		distance := 1 + distanceEntry.decodeValue(distanceBits)
+		if (decoded|distanceEntry)&exceptionFlag != 0 || distance < chunkSize || distance > size {
 			break
 		}
 		decoded, buffer, count = d.skipSymbol(distanceEntry, distanceBits, count-int(decoded.getBitCount()))
@@ -99,5 +99,5 @@ func (d *Decoder) decodeCommonSymbols(s *stream) {
 // skipSymbol consumes the bits of decoded and looks up the next literal or length.
 func (d *Decoder) skipSymbol(decoded entry, buffer uint64, count int) (next entry, newBuffer uint64, newCount int) {
 	buffer >>= decoded.getBitCount()
-	return d.literals[buffer%(1<<literalIndexBits)], buffer, count - int(decoded.getBitCount())
+	return d.literals[buffer%(1<<primaryBits)], buffer, count - int(decoded.getBitCount())
 }
