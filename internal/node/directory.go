@@ -145,6 +145,7 @@ func (n *Node) followFormatVersion(ctx context.Context) (err error) {
 			err = notify.Wait(ctx, replaced)
 		} else if err = raiseDirectoryVersion(n.Host.Disk, n.Directory, state.FormatVersion); err == nil {
 			stored = state.FormatVersion
+			n.consensus.EnableRowFiles()
 		} else {
 			n.Logger.Warn("cannot raise the format version of the data directory", "error", err)
 			err = host.Sleep(ctx, identityRetryDelay)

@@ -89,6 +89,16 @@ func listPlantedBugs() []plantedBug {
 			expectedFailure: "violations of counts",
 		},
 		{
+			name:            "acknowledging a Raft entry before the fsync of its traces",
+			change:          replaceText("internal/cluster/consensus/row_files.go", "f.output.SyncData()", "error(nil)"),
+			expectedFailure: "^durability: .* quarantined",
+		},
+		{
+			name:            "a snapshot without the files of traces",
+			change:          replaceText("internal/cluster/consensus/snapshot.go", "o.offerAttachedRows(ctx, reader)", "error(nil)"),
+			expectedFailure: "malformed",
+		},
+		{
 			name: "losing a segment in a merge",
 			change: replaceText(
 				"internal/store/registry/segments.go",

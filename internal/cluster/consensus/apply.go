@@ -26,21 +26,27 @@ func (g *Group) runMachineTasks(tasks []func() error) {
 }
 
 // loadState switches the state machine to the generation of record, which is durable, and deletes
-// the older generations.
+// the older generations and the attached rows that it does not need.
 func (g *Group) loadState(record replicaRecord) (appliedIndex uint64, err error) {
 	database := g.service.store.database
 	applied, err := readAppliedPosition(database, g.id, record.Generation)
 	if err != nil {
 		return 0, err
 	}
+	deletedRowsEnd, err := (&Reader{source: database}).Get(makeDeletedRowsKey(g.id, record.Generation))
+	if err != nil {
+		return 0, err
+	}
 	g.loadedGeneration.Store(nil)
-	if err := g.machine.Load(&Reader{source: database, prefix: makeMachinePrefix(g.id, record.Generation)}); err != nil {
+	if err := g.machine.Load(g.newReader(database, record.Generation)); err != nil {
 		return 0, fmt.Errorf("load state: %w", err)
 	}
 	if appliedIndex = max(applied.Index, record.Truncated.Index); appliedIndex > 0 {
 		g.loadedGeneration.Store(&record.Generation)
 	}
-	g.appliedIndex.Store(appliedIndex)
+	if g.appliedIndex.Store(appliedIndex); deletedRowsEnd != nil || record.IsRemoved {
+		g.queueRowDeletion(deletedRowsEnd)
+	}
 	batch := &Batch{writes: database.NewBatch()}
 	batch.DeleteRange(makeStatePrefix(g.id, 0), makeStatePrefix(g.id, record.Generation))
 	return appliedIndex, g.service.store.commitBatch(batch, pebble.NoSync)
@@ -65,8 +71,8 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 		size += len(commands[offset])
 	}
 	writes := g.service.store.database.NewIndexedBatchWithSize(getBatchCapacity(size))
-	batch := &Batch{Reader: Reader{source: writes, prefix: makeMachinePrefix(g.id, generation)}, writes: writes}
-	batch.gate = g.getGate()
+	batch := &Batch{Reader: *g.newReader(writes, generation), writes: writes}
+	defer g.rowFiles.pinFiles()()
 	results = make([]any, len(entries))
 	needsFlush := false
 	for offset, entry := range entries {
@@ -89,13 +95,16 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 		}
 	}
 	applied := logPosition{Term: last.GetTerm(), Index: last.GetIndex()}
-	if err := writes.Set(makeAppliedKey(g.id, generation), codec.Encode(applied), nil); err != nil {
-		return nil, err
+	batch.recordError(writes.Set(makeAppliedKey(g.id, generation), codec.Encode(applied), nil))
+	if batch.deletedRowsEnd != nil {
+		batch.recordError(writes.Set(makeDeletedRowsKey(g.id, generation), batch.deletedRowsEnd, nil))
 	}
 	if err := g.service.store.commitBatch(batch, pebble.NoSync); err != nil {
 		return nil, err
 	}
-	g.appliedIndex.Store(applied.Index)
+	if g.appliedIndex.Store(applied.Index); batch.deletedRowsEnd != nil {
+		g.queueRowDeletion(batch.deletedRowsEnd)
+	}
 	return results, nil
 }
 

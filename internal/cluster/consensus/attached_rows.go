@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,12 +18,12 @@ import (
 // attachedEntryType marks an entry that has AttachedRows, an empty key and then a command, which may be empty.
 const attachedEntryType raftpb.EntryType = 3
 
-// AttachedRows are keys of the state machine that accompany a proposal. A replica writes them to its state when it
-// appends the entry, and its log keeps only the keys, so each value is written once instead of twice.
+// AttachedRows are immutable values that accompany a proposal. A replica writes each to a file when it appends the
+// entry, and never again. The state machine uses them through Reader.VisitAttachedRows and Batch.DeleteAttachedRows.
 //
 // The rows therefore exist when the entry is applied, but may also exist earlier, or remain from an entry that never
-// commits. A key must be unique to its value, and be read or deleted only on behalf of the proposal's command or a
-// later one. The zero value is empty.
+// commits. A key must be unique to its value, and be read only on behalf of the proposal's command or a later one.
+// The zero value is empty.
 type AttachedRows struct{ data []byte }
 
 // AddRow copies key, which is not empty, and value.
@@ -39,20 +41,24 @@ func (r *AttachedRows) encodeEntry(command []byte) []byte {
 	return bytes.Join([][]byte{r.data, command}, []byte{0})
 }
 
-// visitAttachedRows decodes the data of an entry of attachedEntryType.
-func visitAttachedRows(data []byte, visit func(key, value []byte)) (command []byte, err error) {
-	for {
-		key, keySize := protowire.ConsumeBytes(data)
-		if keySize == 1 {
-			return data[keySize:], nil
-		}
-		value, valueSize := protowire.ConsumeBytes(data[max(keySize, 0):])
+// visitRows decodes rows up to an empty key or the end of data, and returns their size. endOffset follows value.
+func visitRows(data []byte, visit func(key, value []byte, endOffset int)) (size int, err error) {
+	for size < len(data) && data[size] != 0 {
+		key, keySize := protowire.ConsumeBytes(data[size:])
+		value, valueSize := protowire.ConsumeBytes(data[size+max(keySize, 0):])
 		if valueSize < 0 {
-			return nil, fmt.Errorf("attached row %x is truncated: %w", key, pebble.ErrCorruption)
+			return size, fmt.Errorf("row %x is truncated: %w", key, pebble.ErrCorruption)
 		}
-		visit(key, value)
-		data = data[keySize+valueSize:]
+		size += keySize + valueSize
+		visit(key, value, size)
 	}
+	return size, nil
+}
+
+// splitEntry decodes the data of an entry of attachedEntryType.
+func splitEntry(data []byte, visit func(key, value []byte)) (rows, command []byte, err error) {
+	size, err := visitRows(data, func(key, value []byte, _ int) { visit(key, value) })
+	return data[:size], data[min(size+1, len(data)):], err
 }
 
 // getCommand returns the state machine's command in entry, which is empty if there is none.
@@ -61,20 +67,74 @@ func getCommand(entry *raftpb.Entry) (command []byte, err error) {
 	case raftpb.EntryNormal:
 		command = entry.Data
 	case attachedEntryType:
-		command, err = visitAttachedRows(entry.Data, func(_, _ []byte) {})
+		_, command, err = splitEntry(entry.Data, func(_, _ []byte) {})
 	}
 	return command, err
 }
 
-// detachValues writes the attached rows of data under prefix, and returns data with sizes in place of values.
-func detachValues(batch *Batch, prefix, data []byte) []byte {
-	var keys AttachedRows
-	command, err := visitAttachedRows(data, func(key, value []byte) {
-		batch.Set(append(prefix, key...), value)
+// EnableRowFiles makes the node keep attached rows in files. Until then they are keys of the state machine, as a build
+// of format version 3 expects.
+func (s *Service) EnableRowFiles() { s.usesRowFiles.Store(true) }
+
+// writeAttachedRows stores encoded rows for the state of generation. Only the log writer calls it.
+func (g *Group) writeAttachedRows(batch *Batch, generation uint32, rows []byte) {
+	if g.service.usesRowFiles.Load() {
+		batch.recordError(g.rowFiles.appendRows(batch, rows))
+	} else {
+		batch.setRows(makeMachinePrefix(g.id, generation), rows)
+	}
+}
+
+func (b *Batch) setRows(prefix, rows []byte) {
+	_, err := visitRows(rows, func(key, value []byte, _ int) { b.Set(append(prefix, key...), value) })
+	b.recordError(err)
+}
+
+// getRowLocations returns the view of r that has the rowLocation of each attached row.
+func (r *Reader) getRowLocations() *Reader {
+	return &Reader{source: r.source, prefix: makeGroupKey(rowKeyTag, r.rowFiles.group), gate: r.gate, ctx: r.ctx}
+}
+
+// VisitAttachedRows is VisitValues for attached rows, in any order.
+func (r *Reader) VisitAttachedRows(keys [][]byte, visit func(index int, value []byte)) error {
+	values, missing := rowReader{files: r.rowFiles}, slices.Clone(keys)
+	defer values.close()
+	var readError error
+	err := r.getRowLocations().VisitValues(keys, func(index int, location []byte) {
+		if missing[index] = nil; readError == nil {
+			var value []byte
+			if value, readError = values.readValue(location); readError == nil {
+				visit(index, value)
+			}
+		}
+	})
+	return cmp.Or(readError, err, r.VisitValues(missing, visit))
+}
+
+// DeleteAttachedRows is DeleteRange for attached rows, none of which is below lower. upper must not decrease between
+// calls. The rows disappear some time after the commit.
+func (b *Batch) DeleteAttachedRows(lower, upper []byte) {
+	b.DeleteRange(lower, upper)
+	b.deletedRowsEnd = slices.Clone(upper)
+}
+
+// queueRowDeletion deletes the attached rows in files that are below upper, which is unbounded if nil.
+func (g *Group) queueRowDeletion(upper []byte) {
+	var obsolete []rowFile
+	g.service.writes.pushItems(logWrite{
+		write:     func(batch *Batch) { obsolete = g.rowFiles.deleteRows(batch, upper) },
+		onDurable: func() { g.fileRemovals.pushItems(obsolete...) },
+	})
+}
+
+// detachValues stores the attached rows of an entry's data, and returns them with sizes in place of values.
+func (g *Group) detachValues(batch *Batch, generation uint32, data []byte) (keys AttachedRows, command []byte) {
+	rows, command, err := splitEntry(data, func(key, value []byte) {
 		keys.AddRow(key, binary.AppendUvarint(nil, uint64(len(value))))
 	})
-	batch.err = errors.Join(batch.err, err)
-	return keys.encodeEntry(command)
+	batch.recordError(err)
+	g.writeAttachedRows(batch, generation, rows)
+	return keys, command
 }
 
 // attachValues is the inverse of detachValues. It omits the rows that have been deleted.
@@ -83,15 +143,12 @@ func attachValues(state *Reader, entry *raftpb.Entry) (isWhole bool, err error) 
 		return true, nil
 	}
 	var keys [][]byte
-	command, err := visitAttachedRows(entry.Data, func(key, _ []byte) { keys = append(keys, key) })
-	if err != nil {
-		return false, err
-	}
+	_, command, err := splitEntry(entry.Data, func(key, _ []byte) { keys = append(keys, key) })
 	rows, foundCount := AttachedRows{}, 0
-	err = state.VisitValues(keys, func(index int, value []byte) {
+	err = errors.Join(err, state.VisitAttachedRows(keys, func(index int, value []byte) {
 		rows.AddRow(keys[index], value)
 		foundCount++
-	})
+	}))
 	entry.Data = rows.encodeEntry(command)
 	return foundCount == len(keys), err
 }
@@ -100,7 +157,7 @@ func attachValues(state *Reader, entry *raftpb.Entry) (isWhole bool, err error) 
 func getDetachedSize(entry *raftpb.Entry) (size int64) {
 	if entry.GetType() == attachedEntryType {
 		// Reading or applying the entry reports the error.
-		_, _ = visitAttachedRows(entry.Data, func(_, value []byte) {
+		_, _, _ = splitEntry(entry.Data, func(_, value []byte) {
 			valueSize, _ := binary.Uvarint(value)
 			size += int64(valueSize)
 		})

@@ -110,7 +110,8 @@ func (r *replica) buildCopyMessage(recipientID, previousIndex uint64) *raftpb.Me
 // sendCopyMessage delivers the message, and returns the last log index that it covers.
 func (o *outgoingTransfer) sendCopyMessage(ctx context.Context) (sentIndex uint64, err error) {
 	if o.message.GetType() == raftpb.MsgApp {
-		return o.message.GetIndex() + uint64(len(o.message.Entries)), o.sendMessage(ctx, nil, nil)
+		_, err = o.sendMessage(ctx, nil, nil)
+		return o.message.GetIndex() + uint64(len(o.message.Entries)), err
 	}
 	err = o.streamSnapshot(ctx)
 	return o.message.GetSnapshot().GetMetadata().GetIndex(), err

@@ -58,6 +58,8 @@ type deliveryResponse struct {
 	// FencingToken differs from that of the request if the delivery was rejected.
 	FencingToken uint64
 	Space        reportedSpace
+	// IsMissing answers snapshotChunk.OfferedKeys.
+	IsMissing []bool `cbor:",omitempty"`
 }
 
 type outgoingMessage struct {
@@ -147,7 +149,7 @@ func (s *Service) sendMessages(peer *peerState, box *outbox, method deliveryMeth
 		for index, outgoing := range messages[:count] {
 			request.Envelopes[index], data = outgoing.envelope, encodeProto(data, outgoing.message)
 		}
-		err := s.sendDelivery(s.lifetime, method, peer, messages[count-1].address, request, data)
+		_, err := s.sendDelivery(s.lifetime, method, peer, messages[count-1].address, request, data)
 		bufferpool.Put(data)
 		if err != nil {
 			s.postEvent(func() { reportUnreachable(messages) })
@@ -168,7 +170,7 @@ func reportUnreachable(messages []outgoingMessage) {
 // sendDelivery completes request and sends it with parts attached, repeating it if the fencing token has changed.
 func (s *Service) sendDelivery(
 	ctx context.Context, method deliveryMethod, peer *peerState, address string, request *delivery, parts ...[]byte,
-) error {
+) (*deliveryResponse, error) {
 	timeout := deliveryTimeout
 	if request.isTransfer() {
 		timeout += 2 * writeStallTimeout
@@ -184,10 +186,10 @@ func (s *Service) sendDelivery(
 		request.FencingToken = peer.outgoingToken.Load()
 		response, err := method.Call(ctx, s.config.Transport, address, request)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if s.store.space.recordReport(peer.node, response.Space); response.FencingToken == request.FencingToken {
-			return nil
+			return response, nil
 		}
 		peer.outgoingToken.Store(response.FencingToken)
 	}
@@ -210,7 +212,10 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 		}
 		peer.address = request.FromAddress
 		if request.isTransfer() {
-			s.receiveTransfer(request, messages[0], func(err error) { reply(response, err) })
+			s.receiveTransfer(request, messages[0], func(isMissing []bool, err error) {
+				response.IsMissing = isMissing
+				reply(response, err)
+			})
 			return
 		}
 		for index, message := range messages {
@@ -225,17 +230,17 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 }
 
 // receiveTransfer handles the only message of request, which an outgoingTransfer has sent.
-func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, reply func(error)) {
+func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, reply transferReply) {
 	r := s.resolveRecipient(request.Envelopes[0].Group, s.getPeer(request.From), message)
 	// A snapshot of several chunks takes much space beside the state that it replaces.
 	if r == nil || r.group.id != MetadataGroup && request.Chunk != nil && !request.Chunk.IsLast &&
-		s.store.space.getOwnSpace().IsExhausted {
-		reply(errors.New("replica is not ready for a snapshot or log copy"))
+		len(request.Chunk.rows) > 0 && s.store.space.getOwnSpace().IsExhausted {
+		reply(nil, errors.New("replica is not ready for a snapshot or log copy"))
 		return
 	}
 	if request.SourceLast != nil {
 		if err := r.acceptCopyMessage(message, *request.SourceLast); err != nil {
-			reply(err)
+			reply(nil, err)
 			return
 		}
 	}
@@ -245,7 +250,7 @@ func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, re
 	}
 	r.receiveMessage(message)
 	r.processReady()
-	s.writes.pushItems(logWrite{onDurable: func() { reply(nil) }})
+	s.writes.pushItems(logWrite{onDurable: func() { reply(nil, nil) }})
 }
 
 func (d *delivery) isTransfer() bool { return d.Chunk != nil || d.SourceLast != nil }
@@ -272,7 +277,7 @@ func (d *delivery) decodeMessages() ([]*raftpb.Message, error) {
 	if d.Chunk == nil {
 		return messages, nil
 	}
-	return messages, d.Chunk.decodeFields(data)
+	return messages, d.Chunk.decodeRows(data)
 }
 
 // resolveRecipient returns the addressee of message, or nil if it cannot process messages. An ID above

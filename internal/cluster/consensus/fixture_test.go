@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/consensus/consensustest"
@@ -23,13 +24,14 @@ import (
 const (
 	testGroup   consensus.GroupID = 1
 	countersKey                   = "counters"
+	rowPrefix                     = "row-"
 )
 
 // counters is the part of a claimMachine that is written only by Flush.
 type counters struct{ KeyCount, LossCount int }
 
-// claimMachine is a map in which the first write of a key wins. A command is "key=value", or
-// "key" to delete an attached row.
+// claimMachine is a map in which the first write of a key wins. A command is "key=value", in which the hash of an
+// attached row of that key replaces value, or "key" to delete the attached rows below it.
 type claimMachine struct{ counters counters }
 
 func (m *claimMachine) Load(reader *consensus.Reader) error {
@@ -44,12 +46,14 @@ func (m *claimMachine) Load(reader *consensus.Reader) error {
 func (m *claimMachine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	separator := slices.Index(command, '=')
 	if separator < 0 {
-		batch.Delete(command)
+		batch.DeleteAttachedRows([]byte(rowPrefix), append([]byte(rowPrefix), command...))
 		return command, nil
 	}
 	winner, err := batch.Get(command[:separator])
-	if winner == nil {
+	if winner == nil && err == nil {
 		winner = command[separator+1:]
+		err = batch.VisitAttachedRows([][]byte{append([]byte(rowPrefix), command[:separator]...)},
+			func(_ int, value []byte) { winner = fmt.Append(nil, xxh3.Hash(value)) })
 		batch.Set(command[:separator], winner)
 		m.counters.KeyCount++
 	}
@@ -86,13 +90,13 @@ type fixture struct {
 	groups    sync.Map // node ID to *consensus.Group
 	// expected holds the results of writeKeys.
 	expected map[string]string
-	// attachedCount counts the keys of expected that no command has written.
-	attachedCount int
+	// attachedRows holds the rows that attachRows has proposed and deleteRows has not deleted.
+	attachedRows map[string]string
 }
 
 func newFixture(t testing.TB, seed uint64, nodeCount int) *fixture {
 	founders := consensustest.ListPeers(0, 1, 2)
-	f := &fixture{t: t, expected: map[string]string{}}
+	f := &fixture{t: t, expected: map[string]string{}, attachedRows: map[string]string{}}
 	f.placement = consensus.Placement{Founders: founders, Desired: founders}
 	for _, founder := range founders {
 		f.placement.FoundingProcesses = append(f.placement.FoundingProcesses,
@@ -204,17 +208,17 @@ func (f *fixture) requireReplicatedState(expectedLossCount int) {
 	f.t.Helper()
 	f.writeKeys(1, 10)
 	f.waitUntilSettled()
-	keyCount := len(f.expected) - f.attachedCount
 	for _, node := range f.Nodes {
 		if !node.GetStatus(testGroup).HasReplica {
 			continue
 		}
 		var machine claimMachine
 		require.NoError(f.t, f.getGroup(node).ReadLocal(machine.Load))
-		require.Equal(f.t, counters{KeyCount: keyCount, LossCount: expectedLossCount}, machine.counters)
+		require.Equal(f.t, counters{KeyCount: len(f.expected), LossCount: expectedLossCount}, machine.counters)
 		actual, err := f.readLocalKeys(node)
 		require.NoError(f.t, err)
 		require.Equal(f.t, f.expected, actual, "state of %s", node.Node)
+		f.requireAttachedRows(node)
 	}
 }
 

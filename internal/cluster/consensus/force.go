@@ -143,6 +143,6 @@ func (g *Group) forceSingleVoter(version uint64) {
 		Truncated: record.Truncated, Generation: record.Generation,
 	}
 	loss := &raftpb.Entry{Type: lossEntryType.Enum(), Term: new(record.Term), Index: new(record.Commit)}
-	g.restartReplica(record, func(batch *Batch) { writeEntry(batch, g.id, record.Generation, loss) })
+	g.restartReplica(record, func(batch *Batch) { g.writeEntry(batch, record.Generation, loss) })
 	g.replica.validation.isExempt = true
 }

@@ -16,18 +16,24 @@ const formatVersion = 2
 
 // The first byte of a key.
 const (
-	logKeyTag    = 'l'
-	recordKeyTag = 'r'
-	stateKeyTag  = 's'
+	rowFileKeyTag = 'f'
+	logKeyTag     = 'l'
+	recordKeyTag  = 'r'
+	stateKeyTag   = 's'
+	rowKeyTag     = 'v'
 )
 
 // The first byte of a key within a state generation.
 const (
-	appliedKeyTag = 'a'
-	machineKeyTag = 'm'
+	appliedKeyTag     = 'a'
+	deletedRowsKeyTag = 'd'
+	machineKeyTag     = 'm'
 )
 
-const entryHeaderSize = 9
+const (
+	entryHeaderSize = 9
+	rowLocationSize = 28
+)
 
 // logPosition identifies a log entry.
 type logPosition struct{ Term, Index uint64 }
@@ -71,17 +77,48 @@ func makeAppliedKey(group GroupID, generation uint32) []byte {
 	return append(makeStatePrefix(group, generation), appliedKeyTag)
 }
 
+func makeDeletedRowsKey(group GroupID, generation uint32) []byte {
+	return append(makeStatePrefix(group, generation), deletedRowsKeyTag)
+}
+
+func makeRowFileKey(file *rowFile) []byte {
+	return binary.BigEndian.AppendUint64(makeGroupKey(rowFileKeyTag, file.Group), file.Number)
+}
+
 func makeMachinePrefix(group GroupID, generation uint32) []byte {
 	return append(makeStatePrefix(group, generation), machineKeyTag)
 }
 
-func writeEntry(batch *Batch, group GroupID, generation uint32, entry *raftpb.Entry) {
-	data := entry.Data
-	if entry.GetType() == attachedEntryType {
-		data = detachValues(batch, makeMachinePrefix(group, generation), data)
+// rowLocation is the position of an attached row's value in a rowFile.
+type rowLocation struct {
+	fileNumber, checksum uint64
+	offset               int64
+	size                 int
+}
+
+func (l rowLocation) encode() []byte {
+	data := binary.BigEndian.AppendUint64(make([]byte, 0, rowLocationSize), l.fileNumber)
+	data = binary.BigEndian.AppendUint64(data, uint64(l.offset))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(data, uint32(l.size)), l.checksum)
+}
+
+func decodeRowLocation(data []byte) (rowLocation, error) {
+	if len(data) != rowLocationSize {
+		return rowLocation{}, fmt.Errorf("row location has %d bytes: %w", len(data), pebble.ErrCorruption)
 	}
-	header := append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), byte(entry.GetType()))
-	batch.SetParts(makeLogKey(group, entry.GetIndex()), header, data)
+	return rowLocation{
+		fileNumber: binary.BigEndian.Uint64(data), offset: int64(binary.BigEndian.Uint64(data[8:])),
+		size: int(binary.BigEndian.Uint32(data[16:])), checksum: binary.BigEndian.Uint64(data[20:]),
+	}, nil
+}
+
+func (g *Group) writeEntry(batch *Batch, generation uint32, entry *raftpb.Entry) {
+	header, body := append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), byte(entry.GetType())), entry.Data
+	if entry.GetType() == attachedEntryType {
+		keys, command := g.detachValues(batch, generation, entry.Data)
+		header, body = append(header, keys.encodeEntry(nil)...), command
+	}
+	batch.SetParts(makeLogKey(g.id, entry.GetIndex()), header, body)
 }
 
 // deleteEntries deletes the entries first to last. Frequent range tombstones would slow down every read.

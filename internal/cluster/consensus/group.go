@@ -24,6 +24,8 @@ type Group struct {
 	// machineTasks serializes the calls of machine.
 	machineTasks   *workQueue[func() error]
 	proposalBudget *semaphore.Weighted
+	rowFiles       *rowFiles
+	fileRemovals   *workQueue[rowFile]
 
 	status       atomic.Pointer[GroupStatus]
 	appliedIndex atomic.Uint64
@@ -48,9 +50,10 @@ type Group struct {
 func newGroup(service *Service, id GroupID, machine StateMachine) *Group {
 	g := &Group{
 		service: service, id: id, machine: machine,
-		proposalBudget: semaphore.NewWeighted(maxProposedBytes),
+		proposalBudget: semaphore.NewWeighted(maxProposedBytes), rowFiles: service.store.getRowFiles(id),
 	}
 	g.machineTasks = newWorkQueue(&service.workers, g.runMachineTasks)
+	g.fileRemovals = newWorkQueue(&service.workers, g.rowFiles.removeFiles)
 	g.status.Store(&GroupStatus{Group: id})
 	return g
 }
@@ -139,13 +142,19 @@ func (g *Group) readGeneration(generation *uint32, read func(*Reader) error) err
 	if generation == nil {
 		return ErrNotLeader
 	}
+	defer g.rowFiles.pinFiles()()
 	return g.service.store.readSnapshot(func(source pebble.Reader) error {
 		// A generation is deleted only after it is unloaded, so source holds all of one that is still loaded.
 		if g.loadedGeneration.Load() != generation {
 			return ErrNotLeader
 		}
-		return read(&Reader{source: source, prefix: makeMachinePrefix(g.id, *generation), gate: g.getGate()})
+		return read(g.newReader(source, *generation))
 	})
+}
+
+// newReader returns the state machine's view of generation in source.
+func (g *Group) newReader(source pebble.Reader, generation uint32) *Reader {
+	return &Reader{source: source, prefix: makeMachinePrefix(g.id, generation), rowFiles: g.rowFiles, gate: g.getGate()}
 }
 
 // RunWhileLeader calls lead each time this node has become leader and applied all entries of earlier

@@ -20,6 +20,8 @@ type Reader struct {
 	// source is nil in an empty Reader.
 	source pebble.Reader
 	prefix []byte
+	// rowFiles is set in the readers of a state machine.
+	rowFiles *rowFiles
 	// gate, unless nil, makes scans and writes background work.
 	gate *priority.Gate
 	// ctx, unless nil, ends scans.
@@ -215,10 +217,17 @@ func GetPrefixEnd(prefix []byte) []byte {
 type Batch struct {
 	Reader
 	writes *pebble.Batch
-	// err holds the write errors, which fail the commit.
+	// err is the first write error, which fails the commit.
 	err              error
 	hasRangeDeletion bool
+	// deletedRowsEnd is the last argument upper of DeleteAttachedRows.
+	deletedRowsEnd []byte
+	// unsyncedFiles and hasNewRowFile are the work of syncRowFiles.
+	unsyncedFiles []*rowFiles
+	hasNewRowFile bool
 }
+
+func (b *Batch) recordError(err error) { b.err = cmp.Or(b.err, err) }
 
 // Set stores value under key.
 func (b *Batch) Set(key, value []byte) { b.SetParts(key, nil, value) }
@@ -229,32 +238,33 @@ func (b *Batch) SetParts(key, header, body []byte) {
 	operation := b.writes.SetDeferred(len(b.prefix)+len(key), len(header)+len(body))
 	copy(operation.Key[copy(operation.Key, b.prefix):], key)
 	copy(operation.Value[copy(operation.Value, header):], body)
-	b.err = errors.Join(b.err, operation.Finish())
+	b.recordError(operation.Finish())
 }
 
 // Delete removes key.
 func (b *Batch) Delete(key []byte) {
-	b.err = errors.Join(b.err, b.writes.Delete(slices.Concat(b.prefix, key), nil))
+	b.recordError(b.writes.Delete(slices.Concat(b.prefix, key), nil))
 }
 
 // DeleteEach removes the keys in [lower, upper) one by one, without reading their values. It is for frequent deletions
 // of few keys, because each range that DeleteRange has removed slows the reads of the memtable.
 func (b *Batch) DeleteEach(lower, upper []byte) {
 	var keys [][]byte
-	b.err = errors.Join(b.err, b.useIterator(lower, upper, func(iterator *pebble.Iterator) error {
+	b.recordError(b.useIterator(lower, upper, func(iterator *pebble.Iterator) error {
 		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 			keys = append(keys, slices.Clone(iterator.Key()))
 		}
 		return nil
 	}))
 	for _, key := range keys {
-		b.err = errors.Join(b.err, b.writes.Delete(key, nil))
+		b.recordError(b.writes.Delete(key, nil))
 	}
 }
 
 // DeleteRange removes the keys in [lower, upper). A nil upper is unbounded.
 func (b *Batch) DeleteRange(lower, upper []byte) {
 	if lower, upper = b.getBounds(lower, upper); bytes.Compare(lower, upper) < 0 {
-		b.err, b.hasRangeDeletion = errors.Join(b.err, b.writes.DeleteRange(lower, upper, nil)), true
+		b.recordError(b.writes.DeleteRange(lower, upper, nil))
+		b.hasRangeDeletion = true
 	}
 }

@@ -63,13 +63,6 @@ func readLog(group *Group, truncated logPosition, appliedIndex uint64) (log *raf
 
 func getEntrySize(entry *raftpb.Entry) int64 { return int64(len(entry.Data)) + entryOverhead }
 
-func sumEntrySizes(entries []*raftpb.Entry) (size int64) {
-	for _, entry := range entries {
-		size += getEntrySize(entry)
-	}
-	return size
-}
-
 func (l *raftLog) appendSlot(entry *raftpb.Entry) *logSlot {
 	endOffset := l.slots[len(l.slots)-1].endOffset + getEntrySize(entry)
 	l.slots = append(l.slots, logSlot{term: entry.GetTerm(), endOffset: endOffset, entry: entry})
@@ -196,10 +189,12 @@ func (l *raftLog) readEntries(first, last uint64) (entries []*raftpb.Entry) {
 // only a snapshot can replace the entry. An entry that is not applied can lack only rows that no command needs.
 func (l *raftLog) restoreRows(entries []*raftpb.Entry) bool {
 	g := l.group
-	state := &Reader{source: g.service.store.database, prefix: makeMachinePrefix(g.id, g.record.Generation)}
+	defer g.rowFiles.pinFiles()()
+	state := g.newReader(g.service.store.database, g.record.Generation)
+	state.gate = nil // The event loop never yields.
 	for _, entry := range entries {
 		isWhole, err := attachValues(state, entry)
-		if checkLogRead(err); !isWhole && entry.GetIndex() <= g.replica.appliedIndex {
+		if checkLogRead(err); !isWhole && entry.GetIndex() <= max(g.replica.appliedIndex, g.appliedIndex.Load()) {
 			return false
 		}
 	}

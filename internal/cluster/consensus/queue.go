@@ -46,7 +46,14 @@ func (q *workQueue[Item]) takeBatch() []Item {
 	return batch
 }
 
-// isStalled reports whether the current batch has taken longer than timeout.
+// recordProgress restarts the time of the current batch. Only process calls it.
+func (q *workQueue[Item]) recordProgress() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.batchStart = time.Now()
+}
+
+// isStalled reports whether the current batch has made no progress for longer than timeout.
 func (q *workQueue[Item]) isStalled(timeout time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

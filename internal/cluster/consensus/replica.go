@@ -265,13 +265,16 @@ func (r *replica) queueAppend(message *raftpb.Message) {
 		r.log.appendEntries(entries)
 	}
 	lastIndex, generation := r.log.getLastPosition().Index, record.Generation
-	r.service.queuedEntryBytes.Add(sumEntrySizes(entries))
+	for _, entry := range entries {
+		command, _ := getCommand(entry) // writeEntry reports the error.
+		r.service.queuedCommandBytes.Add(int64(len(command)) + entryOverhead)
+	}
 	r.group.writeRecord(func(batch *Batch) {
 		if hasSnapshot {
 			deleteLog(batch, r.group.id)
 		}
 		for _, entry := range entries {
-			writeEntry(batch, r.group.id, generation, entry)
+			r.group.writeEntry(batch, generation, entry)
 		}
 		deleteEntries(batch, r.group.id, lastIndex+1, replacedIndex)
 	}, r.trackWrite(func() {

@@ -54,9 +54,10 @@ type Service struct {
 	metrics metrics
 	store   *store
 	writes  *workQueue[logWrite]
-	// queuedEntryBytes is the approximate size of the entries in writes.
-	queuedEntryBytes atomic.Int64
-	events           chan func()
+	// queuedCommandBytes is the approximate size of the commands in writes.
+	queuedCommandBytes atomic.Int64
+	usesRowFiles       atomic.Bool
+	events             chan func()
 	// groupsChanged signals a call of OpenGroup or SetPlacement.
 	groupsChanged notify.Signal
 	// snapshotSlots limits the concurrent outgoing snapshots.
@@ -107,11 +108,14 @@ func New(config Config) (*Service, error) {
 	}
 	s.writes = newWorkQueue(&s.workers, s.commitWrites)
 	var err error
-	if s.storedRecords, err = s.store.openExisting(); err != nil {
-		return nil, fmt.Errorf("open Raft store in %s: %w", config.Directory, err)
-	}
-	if s.store.database != nil {
+	if s.storedRecords, err = s.store.openExisting(); err == nil && s.store.database != nil {
 		s.store.measureUsage()
+		if err = s.store.loadRowFiles(); err != nil {
+			err = errors.Join(err, s.store.close())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open Raft store in %s: %w", config.Directory, err)
 	}
 	controlMethod.Handle(config.Transport, s.handleDelivery)
 	bulkMethod.Handle(config.Transport, s.handleDelivery)
@@ -147,7 +151,9 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // GetStoredBytes returns the disk usage of the store.
-func (s *Service) GetStoredBytes() int64 { return s.store.storedBytes.Load() }
+func (s *Service) GetStoredBytes() int64 {
+	return s.store.storedBytes.Load() + s.store.rowFileBytes.Load()
+}
 
 // OpenGroup returns this node's handle of a group. Every node calls it once per group, before or
 // during Run, whether or not it holds a replica. A replica found on disk starts without a placement.

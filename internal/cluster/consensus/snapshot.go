@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -19,6 +21,7 @@ import (
 const (
 	maxConcurrentSnapshots = 4
 	snapshotChunkSize      = 1 << 20
+	maxOfferedKeys         = 4096
 	// snapshotIdleTicks is the time without a chunk after which a partial snapshot is deleted.
 	snapshotIdleTicks = 300
 	// A failed chunk is sent again after chunkRetryDelay, for as long as the receiver keeps the earlier chunks.
@@ -28,42 +31,40 @@ const (
 
 var errSnapshotSuperseded = errors.New("snapshot transfer was superseded")
 
-// snapshotChunk is a run of consecutive keys of a state generation.
+// snapshotChunk is a part of a snapshot: an offer of attached rows, the offered rows that the receiver lacks, or
+// consecutive keys of a state generation. So a repeated transfer, from any leader, repeats no attached row.
 type snapshotChunk struct {
-	TransferID uint64
-	Sequence   uint64
-	IsLast     bool
-	// fields alternates keys and values at the receiver.
-	fields [][]byte
+	TransferID      uint64
+	Sequence        uint64
+	IsLast          bool
+	OfferedKeys     [][]byte `cbor:",omitempty"`
+	HasAttachedRows bool     `cbor:",omitempty"`
+	// rows is in the format of AttachedRows.
+	rows []byte
 }
 
-func (c *snapshotChunk) decodeFields(data []byte) error {
-	for data = slices.Clone(data); len(data) > 0 || len(c.fields)%2 != 0; {
-		field, size := protowire.ConsumeBytes(data)
-		if size < 0 {
-			return protowire.ParseError(size)
-		}
-		c.fields, data = append(c.fields, field), data[size:]
-	}
-	return nil
+// transferReply answers a message of an outgoingTransfer. isMissing has an element for each of its OfferedKeys.
+type transferReply func(isMissing []bool, err error)
+
+func (c *snapshotChunk) decodeRows(data []byte) error {
+	c.rows = slices.Clone(data)
+	_, err := visitRows(c.rows, func(_, _ []byte, _ int) {})
+	return err
 }
 
 // outgoingTransfer is a message that is sent outside the outboxes: a snapshot, or part of a log copy.
 type outgoingTransfer struct {
-	group   *Group
-	peer    *peerState
-	address string
-	message *raftpb.Message
-	chunk   snapshotChunk
+	group            *Group
+	peer             *peerState
+	address          string
+	message          *raftpb.Message
+	id, nextSequence uint64
 	// sourceLast is delivery.SourceLast.
 	sourceLast *logPosition
 }
 
 func (r *replica) newTransfer(peer *peerState, message *raftpb.Message) *outgoingTransfer {
-	return &outgoingTransfer{
-		group: r.group, peer: peer, address: peer.address, message: message,
-		chunk: snapshotChunk{TransferID: rand.Uint64() | 1},
-	}
+	return &outgoingTransfer{group: r.group, peer: peer, address: peer.address, message: message, id: rand.Uint64() | 1}
 }
 
 // startSnapshot streams the state to the addressee of message, a MsgSnap, and reports the outcome to Raft.
@@ -121,37 +122,86 @@ func (o *outgoingTransfer) streamSnapshot(ctx context.Context) error {
 			Data:     codec.Encode(current),
 			Metadata: &raftpb.SnapshotMetadata{Index: &applied.Index, Term: &applied.Term, ConfState: current.getConfState()},
 		}
+		if err := o.offerAttachedRows(ctx, reader); err != nil {
+			return err
+		}
 		return o.sendKeys(ctx, &Reader{source: reader.source, prefix: makeStatePrefix(g.id, *generation), gate: g.getGate()})
 	})
 }
 
-func (o *outgoingTransfer) sendKeys(ctx context.Context, reader *Reader) error {
-	var data []byte
-	err := reader.Scan(nil, nil, func(key, value []byte) (shouldContinue bool, err error) {
-		if data = protowire.AppendBytes(protowire.AppendBytes(data, key), value); len(data) >= snapshotChunkSize {
-			err, data = o.sendChunk(ctx, data), data[:0]
+func (o *outgoingTransfer) offerAttachedRows(ctx context.Context, reader *Reader) error {
+	var keys, locations [][]byte
+	err := reader.getRowLocations().Scan(nil, nil, func(key, location []byte) (shouldContinue bool, err error) {
+		keys, locations = append(keys, slices.Clone(key)), append(locations, slices.Clone(location))
+		if len(keys) == maxOfferedKeys {
+			keys, locations, err = nil, nil, o.sendMissingRows(ctx, keys, locations)
 		}
 		return true, err
 	})
-	if err != nil {
+	if err != nil || len(keys) == 0 {
 		return err
 	}
-	o.chunk.IsLast = true
-	return o.sendChunk(ctx, data)
+	return o.sendMissingRows(ctx, keys, locations)
 }
 
-func (o *outgoingTransfer) sendChunk(ctx context.Context, data []byte) error {
-	o.group.getGate().YieldToDecisions()
-	chunk := o.chunk
-	o.chunk.Sequence++
-	for deadline := time.Now().Add(chunkRetryTimeout); ; {
-		err := o.sendMessage(ctx, &chunk, data)
-		// A transfer without progress gives up its slot at once, because the peer may be down.
-		if err == nil || chunk.Sequence == 0 || isTransferRejection(err) || time.Now().After(deadline) {
+// sendMissingRows offers the attached rows of keys, and sends those that the receiver lacks.
+func (o *outgoingTransfer) sendMissingRows(ctx context.Context, keys, locations [][]byte) error {
+	isMissing, err := o.sendChunk(ctx, snapshotChunk{OfferedKeys: keys})
+	if err != nil || len(isMissing) != len(keys) {
+		return cmp.Or(err, fmt.Errorf("the response covers %d of %d offered rows", len(isMissing), len(keys)))
+	}
+	values, chunk := rowReader{files: o.group.rowFiles}, snapshotChunk{HasAttachedRows: true}
+	defer values.close()
+	for index, key := range keys {
+		if !isMissing[index] {
+			continue
+		}
+		value, err := values.readValue(locations[index])
+		if err == nil {
+			err = o.addRow(ctx, &chunk, key, value)
+		}
+		if err != nil {
 			return err
 		}
-		if host.Sleep(ctx, chunkRetryDelay) != nil {
-			return err
+	}
+	if len(chunk.rows) > 0 {
+		_, err = o.sendChunk(ctx, chunk)
+	}
+	return err
+}
+
+func (o *outgoingTransfer) sendKeys(ctx context.Context, reader *Reader) error {
+	var chunk snapshotChunk
+	err := reader.Scan(nil, nil, func(key, value []byte) (bool, error) { return true, o.addRow(ctx, &chunk, key, value) })
+	if chunk.IsLast = true; err == nil {
+		_, err = o.sendChunk(ctx, chunk)
+	}
+	return err
+}
+
+// addRow copies a row to chunk. It sends and empties a full chunk.
+func (o *outgoingTransfer) addRow(ctx context.Context, chunk *snapshotChunk, key, value []byte) (err error) {
+	chunk.rows = protowire.AppendBytes(protowire.AppendBytes(chunk.rows, key), value)
+	if len(chunk.rows) >= snapshotChunkSize {
+		_, err = o.sendChunk(ctx, *chunk)
+		chunk.rows = chunk.rows[:0]
+	}
+	return err
+}
+
+func (o *outgoingTransfer) sendChunk(ctx context.Context, chunk snapshotChunk) (isMissing []bool, err error) {
+	o.group.getGate().YieldToDecisions()
+	chunk.TransferID, chunk.Sequence = o.id, o.nextSequence
+	o.nextSequence++
+	for deadline := time.Now().Add(chunkRetryTimeout); ; {
+		response, err := o.sendMessage(ctx, &chunk, chunk.rows)
+		if err == nil {
+			return response.IsMissing, nil
+		}
+		// A transfer without progress gives up its slot at once, because the peer may be down.
+		if chunk.Sequence == 0 || isTransferRejection(err) || time.Now().After(deadline) ||
+			host.Sleep(ctx, chunkRetryDelay) != nil {
+			return nil, err
 		}
 	}
 }
@@ -162,77 +212,12 @@ func isTransferRejection(err error) bool {
 	return strings.Contains(text, errSnapshotSuperseded.Error()) || strings.Contains(text, errCopyNotNeeded.Error())
 }
 
-func (o *outgoingTransfer) sendMessage(ctx context.Context, chunk *snapshotChunk, data []byte) error {
+func (o *outgoingTransfer) sendMessage(
+	ctx context.Context, chunk *snapshotChunk, data []byte,
+) (*deliveryResponse, error) {
 	message := encodeProto(nil, o.message)
 	request := &delivery{
 		Envelopes: []envelope{{Group: o.group.id, Size: uint32(len(message))}}, Chunk: chunk, SourceLast: o.sourceLast,
 	}
 	return o.group.service.sendDelivery(ctx, bulkMethod, o.peer, o.address, request, message, data)
-}
-
-// incomingSnapshot tracks the transfer that is being written to the next state generation.
-type incomingSnapshot struct {
-	// transferID is zero if there is none.
-	transferID   uint64
-	nextSequence uint64
-	idleTicks    int
-}
-
-// receiveChunk stores chunk and calls reply once it is written. The last chunk passes message to Raft.
-func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, reply func(error)) {
-	record := &r.group.record
-	if chunk.Sequence == 0 && message.GetTerm() >= record.Term {
-		r.discardIncomingSnapshot()
-		r.incoming.transferID = chunk.TransferID
-	}
-	if chunk.TransferID != r.incoming.transferID || chunk.Sequence > r.incoming.nextSequence {
-		reply(errSnapshotSuperseded)
-		return
-	}
-	// A chunk whose response was lost arrives again, with the same keys and values.
-	r.incoming.nextSequence, r.incoming.idleTicks = max(r.incoming.nextSequence, chunk.Sequence+1), 0
-	prefix := makeStatePrefix(r.group.id, record.Generation+1)
-	r.service.writes.pushItems(logWrite{onDurable: func() { reply(nil) }, write: func(batch *Batch) {
-		for pair := range slices.Chunk(chunk.fields, 2) {
-			batch.Set(append(prefix, pair[0]...), pair[1])
-		}
-	}})
-	if chunk.IsLast {
-		r.receiveMessage(message)
-		r.processReady()
-		// If Raft accepted the snapshot, its generation is now current and the next one is empty.
-		r.discardIncomingSnapshot()
-	}
-}
-
-func (r *replica) tickIncomingSnapshot() {
-	if r.incoming.transferID != 0 {
-		if r.incoming.idleTicks++; r.incoming.idleTicks > snapshotIdleTicks {
-			r.discardIncomingSnapshot()
-		}
-	}
-}
-
-func (r *replica) discardIncomingSnapshot() {
-	r.incoming = incomingSnapshot{}
-	prefix := makeStatePrefix(r.group.id, r.group.record.Generation+1)
-	r.service.writes.pushItems(logWrite{write: func(batch *Batch) { batch.DeleteRange(prefix, GetPrefixEnd(prefix)) }})
-}
-
-// installSnapshot makes the received generation current in the record. It returns the state machine
-// task that loads it, which may run once the record is durable.
-func (r *replica) installSnapshot(snapshot *raftpb.Snapshot) func() error {
-	record := &r.group.record
-	record.Generation++
-	record.Membership = membership{}
-	checkLogRead(codec.Decode(snapshot.Data, &record.Membership))
-	r.log.resetTo(logPosition{Term: snapshot.Metadata.GetTerm(), Index: snapshot.Metadata.GetIndex()})
-	r.appliedIndex = record.Truncated.Index
-	r.service.metrics.snapshotsInstalled.Inc()
-	r.logger.Info("installing Raft snapshot", "index", r.appliedIndex)
-	installed := *record
-	return func() error {
-		_, err := r.group.loadState(installed)
-		return err
-	}
 }

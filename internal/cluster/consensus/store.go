@@ -21,6 +21,7 @@ const (
 	// corruptionMarkerName is a file that makes the next start quarantine the database.
 	corruptionMarkerName = "CORRUPT"
 	quarantinePrefix     = "quarantine-"
+	rowFileExtension     = ".rows"
 )
 
 const usageRefreshInterval = 5 * time.Second
@@ -40,7 +41,9 @@ type store struct {
 	// hasQuarantine is true if directory holds a corrupt database.
 	hasQuarantine bool
 	failure       atomic.Pointer[error]
-	storedBytes   atomic.Int64
+	// storedBytes is the size of Pebble's files, and rowFileBytes that of the files of attached rows.
+	storedBytes, rowFileBytes atomic.Int64
+	rowFiles                  sync.Map // GroupID to *rowFiles
 	// usageReadAt belongs to the log writer. unmeasuredBytes is the size of the batches since storedBytes was set.
 	usageReadAt     time.Time
 	unmeasuredBytes atomic.Int64
@@ -181,6 +184,9 @@ func (s *store) close() error {
 	s.isClosed = true
 	s.readerMutex.Unlock()
 	s.readers.Wait()
+	for _, files := range s.rowFiles.Range {
+		_ = files.(*rowFiles).closeOutput() // Every committed row is synced.
+	}
 	if s.database == nil || s.hasPanicked {
 		return nil
 	}

@@ -23,7 +23,7 @@ func newDiskStore(directory string) *store {
 	return &store{disk: vfs.Default, directory: directory, logger: slog.New(slog.DiscardHandler)}
 }
 
-// writeStore returns the directory of a store that has tables, blob files, and a batch only in its write-ahead log.
+// writeStore returns the directory of a store that has every kind of file, and a batch only in its write-ahead log.
 func writeStore(t *testing.T, recordVersion int) string {
 	s := newDiskStore(t.TempDir())
 	require.NoError(t, s.openDatabase())
@@ -32,6 +32,10 @@ func writeStore(t *testing.T, recordVersion int) string {
 		batch := &Batch{writes: s.database.NewBatch()}
 		batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{FormatVersion: recordVersion}))
 		batch.Set(fmt.Append(nil, "x", index), bytes.Repeat([]byte{1}, 4096))
+		var rows AttachedRows
+		rows.AddRow(fmt.Append(nil, "x", index), bytes.Repeat([]byte{1}, minRowFileSize/2))
+		require.NoError(t, s.getRowFiles(MetadataGroup).appendRows(batch, rows.data))
+		require.NoError(t, s.syncRowFiles(batch))
 		require.NoError(t, s.commitBatch(batch, pebble.Sync))
 	}
 	require.NoError(t, s.close())
@@ -72,6 +76,7 @@ func TestStoreWithMissingOrResizedFileIsQuarantinedOrReadable(t *testing.T) {
 					return
 				}
 				require.NotNil(t, s.database, "a new database would replace the remaining files")
+				require.True(t, filepath.Ext(file) != rowFileExtension || name == "extended", "rows are missing")
 				// A shortened log or MANIFEST looks like an older disk, which validation repairs.
 				keys := ""
 				require.NoError(t, (&Reader{source: s.database}).Scan([]byte("x"), nil, func(key, _ []byte) (bool, error) {

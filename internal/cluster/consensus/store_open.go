@@ -86,7 +86,7 @@ func (s *store) checkUnused() error {
 			return err
 		}
 		for _, name := range names {
-			if extension := path.Ext(name); extension == ".sst" || extension == ".blob" || extension == ".log" {
+			if slices.Contains([]string{".sst", ".blob", ".log", rowFileExtension}, path.Ext(name)) {
 				return fmt.Errorf("%s belongs to no MANIFEST: %w", name, pebble.ErrCorruption)
 			}
 		}
@@ -116,7 +116,7 @@ func (s *store) loadRecords(isReadOnly bool) (map[GroupID]replicaRecord, error) 
 	}
 	records, err := readRecords(s.database)
 	if isReadOnly { // Otherwise a compaction may delete a file during the check.
-		err = cmp.Or(err, s.checkBlobFiles())
+		err = cmp.Or(err, s.checkBlobFiles(), s.checkRowFiles())
 	}
 	if err = cmp.Or(err, s.checkVisibility(), s.checkContinuity()); err != nil {
 		return nil, cmp.Or(err, s.database.Close())

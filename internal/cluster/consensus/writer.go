@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/host"
 )
 
 // logWrite is an item of the node's ordered queue of writes. Either function may be nil.
@@ -20,7 +22,7 @@ type logWrite struct {
 // key prefixes. A batch that grows copies its content. With a power of two, Pebble can reuse most batches.
 func getBatchCapacity(dataSize int) int { return 1 << bits.Len(uint(dataSize+dataSize/4+4<<10)) }
 
-// commitWrites commits the writes of all groups as one batch, with at most one fsync.
+// commitWrites commits the writes of all groups as one batch, with at most one fsync after those of the row files.
 func (s *Service) commitWrites(writes []logWrite) {
 	if s.lifetime.Err() != nil || s.store.getFailure() != nil {
 		return
@@ -28,7 +30,7 @@ func (s *Service) commitWrites(writes []logWrite) {
 	if s.store.database == nil && s.store.recordFailure(s.store.openDatabase()) != nil {
 		return
 	}
-	capacity := getBatchCapacity(int(s.queuedEntryBytes.Swap(0)))
+	capacity := getBatchCapacity(int(s.queuedCommandBytes.Swap(0)))
 	batch := &Batch{writes: s.store.database.NewBatchWithSize(capacity, pebble.WithMaxRetainedSizeBytes(4*maxAppendSize))}
 	options := pebble.NoSync
 	for _, item := range writes {
@@ -40,7 +42,8 @@ func (s *Service) commitWrites(writes []logWrite) {
 		}
 	}
 	start := time.Now()
-	if s.store.commitBatch(batch, options) != nil {
+	batch.recordError(s.store.syncRowFiles(batch))
+	if s.writes.recordProgress(); s.store.commitBatch(batch, options) != nil {
 		return
 	}
 	if options.Sync {
@@ -54,6 +57,18 @@ func (s *Service) commitWrites(writes []logWrite) {
 		}
 	})
 	s.store.refreshUsage()
+}
+
+// syncRowFiles makes the files to which batch refers durable. It precedes the commit, which may reach the disk at once.
+func (s *store) syncRowFiles(batch *Batch) error {
+	var syncs errgroup.Group
+	for _, files := range batch.unsyncedFiles {
+		syncs.Go(files.syncOutput)
+	}
+	if batch.hasNewRowFile {
+		syncs.Go(func() error { return host.SyncDirectory(s.disk, s.getPath(databaseName)) })
+	}
+	return syncs.Wait()
 }
 
 // writeRecord queues an atomic write of the group's current record and of the optional write.

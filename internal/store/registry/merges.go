@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -61,6 +62,28 @@ func (s *Snapshot) selectMerge(from model.Time) (selected *segmentChange) {
 	return selected
 }
 
+// mergePart marks a command of a merge.
+type mergePart struct {
+	_ struct{} `cbor:",toarray"`
+	// Output is the ID of the merged segment.
+	Output         []byte
+	IsContinuation bool
+}
+
+// acceptMergePart returns false if part continues a merge that another has superseded. A shard runs one merge at a
+// time, so the first part of each deletes the rows of an interrupted one.
+func (m *machine) acceptMergePart(part *mergePart, isLast bool) bool {
+	if unfinished := m.State.UnfinishedSegment; part.IsContinuation && !bytes.Equal(unfinished, part.Output) {
+		return false
+	} else if !part.IsContinuation && unfinished != nil {
+		m.batch.DeleteRange(unfinished, key(unfinished).getEnd())
+	}
+	if m.State.UnfinishedSegment = part.Output; isLast {
+		m.State.UnfinishedSegment = nil
+	}
+	return true
+}
+
 // merge is the progress of mergeSegments.
 type merge struct {
 	*segmentChange
@@ -80,6 +103,7 @@ func (s *Shard) mergeSegments(ctx context.Context, change *segmentChange) error 
 		newestBucket, m.unreadCount = max(newestBucket, getNewestBucket(input)), m.unreadCount+input.EntryCount
 	}
 	m.builder = change.Table.newBuilder(newestBucket, rand.Uint64(), m.writer.rows.addRow)
+	m.writer.merge = &mergePart{Output: m.builder.GetID()}
 	for hasMore := true; hasMore; {
 		if err := s.Read(func(snapshot *Snapshot) { hasMore = m.copyEntries(snapshot) }); err != nil {
 			return err

@@ -74,7 +74,7 @@ func (f *fixture) requireStoredTraces(ids []model.TraceID, expectedCount int) {
 	}))
 }
 
-func TestInterruptedMergeLosesNoRecordAndExpiresItsRows(t *testing.T) {
+func TestInterruptedMergeLosesNoRecordAndLeavesNoRows(t *testing.T) {
 	for name, isExpiry := range map[string]bool{"by expiry": true, "by the end of leadership": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -93,6 +93,7 @@ func TestInterruptedMergeLosesNoRecordAndExpiresItsRows(t *testing.T) {
 					require.Zero(t, countUnlistedRows(t, leader))
 				} else {
 					(&storeModel{fixture: f}).mergeSegments(5 * time.Second)
+					require.Zero(t, countUnlistedRows(t, leader))
 					f.requireStoredTraces(ids, len(ids))
 					expireBefore(origin + bucket)
 				}

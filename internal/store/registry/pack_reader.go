@@ -11,17 +11,33 @@ import (
 // maxCachedBlockBytes limits the decompressed blocks that one Snapshot keeps.
 const maxCachedBlockBytes = 4 << 20
 
+// visitBlocks calls visit with each block of ids, decompressed into buffer if that is large enough.
+func (s *Snapshot) visitBlocks(ids []blockID, buffer []byte, visit func(index int, block []byte)) {
+	if s.countRows(len(ids)); s.err != nil {
+		return
+	}
+	keys, foundCount := make([][]byte, len(ids)), 0
+	for index, id := range ids {
+		keys[index] = id.getKey()
+	}
+	s.recordError(s.reader.VisitAttachedRows(keys, func(index int, compressed []byte) {
+		block, err := s2.Decode(buffer, compressed)
+		s.recordError(err)
+		visit(index, block)
+		foundCount++
+	}))
+	if foundCount < len(ids) {
+		s.recordError(errMalformed)
+	}
+}
+
 // readBlock returns a decompressed block, or nil if it does not exist.
 func (s *Snapshot) readBlock(id blockID) []byte {
 	if block := s.cache.blocks[id]; block != nil {
 		return block
 	}
-	compressed := s.getRow(id.getKey())
-	if compressed == nil {
-		return nil
-	}
-	block, err := s2.Decode(nil, compressed)
-	s.recordError(err)
+	var block []byte
+	s.visitBlocks([]blockID{id}, nil, func(_ int, decoded []byte) { block = decoded })
 	if s.cache.blocks == nil || s.cache.blockBytes >= maxCachedBlockBytes {
 		s.cache.blocks, s.cache.blockBytes = map[blockID][]byte{}, 0
 	}
@@ -119,24 +135,16 @@ func (s *Snapshot) readData(locations []Location, start int, destinations [][]by
 // copyRanges reads each block once, through one iterator and into one buffer, because scattered locations need a block
 // of their own for a few hundred bytes each.
 func (s *Snapshot) copyRanges(read packRead) {
-	ids, parts := read.ids, read.parts
-	if len(ids) == 0 {
+	if len(read.ids) == 0 {
 		return
 	}
-	buffer, foundCount := make([]byte, blockSize), 0
-	s.visitRows(len(ids), func(index int) key { return ids[index].getKey() }, func(index int, compressed []byte) {
-		block, err := s2.Decode(buffer, compressed)
-		s.recordError(err)
-		for _, part := range parts[ids[index]] {
+	s.visitBlocks(read.ids, make([]byte, blockSize), func(index int, block []byte) {
+		for _, part := range read.parts[read.ids[index]] {
 			if copy(part.destination, block[min(part.offset, len(block)):]) < len(part.destination) {
 				s.recordError(errMalformed)
 			}
 		}
-		foundCount++
 	})
-	if foundCount < len(ids) {
-		s.recordError(errMalformed)
-	}
 }
 
 // ListLinkTargets returns the targets of the links of the trace at location.

@@ -3,6 +3,7 @@ package registry_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"path"
 	"testing"
 	"testing/synctest"
 
@@ -32,6 +33,15 @@ func encodeTrace(t *testing.T, number int, contexts ...[]byte) []byte {
 	return data
 }
 
+func (f *fixture) getPacksSize() (size int64) {
+	for _, file := range f.Nodes[0].Machine.ListFiles() {
+		if path.Ext(file.Path) == ".rows" {
+			size += file.Size
+		}
+	}
+	return size
+}
+
 func TestBatchStoresAResourceOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flowCount = 1000
@@ -57,6 +67,6 @@ func TestBatchStoresAResourceOnce(t *testing.T) {
 		for index, group := range f.ReadGroups(registry.WithTraces) {
 			require.Zero(t, bytes.Compare(expected[index], group.Traces[0]), "trace %d", index)
 		}
-		require.Less(t, f.countRows()["t"], (6<<20)/(32<<10), "the traces have over 60 MiB")
+		require.InDelta(t, 5<<20, f.getPacksSize(), 1<<20, "the traces have over 60 MiB")
 	})
 }

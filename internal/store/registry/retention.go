@@ -34,9 +34,9 @@ func (m *machine) expireBuckets(before model.Time) commandResult {
 		}
 		m.expireSegments()
 		// The groups of retained buckets may share the traces of the preceding lookback.
-		for _, t := range []table{blockTable, lateMarkTable} {
-			m.batch.DeleteRange(newKey(t), newKey(t).addTime(before.Add(-m.settings.Lookback)))
-		}
+		sharedFrom := before.Add(-m.settings.Lookback)
+		m.batch.DeleteAttachedRows(newKey(blockTable), newKey(blockTable).addTime(sharedFrom))
+		m.batch.DeleteRange(newKey(lateMarkTable), newKey(lateMarkTable).addTime(sharedFrom))
 	}
 	return commandResult{HasMore: m.sweepAdditions() >= maxSweptMembers}
 }

@@ -187,6 +187,8 @@ type ShardState struct {
 	ProvisionalAnchor model.Time `cbor:",omitempty"`
 	// SegmentVersion counts the changes of the tables' lists of segments.
 	SegmentVersion uint64 `cbor:",omitempty"`
+	// UnfinishedSegment is the ID of the output of a merge that has written only some of its rows.
+	UnfinishedSegment []byte `cbor:",omitempty"`
 	// Version3SequenceEnd is the NextSequence at which FormatVersion became 4.
 	Version3SequenceEnd uint64 `cbor:",omitempty"`
 	// FoldCount counts the times that the journal of claims was folded into the counts table.

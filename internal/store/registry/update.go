@@ -47,6 +47,7 @@ type update struct {
 	// Created holds the totals of those records.
 	Created  []BucketSummary `cbor:",omitempty"`
 	Segments []segmentChange `cbor:",omitempty"`
+	Merge    *mergePart      `cbor:",omitempty"`
 	// In version 3, ExtendedFlows lists the records whose flows have over maxReplicatedRuns runs, and are not in the rows.
 	ExtendedFlows []RecordKey `cbor:",omitempty"`
 	Outcome
@@ -75,6 +76,9 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 		return commandResult{
 			Rejection: fmt.Sprintf("link version is %d, expected %d", body.Links.Version, m.State.LinkVersion),
 		}
+	}
+	if body.Merge != nil && !m.acceptMergePart(body.Merge, len(body.Segments) > 0) {
+		return commandResult{Rejection: "another merge has started"}
 	}
 	m.putRows(rows)
 	m.extendVersion3Flows(body.ExtendedFlows)

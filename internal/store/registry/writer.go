@@ -55,6 +55,8 @@ type Writer struct {
 	blocks         blockBuffer
 	traces, shapes packWriter
 	records        []*Record
+	// merge, unless nil, describes the next command of the merge that uses the writer.
+	merge *mergePart
 }
 
 // UsesSegments reports whether new writers use format version 4. Once true, it stays true.
@@ -181,8 +183,11 @@ func (w *Writer) addRecordSegments(snapshot *Snapshot, body *update) {
 }
 
 func (w *Writer) proposeRows(ctx context.Context, rows []byte, body *update) error {
-	body.Required = w.required
+	body.Required, body.Merge = w.required, w.merge
 	encoded := codec.Encode(body)
+	if w.merge != nil {
+		w.merge.IsContinuation = true
+	}
 	command := key(append(rows, encoded...)).addInteger(uint64(len(encoded)))
 	w.shard.writtenBytes.Add(int64(w.blocks.current.GetSize() + len(command)))
 	_, err := w.shard.proposeOwnCommand(ctx, w.blocks.current, command)

@@ -34,6 +34,9 @@ func NewBuilder(id []byte, prefixSize int, emitRow func(key, value []byte)) *Bui
 	return &Builder{segment: Segment{ID: id}, prefixSize: prefixSize, emitRow: emitRow}
 }
 
+// GetID returns the ID of the segment.
+func (b *Builder) GetID() []byte { return b.segment.ID }
+
 // AddEntry copies an entry, whose key must be greater than that of the previous one.
 func (b *Builder) AddEntry(key, value []byte) {
 	if prefix := key[:b.prefixSize]; !bytes.Equal(prefix, b.lastPrefix) {

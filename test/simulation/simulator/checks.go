@@ -95,10 +95,15 @@ func checkSuccession(older, newer *metadata.State) error {
 	return nil
 }
 
+func isQuarantined(file simhost.File) bool { return strings.Contains(file.Path, "/raft/quarantine-") }
+
 // checkHealth fails unless every member accepts spans and the cluster reports no problem.
 func (c *cluster) checkHealth() error {
 	members := c.listMembers()
 	for _, s := range members {
+		if !s.isDamaged && slices.ContainsFunc(s.ListFiles(), isQuarantined) {
+			failRun("durability: %s has quarantined its Raft store, although no file was damaged", s.id)
+		}
 		if s.process == nil {
 			return fmt.Errorf("%s is not running", s.id)
 		}

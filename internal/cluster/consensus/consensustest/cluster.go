@@ -97,6 +97,7 @@ func (n *Node) Start() {
 	require.NoError(t, err)
 	instance.Service, err = consensus.New(instance.Config)
 	require.NoError(t, err)
+	instance.Service.EnableRowFiles()
 	instance.lifetime, instance.cancel = context.WithCancel(context.Background())
 	instance.tasks, instance.lifetime = errgroup.WithContext(instance.lifetime)
 	n.cluster.setup(instance)

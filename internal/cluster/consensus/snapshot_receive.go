@@ -1,0 +1,100 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"flowdedup/internal/platform/codec"
+)
+
+// incomingSnapshot tracks the transfer that is being written to the next state generation.
+type incomingSnapshot struct {
+	// transferID is zero if there is none.
+	transferID   uint64
+	nextSequence uint64
+	idleTicks    int
+}
+
+// receiveChunk stores chunk and calls reply once it is written. The last chunk passes message to Raft.
+func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, reply transferReply) {
+	record := &r.group.record
+	if chunk.Sequence == 0 && message.GetTerm() >= record.Term {
+		r.discardIncomingSnapshot()
+		r.incoming.transferID = chunk.TransferID
+	}
+	if chunk.TransferID != r.incoming.transferID || chunk.Sequence > r.incoming.nextSequence {
+		reply(nil, errSnapshotSuperseded)
+		return
+	}
+	// A chunk whose response was lost arrives again, with the same keys and values.
+	r.incoming.nextSequence, r.incoming.idleTicks = max(r.incoming.nextSequence, chunk.Sequence+1), 0
+	if len(chunk.OfferedKeys) > 0 {
+		r.answerOffer(chunk, reply)
+		return
+	}
+	generation := record.Generation + 1
+	r.service.writes.pushItems(logWrite{onDurable: func() { reply(nil, nil) }, write: func(batch *Batch) {
+		if chunk.HasAttachedRows {
+			r.group.writeAttachedRows(batch, generation, chunk.rows)
+		} else {
+			batch.setRows(makeStatePrefix(r.group.id, generation), chunk.rows)
+		}
+	}})
+	if chunk.IsLast {
+		r.receiveMessage(message)
+		r.processReady()
+		// If Raft accepted the snapshot, its generation is now current and the next one is empty.
+		r.discardIncomingSnapshot()
+	}
+}
+
+// answerOffer replies with the offered rows that the replica lacks after its queued writes.
+func (r *replica) answerOffer(chunk *snapshotChunk, reply transferReply) {
+	s := r.service
+	// A replica without a state may have the rows of its predecessor, and needs the space of those that have expired.
+	if chunk.Sequence == 0 && r.log.getLastPosition().Index == 0 {
+		r.group.queueRowDeletion(chunk.OfferedKeys[0])
+	}
+	findMissingRows := func() {
+		isMissing := slices.Repeat([]bool{true}, len(chunk.OfferedKeys))
+		reply(isMissing, s.store.readSnapshot(func(source pebble.Reader) error {
+			return r.group.newReader(source, 0).getRowLocations().VisitValues(chunk.OfferedKeys,
+				func(index int, _ []byte) { isMissing[index] = false })
+		}))
+	}
+	s.writes.pushItems(logWrite{onDurable: func() { s.workers.Go(findMissingRows) }})
+}
+
+func (r *replica) tickIncomingSnapshot() {
+	if r.incoming.transferID != 0 {
+		if r.incoming.idleTicks++; r.incoming.idleTicks > snapshotIdleTicks {
+			r.discardIncomingSnapshot()
+		}
+	}
+}
+
+func (r *replica) discardIncomingSnapshot() {
+	r.incoming = incomingSnapshot{}
+	prefix := makeStatePrefix(r.group.id, r.group.record.Generation+1)
+	r.service.writes.pushItems(logWrite{write: func(batch *Batch) { batch.DeleteRange(prefix, GetPrefixEnd(prefix)) }})
+}
+
+// installSnapshot makes the received generation current in the record. It returns the state machine
+// task that loads it, which may run once the record is durable.
+func (r *replica) installSnapshot(snapshot *raftpb.Snapshot) func() error {
+	record := &r.group.record
+	record.Generation++
+	record.Membership = membership{}
+	checkLogRead(codec.Decode(snapshot.Data, &record.Membership))
+	r.log.resetTo(logPosition{Term: snapshot.Metadata.GetTerm(), Index: snapshot.Metadata.GetIndex()})
+	r.appliedIndex = record.Truncated.Index
+	r.service.metrics.snapshotsInstalled.Inc()
+	r.logger.Info("installing Raft snapshot", "index", r.appliedIndex)
+	installed := *record
+	return func() error {
+		_, err := r.group.loadState(installed)
+		return err
+	}
+}
