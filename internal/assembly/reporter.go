@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -27,6 +28,8 @@ var errCursorRegressed = errors.New("a shard needs reports that it had acknowled
 type reporter struct {
 	*Service
 	shard model.Shard
+	// lastClaimCount is the size of the previous report, for which the next one allocates.
+	lastClaimCount int
 }
 
 // reportPlan is the input of one report. outputs has an element for each partition, nil if the
@@ -113,7 +116,8 @@ func (r *reporter) sendReport(ctx context.Context, plan reportPlan) error {
 // buildReport combines the outputs of a prefix of plan.partitions.
 func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Report, error) {
 	report := &model.Report{Range: plan.timeRange}
-	claims := claimSet{indexes: map[model.Fingerprint]int32{}}
+	capacity := r.lastClaimCount + r.lastClaimCount/8
+	claims := claimSet{claims: make([]model.Claim, 0, capacity), indexes: make(map[model.Fingerprint]int32, capacity)}
 	late := map[summary.ServiceHash]*lateService{}
 	for index, p := range plan.partitions {
 		if len(claims.claims)+len(late) >= maxReportEntries {
@@ -133,8 +137,9 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 			mergeLateServices(late, output.late)
 		}
 	}
-	report.Claims = claims.claims
-	slices.SortFunc(report.Claims, func(a, b model.Claim) int { return a.Fingerprint.Compare(b.Fingerprint) })
+	report.Claims, r.lastClaimCount = claims.claims, len(claims.claims)
+	hashsort.Sort(report.Claims, func(claim *model.Claim) uint64 { return claim.Fingerprint.GetLeadingBits() },
+		func(a, b model.Claim) int { return a.Fingerprint.Compare(b.Fingerprint) })
 	var err error
 	report.Late, err = r.listLateCounts(ctx, late)
 	return report, err

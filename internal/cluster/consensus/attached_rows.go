@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -35,10 +34,9 @@ func (r *AttachedRows) AddRow(key, value []byte) {
 // GetSize returns the encoded size of the rows.
 func (r *AttachedRows) GetSize() int { return len(r.data) }
 
-// encodeEntry recycles the memory of r, which must not be used afterwards.
+// encodeEntry returns the data of an entry, in the pooled memory of r, which must not be used afterwards.
 func (r *AttachedRows) encodeEntry(command []byte) []byte {
-	defer bufferpool.Put(r.data)
-	return bytes.Join([][]byte{r.data, command}, []byte{0})
+	return bufferpool.Append(bufferpool.Append(r.data, []byte{0}), command)
 }
 
 // visitRows decodes rows up to an empty key or the end of data, and returns their size. endOffset follows value.

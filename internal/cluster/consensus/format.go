@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/codec"
 )
 
@@ -116,7 +117,8 @@ func (g *Group) writeEntry(batch *Batch, generation uint32, entry *raftpb.Entry)
 	header, body := append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), byte(entry.GetType())), entry.Data
 	if entry.GetType() == attachedEntryType {
 		keys, command := g.detachValues(batch, generation, entry.Data)
-		header, body = append(header, keys.encodeEntry(nil)...), command
+		header, body = append(append(header, keys.data...), 0), command
+		bufferpool.Put(keys.data)
 	}
 	batch.SetParts(makeLogKey(g.id, entry.GetIndex()), header, body)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/notify"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -61,10 +62,10 @@ func newGroup(service *Service, id GroupID, machine StateMachine) *Group {
 // SetPlacement is Service.SetPlacement for this group.
 func (g *Group) SetPlacement(placement Placement) { g.service.SetPlacement(g.id, placement) }
 
-// Propose replicates command and returns the result of applying it. The caller must not modify
-// command afterwards. After an error other than ErrNotLeader the command may still be applied.
+// Propose replicates command and returns the result of applying it.
+// After an error other than ErrNotLeader the command may still be applied.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	return g.proposeEntry(ctx, &raftpb.Entry{Data: command})
+	return g.proposeEntry(ctx, &raftpb.Entry{Data: bufferpool.Append(nil, command)})
 }
 
 // ProposeWithRows is Propose with rows, which it consumes. If command is empty, the result is nil. MaxCommandSize
@@ -81,6 +82,7 @@ func (g *Group) ProposeWithRows(ctx context.Context, rows AttachedRows, command 
 	return g.proposeEntry(ctx, &raftpb.Entry{Type: attachedEntryType.Enum(), Data: rows.encodeEntry(command)})
 }
 
+// proposeEntry recycles entry.Data once Raft has copied it.
 func (g *Group) proposeEntry(ctx context.Context, entry *raftpb.Entry) (any, error) {
 	if len(entry.Data) == 0 || len(entry.Data) > MaxCommandSize {
 		return nil, fmt.Errorf("command size %d is not between 1 and %d bytes", len(entry.Data), MaxCommandSize)

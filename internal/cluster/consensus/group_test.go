@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -236,4 +237,19 @@ func TestSnapshotContinuesAfterFailedChunks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The second proposal reuses the buffer of the first, which is safe only while the Raft library copies proposals.
+func TestUncommittedProposalsKeepTheirContent(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.World.SetNetworkLatency(simhost.Latency{Min: 50 * time.Millisecond, Max: 50 * time.Millisecond})
+		for _, key := range []string{"keyA", "keyB"} {
+			f.expected[key] = strings.Repeat(key, 30_000)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			_, err := f.getGroup(f.Nodes[0]).Propose(ctx, []byte(key+"="+f.expected[key]))
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		f.requireReplicatedState(0)
+	})
 }

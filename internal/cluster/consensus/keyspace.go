@@ -54,6 +54,15 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	return append([]byte{}, value...), closer.Close()
 }
 
+// HasKey reports whether key exists, without reading its value.
+func (r *Reader) HasKey(key []byte) (isFound bool, err error) {
+	err = r.useIterator(key, append(slices.Clip(key), 0), func(i *pebble.Iterator) error {
+		isFound = i.First()
+		return nil
+	})
+	return isFound, err
+}
+
 // VisitValues calls visit with the index and the value of each of keys that exists, in key order.
 // The value is valid only during the call. It shares iterators, where Get opens each table for every key.
 func (r *Reader) VisitValues(keys [][]byte, visit func(index int, value []byte)) error {
@@ -96,12 +105,17 @@ func (r *Reader) seekValues(keys [][]byte, order []int, visit func(index int, va
 // that prefix. The arguments are valid only during the call. If there are few keys between the lowest prefix and the
 // highest, it needs far fewer seeks than VisitValues.
 func (r *Reader) VisitPrefixes(prefixes [][]byte, visit func(index int, key, value []byte) bool) error {
-	order := sortIndexes(prefixes)
-	if len(order) == 0 {
+	present := slices.DeleteFunc(slices.Clone(prefixes), func(prefix []byte) bool { return prefix == nil })
+	if len(present) == 0 {
 		return nil
 	}
-	return r.useIterator(prefixes[order[0]], GetPrefixEnd(prefixes[order[len(order)-1]]), func(i *pebble.Iterator) error {
+	lowest, highest := slices.MinFunc(present, bytes.Compare), slices.MaxFunc(present, bytes.Compare)
+	return r.useIterator(lowest, GetPrefixEnd(highest), func(i *pebble.Iterator) error {
+		var order []int
 		isValid := i.First()
+		if isValid {
+			order = sortIndexes(prefixes)
+		}
 		for position, index := range order {
 			prefix := prefixes[index]
 			isRepeated := position > 0 && bytes.Equal(prefix, prefixes[order[position-1]])

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"flowdedup/internal/platform/bufferpool"
 )
 
 type proposal struct {
@@ -108,6 +110,7 @@ func (l *leadership) submitRequests() bool {
 	for offset, queued := range l.queuedProposals {
 		l.appendedReplies[nextIndex+uint64(offset)] = queued.reply
 		l.replica.service.metrics.proposedBytes.Add(float64(len(queued.entry.Data)))
+		bufferpool.Put(queued.entry.Data)
 	}
 	l.queuedProposals = nil
 	return true

@@ -64,6 +64,9 @@ func (id TraceID) Compare(other TraceID) int { return bytes.Compare(id[:], other
 // Compare orders fingerprints bytewise.
 func (f Fingerprint) Compare(other Fingerprint) int { return bytes.Compare(f[:], other[:]) }
 
+// GetLeadingBits returns the first 8 bytes, whose order agrees with Compare.
+func (f Fingerprint) GetLeadingBits() uint64 { return binary.BigEndian.Uint64(f[:]) }
+
 // GetPartition maps the ID to one of partitionCount partitions. The mapping is part of the epoch
 // index format.
 func (id TraceID) GetPartition(partitionCount int) Partition {

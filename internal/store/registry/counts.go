@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/model"
 )
 
@@ -72,7 +73,7 @@ func (m *machine) loadFoldedCounts(bucket model.Time, claims []byte) {
 		packed.readClaim(&claim, 0)
 		claim.Record.Bucket = bucket
 		if _, isCached := m.counts.flows.getCounts(claim.Record); !isCached {
-			records = append(records, claim.Record)
+			records = append(growByDoubling(records, 1), claim.Record)
 		}
 	}
 	slices.SortFunc(records, RecordKey.Compare)
@@ -154,10 +155,16 @@ func (m *machine) foldJournal() {
 	if m.counts.journalLength == 0 {
 		return
 	}
-	entries := slices.Clone(m.counts.flows.entries)
-	slices.SortFunc(entries, func(a, b countsEntry) int { return a.record.Compare(b.record) })
-	for bucket, entries := range groupByBucket(entries, func(e countsEntry) model.Time { return e.record.Bucket }) {
-		m.writeCounts(tableID{Bucket: bucket, Table: countsTable}, entries)
+	entries := m.counts.flows.entries
+	order := make([]int32, len(entries))
+	for index := range order {
+		order[index] = int32(index)
+	}
+	getBucket := func(index int32) model.Time { return entries[index].record.Bucket }
+	for bucket, indexes := range groupByBucket(order, getBucket) {
+		hashsort.Sort(indexes, func(index *int32) uint64 { return entries[*index].record.Fingerprint.GetLeadingBits() },
+			func(a, b int32) int { return entries[a].record.Compare(entries[b].record) })
+		m.writeCounts(tableID{Bucket: bucket, Table: countsTable}, indexes)
 		m.State.NewestFoldedBucket = max(m.State.NewestFoldedBucket, bucket)
 	}
 	for index := range m.counts.journalLength {
@@ -167,8 +174,8 @@ func (m *machine) foldJournal() {
 	m.counts.resetFlows(m.State.FoldCount)
 }
 
-// writeCounts stores entries, which are in order of fingerprint, in the table id.
-func (m *machine) writeCounts(id tableID, entries []countsEntry) {
+// writeCounts stores the cached entries at indexes, which are in order of fingerprint, in the table id.
+func (m *machine) writeCounts(id tableID, indexes []int32) {
 	addEntry := func(fingerprint, value []byte) { m.batch.Set(append(id.getRowPrefix(), fingerprint...), value) }
 	if m.State.FormatVersion == formatVersion {
 		builder := id.newBuilder(id.Bucket, m.takeTaskNumber(), m.batch.Set)
@@ -176,9 +183,10 @@ func (m *machine) writeCounts(id tableID, entries []countsEntry) {
 		defer func() { m.changeSegments(segmentChange{Table: id, Added: builder.Finish()}) }()
 	}
 	var value []byte
-	for index := range entries {
-		counts := m.counts.flows.getEntryCounts(&entries[index])
+	for _, index := range indexes {
+		entry := &m.counts.flows.entries[index]
+		counts := m.counts.flows.getEntryCounts(entry)
 		value = appendCounts(value[:0], &counts)
-		addEntry(entries[index].record.Fingerprint[:], value)
+		addEntry(entry.record.Fingerprint[:], value)
 	}
 }

@@ -1,11 +1,18 @@
 package registry
 
-import "flowdedup/internal/platform/model"
+import (
+	"hash/maphash"
+
+	"flowdedup/internal/platform/model"
+)
+
+var slotSeed = maphash.MakeSeed()
 
 // flowCounts maps records to their counts. It has no pointer for each flow, because the garbage collector would
 // follow up to a million of them in every cycle. The zero value is empty.
 type flowCounts struct {
-	indexes map[RecordKey]int32
+	// slots is a hash table with linear probing, at most half full. It has one more than each index of entries.
+	slots   []int32
 	entries []countsEntry
 	bins    model.Histogram
 }
@@ -17,13 +24,23 @@ type countsEntry struct {
 	from, to, limit        int32
 }
 
+// findSlot returns the slot of record, or the empty one that it would take. slots must not be empty.
+func (f *flowCounts) findSlot(record *RecordKey) *int32 {
+	for position := maphash.Comparable(slotSeed, *record); ; position++ {
+		if slot := &f.slots[position&uint64(len(f.slots)-1)]; *slot == 0 || f.entries[*slot-1].record == *record {
+			return slot
+		}
+	}
+}
+
 // getCounts returns the counts of record, whose Durations are valid until the next call of addCounts.
 func (f *flowCounts) getCounts(record RecordKey) (counts Counts, isFound bool) {
-	index, isFound := f.indexes[record]
-	if isFound {
-		counts = f.getEntryCounts(&f.entries[index])
+	if len(f.entries) > 0 {
+		if slot := *f.findSlot(&record); slot != 0 {
+			return f.getEntryCounts(&f.entries[slot-1]), true
+		}
 	}
-	return counts, isFound
+	return Counts{}, false
 }
 
 func (f *flowCounts) getEntryCounts(entry *countsEntry) Counts {
@@ -32,15 +49,18 @@ func (f *flowCounts) getEntryCounts(entry *countsEntry) Counts {
 
 // addCounts adds added to the counts of record, and reports whether record had no traces.
 func (f *flowCounts) addCounts(record RecordKey, added *Counts) (isFirst bool) {
-	index, isFound := f.indexes[record]
-	if !isFound {
-		if f.indexes == nil {
-			f.indexes = map[RecordKey]int32{}
+	if 2*len(f.entries) >= len(f.slots) {
+		f.slots = make([]int32, max(4*len(f.slots), 16))
+		for index := range f.entries {
+			*f.findSlot(&f.entries[index].record) = int32(index + 1)
 		}
-		index, f.entries = int32(len(f.entries)), append(growByDoubling(f.entries, 1), countsEntry{record: record})
-		f.indexes[record] = index
 	}
-	entry := &f.entries[index]
+	slot := f.findSlot(&record)
+	if *slot == 0 {
+		f.entries = append(growByDoubling(f.entries, 1), countsEntry{record: record})
+		*slot = int32(len(f.entries))
+	}
+	entry := &f.entries[*slot-1]
 	if binCount := entry.to - entry.from; entry.to+int32(len(added.Durations)) > entry.limit {
 		from := int32(len(f.bins))
 		f.bins = growByDoubling(f.bins, 2*int(binCount)+len(added.Durations))
@@ -62,6 +82,6 @@ func (f *flowCounts) removeAll() {
 	if len(f.entries) <= cap(f.entries)/4 {
 		*f = flowCounts{}
 	}
-	clear(f.indexes)
+	clear(f.slots)
 	f.entries, f.bins = f.entries[:0], f.bins[:0]
 }

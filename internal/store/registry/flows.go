@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/model"
 )
 
@@ -110,6 +111,9 @@ func (s *Snapshot) inheritFlows(flows []Flow) {
 		return isFound[index]
 	}
 	s.lookupEntries(flowIndex, len(flows), func(index int) []byte { return flows[index].Fingerprint[:] }, inheritEntry)
+	if s.State.FormatVersion == formatVersion && s.State.Version3SequenceEnd == 0 {
+		return
+	}
 	s.visitPrefixes(len(flows), func(index int) key {
 		if isFound[index] {
 			return nil
@@ -123,9 +127,7 @@ func (s *Snapshot) inheritFlows(flows []Flow) {
 func (s *Snapshot) buildFlowSegment(records []*Record, emitRow func(key, value []byte)) segmentChange {
 	builder := flowIndex.newBuilder(records[len(records)-1].Key.Bucket, rand.Uint64(), emitRow)
 	records = slices.Clone(records)
-	slices.SortFunc(records, func(a, b *Record) int {
-		return cmp.Or(a.Key.Fingerprint.Compare(b.Key.Fingerprint), cmp.Compare(a.Key.Bucket, b.Key.Bucket))
-	})
+	sortByFingerprint(records)
 	flows := make([]Flow, 0, len(records))
 	for index, record := range records {
 		if index == 0 || record.Key.Fingerprint != records[index-1].Key.Fingerprint {
@@ -144,6 +146,14 @@ func (s *Snapshot) buildFlowSegment(records []*Record, emitRow func(key, value [
 		builder.AddEntry(flow.Fingerprint[:], value)
 	}
 	return segmentChange{Table: flowIndex, Added: builder.Finish()}
+}
+
+// sortByFingerprint sorts the records of one fingerprint by bucket.
+func sortByFingerprint(records []*Record) {
+	getHash := func(record **Record) uint64 { return (*record).Key.Fingerprint.GetLeadingBits() }
+	hashsort.Sort(records, getHash, func(a, b *Record) int {
+		return cmp.Or(a.Key.Fingerprint.Compare(b.Key.Fingerprint), cmp.Compare(a.Key.Bucket, b.Key.Bucket))
+	})
 }
 
 // addRecord adds record, whose bucket is after those of f, and sets its FirstSeen.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/segment"
 )
@@ -53,7 +54,7 @@ func buildIndexSegment(entries []indexEntry, number uint64, emitRow func(key, va
 	for index := range entries {
 		newestBucket = max(newestBucket, entries[index].record.GetBucketStart())
 	}
-	slices.SortFunc(entries, func(a, b indexEntry) int {
+	hashsort.Sort(entries, func(e *indexEntry) uint64 { return e.hash }, func(a, b indexEntry) int {
 		if a.hash != b.hash {
 			return cmp.Compare(a.hash, b.hash)
 		}

@@ -129,7 +129,7 @@ func (s *Snapshot) scanTasks(queue Queue, before model.Time, visit func(task Tas
 func (s *Snapshot) IsActivated(header *Header) bool {
 	// Large claims come from two queues, so they are not stored in the order of their anchors.
 	if header.task.Queue == LargeRepresentatives {
-		return s.getRow(header.task.getKey()) == nil
+		return !s.hasRow(header.task.getKey())
 	}
 	last := s.State.LastActivated[header.task.Queue]
 	return header.task.Anchor < last.Anchor || (header.task.Anchor == last.Anchor && header.task.Number <= last.Number)
@@ -185,14 +185,13 @@ func (m *machine) deleteTasks(ids []TaskID) {
 // are also in finished.
 func (m *machine) activateTasks(ids, finished []TaskID) {
 	for _, id := range ids {
-		row := decoder{data: m.getRow(id.getKey())}
-		if !row.hasMore() {
+		if !m.hasRow(id.getKey()) {
 			continue
 		}
-		task := Task{ID: id.GetActivatedID(), Action: Action(row.readVarint())}
-		m.recordError(row.err)
-		m.State.LastActivated[id.Queue] = id
-		if !slices.Contains(finished, task.ID) {
+		if m.State.LastActivated[id.Queue] = id; !slices.Contains(finished, id.GetActivatedID()) {
+			row := decoder{data: m.getRow(id.getKey())}
+			task := Task{ID: id.GetActivatedID(), Action: Action(row.readVarint())}
+			m.recordError(row.err)
 			m.putTask(task, row.data)
 		}
 	}

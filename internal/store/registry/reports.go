@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 )
@@ -103,11 +104,13 @@ func (m *machine) applyClaims(intervalStart model.Time, claims []byte) Totals {
 	var winners [IncompleteClaims + 1]key
 	totals := m.countClaims(intervalStart, claims, func(member Member, isComplete bool) {
 		queue := GetClaimQueue(isComplete)
-		winners[queue] = growByDoubling(winners[queue], memberSize).addRecord(member.Record).addTrace(member.Trace)
+		var packed [memberSize]byte
+		winners[queue] = bufferpool.Append(winners[queue], key(packed[:0]).addRecord(member.Record).addTrace(member.Trace))
 	})
 	m.appendJournal(intervalStart, claims)
 	for queue, members := range winners {
 		m.enqueuePackedTasks(Task{ID: TaskID{Queue: Queue(queue), Anchor: intervalStart}}, members)
+		bufferpool.Put(members)
 	}
 	return totals
 }

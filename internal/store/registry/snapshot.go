@@ -90,6 +90,12 @@ func (s *Snapshot) getRow(rowKey key) []byte {
 	return value
 }
 
+func (s *Snapshot) hasRow(rowKey key) bool {
+	isFound, err := s.reader.HasKey(rowKey)
+	s.recordError(err)
+	return isFound && s.err == nil
+}
+
 // visitRows calls visit with the index and the value of each of count keys that exists. For many keys
 // it is several times faster than getRow. The value is valid only during the call.
 func (s *Snapshot) visitRows(count int, getKey func(index int) key, visit func(index int, value []byte)) {

@@ -68,7 +68,7 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 		m.State.FormatVersion, m.State.Version3SequenceEnd = formatVersion, m.State.NextSequence
 	}
 	for _, id := range body.Required {
-		if m.getRow(id.getKey()) == nil {
+		if !m.hasRow(id.getKey()) {
 			return commandResult{Rejection: fmt.Sprintf("task %d is already finished", id.Number)}
 		}
 	}

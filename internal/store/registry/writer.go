@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 )
@@ -40,9 +41,9 @@ type rowBuffer struct {
 func (b *rowBuffer) addRow(rowKey, value []byte) {
 	if !b.isAtomic && len(b.current)+len(rowKey)+len(value) > maxRowsSize {
 		b.full = append(b.full, b.current)
-		b.current = append(make([]byte, 0, maxRowsSize+blockSize), b.version, byte(updateCommand))
+		b.current = []byte{b.version, byte(updateCommand)}
 	}
-	b.current = growByDoubling(b.current, 2*integerSize+len(rowKey)+len(value))
+	b.current = bufferpool.Resize(b.current, len(b.current)+2*integerSize+len(rowKey)+len(value))[:len(b.current)]
 	b.current = append(append(appendVarints(b.current, uint64(len(rowKey)), uint64(len(value))), rowKey...), value...)
 }
 
@@ -112,18 +113,19 @@ func (w *Writer) PutRepresentative(r Representative) {
 
 // Flush proposes the full commands, which bounds the writer's memory.
 func (w *Writer) Flush(ctx context.Context) error {
-	for _, blocks := range w.blocks.full {
+	fullBlocks, fullRows := w.blocks.full, w.rows.full
+	w.blocks.full, w.rows.full = nil, nil
+	for _, blocks := range fullBlocks {
 		w.shard.writtenBytes.Add(int64(blocks.GetSize()))
 		if _, err := w.shard.proposeOwnCommand(ctx, blocks, nil); err != nil {
 			return err
 		}
 	}
-	for _, rows := range w.rows.full {
+	for _, rows := range fullRows {
 		if err := w.proposeRows(ctx, rows, &update{}); err != nil {
 			return err
 		}
 	}
-	w.blocks.full, w.rows.full = nil, nil
 	return nil
 }
 
@@ -149,9 +151,10 @@ func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
 }
 
 func (w *Writer) addRecords(snapshot *Snapshot, body *update) {
-	const typicalRecordSize = 256
-	w.rows.isAtomic, w.rows.current = true, slices.Grow(w.rows.current, len(w.records)*typicalRecordSize)
-	slices.SortFunc(w.records, func(a, b *Record) int { return a.Key.Compare(b.Key) })
+	w.rows.isAtomic = true
+	for _, records := range groupByBucket(w.records, func(record *Record) model.Time { return record.Key.Bucket }) {
+		sortByFingerprint(records)
+	}
 	body.Representatives = make([]byte, 0, len(w.records)*memberSize)
 	for _, record := range w.records {
 		record.StoredAt = body.Time
@@ -182,14 +185,17 @@ func (w *Writer) addRecordSegments(snapshot *Snapshot, body *update) {
 	body.Segments = append(body.Segments, buildIndexSegment(indexEntries, rand.Uint64(), w.rows.addRow))
 }
 
+// proposeRows recycles rows.
 func (w *Writer) proposeRows(ctx context.Context, rows []byte, body *update) error {
 	body.Required, body.Merge = w.required, w.merge
 	encoded := codec.Encode(body)
+	command := bufferpool.Append(bufferpool.Append(rows, encoded), key{}.addInteger(uint64(len(encoded))))
+	defer bufferpool.Put(command)
 	if w.merge != nil {
 		w.merge.IsContinuation = true
+	} else {
+		w.shard.writtenBytes.Add(int64(w.blocks.current.GetSize() + len(command)))
 	}
-	command := key(append(rows, encoded...)).addInteger(uint64(len(encoded)))
-	w.shard.writtenBytes.Add(int64(w.blocks.current.GetSize() + len(command)))
 	_, err := w.shard.proposeOwnCommand(ctx, w.blocks.current, command)
 	w.blocks.current = consensus.AttachedRows{}
 	return err

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -16,6 +17,7 @@ const (
 	pageSize = 8 << 10
 	// maxFilterKeys is the number of prefixes in each filter but the last.
 	maxFilterKeys = 8 << 10
+	hashSize      = 8
 )
 
 // Builder encodes one segment. Its memory does not depend on the size of the segment.
@@ -25,13 +27,14 @@ type Builder struct {
 	emitRow    func(key, value []byte)
 	// lastPrefix is empty before the first entry.
 	lastPrefix []byte
-	page       []byte
-	hashes     []uint64
+	// page and the prefixes' hashes for the next filter are in pooled buffers.
+	page, hashes []byte
 }
 
 // NewBuilder returns a Builder that passes its rows to emitRow, which must copy them.
 func NewBuilder(id []byte, prefixSize int, emitRow func(key, value []byte)) *Builder {
-	return &Builder{segment: Segment{ID: id}, prefixSize: prefixSize, emitRow: emitRow}
+	page := bufferpool.Get(2 * pageSize)[:0]
+	return &Builder{segment: Segment{ID: id}, prefixSize: prefixSize, emitRow: emitRow, page: page}
 }
 
 // GetID returns the ID of the segment.
@@ -44,11 +47,12 @@ func (b *Builder) AddEntry(key, value []byte) {
 			b.segment.HasFilter = true
 			b.emitPage()
 		}
-		if len(b.hashes) >= maxFilterKeys {
+		if len(b.hashes) >= maxFilterKeys*hashSize {
 			b.segment.HasFilter = true
 			b.emitFilter()
 		}
-		b.lastPrefix, b.hashes = append(b.lastPrefix[:0], prefix...), append(b.hashes, xxh3.Hash(prefix))
+		b.lastPrefix, b.hashes = append(b.lastPrefix[:0], prefix...), bufferpool.Resize(b.hashes, len(b.hashes)+hashSize)
+		binary.LittleEndian.PutUint64(b.hashes[len(b.hashes)-hashSize:], xxh3.Hash(prefix))
 	}
 	b.page = protowire.AppendBytes(protowire.AppendBytes(b.page, key), value)
 	b.segment.EntryCount++
@@ -62,6 +66,9 @@ func (b *Builder) Finish() Segment {
 			b.emitFilter()
 		}
 	}
+	bufferpool.Put(b.page)
+	bufferpool.Put(b.hashes)
+	b.page, b.hashes = nil, nil
 	return b.segment
 }
 
@@ -77,9 +84,9 @@ func (b *Builder) emitPage() {
 }
 
 func (b *Builder) emitFilter() {
-	filter := NewFilter(len(b.hashes))
-	for _, hash := range b.hashes {
-		filter.AddHash(hash)
+	filter := NewFilter(len(b.hashes) / hashSize)
+	for hash := range slices.Chunk(b.hashes, hashSize) {
+		filter.AddHash(binary.LittleEndian.Uint64(hash))
 	}
 	b.emitRow(b.getRowKey(filterRow), filter)
 	b.hashes = b.hashes[:0]

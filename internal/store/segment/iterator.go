@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -24,6 +25,8 @@ type cursor struct {
 	id                 []byte
 	page               rowReader
 	key, value, unread []byte
+	// leadingBits is the start of key, which decides most comparisons.
+	leadingBits uint64
 }
 
 // NewIterator returns an Iterator that is before the first key of at least from.
@@ -50,9 +53,18 @@ func (i *Iterator) Advance() bool {
 	if i.current, i.Values = i.current[:0], i.Values[:0]; i.Err != nil || len(i.cursors) == 0 {
 		return false
 	}
-	i.Key = i.cursors[0].key
+	lowestBits := i.cursors[0].leadingBits
 	for _, c := range i.cursors {
-		order := bytes.Compare(c.key, i.Key)
+		lowestBits = min(lowestBits, c.leadingBits)
+	}
+	for _, c := range i.cursors {
+		if c.leadingBits != lowestBits {
+			continue
+		}
+		order := -1
+		if len(i.current) > 0 {
+			order = bytes.Compare(c.key, i.Key)
+		}
 		if order < 0 {
 			i.Key, i.current, i.Values = c.key, i.current[:0], i.Values[:0]
 		}
@@ -80,5 +92,14 @@ func (i *Iterator) advanceCursor(c *cursor) (hasEntry bool) {
 	if c.key, c.value, c.unread = cutEntry(c.unread); len(c.key) < len(i.maxPrefix) {
 		i.Err = ErrDamaged
 	}
+	c.leadingBits = getLeadingBits(c.key)
 	return i.Err == nil
+}
+
+// getLeadingBits returns the first 8 bytes of key, padded with zeros.
+func getLeadingBits(key []byte) uint64 {
+	if len(key) < 8 {
+		key = append(slices.Clip(key), make([]byte, 8)...)
+	}
+	return binary.BigEndian.Uint64(key)
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/platform/hashsort"
 )
 
 // probe is a prefix of a lookup that no segment has answered yet.
@@ -27,7 +29,8 @@ func (t Table) Lookup(count int, getPrefix func(index int) []byte, visit EntryVi
 			probes = append(probes, probe{prefix: prefix, hash: xxh3.Hash(prefix), index: index})
 		}
 	}
-	slices.SortFunc(probes, func(a, b probe) int { return bytes.Compare(a.prefix, b.prefix) })
+	hashsort.Sort(probes, func(p *probe) uint64 { return getLeadingBits(p.prefix) },
+		func(a, b probe) int { return bytes.Compare(a.prefix, b.prefix) })
 	s := search{filter: rowReader{store: t.Store, kind: filterRow}, page: rowReader{store: t.Store, kind: pageRow}}
 	for _, s.segment = range slices.Backward(t.Segments) {
 		s.filter.bound, s.page.bound = s.filter.bound[:0], s.page.bound[:0]
