@@ -3,6 +3,7 @@ package otlp
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 )
 
@@ -58,22 +59,22 @@ func (i *spanIterator) getError() error {
 }
 
 // getContainerFields returns the header and schema URL fields of container. The result is not nil. It is a copy, in
-// buffer, only if there are several.
+// buffer, only if other fields are between them.
 func getContainerFields(container []byte, buffer *[]byte) []byte {
-	fields, count := []byte{}, 0
+	fields, previousEnd, isCopy := []byte{}, 0, false
 	reader := fieldReader{data: container}
 	for offset := 0; reader.readField(); offset = reader.end {
 		if reader.tag != tagContainerHeader && reader.tag != tagContainerSchemaURL {
 			continue
 		}
-		field := container[offset:reader.end]
-		if count++; count == 1 {
-			fields = field
+		if len(fields) == 0 || offset == previousEnd {
+			fields, previousEnd = container[offset-len(fields):reader.end], reader.end
 			continue
-		} else if count == 2 {
-			*buffer = append((*buffer)[:0], fields...)
 		}
-		*buffer = append(*buffer, field...)
+		if !isCopy {
+			*buffer, isCopy = append((*buffer)[:0], fields...), true
+		}
+		*buffer = append(*buffer, container[offset:reader.end]...)
 		fields = *buffer
 	}
 	return fields
@@ -96,13 +97,13 @@ func (b *traceBuilder) addSpan(context spanContext, span []byte) {
 	if hasNewResource {
 		const prefixesSize = 16 // three tags and lengths
 		b.output = slices.Grow(b.closeContainers(), len(context.resource)+len(context.scope)+len(span)+prefixesSize)
-		b.output, b.resourceStart = beginValue(append(b.output, tagResourceSpans))
+		b.output, b.resourceStart = beginContainer(b.output, tagResourceSpans)
 		b.output = append(b.output, context.resource...)
 	} else if hasNewScope {
-		b.output = endValue(b.output, b.scopeStart)
+		b.output = endContainer(b.output, b.scopeStart)
 	}
 	if hasNewScope {
-		b.output, b.scopeStart = beginValue(append(b.output, tagContainerChild))
+		b.output, b.scopeStart = beginContainer(b.output, tagContainerChild)
 		b.output = append(b.output, context.scope...)
 	}
 	b.output = appendBytesField(b.output, tagContainerChild, span)
@@ -113,5 +114,20 @@ func (b *traceBuilder) closeContainers() []byte {
 	if len(b.output) == 0 {
 		return b.output
 	}
-	return endValue(endValue(b.output, b.scopeStart), b.resourceStart)
+	return endContainer(endContainer(b.output, b.scopeStart), b.resourceStart)
+}
+
+// beginContainer and endContainer are beginValue and endValue for a value whose length usually takes two bytes.
+func beginContainer(output []byte, tag byte) (extended []byte, start int) {
+	return append(output, tag, 0, 0), len(output) + 3
+}
+
+func endContainer(output []byte, start int) []byte {
+	var buffer [binary.MaxVarintLen64]byte
+	length := binary.AppendUvarint(buffer[:0], uint64(len(output)-start))
+	if len(length) != 2 {
+		return slices.Replace(output, start-2, start, length...)
+	}
+	output[start-2], output[start-1] = length[0], length[1]
+	return output
 }

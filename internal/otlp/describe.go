@@ -31,66 +31,69 @@ type SpanDescription struct {
 }
 
 // DescribeTrace describes the spans of data, a part of a StoredTrace, under rules and in stored order.
-func DescribeTrace(data []byte, rules *model.IdentityRules) ([]SpanDescription, error) {
+func DescribeTrace(data []byte, rules *model.IdentityRules) (spans []SpanDescription, err error) {
 	if err := validateMessage(tracesDataMessage, data, 0); err != nil {
 		return nil, err
 	}
-	return new(Describer).AppendDescriptions(nil, data, rules)
+	err = new(Describer).VisitSpans(data, rules, func(span *SpanDescription) { spans = append(spans, *span) })
+	return spans, err
 }
 
 // Describer keeps the compiled rules between traces. The zero value is ready.
 type Describer struct {
-	state scanState
-	// tags and text are the buffers of listTags.
-	tags []Tag
-	text []byte
+	state        scanState
+	span         SpanDescription
+	resourceTags []Tag
+	text         []byte
+	// The descriptions' strings and tags are parts of these blocks, which are replaced when they are full.
+	stringBlock *strings.Builder
+	tagBlock    []Tag
 }
 
-// AppendDescriptions appends the result of DescribeTrace to spans. data must be valid, as a result of Merger is.
-func (d *Describer) AppendDescriptions(
-	spans []SpanDescription, data []byte, rules *model.IdentityRules,
-) ([]SpanDescription, error) {
-	state := &d.state
+// VisitSpans calls visit with each result of DescribeTrace. data must be valid, as a result of Merger is. visit may
+// copy the description, whose strings and tags share blocks of memory with those of other spans.
+func (d *Describer) VisitSpans(data []byte, rules *model.IdentityRules, visit func(*SpanDescription)) error {
+	state, span := &d.state, &d.span
 	if err := state.setRules(model.EpochRules{Current: rules}); err != nil {
-		return nil, err
+		return err
 	}
 	labeler := &state.labelers[0]
 	labeler.keepsValues = true
 	var service string
-	var resourceTags []Tag
 	for iterator := newSpanIterator(data); iterator.readSpan(); {
 		if iterator.hasNewResource() {
-			resource := mergeOccurrences(iterator.getContext().resource, tagContainerHeader)
-			state.setResource(resource)
-			service, resourceTags = reuseString(service, state.serviceName), d.listTags(nil, 0)
+			state.setResource(mergeOccurrences(iterator.getContext().resource, tagContainerHeader))
+			service, d.resourceTags = d.copyString(state.serviceName), d.appendOwnTags(d.resourceTags[:0])
 		}
 		if err := state.parseSpan(iterator.getSpan()); err != nil {
-			return nil, err
+			return err
 		}
-		name, operation := string(state.name), labeler.rewriteName(state.name)
-		spans = append(spans, SpanDescription{
-			ID:        decodeSpanID(state.spanID),
-			ParentID:  decodeSpanID(state.parentID),
-			Service:   service,
-			Name:      name,
-			Operation: reuseString(name, operation),
-			Tags:      d.listTags(resourceTags, state.statusCode),
-			Label:     labeler.combineTerms(hashName(operation), state.statusCode),
-			IsIgnored: canIgnoreSpan(decodeSpanID(state.parentID), state.hasError()) && labeler.isIgnoredName(operation),
-			StartTime: state.startTime,
-			EndTime:   state.endTime,
-			Kind:      state.kind,
-		})
+		name := repairUTF8(state.name)
+		operation := labeler.rewriteName(name)
+		span.ID, span.ParentID = decodeSpanID(state.spanID), decodeSpanID(state.parentID)
+		span.Service, span.Name, span.Tags = service, d.copyString(name), d.listSpanTags()
+		if span.Operation = span.Name; span.Name != string(operation) {
+			span.Operation = d.copyString(operation)
+		}
+		span.Label = labeler.combineTerms(hashName(operation), state.statusCode)
+		span.IsIgnored = canIgnoreSpan(span.ParentID, state.hasError()) && labeler.isIgnoredName(operation)
+		span.StartTime, span.EndTime, span.Kind = state.startTime, state.endTime, state.kind
+		visit(span)
 	}
-	return spans, nil
+	return nil
 }
 
-// reuseString converts text to a string, without an allocation if it equals candidate.
-func reuseString(candidate string, text []byte) string {
-	if candidate == string(text) {
-		return candidate
+func (d *Describer) copyString(text []byte) string {
+	const blockSize = 2 << 10
+	if len(text) > blockSize/8 {
+		return string(text)
 	}
-	return string(text)
+	if d.stringBlock == nil || d.stringBlock.Cap()-d.stringBlock.Len() < len(text) {
+		d.stringBlock = new(strings.Builder)
+		d.stringBlock.Grow(blockSize)
+	}
+	d.stringBlock.Write(text)
+	return d.stringBlock.String()[d.stringBlock.Len()-len(text):]
 }
 
 // HasSpanDuration reports whether matches is true for the duration of a span of data, a part of a StoredTrace.
@@ -109,31 +112,48 @@ func HasSpanDuration(data []byte, matches func(time.Duration) bool) (bool, error
 	return false, iterator.getError()
 }
 
-// listTags returns the tags of the resource or the span that was parsed last, together with those of inherited whose
-// keys it lacks. The result may be inherited itself.
-func (d *Describer) listTags(inherited []Tag, statusCode int32) []Tag {
-	labeler, tags := &d.state.labelers[0], d.tags[:0]
+// appendOwnTags appends the attributes with tag keys of the resource or the span that was parsed last, by key.
+func (d *Describer) appendOwnTags(tags []Tag) []Tag {
+	labeler := &d.state.labelers[0]
 	for index := range labeler.tags {
 		if tag := &labeler.tags[index]; tag.generation == labeler.generation {
 			d.text = appendValueText(d.text[:0], tag.value)
-			tags = append(tags, Tag{Key: tag.key, Value: string(d.text)})
+			tags = append(tags, Tag{Key: tag.key, Value: d.copyString(d.text)})
 		}
 	}
-	if labeler.hasStatusCode && statusCode != 0 {
-		tags = append(tags, Tag{Key: StatusCodeKey, Value: formatStatusCode(statusCode)})
-	}
-	if len(tags) == 0 {
-		return inherited
-	}
-	tags = append(tags, inherited...)
-	d.tags = tags
-	return slices.Clone(sortDistinct(tags, func(a, b Tag) int { return strings.Compare(a.Key, b.Key) }))
+	return tags
 }
 
-// sortDistinct sorts elements in place and keeps the first of those that compare equal.
-func sortDistinct[T any](elements []T, compare func(a, b T) int) []T {
-	slices.SortStableFunc(elements, compare)
-	return slices.CompactFunc(elements, func(a, b T) bool { return compare(a, b) == 0 })
+// listSpanTags returns SpanDescription.Tags for the span that was parsed last.
+func (d *Describer) listSpanTags() []Tag {
+	const blockLength = 64
+	labeler := &d.state.labelers[0]
+	if maxCount := len(labeler.tags) + 1; cap(d.tagBlock) < maxCount {
+		d.tagBlock = make([]Tag, 0, maxCount+blockLength)
+	}
+	tags := d.appendOwnTags(d.tagBlock)
+	if labeler.hasStatusCode && d.state.statusCode != 0 {
+		tags = insertTag(tags, Tag{Key: StatusCodeKey, Value: formatStatusCode(d.state.statusCode)})
+	}
+	for _, tag := range d.resourceTags {
+		tags = insertTag(tags, tag)
+	}
+	if d.tagBlock = tags[len(tags):]; len(tags) == 0 {
+		return nil
+	}
+	return slices.Clip(tags)
+}
+
+// insertTag adds tag to tags, which ascend by key, unless they have its key.
+func insertTag(tags []Tag, tag Tag) []Tag {
+	for index := range tags {
+		if order := strings.Compare(tag.Key, tags[index].Key); order == 0 {
+			return tags
+		} else if order < 0 {
+			tag, tags[index] = tags[index], tag
+		}
+	}
+	return append(tags, tag)
 }
 
 func formatStatusCode(code int32) string {

@@ -95,6 +95,12 @@ func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spa
 		require.Equal(t, mergeFragments(t, normalized), trace)
 		descriptions, err := otlp.DescribeTrace(trace.Data, rules.Current)
 		require.NoError(t, err)
+		if joined := new(otlp.Merger).JoinFragments([][]byte{fragment}, len(descriptions)); joined != nil {
+			joinedDescriptions, err := otlp.DescribeTrace(joined, rules.Current)
+			require.NoError(t, err)
+			require.Equal(t, descriptions, joinedDescriptions)
+			require.Equal(t, trace.Data, readWholeTrace(t, otlp.StoredTrace{Data: joined}))
+		}
 		actual := map[[3]uint64]bool{}
 		for _, span := range descriptions {
 			actual[[3]uint64{span.ID, span.ParentID, span.Label}] = true

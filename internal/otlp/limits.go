@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"fmt"
+	"slices"
 
 	"flowdedup/internal/platform/model"
 )
@@ -40,5 +41,6 @@ func countTraces(message messageType, container []byte) int {
 			ids = append(ids, model.TraceID(id))
 		}
 	}
-	return len(sortDistinct(ids, model.TraceID.Compare))
+	slices.SortFunc(ids, model.TraceID.Compare)
+	return len(slices.Compact(ids))
 }

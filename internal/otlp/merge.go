@@ -13,6 +13,8 @@ import (
 const (
 	maxPrefetchSize     = 2 << 10
 	minContextBlockSize = 16 << 10
+	// maxJoinedSize is part of the format: a larger StoredTrace is in normal form.
+	maxJoinedSize = 128 << 10
 )
 
 // lazyHash is a message whose comparison form is hashed at most once.
@@ -33,6 +35,8 @@ type spanCandidate struct {
 type Merger struct {
 	// SpanCount counts the spans that were kept.
 	SpanCount int
+	// isInputDistinct omits the search for copies.
+	isInputDistinct bool
 
 	builder traceBuilder
 	// firstSpans has the first span of each span ID as it is in its fragment, or the zero value once that is in digests.
@@ -62,6 +66,46 @@ func (m *Merger) Reset() {
 	}
 }
 
+// PrefetchFragments starts to load fragments, which are scattered over large responses, into the processor's cache.
+func PrefetchFragments(fragments [][]byte) {
+	for _, fragment := range fragments {
+		prefetch.LoadBytes(fragment, min(len(fragment), maxPrefetchSize))
+	}
+}
+
+func sumSizes(fragments [][]byte) (size int) {
+	for _, fragment := range fragments {
+		size += len(fragment)
+	}
+	return size
+}
+
+// JoinFragments replaces all calls of MergeFragments for a small trace that has distinctCount spans apart from copies.
+// It keeps the encoding of the spans, which StoredTrace normalizes for the few traces that are ever read. It returns
+// nil, and has no effect, if the trace is large or has another number of spans.
+func (m *Merger) JoinFragments(fragments [][]byte, distinctCount int) []byte {
+	size := sumSizes(fragments)
+	if size > maxJoinedSize {
+		return nil
+	}
+	// With the spare capacity, a parser of the result stays on its fast path.
+	builder, spanCount := traceBuilder{output: slices.Grow(m.spare, size+attributeWindowSize)}, 0
+	for _, fragment := range fragments {
+		iterator := newSpanIterator(fragment)
+		for ; iterator.readSpan(); spanCount++ {
+			builder.addSpan(iterator.getContext(), iterator.getSpan())
+		}
+		if iterator.getError() != nil {
+			return nil
+		}
+	}
+	if spanCount != distinctCount {
+		return nil
+	}
+	m.SpanCount, m.result, m.spare = spanCount, builder.closeContainers(), nil
+	return m.result
+}
+
 // MergeFragments returns the spans of fragments without duplicates, in order, as a TracesData in normal form. The
 // results of successive calls concatenate to one too. They do not refer to the memory of fragments, but the
 // next call for the same trace does.
@@ -74,13 +118,7 @@ func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 	if m.firstSpans, m.spareSpans = m.spareSpans, nil; m.SpanCount == 0 && m.firstSpans == nil {
 		m.firstSpans = map[uint64]spanCandidate{}
 	}
-	size := 0
-	for _, fragment := range fragments {
-		size += len(fragment)
-		// The fragments of a trace are scattered over large responses.
-		prefetch.LoadBytes(fragment, min(len(fragment), maxPrefetchSize))
-	}
-	m.builder.output, m.contextBlock, m.spare = slices.Grow(m.spare, size), m.contextBlock[:0], nil
+	m.builder.output, m.contextBlock, m.spare = slices.Grow(m.spare, sumSizes(fragments)), m.contextBlock[:0], nil
 	m.contexts = slices.Delete(m.contexts, 0, len(m.contexts))
 	defer func() { m.builder = traceBuilder{} }()
 	for index, fragment := range fragments {
@@ -112,7 +150,7 @@ func (m *Merger) addFragment(fragment []byte) (err error) {
 		if m.currentSpan, err = appendValidatedMessage(m.currentSpan[:0], spanMessage, candidate.span); err != nil {
 			return err
 		}
-		if m.registerSpan(candidate) {
+		if m.isInputDistinct || m.registerSpan(candidate) {
 			m.builder.addSpan(spanContext{resource: candidate.resource.data, scope: candidate.scope.data}, m.currentSpan)
 			m.SpanCount++
 		}

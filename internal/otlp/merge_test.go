@@ -149,3 +149,37 @@ func TestMergerRetainsAFewDozenBytesPerSpan(t *testing.T) {
 	require.Less(t, sizePerSpan, 64)
 	runtime.KeepAlive(&merger)
 }
+
+func readWholeTrace(t testing.TB, trace otlp.StoredTrace) (data []byte) {
+	require.NoError(t, trace.VisitParts(otlp.MaxRequestSize, func(part []byte) error {
+		data = append(data, part...)
+		return nil
+	}))
+	return data
+}
+
+func TestJoinedTraceIsReadInNormalForm(t *testing.T) {
+	fragments := [][]byte{
+		EncodeRequest(EncodeSpan(1, 1, EncodeString(5, "replaced"), EncodeVarint(6, 0), EncodeString(5, "a\xffb"))),
+		EncodeRequest(EncodeSpan(1, 2, EncodeFixed64(8, 2), EncodeFixed64(7, 1))),
+	}
+	expected, joined := mergeFragments(t, fragments...).Data, new(otlp.Merger).JoinFragments(fragments, 2)
+	require.NotEqual(t, expected, joined)
+	require.Equal(t, expected, readWholeTrace(t, otlp.StoredTrace{Data: joined}))
+	require.Equal(t, expected, readWholeTrace(t, otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		return joined[offset:min(offset+7, len(joined))], len(joined), nil
+	}}))
+}
+
+func TestTracesWithCopiesOrManyBytesAreNotJoined(t *testing.T) {
+	var merger otlp.Merger
+	small, large := EncodeRequest(EncodeSpan(1, 1)), EncodeRequest(EncodeSpan(1, 2, EncodeField(5, make([]byte, 128<<10))))
+	require.Nil(t, merger.JoinFragments([][]byte{small, large}, 2))
+	require.Nil(t, merger.JoinFragments([][]byte{small, small[1:]}, 1))
+	require.Nil(t, merger.JoinFragments([][]byte{small}, 2))
+	require.Nil(t, merger.JoinFragments([][]byte{small, small}, 1))
+	merged, err := merger.MergeFragments([][]byte{small, small})
+	require.NoError(t, err)
+	require.Equal(t, mergeFragments(t, small).Data, merged)
+	require.Equal(t, 1, merger.SpanCount)
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -12,7 +13,7 @@ var errMalformedTrace = errors.New("malformed stored trace")
 
 // StoredTrace is a TracesData from a Merger, which need not fit in memory.
 type StoredTrace struct {
-	// Data is the whole trace, unless ReadAt is set.
+	// Data is the whole trace, unless ReadAt is set. Only VisitParts returns the normal form.
 	Data []byte
 	// ReadAt returns some bytes of the trace from offset on, and the size of the whole trace.
 	ReadAt func(offset int) (data []byte, totalSize int, err error)
@@ -21,17 +22,46 @@ type StoredTrace struct {
 	ResizeReservation func(oldSize, newSize int) error
 }
 
-// VisitParts divides the trace into TracesData messages of at most maxSize bytes and passes them to visit. A part is
-// valid during the call. It is larger only if its one span, or the resource and scope of its spans, leave no choice.
+// normalizers holds values of type *Merger.
+var normalizers = sync.Pool{New: func() any { return new(Merger) }}
+
+// VisitParts divides the trace into TracesData messages in normal form, of at most maxSize bytes, and passes them to
+// visit. A part is valid during the call. It is larger only if its one span, or the resource and scope of its spans,
+// leave no choice.
 func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) error {
-	if t.ReadAt == nil && len(t.Data) <= maxSize {
-		return visit(t.Data)
+	input := &traceInput{trace: t, unread: t.Data, totalSize: max(len(t.Data), 1)}
+	defer input.releaseReservation()
+	err := input.fillBuffer(1)
+	if err == nil && input.totalSize <= maxJoinedSize {
+		normalizer := normalizers.Get().(*Merger)
+		defer normalizers.Put(normalizer)
+		err = input.normalizeTrace(normalizer)
+	}
+	if err != nil {
+		return err
+	}
+	return input.visitParts(maxSize, visit)
+}
+
+// normalizeTrace replaces the trace with its normal form, in the memory of normalizer.
+func (i *traceInput) normalizeTrace(normalizer *Merger) (err error) {
+	if err := i.fillBuffer(i.totalSize); err != nil {
+		return err
+	}
+	normalizer.Reset()
+	normalizer.isInputDistinct = true
+	i.unread, err = normalizer.MergeFragments([][]byte{i.unread})
+	i.totalSize = len(i.unread)
+	return err
+}
+
+func (i *traceInput) visitParts(maxSize int, visit func(part []byte) error) error {
+	if len(i.unread) == i.totalSize && i.totalSize <= maxSize {
+		return visit(i.unread)
 	}
 	const maxFramingSize = 32
 	var builder traceBuilder
-	input := &traceInput{trace: t, unread: t.Data, totalSize: max(len(t.Data), 1)}
-	defer input.releaseReservation()
-	err := input.visitSpans(func(context spanContext, span []byte) (err error) {
+	err := i.visitSpans(func(context spanContext, span []byte) (err error) {
 		contextSize := len(context.resource) + len(context.scope) + maxFramingSize
 		// A context is repeated in each part. Raising the limit for a large one keeps the total size linear.
 		if len(builder.output) > 0 && len(builder.output)+contextSize+len(span) > max(maxSize, 3*contextSize) {

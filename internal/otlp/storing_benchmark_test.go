@@ -17,27 +17,32 @@ type storingInput struct {
 	requests [][]byte
 	ids      [][]model.TraceID
 	// traces has the fragments of each trace that starts in the request.
-	traces [][]*[][]byte
+	traces [][]*fragmentList
+}
+
+type fragmentList struct {
+	fragments [][]byte
+	spanCount int
 }
 
 func newStoringInput(b *testing.B, requests [][]byte) storingInput {
-	input, fragmentsByID := storingInput{requests: requests}, map[model.TraceID]*[][]byte{}
+	input, fragmentsByID := storingInput{requests: requests}, map[model.TraceID]*fragmentList{}
 	for _, request := range requests {
 		var ids []model.TraceID
-		var traces []*[][]byte
+		var traces []*fragmentList
 		for _, span := range scanSpans(b, request, newDefaultRules()) {
-			if !slices.Contains(ids, span.traceID) {
+			if fragmentsByID[span.traceID] == nil {
+				fragmentsByID[span.traceID] = new(fragmentList)
+				traces = append(traces, fragmentsByID[span.traceID])
+			}
+			if fragmentsByID[span.traceID].spanCount++; !slices.Contains(ids, span.traceID) {
 				ids = append(ids, span.traceID)
 			}
 		}
 		fragments, err := new(otlp.Extractor).ExtractTraces(request, ids)
 		require.NoError(b, err)
 		for index, id := range ids {
-			if fragmentsByID[id] == nil {
-				fragmentsByID[id] = new([][]byte)
-				traces = append(traces, fragmentsByID[id])
-			}
-			*fragmentsByID[id] = append(*fragmentsByID[id], padFragment(fragments[index]))
+			fragmentsByID[id].fragments = append(fragmentsByID[id].fragments, padFragment(fragments[index]))
 		}
 		input.ids, input.traces = append(input.ids, ids), append(input.traces, traces)
 	}
@@ -81,13 +86,10 @@ func (i storingInput) measureExtraction(b *testing.B, maxTraceCount int) {
 func (i storingInput) measureMerging(b *testing.B, useTrace func([]byte) error) {
 	var merger otlp.Merger
 	measurePerSpan(b, i.requests, func(index int) error {
-		for _, fragments := range i.traces[index] {
+		for _, trace := range i.traces[index] {
 			merger.Reset()
-			trace, err := merger.MergeFragments(*fragments)
-			if err == nil {
-				err = useTrace(trace)
-			}
-			if err != nil {
+			otlp.PrefetchFragments(trace.fragments)
+			if err := useTrace(merger.JoinFragments(trace.fragments, trace.spanCount)); err != nil {
 				return err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
@@ -36,15 +37,11 @@ const (
 // it calls retainMemory with the size of what it has kept.
 func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int, retainMemory func(size int) error) (*IDRewriter, error) {
 	var describer otlp.Describer
-	var described []otlp.SpanDescription
 	rules := new(model.IdentityRules)
 	visitSpans := func(visit func(*otlp.SpanDescription) (keptSize int)) error {
-		return trace.VisitParts(maxPartSize, func(part []byte) (err error) {
-			described, err = describer.AppendDescriptions(described[:0], part, rules)
+		return trace.VisitParts(maxPartSize, func(part []byte) error {
 			keptSize := 0
-			for index := range described {
-				keptSize += visit(&described[index])
-			}
+			err := describer.VisitSpans(part, rules, func(span *otlp.SpanDescription) { keptSize += visit(span) })
 			return cmp.Or(err, retainMemory(keptSize))
 		})
 	}
@@ -68,7 +65,7 @@ func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int, retainMemory func(si
 		if position++; !isShared(span.ID) && !isShared(span.ParentID) {
 			return 0
 		}
-		span.Name, span.Operation = "", ""
+		span.Name, span.Operation, span.Service = "", "", strings.Clone(span.Service)
 		spans, rewriter.edits = append(spans, *span), append(rewriter.edits, spanEdit{position: position})
 		return editMemory + len(span.Service)
 	})

@@ -9,12 +9,8 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-const (
-	// maxSampleSize is the size in bytes to which a Builder trims its spans once they have twice as much.
-	maxSampleSize = 8 << 20
-	// maxPartSize limits the spans that are described between two checks of that size.
-	maxPartSize = 256 << 10
-)
+// maxSampleSize is the size in bytes to which a Builder trims its spans once they have twice as much.
+const maxSampleSize = 8 << 20
 
 // Builder computes the encoded shape of a trace of any size. Only the top of a large forest is encoded, so it
 // keeps the roots and the spans that start first. The zero value is ready.
@@ -24,10 +20,8 @@ type Builder struct {
 	isTrimmed bool
 	rules     model.IdentityRules
 	describer otlp.Describer
-	// part is the buffer of describer.
-	part    []otlp.SpanDescription
-	forest  forest
-	encoded []byte
+	forest    forest
+	encoded   []byte
 }
 
 // Reset prepares b for another trace.
@@ -36,29 +30,28 @@ func (b *Builder) Reset() { b.spans, b.size, b.isTrimmed = b.spans[:0], 0, false
 // AddSpans adds the spans of data, a result of otlp.Merger, under rules.
 func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
 	b.rules = *rules
-	return otlp.StoredTrace{Data: data}.VisitParts(maxPartSize, func(part []byte) (err error) {
-		b.part, err = b.describer.AppendDescriptions(b.part[:0], part, rules)
-		for _, span := range b.part {
-			b.size += shortenStrings(&span)
-			if b.spans = append(b.spans, span); b.size > 2*maxSampleSize {
-				b.trimSpans()
-			}
+	return b.describer.VisitSpans(data, rules, func(span *otlp.SpanDescription) {
+		b.size += shortenStrings(span, false)
+		if b.spans = append(b.spans, *span); b.size > 2*maxSampleSize {
+			b.trimSpans()
 		}
-		return err
 	})
 }
 
 // shortenStrings cuts the strings of span beyond what AppendEncoding reads, and returns its approximate size in bytes.
-func shortenStrings(span *otlp.SpanDescription) int {
+// With needsCopy, span then shares no memory with other spans.
+func shortenStrings(span *otlp.SpanDescription, needsCopy bool) int {
 	const spanOverhead, stringOverhead = 80, 16
 	size := spanOverhead
 	shortenString := func(text *string) {
-		if len(*text) > maxStringSize+1 {
-			*text = strings.Clone((*text)[:maxStringSize+1])
+		if needsCopy || len(*text) > maxStringSize+1 {
+			*text = strings.Clone((*text)[:min(len(*text), maxStringSize+1)])
 		}
 		size += stringOverhead + len(*text)
 	}
-	span.Name = ""
+	if span.Name = ""; needsCopy {
+		span.Tags = slices.Clone(span.Tags)
+	}
 	shortenString(&span.Service)
 	shortenString(&span.Operation)
 	for index := range span.Tags {
@@ -74,7 +67,7 @@ func (b *Builder) trimSpans() {
 	})
 	keptCount := 0
 	for b.size = 0; b.size < maxSampleSize; keptCount++ {
-		b.size += shortenStrings(&b.spans[keptCount])
+		b.size += shortenStrings(&b.spans[keptCount], true)
 	}
 	b.spans, b.isTrimmed = slices.Delete(b.spans, keptCount, len(b.spans)), true
 }

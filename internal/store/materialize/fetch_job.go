@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/stream"
@@ -52,6 +53,7 @@ func (f *fetcher) storeTraces(
 		results: make(chan *fetchResult), windows: windows, writer: writer, visit: visit,
 		merger: traceMerger{Service: f.Service, needsShape: !f.isForLinks},
 	}
+	job.merger.canJoin = f.config.Metadata.GetState().AllowsFormat(model.FormatVersion4)
 	for index, source := range windows {
 		if source.SpanCount > maxBatchedTraceSpans {
 			job.largeIndexes = append(job.largeIndexes, index)
@@ -76,11 +78,12 @@ func (f *fetcher) storeTraces(
 
 func (j *fetchJob) consumeResult(result *fetchResult) error {
 	defer close(result.consumed)
-	for _, entry := range result.entries {
+	for index, entry := range result.entries {
 		err := result.err
 		if errors.Is(err, stream.ErrTooLarge) {
 			j.largeIndexes, err = append(j.largeIndexes, entry.windowIndex), nil
 		} else if err == nil {
+			otlp.PrefetchFragments(result.traces[result.entries[min(index+1, len(result.entries)-1)].traceIndex].Fragments)
 			err = j.storeTrace(entry.windowIndex, result.traces[entry.traceIndex])
 		}
 		if err != nil {

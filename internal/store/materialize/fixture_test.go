@@ -1,6 +1,7 @@
 package materialize_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -138,7 +139,10 @@ func (f *fixture) readGroups() map[model.TraceKey]registrytest.Group {
 		for index, member := range group.Members {
 			expected, err := new(otlp.Merger).MergeFragments([][]byte{inputs[member].encodeSpans()})
 			require.NoError(f.t, err)
-			require.Equal(f.t, expected, group.Traces[index])
+			var actual []byte
+			require.NoError(f.t, otlp.StoredTrace{Data: group.Traces[index]}.VisitParts(
+				math.MaxInt, registrytest.CollectPages(&actual)))
+			require.Equal(f.t, expected, actual)
 			for _, target := range inputs[member].links {
 				expectedLinks[target] = true
 			}

@@ -34,6 +34,8 @@ type traceMerger struct {
 	source window
 	spans  otlp.Merger
 	isLost bool
+	// canJoin is true if each trace has one chunk, and all readers normalize it.
+	canJoin bool
 
 	needsShape bool
 	builder    shape.Builder
@@ -53,12 +55,17 @@ func (m *traceMerger) beginTrace(source window) {
 }
 
 // mergeChunk returns the next bytes of the stored trace.
-func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) ([]byte, error) {
+func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) (data []byte, err error) {
 	var fingerprint model.Fingerprint
 	if m.needsShape && m.spans.SpanCount == 0 {
 		fingerprint = m.source.Fingerprint
 	}
-	data, err := m.spans.MergeFragments(chunk.Fragments)
+	if m.canJoin && !chunk.IsLost {
+		data = m.spans.JoinFragments(chunk.Fragments, m.source.SpanCount)
+	}
+	if data == nil {
+		data, err = m.spans.MergeFragments(chunk.Fragments)
+	}
 	if err == nil && m.needsShape {
 		err = m.builder.AddSpans(data, m.config.Metadata.GetState().Identity.GetRules(m.source.Start))
 	}
