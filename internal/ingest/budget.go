@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/platform/bufferpool"
 )
 
 const (
-	// requestOverhead is charged for a request's goroutine and bookkeeping.
+	// requestOverhead is charged for a request's goroutine and bookkeeping, and waitingOverhead until its admission.
 	requestOverhead = 8 << 10
+	waitingOverhead = 1 << 10
 	// A request is large if it needs more than the budget divided by largeRequestDivisor.
 	largeRequestDivisor = 16
 	// An upload is slow once its transfer has lasted slowUploadDuration.
@@ -33,8 +33,6 @@ type memoryBudget struct {
 	hasExemptRequest atomic.Bool
 	// uploadBytes is the part of usedBytes whose requests are still arriving.
 	uploadBytes atomic.Int64
-	// pendingCount and releasedCount count the reservations of requests that have arrived.
-	pendingCount, releasedCount atomic.Int64
 }
 
 // reservation is one request's share of a memoryBudget. It implements otlp.Allocator.
@@ -48,15 +46,9 @@ type reservation struct {
 
 func (b *memoryBudget) getAdmissionLimit() int64 { return max(b.limit/4*3, requestOverhead) }
 
-// GetLoad describes the requests that have arrived. They may have 5/8 of the budget, which leaves the rest to uploads
-// and starved clients. The caller sets QueueDelay and MaxSpanRate.
-func (r *Receiver) GetLoad() admission.Load {
-	return admission.Load{
-		PendingCount: r.budget.pendingCount.Load(), AnsweredCount: r.budget.releasedCount.Load(),
-		SpanCount:   int64(r.counters.spansAccepted.Load()),
-		MemoryUsage: float64(r.budget.usedBytes.Load()-r.budget.uploadBytes.Load()) / float64(r.budget.limit/8*5+1),
-	}
-}
+// isFull reports whether the requests that have arrived have 5/8 of the budget. The rest is for uploads and for
+// requests that wait for admission.
+func (b *memoryBudget) isFull() bool { return b.usedBytes.Load()-b.uploadBytes.Load() > b.limit/8*5 }
 
 func (b *memoryBudget) admitRequest() (reservation, error) {
 	if !b.acquireBytes(requestOverhead, b.getAdmissionLimit()) {
@@ -83,7 +75,6 @@ func (r *reservation) changeSize(delta int64) {
 // endUpload makes the request a part of the node's queue.
 func (r *reservation) endUpload() {
 	r.budget.uploadBytes.Add(-r.size)
-	r.budget.pendingCount.Add(1)
 	r.uploadStart = time.Time{}
 }
 
@@ -126,10 +117,6 @@ func (r *reservation) releaseBytes(size int64) {
 }
 
 func (r *reservation) releaseAll() {
-	if !r.isUploading() {
-		r.budget.pendingCount.Add(-1)
-		r.budget.releasedCount.Add(1)
-	}
 	r.releaseBytes(r.size)
 	if r.isExempt {
 		r.budget.hasExemptRequest.Store(false)

@@ -35,10 +35,12 @@ const (
 	maxScanAttempts = 3
 )
 
-// export is an admitted request. It ends with releaseMemory.
+// export is a request that is admitted or waits for that. It ends with releaseMemory.
 type export struct {
 	receiver    *Receiver
 	caller      grpcserver.Caller
+	ticket      admission.Ticket
+	isWaiting   bool
 	memory      reservation
 	compression otlp.Compression
 	isJSON      bool
@@ -62,7 +64,8 @@ type export struct {
 	submitError   error
 }
 
-// admitExport decides on a request from its headers.
+// admitExport decides on a request from its headers. If the result is waiting, resumeExport must follow
+// header.Caller.EndWait.
 func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Header) (*export, error) {
 	if r.config.Authorize != nil {
 		if err := r.config.Authorize(header.Authorization, header.TLS); status.Code(err) == codes.PermissionDenied {
@@ -75,17 +78,34 @@ func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Heade
 	if err != nil {
 		return nil, &requestError{unsupported, err}
 	}
-	if r.config.Admit != nil {
-		if err := r.config.Admit(client); err != nil {
-			r.config.RecordRefusal()
-			return nil, &requestError{refused, err}
-		}
-	}
 	memory, err := r.budget.admitRequest()
 	if err != nil {
 		return nil, err
 	}
-	return &export{receiver: r, caller: header.Caller, memory: memory, compression: compression}, nil
+	e := &export{receiver: r, caller: header.Caller, memory: memory, compression: compression}
+	e.ticket = admission.Ticket{Client: client, Timeout: header.Timeout, Waiter: header.Caller}
+	if e.isWaiting, err = r.queue.AddTicket(&e.ticket); err != nil {
+		e.releaseMemory()
+		r.config.RecordRefusal()
+		return nil, &requestError{refused, err}
+	}
+	if e.isWaiting {
+		e.memory.releaseBytes(requestOverhead - waitingOverhead)
+	}
+	return e, nil
+}
+
+// resumeExport ends the wait for admission.
+func (e *export) resumeExport(refusal error) error {
+	// An exporter that is slowed down for long drops spans from its own queue, which tears traces as a refusal does.
+	if refusal != nil || e.receiver.queue.IsOverloaded() {
+		e.receiver.config.RecordRefusal()
+	}
+	if refusal != nil {
+		return &requestError{refused, refusal}
+	}
+	e.isWaiting, e.memory.uploadStart = false, time.Now()
+	return e.memory.reserveBytes(requestOverhead - waitingOverhead)
 }
 
 func parseEncoding(encoding string) (otlp.Compression, error) {
@@ -154,6 +174,7 @@ func (e *export) replacePayload(request []byte) error {
 func (e *export) releaseMemory() {
 	e.memory.Free(e.payload)
 	e.memory.releaseAll()
+	e.receiver.queue.EndTicket(&e.ticket, !e.memory.isUploading())
 }
 
 // endTransfer follows the last byte of the payload. The caller must then call submitRequest.

@@ -52,13 +52,6 @@ type grpcHandler struct {
 
 func (r *Receiver) newHandler() grpcserver.Handler { return &grpcHandler{Receiver: r} }
 
-func (r *grpcHandler) GetReadPause() time.Duration {
-	if r.config.GetReadPause == nil {
-		return 0
-	}
-	return r.config.GetReadPause(&r.client)
-}
-
 func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, error) {
 	if header.Method != otlp.ExportMethod {
 		cause := fmt.Errorf("method %.100q is not supported: the only method is %s", header.Method, otlp.ExportMethod)
@@ -70,6 +63,10 @@ func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, erro
 	}
 	return &grpcCall{export: export}, nil
 }
+
+func (c *grpcCall) IsWaiting() bool { return c.isWaiting }
+
+func (c *grpcCall) Resume(refusal error) error { return c.convertError(c.resumeExport(refusal)) }
 
 func (c *grpcCall) BeginMessage(size int, isCompressed bool) error {
 	if !isCompressed {
@@ -107,7 +104,7 @@ func (c *grpcCall) Finish() (grpcserver.Response, error) {
 func (c *grpcCall) Abort() {
 	switch {
 	case c.hasFailed:
-	case c.declaredSize > 0 && len(c.payload) == c.declaredSize:
+	case c.isWaiting, c.declaredSize > 0 && len(c.payload) == c.declaredSize:
 		c.receiver.counters.requests[abandoned].Add(1)
 	default:
 		c.receiver.counters.requests[incomplete].Add(1)

@@ -136,9 +136,10 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 	if err := checkRoute(request); err != nil {
 		return acknowledgement{}, err
 	}
+	caller := &httpCaller{request: request, decision: make(chan error, 1)}
 	export, err := r.admitExport(&getConnection(request).client, grpcserver.Header{
 		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
-		TLS: request.TLS, Caller: httpCaller{request},
+		TLS: request.TLS, Caller: caller,
 	})
 	if err != nil {
 		return acknowledgement{}, err
@@ -150,6 +151,11 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 	}
 	if err := export.setDeclaredSize(request.ContentLength); err != nil {
 		return acknowledgement{}, err
+	}
+	if export.isWaiting {
+		if err := export.resumeExport(<-caller.decision); err != nil {
+			return acknowledgement{}, err
+		}
 	}
 	if err := export.readPayload(request.Body); err != nil {
 		return acknowledgement{}, err

@@ -40,10 +40,15 @@ func getConnection(request *http.Request) *httpConnection {
 }
 
 // httpCaller implements grpcserver.Caller. An HTTP/1.1 client cancels a request by closing the connection.
-type httpCaller struct{ request *http.Request }
+type httpCaller struct {
+	request  *http.Request
+	decision chan error
+}
+
+func (c *httpCaller) EndWait(refusal error) { c.decision <- refusal }
 
 // IsAbandoned asks the socket too, because net/http notices a close only some time after the end of the body.
-func (c httpCaller) IsAbandoned() bool {
+func (c *httpCaller) IsAbandoned() bool {
 	socket := getConnection(c.request).socket
 	return c.request.Context().Err() != nil || socket != nil && socket.IsClosedByPeer()
 }

@@ -7,7 +7,8 @@
 //   - UNAVAILABLE (503) and every client error mean that the request is not saved. Any failure of an append that
 //     may have saved it is DEADLINE_EXCEEDED (504).
 //   - A request is not appended if its client is known to have stopped waiting for it.
-//   - Every request buffer is charged to one memory budget before it is allocated, and nothing waits for memory.
+//   - Every request buffer is charged to one memory budget before it is allocated. An admitted request never waits for
+//     memory.
 package ingest
 
 import (
@@ -51,7 +52,7 @@ type Appender interface {
 	GetRules() model.EpochRules
 }
 
-// Config configures a Receiver. Only Appender and ReadBatcher are required.
+// Config configures a Receiver. Only Appender, ReadBatcher, GetLoad and GetTime are required.
 type Config struct {
 	Appender Appender
 	// ReadBatcher is the one that has wrapped the listeners.
@@ -64,16 +65,16 @@ type Config struct {
 	Authorize func(authorization string, state *tls.ConnectionState) error
 	// WrapHandler, unless nil, adds middleware to OTLP/HTTP.
 	WrapHandler func(http.Handler) http.Handler
-	// Admit is called before a request's body is read. The text of an error is sent as UNAVAILABLE or 503. It must
-	// be cheap and must not block.
-	Admit func(client *admission.Client) error
+	// GetLoad describes the Appender and the cluster. The Receiver adds its own memory and span count. The text of a
+	// refusal is sent as UNAVAILABLE or 503. It must be cheap and must not block.
+	GetLoad func() admission.Load
+	// GetTime returns cluster time.
+	GetTime func() model.Time
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
 	FindRejections func(request []byte, batch *summary.Batch) usage.Rejection
 	// RecordRefusal, unless nil, precedes each refusal for overload and each rejection by a service's limit. It may
 	// block briefly.
 	RecordRefusal func()
-	// GetReadPause, unless nil, returns the time for which a refused gRPC connection is not read.
-	GetReadPause func(client *admission.Client) time.Duration
 
 	// MaxInFlightBytes is the memory budget for unanswered requests. The default is 256 MiB.
 	MaxInFlightBytes int64
@@ -101,6 +102,7 @@ type Receiver struct {
 	config  Config
 	scanner otlp.Scanner
 	budget  memoryBudget
+	queue   *admission.Queue
 	// batches pools *summary.Batch.
 	batches  sync.Pool
 	counters counters
@@ -125,9 +127,19 @@ func New(config Config) *Receiver {
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
 	receiver.batches.New = func() any { return new(summary.Batch) }
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
+	receiver.queue = admission.NewQueue(receiver.getLoad, config.GetTime, config.Metrics)
 	receiver.registerMetrics()
 	return receiver
 }
+
+func (r *Receiver) getLoad() admission.Load {
+	load := r.config.GetLoad()
+	load.SpanCount, load.IsMemoryFull = r.counters.spansAccepted.Load(), load.IsMemoryFull || r.budget.isFull()
+	return load
+}
+
+// IsOverloaded is admission.Queue.IsOverloaded.
+func (r *Receiver) IsOverloaded() bool { return r.queue.IsOverloaded() }
 
 // drawConnectionExpiry is random, so that clients that connected together do not reconnect together.
 func (r *Receiver) drawConnectionExpiry() time.Time {
@@ -144,6 +156,7 @@ func (r *Receiver) Run(ctx context.Context) error {
 	if r.config.HTTPListener != nil {
 		servers.Go(func() error { return r.serveHTTP(ctx) })
 	}
+	servers.Go(func() error { return r.queue.Run(ctx) })
 	<-ctx.Done()
 	defer r.cancelAppends()
 	defer time.AfterFunc(r.config.ShutdownTimeout, r.cancelAppends).Stop()

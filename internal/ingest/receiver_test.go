@@ -53,6 +53,7 @@ type fixture struct {
 	// ruleChangeCount is the number of coming appends that a change of the rules precedes.
 	ruleChangeCount atomic.Int64
 	allowsColumns   atomic.Bool
+	isBusy          atomic.Bool
 	dictionaries    otlp.Dictionaries
 }
 
@@ -110,6 +111,10 @@ func startFixture(t *testing.T, contentType string, config Config, serverTLS *tl
 	f := &fixture{calls: make(chan appendCall, 100), cancel: cancel}
 	f.client = otlptest.Client{Address: listener.Addr().String(), ContentType: contentType}
 	config.Appender, config.ReadBatcher, config.Metrics = f, batcher, prometheus.NewRegistry()
+	config.GetTime = func() model.Time { return model.Time(time.Now().UnixMilli()) }
+	if config.GetLoad == nil {
+		config.GetLoad = func() admission.Load { return admission.Load{IsMemoryFull: f.isBusy.Load()} }
+	}
 	f.Receiver = New(config)
 	done := make(chan error, 1)
 	go func() { done <- f.Run(ctx) }()
@@ -160,6 +165,8 @@ func TestCompressedPayloadIsAppendedAsReceived(t *testing.T) {
 type waitingCaller struct{}
 
 func (waitingCaller) IsAbandoned() bool { return false }
+
+func (waitingCaller) EndWait(error) {}
 
 func TestConnectionIsReadDuringABacklogOfScans(t *testing.T) {
 	t.Parallel()
@@ -271,11 +278,34 @@ func TestStaleRulesCauseAnotherScan(t *testing.T) {
 	})
 }
 
+func getLoadOfFullDisk() admission.Load { return admission.Load{Refusal: errors.New("disk full")} }
+
 func TestAdmissionPrecedesDecoding(t *testing.T) {
-	config := Config{Admit: func(*admission.Client) error { return errors.New("disk full") }}
+	config := Config{GetLoad: getLoadOfFullDisk}
 	runForEachProtocol(t, config, func(t *testing.T, f *fixture) {
 		f.client.Send(t, "gzip", make([]byte, 8<<20)).RequireStatus(t, codes.Unavailable, 503, "disk full")
 		require.Empty(t, f.calls)
+	})
+}
+
+func TestWaitingRequestIsSavedOrRefused(t *testing.T) {
+	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
+		startWaitingRequest := func(size int) func() otlptest.Response {
+			f.isBusy.Store(true)
+			waitForResponse := f.client.StartRequest(t, "identity", encodeRequest(size))
+			require.Eventually(t, func() bool { return f.GetStatus().InFlightBytes > 0 }, time.Minute, time.Millisecond)
+			require.Never(t, func() bool { return len(f.calls) > 0 }, 50*time.Millisecond, time.Millisecond)
+			return waitForResponse
+		}
+		for _, size := range []int{0, 3 << 20} {
+			waitForResponse := startWaitingRequest(size)
+			f.isBusy.Store(false)
+			(<-f.calls).result <- nil
+			waitForResponse().RequireStatus(t, codes.OK, 200, "")
+		}
+		waitForResponse := startWaitingRequest(0)
+		f.cancel()
+		waitForResponse().RequireStatus(t, codes.Unavailable, 503, "overloaded")
 	})
 }
 
@@ -291,10 +321,10 @@ func TestMemoryBudget(t *testing.T) {
 		// One request may exceed the budget. It excludes a second one, but no ordinary request.
 		startAppend(4 * limit)
 		f.client.Send(t, "identity", encodeRequest(4*limit)).RequireStatus(t, codes.Unavailable, 503, "memory budget")
-		for f.GetStatus().InFlightBytes+requestOverhead <= limit/4*3 {
+		for !f.budget.isFull() {
 			startAppend(8 << 10)
 		}
-		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.Unavailable, 503, "memory budget")
+		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.Unavailable, 503, "memory")
 		require.LessOrEqual(t, f.GetStatus().InFlightBytes, int64(limit))
 		require.Empty(t, f.calls)
 		for index, call := range calls {
@@ -398,7 +428,7 @@ func TestStalledHTTPBodyTimesOut(t *testing.T) {
 }
 
 func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
-	config := Config{Admit: func(*admission.Client) error { return errors.New("disk full") }}
+	config := Config{GetLoad: getLoadOfFullDisk}
 	f := startFixture(t, otlptest.JSON, config, nil)
 	refusedRequest := httpRequestHead + "Content-Length: 1000000\r\n\r\n" + string(make([]byte, 1_000_000))
 	lastRequest := "GET /v1/traces HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n"
@@ -407,8 +437,8 @@ func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
 }
 
 func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
-	receiver := New(Config{})
-	export, err := receiver.admitExport(nil, grpcserver.Header{})
+	receiver := New(Config{GetLoad: func() admission.Load { return admission.Load{} }})
+	export, err := receiver.admitExport(new(admission.Client), grpcserver.Header{})
 	require.NoError(t, err)
 	require.NoError(t, export.setDeclaredSize(otlp.MaxRequestSize))
 	require.NoError(t, export.appendPayload([]byte{0}))

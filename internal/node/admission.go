@@ -20,20 +20,11 @@ func (p *pipeline) checkAdmission() error {
 	return p.disk.checkRequestSpace()
 }
 
-// admitRequest returns the reason for which one request is refused, if any.
-func (p *pipeline) admitRequest(client *admission.Client) error {
-	if err := p.checkAdmission(); err != nil {
-		p.admission.CountRefusal(client)
-		return err
-	}
-	return p.admission.AdmitRequest(client)
-}
-
 // adjustBackgroundShare raises the share only in an overload, because a failover's lag must not delay requests.
 func (p *pipeline) adjustBackgroundShare(ctx context.Context) error {
 	for {
 		state, changed := p.node.metadata.WatchState()
-		p.node.Gate.SetBehind(state.Refusal != "" || state.IsBehind() && p.admission.IsOverloaded())
+		p.node.Gate.SetBehind(state.Refusal != "" || state.IsBehind() && p.receiver.IsOverloaded())
 		if err := notify.Wait(ctx, changed); err != nil {
 			return err
 		}
@@ -41,12 +32,10 @@ func (p *pipeline) adjustBackgroundShare(ctx context.Context) error {
 }
 
 func (p *pipeline) getLoad() admission.Load {
-	load := p.receiver.GetLoad()
-	load.QueueDelay, load.MaxSpanRate = p.streams.GetQueueDelay(), p.node.metadata.GetState().MaxSpanRate
-	if p.streams.IsQueueFull() {
-		load.MemoryUsage = max(load.MemoryUsage, 1)
+	return admission.Load{
+		Delay: p.streams.GetQueueDelay(), IsMemoryFull: p.streams.IsQueueFull(),
+		MaxSpanRate: p.node.metadata.GetState().MaxSpanRate, Refusal: p.checkAdmission(),
 	}
-	return load
 }
 
 // getUsageReport returns metadata.NodeStatus.Usage.

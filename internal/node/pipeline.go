@@ -6,7 +6,6 @@ import (
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/ingest"
-	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/query"
@@ -38,7 +37,6 @@ type pipeline struct {
 	streams      *stream.Service
 	assembler    *assembly.Service
 	materializer *materialize.Service
-	admission    *admission.Controller
 	usage        *usage.Meter
 	receiver     *ingest.Receiver
 	// exporter is nil without an export endpoint.
@@ -126,16 +124,14 @@ func (p *pipeline) startReceiver() error {
 		return err
 	}
 	grpcListener, httpListener = p.batcher.WrapListener(grpcListener), p.batcher.WrapListener(httpListener)
-	p.admission = admission.New(p.getLoad, n.metadata.GetTime)
 	p.receiver = ingest.New(ingest.Config{
-		Appender: p.streams, Admit: p.admitRequest, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
-		Gate: n.Gate, ReadBatcher: p.batcher, GetReadPause: p.admission.GetReadPause,
+		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
+		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRefusal: n.metadata.RecordRefusal,
 		MaxConnectionAge: n.MaxConnectionAge,
 		GRPCListener:     n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
-	p.admission.RegisterMetrics(n.Metrics)
 	n.startComponent("background share", p.adjustBackgroundShare)
 	n.startComponent("receiver", p.receiver.Run)
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)
@@ -166,7 +162,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		DiskShortage:     p.disk.getShortage(),
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
-		IsOverloaded:     p.admission.IsOverloaded(),
+		IsOverloaded:     p.receiver.IsOverloaded(),
 		Usage:            p.getUsageReport(streams.StoredBytes, assembler.MemoryBytes),
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Export:           p.exporter.GetStatus(),

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -8,139 +10,175 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
 )
 
-// serviceTime is the time that modelNode needs for one request.
-const serviceTime = 10 * time.Millisecond
+const (
+	// serviceTime is the time that modelNode needs for one request.
+	serviceTime     = 5 * time.Millisecond
+	spansPerRequest = 100
+)
 
-// spansPerRequest is the size of modelNode's requests.
-const spansPerRequest = 100
-
-// modelNode is a Controller in front of a FIFO queue, on the virtual time of package synctest.
+// modelNode is a Queue in front of a network and one processor, on the virtual time of package synctest.
 type modelNode struct {
-	controller     *Controller
+	*Queue
+	load           Load
 	clients        []Client
-	maxQueueLength int
-	maxSpanRate    float64
 	random         *rand.Rand
-	arrivalTimes   []time.Time
-	answeredCount  int64
+	maxBacklogSize int
+	roundTripTime  time.Duration
 	isStalled      bool
+	// uploads and backlog have the admitted requests before and after the arrival of their bodies.
+	uploads, backlog []*modelRequest
+	result           loadResult
+}
+
+type modelRequest struct {
+	Ticket
+	node              *modelNode
+	sentAt, arrivesAt time.Time
+	// hasNoBody stalls the upload.
+	hasNoBody, isDecided bool
+	refusal              error
+}
+
+type loadResult struct {
+	servedCount, refusedCount int
+	// maxDelay is the longest time from the arrival of a body to its answer, and maxLatency that from the headers.
+	maxDelay, maxLatency time.Duration
+	// phaseCounts has the admitted requests that were sent in each half of a slice.
+	phaseCounts [2]int
 }
 
 func getTime() model.Time { return model.Time(time.Now().UnixMilli()) }
 
-type loadResult struct {
-	servedCount, refusedCount int
-	maxDelay                  time.Duration
-	// phaseCounts has the requests that were admitted in each half of a slice.
-	phaseCounts [2]int
-}
-
-func newModelNode(clientCount int) *modelNode {
-	node := &modelNode{maxQueueLength: math.MaxInt, clients: make([]Client, clientCount)}
-	node.random = rand.New(rand.NewPCG(1, 1))
-	node.controller = New(node.getLoad, getTime)
-	return node
+func runWithNode(t *testing.T, clientCount int, check func(*testing.T, *modelNode)) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &modelNode{maxBacklogSize: math.MaxInt, clients: make([]Client, clientCount)}
+		node.random = rand.New(rand.NewPCG(1, 1))
+		node.Queue = NewQueue(node.getLoad, getTime, prometheus.NewRegistry())
+		check(t, node)
+	})
 }
 
 func (n *modelNode) getLoad() Load {
-	return Load{
-		QueueDelay: n.getDelay(), PendingCount: int64(len(n.arrivalTimes)), AnsweredCount: n.answeredCount,
-		MemoryUsage: float64(len(n.arrivalTimes)) / float64(n.maxQueueLength),
-		SpanCount:   spansPerRequest * n.answeredCount, MaxSpanRate: n.maxSpanRate,
+	load := n.load
+	if load.IsMemoryFull = len(n.backlog) >= n.maxBacklogSize; len(n.backlog) > 0 {
+		load.Delay = time.Since(n.backlog[0].arrivesAt)
+	}
+	return load
+}
+
+func (r *modelRequest) EndWait(refusal error) {
+	n := r.node
+	if r.isDecided, r.refusal = true, refusal; refusal != nil {
+		n.result.refusedCount++
+	} else if !r.hasNoBody {
+		n.result.phaseCounts[r.sentAt.UnixMilli()%slicePeriod.Milliseconds()*2/slicePeriod.Milliseconds()]++
+		r.arrivesAt, n.uploads = time.Now().Add(n.roundTripTime), append(n.uploads, r)
 	}
 }
 
-func (n *modelNode) getDelay() time.Duration {
-	if len(n.arrivalTimes) == 0 {
-		return 0
+func (n *modelNode) sendRequest(client *Client, timeout time.Duration) *modelRequest {
+	request := &modelRequest{node: n, sentAt: time.Now()}
+	request.Ticket = Ticket{Client: client, Timeout: timeout, Waiter: request}
+	if isWaiting, err := n.AddTicket(&request.Ticket); !isWaiting {
+		request.EndWait(err)
 	}
-	return time.Since(n.arrivalTimes[0])
+	return request
 }
 
 // runLoad offers loadFactor times the node's capacity for duration.
-func (n *modelNode) runLoad(loadFactor float64, duration time.Duration) (result loadResult) {
+func (n *modelNode) runLoad(loadFactor float64, duration time.Duration) loadResult {
+	n.result = loadResult{}
 	dueCount := 0.0
 	for range duration / serviceTime {
 		for dueCount += loadFactor; dueCount >= 1; dueCount-- {
-			if n.controller.AdmitRequest(&n.clients[n.random.IntN(len(n.clients))]) == nil {
-				result.phaseCounts[getTime().Sub(getTime().Truncate(slicePeriod))*2/slicePeriod]++
-				n.arrivalTimes = append(n.arrivalTimes, time.Now())
-			} else {
-				result.refusedCount++
-			}
+			n.sendRequest(&n.clients[n.random.IntN(len(n.clients))], 0)
 		}
-		result.maxDelay = max(result.maxDelay, n.getDelay())
-		if len(n.arrivalTimes) > 0 && !n.isStalled {
-			n.arrivalTimes = n.arrivalTimes[1:]
-			result.servedCount++
-			n.answeredCount++
+		for len(n.uploads) > 0 && time.Until(n.uploads[0].arrivesAt) <= 0 {
+			n.backlog, n.uploads = append(n.backlog, n.uploads[0]), n.uploads[1:]
 		}
-		time.Sleep(serviceTime)
+		if time.Sleep(serviceTime); len(n.backlog) > 0 && !n.isStalled {
+			n.answerRequest()
+		}
+		if getTime().Truncate(tickInterval) == getTime() {
+			n.runTick()
+		}
 	}
-	return result
+	return n.result
+}
+
+func (n *modelNode) answerRequest() {
+	request := n.backlog[0]
+	n.backlog = n.backlog[1:]
+	n.result.maxDelay = max(n.result.maxDelay, time.Since(request.arrivesAt))
+	n.result.maxLatency = max(n.result.maxLatency, time.Since(request.sentAt))
+	n.result.servedCount++
+	n.load.SpanCount += spansPerRequest
+	n.EndTicket(&request.Ticket, true)
 }
 
 func TestOverloadKeepsThroughputAndEnds(t *testing.T) {
 	for loadFactor, clientCount := range map[float64]int{1.2: 100, 2: 1, 3: 100, 4: 3, 5: 12, 10: 1000} {
-		t.Run(fmt.Sprint(loadFactor), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				node := newModelNode(clientCount)
-				node.runLoad(loadFactor, 40*time.Second)
-				result := node.runLoad(loadFactor, time.Minute)
-				require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.01)
-				require.Less(t, result.maxDelay, 3*time.Second)
-				require.True(t, node.controller.IsOverloaded())
+		for _, roundTripTime := range []time.Duration{0, 400 * time.Millisecond} {
+			t.Run(fmt.Sprint(loadFactor, roundTripTime), func(t *testing.T) {
+				runWithNode(t, clientCount, func(t *testing.T, node *modelNode) {
+					node.roundTripTime = roundTripTime
+					node.runLoad(loadFactor, 40*time.Second)
+					result := node.runLoad(loadFactor, time.Minute)
+					require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.01)
+					require.Less(t, result.maxDelay, 2*time.Second)
+					require.True(t, node.IsOverloaded())
 
-				node.runLoad(0.7, 20*time.Second)
-				require.Zero(t, node.runLoad(0.7, time.Minute).refusedCount)
-				require.False(t, node.controller.IsOverloaded())
-				require.Zero(t, node.runLoad(8, 200*time.Millisecond).refusedCount, "a burst after the overload")
+					node.runLoad(0.7, 20*time.Second)
+					require.Zero(t, node.runLoad(0.7, time.Minute).refusedCount)
+					require.False(t, node.IsOverloaded())
+					require.Zero(t, node.runLoad(8, 200*time.Millisecond).refusedCount, "a burst after the overload")
+				})
 			})
-		})
+		}
 	}
 }
 
 func TestWaitIsBoundedAtTheStartOfOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newModelNode(100)
+	runWithNode(t, 100, func(t *testing.T, node *modelNode) {
 		node.runLoad(0.1, time.Minute)
-		require.Less(t, node.runLoad(3, time.Minute).maxDelay, 3500*time.Millisecond)
+		result := node.runLoad(3, time.Minute)
+		require.Less(t, result.maxDelay, 2*time.Second)
+		require.Less(t, result.maxLatency, 5*time.Second, "the Collector's timeout")
 	})
 }
 
-func TestFullMemoryIsOverloadBelowTheWaitLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newModelNode(100)
-		node.maxQueueLength = 20
+func TestFullMemoryIsOverloadBelowTheTargetDelay(t *testing.T) {
+	runWithNode(t, 100, func(t *testing.T, node *modelNode) {
+		node.maxBacklogSize = 20
 		result := node.runLoad(3, time.Minute)
-		require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.15)
-		require.LessOrEqual(t, result.maxDelay, 20*serviceTime)
-		require.True(t, node.controller.IsOverloaded())
+		require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.01)
+		require.LessOrEqual(t, result.maxDelay, 25*serviceTime)
+		require.True(t, node.IsOverloaded())
 	})
 }
 
 // After a machine has failed, its clients resend all of their timed-out requests to the others at once.
 func TestBurstBelowCapacityIsQueued(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newModelNode(100)
-		require.Zero(t, node.runLoad(10, 200*time.Millisecond).refusedCount)
+	runWithNode(t, 100, func(t *testing.T, node *modelNode) {
+		require.Zero(t, node.runLoad(10, 300*time.Millisecond).refusedCount)
 		result := node.runLoad(0.9, time.Minute)
-		require.Greater(t, result.maxDelay, 1600*time.Millisecond)
+		require.Greater(t, result.maxLatency, 2500*time.Millisecond)
 		require.Zero(t, result.refusedCount)
 	})
 }
 
-func TestRefusalEndsWithTheQueueOfAStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newModelNode(100)
+func TestRefusalEndsWithAStall(t *testing.T) {
+	runWithNode(t, 100, func(t *testing.T, node *modelNode) {
 		node.runLoad(0.5, time.Minute)
 		node.isStalled = true
-		require.Zero(t, node.runLoad(0.5, 2*time.Second).refusedCount)
+		require.Zero(t, node.runLoad(0.5, 3*time.Second).refusedCount)
+		require.False(t, node.IsOverloaded())
 		require.Positive(t, node.runLoad(0.5, time.Minute).refusedCount)
 		node.isStalled = false
 		node.runLoad(0.5, slicePeriod)
@@ -148,67 +186,78 @@ func TestRefusalEndsWithTheQueueOfAStall(t *testing.T) {
 	})
 }
 
-func TestRequestsAreAdmittedAtTheStartOfEachSlice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newModelNode(10)
-		node.runLoad(3, 10*time.Second)
+func TestRequestsOfTheStartOfEachSliceAreAdmitted(t *testing.T) {
+	runWithNode(t, 10, func(t *testing.T, node *modelNode) {
+		node.runLoad(3, 15*time.Second)
 		require.Zero(t, node.runLoad(3, time.Minute).phaseCounts[1])
 	})
 }
 
-func TestClientThatMissesEverySliceIsAdmitted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node, client := newModelNode(10), new(Client)
-		node.runLoad(3, 10*time.Second)
+func TestRetryIsAdmittedOnTheSameOrANewConnection(t *testing.T) {
+	runWithNode(t, 10, func(t *testing.T, node *modelNode) {
+		client := new(Client)
+		node.sendRequest(client, 0)
+		node.runLoad(3, 15*time.Second)
 		node.runLoad(3, slicePeriod-getTime().Sub(getTime().Truncate(slicePeriod))+slicePeriod*3/4)
-		for range starvationCount {
-			require.Error(t, node.controller.AdmitRequest(client))
-			node.runLoad(3, slicePeriod)
+		request := node.sendRequest(client, 0)
+		node.runLoad(3, slicePeriod)
+		require.ErrorIs(t, request.refusal, errOverloaded)
+		for _, client := range []*Client{client, new(Client)} {
+			request = node.sendRequest(client, 0)
+			node.runLoad(3, tickInterval)
+			require.True(t, request.isDecided)
+			require.NoError(t, request.refusal)
 		}
-		require.NoError(t, node.controller.AdmitRequest(client))
-		require.Error(t, node.controller.AdmitRequest(client))
 	})
 }
 
-func TestHeadersWithoutBodiesFillTheQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node, client := newModelNode(10), new(Client)
-		node.runLoad(3, 10*time.Second)
-		node.runLoad(3, slicePeriod-getTime().Sub(getTime().Truncate(slicePeriod)))
-		admittedCount := 0
-		for ; node.controller.AdmitRequest(client) == nil; admittedCount++ {
-			require.Less(t, admittedCount, int(slicePeriod/serviceTime))
-		}
-		require.Positive(t, admittedCount)
+func TestRefusalPrecedesTheTimeoutOfTheClient(t *testing.T) {
+	runWithNode(t, 1, func(t *testing.T, node *modelNode) {
+		node.maxBacklogSize = 0
+		request := node.sendRequest(new(Client), time.Second)
+		node.runLoad(0, 600*time.Millisecond)
+		require.False(t, request.isDecided)
+		node.runLoad(0, 200*time.Millisecond)
+		require.ErrorIs(t, request.refusal, errOverloaded)
+	})
+}
 
-		require.Zero(t, node.controller.GetReadPause(client))
-		for range pauseCount {
-			require.Error(t, node.controller.AdmitRequest(client))
+func TestStalledUploadsDoNotFillTheWindow(t *testing.T) {
+	runWithNode(t, 10, func(t *testing.T, node *modelNode) {
+		node.runLoad(3, 15*time.Second)
+		for range 1000 {
+			node.sendRequest(new(Client), 0).hasNoBody = true
 		}
-		require.Equal(t, slicePeriod-sampleInterval/2, node.controller.GetReadPause(client))
+		require.InEpsilon(t, int(20*time.Second/serviceTime), node.runLoad(3, 20*time.Second).servedCount, 0.1)
 	})
 }
 
 func TestMaxSpanRateIsKept(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newModelNode(3)
+	runWithNode(t, 3, func(t *testing.T, node *modelNode) {
 		node.runLoad(0.9, 10*time.Second)
-		node.maxSpanRate = 40 * spansPerRequest
+		node.load.MaxSpanRate = 40 * spansPerRequest
 		require.InEpsilon(t, 40*60, node.runLoad(0.9, time.Minute).servedCount, 0.05)
-		node.maxSpanRate = 0
+		node.load.MaxSpanRate = 0
+		node.runLoad(0.9, slicePeriod)
 		require.Zero(t, node.runLoad(0.9, time.Minute).refusedCount)
 	})
 }
 
-func TestRetriesDuringAClusterWideRefusalArePausedButAreNoOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller, client := newModelNode(1).controller, new(Client)
-		time.Sleep(slicePeriod - getTime().Sub(getTime().Truncate(slicePeriod)))
-		for range pauseCount {
-			require.Zero(t, controller.GetReadPause(client))
-			controller.CountRefusal(client)
-		}
-		require.Equal(t, slicePeriod-sampleInterval/2, controller.GetReadPause(client))
-		require.False(t, controller.IsOverloaded())
+func TestRefusalOfEverythingAndShutdownEndAllWaits(t *testing.T) {
+	runWithNode(t, 1, func(t *testing.T, node *modelNode) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		node.maxBacklogSize = 0
+		request := node.sendRequest(new(Client), 0)
+		node.load.Refusal = errors.New("disk full")
+		require.ErrorIs(t, node.sendRequest(new(Client), 0).refusal, node.load.Refusal)
+		node.runLoad(0, tickInterval)
+		require.ErrorIs(t, request.refusal, node.load.Refusal)
+
+		node.load.Refusal = nil
+		request = node.sendRequest(new(Client), 0)
+		require.NoError(t, node.Run(ctx))
+		require.Error(t, request.refusal)
+		require.Error(t, node.sendRequest(new(Client), 0).refusal)
 	})
 }

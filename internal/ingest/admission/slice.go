@@ -8,7 +8,7 @@ import (
 
 // slicePeriod divides cluster time into slices. It is no multiple of the retry hint, so a client's retries fall into
 // different parts of them.
-const slicePeriod = 2300 * time.Millisecond
+const slicePeriod = 3700 * time.Millisecond
 
 // IsInShare reports whether now is in the first share of its slice. All nodes then accept at the same times, which
 // keeps more traces whole than a random choice does.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -29,14 +30,18 @@ const (
 	streamWindowSize     = 1 << 20
 	connectionWindowSize = 64 << 20
 
-	// For reducedWindowPeriod after a refusal, a stream gets only reducedWindowSize until its call has started. The
-	// client then sends little of each refused message, and an admitted one waits for one more round trip.
-	reducedWindowSize   = 1 << 10
-	reducedWindowPeriod = 10 * time.Second
+	// For closedWindowPeriod after a call was refused or had to wait, a stream has no window until its call is admitted.
+	// The other messages then stay with the client, and an admitted one waits for one more round trip.
+	closedWindowPeriod = 5 * time.Second
 )
 
-// connection reads the frames of one client. Apart from writer and calls, only its own goroutine uses it.
+// connection reads the frames of one client. Apart from writer, calls and resumeCount, its fields require lock.
 type connection struct {
+	// The connection's goroutine holds lock except while it waits for the socket.
+	lock chan struct{}
+	// resumeCount counts the goroutines of EndWait that have yet to queue their frames.
+	resumeCount atomic.Int32
+
 	config *Config
 	socket net.Conn
 	tls    *tls.ConnectionState
@@ -46,17 +51,15 @@ type connection struct {
 	calls  sync.WaitGroup
 
 	handler Handler
-	// requests are the streams whose messages are still arriving or wait for a probe, oldest first.
+	// requests are the streams whose messages are still arriving, or wait for admission or a probe, oldest first.
 	requests     []*request
 	probe        livenessProbe
 	lastStreamID uint32
 	// consumedWindow is the part of the connection's window that is not granted again yet.
 	consumedWindow uint32
 	statuses       *statusEncoder
-	// pauseEnd follows from Handler.GetReadPause.
-	pauseEnd time.Time
-	// lastRefusal is zero unless new streams have the reduced window.
-	lastRefusal time.Time
+	// windowClosedAt is zero while new streams have a window.
+	windowClosedAt time.Time
 	// expiresAt is zero once the client has been told that the connection ends.
 	expiresAt    time.Time
 	idleDeadline time.Time
@@ -67,7 +70,7 @@ type connection struct {
 
 func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *connection {
 	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
-	c.handler = config.NewHandler()
+	c.handler, c.lock = config.NewHandler(), make(chan struct{}, 1)
 	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
 	c.probe.sentAt, c.expiresAt = time.Now(), config.DrawConnectionExpiry()
 	c.input.readSocket = c.readSocket
@@ -81,6 +84,7 @@ func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *co
 func (c *connection) run(ctx context.Context) {
 	stopWatching := context.AfterFunc(ctx, func() { c.writer.drainStreams(c.config.ShutdownTimeout) })
 	defer stopWatching()
+	c.lock <- struct{}{}
 	err := c.readPreface(ctx)
 	for err == nil {
 		err = c.readFrame()
@@ -91,6 +95,7 @@ func (c *connection) run(ctx context.Context) {
 	for len(c.requests) > 0 {
 		c.abortRequest(c.requests[0])
 	}
+	<-c.lock
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
 		c.writer.reportConnectionError(http2.ErrCode(code))
 	}
@@ -118,24 +123,13 @@ func (c *connection) readPreface(ctx context.Context) error {
 
 // readSocket sends the queued frames, then waits for input while it enforces the timeouts.
 func (c *connection) readSocket(buffer []byte) (int, error) {
-	if count := c.readOrPause(buffer); count > 0 {
-		return count, nil
-	}
 	for {
-		c.writer.flushFrames()
-		deadline := c.idleDeadline
-		if len(c.requests) > 0 {
-			deadline = c.requests[0].startedAt.Add(c.config.TransferTimeout)
-		} else if c.isIdle {
-			deadline = time.Time{}
-		}
-		if err := c.socket.SetReadDeadline(deadline); err != nil {
-			return 0, err
-		}
-		count, err := c.socket.Read(buffer)
+		deadline := c.getReadDeadline()
+		count, err := c.transferData(buffer, deadline)
 		switch {
 		case count > 0 || !c.hasSettings || deadline.IsZero() || !os.IsTimeout(err):
 			return count, err
+		case !deadline.Equal(c.getReadDeadline()): // The oldest request has ended meanwhile.
 		case len(c.requests) > 0:
 			c.failRequest(c.requests[0], status.Errorf(codes.DeadlineExceeded,
 				"the request did not arrive within the timeout of %s", c.config.TransferTimeout))
@@ -144,6 +138,26 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 			c.writer.drainStreams(c.config.IdleTimeout)
 		}
 	}
+}
+
+func (c *connection) getReadDeadline() time.Time {
+	if len(c.requests) > 0 {
+		return c.requests[0].startedAt.Add(c.config.TransferTimeout)
+	} else if c.isIdle {
+		return time.Time{}
+	}
+	return c.idleDeadline
+}
+
+// transferData writes the queued frames and reads the socket once, without lock.
+func (c *connection) transferData(buffer []byte, deadline time.Time) (int, error) {
+	<-c.lock
+	defer func() { c.lock <- struct{}{} }()
+	c.writer.flushFrames()
+	if err := c.socket.SetReadDeadline(deadline); err != nil {
+		return 0, err
+	}
+	return c.socket.Read(buffer)
 }
 
 func (c *connection) readFrame() error {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 func runWithClient(t *testing.T, check func(*testing.T, *frameClient)) {
@@ -139,7 +141,7 @@ func TestShutdownAnswersOpenStreamsAndRefusesNewOnes(t *testing.T) {
 	})
 }
 
-func TestRefusalReducesTheWindowOfNewStreamsForAPeriod(t *testing.T) {
+func TestRefusalClosesTheWindowOfNewStreamsForAPeriod(t *testing.T) {
 	runWithClient(t, func(_ *testing.T, client *frameClient) {
 		client.writeHeaders(1, echoMethod, grpcContentType)
 		client.writeHeaders(3, "/test/Other", grpcContentType)
@@ -147,7 +149,7 @@ func TestRefusalReducesTheWindowOfNewStreamsForAPeriod(t *testing.T) {
 		client.writeRequest(5, echoMethod, framedMessage, true)
 		client.requireFrames("WINDOW_UPDATE")
 		client.requireEcho()
-		time.Sleep(reducedWindowPeriod)
+		time.Sleep(closedWindowPeriod)
 		client.writeRequest(7, echoMethod, framedMessage, true)
 		client.requireFrames("SETTINGS")
 		client.answerProbe()
@@ -157,40 +159,30 @@ func TestRefusalReducesTheWindowOfNewStreamsForAPeriod(t *testing.T) {
 	})
 }
 
-func TestRefusalPausesOnlyAConnectionWithoutTransfers(t *testing.T) {
+func TestWaitingCallGetsItsWindowOrARefusal(t *testing.T) {
 	runWithServer(t, func(t *testing.T, server *echoServer) {
-		server.readPause = time.Second
-		client, start := connectClient(t, server), time.Now()
-		client.writeRequest(1, echoMethod, framedMessage, false)
-		client.writeHeaders(3, "/test/Other", grpcContentType)
-		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR", "SETTINGS", "WINDOW_UPDATE")
-		require.NoError(t, client.WriteData(1, true, nil))
-		client.requireEcho()
-		client.writeHeaders(5, "/test/Other", grpcContentType)
-		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR")
-		require.Equal(t, emptyInputTimeout, time.Since(start))
+		client := connectClient(t, server)
+		client.writeRequest(1, waitingEchoMethod, framedMessage, true)
+		client.requireFrames("SETTINGS")
+		client.writeHeaders(3, waitingEchoMethod, grpcContentType)
+		client.writeHeaders(5, waitingEchoMethod, grpcContentType)
+		synctest.Wait()
+		require.Zero(t, server.finishedCalls.Load())
 
-		client.writeRequest(7, echoMethod, framedMessage, true)
+		(<-server.waitingCallers).EndWait(nil)
+		client.requireEcho()
+		(<-server.waitingCallers).EndWait(nil)
 		client.requireFrames("WINDOW_UPDATE")
+		require.NoError(t, client.WriteData(3, true, []byte(framedMessage)))
 		client.requireEcho()
-		require.Equal(t, server.readPause, time.Since(start))
-	})
-}
+		(<-server.waitingCallers).EndWait(status.Error(codes.Unavailable, refusalMessage))
+		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR")
+		require.Zero(t, server.openCalls.Load())
 
-// Over TLS, each read returns one record. Here the requests are read one by one because they arrive one by one.
-func TestOnePauseFollowsAllWaitingRequests(t *testing.T) {
-	runWithServer(t, func(t *testing.T, server *echoServer) {
-		server.readPause = time.Second
-		client, start := connectClient(t, server), time.Now()
-		const requestCount = 5
-		for index := range uint32(requestCount) {
-			client.writeHeaders(1+2*index, "/test/Other", grpcContentType)
-			synctest.Wait()
-		}
-		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR", "SETTINGS")
-		for range requestCount - 1 {
-			client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR")
-		}
-		require.Equal(t, emptyInputTimeout, time.Since(start))
+		time.Sleep(time.Minute) // The transfer timeout of the refused call must not end the connection.
+		client.writeRequest(7, echoMethod, framedMessage, true)
+		client.requireFrames("SETTINGS")
+		client.answerProbe()
+		client.requireEcho()
 	})
 }

@@ -71,8 +71,11 @@ func (c *connection) confirmProbe() {
 	}
 }
 
-// dispatchIfConfirmed reports whether it dispatched the complete request. Otherwise a probe is outstanding.
+// dispatchIfConfirmed reports whether it dispatched the complete request, which needs admission and a probe.
 func (c *connection) dispatchIfConfirmed(request *request) bool {
+	if request.call.IsWaiting() {
+		return false
+	}
 	// An expired request needs no confirmation, because its call fails.
 	if !c.probe.isConfirmedWithin(request.getMaxConfirmationAge()) && !request.hasExpired() {
 		c.sendProbe()
@@ -92,7 +95,9 @@ func (r *request) getMaxConfirmationAge() time.Duration {
 func (r *request) hasExpired() bool { return r.timeout > 0 && time.Since(r.startedAt) >= r.timeout }
 
 // IsAbandoned implements Caller.
-func (r *request) IsAbandoned() bool { return r.hasExpired() || !r.writer.isStreamOpen(r.streamID) }
+func (r *request) IsAbandoned() bool {
+	return r.hasExpired() || !r.connection.writer.isStreamOpen(r.streamID)
+}
 
 // parseTimeout returns the value of a grpc-timeout header, which is at least 1 ns, or 0 if text is invalid.
 func parseTimeout(text string) time.Duration {

@@ -16,13 +16,13 @@ import (
 // prefixSize is the size of a gRPC message's compression flag and length.
 const prefixSize = 5
 
-// request is a stream whose message is still arriving, or waits for a probe.
+// request is a stream whose message is still arriving, or waits for admission or a probe.
 type request struct {
 	// These fields are constant once the call has started. timeout is the grpc-timeout header, or 0.
-	streamID  uint32
-	writer    *responseWriter
-	startedAt time.Time
-	timeout   time.Duration
+	streamID   uint32
+	connection *connection
+	startedAt  time.Time
+	timeout    time.Duration
 
 	// call is nil after the request has failed or was dispatched.
 	call       Call
@@ -54,15 +54,18 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	if !c.expiresAt.IsZero() && now.After(c.expiresAt) {
 		c.announceGoAway()
 	}
-	request := &request{streamID: streamID, writer: c.writer, startedAt: now}
+	request := &request{streamID: streamID, connection: c, startedAt: now}
 	var err error
 	if request.call, err = c.startCall(frame, request); err != nil {
 		c.writer.queueError(streamID, c.statuses.encodeError(err), frame.StreamEnded())
-		c.reduceStreamWindow(now)
-		c.schedulePause()
+		c.closeStreamWindows(now)
 		return nil
 	}
-	c.grantFullWindow(streamID, now)
+	if request.call.IsWaiting() {
+		c.closeStreamWindows(now)
+	} else {
+		c.openStreamWindow(streamID, now)
+	}
 	c.requests = append(c.requests, request)
 	// An early probe saves the requests of a busy connection from waiting for one.
 	if !c.probe.isConfirmedWithin(request.getMaxConfirmationAge() / 2) {
@@ -95,6 +98,7 @@ func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) 
 	case frame.StreamEnded():
 		return nil, status.Error(codes.InvalidArgument, "the request has no message")
 	}
+	header.Timeout = request.timeout
 	return c.handler.StartCall(header)
 }
 
@@ -112,7 +116,7 @@ func (c *connection) readData(header http2.FrameHeader) error {
 	if request == nil {
 		return c.input.discardBytes(dataSize + paddingSize)
 	}
-	// Any read can fail the request with a timeout.
+	// Any read can fail the request with a timeout or a refusal.
 	for dataSize > 0 && request.call != nil {
 		c.input.expectedSize = max(dataSize, request.missingSize)
 		chunk, err := c.input.readChunk(dataSize)
@@ -204,7 +208,7 @@ func (c *connection) dispatchRequest(request *request) {
 
 func (c *connection) failRequest(request *request, err error) {
 	c.abortRequest(request)
-	c.writer.queueError(request.streamID, c.statuses.encodeError(err), false)
+	c.writer.queueError(request.streamID, c.statuses.encodeError(err), request.isComplete)
 }
 
 // cancelStream ends a stream in any state, without a response.

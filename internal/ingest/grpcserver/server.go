@@ -6,7 +6,7 @@
 //
 // Each connection has one goroutine, which reads frames and passes message bytes to the Call as they arrive. It
 // never waits for a Call's result, and the Handler alone bounds message memory. Flow-control windows are granted at
-// once, except after a refusal. A complete message is handled on another goroutine, which writes the whole response
+// once, except under overload. A complete message is handled on another goroutine, which writes the whole response
 // in one system call.
 package grpcserver
 
@@ -30,6 +30,8 @@ type Header struct {
 	// Encoding is the grpc-encoding header.
 	Encoding      string
 	Authorization string
+	// Timeout is the grpc-timeout header, or 0.
+	Timeout time.Duration
 	// TLS is nil on a plaintext connection.
 	TLS    *tls.ConnectionState
 	Caller Caller
@@ -40,6 +42,8 @@ type Caller interface {
 	// IsAbandoned reports whether the client has stopped waiting for the response: it has cancelled the call or closed
 	// the connection, or the call's timeout has passed. It is safe for concurrent use.
 	IsAbandoned() bool
+	// EndWait leads to Call.Resume, unless the call has ended. It does not block, and is safe for concurrent use.
+	EndWait(refusal error)
 }
 
 // Handler serves one connection. The connection is not read while its methods run.
@@ -47,19 +51,21 @@ type Handler interface {
 	// StartCall precedes the reading of the call's message. An error, here or from a method of Call, is sent to the
 	// client as status.Convert(err). Errors with equal text must have equal statuses.
 	StartCall(Header) (Call, error)
-	// GetReadPause follows an error of StartCall, and returns how long that is likely to keep failing. The connection is
-	// not read for that time, so that one read and one write serve several calls.
-	GetReadPause() time.Duration
 }
 
 // Call receives one request message. The server ends it with exactly one of Finish and Abort.
 type Call interface {
+	// IsWaiting reports whether the client must withhold the message until Caller.EndWait. What it has sent before it
+	// learns that still arrives, but EndMessage follows Resume.
+	IsWaiting() bool
+	// Resume gets the argument of Caller.EndWait.
+	Resume(refusal error) error
 	// BeginMessage announces the message. It must not block.
 	BeginMessage(size int, isCompressed bool) error
 	// AppendData copies the next bytes of the message. It must not block.
 	AppendData(data []byte) error
-	// EndMessage follows the last byte, on the connection's goroutine, once the server knows that the message is not
-	// older than its timeout. It may wait only for CPU time.
+	// EndMessage follows the last byte, once the server knows that the message is not older than its timeout. The
+	// connection is not read meanwhile, so it may wait only for CPU time.
 	EndMessage()
 	// Finish follows EndMessage, on a new goroutine. Cancellation by the client does not interrupt it.
 	Finish() (Response, error)

@@ -26,18 +26,20 @@ import (
 )
 
 const (
-	echoMethod       = "/test/Echo"
-	slowEchoMethod   = "/test/SlowEcho"
-	refusalMessage   = "100% naïve\nrefusal"
-	maxConnectionAge = 3 * time.Minute
-	framedMessage    = "\x00\x00\x00\x00\x03abc"
+	echoMethod        = "/test/Echo"
+	slowEchoMethod    = "/test/SlowEcho"
+	waitingEchoMethod = "/test/WaitingEcho"
+	refusalMessage    = "100% naïve\nrefusal"
+	maxConnectionAge  = 3 * time.Minute
+	framedMessage     = "\x00\x00\x00\x00\x03abc"
 )
 
 // echoServer runs Serve on an in-memory listener. Tests run it in a synctest bubble, where timeouts take no time.
 type echoServer struct {
-	listener  *bufconn.Listener
-	cancel    context.CancelFunc
-	readPause time.Duration
+	listener *bufconn.Listener
+	cancel   context.CancelFunc
+	// waitingCallers gets the calls of waitingEchoMethod.
+	waitingCallers chan Caller
 	// finishedCalls counts the calls that succeeded.
 	openCalls, finishedCalls atomic.Int64
 }
@@ -46,17 +48,24 @@ func (s *echoServer) StartCall(header Header) (Call, error) {
 	if !strings.HasSuffix(header.Method, "Echo") {
 		return nil, status.Error(codes.Unavailable, refusalMessage)
 	}
-	s.openCalls.Add(1)
+	if s.openCalls.Add(1); header.Method == waitingEchoMethod {
+		s.waitingCallers <- header.Caller
+	}
 	return &echoCall{server: s, caller: header.Caller, method: header.Method}, nil
 }
-
-func (s *echoServer) GetReadPause() time.Duration { return s.readPause }
 
 type echoCall struct {
 	server  *echoServer
 	caller  Caller
 	method  string
 	message []byte
+}
+
+func (c *echoCall) IsWaiting() bool { return c.method == waitingEchoMethod }
+
+func (c *echoCall) Resume(refusal error) error {
+	c.method = echoMethod
+	return refusal
 }
 
 func (c *echoCall) BeginMessage(int, bool) error { return nil }
@@ -85,7 +94,7 @@ func (c *echoCall) Abort() { c.server.openCalls.Add(-1) }
 func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		server := &echoServer{listener: bufconn.Listen(64 << 10), cancel: cancel}
+		server := &echoServer{listener: bufconn.Listen(64 << 10), cancel: cancel, waitingCallers: make(chan Caller, 3)}
 		config := Config{
 			MaxConnections: 2, HandshakeTimeout: 10 * time.Second, TransferTimeout: 30 * time.Second,
 			IdleTimeout: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,

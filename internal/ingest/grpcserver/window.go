@@ -14,27 +14,54 @@ func (c *connection) grantWindow(streamID uint32, consumed *uint32, size, window
 	}
 }
 
-// reduceStreamWindow follows a refusal.
-func (c *connection) reduceStreamWindow(now time.Time) {
-	if c.lastRefusal.IsZero() {
-		c.queueInitialWindow(reducedWindowSize)
+// closeStreamWindows withholds the messages of waiting calls and of new streams.
+func (c *connection) closeStreamWindows(now time.Time) {
+	if c.windowClosedAt.IsZero() {
+		c.queueInitialWindow(0)
 		// The setting also shrinks the windows of open streams (RFC 9113, section 6.9.2).
 		for _, request := range c.requests {
-			c.queueWindowUpdate(request.streamID, streamWindowSize-reducedWindowSize)
+			c.queueWindowUpdate(request.streamID, streamWindowSize)
 		}
 	}
-	c.lastRefusal = now
+	c.windowClosedAt = now
 }
 
-// grantFullWindow ensures that a stream whose call has started gets a window of streamWindowSize.
-func (c *connection) grantFullWindow(streamID uint32, now time.Time) {
+// openStreamWindow ensures that the stream of an admitted call has a window of streamWindowSize.
+func (c *connection) openStreamWindow(streamID uint32, now time.Time) {
 	switch {
-	case c.lastRefusal.IsZero():
-	case now.Sub(c.lastRefusal) < reducedWindowPeriod:
-		c.queueWindowUpdate(streamID, streamWindowSize-reducedWindowSize)
+	case c.windowClosedAt.IsZero():
+	case now.Sub(c.windowClosedAt) < closedWindowPeriod:
+		c.queueWindowUpdate(streamID, streamWindowSize)
 	default:
-		c.lastRefusal = time.Time{}
+		c.windowClosedAt = time.Time{}
 		c.queueInitialWindow(streamWindowSize)
+	}
+}
+
+// EndWait implements Caller. Calls that are decided together share one write.
+func (r *request) EndWait(refusal error) {
+	c := r.connection
+	c.resumeCount.Add(1)
+	c.calls.Go(func() {
+		c.lock <- struct{}{}
+		c.resumeRequest(r, refusal)
+		<-c.lock
+		if c.resumeCount.Add(-1) == 0 {
+			c.writer.flushFrames()
+		}
+	})
+}
+
+func (c *connection) resumeRequest(request *request, refusal error) {
+	if request.call == nil {
+		return
+	}
+	if err := request.call.Resume(refusal); err != nil {
+		c.failRequest(request, err)
+	} else if request.isComplete {
+		c.dispatchIfConfirmed(request)
+	} else {
+		c.openStreamWindow(request.streamID, time.Now())
 	}
 }
 

@@ -81,12 +81,6 @@ func (w *responseWriter) queueFrame(writeFrame func(*http2.Framer) error) {
 	_ = writeFrame(w.framer)
 }
 
-func (w *responseWriter) getQueuedSize() int {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return len(w.queue)
-}
-
 // flushFrames writes the queue to the socket, unless another goroutine is writing, which then does it.
 func (w *responseWriter) flushFrames() {
 	w.mutex.Lock()

@@ -81,7 +81,9 @@ type Config struct {
 	MaxQueuedSpans int           `help:"Unacknowledged spans above which new requests are dropped. Default: 4000000."`
 	Concurrency    int           `help:"Closed loop: unanswered requests at which sending waits. Default: no limit."`
 
-	IsolateHosts bool `help:"Like exporters: each host has its part of --max-queued-spans, and one connection."`
+	IsolateHosts bool `help:"Each host has its part of --max-queued-spans, and one connection."`
+
+	Exporter string `help:"Hosts queue and retry like this exporter: ${enum}." enum:"none,sdk,collector" default:"none"`
 
 	Window   time.Duration `help:"The cluster's window, which scales all delays. Default: from the API, or 30s."`
 	Lookback time.Duration `help:"The cluster's lookback, which limits link delays. Default: from the API, or 5m."`
@@ -120,14 +122,10 @@ func (c *Config) applyDefaults() {
 	c.Compression = cmp.Or(c.Compression, compressionNone)
 	c.Encoder = cmp.Or(c.Encoder, EncoderPlain)
 	c.ShardCount = cmp.Or(c.ShardCount, 1)
-	c.RequestTimeout = cmp.Or(c.RequestTimeout, 10*time.Second)
-	c.RetryTimeout = cmp.Or(c.RetryTimeout, time.Minute)
-	c.RetryDelay = cmp.Or(c.RetryDelay, minRetryDelay)
-	c.MaxRetryDelay = cmp.Or(c.MaxRetryDelay, max(c.RetryDelay, 2*time.Second))
-	c.MaxQueuedSpans = cmp.Or(c.MaxQueuedSpans, 4_000_000)
 	// A multiple of hostStep gives every endpoint the same share of the load.
 	hostStep := max(1, len(c.Endpoints)) * c.ShardCount
 	c.Hosts = cmp.Or(c.Hosts, max(2, int(c.Rate)/(3*c.BatchSize)/hostStep)*hostStep)
+	c.applyExporterDefaults()
 	if c.StartTime.IsZero() {
 		c.StartTime = time.Now()
 	}

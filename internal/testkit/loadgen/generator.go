@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type Generator struct {
 	bodies          bodyBuilder
 	history         History
 	statistics      *statistics
+	policy          exporterPolicy
+	senderSlots     []chan struct{}
 }
 
 // New validates config and builds its workload. It opens no connection.
@@ -35,10 +38,13 @@ func New(config Config) (*Generator, error) {
 		return nil, err
 	}
 	queueCount := 1
-	if config.IsolateHosts {
+	if workload.config.IsolateHosts {
 		queueCount = workload.hostCount
 	}
+	policy := exporterPolicies[config.Exporter]
 	return &Generator{
+		policy:          policy,
+		senderSlots:     policy.newSenderSlots(workload.hostCount),
 		workload:        workload,
 		config:          &workload.config,
 		connectionCount: (workload.hostCount + endpointCount - 1) / endpointCount * endpointCount,
@@ -135,6 +141,15 @@ func (t *transmission) drawFraction() float64 {
 }
 
 func (g *Generator) processRequest(ctx context.Context, request *Request, scheduledTime time.Time) error {
+	if g.senderSlots != nil {
+		select {
+		case g.senderSlots[request.Host] <- struct{}{}:
+			defer func() { <-g.senderSlots[request.Host] }()
+		case <-ctx.Done():
+			g.statistics.finishRequest(request, 0, false, 0)
+			return nil
+		}
+	}
 	body, releaseBody, err := g.bodies.buildBody(request)
 	if err != nil {
 		return fmt.Errorf("encode request %d: %w", request.Sequence, err)
@@ -172,13 +187,17 @@ func (g *Generator) processRequest(ctx context.Context, request *Request, schedu
 // different endpoint.
 func (g *Generator) sendWithRetries(ctx context.Context, current *transmission) Response {
 	deadline := time.Now().Add(g.config.RetryTimeout)
-	for backoff := g.config.RetryDelay; ; backoff = min(2*backoff, g.config.MaxRetryDelay) {
-		response := g.sendAttempt(ctx, current)
+	factor, timeout := cmp.Or(g.policy.backoffFactor, 2), g.config.RequestTimeout
+	for backoff := g.config.RetryDelay; ; backoff = min(scaleDuration(backoff, factor), g.config.MaxRetryDelay) {
+		if g.policy.hasTotalTimeout {
+			timeout = min(timeout, time.Until(deadline))
+		}
+		response := g.sendAttempt(ctx, current, timeout)
 		if response.Outcome == OutcomeAcknowledged || response.Outcome == OutcomeRejected {
 			return response
 		}
 		current.failureCount++
-		delay := response.RetryDelay + scaleDuration(backoff, 0.5+current.drawFraction())
+		delay := g.policy.getRetryDelay(response.RetryDelay, scaleDuration(backoff, 0.5+current.drawFraction()))
 		if time.Until(deadline) < delay || SleepContext(ctx, delay) != nil {
 			return response
 		}
@@ -188,8 +207,8 @@ func (g *Generator) sendWithRetries(ctx context.Context, current *transmission) 
 	}
 }
 
-func (g *Generator) sendAttempt(ctx context.Context, current *transmission) Response {
-	ctx, cancel := context.WithTimeout(ctx, g.config.RequestTimeout)
+func (g *Generator) sendAttempt(ctx context.Context, current *transmission, timeout time.Duration) Response {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start := time.Now()
 	response := g.sender.Send(ctx, current.connection, current.body)
