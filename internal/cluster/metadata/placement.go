@@ -121,8 +121,9 @@ func (s *State) lookUpMembers(nodes []model.NodeID) []*Member {
 // ListFollowers returns the best follower candidates for writer, most preferred first. They are
 // active, in another zone if possible, and on another machine unless the cluster has only one.
 //
-// The active members form a ring sorted by zone, machine and hash. Every writer starts its search the
-// same distance ahead, so each node is the first choice of about one writer.
+// The members form a ring sorted by zone, machine and hash. Every writer starts its search the same distance
+// ahead, so each node is the first choice of about one writer. Inactive members stay in the ring, because
+// removing one would replace the streams of all writers within that distance.
 func (s *State) ListFollowers(writer model.NodeID) []*Member {
 	self := s.Members[writer]
 	if self == nil {
@@ -133,20 +134,17 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 	var ring []*candidate
 	for _, member := range s.Members {
 		hasOtherMachine = hasOtherMachine || !member.IsDraining && isOnOtherMachine(member)
-		if member.isActive() || member == self {
-			ring = append(ring, newCandidate(member))
-		}
+		ring = append(ring, newCandidate(member))
 	}
 	slices.SortFunc(ring, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.hash, b.hash))
 	})
-	distance := getRingDistance(ring)
-	start := slices.IndexFunc(ring, func(c *candidate) bool { return c.Member == self }) + distance
+	start, standbyStart := findSearchStarts(ring, self)
 
 	var otherZone, sameZone []*Member
 	for offset := 0; offset < len(ring) && len(otherZone) < followerCandidateCount; offset++ {
 		switch member := ring[(start+offset)%len(ring)].Member; {
-		case member == self || hasOtherMachine && !isOnOtherMachine(member):
+		case member == self || !member.isActive() || hasOtherMachine && !isOnOtherMachine(member):
 		case member.Zone == self.Zone:
 			sameZone = append(sameZone, member)
 		default:
@@ -157,8 +155,8 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 	slices.SortStableFunc(sameZone, compareDiskSpace)
 	// The second choice is the standby. In a third zone, it survives the outage of the first choice's zone.
 	for offset := 0; offset < len(ring) && len(otherZone) > 1; offset++ {
-		standby := ring[(start+distance+offset)%len(ring)].Member
-		if standby.Zone != self.Zone && standby.Zone != otherZone[0].Zone && isOnOtherMachine(standby) {
+		standby := ring[(standbyStart+offset)%len(ring)].Member
+		if standby.isActive() && standby.Zone != self.Zone && standby.Zone != otherZone[0].Zone && isOnOtherMachine(standby) {
 			otherZone = slices.DeleteFunc(otherZone, func(member *Member) bool { return member == standby })
 			otherZone = slices.Insert(otherZone, 1, standby)
 			break
@@ -166,6 +164,21 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 	}
 	followers := slices.Concat(otherZone, sameZone)
 	return followers[:min(followerCandidateCount, len(followers))]
+}
+
+// findSearchStarts returns the indexes in ring from which writer searches for its follower and for its standby. If the
+// first is inactive, writer takes over that member's follower.
+func findSearchStarts(ring []*candidate, writer *Member) (follower, standby int) {
+	distance := getRingDistance(ring)
+	getNext := func(index int) int { return (index + distance) % len(ring) }
+	usual := getNext(slices.IndexFunc(ring, func(c *candidate) bool { return c.Member == writer }))
+	for follower = usual; !ring[follower].isActive() && ring[follower].Member != writer; {
+		follower = getNext(follower)
+	}
+	if follower == usual || getOverlapCost(ring[follower].Member, writer) > getOverlapCost(ring[usual].Member, writer) {
+		return usual, getNext(usual)
+	}
+	return follower, usual
 }
 
 // getRingDistance returns the size of the largest zone of the sorted ring, or of its largest machine

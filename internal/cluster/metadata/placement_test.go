@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -138,6 +139,28 @@ func TestFollowerAndStandbyAreInDifferentZones(t *testing.T) {
 		for writer := range state.Members {
 			followers := state.ListFollowers(writer)
 			require.NotEqual(t, followers[0].Zone, followers[1].Zone, "%s of %d nodes", writer, nodeCount)
+		}
+	}
+}
+
+func TestFailureChangesTheFollowersOfOnlyTwoWriters(t *testing.T) {
+	t.Parallel()
+	for _, size := range []struct{ nodes, machines, zones int }{{30, 30, 1}, {30, 5, 1}, {30, 30, 3}} {
+		before := newZonedState(t, size.nodes, size.machines, size.zones)
+		for failed := range before.Members {
+			after := before.clone()
+			after.editMember(failed).IsDown = true
+			changedCount, firstChoices := 0, map[*Member]bool{}
+			for writer := range after.Members {
+				if followers := after.ListFollowers(writer); writer != failed {
+					firstChoices[followers[0]] = true
+					if !slices.Equal(followers[:2], before.ListFollowers(writer)[:2]) {
+						changedCount++
+					}
+				}
+			}
+			require.Equal(t, 2, changedCount, "%+v without %s", size, failed)
+			require.Len(t, firstChoices, size.nodes-1)
 		}
 	}
 }
