@@ -36,6 +36,8 @@ type delta struct {
 	ServiceLimits  map[string]*quota.Limit    `cbor:",omitempty"`
 	ServiceHistory *quota.Snapshot            `cbor:",omitempty"`
 	Refusals       *refusalChange             `cbor:",omitempty"`
+	// StreamUpdates holds the changed streams whose Extents are those of the base version, without them.
+	StreamUpdates map[model.StreamID]Stream `cbor:",omitempty"`
 }
 
 // configuration holds the fields of State that rarely change.
@@ -76,7 +78,7 @@ func encodeDelta(base, next *State) []byte {
 }
 
 func newDelta(base, next *State) *delta {
-	return &delta{
+	change := &delta{
 		BaseVersion: base.Version, Version: next.Version, Time: next.Time, Frontier: next.Frontier,
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
@@ -94,13 +96,31 @@ func newDelta(base, next *State) *delta {
 		ServiceHistory: diffPointers(base.ServiceHistory, next.ServiceHistory),
 		Refusals:       diffRefusals(base.Refusals, next.Refusals),
 	}
+	if base.AllowsFormat(model.FormatVersion4) {
+		change.omitKnownExtents(base)
+	}
+	return change
+}
+
+// omitKnownExtents moves entries from d.Streams to d.StreamUpdates. The extents of a stream take kilobytes, and the
+// leader would send them to every node again whenever a copy is added or confirmed.
+func (d *delta) omitKnownExtents(base *State) {
+	d.StreamUpdates = map[model.StreamID]Stream{}
+	for id, stream := range d.Streams {
+		if known := base.Streams[id]; known != nil && stream != nil && reflect.DeepEqual(known.Extents, stream.Extents) {
+			update := *stream
+			update.Extents = nil
+			d.StreamUpdates[id] = update
+			delete(d.Streams, id)
+		}
+	}
 }
 
 // isRoutine reports whether d changes nothing in base on which a node must act promptly.
 func (d *delta) isRoutine(base *State) bool {
 	return d.Frontier == base.Frontier && d.Refusal == "" && base.Refusal == "" && d.Configuration == nil &&
 		d.MetadataGroup == nil && len(d.ServiceLimits) == 0 &&
-		len(d.Members)+len(d.Streams)+len(d.Partitions)+len(d.Checkpoints)+len(d.Shards) == 0
+		len(d.Members)+len(d.Streams)+len(d.StreamUpdates)+len(d.Partitions)+len(d.Checkpoints)+len(d.Shards) == 0
 }
 
 // applyDeltas returns the result of applying encodedDeltas in order to base. It skips those that do
@@ -139,6 +159,10 @@ func (d *delta) applyTo(state *State) {
 	}
 	patchMap(state.Members, d.Members)
 	patchMap(state.Streams, d.Streams)
+	for id, update := range d.StreamUpdates {
+		update.Extents = state.Streams[id].Extents
+		state.Streams[id] = &update
+	}
 	patchSlice(state.Partitions, d.Partitions)
 	patchSlice(state.Checkpoints, d.Checkpoints)
 	patchSlice(state.Shards, d.Shards)

@@ -43,6 +43,24 @@ func (l *controlLoop) getConfirmations(id model.StreamID) confirmations {
 	return result
 }
 
+func TestConfirmingACopyDoesNotResendTheExtents(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	stream := loop.openStream("node0", "node1")
+	seal := &Seal{Stream: stream.ID}
+	for epoch := stream.FirstEpoch; len(seal.Extents) < 375; epoch++ {
+		seal.Extents = append(seal.Extents, Extent{Epoch: epoch, Size: 4096})
+	}
+	loop.requireOperation(operation{Caller: stream.Writer, SealStream: seal})
+	sealed := loop.state.clone()
+	loop.confirmCopy(stream.ID, "node0")
+	require.Equal(t, seal.Extents, loop.state.Streams[stream.ID].Extents)
+	require.Less(t, len(encodeDelta(sealed, loop.state)), 500)
+
+	sealed.FormatVersion = model.FormatVersion3
+	require.Equal(t, seal.Extents, newDelta(sealed, loop.state).Streams[stream.ID].Extents)
+}
+
 func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
 	t.Parallel()
 	state := newTestState(t, 3)
