@@ -40,6 +40,23 @@ func TestFinchlineCatalog(t *testing.T) {
 	require.Len(t, distinctFlows, 40_000)
 }
 
+func TestIncidentHasTenTimesTheFlowsOnlyInItsPeriod(t *testing.T) {
+	workload := newTestWorkload(t, Config{
+		Rate: 500_000, Flows: 100, IncidentFlows: 900, IncidentStart: time.Second, IncidentEnd: 2 * time.Second,
+	})
+	var trace TraceNumber
+	for second, expectedCount := range []int{100, 1000, 100} {
+		indexes, shapes := map[int32]bool{}, map[string]bool{}
+		for ; workload.getStartOffset(trace) < time.Duration(second+1)*time.Second; trace++ {
+			indexes[workload.GetFlow(trace)] = true
+		}
+		for index := range indexes {
+			shapes[fmt.Sprint(workload.catalog.flows[index])] = true
+		}
+		require.Len(t, shapes, expectedCount)
+	}
+}
+
 func TestSingleFlowHasOneTracePerSpan(t *testing.T) {
 	traces := map[TraceNumber]bool{}
 	for request := range newTestWorkload(t, Config{Rate: 1000, Duration: time.Second, Flows: 1}).IterateRequests() {
