@@ -116,6 +116,7 @@ func TestManyFlowsFirstSeenDuringARejectionAreNewOnceAfterIt(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{})
 	const flowCount = 200
 	runInspection(t, cluster, "services", "limit", "audit", "--spans-per-second=0")
+	var buckets []string
 	for round, expected := range []int{0, flowCount, 0} {
 		var spans []harness.Span
 		for flow := range flowCount {
@@ -128,8 +129,16 @@ func TestManyFlowsFirstSeenDuringARejectionAreNewOnceAfterIt(t *testing.T) {
 		records := cluster.ReadSealedRecords(arrival, arrival)
 		require.Len(t, records, flowCount)
 		require.Len(t, slices.DeleteFunc(records, func(record *api.Record) bool { return !record.IsNew }), expected)
-		path := "/api/v1/buckets/" + api.FormatTime(cluster.GetBucketStart(arrival)) + "/flows?new=true"
-		require.Equal(t, expected, strings.Count(requestAPI(t, cluster.Nodes[1], http.MethodGet, path, "", nil).body, "\n"))
+		buckets = append(buckets, api.FormatTime(cluster.GetBucketStart(arrival)))
+		countFlows := func(filter string) int {
+			path := "/api/v1/buckets/" + buckets[round] + "/flows?" + filter
+			return strings.Count(requestAPI(t, cluster.Nodes[1], http.MethodGet, path, "", nil).body, "\n")
+		}
+		require.Equal(t, expected, countFlows("new=true"))
+		require.Equal(t, expected, countFlows("new_since="+buckets[round]))
+		for _, earlier := range buckets[:round] {
+			require.Equal(t, flowCount, countFlows("new_since="+earlier))
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -73,61 +74,69 @@ func (r *reader) mayBeFirstUnmarked(firstSeen, bucket model.Time) bool {
 	return firstSeen < bucket && r.state.MayHavePartialTraces(r.state.Settings.GetBucket(firstSeen))
 }
 
-// newFlowCache has, for the shards that isNewFlow has scanned, the flows whose records before bucket are all marked.
+// newFlowCache has, for the shards that isNewSince has scanned, the flows whose records before a bucket are all marked.
 type newFlowCache struct {
-	mutex       sync.Mutex
-	bucket      model.Time
-	lookupCount int
-	shards      map[model.Shard]map[model.Fingerprint]bool
+	mutex  sync.Mutex
+	shards map[newFlowKey]*newFlowSet
 }
 
-// isNewFlow reports whether record is its flow's first unmarked one. After a refusal that can take a scan of the
-// shard's flows, which the further records of the bucket share, unless the request reads only a few.
-func (r *reader) isNewFlow(ctx context.Context, record *registry.Record) (bool, error) {
-	const maxSingleLookups = 64
-	key := record.Key
-	if !record.IsAnnounced() || r.isMarked(record) {
+type newFlowKey struct {
+	shard         model.Shard
+	since, bucket model.Time
+}
+
+type newFlowSet struct {
+	lookupCount int
+	// fingerprints is nil until the shard is scanned.
+	fingerprints map[model.Fingerprint]bool
+}
+
+// isNewSince reports whether record is unmarked, and its flow has no unmarked record before the bucket at since.
+// After a refusal that can take a scan of the shard's flows, which the further records of the bucket share, unless the
+// request reads only a few.
+func (r *reader) isNewSince(ctx context.Context, record *registry.Record, since model.Time) (bool, error) {
+	const maxSingleLookups = 8
+	if !record.IsAnnounced() || r.isMarked(record) || record.Key.Bucket < since {
 		return false, nil
-	} else if !r.mayBeFirstUnmarked(record.FirstSeen, key.Bucket) {
-		return record.FirstSeen == key.Bucket, nil
+	} else if !r.mayBeFirstUnmarked(record.FirstSeen, since) {
+		return record.FirstSeen >= since, nil
 	}
-	cache, shard := r.newFlows, key.Fingerprint.GetShard(r.state.Settings.ShardCount)
+	cache, fingerprint := r.newFlows, record.Key.Fingerprint
+	key := newFlowKey{fingerprint.GetShard(r.state.Settings.ShardCount), since, record.Key.Bucket}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.bucket != key.Bucket {
-		cache.bucket, cache.lookupCount, cache.shards = key.Bucket, 0, map[model.Shard]map[model.Fingerprint]bool{}
-	}
-	if found := cache.shards[shard]; found != nil {
-		return found[key.Fingerprint], nil
+	set := cmp.Or(cache.shards[key], new(newFlowSet))
+	if cache.shards[key] = set; set.fingerprints != nil {
+		return set.fingerprints[fingerprint], nil
 	}
 	found := map[model.Fingerprint]bool{}
-	addFlows := func(flows []registry.Flow) error { return r.addFirstUnmarked(ctx, found, flows, key.Bucket) }
-	if cache.lookupCount++; cache.lookupCount > maxSingleLookups {
-		err := r.Registry.VisitFlows(ctx, shard, addFlows)
+	addFlows := func(flows []registry.Flow) error { return r.addFirstUnmarked(ctx, found, flows, key) }
+	if set.lookupCount++; set.lookupCount > maxSingleLookups {
+		err := r.Registry.VisitFlows(ctx, key.shard, addFlows)
 		if err == nil {
-			cache.shards[shard] = found
+			set.fingerprints = found
 			// Unlike retainMemory, the account is safe for concurrent use.
 			err = readbudget.GetAccount(ctx).Reserve(ctx, int64(len(found)*entryMemory/2))
 		}
-		return found[key.Fingerprint], err
+		return found[fingerprint], err
 	}
-	flow, err := r.Registry.GetFlow(ctx, key.Fingerprint)
+	flow, err := r.Registry.GetFlow(ctx, fingerprint)
 	if flow != nil {
 		err = addFlows([]registry.Flow{*flow})
 	}
-	return found[key.Fingerprint], err
+	return found[fingerprint], err
 }
 
-// addFirstUnmarked adds to found those of flows that are in bucket, and have only marked records before it.
+// addFirstUnmarked adds to found those of flows that are in key.bucket, and have only marked records before key.since.
 func (r *reader) addFirstUnmarked(
-	ctx context.Context, found map[model.Fingerprint]bool, flows []registry.Flow, bucket model.Time,
+	ctx context.Context, found map[model.Fingerprint]bool, flows []registry.Flow, key newFlowKey,
 ) error {
 	defer r.recordProgress()
 	flows = slices.DeleteFunc(flows, func(flow registry.Flow) bool {
-		return !r.mayBeFirstUnmarked(flow.FirstSeen, bucket) ||
-			r.getPresence(&flow, r.state.Settings.GetBucket(bucket)).bucketCount == 0
+		return !r.mayBeFirstUnmarked(flow.FirstSeen, key.since) ||
+			r.getPresence(&flow, r.state.Settings.GetBucket(key.bucket)).bucketCount == 0
 	})
-	hasUnmarked, err := r.findUnmarked(ctx, flows, model.TimeRange{To: bucket})
+	hasUnmarked, err := r.findUnmarked(ctx, flows, model.TimeRange{To: key.since})
 	for index := range hasUnmarked {
 		if !hasUnmarked[index] {
 			found[flows[index].Fingerprint] = true

@@ -58,7 +58,8 @@ func (h *Handler) adaptStreamer(stream func(*reader, context.Context, *responseS
 		ctx = readbudget.WithAccount(ctx, account)
 		err := stream(&reader{
 			Clients: clients, requestMemory: requestMemory{account: account}, handler: h, parameters: newParameters(request),
-			state: h.config.Metadata.GetState(), timer: output.readTimer, newFlows: new(newFlowCache),
+			state: h.config.Metadata.GetState(), timer: output.readTimer,
+			newFlows: &newFlowCache{shards: map[newFlowKey]*newFlowSet{}},
 		}, ctx, output)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("no answer within %s: %w", readTimeout, err)

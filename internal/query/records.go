@@ -81,7 +81,7 @@ func (r *reader) describeRecord(ctx context.Context, record *registry.Record) (a
 		return api.Flow{}, err
 	}
 	root := flowShape.GetRoot()
-	isNew, err := r.isNewFlow(ctx, record)
+	isNew, err := r.isNewSince(ctx, record, record.Key.Bucket)
 	return api.Flow{
 		Bucket:                   record.Key.Bucket.UTC(),
 		Fingerprint:              record.Key.Fingerprint,

@@ -81,7 +81,6 @@ func (s *selection) matchesHeader(record *registry.Record) bool {
 	return matchesFlag(s.isComplete, record.IsComplete) &&
 		matchesFlag(s.hasErrors, record.Counts.ErrorCount > 0) &&
 		s.minCount <= record.Counts.TraceCount && record.Counts.TraceCount <= s.maxCount &&
-		(s.newSince == 0 || record.IsAnnounced() && record.FirstSeen >= s.newSince) &&
 		(s.after == nil || *s.after != record.Key.Fingerprint)
 }
 
@@ -146,11 +145,16 @@ func (r *reader) scanMatches(
 ) error {
 	query.MinTraceCount = s.minCount
 	return r.scanBucket(ctx, query, func(record *registry.Record) error {
-		if !s.matchesHeader(record) || s.newSince != 0 && r.isMarked(record) {
+		if !s.matchesHeader(record) {
 			return nil
 		}
+		if s.newSince != 0 {
+			if isNew, err := r.isNewSince(ctx, record, s.newSince); err != nil || !isNew {
+				return err
+			}
+		}
 		if s.isNew != nil {
-			if isNew, err := r.isNewFlow(ctx, record); err != nil || isNew != *s.isNew {
+			if isNew, err := r.isNewSince(ctx, record, query.Bucket); err != nil || isNew != *s.isNew {
 				return err
 			}
 		}

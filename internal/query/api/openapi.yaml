@@ -38,9 +38,7 @@ paths:
         - {name: new, in: query, schema: {type: boolean}}
         - name: new_since
           in: query
-          description: >-
-            first_seen is in the bucket of this time or later, the record is not may_be_partial, and the flow is
-            complete or has an external parent.
+          description: The flow became new in the bucket of this time or later, and the record is not may_be_partial.
           schema: {$ref: "#/components/schemas/Time"}
         - {name: min_count, in: query, description: Lowest occurrence_count., schema: {type: integer, minimum: 0}}
         - {name: max_count, in: query, description: Highest occurrence_count., schema: {type: integer, minimum: 0}}
