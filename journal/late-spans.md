@@ -17,7 +17,8 @@ the cursor is `window + lookback` past that start. These are the same moment, si
 So the worker asks exactly then, and holds back the cursor that its node reports until the marks are committed. That also
 makes the metadata's cursor its durable progress: a new leader starts from it, and an idle shard commits nothing.
 
-A linked trace that is first stored after that moment gets no mark. This needs a link that waited for a nearer window.
+The source of a link that waits for a nearer window can join a group after that moment, and at first got no mark. It is in a
+provisional group of the same shard until then, so the worker now asks about those members too.
 
 ## Many services
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
+	"flowdedup/test/simcluster"
 )
 
 type lateKey struct {
@@ -189,6 +191,31 @@ func TestLateFailureIsCountedAndItsStoredTraceKeepsTheWarning(t *testing.T) {
 		require.Zero(t, result.ExitCode)
 		require.Equal(t, hasLateSpans, strings.Contains(result.Stderr, "arrived after its window"), result.Stderr)
 	}
+}
+
+func TestSourceOfAWaitingLinkKeepsItsLateWarning(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		settings := model.Settings{Window: time.Second, Bucket: 2 * time.Second, Lookback: 3 * time.Second, ShardCount: 2}
+		cluster := simcluster.New(t, settings)
+		cluster.StartNodes()
+		cluster.WaitUntilReady()
+		target, source := harness.NewTraceID(1), harness.NewTraceID(2)
+		cluster.SendSpans(harness.Span{Trace: target, Name: "rare"})
+		// The link waits as long again for a nearer window of target. The source repeats the flow of trace 0.
+		time.Sleep(20 * time.Second)
+		opening := cluster.SendSpans(
+			harness.Span{Trace: harness.NewTraceID(0)}, harness.Span{Trace: source, Links: []model.TraceID{target}})
+		time.Sleep(2 * settings.Window)
+		cluster.SendSpans(harness.Span{Trace: source, ID: 2, Parent: 1})
+		cluster.WaitUntilSealed(opening)
+		time.Sleep(10 * time.Second)
+
+		explanation, err := cluster.Client.ExplainTrace(t.Context(), source)
+		require.NoError(t, err)
+		require.Equal(t, api.TraceLinked, explanation.Status)
+		require.True(t, explanation.Windows[0].HasLateSpans)
+	})
 }
 
 func TestLateSpansOfManyServicesDoNotStallDecisions(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
@@ -37,55 +38,75 @@ func (s *Service) ListProgress() []metadata.ShardProgress {
 // passed its start by a window and a lookback. Its first late span has arrived by then, and assembly is about to
 // forget it. The worker needs no durable progress, because it holds back the cursor in the metadata.
 func (w *worker) runLateMarks(ctx context.Context) error {
-	gap, cursor := w.settings.Window+w.settings.Lookback, w.config.Metadata.GetState().Cursor
-	var ranges []additionRange
-	var nextSequence uint64
-	err := w.shard.Read(func(snapshot *registry.Snapshot) { nextSequence = snapshot.FindAddition(cursor.Add(-gap)) })
+	m := &lateMarker{worker: w, gap: w.settings.Window + w.settings.Lookback, cursor: w.config.Metadata.GetState().Cursor}
+	var shard model.Shard
+	err := w.shard.Read(func(snapshot *registry.Snapshot) {
+		shard, m.nextSequence = snapshot.State.Progress.Shard, snapshot.FindAddition(m.cursor.Add(-m.gap))
+	})
 	for err == nil {
-		var state registry.ShardState
-		err = w.shard.WaitUntil(ctx, func(latest *registry.ShardState) bool {
-			state = *latest
-			return state.Progress.Cursor > cursor
-		})
-		if err != nil {
-			break
+		err = w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool { return state.Progress.Cursor > m.cursor })
+		if err == nil {
+			err = m.advanceCursor(ctx)
 		}
-		for cursor = state.Progress.Cursor; nextSequence < state.NextSequence; nextSequence = ranges[len(ranges)-1].to {
-			end := min(nextSequence+additionsPerRange, state.NextSequence)
-			ranges = append(ranges, additionRange{from: nextSequence, to: end})
-		}
-		if err = w.markDueTraces(ctx, ranges, cursor); err == nil {
-			ranges = slices.DeleteFunc(ranges, func(r additionRange) bool { return r.nextStart == math.MaxInt64 })
-			w.lateCursors[state.Progress.Shard].Store(int64(cursor))
+		if err == nil {
+			w.lateCursors[shard].Store(int64(m.cursor))
 		}
 	}
 	return err
 }
 
-// markDueTraces checks the traces of ranges that are due at cursor, and advances each nextStart.
-func (w *worker) markDueTraces(ctx context.Context, ranges []additionRange, cursor model.Time) error {
-	dueBefore := cursor.Add(-w.settings.Window - w.settings.Lookback)
-	for len(ranges) > 0 {
-		var traces []model.TraceKey
-		err := w.shard.Read(func(snapshot *registry.Snapshot) {
+// lateMarker is the progress of runLateMarks. A trace is due once cursor has passed its start by gap.
+type lateMarker struct {
+	*worker
+	gap    time.Duration
+	cursor model.Time
+	// ranges has the unchecked additions before nextSequence.
+	ranges       []additionRange
+	nextSequence uint64
+}
+
+// advanceCursor takes the shard's cursor, and checks the traces that are due at it.
+func (m *lateMarker) advanceCursor(ctx context.Context) error {
+	var traces []model.TraceKey
+	dueStarts := model.TimeRange{From: m.cursor.Add(-m.gap)}
+	// A provisional member becomes an addition when its link is final, which can be after it is due. One snapshot has it
+	// as either.
+	err := m.shard.Read(func(snapshot *registry.Snapshot) {
+		m.cursor = max(m.cursor, snapshot.State.Progress.Cursor)
+		dueStarts.To = m.cursor.Add(-m.gap)
+		for trace := range snapshot.IterateProvisionalTraces {
+			if dueStarts.Contains(trace.Start) {
+				traces = append(traces, trace)
+			}
+		}
+		for m.nextSequence < snapshot.State.NextSequence {
+			end := min(m.nextSequence+additionsPerRange, snapshot.State.NextSequence)
+			m.ranges, m.nextSequence = append(m.ranges, additionRange{from: m.nextSequence, to: end}), end
+		}
+	})
+	for ranges := m.ranges; err == nil && len(ranges)+len(traces) > 0; traces = nil {
+		err = m.shard.Read(func(snapshot *registry.Snapshot) {
 			for ; len(ranges) > 0 && len(traces) < maxLateQueries; ranges = ranges[1:] {
-				traces = ranges[0].appendDueTraces(traces, snapshot, dueBefore)
+				traces = ranges[0].appendDueTraces(traces, snapshot, dueStarts.To)
 			}
 		})
-		if err != nil {
-			return err
-		}
-		if len(traces) == 0 || !w.config.Metadata.GetState().AllowsFormat(model.FormatVersion4) {
-			continue
-		}
-		if traces, err = w.config.Index.SelectLateTraces(ctx, traces, cursor); err == nil && len(traces) > 0 {
-			err = w.shard.MarkLateTraces(ctx, traces)
-		}
-		if err != nil {
-			return err
+		if err == nil {
+			err = m.markLateTraces(ctx, traces)
 		}
 	}
-	return nil
+	m.ranges = slices.DeleteFunc(m.ranges, func(r additionRange) bool { return r.nextStart == math.MaxInt64 })
+	return err
+}
+
+func (m *lateMarker) markLateTraces(ctx context.Context, traces []model.TraceKey) error {
+	if len(traces) == 0 || !m.config.Metadata.GetState().AllowsFormat(model.FormatVersion4) {
+		return nil
+	}
+	traces, err := m.config.Index.SelectLateTraces(ctx, traces, m.cursor)
+	if err != nil || len(traces) == 0 {
+		return err
+	}
+	return m.shard.MarkLateTraces(ctx, traces)
 }
 
 // appendDueTraces appends the unchecked traces that opened before dueBefore, and regards them as checked.

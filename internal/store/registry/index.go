@@ -220,7 +220,11 @@ func (s *Snapshot) getTraces(traces []model.TraceKey) [][]byte {
 
 // VisitMemberIDs calls visit with the trace ID of each member of each group, until it returns false.
 func (s *Snapshot) VisitMemberIDs(visit func(model.TraceID) bool) {
-	s.visitProvisionalIDs(visit)
+	for trace := range s.IterateProvisionalTraces {
+		if !visit(trace.ID) {
+			return
+		}
+	}
 	s.scanPrefix(newKey(additionTable), func(_, row *decoder) bool {
 		row.readTime()
 		for _, member := range row.readMembers() {

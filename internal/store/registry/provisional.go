@@ -143,12 +143,12 @@ func (s *Snapshot) ListProvisionalNeighbors(buckets []model.Time, trace model.Tr
 	return neighbors
 }
 
-// visitProvisionalIDs is VisitMemberIDs for the provisional groups.
-func (s *Snapshot) visitProvisionalIDs(visit func(model.TraceID) bool) {
+// IterateProvisionalTraces yields the members of the provisional groups.
+func (s *Snapshot) IterateProvisionalTraces(yield func(model.TraceKey) bool) {
 	s.scanRows(newKey(memberTable).addTime(provisionalOffset), newKey(memberTable).getEnd(),
 		func(rowKey, row *decoder) bool {
 			for trace := range s.iterateMemberRow(rowKey.readTime(), row, 0) {
-				if !visit(trace.ID) {
+				if !yield(trace.TraceKey) {
 					return false
 				}
 			}
