@@ -45,5 +45,6 @@ the store's segments, so the difference is not the budget's alone.
 The parts of the design were not measured one by one, nor was the speed of a single large read.
 
 ## Cost
-A slow client keeps its reservation until it has accepted nothing for a minute. With a budget of 1 GiB, two stalled
-downloads of a bucket leave no room for a third.
+A slow client keeps its reservation. With a budget of 1 GiB, two stalled downloads of a bucket blocked a third read for a minute.
+A write now fails after 4 s if another read is waiting, which is half of that read's timeout. Clients that are slow but make
+progress are not dropped, because a large download over a slow link could then never finish, so two of them still fill that budget.

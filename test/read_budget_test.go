@@ -105,3 +105,28 @@ func TestConcurrentReadsOfALargeSpanStayWithinTheMemoryBudget(t *testing.T) {
 		})
 	}
 }
+
+func TestStalledDownloadsDoNotBlockOtherReads(t *testing.T) {
+	t.Parallel()
+	const flowCount, downloadCount = 200, 2
+	cluster := harness.Start(t, harness.Options{IsCPUIntensive: true, Flags: []string{"--memory-budget=1GiB"}})
+	node, spans := cluster.Nodes[0], make([]harness.Span, flowCount)
+	// The response must exceed the socket buffers. JSON takes six bytes for each control character.
+	attributes := map[string]any{"value": strings.Repeat("\x01", 15_000)}
+	for number := range spans {
+		spans[number] = harness.Span{Trace: harness.NewTraceID(number), Name: strconv.Itoa(number), Attributes: attributes}
+	}
+	bucket := cluster.WaitUntilSealed(node.SendSpans(spans...))
+	path := "/api/v1/buckets/" + api.FormatTime(bucket.Start) + "/representatives"
+	for range downloadCount {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+node.API+path, nil)
+		require.NoError(t, err)
+		response, err := node.TryRequest(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = response.Body.Close() })
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	}
+	statusCode, body := node.TryGet(t.Context(), path)
+	require.Equal(t, http.StatusOK, statusCode)
+	require.Equal(t, flowCount, strings.Count(body, "\n"))
+}

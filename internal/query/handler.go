@@ -163,7 +163,7 @@ func serveOpenAPI(_ *http.Request, output *responseStream) error {
 }
 
 func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, serve route) {
-	startTime, output := time.Now(), newResponseStream(writer, h.config.Gate)
+	startTime, output := time.Now(), newResponseStream(writer, h.config.Gate, h.config.Budget.Requests)
 	err := h.crossOrigin.Check(request)
 	if err != nil {
 		err = newError(http.StatusForbidden, "%v", err)

@@ -1,19 +1,24 @@
 package query
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/platform/readbudget"
 )
 
 const (
 	flushSize = 128 << 10
 	// writeTimeout limits the time in which a client must accept one write of at most 2*flushSize bytes.
 	writeTimeout = time.Minute
+	// contendedWriteTimeout replaces it while another read waits for memory, which a stalled response would keep from it.
+	contendedWriteTimeout = readTimeout / 2
 )
 
 // responseStream buffers the body of a 200 response. Until hasStarted, an error can replace it.
@@ -26,12 +31,13 @@ type responseStream struct {
 	readTimer *time.Timer
 	isWriting atomic.Bool
 	gate      *priority.Gate
+	pool      *readbudget.Pool
 }
 
-func newResponseStream(writer http.ResponseWriter, gate *priority.Gate) *responseStream {
+func newResponseStream(writer http.ResponseWriter, gate *priority.Gate, pool *readbudget.Pool) *responseStream {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
-	return &responseStream{writer: writer, gate: gate}
+	return &responseStream{writer: writer, gate: gate, pool: pool}
 }
 
 func (s *responseStream) setHeader(name, value string) { s.writer.Header().Set(name, value) }
@@ -91,9 +97,30 @@ func (s *responseStream) sendBytes(data []byte) error {
 	s.hasStarted = true
 	for part := range slices.Chunk(data, 2*flushSize) {
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := s.writer.Write(part); err != nil {
+		if err := s.writePart(part, controller); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// writePart applies contendedWriteTimeout to one write.
+func (s *responseStream) writePart(part []byte, controller *http.ResponseController) error {
+	const pollInterval = 100 * time.Millisecond
+	ctx, cancel := context.WithCancel(context.Background())
+	finished := make(chan struct{})
+	timer := time.AfterFunc(contendedWriteTimeout, func() {
+		defer close(finished)
+		for !s.pool.HasWaitingReads() {
+			if host.Sleep(ctx, pollInterval) != nil {
+				return
+			}
+		}
+		_ = controller.SetWriteDeadline(time.Now())
+	})
+	_, err := s.writer.Write(part)
+	if cancel(); !timer.Stop() {
+		<-finished // controller is invalid once the handler has returned.
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,6 +60,8 @@ type Pool struct {
 	overdraftOwner *Account
 	overdraftSize  int64
 	released       notify.Broadcast
+	// waitingCount counts the reservations that wait for released.
+	waitingCount atomic.Int64
 }
 
 // NewPool returns a pool of capacity bytes.
@@ -80,6 +83,9 @@ func (p *Pool) GetReservedSize() int64 {
 	defer p.mutex.Unlock()
 	return p.usedSize + p.overdraftSize
 }
+
+// HasWaitingReads reports whether a read is waiting for memory.
+func (p *Pool) HasWaitingReads() bool { return p != nil && p.waitingCount.Load() > 0 }
 
 // OpenAccount returns the account for one read, which must call Close.
 func (p *Pool) OpenAccount() *Account {
@@ -125,7 +131,9 @@ func (a *Account) Reserve(ctx context.Context, size int64) error {
 		if released == nil {
 			return err
 		}
-		if err := notify.Wait(ctx, released); err != nil {
+		a.pool.waitingCount.Add(1)
+		err = notify.Wait(ctx, released)
+		if a.pool.waitingCount.Add(-1); err != nil {
 			return fmt.Errorf("%w by other reads: %w", ErrExhausted, err)
 		}
 	}
