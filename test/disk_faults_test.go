@@ -38,6 +38,10 @@ func damageFiles(t *testing.T, node *harness.Node, damage func(content []byte) [
 	}
 }
 
+func damageIdentity(t *testing.T, node *harness.Node) {
+	require.NoError(t, os.Truncate(filepath.Join(node.DataDirectory, "node.json"), 20))
+}
+
 func invertRandomBytes(content []byte) []byte {
 	random := rand.New(rand.NewPCG(1, uint64(len(content))))
 	for range 1 + len(content)/1024 {
@@ -50,9 +54,10 @@ func invertRandomBytes(content []byte) []byte {
 func TestNodesRejoinWithFaultyDisks(t *testing.T) {
 	t.Parallel()
 	for name, applyFault := range map[string]func(t *testing.T, node *harness.Node, snapshot string){
-		"empty":       func(_ *testing.T, node *harness.Node, _ string) { node.WipeDisk() },
-		"rolled back": func(_ *testing.T, node *harness.Node, snapshot string) { node.RestoreSnapshot(snapshot) },
-		"corrupt":     func(t *testing.T, node *harness.Node, _ string) { damageFiles(t, node, invertRandomBytes) },
+		"empty":             func(_ *testing.T, node *harness.Node, _ string) { node.WipeDisk() },
+		"rolled back":       func(_ *testing.T, node *harness.Node, snapshot string) { node.RestoreSnapshot(snapshot) },
+		"corrupt":           func(t *testing.T, node *harness.Node, _ string) { damageFiles(t, node, invertRandomBytes) },
+		"damaged node.json": func(t *testing.T, node *harness.Node, _ string) { damageIdentity(t, node) },
 		"truncated": func(t *testing.T, node *harness.Node, _ string) {
 			damageFiles(t, node, func(content []byte) []byte { return content[:len(content)/2] })
 		},
@@ -98,4 +103,18 @@ func TestSmallDiskBudgetRefusesReclaimsAndResumes(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		node.WaitUntilReady()
 	}
+}
+
+func TestDamagedIdentitiesOfAllNodesLoseNothing(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	load := cluster.StartLoad()
+	waitForRecovery(t, cluster, load)
+	for _, node := range cluster.Nodes {
+		node.Kill()
+		damageIdentity(t, node)
+	}
+	cluster.StartNodes()
+	waitForRecovery(t, cluster, load)
+	load.VerifyHistory()
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 // identityRetryDelay is the time between attempts to raise the version in node.json.
 const identityRetryDelay = 5 * time.Second
 
+var errDamagedIdentity = errors.New("the identity file is damaged")
+
 // directoryIdentity is the content of node.json.
 type directoryIdentity struct {
 	// Version is the latest format version of which the directory may hold data.
@@ -31,19 +34,22 @@ type directoryIdentity struct {
 	Checksum string `json:"checksum"`
 }
 
-// computeChecksum omits Version, in which no flipped bit gives another supported value.
 func (i directoryIdentity) computeChecksum() string {
-	return fmt.Sprintf("%016x", xxh3.HashStringSeed(string(i.Node), i.StoreID))
+	return fmt.Sprintf("%016x", xxh3.HashStringSeed(string(i.Node), i.StoreID+uint64(i.Version)))
 }
 
 // openDataDirectory creates directory if necessary, locks it, and checks that it belongs to node.
-func openDataDirectory(disk vfs.FS, directory string, node model.NodeID) (storeID uint64, lock io.Closer, err error) {
+func openDataDirectory(
+	disk vfs.FS, directory string, node model.NodeID, logger *slog.Logger,
+) (storeID uint64, lock io.Closer, err error) {
 	if err := createDirectory(disk, directory); err != nil {
 		return 0, nil, fmt.Errorf("create the data directory: %w", err)
 	}
 	path := getIdentityPath(disk, directory)
 	// Locking creates a file, and a directory that this build cannot read must stay unchanged.
-	if _, err := readIdentity(disk, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if _, err := readIdentity(disk, path); errors.Is(err, errDamagedIdentity) {
+		logger.Error("the node rejoins with a new store ID", "path", path, "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if lock, err = disk.Lock(disk.PathJoin(directory, "LOCK")); err != nil {
@@ -77,24 +83,27 @@ func createDirectory(disk vfs.FS, path string) error {
 // readIdentity returns the content of the identity file at path, unless it is damaged or of an unsupported version.
 func readIdentity(disk vfs.FS, path string) (identity directoryIdentity, err error) {
 	data, err := host.ReadFile(disk, path)
-	if err == nil {
-		err = json.Unmarshal(data, &identity)
+	if err != nil {
+		return identity, err
 	}
-	if err == nil && (identity.Version < model.OldestFormatVersion || identity.Version > model.LatestFormatVersion) {
+	switch err = json.Unmarshal(data, &identity); {
+	case err != nil:
+		err = fmt.Errorf("%w: %w", errDamagedIdentity, err)
+	case identity.Version == 0 || identity.Checksum != "" && identity.Checksum != identity.computeChecksum():
+		err = fmt.Errorf("%w: it has no version, or its checksum does not match", errDamagedIdentity)
+	case identity.Version < model.OldestFormatVersion || identity.Version > model.LatestFormatVersion:
 		err = fmt.Errorf("the data directory has format version %d, but this build supports versions %d to %d",
 			identity.Version, model.OldestFormatVersion, model.LatestFormatVersion)
-	}
-	if err == nil && identity.Checksum != "" && identity.Checksum != identity.computeChecksum() {
-		err = errors.New("the checksum does not match the content: restore the file, or empty the data directory")
 	}
 	return identity, err
 }
 
-// loadStoreID reads the identity file at path, or creates it with a new store ID.
+// loadStoreID reads the identity file at path. If that is missing or damaged, it draws a new store ID, with which the
+// cluster relies on none of the directory's earlier content.
 func loadStoreID(disk vfs.FS, path string, node model.NodeID) (uint64, error) {
 	identity, err := readIdentity(disk, path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamagedIdentity):
 		return createStoreID(disk, path, node)
 	case err != nil:
 		return 0, err

@@ -55,7 +55,7 @@ func (n *Node) GetView() metadata.View {
 // Run operates the node until ctx ends or a component fails. It returns nil after a graceful
 // shutdown, and must be called at most once.
 func (n *Node) Run(ctx context.Context) error {
-	storeID, lock, err := openDataDirectory(n.Host.Disk, n.Directory, n.ID)
+	storeID, lock, err := openDataDirectory(n.Host.Disk, n.Directory, n.ID, n.Logger)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"io"
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -19,7 +20,7 @@ func TestStoreIDSurvivesCrashButNotWipe(t *testing.T) {
 	machine := simhost.NewWorld(1).GetMachine("node")
 	openAndCrash := func() uint64 {
 		defer machine.Crash()
-		storeID, _, err := openDataDirectory(machine.Start().Disk, "/var/lib/data", "node")
+		storeID, _, err := openDataDirectory(machine.Start().Disk, "/var/lib/data", "node", slog.Default())
 		require.NoError(t, err)
 		return storeID
 	}
@@ -38,7 +39,7 @@ func TestDirectoryOfUnsupportedVersionIsRefusedUnchanged(t *testing.T) {
 		require.NoError(t, disk.MkdirAll("/data", 0o700))
 		require.NoError(t, writeIdentity(disk, "/data/node.json", directoryIdentity{Version: version, Node: "node"}))
 		listing := disk.String()
-		_, _, err := openDataDirectory(disk, "/data", "node")
+		_, _, err := openDataDirectory(disk, "/data", "node", slog.Default())
 		require.ErrorContains(t, err, "this build supports versions")
 		require.Equal(t, listing, disk.String())
 		identity, _ := readIdentity(disk, "/data/node.json")
@@ -91,7 +92,7 @@ func TestComponentsStopInReverseOrderAfterFailure(t *testing.T) {
 	})
 }
 
-func TestFlippedBitNeverChangesTheStoreID(t *testing.T) {
+func TestIdentityWithAFlippedBitIsIntactOrReplaced(t *testing.T) {
 	for version := model.OldestFormatVersion; version <= model.LatestFormatVersion; version++ {
 		disk := vfs.NewMem()
 		expected, err := loadStoreID(disk, "/node.json", "node")
@@ -103,9 +104,11 @@ func TestFlippedBitNeverChangesTheStoreID(t *testing.T) {
 			damaged := slices.Clone(data)
 			damaged[bit/8] ^= 1 << (bit % 8)
 			require.NoError(t, host.WriteFile(disk, "/node.json", damaged))
-			if storeID, err := loadStoreID(disk, "/node.json", "node"); err == nil {
-				require.Equal(t, expected, storeID, "%s", damaged)
-			}
+			storeID, err := loadStoreID(disk, "/node.json", "node")
+			require.NoError(t, err, "%s", damaged)
+			stored, err := host.ReadFile(disk, "/node.json")
+			require.NoError(t, err)
+			require.Equal(t, storeID == expected, slices.Equal(stored, damaged), "%s", damaged)
 		}
 	}
 }

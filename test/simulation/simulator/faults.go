@@ -4,8 +4,8 @@ package main
 
 import (
 	"math/rand/v2"
+	"path"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -251,20 +251,21 @@ func injectSingleCopyLoss(s *server) {
 	writer.startNode()
 }
 
-// injectBitFlips damages stream, Raft and checkpoint files. It spares the files that identify the data
-// directory: a node that cannot read them refuses to start.
 func injectBitFlips(s *server) {
 	s.isDamaged = true
 	s.recordDataLoss()
 	probability := drawElement(0.05, 0.5)
 	for _, file := range s.ListFiles() {
-		if strings.Count(file.Path, "/") > 2 && file.Size > 0 && rand.Float64() < probability {
+		if file.Size > 0 && rand.Float64() < probability {
 			offset := rand.N(file.Size)
 			s.cluster.logger.Info("FAULT flips a bit", "path", file.Path, "offset", offset)
 			if err := s.FlipBit(file.Path, offset); err != nil {
 				failRun("flip a bit of %s: %v", file.Path, err)
 			}
-			s.damagedPaths, s.lastDamageTime = append(s.damagedPaths, file.Path), time.Now()
+			// The files beside the subdirectories hold no spans, and are never deleted.
+			if path.Dir(file.Path) != dataDirectory {
+				s.damagedPaths, s.lastDamageTime = append(s.damagedPaths, file.Path), time.Now()
+			}
 		}
 	}
 }
