@@ -45,3 +45,7 @@ Writes of Raft and of the metadata wait for space, so the node behaves as if its
 handles. Compactions fail instead and are repeated after 10 s, since a waiting one would keep its partial output. A ballast
 file was not built: the other program would take its space too. If this happens on a majority of the machines, reads fail
 with 503 until space is freed.
+
+That is intended. Two such disks are two failed machines, for which only right answers are promised. A replica that cannot write
+may lack committed records, and cannot be elected. Answering from it could hide a record that was readable, or shorten a bucket.
+A cluster's own data never leads there, because storing stops with a third of the reserve left.

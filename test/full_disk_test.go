@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -201,6 +202,15 @@ func TestNodesOutliveDisksThatAnotherProgramFills(t *testing.T) {
 		status, err := c.Client.GetStatus(c.t.Context())
 		require.NoError(c.t, err)
 		require.Contains(c.t, fmt.Sprint(status.Problems), "file system has 0 B free")
+		// A replica that cannot write may be stale, so a read fails with 503 unless a majority confirms it.
+		buckets, err := c.Client.ListBuckets(c.t.Context())
+		if failure := new(api.Error); err != nil {
+			require.ErrorAs(c.t, err, &failure)
+			require.Equal(c.t, http.StatusServiceUnavailable, failure.StatusCode)
+		}
+		for _, bucket := range buckets {
+			require.False(c.t, bucket.State == api.BucketSealed && bucket.End.After(sent.arrival))
+		}
 		for _, removeFile := range removals {
 			removeFile()
 		}
