@@ -17,13 +17,17 @@ import (
 
 const (
 	tracesPerRequest = 400
-	// One trace in lateDivisor is sent again after its window.
+	// One trace in lateDivisor is sent again two buckets later, which is after its window.
 	lateDivisor = 50
+	// The first bucket and the last fullBucketCount have every flow, and the last countedBucketCount also have repeats.
+	fullBucketCount    = 8
+	countedBucketCount = 2
+	clockMargin        = 100 * time.Millisecond
 )
 
 var errBucketMissed = errors.New("a request was refused or arrived after its bucket")
 
-// fillStore adds bucketCount full buckets. A bucket that a busy machine fails to fill stays partial.
+// fillStore adds bucketCount buckets. A bucket that a busy machine fails to fill stays partial.
 func (b *benchmark) fillStore(ctx context.Context, bucketCount int) error {
 	config, err := b.client.GetConfig(ctx)
 	if err != nil {
@@ -34,13 +38,19 @@ func (b *benchmark) fillStore(ctx context.Context, bucketCount int) error {
 		return err
 	}
 	length := time.Duration(config.Bucket)
+	var late [2][][]byte
 	for bucketCount > 0 {
-		traces, err := source.buildBucket(bucketCount == 1)
+		flowCount := b.FlowCount
+		if fullBucketCount < bucketCount && bucketCount < b.BucketCount {
+			flowCount = b.OldFlowCount
+		}
+		first, repeats, err := source.buildBucket(flowCount, bucketCount == 1, bucketCount <= countedBucketCount)
 		if err == nil {
-			err = b.waitUntilSealed(ctx, time.Now().Add(-4*length))
+			err = b.waitUntilSealed(ctx, time.Now().Add(-20*time.Second))
 		}
 		if err == nil {
-			err = b.fillNextBucket(ctx, config, traces)
+			err = b.fillNextBucket(ctx, length, first, slices.Concat(late[0], repeats))
+			late[0], late[1] = late[1], first[:b.FlowCount/lateDivisor]
 		}
 		if err == nil {
 			bucketCount--
@@ -53,12 +63,12 @@ func (b *benchmark) fillStore(ctx context.Context, bucketCount int) error {
 }
 
 func (b *benchmark) waitUntilSealed(ctx context.Context, moment time.Time) error {
-	isSealed := func(bucket api.Bucket) bool { return bucket.State == api.BucketSealed && bucket.End.After(moment) }
+	isPending := func(bucket api.Bucket) bool { return bucket.State != api.BucketSealed && !bucket.Start.After(moment) }
 	for {
 		buckets, err := b.client.ListBuckets(ctx)
 		if failure, isAnswer := errors.AsType[*api.Error](err); isAnswer {
 			slog.Warn("waiting for the cluster", "error", failure)
-		} else if err != nil || slices.ContainsFunc(buckets, isSealed) {
+		} else if err != nil || !slices.ContainsFunc(buckets, isPending) {
 			return err
 		}
 		if err := host.Sleep(ctx, 250*time.Millisecond); err != nil {
@@ -67,24 +77,17 @@ func (b *benchmark) waitUntilSealed(ctx context.Context, moment time.Time) error
 	}
 }
 
-// fillNextBucket sends the first trace of each flow, and then late spans and the other traces.
-func (b *benchmark) fillNextBucket(ctx context.Context, config *api.Config, traces [][]byte) error {
-	const clockMargin = 100 * time.Millisecond
-	length := time.Duration(config.Bucket)
-	delay := length - time.Duration(time.Now().UnixNano())%length
-	end := time.Now().Add(delay + length).Truncate(time.Millisecond)
-	if err := host.Sleep(ctx, delay+clockMargin); err != nil {
+// fillNextBucket sends the first trace of each flow, and then as many of the others as the bucket has time for.
+func (b *benchmark) fillNextBucket(ctx context.Context, length time.Duration, first, others [][]byte) error {
+	delay := length - time.Duration(time.Now().Add(-clockMargin).UnixNano())%length
+	end := time.Now().Add(delay + length - clockMargin).Truncate(time.Millisecond)
+	if err := host.Sleep(ctx, delay); err != nil {
 		return err
 	}
-	if err := b.sendTraces(ctx, traces[:b.FlowCount], end); err != nil {
+	if err := b.sendTraces(ctx, first, end); err != nil {
 		return err
 	}
-	// After a window those traces have won their claims, and their spans are late if sent again.
-	if err := host.Sleep(ctx, time.Duration(config.Window)+clockMargin); err != nil {
-		return err
-	}
-	// Repeats only add histogram bins, so those that miss the bucket do not matter.
-	err := b.sendTraces(ctx, slices.Concat(traces[:b.FlowCount/lateDivisor], traces[b.FlowCount:]), end)
+	err := b.sendTraces(ctx, others, end)
 	if errors.Is(err, errBucketMissed) {
 		return nil
 	}
@@ -103,6 +106,9 @@ func (b *benchmark) sendTraces(ctx context.Context, traces [][]byte, end time.Ti
 }
 
 func sendRequest(ctx context.Context, address string, body []byte, end time.Time) error {
+	if time.Until(end) < clockMargin {
+		return errBucketMissed
+	}
 	arrival, err := localcluster.PostTraces(ctx, http.DefaultClient.Do, address, body)
 	if errors.Is(err, localcluster.ErrRefused) || !arrival.Before(end) {
 		return errBucketMissed

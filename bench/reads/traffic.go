@@ -19,7 +19,7 @@ import (
 const (
 	rareDivisor     = 10
 	onceOnlyDivisor = 400
-	// durationCount is the number of extra traces per flow in the newest bucket, each in its own histogram bin.
+	// durationCount is the number of extra traces per flow in the newest buckets, each in its own histogram bin.
 	durationCount = 8
 	// spanStart and spanEnd are the times of every stripped span, in Unix nanoseconds.
 	spanStart = uint64(1_700_000_000 * time.Second)
@@ -103,30 +103,32 @@ func (t *template) copyWithNewID(body []byte) []byte {
 
 func encodeFixed64(value uint64) []byte { return binary.LittleEndian.AppendUint64(nil, value) }
 
-// buildBucket returns a stripped trace of each flow or, if isNewest, a full one and durationCount stripped ones.
-func (t *traffic) buildBucket(isNewest bool) (traces [][]byte, err error) {
+// buildBucket returns a trace of each of flowCount flows, and if hasRepeats, durationCount more. Only common flows are
+// omitted. The traces are stripped, except for the first ones if isNewest.
+func (t *traffic) buildBucket(flowCount int, isNewest, hasRepeats bool) (first, repeats [][]byte, err error) {
 	rand.Shuffle(len(t.rare), func(i, j int) { t.rare[i], t.rare[j] = t.rare[j], t.rare[i] })
-	flows := slices.Concat(t.common, t.rare[:len(t.rare)/2])
-	for ; len(flows) < t.flowCount; t.nextOnceOnly++ {
+	flows := slices.Concat(t.common[:len(t.common)-t.flowCount+flowCount], t.rare[:len(t.rare)/2])
+	for ; len(flows) < flowCount; t.nextOnceOnly++ {
 		flow, err := newTemplate(t.onceOnly, t.nextOnceOnly)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if t.onceOnly.IsOnceOnly(t.nextOnceOnly) {
 			flows = append(flows, flow)
 		}
 	}
-	var repeats [][]byte
 	for _, flow := range flows {
-		if !isNewest {
-			traces = append(traces, flow.copyWithNewID(flow.stripped))
-			continue
+		body := flow.stripped
+		if isNewest {
+			body = flow.full
 		}
-		traces = append(traces, flow.copyWithNewID(flow.full))
-		for index := range durationCount {
-			end := encodeFixed64(spanStart + uint64(time.Millisecond)<<index)
+		first = append(first, flow.copyWithNewID(body))
+	}
+	for index := 0; hasRepeats && index < durationCount; index++ {
+		end := encodeFixed64(spanStart + uint64(time.Millisecond)<<index)
+		for _, flow := range flows {
 			repeats = append(repeats, flow.copyWithNewID(bytes.ReplaceAll(flow.stripped, encodeFixed64(spanEnd), end)))
 		}
 	}
-	return append(traces, repeats...), nil
+	return first, repeats, nil
 }
