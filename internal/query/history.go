@@ -53,7 +53,12 @@ func (r *reader) readFlow(ctx context.Context, name string) (*registry.Flow, err
 		return nil, r.parameters.err
 	}
 	flow, err := r.Registry.GetFlow(ctx, fingerprint)
-	if err == nil && flow == nil {
+	if err != nil {
+		return nil, err
+	}
+	// Shards expire independently, and a bucket is retained only while all of them have it.
+	summary, err := r.readSummary(ctx, model.TimeRange{})
+	if err == nil && (flow == nil || !flow.TrimRuns(summary.expiredBefore)) {
 		err = newError(http.StatusNotFound, "no retained bucket has flow %s", fingerprint)
 	}
 	return flow, err

@@ -107,6 +107,15 @@ func listPlantedBugs() []plantedBug {
 			),
 			expectedFailure: "violations of (P2|P3|counts)",
 		},
+		{
+			name: "expiring the traces that a retained group shares",
+			change: replaceText(
+				"internal/store/registry/retention.go",
+				"before.Add(-m.settings.Lookback)",
+				"before",
+			),
+			expectedFailure: "^verifier: .*representatives",
+		},
 	}
 }
 

@@ -50,8 +50,8 @@ func (r *Runs) addRun(run model.TimeRange) {
 	}
 }
 
-// trimRuns removes the times that are less than before, and reports whether any run remains.
-func (f *Flow) trimRuns(before model.Time) bool {
+// TrimRuns removes the times that are less than before, and reports whether any run remains.
+func (f *Flow) TrimRuns(before model.Time) bool {
 	f.Runs = slices.DeleteFunc(f.Runs, func(run model.TimeRange) bool { return run.To <= before })
 	if len(f.Runs) > 0 {
 		f.Runs[0].From = max(f.Runs[0].From, before)
@@ -84,7 +84,7 @@ func (s *Snapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRe
 	sum, part := &s.cache.flowSum, &s.cache.flowPart
 	*sum = Flow{FirstSeen: allBuckets, Runs: sum.Runs[:0]}
 	for _, entry := range slices.Backward(values) {
-		if s.recordError(part.readEntry(entry)); part.trimRuns(s.State.ExpiredBefore) {
+		if s.recordError(part.readEntry(entry)); part.TrimRuns(s.State.ExpiredBefore) {
 			sum.inheritFrom(part)
 			sum.Runs = append(sum.Runs, part.Runs...)
 		}
@@ -104,7 +104,7 @@ func (s *Snapshot) inheritFlows(flows []Flow) {
 	isFound := make([]bool, len(flows))
 	var earlier Flow
 	inheritEntry := func(index int, _, value []byte) bool {
-		if s.recordError(earlier.readEntry(value)); earlier.trimRuns(s.State.ExpiredBefore) {
+		if s.recordError(earlier.readEntry(value)); earlier.TrimRuns(s.State.ExpiredBefore) {
 			isFound[index] = true
 			flows[index].inheritFrom(&earlier)
 		}

@@ -76,7 +76,7 @@ func (m *machine) deleteVersion3Members(members []Member) {
 	}
 	m.readVersion3Flows(flows)
 	for _, flow := range flows {
-		if rowKey := newKey(flowTable).addID(flow.Fingerprint); flow.trimRuns(m.State.ExpiredBefore) {
+		if rowKey := newKey(flowTable).addID(flow.Fingerprint); flow.TrimRuns(m.State.ExpiredBefore) {
 			m.batch.Set(rowKey, codec.Encode(&flow))
 		} else {
 			m.batch.Delete(rowKey)
@@ -113,7 +113,7 @@ func (p version3FlowPage) decodeVersion3Flows() ([]Flow, error) {
 		if err := codec.Decode(value, &flows[index]); err != nil {
 			return nil, err
 		}
-		flows[index].trimRuns(p.ExpiredBefore)
+		flows[index].TrimRuns(p.ExpiredBefore)
 	}
 	return slices.DeleteFunc(flows, func(flow Flow) bool { return len(flow.Runs) == 0 }), nil
 }

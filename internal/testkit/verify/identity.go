@@ -17,9 +17,10 @@ type apiIdentity struct {
 	DurationThresholds []duration `json:"duration_thresholds"`
 }
 
-// identityHistory is part of GET /api/v1/config. A server of format version 3 has none of its fields.
+// identityHistory is part of GET /api/v1/config. A server of format version 3 has only Retention.
 type identityHistory struct {
-	FormatVersion int `json:"format_version"`
+	FormatVersion int      `json:"format_version"`
+	Retention     duration `json:"retention"`
 	// Applied is in ascending order of From.
 	Applied []apiIdentity `json:"applied"`
 }

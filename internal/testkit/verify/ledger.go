@@ -68,6 +68,8 @@ type Ledger struct {
 	HasFaults              bool
 	// HasUnsealedBuckets is true if the wait for sealing timed out. The sums are then not final and are not checked.
 	HasUnsealedBuckets bool
+	// ExpiredBeforeMs, unless 0, is the end of the last bucket of the run that retention has removed.
+	ExpiredBeforeMs int64
 	// LateSpansBefore and LateSpansAfter are the cluster's spans_late before the load and after sealing.
 	LateSpansBefore, LateSpansAfter int64
 	// LateErrorsBefore and LateErrorsAfter are its spans_late_with_error, or -1 if the server has no such counter.

@@ -66,7 +66,7 @@ func MergeLedgers(ledgers []*Ledger) (*Report, error) {
 	checkFingerprints(ledgers, &violations)
 	if !slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasUnsealedBuckets }) {
 		checkFlows(ledgers, &violations)
-		report.checkTotals(slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasFaults }), &violations)
+		report.checkTotals(ledgers, &violations)
 	}
 	report.Violations = violations.Violations
 	return &report, nil
@@ -92,8 +92,9 @@ func validateLedgers(ledgers []*Ledger) error {
 }
 
 // checkTotals checks the sums over all flows, which are exact even where a trace's flow or bucket is ambiguous.
-func (r *Report) checkTotals(hasFaults bool, violations *violationLog) {
-	if !r.ExpectedTraces.containsValue(r.CountedTraces) {
+func (r *Report) checkTotals(ledgers []*Ledger, violations *violationLog) {
+	hasFaults := slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasFaults })
+	if getExpiredBeforeMs(ledgers) == 0 && !r.ExpectedTraces.containsValue(r.CountedTraces) {
 		violations.addViolation(RuleDurability, "the records count %d traces, but %s were saved",
 			r.CountedTraces, r.ExpectedTraces)
 	}
@@ -106,6 +107,13 @@ func (r *Report) checkTotals(hasFaults bool, violations *violationLog) {
 	if r.CountedLateErrors != -1 {
 		checkLateCount("spans_late_with_error", r.CountedLateErrors, r.ExpectedLateErrors)
 	}
+}
+
+func getExpiredBeforeMs(ledgers []*Ledger) (beforeMs int64) {
+	for _, ledger := range ledgers {
+		beforeMs = max(beforeMs, ledger.ExpiredBeforeMs)
+	}
+	return beforeMs
 }
 
 // checkFingerprints checks that fingerprints and shapes correspond one to one, across buckets.
@@ -163,8 +171,9 @@ func checkFlows(ledgers []*Ledger, violations *violationLog) {
 			flows[key] = flowTotal{count: flow.count, exampleID: stored.TraceID, isStored: true}
 		}
 	}
+	expiredBeforeMs := getExpiredBeforeMs(ledgers)
 	for key, flow := range flows {
-		if flow.count.Min > 0 && !flow.isStored {
+		if flow.count.Min > 0 && !flow.isStored && key.bucketMs >= expiredBeforeMs {
 			violations.addViolation(RuleCoverage, "bucket %s has no representative for a flow with %s traces, such as %s",
 				formatTime(key.bucketMs), flow.count, flow.exampleID)
 		}

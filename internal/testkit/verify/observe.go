@@ -51,11 +51,15 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 	if err := v.client.getJSON(ctx, "/api/v1/buckets", &list); err != nil {
 		return err
 	}
-	firstMs, _ := v.history.ConvertInterval(v.startTime)
+	firstMs, latestMs := v.history.ConvertInterval(v.startTime)
+	firstMs = v.timing.getBucketStart(firstMs - clockToleranceMs)
+	if len(list.Buckets) > 0 {
+		v.removeExpiredBuckets(firstMs, list.Buckets[0].Start.UnixMilli(), latestMs)
+	}
 	var due []*observedBucket
 	for _, listed := range list.Buckets {
 		startMs := listed.Start.UnixMilli()
-		if startMs < v.timing.getBucketStart(firstMs-clockToleranceMs) {
+		if startMs < max(firstMs, v.ledger.ExpiredBeforeMs) {
 			continue
 		}
 		if v.buckets[startMs] == nil {
@@ -72,6 +76,25 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// removeExpiredBuckets handles a list that starts at listedMs and was read by nowMs. firstMs is the run's first bucket.
+func (v *verifier) removeExpiredBuckets(firstMs, listedMs, nowMs int64) {
+	mayHaveExpired := listedMs+v.identities.Retention.Milliseconds() <= nowMs+clockToleranceMs
+	if listedMs < v.ledger.ExpiredBeforeMs {
+		v.violations.addViolation(RuleUniqueness, "bucket %s had expired and is listed again", formatTime(listedMs))
+	} else if mayHaveExpired && listedMs > firstMs {
+		v.ledger.ExpiredBeforeMs = listedMs
+	}
+	for _, bucket := range v.listBuckets() {
+		if bucket.startMs >= listedMs {
+			break
+		}
+		if delete(v.buckets, bucket.startMs); !mayHaveExpired {
+			v.violations.addViolation(RuleUniqueness, "bucket %s has expired before its retention of %s has ended",
+				formatTime(bucket.startMs), v.identities.Retention)
+		}
+	}
 }
 
 // updateState records that bucket had the given state after nowMs, and reports whether a sample read is due.
@@ -105,14 +128,21 @@ func (v *verifier) observeFinalState(ctx context.Context) (err error) {
 		v.violations.addViolation(RuleCoverage, "%s after the last bucket closed: %v", v.config.SealTimeout, err)
 		v.ledger.HasUnsealedBuckets = true
 	}
-	maps.DeleteFunc(v.buckets, func(_ int64, bucket *observedBucket) bool { return !bucket.isSealed })
-	for _, bucket := range v.listBuckets() {
-		err := retryUntil(ctx, v.config.SealTimeout, func() error { return v.readBucket(ctx, bucket, math.MaxInt) })
+	sealed := slices.DeleteFunc(v.listBuckets(), func(bucket *observedBucket) bool { return !bucket.isSealed })
+	for _, bucket := range sealed {
+		err := retryUntil(ctx, v.config.SealTimeout, func() error {
+			err := v.readBucket(ctx, bucket, math.MaxInt)
+			if err != nil && v.pollBuckets(ctx) == nil && bucket.startMs < v.ledger.ExpiredBeforeMs {
+				return nil
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
 		v.config.Logger.Info("read a bucket", "start", formatTime(bucket.startMs), "records", len(bucket.records))
 	}
+	maps.DeleteFunc(v.buckets, func(_ int64, bucket *observedBucket) bool { return !slices.Contains(sealed, bucket) })
 	v.ledger.LateSpansAfter, v.ledger.LateErrorsAfter, err = v.client.fetchLateCounts(ctx, v.config.SealTimeout)
 	return err
 }

@@ -148,6 +148,8 @@ func (s *server) startNode() {
 		Host: s.Start(), ID: s.id, Directory: dataDirectory, Machine: string(s.id), Zone: s.zone, Listen: s.addresses,
 		Seeds: []string{"n0:4", "n1:4", "n2:4"}, Settings: c.Settings, ExpectedNodeCount: c.NodeCount,
 		MaxSiblingCount: &c.MaxSiblingCount, DurationThresholds: c.DurationThresholds,
+		Limits: model.Limits{Retention: c.Retention},
+
 		MemoryBudget: 1 << 30, DiskBudget: 1 << 34, IsInsecure: true, Gate: c.startProcessor(started.id),
 		Logger: c.logger.With("on", s.id), Metrics: prometheus.NewRegistry(),
 	})

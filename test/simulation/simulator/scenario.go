@@ -37,6 +37,8 @@ type scenario struct {
 	// MaxSiblingCount and DurationThresholds apply until the first change of flow identity.
 	MaxSiblingCount    int
 	DurationThresholds []time.Duration
+	// Retention, unless zero, applies until the load ends.
+	Retention time.Duration
 	// WorkCosts has the processor time for one unit of each kind of work. Other work takes none.
 	WorkCosts map[string]time.Duration
 }
@@ -60,6 +62,7 @@ func drawScenario() scenario {
 		AvoidsFaults:         drawElement(false, true),
 		MaxSiblingCount:      drawElement(0, 0, 1, 2),
 		DurationThresholds:   drawDurationThresholds(),
+		Retention:            drawElement(0, 0, 0, drawDuration(8*time.Second, 25*time.Second).Truncate(time.Second)),
 	}
 }
 
@@ -139,6 +142,9 @@ func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.
 	}
 	var faults sync.WaitGroup
 	faults.Go(func() { injectFaults(c) })
+	if c.Retention != 0 {
+		faults.Go(c.stopExpiryAfterLoad)
+	}
 	report, err := verify.Run(context.Background(), generator, verification)
 	if err == nil {
 		err = report.GetError()
@@ -149,5 +155,8 @@ func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.
 	faults.Wait()
 	waitUntil(progressTimeout, c.checkHealth)
 	waitUntil(progressTimeout, c.checkQuiescence)
+	if c.Retention != 0 {
+		c.checkExpiry()
+	}
 	logger.Info("passed", "totals", fmt.Sprintf("%+v", report.Totals))
 }
