@@ -44,6 +44,7 @@ func TestChangedOptionsApplyOnceAndNeverShortenRetention(t *testing.T) {
 	}
 
 	flags := []string{"--retention=90d", "--tag-keys=tenant", "--max-group-traces=5000"}
+	require.Equal(t, 90*day, restartWithFlags(flags...).Retention)
 	flags = append(flags, "--max-sibling-count=2", "--duration-thresholds=1s")
 	config := restartWithFlags(flags...)
 	require.Equal(t, 90*day, config.Retention)

@@ -42,13 +42,16 @@ func TestTraceDurationsAndExternalParents(t *testing.T) {
 	records := cluster.ReadSealedRecords(arrival, arrival)
 	require.Len(t, records, len(durationCases))
 	for _, record := range records {
-		test, durations := durationCases[indexes[record.TraceID]], record.RootDuration
+		test := durationCases[indexes[record.TraceID]]
 		require.Equal(t, test.hasExternalParent, record.HasExternalParent, test.trace)
 		require.Equal(t, test.trace == "1<0:root,slow", record.IsComplete, test.trace)
 		require.Equal(t, record.IsComplete || test.hasExternalParent, record.IsNew, test.trace)
 		if record.IsNew {
 			announced = append(announced, record.TraceID)
 		}
+	}
+	for _, record := range records {
+		test, durations := durationCases[indexes[record.TraceID]], record.RootDuration
 		if test.duration == 0 {
 			require.Nil(t, durations.P50Seconds, test.trace)
 			require.Nil(t, durations.P99BoundsSeconds, test.trace)
