@@ -54,6 +54,9 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 	firstMs, latestMs := v.history.ConvertInterval(v.startTime)
 	firstMs = v.timing.getBucketStart(firstMs - clockToleranceMs)
 	if len(list.Buckets) > 0 {
+		if openMs := list.Buckets[len(list.Buckets)-1].Start.UnixMilli(); openMs > latestMs {
+			latestMs = openMs + v.timing.bucket // Cluster time has stepped forward since the last acknowledgement.
+		}
 		v.removeExpiredBuckets(firstMs, list.Buckets[0].Start.UnixMilli(), latestMs)
 	}
 	var due []*observedBucket
