@@ -132,7 +132,7 @@ func (h *history) buildIndexes() {
 		batch.Reset(rules)
 		batch.SetService([]byte(d.service))
 		for _, span := range d.spans {
-			batch.AddSpan(&d.id, span, uint64(d.rootDuration))
+			*batch.AddSpan(&d.id, uint64(d.rootDuration)) = span
 		}
 		for _, target := range d.links {
 			batch.AddLink(d.id, target)

@@ -65,6 +65,9 @@ func getContainerFields(container []byte, buffer *[]byte) []byte {
 	reader := fieldReader{data: container}
 	for offset := 0; reader.readField(); offset = reader.end {
 		if reader.tag != tagContainerHeader && reader.tag != tagContainerSchemaURL {
+			for _, end := findChild(container, reader.end); end != 0; _, end = findChild(container, end) {
+				reader.end = end
+			}
 			continue
 		}
 		if len(fields) == 0 || offset == previousEnd {

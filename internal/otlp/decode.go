@@ -141,7 +141,8 @@ func (c *ColumnScanner) scanSpan() error {
 			}
 		}
 		if common := &(*entry).templateSummary; common.isComplete {
-			c.state.addTemplateSpan(common, &decoder.Values)
+			values := &decoder.Values
+			c.state.addTemplateSpan(common, values.TraceID, values.SpanID, values.ParentID, values.StartTime, values.EndTime)
 			return nil
 		}
 	}

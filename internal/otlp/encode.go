@@ -16,14 +16,14 @@ import (
 type spanEncoder struct {
 	// dictionary is nil if the scan does not encode.
 	dictionary *Dictionary
-	writer     columns.Writer
 	match      template.Match
-	hintReader hintReader
+	lookahead  lookahead
 	// The current resource and scope are pending until their first accepted span.
 	resourceContext, scopeContext     columns.Context
 	isResourcePending, isScopePending bool
 	// The buffers hold contexts of several fields, and a span that lacks template.Padding.
 	resourceBuffer, scopeBuffer, spanBuffer []byte
+	writer                                  columns.Writer
 }
 
 // useContext validates the fields of a container, unless the dictionary has them, and makes a resource the current one.
@@ -52,17 +52,54 @@ func (s *scanState) useContext(message messageType, fields []byte) (columns.Cont
 	return entry.Context, nil
 }
 
+// encodeHintedSpans advances reader, which is in a ScopeSpans, over the spans that their first hinted templates
+// summarize, and returns their number. It leaves every other field to the general path.
+func (s *scanState) encodeHintedSpans(reader *fieldReader) (count int) {
+	for ahead := &s.lookahead; ; count++ {
+		if ahead.next == ahead.count && !ahead.readSpans(reader.data, reader.end, &s.dictionary.hints) {
+			return count
+		}
+		next := (*[2*prefetchDistance + 1]hintedSpan)(ahead.spans[ahead.next%lookaheadSpans:])
+		ahead.next++
+		template.Prefetch(&next[prefetchDistance].hinted.matcher, &next[2*prefetchDistance].hinted.matcher)
+		span, hinted := reader.data[next[0].start:next[0].end], next[0].hinted
+		literals, packed := s.writer.GetLiteralBuffer(len(span)), s.writer.GetPackedBuffer()
+		if !hinted.isComplete || !hinted.matcher.MatchSpan(span, literals, packed, &s.match) || !s.tryAddMatch(span, hinted) {
+			return count
+		}
+		reader.end = int(next[0].end)
+	}
+}
+
+// tryAddMatch summarizes and writes a span that has matched a complete template, unless it has to be parsed because it
+// is invalid or has a zero ID.
+func (s *scanState) tryAddMatch(span []byte, matched *spanTemplate) bool {
+	match := &s.match
+	for match.HasUncheckedSlot() {
+		if !isValidSlot(matched.matcher.TakeUncheckedSlot(span, match)) {
+			return false
+		}
+	}
+	if match.SpanID == 0 || match.TraceID == [traceIDSize]byte{} {
+		return false
+	}
+	s.addTemplateSpan(
+		&matched.templateSummary, &match.TraceID, match.SpanID, match.ParentID, match.StartTime, match.EndTime)
+	s.writeContexts()
+	s.writer.AddSpan(matched.id, match)
+	return true
+}
+
 // encodeSpan is scanSpan for a scan that encodes.
 func (s *scanState) encodeSpan(span []byte) error {
 	if cap(span)-len(span) < template.Padding {
 		s.spanBuffer = append(slices.Grow(s.spanBuffer[:0], len(span)+template.Padding), span...)
 		span = s.spanBuffer
 	}
-	hints := s.hintReader.readHints(&s.dictionary.hints)
+	var hints spanHints
+	hints[0], hints[1] = computeHints(span)
 	matched := s.matchHints(span, hints)
-	if matched != nil && matched.isComplete && s.match.SpanID != 0 && *s.match.TraceID != [traceIDSize]byte{} {
-		s.addTemplateSpan(&matched.templateSummary, &s.match.Values)
-		s.writeSpan(span, matched, nil)
+	if matched != nil && matched.isComplete && s.tryAddMatch(span, matched) {
 		return nil
 	}
 	if isAccepted, err := s.summarizeSpan(span); !isAccepted {
@@ -72,35 +109,39 @@ func (s *scanState) encodeSpan(span []byte) error {
 	if matched == nil {
 		matched = s.learnTemplate(span, hints)
 	}
-	s.writeSpan(span, matched, traceID)
+	id := columns.Inline
+	if matched != nil {
+		id = matched.id
+	} else {
+		s.match = s.writer.PrepareInlineSpan(span, (*[traceIDSize]byte)(traceID))
+	}
+	s.writeContexts()
+	s.writer.AddSpan(id, &s.match)
 	return nil
 }
 
-// writeSpan writes a span that has matched, or else one of traceID without a template.
-func (s *scanState) writeSpan(span []byte, matched *spanTemplate, traceID []byte) {
-	if s.isResourcePending {
-		s.writer.BeginGroup(&s.resourceContext, &s.scopeContext)
-	} else if s.isScopePending {
-		s.writer.BeginGroup(nil, &s.scopeContext)
+// writeContexts must precede each span. A new resource has a new scope too.
+func (s *scanState) writeContexts() {
+	if s.isScopePending {
+		s.beginGroup()
 	}
-	s.isResourcePending, s.isScopePending = false, false
-	if matched == nil {
-		s.writer.AddInlineSpan(span, (*[traceIDSize]byte)(traceID))
-		return
-	}
-	for index := range matched.matcher.GetSlotCount() {
-		literal, _ := matched.matcher.GetSlot(span, &s.match, index)
-		s.writer.AddLiteral(literal)
-	}
-	s.writer.AddSpan(matched.id, &s.match.Values)
 }
 
-// matchHints returns a template that span matches with valid slots, or nil.
+func (s *scanState) beginGroup() {
+	if s.isResourcePending {
+		s.writer.BeginGroup(&s.resourceContext, &s.scopeContext, s.match.LiteralSize)
+	} else {
+		s.writer.BeginGroup(nil, &s.scopeContext, s.match.LiteralSize)
+	}
+	s.isResourcePending, s.isScopePending = false, false
+}
+
+// matchHints returns a template that span matches, or nil.
 func (s *scanState) matchHints(span []byte, hints spanHints) *spanTemplate {
 	table := &s.dictionary.hints
 	for rank, key := range hints {
 		for hinted, way := table.findTemplate(key, 0); hinted != nil; hinted, way = table.findTemplate(key, way) {
-			if s.matchTemplate(span, hinted) && (!hinted.isComplete || s.checkSlots(span, hinted)) {
+			if s.matchTemplate(span, hinted) {
 				// Moving a sample of the matches to the front orders the hints by frequency, with few writes.
 				if rank > 0 || way > 1 && s.match.SpanID%64 == 0 {
 					table.addHint(hints[0], hinted)
@@ -113,22 +154,10 @@ func (s *scanState) matchHints(span []byte, hints spanHints) *spanTemplate {
 }
 
 func (s *scanState) matchTemplate(span []byte, candidate *spanTemplate) bool {
-	return candidate.matcher.MatchSpan(span, s.writer.GetPackedBuffer(), &s.match)
+	return candidate.matcher.MatchSpan(span, s.writer.GetLiteralBuffer(len(span)), s.writer.GetPackedBuffer(), &s.match)
 }
 
-// checkSlots reports whether the slots of a span that has matched are valid.
-func (s *scanState) checkSlots(span []byte, matched *spanTemplate) bool {
-	for index := range matched.matcher.GetSlotCount() {
-		literal, tag := matched.matcher.GetSlot(span, &s.match, index)
-		isString := tag == 0 && literal[0] < 0x80 && findText(literal[1:]) != 0
-		if !isString && !isValidSlot(literal, tag) {
-			return false
-		}
-	}
-	return true
-}
-
-// isValidSlot validates a result of template.Matcher.GetSlot.
+// isValidSlot validates a result of template.Matcher.TakeUncheckedSlot.
 func isValidSlot(literal []byte, fieldTag byte) bool {
 	_, prefixSize := binary.Uvarint(literal)
 	switch content := literal[prefixSize:]; {

@@ -4,20 +4,13 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
-
-	"flowdedup/internal/platform/prefetch"
 )
 
 const (
 	hintSetBits = 14
 	hintWays    = 4
-	// lookaheadSpans is the number of spans whose hints are read together.
-	lookaheadSpans = 64
-	// prefetchDistance is the number of spans by which each load of a template's memory precedes the next.
-	prefetchDistance = 2
 )
 
 // hintKey is a hash of a span's name and kind, and perhaps of its size.
@@ -26,9 +19,10 @@ type hintKey uint32
 // spanHints has a span's key with its size, and the one without.
 type spanHints [2]hintKey
 
-func computeHints(span []byte) spanHints {
-	nameHash := xxh3.Hash(guessNameAndKind(span))
-	return spanHints{hintKey((nameHash + uint64(len(span))) * goldenRatio >> 32), hintKey(nameHash)}
+func computeHints(span []byte) (withSize, withoutSize hintKey) {
+	name, kind := guessNameAndKind(span)
+	hash := xxh3.Hash(name) + uint64(kind)<<16
+	return hintKey((hash + uint64(len(span))) * goldenRatio >> 32), hintKey(hash * goldenRatio >> 32)
 }
 
 // hintTable remembers the templates that spans with a key have matched. A lost update only loses a hint.
@@ -41,11 +35,22 @@ type hintTable struct {
 // findTemplate returns the first template of key from way on and the way after it, or nil.
 func (t *hintTable) findTemplate(key hintKey, way int) (hinted *spanTemplate, nextWay int) {
 	for set := &t.sets[key>>(32-hintSetBits)]; way < hintWays; way++ {
-		if entry := set[way].Load(); entry>>16 == uint32(uint16(key)) {
+		if entry := set[way].Load(); entry>>16 == uint32(uint16(key)) && entry != 0 {
 			return t.templates[uint16(entry)].Load(), way + 1
 		}
 	}
 	return nil, way
+}
+
+// findFirstID returns the ID of the first template of key, or columns.Inline. It has no branch that waits for the set.
+func (t *hintTable) findFirstID(key hintKey) (id uint32) {
+	set, tag := &t.sets[key>>(32-hintSetBits)], uint32(key)<<16
+	for way := hintWays - 1; way >= 0; way-- {
+		if entry := set[way].Load() ^ tag; entry <= maxEntryID {
+			id = entry
+		}
+	}
+	return id
 }
 
 func (t *hintTable) addHint(key hintKey, matched *spanTemplate) {
@@ -58,61 +63,9 @@ func (t *hintTable) addHint(key hintKey, matched *spanTemplate) {
 	}
 }
 
-// hintReader reads the spans of a ScopeSpans ahead of the scan. A template is three dependent loads away from its span,
-// and thousands are in use, so one span at a time would mostly wait for memory.
-type hintReader struct {
-	spans fieldReader
-	hints [lookaheadSpans]spanHints
-	// templates has the first hinted template of each span, and is nil from count on.
-	templates   [lookaheadSpans + 2*prefetchDistance]*spanTemplate
-	next, count int
-}
-
-// readHints returns the hints of the next span. It spreads the prefetches over the spans, because a burst of them
-// fills the processor's miss buffers and then overlaps with no work.
-func (r *hintReader) readHints(table *hintTable) spanHints {
-	if r.next == r.count {
-		r.readSpans(table)
-	}
-	r.templates[r.next+2*prefetchDistance].prefetchFields()
-	r.templates[r.next+prefetchDistance].prefetchMatcher()
-	r.next++
-	return r.hints[r.next-1]
-}
-
-func (r *hintReader) readSpans(table *hintTable) {
-	for r.next, r.count = 0, 0; r.count < lookaheadSpans && r.spans.findField(tagContainerChild); r.count++ {
-		r.hints[r.count] = computeHints(r.spans.getValue())
-		prefetch.LoadBytes(table.sets[r.hints[r.count][0]>>(32-hintSetBits):], 1)
-	}
-	for index := range r.count {
-		r.templates[index], _ = table.findTemplate(r.hints[index][0], 0)
-	}
-	clear(r.templates[r.count:][:2*prefetchDistance])
-	for _, hinted := range r.templates[:2*prefetchDistance] {
-		hinted.prefetchFields()
-	}
-	for _, hinted := range r.templates[:prefetchDistance] {
-		hinted.prefetchMatcher()
-	}
-}
-
-func (t *spanTemplate) prefetchFields() {
-	if t != nil {
-		prefetch.LoadBytes(unsafe.Slice(t, 1), int(unsafe.Offsetof(t.terms)+unsafe.Sizeof(t.terms[0])))
-	}
-}
-
-func (t *spanTemplate) prefetchMatcher() {
-	if t != nil {
-		t.matcher.Prefetch()
-	}
-}
-
-// guessNameAndKind returns bytes of a span that has not been validated: its name, and its kind if that is adjacent.
-// A wrong result only misses a hint.
-func guessNameAndKind(span []byte) []byte {
-	const idsSize = 2*minFieldOverhead + traceIDSize + spanIDSize
+// guessNameAndKind reads a span that has not been validated. A wrong result only misses a hint.
+func guessNameAndKind(span []byte) (name []byte, kind byte) {
+	const idsSize, timesSize = 2*minFieldOverhead + traceIDSize + spanIDSize, 2 * (1 + 8)
 	reader := fieldReader{data: span}
 	if len(span) > 2*idsSize && span[0] == tagTraceID {
 		if reader.end = idsSize; span[idsSize] == tagParentID && span[idsSize+1] == spanIDSize {
@@ -120,16 +73,20 @@ func guessNameAndKind(span []byte) []byte {
 		}
 	} else if len(span) > 2*idsSize {
 		if name := findTrailingName(span[:len(span)-idsSize]); name != nil {
-			return name
+			return name, 0
 		}
 	}
 	if !reader.findField(tagSpanName) {
-		return nil
+		return nil, 0
 	}
-	if reader.end+2 <= len(span) && span[reader.end] == tagSpanKind {
-		reader.end += 2
+	rest := span[reader.end:]
+	if len(rest) > timesSize && rest[0] == tagStartTime {
+		rest = rest[timesSize:]
 	}
-	return reader.getValue()
+	if len(rest) > 1 && rest[0] == tagSpanKind {
+		kind = rest[1]
+	}
+	return reader.getValue(), kind
 }
 
 // findTrailingName searches fields, a span of pdata without its trace and span IDs, from the end: there come the

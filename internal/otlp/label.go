@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
 
@@ -200,15 +201,15 @@ func (l *labeler) saveSpanTerms(name []byte, statusCode int32) spanTerms {
 	return saved
 }
 
-// computeSavedLabel returns the label hash of a span with terms in the current resource.
-func (l *labeler) computeSavedLabel(terms *spanTerms, isIgnorable bool) uint64 {
+// computeSavedLabel returns the label hash of span, which has terms, in the current resource.
+func (l *labeler) computeSavedLabel(terms *spanTerms, span *summary.Span) uint64 {
 	sum, nameTerm := l.resource.sum+terms.sum, terms.nameTerm
 	for overridden := terms.tagMask & l.resource.tagMask; overridden != 0; overridden &= overridden - 1 {
 		sum -= l.resource.tagTerms[bits.TrailingZeros64(overridden)]
 	}
 	if len(l.resource.serviceRules) > 0 {
 		var isIgnored bool
-		if nameTerm, isIgnored = l.computeNameTerm(terms.name); isIgnored && isIgnorable {
+		if nameTerm, isIgnored = l.computeNameTerm(terms.name); isIgnored && canIgnoreSpan(span.ParentID, span.HasError) {
 			return model.IgnoredLabel
 		}
 	}

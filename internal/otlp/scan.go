@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/otlp/summary"
-	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/model"
 )
 
@@ -119,8 +118,8 @@ func (s *Scanner) scanRequest(
 }
 
 func (s *Scanner) releaseState(state *scanState) {
-	state.spanFields, state.batch, state.dictionary, state.hintReader.spans = spanFields{}, nil, nil, fieldReader{}
-	state.match.Values, state.resourceContext.Fields, state.scopeContext.Fields = template.Values{}, nil, nil
+	state.spanFields, state.batch, state.dictionary = spanFields{}, nil, nil
+	state.resourceContext.Fields, state.scopeContext.Fields = nil, nil
 	if max(cap(state.linkTargets), cap(state.valueBuffer), cap(state.serviceName), cap(state.resourceBuffer),
 		cap(state.scopeBuffer), cap(state.spanBuffer)) > maxRetainedElements {
 		state.linkTargets, state.valueBuffer, state.serviceName = nil, nil, nil
@@ -162,7 +161,7 @@ func (s *scanState) scanScopeSpans(data []byte) (err error) {
 		return err
 	}
 	if s.isScopePending = true; s.dictionary != nil {
-		s.hintReader.spans, s.hintReader.next = fieldReader{data: data}, s.hintReader.count
+		s.lookahead.next, s.lookahead.count = 0, 0
 		return s.scanChildren(scopeSpansMessage, data, tagContainerChild, s.encodeSpan)
 	}
 	return s.scanChildren(scopeSpansMessage, data, tagContainerChild, s.scanSpan)
@@ -187,7 +186,13 @@ func (s *scanState) parseContext(message messageType, fields []byte) error {
 func (s *scanState) scanChildren(message messageType, data []byte, childTag uint64, scan func([]byte) error) error {
 	reader := fieldReader{data: data}
 	contextSize, index := 0, 0
-	for reader.readField() {
+	for {
+		if message == scopeSpansMessage && s.dictionary != nil {
+			index += s.encodeHintedSpans(&reader)
+		}
+		if !reader.readField() {
+			break
+		}
 		if reader.tag != childTag {
 			if reader.tag == tagDeprecatedScopeSpans && message == resourceSpansMessage && !s.isLogged {
 				return ErrNeedsNormalization
@@ -284,30 +289,35 @@ func (s *scanState) summarizeSpan(data []byte) (isAccepted bool, err error) {
 	if leadingID := getLeadingTraceID(data); leadingID != nil && model.TraceID(leadingID) != traceID {
 		return false, ErrNeedsNormalization
 	}
-	span := summary.Span{
-		ID: decodeSpanID(s.spanID), ParentID: decodeSpanID(s.parentID), HasError: s.hasError(), IsEntry: s.isEntry(),
-	}
+	s.addServiceToBatch()
+	span := s.batch.AddSpan(&traceID, getDuration(s.startTime, s.endTime))
+	span.ID, span.ParentID, span.HasError = decodeSpanID(s.spanID), decodeSpanID(s.parentID), s.hasError()
+	span.IsEntry, span.TimeDigest = s.isEntry(), summary.NewTimeDigest(s.startTime, s.endTime)
 	isIgnorable := canIgnoreSpan(span.ParentID, span.HasError)
 	span.Label = s.labelers[0].computeLabel(s.name, s.statusCode, isIgnorable)
 	if len(s.labelers) > 1 {
 		span.PreviousLabel = s.labelers[1].computeLabel(s.name, s.statusCode, isIgnorable)
 	}
-	s.addSummary((*[traceIDSize]byte)(&traceID), span, s.startTime, s.endTime)
 	for _, target := range s.linkTargets {
 		s.batch.AddLink(traceID, target)
 	}
 	return true, nil
 }
 
-// addSummary completes span and adds it to the batch.
-func (s *scanState) addSummary(traceID *[traceIDSize]byte, span summary.Span, startTime, endTime uint64) {
+// addServiceToBatch must precede each summary.
+func (s *scanState) addServiceToBatch() {
 	if !s.isServiceInBatch {
-		if s.isServiceInBatch = true; s.savedResource != nil {
-			s.batch.SetKnownService(s.savedResource.service)
-		} else {
-			s.batch.SetService(s.serviceName)
-		}
+		s.setBatchService()
 	}
-	span.TimeDigest = summary.NewTimeDigest(startTime, endTime)
-	s.batch.AddSpan((*model.TraceID)(traceID), span, max(endTime, startTime)-startTime)
 }
+
+func (s *scanState) setBatchService() {
+	if s.isServiceInBatch = true; s.savedResource != nil {
+		s.batch.SetKnownService(s.savedResource.service)
+	} else {
+		s.batch.SetService(s.serviceName)
+	}
+}
+
+// getDuration returns zero for a span that ends before its start.
+func getDuration(startTime, endTime uint64) uint64 { return max(endTime, startTime) - startTime }

@@ -11,6 +11,7 @@ import (
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/platform/model"
 )
 
 const (
@@ -21,12 +22,14 @@ const (
 	maxConstantFieldSize = 12 << 10
 )
 
-// spanTemplate is a template with what its spans' summaries have in common.
+// spanTemplate is a template with what its spans' summaries have in common. It fills three cache lines, of which most
+// spans need the first two.
 type spanTemplate struct {
 	matcher template.Matcher
 	id      columns.EntryID
 	templateSummary
 	definition template.Definition
+	_          [8]byte
 }
 
 // templateSummary is the part of a summary that a template decides under some rules.
@@ -67,16 +70,17 @@ func (s *scanState) summarizeTemplate(definition template.Definition) (result te
 }
 
 // addTemplateSpan adds the summary of a span whose templateSummary is complete.
-func (s *scanState) addTemplateSpan(common *templateSummary, values *template.Values) {
-	isIgnorable := canIgnoreSpan(values.ParentID, common.hasError)
-	span := summary.Span{
-		ID: values.SpanID, ParentID: values.ParentID, Label: s.labelers[0].computeSavedLabel(&common.terms[0], isIgnorable),
-		HasError: common.hasError, IsEntry: common.isEntry,
-	}
+func (s *scanState) addTemplateSpan(
+	common *templateSummary, traceID *[traceIDSize]byte, spanID, parentID, startTime, endTime uint64,
+) {
+	s.addServiceToBatch()
+	span := s.batch.AddSpan((*model.TraceID)(traceID), getDuration(startTime, endTime))
+	span.ID, span.ParentID, span.HasError, span.IsEntry = spanID, parentID, common.hasError, common.isEntry
+	span.TimeDigest = summary.NewTimeDigest(startTime, endTime)
+	span.Label = s.labelers[0].computeSavedLabel(&common.terms[0], span)
 	if len(s.labelers) > 1 {
-		span.PreviousLabel = s.labelers[1].computeSavedLabel(&common.terms[1], isIgnorable)
+		span.PreviousLabel = s.labelers[1].computeSavedLabel(&common.terms[1], span)
 	}
-	s.addSummary(values.TraceID, span, values.StartTime, values.EndTime)
 }
 
 // hashShapes returns two hashes of the span that was parsed last. Spans with an equal general shape have the same

@@ -158,7 +158,7 @@ func TestBatchScannedUnderOtherRulesIsNotSaved(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		var batch summary.Batch
 		batch.Reset(model.EpochRules{Current: &model.IdentityRules{From: 1}})
-		batch.AddSpan(&model.TraceID{1}, summary.Span{ID: 1}, 0)
+		*batch.AddSpan(&model.TraceID{1}, 0) = summary.Span{ID: 1}
 		batch.EndRun()
 		_, err := c.appendPayload(otlp.Payload{}, &batch)
 		require.ErrorIs(t, err, stream.ErrStaleRules)

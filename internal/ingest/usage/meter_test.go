@@ -248,7 +248,7 @@ func BenchmarkRecordRequest(b *testing.B) {
 			}
 			traceID := model.TraceID(newTraceID(uint64(index)<<16 + number/2))
 			label := xxh3.HashString(fmt.Sprint(service, rand.N(100)))
-			batch.AddSpan(&traceID, summary.Span{ID: rand.Uint64(), Label: label}, 1)
+			*batch.AddSpan(&traceID, 1) = summary.Span{ID: rand.Uint64(), Label: label}
 		}
 		batch.EndRun()
 	}

@@ -8,6 +8,7 @@ package columns
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // EntryID identifies a template, a resource or a scope within one generation of a dictionary.
@@ -78,4 +79,10 @@ func splitColumns(record []byte) (generation uint32, columns [columnCount][]byte
 	}
 	columns[literalColumn] = rest
 	return binary.LittleEndian.Uint32(record), columns, nil
+}
+
+// maskIfZero returns all ones for zero, and otherwise zero.
+func maskIfZero(value uint64) uint64 {
+	_, borrow := bits.Sub64(value, 1, 0)
+	return -borrow
 }

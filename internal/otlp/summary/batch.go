@@ -48,7 +48,8 @@ type Batch struct {
 	service ServiceHash
 	// The open run is not encoded yet, because the parent of one of its spans may follow.
 	openTraceID   model.TraceID
-	openSpans     []Span
+	openCount     int
+	openSpans     [maxRunSpans]Span
 	openDurations [maxRunSpans]uint64
 	// parents is the buffer of EndRun.
 	parents runParents
@@ -56,12 +57,8 @@ type Batch struct {
 
 // Reset empties the batch for a request that is labelled under rules. It keeps the capacity.
 func (b *Batch) Reset(rules model.EpochRules) {
-	*b = Batch{
-		Section:      Section{Runs: b.Runs[:0], Layout: GetLayout(rules)},
-		Services:     b.Services[:0],
-		RulesVersion: rules.GetVersion(),
-		openSpans:    b.openSpans[:0],
-	}
+	b.Section, b.Services = Section{Runs: b.Runs[:0], Layout: GetLayout(rules)}, b.Services[:0]
+	b.RulesVersion, b.SpanCount, b.service, b.openCount = rules.GetVersion(), 0, 0, 0
 }
 
 // SetService sets the service.name of the spans that are added next.
@@ -79,15 +76,15 @@ func (b *Batch) SetKnownService(service Service) {
 	}
 }
 
-// AddSpan adds a span of traceID that lasts durationNanos.
-func (b *Batch) AddSpan(traceID *model.TraceID, span Span, durationNanos uint64) {
-	if *traceID != b.openTraceID || len(b.openSpans) == maxRunSpans {
+// AddSpan adds a span of traceID that lasts durationNanos. The caller sets the fields of the result.
+func (b *Batch) AddSpan(traceID *model.TraceID, durationNanos uint64) *Span {
+	if *traceID != b.openTraceID || b.openCount == maxRunSpans {
 		b.EndRun()
 		b.openTraceID = *traceID
 	}
-	b.openDurations[len(b.openSpans)] = durationNanos
-	b.openSpans = append(b.openSpans, span)
-	b.SpanCount++
+	index := b.openCount
+	b.openDurations[index], b.openCount, b.SpanCount = durationNanos, index+1, b.SpanCount+1
+	return &b.openSpans[index]
 }
 
 // AddLink adds both directions of a link of a span of source. A link to source itself or to the zero
@@ -109,7 +106,7 @@ func (b *Batch) appendLink(kind Kind, traceID, linkedID model.TraceID) {
 
 // EndRun encodes the spans that are not yet in Runs.
 func (b *Batch) EndRun() {
-	spans, start := b.openSpans, len(b.Runs)
+	spans, start := b.openSpans[:b.openCount], len(b.Runs)
 	if len(spans) == 0 {
 		return
 	}
@@ -140,7 +137,7 @@ func (b *Batch) EndRun() {
 		}
 	}
 	b.Runs = b.Runs[:start+maxRunSize-len(template)+b.Layout.getTemplateSize(len(spans))]
-	b.openSpans = spans[:0]
+	b.openCount = 0
 }
 
 // runParents describes the parents of the spans of one run.

@@ -97,7 +97,7 @@ type Span struct {
 	PreviousLabel uint64
 	TimeDigest    TimeDigest
 	// Duration is that of the run's longest span with this ParentID, or of the span itself for a root. It is
-	// arbitrary if the parent is another span of the run. Batch.AddSpan ignores it.
+	// arbitrary if the parent is another span of the run. A Batch ignores it.
 	Duration model.DurationCode
 	// HasError is true if the status code is ERROR.
 	HasError bool

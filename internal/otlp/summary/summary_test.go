@@ -47,7 +47,7 @@ func fillBatch(batch *Batch, random *rand.Rand) (spans []decodedSpan) {
 			if batch.Layout == DualLabel {
 				span.PreviousLabel = random.Uint64N(2)
 			}
-			batch.AddSpan(&traceID, span, random.Uint64()>>random.IntN(64))
+			*batch.AddSpan(&traceID, random.Uint64()>>random.IntN(64)) = span
 			batch.AddLink(traceID, model.TraceID{byte(random.IntN(20) / 19)})
 			spans = append(spans, decodedSpan{span, traceID, service.Hash})
 		}
@@ -82,7 +82,7 @@ func TestManyServicesHaveDistinctHashes(t *testing.T) {
 	for number := range serviceCount {
 		batch.Reset(model.EpochRules{Current: &model.IdentityRules{}})
 		batch.SetService(fmt.Append(nil, "service-", number))
-		batch.AddSpan(&model.TraceID{1}, Span{ID: 1}, 0)
+		*batch.AddSpan(&model.TraceID{1}, 0) = Span{ID: 1}
 		batch.EndRun()
 		hashes[batch.GetService(0)] = true
 	}
@@ -119,9 +119,9 @@ func TestVersion3RunsKeepEveryField(t *testing.T) {
 	for index, duration := range []uint64{1e9, 1e6} {
 		traceID, offset := []model.TraceID{first, second}[index], uint64(index)
 		root := Span{ID: 1 + 3*offset, Label: 101, TimeDigest: TimeDigest(8 + 2*offset), HasError: true}
-		batch.AddSpan(&traceID, root, duration)
+		*batch.AddSpan(&traceID, duration) = root
 		child := Span{ID: root.ID + 1, ParentID: root.ID + 2, Label: 102, TimeDigest: root.TimeDigest + 1}
-		batch.AddSpan(&traceID, child, 5e9)
+		*batch.AddSpan(&traceID, 5e9) = child
 		batch.EndRun()
 		batch.appendLink(OutgoingLink, first, second)
 	}
@@ -160,7 +160,7 @@ func TestVersion3SectionsDecodeToTheirSpansWithoutEntryFlags(t *testing.T) {
 func TestRootsAndChildrenOfOuterParentsHaveDurations(t *testing.T) {
 	batch := Batch{Section: Section{Layout: SingleLabel}}
 	for index, parentID := range []uint64{9, 0, 9, 8, 0, 6, 0} {
-		batch.AddSpan(&model.TraceID{1}, Span{ID: uint64(index + 1), ParentID: parentID}, uint64(70-index)*1e6)
+		*batch.AddSpan(&model.TraceID{1}, uint64(70-index)*1e6) = Span{ID: uint64(index + 1), ParentID: parentID}
 	}
 	batch.EndRun()
 	var expected []model.DurationCode

@@ -2,57 +2,53 @@ package template
 
 import (
 	"encoding/binary"
-	"math"
-	"unsafe"
+	"slices"
 
 	"flowdedup/internal/platform/bufferpool"
-	"flowdedup/internal/platform/prefetch"
 )
 
-// Padding is the capacity that a Matcher needs after a span, and after the MaxPackedSize bytes that it may write.
+// Padding is the capacity that a Matcher needs after a span, and after the bytes that it may write.
 const Padding = 32
 
-// A template's slots divide it into segments. A location is an offset in the example and the number of slots before it.
-type location struct {
-	offset  uint16
-	segment uint8
-	// count is the length of a run of digits.
-	count uint8
+// A word is the unit of a Matcher's program. A template's slots divide it into segments. A location is an offset in the
+// example and the number of slots before it. The bits of a mask select among the Padding bytes at its location.
+//
+//	program: slots | chunks | runs of digits | the location of each event's time
+//	slot:    offset (2) | kind | tag | the distance back to the enclosing length | that length in the example
+//	chunk:   location (3) | zero | mask of the constant bytes (4) | the example's bytes (Padding)
+//	run:     location (3) | count | mask of the digits (4)
+type word [wordSize]byte
+
+const (
+	wordSize   = 8
+	chunkWords = 1 + Padding/wordSize
+
+	// The indexes of a word's fields.
+	segmentIndex, countIndex, maskIndex                = 2, 3, 4
+	kindIndex, tagIndex, distanceIndex, emptySizeIndex = 2, 3, 4, 5
+)
+
+type location [segmentIndex + 1]byte
+
+func newLocation(offset, segment int) location {
+	return location{byte(offset), byte(offset >> 8), byte(segment)}
 }
 
-// chunk has up to Padding bytes of one segment. Each bit of mask tells whether a byte is constant.
-type chunk struct {
-	image [Padding]byte
-	mask  uint32
-	location
+func (l location) addMask(count int, mask uint32) word {
+	result := word{l[0], l[1], l[2], byte(count)}
+	binary.LittleEndian.PutUint32(result[maskIndex:], mask)
+	return result
 }
 
-type slot struct {
-	offset uint16
-	kind   Kind
-	// distance and emptySize are the position and the example's value of the length that encloses a value slot.
-	distance, emptySize uint8
-	tag                 byte
-}
-
-// Matcher is the immutable form of a template that the encoder uses. The fields that every span needs come first.
+// Matcher is the immutable form of a template that the encoder uses. It fits in a cache line.
 type Matcher struct {
-	chunks    []chunk
-	locations [EndTime + 1]location
+	program []word
 	// size is that of the example.
-	size                                       uint16
-	runCount, digitsSize, slotCount, timeCount uint8
-	hasParent                                  bool
-	runs                                       [maxDigitRuns]location
-	slots                                      []slot
-	eventTimes                                 []location
-}
-
-// Match is the result of Matcher.MatchSpan.
-type Match struct {
-	Values
-	// shifts has the distance of each segment from its position in the example.
-	shifts [maxSlots + 1]int32
+	size, chunkCount               uint16
+	slotCount, runCount, timeCount uint8
+	// parentMask is -1 if the template has a ParentID. Otherwise it and that location are zero.
+	parentMask int8
+	locations  [EndTime + 1]location
 }
 
 // NewMatcher compiles a result of Builder.Finish.
@@ -60,36 +56,40 @@ func NewMatcher(definition Definition) Matcher {
 	example := definition.GetExample()
 	m := Matcher{size: uint16(len(example))}
 	isVariable := make([]bool, len(example))
+	var slots, runs, eventTimes []word
 	var segmentEnds []int
 	for part := range definition.IterateParts {
 		for index := range part.getSize() {
 			isVariable[part.Offset+index] = true
 		}
-		switch position := (location{offset: uint16(part.Offset), segment: m.slotCount}); part.Kind {
+		switch position := newLocation(part.Offset, len(slots)); part.Kind {
 		case EventTime:
-			m.eventTimes = append(m.eventTimes, position)
-			m.timeCount++
+			eventTimes = append(eventTimes, position.addMask(0, 0))
 		case Digits:
-			position.count = uint8(part.Argument)
-			m.runs[m.runCount], m.runCount, m.digitsSize = position, m.runCount+1, m.digitsSize+(position.count+1)/2
+			runs = append(runs, position.addMask(part.Argument, 1<<part.Argument-1))
 		case ValueSlot, LongValueSlot, FieldSlot:
 			length := part.Offset - part.Argument
 			if isVariable[length] = true; part.Kind == LongValueSlot {
 				isVariable[length+1] = true
 			}
-			m.slots = append(m.slots,
-				slot{position.offset, part.Kind, uint8(part.Argument), example[length] & 0x7f, example[length-1]})
-			m.slotCount, segmentEnds = m.slotCount+1, append(segmentEnds, part.Offset)
+			slots = append(slots, word{
+				position[0], position[1], kindIndex: byte(part.Kind), tagIndex: example[length-1],
+				distanceIndex: byte(part.Argument), emptySizeIndex: example[length] & 0x7f,
+			})
+			segmentEnds = append(segmentEnds, part.Offset)
+		case ParentID:
+			m.locations[ParentID], m.parentMask = position, -1
 		default:
-			m.locations[part.Kind], m.hasParent = position, m.hasParent || part.Kind == ParentID
+			m.locations[part.Kind] = position
 		}
 	}
-	m.chunks = buildChunks(example, isVariable, append(segmentEnds, len(example)))
+	chunks := buildChunks(example, isVariable, append(segmentEnds, len(example)))
+	m.program, m.chunkCount = slices.Concat(slots, chunks, runs, eventTimes), uint16(len(chunks)/chunkWords)
+	m.slotCount, m.runCount, m.timeCount = uint8(len(slots)), uint8(len(runs)), uint8(len(eventTimes))
 	return m
 }
 
-func buildChunks(example []byte, isVariable []bool, segmentEnds []int) []chunk {
-	chunks := make([]chunk, 0, len(example)/Padding+len(segmentEnds))
+func buildChunks(example []byte, isVariable []bool, segmentEnds []int) (chunks []word) {
 	start := 0
 	for segment, segmentEnd := range segmentEnds {
 		for start < segmentEnd {
@@ -97,113 +97,35 @@ func buildChunks(example []byte, isVariable []bool, segmentEnds []int) []chunk {
 				start++
 				continue
 			}
-			next := chunk{location: location{offset: uint16(start), segment: uint8(segment)}}
-			size := copy(next.image[:], example[start:segmentEnd])
+			var image [Padding]byte
+			var mask uint32
+			size := copy(image[:], example[start:segmentEnd])
 			for index := range size {
 				if !isVariable[start+index] {
-					next.mask |= 1 << index
+					mask |= 1 << index
 				}
 			}
-			chunks, start = append(chunks, next), start+size
+			chunks = append(chunks, newLocation(start, segment).addMask(0, mask))
+			for part := range slices.Chunk(image[:], wordSize) {
+				chunks = append(chunks, word(part))
+			}
+			start += size
 		}
 	}
 	return chunks
 }
 
 // GetMemorySize returns the bytes that m refers to.
-func (m *Matcher) GetMemorySize() int {
-	return cap(m.chunks)*int(unsafe.Sizeof(chunk{})) + cap(m.slots)*int(unsafe.Sizeof(slot{})) +
-		cap(m.eventTimes)*int(unsafe.Sizeof(location{}))
-}
+func (m *Matcher) GetMemorySize() int { return cap(m.program) * wordSize }
 
-// Arena keeps the constant bytes of many matchers in huge pages. In small ones, most spans would miss the TLB.
-type Arena struct{ free []chunk }
+// Arena keeps the programs of many matchers in huge pages. In small ones, most spans would miss the TLB.
+type Arena struct{ free []word }
 
-// AddMatcher moves the constant bytes of m, which is not in use yet.
+// AddMatcher moves the program of m, which is not in use yet.
 func (a *Arena) AddMatcher(m *Matcher) {
-	const slabSize = 2 << 20
-	if len(a.free) < len(m.chunks) {
-		// A chunk has no pointers, and the slab never returns to the pool.
-		a.free = unsafe.Slice((*chunk)(unsafe.Pointer(&bufferpool.Get(slabSize)[0])), slabSize/unsafe.Sizeof(chunk{}))
+	if len(a.free) < len(m.program) {
+		a.free = bufferpool.AllocateHugePages[word](bufferpool.HugePageSize)
 	}
-	count := copy(a.free, m.chunks)
-	m.chunks, a.free = a.free[:count:count], a.free[count:]
-}
-
-// Prefetch starts to load what MatchSpan reads through m.
-func (m *Matcher) Prefetch() {
-	if m.slotCount > 0 {
-		prefetch.LoadBytes(m.slots, 1)
-	}
-	prefetch.LoadBytes(m.chunks, len(m.chunks)*int(unsafe.Sizeof(chunk{})))
-}
-
-// MatchSpan reports whether span has the template's constant bytes, and if so fills match. It builds match.Packed in
-// packed, which is empty and has a capacity of MaxPackedSize + Padding. span has Padding bytes of spare capacity.
-func (m *Matcher) MatchSpan(span, packed []byte, match *Match) bool {
-	shift := 0
-	if m.slotCount > 0 {
-		shift = m.locateSlots(span, match)
-	}
-	if int(m.size)+shift != len(span) ||
-		!matchChunks(m, span[:len(span)+Padding], &match.shifts, (*[maxDigitsSize + Padding]byte)(packed[:cap(packed)])) {
-		return false
-	}
-	match.TraceID = (*[16]byte)(span[match.getOffset(m.locations[TraceID]):])
-	match.SpanID = binary.BigEndian.Uint64(span[match.getOffset(m.locations[SpanID]):])
-	// Without a parent, the location is the start of the span.
-	parentID := binary.BigEndian.Uint64(span[match.getOffset(m.locations[ParentID]):])
-	if !m.hasParent {
-		parentID = 0
-	}
-	match.ParentID = parentID
-	match.StartTime = binary.LittleEndian.Uint64(span[match.getOffset(m.locations[StartTime]):])
-	match.EndTime = binary.LittleEndian.Uint64(span[match.getOffset(m.locations[EndTime]):])
-	packed = packed[:m.digitsSize]
-	for index := range m.timeCount {
-		eventTime := binary.LittleEndian.Uint64(span[match.getOffset(m.eventTimes[index]):])
-		packed = binary.AppendVarint(packed, int64(eventTime-match.StartTime))
-	}
-	match.Packed = packed
-	return true
-}
-
-// locateSlots sets match.shifts, and returns the total size of the slots' contents or a negative number.
-func (m *Matcher) locateSlots(span []byte, match *Match) (shift int) {
-	for index, slot := range m.slots {
-		start := int(slot.offset) + shift
-		if start >= len(span) {
-			return math.MinInt32
-		}
-		size := int(span[start])
-		if size >= 0x80 {
-			size = measureSlot(span[start:]) - 1
-		}
-		length, fieldSize := span[start-int(slot.distance):], size+int(slot.emptySize)
-		if size < 0 || slot.kind == ValueSlot && (fieldSize >= 0x80 || int(length[0]) != fieldSize) ||
-			slot.kind == LongValueSlot && int(binary.LittleEndian.Uint16(length)) != encodeLongLength(fieldSize) {
-			return math.MinInt32
-		}
-		shift += size
-		match.shifts[(index+1)&maxSlots] = int32(shift)
-	}
-	return shift
-}
-
-func (m *Match) getOffset(position location) int {
-	return int(position.offset) + int(m.shifts[position.segment&maxSlots])
-}
-
-// GetSlotCount returns the number of slots.
-func (m *Matcher) GetSlotCount() int { return int(m.slotCount) }
-
-// GetSlot returns the length and the content of a slot of a span that has matched. fieldTag is the tag of a FieldSlot,
-// and zero for a value slot.
-func (m *Matcher) GetSlot(span []byte, match *Match, index int) (literal []byte, fieldTag byte) {
-	slot := m.slots[index]
-	if slot.kind == FieldSlot {
-		fieldTag = slot.tag
-	}
-	offset := int32(slot.offset)
-	return span[offset+match.shifts[index&maxSlots] : offset+1+match.shifts[(index+1)&maxSlots]], fieldTag
+	count := copy(a.free, m.program)
+	m.program, a.free = a.free[:count:count], a.free[count:]
 }
