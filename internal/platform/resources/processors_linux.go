@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"runtime/metrics"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,13 +14,13 @@ import (
 
 const (
 	processorSampleInterval = 100 * time.Millisecond
-	// The processor count doubles if the processors are busier than maxUtilization, or if more than
-	// maxSlowShare of the runnable goroutines waited for slowScheduleSeconds.
-	maxUtilization      = 0.7
-	maxSlowShare        = 0.25
-	slowScheduleSeconds = 0.002
-	// It halves after quietSampleCount samples in which half of the processors would have been enough.
-	quietSampleCount = 5
+	// sampleWeight is that of a sample in the moving average. Assembling one epoch is too short to add a processor.
+	sampleWeight   = 0.25
+	maxUtilization = 0.7
+	// The gate holds scans back from a busy processor, so maxScanDelay shows a shortage that the utilization hides.
+	maxScanDelay = 30 * time.Millisecond
+	// Below idleCores a process has few wake-ups to save, and keeps a second processor for the next query.
+	idleCores = 0.05
 )
 
 // ScaleProcessors keeps GOMAXPROCS between 1 and its initial value, as low as the load
@@ -29,69 +28,60 @@ const (
 // which on a virtual machine costs more than most of those goroutines do (journal/wake-ups.md).
 // A query ends sooner than the samples would show it, so largeReads restores the initial value at once.
 func ScaleProcessors(ctx context.Context, gate *priority.Gate, largeReads notify.Signal) {
-	limit := runtime.GOMAXPROCS(0)
-	gate.SetProcessorCount(limit)
-	if limit == 1 || os.Getenv("GOMAXPROCS") != "" {
+	policy := processorPolicy{limit: runtime.GOMAXPROCS(0)}
+	gate.SetProcessorCount(policy.limit)
+	if policy.limit == 1 || os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	count, quietSamples, previous := limit, 0, readSchedulerTotals()
-	var singleProcessor singleProcessorPolicy
+	policy.raiseCount(policy.limit)
 	for {
+		count, startTime, startCPUTime := policy.limit, time.Now(), readCPUTime()
 		select {
 		case <-ctx.Done():
 			return
 		case <-largeReads:
-			setProcessorCount(gate, limit)
-			count, quietSamples, previous, singleProcessor = limit, 0, readSchedulerTotals(), singleProcessorPolicy{}
-			continue
+			policy.raiseCount(count)
 		case <-time.After(processorSampleInterval):
+			usedCores := float64(readCPUTime()-startCPUTime) / float64(time.Since(startTime))
+			if gate.HasBackgroundWork() { // It also occupies a processor while it waits for the disk.
+				usedCores = max(usedCores, 1)
+			}
+			count = policy.addSample(usedCores, gate.GetScanDelay())
 		}
-		current := readSchedulerTotals()
-		usedCores := float64(current.cpuTime-previous.cpuTime) / float64(current.time.Sub(previous.time))
-		utilization := usedCores / float64(count)
-		// The runtime samples few waits, so a single slow one is no evidence.
-		isSlow := current.slowWaits-previous.slowWaits > max(maxSlowShare*(current.waits-previous.waits), 1)
-		previous = current
-		switch quietSamples++; {
-		// The gate holds scans back from a busy processor, so their queue shows a shortage that the utilization hides.
-		case isSlow || utilization > maxUtilization || gate.GetScanDelay() >= maxScanDelay:
-			count, quietSamples = min(2*count, limit), 0
-		case 2*utilization > maxUtilization:
-			quietSamples = 0
-		case quietSamples == quietSampleCount:
-			count, quietSamples = max(count/2, minProcessorCount), 0
-		}
-		if singleProcessor.addSample(usedCores, gate.GetScanDelay(), gate.HasBackgroundWork()) {
-			setProcessorCount(gate, 1)
-		} else {
-			setProcessorCount(gate, count)
-		}
+		runtime.GOMAXPROCS(count)
+		gate.SetProcessorCount(count)
 	}
 }
 
-func setProcessorCount(gate *priority.Gate, count int) {
-	runtime.GOMAXPROCS(count)
-	gate.SetProcessorCount(count)
+// processorPolicy doubles and halves the processor count, so that the mean utilization stays below maxUtilization.
+type processorPolicy struct {
+	count, limit int
+	meanCores    float64
 }
 
-type schedulerTotals struct {
-	time             time.Time
-	cpuTime          time.Duration
-	waits, slowWaits float64
+// raiseCount assumes the highest mean that count allows, so a lasting shortage doubles it with each sample.
+func (p *processorPolicy) raiseCount(count int) {
+	p.count = min(count, p.limit)
+	p.meanCores = maxUtilization * float64(p.count)
 }
 
-func readSchedulerTotals() schedulerTotals {
+// addSample returns the value for GOMAXPROCS.
+func (p *processorPolicy) addSample(usedCores float64, scanDelay time.Duration) int {
+	p.meanCores += sampleWeight * (usedCores - p.meanCores)
+	switch half := (p.count + 1) / 2; {
+	case p.meanCores > maxUtilization*float64(p.count) || scanDelay >= maxScanDelay:
+		p.raiseCount(2 * p.count)
+	case p.meanCores < maxUtilization*float64(half):
+		p.count = half
+	}
+	if p.meanCores < idleCores {
+		return 2
+	}
+	return p.count
+}
+
+func readCPUTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	totals := schedulerTotals{time: time.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
-	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
-	metrics.Read(samples)
-	histogram := samples[0].Value.Float64Histogram()
-	for index, count := range histogram.Counts {
-		totals.waits += float64(count)
-		if histogram.Buckets[index] >= slowScheduleSeconds {
-			totals.slowWaits += float64(count)
-		}
-	}
-	return totals
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -2,6 +2,7 @@ package resources
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -22,4 +23,22 @@ func TestLargeReadRestoresAllProcessorsBeforeTheNextSample(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, limit, runtime.GOMAXPROCS(0))
 	})
+}
+
+func TestProcessorCountFollowsTheLoad(t *testing.T) {
+	policy := processorPolicy{limit: 12}
+	policy.raiseCount(policy.limit)
+	addSamples := func(usedCores ...float64) (counts []int) {
+		for _, cores := range usedCores {
+			counts = append(counts, policy.addSample(cores, 0))
+		}
+		return counts
+	}
+	getSteadyCount := func(usedCores float64) int { return addSamples(slices.Repeat([]float64{usedCores}, 30)...)[29] }
+	require.Equal(t, 2, getSteadyCount(0), "idle")
+	require.Equal(t, 1, getSteadyCount(0.3), "light load")
+	require.Equal(t, []int{1, 1, 1}, addSamples(1, 1, 0.3), "short burst")
+	require.Equal(t, []int{1, 2, 4, 8, 12}, addSamples(1, 1, 2, 4, 8), "saturation")
+	require.Equal(t, 3, getSteadyCount(2), "moderate load")
+	require.Equal(t, 6, policy.addSample(2, maxScanDelay), "queued scans")
 }

@@ -25,23 +25,15 @@ const (
 	memoryPercentage = 75
 	diskPercentage   = 90
 
-	minProcessorCount = 2
-	// With more than singleProcessorRatio processes for each core, a process gets one processor nevertheless.
-	singleProcessorRatio = 4
-
 	gcTuningInterval = time.Second
 	minGCPercentage  = 8
-	gcPercentageStep = 4
-	maxGCPercentage  = 400
 	// maxSmallHeapGrowth bounds the growth between collections that any heap is allowed.
 	maxSmallHeapGrowth = 64 << 20
 
 	// A process that allocates less than maxIdleBytesPerSecond returns its unused memory, which would take the runtime
-	// minutes. It does so after maxIdleGarbageBytes, within these bounds on the time since the last collection.
-	maxIdleBytesPerSecond     = 1 << 20
-	maxIdleGarbageBytes       = 2 << 20
-	minIdleCollectionInterval = 5 * time.Second
-	maxIdleCollectionInterval = 30 * time.Second
+	// minutes. It does so after each maxIdleGarbageBytes.
+	maxIdleBytesPerSecond = 1 << 20
+	maxIdleGarbageBytes   = 2 << 20
 
 	// maxUnmanagedMemory is for the resident part of the executable, which the runtime's memory limit does not count.
 	maxUnmanagedMemory = 64 << 20
@@ -72,14 +64,11 @@ func GetDiskBudget(directory string, processCount int) (int64, error) {
 	return int64(usage.TotalBytes) / 100 * diskPercentage / int64(processCount), nil
 }
 
-// ShareCores limits one of processCount processes to twice its share of the cores.
+// ShareCores limits one of processCount processes to twice its share of the cores, rounded up.
 // Idle threads of many processes would otherwise spend CPU time looking for work.
 func ShareCores(processCount int) {
 	coreCount := runtime.GOMAXPROCS(0)
-	limit := max(2*coreCount/processCount, minProcessorCount)
-	if processCount > singleProcessorRatio*coreCount {
-		limit = 1
-	}
+	limit := (2*coreCount + processCount - 1) / processCount
 	if limit < coreCount && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(limit)
 	}
@@ -100,7 +89,7 @@ func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 	}
 	var cycleCount, allocatedBytes uint64
 	collectedAt := time.Now()
-	for current := 100; host.Sleep(ctx, gcTuningInterval) == nil; {
+	for host.Sleep(ctx, gcTuningInterval) == nil {
 		metrics.Read(samples)
 		// The scannable size includes all garbage since the last collection, so only the first sample counts.
 		if samples[3].Value.Uint64() == cycleCount {
@@ -113,24 +102,18 @@ func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 		scannableBytes := int64(samples[1].Value.Uint64())
 		// The runtime applies the percentage to stacks and globals too.
 		rootBytes := scannableBytes - int64(samples[2].Value.Uint64())
-		next := getGCPercentage(int64(samples[0].Value.Uint64())+rootBytes, scannableBytes, memoryBudget)
-		if next != current {
-			debug.SetGCPercent(next)
-			current = next
-		}
+		debug.SetGCPercent(getGCPercentage(int64(samples[0].Value.Uint64())+rootBytes, scannableBytes, memoryBudget))
 	}
 }
 
 // isIdleCollectionDue takes the time and the allocations since the last collection.
 func isIdleCollectionDue(elapsed time.Duration, allocatedBytes uint64) bool {
-	return elapsed >= minIdleCollectionInterval && float64(allocatedBytes) < maxIdleBytesPerSecond*elapsed.Seconds() &&
-		(allocatedBytes > maxIdleGarbageBytes || elapsed > maxIdleCollectionInterval)
+	return allocatedBytes > maxIdleGarbageBytes && float64(allocatedBytes) < maxIdleBytesPerSecond*elapsed.Seconds()
 }
 
-// getGCPercentage returns a multiple of gcPercentageStep. A collection costs time in proportion to
+// getGCPercentage returns at most the runtime's default. A collection costs time in proportion to
 // scannableBytes, not liveBytes, so a large pointer-free heap needs little growth between collections.
 func getGCPercentage(liveBytes, scannableBytes, memoryBudget int64) int {
 	growth := max(2*scannableBytes, min(memoryBudget/64, maxSmallHeapGrowth))
-	percentage := int(min(minGCPercentage+100*growth/max(liveBytes, 1), maxGCPercentage))
-	return percentage - percentage%gcPercentageStep
+	return int(min(minGCPercentage+100*growth/max(liveBytes, 1), 100))
 }

@@ -10,15 +10,14 @@ import (
 
 func TestGCPercentageFollowsScannableBytes(t *testing.T) {
 	const budget = 16 << 30
-	require.Equal(t, maxGCPercentage, getGCPercentage(0, 0, budget), "empty heap")
-	require.Equal(t, 100+minGCPercentage, getGCPercentage(64<<20, 1<<20, budget), "small heap")
-	require.Equal(t, minGCPercentage, getGCPercentage(4<<30, 32<<20, budget), "large pointer-free heap")
-	require.Equal(t, 100+minGCPercentage, getGCPercentage(4<<30, 2<<30, budget), "large heap with pointers")
+	require.Equal(t, 100, getGCPercentage(0, 0, budget), "empty heap")
+	require.Equal(t, 50+minGCPercentage, getGCPercentage(128<<20, 1<<20, budget), "small heap")
+	require.Equal(t, minGCPercentage, getGCPercentage(8<<30, 32<<20, budget), "large pointer-free heap")
+	require.Equal(t, 50+minGCPercentage, getGCPercentage(4<<30, 1<<30, budget), "large heap with pointers")
 }
 
 func TestOnlyAnIdleProcessCollectsEarly(t *testing.T) {
 	require.True(t, isIdleCollectionDue(10*time.Second, 3<<20))
-	require.True(t, isIdleCollectionDue(time.Minute, 0))
 	require.False(t, isIdleCollectionDue(10*time.Second, 1<<20), "little garbage")
 	require.False(t, isIdleCollectionDue(time.Minute, 100<<20), "under load")
 }
