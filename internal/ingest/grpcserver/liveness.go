@@ -24,7 +24,7 @@ const livenessPayload = "liveness"
 
 // livenessProbe tracks the round trips of one connection. The first one is the server's initial SETTINGS frame.
 type livenessProbe struct {
-	// sentAt is the send time of the outstanding probe, or zero.
+	// sentAt is a lower bound on the send time of the outstanding probe, or zero.
 	sentAt time.Time
 	// confirmedAt is the send time of the last acknowledged probe, or zero.
 	confirmedAt time.Time
@@ -37,11 +37,28 @@ func (p *livenessProbe) isConfirmedWithin(maxAge time.Duration) bool {
 	return time.Since(p.confirmedAt) < maxAge
 }
 
-// sendProbe queues a PING unless a probe is outstanding.
-func (c *connection) sendProbe() {
+// prepareProbe queues a PING for the next write, unless a probe is outstanding.
+func (c *connection) prepareProbe() {
 	if c.probe.sentAt.IsZero() {
 		c.probe.sentAt, c.probe.followsGoAway = time.Now(), c.expiresAt.IsZero()
-		c.writer.queuePing(livenessPayload)
+		c.writer.queueDeferredPing(livenessPayload)
+	}
+}
+
+// sendProbe is prepareProbe for a round trip that something waits for.
+func (c *connection) sendProbe() {
+	c.prepareProbe()
+	c.writer.endDeferral()
+}
+
+// renewConfirmation follows the headers of request. An early probe saves the requests of a busy connection from waiting
+// for one, and shares the write of a response.
+func (c *connection) renewConfirmation(request *request) {
+	switch age := request.startedAt.Sub(c.probe.confirmedAt); {
+	case age >= request.getMaxConfirmationAge():
+		c.sendProbe()
+	case age >= request.getMaxConfirmationAge()/2:
+		c.prepareProbe()
 	}
 }
 

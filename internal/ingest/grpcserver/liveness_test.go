@@ -88,3 +88,15 @@ func TestExpiredConnectionAcceptsStreamsUntilARoundTripAfterGoAway(t *testing.T)
 		client.requireFrames("EOF")
 	})
 }
+
+func TestEarlyProbeWithoutAResponseIsSentOnceARequestNeedsIt(t *testing.T) {
+	runWithClient(t, func(t *testing.T, client *frameClient) {
+		time.Sleep(maxConfirmationAge / 2)
+		client.writeHeaders(1, echoMethod, grpcContentType)
+		require.NoError(t, client.WriteRSTStream(1, http2.ErrCodeCancel))
+		time.Sleep(maxConfirmationAge / 2)
+		client.writeRequest(3, echoMethod, framedMessage, true)
+		client.answerProbe()
+		client.requireEcho()
+	})
+}

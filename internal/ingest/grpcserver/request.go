@@ -67,10 +67,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 		c.openStreamWindow(streamID, now)
 	}
 	c.requests = append(c.requests, request)
-	// An early probe saves the requests of a busy connection from waiting for one.
-	if !c.probe.isConfirmedWithin(request.getMaxConfirmationAge() / 2) {
-		c.sendProbe()
-	}
+	c.renewConfirmation(request)
 	return nil
 }
 

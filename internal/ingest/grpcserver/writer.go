@@ -44,6 +44,8 @@ type responseWriter struct {
 	framer         *http2.Framer
 	queue, spare   frameQueue
 	hasSentHeaders bool
+	// A queue of deferredSize bytes is sent only with a further frame.
+	deferredSize int
 
 	// streams are the open streams.
 	streams             map[uint32]responseStream
@@ -85,9 +87,9 @@ func (w *responseWriter) queueFrame(writeFrame func(*http2.Framer) error) {
 func (w *responseWriter) flushFrames() {
 	w.mutex.Lock()
 	hasFailed := w.isFlushing && len(w.queue) > maxQueuedBytes
-	for len(w.queue) > 0 && !w.isFlushing && !hasFailed {
+	for len(w.queue) > w.deferredSize && !w.isFlushing && !hasFailed {
 		frames := w.queue
-		w.queue, w.spare, w.isFlushing = w.spare, nil, true
+		w.queue, w.spare, w.isFlushing, w.deferredSize = w.spare, nil, true, 0
 		w.mutex.Unlock()
 		_ = w.socket.SetWriteDeadline(time.Now().Add(w.config.TransferTimeout))
 		_, err := w.socket.Write(frames)
@@ -103,9 +105,19 @@ func (w *responseWriter) flushFrames() {
 	}
 }
 
-// queuePing requires a payload of 8 bytes.
-func (w *responseWriter) queuePing(payload string) {
-	w.queueFrame(func(f *http2.Framer) error { return f.WritePing(false, [8]byte([]byte(payload))) })
+// queueDeferredPing requires a payload of 8 bytes. The PING is sent with the next frame, or after endDeferral.
+func (w *responseWriter) queueDeferredPing(payload string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	previousSize := len(w.queue)
+	_ = w.framer.WritePing(false, [8]byte([]byte(payload)))
+	w.deferredSize = len(w.queue) - previousSize
+}
+
+func (w *responseWriter) endDeferral() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.deferredSize = 0
 }
 
 func (w *responseWriter) acknowledgePing(payload [8]byte) {
