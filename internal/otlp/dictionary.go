@@ -86,7 +86,6 @@ func (d *Dictionaries) GetDictionary(rules model.EpochRules) *Dictionary {
 		templates: map[uint64]*spanTemplate{}, contexts: map[uint64]*contextEntry{},
 		maxSize: int(min(cmp.Or(d.MemoryBudget, maxDictionarySize), maxDictionarySize)),
 	}
-	d.current.hints.templates[columns.Inline].Store(noTemplate)
 	return d.current
 }
 

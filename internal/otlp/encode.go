@@ -61,7 +61,7 @@ func (s *scanState) encodeHintedSpans(reader *fieldReader) (count int) {
 		}
 		next := (*[2*prefetchDistance + 1]hintedSpan)(ahead.spans[ahead.next%lookaheadSpans:])
 		ahead.next++
-		template.Prefetch(&next[prefetchDistance].hinted.matcher, &next[2*prefetchDistance].hinted.matcher)
+		template.Prefetch(next[prefetchDistance].getMatcher(), next[2*prefetchDistance].getMatcher())
 		span, hinted := reader.data[next[0].start:next[0].end], next[0].hinted
 		literals, packed := s.writer.GetLiteralBuffer(len(span)), s.writer.GetPackedBuffer()
 		if !hinted.isComplete || !hinted.matcher.MatchSpan(span, literals, packed, &s.match) || !s.tryAddMatch(span, hinted) {

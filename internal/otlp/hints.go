@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"sync/atomic"
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	hintSetBits = 14
-	hintWays    = 4
+	hintSetBits = 13
+	hintWays    = 7
 )
 
 // hintKey is a hash of a span's name and kind, and perhaps of its size.
@@ -26,41 +27,37 @@ func computeHints(span []byte) (withSize, withoutSize hintKey) {
 }
 
 // hintTable remembers the templates that spans with a key have matched. A lost update only loses a hint.
-type hintTable struct {
-	// An entry has the low half of a key above the ID of a template. The newest comes first in its set.
-	sets      [1 << hintSetBits][hintWays]atomic.Uint32
-	templates [maxEntryID + 1]atomic.Pointer[spanTemplate]
+type hintTable [1 << hintSetBits]hintSet
+
+// hintSet fills a cache line. The newest template comes first.
+type hintSet struct {
+	// tags has the low byte of each template's key.
+	tags      atomic.Uint64
+	templates [hintWays]atomic.Pointer[spanTemplate]
 }
+
+func (k hintKey) getSetIndex() int { return int(k >> (32 - hintSetBits)) }
 
 // findTemplate returns the first template of key from way on and the way after it, or nil.
 func (t *hintTable) findTemplate(key hintKey, way int) (hinted *spanTemplate, nextWay int) {
-	for set := &t.sets[key>>(32-hintSetBits)]; way < hintWays; way++ {
-		if entry := set[way].Load(); entry>>16 == uint32(uint16(key)) && entry != 0 {
-			return t.templates[uint16(entry)].Load(), way + 1
-		}
+	const lowBits = 0x0101010101010101
+	set := &t[key.getSetIndex()]
+	difference := (set.tags.Load() ^ uint64(byte(key))*lowBits) >> (8 * way)
+	if way += bits.TrailingZeros64((difference-lowBits)&^difference&(0x80*lowBits)) / 8; way < hintWays {
+		hinted = set.templates[way].Load()
 	}
-	return nil, way
-}
-
-// findFirstID returns the ID of the first template of key, or columns.Inline. It has no branch that waits for the set.
-func (t *hintTable) findFirstID(key hintKey) (id uint32) {
-	set, tag := &t.sets[key>>(32-hintSetBits)], uint32(key)<<16
-	for way := hintWays - 1; way >= 0; way-- {
-		if entry := set[way].Load() ^ tag; entry <= maxEntryID {
-			id = entry
-		}
-	}
-	return id
+	return hinted, way + 1
 }
 
 func (t *hintTable) addHint(key hintKey, matched *spanTemplate) {
-	set, added := &t.sets[key>>(32-hintSetBits)], uint32(key)<<16|uint32(matched.id)
-	t.templates[matched.id].Store(matched)
-	for way, entry := 0, added; way < hintWays; way++ {
-		if entry = set[way].Swap(entry); entry == added {
-			return
+	set := &t[key.getSetIndex()]
+	tags, movedMask := set.tags.Load(), uint64(0)
+	for way, moved := 0, matched; way < hintWays; way++ {
+		if moved, movedMask = set.templates[way].Swap(moved), movedMask<<8|0xff; moved == matched {
+			break
 		}
 	}
+	set.tags.Store(tags&^movedMask | tags<<8&movedMask | uint64(byte(key)))
 }
 
 // guessNameAndKind reads a span that has not been validated. A wrong result only misses a hint.
@@ -93,7 +90,7 @@ func guessNameAndKind(span []byte) (name []byte, kind byte) {
 // parent ID, the flags and the name. The result also has the name's prefix, and two bytes of the kind or the start time
 // before that.
 func findTrailingName(fields []byte) []byte {
-	const parentFieldSize, flagsFieldSize, lowBits = minFieldOverhead + spanIDSize, 6, 0x0101010101010101
+	const parentFieldSize, flagsFieldSize, maxTrailingNameSize = minFieldOverhead + spanIDSize, 6, 64
 	end := len(fields) - minFieldOverhead
 	if binary.LittleEndian.Uint16(fields[len(fields)-parentFieldSize:]) == tagParentID|spanIDSize<<8 {
 		end = len(fields) - parentFieldSize
@@ -101,14 +98,13 @@ func findTrailingName(fields []byte) []byte {
 	if binary.LittleEndian.Uint16(fields[end-flagsFieldSize:]) == tagSpanFlags|0x80|tagSpanFlags>>7<<8 {
 		end -= flagsFieldSize
 	}
-	// Each iteration looks for the tag, followed by the right length, at the positions of eight name sizes.
-	for size := 0; size < 0x80 && end-size >= 9; size += 8 {
-		window := (*[9]byte)(fields[end-size-9:])
-		difference := (binary.BigEndian.Uint64(window[:]) ^ tagSpanName*lowBits) |
-			(binary.BigEndian.Uint64(window[1:]) ^ (0x0706050403020100 + uint64(size)*lowBits))
-		if isZero := (difference - lowBits) &^ difference & (0x80 * lowBits); isZero != 0 {
-			return fields[max(end-size-bits.TrailingZeros64(isZero)/8-4, 0):end]
+	for rest := fields[max(end-maxTrailingNameSize, 0):end]; ; {
+		index := bytes.IndexByte(rest, tagSpanName)
+		if rest = rest[index+1:]; index < 0 || len(rest) == 0 {
+			return nil
+		}
+		if int(rest[0]) == len(rest)-1 {
+			return fields[max(end-len(rest)-3, 0):end]
 		}
 	}
-	return nil
 }

@@ -1,6 +1,11 @@
 package otlp
 
-import "flowdedup/internal/otlp/template"
+import (
+	"unsafe"
+
+	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/platform/prefetch"
+)
 
 const (
 	// lookaheadSpans is the number of spans whose hints are read together.
@@ -9,8 +14,8 @@ const (
 	prefetchDistance = 2
 )
 
-// lookahead reads consecutive spans of a ScopeSpans ahead of the scan. A template's bytes are four dependent loads away
-// from its span, and thousands are in use, so one span at a time would mostly wait for memory.
+// lookahead reads consecutive spans of a ScopeSpans ahead of the scan. A template's bytes are three dependent loads
+// away from its span, and thousands are in use, so one span at a time would mostly wait for memory.
 type lookahead struct {
 	next, count uint
 	// spans has noTemplate from count on, as far as a prefetch reaches.
@@ -23,12 +28,17 @@ type hintedSpan struct {
 	hinted     *spanTemplate
 }
 
+// getMatcher avoids the nil check of &hinted.matcher, which is a load and would wait for the memory to prefetch.
+func (s *hintedSpan) getMatcher() *template.Matcher {
+	return (*template.Matcher)(unsafe.Add(unsafe.Pointer(s.hinted), unsafe.Offsetof(s.hinted.matcher)))
+}
+
 // noTemplate stands for a missing hint. It is constant, and not complete.
 var noTemplate = new(spanTemplate)
 
 // readSpans reads the consecutive spans at offset in scope, and reports whether there is one.
 func (l *lookahead) readSpans(scope []byte, offset int, table *hintTable) bool {
-	var keys [lookaheadSpans]uint32
+	var keys [lookaheadSpans]hintKey
 	count := 0
 	for ; count < lookaheadSpans; count++ {
 		start, end := findChild(scope, offset)
@@ -36,19 +46,21 @@ func (l *lookahead) readSpans(scope []byte, offset int, table *hintTable) bool {
 			break
 		}
 		key, _ := computeHints(scope[start:end])
-		l.spans[count].start, l.spans[count].end, keys[count], offset = uint32(start), uint32(end), uint32(key), end
+		l.spans[count].start, l.spans[count].end, keys[count], offset = uint32(start), uint32(end), key, end
+		prefetch.LoadBytes(table[key.getSetIndex():], 1)
 	}
 	for index, key := range keys[:count] {
-		keys[index] = table.findFirstID(hintKey(key))
-	}
-	for index, id := range keys[:count] {
-		l.spans[index].hinted = table.templates[uint16(id)].Load()
+		hinted, _ := table.findTemplate(key, 0)
+		if hinted == nil {
+			hinted = noTemplate
+		}
+		l.spans[index].hinted = hinted
 	}
 	for index := range 2 * prefetchDistance {
 		l.spans[count+index].hinted = noTemplate
 	}
 	for index := range prefetchDistance {
-		template.Prefetch(&l.spans[index].hinted.matcher, &l.spans[index+prefetchDistance].hinted.matcher)
+		template.Prefetch(l.spans[index].getMatcher(), l.spans[index+prefetchDistance].getMatcher())
 	}
 	l.next, l.count = 0, uint(count)
 	return count > 0
