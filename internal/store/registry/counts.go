@@ -58,9 +58,9 @@ func (s *Snapshot) overlayCounts(records ...*Record) {
 		}
 		if cache.foldCount != s.State.FoldCount {
 			s.recordError(errStaleSnapshot)
-		} else if cached, isCached := cache.flows.getCounts(record.Key); isCached {
-			record.Counts = cached
-			record.Counts.Durations = slices.Clone(cached.Durations)
+		} else if entry := cache.flows.findEntry(record.Key, -1); entry != nil {
+			record.Counts = Counts{}
+			cache.flows.readCounts(entry, &record.Counts)
 		}
 	}
 }
@@ -72,7 +72,7 @@ func (m *machine) loadFoldedCounts(bucket model.Time, claims []byte) {
 	for packed := (decoder{data: claims}); bucket <= m.State.NewestFoldedBucket && packed.hasMore(); {
 		packed.readClaim(&claim, 0)
 		claim.Record.Bucket = bucket
-		if _, isCached := m.counts.flows.getCounts(claim.Record); !isCached {
+		if m.counts.flows.findEntry(claim.Record, -1) == nil {
 			records = append(growByDoubling(records, 1), claim.Record)
 		}
 	}
@@ -183,9 +183,10 @@ func (m *machine) writeCounts(id tableID, indexes []int32) {
 		defer func() { m.changeSegments(segmentChange{Table: id, Added: builder.Finish()}) }()
 	}
 	var value []byte
+	var counts Counts
 	for _, index := range indexes {
 		entry := &m.counts.flows.entries[index]
-		counts := m.counts.flows.getEntryCounts(entry)
+		m.counts.flows.readCounts(entry, &counts)
 		value = appendCounts(value[:0], &counts)
 		addEntry(entry.record.Fingerprint[:], value)
 	}

@@ -2,19 +2,24 @@ package registry
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"flowdedup/internal/platform/model"
 )
+
+// A packed bin has its count in the lowest binCountBits, and its index above them.
+const binCountBits = 48
 
 var slotSeed = maphash.MakeSeed()
 
 // flowCounts maps records to their counts. It has no pointer for each flow, because the garbage collector would
 // follow up to a million of them in every cycle. The zero value is empty.
 type flowCounts struct {
-	// slots is a hash table with linear probing, at most half full. It has one more than each index of entries.
-	slots   []int32
+	// slots is a hash table with linear probing, at most half full. A used slot has the hash of a record, in which one
+	// more than the index of its entry replaces the bits below len(slots).
+	slots   []uint32
 	entries []countsEntry
-	bins    model.Histogram
+	bins    []uint64
 }
 
 // countsEntry has its durations in flowCounts.bins[from:to], and may extend them to limit.
@@ -24,57 +29,74 @@ type countsEntry struct {
 	from, to, limit        int32
 }
 
-// findSlot returns the slot of record, or the empty one that it would take. slots must not be empty.
-func (f *flowCounts) findSlot(record *RecordKey) *int32 {
-	for position := maphash.Comparable(slotSeed, *record); ; position++ {
-		if slot := &f.slots[position&uint64(len(f.slots)-1)]; *slot == 0 || f.entries[*slot-1].record == *record {
-			return slot
+// findEntry returns the entry of record. If there is none, it returns nil, and uses a slot for the entry at newIndex
+// unless that is negative.
+func (f *flowCounts) findEntry(record RecordKey, newIndex int) *countsEntry {
+	hash, mask := uint32(maphash.Comparable(slotSeed, record)), uint32(len(f.slots)-1)
+	for position := hash; len(f.slots) > 0; position++ {
+		slot := &f.slots[position&mask]
+		if *slot == 0 {
+			if newIndex >= 0 {
+				*slot = hash&^mask | uint32(newIndex+1)
+			}
+			break
+		}
+		if entry := &f.entries[*slot&mask-1]; *slot^hash <= mask && entry.record == record {
+			return entry
 		}
 	}
+	return nil
 }
 
-// getCounts returns the counts of record, whose Durations are valid until the next call of addCounts.
-func (f *flowCounts) getCounts(record RecordKey) (counts Counts, isFound bool) {
-	if len(f.entries) > 0 {
-		if slot := *f.findSlot(&record); slot != 0 {
-			return f.getEntryCounts(&f.entries[slot-1]), true
-		}
+// readCounts copies entry to counts, and reuses the array of counts.Durations.
+func (f *flowCounts) readCounts(entry *countsEntry, counts *Counts) {
+	counts.TraceCount, counts.ErrorCount = entry.traceCount, entry.errorCount
+	counts.Durations = slices.Grow(counts.Durations[:0], int(entry.to-entry.from))
+	for _, bin := range f.bins[entry.from:entry.to] {
+		counts.Durations = append(counts.Durations,
+			model.HistogramBin{Index: model.BinIndex(bin >> binCountBits), Count: bin % (1 << binCountBits)})
 	}
-	return Counts{}, false
-}
-
-func (f *flowCounts) getEntryCounts(entry *countsEntry) Counts {
-	return Counts{TraceCount: entry.traceCount, ErrorCount: entry.errorCount, Durations: f.bins[entry.from:entry.to]}
 }
 
 // addCounts adds added to the counts of record, and reports whether record had no traces.
 func (f *flowCounts) addCounts(record RecordKey, added *Counts) (isFirst bool) {
 	if 2*len(f.entries) >= len(f.slots) {
-		f.slots = make([]int32, max(4*len(f.slots), 16))
+		f.slots = make([]uint32, max(2*len(f.slots), 16))
 		for index := range f.entries {
-			*f.findSlot(&f.entries[index].record) = int32(index + 1)
+			f.findEntry(f.entries[index].record, index)
 		}
 	}
-	slot := f.findSlot(&record)
-	if *slot == 0 {
+	entry := f.findEntry(record, len(f.entries))
+	if entry == nil {
 		f.entries = append(growByDoubling(f.entries, 1), countsEntry{record: record})
-		*slot = int32(len(f.entries))
+		entry = &f.entries[len(f.entries)-1]
 	}
-	entry := &f.entries[*slot-1]
-	if binCount := entry.to - entry.from; entry.to+int32(len(added.Durations)) > entry.limit {
-		from := int32(len(f.bins))
-		f.bins = growByDoubling(f.bins, 2*int(binCount)+len(added.Durations))
-		f.bins = append(f.bins, f.bins[entry.from:entry.to]...)
-		f.bins = append(f.bins, make(model.Histogram, int(binCount)+len(added.Durations))...)
-		entry.from, entry.to, entry.limit = from, from+binCount, int32(len(f.bins))
-	}
-	durations := f.bins[entry.from:entry.to:entry.limit]
-	durations.Merge(added.Durations)
-	entry.to = entry.from + int32(copy(f.bins[entry.from:entry.limit], durations))
+	f.addDurations(entry, added.Durations)
 	isFirst = entry.traceCount == 0
 	entry.traceCount += added.TraceCount
 	entry.errorCount += added.ErrorCount
 	return isFirst
+}
+
+func (f *flowCounts) addDurations(entry *countsEntry, added model.Histogram) {
+	bins, position := f.bins[entry.from:entry.to:entry.limit], 0
+	for index, bin := range added {
+		emptyBin := uint64(bin.Index) << binCountBits
+		for position < len(bins) && bins[position] < emptyBin {
+			position++
+		}
+		if position == len(bins) || bins[position]>>binCountBits != uint64(bin.Index) {
+			if len(bins) == cap(bins) {
+				from, capacity := len(f.bins), len(bins)+len(bins)/2+len(added)-index
+				f.bins = growByDoubling(f.bins, capacity)[:from+capacity]
+				entry.from, entry.limit = int32(from), int32(from+capacity)
+				bins = append(f.bins[from:from:entry.limit], bins...)
+			}
+			bins = slices.Insert(bins, position, emptyBin)
+		}
+		bins[position] += bin.Count
+	}
+	entry.to = entry.from + int32(len(bins))
 }
 
 // removeAll empties f. It keeps the memory unless most of that was unused.

@@ -24,7 +24,8 @@ func TestFlowCountsEqualSeparateSums(t *testing.T) {
 		expected[record] = sum
 	}
 	for record, sum := range expected {
-		counts, _ := actual.getCounts(record)
+		var counts Counts
+		actual.readCounts(actual.findEntry(record, -1), &counts)
 		require.Equal(t, sum, counts)
 	}
 }
