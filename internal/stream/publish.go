@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -118,14 +119,13 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		PartitionCount: state.Settings.PartitionCount,
 		IsVersion3:     !state.AllowsFormat(model.FormatVersion4),
 	}
-	index := log.builder.Encode(derivation, summary.GetLayout(log.rules), s.config.Gate)
-	stored := epochlog.OmitRuns(derivation, index)
-	if err := s.store.WriteIndex(derivation.Key, stored); err != nil {
+	index := s.store.BuildIndex(&log.builder, derivation, summary.GetLayout(log.rules))
+	stored, err := s.store.CacheIndex(index)
+	if err != nil {
 		// Readers use the follower's copy, or one that is derived from the log.
 		s.config.Logger.Warn("cannot write an epoch index", "stream", id, "epoch", log.epoch, "error", err)
 	} else {
-		s.store.CacheIndex(derivation, index)
-		cached := cachedIndex{derivation.Key, time.Now().Add(getIndexCacheTime(state)), int64(cap(index))}
+		cached := cachedIndex{derivation.Key, time.Now().Add(getIndexCacheTime(state)), int64(index.GetMemorySize())}
 		s.cachedIndexes, s.cachedSize = append(s.cachedIndexes, cached), s.cachedSize+cached.size
 	}
 	return stored
@@ -141,8 +141,11 @@ type cachedIndex struct {
 // deriving them costs several times the rest of it.
 func (s *Service) evictIndexes() {
 	state := s.config.Catalog.GetState()
-	// A successor starts at the checkpoint, which advances meanwhile.
-	neededFrom := state.Settings.GetEpoch(state.CheckpointTime.Add(-state.Settings.ReportInterval))
+	neededFrom := state.Settings.GetEpoch(state.CheckpointTime)
+	if slices.ContainsFunc(state.Partitions, func(p metadata.Assignment) bool { return p.Successor != "" }) {
+		// A successor starts at the checkpoint, which advances meanwhile.
+		neededFrom = state.Settings.GetEpoch(state.CheckpointTime.Add(-state.Settings.ReportInterval))
+	}
 	for len(s.cachedIndexes) > 0 && time.Now().After(s.cachedIndexes[0].expiresAt) {
 		if state.CheckpointTime != 0 && s.cachedIndexes[0].Epoch >= neededFrom && s.cachedSize <= s.cacheBudget.Load() {
 			return

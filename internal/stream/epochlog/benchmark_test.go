@@ -28,7 +28,7 @@ func BenchmarkBuildIndex(b *testing.B) {
 				block.AddRecord(RecordLocation{}, 0, &batches[index], nil)
 				builder.AddBlock(0, &block, nil)
 			}
-			size = len(builder.Encode(Derivation{PartitionCount: 256}, summary.SingleLabel, nil))
+			size = new(Store).BuildIndex(&builder, Derivation{PartitionCount: 256}, summary.SingleLabel).GetMemorySize()
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*spanCount), "ns/span")
 		b.ReportMetric(float64(size)/float64(spanCount), "B/span")

@@ -56,8 +56,8 @@ func (s *Store) DeriveIndex(
 		return Index{}, err
 	}
 	builder.AddBlock(blockOffset, &blockSummary, definitions)
-	index = s.newMemoryIndex(derivation, builder.Encode(derivation, summary.GetLayout(rules), s.gate))
-	index.unstoredCause = s.WriteIndex(derivation.Key, index.cached)
+	index = s.BuildIndex(&builder, derivation, summary.GetLayout(rules))
+	index.unstoredCause = s.writeWithRuns(index)
 	return index, nil
 }
 

@@ -3,7 +3,6 @@ package epochlog
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,14 +57,15 @@ func (d Derivation) getHeaderSize() int {
 type Index struct {
 	inputFile
 	header []byte
-	// cached is the content of an index in memory, and isRead tells the partitions that ReadRuns has returned from it.
-	cached []byte
-	isRead []atomic.Bool
+	// An index in memory has sections instead of a file and a section table. isRead tells the partitions that ReadRuns
+	// has returned from it.
+	sections [][]byte
+	isRead   []atomic.Bool
 	// unstoredCause is nil if the runs are on disk.
 	unstoredCause error
 }
 
-// WriteIndex durably stores the result of IndexBuilder.Encode or Index.ReadAll.
+// WriteIndex durably stores the result of Index.ReadAll or CacheIndex.
 func (s *Store) WriteIndex(key Key, encoded []byte) error {
 	return s.replaceFile(File{key, IndexFile}, func(output vfs.File) error { return s.writeInChunks(output, encoded) })
 }
@@ -138,34 +138,15 @@ func computeHeaderChecksum(key Key, header []byte) uint32 {
 	return updateChecksum(key.getChecksumSeed(0), header[checksumSize:])
 }
 
-// setIndexHeader fills the header of encoded, whose sections end at sectionEnds.
-func setIndexHeader(encoded []byte, derivation Derivation, version byte, sectionEnds []int) {
-	header := encoded[:derivation.getHeaderSize()]
-	header[indexVersionOffset] = version
-	binary.LittleEndian.PutUint64(header[5:], uint64(derivation.LogSize))
-	binary.LittleEndian.PutUint64(header[13:], derivation.RulesVersion)
-	start := len(header)
-	for section, end := range sectionEnds {
-		entry := header[sectionTableOffset+section*sectionEntrySize:]
-		binary.LittleEndian.PutUint32(entry, uint32(end))
-		binary.LittleEndian.PutUint32(entry[4:], updateChecksum(0, encoded[start:end]))
-		start = end
+// newMemoryIndex returns an index that consists of sections.
+func (s *Store) newMemoryIndex(derivation Derivation, version byte, sections [][]byte) Index {
+	header := append(make([]byte, indexVersionOffset, sectionTableOffset), version)
+	header = binary.LittleEndian.AppendUint64(header, uint64(derivation.LogSize))
+	return Index{
+		inputFile: inputFile{store: s, key: derivation.Key},
+		header:    binary.LittleEndian.AppendUint64(header, derivation.RulesVersion),
+		sections:  sections, isRead: make([]atomic.Bool, derivation.PartitionCount),
 	}
-	binary.LittleEndian.PutUint32(header, computeHeaderChecksum(derivation.Key, header))
-}
-
-// OmitRuns returns a result of IndexBuilder.Encode without its runs. One of version 3 keeps them.
-func OmitRuns(derivation Derivation, encoded []byte) []byte {
-	index := Index{header: encoded[:derivation.getHeaderSize()]}
-	if index.IsVersion3() {
-		return encoded
-	}
-	_, locationsEnd, _ := index.getSection(locationSection)
-	_, end, _ := index.getSection(serviceSection)
-	sectionEnds := slices.Repeat([]int{end}, firstPartitionSection+derivation.PartitionCount)
-	sectionEnds[locationSection], encoded = locationsEnd, slices.Clone(encoded[:end])
-	setIndexHeader(encoded, derivation, runlessVersion, sectionEnds)
-	return encoded
 }
 
 // CheckStoredRuns returns ErrMissing, or the error of their write, unless the runs are on disk and so outlive the log.
@@ -174,17 +155,16 @@ func (x Index) CheckStoredRuns() error { return x.unstoredCause }
 // ReadRuns returns the concatenated runs of partitions, in memory from bufferpool, and the size of
 // each partition's.
 func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int, err error) {
-	if x.cached == nil && x.unstoredCause != nil {
+	if x.sections == nil && x.unstoredCause != nil {
 		return nil, nil, x.unstoredCause
 	}
 	totalSize := 0
 	for _, partition := range partitions {
-		if x.cached != nil {
+		if x.sections != nil {
 			x.isRead[partition].Store(true)
 		}
-		start, end, _ := x.getSection(firstPartitionSection + int(partition))
-		sizes = append(sizes, end-start)
-		totalSize += end - start
+		size := x.getSectionSize(firstPartitionSection + int(partition))
+		sizes, totalSize = append(sizes, size), totalSize+size
 	}
 	runs = bufferpool.Get(totalSize)[:0]
 	for _, partition := range partitions {
@@ -212,12 +192,42 @@ func (x Index) ListServices() ([]summary.Service, error) {
 }
 
 // ReadAll verifies and returns the whole file, in memory from bufferpool.
-func (x Index) ReadAll() (encoded []byte, err error) {
-	encoded = bufferpool.Append(nil, x.header)
-	for section := 0; err == nil && section < (len(x.header)-sectionTableOffset)/sectionEntrySize; section++ {
-		encoded, err = x.appendSection(encoded, section)
+func (x Index) ReadAll() ([]byte, error) { return x.encodeFile(x.header[indexVersionOffset]) }
+
+func (x Index) encodeFile(version byte) (encoded []byte, err error) {
+	headerSize := len(x.header) + len(x.sections)*sectionEntrySize
+	encoded = bufferpool.Get(headerSize)
+	copy(encoded, x.header)
+	encoded[indexVersionOffset] = version
+	for section := range (headerSize - sectionTableOffset) / sectionEntrySize {
+		start := len(encoded)
+		if section < firstPartitionSection || version != runlessVersion {
+			if encoded, err = x.appendSection(encoded, section); err != nil {
+				return encoded, err
+			}
+		}
+		entry := encoded[sectionTableOffset+section*sectionEntrySize:]
+		binary.LittleEndian.PutUint32(entry, uint32(len(encoded)))
+		binary.LittleEndian.PutUint32(entry[4:], updateChecksum(0, encoded[start:]))
 	}
-	return encoded, err
+	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(x.key, encoded[:headerSize]))
+	return encoded, nil
+}
+
+// GetMemorySize returns the bytes of the sections that are in memory.
+func (x Index) GetMemorySize() (size int) {
+	for _, section := range x.sections {
+		size += len(section)
+	}
+	return size
+}
+
+func (x Index) getSectionSize(section int) int {
+	if x.sections != nil {
+		return len(x.sections[section])
+	}
+	start, end, _ := x.getSection(section)
+	return end - start
 }
 
 func (x Index) getSection(section int) (start, end int, checksum uint32) {
@@ -232,6 +242,9 @@ func (x Index) getSection(section int) (start, end int, checksum uint32) {
 
 // appendSection leaves the content of destination unchanged if it fails.
 func (x Index) appendSection(destination []byte, section int) ([]byte, error) {
+	if x.sections != nil {
+		return bufferpool.Append(destination, x.sections[section]), nil
+	}
 	start, end, checksum := x.getSection(section)
 	oldLength := len(destination)
 	destination = bufferpool.Resize(destination, oldLength+end-start)

@@ -3,6 +3,7 @@ package epochlog
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
@@ -89,56 +90,77 @@ func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary, definitions [
 	}
 }
 
-// Encode sorts the runs by partition, keeping their order within each, and returns the index file.
-// The builder cannot be used afterwards.
-func (b *IndexBuilder) Encode(derivation Derivation, layout summary.Layout, gate *priority.Gate) []byte {
+// indexWorkspace holds the buffers that BuildIndex reuses, so that it clears no memory and writes to the processor's
+// cache.
+type indexWorkspace struct {
+	// partitions holds the locations of each partition's runs, in order.
+	partitions [][]runLocation
+	// writer has the sections that end at sectionEnds.
+	writer      summary.SectionWriter
+	sectionEnds []int
+}
+
+// indexChunkSize is the size from which consecutive sections get an allocation of their own.
+const indexChunkSize = 256 << 10
+
+var indexWorkspaces = sync.Pool{New: func() any { return new(indexWorkspace) }}
+
+// BuildIndex sorts the runs of b by partition, keeping their order within each, and returns the index in memory. b
+// cannot be used afterwards.
+func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summary.Layout) Index {
 	version, locations, appendRun := byte(oldestIndexVersion), b.locations, (*summary.SectionWriter).AppendVersion3Run
 	// A log with definitions shows that the cluster has format version 4, even if this node's metadata is behind.
 	if !derivation.IsVersion3 || len(b.definitions) > 0 {
 		version, appendRun = indexVersion, (*summary.SectionWriter).AppendRun
 		locations = slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(b.records))), locations, b.definitions)
 	}
-	services, headerSize := codec.Encode(b.services), derivation.getHeaderSize()
-	maxSize := alignUp(int64(headerSize + len(locations) + len(services) + b.runsSize))
-	writer := summary.SectionWriter{Output: make([]byte, headerSize, maxSize)}
-	sectionEnds := make([]int, 0, firstPartitionSection+derivation.PartitionCount)
-	for _, section := range [...][]byte{locationSection: locations, serviceSection: services} {
-		writer.Output = append(writer.Output, section...)
-		sectionEnds = append(sectionEnds, len(writer.Output))
-	}
-	for _, locations := range b.partitionRuns(derivation.PartitionCount, layout, gate) {
-		gate.YieldToCommits()
-		writer.BeginSection()
+	sections := make([][]byte, firstPartitionSection, firstPartitionSection+derivation.PartitionCount)
+	sections[locationSection], sections[serviceSection] = locations, codec.Encode(b.services)
+	work := indexWorkspaces.Get().(*indexWorkspace)
+	defer indexWorkspaces.Put(work)
+	work.partitionRuns(b.records, derivation.PartitionCount, layout, s.gate)
+	for _, locations := range work.partitions {
+		s.gate.YieldToCommits()
+		work.writer.BeginSection()
 		for index, location := range locations {
 			ahead := locations[min(index+prefetch.Distance, len(locations)-1)]
 			summary.Run(b.records[ahead.ordinal].runs[ahead.start:]).Prefetch()
 			record := &b.records[location.ordinal]
-			appendRun(&writer, record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
+			appendRun(&work.writer, record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
 		}
-		sectionEnds = append(sectionEnds, len(writer.Output))
+		if work.sectionEnds = append(work.sectionEnds, len(work.writer.Output)); len(work.writer.Output) >= indexChunkSize {
+			sections = work.flushSections(sections)
+		}
 	}
 	for _, buffer := range b.buffers {
 		bufferpool.Put(buffer)
 	}
-	setIndexHeader(writer.Output, derivation, version, sectionEnds)
-	return writer.Output
+	return s.newMemoryIndex(derivation, version, work.flushSections(sections))
 }
 
-// partitionRuns returns the locations of each partition's runs, in order.
-func (b *IndexBuilder) partitionRuns(partitionCount int, layout summary.Layout, gate *priority.Gate) [][]runLocation {
-	// A partition's list grows beyond its initial capacity only if its runs are unusually many or small.
-	const smallRunSize = 64
-	capacity := b.runsSize / smallRunSize / partitionCount
-	partitions, storage := make([][]runLocation, partitionCount), make([]runLocation, capacity*partitionCount)
-	for index := range partitions {
-		partitions[index] = storage[index*capacity:][:0:capacity]
+// flushSections moves the content of w.writer to the end of sections.
+func (w *indexWorkspace) flushSections(sections [][]byte) [][]byte {
+	chunk, start := slices.Clone(w.writer.Output), 0
+	for _, end := range w.sectionEnds {
+		sections, start = append(sections, chunk[start:end]), end
 	}
-	for ordinal, record := range b.records {
+	w.writer, w.sectionEnds = summary.SectionWriter{Output: w.writer.Output[:0]}, w.sectionEnds[:0]
+	return sections
+}
+
+// partitionRuns sets w.partitions.
+func (w *indexWorkspace) partitionRuns(
+	records []indexedRecord, partitionCount int, layout summary.Layout, gate *priority.Gate,
+) {
+	w.partitions = slices.Grow(w.partitions[:0], partitionCount)[:partitionCount]
+	for index := range w.partitions {
+		w.partitions[index] = w.partitions[index][:0]
+	}
+	for ordinal, record := range records {
 		gate.YieldToCommits()
 		for start, run := range (summary.Section{Runs: record.runs, Layout: layout}).IterateRuns() {
-			locations := &partitions[run.GetTraceID().GetPartition(partitionCount)]
+			locations := &w.partitions[run.GetTraceID().GetPartition(partitionCount)]
 			*locations = append(*locations, runLocation{uint32(ordinal), uint32(start), uint32(start + len(run))})
 		}
 	}
-	return partitions
 }

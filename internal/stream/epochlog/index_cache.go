@@ -1,9 +1,9 @@
 package epochlog
 
 import (
-	"bytes"
 	"sync"
-	"sync/atomic"
+
+	"flowdedup/internal/platform/bufferpool"
 )
 
 // indexCache maps a File to an Index with the runs, which the file on disk may lack.
@@ -17,22 +17,25 @@ func (c *indexCache) findIndex(key Key) (Index, bool) {
 	return index, isCached
 }
 
-// CacheIndex serves reads from encoded, a result of IndexBuilder.Encode, until EvictIndex. WriteIndex must have stored
-// encoded or the result of OmitRuns. The caller must not change or recycle encoded.
-func (s *Store) CacheIndex(derivation Derivation, encoded []byte) {
-	index := s.newMemoryIndex(derivation, encoded)
+// CacheIndex writes index, a result of BuildIndex, without its runs, and serves reads from memory until EvictIndex. It
+// returns the content of the file, also with an error.
+func (s *Store) CacheIndex(index Index) (encoded []byte, err error) {
+	version := index.header[indexVersionOffset]
 	if !index.IsVersion3() {
-		index.unstoredCause = errNoStoredRuns
+		version, index.unstoredCause = runlessVersion, errNoStoredRuns
 	}
-	s.recentIndexes.indexes.Store(File{derivation.Key, IndexFile}, index)
+	encoded, _ = index.encodeFile(version) // Reading from memory cannot fail.
+	if err = s.WriteIndex(index.key, encoded); err == nil {
+		s.recentIndexes.indexes.Store(File{index.key, IndexFile}, index)
+	}
+	return encoded, err
 }
 
-func (s *Store) newMemoryIndex(derivation Derivation, encoded []byte) Index {
-	return Index{
-		inputFile: inputFile{store: s, key: derivation.Key, content: bytes.NewReader(encoded)},
-		header:    encoded[:derivation.getHeaderSize()],
-		cached:    encoded, isRead: make([]atomic.Bool, derivation.PartitionCount),
-	}
+// writeWithRuns durably stores a result of BuildIndex.
+func (s *Store) writeWithRuns(index Index) error {
+	encoded, _ := index.ReadAll() // Reading from memory cannot fail.
+	defer bufferpool.Put(encoded)
+	return s.WriteIndex(index.key, encoded)
 }
 
 // EvictIndex ends a call of CacheIndex. If a partition's runs have not been read, and are only in memory, it first
@@ -42,7 +45,7 @@ func (s *Store) EvictIndex(key Key) (isWritten bool, err error) {
 	index, isCached := s.recentIndexes.findIndex(key)
 	for partition := 0; isCached && index.unstoredCause != nil && partition < len(index.isRead); partition++ {
 		if !index.isRead[partition].Load() {
-			return true, s.WriteIndex(key, index.cached)
+			return true, s.writeWithRuns(index)
 		}
 	}
 	return false, nil

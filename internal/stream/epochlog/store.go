@@ -230,10 +230,9 @@ func (s *Store) RemoveAbandonedFiles() {
 
 // inputFile reports an absent or short file as ErrMissing.
 type inputFile struct {
-	store   *Store
-	key     Key
-	content io.ReaderAt
-	// file is nil if content is in memory.
+	store *Store
+	key   Key
+	// file is nil for an Index in memory.
 	file vfs.File
 }
 
@@ -243,7 +242,7 @@ func (s *Store) openFile(file File, options ...vfs.OpenOption) (inputFile, error
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: no %s file for %v", ErrMissing, file.Kind, file.Key)
 	}
-	return inputFile{store: s, key: file.Key, content: opened, file: opened}, err
+	return inputFile{store: s, key: file.Key, file: opened}, err
 }
 
 func (f inputFile) readAt(destination []byte, offset int64) error {
@@ -251,7 +250,7 @@ func (f inputFile) readAt(destination []byte, offset int64) error {
 		return nil
 	}
 	defer f.store.health.endOperation(f.store.health.beginOperation())
-	count, err := f.content.ReadAt(destination, offset)
+	count, err := f.file.ReadAt(destination, offset)
 	switch {
 	case count == len(destination):
 		return nil

@@ -39,7 +39,8 @@ func TestIndexOfNewerVersionIsRefused(t *testing.T) {
 	store, err := Open(vfs.NewMem(), "/streams", nil)
 	require.NoError(t, err)
 	derivation := Derivation{Key: Key{Stream: 1, Epoch: 1}, PartitionCount: 1}
-	encoded := new(IndexBuilder).Encode(derivation, summary.SingleLabel, nil)
+	encoded, err := store.BuildIndex(new(IndexBuilder), derivation, summary.SingleLabel).ReadAll()
+	require.NoError(t, err)
 	const versionOffset = 4
 	encoded[versionOffset] = runlessVersion + 1
 	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(derivation.Key, encoded[:derivation.getHeaderSize()]))
