@@ -15,6 +15,7 @@ import (
 
 	"flowdedup/internal/node"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -22,6 +23,9 @@ import (
 	"flowdedup/internal/platform/resources"
 	"flowdedup/internal/platform/security"
 )
+
+// freeBufferDivisor gives the share of the memory budget that unused buffers may take.
+const freeBufferDivisor = 32
 
 // commitDelayLimit is well below the queueing delay that admission takes for overload.
 const commitDelayLimit = 200 * time.Millisecond
@@ -91,6 +95,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	}
 	config.Metrics.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	bufferpool.SetLimit(config.MemoryBudget / freeBufferDivisor)
 	resources.ShareCores(c.ColocatedNodes)
 	config.LargeReads = notify.NewSignal()
 	go resources.ScaleProcessors(ctx, config.Gate, config.LargeReads)

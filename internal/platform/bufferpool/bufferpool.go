@@ -5,23 +5,28 @@
 package bufferpool
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	minClass = 9  // 512 B
 	maxClass = 26 // 64 MiB
-	// maxFreeSize bounds the free buffers of a class, except that a class of larger buffers keeps one.
-	maxFreeSize = 32 << 20
+	// maxFreeSize bounds the total size of the free buffers, whatever SetLimit allows.
+	maxFreeSize = 256 << 20
 	// A buffer that stays unused for a whole trimInterval is left to the garbage collector.
 	trimInterval = 30 * time.Second
 )
 
 // freeLists[class] holds buffers of 1<<class bytes.
 var freeLists [maxClass + 1]freeList
+
+// freeSize is the total size of the buffers in freeLists. A limit of zero stands for maxFreeSize.
+var freeSize, limit atomic.Int64
 
 // freeList is a stack, so that the buffer which is most likely in a CPU cache is reused first.
 type freeList struct {
@@ -31,6 +36,9 @@ type freeList struct {
 	unusedCount     int
 	isTrimScheduled bool
 }
+
+// SetLimit bounds the total size of the free buffers, in bytes.
+func SetLimit(size int64) { limit.Store(min(size, maxFreeSize)) }
 
 // Get returns a slice of the given length with arbitrary content.
 func Get(length int) []byte {
@@ -67,10 +75,28 @@ func Append(buffer, data []byte) []byte {
 // Put recycles the whole capacity of buffer, which the caller must not use afterwards. The buffer
 // may be nil and need not come from Get.
 func Put(buffer []byte) {
-	class := bits.Len(uint(cap(buffer))) - 1
-	if class >= minClass && class <= maxClass {
-		freeLists[class].pushBuffer(buffer[: 0 : 1<<class])
+	class, maxSize := bits.Len(uint(cap(buffer)))-1, cmp.Or(limit.Load(), maxFreeSize)
+	if class < minClass || class > maxClass {
+		return
 	}
+	freeLists[class].pushBuffer(buffer[: 0 : 1<<class])
+	// Dropping buffer itself would let the remains of one burst exclude the other classes until the next trim.
+	for freeSize.Load() > maxSize {
+		findLargestList().popBuffer()
+	}
+}
+
+func findLargestList() *freeList {
+	largest, largestSize := &freeLists[minClass], 0
+	for class := minClass; class <= maxClass; class++ {
+		list := &freeLists[class]
+		list.mutex.Lock()
+		if size := len(list.buffers) << class; size > largestSize {
+			largest, largestSize = list, size
+		}
+		list.mutex.Unlock()
+	}
+	return largest
 }
 
 func (l *freeList) popBuffer() []byte {
@@ -82,16 +108,16 @@ func (l *freeList) popBuffer() []byte {
 	}
 	buffer := l.buffers[last]
 	l.buffers, l.unusedCount = slices.Delete(l.buffers, last, last+1), min(l.unusedCount, last)
+	freeSize.Add(-int64(cap(buffer)))
 	return buffer
 }
 
 func (l *freeList) pushBuffer(buffer []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.buffers)*cap(buffer) < maxFreeSize {
-		l.buffers = append(l.buffers, buffer)
-		l.scheduleTrim()
-	}
+	l.buffers = append(l.buffers, buffer)
+	freeSize.Add(int64(cap(buffer)))
+	l.scheduleTrim()
 }
 
 func (l *freeList) scheduleTrim() {
@@ -104,6 +130,9 @@ func (l *freeList) scheduleTrim() {
 func (l *freeList) trimUnused() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	for _, buffer := range l.buffers[:l.unusedCount] {
+		freeSize.Add(-int64(cap(buffer)))
+	}
 	l.buffers, l.isTrimScheduled = slices.Delete(l.buffers, 0, l.unusedCount), false
 	l.scheduleTrim()
 }

@@ -25,14 +25,19 @@ func TestBufferIsReusedUntilItIsTrimmed(t *testing.T) {
 	})
 }
 
-func TestPutKeepsABoundedNumberOfBytes(t *testing.T) {
-	const bufferSize, bufferCount, expectedReuseCount = 1 << 20, 40, 32
+func TestPutDropsBuffersOfTheLargestListAboveTheLimit(t *testing.T) {
+	const bufferSize, bufferCount, expectedReuseCount = 1 << 20, 40, 31
+	bufferpool.SetLimit(32 << 20)
+	defer bufferpool.SetLimit(0)
 	isRecycled := map[*byte]bool{}
 	for range bufferCount {
 		buffer := make([]byte, bufferSize)
 		isRecycled[&buffer[0]] = true
 		bufferpool.Put(buffer)
 	}
+	small := make([]byte, 1024)
+	bufferpool.Put(small)
+	require.Same(t, &small[0], &bufferpool.Get(1024)[0])
 	reuseCount := 0
 	for range bufferCount {
 		if isRecycled[&bufferpool.Get(bufferSize)[0]] {
