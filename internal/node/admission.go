@@ -38,13 +38,13 @@ func (p *pipeline) getLoad() admission.Load {
 	}
 }
 
-// getUsageReport returns metadata.NodeStatus.Usage.
-func (p *pipeline) getUsageReport(streamBytes, assemblyBytes int64) *quota.Report {
+// getUsageReport returns metadata.NodeStatus.Usage. logBytes includes the checkpoints.
+func (p *pipeline) getUsageReport(logBytes, assemblyBytes int64) *quota.Report {
 	report, diskLimit := p.usage.GetReport(p.registry.GetWrittenBytes()), p.disk.latest.Load().getLimit()
 	freeBytes := max(diskLimit*maxRequestDiskPercent/100-p.disk.latest.Load().usedBytes, 1)
 	// If small logs lack space, something else has filled the disk.
-	if streamBytes > p.node.DiskBudget/100 {
-		report.LogFill = float64(streamBytes) / float64(streamBytes+freeBytes)
+	if logBytes > p.node.DiskBudget/100 {
+		report.LogFill = float64(logBytes) / float64(logBytes+freeBytes)
 	}
 	report.MemoryFill = float64(assemblyBytes) / float64(p.node.MemoryBudget/assemblyMemoryDivisor)
 	report.StoreCapacity = float64(min(p.node.DiskBudget/storeDiskDivisor, diskLimit))

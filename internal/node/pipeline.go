@@ -163,7 +163,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
 		IsOverloaded:     p.receiver.IsOverloaded(),
-		Usage:            p.getUsageReport(streams.StoredBytes, assembler.MemoryBytes),
+		Usage:            p.getUsageReport(streams.StoredBytes+assembler.CheckpointBytes, assembler.MemoryBytes),
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Export:           p.exporter.GetStatus(),
 		Partitions:       assembler.Partitions,

@@ -26,8 +26,6 @@ type serviceHistory struct {
 	// latest is the sample of the current step.
 	latest, recent Usage
 	causeSeenAt    model.Time
-	// isRejected is true if the last step has left an automatic limit.
-	isRejected bool
 }
 
 // durableHistory is the part that takes too long to measure again.
@@ -41,6 +39,8 @@ type durableHistory struct {
 	PendingBytes float64
 	// ResetCount counts the limits whose end has lowered the store's levels, since those were last zero.
 	ResetCount int
+	// IsRejected is true if the last step has left an automatic limit.
+	IsRejected bool
 }
 
 func (h *serviceHistory) updateAverages(elapsed time.Duration, isUsual bool) {

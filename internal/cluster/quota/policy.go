@@ -61,7 +61,7 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 		history.updateAverages(elapsed, !limit.isAutomatic())
 		history.updateLevels(buckets, input.Settings.Window, elapsed, limit.isAutomatic())
 		switch {
-		case limit == nil && history.isRejected: // An operator has lifted the limit.
+		case limit == nil && history.IsRejected: // An operator has lifted the limit.
 			history.resetLevels(buckets)
 		case limit == nil:
 			if started := p.findLimit(input, name, buckets); started != nil && countAutomatic(limits) < MaxLimitCount {
@@ -75,12 +75,24 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 			delete(limits, name)
 			history.resetLevels(buckets)
 		}
-		history.isRejected = limits[name].isAutomatic()
+		p.setRejected(history, limits[name].isAutomatic())
 	}
 	if input.Snapshot != nil && input.Time.Sub(input.Snapshot.Time) < recentTime {
 		return input.Snapshot
 	}
 	return p.takeSnapshot(buckets)
+}
+
+// setRejected keeps the baseline of a service out of the total while an automatic limit rejects it.
+func (p *Policy) setRejected(history *serviceHistory, isRejected bool) {
+	for measure, rate := range history.Baseline {
+		if isRejected && !history.IsRejected {
+			p.total.Baseline[measure] -= rate
+		} else if !isRejected && history.IsRejected {
+			p.total.Baseline[measure] += rate
+		}
+	}
+	history.IsRejected = isRejected
 }
 
 // trackServices sets the latest sample of each history, and deletes the histories of idle services.
@@ -113,6 +125,21 @@ func (p *Policy) trackServices(input Input, limits map[string]*Limit) {
 	}
 }
 
+// offenseTable is constant. It lists the measure in which a service with cause must stand out to be limited.
+var offenseTable = []struct {
+	resource Resource
+	cause    Cause
+	measure  Measure
+}{
+	{LogSpace, LargeSpans, Bytes},
+	{LogSpace, ConstantTraceID, Spans},
+	{LogSpace, HubOfLinks, Spans},
+	{LogSpace, SpanRate, Bytes},
+	{AssemblyMemory, ConstantTraceID, Spans},
+	{AssemblyMemory, HubOfLinks, Spans},
+	{AssemblyMemory, SpanRate, Spans},
+}
+
 // findLimit returns the limit that a service needs, or nil.
 func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit {
 	history := p.services[name]
@@ -126,13 +153,13 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 			Threshold: cause.getSignal(&history.recent) / 2,
 		}
 	}
-	switch bucket := history.findOverflow(buckets); {
-	case bucket != nil:
+	if bucket := history.findOverflow(buckets); bucket != nil {
 		return startLimit(bucket.resource, bucket.causes...)
-	case p.isShort(input, LogSpace) && p.isOffender(history, Bytes, LargeSpans):
-		return startLimit(LogSpace, LargeSpans, SpanRate)
-	case p.isShort(input, AssemblyMemory) && p.isOffender(history, Spans, ConstantTraceID):
-		return startLimit(AssemblyMemory, ConstantTraceID, SpanRate)
+	}
+	for _, offense := range offenseTable {
+		if p.isShort(input, offense.resource) && p.isOffender(history, offense.measure, offense.cause) {
+			return startLimit(offense.resource, offense.cause)
+		}
 	}
 	return nil
 }
@@ -150,19 +177,23 @@ func (p *Policy) isShort(input Input, resource Resource) bool {
 	}
 }
 
-// isOffender reports whether a service stands out in the growth of measure. If many services grow together, or there is
-// no other service, a limit would protect nobody.
-func (p *Policy) isOffender(history *serviceHistory, measure Measure, defect Cause) bool {
-	// The baselines start at zero. Unless the service shows the defect, what it has sent since then is usual.
-	minShare, baselineScale := 0.1, 1.0
-	if findCause(&history.recent, defect, SpanRate) == SpanRate {
-		minShare, baselineScale = minGrowthShare, 1/p.baselineWeight
-	}
-	usual := history.Baseline[measure] * baselineScale
-	growth, totalGrowth := history.recent[measure]-usual, p.total.recent[measure]-p.total.Baseline[measure]*baselineScale
+// isOffender reports whether a service shows cause, and has grown twice as much as the others in measure. If many
+// services grow together, or there is no other service, a limit would protect nobody.
+func (p *Policy) isOffender(history *serviceHistory, measure Measure, cause Cause) bool {
+	rate, baseline := history.recent[measure], history.Baseline[measure]
+	otherRate, otherBaseline := p.total.recent[measure]-rate, p.total.Baseline[measure]-baseline
 	// The sums differ by rounding errors.
-	hasOthers := p.total.Baseline[Spans]-history.Baseline[Spans] > history.Baseline[Spans]*1e-6
-	return hasOthers && growth > max(usual, minShare*p.total.recent[measure], minGrowthShare*totalGrowth)
+	if otherBaseline <= baseline*1e-6 || findCause(&history.recent, cause, SpanRate) != cause {
+		return false
+	}
+	// The baselines start at zero. Unless the service has a defect, what it has sent since then is usual.
+	minShare, scale := 0.1, 1.0
+	if cause == SpanRate {
+		minShare, scale = minGrowthShare, 1/p.baselineWeight
+	}
+	growth, otherGrowth := rate-baseline*scale, otherRate-otherBaseline*scale
+	return rate > 2*baseline*scale*max(1, otherRate*p.baselineWeight/otherBaseline) &&
+		growth > max(minShare*(rate+otherRate), minGrowthShare*(growth+otherGrowth))
 }
 
 // hasEnded reports whether the cause of an automatic limit has been absent for longer than clients wait between

@@ -215,6 +215,33 @@ func TestGrowthOfManyServicesIsNotLimited(t *testing.T) {
 	require.Empty(t, cluster.limits)
 }
 
+func TestLargestServiceIsNotBlamedWhenAllGrowAlike(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.runFor(time.Hour)
+	for _, rates := range cluster.services {
+		rates.Add(rates, 50)
+	}
+	require.Greater(t, cluster.runFor(5*time.Minute), 1.0)
+	require.Empty(t, cluster.limits)
+}
+
+func TestServiceThatStartsWithAFloodIsNotBlamedAfterIt(t *testing.T) {
+	cluster := newTestCluster()
+	clear(cluster.services)
+	cluster.runFor(10 * time.Minute)
+	cluster.services = map[string]*Usage{"healthy": {Spans: 50_000, Bytes: 8e6}, "flood": {Spans: 20, Bytes: 20e6}}
+	require.Greater(t, cluster.runFor(5*time.Minute), 0.9)
+	require.Equal(t, []string{"flood"}, cluster.listLimited())
+}
+
+func TestHubThatFillsTheLogsSlowlyIsLimitedInANewCluster(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.runFor(45 * time.Second)
+	cluster.services["flood"] = &Usage{Spans: 50_000, Bytes: 8e6, HubLinks: 50_000}
+	require.Less(t, cluster.runFor(10*time.Minute), 1.0)
+	require.Equal(t, HubOfLinks, cluster.limits["flood"].Cause)
+}
+
 func TestUsuallyLargeServiceIsNotBlamedForANewcomer(t *testing.T) {
 	cluster := newTestCluster()
 	cluster.services["large"] = &Usage{Spans: 100, Bytes: 2e6}
