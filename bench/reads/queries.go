@@ -52,6 +52,7 @@ func (b *benchmark) listQueries(ctx context.Context, buckets []api.Bucket) ([]qu
 		{"changes, last bucket", "/api/v1/changes?from=" + api.FormatTime(newest.Start) + "&to=" + api.FormatTime(newest.End),
 			record, 2},
 		{"changes, last 6 buckets", "/api/v1/changes?from=" + recent, record, 2},
+		{"changes, by service", "/api/v1/changes?from=" + recent + "&service=" + added[0].RootService, record, 2},
 		{"changes, half against half", "/api/v1/changes?from=" + api.FormatTime(buckets[len(buckets)/2].Start), record, 2},
 		{"cardinality", bucket + "/cardinality", `"excess_flow_count"`, 20},
 		{"late, last 6 buckets", "/api/v1/late?summary=true&from=" + recent, `"window_for_all"`, 10},

@@ -61,22 +61,22 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 
 // addKnownFlows passes the flows of baseline to analysis, on the goroutines of their shards.
 func (r *reader) addKnownFlows(ctx context.Context, analysis *shape.NoveltyAnalysis, baseline model.TimeRange) error {
-	addPage := func(page []flowRecord) ([]struct{}, error) {
+	addPage := func(_ context.Context, page []shapedFlow) ([]struct{}, error) {
 		var decoder shape.Decoder
 		var finder shape.FeatureFinder
 		for _, known := range page {
 			r.handler.config.Gate.YieldToRequests()
-			flow, err := decoder.Decode(known.record.Shape)
+			flow, err := decoder.Decode(known.Shape)
 			if err != nil {
 				return nil, err
 			}
-			if known.flow.IsAnnounced {
+			if known.IsAnnounced {
 				analysis.AddKnownFlow(&finder, flow)
 			}
 		}
 		return nil, nil
 	}
-	source := convertPages(r.newNewestRecordSource(baseline, registry.WithoutCounts), addPage)
+	source := convertPages(r.newShapeSource(baseline), addPage)
 	return scanShards(ctx, r, scanConcurrency, source, func(struct{}) error { return nil })
 }
 

@@ -49,11 +49,11 @@ func comparePresences(left, right presence) int {
 	return right.newest.Compare(left.newest)
 }
 
-func (l *changeList) addFlow(ctx context.Context, flow presence) error {
-	if l.labels.IsEmpty() {
-		return l.top.addItem(ctx, &l.requestMemory, flow)
+func (l *changeList) addFlow(ctx context.Context, flow flowChange) error {
+	if l.labels.IsEmpty() || flow.shape != nil {
+		return l.addMatch(ctx, flow.presence, flow.shape)
 	}
-	if l.unfiltered = append(l.unfiltered, flow); len(l.unfiltered) < lookupBatchSize {
+	if l.unfiltered = append(l.unfiltered, flow.presence); len(l.unfiltered) < lookupBatchSize {
 		return nil
 	}
 	return l.applyFilter(ctx)
@@ -65,11 +65,15 @@ func (l *changeList) applyFilter(ctx context.Context) error {
 	return l.visitKeys(ctx, listNewestKeys(flows), registry.WithoutCounts, func(record *registry.Record) error {
 		flow := flows[0]
 		flows = flows[1:]
-		if isMatch, err := l.matchLabels(ctx, &l.labels, record); !isMatch {
-			return err
-		}
-		return l.top.addItem(ctx, &l.requestMemory, flow)
+		return l.addMatch(ctx, flow, record.Shape)
 	})
+}
+
+func (l *changeList) addMatch(ctx context.Context, flow presence, encodedShape []byte) error {
+	if isMatch, err := l.matchLabels(ctx, &l.labels, flow.newest, encodedShape); !isMatch {
+		return err
+	}
+	return l.top.addItem(ctx, &l.requestMemory, flow)
 }
 
 func listNewestKeys(flows []presence) []registry.RecordKey {

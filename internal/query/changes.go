@@ -61,15 +61,15 @@ func (r *reader) listChangedFlows(
 	// The flows of earlier identity settings have vanished with those settings, not in the range.
 	comparableFrom := r.state.Identity.GetRules(baseline.To - 1).From
 	added, vanished, partial := r.newChangeList(selection), r.newChangeList(selection), r.newChangeList(selection)
-	source := r.newChangeSource(current, baseline)
+	source := r.newChangeSource(selection, current, baseline)
 	err := scanShards(ctx, r, scanConcurrency, source, func(change flowChange) error {
 		switch {
 		case change.kind == newFlow:
-			return added.addFlow(ctx, change.presence)
+			return added.addFlow(ctx, change)
 		case change.kind == partialFlow:
-			return partial.addFlow(ctx, change.presence)
+			return partial.addFlow(ctx, change)
 		case changes.HasSealedBucket && change.newest.Bucket >= comparableFrom:
-			return vanished.addFlow(ctx, change.presence)
+			return vanished.addFlow(ctx, change)
 		}
 		return nil
 	})
@@ -99,18 +99,18 @@ const (
 type flowChange struct {
 	presence
 	kind changeKind
+	// shape is registry.Flow.Shape.
+	shape []byte
 }
 
-func (r *reader) newChangeSource(current, baseline model.TimeRange) pageSource[flowChange] {
-	return func(ctx context.Context, shard model.Shard, emit func([]flowChange) error) error {
-		return r.Registry.VisitFlows(ctx, shard, func(flows []registry.Flow) error {
-			page, err := r.listFlowChanges(ctx, flows, current, baseline)
-			if err != nil {
-				return err
-			}
-			return emit(page)
-		})
+func (r *reader) newChangeSource(selection *changeSelection, current, baseline model.TimeRange) pageSource[flowChange] {
+	source := r.Registry.VisitFlows
+	if !selection.labels.IsEmpty() {
+		source = r.Registry.VisitFlowsWithShapes
 	}
+	return convertPages(source, func(ctx context.Context, flows []registry.Flow) ([]flowChange, error) {
+		return r.listFlowChanges(ctx, flows, current, baseline)
+	})
 }
 
 // listFlowChanges is safe for concurrent use. Only an unmarked record shows that the baseline has a flow.
@@ -125,14 +125,14 @@ func (r *reader) listFlowChanges(
 	unknown := flows[:0]
 	for index := range flows {
 		if isPresent := r.getPresence(&flows[index], current).bucketCount > 0; isKnown[index] && !isPresent {
-			changes = append(changes, flowChange{r.getPresence(&flows[index], baseline), vanishedFlow})
+			changes = append(changes, flowChange{r.getPresence(&flows[index], baseline), vanishedFlow, flows[index].Shape})
 		} else if !isKnown[index] && isPresent {
 			unknown = append(unknown, flows[index])
 		}
 	}
 	isNew, err := r.findUnmarked(ctx, unknown, current)
 	for index := range isNew {
-		change := flowChange{r.getPresence(&unknown[index], current), partialFlow}
+		change := flowChange{r.getPresence(&unknown[index], current), partialFlow, unknown[index].Shape}
 		if isNew[index] {
 			change.kind = newFlow
 		}

@@ -32,11 +32,11 @@ func (r *reader) startStep(
 
 // convertPages returns a source that applies convert to each page of source, on the goroutine of its shard.
 func convertPages[Input, Output any](
-	source pageSource[Input], convert func([]Input) ([]Output, error),
+	source pageSource[Input], convert func(context.Context, []Input) ([]Output, error),
 ) pageSource[Output] {
 	return func(ctx context.Context, shard model.Shard, emit func([]Output) error) error {
 		return source(ctx, shard, func(page []Input) error {
-			converted, err := convert(page)
+			converted, err := convert(ctx, page)
 			if err != nil {
 				return err
 			}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
@@ -12,9 +11,6 @@ import (
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
 )
-
-// nearestFlowRange is the time before a flow's first bucket in which its nearest flow is sought.
-const nearestFlowRange = 24 * time.Hour
 
 // maxTimedSpanCount is the size of a representative above which a difference omits its durations.
 const maxTimedSpanCount = 20_000
@@ -92,6 +88,11 @@ func (r *reader) loadSpanDurations(ctx context.Context, record *registry.Record,
 	return err == nil && builder.CopyDurations(stored), err
 }
 
+type flowRecord struct {
+	flow   *registry.Flow
+	record *registry.Record
+}
+
 // readNewestRecord returns the flow that the parameter name identifies, with its newest record.
 func (r *reader) readNewestRecord(ctx context.Context, name string) (flowRecord, error) {
 	flow, err := r.readFlow(ctx, name)
@@ -108,49 +109,6 @@ func (r *reader) readRecord(ctx context.Context, key registry.RecordKey) (*regis
 		return nil, err
 	}
 	return records[0], nil
-}
-
-// findNearestFlow returns the announced flow at the least distance from target, the most frequent on a
-// tie, or nil. If target fails, the flows of its root operation that succeed precede all others, because
-// a failing baseline would hide the failure. Then flows first seen before target precede those that
-// appeared with it.
-func (r *reader) findNearestFlow(
-	ctx context.Context, target flowRecord, targetShape *shape.Shape,
-) (nearest *registry.Record, err error) {
-	first := r.state.Settings.GetBucket(target.flow.Runs[0].From)
-	buckets := alignToBuckets(model.TimeRange{From: first.From.Add(-nearestFlowRange), To: first.To}, r.state.Settings)
-	meter, targetRoot := shape.NewDistanceMeter(targetShape), targetShape.GetRoot()
-	var lowestCosts []int
-	compareCandidate := func(candidate flowRecord, candidateShape *shape.Shape) error {
-		if !candidate.flow.IsAnnounced || candidate.flow.Fingerprint == target.flow.Fingerprint {
-			return nil
-		}
-		distance, isRelated := meter.MeasureDistance(candidateShape)
-		if !isRelated {
-			return nil
-		}
-		costs := []int{
-			0, 0, distance, -r.getPresence(candidate.flow, buckets).bucketCount, -int(candidate.record.Counts.TraceCount),
-		}
-		root := candidateShape.GetRoot()
-		hasSameRoot := root.Service == targetRoot.Service && root.Name == targetRoot.Name
-		if isAlwaysFailing(target.record) && (!hasSameRoot || isAlwaysFailing(candidate.record)) {
-			costs[0] = 1
-		}
-		if candidate.flow.FirstSeen >= target.flow.FirstSeen {
-			costs[1] = 1
-		}
-		if nearest == nil || slices.Compare(costs, lowestCosts) < 0 {
-			nearest, lowestCosts = candidate.record, costs
-		}
-		return nil
-	}
-	err = r.scanShapes(ctx, buckets, registry.HeaderOnly, compareCandidate)
-	return nearest, err
-}
-
-func isAlwaysFailing(record *registry.Record) bool {
-	return record.Counts.ErrorCount > 0 && record.Counts.ErrorCount == record.Counts.TraceCount
 }
 
 func convertDifferenceRow(row shape.DifferenceRow) api.SpanDifference {

@@ -97,7 +97,7 @@ func (r *reader) collectDurations(
 	query := registry.RecordQuery{Bucket: start, MinTraceCount: minComparedCount}
 	source := convertPages(r.newRecordSource(query), r.hashRecords)
 	err := scanShards(ctx, r, scanConcurrency, source, func(hashed hashedRecord) error {
-		isMatch, err := r.matchLabels(ctx, labels, hashed.record)
+		isMatch, err := r.matchLabels(ctx, labels, hashed.record.Key, hashed.record.Shape)
 		if isMatch {
 			collector.addRecord(hashed.key, hashed.record, isCurrent)
 		}
@@ -115,7 +115,7 @@ type hashedRecord struct {
 }
 
 // hashRecords omits the records that are not compared. It is safe for concurrent use.
-func (r *reader) hashRecords(records []*registry.Record) (hashed []hashedRecord, err error) {
+func (r *reader) hashRecords(_ context.Context, records []*registry.Record) (hashed []hashedRecord, err error) {
 	var decoder shape.Decoder
 	var hasher shape.Hasher
 	for _, record := range records {

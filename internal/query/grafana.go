@@ -20,24 +20,11 @@ const jaegerDefaultRange = 24 * time.Hour
 // nameCopyCount counts a name, its JSON, and that in the response's buffer.
 const nameCopyCount = 3
 
-// scanShapes is scanNewestRecords with each record's shape, which is valid during the call.
-func (r *reader) scanShapes(
-	ctx context.Context, buckets model.TimeRange, detail registry.Detail, visit func(flowRecord, *shape.Shape) error,
-) error {
-	return r.scanNewestRecords(ctx, buckets, detail, func(item flowRecord) error {
-		decoded, err := r.decoder.Decode(item.record.Shape)
-		if err != nil {
-			return err
-		}
-		return visit(item, decoded)
-	})
-}
-
 // listRecentNames returns the distinct results of getName, other than "", for the labels of recent flows.
 func (r *reader) listRecentNames(ctx context.Context, getName func(*shape.Label) string) (any, error) {
 	buckets := alignToBuckets(model.TimeRange{From: r.getTime().Add(-jaegerDefaultRange), To: maxTime}, r.state.Settings)
 	names := map[string]bool{}
-	err := r.scanShapes(ctx, buckets, registry.WithoutCounts, func(_ flowRecord, flow *shape.Shape) error {
+	err := r.scanShapes(ctx, buckets, func(_ shapedFlow, flow *shape.Shape) error {
 		addedSize := 0
 		for index := range flow.Labels {
 			if name := getName(&flow.Labels[index]); name != "" && !names[name] {
@@ -74,9 +61,13 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 	buckets := alignToBuckets(model.TimeRange{From: max(end-length, 0), To: end}, r.state.Settings)
 	indexes := map[[2]string]int{}
 	var dependencies []jaeger.Dependency
-	err := r.scanShapes(ctx, buckets, registry.HeaderOnly, func(item flowRecord, flow *shape.Shape) error {
+	source := convertPages(r.newShapeSource(buckets), r.estimateTraceCounts)
+	err := scanShards(ctx, r, scanConcurrency, source, func(counted countedShape) error {
+		flow, err := r.decoder.Decode(counted.shape)
+		if err != nil {
+			return err
+		}
 		addedSize := 0
-		traceCount := item.record.Counts.TraceCount * uint64(r.getPresence(item.flow, buckets).bucketCount)
 		for _, node := range flow.Nodes {
 			if node.Parent < 0 {
 				continue
@@ -92,7 +83,7 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 				dependencies = append(dependencies, jaeger.Dependency{Parent: parent, Child: child})
 				addedSize += 2*entryMemory + nameCopyCount*(len(parent)+len(child))
 			}
-			dependencies[index].CallCount += traceCount
+			dependencies[index].CallCount += counted.traceCount
 		}
 		return r.retainMemory(ctx, addedSize)
 	})
@@ -100,4 +91,25 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 		return cmp.Or(strings.Compare(left.Parent, right.Parent), strings.Compare(left.Child, right.Child))
 	})
 	return jaeger.NewResponse(dependencies...), err
+}
+
+type countedShape struct {
+	shape      []byte
+	traceCount uint64
+}
+
+// estimateTraceCounts is safe for concurrent use.
+func (r *reader) estimateTraceCounts(ctx context.Context, flows []shapedFlow) ([]countedShape, error) {
+	keys, counted := make([]registry.RecordKey, len(flows)), make([]countedShape, len(flows))
+	for index, flow := range flows {
+		keys[index] = flow.newest
+	}
+	records, err := r.lookUpRecords(ctx, keys, registry.CountsOnly)
+	if err != nil {
+		return nil, err
+	}
+	for index, flow := range flows {
+		counted[index] = countedShape{flow.Shape, records[index].Counts.TraceCount * uint64(flow.bucketCount)}
+	}
+	return counted, nil
 }

@@ -77,14 +77,14 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	}
 	buckets := alignToBuckets(search.windowStarts, r.state.Settings)
 	var flows []registry.Flow
-	err := r.scanNewestRecords(ctx, buckets, registry.WithoutCounts, func(item flowRecord) error {
-		isMatch, err := r.matchLabels(ctx, &search.labels, item.record)
+	err := scanShards(ctx, r, scanConcurrency, r.newShapeSource(buckets), func(flow shapedFlow) error {
+		isMatch, err := r.matchLabels(ctx, &search.labels, flow.newest, flow.Shape)
 		if !isMatch {
 			return err
 		}
 		const runSize = 16
-		flows = append(flows, *item.flow)
-		return r.retainMemory(ctx, entryMemory+runSize*cap(item.flow.Runs))
+		flows = append(flows, registry.Flow{Fingerprint: flow.Fingerprint, Runs: slices.Clone(flow.Runs)})
+		return r.retainMemory(ctx, entryMemory+runSize*len(flow.Runs))
 	})
 	output.appendText(`{"data":[`)
 	for err == nil && buckets.From < buckets.To {

@@ -85,7 +85,6 @@ type Handler struct {
 	mux              *http.ServeMux
 	crossOrigin      *http.CrossOriginProtection
 	unqueuedSlots    *semaphore.Weighted
-	cache            recordCache
 	requestDurations *prometheus.HistogramVec
 }
 
@@ -96,7 +95,6 @@ func New(config Config) *Handler {
 		mux:           http.NewServeMux(),
 		crossOrigin:   http.NewCrossOriginProtection(),
 		unqueuedSlots: semaphore.NewWeighted(maxUnqueuedReads),
-		cache:         recordCache{maxSize: int(min(config.Budget.CacheSize, maxCacheSize))},
 		requestDurations: promauto.With(config.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "flowdedup_api_request_duration_seconds",
 			Help: "Duration of API requests. An aborted response has code 503.",

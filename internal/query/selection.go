@@ -84,13 +84,15 @@ func (s *selection) matchesHeader(record *registry.Record) bool {
 		(s.after == nil || *s.after != record.Key.Fingerprint)
 }
 
-// matchLabels applies filter to the shape of record. It reads the representative if the stored
-// shape is truncated and does not match.
-func (r *reader) matchLabels(ctx context.Context, filter *shape.Filter, record *registry.Record) (bool, error) {
+// matchLabels applies filter to the encoded shape of the record at key. It reads the representative if the shape is
+// truncated and does not match.
+func (r *reader) matchLabels(
+	ctx context.Context, filter *shape.Filter, key registry.RecordKey, encoded []byte,
+) (bool, error) {
 	if filter.IsEmpty() {
 		return true, nil
 	}
-	stored, err := r.decoder.Decode(record.Shape)
+	stored, err := r.decoder.Decode(encoded)
 	if err != nil {
 		return false, err
 	}
@@ -98,6 +100,10 @@ func (r *reader) matchLabels(ctx context.Context, filter *shape.Filter, record *
 		return isMatch, nil
 	}
 	unmatched := filter.RemoveMatched(stored)
+	record, err := r.readRecord(ctx, key)
+	if err != nil {
+		return false, err
+	}
 	trace, err := r.readRepresentative(ctx, record)
 	if err != nil {
 		return false, err
@@ -158,7 +164,7 @@ func (r *reader) scanMatches(
 				return err
 			}
 		}
-		if isMatch, err := r.matchLabels(ctx, &s.labels, record); !isMatch {
+		if isMatch, err := r.matchLabels(ctx, &s.labels, record.Key, record.Shape); !isMatch {
 			return err
 		}
 		return visit(record)

@@ -31,17 +31,13 @@ var ErrExhausted = errors.New("the node's memory for reads is exhausted")
 type Budget struct {
 	// Requests is for the API, and Export for the export. Both wait for the Shards pools of all nodes.
 	Requests, Export, Shards *Pool
-	// CacheSize is the size in bytes of the API's cache.
-	CacheSize int64
 }
 
 // New divides size bytes.
 func New(size int64, metrics prometheus.Registerer) Budget {
-	budget := Budget{
-		Requests: NewPool(size / 2), Export: NewPool(size / 8), Shards: NewPool(size / 4), CacheSize: size / 8,
-	}
+	budget := Budget{Requests: NewPool(size / 8 * 5), Export: NewPool(size / 8), Shards: NewPool(size / 4)}
 	factory := metric.NewFactory(metrics, "flowdedup_read_")
-	factory.NewGauge("budget_bytes", "Memory budget of all reads, including their cache.").Set(float64(size))
+	factory.NewGauge("budget_bytes", "Memory budget of all reads.").Set(float64(size))
 	factory.AddGauge("reserved_bytes", "Memory that the running reads have reserved.", func() float64 {
 		return float64(budget.Requests.GetReservedSize() + budget.Export.GetReservedSize() + budget.Shards.GetReservedSize())
 	})

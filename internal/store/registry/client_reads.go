@@ -62,21 +62,28 @@ func (c *Client) VisitRecords(
 
 // VisitFlows passes the flows of shard to visit, in pages, in fingerprint order.
 func (c *Client) VisitFlows(ctx context.Context, shard model.Shard, visit func([]Flow) error) error {
-	return c.visitFlowRows(ctx, shard, newKey(flowTable), visit)
+	return c.visitFlowRows(ctx, shard, newKey(flowTable), false, visit)
+}
+
+// VisitFlowsWithShapes is VisitFlows with the Shape of those flows for which the flow table has one.
+func (c *Client) VisitFlowsWithShapes(ctx context.Context, shard model.Shard, visit func([]Flow) error) error {
+	return c.visitFlowRows(ctx, shard, newKey(flowTable), true, visit)
 }
 
 // GetFlow returns the flow with fingerprint, or nil if no retained bucket has it.
 func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (flow *Flow, err error) {
 	shard := fingerprint.GetShard(len(c.shards))
-	err = c.visitFlowRows(ctx, shard, newKey(flowTable).addID(fingerprint), func(flows []Flow) error {
+	err = c.visitFlowRows(ctx, shard, newKey(flowTable).addID(fingerprint), false, func(flows []Flow) error {
 		flow = &flows[0]
 		return nil
 	})
 	return flow, err
 }
 
-func (c *Client) visitFlowRows(ctx context.Context, shard model.Shard, prefix key, visit func([]Flow) error) error {
-	rows := scan{Lower: prefix, Upper: prefix.getEnd(), AcceptsEntries: true}
+func (c *Client) visitFlowRows(
+	ctx context.Context, shard model.Shard, prefix key, withShapes bool, visit func([]Flow) error,
+) error {
+	rows := scan{Lower: prefix, Upper: prefix.getEnd(), AcceptsEntries: true, WithShapes: withShapes}
 	return visitPages(ctx, c, listFlowsMethod, shard, rows, func(items []flowPage) error {
 		flows, err := items[0].decodeFlows()
 		if len(flows) == 0 {

@@ -13,6 +13,14 @@ import (
 // batch of records adds only their buckets, and expiry changes no entry.
 var flowIndex = tableID{Bucket: allBuckets, Table: flowTable}
 
+// Queries over many buckets need the shape of every flow. The newest records of frequent flows are adjacent, but each
+// rare flow's is in a page and a block of its own. So the entry of a flow that the preceding minShapeGap buckets lack has
+// a copy of its shape. A batch copies maxCopiedShapeSize bytes: with more new flows, their records are adjacent too.
+const (
+	minShapeGap        = 8
+	maxCopiedShapeSize = 8 << 10
+)
+
 // Runs is a list of disjoint ranges in ascending order. It has a packed encoding, because a rare
 // flow has hundreds of them.
 type Runs []model.TimeRange
@@ -66,13 +74,18 @@ func (f *Flow) inheritFrom(other *Flow) {
 
 // appendEntry appends the value of the entry for f, whose key is f.Fingerprint.
 func (f *Flow) appendEntry(data []byte) []byte {
-	data, _ = f.Runs.AppendBinary(appendFlaggedTime(data, 0, f.FirstSeen, f.IsAnnounced)) // It cannot fail.
+	data = appendVarints(appendFlaggedTime(data, 0, f.FirstSeen, f.IsAnnounced), uint64(len(f.Shape)))
+	data, _ = f.Runs.AppendBinary(append(data, f.Shape...)) // It cannot fail.
 	return data
 }
 
+// readEntry makes f.Shape a part of data.
 func (f *Flow) readEntry(data []byte) error {
 	packed := decoder{data: data}
 	f.FirstSeen, f.IsAnnounced = packed.readFlaggedTime(0)
+	if f.Shape = packed.readSizedBytes(); len(f.Shape) == 0 {
+		f.Shape = nil
+	}
 	return cmp.Or(packed.err, f.Runs.UnmarshalBinary(packed.data))
 }
 
@@ -88,6 +101,9 @@ func (s *Snapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRe
 			sum.inheritFrom(part)
 			sum.Runs = append(sum.Runs, part.Runs...)
 		}
+		if part.Shape != nil && !s.cache.omitsShapes {
+			sum.Shape = part.Shape
+		}
 	}
 	runs := sum.Runs
 	slices.SortFunc(runs, func(a, b model.TimeRange) int { return cmp.Compare(a.From, b.From) })
@@ -99,27 +115,29 @@ func (s *Snapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRe
 	return s.cache.flowValue, len(runs) > 0
 }
 
-// inheritFlows applies Flow.inheritFrom to each of flows, with its newest entry that has a retained run.
-func (s *Snapshot) inheritFlows(flows []Flow) {
-	isFound := make([]bool, len(flows))
+// inheritFlows applies Flow.inheritFrom to each of flows, with its newest entry that has a retained run. It returns the
+// end of that entry's last run, or zero.
+func (s *Snapshot) inheritFlows(flows []Flow) (ends []model.Time) {
+	ends = make([]model.Time, len(flows))
 	var earlier Flow
 	inheritEntry := func(index int, _, value []byte) bool {
 		if s.recordError(earlier.readEntry(value)); earlier.TrimRuns(s.State.ExpiredBefore) {
-			isFound[index] = true
+			ends[index] = earlier.Runs[len(earlier.Runs)-1].To
 			flows[index].inheritFrom(&earlier)
 		}
-		return isFound[index]
+		return ends[index] != 0
 	}
 	s.lookupEntries(flowIndex, len(flows), func(index int) []byte { return flows[index].Fingerprint[:] }, inheritEntry)
 	if s.State.FormatVersion == formatVersion && s.State.Version3SequenceEnd == 0 {
-		return
+		return ends
 	}
 	s.visitPrefixes(len(flows), func(index int) key {
-		if isFound[index] {
+		if ends[index] != 0 {
 			return nil
 		}
 		return newKey(flowTable).addID(flows[index].Fingerprint)
 	}, func(index int, _, row []byte) bool { return inheritEntry(index, nil, s.convertVersion3Flow(row)) })
+	return ends
 }
 
 // buildFlowSegment sets the FirstSeen of records, which are in order of key, and returns the change that adds them
@@ -134,11 +152,15 @@ func (s *Snapshot) buildFlowSegment(records []*Record, emitRow func(key, value [
 			flows = append(flows, Flow{Fingerprint: record.Key.Fingerprint, FirstSeen: record.Key.Bucket})
 		}
 	}
-	s.inheritFlows(flows)
+	ends, copiedSize := s.inheritFlows(flows), 0
 	var runs Runs
 	var value []byte
 	for index := range flows {
-		flow := &flows[index]
+		flow, first := &flows[index], records[0]
+		gapStart := first.Key.Bucket.Add(-minShapeGap * s.machine.settings.Bucket)
+		if ends[index] <= max(gapStart, 0) && copiedSize < maxCopiedShapeSize {
+			flow.Shape, copiedSize = first.Shape, copiedSize+len(first.Shape)
+		}
 		for flow.Runs = runs[:0]; len(records) > 0 && records[0].Key.Fingerprint == flow.Fingerprint; records = records[1:] {
 			flow.addRecord(records[0], s.machine.settings)
 		}
@@ -172,6 +194,7 @@ type flowPage struct {
 // listFlows returns a page with one item.
 func (s *Snapshot) listFlows(rows scan) page[flowPage] {
 	var item flowPage
+	s.cache.omitsShapes = !rows.WithShapes
 	next := readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (struct{}, int) {
 		item.Entries = append(growByDoubling(item.Entries, idSize+len(value.data)+integerSize), fingerprint.data...)
 		item.Entries = append(appendVarints(item.Entries, uint64(len(value.data))), value.data...)

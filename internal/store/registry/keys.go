@@ -35,6 +35,7 @@ const (
 	listTable       table = 'v'
 	watchTable      table = 'w'
 	segmentTable    table = 'x'
+	lateSumTable    table = 'z'
 )
 
 const (

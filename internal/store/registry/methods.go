@@ -46,6 +46,8 @@ type scan struct {
 	Detail       Detail
 	// AcceptsEntries is false in a request for flows from a peer of version 3.
 	AcceptsEntries bool `cbor:",omitempty"`
+	// WithShapes selects Flow.Shape.
+	WithShapes bool `cbor:",omitempty"`
 	// MinTraceCount is RecordQuery.MinTraceCount.
 	MinTraceCount uint64 `cbor:",omitempty"`
 }

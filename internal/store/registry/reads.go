@@ -50,22 +50,6 @@ func readPage[Item any](
 	return result
 }
 
-// listLateCounts reads a page of rows and sums them by service.
-func (s *Snapshot) listLateCounts(rows scan) page[*model.LateCount] {
-	sums := map[string]*model.LateCount{}
-	result := readPage(s, rows, s.scanRows, func(_, value *decoder) (added *model.LateCount, size int) {
-		var late model.LateCount
-		if s.decodeValue(value.data, &late); sums[late.Service] == nil {
-			added = &model.LateCount{Service: late.Service}
-			sums[late.Service] = added
-		}
-		sums[late.Service].Merge(&late)
-		return added, len(value.data)
-	})
-	result.Items = slices.DeleteFunc(result.Items, func(added *model.LateCount) bool { return added == nil })
-	return result
-}
-
 func (s *Snapshot) listRecords(rows scan) page[*Record] {
 	result := readPage(s, rows, s.scanTable, func(rowKey, value *decoder) (*Record, int) {
 		record := &Record{Key: rowKey.readRecord(), Header: value.readHeader()}
@@ -98,6 +82,9 @@ func (s *Snapshot) scanCounts(records []*Record) {
 }
 
 func (s *Snapshot) getRecords(selection recordSelection) []*Record {
+	if selection.Detail == CountsOnly {
+		return s.getCounts(selection.Keys)
+	}
 	records, size := make([]*Record, len(selection.Keys)), 0
 	stored := make([]*Record, 0, len(records))
 	for index, header := range s.GetHeaders(selection.Keys) {
@@ -109,16 +96,34 @@ func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 			}
 		}
 	}
-	if s.readContents(stored); selection.Detail == WithoutCounts {
-		return records
+	if s.readContents(stored); selection.Detail != WithoutCounts {
+		s.lookUpCounts(stored)
 	}
-	keys := make([]RecordKey, len(stored))
-	for index, record := range stored {
+	return records
+}
+
+// getCounts is getRecords for CountsOnly. It also returns the claims that are not stored yet.
+func (s *Snapshot) getCounts(keys []RecordKey) []*Record {
+	records := make([]*Record, len(keys))
+	for index, key := range keys {
+		records[index] = &Record{Key: key}
+	}
+	s.lookUpCounts(records)
+	for index, record := range records {
+		if record.Counts.TraceCount == 0 {
+			records[index] = nil
+		}
+	}
+	return records
+}
+
+func (s *Snapshot) lookUpCounts(records []*Record) {
+	keys := make([]RecordKey, len(records))
+	for index, record := range records {
 		keys[index] = record.Key
 	}
-	s.visitRecordValues(countsTable, keys, func(index int, value *decoder) { value.readCounts(&stored[index].Counts) })
-	s.overlayCounts(stored...)
-	return records
+	s.visitRecordValues(countsTable, keys, func(index int, value *decoder) { value.readCounts(&records[index].Counts) })
+	s.overlayCounts(records...)
 }
 
 // readContents fills the Shape and the Prefetched.Traces of each record.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"flowdedup/internal/platform/bufferpool"
-	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 )
 
@@ -87,11 +86,7 @@ func (m *machine) applyContent(part *reportPart) bool {
 	totals := m.applyClaims(part.Range.From, content.Claims)
 	totals.SpanCount = content.SpanCount
 	for _, late := range content.Late {
-		rowKey := append(newKey(lateTable).addTime(bucket), late.Service...)
-		sum := model.LateCount{Service: late.Service}
-		m.getValue(rowKey, &sum)
-		sum.Merge(&late)
-		m.batch.Set(rowKey, codec.Encode(&sum))
+		m.addLateCount(bucket, &late)
 		totals.LateSpanCount += late.SpanCount
 		totals.LateErrorCount += late.ErrorCount
 	}

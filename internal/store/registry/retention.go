@@ -28,7 +28,7 @@ func (m *machine) expireBuckets(before model.Time) commandResult {
 		m.State.ExpiredBefore = before
 		for _, t := range []table{
 			bucketTable, countsTable, grantTable, headerTable, lateTable, listTable, manifestTable, memberTable, sharerTable,
-			unresolvedTable,
+			unresolvedTable, lateSumTable,
 		} {
 			m.batch.DeleteRange(newKey(t).addTime(previous), newKey(t).addTime(before))
 		}

@@ -36,7 +36,8 @@ type snapshotCache struct {
 	sharedList listEntryID
 	sharers    []sharer
 	lastSharer sharer
-	// The remaining fields are the buffers of combineFlows.
+	// The remaining fields are the state of combineFlows.
+	omitsShapes       bool
 	flowSum, flowPart Flow
 	flowValue         []byte
 }

@@ -77,10 +77,12 @@ func (h *Header) IsAnnounced() bool { return h.IsComplete || h.HasExternalParent
 // peer calls: the Visit methods of Client read whatever is missing.
 type Detail int8
 
-// Each level includes the previous one.
+// From HeaderOnly on, each level includes the previous ones.
 const (
+	// CountsOnly lets Client.GetRecords leave Record.Header zero.
+	CountsOnly Detail = iota - 2
 	// WithoutCounts leaves Record.Counts zero, and no Visit method reads them later.
-	WithoutCounts Detail = iota - 1
+	WithoutCounts
 	HeaderOnly
 	WithMembers
 	WithTraces
@@ -191,6 +193,8 @@ type ShardState struct {
 	UnfinishedSegment []byte `cbor:",omitempty"`
 	// Version3SequenceEnd is the NextSequence at which FormatVersion became 4.
 	Version3SequenceEnd uint64 `cbor:",omitempty"`
+	// LateSumsFrom, unless zero, is the start of the first period that has sums of late counts.
+	LateSumsFrom model.Time `cbor:",omitempty"`
 	// FoldCount counts the times that the journal of claims was folded into the counts table.
 	FoldCount uint64
 	// NewestFoldedBucket is the last bucket that has entries in the counts table.
@@ -224,6 +228,8 @@ type Flow struct {
 	FirstSeen model.Time
 	// Runs lists the maximal ranges of consecutive retained buckets, in ascending order.
 	Runs Runs
+	// Shape is the Header.Shape of one of the flow's records, or empty. Only Client.VisitFlowsWithShapes returns it.
+	Shape []byte `cbor:"-"`
 }
 
 // Addition records that a trace became readable: as a representative, or in the first group of a bucket that took it.

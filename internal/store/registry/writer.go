@@ -106,7 +106,7 @@ func (w *Writer) PutRepresentative(r Representative) {
 	w.records = append(w.records, &Record{Key: r.Record, Header: Header{
 		IsComplete: r.IsComplete, HasExternalParent: r.HasExternalParent,
 		Representative: r.Trace.TraceKey, SpanCount: r.SpanCount,
-		MemberCount: 1, UnresolvedCount: len(r.LinkTargets),
+		MemberCount: 1, UnresolvedCount: len(r.LinkTargets), Shape: slices.Clone(r.Shape),
 		location: r.Trace.Location, shapeLocation: w.shapes.writeContent(nil, r.Shape), task: w.required[0].getNextID(),
 	}})
 }
