@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"path"
 	"slices"
 	"time"
 
@@ -49,10 +51,43 @@ func (c *cluster) checkExpiry() {
 	for _, record := range records {
 		waitUntil(progressTimeout, func() error { return c.checkIndexes(record, buckets[record.Fingerprint]) })
 	}
+	waitUntil(progressTimeout, c.checkLateSums)
 	c.setRetention(time.Second)
 	for _, record := range records {
 		waitUntil(progressTimeout, func() error { return c.checkIndexes(record, nil) })
 	}
+	waitUntil(progressTimeout, c.checkPackFilesDeleted)
+}
+
+// checkLateSums fails unless the sum of all late spans equals that of the retained buckets.
+func (c *cluster) checkLateSums() error {
+	buckets, bucketError := c.drawClient().ListBuckets(context.Background())
+	report, err := c.drawClient().GetLateReport(context.Background(), url.Values{"summary": {"true"}})
+	if err := errors.Join(bucketError, err); err != nil {
+		return err
+	}
+	var expected, actual uint64
+	for _, bucket := range buckets {
+		expected += bucket.LateSpanCount
+	}
+	for _, service := range report.Services {
+		actual += service.Count
+	}
+	if actual != expected {
+		return fmt.Errorf("expiry: the services have %d late spans, and the buckets %d", actual, expected)
+	}
+	return nil
+}
+
+func (c *cluster) checkPackFilesDeleted() error {
+	for _, s := range c.listMembers() {
+		for _, file := range s.ListFiles() {
+			if path.Dir(file.Path) == dataDirectory+"/raft/pebble" && path.Ext(file.Path) == ".rows" {
+				return fmt.Errorf("expiry: %s has not deleted %s", s.id, file.Path)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *cluster) listRecords() (records []*api.Record, err error) {
