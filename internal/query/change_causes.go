@@ -61,23 +61,16 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 
 // addKnownFlows passes the flows of baseline to analysis, on the goroutines of their shards.
 func (r *reader) addKnownFlows(ctx context.Context, analysis *shape.NoveltyAnalysis, baseline model.TimeRange) error {
-	addPage := func(_ context.Context, page []shapedFlow) ([]struct{}, error) {
-		var decoder shape.Decoder
+	addPage := func(_ context.Context, flows decodedFlows) ([]struct{}, error) {
 		var finder shape.FeatureFinder
-		for _, known := range page {
-			r.handler.config.Gate.YieldToRequests()
-			flow, err := decoder.Decode(known.Shape)
-			if err != nil {
-				return nil, err
-			}
-			if known.IsAnnounced {
-				analysis.AddKnownFlow(&finder, flow)
+		for flow, decoded := range flows {
+			if flow.IsAnnounced {
+				analysis.AddKnownFlow(&finder, decoded)
 			}
 		}
 		return nil, nil
 	}
-	source := convertPages(r.newShapeSource(baseline), addPage)
-	return scanShards(ctx, r, scanConcurrency, source, func(struct{}) error { return nil })
+	return scanShapes(ctx, r, baseline, addPage, nil)
 }
 
 func describeNovelty(novelty *shape.Novelty) string {

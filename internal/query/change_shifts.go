@@ -73,13 +73,15 @@ func (r *reader) findShifts(
 	spareUnits := min(recordCount*typicalComparisonSize/collectedUnitSize, maxSpareUnits)
 	spareSize := collectedUnitSize * r.account.ReserveSpare(collectedUnitSize, spareUnits)
 	defer r.account.Release(int64(spareSize))
-	scanBuckets := func(collector *durationCollector) error {
-		for index, start := range slices.Concat(currentStarts, baselineStarts) {
-			if err := r.collectDurations(ctx, collector, &selection.labels, start, index < len(currentStarts)); err != nil {
-				return err
-			}
+	starts := slices.Concat(currentStarts, baselineStarts)
+	hasBands := slices.ContainsFunc(starts, func(start model.Time) bool {
+		return len(r.state.Identity.GetRules(start).DurationThresholds) > 0
+	})
+	scanBuckets := func(collector *durationCollector) (err error) {
+		for index := 0; index < len(starts) && err == nil; index++ {
+			err = r.collectDurations(ctx, collector, &selection.labels, starts[index], index < len(currentStarts), hasBands)
 		}
-		return nil
+		return err
 	}
 	shifts := topList[shift]{limit: selection.offset + selection.limit, compare: compareShifts}
 	err = visitComparisons(collectedUnitSize+spareSize, scanBuckets, func(comparison *durationComparison) error {

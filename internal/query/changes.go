@@ -62,7 +62,7 @@ func (r *reader) listChangedFlows(
 	comparableFrom := r.state.Identity.GetRules(baseline.To - 1).From
 	added, vanished, partial := r.newChangeList(selection), r.newChangeList(selection), r.newChangeList(selection)
 	source := r.newChangeSource(selection, current, baseline)
-	err := scanShards(ctx, r, scanConcurrency, source, func(change flowChange) error {
+	err := scanShards(ctx, r, unorderedScan, source, func(change flowChange) error {
 		switch {
 		case change.kind == newFlow:
 			return added.addFlow(ctx, change)

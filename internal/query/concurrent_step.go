@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/shape"
 )
 
@@ -27,20 +26,5 @@ func (r *reader) startStep(
 	return running.Wait, func() {
 		cancel()
 		_ = running.Wait() // Either finish has returned the error, or the request has failed with another.
-	}
-}
-
-// convertPages returns a source that applies convert to each page of source, on the goroutine of its shard.
-func convertPages[Input, Output any](
-	source pageSource[Input], convert func(context.Context, []Input) ([]Output, error),
-) pageSource[Output] {
-	return func(ctx context.Context, shard model.Shard, emit func([]Output) error) error {
-		return source(ctx, shard, func(page []Input) error {
-			converted, err := convert(ctx, page)
-			if err != nil {
-				return err
-			}
-			return emit(converted)
-		})
 	}
 }

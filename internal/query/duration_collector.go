@@ -90,13 +90,23 @@ func visitComparisons(maxSize int, scan func(*durationCollector) error, visit fu
 	}
 }
 
-// collectDurations adds the records of the bucket at start that match labels, by the hash of their structure.
+// collectDurations adds the records of the bucket at start that match labels. If hasBands, their key is the hash of their
+// structure, and otherwise a part of their fingerprint.
 func (r *reader) collectDurations(
-	ctx context.Context, collector *durationCollector, labels *shape.Filter, start model.Time, isCurrent bool,
+	ctx context.Context, collector *durationCollector, labels *shape.Filter, start model.Time, isCurrent, hasBands bool,
 ) error {
 	query := registry.RecordQuery{Bucket: start, MinTraceCount: minComparedCount}
-	source := convertPages(r.newRecordSource(query), r.hashRecords)
-	err := scanShards(ctx, r, scanConcurrency, source, func(hashed hashedRecord) error {
+	if !isCurrent {
+		labels = new(shape.Filter) // The collector has only the flows that match.
+	}
+	if !hasBands && labels.IsEmpty() {
+		query.Detail = registry.WithoutShape
+	}
+	hashPage := func(_ context.Context, page []*registry.Record) ([]hashedRecord, error) {
+		return r.hashRecords(page, hasBands)
+	}
+	source := convertPages(r.newRecordSource(query), hashPage)
+	err := scanShards(ctx, r, orderedScan, source, func(hashed hashedRecord) error {
 		isMatch, err := r.matchLabels(ctx, labels, hashed.record.Key, hashed.record.Shape)
 		if isMatch {
 			collector.addRecord(hashed.key, hashed.record, isCurrent)
@@ -115,22 +125,24 @@ type hashedRecord struct {
 }
 
 // hashRecords omits the records that are not compared. It is safe for concurrent use.
-func (r *reader) hashRecords(_ context.Context, records []*registry.Record) (hashed []hashedRecord, err error) {
+func (r *reader) hashRecords(records []*registry.Record, hasBands bool) (hashed []hashedRecord, err error) {
 	var decoder shape.Decoder
 	var hasher shape.Hasher
 	for _, record := range records {
 		if record.Counts.TraceCount < minComparedCount || !record.IsAnnounced() {
 			continue
 		}
-		r.handler.config.Gate.YieldToRequests()
-		flow, err := decoder.Decode(record.Shape)
-		if err != nil {
-			return nil, err
-		}
-		key := hasher.HashStructure(flow)
-		if flow.IsTruncated() {
+		key := binary.LittleEndian.Uint64(record.Key.Fingerprint[:])
+		if hasBands {
+			r.handler.config.Gate.YieldToRequests()
+			flow, err := decoder.Decode(record.Shape)
+			if err != nil {
+				return nil, err
+			}
 			// The traces of one flow can be cut differently, and those of several flows equally.
-			key = binary.LittleEndian.Uint64(record.Key.Fingerprint[:])
+			if !flow.IsTruncated() {
+				key = hasher.HashStructure(flow)
+			}
 		}
 		hashed = append(hashed, hashedRecord{key, record})
 	}

@@ -1,7 +1,9 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"flowdedup/internal/platform/model"
@@ -61,15 +63,28 @@ func (r *reader) listShapedFlows(
 	return page, nil
 }
 
-// scanShapes passes each flow that has a record in buckets to visit, with its shape, which is valid during the call.
-func (r *reader) scanShapes(
-	ctx context.Context, buckets model.TimeRange, visit func(shapedFlow, *shape.Shape) error,
+// decodedFlows yields flows with their shapes, whose slices are valid until the next one.
+type decodedFlows = iter.Seq2[*shapedFlow, *shape.Shape]
+
+// scanShapes passes the flows that have a record in buckets to convert, in pages and on the goroutines of their shards,
+// and its results to visit.
+func scanShapes[Item any](
+	ctx context.Context, r *reader, buckets model.TimeRange,
+	convert func(context.Context, decodedFlows) ([]Item, error), visit func(Item) error,
 ) error {
-	return scanShards(ctx, r, scanConcurrency, r.newShapeSource(buckets), func(flow shapedFlow) error {
-		decoded, err := r.decoder.Decode(flow.Shape)
-		if err != nil {
-			return err
-		}
-		return visit(flow, decoded)
-	})
+	convertPage := func(ctx context.Context, page []shapedFlow) ([]Item, error) {
+		var decodeError error
+		items, err := convert(ctx, func(yield func(*shapedFlow, *shape.Shape) bool) {
+			var decoder shape.Decoder
+			for index := range page {
+				r.handler.config.Gate.YieldToRequests()
+				decoded, err := decoder.Decode(page[index].Shape)
+				if decodeError = err; err != nil || !yield(&page[index], decoded) {
+					return
+				}
+			}
+		})
+		return items, cmp.Or(decodeError, err)
+	}
+	return scanShards(ctx, r, unorderedScan, convertPages(r.newShapeSource(buckets), convertPage), visit)
 }

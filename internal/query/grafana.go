@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/jaeger"
 	"flowdedup/internal/query/shape"
@@ -24,14 +26,21 @@ const nameCopyCount = 3
 func (r *reader) listRecentNames(ctx context.Context, getName func(*shape.Label) string) (any, error) {
 	buckets := alignToBuckets(model.TimeRange{From: r.getTime().Add(-jaegerDefaultRange), To: maxTime}, r.state.Settings)
 	names := map[string]bool{}
-	err := r.scanShapes(ctx, buckets, func(_ shapedFlow, flow *shape.Shape) error {
-		addedSize := 0
-		for index := range flow.Labels {
-			if name := getName(&flow.Labels[index]); name != "" && !names[name] {
-				names[strings.Clone(name)], addedSize = true, addedSize+entryMemory+nameCopyCount*len(name)
+	listNames := func(_ context.Context, flows decodedFlows) ([]string, error) {
+		distinct := map[string]bool{}
+		for _, decoded := range flows {
+			for index := range decoded.Labels {
+				distinct[getName(&decoded.Labels[index])] = true
 			}
 		}
-		return r.retainMemory(ctx, addedSize)
+		return slices.Collect(maps.Keys(distinct)), nil
+	}
+	err := scanShapes(ctx, r, buckets, listNames, func(name string) error {
+		if name == "" || names[name] {
+			return nil
+		}
+		names[strings.Clone(name)] = true
+		return r.retainMemory(ctx, entryMemory+nameCopyCount*len(name))
 	})
 	return jaeger.NewResponse(slices.Sorted(maps.Keys(names))...), err
 }
@@ -59,33 +68,16 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 		return nil, r.parameters.err
 	}
 	buckets := alignToBuckets(model.TimeRange{From: max(end-length, 0), To: end}, r.state.Settings)
-	indexes := map[[2]string]int{}
+	indexes := map[xxh3.Uint128]int{}
 	var dependencies []jaeger.Dependency
-	source := convertPages(r.newShapeSource(buckets), r.estimateTraceCounts)
-	err := scanShards(ctx, r, scanConcurrency, source, func(counted countedShape) error {
-		flow, err := r.decoder.Decode(counted.shape)
-		if err != nil {
-			return err
+	err := scanShapes(ctx, r, buckets, r.listServiceCalls, func(call serviceCall) error {
+		if index, isKnown := indexes[call.hash]; isKnown {
+			dependencies[index].CallCount += call.CallCount
+			return nil
 		}
-		addedSize := 0
-		for _, node := range flow.Nodes {
-			if node.Parent < 0 {
-				continue
-			}
-			parent, child := flow.Labels[flow.Nodes[node.Parent].Label].Service, flow.Labels[node.Label].Service
-			if parent == child {
-				continue
-			}
-			index, isKnown := indexes[[2]string{parent, child}]
-			if !isKnown {
-				index, parent, child = len(dependencies), strings.Clone(parent), strings.Clone(child)
-				indexes[[2]string{parent, child}] = index
-				dependencies = append(dependencies, jaeger.Dependency{Parent: parent, Child: child})
-				addedSize += 2*entryMemory + nameCopyCount*(len(parent)+len(child))
-			}
-			dependencies[index].CallCount += counted.traceCount
-		}
-		return r.retainMemory(ctx, addedSize)
+		call.Parent, call.Child = strings.Clone(call.Parent), strings.Clone(call.Child)
+		indexes[call.hash], dependencies = len(dependencies), append(dependencies, call.Dependency)
+		return r.retainMemory(ctx, 2*entryMemory+nameCopyCount*(len(call.Parent)+len(call.Child)))
 	})
 	slices.SortFunc(dependencies, func(left, right jaeger.Dependency) int {
 		return cmp.Or(strings.Compare(left.Parent, right.Parent), strings.Compare(left.Child, right.Child))
@@ -93,23 +85,38 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 	return jaeger.NewResponse(dependencies...), err
 }
 
-type countedShape struct {
-	shape      []byte
-	traceCount uint64
+// serviceCall is a call in one flow. hash identifies its two services.
+type serviceCall struct {
+	jaeger.Dependency
+	hash     xxh3.Uint128
+	keyIndex int
 }
 
-// estimateTraceCounts is safe for concurrent use.
-func (r *reader) estimateTraceCounts(ctx context.Context, flows []shapedFlow) ([]countedShape, error) {
-	keys, counted := make([]registry.RecordKey, len(flows)), make([]countedShape, len(flows))
-	for index, flow := range flows {
-		keys[index] = flow.newest
+// listServiceCalls is safe for concurrent use.
+func (r *reader) listServiceCalls(ctx context.Context, flows decodedFlows) ([]serviceCall, error) {
+	var keys []registry.RecordKey
+	var calls []serviceCall
+	for flow, decoded := range flows {
+		for _, node := range decoded.Nodes {
+			if node.Parent < 0 {
+				continue
+			}
+			parent, child := decoded.Labels[decoded.Nodes[node.Parent].Label].Service, decoded.Labels[node.Label].Service
+			if parent != child {
+				calls = append(calls, serviceCall{
+					Dependency: jaeger.Dependency{Parent: parent, Child: child, CallCount: uint64(flow.bucketCount)},
+					hash:       xxh3.HashString128Seed(child, xxh3.HashString(parent)), keyIndex: len(keys),
+				})
+			}
+		}
+		keys = append(keys, flow.newest)
 	}
 	records, err := r.lookUpRecords(ctx, keys, registry.CountsOnly)
 	if err != nil {
 		return nil, err
 	}
-	for index, flow := range flows {
-		counted[index] = countedShape{flow.Shape, records[index].Counts.TraceCount * uint64(flow.bucketCount)}
+	for index := range calls {
+		calls[index].CallCount *= records[calls[index].keyIndex].Counts.TraceCount
 	}
-	return counted, nil
+	return calls, nil
 }

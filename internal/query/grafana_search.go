@@ -77,7 +77,7 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	}
 	buckets := alignToBuckets(search.windowStarts, r.state.Settings)
 	var flows []registry.Flow
-	err := scanShards(ctx, r, scanConcurrency, r.newShapeSource(buckets), func(flow shapedFlow) error {
+	err := scanShapes(ctx, r, buckets, search.listCandidates, func(flow shapedFlow) error {
 		isMatch, err := r.matchLabels(ctx, &search.labels, flow.newest, flow.Shape)
 		if !isMatch {
 			return err
@@ -86,6 +86,7 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 		flows = append(flows, registry.Flow{Fingerprint: flow.Fingerprint, Runs: slices.Clone(flow.Runs)})
 		return r.retainMemory(ctx, entryMemory+runSize*len(flow.Runs))
 	})
+	slices.SortFunc(flows, func(left, right registry.Flow) int { return left.Fingerprint.Compare(right.Fingerprint) })
 	output.appendText(`{"data":[`)
 	for err == nil && buckets.From < buckets.To {
 		// Batches span more buckets as the search goes on, which saves round trips if matches are rare.
@@ -101,6 +102,17 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	}
 	output.appendText(`],"total":` + strconv.Itoa(search.matchCount) + "}")
 	return nil
+}
+
+// listCandidates returns the flows for which matchLabels can be true. It is safe for concurrent use.
+func (s *traceSearch) listCandidates(_ context.Context, flows decodedFlows) (candidates []shapedFlow, _ error) {
+	labels := s.labels
+	for flow, decoded := range flows {
+		if decoded.IsTruncated() || labels.MatchesShape(decoded) {
+			candidates = append(candidates, *flow)
+		}
+	}
+	return candidates, nil
 }
 
 // appendNewestBucket appends the keys of flows in the newest of buckets that has any. It also returns

@@ -101,7 +101,7 @@ func (r *reader) readLateCounts(ctx context.Context, starts model.TimeRange, ser
 	source := func(ctx context.Context, shard model.Shard, emit func([]*model.LateCount) error) error {
 		return r.Registry.VisitLateCounts(ctx, shard, starts, emit)
 	}
-	return counts, scanShards(ctx, r, scanConcurrency, source, func(count *model.LateCount) error {
+	return counts, scanShards(ctx, r, unorderedScan, source, func(count *model.LateCount) error {
 		if service == "" || count.Service == service {
 			return r.addLateCount(ctx, counts, count)
 		}

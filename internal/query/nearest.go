@@ -26,12 +26,19 @@ const (
 
 type flowCosts [costCount]int
 
+// nearestCandidate has the costs of a flow without those that depend on its counts.
+type nearestCandidate struct {
+	key        registry.RecordKey
+	lowerBound flowCosts
+}
+
 // nearestSearch reads the record of a candidate only if its counts could make it the nearest flow.
 type nearestSearch struct {
 	*reader
-	isTargetFailing bool
-	nearest         *registry.Record
-	lowestCosts     flowCosts
+	target      flowRecord
+	targetShape *shape.Shape
+	nearest     *registry.Record
+	lowestCosts flowCosts
 	// keys and lowerBounds describe the candidates whose records have not been read.
 	keys        []registry.RecordKey
 	lowerBounds []flowCosts
@@ -46,25 +53,9 @@ func (r *reader) findNearestFlow(
 ) (*registry.Record, error) {
 	first := r.state.Settings.GetBucket(target.flow.Runs[0].From)
 	buckets := alignToBuckets(model.TimeRange{From: first.From.Add(-nearestFlowRange), To: first.To}, r.state.Settings)
-	meter, targetRoot := shape.NewDistanceMeter(targetShape), targetShape.GetRoot()
-	search := &nearestSearch{reader: r, isTargetFailing: isAlwaysFailing(target.record), lowestCosts: flowCosts{math.MaxInt}}
-	err := r.scanShapes(ctx, buckets, func(candidate shapedFlow, candidateShape *shape.Shape) error {
-		if !candidate.IsAnnounced || candidate.Fingerprint == target.flow.Fingerprint {
-			return nil
-		}
-		distance, isRelated := meter.MeasureDistance(candidateShape)
-		if !isRelated {
-			return nil
-		}
-		costs := flowCosts{distanceCost: distance, bucketCountCost: -candidate.bucketCount, traceCountCost: math.MinInt}
-		root := candidateShape.GetRoot()
-		if search.isTargetFailing && (root.Service != targetRoot.Service || root.Name != targetRoot.Name) {
-			costs[failureCost] = 1
-		}
-		if candidate.FirstSeen >= target.flow.FirstSeen {
-			costs[noveltyCost] = 1
-		}
-		return search.addCandidate(ctx, candidate.newest, costs)
+	search := &nearestSearch{reader: r, target: target, targetShape: targetShape, lowestCosts: flowCosts{math.MaxInt}}
+	err := scanShapes(ctx, r, buckets, search.listCandidates, func(candidate nearestCandidate) error {
+		return search.addCandidate(ctx, candidate)
 	})
 	if err == nil {
 		err = search.compareCandidates(ctx)
@@ -72,11 +63,35 @@ func (r *reader) findNearestFlow(
 	return search.nearest, err
 }
 
-func (s *nearestSearch) addCandidate(ctx context.Context, key registry.RecordKey, lowerBound flowCosts) error {
-	if slices.Compare(lowerBound[:], s.lowestCosts[:]) > 0 {
-		return nil
+// listCandidates is safe for concurrent use.
+func (s *nearestSearch) listCandidates(_ context.Context, flows decodedFlows) (candidates []nearestCandidate, _ error) {
+	meter, targetRoot := shape.NewDistanceMeter(s.targetShape), s.targetShape.GetRoot()
+	for flow, decoded := range flows {
+		if !flow.IsAnnounced || flow.Fingerprint == s.target.flow.Fingerprint {
+			continue
+		}
+		distance, isRelated := meter.MeasureDistance(decoded)
+		if !isRelated {
+			continue
+		}
+		costs := flowCosts{distanceCost: distance, bucketCountCost: -flow.bucketCount, traceCountCost: math.MinInt}
+		root := decoded.GetRoot()
+		if isAlwaysFailing(s.target.record) && (root.Service != targetRoot.Service || root.Name != targetRoot.Name) {
+			costs[failureCost] = 1
+		}
+		if flow.FirstSeen >= s.target.flow.FirstSeen {
+			costs[noveltyCost] = 1
+		}
+		candidates = append(candidates, nearestCandidate{flow.newest, costs})
 	}
-	if s.keys, s.lowerBounds = append(s.keys, key), append(s.lowerBounds, lowerBound); len(s.keys) < lookupBatchSize/4 {
+	return candidates, nil
+}
+
+func (s *nearestSearch) addCandidate(ctx context.Context, candidate nearestCandidate) error {
+	if slices.Compare(candidate.lowerBound[:], s.lowestCosts[:]) < 0 {
+		s.keys, s.lowerBounds = append(s.keys, candidate.key), append(s.lowerBounds, candidate.lowerBound)
+	}
+	if len(s.keys) < lookupBatchSize/4 {
 		return nil
 	}
 	return s.compareCandidates(ctx)
@@ -88,10 +103,11 @@ func (s *nearestSearch) compareCandidates(ctx context.Context) error {
 	return s.visitKeys(ctx, keys, registry.HeaderOnly, func(record *registry.Record) error {
 		costs := lowerBounds[0]
 		lowerBounds, costs[traceCountCost] = lowerBounds[1:], -int(record.Counts.TraceCount)
-		if s.isTargetFailing && isAlwaysFailing(record) {
+		if isAlwaysFailing(s.target.record) && isAlwaysFailing(record) {
 			costs[failureCost] = 1
 		}
-		if slices.Compare(costs[:], s.lowestCosts[:]) < 0 {
+		order := slices.Compare(costs[:], s.lowestCosts[:])
+		if order < 0 || order == 0 && record.Key.Fingerprint.Compare(s.nearest.Key.Fingerprint) < 0 {
 			s.nearest, s.lowestCosts = record, costs
 		}
 		return nil

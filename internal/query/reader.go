@@ -1,12 +1,10 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
@@ -14,13 +12,6 @@ import (
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
-)
-
-const (
-	// scanConcurrency is the number of shards that one scan reads at a time, each at most one page ahead.
-	scanConcurrency = 16
-	// Pages with traces are four times as large.
-	traceScanConcurrency = scanConcurrency / 4
 )
 
 var errNotJoined = errors.New("this node has not joined the cluster")
@@ -104,72 +95,4 @@ func (r *reader) findTrace(ctx context.Context, id model.TraceID) (memberships [
 		return err
 	})
 	return memberships, err
-}
-
-// pageSource passes the pages of one shard to emit. It runs on a goroutine of its own.
-type pageSource[Item any] func(ctx context.Context, shard model.Shard, emit func([]Item) error) error
-
-// scanShards passes every item of source to visit, in shard order, on the calling goroutine.
-func scanShards[Item any](
-	ctx context.Context, r *reader, concurrency int, source pageSource[Item], visit func(Item) error,
-) error {
-	pageSize := pageMemory
-	if concurrency == traceScanConcurrency {
-		pageSize = tracePageMemory
-	}
-	// A scan needs the page that it visits and the next one. It reads further ahead only with spare memory.
-	// Reserving for its results too keeps most scans from waiting a second time.
-	const resultMemory = 4 << 20
-	defer r.freeMemory(2 * pageSize)
-	if err := r.retainMemory(ctx, 2*pageSize+resultMemory); err != nil {
-		return err
-	}
-	r.freeMemory(resultMemory)
-	r.recordProgress()
-	concurrency = 1 + r.account.ReserveSpare(int64(pageSize), concurrency-1)
-	defer r.account.Release(int64((concurrency - 1) * pageSize))
-	var sources sync.WaitGroup
-	defer sources.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	scans := make([]shardScan[Item], r.state.Settings.ShardCount)
-	startedCount := 0
-	for current := range scans {
-		for ; startedCount < min(current+concurrency, len(scans)); startedCount++ {
-			shard := model.Shard(startedCount)
-			scans[shard].pages = make(chan []Item)
-			sources.Go(func() { scans[shard].readPages(ctx, shard, source) })
-		}
-		for page := range scans[current].pages {
-			for _, item := range page {
-				r.handler.config.Gate.YieldToRequests()
-				if err := cmp.Or(ctx.Err(), visit(item)); err != nil {
-					return err
-				}
-			}
-			r.recordProgress()
-		}
-		if err := scans[current].err; err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// shardScan carries the pages of one shard. err is set before pages is closed.
-type shardScan[Item any] struct {
-	pages chan []Item
-	err   error
-}
-
-func (s *shardScan[Item]) readPages(ctx context.Context, shard model.Shard, source pageSource[Item]) {
-	defer close(s.pages)
-	s.err = source(ctx, shard, func(page []Item) error {
-		select {
-		case s.pages <- page:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	})
 }

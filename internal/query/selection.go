@@ -128,11 +128,11 @@ func (r *reader) readRepresentative(ctx context.Context, record *registry.Record
 
 // scanBucket passes the records of query to visit in fingerprint order. visit may return errScanDone.
 func (r *reader) scanBucket(ctx context.Context, query registry.RecordQuery, visit func(*registry.Record) error) error {
-	concurrency := scanConcurrency
+	mode := orderedScan
 	if query.Detail == registry.WithTraces {
-		concurrency = traceScanConcurrency
+		mode = orderedTraceScan
 	}
-	err := scanShards(ctx, r, concurrency, r.newRecordSource(query), visit)
+	err := scanShards(ctx, r, mode, r.newRecordSource(query), visit)
 	if err != nil && !errors.Is(err, errScanDone) {
 		return err
 	}
@@ -208,7 +208,11 @@ func (r *reader) listSortedPage(
 		}
 		return left.fingerprint.Compare(right.fingerprint)
 	}}
-	err = r.scanMatches(ctx, registry.RecordQuery{Bucket: bucket}, s, func(record *registry.Record) error {
+	query := registry.RecordQuery{Bucket: bucket}
+	if s.labels.IsEmpty() {
+		query.Detail = registry.WithoutShape
+	}
+	err = r.scanMatches(ctx, query, s, func(record *registry.Record) error {
 		return matches.addItem(ctx, &r.requestMemory, match{rank: s.getRank(record), fingerprint: record.Key.Fingerprint})
 	})
 	if err != nil {

@@ -61,7 +61,9 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 		isRare := func(record *Record) bool { return record.Counts.TraceCount < rows.MinTraceCount }
 		result.Items = slices.DeleteFunc(result.Items, isRare)
 	}
-	s.readContents(result.Items)
+	if rows.Detail != WithoutShape {
+		s.readContents(result.Items)
+	}
 	return result
 }
 

@@ -80,7 +80,9 @@ type Detail int8
 // From HeaderOnly on, each level includes the previous ones.
 const (
 	// CountsOnly lets Client.GetRecords leave Record.Header zero.
-	CountsOnly Detail = iota - 2
+	CountsOnly Detail = iota - 3
+	// WithoutShape lets Client.VisitRecords leave Record.Shape empty.
+	WithoutShape
 	// WithoutCounts leaves Record.Counts zero, and no Visit method reads them later.
 	WithoutCounts
 	HeaderOnly
