@@ -90,8 +90,8 @@ func visitComparisons(maxSize int, scan func(*durationCollector) error, visit fu
 	}
 }
 
-// collectDurations adds the records of the bucket at start that match labels. If hasBands, their key is the hash of their
-// structure, and otherwise a part of their fingerprint.
+// collectDurations adds the records of the bucket at start that match labels. If hasBands, their key is the hash of
+// their structure, and otherwise a part of their fingerprint.
 func (r *reader) collectDurations(
 	ctx context.Context, collector *durationCollector, labels *shape.Filter, start model.Time, isCurrent, hasBands bool,
 ) error {

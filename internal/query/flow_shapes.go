@@ -17,8 +17,8 @@ type shapedFlow struct {
 	presence
 }
 
-// newShapeSource returns the flows that have a record in buckets. Its cost depends on the number of distinct flows, not on
-// the number of buckets.
+// newShapeSource returns the flows that have a record in buckets. Its cost depends on the number of distinct flows,
+// not on the number of buckets.
 func (r *reader) newShapeSource(buckets model.TimeRange) pageSource[shapedFlow] {
 	return func(ctx context.Context, shard model.Shard, emit func([]shapedFlow) error) error {
 		return r.Registry.VisitFlowsWithShapes(ctx, shard, func(flows []registry.Flow) error {

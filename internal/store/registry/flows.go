@@ -14,8 +14,9 @@ import (
 var flowIndex = tableID{Bucket: allBuckets, Table: flowTable}
 
 // Queries over many buckets need the shape of every flow. The newest records of frequent flows are adjacent, but each
-// rare flow's is in a page and a block of its own. So the entry of a flow that the preceding minShapeGap buckets lack has
-// a copy of its shape. A batch copies maxCopiedShapeSize bytes: with more new flows, their records are adjacent too.
+// rare flow's is in a page and a block of its own. So the entry of a flow that the preceding minShapeGap buckets lack
+// has a copy of its shape. A batch copies only maxCopiedShapeSize bytes, because the records of many new flows are
+// adjacent too (journal/read-path.md).
 const (
 	minShapeGap        = 8
 	maxCopiedShapeSize = 8 << 10

@@ -35,8 +35,8 @@ func (m *machine) addLateCount(bucket model.Time, late *model.LateCount) {
 	}
 }
 
-// limitLateScan divides a scan of buckets into three parts: the buckets before its whole periods, the sums of those, and
-// the buckets after them. It ends rows with the first of them, and returns the start of the next, or nil.
+// limitLateScan divides a scan of buckets into three parts: the buckets before its whole periods, the sums of those,
+// and the buckets after them. It ends rows with the first of them, and returns the start of the next, or nil.
 func (s *Snapshot) limitLateScan(rows *scan) (next key) {
 	lower := decoder{data: rows.Lower[1:]}
 	from, sumsTo := lower.readTime(), s.machine.getLatePeriod((&decoder{data: rows.Upper[1:]}).readTime()).From
