@@ -31,7 +31,10 @@ func (s *Service) planIndexReads(
 	state *metadata.State, first, last model.Epoch, partitions []model.Partition, result *Indexes,
 ) [][]*indexRead {
 	grid := metadata.NewRelayGrid(state)
-	if grid == nil || first+state.GetFrontierStep() < state.Settings.GetEpoch(state.Reported.Add(state.Settings.Window)) {
+	// Until the first report, Reported is the origin and no partition need have passed any epoch.
+	isReplay := state.Reported > state.Settings.Origin &&
+		first+state.GetFrontierStep() < state.Settings.GetEpoch(state.Reported.Add(state.Settings.Window))
+	if grid == nil || isReplay {
 		return [][]*indexRead{{s.newIndexRead(state, first, last, partitions, result)}}
 	}
 	var bands [][]*indexRead

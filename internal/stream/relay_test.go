@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 )
 
@@ -28,6 +29,18 @@ func runWithRelays(t *testing.T, test func(c *testCluster, reader *testNode, oth
 
 func TestRelaysProvideIndexesToAReaderWithoutARouteToTheHolders(t *testing.T) {
 	runWithRelays(t, func(c *testCluster, reader *testNode, _ []*testNode) {
+		c.world.PartitionOneWay(reader.Machine, c.writer.Machine)
+		c.world.PartitionOneWay(reader.Machine, c.follower.Machine)
+		c.requireAcknowledgedSummaries(reader)
+	})
+}
+
+func TestNewClusterReadsItsFirstWindowThroughRelays(t *testing.T) {
+	runWithRelays(t, func(c *testCluster, reader *testNode, _ []*testNode) {
+		origin := model.Time(time.Now().Add(-time.Minute).UnixMilli())
+		c.metadata.updateState(func(state *metadata.State) {
+			state.Settings.Origin, state.Reported, state.Settings.Window = origin, origin, time.Hour
+		})
 		c.world.PartitionOneWay(reader.Machine, c.writer.Machine)
 		c.world.PartitionOneWay(reader.Machine, c.follower.Machine)
 		c.requireAcknowledgedSummaries(reader)
