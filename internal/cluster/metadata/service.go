@@ -53,6 +53,7 @@ type Service struct {
 	newerRecordAddress atomic.Pointer[string]
 	// witnessVersions maps a model.NodeID to the lowest record version that the node has reported to this process.
 	witnessVersions sync.Map
+	liveAddresses   atomic.Pointer[addressSet]
 
 	// updateMutex serializes the writers of view.
 	updateMutex sync.Mutex

@@ -16,11 +16,7 @@ func (s *Service) ListIntermediaries(address string) []string {
 	state := s.GetLastKnownState()
 	members := state.lookUpMembers(state.MetadataGroup.listNodes())
 	// A node that cannot reach the leader does not learn that a node of the metadata group is up again.
-	isDestination := slices.Contains(listAddresses(members), address)
-	for _, member := range state.Members {
-		isDestination = isDestination || member.Address == address && member.isLive()
-	}
-	if !isDestination {
+	if !slices.Contains(listAddresses(members), address) && !s.isLiveAddress(state, address) {
 		return nil
 	}
 	var followers, leader []string
@@ -32,6 +28,25 @@ func (s *Service) ListIntermediaries(address string) []string {
 		}
 	}
 	return append(followers, leader...)
+}
+
+// addressSet holds the addresses of the live members of state.
+type addressSet struct {
+	state  *State
+	isLive map[string]bool
+}
+
+// isLiveAddress caches its set, because a node of the metadata group checks every call that it forwards.
+func (s *Service) isLiveAddress(state *State, address string) bool {
+	set := s.liveAddresses.Load()
+	if set == nil || set.state != state {
+		set = &addressSet{state, make(map[string]bool, len(state.Members))}
+		for _, member := range state.Members {
+			set.isLive[member.Address] = set.isLive[member.Address] || member.isLive()
+		}
+		s.liveAddresses.Store(set)
+	}
+	return set.isLive[address]
 }
 
 // DrawRouteCheckDelay implements transport.Topology.
