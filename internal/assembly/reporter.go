@@ -130,8 +130,8 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 		}
 		if int(p.id)%r.settings.ShardCount == int(r.shard) {
 			report.SpanCount += output.spanCount
-			mergeLateServices(late, output.late)
 		}
+		r.mergeLateServices(late, p.id, output)
 	}
 	report.Claims = claims.takeClaims()
 	claimSets.Put(claims)
@@ -140,9 +140,20 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 	return report, err
 }
 
-// mergeLateServices adds sources to totals without modifying or referencing sources.
-func mergeLateServices(totals, sources map[summary.ServiceHash]*lateService) {
-	for hash, source := range sources {
+// mergeLateServices adds the shard's part of output to totals, without modifying or referencing output. All owners of
+// a partition must divide an interval alike. Dividing it by service gives a service one row instead of one per shard.
+func (r *reporter) mergeLateServices(
+	totals map[summary.ServiceHash]*lateService, partition model.Partition, output *intervalOutput,
+) {
+	state, key := r.config.View.GetState(), uint64(partition)
+	isByService := state.AllowsFormat(model.FormatVersion4) && output.interval.From >= state.Version4From
+	for hash, source := range output.late {
+		if isByService {
+			key = uint64(hash)
+		}
+		if key%uint64(r.settings.ShardCount) != uint64(r.shard) {
+			continue
+		}
 		if totals[hash] == nil {
 			totals[hash] = &lateService{index: source.index}
 		}

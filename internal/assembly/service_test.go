@@ -316,7 +316,7 @@ func TestLateSpansOfManyServicesAreCountedInLinearTime(t *testing.T) {
 		}
 		require.Len(t, counts, maxLateServices+1)
 		require.EqualValues(t, otherCount, counts[model.OtherServices])
-		require.EqualValues(t, 1, c.listingCount.Load())
+		require.EqualValues(t, h.settings.ShardCount, c.listingCount.Load(), "one listing for each report")
 	})
 }
 

@@ -50,18 +50,20 @@ type configuration struct {
 	Removed           []Replica
 	Losses            []model.TimeRange
 	FormatVersion     model.FormatVersion
+	Version4From      model.Time `cbor:",omitempty"`
 }
 
 func (s *State) getConfiguration() configuration {
 	return configuration{
 		s.ClusterID, s.Settings, s.Limits, s.Identity, s.ExpectedNodeCount, s.Removed, s.Losses, s.FormatVersion,
+		s.Version4From,
 	}
 }
 
 func (s *State) setConfiguration(c configuration) {
 	s.ClusterID, s.Settings, s.Limits, s.Identity = c.ClusterID, c.Settings, c.Limits, c.Identity
 	s.ExpectedNodeCount, s.Removed, s.Losses = c.ExpectedNodeCount, c.Removed, c.Losses
-	s.FormatVersion = resolveFormat(c.FormatVersion)
+	s.FormatVersion, s.Version4From = resolveFormat(c.FormatVersion), c.Version4From
 	if s.Partitions == nil {
 		s.Partitions = make([]Assignment, c.Settings.PartitionCount)
 		s.Checkpoints = make([]CheckpointCopies, c.Settings.PartitionCount)

@@ -47,6 +47,9 @@ func (c *controller) raiseFormatVersion(state *State) {
 	}
 	if common > state.FormatVersion {
 		c.logger.Info("raising the format version", "from", state.FormatVersion, "to", common)
+		if !state.AllowsFormat(model.FormatVersion4) {
+			state.Version4From = state.Settings.GetEpochStart(state.Frontier + 1)
+		}
 		state.FormatVersion = common
 	}
 }

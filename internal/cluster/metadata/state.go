@@ -26,9 +26,12 @@ type State struct {
 	ClusterID uint64
 	// FormatVersion is the latest format version that every member reads. It never decreases. See AllowsFormat.
 	FormatVersion model.FormatVersion
-	Settings      model.Settings
-	Limits        model.Limits
-	Identity      model.IdentityHistory
+	// Version4From is zero unless the cluster had an earlier version. A node that has read an epoch from this time on
+	// knows of version 4.
+	Version4From model.Time
+	Settings     model.Settings
+	Limits       model.Limits
+	Identity     model.IdentityHistory
 	// ExpectedNodeCount is the number of members for which a new cluster waits briefly before it
 	// places its shards.
 	ExpectedNodeCount int

@@ -19,9 +19,11 @@ type Report struct {
 	Range TimeRange
 	// Claims covers the traces whose windows opened in Range, with one entry per fingerprint.
 	Claims []Claim
-	// Late and SpanCount cover the spans that arrived in Range, in those of Partitions whose index
-	// modulo the shard count is this shard. SpanCount includes late spans and copies.
-	Late      []LateCount
+	// Late covers the spans that arrived in Range, of the services whose hash modulo the shard count is this shard.
+	// Before FormatVersion4 it has the partitions of SpanCount instead.
+	Late []LateCount
+	// SpanCount counts the spans that arrived in Range, with late spans and copies, in those of Partitions whose index
+	// modulo the shard count is this shard.
 	SpanCount uint64
 }
 
@@ -51,7 +53,7 @@ type LateCount struct {
 }
 
 // IsEmpty reports whether r has no content.
-func (r *Report) IsEmpty() bool { return len(r.Claims) == 0 && r.SpanCount == 0 }
+func (r *Report) IsEmpty() bool { return len(r.Claims) == 0 && len(r.Late) == 0 && r.SpanCount == 0 }
 
 // Merge adds the spans of other to c. It does not change c.Service.
 func (c *LateCount) Merge(other *LateCount) {
