@@ -24,7 +24,14 @@ func (p *pipeline) checkAdmission() error {
 func (p *pipeline) adjustBackgroundShare(ctx context.Context) error {
 	for {
 		state, changed := p.node.metadata.WatchState()
-		p.node.Gate.SetBehind(state.Refusal != "" || state.IsBehind() && p.receiver.IsOverloaded())
+		switch {
+		case state.Refusal != "":
+			p.node.Gate.SetUrgency(1)
+		case p.receiver.IsOverloaded():
+			p.node.Gate.SetUrgency(state.GetUrgency())
+		default:
+			p.node.Gate.SetUrgency(0)
+		}
 		if err := notify.Wait(ctx, changed); err != nil {
 			return err
 		}

@@ -260,17 +260,20 @@ func (l *controlLoop) delayProgress(delay time.Duration, nodes ...model.NodeID) 
 	}
 }
 
-func TestEverythingIsRefusedOnlyAboveTheMaximumLag(t *testing.T) {
+func TestEverythingIsRefusedOnlyInAStallOrAfterTheDeadline(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
-	getRefusal := func(delay time.Duration) string {
+	getRefusal := func(delay time.Duration, stepCount int) string {
 		loop.delayProgress(delay, "node0", "node1", "node2")
-		loop.runSteps(90)
+		loop.runSteps(stepCount)
 		return loop.state.Refusal
 	}
-	require.Empty(t, getRefusal(maxExcessLag))
-	require.Equal(t, assemblyLagReason, getRefusal(maxExcessLag+10*time.Second))
-	require.Empty(t, getRefusal(maxExcessLag))
+	require.Empty(t, getRefusal(0, 200))
+	require.Empty(t, getRefusal(2*maxExcessLag, 55), "a short stall")
+	require.Equal(t, assemblyLagReason, getRefusal(2*maxExcessLag, 25), "a long stall")
+	require.Empty(t, getRefusal(2*maxExcessLag, 90), "decisions advance again")
+	require.Equal(t, assemblyLagReason, getRefusal(2*maxExcessLag+10*time.Second, 90))
+	require.Empty(t, getRefusal(maxExcessLag, 90))
 }
 
 func TestTakeoverDelayCausesNoRefusal(t *testing.T) {

@@ -12,7 +12,7 @@ const (
 	transientLag = 10 * time.Second
 	// The cluster accepts spans as fast as it finishes them if their lag is going to be targetLag.
 	targetLag = 30 * time.Second
-	// Above maxExcessLag it refuses everything, which leaves time before the deadline of 2 minutes.
+	// Above maxExcessLag a stall refuses everything, which leaves time before the deadline of 2 minutes.
 	maxExcessLag = 60 * time.Second
 	// The rate of finishing is the highest mean over finishInterval within maxExcessLag, so that a stall does not hide it.
 	finishInterval = 15 * time.Second
@@ -22,6 +22,11 @@ const (
 
 // IsBehind reports whether decisions lag by more than a transient does.
 func (s *State) IsBehind() bool { return s.GetExcessLag() > transientLag }
+
+// GetUrgency is 0 while decisions keep up, and rises to 1 at the lag at which admission is paced.
+func (s *State) GetUrgency() float64 {
+	return min(s.GetExcessLag().Seconds()/(transientLag+targetLag).Seconds(), 1)
+}
 
 // pacer derives State.MaxSpanRate from the work that the cluster owes: the spans that it has acknowledged but not
 // decided. That grows with each acknowledgement, whereas the lag shows them only a window later.
@@ -97,5 +102,5 @@ func (p *pacer) getMaxSpanRate(state *State) float64 {
 	earlier := p.findSample(state.Time.Add(-finishInterval))
 	busiestShare := max((latest.busiest-earlier.busiest)/max(latest.accepted-earlier.accepted, 1),
 		1/float64(len(state.Members)))
-	return max(clusterRate*busiestShare, minSpanRate)
+	return max(max(clusterRate, finishRate/2)*busiestShare, minSpanRate)
 }

@@ -16,8 +16,8 @@ const (
 	// The levels' shares of the time during a lasting backlog.
 	scanPercent       = 50
 	backgroundPercent = 33
-	// behindPercent replaces backgroundPercent while decisions lag, so that accepted spans go before new ones.
-	behindPercent = 75
+	// urgentPercent is the share of background work at the highest urgency.
+	urgentPercent = 90
 )
 
 // Gate is safe for concurrent use. A nil Gate delays nothing.
@@ -114,13 +114,9 @@ func (g *Gate) YieldToDecisions() {
 // HasBackgroundWork reports whether background work is running or waiting.
 func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.isActive() }
 
-// SetBehind selects the share of background work.
-func (g *Gate) SetBehind(isBehind bool) {
-	percent := int64(backgroundPercent)
-	if isBehind {
-		percent = behindPercent
-	}
+// SetUrgency sets the share of background work, from the usual one at 0 to the highest one at 1.
+func (g *Gate) SetUrgency(urgency float64) {
 	if g != nil {
-		g.backgroundSlices.sharePercent.Store(percent)
+		g.backgroundSlices.sharePercent.Store(backgroundPercent + int64(urgency*(urgentPercent-backgroundPercent)))
 	}
 }

@@ -87,10 +87,10 @@ func measurePercent(yield func()) float64 {
 
 func TestLastingBacklogLeavesTheBackgroundShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for isBehind, expected := range map[bool]int{false: backgroundPercent, true: behindPercent} {
+		for urgency, expected := range map[float64]int{0: backgroundPercent, 0.5: 61, 1: urgentPercent} {
 			gate, otherGate := newGateWithBacklog(time.Hour), newGateWithBacklog(time.Hour)
-			gate.SetBehind(isBehind)
-			otherGate.SetBehind(isBehind)
+			gate.SetUrgency(urgency)
+			otherGate.SetUrgency(urgency)
 			require.InDelta(t, expected, measurePercent(gate.YieldToRequests), 1)
 			require.InDelta(t, maintenancePercent, measurePercent(otherGate.YieldToDecisions), 1)
 		}
