@@ -34,7 +34,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [store-speed.md](store-speed.md) | The cost of storing representatives and linked traces |
 | [store-segments.md](store-segments.md) | Segments instead of rows, shared member lists and resources, and the floor of storing |
 | [large-traces.md](large-traces.md) | Storing and reading a trace that is larger than memory |
-| [read-path.md](read-path.md) | Searching and comparing a day of flows |
+| [read-path.md](read-path.md) | Searching and comparing a day, and then a week, of flows |
 | [read-budget.md](read-budget.md) | One memory budget for all reads, without deadlock |
 | [full-disk.md](full-disk.md) | Stopping storing before a disk is full, and getting the space back |
 | [raft-storage.md](raft-storage.md) | One event loop and one Pebble store for all Raft groups |
@@ -54,6 +54,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |
 | [independent-check.md](independent-check.md) | The promises under faults and overload, on separate machines |
 | [contract-check.md](contract-check.md) | The required behaviour checked with a separate client, and the bound on trace size |
+| [known-faults.md](known-faults.md) | The faults of the first release, and the test that shows each |
 | [partial-partitions.md](partial-partitions.md) | A machine that is cut off from only some of the others |
 | [idle-cost.md](idle-cost.md) | Idle CPU and memory at 200 nodes, and recovery from saturated cores |
 | [scale.md](scale.md) | What broke on 64 and on 1,000 machines |

@@ -97,6 +97,23 @@ func TestChangesListShiftsAndCausesByServiceAndInPages(t *testing.T) {
 	require.Equal(t, listPage(0, 5000), paged)
 }
 
+func TestShiftsAreFoundWithoutDurationBands(t *testing.T) {
+	t.Parallel()
+	cluster, traffic := harness.Start(t, harness.Options{}), &routeTraffic{request: ptrace.NewTraces()}
+	var from string
+	for _, duration := range []time.Duration{20 * time.Millisecond, 80 * time.Millisecond} {
+		traffic.addTraces(50, "steady", 20*time.Millisecond, harness.Span{Service: "cache"})
+		traffic.addTraces(50, "read", duration, harness.Span{Service: "cache"})
+		traffic.addTraces(50, "pay", duration, harness.Span{Service: "bank"})
+		from = api.FormatTime(traffic.sendRequest(cluster).Start)
+	}
+	require.Equal(t, 2, runJSONInspection[api.Changes](t, cluster, "changes", "--from", from).ShiftedCount)
+	shifted := runJSONInspection[api.Changes](t, cluster, "changes", "--from", from, "--service", "bank").Shifted
+	require.Len(t, shifted, 1)
+	require.Equal(t, "pay", shifted[0].RootName)
+	require.InEpsilon(t, 4, shifted[0].Ratio, 0.1)
+}
+
 func TestFlowsOfEarlierIdentitySettingsDoNotStayVanished(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})

@@ -123,11 +123,13 @@ func (c *fullDiskCluster) fillByStoring() (stored, waiting burst) {
 	time.Sleep(3 * c.bucket)
 	waiting = c.sendBurst(40)
 	for restartCount := range 2 {
-		c.waitForStatus(api.HealthDelayed, "Storing waits for disk space", "--disk-budget", "--retention")
-		time.Sleep(time.Minute)
-		for index := range c.Machines {
-			require.Less(c.t, c.getUsedBytes(index), int64(fullDiskSize))
+		for range 120 {
+			time.Sleep(time.Second)
+			for index := range c.Machines {
+				require.Less(c.t, c.getUsedBytes(index), int64(fullDiskSize))
+			}
 		}
+		c.waitForStatus(api.HealthDelayed, "Storing waits for disk space", "--disk-budget", "--retention")
 		c.requireStored(stored)
 		_, err := c.Client.ChangeConfig(c.t.Context(), api.ConfigChange{MaxGroupTraces: new(5000 + restartCount)})
 		require.NoError(c.t, err)

@@ -99,9 +99,24 @@ func (r *reader) writeLateBuckets(
 func (r *reader) readLateCounts(ctx context.Context, starts model.TimeRange, service string) (lateCounts, error) {
 	counts := lateCounts{}
 	source := func(ctx context.Context, shard model.Shard, emit func([]*model.LateCount) error) error {
-		return r.Registry.VisitLateCounts(ctx, shard, starts, emit)
+		// The order of shards selects the sample IDs. With its pages joined, a shard need not wait for the earlier ones.
+		var joined []*model.LateCount
+		size := 0
+		err := r.Registry.VisitLateCounts(ctx, shard, starts, func(page []*model.LateCount) (err error) {
+			for _, count := range page {
+				joined, size = append(joined, count), size+getLateCountMemory(count)
+			}
+			if size > pageMemory/2 {
+				joined, size, err = nil, 0, emit(joined)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return emit(joined)
 	}
-	return counts, scanShards(ctx, r, unorderedScan, source, func(count *model.LateCount) error {
+	return counts, scanShards(ctx, r, orderedScan, source, func(count *model.LateCount) error {
 		if service == "" || count.Service == service {
 			return r.addLateCount(ctx, counts, count)
 		}
