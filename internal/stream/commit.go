@@ -10,6 +10,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+// slowCommitTime is the delay of a request, beyond Config.MaxCommitDelay, from which maintenance must slow down.
+const slowCommitTime = 50 * time.Millisecond
+
 // committer commits one group at a time and hands finished epochs to the publisher.
 type committer struct {
 	service      *Service
@@ -39,6 +42,9 @@ func (c *committer) run(ctx context.Context) {
 		} else {
 			group.updatedAt = batcher.GetArrivalTime(group.updatedAt)
 			group.finish(c.commitBlock(ctx, group))
+			if gate := c.service.config.Gate; gate.GetScanDelay()+time.Since(group.createdAt) > c.pacer.maxDelay+slowCommitTime {
+				gate.PaceTransfers()
+			}
 			delay, isBatched = c.pacer.updateDelay(group, queue.getDelay())
 		}
 		var batchEnds <-chan struct{}

@@ -8,11 +8,10 @@ import (
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/bufferpool"
-	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
 )
 
-const copyChunkSize = 2 << 20
+const copyChunkSize = 1 << 20
 
 var copyMethod = transport.Method[copyRequest, copyResponse]{Name: "stream.Copy", Lane: transport.BulkLane}
 
@@ -66,7 +65,7 @@ func (s *Service) copyIndex(
 func (s *Service) readFromAnyCopy(
 	ctx context.Context, stream *metadata.Stream, request *copyRequest, isOptional bool,
 ) ([]byte, error) {
-	s.yieldBeforeCopy(stream.ID)
+	s.yieldBeforeCopy(ctx, request)
 	state, failure := s.config.Catalog.GetState(), error(lostDataError{request.Offset})
 	for _, source := range s.rankCopies(state, stream) {
 		if isOptional && s.failedHolders.hasFailedWithin(source.Node, failurePenalty) {
@@ -87,8 +86,8 @@ func (s *Service) readFromAnyCopy(
 	return nil, failure
 }
 
-func (s *Service) handleCopy(_ context.Context, request *copyRequest) (*copyResponse, error) {
-	s.yieldBeforeCopy(request.Stream)
+func (s *Service) handleCopy(ctx context.Context, request *copyRequest) (*copyResponse, error) {
+	s.yieldBeforeCopy(ctx, request)
 	var data []byte
 	var err error
 	if request.Kind == epochlog.LogFile {
@@ -121,10 +120,13 @@ func (s *Service) readWholeIndex(derivation epochlog.Derivation, needsRuns bool)
 }
 
 // yieldBeforeCopy makes copying maintenance, except while the stream has a tail, which every assembler waits for.
-func (s *Service) yieldBeforeCopy(id model.StreamID) {
-	if stream := s.config.Catalog.GetState().Streams[id]; stream != nil && stream.Tail != nil {
+func (s *Service) yieldBeforeCopy(ctx context.Context, request *copyRequest) {
+	switch stream := s.config.Catalog.GetState().Streams[request.Stream]; {
+	case stream != nil && stream.Tail != nil:
 		s.config.Gate.YieldToRequests()
-	} else {
+	case request.Kind == epochlog.LogFile || request.NeedsRuns:
+		s.config.Gate.WaitForTransfer(ctx, min(request.LogSize-request.Offset, copyChunkSize))
+	default:
 		s.config.Gate.YieldToDecisions()
 	}
 }

@@ -144,9 +144,6 @@ func (s *Store) listMissing(
 }
 
 func (f *fetcher) runCall(ctx context.Context, state *metadata.State, key callKey, request *readRequest) {
-	if key.isBackfill {
-		f.config.Gate.YieldToDecisions()
-	}
 	response, err := readMethod.Call(ctx, f.config.Transport, state.GetAddress(key.source), request)
 	if err == nil {
 		err = f.addResponse(response)
@@ -154,6 +151,8 @@ func (f *fetcher) runCall(ctx context.Context, state *metadata.State, key callKe
 	if err != nil || len(response.Segments) == 0 {
 		f.config.Logger.Debug("fetched no checkpoint segment", "source", key.source, "error", err)
 		_ = host.Sleep(ctx, fetchRetryDelay)
+	} else if key.isBackfill {
+		f.config.Gate.WaitForTransfer(ctx, int64(len(response.Data)))
 	}
 	f.fetchMutex.Lock()
 	defer f.fetchMutex.Unlock()

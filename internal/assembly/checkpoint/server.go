@@ -10,8 +10,12 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// maxReadDuration is the time after which a response takes no further segment, so that a busy node makes progress.
-const maxReadDuration = time.Second
+const (
+	// maxReadDuration is the time after which a response takes no further segment, so that a busy node makes progress.
+	maxReadDuration = time.Second
+	// backfillSize replaces targetPackSize in the response to a backfill.
+	backfillSize = 900_000
+)
 
 var readMethod = transport.Method[readRequest, readResponse]{Name: "checkpoint.Read", Lane: transport.BulkLane}
 
@@ -36,14 +40,25 @@ type readResponse struct {
 }
 
 func (s *Store) handleRead(ctx context.Context, request *readRequest) (*readResponse, error) {
-	response, startTime := &readResponse{Attachment: transport.Attachment{Parts: [][]byte{nil}}}, time.Now()
-	data, yieldProcessor := &response.Parts[0], s.config.Gate.YieldToRequests
-	if request.IsBackfill {
-		yieldProcessor = s.config.Gate.YieldToDecisions
+	if !request.IsBackfill {
+		return s.readSegments(ctx, request.Queries, targetPackSize, s.config.Gate.YieldToRequests)
 	}
-	for _, query := range request.Queries {
+	response, err := s.readSegments(ctx, request.Queries, backfillSize, s.config.Gate.YieldToDecisions)
+	if err == nil {
+		s.config.Gate.WaitForTransfer(ctx, int64(len(response.Parts[0])))
+	}
+	return response, err
+}
+
+// readSegments adds no further segment to a response of targetSize bytes.
+func (s *Store) readSegments(
+	ctx context.Context, queries []readQuery, targetSize int, yieldProcessor func(),
+) (*readResponse, error) {
+	response, startTime := &readResponse{Attachment: transport.Attachment{Parts: [][]byte{nil}}}, time.Now()
+	data := &response.Parts[0]
+	for _, query := range queries {
 		for _, segment := range s.listSegments(query) {
-			if len(*data) >= targetPackSize || len(*data) > 0 && time.Since(startTime) > maxReadDuration || ctx.Err() != nil {
+			if len(*data) >= targetSize || len(*data) > 0 && time.Since(startTime) > maxReadDuration || ctx.Err() != nil {
 				return response, nil
 			}
 			yieldProcessor()

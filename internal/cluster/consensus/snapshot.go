@@ -190,7 +190,9 @@ func (o *outgoingTransfer) addRow(ctx context.Context, chunk *snapshotChunk, key
 }
 
 func (o *outgoingTransfer) sendChunk(ctx context.Context, chunk snapshotChunk) (isMissing []bool, err error) {
-	o.group.getGate().YieldToDecisions()
+	if o.group.id != MetadataGroup {
+		o.group.getGate().WaitForTransfer(ctx, int64(len(chunk.rows)))
+	}
 	chunk.TransferID, chunk.Sequence = o.id, o.nextSequence
 	o.nextSequence++
 	for deadline := time.Now().Add(chunkRetryTimeout); ; {

@@ -26,6 +26,7 @@ type Gate struct {
 	scans                        scanQueue
 	scanSlices, backgroundSlices *timeSliceQueue
 	maintenance                  maintenanceQueue
+	transfers                    transferPacer
 }
 
 // NewGate returns the Gate for a process.
