@@ -82,6 +82,10 @@ func (l *columnLog) checkRequest(t testing.TB, request []byte) (record, fragment
 		require.NoError(t, err)
 		require.NoError(t, derivation.ScanRecord(record, &actual))
 		requireEqualBatches(t, &expected, &actual)
+
+		derivation.IsSelected = func(id *model.TraceID) bool { return id.GetPartition(2) == 0 }
+		require.NoError(t, derivation.ScanRecord(record, &actual))
+		require.Equal(t, selectRuns(&expected, derivation.IsSelected), selectRuns(&actual, derivation.IsSelected))
 	}
 	ids := []model.TraceID{NewTraceID(12345)}
 	for _, span := range decodeBatch(&expected) {
@@ -93,6 +97,15 @@ func (l *columnLog) checkRequest(t testing.TB, request []byte) (record, fragment
 	require.NoError(t, err)
 	require.True(t, slices.EqualFunc(expectedFragments, actualFragments, bytes.Equal), "%x", request)
 	return record, slices.Concat(actualFragments...)
+}
+
+func selectRuns(batch *summary.Batch, isSelected func(*model.TraceID) bool) (runs []byte) {
+	for _, run := range batch.IterateRuns() {
+		if isSelected(run.GetTraceID()) {
+			runs = append(runs, run...)
+		}
+	}
+	return runs
 }
 
 func requireEqualBatches(t testing.TB, expected, actual *summary.Batch) {

@@ -59,12 +59,22 @@ func (d *columnDecoder) decodeSpan() ([]byte, error) {
 // ColumnScanner derives the summaries of the Columns records of one log. They equal those that the scan of each
 // request gives under the same rules, whatever rules its writer had.
 type ColumnScanner struct {
+	// IsSelected, unless nil, lets ScanRecord omit the spans of the other traces. It omits no link.
+	IsSelected func(*model.TraceID) bool
+
 	state   scanState
 	rules   model.EpochRules
 	decoder columnDecoder
-	// tables has the entries that were used so far, by generation and ID.
-	tables map[uint32]*[]*derivedEntry
-	table  *[]*derivedEntry
+	// tables is indexed by generation.
+	tables map[uint32]*derivedTable
+	table  *derivedTable
+}
+
+// derivedTable has the entries that were used so far, by ID.
+type derivedTable struct {
+	entries []*derivedEntry
+	// isComplete repeats that field of entries, so that omitting a span does not miss the processor's cache.
+	isComplete []bool
 }
 
 // derivedEntry is a template or a resource.
@@ -75,7 +85,7 @@ type derivedEntry struct {
 
 // NewColumnScanner returns a scanner for the log whose entries readDefinition provides.
 func NewColumnScanner(rules model.EpochRules, readDefinition DefinitionReader) (*ColumnScanner, error) {
-	c := &ColumnScanner{rules: rules, tables: map[uint32]*[]*derivedEntry{}}
+	c := &ColumnScanner{rules: rules, tables: map[uint32]*derivedTable{}}
 	c.decoder.readDefinition = readDefinition
 	return c, c.state.setRules(rules)
 }
@@ -87,7 +97,7 @@ func (c *ColumnScanner) ScanRecord(record []byte, batch *summary.Batch) error {
 	decoder := &c.decoder
 	err := decoder.Reset(record)
 	if c.table = c.tables[decoder.Generation]; c.table == nil {
-		c.table = new([]*derivedEntry)
+		c.table = new(derivedTable)
 		c.tables[decoder.Generation] = c.table
 	}
 	for isFirst := true; err == nil && decoder.ReadGroup(); isFirst = false {
@@ -95,7 +105,11 @@ func (c *ColumnScanner) ScanRecord(record []byte, batch *summary.Batch) error {
 			err = c.useResource()
 		}
 		for err == nil && decoder.ReadSpan() {
-			err = c.scanSpan()
+			if c.canOmitSpan() {
+				batch.EndRun()
+			} else {
+				err = c.scanSpan()
+			}
 		}
 	}
 	batch.EndRun()
@@ -103,10 +117,19 @@ func (c *ColumnScanner) ScanRecord(record []byte, batch *summary.Batch) error {
 }
 
 func (c *ColumnScanner) locateEntry(id columns.EntryID) **derivedEntry {
-	if int(id) >= len(*c.table) {
-		*c.table = append(*c.table, make([]*derivedEntry, int(id)+1-len(*c.table))...)
+	table := c.table
+	if addedCount := int(id) + 1 - len(table.entries); addedCount > 0 {
+		table.entries = append(table.entries, make([]*derivedEntry, addedCount)...)
+		table.isComplete = append(table.isComplete, make([]bool, addedCount)...)
 	}
-	return &(*c.table)[id]
+	return &table.entries[id]
+}
+
+// canOmitSpan reports whether the current span has no links and is not selected.
+func (c *ColumnScanner) canOmitSpan() bool {
+	id, isComplete := int(c.decoder.Span.ID), c.table.isComplete
+	return c.IsSelected != nil && id < len(isComplete) && isComplete[id] &&
+		!c.IsSelected((*model.TraceID)(c.decoder.Values.TraceID))
 }
 
 func (c *ColumnScanner) useResource() error {
@@ -139,6 +162,7 @@ func (c *ColumnScanner) scanSpan() error {
 			if (*entry).templateSummary, err = c.state.summarizeTemplate(definition); err != nil {
 				return err
 			}
+			c.table.isComplete[id] = (*entry).isComplete
 		}
 		if common := &(*entry).templateSummary; common.isComplete {
 			values := &decoder.Values

@@ -99,7 +99,7 @@ func (s *Service) appendStreamRuns(
 		if isCatchingUp := len(indexes) > 0; isCatchingUp {
 			s.config.Gate.YieldToRequests()
 		}
-		err := s.useIndex(id, extent, func(index epochlog.Index) error {
+		err := s.useRuns(id, extent, partitions, func(index epochlog.Index) error {
 			runs, sizes, err := index.ReadRuns(partitions)
 			if err == nil {
 				parts, response.readSize = append(parts, runs), response.readSize+len(runs)

@@ -119,7 +119,7 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		PartitionCount: state.Settings.PartitionCount,
 		IsVersion3:     !state.AllowsFormat(model.FormatVersion4),
 	}
-	index := s.store.BuildIndex(&log.builder, derivation, summary.GetLayout(log.rules))
+	index := s.store.BuildIndex(&log.builder, derivation, summary.GetLayout(log.rules), s.config.Gate.YieldToCommits)
 	stored, err := s.store.CacheIndex(index)
 	if err != nil {
 		// Readers use the follower's copy, or one that is derived from the log.
@@ -147,7 +147,8 @@ func (s *Service) evictIndexes() {
 		neededFrom = state.Settings.GetEpoch(state.CheckpointTime.Add(-state.Settings.ReportInterval))
 	}
 	for len(s.cachedIndexes) > 0 && time.Now().After(s.cachedIndexes[0].expiresAt) {
-		if state.CheckpointTime != 0 && s.cachedIndexes[0].Epoch >= neededFrom && s.cachedSize <= s.cacheBudget.Load() {
+		isWithinBudget := s.cachedSize+s.partialSize.Load() <= s.cacheBudget.Load()
+		if state.CheckpointTime != 0 && s.cachedIndexes[0].Epoch >= neededFrom && isWithinBudget {
 			return
 		}
 		// After an error the runs are derived when they are read.

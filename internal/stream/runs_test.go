@@ -3,6 +3,7 @@ package stream_test
 import (
 	"log/slog"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream"
 	"flowdedup/internal/stream/epochlog"
 )
 
@@ -131,6 +133,46 @@ func TestRunsAfterTheCheckpointStayInMemoryWithinTheBudget(t *testing.T) {
 			// No assembler reads the runs, so each eviction writes them.
 			require.Equal(t, testCase.expectedWrittenCount, c.writer.countIndexVersions(t)[4])
 		}
+	})
+}
+
+func TestTakeoverDerivesOnlyTheRunsOfMovingPartitions(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		settings, first := c.metadata.GetState().Settings, c.metadata.GetTime()
+		for range 3 {
+			c.appendRequests()
+			c.requireAcknowledgedRequests(c.standby)
+		}
+		last := settings.GetEpoch(c.metadata.GetTime()) - 1
+		readRuns := func(partition model.Partition) (runs []stream.Slice) {
+			indexes, err := c.standby.service.ReadIndexes(
+				t.Context(), settings.GetEpoch(first), last, []model.Partition{partition})
+			require.NoError(t, err)
+			for epoch := settings.GetEpoch(first); epoch <= last; epoch++ {
+				runs = append(runs, indexes.GetSlices(epoch, 0)...)
+			}
+			require.NotEmpty(t, runs)
+			return runs
+		}
+		expected := [][]stream.Slice{readRuns(0), readRuns(1), readRuns(2)}
+		movePartitions := func(count int) {
+			c.metadata.updateState(func(state *metadata.State) {
+				state.Partitions = slices.Repeat([]metadata.Assignment{{Successor: "successor"}}, count)
+			})
+		}
+		time.Sleep(settleTime)
+		crashNodes(c.writer)
+		time.Sleep(settleTime)
+		c.follower.service.SetCacheBudget(1 << 20)
+
+		movePartitions(2)
+		require.Equal(t, expected[0], readRuns(0))
+		require.Equal(t, expected[1], readRuns(1))
+		require.Zero(t, c.follower.countIndexVersions(t)[4])
+
+		movePartitions(3)
+		require.Equal(t, expected[2], readRuns(2))
+		require.Zero(t, c.follower.countIndexVersions(t)[5])
 	})
 }
 

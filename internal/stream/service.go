@@ -88,8 +88,11 @@ type Service struct {
 	cachedIndexes []cachedIndex
 	cachedSize    int64
 	cacheBudget   atomic.Int64
-	damage        damageSet
-	cells         cellCache
+	// partialIndexes maps an epochlog.Derivation to a result of getPartialIndex. partialSize is their total size.
+	partialIndexes sync.Map
+	partialSize    atomic.Int64
+	damage         damageSet
+	cells          cellCache
 	// failedHolders holds the nodes that recently failed to answer a read.
 	failedHolders failureLog
 

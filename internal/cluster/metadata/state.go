@@ -211,6 +211,11 @@ func (m *Member) getReplica() Replica {
 // IsLive reports whether node is a member that is not down.
 func (s *State) IsLive(node model.NodeID) bool { return s.Members[node].isLive() }
 
+// IsMoving reports whether partition has a successor, which includes an owner that has failed.
+func (s *State) IsMoving(partition model.Partition) bool {
+	return int(partition) < len(s.Partitions) && s.Partitions[partition].Successor != ""
+}
+
 // IsRegistered reports whether process is the most recently registered run of a member.
 func (s *State) IsRegistered(process model.Process) bool {
 	member := s.Members[process.Node]

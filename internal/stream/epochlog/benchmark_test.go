@@ -28,7 +28,8 @@ func BenchmarkBuildIndex(b *testing.B) {
 				block.AddRecord(RecordLocation{}, 0, &batches[index], nil)
 				builder.AddBlock(0, &block, nil)
 			}
-			size = new(Store).BuildIndex(&builder, Derivation{PartitionCount: 256}, summary.SingleLabel).GetMemorySize()
+			index := new(Store).BuildIndex(&builder, Derivation{PartitionCount: 256}, summary.SingleLabel, func() {})
+			size = index.GetMemorySize()
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*spanCount), "ns/span")
 		b.ReportMetric(float64(size)/float64(spanCount), "B/span")

@@ -31,6 +31,15 @@ func (t *entryTable) findEntry(id columns.EntryID) (entry []byte) {
 	return entry
 }
 
+func (t *entryTable) hasEntries(listing columns.Listing) bool {
+	for index := range listing.GetCount() {
+		if t.findEntry(listing.GetID(index)) == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // addDefinitions adds the entries of a Definitions record's payload.
 func (t *entryTable) addDefinitions(payload []byte) error {
 	const sliceSize = 24

@@ -61,6 +61,8 @@ type Index struct {
 	// has returned from it.
 	sections [][]byte
 	isRead   []atomic.Bool
+	// isSelected, unless nil, tells the partitions whose runs the index has.
+	isSelected []bool
 	// unstoredCause is nil if the runs are on disk.
 	unstoredCause error
 }
@@ -160,7 +162,9 @@ func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int,
 	}
 	totalSize := 0
 	for _, partition := range partitions {
-		if x.sections != nil {
+		if x.isSelected != nil && !x.isSelected[partition] {
+			return nil, nil, errNoStoredRuns
+		} else if x.sections != nil {
 			x.isRead[partition].Store(true)
 		}
 		size := x.getSectionSize(firstPartitionSection + int(partition))

@@ -10,7 +10,6 @@ import (
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/prefetch"
-	"flowdedup/internal/platform/priority"
 )
 
 // BlockSummary collects the summaries of one block's records. It does not depend on where the
@@ -106,8 +105,8 @@ const indexChunkSize = 256 << 10
 var indexWorkspaces = sync.Pool{New: func() any { return new(indexWorkspace) }}
 
 // BuildIndex sorts the runs of b by partition, keeping their order within each, and returns the index in memory. b
-// cannot be used afterwards.
-func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summary.Layout) Index {
+// cannot be used afterwards. It calls yield to share the processor.
+func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summary.Layout, yield func()) Index {
 	version, locations, appendRun := byte(oldestIndexVersion), b.locations, (*summary.SectionWriter).AppendVersion3Run
 	// A log with definitions shows that the cluster has format version 4, even if this node's metadata is behind.
 	if !derivation.IsVersion3 || len(b.definitions) > 0 {
@@ -118,9 +117,9 @@ func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summar
 	sections[locationSection], sections[serviceSection] = locations, codec.Encode(b.services)
 	work := indexWorkspaces.Get().(*indexWorkspace)
 	defer indexWorkspaces.Put(work)
-	work.partitionRuns(b.records, derivation.PartitionCount, layout, s.gate)
+	work.partitionRuns(b.records, derivation.PartitionCount, layout, yield)
 	for _, locations := range work.partitions {
-		s.gate.YieldToCommits()
+		yield()
 		work.writer.BeginSection()
 		for index, location := range locations {
 			ahead := locations[min(index+prefetch.Distance, len(locations)-1)]
@@ -150,14 +149,14 @@ func (w *indexWorkspace) flushSections(sections [][]byte) [][]byte {
 
 // partitionRuns sets w.partitions.
 func (w *indexWorkspace) partitionRuns(
-	records []indexedRecord, partitionCount int, layout summary.Layout, gate *priority.Gate,
+	records []indexedRecord, partitionCount int, layout summary.Layout, yield func(),
 ) {
 	w.partitions = slices.Grow(w.partitions[:0], partitionCount)[:partitionCount]
 	for index := range w.partitions {
 		w.partitions[index] = w.partitions[index][:0]
 	}
 	for ordinal, record := range records {
-		gate.YieldToCommits()
+		yield()
 		for start, run := range (summary.Section{Runs: record.runs, Layout: layout}).IterateRuns() {
 			locations := &w.partitions[run.GetTraceID().GetPartition(partitionCount)]
 			*locations = append(*locations, runLocation{uint32(ordinal), uint32(start), uint32(start + len(run))})

@@ -8,7 +8,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
 )
+
+// readAheadSize is the size of the reads of a scan. With its alignment, it fills a buffer of bufferpool.
+const readAheadSize = 4<<20 - blockAlignment
 
 // ReadBlocks returns the consecutive intact blocks that start in [offset, end), with their padding,
 // in memory from bufferpool. It fails only if it cannot read the first one.
@@ -33,19 +37,33 @@ func (s *Store) visitBlocks(key Key, offset, end int64, visit func(offset int64,
 		return err
 	}
 	defer log.close()
+	host.EnableDirectIO(log.file)
 	var block Block
-	defer func() { bufferpool.Put(block) }()
+	var pages pageRange
+	defer func() { bufferpool.Put(pages.buffer) }()
+	readAheadEnd := min(end, alignDown(s.GetFileSize(File{key, LogFile})))
+	readBlock := func(size int) (err error) {
+		if required := (RecordLocation{Offset: offset, Size: uint32(size)}); !pages.hasRecord(required) {
+			bufferpool.Put(pages.buffer)
+			pages, err = log.readPages(offset, max(required.getEnd(), min(offset+readAheadSize, readAheadEnd)))
+			if err != nil { // A bad sector must not hide the intact blocks before it.
+				pages, err = log.readPages(offset, required.getEnd())
+			}
+		}
+		if err == nil {
+			block = pages.data[offset-pages.offset:][:size]
+		}
+		return err
+	}
 	for ; offset < end; offset += block.GetPaddedSize() {
-		var header [blockHeaderSize]byte
-		if err := log.readAt(header[:], offset); err != nil {
+		if err := readBlock(blockHeaderSize); err != nil {
 			return err
 		}
-		size := getBlockSize(header[:])
+		size := getBlockSize(block)
 		if size > maxBlockSize {
 			size = 0 // Verify rejects an empty block.
 		}
-		block = bufferpool.Resize(block[:0], size)
-		if err := log.readAt(block, offset); err != nil {
+		if err := readBlock(size); err != nil {
 			return err
 		}
 		if err := block.Verify(key, offset); err != nil {

@@ -73,6 +73,7 @@ type Store struct {
 	health        healthTracker
 	recentIndexes indexCache
 	recentEntries entryCache
+	idleScanners  sync.Pool // of *logScanner
 
 	abandonedFiles  sync.Map // set of File
 	lastTemporaryID atomic.Uint64

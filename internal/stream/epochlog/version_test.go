@@ -39,7 +39,7 @@ func TestIndexOfNewerVersionIsRefused(t *testing.T) {
 	store, err := Open(vfs.NewMem(), "/streams", nil)
 	require.NoError(t, err)
 	derivation := Derivation{Key: Key{Stream: 1, Epoch: 1}, PartitionCount: 1}
-	encoded, err := store.BuildIndex(new(IndexBuilder), derivation, summary.SingleLabel).ReadAll()
+	encoded, err := store.BuildIndex(new(IndexBuilder), derivation, summary.SingleLabel, func() {}).ReadAll()
 	require.NoError(t, err)
 	const versionOffset = 4
 	encoded[versionOffset] = runlessVersion + 1
