@@ -203,6 +203,9 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 	if err != nil {
 		return nil, err
 	}
+	if request.Chunk != nil {
+		s.waitForChunk(ctx, request.Envelopes[0].Group, request.Chunk)
+	}
 	return callEventLoop(ctx, s, func(reply func(*deliveryResponse, error)) {
 		peer := s.getPeer(request.From)
 		response := &deliveryResponse{FencingToken: peer.incomingToken, Space: s.store.space.getReportedSpace()}

@@ -190,9 +190,7 @@ func (o *outgoingTransfer) addRow(ctx context.Context, chunk *snapshotChunk, key
 }
 
 func (o *outgoingTransfer) sendChunk(ctx context.Context, chunk snapshotChunk) (isMissing []bool, err error) {
-	if o.group.id != MetadataGroup {
-		o.group.getGate().WaitForTransfer(ctx, int64(len(chunk.rows)))
-	}
+	o.group.service.waitForChunk(ctx, o.group.id, &chunk)
 	chunk.TransferID, chunk.Sequence = o.id, o.nextSequence
 	o.nextSequence++
 	for deadline := time.Now().Add(chunkRetryTimeout); ; {
@@ -205,6 +203,13 @@ func (o *outgoingTransfer) sendChunk(ctx context.Context, chunk snapshotChunk) (
 			host.Sleep(ctx, chunkRetryDelay) != nil {
 			return nil, err
 		}
+	}
+}
+
+// waitForChunk makes a shard's snapshot maintenance, on its sender and on its receiver.
+func (s *Service) waitForChunk(ctx context.Context, id GroupID, chunk *snapshotChunk) {
+	if id != MetadataGroup {
+		s.config.Gate.WaitForTransfer(ctx, int64(len(chunk.rows)))
 	}
 }
 

@@ -12,7 +12,7 @@ const (
 	// transferPacingTime is how long one delayed commit imposes pacedTransferRate.
 	transferPacingTime = 2 * time.Second
 	// maxTransferWait is below the timeouts of the calls that wait.
-	maxTransferWait = 10 * time.Second
+	maxTransferWait = 5 * time.Second
 )
 
 // transferPacer limits maintenance by bytes. A transfer starts within a time slice, but mostly uses the network, the
