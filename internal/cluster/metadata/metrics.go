@@ -39,6 +39,10 @@ func (s *Service) registerMetrics() {
 		func(state *State) float64 { return state.getLag(state.CompleteCursor).Seconds() })
 	addGauge("cluster_release_lag_seconds", "Time since the close of the oldest window that still retains its streams.",
 		func(state *State) float64 { return state.getLag(state.Cursor).Seconds() })
+	addGauge("cluster_checkpoint_lag_seconds", "Time since the close of the oldest window that a takeover would replay.",
+		func(state *State) float64 {
+			return state.getLag(max(state.CheckpointTime, state.Settings.GetEpochStart(state.GetIndexWatermark()))).Seconds()
+		})
 	addGauge("metadata_is_leader", "1 while this node leads the metadata group.",
 		func(*State) float64 { return metric.ConvertBool(s.leader.Load() != nil) })
 	addGauge("metadata_has_leader", "1 while the metadata leader answers this node's heartbeats.",
