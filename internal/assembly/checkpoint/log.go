@@ -15,6 +15,8 @@ const (
 	maxReadBlocks = 64
 
 	idSize = len(model.TraceID{})
+	// shortHeaderSize is the usual size of a record without its payload, with varints of one byte.
+	shortHeaderSize = idSize + 2
 	// maxRecordHeaderSize covers a record's time, trace ID and payload length.
 	maxRecordHeaderSize = idSize + 2*binary.MaxVarintLen64
 )
@@ -122,14 +124,13 @@ func scanBlocks(
 // skipBefore is decodeNext for a prefix of the records before end, and sets only r.Time. A lookup skips half a block
 // on average, so this handles the usual records, whose varints have one byte, without a call.
 func (r *Record) skipBefore(data []byte, end model.Time) []byte {
-	const headerSize = 1 + idSize + 1
 	offset, time := 0, r.Time
-	for offset+headerSize <= len(data) {
-		delta, size := data[offset], data[offset+headerSize-1]
+	for offset+shortHeaderSize <= len(data) {
+		delta, size := data[offset], data[offset+shortHeaderSize-1]
 		if delta|size >= 0x80 || time+model.Time(delta) >= end {
 			break
 		}
-		offset, time = offset+headerSize+int(size), time+model.Time(delta)
+		offset, time = offset+shortHeaderSize+int(size), time+model.Time(delta)
 	}
 	r.Time = time
 	return data[offset:]
@@ -137,6 +138,10 @@ func (r *Record) skipBefore(data []byte, end model.Time) []byte {
 
 // decodeNext replaces r with its successor, which is at the start of data, and returns the rest.
 func (r *Record) decodeNext(data []byte) []byte {
+	if delta, size := data[0], int(data[shortHeaderSize-1]); int(delta)|size < 0x80 {
+		r.Time, r.ID, r.Payload = r.Time+model.Time(delta), (*model.TraceID)(data[1:]), data[shortHeaderSize:][:size]
+		return data[shortHeaderSize+size:]
+	}
 	r.Time += model.Time(ConsumeUvarint(&data))
 	r.ID, data = (*model.TraceID)(data), data[idSize:]
 	size := ConsumeUvarint(&data)
