@@ -10,7 +10,7 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// slowCommitTime is the delay of a request, beyond Config.MaxCommitDelay, from which maintenance must slow down.
+// slowCommitTime is the delay of a request, beyond Config.MaxCommitDelay, from which copying must slow down.
 const slowCommitTime = 50 * time.Millisecond
 
 // committer commits one group at a time and hands finished epochs to the publisher.

@@ -119,15 +119,13 @@ func (s *Service) readWholeIndex(derivation epochlog.Derivation, needsRuns bool)
 	return encoded, err
 }
 
-// yieldBeforeCopy makes copying maintenance, except while the stream has a tail, which every assembler waits for.
+// yieldBeforeCopy paces the large files, except while the stream has a tail, which every assembler waits for.
 func (s *Service) yieldBeforeCopy(ctx context.Context, request *copyRequest) {
-	switch stream := s.config.Catalog.GetState().Streams[request.Stream]; {
-	case stream != nil && stream.Tail != nil:
-		s.config.Gate.YieldToRequests()
-	case request.Kind == epochlog.LogFile || request.NeedsRuns:
+	stream := s.config.Catalog.GetState().Streams[request.Stream]
+	if (stream == nil || stream.Tail == nil) && (request.Kind == epochlog.LogFile || request.NeedsRuns) {
 		s.config.Gate.WaitForTransfer(ctx, min(request.LogSize-request.Offset, copyChunkSize))
-	default:
-		s.config.Gate.YieldToDecisions()
+	} else {
+		s.config.Gate.YieldToRequests()
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	maxUnwrittenSize = 64 << 20
 )
 
-// callKey identifies a sequence of calls. Backfills have their own, because they wait for idle processors.
+// callKey identifies a sequence of calls. Backfills have their own, because they are paced.
 type callKey struct {
 	source     model.NodeID
 	isBackfill bool

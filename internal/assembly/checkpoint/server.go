@@ -41,9 +41,9 @@ type readResponse struct {
 
 func (s *Store) handleRead(ctx context.Context, request *readRequest) (*readResponse, error) {
 	if !request.IsBackfill {
-		return s.readSegments(ctx, request.Queries, targetPackSize, s.config.Gate.YieldToRequests)
+		return s.readSegments(ctx, request.Queries, targetPackSize)
 	}
-	response, err := s.readSegments(ctx, request.Queries, backfillSize, s.config.Gate.YieldToDecisions)
+	response, err := s.readSegments(ctx, request.Queries, backfillSize)
 	if err == nil {
 		s.config.Gate.WaitForTransfer(ctx, int64(len(response.Parts[0])))
 	}
@@ -51,9 +51,7 @@ func (s *Store) handleRead(ctx context.Context, request *readRequest) (*readResp
 }
 
 // readSegments adds no further segment to a response of targetSize bytes.
-func (s *Store) readSegments(
-	ctx context.Context, queries []readQuery, targetSize int, yieldProcessor func(),
-) (*readResponse, error) {
+func (s *Store) readSegments(ctx context.Context, queries []readQuery, targetSize int) (*readResponse, error) {
 	response, startTime := &readResponse{Attachment: transport.Attachment{Parts: [][]byte{nil}}}, time.Now()
 	data := &response.Parts[0]
 	for _, query := range queries {
@@ -61,7 +59,7 @@ func (s *Store) readSegments(
 			if len(*data) >= targetSize || len(*data) > 0 && time.Since(startTime) > maxReadDuration || ctx.Err() != nil {
 				return response, nil
 			}
-			yieldProcessor()
+			s.config.Gate.YieldToRequests()
 			var err error
 			if *data, err = segment.appendContent(*data); err == nil {
 				response.Segments = append(response.Segments, segment)

@@ -206,7 +206,7 @@ func (o *outgoingTransfer) sendChunk(ctx context.Context, chunk snapshotChunk) (
 	}
 }
 
-// waitForChunk makes a shard's snapshot maintenance, on its sender and on its receiver.
+// waitForChunk paces a shard's snapshot, on its sender and on its receiver.
 func (s *Service) waitForChunk(ctx context.Context, id GroupID, chunk *snapshotChunk) {
 	if id != MetadataGroup {
 		s.config.Gate.WaitForTransfer(ctx, int64(len(chunk.rows)))

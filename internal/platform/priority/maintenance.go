@@ -9,7 +9,7 @@ const (
 	// maxMaintenanceWait keeps maintenance from stopping entirely in an overloaded cluster.
 	maxMaintenanceWait      = 100 * time.Millisecond
 	maintenancePollInterval = 5 * time.Millisecond
-	// maintenancePercent is low, because restoring copies coincides with the requests that clients resend after a failure.
+	// maintenancePercent is low, because a replay coincides with the requests that clients resend after a failure.
 	maintenancePercent = 10
 )
 

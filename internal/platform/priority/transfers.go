@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// pacedTransferRate is the bytes a second and core that maintenance sends and receives while it delays requests.
+	// pacedTransferRate is the bytes a second and core that copying sends and receives while it delays requests.
 	pacedTransferRate = 4 << 20
 	// transferPacingTime is how long one delayed commit imposes pacedTransferRate.
 	transferPacingTime = 2 * time.Second
@@ -15,7 +15,7 @@ const (
 	maxTransferWait = 5 * time.Second
 )
 
-// transferPacer limits maintenance by bytes. A transfer starts within a time slice, but mostly uses the network, the
+// transferPacer limits copying by bytes. A transfer starts within a time slice, but mostly uses the network, the
 // disks and the kernel, which only the requests' delay shows (journal/checkpoints.md).
 type transferPacer struct {
 	mutex sync.Mutex
@@ -32,7 +32,7 @@ func (g *Gate) PaceTransfers() {
 	}
 }
 
-// WaitForTransfer is YieldToDecisions for maintenance that is about to send or receive size bytes.
+// WaitForTransfer is YieldToRequests for sending or receiving size bytes of a missing copy.
 func (g *Gate) WaitForTransfer(ctx context.Context, size int64) {
 	if g == nil {
 		return
@@ -44,7 +44,7 @@ func (g *Gate) WaitForTransfer(ctx context.Context, size int64) {
 		case <-ctx.Done():
 		}
 	}
-	g.YieldToDecisions()
+	g.YieldToRequests()
 }
 
 // reserveTime returns the start of a transfer that takes duration at pacedTransferRate.
