@@ -23,6 +23,7 @@ const (
 	fetchMemoryDivisor    = 16
 	templateMemoryDivisor = 16
 	storeMemoryDivisor    = 24
+	usageMemoryDivisor    = 64
 	storeDiskDivisor      = 2
 	// runCacheDivisor applies to the share of assembly.
 	runCacheDivisor = 3
@@ -45,7 +46,7 @@ type pipeline struct {
 
 func (n *Node) startPipeline(ctx context.Context) (err error) {
 	p := &pipeline{node: n, disk: n.disk}
-	p.usage = usage.NewMeter(n.metadata, n.transport)
+	p.usage = usage.NewMeter(n.metadata, n.transport, n.MemoryBudget/usageMemoryDivisor)
 	clients := query.Clients{
 		Usage:    p.usage,
 		Registry: registry.NewClient(n.transport, n.metadata), Assembly: assembly.NewClient(n.metadata, n.transport),

@@ -115,6 +115,11 @@ type Snapshot struct {
 	Services       map[string]durableHistory
 }
 
+// IsAheadOfPace reports whether the new flows of a service alone have exceeded the store's pace. s may be nil.
+func (s *Snapshot) IsAheadOfPace(name string) bool {
+	return s != nil && s.Services[name].Levels[newFlowsBucket] > 0
+}
+
 // takeSnapshot selects the services with the largest part of a bucket or of the cluster's baseline.
 func (p *Policy) takeSnapshot(buckets *bucketSet) *Snapshot {
 	shares := make(map[string]float64, len(p.services))

@@ -36,8 +36,9 @@ type service struct {
 	soleTrace soleTrace
 	// indexInRequest is the service's index in the result of measureBatch, if that entry names it.
 	indexInRequest int
-	// lookupCredit is the number of further spans whose labels are all looked up.
-	lookupCredit int
+	// lookupCredit is the number of further spans whose labels are all looked up. isAheadOfPace makes it unbounded.
+	lookupCredit  int
+	isAheadOfPace bool
 	// hasRecurred is true once two different requests have had the name.
 	hasRecurred bool
 }
@@ -63,14 +64,15 @@ type Meter struct {
 	countedAt model.Time
 }
 
-// NewMeter registers the peer method of ListServices, unless network is nil.
-func NewMeter(view metadata.View, network *transport.Transport) *Meter {
+// NewMeter registers the peer method of ListServices, unless network is nil. tableBudget bounds the bytes of its tables
+// of labels and fingerprints.
+func NewMeter(view metadata.View, network *transport.Transport, tableBudget int64) *Meter {
 	m := &Meter{
 		view: view, network: network, services: map[summary.ServiceHash]*service{},
-		offeredLabels: new(noveltyTable), storedLabels: new(noveltyTable),
+		offeredLabels: newNoveltyTable(tableBudget / 3), storedLabels: newNoveltyTable(tableBudget / 3),
 		measuredAt: time.Now(), report: &quota.Report{}, unlisted: service{name: "\xff", hasRecurred: true},
 	}
-	m.stored.fingerprints = new(noveltyTable)
+	m.stored.fingerprints = newNoveltyTable(tableBudget / 3)
 	if network != nil {
 		countsMethod.Handle(network, m.handleCounts)
 	}
@@ -124,7 +126,8 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 	for _, known := range m.services {
 		total.Add(&known.usage, 1)
 	}
-	report, limits := &quota.Report{Services: map[string]*quota.Usage{}}, m.view.GetState().ServiceLimits
+	state := m.view.GetState()
+	report, limits := &quota.Report{Services: map[string]*quota.Usage{}}, state.ServiceLimits
 	storedRatio := m.stored.finishInterval(totalWritten, elapsed)
 	addRates := func(rates *quota.Usage, amounts quota.Usage) *quota.Usage {
 		amounts[quota.StoredBytes] *= storedRatio
@@ -136,9 +139,8 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 	for _, known := range m.services {
 		if hasLargeShare(&known.usage, &total) || limits[known.name] != nil && known.usage != (quota.Usage{}) {
 			report.Services[known.name] = addRates(cmp.Or(report.Services[known.name], new(quota.Usage)), known.usage)
-			known.lookupCredit++ // A large service's next request is looked up, however few requests it sends.
 		}
-		known.usage = quota.Usage{}
+		known.usage, known.isAheadOfPace = quota.Usage{}, state.ServiceHistory.IsAheadOfPace(known.name)
 	}
 	m.report, m.unlisted.usage, m.measuredAt = report, quota.Usage{}, time.Now()
 	return *report

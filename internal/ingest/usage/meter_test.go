@@ -61,7 +61,7 @@ func newTestMeter() (*Meter, *metadata.State) {
 	view := &fakeView{state: metadata.State{
 		Settings: model.Settings{Window: time.Second, Bucket: time.Minute}, Identity: model.IdentityHistory{{}},
 	}}
-	return NewMeter(view, nil), &view.state
+	return NewMeter(view, nil, 1<<30), &view.state
 }
 
 func recordSpans(t *testing.T, meter *Meter, spans ...testSpan) Rejection {
@@ -132,7 +132,7 @@ func TestRetriedUniqueNameStaysNovelWhileItIsRejected(t *testing.T) {
 }
 
 func TestUniqueKeysDoNotEvictRecurringOnes(t *testing.T) {
-	table, random := new(noveltyTable), rand.New(rand.NewPCG(1, 2))
+	table, random := newNoveltyTable(1<<30), rand.New(rand.NewPCG(1, 2))
 	keys := make([]uint64, 100_000)
 	for index := range keys {
 		keys[index] = random.Uint64()
@@ -229,6 +229,29 @@ func TestFloodOfASmallServiceIsFoundAndThenCountedExactly(t *testing.T) {
 			}
 		}
 		require.InDelta(t, requestCount, known.usage[quota.NovelSpans], 0)
+	})
+}
+
+func TestRareUniqueNamesAreCountedExactlyAheadOfThePace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, state := newTestMeter()
+		var policy quota.Policy
+		for range 5 {
+			state.ServiceHistory = policy.UpdateLimits(quota.Input{
+				Time: meter.view.GetTime(), Retention: time.Hour,
+				Report: &quota.Report{Services: map[string]*quota.Usage{"slow": {quota.NewStoredBytes: 1}}},
+			}, nil)
+			recordSpans(t, meter, testSpan{service: "slow", name: "0", trace: 1})
+			takeRates(meter)
+		}
+		for number := range uint64(2000) {
+			span := testSpan{service: "slow", name: "0", trace: 2 + number}
+			if number%50 == 1 {
+				span.name = fmt.Sprint("unique", number)
+			}
+			recordSpans(t, meter, span)
+		}
+		require.InDelta(t, 40, takeRates(meter)["slow"][quota.NovelSpans], 0)
 	})
 }
 

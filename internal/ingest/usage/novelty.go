@@ -1,11 +1,15 @@
 package usage
 
-import "flowdedup/internal/otlp/summary"
+import (
+	"math/bits"
+
+	"flowdedup/internal/otlp/summary"
+)
 
 const (
-	// A noveltyTable has 2^20 entries in 4 MiB.
-	noveltySetCount = 1 << 17
-	noveltyWayCount = 8
+	// The largest noveltyTable has 2^20 entries in 4 MiB.
+	maxNoveltySetCount = 1 << 17
+	noveltyWayCount    = 8
 
 	// An entry has the high bits of its key, and either the low bits of the key's first occurrence or recurringMark.
 	occurrenceMask = 0xff
@@ -18,11 +22,17 @@ const (
 // noveltyTable remembers which hashed keys recur. Keys that occur once do not evict those, so one service's unique
 // labels cannot make another's look new.
 type noveltyTable struct {
-	sets [noveltySetCount][noveltyWayCount]uint32
+	sets [][noveltyWayCount]uint32
 	// salt is mixed into the labels, so that each value selects a set of keys of its own.
 	salt uint64
 	// novelNameCount is the number of distinct service names.
 	novelNameCount int
+}
+
+// newNoveltyTable returns a table of at most maxSize bytes.
+func newNoveltyTable(maxSize int64) *noveltyTable {
+	setCount := 1 << (bits.Len64(uint64(maxSize/(4*noveltyWayCount))|1) - 1)
+	return &noveltyTable{sets: make([][noveltyWayCount]uint32, min(setCount, maxNoveltySetCount))}
 }
 
 // novelty classifies an occurrence of a key.
@@ -46,7 +56,7 @@ func (t *noveltyTable) addServiceName(hash summary.ServiceHash, occurrence uint6
 }
 
 func (t *noveltyTable) addKey(key, occurrence uint64) novelty {
-	set, tag := &t.sets[key%noveltySetCount], uint32(key>>32)|occurrenceMask
+	set, tag := &t.sets[key&uint64(len(t.sets)-1)], uint32(key>>32)|occurrenceMask
 	for _, entry := range set {
 		if entry == tag {
 			return recurring
@@ -54,7 +64,7 @@ func (t *noveltyTable) addKey(key, occurrence uint64) novelty {
 	}
 	first := tag&^occurrenceMask | uint32(occurrence%recurringMark)
 	// The victim is an empty entry, or else one that has not recurred, or else any. key selects among equals.
-	start := int(key / noveltySetCount % noveltyWayCount)
+	start := int(key / maxNoveltySetCount % noveltyWayCount)
 	victim := start
 	for step := range noveltyWayCount {
 		way := (start + step) % noveltyWayCount

@@ -19,7 +19,7 @@ const (
 	maxProratedSpanSize = 2 << 10
 	// A lookup of a label misses the CPU's cache. A service's labels are therefore looked up in one request of
 	// lookupRatio, and each novel one causes lookupRatio further lookups. No count is extrapolated, so none is too high.
-	lookupRatio = 128
+	lookupRatio = 16
 )
 
 // offer is the part of one service in one request.
@@ -147,7 +147,7 @@ func (m *Meter) getOffer(described summary.Service, traceID *model.TraceID, labe
 	case !isOffered:
 	case limits[added.account.name].IsActive():
 		added.minNovelty = retried // The first attempt was rejected, and not stored.
-	case added.account.lookupCredit <= 0 && rand.N(lookupRatio) > 0:
+	case !added.account.isAheadOfPace && added.account.lookupCredit == 0 && rand.N(lookupRatio) > 0:
 		added.minNovelty = ignored
 	}
 	return added
