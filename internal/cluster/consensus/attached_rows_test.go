@@ -189,3 +189,18 @@ func TestDamagedRowIsNeverReturnedAndIsCopiedAgain(t *testing.T) {
 		f.requireReplicatedState(0)
 	})
 }
+
+func TestSnapshotReplacesDamagedRowOfOldDisk(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		// A start does not verify the first of that many rows.
+		const rowCount = 20
+		f.attachRows(0, rowCount)
+		f.requireReplicatedState(0)
+		require.NoError(t, f.Nodes[1].Machine.FlipBit("/raft/pebble/1-1.rows", rowSize/2))
+		oldDisk := f.Nodes[1].Machine.TakeSnapshot()
+		f.attachRows(0, 2)
+		restartFromSnapshot(f.Nodes[1], oldDisk)
+		f.requireReplicatedState(0)
+		f.requireStoredRowCount(1, rowCount+2+1)
+	})
+}

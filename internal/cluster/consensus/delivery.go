@@ -235,10 +235,14 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 // receiveTransfer handles the only message of request, which an outgoingTransfer has sent.
 func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, reply transferReply) {
 	r := s.resolveRecipient(request.Envelopes[0].Group, s.getPeer(request.From), message)
-	// A snapshot of several chunks takes much space beside the state that it replaces.
-	if r == nil || r.group.id != MetadataGroup && request.Chunk != nil && !request.Chunk.IsLast &&
-		len(request.Chunk.rows) > 0 && s.store.space.getOwnSpace().IsExhausted {
+	if r == nil {
 		reply(nil, errors.New("replica is not ready for a snapshot or log copy"))
+		return
+	}
+	// A snapshot of several chunks takes much space beside the state that it replaces.
+	if chunk := request.Chunk; r.group.id != MetadataGroup && chunk != nil && !chunk.IsLast && len(chunk.rows) > 0 &&
+		s.store.space.getOwnSpace().IsExhausted {
+		reply(nil, errNoSpaceForSnapshot)
 		return
 	}
 	if request.SourceLast != nil {

@@ -21,7 +21,7 @@ import (
 const (
 	maxConcurrentSnapshots = 4
 	snapshotChunkSize      = 1 << 20
-	maxOfferedKeys         = 4096
+	maxOfferedKeys         = 256
 	// snapshotIdleTicks is the time without a chunk after which a partial snapshot is deleted.
 	snapshotIdleTicks = 300
 	// A failed chunk is sent again after chunkRetryDelay, for as long as the receiver keeps the earlier chunks.
@@ -29,7 +29,10 @@ const (
 	chunkRetryTimeout = snapshotIdleTicks * tickInterval
 )
 
-var errSnapshotSuperseded = errors.New("snapshot transfer was superseded")
+var (
+	errSnapshotSuperseded = errors.New("snapshot transfer was superseded")
+	errNoSpaceForSnapshot = errors.New("the node has no disk space for a snapshot")
+)
 
 // snapshotChunk is a part of a snapshot: an offer of attached rows, the offered rows that the receiver lacks, or
 // consecutive keys of a state generation. So a repeated transfer, from any leader, repeats no attached row.
@@ -215,8 +218,8 @@ func (s *Service) waitForChunk(ctx context.Context, id GroupID, chunk *snapshotC
 
 // isTransferRejection reports whether the receiver has ended the transfer. A peer's error arrives as text.
 func isTransferRejection(err error) bool {
-	text := err.Error()
-	return strings.Contains(text, errSnapshotSuperseded.Error()) || strings.Contains(text, errCopyNotNeeded.Error())
+	return slices.ContainsFunc([]error{errSnapshotSuperseded, errNoSpaceForSnapshot, errCopyNotNeeded},
+		func(rejection error) bool { return strings.Contains(err.Error(), rejection.Error()) })
 }
 
 func (o *outgoingTransfer) sendMessage(

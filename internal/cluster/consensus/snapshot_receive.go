@@ -50,7 +50,7 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 	}
 }
 
-// answerOffer replies with the offered rows that the replica lacks after its queued writes.
+// answerOffer replies with the offered rows that the replica cannot read after its queued writes.
 func (r *replica) answerOffer(chunk *snapshotChunk, reply transferReply) {
 	s := r.service
 	// A replica without a state may have the rows of its predecessor, and needs the space of those that have expired.
@@ -59,9 +59,14 @@ func (r *replica) answerOffer(chunk *snapshotChunk, reply transferReply) {
 	}
 	findMissingRows := func() {
 		isMissing := slices.Repeat([]bool{true}, len(chunk.OfferedKeys))
+		values := rowReader{files: r.group.rowFiles}
+		defer values.close()
 		reply(isMissing, s.store.readSnapshot(func(source pebble.Reader) error {
 			return r.group.newReader(source, 0).getRowLocations().VisitValues(chunk.OfferedKeys,
-				func(index int, _ []byte) { isMissing[index] = false })
+				func(index int, location []byte) {
+					_, err := values.readValue(location)
+					isMissing[index] = err != nil
+				})
 		}))
 	}
 	s.writes.pushItems(logWrite{onDurable: func() { s.workers.Go(findMissingRows) }})

@@ -113,7 +113,12 @@ func (r *replica) finishProbes(remote probeResults) {
 		return response.Last.Index > 0 && known.hasMember(response.Record.ID) && known.hasRemoved(r.id)
 	}) {
 		r.logger.Info("deleting removed Raft replica")
-		r.group.resetReplica(replicaRecord{ID: r.id, IsRemoved: true, Membership: results.getMembership()})
+		next := replicaRecord{ID: r.id, IsRemoved: true, Membership: results.getMembership()}
+		// As in resolveRecipient, a successor on this node starts empty. Unlike a tombstone, it keeps the attached rows.
+		if successor := next.Membership.getMemberOnNode(local.Node); successor.ID > r.id && r.group.id != MetadataGroup {
+			next = replicaRecord{ID: successor.ID}
+		}
+		r.group.resetReplica(next)
 		return
 	}
 	voters := results.listVoters()
