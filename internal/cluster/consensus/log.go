@@ -108,9 +108,12 @@ func (l *raftLog) markDurable(entry *raftpb.Entry) {
 }
 
 func (l *raftLog) evictEntries(appliedIndex uint64) {
+	// All of a node's replicas may be catching up at once.
+	s := l.group.service
+	maxUnappliedSize := min(s.config.MemoryBudget/int64(len(s.startedGroups)), unappliedCacheSize)
 	for l.evictedIndex < l.durableIndex {
 		size := l.getSizeAfter(l.evictedIndex + 1)
-		if size <= appliedCacheSize || (l.evictedIndex >= appliedIndex && size <= unappliedCacheSize) {
+		if size <= appliedCacheSize || (l.evictedIndex >= appliedIndex && size <= maxUnappliedSize) {
 			return
 		}
 		l.evictedIndex++

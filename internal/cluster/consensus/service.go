@@ -38,7 +38,7 @@ type Config struct {
 	Process   model.Process
 	// Address is this node's peer address.
 	Address string
-	// MemoryBudget sizes the memtables and the block cache, in bytes. It is clamped to 16 to 256 MiB.
+	// MemoryBudget sizes the memtables and the block cache, and separately the unapplied entries in memory, in bytes.
 	MemoryBudget int64
 	// DiskBudget is the whole node's disk budget in bytes, or 0 for no limit.
 	DiskBudget int64

@@ -93,8 +93,11 @@ func (p *packWriter) findReferences(data []byte) {
 
 func (p *packWriter) writeBytes(data []byte) {
 	for len(data) > 0 {
+		if p.pending == nil {
+			p.pending = bufferpool.Get(blockSize)[:0]
+		}
 		size := min(len(data), blockSize-len(p.pending))
-		if p.pending, data = bufferpool.Append(p.pending, data[:size]), data[size:]; len(p.pending) == blockSize {
+		if p.pending, data = append(p.pending, data[:size]...), data[size:]; len(p.pending) == blockSize {
 			p.finishBlock()
 		}
 	}
