@@ -131,7 +131,7 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 	}
 	isOnOtherMachine := func(member *Member) bool { return getOverlapCost(member, self) < sameMachineCost }
 	hasOtherMachine := false
-	var ring []*candidate
+	var ring memberRing
 	for _, member := range s.Members {
 		hasOtherMachine = hasOtherMachine || !member.IsDraining && isOnOtherMachine(member)
 		ring = append(ring, newCandidate(member))
@@ -139,11 +139,9 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 	slices.SortFunc(ring, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.hash, b.hash))
 	})
-	start, standbyStart := findSearchStarts(ring, self)
-
 	var otherZone, sameZone []*Member
-	for offset := 0; offset < len(ring) && len(otherZone) < followerCandidateCount; offset++ {
-		switch member := ring[(start+offset)%len(ring)].Member; {
+	for _, entry := range ring {
+		switch member := entry.Member; {
 		case member == self || !member.isActive() || hasOtherMachine && !isOnOtherMachine(member):
 		case member.Zone == self.Zone:
 			sameZone = append(sameZone, member)
@@ -151,43 +149,57 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 			otherZone = append(otherZone, member)
 		}
 	}
-	slices.SortStableFunc(otherZone, compareDiskSpace)
+	next := ring.findNext(self)
+	otherZone, sameZone = ring.rotateMembers(otherZone, next, self), ring.rotateMembers(sameZone, next, self)
+	slices.SortStableFunc(otherZone[:min(followerCandidateCount, len(otherZone))], compareDiskSpace)
 	slices.SortStableFunc(sameZone, compareDiskSpace)
 	// The second choice is the standby. In a third zone, it survives the outage of the first choice's zone.
-	for offset := 0; offset < len(ring) && len(otherZone) > 1; offset++ {
-		standby := ring[(standbyStart+offset)%len(ring)].Member
-		if standby.isActive() && standby.Zone != self.Zone && standby.Zone != otherZone[0].Zone && isOnOtherMachine(standby) {
-			otherZone = slices.DeleteFunc(otherZone, func(member *Member) bool { return member == standby })
-			otherZone = slices.Insert(otherZone, 1, standby)
-			break
-		}
+	thirdZone := slices.DeleteFunc(slices.Clone(otherZone), func(m *Member) bool { return m.Zone == otherZone[0].Zone })
+	if len(thirdZone) > 0 {
+		standby := ring.rotateMembers(thirdZone, ring.findNext(next), self)[0]
+		otherZone = slices.DeleteFunc(otherZone, func(member *Member) bool { return member == standby })
+		otherZone = slices.Insert(otherZone, 1, standby)
 	}
 	followers := slices.Concat(otherZone, sameZone)
 	return followers[:min(followerCandidateCount, len(followers))]
 }
 
-// findSearchStarts returns the indexes in ring from which writer searches for its follower and for its standby. If the
-// first is inactive, writer takes over that member's follower.
-func findSearchStarts(ring []*candidate, writer *Member) (follower, standby int) {
-	distance := getRingDistance(ring)
-	getNext := func(index int) int { return (index + distance) % len(ring) }
-	usual := getNext(slices.IndexFunc(ring, func(c *candidate) bool { return c.Member == writer }))
-	for follower = usual; !ring[follower].isActive() && ring[follower].Member != writer; {
-		follower = getNext(follower)
-	}
-	if follower == usual || getOverlapCost(ring[follower].Member, writer) > getOverlapCost(ring[usual].Member, writer) {
-		return usual, getNext(usual)
-	}
-	return follower, usual
+// memberRing holds all members, sorted by zone, machine and hash.
+type memberRing []*candidate
+
+func (r memberRing) findIndex(member *Member) int {
+	return slices.IndexFunc(r, func(c *candidate) bool { return c.Member == member })
 }
 
-// getRingDistance returns the size of the largest zone of the sorted ring, or of its largest machine
+// findNext returns the first active member at a multiple of getDistance after member, or else member. So the writer
+// whose follower is down takes over that node's follower.
+func (r memberRing) findNext(member *Member) *Member {
+	distance := r.getDistance()
+	for index := r.findIndex(member); ; {
+		if index = (index + distance) % len(r); r[index].isActive() || r[index].Member == member {
+			return r[index].Member
+		}
+	}
+}
+
+// rotateMembers returns members in cyclic order from preferred on. If members lacks preferred, the writers of one zone
+// start at consecutive members.
+func (r memberRing) rotateMembers(members []*Member, preferred, writer *Member) []*Member {
+	start := slices.Index(members, preferred)
+	if start < 0 {
+		zoneStart := slices.IndexFunc(r, func(c *candidate) bool { return c.Zone == writer.Zone })
+		start = (r.findIndex(writer) - zoneStart) % max(len(members), 1)
+	}
+	return slices.Concat(members[start:], members[:start])
+}
+
+// getDistance returns the size of the largest zone, or of the largest machine
 // if there is one zone. Members that far apart differ in that domain unless it holds a majority.
-func getRingDistance(ring []*candidate) int {
-	hasZones := ring[0].Zone != ring[len(ring)-1].Zone
+func (r memberRing) getDistance() int {
+	hasZones := r[0].Zone != r[len(r)-1].Zone
 	longest, length := 1, 1
-	for index := 1; index < len(ring); index++ {
-		cost := getOverlapCost(ring[index].Member, ring[index-1].Member)
+	for index := 1; index < len(r); index++ {
+		cost := getOverlapCost(r[index].Member, r[index-1].Member)
 		if cost >= sameMachineCost || hasZones && cost > 0 {
 			length++
 		} else {

@@ -2,9 +2,12 @@ package metadata
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
@@ -162,6 +165,28 @@ func TestFailureChangesTheFollowersOfOnlyTwoWriters(t *testing.T) {
 			require.Equal(t, 2, changedCount, "%+v without %s", size, failed)
 			require.Len(t, firstChoices, size.nodes-1)
 		}
+	}
+}
+
+func TestFollowersAreSpreadOverUnequalAndFailedZones(t *testing.T) {
+	t.Parallel()
+	// Each letter is the zone of a node. Those in upper case are down.
+	for zones, maxWriterCount := range map[string]int{
+		"aaaaaaaaaaaabbbccc": 2, "aaaaaaaaabbbbbb": 2, "aaaaaaaaBBBBbbbb": 2,
+		"aaaaaaBBBBBB": 1, "AAAAAAbbbbbb": 1, "aaaaaBBBBBccccc": 1,
+	} {
+		state := newTestState(t, len(zones))
+		for index, member := range state.listMembers() {
+			member.Zone = strings.ToLower(zones[index : index+1])
+			member.IsDown = member.Zone[0] != zones[index]
+		}
+		writerCounts := map[*Member]int{}
+		for writer := range state.Members {
+			if state.IsLive(writer) {
+				writerCounts[state.ListFollowers(writer)[0]]++
+			}
+		}
+		assert.Equal(t, maxWriterCount, slices.Max(slices.Collect(maps.Values(writerCounts))), zones)
 	}
 }
 
