@@ -40,9 +40,7 @@ type outputSet struct {
 	// streams holds an immutable slice, most preferred first.
 	streams         atomic.Pointer[[]*outputStream]
 	failedFollowers failureLog
-	// candidates is the result of ListFollowers, which sorts all members, for candidatesState.
-	candidates      []*metadata.Member
-	candidatesState *metadata.State
+	candidates      followerCache
 }
 
 func (o *outputSet) listStreams() []*outputStream {
@@ -141,10 +139,7 @@ func (o *outputSet) stopUnusedStreams(state *metadata.State) {
 
 // rankFollowers returns the placement's candidates, with the ones that failed recently last.
 func (o *outputSet) rankFollowers(state *metadata.State) []*metadata.Member {
-	if o.candidatesState != state {
-		o.candidates, o.candidatesState = state.ListFollowers(o.service.config.Process.Node), state
-	}
-	return moveToEnd(o.candidates, func(member *metadata.Member) bool {
+	return moveToEnd(o.candidates.listFollowers(state, o.service.config.Process.Node), func(member *metadata.Member) bool {
 		return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
 	})
 }
