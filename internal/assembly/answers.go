@@ -59,6 +59,7 @@ func consumeSizedBytes(data *[]byte) (field []byte, isValid bool) {
 type answerWriter struct {
 	timeRange model.TimeRange
 	pageSize  int
+	blocks    *checkpoint.BlockCache
 	data      []byte
 	// next is the continuation of the current answer, or nil.
 	next *Continuation

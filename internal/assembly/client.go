@@ -155,14 +155,28 @@ func runLookup[Query, Answer any](
 	getPartition func(query Query, partitionCount int) model.Partition, decode func([]byte, *Continuation) (Answer, error),
 ) ([]Answer, error) {
 	call := lookup[Query, Answer]{client, method, request, getPartition, decode, make([]Answer, len(request.Queries))}
-	indexes := make([]int, len(request.Queries))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	if err := call.routeQueries(ctx, indexes); err != nil {
+	if err := call.routeQueries(ctx, call.sortByPartition()); err != nil {
 		return nil, err
 	}
 	return call.answers, nil
+}
+
+// sortByPartition returns the indexes of the queries in an order in which an owner reads each block once.
+func (l *lookup[Query, Answer]) sortByPartition() []int {
+	queries, partitionCount := l.request.Queries, l.view.GetState().Settings.PartitionCount
+	indexes, starts := make([]int, len(queries)), make([]int32, partitionCount+1)
+	for _, query := range queries {
+		starts[int(l.getPartition(query, partitionCount))+1]++
+	}
+	for partition := range partitionCount {
+		starts[partition+1] += starts[partition]
+	}
+	for index, query := range queries {
+		next := &starts[l.getPartition(query, partitionCount)]
+		indexes[*next] = index
+		*next++
+	}
+	return indexes
 }
 
 // routeQueries gets the answers to the queries at indexes from their current owners, in parallel.

@@ -11,8 +11,11 @@ import (
 const maxSkippedLinks = 1_000_000
 
 // visitWindow calls visit with the payload of the closed window of id that opened at start, if there is one.
-func (e *engine) visitWindow(id model.TraceID, start model.Time, visit func(payload []byte)) error {
-	_, err := e.records.scanRecords(checkpoint.Windows, Continuation{Time: start}, start+1, func(entry record) bool {
+func (e *engine) visitWindow(
+	cache *checkpoint.BlockCache, id model.TraceID, start model.Time, visit func(payload []byte),
+) error {
+	first := Continuation{Time: start}
+	_, err := e.records.scanRecords(cache, checkpoint.Windows, first, start+1, func(entry record) bool {
 		if *entry.ID == id {
 			visit(getWindowPayload(entry))
 		}
@@ -33,7 +36,7 @@ func (e *engine) writeWindows(w *answerWriter, id model.TraceID) error {
 		if !w.timeRange.Contains(active.first) {
 			continue
 		}
-		err := e.visitWindow(id, active.first, func(payload []byte) {
+		err := e.visitWindow(w.blocks, id, active.first, func(payload []byte) {
 			w.writeTime(active.first)
 			w.writeLength(len(payload))
 			w.writeBytes(payload)
@@ -48,7 +51,7 @@ func (e *engine) writeWindows(w *answerWriter, id model.TraceID) error {
 // scanIncomingLinks is recorder.scanRecords for the links of query that arrived in arrivals. It also stops, with
 // a continuation, after maxSkippedLinks links to other targets.
 func (e *engine) scanIncomingLinks(
-	query LinkQuery, arrivals model.TimeRange, visit func(record) bool,
+	cache *checkpoint.BlockCache, query LinkQuery, arrivals model.TimeRange, visit func(record) bool,
 ) (*Continuation, error) {
 	skippedCount := 0
 	for _, active := range e.linkTargets.listPeriods(getTableKey(&query.Target, e.hashSeed)) {
@@ -56,7 +59,7 @@ func (e *engine) scanIncomingLinks(
 		if start.Time >= end {
 			continue
 		}
-		next, err := e.records.scanRecords(checkpoint.IncomingLinks, start, end, func(entry record) bool {
+		next, err := e.records.scanRecords(cache, checkpoint.IncomingLinks, start, end, func(entry record) bool {
 			if *entry.ID == query.Target {
 				return visit(entry)
 			}
@@ -73,7 +76,7 @@ func (e *engine) scanIncomingLinks(
 // writeIncomingLinks writes one page of links that arrived in w.timeRange, a part of [retainedFrom, getReadTo).
 func (e *engine) writeIncomingLinks(w *answerWriter, query LinkQuery) (err error) {
 	end := len(w.data) + w.pageSize*incomingLinkSize
-	w.next, err = e.scanIncomingLinks(query, w.timeRange, func(entry record) bool {
+	w.next, err = e.scanIncomingLinks(w.blocks, query, w.timeRange, func(entry record) bool {
 		if len(w.data) == end {
 			return false
 		}
@@ -104,7 +107,7 @@ func (e *engine) writeNearestStart(w *answerWriter, link Link) error {
 	}
 	var err error
 	for next := new(Continuation); next != nil && !isFound; {
-		next, err = e.scanIncomingLinks(LinkQuery{Target: link.Target, Next: *next}, arrivals, visit)
+		next, err = e.scanIncomingLinks(w.blocks, LinkQuery{Target: link.Target, Next: *next}, arrivals, visit)
 	}
 	for _, active := range e.traces.listPeriods(getTableKey(&link.Target, e.hashSeed)) {
 		if active.first >= e.retainedFrom && active.first < arrivals.To {
@@ -123,14 +126,15 @@ func (e *engine) writeNearestStart(w *answerWriter, link Link) error {
 // of [retainedFrom, getClosedTo).
 func (e *engine) writeLinkTargets(w *answerWriter, query targetQuery) (err error) {
 	start, end := query.Next.AdvanceTo(w.timeRange.From), len(w.data)+max(w.pageSize, targetsPerRecord)*idSize
-	w.next, err = e.records.scanRecords(checkpoint.OutgoingLinks, start, w.timeRange.To, func(entry record) bool {
+	visit := func(entry record) bool {
 		if len(w.data)+idSize+len(entry.Payload) > end {
 			return false
 		}
 		w.writeBytes(entry.ID[:])
 		w.writeBytes(entry.Payload)
 		return true
-	})
+	}
+	w.next, err = e.records.scanRecords(w.blocks, checkpoint.OutgoingLinks, start, w.timeRange.To, visit)
 	return err
 }
 
@@ -138,7 +142,7 @@ func (e *engine) writeLinkTargets(w *answerWriter, query targetQuery) (err error
 func (e *engine) writeLinkSample(w *answerWriter, _ targetQuery) error {
 	end := len(w.data) + 2*w.pageSize*idSize
 	start := Continuation{Time: w.timeRange.From}
-	_, err := e.records.scanRecords(checkpoint.IncomingLinks, start, w.timeRange.To, func(entry record) bool {
+	_, err := e.records.scanRecords(w.blocks, checkpoint.IncomingLinks, start, w.timeRange.To, func(entry record) bool {
 		w.writeBytes(entry.ID[:])
 		w.writeBytes(entry.Payload[:idSize])
 		return len(w.data) < end
@@ -167,7 +171,7 @@ func (e *engine) explainTrace(id model.TraceID) (TraceState, error) {
 		}
 		if described.IsOpen {
 			described.SpanCount = e.countOpenSpans(id, active.first)
-		} else if err := e.visitWindow(id, active.first, describeClosed); err != nil {
+		} else if err := e.visitWindow(nil, id, active.first, describeClosed); err != nil {
 			return TraceState{}, err
 		}
 		// The period has no span of id if another ID has the same table key.

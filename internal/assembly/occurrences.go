@@ -47,7 +47,7 @@ func (q occurrenceQuery) getPartition(int) model.Partition { return q.Partition 
 
 func (e *engine) writeOccurrences(w *answerWriter, query occurrenceQuery) error {
 	next, start := Occurrences{}, Continuation{Time: w.timeRange.From}
-	_, err := e.records.scanRecords(checkpoint.Windows, start, w.timeRange.To, func(entry record) bool {
+	_, err := e.records.scanRecords(w.blocks, checkpoint.Windows, start, w.timeRange.To, func(entry record) bool {
 		flow, trace := model.Fingerprint(getWindowPayload(entry)), model.TraceKey{ID: *entry.ID, Start: entry.Time}
 		if after, isRequested := query.After[flow]; isRequested && trace.Compare(after) > 0 {
 			next.keepEarliest(flow, trace)

@@ -89,10 +89,10 @@ func (s *openSegment) recordLateArrivals() {
 
 // scanRecords is checkpoint.Store.ScanRecords for the sealed and the open segments.
 func (r *recorder) scanRecords(
-	log checkpoint.Log, start Continuation, end model.Time, visit checkpoint.Visitor,
+	cache *checkpoint.BlockCache, log checkpoint.Log, start Continuation, end model.Time, visit checkpoint.Visitor,
 ) (*Continuation, error) {
 	start = start.AdvanceTo(r.settings.Origin)
-	next, err := r.store.ScanRecords(r.partition, log, start, min(end, r.sealedTo), visit)
+	next, err := r.store.ScanRecords(cache, r.partition, log, start, min(end, r.sealedTo), visit)
 	for index := 0; index < len(r.segments) && next == nil && err == nil; index++ {
 		next = r.segments[index].ScanRecords(log, start, end, visit)
 	}

@@ -51,7 +51,7 @@ func (e *engine) restoreTables(work *workspace, yieldProcessor func()) error {
 			batch = batch[:0]
 			yieldProcessor()
 		}
-		_, err := e.store.ScanRecords(e.partition, log, Continuation{Time: source.From}, source.To,
+		_, err := e.store.ScanRecords(nil, e.partition, log, Continuation{Time: source.From}, source.To,
 			func(record checkpoint.Record) bool {
 				batch = append(batch, restoredPeriod{getTableKey(record.ID, e.hashSeed), getPeriod(record)})
 				if len(batch) == restoreBatchSize {

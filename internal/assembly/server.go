@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -96,7 +97,8 @@ func (h lookupHandler[Query]) handleRequest(
 func (h lookupHandler[Query]) answerQueries(
 	ctx context.Context, request *lookupRequest[Query], partitions []*partition,
 ) *lookupResponse {
-	response, w := &lookupResponse{}, &answerWriter{timeRange: request.Range}
+	response, w := &lookupResponse{}, &answerWriter{timeRange: request.Range, blocks: new(checkpoint.BlockCache)}
+	defer w.blocks.Release()
 	w.pageSize = min(max(request.PageSize, 1), maxPageSize)
 	for queryIndex, query := range request.Queries {
 		h.config.Gate.YieldToRequests()

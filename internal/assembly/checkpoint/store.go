@@ -188,14 +188,15 @@ func (s *Store) CountRecords(partition model.Partition, log Log, timeRange model
 // ScanRecords calls visit for each record of log from start on whose time is before end. If visit returns false, it
 // returns the continuation of that record. It fails unless the store covers all that it scans.
 func (s *Store) ScanRecords(
-	partition model.Partition, log Log, start Continuation, end model.Time, visit Visitor,
+	cache *BlockCache, partition model.Partition, log Log, start Continuation, end model.Time, visit Visitor,
 ) (*Continuation, error) {
 	for start.Time < end {
 		segment, err := s.findNextSegment(partition, model.TimeRange{From: start.Time, To: end})
 		if segment == nil {
 			return nil, err
 		}
-		next, err := scanBlocks(segment.Blocks[log], segment.readBlocks, start, end, visit)
+		read := func(blocks []block, buffer *[]byte) ([]byte, error) { return cache.readBlocks(segment, blocks, buffer) }
+		next, err := scanBlocks(segment.Blocks[log], read, start, end, visit)
 		if err != nil {
 			return nil, s.handleReadError(segment, err)
 		}

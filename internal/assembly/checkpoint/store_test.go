@@ -53,9 +53,11 @@ func writeTestPack(t *testing.T) (disk vfs.FS, records []Record) {
 }
 
 func readPages(store *Store, pageSize int) (records []Record, err error) {
+	var cache BlockCache
+	defer cache.Release()
 	for next := new(Continuation); next != nil; {
 		end := len(records) + pageSize
-		next, err = store.ScanRecords(0, IncomingLinks, *next, testEnd, func(record Record) bool {
+		next, err = store.ScanRecords(&cache, 0, IncomingLinks, *next, testEnd, func(record Record) bool {
 			if len(records) == end {
 				return false
 			}
