@@ -67,6 +67,9 @@ func (t *traversal) loadGroups(snapshot *registry.Snapshot, records []registry.R
 // admitEdges plans the addition of each edge's neighbors to the groups that visit its node. It
 // commits the plan whenever it is full.
 func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges []edgeSet) error {
+	if err := t.markLeaves(edges); err != nil {
+		return err
+	}
 	for visitIndex, neighborIndex := 0, 0; len(edges) > 0; {
 		err := t.shard.Read(func(snapshot *registry.Snapshot) {
 			for t.prepareEdges(ctx, snapshot, edges); len(edges) > 0 && !t.isPlanFull(); {

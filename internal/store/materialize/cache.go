@@ -27,9 +27,11 @@ type lookupCache struct {
 func (l *linkWorker) lookupNeighbors(
 	ctx context.Context, ids []model.TraceID, reach model.TimeRange,
 ) (windowTable, error) {
-	// A member with one link has a weight of 2 in a plan, and 3 entries.
+	// A member with one link has a weight of 2 in a plan, and 3 entries. A prediction can exceed that limit by itself,
+	// so a full cache stays until it misses.
 	c, entryLimit := &l.cache, l.getPlanLimit()*3/2
-	if c.windows == nil || reach.From < c.from || c.entryCount >= entryLimit {
+	isMissing := func(id model.TraceID) bool { return !c.hasID(id) }
+	if c.windows == nil || reach.From < c.from || c.entryCount >= entryLimit && slices.ContainsFunc(ids, isMissing) {
 		c.windows, c.incoming, c.entryCount = windowTable{}, map[model.TraceID]assembly.LinkPage{}, 0
 	}
 	c.from = reach.From

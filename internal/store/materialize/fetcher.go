@@ -11,18 +11,17 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
 )
 
 const (
-	// minFetchSpans limits the spans in a batch of claims that are on schedule, unless a single trace has more.
-	// Other batches grow with the memory budget, at bytesPerSpan, because larger ones share more requests.
-	minFetchSpans = 32 << 10
-	maxFetchSpans = 512 << 10
-	bytesPerSpan  = 1 << 10
-	// minFetchSize is the size limit of a fetch, in bytes, under the smallest memory budget.
-	minFetchSize = 16 << 20
+	// A batch has up to one span for each bytesPerSpan of the memory budget, unless a single trace has more, because
+	// larger ones share more requests. maxScheduledFetchSpans limits a batch of claims that are on schedule.
+	maxScheduledFetchSpans = 32 << 10
+	maxFetchSpans          = 512 << 10
+	bytesPerSpan           = 1 << 10
 	// maxConcurrentBatches limits the batches of a backlog that are in memory, under the largest memory budget.
 	maxConcurrentBatches = 2
 	// timePerTrace is the approximate time in which one core of a busy node stores a trace.
@@ -64,8 +63,8 @@ func compareItems(a, b fetchItem) int {
 }
 
 func newFetcher(service *Service, isForLinks bool) *fetcher {
-	spanLimit := int(min(max(service.config.MemoryBudget/bytesPerSpan, minFetchSpans), maxFetchSpans))
-	slotCount := min(max(service.config.MemoryBudget/(2*minFetchSpans*bytesPerSpan), 1), maxConcurrentBatches)
+	spanLimit := int(min(service.config.MemoryBudget/bytesPerSpan, maxFetchSpans))
+	slotCount := min(max(service.config.MemoryBudget/(2*maxScheduledFetchSpans*bytesPerSpan), 1), maxConcurrentBatches)
 	return &fetcher{
 		Service: service, jobs: make(chan *fetchJob, service.settings.ShardCount), isForLinks: isForLinks,
 		spanLimit: spanLimit, slots: semaphore.NewWeighted(slotCount), slotCount: slotCount,
@@ -134,13 +133,13 @@ func (f *fetcher) addJobs(jobs []*fetchJob) {
 		f.pending = append(f.pending, job.items...)
 	}
 	if len(jobs) > 0 {
-		slices.SortFunc(f.pending, compareItems)
+		hashsort.Sort(f.pending, func(item *fetchItem) uint64 { return uint64(item.start) }, compareItems)
 	}
 }
 
 // takeBatch removes the oldest items from pending and returns them.
 func (f *fetcher) takeBatch(isBehind bool) (items []fetchItem) {
-	count, spanLimit := 0, minFetchSpans
+	count, spanLimit := 0, min(f.spanLimit, maxScheduledFetchSpans)
 	if isBehind || f.isForLinks {
 		spanLimit = f.spanLimit
 	}
@@ -200,7 +199,7 @@ func (f *fetcher) getSizeLimit(items []fetchItem) int {
 	for _, item := range items {
 		spanCount, maxSpanCount = spanCount+item.SpanCount, max(maxSpanCount, item.SpanCount)
 	}
-	return min(2*max(spanCount-maxSpanCount, minFetchSpans)*bytesPerSpan, max(int(f.config.MemoryBudget), minFetchSize))
+	return min(2*max(spanCount-maxSpanCount, maxScheduledFetchSpans)*bytesPerSpan, int(f.config.MemoryBudget))
 }
 
 func deliverResults(results []*fetchResult, isParallel bool) {

@@ -12,8 +12,31 @@ import (
 // batch and the sources of a hub are leaves. That is decided once for all groups of the parent, which then take the
 // leaf without following it. Otherwise each of n groups would need a task for each of a hub's n sources.
 
-// markLeaves sets isLeaf in the neighbors of edge, as far as the cache shows that.
-func (t *traversal) markLeaves(snapshot *registry.Snapshot, edge edgeSet) {
+// markLeaves sets isLeaf in the neighbors of edges.
+func (t *traversal) markLeaves(edges []edgeSet) error {
+	var candidates []*neighbor
+	var parentEdges []registry.Edge
+	for _, edge := range edges {
+		t.markCachedLeaves(edge)
+		for index := 0; index < len(edge.neighbors) && len(t.provisional.buckets) > 0; index++ {
+			if leaf := &edge.neighbors[index]; leaf.isLeaf && t.filter.mayContain(leaf.id) {
+				candidates = append(candidates, leaf)
+				parentEdges = append(parentEdges, registry.Edge{From: leaf.getKey(), To: edge.node.trace})
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	return t.shard.Read(func(snapshot *registry.Snapshot) {
+		for index, hasOtherEdge := range snapshot.SelectBranchingEdges(t.provisional.buckets, parentEdges) {
+			candidates[index].isLeaf = !hasOtherEdge
+		}
+	})
+}
+
+// markCachedLeaves sets isLeaf in the neighbors of edge as far as the cache shows that, apart from provisional edges.
+func (t *traversal) markCachedLeaves(edge edgeSet) {
 	parent := edge.node.trace
 	isCached := !slices.ContainsFunc(edge.node.visits,
 		func(v visit) bool { return v.anchor.Add(-t.settings.Lookback) < t.cache.from })
@@ -29,7 +52,7 @@ func (t *traversal) markLeaves(snapshot *registry.Snapshot, edge edgeSet) {
 			isNewest && parent.Start < candidate.Start
 		isOtherTarget := func(target model.TraceID) bool { return target != parent.ID || !meansParent }
 		candidate.isLeaf = !slices.ContainsFunc(candidate.LinkTargets, isOtherTarget) &&
-			!t.hasOtherSource(candidate.id, parent) && !t.hasOtherEdge(snapshot, candidate.getKey(), parent)
+			!t.hasOtherSource(candidate.id, parent)
 	}
 }
 
@@ -41,13 +64,6 @@ func (t *traversal) hasOtherSource(id model.TraceID, parent model.TraceKey) bool
 		func(link assembly.IncomingLink) bool {
 			return link.Source != parent.ID || !arrivals.Contains(link.Arrival)
 		})
-}
-
-// hasOtherEdge reports whether a provisional group has an edge between trace and a window other than parent.
-func (t *traversal) hasOtherEdge(snapshot *registry.Snapshot, trace, parent model.TraceKey) bool {
-	return len(t.provisional.buckets) > 0 && t.filter.mayContain(trace.ID) &&
-		slices.ContainsFunc(snapshot.ListProvisionalNeighbors(t.provisional.buckets, trace),
-			func(other model.TraceKey) bool { return other != parent })
 }
 
 // watchLeafLinks plans the watch that following leaf would plan for record, if the ID of parent can still open a

@@ -21,7 +21,7 @@ type neighbor struct {
 	finalAt model.Time
 	// isStored is true if the window was read from the shard, so that it need not be recoverable from the streams.
 	isStored bool
-	// prepareEdges sets number, the window's in the plan's table, and isLeaf.
+	// prepareEdges sets number, the window's in the plan's table, and markLeaves sets isLeaf.
 	number int
 	isLeaf bool
 	// isPending is true once addPendingLink has planned the link, which then holds for every group.
@@ -41,7 +41,11 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 	}
 	// A trace from before the reach was added over a provisional edge, and all its links are such edges.
 	from := t.getReach(current).From
-	nodes := slices.DeleteFunc(slices.Clone(current.nodes), func(n *node) bool { return n.trace.Start < from })
+	nodes := slices.DeleteFunc(slices.Clone(current.nodes), func(n *node) bool {
+		return n.trace.Start < from || len(n.linkTargets) == 0 && n.location == registry.Location{}
+	})
+	// lists has the link targets of the first of nodes, and locations the locations of the others.
+	lists, locations := listTargetSources(nodes, current.hasLinkTargets)
 	// targets holds the remaining link targets of source.
 	var source *node
 	var targets []model.TraceID
@@ -51,10 +55,11 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 		err := t.shard.Read(func(snapshot *registry.Snapshot) {
 			for len(nodes)+len(targets) > 0 && len(ids) < maxBatchLinks {
 				if len(targets) == 0 {
-					source, nodes, targets = nodes[0], nodes[1:], nodes[0].linkTargets
-					if !current.hasLinkTargets {
-						targets = snapshot.ListLinkTargets(source.location)
+					if len(lists) == 0 {
+						lists = snapshot.ListLinkTargets(locations, maxBatchLinks)
+						locations = locations[len(lists):]
 					}
+					source, targets, nodes, lists = nodes[0], lists[0], nodes[1:], lists[1:]
 					if source.trace.Start >= t.cursor && len(targets) > 0 {
 						t.deferSource(current.queue, source, len(targets))
 						targets = nil
@@ -74,6 +79,18 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 		}
 	}
 	return nil
+}
+
+// listTargetSources returns the link targets of each of nodes, or else its location.
+func listTargetSources(nodes []*node, hasLinkTargets bool) (lists [][]model.TraceID, locations []registry.Location) {
+	for _, n := range nodes {
+		if hasLinkTargets {
+			lists = append(lists, n.linkTargets)
+		} else {
+			locations = append(locations, n.location)
+		}
+	}
+	return lists, locations
 }
 
 // locateNodes sets the location of each node of current whose link targets must be read from there.

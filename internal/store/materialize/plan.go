@@ -13,7 +13,7 @@ import (
 
 // The limit of a plan's weight grows with the memory budget, by one for each budgetPerWeight bytes.
 const (
-	minPlanWeight   = 48 << 10
+	minPlanWeight   = 6 << 10
 	maxPlanWeight   = 128 << 10
 	budgetPerWeight = 4 << 10
 )
@@ -71,9 +71,10 @@ func (t *traversal) addMember(added addition, candidate *neighbor) {
 		added.from, added.to = candidate.number, candidate.number+1
 		p.additions = append(p.additions, added)
 	}
-	// A further group's leaf takes no memory, row or task, so all groups of a hub fit in one plan. The weight of a
-	// budgeted member bounds those that enforceBudgets drops.
-	if isFree := isExtension && entry.isAdmitted && added.isLeaf && !added.isBudgeted && t.sharesLists; !isFree {
+	// A further group's leaf takes no memory, row or task, so all groups of a hub fit in one plan. The weight of
+	// every 16th budgeted member bounds those that enforceBudgets drops.
+	isSampled := added.isBudgeted && candidate.number%16 == 0
+	if isFree := isExtension && entry.isAdmitted && added.isLeaf && !isSampled && t.sharesLists; !isFree {
 		p.weight += 1 + len(candidate.LinkTargets)
 	}
 	entry.isAdmitted = true
@@ -226,8 +227,7 @@ func (l *linkWorker) getFetchDelay(traceCount int) time.Duration {
 func (t *traversal) storeAdditions(ctx context.Context) (writer *registry.Writer, indexes []int, err error) {
 	entries := t.plan.traces.entries
 	isPlanned, locations := make([]bool, len(entries)), make([]registry.Location, len(entries))
-	var missing []window
-	var missingNumbers []int
+	missing, missingNumbers := make([]window, 0, len(entries)), make([]int, 0, len(entries))
 	for _, added := range t.plan.additions {
 		for number := added.from; number < added.to; number++ {
 			if isPlanned[number] {
@@ -246,7 +246,7 @@ func (t *traversal) storeAdditions(ctx context.Context) (writer *registry.Writer
 			locations[missingNumbers[index]] = trace.location
 		}
 	})
-	indexes = slices.Repeat([]int{-1}, len(entries))
+	indexes, t.plan.Links.Traces = slices.Repeat([]int{-1}, len(entries)), make(registry.StoredTraces, 0, len(entries))
 	for number, links := 0, t.plan.Links; number < len(entries); number++ {
 		if trace := entries[number].getKey(); isPlanned[number] {
 			indexes[number] = len(links.Traces)

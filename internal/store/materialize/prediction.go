@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// maxSampledLinks limits the links that one prediction reads. Each takes about 100 bytes.
-	maxSampledLinks = 256 << 10
+	// These limit the links that one prediction reads, by the limit of a plan. Each takes about 100 bytes.
+	sampledLinksPerWeight = 6
+	maxSampledLinks       = 256 << 10
 	// A prediction takes about as long as minPredictionCost lookups, and one more for each of the other two counts.
 	minPredictionCost   = 16
 	partitionsPerLookup = 16
@@ -35,12 +36,13 @@ func (l *linkWorker) getPredictionCost() int {
 // prefetchLevels fills the cache with the traces that are likely to follow next.
 func (t *traversal) prefetchLevels(ctx context.Context, next *level) error {
 	p, reach, start := &t.predictor, t.getReach(next), next.nodes[0].trace.Start
+	sampleLimit := min(sampledLinksPerWeight*t.planLimit, maxSampledLinks)
 	switch {
 	case p.radius == 0:
 		p.radius = t.settings.Window
-	case p.linkCount < maxSampledLinks/2:
+	case p.linkCount < sampleLimit/2:
 		p.radius = min(2*p.radius, t.settings.Window+t.settings.Lookback)
-	case p.linkCount > maxSampledLinks*7/8:
+	case p.linkCount > sampleLimit*7/8:
 		p.radius = max(p.radius/4, time.Millisecond)
 	}
 	arrivals, isAvailable := t.clampRange(model.TimeRange{
@@ -49,7 +51,7 @@ func (t *traversal) prefetchLevels(ctx context.Context, next *level) error {
 	if !isAvailable {
 		return nil
 	}
-	ends, err := t.config.Index.SampleLinks(ctx, arrivals, maxSampledLinks)
+	ends, err := t.config.Index.SampleLinks(ctx, arrivals, sampleLimit)
 	if err != nil {
 		return err
 	}

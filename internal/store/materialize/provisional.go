@@ -2,6 +2,7 @@ package materialize
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"flowdedup/internal/assembly"
@@ -86,11 +87,13 @@ func (t *traversal) admitProvisionalMember(added addition, candidate *neighbor) 
 
 // readStoredNeighbors returns traces as the shard has stored them. A Window is nil if the shard has not.
 func readStoredNeighbors(snapshot *registry.Snapshot, traces []model.TraceKey) []neighbor {
-	neighbors := make([]neighbor, len(traces))
+	neighbors, locations := make([]neighbor, len(traces)), make([]registry.Location, len(traces))
 	for index, placements := range snapshot.LookupWindows(traces) {
-		if location, isStored := placements.Locate(traces[index].Start); isStored {
-			stored := &assembly.Window{Start: traces[index].Start, LinkTargets: snapshot.ListLinkTargets(location)}
-			neighbors[index] = neighbor{window: window{id: traces[index].ID, Window: stored}, isStored: true}
+		locations[index], neighbors[index].isStored = placements.Locate(traces[index].Start)
+	}
+	for index, targets := range snapshot.ListLinkTargets(locations, math.MaxInt) {
+		if trace := traces[index]; neighbors[index].isStored {
+			neighbors[index].window = window{id: trace.ID, Window: &assembly.Window{Start: trace.Start, LinkTargets: targets}}
 		}
 	}
 	return neighbors

@@ -11,8 +11,7 @@ import (
 const (
 	// maxScanMembers limits the task members that one command of a scan carries.
 	maxScanMembers = 16 << 10
-	// maxSeenTargets bounds the set that removes repeated targets. A repeat only wastes work.
-	maxSeenTargets = 256 << 10
+	maxScanLookups = 1 << 10
 )
 
 // linkScan finds the stored members that are linked with the windows of one range, and enqueues
@@ -20,8 +19,9 @@ const (
 // repeated first.
 type linkScan struct {
 	*linkWorker
-	starts      model.TimeRange
-	limits      model.Limits
+	starts model.TimeRange
+	limits model.Limits
+	// seenTargets removes most repeated targets. A repeat only wastes work.
 	seenTargets map[model.TraceID]bool
 	tasks       []registry.Task
 	memberCount int
@@ -61,19 +61,29 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 
 // matchTargets enqueues the members whose trace IDs are in targets.
 func (s *linkScan) matchTargets(ctx context.Context, targets []model.TraceID) error {
-	var ids []model.TraceID
-	for _, target := range targets {
-		if len(s.seenTargets) >= maxSeenTargets {
-			clear(s.seenTargets)
+	for len(targets) > 0 {
+		// The lookups of one part may build the filter for the next.
+		var ids []model.TraceID
+		for ; len(targets) > 0 && len(ids) < maxScanLookups; targets = targets[1:] {
+			if len(s.seenTargets) >= s.getPlanLimit() {
+				clear(s.seenTargets)
+			}
+			if target := targets[0]; s.filter.mayContain(target) && !s.seenTargets[target] {
+				s.seenTargets[target], ids = true, append(ids, target)
+			}
 		}
-		if s.filter.mayContain(target) && !s.seenTargets[target] {
-			s.seenTargets[target], ids = true, append(ids, target)
+		if err := s.matchDistinctTargets(ctx, ids); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+func (s *linkScan) matchDistinctTargets(ctx context.Context, ids []model.TraceID) error {
 	for len(ids) > 0 {
 		err := s.shard.Read(func(snapshot *registry.Snapshot) {
 			var memberships []registry.Membership
-			for _, placements := range s.lookupTraces(ctx, snapshot, ids[:min(len(ids), maxBatchLinks)]) {
+			for _, placements := range s.lookupTraces(ctx, snapshot, ids) {
 				memberships, ids = snapshot.AppendMemberships(memberships, placements), ids[1:]
 				if len(memberships) >= maxScanMembers {
 					break

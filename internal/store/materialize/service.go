@@ -32,7 +32,10 @@ import (
 	"flowdedup/internal/stream"
 )
 
-const restartDelay = 500 * time.Millisecond
+const (
+	restartDelay    = 500 * time.Millisecond
+	minMemoryBudget = 8 << 20
+)
 
 // Index finds windows and links. assembly.Client implements it.
 type Index interface {
@@ -69,7 +72,7 @@ type Config struct {
 	Index    Index
 	Streams  Streams
 	Metadata metadata.View
-	// MemoryBudget sizes the fetches of linked traces, in bytes. Larger ones read each request fewer times.
+	// MemoryBudget sizes the fetches and the link plans, in bytes. Larger ones read each request fewer times.
 	MemoryBudget int64
 	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except in a record's first part.
 	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte)
@@ -97,6 +100,7 @@ type Service struct {
 
 // New returns a Service. config.Metadata must already be valid.
 func New(config Config) *Service {
+	config.MemoryBudget = max(config.MemoryBudget, minMemoryBudget)
 	factory := metric.NewFactory(config.Metrics, "flowdedup_materialize_")
 	s := &Service{
 		config:       config,

@@ -2,6 +2,7 @@ package materialize
 
 import (
 	"context"
+	"slices"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -58,9 +59,12 @@ func (t *traversal) prepareEdges(ctx context.Context, snapshot *registry.Snapsho
 	var records []registry.RecordKey
 	var ids []model.TraceID
 	var numbers []int
-	table := &t.plan.traces
+	table, neighborCount := &t.plan.traces, 0
 	for _, edge := range edges {
-		t.markLeaves(snapshot, edge)
+		neighborCount += len(edge.neighbors)
+	}
+	table.entries = slices.Grow(table.entries, neighborCount)
+	for _, edge := range edges {
 		for _, v := range edge.node.visits {
 			if t.groups[v.record] == nil {
 				records = append(records, v.record)

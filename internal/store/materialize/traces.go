@@ -15,8 +15,8 @@ import (
 const (
 	// maxBatchedTraceSpans is the span count above which a trace is large. So is one that exceeds a batch's bytes.
 	maxBatchedTraceSpans = 256 << 10
-	// chunkSize is the target size in bytes of one fetch of a large trace.
-	chunkSize           = 8 << 20
+	// maxChunkSize limits getChunkSize.
+	maxChunkSize        = 8 << 20
 	maxConcurrentChunks = 2
 )
 
@@ -39,6 +39,7 @@ type traceMerger struct {
 
 	needsShape bool
 	builder    shape.Builder
+	result     storedTrace
 }
 
 func (s *Service) newTraceMerger(source window, needsShape bool) *traceMerger {
@@ -80,7 +81,8 @@ func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) (data []byte, err er
 	return data, nil
 }
 
-// finishTrace returns nil if spans are lost. A lost request that a client's retry has repeated loses no spans.
+// finishTrace returns a trace that is valid until the next call, or nil if spans are lost. A lost request that a
+// client's retry has repeated loses no spans.
 func (m *traceMerger) finishTrace() (*storedTrace, error) {
 	spanCount := m.spans.SpanCount
 	if m.isLost && spanCount != m.source.SpanCount {
@@ -90,11 +92,15 @@ func (m *traceMerger) finishTrace() (*storedTrace, error) {
 	if spanCount < m.source.SpanCount {
 		return nil, fmt.Errorf("trace %s has %d spans, expected at least %d", m.source.id, spanCount, m.source.SpanCount)
 	}
-	trace := &storedTrace{spanCount: spanCount}
-	if m.needsShape {
-		trace.shape = m.builder.Encode(m.source.SpanCount, m.source.DurationBand)
+	if m.result = (storedTrace{spanCount: spanCount}); m.needsShape {
+		m.result.shape = m.builder.Encode(m.source.SpanCount, m.source.DurationBand)
 	}
-	return trace, nil
+	return &m.result, nil
+}
+
+// getChunkSize returns the target size in bytes of one fetch of a large trace. A chunk is in memory twice.
+func (s *Service) getChunkSize() int {
+	return int(min(s.config.MemoryBudget/(2*maxConcurrentChunks), maxChunkSize))
 }
 
 // storeLargeTrace passes a trace of any size to writer and flushes it. It returns nil if spans are lost.
@@ -121,7 +127,7 @@ func (m *traceMerger) fetchChunks(ctx context.Context, write func([]byte) error)
 		case err != nil:
 			return nil, err
 		default:
-			positions, count = positions[count:], min(count*chunkSize/max(size, 1), count*maxGrowthFactor)
+			positions, count = positions[count:], min(count*m.getChunkSize()/max(size, 1), count*maxGrowthFactor)
 		}
 	}
 	return m.finishTrace()
@@ -136,7 +142,7 @@ func (m *traceMerger) fetchChunk(
 	defer m.chunkSlots.Release(1)
 	locations := []stream.TraceLocation{{ID: m.source.id, Positions: positions}}
 	// The result is never released, because the next call of MergeFragments still reads it.
-	chunks, err := m.config.Streams.FetchTraces(ctx, locations, 2*chunkSize)
+	chunks, err := m.config.Streams.FetchTraces(ctx, locations, 2*m.getChunkSize())
 	if err != nil {
 		return 0, err
 	}

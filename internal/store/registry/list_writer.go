@@ -31,6 +31,7 @@ func (m *machine) newListWriter(links *LinkUpdate, now model.Time) *listWriter {
 	count := len(links.Traces)
 	w := &listWriter{
 		machine: m, traces: links.Traces, now: now, stored: make([]Placements, count), entries: make([]bucketEntry, count),
+		indexEntries: make([]indexEntry, 0, count), additions: make([]Member, 0, count),
 	}
 	var ids []model.TraceID
 	var indexes []int

@@ -8,9 +8,6 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// maxCachedBlockBytes limits the decompressed blocks that one Snapshot keeps.
-const maxCachedBlockBytes = 4 << 20
-
 // visitBlocks calls visit with each block of ids, decompressed into buffer if that is large enough.
 func (s *Snapshot) visitBlocks(ids []blockID, buffer []byte, visit func(index int, block []byte)) {
 	if s.countRows(len(ids)); s.err != nil {
@@ -29,36 +26,6 @@ func (s *Snapshot) visitBlocks(ids []blockID, buffer []byte, visit func(index in
 	if foundCount < len(ids) {
 		s.recordError(errMalformed)
 	}
-}
-
-// readBlock returns a decompressed block, or nil if it does not exist.
-func (s *Snapshot) readBlock(id blockID) []byte {
-	if block := s.cache.blocks[id]; block != nil {
-		return block
-	}
-	var block []byte
-	s.visitBlocks([]blockID{id}, nil, func(_ int, decoded []byte) { block = decoded })
-	if s.cache.blocks == nil || s.cache.blockBytes >= maxCachedBlockBytes {
-		s.cache.blocks, s.cache.blockBytes = map[blockID][]byte{}, 0
-	}
-	s.cache.blocks[id] = block
-	s.cache.blockBytes += len(block)
-	return block
-}
-
-// readPack returns size bytes of pack, starting at offset.
-func (s *Snapshot) readPack(pack packID, offset, size int) []byte {
-	data := make([]byte, size)
-	for unread := data; len(unread) > 0; {
-		block := s.readBlock(blockID{pack: pack, index: offset / blockSize})
-		if len(block) <= offset%blockSize {
-			s.recordError(errMalformed)
-			return nil
-		}
-		copiedSize := copy(unread, block[offset%blockSize:])
-		unread, offset = unread[copiedSize:], offset+copiedSize
-	}
-	return data
 }
 
 // blockPart is a part of a result, and starts at offset in a block.
@@ -147,10 +114,24 @@ func (s *Snapshot) copyRanges(read packRead) {
 	})
 }
 
-// ListLinkTargets returns the targets of the links of the trace at location.
-func (s *Snapshot) ListLinkTargets(location Location) (targets []model.TraceID) {
-	for target := range slices.Chunk(s.readPack(location.pack, location.offset, location.linkCount*idSize), idSize) {
-		targets = append(targets, model.TraceID(target))
+// ListLinkTargets returns the targets of the links of the traces at a prefix of locations. The prefix ends once it has
+// targetLimit targets.
+func (s *Snapshot) ListLinkTargets(locations []Location, targetLimit int) (lists [][]model.TraceID) {
+	var read packRead
+	encoded := make([][]byte, 0, len(locations))
+	for _, location := range locations {
+		encoded = append(encoded, make([]byte, location.linkCount*idSize))
+		read.addRange(location.pack, location.offset, encoded[len(encoded)-1])
+		if targetLimit -= location.linkCount; targetLimit <= 0 {
+			break
+		}
 	}
-	return targets
+	s.copyRanges(read)
+	lists = make([][]model.TraceID, len(encoded))
+	for index, data := range encoded {
+		for target := range slices.Chunk(data, idSize) {
+			lists[index] = append(lists[index], model.TraceID(target))
+		}
+	}
+	return lists
 }

@@ -155,3 +155,17 @@ func (s *Snapshot) IterateProvisionalTraces(yield func(model.TraceKey) bool) {
 			return true
 		})
 }
+
+// SelectBranchingEdges reports, for each of edges, whether an edge of buckets joins its From with a window other than
+// its To.
+func (s *Snapshot) SelectBranchingEdges(buckets []model.Time, edges []Edge) []bool {
+	isSelected := make([]bool, len(edges))
+	for _, bucket := range buckets {
+		getPrefix := func(index int) key { return newKey(edgeTable).addTime(bucket).addTrace(edges[index].From) }
+		s.visitPrefixes(len(edges), getPrefix, func(index int, rowKey, _ []byte) bool {
+			isSelected[index] = isSelected[index] || (&decoder{data: rowKey[1:]}).readEdge().To != edges[index].To
+			return !isSelected[index]
+		})
+	}
+	return isSelected
+}

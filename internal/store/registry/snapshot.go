@@ -28,10 +28,8 @@ type Snapshot struct {
 
 // snapshotCache holds decoded rows and buffers. The state machine empties it before each command.
 type snapshotCache struct {
-	blocks     map[blockID][]byte
-	blockBytes int
-	manifests  map[tableID][]segment.Segment
-	lists      map[listEntryID][]placement
+	manifests map[tableID][]segment.Segment
+	lists     map[listEntryID][]placement
 	// sharers has all rows of sharedList.
 	sharedList listEntryID
 	sharers    []sharer

@@ -39,15 +39,19 @@ func (m *machine) newLinkResolver(links *LinkUpdate, headers []*Header) *linkRes
 	count := len(links.Traces)
 	r := &linkResolver{
 		machine: m, numbers: make(map[model.TraceID]int32, count), stored: map[int32]Placements{},
-		traceNumbers: make([]int32, count), targets: make([][]int32, count),
+		ids: make([]model.TraceID, 0, count), traceNumbers: make([]int32, count), targets: make([][]int32, count),
 	}
+	locations := make([]Location, count)
 	for index, trace := range links.Traces {
 		r.traceNumbers[index] = r.takeNumber(trace.ID)
 		// The pack of a trace can have expired together with every group that was to take it.
 		if trace.Location.pack.time >= m.State.ExpiredBefore.Add(-m.settings.Lookback) {
-			for _, target := range m.ListLinkTargets(trace.Location) {
-				r.targets[index] = append(r.targets[index], r.takeNumber(target))
-			}
+			locations[index] = trace.Location
+		}
+	}
+	for index, targets := range m.ListLinkTargets(locations, math.MaxInt) {
+		for _, target := range targets {
+			r.targets[index] = append(r.targets[index], r.takeNumber(target))
 		}
 	}
 	r.marks = make([]int, len(r.ids))

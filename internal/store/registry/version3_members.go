@@ -89,6 +89,9 @@ func appendVersion3Placement(row []byte, trace StoredTrace, isRepresentative boo
 // readVersion3Placements is LookupTraces for the rows of the index table.
 func (s *Snapshot) readVersion3Placements(ids []model.TraceID) []Placements {
 	results := make([]Placements, len(ids))
+	if s.State.FormatVersion == formatVersion && s.State.Version3SequenceEnd == 0 {
+		return results
+	}
 	getPrefix := func(index int) key { return newKey(indexTable).addID(ids[index]) }
 	s.visitPrefixes(len(ids), getPrefix, func(index int, rowKey, row []byte) bool {
 		var p placement
