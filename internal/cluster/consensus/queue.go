@@ -3,6 +3,8 @@ package consensus
 import (
 	"sync"
 	"time"
+
+	"flowdedup/internal/platform/callstack"
 )
 
 // workQueue passes items, in order and in batches, to a goroutine that exists only while the queue
@@ -28,6 +30,7 @@ func (q *workQueue[Item]) pushItems(items ...Item) {
 	if q.batchStart.IsZero() {
 		q.batchStart = time.Now()
 		q.workers.Go(func() {
+			callstack.Grow()
 			for batch := q.takeBatch(); len(batch) > 0; batch = q.takeBatch() {
 				q.process(batch)
 			}
