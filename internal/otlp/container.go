@@ -58,6 +58,22 @@ func (i *spanIterator) getError() error {
 	return cmp.Or(i.spans.getError(), i.scopes.getError(), i.resources.getError())
 }
 
+// findChild returns the range of the value of the child at offset in a container. It returns zeros if there is none, or
+// if it has 16 KiB or more.
+func findChild(container []byte, offset int) (start, end int) {
+	if offset+3 > len(container) || container[offset] != tagContainerChild {
+		return 0, 0
+	}
+	start, size := offset+2, int(container[offset+1])
+	if size >= 0x80 {
+		start, size = start+1, size-0x80+int(container[start])<<7
+	}
+	if size >= 1<<14 || start+size > len(container) {
+		return 0, 0
+	}
+	return start, start + size
+}
+
 // getContainerFields returns the header and schema URL fields of container. The result is not nil. It is a copy, in
 // buffer, only if other fields are between them.
 func getContainerFields(container []byte, buffer *[]byte) []byte {

@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"sync"
@@ -44,7 +43,7 @@ type Dictionary struct {
 	mutex sync.RWMutex
 	// templates is indexed by the hash of a shape, and contexts by that of their fields.
 	templates map[uint64]*spanTemplate
-	contexts  map[uint64]*contextEntry
+	contexts  map[uint64]contextEntry
 	// definitions is indexed by columns.EntryID.
 	definitions [][]byte
 	size        int
@@ -83,7 +82,7 @@ func (d *Dictionaries) GetDictionary(rules model.EpochRules) *Dictionary {
 	}
 	d.current = &Dictionary{
 		generation: generation, rules: rules, createdAt: time.Now(), definitions: make([][]byte, columns.FirstEntryID),
-		templates: map[uint64]*spanTemplate{}, contexts: map[uint64]*contextEntry{},
+		templates: map[uint64]*spanTemplate{}, contexts: map[uint64]contextEntry{},
 		maxSize: int(min(cmp.Or(d.MemoryBudget, maxDictionarySize), maxDictionarySize)),
 	}
 	return d.current
@@ -134,15 +133,11 @@ func (d *Dictionary) excludeShape(shape uint64) {
 	}
 }
 
-// findContext returns the entry with fields. isTaken is also true if another has their hash.
-func (d *Dictionary) findContext(hash uint64, fields []byte) (entry *contextEntry, isTaken bool) {
+func (d *Dictionary) findContext(hash uint64) (entry contextEntry, isFound bool) {
 	d.mutex.RLock()
-	entry, isTaken = d.contexts[hash]
-	d.mutex.RUnlock()
-	if !isTaken || !bytes.Equal(entry.Fields, fields) {
-		return nil, isTaken
-	}
-	return entry, true
+	defer d.mutex.RUnlock()
+	entry, isFound = d.contexts[hash]
+	return entry, isFound
 }
 
 // addTemplate assigns added its ID and makes it, or a copy, the template of shape. It returns that template, or nil if
@@ -165,13 +160,14 @@ func (d *Dictionary) addTemplate(shape uint64, added *spanTemplate) *spanTemplat
 	return added
 }
 
-// addContext assigns added its ID, which is columns.Inline if the dictionary is full.
-func (d *Dictionary) addContext(hash uint64, added *contextEntry) {
+// addContext returns the context of added with its ID, which is columns.Inline if the dictionary is full.
+func (d *Dictionary) addContext(hash uint64, added contextEntry) columns.Context {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if added.ID = d.addDefinition(added.Fields, 0); added.ID != columns.Inline {
 		d.contexts[hash] = added
 	}
+	return added.Context
 }
 
 func (d *Dictionary) addDefinition(definition []byte, extraSize int) columns.EntryID {

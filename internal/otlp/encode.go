@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/platform/prefetch"
 )
 
 // spanEncoder is the state with which a scan also encodes its request as Columns. A span that matches a template needs
@@ -32,8 +33,11 @@ func (s *scanState) useContext(message messageType, fields []byte) (columns.Cont
 	isAdmitted := false
 	if s.dictionary != nil && len(fields) <= exemptContextSize {
 		hash = xxh3.Hash(fields) + uint64(message)*goldenRatio
-		entry, isTaken := s.dictionary.findContext(hash, fields)
-		if entry != nil && (entry.resource != nil) == (message == resourceSpansMessage) {
+		entry, isTaken := s.dictionary.findContext(hash)
+		if entry.resource != nil {
+			prefetch.LoadValue(entry.resource)
+		}
+		if isTaken && (entry.resource != nil) == (message == resourceSpansMessage) && bytes.Equal(entry.Fields, fields) {
 			if entry.resource != nil {
 				s.restoreResource(entry.resource)
 			}
@@ -44,30 +48,28 @@ func (s *scanState) useContext(message messageType, fields []byte) (columns.Cont
 	if err := s.parseContext(message, fields); err != nil || !isAdmitted {
 		return columns.Context{Fields: fields}, err
 	}
-	entry := &contextEntry{Context: columns.Context{Fields: bytes.Clone(fields)}}
+	entry := contextEntry{Context: columns.Context{Fields: bytes.Clone(fields)}}
 	if message == resourceSpansMessage {
 		entry.resource = s.saveResource()
 	}
-	s.dictionary.addContext(hash, entry)
-	return entry.Context, nil
+	return s.dictionary.addContext(hash, entry), nil
 }
 
 // encodeHintedSpans advances reader, which is in a ScopeSpans, over the spans that their first hinted templates
 // summarize, and returns their number. It leaves every other field to the general path.
 func (s *scanState) encodeHintedSpans(reader *fieldReader) (count int) {
-	for ahead := &s.lookahead; ; count++ {
-		if ahead.next == ahead.count && !ahead.readSpans(reader.data, reader.end, &s.dictionary.hints) {
+	for ; ; count++ {
+		start, end := findChild(reader.data, reader.end)
+		span, hinted := reader.data[start:end], s.lookahead.getTemplate()
+		if end == 0 || !hinted.isComplete {
 			return count
 		}
-		next := (*[2*prefetchDistance + 1]hintedSpan)(ahead.spans[ahead.next%lookaheadSpans:])
-		ahead.next++
-		template.Prefetch(next[prefetchDistance].getMatcher(), next[2*prefetchDistance].getMatcher())
-		span, hinted := reader.data[next[0].start:next[0].end], next[0].hinted
 		literals, packed := s.writer.GetLiteralBuffer(len(span)), s.writer.GetPackedBuffer()
-		if !hinted.isComplete || !hinted.matcher.MatchSpan(span, literals, packed, &s.match) || !s.tryAddMatch(span, hinted) {
+		if !hinted.matcher.MatchSpan(span, literals, packed, &s.match) || !s.tryAddMatch(span, hinted) {
 			return count
 		}
-		reader.end = int(next[0].end)
+		reader.end = end
+		s.lookahead.skipSpan()
 	}
 }
 
@@ -92,6 +94,7 @@ func (s *scanState) tryAddMatch(span []byte, matched *spanTemplate) bool {
 
 // encodeSpan is scanSpan for a scan that encodes.
 func (s *scanState) encodeSpan(span []byte) error {
+	s.lookahead.skipSpan()
 	if cap(span)-len(span) < template.Padding {
 		s.spanBuffer = append(slices.Grow(s.spanBuffer[:0], len(span)+template.Padding), span...)
 		span = s.spanBuffer

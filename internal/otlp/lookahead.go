@@ -14,70 +14,66 @@ const (
 	prefetchDistance = 2
 )
 
-// lookahead reads consecutive spans of a ScopeSpans ahead of the scan. A template's bytes are three dependent loads
-// away from its span, and thousands are in use, so one span at a time would mostly wait for memory.
+// lookahead reads the spans of a request ahead of the scan. A template's bytes are three dependent loads away from its
+// span, and thousands are in use, so one span at a time would mostly wait for memory.
 type lookahead struct {
+	iterator    spanIterator
+	table       *hintTable
 	next, count uint
-	// spans has noTemplate from count on, as far as a prefetch reaches.
-	spans [lookaheadSpans + 2*prefetchDistance]hintedSpan
-}
-
-// hintedSpan is the range of a span in its ScopeSpans, and the first template of its key.
-type hintedSpan struct {
-	start, end uint32
-	hinted     *spanTemplate
-}
-
-// getMatcher avoids the nil check of &hinted.matcher, which is a load and would wait for the memory to prefetch.
-func (s *hintedSpan) getMatcher() *template.Matcher {
-	return (*template.Matcher)(unsafe.Add(unsafe.Pointer(s.hinted), unsafe.Offsetof(s.hinted.matcher)))
+	// templates has the first hinted template of each span. From count on it has noTemplate, as far as prefetches reach.
+	templates [lookaheadSpans + 2*prefetchDistance + 1]*spanTemplate
 }
 
 // noTemplate stands for a missing hint. It is constant, and not complete.
 var noTemplate = new(spanTemplate)
 
-// readSpans reads the consecutive spans at offset in scope, and reports whether there is one.
-func (l *lookahead) readSpans(scope []byte, offset int, table *hintTable) bool {
+func (l *lookahead) setRequest(request []byte, table *hintTable) {
+	l.iterator, l.table = newSpanIterator(request), table
+	l.readSpans()
+}
+
+// getTemplate returns the template that the next span probably matches.
+func (l *lookahead) getTemplate() *spanTemplate { return l.templates[l.next%lookaheadSpans] }
+
+// skipSpan must be called for each span of the request.
+func (l *lookahead) skipSpan() {
+	ahead := (*[2*prefetchDistance + 1]*spanTemplate)(l.templates[l.next%lookaheadSpans+1:])
+	template.Prefetch(ahead[prefetchDistance].getMatcher(), ahead[2*prefetchDistance].getMatcher())
+	if l.next++; l.next >= l.count {
+		l.readSpans()
+	}
+}
+
+func (l *lookahead) readSpans() {
 	var keys [lookaheadSpans]hintKey
-	count := 0
+	count, spans := 0, &l.iterator.spans
 	for ; count < lookaheadSpans; count++ {
-		start, end := findChild(scope, offset)
-		if end == 0 {
+		if start, end := findChild(spans.data, spans.end); end != 0 {
+			spans.start, spans.end = start, end
+		} else if !l.iterator.readSpan() {
 			break
 		}
-		key, _ := computeHints(scope[start:end])
-		l.spans[count].start, l.spans[count].end, keys[count], offset = uint32(start), uint32(end), key, end
-		prefetch.LoadBytes(table[key.getSetIndex():], 1)
+		keys[count], _ = computeHints(spans.getValue())
+		prefetch.LoadBytes(l.table[keys[count].getSetIndex():], 1)
 	}
 	for index, key := range keys[:count] {
-		hinted, _ := table.findTemplate(key, 0)
+		hinted, _ := l.table.findTemplate(key, 0)
 		if hinted == nil {
 			hinted = noTemplate
 		}
-		l.spans[index].hinted = hinted
+		l.templates[index] = hinted
 	}
-	for index := range 2 * prefetchDistance {
-		l.spans[count+index].hinted = noTemplate
+	for index := range 2*prefetchDistance + 1 {
+		l.templates[count+index] = noTemplate
+		prefetch.LoadValue(l.templates[index])
 	}
-	for index := range prefetchDistance {
-		template.Prefetch(l.spans[index].getMatcher(), l.spans[index+prefetchDistance].getMatcher())
+	for index := range prefetchDistance + 1 {
+		template.Prefetch(l.templates[index].getMatcher(), l.templates[index].getMatcher())
 	}
 	l.next, l.count = 0, uint(count)
-	return count > 0
 }
 
-// findChild returns the range of the value of the child at offset in a container. It returns zeros if there is none, or
-// if it has 16 KiB or more.
-func findChild(container []byte, offset int) (start, end int) {
-	if offset+3 > len(container) || container[offset] != tagContainerChild {
-		return 0, 0
-	}
-	start, size := offset+2, int(container[offset+1])
-	if size >= 0x80 {
-		start, size = start+1, size-0x80+int(container[start])<<7
-	}
-	if size >= 1<<14 || start+size > len(container) {
-		return 0, 0
-	}
-	return start, start + size
+// getMatcher avoids the nil check of &t.matcher, which is a load and would wait for the memory to prefetch.
+func (t *spanTemplate) getMatcher() *template.Matcher {
+	return (*template.Matcher)(unsafe.Add(unsafe.Pointer(t), unsafe.Offsetof(t.matcher)))
 }

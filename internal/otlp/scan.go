@@ -109,6 +109,7 @@ func (s *Scanner) scanRequest(
 	state.batch, state.result, state.repeatedSize, state.isLogged = batch, ScanResult{}, 0, options.isLogged
 	if state.dictionary = options.dictionary; state.dictionary != nil {
 		state.writer.Reset()
+		state.lookahead.setRequest(request, &state.dictionary.hints)
 	}
 	err = state.scanChildren(tracesDataMessage, request, tagResourceSpans, state.scanResourceSpans)
 	if batch.EndRun(); err == nil && state.dictionary != nil {
@@ -118,7 +119,7 @@ func (s *Scanner) scanRequest(
 }
 
 func (s *Scanner) releaseState(state *scanState) {
-	state.spanFields, state.batch, state.dictionary = spanFields{}, nil, nil
+	state.spanFields, state.batch, state.dictionary, state.lookahead = spanFields{}, nil, nil, lookahead{}
 	state.resourceContext.Fields, state.scopeContext.Fields = nil, nil
 	if max(cap(state.linkTargets), cap(state.valueBuffer), cap(state.serviceName), cap(state.resourceBuffer),
 		cap(state.scopeBuffer), cap(state.spanBuffer)) > maxRetainedElements {
@@ -161,7 +162,6 @@ func (s *scanState) scanScopeSpans(data []byte) (err error) {
 		return err
 	}
 	if s.isScopePending = true; s.dictionary != nil {
-		s.lookahead.next, s.lookahead.count = 0, 0
 		return s.scanChildren(scopeSpansMessage, data, tagContainerChild, s.encodeSpan)
 	}
 	return s.scanChildren(scopeSpansMessage, data, tagContainerChild, s.scanSpan)

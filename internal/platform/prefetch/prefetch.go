@@ -12,3 +12,8 @@ const Distance = 8
 func LoadBytes[Element any](data []Element, size int) {
 	prefetchRange(unsafe.Pointer(unsafe.SliceData(data)), size)
 }
+
+// LoadValue starts to load *value into the cache.
+func LoadValue[Value any](value *Value) {
+	prefetchRange(unsafe.Pointer(value), int(unsafe.Sizeof(*value)))
+}
