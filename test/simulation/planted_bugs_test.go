@@ -94,8 +94,9 @@ func listPlantedBugs() []plantedBug {
 			expectedFailure: "^durability: .* quarantined",
 		},
 		{
-			name:            "a snapshot without the files of traces",
-			change:          replaceText("internal/cluster/consensus/snapshot.go", "o.offerAttachedRows(ctx, reader)", "error(nil)"),
+			name: "a snapshot without the files of traces",
+			change: replaceText("internal/cluster/consensus/snapshot.go",
+				"o.offerAttachedRows(ctx, reader)", "error(nil)"),
 			expectedFailure: "malformed",
 		},
 		{
