@@ -156,6 +156,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		IsDiskFailed:     streams.IsDiskFailed,
 		WriteLatency:     streams.WriteLatency,
 		StreamBytes:      streams.StoredBytes,
+		CopiedFileCount:  streams.CopiedFileCount,
 		DiskUsagePercent: p.disk.getUsagePercent(),
 		StoreBytes:       storeBytes,
 		IsStoreFull:      storeSpace.NeedsCompaction,

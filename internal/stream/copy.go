@@ -42,7 +42,7 @@ func (s *Service) copyLog(ctx context.Context, stream *metadata.Stream, derivati
 		return s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.LogFile, offset, false}, false)
 	})
 	if err == nil {
-		s.metrics.repairedFiles.Inc()
+		s.copiedFileCount.Add(1)
 	}
 	return err
 }
@@ -56,7 +56,7 @@ func (s *Service) copyIndex(
 		return err
 	}
 	defer bufferpool.Put(encoded)
-	s.metrics.repairedFiles.Inc()
+	s.copiedFileCount.Add(1)
 	return s.store.WriteIndex(derivation.Key, encoded)
 }
 

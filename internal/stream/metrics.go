@@ -11,7 +11,6 @@ type metrics struct {
 	hedgedCommits     prometheus.Counter
 	derivedIndexes    prometheus.Counter
 	unreadIndexes     prometheus.Counter
-	repairedFiles     prometheus.Counter
 	extractedRequests prometheus.Counter
 }
 
@@ -25,13 +24,14 @@ func newMetrics(s *Service) *metrics {
 		metric.AdaptInteger(s.dictionaries.GetSize))
 	factory.AddCounter("written_bytes_total", "Bytes written to stream files.", nil,
 		metric.AdaptInteger(s.store.GetWrittenBytes))
+	factory.AddCounter("repaired_files_total", "Stream files restored from another copy.", nil,
+		metric.AdaptInteger(s.copiedFileCount.Load))
 	return &metrics{
 		commitSeconds: factory.NewHistogram("commit_seconds", "Time to sync a block on two nodes.",
 			prometheus.ExponentialBuckets(0.0005, 2, 14)),
 		hedgedCommits:  factory.NewCounter("hedged_commits_total", "Blocks repeated on a standby stream."),
 		derivedIndexes: factory.NewCounter("derived_indexes_total", "Epoch indexes rebuilt from a log."),
 		unreadIndexes:  factory.NewCounter("unread_indexes_total", "Epoch indexes written whole because assembly lagged."),
-		repairedFiles:  factory.NewCounter("repaired_files_total", "Stream files restored from another copy."),
 		extractedRequests: factory.NewCounter("extracted_requests_total",
 			"Reads of a logged request for the spans of traces to store."),
 	}

@@ -66,6 +66,8 @@ type Status struct {
 	HasStandby   bool
 	IsDiskFailed bool
 	StoredBytes  int64
+	// CopiedFileCount counts the files that this process has fetched from other holders.
+	CopiedFileCount int64
 }
 
 // Service writes this node's streams, holds copies of other nodes' streams, and reads all streams.
@@ -76,6 +78,8 @@ type Service struct {
 	outputs  *outputSet
 	queue    *appendQueue
 	metrics  *metrics
+
+	copiedFileCount atomic.Int64
 	// committerWakeup is pending after an attempt has ended or a stream has become available.
 	committerWakeup notify.Signal
 	writerProbes    streamTasks
@@ -147,11 +151,12 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) GetStatus() Status {
 	health := s.store.GetHealth()
 	return Status{
-		IsWritable:   !health.IsFailed() && s.outputs.hasUsableStream(),
-		HasStandby:   s.outputs.hasStandby(),
-		IsDiskFailed: health.IsFailed(),
-		WriteLatency: health.WriteLatency,
-		StoredBytes:  s.store.GetStoredBytes(),
+		IsWritable:      !health.IsFailed() && s.outputs.hasUsableStream(),
+		HasStandby:      s.outputs.hasStandby(),
+		IsDiskFailed:    health.IsFailed(),
+		WriteLatency:    health.WriteLatency,
+		StoredBytes:     s.store.GetStoredBytes(),
+		CopiedFileCount: s.copiedFileCount.Load(),
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
 )
 
 func TestWriterAvoidsFollowerWithFillingDisk(t *testing.T) {
@@ -25,4 +27,20 @@ func TestWriterAvoidsFollowerWithFillingDisk(t *testing.T) {
 	require.False(t, isFirstChoice(60, 10))
 	require.True(t, isFirstChoice(70, 70))
 	require.True(t, isFirstChoice(40, 10))
+}
+
+func TestStreamCopyAvoidsFillingDisks(t *testing.T) {
+	t.Parallel()
+	for _, spare := range []model.NodeID{"node2", "node3", "node4"} {
+		loop := startControlLoop(t, newTestState(t, 5))
+		id := loop.addSealedStream("node0", "node1")
+		loop.editHeartbeat = func(request *heartbeatRequest) bool {
+			if request.Process.Node != spare {
+				request.Status.DiskUsagePercent = diskHighWatermarkPercent
+			}
+			return request.Process.Node != "node0"
+		}
+		loop.runSteps(30)
+		require.Contains(t, loop.getConfirmations(id), spare)
+	}
 }

@@ -155,6 +155,20 @@ func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {
 	loop.requireRejection(operation{Register: newRegistration(*newTestMember(3), 0)}, ErrRemoved.Error())
 }
 
+func TestLongCopyIsNotSupplementedWhileItProgresses(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 5))
+	id := loop.addSealedStream("node0", "node1")
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		request.Status.CopiedFileCount = int64(min(loop.now, 2*time.Minute) / (10 * time.Second))
+		return request.Process.Node != "node0"
+	}
+	loop.runSteps(170)
+	require.Len(t, loop.getConfirmations(id), 3)
+	loop.runSteps(20)
+	require.Len(t, loop.getConfirmations(id), 4)
+}
+
 func TestDeclareLostRecordsLossOnlyWithoutSurvivingCopy(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 5))

@@ -11,7 +11,7 @@ import (
 const (
 	// streamCopyCount is the number of copies that a stream needs.
 	streamCopyCount = 2
-	// copyTimeout is how long a stream with one confirmed copy waits for the second before a further
+	// copyTimeout is how long the targets of a stream with one confirmed copy may fetch no file before a further
 	// node is asked, since the first target may have a full disk or no route to the holder.
 	copyTimeout = time.Minute
 )
@@ -20,6 +20,12 @@ const (
 func (c *controller) maintainStreams(state *State, now time.Duration) {
 	watermark := state.GetIndexWatermark()
 	pool := newCandidatePool(state, state.isWorker)
+	// A copy adds up to half to its target's streams.
+	for _, target := range pool.candidates {
+		if target.IsDiskFilling {
+			target.load = len(state.Streams)
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(state.Streams)) {
 		switch stream := state.Streams[id]; {
 		case !stream.IsSealed:
@@ -41,7 +47,11 @@ func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePo
 	var confirmed []Copy
 	var staying []*Member
 	fullCopies := slices.DeleteFunc(slices.Clone(stream.Copies), func(listed Copy) bool { return listed.IsTailOnly })
+	progress := int64(len(fullCopies))
 	for _, streamCopy := range fullCopies {
+		if target := c.nodes[streamCopy.Node]; target != nil && !streamCopy.IsConfirmed {
+			progress += target.status.CopiedFileCount
+		}
 		member := state.Members[streamCopy.Node]
 		if streamCopy.IsConfirmed && member.isActive() {
 			confirmed = append(confirmed, streamCopy)
@@ -51,7 +61,7 @@ func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePo
 		}
 	}
 	requiredCount, stall := streamCopyCount, c.copyStalls[stream.ID]
-	if stall.measureStall(int64(len(fullCopies)), len(confirmed) == 1, now) > copyTimeout {
+	if stall.measureStall(progress, len(confirmed) == 1, now) > copyTimeout {
 		requiredCount++
 	}
 	c.copyStalls[stream.ID] = stall

@@ -18,6 +18,8 @@ type NodeStatus struct {
 	WriteLatency time.Duration `cbor:",omitempty"`
 	// StreamBytes is the size of the node's stream files.
 	StreamBytes int64 `cbor:",omitempty"`
+	// CopiedFileCount counts the stream files that this process has fetched from other holders.
+	CopiedFileCount int64 `cbor:",omitempty"`
 	// DiskUsagePercent is the used part of the disk budget, or of the space on the file system if that is less.
 	DiskUsagePercent int `cbor:",omitempty"`
 	// StoreBytes is the size of the node's registry replicas, and IsStoreFull is true at its budget.
