@@ -23,6 +23,8 @@ type partition struct {
 	// Service.mutex guards the remaining fields.
 	progress
 	isInStep bool
+	// stepEnd is the epoch after the last one of the running step.
+	stepEnd model.Epoch
 	// stepLength is the number of epochs that the next step may read.
 	stepLength model.Epoch
 	// outputs holds the intervals with content that a shard may still need, in ascending order.

@@ -20,7 +20,7 @@ const defaultMaxOutputSize = 16 << 20
 // scheduler creates and discards partitions to match the metadata, and starts their steps.
 //
 // Idle partitions with the same next epoch share a step. A replaying partition therefore has steps
-// of its own, and joins the others when it has reached the frontier, at which they wait.
+// of its own, until it reaches the next epoch of others.
 type scheduler struct {
 	*Service
 	tasks sync.WaitGroup
@@ -98,37 +98,53 @@ func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {
 	retainedFrom := max(getRetainedFrom(state), s.settings.Origin)
 	limit := min(state.Frontier, s.settings.GetEpoch(retainedFrom.Add(maxRetainedTime)))
 	groups := map[model.Epoch][]*partition{}
+	// isAwaited holds the epochs before which a step of owned partitions ends.
+	isAwaited := map[model.Epoch]bool{}
 	for _, p := range s.partitions {
 		if !p.isInStep {
 			groups[p.nextEpoch] = append(groups[p.nextEpoch], p)
+		} else if s.isOwned(state, p) {
+			isAwaited[p.stepEnd] = true
 		}
 	}
 	s.hasPausedGroup = false
-	oldestOwnedEpoch := s.findOldestOwnedEpoch(state)
+	s.oldestOwnedEpoch.Store(int64(s.findOldestOwnedEpoch(state)))
 	for _, nextEpoch := range slices.Sorted(maps.Keys(groups)) {
 		group := groups[nextEpoch]
 		// A group pauses as a whole, so that it still shares its reads and reports afterwards.
 		isPaused := slices.ContainsFunc(group, func(p *partition) bool { return getOutputSize(p.outputs) >= s.maxOutputSize })
 		s.hasPausedGroup = s.hasPausedGroup || isPaused
-		if nextEpoch > limit || isPaused {
+		if nextEpoch > limit || isPaused || isAwaited[nextEpoch] {
 			continue
 		}
 		first := findContentEpoch(state, nextEpoch, limit)
-		next := &step{Service: s.Service, state: state, partitions: group, first: first, last: limit}
-		next.isCritical = nextEpoch == oldestOwnedEpoch
+		next := &step{Service: s.Service, state: state, partitions: group, start: nextEpoch, first: first, last: limit}
 		for _, p := range group {
-			p.isInStep = true
 			next.last = min(next.last, first+p.stepLength-1)
+		}
+		for _, p := range s.partitions {
+			if end := max(p.nextEpoch, p.stepEnd); end > first {
+				next.last = min(next.last, end-1)
+			}
+		}
+		for _, p := range group {
+			p.isInStep, p.stepEnd = true, next.last+1
+			isAwaited[p.stepEnd] = isAwaited[p.stepEnd] || s.isOwned(state, p)
 		}
 		s.tasks.Go(func() { next.run(ctx) })
 	}
 }
 
-// findOldestOwnedEpoch returns the lowest next epoch of the partitions of which the node is not only the successor.
+// isOwned is false for a partition of which the node is only the successor.
+func (s *scheduler) isOwned(state *metadata.State, p *partition) bool {
+	return state.Partitions[p.id].Owner == s.config.Node
+}
+
+// findOldestOwnedEpoch returns the lowest next epoch of the owned partitions.
 func (s *scheduler) findOldestOwnedEpoch(state *metadata.State) model.Epoch {
 	oldest := model.Epoch(math.MaxInt64)
 	for _, p := range s.partitions {
-		if state.Partitions[p.id].Owner == s.config.Node {
+		if s.isOwned(state, p) {
 			oldest = min(oldest, p.nextEpoch)
 		}
 	}

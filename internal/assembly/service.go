@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -69,6 +70,8 @@ type Service struct {
 	// schedulerWakeup is pending while the scheduler may have work that no new state announces.
 	schedulerWakeup notify.Signal
 	serviceNames    nameCache
+	// oldestOwnedEpoch is the next epoch of the partitions that every decision waits for, whose step goes first.
+	oldestOwnedEpoch atomic.Int64
 
 	mutex sync.Mutex
 	// partitions is in ascending order of ID. The slice is replaced, never modified.

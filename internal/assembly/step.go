@@ -26,14 +26,12 @@ const (
 )
 
 // step reads the epochs in [first, last] and passes them to the engines of partitions. The epochs
-// between the partitions' next epoch and first are empty.
+// between start, which is the partitions' next epoch, and first are empty.
 type step struct {
 	*Service
-	state       *metadata.State
-	partitions  []*partition
-	first, last model.Epoch
-	// isCritical is true if the step has the owned partition that is furthest behind, which every decision waits for.
-	isCritical bool
+	state              *metadata.State
+	partitions         []*partition
+	start, first, last model.Epoch
 }
 
 // stepResult is the outcome of a step for one partition.
@@ -121,7 +119,7 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 }
 
 func (s *step) yieldProcessor() {
-	if s.isCritical {
+	if int64(s.start) == s.oldestOwnedEpoch.Load() {
 		s.config.Gate.YieldToRequests()
 	} else {
 		s.config.Gate.YieldToDecisions()
@@ -134,7 +132,7 @@ func (s *step) publishResults(results []stepResult, nextLength model.Epoch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range s.partitions {
-		p.isInStep = false
+		p.isInStep, p.stepEnd = false, 0
 	}
 	for index, result := range results {
 		p := s.partitions[index]
