@@ -111,6 +111,21 @@ func TestAcquiredPartitionJoinsTheOthersAfterItsReplay(t *testing.T) {
 	})
 }
 
+func TestAcquiredPartitionJoinsOthersThatAreBehindTheFrontier(t *testing.T) {
+	runCluster(t, generateHistory(1), func(t *testing.T, c *testCluster) {
+		c.update(func(state *metadata.State) { state.Partitions[2].Owner = "b" })
+		c.startNode("a", defaultMaxOutputSize)
+		c.update(func(state *metadata.State) { state.Frontier = state.Settings.GetEpoch(state.Settings.Origin) + 2 })
+		synctest.Wait()
+		c.update(func(state *metadata.State) {
+			state.Partitions[2].Owner, state.Frontier, c.reads = "a", state.Frontier+4*maxStepLength, nil
+		})
+		synctest.Wait()
+		require.Equal(t, [][]model.Partition{{2}, {0, 1, 2, 3}}, slices.CompactFunc(c.reads, slices.Equal))
+		c.finish()
+	})
+}
+
 func TestDownShardDelaysOthersOnlyAtTheOutputBound(t *testing.T) {
 	for _, maxOutputSize := range []int{1, defaultMaxOutputSize} {
 		runCluster(t, generateHistory(2), func(t *testing.T, c *testCluster) {

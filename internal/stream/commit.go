@@ -43,7 +43,7 @@ func (c *committer) run(ctx context.Context) {
 			group.updatedAt = batcher.GetArrivalTime(group.updatedAt)
 			group.finish(c.commitBlock(ctx, group))
 			if gate := c.service.config.Gate; gate.GetScanDelay()+time.Since(group.createdAt) > c.pacer.maxDelay+slowCommitTime {
-				gate.PaceTransfers()
+				gate.ReportDelayedCommit()
 			}
 			delay, isBatched = c.pacer.updateDelay(group, queue.getDelay())
 		}

@@ -38,13 +38,15 @@ func NewGate() *Gate {
 func NewGateWithSchedulers(coreCount int, scanScheduler, backgroundScheduler Scheduler) *Gate {
 	scanSlices := newTimeSliceQueue(scanScheduler, nil, scanPercent, 0)
 	backgroundSlices := newTimeSliceQueue(backgroundScheduler, scanSlices, backgroundPercent, burstTimeout)
-	return &Gate{
+	g := &Gate{
 		coreCount:        coreCount,
 		scans:            scanQueue{slots: make(chan struct{}, max(coreCount, minScanSlots))},
 		scanSlices:       scanSlices,
 		backgroundSlices: backgroundSlices,
 		maintenance:      maintenanceQueue{background: backgroundSlices, head: make(chan struct{}, 1)},
 	}
+	backgroundSlices.areCommitsOnTime = g.transfers.isUnpaced
+	return g
 }
 
 // GetCoreCount returns the number of cores that the process may use.

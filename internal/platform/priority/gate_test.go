@@ -120,6 +120,18 @@ func TestEachBurstStopsBackgroundWork(t *testing.T) {
 	})
 }
 
+func TestIdleTimePreparesForTheNextBurstUnlessCommitsAreDelayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newGateWithBacklog(time.Hour)
+		require.GreaterOrEqual(t, measureYield(gate), burstTimeout)
+		time.Sleep(2 * burstTimeout)
+		require.GreaterOrEqual(t, measureYield(gate), burstTimeout)
+		time.Sleep(2 * burstTimeout)
+		gate.ReportDelayedCommit()
+		require.LessOrEqual(t, measureYield(gate), sharePeriod)
+	})
+}
+
 func TestMaintenanceLeavesTheShareToBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGateWithSchedulers(1, nil, &busyScheduler{})

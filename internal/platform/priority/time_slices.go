@@ -40,6 +40,9 @@ type timeSliceQueue struct {
 	sharePercent atomic.Int64
 	// burstTimeout is the time for which a new backlog can stop the level entirely.
 	burstTimeout time.Duration
+	// While areCommitsOnTime, unless nil, is true, the level's idle time reduces deficit. A busy node would otherwise
+	// take a minute to be ready for the next burst.
+	areCommitsOnTime func() bool
 	// head is a lock. Its holder is the only goroutine that uses scheduler and deficit.
 	head chan struct{}
 	// deficit is the waiting time for which the level has not had its share yet.
@@ -78,6 +81,9 @@ func (q *timeSliceQueue) waitWithShare(percent int64) {
 	defer func() { <-q.head }()
 	if isLongSlice := q.getTime()+int64(timeSlice) < q.sliceEnd.Load(); isLongSlice {
 		return
+	}
+	if q.areCommitsOnTime != nil && q.areCommitsOnTime() {
+		q.deficit = max(q.deficit-time.Duration(max(q.getTime()-q.sliceEnd.Load(), 0)), 0)
 	}
 	share, runTime := float64(percent)/100, timeSlice
 	waitPerRunTime := (1 - share) / share

@@ -23,8 +23,8 @@ type transferPacer struct {
 	pacedUntil, nextStart time.Time
 }
 
-// PaceTransfers reports that a commit has been delayed.
-func (g *Gate) PaceTransfers() {
+// ReportDelayedCommit imposes pacedTransferRate.
+func (g *Gate) ReportDelayedCommit() {
 	if g != nil {
 		g.transfers.mutex.Lock()
 		defer g.transfers.mutex.Unlock()
@@ -63,4 +63,10 @@ func (p *transferPacer) getWait(start time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return min(time.Until(start), time.Until(p.pacedUntil))
+}
+
+func (p *transferPacer) isUnpaced() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Now().After(p.pacedUntil)
 }

@@ -21,7 +21,7 @@ func TestTransfersArePacedOnlyAfterADelayedCommit(t *testing.T) {
 		}
 		require.Zero(t, measureTransfers(t.Context(), 100))
 
-		gate.PaceTransfers()
+		gate.ReportDelayedCommit()
 		require.Equal(t, time.Second, measureTransfers(t.Context(), 4))
 		cancelled, cancel := context.WithCancel(t.Context())
 		cancel()
