@@ -92,7 +92,9 @@ type Queue struct {
 	firstWait, lastWait       model.Time
 	lastRefusal, lastOverload model.Time
 	lastTick                  model.Time
-	hasAnswered, isStopped    bool
+	// admittedCount belongs to the current slice.
+	admittedCount          int
+	hasAnswered, isStopped bool
 }
 
 // NewQueue returns a Queue, whose Run the caller must call. getTime returns cluster time.
@@ -175,6 +177,7 @@ func (q *Queue) admitTickets() Load {
 func (q *Queue) admitTicket(ticket *Ticket) {
 	ticket.state, *ticket.Client = admitted, Client{isKnown: true}
 	q.window.requestCount++
+	q.admittedCount++
 }
 
 func (q *Queue) endWithoutAdmission(ticket *Ticket, now model.Time) {
@@ -215,9 +218,12 @@ func (q *Queue) runTick() bool {
 }
 
 func (q *Queue) refuseTickets(now model.Time, load Load) {
-	// A burst is never refused before its deadline, and neither is a queue that the node is about to finish.
-	endsSlice := now.Truncate(slicePeriod) > q.lastTick && now.Sub(q.lastRefusal) < overloadDuration &&
-		q.getLongestWait(now) > maxDelay
+	endsSlice := false
+	if now.Truncate(slicePeriod) > q.lastTick {
+		// A burst is not refused before its deadline, and neither is a queue that the next slice can finish.
+		endsSlice = now.Sub(q.lastRefusal) < overloadDuration && len(q.tickets) > q.admittedCount
+		q.admittedCount = 0
+	}
 	reason := errOverloaded
 	if load.Refusal != nil {
 		reason = load.Refusal
