@@ -44,16 +44,20 @@ const (
 
 // clientKind is the retry policy of an exporter.
 type clientKind struct {
-	name string
-	// The fields are those of loadgen.Config. Each host queues up to queuedSeconds of its spans.
-	requestTimeout, retryDelay, maxRetryDelay, retryTimeout time.Duration
-	queuedSeconds                                           float64
+	name   string
+	policy loadgen.Config
+	// Each host queues up to queuedSeconds of its spans, unless that is 0.
+	queuedSeconds float64
 }
 
+// The first two send any number of requests at a time.
 var clientKinds = []clientKind{
-	{"one attempt", 10 * time.Second, time.Second, time.Second, time.Millisecond, 10},
-	{"SDK", 10 * time.Second, time.Millisecond, time.Millisecond, 10 * time.Second, 3},
-	{"Collector", 5 * time.Second, 5 * time.Second, 30 * time.Second, time.Minute, 20},
+	{"one attempt", loadgen.Config{RetryTimeout: time.Millisecond}, 10},
+	{"every second", loadgen.Config{
+		RetryDelay: time.Millisecond, MaxRetryDelay: time.Millisecond, RetryTimeout: 10 * time.Second,
+	}, 3},
+	{"SDK", loadgen.Config{Exporter: loadgen.ExporterSDK}, 0},
+	{"Collector", loadgen.Config{Exporter: loadgen.ExporterCollector, RetryTimeout: time.Minute}, 20},
 }
 
 // overloadResult is what the clients and the readers of an overloaded cluster see.
@@ -133,14 +137,12 @@ func runOverload(seed uint64, logger *slog.Logger) {
 }
 
 func (r *overloadRun) newGenerator(kind clientKind, share float64, duration time.Duration) *loadgen.Generator {
-	load := loadgen.Config{
-		Seed: rand.Uint64(), Rate: share * capacity, Duration: duration, Flows: overloadFlowCount,
-		Services: overloadServiceCount,
-		Window:   r.Settings.Window, Lookback: r.Settings.Lookback, BatchSize: overloadBatchSize, IsolateHosts: true,
-		RequestTimeout: kind.requestTimeout, RetryDelay: kind.retryDelay, MaxRetryDelay: kind.maxRetryDelay,
-		RetryTimeout: kind.retryTimeout, MaxQueuedSpans: int(kind.queuedSeconds * share * capacity), Dial: r.dialServer,
-		WrapSender: func(sender loadgen.Sender) loadgen.Sender { return r.recordAttempts(sender, share == floodShare) },
-	}
+	load := kind.policy
+	load.Seed, load.Rate, load.Duration = rand.Uint64(), share*capacity, duration
+	load.Flows, load.Services, load.BatchSize = overloadFlowCount, overloadServiceCount, overloadBatchSize
+	load.Window, load.Lookback, load.Dial = r.Settings.Window, r.Settings.Lookback, r.dialServer
+	load.IsolateHosts, load.MaxQueuedSpans = true, int(kind.queuedSeconds*share*capacity)
+	load.WrapSender = func(sender loadgen.Sender) loadgen.Sender { return r.recordAttempts(sender, share == floodShare) }
 	for _, server := range r.servers {
 		load.Endpoints = append(load.Endpoints, server.addresses.OTLPGRPC)
 	}
@@ -230,17 +232,14 @@ func (r *overloadRun) listFingerprints(bucket time.Time, isUnaffected bool) (fin
 	return fingerprints
 }
 
-// checkResult allows for the cost of refusing and of storing torn shapes, which is a quarter of the processor time when
-// clients retry. A client with a full queue also drops requests at random, which tears traces in any slice.
 func (r *overloadRun) checkResult(kind clientKind) {
-	result, minMeanShare, minWholeShare := r.result, 0.8, 0.95
-	if kind.retryTimeout > time.Second {
-		minMeanShare, minWholeShare = 0.7, 0.7
+	result, retriesEverySecond := r.result, kind.policy.Exporter == ""
+	minWholeShare := 0.95
+	if kind.policy.Exporter != "" {
+		minWholeShare = 0.85 // Each exporter drops from its own queue, at times that the server cannot select.
 	}
-	retriesEverySecond := kind.maxRetryDelay <= time.Second
-	if result.MeanShare < minMeanShare || result.LowestShare < 0.5 || result.WholeShare < minWholeShare ||
-		result.NewCount > 0 || retriesEverySecond && result.LongestRefusal > 12*time.Second ||
-		result.RecoveryTime > 30*time.Second {
+	if result.MeanShare < 0.8 || result.LowestShare < 0.5 || result.WholeShare < minWholeShare || result.NewCount > 0 ||
+		retriesEverySecond && result.LongestRefusal > 10*time.Second || result.RecoveryTime > 30*time.Second {
 		failRun("overload: %s clients see %s", kind.name, result)
 	}
 }
