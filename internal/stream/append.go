@@ -94,11 +94,8 @@ func (s *Service) StartAppend(payload otlp.Payload, batch *summary.Batch) (Commi
 	if batch.SpanCount == 0 {
 		return func(context.Context) (model.Time, error) { return s.config.Catalog.GetTime(), nil }, nil
 	}
-	if status := s.GetStatus(); status.IsDiskFailed ||
-		!status.IsWritable && status.WriteLatency > metadata.SlowDiskLatency {
-		return nil, errDiskFailed
-	} else if !status.IsWritable {
-		return nil, errNoFollower
+	if err := s.checkWritable(); err != nil {
+		return nil, err
 	}
 	group, arrival, err := s.queue.addRecord(s.config.Catalog, payload, batch)
 	if err != nil {
@@ -107,9 +104,24 @@ func (s *Service) StartAppend(payload otlp.Payload, batch *summary.Batch) (Commi
 	return func(ctx context.Context) (model.Time, error) { return arrival, group.waitForCommit(ctx) }, nil
 }
 
-// GetQueueDelay returns the time that a request waits for the start of its scan and of its commit.
+func (s *Service) checkWritable() error {
+	if status := s.GetStatus(); status.IsDiskFailed ||
+		!status.IsWritable && status.WriteLatency > metadata.SlowDiskLatency {
+		return errDiskFailed
+	} else if !status.IsWritable {
+		return errNoFollower
+	}
+	return nil
+}
+
+// GetQueueDelay returns the time that a request waits for the start of its scan and of its commit. The queue of a
+// node that cannot write delays no request, because StartAppend refuses it.
 func (s *Service) GetQueueDelay() time.Duration {
-	return s.config.Gate.GetScanDelay() + s.queue.getDelay()
+	delay := s.config.Gate.GetScanDelay()
+	if s.checkWritable() == nil {
+		delay += s.queue.getDelay()
+	}
+	return delay
 }
 
 // IsQueueFull reports whether the append queue has room only for the requests that are already admitted.

@@ -25,7 +25,7 @@ func (s *State) IsBehind() bool { return s.GetExcessLag() > transientLag }
 
 // GetUrgency is 0 while decisions keep up, and rises to 1 at the lag at which admission is paced.
 func (s *State) GetUrgency() float64 {
-	return min(s.GetExcessLag().Seconds()/(transientLag+targetLag).Seconds(), 1)
+	return min(s.GetExcessLag().Seconds()/targetLag.Seconds(), 1)
 }
 
 // pacer derives State.MaxSpanRate from the work that the cluster owes: the spans that it has acknowledged but not
