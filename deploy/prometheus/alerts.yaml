@@ -46,6 +46,13 @@ groups:
         annotations:
           summary: Over 5% of the requests are refused or unconfirmed.
           runbook: docs/operations.md#overload
+      - alert: FlowdedupNodeOverloaded
+        expr: flowdedup_admission_overloaded == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A node slows its clients down, so they may drop spans.
+          runbook: docs/operations.md#overload
       - alert: FlowdedupNodeNotReady
         expr: flowdedup_ready == 0
         for: 5m

@@ -124,7 +124,7 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)
 	} else if nodes := listOverloadedNodes(cluster); len(nodes) > 0 {
 		addProblem(status, "Balance the clients over the nodes, or add nodes with `flowdedup serve`.",
-			"Nodes %q are overloaded and refuse some requests.", nodes)
+			"Nodes %q are overloaded and delay or refuse some requests.", nodes)
 	}
 	// A bucket's last window closes one window after the bucket, which leaves the rest of the deadline.
 	if cluster.DecisionLag > max(storeDeadline-state.Settings.Window, storeDeadline/4)/2 {

@@ -35,7 +35,7 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 				SlowestStage: metadata.Stage{Name: "assembly", Node: "n1", StallDuration: time.Minute},
 			},
 		},
-		`^delayed .*overloaded and refuse some`: {
+		`^delayed .*overloaded and delay or refuse some`: {
 			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{IsOverloaded: true}}}},
 		},
 	} {

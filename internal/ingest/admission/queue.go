@@ -100,7 +100,10 @@ type Queue struct {
 // NewQueue returns a Queue, whose Run the caller must call. getTime returns cluster time.
 func NewQueue(getLoad func() Load, getTime func() model.Time, registerer prometheus.Registerer) *Queue {
 	q := &Queue{getLoad: getLoad, getTime: getTime, hasStarted: notify.NewSignal()}
-	metric.NewFactory(registerer, "flowdedup_admission_").AddGauge("queue_delay_seconds",
+	factory := metric.NewFactory(registerer, "flowdedup_admission_")
+	factory.AddGauge("overloaded", "1 while this node keeps delaying requests, or refuses those that have waited.",
+		func() float64 { return metric.ConvertBool(q.IsOverloaded()) })
+	factory.AddGauge("queue_delay_seconds",
 		"Time that a request waits for its admission, its scan and its commit.", func() float64 {
 			q.mutex.Lock()
 			defer q.mutex.Unlock()
