@@ -70,7 +70,7 @@ func (c *lookupCache) hasID(id model.TraceID) bool {
 	return isCached
 }
 
-// listIncomingLinks returns a page for each of queries. Those that it must read have about maxBatchLinks links in all.
+// listIncomingLinks returns a page for each of queries. Those that it must read have about getEdgeLimit links in all.
 func (l *linkWorker) listIncomingLinks(
 	ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange,
 ) ([]assembly.LinkPage, error) {
@@ -88,7 +88,7 @@ func (l *linkWorker) listIncomingLinks(
 	if len(missing) == 0 {
 		return pages, nil
 	}
-	results, err := l.config.Index.ListIncomingLinks(ctx, missing, arrivals, maxBatchLinks/len(missing)+1)
+	results, err := l.config.Index.ListIncomingLinks(ctx, missing, arrivals, l.getEdgeLimit()/len(missing)+1)
 	for offset, page := range results {
 		pages[indexes[offset]] = page
 	}

@@ -63,3 +63,18 @@ func TestSourcesOfAnOldHubTakeNoTaskForEachGroup(t *testing.T) {
 		require.Less(t, after.NextTaskNumber, uint64(50), "each task, list and index segment takes a number")
 	})
 }
+
+func TestGroupsOfAHubThatExceedsAPlanShareEachPlan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flowCount, sourceCount = 40, 4000
+		traces := []*trace{newTrace(0, 0, 0)}
+		for number := 1; number <= flowCount; number++ {
+			traces = append(traces, newTrace(number, 0, 2*number, 0))
+		}
+		f := startFixture(t, 1, newPipeline(1, append(traces, makeSources(10_000, sourceCount, 1, 0)...)))
+		f.runUntil(bucket)
+
+		require.EqualValues(t, flowCount*(flowCount+sourceCount), f.getTotals().LinkedCount)
+		require.Less(t, f.GetSummary(0).LinkVersion, uint64(flowCount/2))
+	})
+}

@@ -12,6 +12,10 @@ import (
 // maxBatchLinks limits the links that one lookup resolves.
 const maxBatchLinks = 8192
 
+// getEdgeLimit returns the number of links that are admitted together. Their traces take a third of a plan, so that all
+// groups of a hub share it. Otherwise each group would fill a plan of its own with the same traces.
+func (s *Service) getEdgeLimit() int { return min(s.getPlanLimit()/6, maxBatchLinks) }
+
 // neighbor is the other end of a link. Its Window is nil if none has opened.
 type neighbor struct {
 	window
@@ -53,10 +57,10 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 		var edges []edgeSet
 		var ids []model.TraceID
 		err := t.shard.Read(func(snapshot *registry.Snapshot) {
-			for len(nodes)+len(targets) > 0 && len(ids) < maxBatchLinks {
+			for len(nodes)+len(targets) > 0 && len(ids) < t.getEdgeLimit() {
 				if len(targets) == 0 {
 					if len(lists) == 0 {
-						lists = snapshot.ListLinkTargets(locations, maxBatchLinks)
+						lists = snapshot.ListLinkTargets(locations, t.getEdgeLimit())
 						locations = locations[len(lists):]
 					}
 					source, targets, nodes, lists = nodes[0], lists[0], nodes[1:], lists[1:]
@@ -66,7 +70,7 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 					}
 					continue
 				}
-				count := min(len(targets), maxBatchLinks-len(ids))
+				count := min(len(targets), t.getEdgeLimit()-len(ids))
 				edges = append(edges, edgeSet{node: source, neighbors: make([]neighbor, count)})
 				ids, targets = append(ids, targets[:count]...), targets[count:]
 			}

@@ -109,8 +109,8 @@ func (t *traversal) followProvisionalEdges(ctx context.Context, current *level) 
 		var ids []model.TraceID
 		err := t.shard.Read(func(snapshot *registry.Snapshot) {
 			var traces []model.TraceKey
-			for len(nodes)+len(remaining) > 0 && len(traces) < maxBatchLinks {
-				if count := min(len(remaining), maxBatchLinks-len(traces)); count > 0 {
+			for len(nodes)+len(remaining) > 0 && len(traces) < t.getEdgeLimit() {
+				if count := min(len(remaining), t.getEdgeLimit()-len(traces)); count > 0 {
 					edges, ids = append(edges, edgeSet{node: source, neighbors: make([]neighbor, count)}), append(ids, source.trace.ID)
 					traces, remaining = append(traces, remaining[:count]...), remaining[count:]
 				} else if source, nodes = nodes[0], nodes[1:]; t.filter.mayContain(source.trace.ID) {
