@@ -121,7 +121,8 @@ func (c *controller) assumeRefusal(state *State, node *observedNode, now time.Du
 		silentFrom = state.Time.Add(node.lastSeenAt - now)
 	}
 	if state.AllowsFormat(model.FormatVersion4) {
-		unknown := model.TimeRange{From: silentFrom, To: silentFrom.Add(downTimeout)}
+		// The last heartbeat was built before the leader received it.
+		unknown := model.TimeRange{From: silentFrom.Add(-state.getHeartbeatInterval()), To: silentFrom.Add(downTimeout)}
 		state.Refusals = state.Refusals.addRange(unknown, state.Settings.Window)
 	}
 }
