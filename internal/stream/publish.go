@@ -119,13 +119,17 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		PartitionCount: state.Settings.PartitionCount,
 		IsVersion3:     !state.AllowsFormat(model.FormatVersion4),
 	}
+	// This node's own partitions are taken over when it fails, and then its memory is of no use.
+	for _, assignment := range state.Partitions {
+		log.builder.IsKept = append(log.builder.IsKept, assignment != metadata.Assignment{Owner: s.config.Process.Node})
+	}
 	index := s.store.BuildIndex(&log.builder, derivation, summary.GetLayout(log.rules), s.config.Gate.YieldToCommits)
 	stored, err := s.store.CacheIndex(index)
 	if err != nil {
 		// Readers use the follower's copy, or one that is derived from the log.
 		s.config.Logger.Warn("cannot write an epoch index", "stream", id, "epoch", log.epoch, "error", err)
 	} else {
-		cached := cachedIndex{derivation.Key, time.Now().Add(getIndexCacheTime(state)), int64(index.GetMemorySize())}
+		cached := cachedIndex{derivation.Key, time.Now().Add(getIndexCacheTime(state)), int64(index.GetMemorySize()), false}
 		s.cachedIndexes, s.cachedSize = append(s.cachedIndexes, cached), s.cachedSize+cached.size
 	}
 	return stored
@@ -135,6 +139,7 @@ type cachedIndex struct {
 	epochlog.Key
 	expiresAt time.Time
 	size      int64
+	isTrimmed bool
 }
 
 // evictIndexes keeps the runs after the checkpoint while memory allows. A takeover reads them from every stream, and
@@ -149,13 +154,19 @@ func (s *Service) evictIndexes() {
 	for len(s.cachedIndexes) > 0 && time.Now().After(s.cachedIndexes[0].expiresAt) {
 		isWithinBudget := s.cachedSize+s.partialSize.Load() <= s.cacheBudget.Load()
 		if state.CheckpointTime != 0 && s.cachedIndexes[0].Epoch >= neededFrom && isWithinBudget {
-			return
+			break
 		}
 		// After an error the runs are derived when they are read.
 		if isWritten, _ := s.store.EvictIndex(s.cachedIndexes[0].Key); isWritten {
 			s.metrics.unreadIndexes.Inc()
 		}
 		s.cachedIndexes, s.cachedSize = s.cachedIndexes[1:], s.cachedSize-s.cachedIndexes[0].size
+	}
+	for position := range s.cachedIndexes {
+		if cached := &s.cachedIndexes[position]; !cached.isTrimmed && time.Now().After(cached.expiresAt) {
+			freedSize := int64(s.store.TrimIndex(cached.Key))
+			cached.isTrimmed, cached.size, s.cachedSize = true, cached.size-freedSize, s.cachedSize-freedSize
+		}
 	}
 }
 

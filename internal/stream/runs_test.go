@@ -139,10 +139,22 @@ func TestRunsAfterTheCheckpointStayInMemoryWithinTheBudget(t *testing.T) {
 func TestTakeoverDerivesOnlyTheRunsOfMovingPartitions(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		settings, first := c.metadata.GetState().Settings, c.metadata.GetTime()
-		for range 3 {
-			c.appendRequests()
-			c.requireAcknowledgedRequests(c.standby)
+		movePartitions := func(count int) {
+			c.metadata.updateState(func(state *metadata.State) {
+				state.Partitions = slices.Repeat([]metadata.Assignment{{Owner: c.writer.process.Node}}, settings.PartitionCount)
+				state.Partitions[0].Owner, state.CheckpointTime = "other", first
+				for index := range count {
+					state.Partitions[index].Successor = "successor"
+				}
+			})
 		}
+		movePartitions(0)
+		c.writer.service.SetCacheBudget(1 << 20)
+		for range 36 {
+			time.Sleep(40 * time.Millisecond)
+			require.NoError(t, c.appendRequest())
+		}
+		c.requireAcknowledgedRequests(c.standby)
 		last := settings.GetEpoch(c.metadata.GetTime()) - 1
 		readRuns := func(partition model.Partition) (runs []stream.Slice) {
 			indexes, err := c.standby.service.ReadIndexes(
@@ -155,16 +167,19 @@ func TestTakeoverDerivesOnlyTheRunsOfMovingPartitions(t *testing.T) {
 			return runs
 		}
 		expected := [][]stream.Slice{readRuns(0), readRuns(1), readRuns(2)}
-		movePartitions := func(count int) {
-			c.metadata.updateState(func(state *metadata.State) {
-				state.Partitions = slices.Repeat([]metadata.Assignment{{Successor: "successor"}}, count)
-			})
-		}
 		time.Sleep(settleTime)
+
+		// The writer has kept only the runs of the partition that it does not own.
+		movePartitions(2)
+		require.Equal(t, expected[0], readRuns(0))
+		require.Equal(t, expected[1], readRuns(1))
+		require.Zero(t, c.writer.countIndexVersions(t)[4])
+		require.Equal(t, expected[2], readRuns(2))
+		require.Zero(t, c.writer.countIndexVersions(t)[5])
+
 		crashNodes(c.writer)
 		time.Sleep(settleTime)
 		c.follower.service.SetCacheBudget(1 << 20)
-
 		movePartitions(2)
 		require.Equal(t, expected[0], readRuns(0))
 		require.Equal(t, expected[1], readRuns(1))

@@ -2,6 +2,7 @@ package epochlog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -61,8 +62,8 @@ type Index struct {
 	// has returned from it.
 	sections [][]byte
 	isRead   []atomic.Bool
-	// isSelected, unless nil, tells the partitions whose runs the index has.
-	isSelected []bool
+	// isSelected, unless nil, tells the partitions whose runs the index has. isKept is IndexBuilder.IsKept.
+	isSelected, isKept []bool
 	// unstoredCause is nil if the runs are on disk.
 	unstoredCause error
 }
@@ -196,7 +197,12 @@ func (x Index) ListServices() ([]summary.Service, error) {
 }
 
 // ReadAll verifies and returns the whole file, in memory from bufferpool.
-func (x Index) ReadAll() ([]byte, error) { return x.encodeFile(x.header[indexVersionOffset]) }
+func (x Index) ReadAll() ([]byte, error) {
+	if errors.Is(x.unstoredCause, errNoStoredRuns) {
+		return x.encodeFile(runlessVersion)
+	}
+	return x.encodeFile(x.header[indexVersionOffset])
+}
 
 func (x Index) encodeFile(version byte) (encoded []byte, err error) {
 	headerSize := len(x.header) + len(x.sections)*sectionEntrySize

@@ -46,6 +46,9 @@ func (s *BlockSummary) AddRecord(
 
 // IndexBuilder builds the index of one log. The zero value is empty.
 type IndexBuilder struct {
+	// IsKept, unless nil, tells the partitions whose runs Store.TrimIndex keeps. They share no memory with the others.
+	IsKept []bool
+
 	// records is indexed by ordinal. Its runs are in buffers.
 	records                []indexedRecord
 	buffers                [][]byte
@@ -118,8 +121,12 @@ func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summar
 	work := indexWorkspaces.Get().(*indexWorkspace)
 	defer indexWorkspaces.Put(work)
 	work.partitionRuns(b.records, derivation.PartitionCount, layout, yield)
-	for _, locations := range work.partitions {
+	for partition, locations := range work.partitions {
 		yield()
+		hasOtherLifetime := b.IsKept != nil && partition > 0 && b.IsKept[partition] != b.IsKept[partition-1]
+		if hasOtherLifetime || len(work.writer.Output) >= indexChunkSize {
+			sections = work.flushSections(sections)
+		}
 		work.writer.BeginSection()
 		for index, location := range locations {
 			ahead := locations[min(index+prefetch.Distance, len(locations)-1)]
@@ -127,14 +134,14 @@ func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summar
 			record := &b.records[location.ordinal]
 			appendRun(&work.writer, record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
 		}
-		if work.sectionEnds = append(work.sectionEnds, len(work.writer.Output)); len(work.writer.Output) >= indexChunkSize {
-			sections = work.flushSections(sections)
-		}
+		work.sectionEnds = append(work.sectionEnds, len(work.writer.Output))
 	}
 	for _, buffer := range b.buffers {
 		bufferpool.Put(buffer)
 	}
-	return s.newMemoryIndex(derivation, version, work.flushSections(sections))
+	index := s.newMemoryIndex(derivation, version, work.flushSections(sections))
+	index.isKept = b.IsKept
+	return index
 }
 
 // flushSections moves the content of w.writer to the end of sections.
