@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -86,7 +87,13 @@ func readIdentity(disk vfs.FS, path string) (identity directoryIdentity, err err
 	if err != nil {
 		return identity, err
 	}
-	switch err = json.Unmarshal(data, &identity); {
+	if err = json.Unmarshal(data, &identity); err == nil && identity.Checksum == "" {
+		// The key of the checksum may be damaged.
+		decoder := json.NewDecoder(bytes.NewReader(data))
+		decoder.DisallowUnknownFields()
+		err = decoder.Decode(&identity)
+	}
+	switch {
 	case err != nil:
 		err = fmt.Errorf("%w: %w", errDamagedIdentity, err)
 	case identity.Version == 0 || identity.Checksum != "" && identity.Checksum != identity.computeChecksum():
