@@ -6,7 +6,7 @@ packages, without the lines that use newer features.
 
 | Fault | Test | At 6669f42 |
 |---|---|---|
-| Two windows of an ID are merged | `TestLinkBringsFurtherWindowIntoGroup` | The group has the ID twice |
+| Two windows of an ID are merged | `TestLinkBringsFurtherWindowIntoGroup` | The stored trace has the other window's link |
 | Spans in field 1000 vanish | `TestSpansInTheDeprecatedFieldAreStored` | 0 of 3 are stored |
 | A piped configuration is ignored | `TestConfigurationIsReadFromPipe` | The zone is empty |
 | Abandoned requests are saved | `TestAbandonedRequestsAreNotSaved` | The span is stored |

@@ -2,8 +2,10 @@ package registry
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sort"
 
 	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/model"
@@ -40,14 +42,23 @@ func (r Runs) MarshalBinary() ([]byte, error) { return r.AppendBinary(nil) }
 
 // UnmarshalBinary decodes the result of MarshalBinary into the array of r, if that is large enough.
 func (r *Runs) UnmarshalBinary(data []byte) error {
-	const typicalRunSize = 6
-	*r = slices.Grow((*r)[:0], len(data)/typicalRunSize)
-	packed := decoder{data: data}
-	for run := (model.TimeRange{}); packed.hasMore(); *r = append(*r, run) {
-		run.From = run.To + model.Time(packed.readVarint())
-		run.To = run.From + model.Time(packed.readVarint())
+	// A week has millions of runs, so this loop writes no pointer, which would need a write barrier.
+	boundCount := 0
+	for _, value := range data {
+		boundCount += int(^value >> 7)
 	}
-	return packed.err
+	runs, end := slices.Grow((*r)[:0], boundCount/2), model.Time(0)
+	for len(data) > 0 {
+		gap, gapSize := binary.Uvarint(data)
+		length, lengthSize := binary.Uvarint(data[max(gapSize, 0):])
+		if gapSize <= 0 || lengthSize <= 0 {
+			return errMalformed
+		}
+		runs = append(runs, model.TimeRange{From: end + model.Time(gap), To: end + model.Time(gap+length)})
+		data, end = data[gapSize+lengthSize:], end+model.Time(gap+length)
+	}
+	*r = runs
+	return nil
 }
 
 // addRun adds run, which starts at or after every other.
@@ -59,10 +70,25 @@ func (r *Runs) addRun(run model.TimeRange) {
 	}
 }
 
+// addRuns makes r the union with other, which is not empty and usually follows it.
+func (r *Runs) addRuns(other Runs) {
+	if len(*r) == 0 || (*r)[len(*r)-1].To <= other[0].From {
+		r.addRun(other[0])
+		*r = append(*r, other[1:]...)
+		return
+	}
+	all := slices.Concat(*r, other)
+	slices.SortFunc(all, func(a, b model.TimeRange) int { return cmp.Compare(a.From, b.From) })
+	*r = (*r)[:0]
+	for _, run := range all {
+		r.addRun(run)
+	}
+}
+
 // TrimRuns removes the times that are less than before, and reports whether any run remains.
 func (f *Flow) TrimRuns(before model.Time) bool {
-	f.Runs = slices.DeleteFunc(f.Runs, func(run model.TimeRange) bool { return run.To <= before })
-	if len(f.Runs) > 0 {
+	expiredCount := sort.Search(len(f.Runs), func(index int) bool { return f.Runs[index].To > before })
+	if f.Runs = slices.Delete(f.Runs, 0, expiredCount); len(f.Runs) > 0 {
 		f.Runs[0].From = max(f.Runs[0].From, before)
 	}
 	return len(f.Runs) > 0
@@ -100,20 +126,14 @@ func (s *Snapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRe
 	for _, entry := range slices.Backward(values) {
 		if s.recordError(part.readEntry(entry)); part.TrimRuns(s.State.ExpiredBefore) {
 			sum.inheritFrom(part)
-			sum.Runs = append(sum.Runs, part.Runs...)
+			sum.Runs.addRuns(part.Runs)
 		}
 		if part.Shape != nil && !s.cache.omitsShapes {
 			sum.Shape = part.Shape
 		}
 	}
-	runs := sum.Runs
-	slices.SortFunc(runs, func(a, b model.TimeRange) int { return cmp.Compare(a.From, b.From) })
-	sum.Runs = runs[:0]
-	for _, run := range runs {
-		sum.Runs.addRun(run)
-	}
 	s.cache.flowValue = sum.appendEntry(s.cache.flowValue[:0])
-	return s.cache.flowValue, len(runs) > 0
+	return s.cache.flowValue, len(sum.Runs) > 0
 }
 
 // inheritFlows applies Flow.inheritFrom to each of flows, with its newest entry that has a retained run. It returns the
