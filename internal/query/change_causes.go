@@ -41,7 +41,7 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 	if err != nil && !errors.Is(err, errScanDone) {
 		return nil, err
 	}
-	if err := r.addKnownFlows(ctx, &analysis, baseline); err != nil {
+	if err := r.markKnownFeatures(ctx, &analysis, baseline); err != nil {
 		return nil, err
 	}
 	var causes []api.Cause
@@ -59,18 +59,30 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 	return causes, nil
 }
 
-// addKnownFlows passes the flows of baseline to analysis, on the goroutines of their shards.
-func (r *reader) addKnownFlows(ctx context.Context, analysis *shape.NoveltyAnalysis, baseline model.TimeRange) error {
-	addPage := func(_ context.Context, flows decodedFlows) ([]struct{}, error) {
-		var finder shape.FeatureFinder
+// markKnownFeatures marks the features of analysis that an announced flow of baseline has.
+func (r *reader) markKnownFeatures(
+	ctx context.Context, analysis *shape.NoveltyAnalysis, baseline model.TimeRange,
+) error {
+	features := analysis.ListFeatures()
+	markKnown := func(feature uint64) error {
+		analysis.MarkKnown(feature)
+		return nil
+	}
+	if r.state.AllowsFormat(model.FormatVersion4) {
+		source := func(ctx context.Context, shard model.Shard, emit func([]uint64) error) error {
+			return r.Registry.VisitKnownFeatures(ctx, shard, features, baseline, emit)
+		}
+		return scanShards(ctx, r, unorderedScan, source, markKnown)
+	}
+	return scanShapes(ctx, r, baseline, func(_ context.Context, flows decodedFlows) ([]uint64, error) {
+		search := shape.NewFeatureSearch(features)
 		for flow, decoded := range flows {
 			if flow.IsAnnounced {
-				analysis.AddKnownFlow(&finder, decoded)
+				search.AddFlow(decoded)
 			}
 		}
-		return nil, nil
-	}
-	return scanShapes(ctx, r, baseline, addPage, nil)
+		return search.Found, nil
+	}, markKnown)
 }
 
 func describeNovelty(novelty *shape.Novelty) string {

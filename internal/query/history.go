@@ -5,7 +5,6 @@ import (
 	"iter"
 	"net/http"
 	"slices"
-	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
@@ -20,15 +19,11 @@ type presence struct {
 }
 
 func (r *reader) getPresence(flow *registry.Flow, buckets model.TimeRange) presence {
-	result := presence{newest: registry.RecordKey{Fingerprint: flow.Fingerprint}}
-	var length time.Duration
-	for _, run := range flow.Runs {
-		if from, to := max(run.From, buckets.From), min(run.To, buckets.To); from < to {
-			length, result.newest.Bucket = length+to.Sub(from), to.Add(-r.state.Settings.Bucket)
-		}
+	length, end := flow.Runs.MeasureOverlap(buckets)
+	return presence{
+		newest:      registry.RecordKey{Bucket: end.Add(-r.state.Settings.Bucket), Fingerprint: flow.Fingerprint},
+		bucketCount: int(length / r.state.Settings.Bucket),
 	}
-	result.bucketCount = int(length / r.state.Settings.Bucket)
-	return result
 }
 
 // listKeysNewestFirst yields the keys of the records of flow in buckets.

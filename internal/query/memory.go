@@ -57,6 +57,8 @@ type topList[Item any] struct {
 	items   []Item
 	// count includes the discarded items.
 	count int
+	// isFull is true once the first limit items have been sorted, so that later ones than the last can be discarded.
+	isFull bool
 }
 
 func (l *topList[Item]) addItem(ctx context.Context, memory *requestMemory, item Item) error {
@@ -64,13 +66,16 @@ func (l *topList[Item]) addItem(ctx context.Context, memory *requestMemory, item
 	if len(l.items)-l.limit >= max(l.limit, minDiscardedCount) {
 		l.listItems()
 	}
+	if l.count++; l.isFull && l.compare(item, l.items[l.limit-1]) > 0 {
+		return nil
+	}
 	oldCapacity := cap(l.items)
-	l.items, l.count = append(l.items, item), l.count+1
+	l.items = append(l.items, item)
 	return memory.retainMemory(ctx, (cap(l.items)-oldCapacity)*entryMemory/2)
 }
 
 func (l *topList[Item]) listItems() []Item {
 	slices.SortFunc(l.items, l.compare)
-	l.items = takePrefix(l.items, l.limit)
+	l.items, l.isFull = takePrefix(l.items, l.limit), len(l.items) >= l.limit && l.limit > 0
 	return l.items
 }

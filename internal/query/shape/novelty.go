@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/otlp"
@@ -39,76 +38,30 @@ type Novelty struct {
 	Flows []int
 }
 
-// NoveltyAnalysis groups new flows by their causes. Add the new flows first, and then the known ones, of which it keeps
-// nothing. The zero value is ready.
+// NoveltyAnalysis groups new flows by their causes. Add the new flows first, and then mark the features that known flows
+// have too. The zero value is ready.
 type NoveltyAnalysis struct {
 	flows []*Shape
 	// isKnown has an entry for each feature of a new flow.
-	isKnown map[uint64]*atomic.Bool
-	finder  FeatureFinder
-}
-
-// FeatureFinder holds the buffers of one goroutine. The zero value is ready.
-type FeatureFinder struct {
-	hasher   Hasher
-	features flowFeatures
-}
-
-// flowFeatures holds hashes of the parts of one flow.
-type flowFeatures struct {
-	// labels and calls have an element for each node. A call is a label together with its parent's operation.
-	labels, calls []uint64
-	// structure ignores the duration band, and unrepeated also the numbers of equal siblings.
-	structure, unrepeated uint64
-}
-
-// findFeatures returns a result that is valid until the next call.
-func (finder *FeatureFinder) findFeatures(flow *Shape) *flowFeatures {
-	f := &finder.features
-	f.structure, f.labels, f.calls = finder.hasher.HashStructure(flow), f.labels[:0], f.calls[:0]
-	f.unrepeated = model.MixBits(finder.hasher.hashForest(flow, finder.hasher.labelHashes, 1))
-	for _, node := range flow.Nodes {
-		// A known label is no new call at the top level.
-		label := finder.hasher.labelHashes[node.Label]
-		call := label
-		if node.Parent >= 0 {
-			call = model.MixBits(label) + flow.getLabel(node.Parent).hashOperation()
-		}
-		f.labels, f.calls = append(f.labels, label), append(f.calls, call)
-	}
-	return f
-}
-
-func (f *flowFeatures) visitHashes(visit func(hash uint64)) {
-	for _, hashes := range [...][]uint64{f.labels, f.calls, {f.structure, f.unrepeated}} {
-		for _, hash := range hashes {
-			visit(hash)
-		}
-	}
+	isKnown map[uint64]bool
+	finder  featureFinder
 }
 
 // AddNewFlow keeps flow, and returns the approximate bytes that the analysis needs for it.
 func (a *NoveltyAnalysis) AddNewFlow(flow *Shape) (size int) {
 	if a.isKnown == nil {
-		a.isKnown = map[uint64]*atomic.Bool{}
+		a.isKnown = map[uint64]bool{}
 	}
 	a.flows = append(a.flows, flow)
-	a.finder.findFeatures(flow).visitHashes(func(hash uint64) {
-		if a.isKnown[hash] == nil {
-			a.isKnown[hash] = new(atomic.Bool)
-		}
-	})
+	a.finder.findFeatures(flow).visitHashes(func(feature uint64) { a.isKnown[feature] = false })
 	return 4 * entrySize * len(flow.Nodes)
 }
 
-// AddKnownFlow marks the parts of the new flows that flow has too. Calls with distinct finders may be concurrent.
-func (a *NoveltyAnalysis) AddKnownFlow(finder *FeatureFinder, flow *Shape) {
-	finder.findFeatures(flow).visitHashes(func(hash uint64) {
-		if isKnown := a.isKnown[hash]; isKnown != nil && !isKnown.Load() {
-			isKnown.Store(true)
-		}
-	})
-}
+// ListFeatures returns the features of the new flows.
+func (a *NoveltyAnalysis) ListFeatures() []uint64 { return slices.Collect(maps.Keys(a.isKnown)) }
+
+// MarkKnown records that a known flow has feature.
+func (a *NoveltyAnalysis) MarkKnown(feature uint64) { a.isKnown[feature] = true }
 
 // ListNovelties assigns each new flow to that of its possible causes which most flows have. It returns the causes by
 // descending number of flows.
@@ -147,7 +100,7 @@ func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
 		return candidates
 	}
 	for index, node := range flow.Nodes {
-		if !a.isKnown[features.calls[index]].Load() {
+		if !a.isKnown[features.calls[index]] {
 			candidates = append(candidates,
 				Novelty{Kind: CallNovelty, Label: *flow.getLabel(index), Parent: *flow.getLabel(node.Parent)})
 		}
@@ -156,9 +109,9 @@ func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
 	switch {
 	case len(candidates) > 0:
 		return candidates
-	case a.isKnown[features.structure].Load() && !flow.IsTruncated():
+	case a.isKnown[features.structure] && !flow.IsTruncated():
 		root.Kind, root.Threshold = DurationNovelty, flow.DurationThreshold
-	case a.isKnown[features.unrepeated].Load():
+	case a.isKnown[features.unrepeated]:
 		root.Kind = RepetitionNovelty
 	}
 	return []Novelty{root}
@@ -169,14 +122,14 @@ func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
 func (a *NoveltyAnalysis) listLabelCandidates(flow *Shape, features *flowFeatures) (candidates []Novelty) {
 	isAffected, hasCandidateBelow := make([]bool, len(flow.Nodes)), make([]bool, len(flow.Nodes))
 	for index, node := range flow.Nodes {
-		isAffected[index] = !a.isKnown[features.labels[index]].Load() || node.Parent >= 0 && isAffected[node.Parent]
+		isAffected[index] = !a.isKnown[features.labels[index]] || node.Parent >= 0 && isAffected[node.Parent]
 	}
 	for index, node := range slices.Backward(flow.Nodes) {
 		candidate := Novelty{Kind: SpanNovelty, Label: *flow.getLabel(index)}
 		if candidate.Label.isFailing() {
 			candidate.Kind = ErrorNovelty
 		}
-		isCandidate := !a.isKnown[features.labels[index]].Load() || isAffected[index] && candidate.Kind == ErrorNovelty
+		isCandidate := !a.isKnown[features.labels[index]] || isAffected[index] && candidate.Kind == ErrorNovelty
 		if isCandidate && !hasCandidateBelow[index] {
 			candidates = append(candidates, candidate)
 		}

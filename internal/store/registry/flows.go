@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"time"
 
 	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/model"
@@ -59,6 +60,16 @@ func (r *Runs) UnmarshalBinary(data []byte) error {
 	}
 	*r = runs
 	return nil
+}
+
+// MeasureOverlap returns the total length of the parts of r that are in times, and the end of the last.
+func (r Runs) MeasureOverlap(times model.TimeRange) (length time.Duration, end model.Time) {
+	for _, run := range r {
+		if from, to := max(run.From, times.From), min(run.To, times.To); from < to {
+			length, end = length+to.Sub(from), to
+		}
+	}
+	return length, end
 }
 
 // addRun adds run, which starts at or after every other.

@@ -48,6 +48,8 @@ type scan struct {
 	AcceptsEntries bool `cbor:",omitempty"`
 	// WithShapes selects Flow.Shape.
 	WithShapes bool `cbor:",omitempty"`
+	// Sought is for findFeaturesMethod.
+	Sought *featureQuery `cbor:",omitempty"`
 	// MinTraceCount is RecordQuery.MinTraceCount.
 	MinTraceCount uint64 `cbor:",omitempty"`
 }

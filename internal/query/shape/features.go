@@ -1,0 +1,71 @@
+package shape
+
+import "flowdedup/internal/platform/model"
+
+// A feature is the hash of a label, a call or the structure of a flow. Nodes exchange features, so a change of their
+// definition needs a new peer method.
+
+// featureFinder holds buffers. The zero value is ready.
+type featureFinder struct {
+	hasher   Hasher
+	features flowFeatures
+}
+
+// flowFeatures holds hashes of the parts of one flow.
+type flowFeatures struct {
+	// labels and calls have an element for each node. A call is a label together with its parent's operation.
+	labels, calls []uint64
+	// structure ignores the duration band, and unrepeated also the numbers of equal siblings.
+	structure, unrepeated uint64
+}
+
+// findFeatures returns a result that is valid until the next call.
+func (finder *featureFinder) findFeatures(flow *Shape) *flowFeatures {
+	f := &finder.features
+	f.structure, f.labels, f.calls = finder.hasher.HashStructure(flow), f.labels[:0], f.calls[:0]
+	f.unrepeated = model.MixBits(finder.hasher.hashForest(flow, finder.hasher.labelHashes, 1))
+	for _, node := range flow.Nodes {
+		// A known label is no new call at the top level.
+		label := finder.hasher.labelHashes[node.Label]
+		call := label
+		if node.Parent >= 0 {
+			call = model.MixBits(label) + flow.getLabel(node.Parent).hashOperation()
+		}
+		f.labels, f.calls = append(f.labels, label), append(f.calls, call)
+	}
+	return f
+}
+
+func (f *flowFeatures) visitHashes(visit func(hash uint64)) {
+	for _, hashes := range [...][]uint64{f.labels, f.calls, {f.structure, f.unrepeated}} {
+		for _, hash := range hashes {
+			visit(hash)
+		}
+	}
+}
+
+// FeatureSearch finds which of some features other flows have.
+type FeatureSearch struct {
+	// Found lists each such feature once.
+	Found    []uint64
+	isSought map[uint64]bool
+	finder   featureFinder
+}
+
+// NewFeatureSearch returns a search for features.
+func NewFeatureSearch(features []uint64) *FeatureSearch {
+	s := &FeatureSearch{isSought: make(map[uint64]bool, len(features))}
+	for _, feature := range features {
+		s.isSought[feature] = true
+	}
+	return s
+}
+
+// AddFlow adds the sought features of flow to s.Found.
+func (s *FeatureSearch) AddFlow(flow *Shape) {
+	s.finder.findFeatures(flow).visitHashes(func(feature uint64) {
+		if s.isSought[feature] {
+			s.isSought[feature], s.Found = false, append(s.Found, feature)
+		}
+	})
+}
