@@ -42,8 +42,12 @@ func TestNewFlowsAreGroupedByTheirOrigin(t *testing.T) {
 	slow := parseShape("0cart 1call 2stock")
 	slow.DurationThreshold = time.Second
 	analysis.AddNewFlow(slow)
+	search := NewFeatureSearch(analysis.ListFeatures())
 	for _, text := range []string{"0cart 1call 2stock", "0pay 1call 2stock 1charge", "0list 1charge!"} {
-		analysis.AddKnownFlow(new(FeatureFinder), parseShape(text))
+		search.AddFlow(parseShape(text))
+	}
+	for _, feature := range search.Found {
+		analysis.MarkKnown(feature)
 	}
 
 	var groups []string

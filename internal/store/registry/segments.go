@@ -158,15 +158,39 @@ func (s *Snapshot) visitRecordValues(t table, records []RecordKey, visit func(in
 			missing = append(missing, index)
 		}
 	}
-	for bucket, indexes := range groupByBucket(missing, func(index int) model.Time { return records[index].Bucket }) {
-		s.lookupEntries(tableID{Bucket: bucket, Table: t}, len(indexes),
-			func(position int) []byte { return records[indexes[position]].Fingerprint[:] },
-			func(position int, _, data []byte) bool { return visitValue(indexes[position], nil, data) })
-	}
+	s.lookupRecordEntries(t, records, missing, visitValue)
 	if t == countsTable {
 		readRows()
 	}
 	s.recordError(value.err)
+}
+
+// lookupRecordEntries looks up the records at indexes in the segments of t. All buckets share one iterator, which costs
+// more to open than a lookup.
+func (s *Snapshot) lookupRecordEntries(t table, records []RecordKey, indexes []int, visit segment.EntryVisitor) {
+	var ids []tableID
+	var groups [][]int
+	for bucket, group := range groupByBucket(indexes, func(index int) model.Time { return records[index].Bucket }) {
+		ids, groups = append(ids, tableID{Bucket: bucket, Table: t}), append(groups, group)
+	}
+	manifests := make([][]segment.Segment, len(ids))
+	if len(ids) == 1 {
+		manifests[0] = s.listSegments(ids[0])
+	} else {
+		s.visitRows(len(ids), func(index int) key { return ids[index].getKey() },
+			func(index int, value []byte) { s.decodeValue(value, &manifests[index]) })
+	}
+	s.countRows(len(indexes))
+	s.useSegments(tableID{Table: t}, slices.Concat(manifests...), func(segments segment.Table) (err error) {
+		for index := 0; index < len(groups) && err == nil; index++ {
+			group := groups[index]
+			if segments.Segments = manifests[index]; segments.Store != nil {
+				err = segments.Lookup(len(group), func(position int) []byte { return records[group[position]].Fingerprint[:] },
+					func(position int, entryKey, value []byte) bool { return visit(group[position], entryKey, value) })
+			}
+		}
+		return err
+	})
 }
 
 // combineValues returns the value of a key of t that has row, unless that is nil, and values in segments, the newest
