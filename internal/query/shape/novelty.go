@@ -38,8 +38,8 @@ type Novelty struct {
 	Flows []int
 }
 
-// NoveltyAnalysis groups new flows by their causes. Add the new flows first, and then mark the features that known flows
-// have too. The zero value is ready.
+// NoveltyAnalysis groups new flows by their causes. Add the new flows first, and then mark the features that known
+// flows have too. The zero value is ready.
 type NoveltyAnalysis struct {
 	flows []*Shape
 	// isKnown has an entry for each feature of a new flow.
