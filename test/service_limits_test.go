@@ -116,6 +116,8 @@ func TestManyFlowsFirstSeenDuringARejectionAreNewOnceAfterIt(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{})
 	const flowCount = 200
 	runInspection(t, cluster, "services", "limit", "audit", "--spans-per-second=0")
+	// A rejection at the end of a bucket would rightly mark the next round too.
+	cluster.WaitForNextBucket()
 	var buckets []string
 	for round, expected := range []int{0, flowCount, 0} {
 		var spans []harness.Span
