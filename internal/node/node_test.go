@@ -103,7 +103,8 @@ func TestIdentityWithAFlippedBitIsIntactOrReplaced(t *testing.T) {
 		for bit := range 8 * len(data) {
 			damaged := slices.Clone(data)
 			damaged[bit/8] ^= 1 << (bit % 8)
-			require.NoError(t, host.WriteFile(disk, "/node.json", damaged))
+			// With the race detector, MemFS overwrites the buffer of a write.
+			require.NoError(t, host.WriteFile(disk, "/node.json", slices.Clone(damaged)))
 			storeID, err := loadStoreID(disk, "/node.json", "node")
 			require.NoError(t, err, "%s", damaged)
 			stored, err := host.ReadFile(disk, "/node.json")
