@@ -5,8 +5,9 @@
 //	Decompress, TranscodeJSON   payload -> ExportTraceServiceRequest
 //	Scanner.ScanAndEncode       request -> span summaries and a record of Columns, before the acknowledgement
 //	Extractor                   logged record or request -> one fragment per trace ID
-//	Merger.MergeFragments       fragments -> stored trace, in normal form
-//	AppendJSON, DescribeTrace   stored trace -> API responses
+//	Merger                      fragments -> stored trace
+//	StoredTrace.VisitParts      stored trace -> parts in normal form
+//	AppendJSON, DescribeTrace   part -> API responses
 //
 // Invariants:
 //   - If Scan accepts a request, every later step succeeds on it and sees exactly the spans that Scan summarized.

@@ -42,7 +42,7 @@ func ReleaseTraces(traces []FetchedTrace) {
 	clear(traces)
 }
 
-// FetchTraces extracts the spans of each location on the nodes that hold them. Holders decompress a
+// FetchTraces extracts the spans of each location on the nodes that hold them. Holders read a
 // request once for all concurrent calls, so large calls are the cheapest. Its errors are those of ReadIndexes.
 // A read of several fragments returns ErrTooLarge if they exceed maxSize bytes, or if one holder's fragments exceed
 // their share of maxSize. Its memory is bounded by the larger of twice maxSize and one fragment.
