@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/otlp/summary"
 )
 
 // appendPaddedVarint appends value with paddingSize bytes more than it needs, which protobuf permits.
@@ -63,6 +64,10 @@ func checkMutatedEncodings(t *testing.T, seed uint64) {
 		request := mutateEncoding(rand.New(rand.NewPCG(mutationSeed, 6)), span, 4<<(seed/2%4))
 		for range 1 + 2*variations.IntN(2) {
 			log.checkRequest(t, request)
+		}
+		var batch summary.Batch
+		if _, err := log.scanner.Scan(request, log.rules, &batch); err == nil {
+			checkStoredTraces(t, request, log.rules, decodeBatch(&batch))
 		}
 	}
 }

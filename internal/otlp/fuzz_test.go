@@ -99,10 +99,16 @@ func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spa
 			joinedDescriptions, err := otlp.DescribeTrace(joined, rules.Current)
 			require.NoError(t, err)
 			require.Equal(t, descriptions, joinedDescriptions)
+			document, err := otlp.AppendJSON(nil, joined)
+			require.NoError(t, err)
+			require.Equal(t, string(checkRendering(t, normalized)), string(document))
 			require.Equal(t, trace.Data, readWholeTrace(t, otlp.StoredTrace{Data: joined}))
 		}
 		actual := map[[3]uint64]bool{}
 		for _, span := range descriptions {
+			if span.IsIgnored {
+				span.Label = model.IgnoredLabel
+			}
 			actual[[3]uint64{span.ID, span.ParentID, span.Label}] = true
 		}
 		require.Equal(t, expected[ids[index]], actual)

@@ -34,37 +34,53 @@ func Normalize(request []byte) ([]byte, error) {
 	return normalForm.appendMessage(make([]byte, 0, len(request)), tracesDataMessage, request), nil
 }
 
+// messageIndex locates the fields of a message in any encoding.
+type messageIndex struct {
+	// By field number, [first, end) spans all occurrences, and [lastValue, end) is the value of the last one.
+	extents [maxFieldNumber + 1]struct{ first, lastValue, end uint32 }
+	// presentFields has a bit for each known field, except for the replaced members of a oneof.
+	presentFields   uint32
+	hasUnknownField bool
+}
+
+// indexMessage fills an empty index. It checks the fields' wire types and sizes, but not their content.
+func (x *messageIndex) indexMessage(message messageType, data []byte) (isValid bool) {
+	reader := fieldReader{data: data}
+	for offset := 0; reader.readField(); offset = reader.end {
+		number := reader.tag >> 3
+		field := message.findField(number)
+		if field == nil {
+			x.hasUnknownField = true
+			continue
+		}
+		if protowire.Type(reader.tag&7) != field.kind.getWireType() {
+			return false
+		}
+		if message == anyValueMessage {
+			x.presentFields &= 1 << number // Another member of the oneof is replaced, and the same one is merged.
+		}
+		extent := &x.extents[number]
+		if x.presentFields&(1<<number) == 0 {
+			x.presentFields, extent.first = x.presentFields|1<<number, uint32(offset)
+		}
+		if field.message == keyValueMessage {
+			reader.end = skipShortFields(data, reader.end, byte(reader.tag))
+		}
+		extent.lastValue, extent.end = uint32(reader.start), uint32(reader.end)
+	}
+	return reader.errorCode == 0
+}
+
 // appendMessage appends the fields of data, which is a valid message.
 func (f form) appendMessage(output []byte, message messageType, data []byte) []byte {
 	if f == labelForm && message == keyValueListMessage {
 		return appendSortedEntries(output, data)
 	}
-	// data[first:end] spans all occurrences of a field, and data[lastValue:end] is the value of the last one.
-	var extents [maxFieldNumber + 1]struct{ first, lastValue, end uint32 }
-	var presentFields uint32
-	hasUnknownField := false
-	reader := fieldReader{data: data}
-	for offset := 0; reader.readField(); offset = reader.end {
-		number := reader.tag >> 3
-		if message.findField(number) == nil {
-			hasUnknownField = true
-			continue
-		}
-		if message == anyValueMessage {
-			presentFields &= 1 << number // Another member of the oneof is replaced, and the same one is merged.
-		}
-		if presentFields&(1<<number) == 0 {
-			presentFields |= 1 << number
-			extents[number].first = uint32(offset)
-		}
-		if tag := message.getAttributeTag(); reader.tag == uint64(tag) {
-			reader.end = skipPlainAttributes(data, reader.end, tag, &noKeys)
-		}
-		extents[number].lastValue, extents[number].end = uint32(reader.start), uint32(reader.end)
-	}
-	for ; presentFields != 0; presentFields &= presentFields - 1 {
-		number := bits.TrailingZeros32(presentFields)
-		field, extent := &schema[message][number], extents[number]
+	var fields messageIndex
+	fields.indexMessage(message, data)
+	for remaining := fields.presentFields; remaining != 0; remaining &= remaining - 1 {
+		number := bits.TrailingZeros32(remaining)
+		field, extent := &schema[message][number], fields.extents[number]
 		occurrences, tag := data[extent.first:extent.end], uint64(number)<<3|uint64(protowire.BytesType)
 		switch {
 		case field.isRepeated:
@@ -76,7 +92,7 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 			output = f.appendField(output, number, field, data[extent.lastValue:extent.end], message == anyValueMessage)
 		}
 	}
-	if hasUnknownField && f != labelForm {
+	if fields.hasUnknownField && f != labelForm {
 		output = appendUnknownFields(output, message, data)
 	}
 	return output

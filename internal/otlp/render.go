@@ -5,13 +5,14 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math"
+	"math/bits"
 	"strconv"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// AppendJSON appends the OTLP/JSON encoding of data, a TracesData in normal form.
+// AppendJSON appends the OTLP/JSON encoding of the normal form of data, a TracesData that a scan has accepted.
 func AppendJSON(output, data []byte) ([]byte, error) {
 	output, err := AppendResourceSpansJSON(append(output, `{"resourceSpans":[`...), data)
 	return append(output, "]}"...), err
@@ -30,50 +31,64 @@ func AppendResourceSpansJSON(output, data []byte) ([]byte, error) {
 	return output, reader.getError()
 }
 
-// appendJSONObject requires a message in which the occurrences of each field are adjacent.
 func appendJSONObject(output []byte, message messageType, data []byte) (extended []byte, isValid bool) {
-	if message == keyValueMessage {
-		if offset := findScalarValue(data); offset != 0 && data[offset] == tagStringValue {
-			output = appendJSONString(append(output, `{"key":`...), data[2:offset-2])
-			return append(appendJSONString(append(output, `,"value":{"stringValue":`...), data[offset+2:]), "}}"...), true
-		}
-	}
-	output, isValid = append(output, '{'), true
-	var previous *fieldSchema
-	reader := fieldReader{data: data}
-	for isValid && reader.readField() {
-		field := message.findField(reader.tag >> 3)
-		if field == nil {
+	var fields messageIndex
+	isValid, separator := fields.indexMessage(message, data), byte('{')
+	for remaining := fields.presentFields; remaining != 0 && isValid; remaining &= remaining - 1 {
+		number := bits.TrailingZeros32(remaining)
+		field, extent := &schema[message][number], &fields.extents[number]
+		isScalar, value := field.kind != messageKind && !field.isRepeated, data[extent.lastValue:extent.end]
+		if isScalar && message != anyValueMessage && isDefaultScalar(field.kind, value) {
 			continue
 		}
-		switch output = beginJSONValue(output, field, previous); {
-		case protowire.Type(reader.tag&7) != field.kind.getWireType():
-			isValid = false
-		case field.kind == messageKind:
-			output, isValid = appendJSONObject(output, field.message, reader.getValue())
+		output, separator = append(append(append(output, separator, '"'), field.name...), '"', ':'), ','
+		switch occurrences, tag := data[extent.first:extent.end], uint64(number)<<3|uint64(protowire.BytesType); {
+		case isScalar:
+			output = appendJSONScalar(output, field, value)
+		case field.isRepeated:
+			output, isValid = appendJSONArray(output, field, tag, occurrences)
 		default:
-			output = appendJSONScalar(output, field, reader.getValue())
-		}
-		if previous = field; field.isRepeated {
-			output = append(output, ']')
+			output, isValid = appendJSONObject(output, field.message, mergeOccurrences(occurrences, tag))
 		}
 	}
-	return append(output, '}'), isValid && reader.errorCode == 0
+	if separator == '{' {
+		output = append(output, '{')
+	}
+	return append(output, '}'), isValid
 }
 
-// beginJSONValue appends what precedes a value of field in an object whose last field is previous.
-func beginJSONValue(output []byte, field, previous *fieldSchema) []byte {
-	if field == previous && field.isRepeated {
-		output[len(output)-1] = ',' // replaces the closing bracket
-		return output
+func isDefaultScalar(kind fieldKind, value []byte) bool {
+	return len(value) == 0 || kind.getWireType() != protowire.BytesType && decodeNumber(kind, value) == 0
+}
+
+// appendJSONArray appends the fields of data that have tag, of which there is at least one.
+func appendJSONArray(output []byte, field *fieldSchema, tag uint64, data []byte) (extended []byte, isValid bool) {
+	isValid = true
+	for reader, separator := (fieldReader{data: data}), byte('['); isValid && reader.findField(tag); separator = ',' {
+		switch output = append(output, separator); {
+		case field.kind != messageKind:
+			output = appendJSONScalar(output, field, reader.getValue())
+		case field.message == keyValueMessage:
+			output, isValid = appendJSONAttribute(output, reader.getValue())
+		default:
+			output, isValid = appendJSONObject(output, field.message, reader.getValue())
+		}
 	}
-	if previous != nil {
-		output = append(output, ',')
+	return append(output, ']'), isValid
+}
+
+// appendJSONAttribute is appendJSONObject for a KeyValue. Those with a key and one scalar need no index.
+func appendJSONAttribute(output, attribute []byte) (extended []byte, isValid bool) {
+	key, value := splitScalarAttribute(attribute)
+	if len(key) == 0 {
+		return appendJSONObject(output, keyValueMessage, attribute)
 	}
-	if output = append(append(append(output, '"'), field.name...), '"', ':'); field.isRepeated {
-		output = append(output, '[')
+	if output = appendJSONString(append(output, `{"key":`...), key); value[0] == tagStringValue {
+		return append(appendJSONString(append(output, `,"value":{"stringValue":`...), value[2:]), "}}"...), true
 	}
-	return output
+	field := &schema[anyValueMessage][value[0]>>3]
+	output = append(append(append(output, `,"value":{"`...), field.name...), '"', ':')
+	return append(appendJSONScalar(output, field, value[1:]), "}}"...), true
 }
 
 func appendJSONScalar(output []byte, field *fieldSchema, value []byte) []byte {

@@ -29,7 +29,7 @@ var normalizers = sync.Pool{New: func() any { return new(Merger) }}
 // visit. A part is valid during the call. It is larger only if its one span, or the resource and scope of its spans,
 // leave no choice.
 func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) error {
-	input := &traceInput{trace: t, unread: t.Data, totalSize: max(len(t.Data), 1)}
+	input := t.openInput()
 	defer input.releaseReservation()
 	err := input.fillBuffer(1)
 	if err == nil && input.totalSize <= maxJoinedSize {
@@ -41,6 +41,17 @@ func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) erro
 		return err
 	}
 	return input.visitParts(maxSize, visit)
+}
+
+// VisitStoredParts is VisitParts without normalization, for a visitor that accepts any encoding, as AppendJSON does.
+func (t StoredTrace) VisitStoredParts(maxSize int, visit func(part []byte) error) error {
+	input := t.openInput()
+	defer input.releaseReservation()
+	return input.visitParts(maxSize, visit)
+}
+
+func (t StoredTrace) openInput() *traceInput {
+	return &traceInput{trace: t, unread: t.Data, totalSize: max(len(t.Data), 1)}
 }
 
 // normalizeTrace replaces the trace with its normal form, in the memory of normalizer.

@@ -39,7 +39,7 @@ func (r *reader) streamTrace(ctx context.Context, output *responseStream) error 
 
 // writeResourceSpans appends trace to the open array of output.
 func writeResourceSpans(output *responseStream, trace otlp.StoredTrace) error {
-	return trace.VisitParts(maxPartSize, func(part []byte) (err error) {
+	return trace.VisitStoredParts(maxPartSize, func(part []byte) (err error) {
 		if err = output.beginElement(); err == nil {
 			// The JSON of a large span is about as large, and growing a buffer in steps would copy it several times.
 			output.buffer = slices.Grow(output.buffer, len(part)+len(part)/8)
