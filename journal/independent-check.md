@@ -579,7 +579,7 @@ the merged windows of one trace ID. The other runs led to the findings and error
 |---|---|
 | An array or map value sent in two parts lost its first part. No known encoder does that. | Fixed in 8a2aafa |
 | A link with a padded tag could be missing from its group. | Found independently, and fixed, in a1e456e. The client shows it on 8a2aafa and not on 9ebe1ac. |
-| With a memory budget of 128 MiB, hubs and emptied disks, storing falls behind: the last record came after 100 s, and a bucket was first seen sealed after 137 s, which includes the client's polling delay. | Open. In a repetition, one node's heap was at its limit, and it had collected garbage 5,052 times. At 3 GiB, with the same load and 10 emptied disks, the last record came after 7 s. |
+| With a memory budget of 128 MiB, hubs and emptied disks, storing falls behind: the last record came after 100 s, and a bucket was first seen sealed after 137 s, which includes the client's polling delay. | [Reproduced and reduced later](extraction.md#a-memory-budget-of-128-mib). In a repetition, one node's heap was at its limit, and it had collected garbage 5,052 times. At 3 GiB, with the same load and 10 emptied disks, the last record came after 7 s. |
 
 Other reports were the client's errors. It took a zero and an empty parent ID for different spans. It expected `external_parent`
 when a client and a server span share the orphan's ID, and now accepts either answer. With a retention of 50 s, buckets expired before
