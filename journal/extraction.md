@@ -7,7 +7,7 @@ the pack: looking up the trace, extracting, merging, describing and compressing 
 34% of a one-core node, because torn shapes have one winner in nearly every request.
 
 Unless noted, figures are single runs on a shared 32-core machine at a load average of 30 to 110, where a loop takes two to
-three times as long as on an idle core. Builds ran side by side, so ratios mean more than microseconds.
+three times as long as on an idle core. Most builds ran side by side, but the profiles of whole nodes are from different times.
 
 ## Floor
 
@@ -34,7 +34,7 @@ Estimates for a trace of 7 spans, 3 kB and four requests on an idle core.
 | Merging | 1,572 | 199 | 2,476 | 328 |
 | The shape, as a difference | 1,586 | 1,408 | 1,463 | 1,423 |
 
-**Extraction.** A profile of an overloaded one-core VM had three equal parts, and none was the checksum.
+**Extraction.** A profile of an overloaded one-core VM had three similar parts, and none was the checksum.
 
 | Cause | Change |
 |---|---|
@@ -61,7 +61,8 @@ The readers pay for it:
 
 The export, dumps, searches in spans and Grafana's routes normalize first, at the cost that storing had.
 
-**The shape** allocates 0.05 times a span instead of 2.8, and that gained a tenth at most. I had expected half. What remains is
+**The shape** allocates 0.05 times a span instead of 2.8. Its gain is uncertain: a tenth in that run, 40 to 70% in a noisier one, and
+15 to 11 µs a record in the nodes' profiles. What remains is
 a flat profile of parsing, three small sorts and the encoding. Describing spans from their templates would need the holder to
 send labels, and was not built.
 
