@@ -26,6 +26,8 @@ var errStaleSnapshot = errors.New("the counts were folded during the read")
 type countsCache struct {
 	journalLength uint64
 	journalSize   int
+	// repeated copies the entries that the last fold wrote to the counts table and that are likely to be claimed again.
+	repeated flowCounts
 
 	// mutex guards the fields below against the readers. Only the state machine writes them.
 	mutex sync.RWMutex
@@ -43,6 +45,7 @@ func (c *countsCache) resetFlows(foldCount uint64) {
 	defer c.mutex.Unlock()
 	c.journalLength, c.journalSize, c.foldCount = 0, 0, foldCount
 	c.flows.removeAll()
+	c.repeated = flowCounts{}
 }
 
 // overlayCounts replaces the folded counts of records with the cached ones, which are at least as
@@ -72,7 +75,13 @@ func (m *machine) loadFoldedCounts(bucket model.Time, claims []byte) {
 	for packed := (decoder{data: claims}); bucket <= m.State.NewestFoldedBucket && packed.hasMore(); {
 		packed.readClaim(&claim, 0)
 		claim.Record.Bucket = bucket
-		if m.counts.flows.findEntry(claim.Record, -1) == nil {
+		if m.counts.flows.findEntry(claim.Record, -1) != nil {
+			continue
+		}
+		if entry := m.counts.repeated.findEntry(claim.Record, -1); entry != nil {
+			m.counts.repeated.readCounts(entry, &claim.counts)
+			m.counts.flows.addCounts(claim.Record, &claim.counts)
+		} else {
 			records = append(growByDoubling(records, 1), claim.Record)
 		}
 	}
@@ -171,7 +180,9 @@ func (m *machine) foldJournal() {
 		m.batch.Delete(newKey(journalTable).addInteger(index))
 	}
 	m.State.FoldCount++
+	repeated := m.counts.flows.selectRepeated(m.settings.GetBucket(m.State.Progress.Reported).From)
 	m.counts.resetFlows(m.State.FoldCount)
+	m.counts.repeated = repeated
 }
 
 // writeCounts stores the cached entries at indexes, which are in order of fingerprint, in the table id.

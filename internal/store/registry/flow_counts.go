@@ -99,6 +99,18 @@ func (f *flowCounts) addDurations(entry *countsEntry, added model.Histogram) {
 	entry.to = entry.from + int32(len(bins))
 }
 
+// selectRepeated returns a copy of the records with several traces in the buckets from firstBucket on.
+func (f *flowCounts) selectRepeated(firstBucket model.Time) (repeated flowCounts) {
+	var counts Counts
+	for index := range f.entries {
+		if entry := &f.entries[index]; entry.traceCount > 1 && entry.record.Bucket >= firstBucket {
+			f.readCounts(entry, &counts)
+			repeated.addCounts(entry.record, &counts)
+		}
+	}
+	return repeated
+}
+
 // removeAll empties f. It keeps the memory unless most of that was unused.
 func (f *flowCounts) removeAll() {
 	if len(f.entries) <= cap(f.entries)/4 {
