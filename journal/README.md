@@ -32,7 +32,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [link-groups.md](link-groups.md) | Following links in time order |
 | [link-speed.md](link-speed.md) | The cost of linked traces |
 | [store-speed.md](store-speed.md) | The cost of storing representatives and linked traces |
-| [store-segments.md](store-segments.md) | Segments instead of rows, shared member lists and resources, and the floor of storing |
+| [store-segments.md](store-segments.md) | Segments instead of rows, packs in files, resumable snapshots, shared member lists and resources, and the floor of storing |
 | [extraction.md](extraction.md) | From a winning claim to a pack, and link groups under a small memory budget |
 | [large-traces.md](large-traces.md) | Storing and reading a trace that is larger than memory |
 | [read-path.md](read-path.md) | Searching and comparing a day, and then a week, of flows |

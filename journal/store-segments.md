@@ -51,7 +51,7 @@ It still parses the merged trace again. Feeding it from the merger would save ab
 | S2 with a dictionary | 910 | 7.2 |
 | Zstandard, fastest level | 761 | 15.2 |
 
-A byte that is stored costs about 0.024 µs on three replicas, so Zstandard would save 7 µs for 13. I had expected the log's
+A byte that was stored in Pebble cost about 0.024 µs on three replicas, so Zstandard would save 7 µs for 13. I had expected the log's
 templates to halve the size, but a shard's batch repeats too few of them to pay for a dictionary.
 
 ## Shared resources
@@ -82,6 +82,43 @@ Work is still done for each membership, at about 0.7 µs, but the limits on grou
 take a row or a task for each membership as before: sources that also link to traces outside the group, and sources with
 links of their own that must be followed.
 
+## Packs in files
+
+A block of traces went through Pebble's log, its memtable and a blob file. Each replica now appends an entry's blocks to a
+[file of their shard](../docs/formats/raft-store.md#attached-rows) with one write, and Pebble has a location and a checksum for each.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who replicates | Raft, with the same entries, so files are each node's own choice | A protocol of their own: it needs a quorum, repair and deletion rules of its own, and would save about 3 µs of copies. |
+| What shares a file | A shard's consecutive blocks, up to a sixteenth of its size | A bucket: two million files for a week of 5 s buckets. All shards: one fsync, but a removed replica frees nothing for a week. |
+| When a file is removed | After the deletion is durable, and the reads from before it have ended | At once: applying reads link targets from blocks, so a running snapshot must have even those that expire meanwhile. |
+| Damage | The store is quarantined, as before. A start verifies 8 MiB of each shard, since replaying Pebble's log used to verify the newest blocks. | Fetching one block from a peer: the event loop reads blocks too, and cannot wait. It would be the better repair. |
+
+**Snapshots resume.** A transfer restarted from zero after 60 s of silence or a change of leader. A one-core machine under load
+received 520 MB in 65 s, four shards at a time, so a week's shard of 7.5 GB takes about an hour, and hourly elections would
+have prevented it for good. A block's key has only one value, so the files now outlive a transfer, and any leader offers keys and
+sends what the receiver lacks. A replica that was down gets only the newer blocks. The other rows, an estimated seventh of the bytes,
+still restart. My first version lost the files whenever a replica learned of its replacement from a probe before the leader's message.
+
+Three machines lost power together three times under load, once while one of them received snapshots. The 543,000 records had no
+violation, and the files of each machine ended with the same total size.
+
+| Change | Gain by itself, µs a record | Method |
+|---|---|---|
+| Packs in files | 8, 7, 8; on a disk 11, 7, 12, and 7.3 kB written instead of 10.9 | The runs under "Result", beside a build without it |
+| Bucket sort for claims, counts, headers and index entries | 8, 7, 6 | The same. Profiles show only about 4, so the choice of cores may have added some. |
+| Pooled commands and pages, and a table of counts with 4-byte slots | About 3 | Profiles on the busy machine |
+| Repeated flows stay in memory across a fold within a bucket | About 2, with a million flows in a bucket | The same |
+
+Not adopted:
+
+- **Entries that Raft does not copy.** The library clones each proposal, and a follower copies each entry out of its receive
+  buffer. With their garbage that is about 3 µs. Recycling them needs a reference count across the log, the outboxes and applying,
+  and a mistake would corrupt traces before they get their checksum.
+- **Another codec.** Snappy and MinLZ took the time of S2 within 6%, for sizes within 8%. Blocks of 64 KiB saved 3 to 10% of the time
+  and 6 to 17% of the bytes, but double the cost of reading one trace.
+- **Segments in the files too.** Merges delete them out of order, so each of an entry's five copies would stay until it expires.
+
 ## What was deleted
 
 | Special case | Why it existed | Now |
@@ -96,38 +133,43 @@ of 128 links, and each read is one from the disk.
 
 ## Result
 
-6669f42 and 13f2f75 alternated three times on a dedicated 32-core AMD EPYC machine, with seven verified loads at once on four
-cores each. Three of the six runs exceeded my time limit of 130 s while the host withheld CPU time, and gave no figures. So the
-old build has one run and the new build two. Each load is `bench --no-align --window 5s --lookback 15s --bucket 30s
---duration 30s --compression gzip --data-dir /dev/shm`, and each figure is relative to the same load without its last option.
-The stores are small, which favours the old build: its compactions grow with the store.
+6669f42 and 57fb772 alternated three times on a dedicated 32-core AMD EPYC machine, with eight verified loads at once on four
+cores each. Each load is `bench --no-align --window 5s --lookback 15s --bucket 30s --warmup 12s --duration 24s --compression gzip
+--data-dir /dev/shm`, and each figure is relative to the same load without its last option. The host withheld CPU time in each
+build's first run. The stores are small, which favours the old build: its compactions grow with the store. The new build includes
+the changes to [extraction](extraction.md).
 
-| Load | Measure | Target | 6669f42 | 13f2f75 |
-|---|---|---|---|---|
-| `--rate 80000 --flows 400 --once-only 0.75` | µs for each record | 35 | 108 | 93, 86 |
-| The same with `--encoder collector` | µs for each record | 35 | 162 | 93, 89 |
-| `--rate 200000 --flows 2000 --once-only 0.06` | µs for each further record | 60 | 167 | 130, 132 |
-| `--rate 200000 --flows 2000 --batch-links 0.2` | % of normal throughput | 90 | 70 | 77, 78 |
-
-**All three targets are missed.** The rows were a third of the cost, as the profile had said. Reading columns gained little
-where nearly every span of a request is stored, and the new build also attributes stored traces to services.
-
-| Step, with the Collector's order | µs a record, from one profile | Estimated floor | Why it stays |
+| Load, µs for each further record | Target | 6669f42 | 57fb772 |
 |---|---|---|---|
-| Pebble's log, memtable and blob files, three replicas | 17 | 6 | 1.7 kB is written twice and copied five times on each |
-| Allocation and collection | 13 | 2 | 20 kB, half of it for copies of Raft entries |
-| Extraction and its peer traffic | 11 | 4 | Spans are rebuilt from templates, and each request is opened and read |
-| Applying, three replicas | 8 | 3 | The table of counts, and Pebble's cost for each command |
-| Raft and its peer traffic | 7 | 4 | |
-| Merging; the shape; packing | 7; 7; 4 | 3; 3; 3 | The trace is not in the CPU's cache |
-| Building and merging segments | 5 | 3 | |
-| Lookups, attribution and the rest | 15 | 4 | |
-| Total | 94 | 35 | |
+| `--rate 80000 --flows 400 --once-only 0.75` | 35 | 146, 95, 88 | 63, 55, 63 |
+| The same with the profiler on, during the old build's runs | | | 91, 59, 54 |
+| `--rate 200000 --flows 2000 --once-only 0.06` | 60 | 247, 158, 144 | 97, 75, 95 |
 
-The target equals that floor, which needs packs in files outside Pebble and entries that Raft does not copy. With 6% of
-once-only traces, opening and reading every request adds about 10 µs to each record. A linked trace is still fetched,
-merged and replicated by each of about four shards that have a record in its batch, and only sharing it across shards
-would reach 90%.
+**Both targets are missed.** With segments alone (13f2f75, two runs) the figures were 93 and 86, and 130 and 132. The short window makes
+small batches. With the default one and `--rate 200000 --once-only 0.085`, a further record took 71 and 81 µs, in two unverified
+runs of 120 s on the shared machine.
+
+| Step, first load | µs a record, mean of two profiles | Estimated floor | Why it stays |
+|---|---|---|---|
+| Raft, and all peer traffic | 7.9 | 5 | 1.4 kB goes to two followers through TCP, and is copied five times |
+| The shape | 7.4 | 3 | It parses each span again |
+| Compression | 5.7 | 3 | It takes 2.4 µs with a warm cache |
+| Extraction | 4.9 | 4 | |
+| Pebble's log, memtable and tables, three replicas | 4.8 | 2 | Claims, tasks and segments are about 850 bytes, with their log entries |
+| Merging fragments | 4.3 | 2 | |
+| Looking up windows; attribution to services | 2.5; 1.7 | 1; 1 | |
+| Applying, three replicas | 3.9 | 2 | |
+| Building and merging segments | 3.7 | 3 | |
+| Files of packs, three replicas | 2.1 | 2 | The kernel's copy of 1.1 kB |
+| Garbage collection | 1.7 | 1 | |
+| Links, reports and the rest | 4.8 | 2 | |
+| Total | 55 | 31 | |
+
+No step is 5 µs above its floor, and the target needs nearly all of them at it. In the second load, reading every request adds
+about 3 µs, and counting about 4, because the table of counts no longer fits in the CPU's cache.
+
+With `--rate 200000 --flows 2000 --batch-links 0.2`, 13f2f75 had 77 and 78% of the normal throughput, and 6669f42 had 70% in one run.
+A linked trace is fetched, merged and replicated by each of about four shards that have a record in its batch.
 
 ### A week
 

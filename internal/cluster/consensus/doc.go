@@ -18,6 +18,7 @@
 //  4. Replica IDs and membership versions only increase. A replica deletes its data only on evidence
 //     of a committed membership that excludes it.
 //  5. A snapshot is written beside the current state and installed by one atomic batch.
+//  6. A file of attached rows is synced before a batch refers to it, and removed after its deletion is durable.
 //
 // docs/formats/raft-store.md describes the keys and messages.
 package consensus

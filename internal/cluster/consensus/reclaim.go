@@ -44,7 +44,7 @@ func (s *Service) reclaimSpace() {
 	}
 }
 
-// compactAll rewrites the tables, but not the blob files, which have most of the bytes.
+// compactAll rewrites the tables, but not the blob files.
 func (s *store) compactAll(ctx context.Context) (err error) {
 	defer s.recoverWriteFailure(&err)
 	levels, err := s.database.SSTables()
