@@ -42,7 +42,9 @@ func (c *committer) run(ctx context.Context) {
 		} else {
 			group.updatedAt = batcher.GetArrivalTime(group.updatedAt)
 			group.finish(c.commitBlock(ctx, group))
-			if gate := c.service.config.Gate; gate.GetScanDelay()+time.Since(group.createdAt) > c.pacer.maxDelay+slowCommitTime {
+			// While decisions are behind, admission is paced, which hides the delay from commits.
+			gate := c.service.config.Gate
+			if gate.GetScanDelay()+time.Since(group.createdAt) > c.pacer.maxDelay+slowCommitTime || view.GetState().IsBehind() {
 				gate.ReportDelayedCommit()
 			}
 			delay, isBatched = c.pacer.updateDelay(group, queue.getDelay())
