@@ -41,6 +41,9 @@ func (s *Service) registerMetrics() {
 		func(state *State) float64 { return state.getLag(state.Cursor).Seconds() })
 	addGauge("cluster_checkpoint_lag_seconds", "Time since the close of the oldest window that a takeover would replay.",
 		func(state *State) float64 {
+			if state.Settings.EpochLength == 0 { // The node has not joined yet.
+				return 0
+			}
 			return state.getLag(max(state.CheckpointTime, state.Settings.GetEpochStart(state.GetIndexWatermark()))).Seconds()
 		})
 	addGauge("metadata_is_leader", "1 while this node leads the metadata group.",

@@ -1,0 +1,18 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+)
+
+func TestMetricsAreReadableBeforeTheNodeHasJoined(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	service := &Service{config: Config{Metrics: registry}}
+	service.view.Store(&stateView{state: &State{}})
+	service.registerMetrics()
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	require.NotEmpty(t, families)
+}
