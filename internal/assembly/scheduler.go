@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
@@ -55,7 +54,8 @@ func (s *scheduler) assignPartitions(state *metadata.State) {
 	var failed []*partition
 	waiting := map[model.Partition]bool{}
 	// A partition that is further behind, such as one of a paused node, catches up sooner from the checkpoint.
-	oldestEpoch := max(state.GetIndexWatermark(), s.settings.GetEpoch(state.CheckpointTime.Add(-checkpoint.ReleaseDelay)))
+	oldestTime := state.CheckpointTime.Add(-metadata.MaxSuccessorLag)
+	oldestEpoch := max(state.GetIndexWatermark(), s.settings.GetEpoch(oldestTime))
 	for index, assignment := range state.Partitions {
 		id, reportedTo := model.Partition(index), max(state.Reported, s.settings.Origin)
 		isAssigned := assignment.Owner == s.config.Node || assignment.Successor == s.config.Node

@@ -147,9 +147,8 @@ type cachedIndex struct {
 func (s *Service) evictIndexes() {
 	state := s.config.Catalog.GetState()
 	neededFrom := state.Settings.GetEpoch(state.CheckpointTime)
-	if slices.ContainsFunc(state.Partitions, func(p metadata.Assignment) bool { return p.Successor != "" }) {
-		// A successor starts at the checkpoint, which advances meanwhile.
-		neededFrom = state.Settings.GetEpoch(state.CheckpointTime.Add(-state.Settings.ReportInterval))
+	if slices.ContainsFunc(state.Partitions, func(p metadata.Assignment) bool { return state.IsLive(p.Successor) }) {
+		neededFrom = state.Settings.GetEpoch(state.CheckpointTime.Add(-metadata.MaxSuccessorLag))
 	}
 	for len(s.cachedIndexes) > 0 && time.Now().After(s.cachedIndexes[0].expiresAt) {
 		isWithinBudget := s.cachedSize+s.partialSize.Load() <= s.cacheBudget.Load()

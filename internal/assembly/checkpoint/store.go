@@ -16,7 +16,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,10 +27,6 @@ import (
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/priority"
 )
-
-// ReleaseDelay is the time for which segments outlive metadata.State.GetCheckpointWatermark, which advances while a
-// successor restores them.
-const ReleaseDelay = 30 * time.Second
 
 // ErrReleased marks a scan of released segments.
 var ErrReleased = errors.New("lookup range is below the release watermark")

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -71,7 +72,7 @@ func (s *Store) loadPack(loaded *pack) error {
 func (s *Store) runWriter(ctx context.Context) {
 	for hadFailed := false; ctx.Err() == nil; {
 		state, changed := s.config.Catalog.WatchState()
-		s.releaseSegments(state.GetCheckpointWatermark().Add(-ReleaseDelay))
+		s.releaseSegments(state.GetCheckpointWatermark().Add(-metadata.MaxSuccessorLag))
 		err := errors.Join(s.deleteReleasedPacks(), s.writePack())
 		if err != nil {
 			s.errorCount.Inc()

@@ -12,6 +12,10 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+// MaxSuccessorLag is the time for which segments and runs outlive the checkpoint, which advances while a successor
+// starts from it.
+const MaxSuccessorLag = 30 * time.Second
+
 // CheckpointCatalog is the part of the metadata that package checkpoint uses.
 type CheckpointCatalog interface {
 	View
