@@ -20,8 +20,8 @@ The first row was measured, below. The other rows are reasoning; only their comb
 ## Choice
 gRPC uses a PING. Its acknowledgement is queued behind every earlier cancellation, so a stream that is still open then was
 not cancelled when the PING was sent. A request is handled while that send time is within the request's own timeout, and
-otherwise waits for the next round trip. A request that arrives after half of that time triggers a PING without waiting.
-The cost is one write and one read for each connection in 5 s, with the default timeout. The initial SETTINGS frame is the first probe.
+otherwise waits for the next round trip. A request that arrives after half of that time adds a PING to the next response.
+The cost is one read for each connection in 5 s, with the default timeout. The initial SETTINGS frame is the first probe.
 
 HTTP/1.1 has one request on a connection, so the FIN follows its body directly. After a pause it is already in the socket,
 where `POLLRDHUP` sees it. For partitions, keepalive resets the connection after 10 s. A client that half-closes its

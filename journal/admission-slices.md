@@ -112,7 +112,7 @@ Named numeric constants, at 6669f42 and now:
 
 | Admission | Priority | Refusal and pacing | Stall detection | Runtime settings | Total |
 |---|---|---|---|---|---|
-| 25; 9 | 17; 14 | 6; 7 | 8; 6 | 26; 26 | 82; 62 |
+| 25; 9 | 17; 14 | 6; 7 | 8; 6 | 26; 14 | 82; 50 |
 
-That is not half. The runtime settings each bought measured CPU time ([wake-ups.md](wake-ups.md)), and I had no quiet machine on
-which to remove them. [Service limits](service-limits.md) add 37 constants, most of them bounds on memory.
+That is not half. [wake-ups.md](wake-ups.md#which-runtime-settings-still-pay) has the measurements of the runtime
+settings. [Service limits](service-limits.md) add 37 constants, most of them bounds on memory.

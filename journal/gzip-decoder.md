@@ -32,7 +32,7 @@ zstd (280 ns a span) and snappy (210) stay on klauspost/compress. One trap: with
 frame without a content size that overflows the buffer fails as "output bigger than max block size", not as
 `ErrDecoderSizeExceeded`. My first version answered such requests with 400; a test with highly compressible data found it.
 
-## No further gain
+## No gain from a faster serial loop
 
 Inflation is still a quarter of a gzip cluster's CPU time. `GOAMD64=v3`, which removes the register moves around each
 shift, changed nothing: 434 to 595 ns a span in five runs, against 421 to 583. The loop appears to wait for each table
@@ -49,3 +49,32 @@ A third attempt had no branch between literals and matches ([patch](experiments/
 loop makes two lookups, for a length and a distance or for up to four literals. I expected half the time. The loop took 18% less over
 four loads, but its tables cost about 10 µs a block. In all, it was 3% slower on generated requests of 512 spans, 24% on the captures,
 and 36 to 132% on requests of 32 spans. Keeping short non-overlapping matches in the portable loop changed nothing.
+
+## Six lanes in one block
+
+All three attempts kept one chain of dependent lookups. A generated span has about 110 codes, of which 12 pairs are matches, and a
+captured one 65 with 9. At 7 cycles a lookup and two mispredicted branches a match, that chain is the measured time.
+
+So six lanes now decode one block at once, from bit positions 256 bytes apart. Huffman codes synchronize themselves, so a lane
+that starts inside a code soon reaches a position at which its predecessor also starts one. The decoder checks that, and uses a
+lane only from there. A step is nine instructions, with no branch on the kind of code. A second pass writes the literals and
+matches. Where lanes do not meet, the portable loop decodes the rest of the block. Interleaving two requests was not built: it
+gives two chains instead of six, and makes one request wait for another.
+
+The cells are ns a span, as the median of 25 passes over Collector-encoded requests on a Zen 3 virtual machine, one run. Each has
+two figures: for compress/gzip's default level, and for the generator's level 2. The small requests had up to 32 spans, and their
+time is divided by 32, so compare only within a column.
+
+| | Generated | Captures | Small, generated | Small, captures |
+|---|---|---|---|---|
+| Serial | 443, 434 | 252, 310 | 361, 493 | 329, 493 |
+| Lanes | 250, 273 | 192, 230 | 286, 336 | 344, 480 |
+| Also a one-pass sort for the tables, no tables for an empty final block, and long matches without a loop | 227, 237 | 172, 211 | 211, 204 | 198, 205 |
+
+- **The gain depends on the core's other thread.** On a saturated Intel machine it is 22 to 30%, not 32 to 49%: lanes need
+  execution ports where the serial loop only waited. A node's own time for inflating the captures fell by 16% there.
+- The lanes make 15 to 24% more steps than are used. The floor is about 2.3 cycles a step and 15 a match, or 150 ns for a
+  generated span and 100 for a captured one, without the tables and the checksum.
+- The portable loop is as fast as before. Both paths are compared with compress/gzip, and 2 million fuzz inputs found no difference.
+  The lanes read only a padded copy of the input, and the second pass checks each distance and the end of the output.
+- Within the noise: prefetching the output, copying only 32 bytes of a short match, and a spacing of 400 bytes.

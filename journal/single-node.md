@@ -34,3 +34,7 @@ yield, which serves the same purpose. With fewer, nothing changes. The processor
 
 The last run had not worked off the backlog of its start after 9 s. Queued payloads leave the cache and exceed the buffer pool, so
 copying, clearing and garbage collection took over a quarter of its time.
+
+After [cheaper encoding](template-log.md#a-third-pass-instructions) and [one rule for the processor count](wake-ups.md#which-runtime-settings-still-pay),
+three unverified runs of 5 s gave 4.97, 5.29 and 5.14 million spans/s in the closed loop, on 4.2 to 4.7 cores. The node took 951, 815
+and 825 ns a span, against 821, 747 and 796 at 810,000 spans/s: 86, 92 and 96% of its efficiency on one core.

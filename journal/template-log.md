@@ -140,11 +140,69 @@ Stack growth is 1 to 2.5% of the time, in many kinds of goroutine, and was left 
 the budget, and such a smaller dictionary uses no huge pages. The encoder's buffers for a request above 512 KiB are charged to
 the budget of requests, and a request for which that has no room is logged as received.
 
+## A third pass: instructions
+
+I had blamed cache misses for the cost of encoding. A profile by function showed about twenty calls for each span, none above
+a fifth of it, and three walks over each scope. The figures are ns a span in one process, with the request in the cache. Both builds
+ran at once, and a cell has the fastest of 25 passes in **one run**.
+
+| Change | Machine | Generated, `plain` order | Generated, Collector | Captures |
+|---|---|---|---|---|
+| One loop for hinted spans. One kernel call also locates and copies the slots, and the columns are written through fixed arrays. | Busy Intel | 461, 306 | 445, 320 | 743, 498 |
+| Also hints that point to their templates, and a prefetch without Go's nil check, which loaded the template and so waited for it | Busy Intel | 407, 249 | 392, 260 | 578, 392 |
+| Both | Zen 3 | 222, 172 | 201, 161 | 384, 216 |
+
+The first row includes finding a span's kind after its times. Only the generator's `plain` order needs that: 23% of its spans
+had tried another template first.
+
+| Later change | Gain by itself, in the profiles of two simultaneous clusters |
+|---|---|
+| Hints are read ahead across resources and scopes, and a resource's entry is prefetched | With a few spans in each resource (`--hosts 3`): 603 to 519 ns |
+| A Raft work queue grows its stack while it is empty | Stack growth: 57 to 47 ns |
+| An early liveness probe shares the write of a response | Its write was 125 of 3,800 ns with 32-span requests. Not measured again by itself. |
+| Not kept, and measured in one process: MinLZ's fastest level for the literals; a prefetch distance of 4 | 1 byte a span less; no gain in time from either |
+
+Eight verified clusters then ran at once on a dedicated AMD EPYC machine, with four cores each, tmpfs, a 5 s window and lookback,
+20 s buckets and 13,333 flows. The builds alternated three times. The first round had 367 and 70 s of steal time, so the ratios
+leave it out. The figures include [the gzip lanes](gzip-decoder.md#six-lanes-in-one-block) and all other changes up to `b32fab9`.
+
+| Thousand spans per CPU-second, at 400,000 spans/s | `6669f42` | `b32fab9` | Ratios | Peer bytes a span |
+|---|---|---|---|---|
+| 32 spans a request, at 300,000 | 128, 262, 256 | 224, 290, 277 | 1.11, 1.08 | 266 to **122** |
+| zstd | 201, 459, 444 | 424, 514, 507 | 1.12, 1.14 | 161 to **111** |
+| snappy | 204, 490, 477 | 466, 555, 566 | 1.13, 1.19 | 210 to **111** |
+| Uncompressed: Collector | 122, 279, 271 | 496, 616, 600 | 2.21, 2.21 | 332 to **111** |
+| Go | 222, 495, 484 | 507, 606, 597 | 1.22, 1.23 | 228 to **111** |
+| Java | 217, 495, 487 | 505, 608, 616 | 1.23, 1.26 | 228 to **111** |
+| Python | 221, 505, 485 | 501, 612, 607 | 1.21, 1.25 | 227 to **111** |
+| JavaScript | 210, 457, 459 | 504, 619, 603 | 1.35, 1.31 | 236 to **111** |
+
+The slowest encoder has 97% of the fastest's throughput. **Uncompressed requests in ascending field order miss 1.35 times.**
+The peer bytes miss 110 in this load, which stores ten times the default's records a second. The reference load had 93 to 99.
+
+### What remains
+
+One profile of 800,000 uncompressed spans/s on Zen 3, after the first table's changes, in ns a span. The floors are estimates.
+
+| Step | Floor | Before | After | Cause of the gap |
+|---|---|---|---|---|
+| Receive and respond | 110 | 180 | 170 | A second copy, and HTTP/2 headers on cold memory |
+| Scan and encode | 100 | 305 | 210 | An estimated 850 instructions, and eleven cache lines of template |
+| Service limits and the append queue | 15 | 60 | 45 | |
+| Definitions | 5 | 15 | 10 | 50 at 100,000 spans/s a node |
+| Indexes, assembly and reports | 170 | 265 | 255 | |
+| Scheduler, monitor thread, collector and stacks | 0 | 85 | 90 | |
+| The rest: peer calls, Raft, storing and checkpoints | 130 | 415 | 330 | Many small calls, each on cold memory |
+| Total without the writes of the logs, which were to the disk before and to tmpfs after | 530 | 1,325 | 1,110 | |
+
+No function of ours has over 4% of the time. I estimated about 1% each for these, and did not build them: reading frames
+directly into the payload, reusing goroutines, inlining XXH3, a 256-bit CRC, and compressing each definition only once.
+
 ## Not built
 
 - **Templates of templates.** The generated templates differ only in a name and two or three short values. One template with slots
   and a dictionary of their combinations would need a sixth of the cache and of the definitions, for about 40 ns more of matching.
-  That is the next thing to try for the clients that got slower.
+  After the third pass, I estimate that it would save no more than it costs.
 - **A template for each span size.** The captures have 200 bytes a span in slots, mostly a few user agents, URLs and stack traces.
   More templates would make those constant, and multiply the dictionary of a real fleet.
 - **Slots within events.** An event that varies is one slot, with its time.

@@ -44,3 +44,24 @@ noted, the first three are at 400,000 spans/s and the last three at 900,000.
 | Transparent huge pages set to `always` (600,000) | 2,619 3,642 | 2,367 3,463 | 7%, but it is a system setting. |
 
 [read-batching.md](read-batching.md) continues this work.
+
+## Which runtime settings still pay
+
+The runtime settings had 26 constants. Eight verified clusters ran at once on a dedicated machine, six times, each on four cores
+drawn at random: the reference load at 300,000 spans/s on tmpfs, with a 4 s window, 20 s buckets and 1,333 flows.
+
+| Variant | Thousand spans per CPU-second | Mean change | p99, ms | Decision |
+|---|---|---|---|---|
+| **14 constants** | 432, 454, 470, 509, 472, 497 | | 65 to 68 | Kept |
+| The earlier 26 | 426, 447, 463, 495, 475, 488 | -1% | 64 to 70 | Deleted |
+| `GOMAXPROCS=3` | 392, 420, 433, 467, 430, 453 | -8% | 61 to 65 | The count keeps following the load. |
+| `GOMAXPROCS=1` | 430, 454, 477, 495, 500, 507 | +1% | 63 to 69 | The bound for any policy |
+| No timer slack | 402, 416, 426, 459, 458, 459 | -8% | 64 to 70 | The slack stays. |
+| A commit delay of 100 ms, for 24,576 spans | 445, 471, 499, 529, 494, 512 | +4% | 117 to 122 | Not the default: an SDK has one request in flight, so its highest rate would halve. |
+| [The heap in huge pages](experiments/huge-page-heap.patch) | 440, 465, 484, 530, 493, 517 | +3% | 64 to 67 | Not kept: 6% more resident memory, which the budget does not count. |
+| Profile-guided optimization | 428, 452, 475, 500, 480, 498 | 0% | 63 to 68 | Not used |
+
+One moving average now doubles and halves the processor count. It replaces a policy for one processor, another for several, and
+the scheduler's latency histogram. The collector's percentage lost its steps and is at most Go's default, and an idle
+collection depends only on the garbage and its rate. In one idle run of six nodes, the build had the CPU time of `6669f42` and
+2 to 3 MB more resident memory; that comparison includes all other changes.
