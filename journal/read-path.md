@@ -1,4 +1,4 @@
-# Reading a day of flows in 500 ms
+# Reading a day, and then a week, of flows in 500 ms
 
 ## Problem
 
@@ -195,3 +195,90 @@ the machine's 32 cores at a load of about 45, so the times are provisional. Each
 Decoding on the shards' goroutines leaves the request's goroutine 4% of the CPU time instead of 22%, but its gain in
 latency is within this machine's noise. Only the last step reduces the total CPU time. It drops the baseline's records here,
 and would drop most of both ranges under skewed traffic, which was not measured. A request still lists the flows twice.
+
+## A week
+
+A week has 40 million records and about 145,000 distinct flows, of which 100,000 occurred once. They exceeded the cache of
+records, and each cost a header page and a block of shapes of its own.
+
+### The stores
+
+| | Local | VMs |
+|---|---|---|
+| Machines | Three nodes with 8 GiB each, on tmpfs and a shared 32-core machine | Five of four cores, on disk. The host withheld 46 to 53% of the CPU time that the sampled one asked for, and traffic went through tunnels. |
+| Buckets | 1,008 of 2 s. The first and the last 8 have 40,000 flows. The others have the 4,100 rare and once-only ones, but only 900 frequent ones. | 861 of 1.5 s, with 40,000 flows each. The store reached half of the disks at 917, so the last ones have gaps, and about 60 were expired. |
+| Records | 5.4 million | 34 million |
+| Build | The changes below, on a base from before the pack files and from before a service's late counts went to one shard | The changes below, with both |
+
+Both differ from a real week in further ways. Old traces have only the attributes of flow identity, and old records one trace
+and so one histogram bin. A bucket is stored in a few batches instead of 120. No trace has links, nothing is ingested during the
+reads, and empty buckets follow the filled ones. In one way they are harder: the nearest flow and Grafana's defaults cover 24
+hours, which here is the whole store instead of 54,000 flows. Pages were not timed in a browser.
+
+### Changes
+
+Local medians in ms, with the CPU time of all nodes in brackets. Each pair is from two consecutive runs at a load of 30 to 65,
+except in the first two rows, which compare 6669f42.
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| The flow table has the shapes of rare flows, and the cache is deleted | Grafana services | 3,330 (8,530) | 1,650 (2,180) |
+| Late counts have sums over 32 buckets | Late spans | 3,730 (6,060) | 3,320 (3,110) |
+| Scans take pages in any order | Grafana services | 1,650 (2,180) | 330 (1,920) |
+| | Late spans, whose shards join their pages instead | 3,320 (3,110) | 600 (2,690) |
+| | Changes, measured together with the next row | 2,050 (4,590) | 960 (3,940) |
+| Shifts and sorted pages read no shapes, unless there are duration bands or a filter (on 10 buckets) | Changes | 660 (2,290) | 430 (1,770) |
+| Runs are decoded and united without sorting | Changes, brief | (1,020) | (850 to 1,020), within the noise |
+| The shards search for the features of new flows | Changes | 620 (3,480) | 460 (2,820) |
+| One iterator for all buckets of a lookup | Dependencies | 1,810 (9,830) | 1,080 (6,140) |
+| Not kept: the service filter of changes on the shards' goroutines | Changes of a service | 720 (3,790) | 750 (3,840) |
+
+**The largest cause was not the cache.** A scan read 16 shards at once, but each only one page ahead, and visited them in order.
+A day's flows fit one or two pages. With five or more, the scan was sequential.
+
+| Where to keep shapes | Result |
+|---|---|
+| A larger or denser cache | Not built. Each node's first query still takes seconds, and the size is the user's number of flows. |
+| In every entry of the flow table | Not built. Merges rewrite an entry about five times, an estimated 12 µs for each record when every trace is a new flow. |
+| Only in a flow's first entry | Not built. The shape expires with that segment, although the flow recurs. |
+| After an absence of 8 buckets, up to 8 KiB in a batch | Chosen. Other flows are read from their newest records, which are adjacent. |
+
+The sums double the rows that a late count writes. Without them, the late view would decode 1.4 million rows even with one shard
+for each service. The cost of either change to storing was not measured.
+
+### Result
+
+Three alternating passes with a restart before each, five requests a query, at a load of 10 to 22. Cells are the passes'
+medians in ms. 6669f42 has no causes, shifts or service filter.
+
+| Query | 6669f42 | Now | CPU ms | VMs, two passes |
+|---|---|---|---|---|
+| Trace by ID, p99 of over 2,000 | 11, 10, 18 | 19, 23, 16 | 9; 17 | 125 (one pass) |
+| Buckets | 30, 37, 20 | 25, 21, 19 | 102; 98 | 77, 72 |
+| Page of flows | 99, 143, 65 | 43, 30, 28 | 376; 238 | 191, 169 |
+| Text search | 234, 311, 174 | 256, 200, 174 | 552; 560 | 347, 475 |
+| History | 82, 119, 84 | 174, 149, 128 | 110; 218 | 130, 175 |
+| Cardinality | 342, 412, 278 | 471, 352, 342 | 662; 740 | 587, 612 |
+| Nearest flow | 4,744, 4,554, 4,287 | 604, 344, 281 | 10,042; 2,156 | 1,074, 988 |
+| Changes, brief | 176, 200, 345 | 231, 144, 130 | 922; 956 | 547, 615 |
+| Changes, last bucket | | 476, 345, 282 | 2,866 | 1,130, 1,226 |
+| Changes, half against half | | 408, 385, 349 | 2,968 | 1,490, 1,420 |
+| Changes of a service | | 560, 548, 463 | 3,534 | 1,572, 1,640 |
+| Late spans | 3,828, 3,725, 3,455 | 596, 534, 489 | 6,060; 2,526 | 239, 248 |
+| Grafana services | 3,332, 3,308, 3,377 | 363, 328, 300 | 8,534; 1,928 | 936, 996 |
+| Search by service | 3,604, 3,516, 3,338 | 390, 304, 271 | 8,814; 1,934 | 1,086, 870 |
+| Search for an absent tag | 4,126, 3,801, 3,592 | 814, 719, 631 | 9,544; 3,768 | Refused at 50,000 traces |
+| Dependencies, 144 buckets | 1,135, 1,317, 1,266 | 466, 632, 376 | 2,840; 2,820 | 1,474, 1,278 |
+| Dependencies, all | 4,886, 4,989, 5,333 | 1,017, 887, 865 | 12,074; 6,140 | 3,826, 3,443 |
+
+**Both targets are missed on the VMs, and locally by the slowest pages.**
+
+- The trace index is not the cause. On the VMs, a query that reads nothing from the 16 shards took a median of 33 ms, the lookup of
+  an absent ID 35 ms, and a stored trace 46 ms. The rest is a call and a read barrier for each shard.
+- Changes cost about 2.9 CPU-seconds: two scans of the flows, the shapes of one bucket and the counts of two. So 500 ms needs six
+  free cores. One scan, which would need the new flows' features before it starts, is an estimated floor of 1.5 s. An index of
+  features would avoid the scan, but costs about 16 entries for each new flow.
+- Dependencies need the counts of each flow's newest record, which remain scattered.
+- A trace by ID and a history take twice the CPU time of 6669f42, which read a row where a segment has a filter and a page.
+- Streaming a bucket of 220 MiB took 255, 236 and 246 ms at 6669f42, and takes 412, 436 and 454 ms at 018b36b, for a quarter more
+  CPU time. A build from before these changes took 354 ms in one run. I did not find the causes.

@@ -187,4 +187,4 @@ A linked trace is fetched, merged and replicated by each of about four shards th
 A lookup by ID reads one filter of each segment, so it grows with the logarithm of the store. It is under a tenth of that
 query's CPU time, and the calls to 16 shards are most of the rest. Queries that read each flow's newest record will not meet 500 ms
 on a real week: its 140,000 distinct flows exceed the cache of 80,000 records, and each miss decompresses a page and a block.
-That size was not measured.
+That size was [measured later](read-path.md#a-week).
