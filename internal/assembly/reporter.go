@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -27,6 +28,8 @@ var errCursorRegressed = errors.New("a shard needs reports that it had acknowled
 type reporter struct {
 	*Service
 	shard model.Shard
+	// lastClaimCount is the size of the previous report, for which the next one allocates.
+	lastClaimCount int
 }
 
 // reportPlan is the input of one report. outputs has an element for each partition, nil if the
@@ -113,10 +116,11 @@ func (r *reporter) sendReport(ctx context.Context, plan reportPlan) error {
 // buildReport combines the outputs of a prefix of plan.partitions.
 func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Report, error) {
 	report := &model.Report{Range: plan.timeRange}
-	claims := claimSets.Get().(*claimSet)
+	capacity := r.lastClaimCount + r.lastClaimCount/8
+	claims := claimSet{claims: make([]model.Claim, 0, capacity), indexes: make(map[model.Fingerprint]int32, capacity)}
 	late := map[summary.ServiceHash]*lateService{}
 	for index, p := range plan.partitions {
-		if len(claims.groups)+len(late) >= maxReportEntries {
+		if len(claims.claims)+len(late) >= maxReportEntries {
 			break
 		}
 		report.Partitions = append(report.Partitions, p.id)
@@ -133,8 +137,9 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 		}
 		r.mergeLateServices(late, p.id, output)
 	}
-	report.Claims = claims.takeClaims()
-	claimSets.Put(claims)
+	report.Claims, r.lastClaimCount = claims.claims, len(claims.claims)
+	hashsort.Sort(report.Claims, func(claim *model.Claim) uint64 { return claim.Fingerprint.GetLeadingBits() },
+		func(a, b model.Claim) int { return a.Fingerprint.Compare(b.Fingerprint) })
 	var err error
 	report.Late, err = r.listLateCounts(ctx, late)
 	return report, err
@@ -158,5 +163,33 @@ func (r *reporter) mergeLateServices(
 			totals[hash] = &lateService{index: source.index}
 		}
 		totals[hash].count.Merge(&source.count)
+	}
+}
+
+// claimSet combines decisions into one claim for each fingerprint.
+type claimSet struct {
+	claims  []model.Claim
+	indexes map[model.Fingerprint]int32
+}
+
+func (s *claimSet) addDecisions(decisions []decision) {
+	for index := range decisions {
+		added := &decisions[index]
+		claimIndex, isKnown := s.indexes[added.fingerprint]
+		if !isKnown {
+			claimIndex = int32(len(s.claims))
+			s.indexes[added.fingerprint] = claimIndex
+			s.claims = append(s.claims,
+				model.Claim{Fingerprint: added.fingerprint, IsComplete: added.isComplete, Trace: added.trace})
+		}
+		claim := &s.claims[claimIndex]
+		if added.trace.Start <= claim.Trace.Start && added.trace.Compare(claim.Trace) < 0 {
+			claim.Trace = added.trace
+		}
+		claim.TraceCount++
+		claim.ErrorCount += uint64(convertToInt(added.hasError))
+		if added.duration != model.NoDuration {
+			claim.Durations.Add(added.duration.GetBinIndex(), 1)
+		}
 	}
 }

@@ -158,8 +158,6 @@ func (w *indexWorkspace) flushSections(sections [][]byte) [][]byte {
 func (w *indexWorkspace) partitionRuns(
 	records []indexedRecord, partitionCount int, layout summary.Layout, yield func(),
 ) {
-	// A run's size locates the next one, so its cache misses would not overlap.
-	const prefetchOffset = 1024
 	w.partitions = slices.Grow(w.partitions[:0], partitionCount)[:partitionCount]
 	for index := range w.partitions {
 		w.partitions[index] = w.partitions[index][:0]
@@ -167,7 +165,6 @@ func (w *indexWorkspace) partitionRuns(
 	for ordinal, record := range records {
 		yield()
 		for start, run := range (summary.Section{Runs: record.runs, Layout: layout}).IterateRuns() {
-			prefetch.LoadBytes(record.runs[min(start+prefetchOffset, len(record.runs)-1):], len(run))
 			locations := &w.partitions[run.GetTraceID().GetPartition(partitionCount)]
 			*locations = append(*locations, runLocation{uint32(ordinal), uint32(start), uint32(start + len(run))})
 		}
