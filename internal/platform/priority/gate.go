@@ -65,7 +65,7 @@ func (g *Gate) BeginScan() {
 	}
 	// Scans run to completion, so the slots would never fill if their holders did not yield during a burst.
 	if isBurst := g.scans.acquireSlot(); isBurst {
-		g.YieldToCommits()
+		g.scanSlices.waitWithShare(min(scanPercent, 100-g.backgroundSlices.sharePercent.Load()))
 	}
 }
 

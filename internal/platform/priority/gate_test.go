@@ -97,6 +97,19 @@ func TestLastingBacklogLeavesTheBackgroundShare(t *testing.T) {
 	})
 }
 
+func TestScansLeaveTheShareOfUrgentBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for urgency, expected := range map[float64]int{0: scanPercent, 1: 100 - urgentPercent} {
+			gate := NewGateWithSchedulers(1, &fakeScheduler{backlogEnd: time.Now().Add(time.Hour)}, nil)
+			gate.SetUrgency(urgency)
+			require.InDelta(t, expected, measurePercent(func() {
+				gate.BeginScan()
+				gate.EndScan()
+			}), 2)
+		}
+	})
+}
+
 func TestShortGapsInABacklogDoNotLowerTheShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := &fakeScheduler{}
