@@ -260,20 +260,17 @@ func (l *controlLoop) delayProgress(delay time.Duration, nodes ...model.NodeID) 
 	}
 }
 
-func TestEverythingIsRefusedOnlyInAStallOrAfterTheDeadline(t *testing.T) {
+func TestEverythingIsRefusedOnlyAboveTheMaximumLag(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
-	getRefusal := func(delay time.Duration, stepCount int) string {
+	getRefusal := func(delay time.Duration) string {
 		loop.delayProgress(delay, "node0", "node1", "node2")
-		loop.runSteps(stepCount)
+		loop.runSteps(90)
 		return loop.state.Refusal
 	}
-	require.Empty(t, getRefusal(0, 200))
-	require.Empty(t, getRefusal(2*maxExcessLag, 55), "a short stall")
-	require.Equal(t, assemblyLagReason, getRefusal(2*maxExcessLag, 25), "a long stall")
-	require.Empty(t, getRefusal(2*maxExcessLag, 90), "decisions advance again")
-	require.Equal(t, assemblyLagReason, getRefusal(2*maxExcessLag+10*time.Second, 90))
-	require.Empty(t, getRefusal(maxExcessLag, 90))
+	require.Empty(t, getRefusal(maxExcessLag))
+	require.Equal(t, assemblyLagReason, getRefusal(maxExcessLag+10*time.Second))
+	require.Empty(t, getRefusal(maxExcessLag))
 }
 
 func TestTakeoverDelayCausesNoRefusal(t *testing.T) {

@@ -12,7 +12,7 @@ const (
 	transientLag = 10 * time.Second
 	// The cluster accepts spans as fast as it finishes them if their lag is going to be targetLag.
 	targetLag = 30 * time.Second
-	// Above maxExcessLag a stall refuses everything, which leaves time before the deadline of 2 minutes.
+	// Above maxExcessLag it refuses everything, which leaves time before the deadline of 2 minutes.
 	maxExcessLag = 60 * time.Second
 	// The rate of finishing is the highest mean over finishInterval within maxExcessLag, so that a stall does not hide it.
 	finishInterval = 15 * time.Second

@@ -32,8 +32,7 @@ func (s *State) isLagInStoring() bool { return s.Reported.Sub(s.CompleteCursor) 
 func (c *controller) updateRefusal(state *State, now time.Duration) {
 	c.pacer.addSample(state, c.nodes)
 	state.MaxSpanRate = c.pacer.getMaxSpanRate(state)
-	stall, _ := c.measureCursorStalls(state, now)
-	reason := findExcessiveLag(state, stall)
+	reason := findExcessiveLag(state)
 	if fullBudget := c.findFullBudget(state); fullBudget != "" {
 		reason, c.lastFullBudgetAt = fullBudget, now
 	} else if now-c.lastFullBudgetAt < minRefusalDuration {
@@ -62,12 +61,11 @@ func (c *controller) findFullBudget(state *State) string {
 	return ""
 }
 
-// findExcessiveLag returns the reason for refusal if decisions are too far behind, or "". While they advance, pacing
-// suffices until the deadline has passed.
+// findExcessiveLag returns the reason for refusal if decisions are too far behind, or "".
 // It ignores State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
-func findExcessiveLag(state *State, stall time.Duration) string {
-	switch lag := state.GetExcessLag(); {
-	case lag <= maxExcessLag, lag <= 2*maxExcessLag && stall <= getNormalLag(state)+decisionStallTimeout:
+func findExcessiveLag(state *State) string {
+	switch {
+	case state.GetExcessLag() <= maxExcessLag:
 		return ""
 	case state.isLagInStoring():
 		return storingLagReason
