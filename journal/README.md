@@ -58,6 +58,6 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [known-faults.md](known-faults.md) | The faults of the first release, and the test that shows each |
 | [partial-partitions.md](partial-partitions.md) | A machine that is cut off from only some of the others |
 | [idle-cost.md](idle-cost.md) | Idle CPU and memory at 200 nodes, and recovery from saturated cores |
-| [scale.md](scale.md) | What broke on 64 and on 1,000 machines |
+| [scale.md](scale.md) | What broke on up to 1,000 nodes, and the roofline at 6 million spans a second |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

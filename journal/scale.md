@@ -1,6 +1,8 @@
-# Scaling to 64 and to 1,000 machines
+# Finchline's peak, and scaling to 1,000 nodes
 
-The results are in [docs/scale.md](../docs/scale.md). 64 machines worked at the first attempt. 1,000 nodes needed relays.
+The current results are in [docs/scale.md](../docs/scale.md), and [those of the first release](#results-of-the-first-release)
+are at the end. In that release, 64 machines worked at the first attempt, and 1,000 nodes needed relays. The second was
+[reviewed for 1,000 nodes](#the-second-release-on-1000-nodes) and carried [the peak on 24 machines](#finchlines-peak-on-24-machines).
 
 ## Changes before the runs
 
@@ -129,5 +131,186 @@ and 224 MB after 30 to 35. Over 15 minutes, the only growth on both nodes that w
 names for late counts, which each shard's reporter cached separately. They now share one cache. Faults move the live heap
 between 19 and 61 MB, so single samples say little.
 
-A fifth, at `65db3e0`, had no shape cache. RSS [still rose](../docs/scale.md#soak) by 6 and 19 MB from minutes 10 to 20
+A fifth, at `65db3e0`, had no shape cache. RSS [still rose](#soak) by 6 and 19 MB from minutes 10 to 20
 on, of which 3 and 5 MB came in the last half hour. So the shape cache was not the whole cause, and the rest is unknown.
+
+## The second release on 1,000 nodes
+
+Templates, checkpoints, service limits and pacing had run on at most eight nodes. None of them costs much more on many. What
+would not have held was older: the start of a cluster, and the metadata that a failure causes when there are zones.
+
+### Costs for each node
+
+132 processes ran on four four-core machines in three zones, with the 2,048 partitions of a 1,000-node cluster and its 6,000 spans/s
+a node. Each build ran once. The new one had the first two fixes of the next section.
+
+| | `6669f42` | New |
+|---|---|---|
+| Mean CPU, idle; under load | 1.1%; 4.0 to 4.3% | 1.2%; 4.0 to 4.3% |
+| Metadata leader's CPU, idle | 1.4% | 2.2 to 2.4% |
+| Median RSS, idle; after 70 s of load | 39; 108 MB | 41; 135 MB |
+| Peer bytes a span | 221 to 227 | 165 |
+| Stream bytes a span on both disks | 286 | 154 |
+| After a kill: highest lag; worst p99 of 5 s | 17 s; 766 ms | 9 s; 222 ms |
+| After a kill: the leader's additional traffic | 0.7 MB/s for 20 s | 0.1 MB/s for 10 s |
+
+| Suspect | Finding |
+|---|---|
+| Definitions in every epoch | With the index header and padding, they add 14 bytes a span and copy at 6,000 spans/s a node, and 37 at 900. |
+| Checkpoint ranges and usage in heartbeats | Decoding is 2% of the leader's core at 1,008 nodes, and a control step 37 ms, of which checkpoints are 10. |
+| Placing standbys | Partitions times members, about 0.1 s for each change of liveness. It was 7% of the leader's time during a collapse. Not changed. |
+| Checkpoint copies | One call for each partition and interval, and 7 bytes a span |
+| Runs from memory through relays | No index was written or derived, except the killed node's. |
+| Metadata | A snapshot for 1,000 nodes has 150 kB without sealed streams. |
+| Pacing | Its floor of 10,000 spans/s a node is above this load, so such a cluster has only the refusal at a lag of 60 s. |
+
+### Sealed streams in the metadata
+
+A sealed stream lists up to 375 extents, about 4 kB, and the leader sends every change to every member. At 1,000 nodes one
+seal is therefore 4 MB. The volumes below are calculated. Each change has a unit test.
+
+| Problem | Change | At 1,000 nodes in three zones |
+|---|---|---|
+| A failed node left the ring of followers, which shifted the followers of a third of the writers. | It stays in the ring, and its writer takes its follower. | 2 writers change instead of up to 666. |
+| Each added or confirmed copy sent the extents again. | A delta omits extents that the base has. | A third to a fifth of the bytes |
+| A join still shifts the ring. | A writer keeps its list for a random time, unless a node in it changes. | 1.3 GB over 200 s instead of at once. **Not run.** |
+| Writers without a suitable follower all took the next node of the ring. | They start at consecutive nodes. | With zones of 12, 3 and 3 nodes, the busiest follows 2 writers instead of 7. |
+
+My first version of the first row made the last one worse: with one of two zones down, every writer chose the same follower.
+Followers that the leader assigns would make joins cheap too, but need a new field and a second path for format 3. Not built.
+
+### Two runs
+
+The first had 100 processes on each of ten eight-core machines, and **collapsed before any load**. Until the first report, every
+read counted as a replay and bypassed the relays, so a node had 1,900 descriptors. That saturated the slowest machine, which also had
+the leader. Its peers then logged 28,000 detours, and forwarding them was 37% of the next leader's time, two thirds of it in
+a scan of the members. The lag reached 184 s, and was falling when I ended the run after 210 s.
+
+A new cluster now reads through relays, and the scan is a cached set. The [second run](../docs/scale.md#1000-nodes) had 300
+descriptors a node and passed. It also had 14 machines, so **the gain of the code alone is unknown**.
+
+Still open:
+
+- A takeover reads from every member. After the loss of one of three zones, that is about 440,000 connections, which is the
+  pattern that started the collapse. Relays would read 32 times too much for a single failure.
+- Nothing bounds the detours that many slow nodes cause together.
+
+## Finchline's peak on 24 machines
+
+PEAK
+
+## Results of the first release
+
+Except on one machine, the nodes are AMD EPYC virtual machines with 4 GiB a core and 24 GB of free disk, without TLS.
+Their speeds differ by up to a factor of two. Their traffic goes through tunnels that use their own cores, with a round
+trip of at least 2 ms. Each run was made once. The load is the [`finchline` profile](../docs/load-testing.md) with gzip. Server
+figures come from each node's `/metrics`.
+
+### Finchline's peak
+
+Commit `12f8083`, 64 four-core servers with default settings, and 40 three-core clients:
+
+```sh
+flowdedup serve --expected-nodes 64 --insecure --seeds ... --data-dir ...
+flowdedup gen --verify --faults --max-save-delay 5s --compression gzip --rate 6030000 --hosts 9000 --duration 758s \
+  --seed 1799386630 --shard-count 40 --shard-index $INDEX --ledger ... --endpoint ... --api ...
+```
+
+That is 900,000 traces/s in 40,000 flows, of which the health check is 200,000. The verified load ran from 170 s before
+the bucket until 12 s before its end. An unverified load at the same rate, with 40,000 other flows, then continued until
+after sealing, so that the verifier did not wait for another bucket. The added machine had no clients.
+
+![Rate, cores, memory, disk, network, latency and decision lag during the run](images/peak.svg)
+
+Each client computes percentiles every second. The plot shows their median and the worst. The CPU peaks are the takeover
+and the verifiers' reads.
+
+| Measure | Result |
+|---|---|
+| Violations, dropped spans | 0, 0 |
+| Traces | 682,199,320 counted and expected, none ambiguous, in 4.57 billion spans |
+| Records | 86,748, including all 6,748 once-only flows |
+| Sealed after the bucket's end | 32.3 s |
+| Cores | 21.6 for flowdedup; 51 with the tunnels and everything else |
+| RSS | 35 GB; at most 0.75 GB a node, and 1.1 GB during the final reads |
+| Network | 0.60 GB/s from clients, 1.09 GB/s between nodes |
+| Disk | 0.80 TB, at most 16 GB a node; 1.75 GB/s written |
+| Acknowledgement | p50 45 ms; p99 130 to 153 ms, by client; p99.9 2.4 s |
+| Decision lag | At most 10 s; 16 s during the takeover |
+| Added machine | Replayed 1.5 GB for 16 partitions in 18 s |
+| Destroyed machine | Marked down after 4 s. Its partitions were replayed and the lag was normal after 12 s. |
+
+In many 10 s periods of the first six minutes, p99 was 1 to 2 s. One server lost a fifth of its CPU time to other virtual
+machines, and its 1.6% of the requests queued. The 2,014 requests to the destroyed machine waited for the client's 10 s
+timeout.
+
+### Scaling
+
+The same machines and commit ran as eight clusters of 8, and as one cluster of 64. The offered rate rose every 25 s, and
+the last 18 s or more of each step count. These runs are not verified.
+
+| Offered spans/s per node | Acknowledged, 8 nodes | Acknowledged, 64 nodes | Median p99, 8 nodes | Median p99, 64 nodes |
+|---|---|---|---|---|
+| 100,000 | 99,900 | 100,000 | 78 ms | 89 ms |
+| 150,000 | 150,200 | 149,800 | 78 ms | 276 ms |
+| 200,000 | 199,700 | 198,300 | 135 ms | 1.2 s |
+| 250,000 | 244,600 | 241,100 | 465 ms | 1.2 s |
+| 300,000 | 268,800 | 267,500 | 2.0 s | 1.8 s |
+
+The last step is 17.1 million spans/s on 44.5 of the 256 server cores, so the limit may be the clients or the tunnels.
+The small clusters ranged from 236,000 to 282,000. Their median p99 is lower because a slow machine affects only one of them.
+
+A verified run at **12 million spans/s** for 60 s with 30 s buckets had no violation and no dropped span, and counted
+107,462,600 traces exactly. Its p50 was 34 ms and its p99 460 ms.
+
+### 1,000 nodes
+
+Commit `eaeabb9`, with 1,000 processes on 15 eight-core machines, each with `GOMAXPROCS=1` and its own `--machine`.
+Three eight-core clients sent 2.1 million spans/s for 45 s over 4,000 connections; no higher rate was tried on them.
+The window was 10 s, the bucket 30 s and the lookback 20 s. Three nodes were killed 12 s apart, the second of them the
+metadata leader.
+
+| Measure | Result |
+|---|---|
+| Formation | All nodes had joined 12 s after the last was started. |
+| Violations, refused requests, dropped spans | 0, 0, 0 |
+| Traces | 14,104,464 counted and expected |
+| Acknowledgement | p50 16 to 20 ms; p99 167 to 171 ms, by client; p99.9 420 ms |
+| Idle node | Median 1.5% of a core, p90 2.9%, maximum 8.8%; 55 MB at the median |
+| Node under load, in the busiest 10 s | Median 3.8%, p90 7.2%. About as many nodes as lead a shard used 10 to 21%. |
+| Metadata leader | 9% idle, at most 13% under load and 29% during formation |
+| Nodes marked down | Only the three |
+| Decision lag | 9 s, and up to 44 s during the kills. Each bucket was sealed within 54 s of its end. |
+
+At that commit a failure took [11 to 31 s to detect](#the-lag-of-44-s). An earlier version without [relays](../docs/cluster.md#relays)
+[failed on 1,000 one-core machines](#1000-machines-first-attempt-no-leader), and that run has not been repeated.
+
+### Many nodes on one machine
+
+Commit `05ca195`, on 10 cores of a 32-core machine, with the data on tmpfs:
+`flowdedup up --nodes 200 --window 5s --bucket 20s --lookback 10s`.
+
+| Measure | Result |
+|---|---|
+| Ready | 200 nodes in 2.2 s |
+| Idle RSS | Median 36 MB, maximum 48 MB. After the load: 38 and 55 MB. |
+| Idle CPU | Median 0.5% of a core, maximum 1.9%. After the load: 0.6% and 2.5%. |
+| 50,000 spans/s for 60 s, with five kills and restarts | No violation, 447,732 traces counted exactly, p99 44 ms |
+
+A load that saturates the cores makes such a cluster lose its metadata leader and refuse spans. On 4 cores, 25,000 spans/s
+did so, and the cluster had not recovered 2 minutes later.
+
+### Soak
+
+Commit `65db3e0`, five nodes on one core of that machine, with a 5 s window, 1-minute buckets, a 20 s lookback and 6 minutes of
+retention. Twenty consecutive verified runs sent 20,000 spans/s in 2,000 flows, with links, late spans and duplicates,
+through 14 pauses, 9 kills, 14 emptied disks and 10 graceful restarts. None had a violation.
+
+![RSS, disk, file descriptors and goroutines of each node for one hour](images/soak.svg)
+
+| Median, for the two nodes that never restarted | Minutes 10 to 20 | Minutes 20 to 30 | Minutes 50 to 60 |
+|---|---|---|---|
+| RSS, MB | 187, 186 | 190, 200 | 193, 205 |
+| Disk, MB | 197, 197 | 202, 203 | 203, 207 |
+| File descriptors | 82, 80 | 86, 87 | 84, 86 |
+| Goroutines | 128, 118 | 129, 121 | 124, 118 |
