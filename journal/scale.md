@@ -197,7 +197,62 @@ Still open:
 
 ## Finchline's peak on 24 machines
 
-PEAK
+A rehearsal on five machines at the same 250,000 spans/s a node led to two changes.
+
+| Change | Evidence | Gain |
+|---|---|---|
+| The generator reorders scalar attributes without recursion. | `--encoder collector` was half of its profile. | 6.2 to 3.9 µs a span, in single runs on a busy machine |
+| A further node copies a stream only when the first has fetched no file for a minute. Copies also avoid filling disks. | A copy of several GB takes over a minute, after which peer traffic rose from 155 to 190 bytes a span. | No such rise in the full run |
+
+The [two runs](../docs/scale.md#finchlines-peak) both had a flaw of mine. The first started late, so I ended it by an interrupt, which
+tore the traces in flight. The second should have lost a machine too, but I did not destroy it in time. Neither verified a whole bucket.
+
+### The latency miss
+
+These are 40 s of the first run. Steal time is CPU time that the host withheld from the virtual machine.
+
+| Servers | Steal time, of 4 cores | Mean commit | Mean acknowledgement on the server |
+|---|---|---|---|
+| The slowest | 1.9 | 57 ms | 149 ms |
+| The next two | 1.5, 1.6 | 30, 24 ms | 60, 50 ms |
+| Three more, which I infer had those as followers | 0.05 to 0.6 | 26 to 32 ms | 48 to 67 ms |
+| The other 17 | 0 to 0.5 | 8 to 19 ms | 13 to 35 ms |
+
+The median second's p99 followed the worst server's steal time: 118 to 154 ms in periods with under 0.8 cores of it, and 234 to
+398 ms with about 2. A slow server still had idle cores and no backlog, so it refused nothing, and hedges at three usual commit
+times rarely applied. In the second run, one client also lost 4 of its 8 cores. No run had only undisturbed machines, so
+**the target is not shown for those either**. With 64 machines, one has only 1.6% of the requests.
+
+Not tried: asking a slow node's clients to reconnect elsewhere, preferring the standby whose follower is faster, counting steal time when
+`GOMAXPROCS` is lowered, and a shorter commit delay than 50 ms.
+
+### Roofline
+
+CPU time is from 30 s of profiles of all servers, in ns a span, in the middle of a bucket. The floors are rough estimates: from the
+fastest known pass for the scan, and from one copy of each byte for sockets and logs. For inflating I know no faster method.
+
+| Step | First run | Second run | Floor |
+|---|---|---|---|
+| Receive and respond | 186 | 206 | 50 |
+| Inflate | 407 | 409 | 400 |
+| Scan and encode; service usage | 275; 21 | 281; 23 | 125 |
+| Commit, with definitions; write and sync two logs | 91; 44 | 96; 50 | 40 |
+| Peer traffic | 104 | 114 | 70 |
+| Indexes; assembly; checkpoints | 69; 231; 38 | 77; 239; 39 | 180 |
+| Claims, counts and Raft | 116 | 131 | 40 |
+| Scheduler, garbage collection and the rest | 101 | 109 | 0 |
+| Total | 1,683 | 1,774 | 905 |
+
+| Bytes a span | First release | Now | Floor | What the rest is |
+|---|---|---|---|---|
+| Disk writes | 290 | 151 | 112, two copies of the [56 that are random](template-log.md#roofline) | 16 of log format, 14 of checkpoints, 9 of Raft and the file system |
+| Disk space, per span/s | 133,000 | 56,000 | 40,000, those for `2 * window + lookback` | The same, and a cursor that releases every 20 s |
+| Between nodes | 181 | 108 | 56 | 8 of log format, 35 of summaries, 7 of checkpoints, 2 of claims |
+| Between three zones | | 97 | 56 | The same, without a third of the summaries and claims |
+
+The bytes between zones are the kernel's counts for each connection. A test machine used 11% of its cores for flowdedup, 9% of its
+memory and about 6% of its disk's time, but 64% of the disk space at which it refuses spans. So space limits these machines, to
+about 20 with one down. On larger disks the limit is SSD endurance, and then the cost of 51 TB a day between zones.
 
 ## Results of the first release
 
