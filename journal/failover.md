@@ -96,7 +96,7 @@ Not measured: separate machines, a failed node other than the first founder, and
 ## Five nodes at 70% of peak
 
 In the fourth independent check, every single fault at 70 to 80% CPU use caused refusals. I used the same kind of cluster, with
-the real generator, and attributed `perf` samples to components by second. [benchmarks.md](../docs/benchmarks.md#one-failed-node)
+the real generator, and attributed `perf` samples to components by second. [The last section](#the-verified-runs)
 has the set-up and the verified runs. **The host's speed changed by up to a factor of two within a minute**, so a fixed rate is only
 nominally 70% of peak. Every run was made once, and the gains of the smaller changes are not separated.
 
@@ -149,3 +149,36 @@ now divides an early replay among the current nodes: a lag of 30 s and no refusa
   40 to 50 CPU-seconds, with under one core to spare. A checkpoint of the trace table and closed windows would avoid that, for about
   11 more bytes a span on the network and the disks, whose targets have no such room. It was not built.
 - **One slow core decides.** Partitions and clients are spread evenly, so the slowest survivor sets both latency and lag.
+
+## The verified runs
+
+Five TLS nodes in three zones on the shared machine, each with a network namespace and tmpfs, under gzip load from
+`gen --verify --faults --pair-links 0.01`. Each figure is from one run, and no verified run had a violation or a late span.
+Latency is in ms from the scheduled time, on the nodes that did not fail. None of those refused or failed a request.
+The machine's speed varied by up to a factor of two, so the rates are only nominally 70% of a closed loop's. Runs at higher
+CPU use [failed](#failed-runs).
+
+One core a node, a 20 s window, a 5 s lookback and 1-minute buckets, on `a42a889`:
+
+| Nodes; spans/s | CPU use | p99; p99.9 | At a bucket's start | p99 for 20 s after a SIGKILL |
+|---|---|---|---|---|
+| Target | | 25; 100 | 25; 100 | 250 |
+| 5; 1,670,000 | 61% | **117; 177** | **152; 207** | 106 |
+| The same again | 67% | **110; 173** | **140; 220** | 119 |
+| With `--max-commit-delay 5ms`, unverified | 71% | **73; 114** | **85; 135** | |
+| 3; 1,000,000, unverified | 51% | **63; 101** | | 121 |
+
+Half a core a node, the rest taken by a busy loop; 700,000 spans/s, 20,000 flows, a 30 s window and lookback and 2-minute
+buckets, on `1ce8eed`. The nodes used about 45% of their CPU time before the SIGKILL, and about 70% from then until the last restart.
+
+| Fault | Slowest request; target 1,000 | Highest lag, s | Last lag over 12 s, s after the fault began; target 30 |
+|---|---|---|---|
+| SIGKILL for 45 s, at a bucket's start | 312 | 17 | 20 |
+| Pause for 35 s, followed by a bucket's start | **1,945** | 28 | **65** |
+| Partition for 25 s | **1,792** | 26 | **46** |
+| Rolling restart, each step after `status --wait` | 378 | 28 | 28 |
+| Adding a node, then draining it | 160 | 11 | |
+
+Every bucket was sealed within 40 s of its end. A shorter run on `9bb6e4f` had a 10 s lookback, 10,000 flows in 1-minute
+buckets, faults of 20 to 25 s and no rest between them. In the table's order, its slowest requests took 457, **1,421**, **1,281**,
+343 and 331 ms. The lag reached 35 s, the pause's lasted **47 s**, and buckets were sealed within 54 s.

@@ -137,7 +137,7 @@ A share of up to 25% is therefore harmless in a failover. Only closed loops and 
 | Suspension at 21 s | 109,683 refusals after a SIGKILL at 1,550,000 spans/s; slowest request 4.0 s |
 | 10%, doubling with every 10 s of excess lag above 10 s; a level for maintenance | No refusal, slowest 0.47 s, lag 37 s. That build also fetched faster. A closed loop reached the limit for refusal at each bucket's start. |
 | Doubling with every 5 s, and 8 s later while a member is down | On nodes 82% busy, refusals began at a lag of 39 s. The allowance ended as the node returned, and waits rose to 8.9 s. |
-| **Doubling with every 5 s, and 15 s later for two minutes after a failure or return**, as is cluster-wide refusal | The [verified runs](../docs/benchmarks.md#one-failed-node). Not repeated at 82%, nor with a closed loop. |
+| **Doubling with every 5 s, and 15 s later for two minutes after a failure or return**, as is cluster-wide refusal | The [verified runs](failover.md#the-verified-runs). Not repeated at 82%, nor with a closed loop. |
 
 - The old 9% applied only to one unbroken wait, so any short gap in a backlog reset it. The level now accumulates a deficit.
 - Maintenance first had a guaranteed 3% of its own. A node that joins a saturated cluster needs 11% only to follow its new
