@@ -1,5 +1,7 @@
 # Admission in slices
 
+The node's controller has since been replaced by [a queue](admission-queue.md).
+
 ## Problem
 [Turns](overload.md#turns) kept the number of torn shapes low, which mattered while a record cost 130 to 210 µs. But a client
 was refused for minutes, longer than any SDK retries, and few flows were stored whole. Lag acted through a background share
