@@ -66,13 +66,17 @@ func TestUnboundedLinkGroupsAreTruncated(t *testing.T) {
 	}
 }
 
-// The groups have 40 million members in all, so every shard's link worker is busy until the test ends. A probe that
-// waited for them would be stored only after their bucket was sealed.
+// The groups have at least 40 million members in all, so every shard's link worker is busy until the test ends. A probe
+// that waited for them would be stored only after their bucket was sealed.
 func TestUnboundedLinkGroupsDelayNoRepresentative(t *testing.T) {
 	t.Parallel()
-	const traceCount, tracesPerFlow, probeCount = 20_000, 10, 256
+	const traceCount, probeCount = 20_000, 256
 	for name, listTargets := range listUnboundedGraphs() {
 		t.Run(name, func(t *testing.T) {
+			tracesPerFlow := 10
+			if name == "hub" {
+				tracesPerFlow = 2 // Its groups share their members, so 40 million take only seconds.
+			}
 			g := startLinkGraph(t, harness.Options{
 				Lookback: ampleLookback, IsCPUIntensive: true, Flags: []string{"--max-bucket-linked-traces=1000000000"},
 			})
@@ -92,8 +96,8 @@ func TestUnboundedLinkGroupsDelayNoRepresentative(t *testing.T) {
 			}
 			g.sendSpans(probes...)
 			harness.WaitUntil(t, func(context.Context) error {
-				const expectedCount = traceCount/tracesPerFlow + 1 + probeCount
-				if count := g.GetStats().RepresentativesStored; count != expectedCount {
+				expectedCount := traceCount/tracesPerFlow + 1 + probeCount
+				if count := g.GetStats().RepresentativesStored; int(count) != expectedCount {
 					return fmt.Errorf("%d representatives are stored, expected %d", count, expectedCount)
 				}
 				return nil
