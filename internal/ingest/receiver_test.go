@@ -444,3 +444,16 @@ func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
 	require.NoError(t, export.appendPayload([]byte{0}))
 	require.EqualValues(t, requestOverhead+minPayloadCapacity, receiver.GetStatus().InFlightBytes)
 }
+
+// An overloaded node marks records as possibly partial for each request that has waited.
+func TestInvalidRequestDuringAShortWaitIsNoOverload(t *testing.T) {
+	receiver := New(Config{
+		GetLoad: func() admission.Load { return admission.Load{IsMemoryFull: true} },
+		GetTime: func() model.Time { return 1_000_000 },
+	})
+	request := httptest.NewRequestWithContext(
+		context.WithValue(t.Context(), httpConnectionKey{}, new(httpConnection)), http.MethodPost, "/v1/traces", nil)
+	_, err := receiver.receiveHTTPRequest(request, "text/plain")
+	require.ErrorContains(t, err, "Content-Type")
+	require.False(t, receiver.IsOverloaded())
+}

@@ -150,7 +150,11 @@ func (q *Queue) EndTicket(ticket *Ticket, isAnswered bool) {
 	defer q.mutex.Unlock()
 	switch ticket.state {
 	case waiting:
-		q.endWithoutAdmission(ticket, q.getTime())
+		// A request that is invalid or cancelled before its deadline is no sign of overload.
+		ticket.state = ended
+		if now := q.getTime(); now >= ticket.deadline {
+			q.endWithoutAdmission(ticket, now)
+		}
 	case admitted:
 		q.window.endRequest(isAnswered, len(q.tickets) > 0)
 		if ticket.state, q.hasAnswered = ended, q.hasAnswered || isAnswered; len(q.tickets) > 0 {
