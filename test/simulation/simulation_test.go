@@ -118,7 +118,7 @@ func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
 
 // Each seed has another kind of client.
 func TestOverloadIsSurvived(t *testing.T) {
-	runSeeds(t, buildOverloadSimulator(t), 1, 4, func(result runResult) bool {
+	runSeeds(t, buildOverloadSimulator(t), 1, 5, func(result runResult) bool {
 		t.Logf("seed %d: %s", result.seed, regexp.MustCompile(`msg=overload .*`).Find(result.history))
 		return assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
 	})

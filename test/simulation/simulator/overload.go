@@ -50,7 +50,7 @@ type clientKind struct {
 	queuedSeconds float64
 }
 
-// The first two send any number of requests at a time.
+// Those without an Exporter send any number of requests at a time.
 var clientKinds = []clientKind{
 	{"one attempt", loadgen.Config{RetryTimeout: time.Millisecond}, 10},
 	{"every second", loadgen.Config{
@@ -58,6 +58,10 @@ var clientKinds = []clientKind{
 	}, 3},
 	{"SDK", loadgen.Config{Exporter: loadgen.ExporterSDK}, 0},
 	{"Collector", loadgen.Config{Exporter: loadgen.ExporterCollector, RetryTimeout: time.Minute}, 20},
+	{"long backoff", loadgen.Config{
+		RequestTimeout: 5 * time.Second, RetryDelay: 5 * time.Second, MaxRetryDelay: 30 * time.Second,
+		RetryTimeout: time.Minute,
+	}, 20},
 }
 
 // overloadResult is what the clients and the readers of an overloaded cluster see.
@@ -233,13 +237,16 @@ func (r *overloadRun) listFingerprints(bucket time.Time, isUnaffected bool) (fin
 }
 
 func (r *overloadRun) checkResult(kind clientKind) {
-	result, retriesEverySecond := r.result, kind.policy.Exporter == ""
-	minWholeShare := 0.95
+	result, retriesEverySecond := r.result, kind.policy.Exporter == "" && kind.policy.MaxRetryDelay <= time.Second
+	minMeanShare, minWholeShare := 0.8, 0.95
 	if kind.policy.Exporter != "" {
 		minWholeShare = 0.85 // Each exporter drops from its own queue, at times that the server cannot select.
+	} else if !retriesEverySecond {
+		minMeanShare, minWholeShare = 0.7, 0.85
 	}
-	if result.MeanShare < 0.8 || result.LowestShare < 0.5 || result.WholeShare < minWholeShare || result.NewCount > 0 ||
-		retriesEverySecond && result.LongestRefusal > 10*time.Second || result.RecoveryTime > 30*time.Second {
+	if result.MeanShare < minMeanShare || result.LowestShare < 0.5 || result.WholeShare < minWholeShare ||
+		result.NewCount > 0 || retriesEverySecond && result.LongestRefusal > 10*time.Second ||
+		result.RecoveryTime > 30*time.Second {
 		failRun("overload: %s clients see %s", kind.name, result)
 	}
 }
