@@ -100,7 +100,8 @@ func (o *options) createCredentials(directory string) error {
 	if err := issuer.CreateCluster([]string{"127.0.0.1"}); err != nil {
 		return err
 	}
-	if err := issuer.AddClient(clientName, credential.Ingest, credential.Read, credential.Metrics); err != nil {
+	rights := []credential.Right{credential.Ingest, credential.Read, credential.Metrics, credential.Admin}
+	if err := issuer.AddClient(clientName, rights...); err != nil {
 		return err
 	}
 	o.Cluster.ServeFlags = append(o.Cluster.ServeFlags, "--credentials="+filepath.Join(directory, "node"))
