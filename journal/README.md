@@ -51,6 +51,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [copies-and-rollouts.md](copies-and-rollouts.md) | Restored copies, damaged Raft stores, and readiness on Kubernetes |
 | [security.md](security.md) | Node identity, rights, reloading and the cost of TLS |
 | [benchmarking.md](benchmarking.md) | Running clusters side by side, tuning the peers, and the cost of the read features |
+| [first-release-benchmarks.md](first-release-benchmarks.md) | The first release against the baseline and the tail samplers |
 | [verifier.md](verifier.md) | Exact verification without memory for each trace |
 | [web-page.md](web-page.md) | How the web page avoids false statements at long buckets |
 | [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |

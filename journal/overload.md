@@ -240,7 +240,7 @@ Percent of the core in two simultaneous clusters with 1-minute buckets and turns
 
 ### Results
 
-[benchmarks.md](../docs/benchmarks.md#overload) has the three full runs, on about 1769d3b, a42a889 and 81f8580.
+[benchmarks.md](first-release-benchmarks.md#overload) has the three full runs, on about 1769d3b, a42a889 and 81f8580.
 
 - The first run's 90% is too high. The fixed task took 963 µs during its closed loop and 863 µs during its overload, from
   which I estimate 77%.

@@ -281,4 +281,6 @@ medians in ms. 6669f42 has no causes, shifts or service filter.
 - Dependencies need the counts of each flow's newest record, which remain scattered.
 - A trace by ID and a history take twice the CPU time of 6669f42, which read a row where a segment has a filter and a page.
 - Streaming a bucket of 220 MiB took 255, 236 and 246 ms at 6669f42, and takes 412, 436 and 454 ms at 018b36b, for a quarter more
-  CPU time. A build from before these changes took 354 ms in one run. I did not find the causes.
+  CPU time. A build from before these changes took 354 ms in one run. The six rendering goroutines now yield to requests, and so
+  take their time slices one after another. Without that yield the median of nine fell from 401 to 264 ms. It stays, because reads
+  must not delay acknowledgements.
