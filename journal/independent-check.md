@@ -602,3 +602,51 @@ and reads failed. With 25 MiB they kept working.
 Power loss and whether an acknowledgement follows its fsync, partitions, slow disks, wrong clocks, TLS, separate machines, sustained
 overload, latency, rules with `ignore`, the order in which limits truncate a group, the web page and Helm. The client asserts the deadline
 for records, but for sealing only in the last bucket. It was written for this check and is not in the repository.
+
+## Seventh check, on commit b462c8c
+
+Made by another model, which wrote no product code or test. The server of b462c8c is that of 64dffa1.
+
+**No run found lost data, a wrong answer or a missed deadline. Of 5,942 fresh simulation seeds on 64dffa1, two fail on a
+timeout of the test's client.** The plan was 10,000 seeds.
+
+### Recorded histories
+
+I wrote a new client with pdata and grpc-go, by the method of the sixth check: each attempt has a unique flow, so every expected
+count is exact. It checks P1 to P5, every field of every span in records, the export and a sample of `/traces`, the guaranteed
+reach, `unresolved_links`, occurrence and error counts, `partial_success`, arrival times, the sealing deadline, that no read
+of a sealed bucket is short, and that `may_be_partial` covers each refusal for overload over gRPC and each rejection.
+Requests have permuted and repeated fields, invalid UTF-8, every compression, and gzip of two encoders at every level, with
+flushes and several members. Its own load was 2,000 to 5,000 spans/s on one machine. Each run was made once.
+
+| Run | Faults | Spans; traces; late spans, all exact | Last complete record after close | Violations |
+|---|---|---|---|---|
+| Three nodes | 16 | 1,063,626; 185,464; 25,735 | 5 s | 0 |
+| Five nodes, with a limited service | 11 | 1,288,003; 210,278; 21,064 | 18 s | 0 |
+| Rolling upgrade from 6669f42, with emptied disks while versions were mixed | 14 | 768,376; 122,974; 13,930 | 7 s | 0 |
+| Three nodes on one core, with 25 s floods from `gen` and a limited service | 8 | 422,198; 82,402; 23,946 | 27 s | 0 |
+
+The faults were kills of one, two and all nodes, pauses, emptied and rolled-back disks, kills while an emptied node recovered,
+and damaged, truncated or deleted files, including `.rows` files. In the last run, a port conflict delayed the start.
+
+Five runs with 72 faults on c5d2d03 to d901832 showed three errors of the client. It took a span after exactly
+`window + lookback` for late. It sent deflate to 6669f42. And it expected a limited service's spans in an attempt that was saved
+but not answered. I attribute to that the wrong counts and traces of one run, and one missing late span of another, all while that
+service was limited. Those two histories cannot be verified again. Once each attempt also had a unique flow of that service,
+three runs had 14 such attempts and no violation.
+
+### Other runs
+
+| Run | Commit | Result |
+|---|---|---|
+| `gen --verify` at 150,000 spans/s on four 2-core VMs with TLS: one power loss of a node, then one of all | 2adedc1 | 35,993,800 spans and no violation. Buckets were sealed within 37 s. |
+| `TestRandomFaults`, 100 faults, seed 21536602 | c5d2d03 | Passed |
+
+Seeds 41001236 and 41007200 have a hub and small limits, so a page has 20 members instead of 16,384. Listing one bucket's 9,822
+or 8,401 members takes 19.8 or 15.4 virtual seconds, and `checkExpiry` allows 15 s for the whole response. In an experiment without
+that timeout, both passed every check. The test is unchanged, so both still fail.
+
+### Not checked
+
+Automatic service limits, retention, partitions, slow disks and wrong clocks ran only in the simulation. No run covered latency,
+the default window, bucket and lookback, membership changes of real processes, the web page or Helm. The client is not in the repository.
