@@ -243,7 +243,7 @@ Two buckets of 40,000 flows, written anew for each of three alternating runs, on
 | List 40,000 flows (41 MiB), a run's median | 500 | 410 (377-460) | 223 (205-246) | 481 | met |
 | Stream a bucket with its spans (348 MiB), a run's median | 500 | 1,922 (1,543-1,984) | 456 (414-503) | 3,833 | **missed** in 1 of 3 runs, and by every run's slowest |
 
-Commit `65db3e0` with [a day's store](../docs/exploring.md#timing-the-reads) of 144 buckets on tmpfs, on 16 cores of the shared
+Commit `65db3e0` with [a day's store](../docs/load-testing.md#timing-the-reads) of 144 buckets on tmpfs, on 16 cores of the shared
 machine. The nodes restart before each of the three runs. A row with several requests shows the slowest kind.
 On a store of 20 buckets, most of these queries have [since gained about a quarter](read-path.md#slower-reads-after-e886078).
 
