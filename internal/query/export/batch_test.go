@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ import (
 // grpcBackend has gRPC's default size limit, requires a token, and rejects spans named "invalid" or "nested".
 type grpcBackend struct {
 	collectorpb.UnimplementedTraceServiceServer
+
+	mutex     sync.Mutex
 	spanNames []string
 	// failureCount is the number of requests with spans that an outage still fails.
 	failureCount int
@@ -41,6 +44,8 @@ func (b *grpcBackend) Export(ctx context.Context, request *exportRequest) (*expo
 	if len(metadata.ValueFromIncomingContext(ctx, "authorization")) == 0 {
 		return nil, status.Error(codes.Unauthenticated, "no token")
 	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	var names []string
 	for _, resource := range request.GetResourceSpans() {
 		for _, span := range resource.GetScopeSpans()[0].GetSpans() {
@@ -54,6 +59,18 @@ func (b *grpcBackend) Export(ctx context.Context, request *exportRequest) (*expo
 	}
 	b.spanNames = append(b.spanNames, names...)
 	return &exportResponse{}, nil
+}
+
+func (b *grpcBackend) listSpanNames() []string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Clone(b.spanNames)
+}
+
+func (b *grpcBackend) setFailureCount(count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.failureCount = count
 }
 
 func startGRPCBackend(t *testing.T) (backend *grpcBackend, endpoint string) {
@@ -99,7 +116,7 @@ func TestLargeTraceIsSplitAndOnlyRejectedTracesAreSkipped(t *testing.T) {
 	oversizedSpan := []string{strings.Repeat("x", 5<<20)}
 	parts := buildParts(t, []string{"first"}, []string{"invalid"}, large, oversizedSpan, []string{"last"})
 	require.NoError(t, exporter.sendParts(t.Context(), parts))
-	require.Equal(t, slices.Concat([]string{"first"}, large, []string{"last"}), backend.spanNames)
+	require.Equal(t, slices.Concat([]string{"first"}, large, []string{"last"}), backend.listSpanNames())
 	require.InDelta(t, 2, testutil.ToFloat64(exporter.rejectedTraces), 0)
 }
 
@@ -108,20 +125,20 @@ func TestTraceThatCausesAnInternalErrorIsSkipped(t *testing.T) {
 	exporter := newTestWorker(t, endpoint, map[string]string{"Authorization": "Bearer test"})
 	parts := buildParts(t, []string{"first"}, []string{"nested"}, []string{"last"})
 	require.NoError(t, exporter.sendParts(t.Context(), parts))
-	require.Equal(t, []string{"first", "export probe", "last"}, backend.spanNames)
+	require.Equal(t, []string{"first", "export probe", "last"}, backend.listSpanNames())
 	require.InDelta(t, 1, testutil.ToFloat64(exporter.rejectedTraces), 0)
 }
 
 func TestOutageWithInternalErrorsSkipsNothing(t *testing.T) {
 	for failureCount := range 10 {
 		backend, endpoint := startGRPCBackend(t)
-		backend.failureCount = failureCount
+		backend.setFailureCount(failureCount)
 		exporter := newTestWorker(t, endpoint, map[string]string{"Authorization": "Bearer test"})
 		parts := buildParts(t, []string{"first"}, []string{"second"}, []string{"last"})
 		for attempt := 0; exporter.sendParts(t.Context(), parts) != nil; attempt++ {
 			require.Less(t, attempt, failureCount)
 		}
-		require.Subset(t, backend.spanNames, []string{"first", "second", "last"})
+		require.Subset(t, backend.listSpanNames(), []string{"first", "second", "last"})
 	}
 }
 
