@@ -179,6 +179,7 @@ func (c *testCluster) findLeader() (leader *testNode, others []*testNode) {
 func (c *testCluster) requireProgress(nodes ...*testNode) {
 	c.Helper()
 	for _, node := range nodes {
+		require.NoError(c, node.WaitUntilJoined(c.newContext()), node.getID())
 		epoch := node.GetState().Settings.GetEpoch(node.GetTime())
 		c.waitUntil("the frontier advances", func() bool { return node.GetState().Frontier > epoch })
 	}
