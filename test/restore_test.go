@@ -27,11 +27,13 @@ func requireFlowNames(t *testing.T, cluster *harness.Cluster, start, end time.Ti
 	require.ElementsMatch(t, expected, names)
 }
 
-// The backup is from the previous release or from this build, and has a stored and an undecided flow.
+// The backup is from a release or from this build, and has a stored and an undecided flow.
 func TestRestoreDrillLeavesLiveClusterUntouched(t *testing.T) {
-	for name, getBinary := range map[string]func(testing.TB) string{
-		"this build": harness.GetBinary, "previous release": harness.BuildPreviousRelease,
-	} {
+	binaries := map[string]func(testing.TB) string{"this build": harness.GetBinary}
+	for _, release := range harness.Releases {
+		binaries[release.Commit] = release.BuildBinary
+	}
+	for name, getBinary := range binaries {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runRestoreDrill(t, harness.Start(t, harness.Options{Executable: getBinary(t)}))

@@ -22,7 +22,7 @@ import (
 	"flowdedup/test/harness"
 )
 
-// upgrade is a cluster under load whose nodes change between the previous release and this build.
+// upgrade is a cluster under load whose nodes change between a release and this build.
 type upgrade struct {
 	*harness.Cluster
 	t    *testing.T
@@ -33,7 +33,16 @@ type upgrade struct {
 
 func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	t.Parallel()
-	oldBinary, newBinary := harness.BuildPreviousRelease(t), harness.GetBinary(t)
+	for _, release := range harness.Releases {
+		t.Run(release.Commit, func(t *testing.T) {
+			t.Parallel()
+			runRollingUpgrade(t, release)
+		})
+	}
+}
+
+func runRollingUpgrade(t *testing.T, release harness.Release) {
+	oldBinary, newBinary := release.BuildBinary(t), harness.GetBinary(t)
 	u := &upgrade{t: t, Cluster: harness.Start(t, harness.Options{Executable: oldBinary, IsCPUIntensive: true})}
 	u.load = u.StartLoad(func(config *loadgen.Config, _ *verify.Config) {
 		config.Compression, config.BatchLinkFraction = "gzip", 0.1
@@ -43,13 +52,9 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	// The first node is the preferred metadata leader, so both builds lead a mixed cluster.
 	u.replaceBinary(u.Nodes[1], newBinary)
 	u.checkNewBucket()
-	u.requireFormatVersion(model.FormatVersion3)
-	for _, arguments := range [][]string{
-		{"set", "--max-sibling-count=1"}, {"set", "--duration-thresholds=1s"},
-		{"name-rule", "add", "--pattern=a", "--ignore"},
-	} {
-		result := harness.TryCommand(t, append(append([]string{"config"}, arguments...), "--api", u.Nodes[1].API)...)
-		require.Contains(t, result.Stderr, "requires format version 4")
+	u.requireFormatVersion(release.FormatVersion)
+	if release.FormatVersion == model.FormatVersion3 {
+		u.requireRefusalOfVersion4Settings()
 	}
 
 	// The old nodes take over from the new one, which then returns with the old binary.
@@ -62,8 +67,8 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	u.checkNewBucket()
 	u.Nodes[2].Stop()
 	u.WaitUntilSealed(u.load.WaitForAcknowledgements(u.Nodes[0], u.Nodes[1]))
-	u.requireFormatVersion(model.FormatVersion3)
-	require.Contains(t, harness.RunCommand(t, "status", "--api", u.Nodes[0].API), "announce version 4: node-2.")
+	u.requireFormatVersion(release.FormatVersion)
+	require.Contains(t, harness.RunCommand(t, "status", "--api", u.Nodes[0].API), "announce version 5: node-2.")
 
 	u.replaceBinary(u.Nodes[2], newBinary)
 	u.requireFormatVersion(model.LatestFormatVersion)
@@ -81,10 +86,20 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	node := u.Nodes[2]
 	node.Stop()
 	node.Argv[0] = oldBinary
-	u.requireExit(node, "the data directory has format version 4")
+	u.requireExit(node, "the data directory has format version 5")
 	node.WipeDisk()
-	u.requireExit(node, "unsupported metadata format version 4")
+	u.requireExit(node, "unsupported metadata format version 5")
 	u.replaceBinary(node, newBinary)
+}
+
+func (u *upgrade) requireRefusalOfVersion4Settings() {
+	for _, arguments := range [][]string{
+		{"set", "--max-sibling-count=1"}, {"set", "--duration-thresholds=1s"},
+		{"name-rule", "add", "--pattern=a", "--ignore"},
+	} {
+		result := harness.TryCommand(u.t, append(append([]string{"config"}, arguments...), "--api", u.Nodes[1].API)...)
+		require.Contains(u.t, result.Stderr, "requires format version 4")
+	}
 }
 
 // replaceBinary follows the runbook for one node.

@@ -51,19 +51,20 @@ type configuration struct {
 	Losses            []model.TimeRange
 	FormatVersion     model.FormatVersion
 	Version4From      model.Time `cbor:",omitempty"`
+	Version5From      model.Time `cbor:",omitempty"`
 }
 
 func (s *State) getConfiguration() configuration {
 	return configuration{
 		s.ClusterID, s.Settings, s.Limits, s.Identity, s.ExpectedNodeCount, s.Removed, s.Losses, s.FormatVersion,
-		s.Version4From,
+		s.Version4From, s.Version5From,
 	}
 }
 
 func (s *State) setConfiguration(c configuration) {
 	s.ClusterID, s.Settings, s.Limits, s.Identity = c.ClusterID, c.Settings, c.Limits, c.Identity
 	s.ExpectedNodeCount, s.Removed, s.Losses = c.ExpectedNodeCount, c.Removed, c.Losses
-	s.FormatVersion, s.Version4From = resolveFormat(c.FormatVersion), c.Version4From
+	s.FormatVersion, s.Version4From, s.Version5From = resolveFormat(c.FormatVersion), c.Version4From, c.Version5From
 	if s.Partitions == nil {
 		s.Partitions = make([]Assignment, c.Settings.PartitionCount)
 		s.Checkpoints = make([]CheckpointCopies, c.Settings.PartitionCount)

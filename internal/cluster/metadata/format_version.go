@@ -47,8 +47,12 @@ func (c *controller) raiseFormatVersion(state *State) {
 	}
 	if common > state.FormatVersion {
 		c.logger.Info("raising the format version", "from", state.FormatVersion, "to", common)
+		from := state.Settings.GetEpochStart(state.Frontier + 1)
 		if !state.AllowsFormat(model.FormatVersion4) {
-			state.Version4From = state.Settings.GetEpochStart(state.Frontier + 1)
+			state.Version4From = from
+		}
+		if common == model.FormatVersion5 {
+			state.Version5From = from
 		}
 		state.FormatVersion = common
 	}

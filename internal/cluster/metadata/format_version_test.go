@@ -38,6 +38,25 @@ func TestFormatVersionRisesOnceEveryMemberHasAnnouncedIt(t *testing.T) {
 	loop.requireRejection(operation{Register: &registration{Member: *newTestMember(3)}}, "supports versions up to 3")
 }
 
+func TestFormatVersionRisesOnlyAsFarAsTheOldestMemberReads(t *testing.T) {
+	loop := startMixedLoop(t)
+	loop.editHeartbeat = func(request *heartbeatRequest) bool {
+		if request.Process.Node == "node2" {
+			request.LatestFormat = model.FormatVersion4
+		}
+		return true
+	}
+	loop.runSteps(3)
+	require.Equal(t, model.FormatVersion4, loop.state.FormatVersion)
+	require.NotZero(t, loop.state.Version4From)
+	require.Zero(t, loop.state.Version5From)
+
+	loop.editHeartbeat = nil
+	loop.runSteps(3)
+	require.Equal(t, model.FormatVersion5, loop.state.FormatVersion)
+	require.Greater(t, loop.state.Version5From, loop.state.Version4From)
+}
+
 func TestFormatVersionWaitsForMemberThatIsDown(t *testing.T) {
 	loop := startMixedLoop(t)
 	announceNothing := loop.editHeartbeat

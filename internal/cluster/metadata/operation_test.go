@@ -253,5 +253,5 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	encoded := encodeSnapshot(newTestState(t, 3))
 	encoded[0]++
 	_, err := applyDeltas(&State{}, encoded)
-	require.ErrorContains(t, err, "unsupported metadata format version 5")
+	require.ErrorContains(t, err, "unsupported metadata format version 6")
 }

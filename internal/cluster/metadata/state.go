@@ -29,6 +29,8 @@ type State struct {
 	// Version4From is zero unless the cluster had an earlier version. A node that has read an epoch from this time on
 	// knows of version 4.
 	Version4From model.Time
+	// Version5From is the same for version 5.
+	Version5From model.Time
 	Settings     model.Settings
 	Limits       model.Limits
 	Identity     model.IdentityHistory

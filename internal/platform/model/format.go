@@ -7,7 +7,8 @@ type FormatVersion uint8
 const (
 	FormatVersion3 FormatVersion = 3
 	FormatVersion4 FormatVersion = 4
+	FormatVersion5 FormatVersion = 5
 
 	OldestFormatVersion = FormatVersion3
-	LatestFormatVersion = FormatVersion4
+	LatestFormatVersion = FormatVersion5
 )
