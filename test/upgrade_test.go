@@ -88,7 +88,10 @@ func runRollingUpgrade(t *testing.T, release harness.Release) {
 	node.Argv[0] = oldBinary
 	u.requireExit(node, "the data directory has format version 5")
 	node.WipeDisk()
-	u.requireExit(node, "unsupported metadata format version 5")
+	u.requireExit(node, map[model.FormatVersion]string{
+		model.FormatVersion3: "unsupported metadata format version 5",
+		model.FormatVersion4: "the cluster has format version 5, but this build supports versions up to 4",
+	}[release.FormatVersion])
 	u.replaceBinary(node, newBinary)
 }
 
