@@ -258,7 +258,7 @@ func (l *lookup[Query, Answer]) callOwner(
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	state, changed := l.view.WatchState()
-	address := state.GetAddress(owner)
+	peer := state.GetPeer(owner)
 	watcher.Go(func() {
 		for notify.Wait(ctx, changed) == nil {
 			state, changed = l.view.WatchState()
@@ -267,10 +267,10 @@ func (l *lookup[Query, Answer]) callOwner(
 			}
 		}
 	})
-	if address == "" {
+	if peer.Address == "" {
 		return nil, fmt.Errorf("partition owner %q has no address", owner)
 	}
-	return l.method.Call(ctx, l.transport, address, &request)
+	return l.method.Call(ctx, l.transport, peer, &request)
 }
 
 // getOwner returns the node that answers the query at index, or "" before the first placement.

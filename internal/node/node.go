@@ -130,6 +130,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 func (n *Node) startTransport(listener net.Listener) {
 	n.transport = transport.New(n.getPeerNetwork(), n.Logger)
 	n.transport.SetGate(n.Gate)
+	n.transport.SetOwnNode(n.ID)
 	n.transport.SetOwnAddress(n.getAdvertisedAddress(n.Listen.Peer))
 	n.startComponent("transport", func(ctx context.Context) error {
 		context.AfterFunc(ctx, n.transport.Close)

@@ -57,7 +57,7 @@ func (h *Handler) pingMembers(ctx context.Context, state *metadata.State) []api.
 	for index, id := range slices.Sorted(maps.Keys(state.Members)) {
 		pings.Go(func() {
 			member := *state.Members[id]
-			_, err := pingMethod.Call(ctx, h.config.Transport, member.Address, &transport.Empty{})
+			_, err := pingMethod.Call(ctx, h.config.Transport, member.GetPeer(), &transport.Empty{})
 			member.IsDown = err != nil && id != h.config.Node
 			nodes[index] = describeMember(&metadata.MemberStatus{Member: member})
 		})

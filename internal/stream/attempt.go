@@ -52,7 +52,7 @@ func (s *Service) startAttempt(stream *outputStream, epoch model.Epoch, offset i
 	s.tasks.Go(func() {
 		request := &appendRequest{Key: key, Incarnation: stream.follower.Process.Incarnation, Offset: offset}
 		request.Parts = [][]byte{block}
-		_, err := appendMethod.Call(stream.lifetime, s.config.Transport, stream.follower.Address, request)
+		_, err := appendMethod.Call(stream.lifetime, s.config.Transport, stream.follower.GetPeer(), request)
 		finishCopy(err)
 	})
 	return started

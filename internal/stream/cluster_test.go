@@ -73,7 +73,7 @@ func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
 func (c *testCluster) startNode(node *testNode) {
 	node.process.Incarnation++
 	id := node.process.Node
-	machine, logger, address := node.Start(), slog.New(slog.DiscardHandler), string(id)+":1"
+	machine, logger, address := node.Start(), slog.New(slog.DiscardHandler), node.String()+":1"
 	c.metadata.updateState(func(state *metadata.State) {
 		state.Members[id] = &metadata.Member{Process: node.process, Address: address, Machine: string(id)}
 	})
@@ -82,6 +82,7 @@ func (c *testCluster) startNode(node *testNode) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	peers := transport.New(machine.Network, logger)
+	peers.SetOwnNode(id)
 	listener, err := machine.Network.Listen(address)
 	require.NoError(c.t, err)
 	if node.diskHook != nil {

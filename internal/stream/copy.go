@@ -73,11 +73,11 @@ func (s *Service) readFromAnyCopy(
 			continue
 		}
 		var response *copyResponse
-		err := s.callHolder(ctx, state, source.Node, maxReadTimeout, func(ctx context.Context, address string) (err error) {
-			response, err = copyMethod.Call(ctx, s.config.Transport, address, request)
+		call := func(ctx context.Context, peer transport.Peer) (err error) {
+			response, err = copyMethod.Call(ctx, s.config.Transport, peer, request)
 			return err
-		})
-		if err != nil {
+		}
+		if err := s.callHolder(ctx, state, source.Node, maxReadTimeout, call); err != nil {
 			failure = err
 		} else if len(response.Data) > 0 {
 			return response.Data, nil

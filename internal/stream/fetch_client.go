@@ -124,7 +124,7 @@ func (r *fragmentRead) listPendingStreams(state *metadata.State) ([]*metadata.St
 	return streams, nil
 }
 
-func (r *fragmentRead) readFromHolder(ctx context.Context, address string, streams []model.StreamID) error {
+func (r *fragmentRead) readFromHolder(ctx context.Context, peer transport.Peer, streams []model.StreamID) error {
 	var fragments []pendingFragment
 	for _, id := range streams {
 		fragments = append(fragments, r.pending[id]...)
@@ -134,7 +134,7 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, address string, strea
 	for chunk := range slices.Chunk(fragments, maxFragmentsPerCall) {
 		for isPartial := true; isPartial && len(chunk) > 0 && !r.isTooLarge.Load(); {
 			var err error
-			if isPartial, err = r.readFragments(ctx, address, chunk, &remainingSize); err != nil {
+			if isPartial, err = r.readFragments(ctx, peer, chunk, &remainingSize); err != nil {
 				return err
 			}
 			chunk = slices.DeleteFunc(chunk, func(fragment pendingFragment) bool { return *fragment.result != nil })
@@ -146,7 +146,7 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, address string, strea
 // readFragments makes one call and sets the results of the fragments that the holder provides. It
 // subtracts their size from remainingSize.
 func (r *fragmentRead) readFragments(
-	ctx context.Context, address string, fragments []pendingFragment, remainingSize *int,
+	ctx context.Context, peer transport.Peer, fragments []pendingFragment, remainingSize *int,
 ) (isPartial bool, err error) {
 	keys := bufferpool.Get(len(fragments) * fragmentKeySize)[:0]
 	defer bufferpool.Put(keys)
@@ -155,7 +155,7 @@ func (r *fragmentRead) readFragments(
 	}
 	request := &extractRequest{MaxSize: max(*remainingSize, 1)}
 	request.Parts = [][]byte{keys}
-	response, err := extractMethod.Call(ctx, r.transport, address, request)
+	response, err := extractMethod.Call(ctx, r.transport, peer, request)
 	if err != nil {
 		return false, err
 	}

@@ -48,15 +48,15 @@ type publishRequest struct {
 }
 
 // probeNode also tests the connection of lane, which may still lead to a machine that has rebooted.
-func (s *Service) probeNode(ctx context.Context, address string, lane transport.Lane) (*probeResponse, error) {
+func (s *Service) probeNode(ctx context.Context, peer transport.Peer, lane transport.Lane) (*probeResponse, error) {
 	method := probeMethod
 	method.Lane = lane
-	return method.CallWithTimeout(ctx, probeTimeout, s.config.Transport, address, &transport.Empty{})
+	return method.CallWithTimeout(ctx, probeTimeout, s.config.Transport, peer, &transport.Empty{})
 }
 
-// isResponsive reports whether the node at address answers a probe, and its disk is not stalled.
-func (s *Service) isResponsive(ctx context.Context, address string) bool {
-	health, err := s.probeNode(ctx, address, probeMethod.Lane)
+// isResponsive reports whether peer answers a probe, and its disk is not stalled.
+func (s *Service) isResponsive(ctx context.Context, peer transport.Peer) bool {
+	health, err := s.probeNode(ctx, peer, probeMethod.Lane)
 	return err == nil && health.CanRead
 }
 

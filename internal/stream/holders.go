@@ -39,7 +39,7 @@ type streamRead interface {
 	// listPendingStreams returns the streams that have yet to answer. It is not called concurrently.
 	listPendingStreams(state *metadata.State) ([]*metadata.Stream, error)
 	// readFromHolder reads what the holder can provide. Concurrent calls have disjoint streams.
-	readFromHolder(ctx context.Context, address string, streams []model.StreamID) error
+	readFromHolder(ctx context.Context, peer transport.Peer, streams []model.StreamID) error
 }
 
 // runRead makes rounds of one call per holder until no stream is pending. Each round tries the next
@@ -80,8 +80,8 @@ func (s *Service) runRead(ctx context.Context, read streamRead) error {
 		var calls sync.WaitGroup
 		for holder, streams := range transport.PaceFanOut(ctx, streamsByHolder) {
 			calls.Go(func() {
-				_ = s.callHolder(ctx, state, holder, timeout, func(ctx context.Context, address string) error {
-					return read.readFromHolder(ctx, address, streams)
+				_ = s.callHolder(ctx, state, holder, timeout, func(ctx context.Context, peer transport.Peer) error {
+					return read.readFromHolder(ctx, peer, streams)
 				})
 			})
 		}
@@ -107,19 +107,19 @@ func (s *Service) rankCopies(state *metadata.State, stream *metadata.Stream) []m
 // timeout only if the holder fails a probe.
 func (s *Service) callHolder(
 	ctx context.Context, state *metadata.State, holder model.NodeID, timeout time.Duration,
-	call func(ctx context.Context, address string) error,
+	call func(ctx context.Context, peer transport.Peer) error,
 ) error {
-	address := state.GetAddress(holder)
+	peer := state.GetPeer(holder)
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	watchdog := time.AfterFunc(probeInterval, func() {
 		defer cancel()
-		for s.isResponsive(callContext, address) {
+		for s.isResponsive(callContext, peer) {
 			_ = host.Sleep(callContext, probeInterval) // The next probe fails if callContext has ended.
 		}
 	})
 	defer watchdog.Stop()
-	err := call(callContext, address)
+	err := call(callContext, peer)
 	if err != nil && ctx.Err() == nil {
 		if errors.Is(callContext.Err(), context.Canceled) {
 			err = fmt.Errorf("no answer to a probe within %v, or a stalled disk: %w", probeTimeout, err)

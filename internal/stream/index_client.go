@@ -140,10 +140,10 @@ func (r *indexRead) listPendingStreams(state *metadata.State) ([]*metadata.Strea
 	return pending, nil
 }
 
-func (r *indexRead) readFromHolder(ctx context.Context, address string, streams []model.StreamID) error {
+func (r *indexRead) readFromHolder(ctx context.Context, peer transport.Peer, streams []model.StreamID) error {
 	request := r.request
 	request.Streams = streams
-	return r.addResponse(readRunsMethod.Call(ctx, r.transport, address, &request))
+	return r.addResponse(readRunsMethod.Call(ctx, r.transport, peer, &request))
 }
 
 // addResponse takes the results of a call to a holder or a relay, and returns its error.
@@ -204,7 +204,7 @@ func (r *serviceRead) listPendingStreams(state *metadata.State) ([]*metadata.Str
 	}
 }
 
-func (r *serviceRead) readFromHolder(ctx context.Context, address string, _ []model.StreamID) (err error) {
-	r.services, err = listServicesMethod.Call(ctx, r.transport, address, &r.key)
+func (r *serviceRead) readFromHolder(ctx context.Context, peer transport.Peer, _ []model.StreamID) (err error) {
+	r.services, err = listServicesMethod.Call(ctx, r.transport, peer, &r.key)
 	return err
 }

@@ -177,7 +177,7 @@ func (o *outputSet) openStream(ctx context.Context, follower *metadata.Member) b
 	if o.hasUsableStream() && o.failedFollowers.hasFailedWithin(node, followerRetryDelay) {
 		return false
 	}
-	if health, err := s.probeNode(ctx, follower.Address, appendMethod.Lane); err != nil || !health.CanFollow {
+	if health, err := s.probeNode(ctx, follower.GetPeer(), appendMethod.Lane); err != nil || !health.CanFollow {
 		o.failedFollowers.addFailure(node)
 		return false
 	}

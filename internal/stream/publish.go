@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
@@ -182,7 +183,7 @@ func (s *Service) sendPublications(stream *outputStream) {
 		select {
 		case request := <-stream.publications:
 			s.callFollower(stream, func(ctx context.Context) error {
-				_, err := publishMethod.Call(ctx, s.config.Transport, stream.follower.Address, request)
+				_, err := publishMethod.Call(ctx, s.config.Transport, stream.follower.GetPeer(), request)
 				return err
 			})
 		case <-stream.lifetime.Done():
@@ -195,7 +196,7 @@ func (s *Service) sendPublications(stream *outputStream) {
 func (s *Service) callFollower(stream *outputStream, call func(context.Context) error) {
 	follower := stream.follower.Process.Node
 	err := s.callHolder(stream.lifetime, s.config.Catalog.GetState(), follower, maxPublicationLag,
-		func(ctx context.Context, _ string) error { return call(ctx) })
+		func(ctx context.Context, _ transport.Peer) error { return call(ctx) })
 	if err != nil {
 		stream.stop(fmt.Errorf("follower %s has failed: %w", follower, err))
 	}

@@ -64,11 +64,11 @@ func (s *Service) recoverStream(ctx context.Context, state *metadata.State, stre
 		if state.IsRegistered(other) {
 			return nil // That process seals the stream, or its successor helps to.
 		}
-		err := s.callHolder(ctx, state, other.Node, maxReadTimeout, func(ctx context.Context, address string) (err error) {
-			remote, err = inspectMethod.Call(ctx, s.config.Transport, address, &stream.ID)
+		call := func(ctx context.Context, peer transport.Peer) (err error) {
+			remote, err = inspectMethod.Call(ctx, s.config.Transport, peer, &stream.ID)
 			return err
-		})
-		if err != nil {
+		}
+		if err := s.callHolder(ctx, state, other.Node, maxReadTimeout, call); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -67,8 +68,8 @@ func (s *Service) readFromRelays(ctx context.Context, state *metadata.State, rea
 			Key:        relayKey{cell, read.request.First, read.request.Last, read.request.RulesVersion},
 			Partitions: read.request.Partitions,
 		}
-		callRelay := func(ctx context.Context, address string) error {
-			return read.addResponse(relayRunsMethod.Call(ctx, s.config.Transport, address, request))
+		callRelay := func(ctx context.Context, peer transport.Peer) error {
+			return read.addResponse(relayRunsMethod.Call(ctx, s.config.Transport, peer, request))
 		}
 		calls.Go(func() {
 			readTime := state.GetRelayReadTime(cell, read.request.Last, s.config.Process.Node)
@@ -80,7 +81,7 @@ func (s *Service) readFromRelays(ctx context.Context, state *metadata.State, rea
 
 // callRelays runs call for each of relays that has not failed recently, until it succeeds.
 func (s *Service) callRelays(
-	ctx context.Context, state *metadata.State, relays []model.NodeID, call func(context.Context, string) error,
+	ctx context.Context, state *metadata.State, relays []model.NodeID, call func(context.Context, transport.Peer) error,
 ) {
 	startTime := time.Now()
 	for _, relay := range relays {

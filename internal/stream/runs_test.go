@@ -231,7 +231,7 @@ func TestNodeOfThePreviousReleaseCopiesAnIndex(t *testing.T) {
 		peers := transport.New(c.world.GetMachine("old").Start().Network, slog.New(slog.DiscardHandler))
 		defer peers.Close()
 		state := c.metadata.GetState()
-		response, err := method.Call(t.Context(), peers, state.GetAddress(c.writer.process.Node), &version3Request{
+		response, err := method.Call(t.Context(), peers, state.GetPeer(c.writer.process.Node), &version3Request{
 			File:    epochlog.File{Key: epochlog.Key{Stream: position.Stream, Epoch: position.Epoch}, Kind: epochlog.IndexFile},
 			LogSize: 4096, PartitionCount: state.Settings.PartitionCount,
 			RulesVersion: state.GetEpochRules(position.Epoch).GetVersion(),

@@ -100,7 +100,7 @@ func (s *Service) probeSilentWriter(state *metadata.State, stream *metadata.Stre
 	}
 	s.writerProbes.startTask(&s.tasks, stream.ID, func() {
 		writer := stream.Writer.Node
-		if !s.isResponsive(held.lifetime, state.GetAddress(writer)) && isSilent() {
+		if !s.isResponsive(held.lifetime, state.GetPeer(writer)) && isSilent() {
 			held.stop(fmt.Errorf("writer %s is silent and has failed a probe", writer))
 		}
 		_ = host.Sleep(held.lifetime, sealCheckInterval)

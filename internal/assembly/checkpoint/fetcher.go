@@ -144,7 +144,7 @@ func (s *Store) listMissing(
 }
 
 func (f *fetcher) runCall(ctx context.Context, state *metadata.State, key callKey, request *readRequest) {
-	response, err := readMethod.Call(ctx, f.config.Transport, state.GetAddress(key.source), request)
+	response, err := readMethod.Call(ctx, f.config.Transport, state.GetPeer(key.source), request)
 	if err == nil {
 		err = f.addResponse(response)
 	}

@@ -47,7 +47,7 @@ func (r *replica) requestLogCopy(source *probeResponse) {
 	}
 	s.workers.Go(func() {
 		// The next round of probes repeats a request that had no effect.
-		_, _ = copyMethod.CallWithTimeout(s.lifetime, probeTimeout, s.config.Transport, source.Address, request)
+		_, _ = copyMethod.CallWithTimeout(s.lifetime, probeTimeout, s.config.Transport, source.getPeer(), request)
 	})
 }
 

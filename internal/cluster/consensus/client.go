@@ -88,7 +88,8 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		if address := client.selectAddress(); address != "" {
 			startTime := time.Now()
-			response, err := method.CallWithTimeout(ctx, attemptTimeout, client.transport, address, request)
+			peer := transport.Peer{Address: address} // Whichever node leads the group may answer.
+			response, err := method.CallWithTimeout(ctx, attemptTimeout, client.transport, peer, request)
 			hint := ""
 			if lastError = err; err == nil {
 				redirect := Pointer(response).getRedirect()

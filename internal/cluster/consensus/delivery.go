@@ -184,7 +184,7 @@ func (s *Service) sendDelivery(
 	request.To, request.Parts = peer.node, parts
 	for {
 		request.FencingToken = peer.outgoingToken.Load()
-		response, err := method.Call(ctx, s.config.Transport, address, request)
+		response, err := method.Call(ctx, s.config.Transport, transport.Peer{Node: peer.node, Address: address}, request)
 		if err != nil {
 			return nil, err
 		}

@@ -37,13 +37,13 @@ type forceRequest struct {
 // Otherwise the survivor with the most advanced log commits all of it, calls ApplyLoss, and becomes
 // the only voter, to which the desired nodes are then added.
 //
-// addresses lists the surviving nodes that may hold a replica. Each of them and each surviving member
+// survivors lists the nodes that may hold a replica. Each of them and each surviving member
 // must respond. If no replica survives, the group restarts with an empty state.
 func (s *Service) ForceReconfiguration(
-	ctx context.Context, id GroupID, addresses []string, lost []model.NodeID,
+	ctx context.Context, id GroupID, survivors []Peer, lost []model.NodeID,
 ) (isForced bool, err error) {
 	for attempt := 1; ; attempt++ {
-		isForced, err = s.attemptReconfiguration(ctx, id, addresses, lost, attempt == forceAttemptCount)
+		isForced, err = s.attemptReconfiguration(ctx, id, survivors, lost, attempt == forceAttemptCount)
 		if err == nil {
 			return isForced, nil
 		}
@@ -54,10 +54,14 @@ func (s *Service) ForceReconfiguration(
 }
 
 func (s *Service) attemptReconfiguration(
-	ctx context.Context, id GroupID, addresses []string, lost []model.NodeID, isLastAttempt bool,
+	ctx context.Context, id GroupID, survivors []Peer, lost []model.NodeID, isLastAttempt bool,
 ) (isForced bool, err error) {
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
 	request := &probeRequest{Group: id, From: s.config.Process, FromAddress: s.config.Address, IsForcing: true}
+	var addresses []string
+	for _, peer := range survivors {
+		addresses = append(addresses, peer.Address)
+	}
 	results := s.probeGroup(ctx, request, addresses, isLost)
 	if results.hasCurrentQuorum() {
 		return false, nil
@@ -72,16 +76,18 @@ func (s *Service) attemptReconfiguration(
 		return false, errors.New("no member is lost, so the group may recover by itself")
 	}
 	// The responding replicas may all be from old disks, whose memberships omit the newest replica.
-	if len(results) < len(slices.Compact(slices.Sorted(slices.Values(addresses)))) {
-		return false, fmt.Errorf("nodes at %v may hold replicas, do not respond, and are not declared lost",
-			slices.DeleteFunc(slices.Clone(addresses), results.hasAddress))
+	for _, peer := range survivors {
+		if results.getResponse(peer.Node) == nil {
+			return false, fmt.Errorf("node %q at %s may hold a replica, does not respond, and is not declared lost",
+				peer.Node, peer.Address)
+		}
 	}
 	survivor := results.selectSurvivor()
 	// The wall clock orders the versions if no survivor knows the previous one.
 	wallTime := uint64(max(s.config.Host.Clock.GetWallTime().UnixMilli(), 0))
 	previous := max(results.getMembership().Version, survivor.Record.ID)
 	version := max(previous>>forcedVersionShift+2, wallTime) << forcedVersionShift
-	_, err = forceMethod.Call(ctx, s.config.Transport, survivor.Address,
+	_, err = forceMethod.Call(ctx, s.config.Transport, survivor.getPeer(),
 		&forceRequest{Group: id, ExpectedID: survivor.Record.ID, Version: version})
 	return err == nil, err
 }

@@ -6,21 +6,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/model"
 )
 
 // declareLost runs a forced reconfiguration from the last node.
 func (f *fixture) declareLost(lostIndexes ...int) (isForced bool, err error) {
-	var addresses []string
+	var survivors []consensus.Peer
 	var lost []model.NodeID
 	for index, node := range f.Nodes {
 		if slices.Contains(lostIndexes, index) {
 			lost = append(lost, node.Node)
 		} else {
-			addresses = append(addresses, node.Address)
+			survivors = append(survivors, node.Peer)
 		}
 	}
-	return f.Nodes[len(f.Nodes)-1].GetInstance().Service.ForceReconfiguration(f.t.Context(), testGroup, addresses, lost)
+	return f.Nodes[len(f.Nodes)-1].GetInstance().Service.ForceReconfiguration(f.t.Context(), testGroup, survivors, lost)
 }
 
 func (f *fixture) requireForced(expected bool, lostIndexes ...int) {

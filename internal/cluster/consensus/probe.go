@@ -142,7 +142,9 @@ func (s *Service) probeGroup(
 func (s *Service) sendProbe(
 	ctx context.Context, address string, request *probeRequest, responses chan<- *probeResponse,
 ) {
-	response, err := probeMethod.CallWithTimeout(ctx, probeTimeout, s.config.Transport, address, request)
+	// The response names its node, which may have moved to address.
+	peer := transport.Peer{Address: address}
+	response, err := probeMethod.CallWithTimeout(ctx, probeTimeout, s.config.Transport, peer, request)
 	if err != nil {
 		s.config.Logger.Debug("Raft probe failed", "group", request.Group, "error", err)
 	}
@@ -152,12 +154,12 @@ func (s *Service) sendProbe(
 	}
 }
 
-func (p probeResults) getResponse(node model.NodeID) *probeResponse {
-	return findFirst(p, func(response *probeResponse) bool { return response.Node == node })
+func (r *probeResponse) getPeer() transport.Peer {
+	return transport.Peer{Node: r.Node, Address: r.Address}
 }
 
-func (p probeResults) hasAddress(address string) bool {
-	return slices.ContainsFunc(p, func(response *probeResponse) bool { return response.Address == address })
+func (p probeResults) getResponse(node model.NodeID) *probeResponse {
+	return findFirst(p, func(response *probeResponse) bool { return response.Node == node })
 }
 
 func (p probeResults) isProberLearner() bool {

@@ -69,6 +69,7 @@ func (n *testNode) start() {
 	system := n.server.Start()
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.self.Process.Node)
 	peers := transport.New(system.Network, logger)
+	peers.SetOwnNode(n.getID())
 	peers.SetOwnAddress(n.self.Address)
 	listener, err := system.Network.Listen(n.self.Address)
 	require.NoError(t, err)

@@ -74,11 +74,11 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 	slices.Sort(addresses)
 	return callEach(ctx, slices.Compact(addresses), peerCallTimeout,
 		func(ctx context.Context, address string) (*discoverResponse, error) {
-			response, err := discoverMethod.Call(ctx, s.config.Transport, address, request)
+			response, err := discoverMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, request)
 			if err == nil {
 				s.recordWitness(response.Self.Process.Node, cmp.Or(response.Record, &clusterRecord{}).Version)
 			} else if transport.IsClusterMismatch(err) && slices.Contains(s.config.Seeds, address) {
-				response, err = identifyMethod.Call(ctx, s.config.Transport, address, &discoverRequest{})
+				response, err = identifyMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, &discoverRequest{})
 			}
 			if err == nil {
 				response.calledAddress = address

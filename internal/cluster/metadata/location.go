@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -151,7 +152,8 @@ func (s *Service) checkNotRunningAt(ctx context.Context, address string) error {
 	if address == "" || address == s.config.Self.Address {
 		return nil
 	}
-	response, err := identifyMethod.CallWithTimeout(ctx, peerCallTimeout, s.config.Transport, address, &discoverRequest{})
+	peer := transport.Peer{Address: address}
+	response, err := identifyMethod.CallWithTimeout(ctx, peerCallTimeout, s.config.Transport, peer, &discoverRequest{})
 	if err == nil && response.Self.getReplica() == s.config.Self.getReplica() &&
 		response.Self.Process != s.config.Self.Process {
 		return fmt.Errorf("the data directory is a copy of the one that node %q is using at %s: "+

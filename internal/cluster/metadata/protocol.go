@@ -161,18 +161,18 @@ func handleOnLeader[Request, Response any, Pointer consensus.LeaderResponse[Resp
 		})
 }
 
-// callEach runs call for all addresses concurrently, and returns the successful responses in the
-// order of addresses.
-func callEach[Response any](
-	ctx context.Context, addresses []string, timeout time.Duration,
-	call func(ctx context.Context, address string) (*Response, error),
+// callEach runs call for all targets concurrently, and returns the successful responses in the
+// order of targets.
+func callEach[Target, Response any](
+	ctx context.Context, targets []Target, timeout time.Duration,
+	call func(ctx context.Context, target Target) (*Response, error),
 ) []*Response {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	responses := make([]*Response, len(addresses))
+	responses := make([]*Response, len(targets))
 	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() { responses[index], _ = call(ctx, address) })
+	for index, target := range targets {
+		calls.Go(func() { responses[index], _ = call(ctx, target) })
 	}
 	calls.Wait()
 	return slices.DeleteFunc(responses, func(response *Response) bool { return response == nil })
@@ -180,9 +180,8 @@ func callEach[Response any](
 
 // pingMembers returns the responses of those of members that respond within timeout.
 func (s *Service) pingMembers(ctx context.Context, members []*Member, timeout time.Duration) []*pingResponse {
-	addresses := listAddresses(members)
-	return callEach(ctx, addresses, timeout, func(ctx context.Context, address string) (*pingResponse, error) {
-		response, err := pingMethod.Call(ctx, s.config.Transport, address, &transport.Empty{})
+	return callEach(ctx, members, timeout, func(ctx context.Context, member *Member) (*pingResponse, error) {
+		response, err := pingMethod.Call(ctx, s.config.Transport, member.GetPeer(), &transport.Empty{})
 		if err == nil {
 			response.receivedAt = s.getMonotonicTime()
 		}

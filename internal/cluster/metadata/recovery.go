@@ -101,8 +101,8 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 		if newest.Version <= state.Version {
 			break
 		}
-		address := state.GetAddress(newest.Process.Node)
-		response, err := snapshotMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, address, &transport.Empty{})
+		peer := state.GetPeer(newest.Process.Node)
+		response, err := snapshotMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, peer, &transport.Empty{})
 		if err != nil {
 			return err
 		}
@@ -254,7 +254,8 @@ func (s *Service) forceGroup(
 ) error {
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
 	members := state.lookUpMembers(group.listNodes())
-	switch survivorCount := len(slices.DeleteFunc(slices.Clone(group.Voters), isLost)); {
+	survivorCount := len(slices.DeleteFunc(slices.Clone(group.Voters), isLost))
+	switch {
 	case len(group.Founders) == 0:
 		return nil
 	case survivorCount == 0 && state.Version == 0:
@@ -265,7 +266,20 @@ func (s *Service) forceGroup(
 	if pending := slices.DeleteFunc(s.newWitnessLister(s.getRecord())(), isLost); len(pending) > 0 {
 		return fmt.Errorf("nodes %v may know a newer metadata group, do not respond, and are not declared lost", pending)
 	}
-	members = slices.DeleteFunc(members, func(member *Member) bool { return isLost(member.Process.Node) })
-	_, err := s.config.Consensus.ForceReconfiguration(ctx, id, listAddresses(members), lost)
+	var survivors []consensus.Peer
+	for _, member := range members {
+		if !isLost(member.Process.Node) {
+			survivors = append(survivors, consensus.Peer{Node: member.Process.Node, Address: member.Address})
+		}
+	}
+	// A tombstone keeps the membership of its time, which may name nodes that have been removed since. A surviving
+	// metadata voter has a newer membership, and its state may be too old to list a node that has been added again.
+	lost = slices.Clip(lost)
+	for _, removed := range state.Removed {
+		if state.Members[removed.Node] == nil && (id != consensus.MetadataGroup || survivorCount == 0) {
+			lost = append(lost, removed.Node)
+		}
+	}
+	_, err := s.config.Consensus.ForceReconfiguration(ctx, id, survivors, lost)
 	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
 
@@ -159,6 +160,16 @@ func (s *State) GetAddress(node model.NodeID) string {
 		return member.Address
 	}
 	return ""
+}
+
+// GetPeer returns the destination of a call to node. Its address is empty if node is not a member.
+func (s *State) GetPeer(node model.NodeID) transport.Peer {
+	return transport.Peer{Node: node, Address: s.GetAddress(node)}
+}
+
+// GetPeer returns the destination of a call to m.
+func (m *Member) GetPeer() transport.Peer {
+	return transport.Peer{Node: m.Process.Node, Address: m.Address}
 }
 
 // GetEpochRules returns the identity rules for the spans that arrive in epoch.

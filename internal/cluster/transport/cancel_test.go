@@ -27,10 +27,10 @@ func TestHandlerOfCancellableMethodStopsWithItsCaller(t *testing.T) {
 		for _, caller := range []*transport.Transport{client, server} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			time.AfterFunc(time.Second, cancel)
-			_, err := method.Call(ctx, caller, serverAddress, &transport.Empty{})
+			_, err := method.Call(ctx, caller, serverPeer, &transport.Empty{})
 			require.ErrorIs(t, err, context.Canceled)
 			require.ErrorIs(t, <-causes, context.Canceled)
-			_, err = echoMethod.Call(t.Context(), caller, serverAddress, &echoMessage{})
+			_, err = echoMethod.Call(t.Context(), caller, serverPeer, &echoMessage{})
 			require.NoError(t, err)
 		}
 	})

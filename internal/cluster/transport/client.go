@@ -38,7 +38,7 @@ type clientConn struct {
 	isUsed bool
 
 	mutex      sync.Mutex
-	lastCallID uint64
+	lastCallID uint32
 	pending    map[uint64]chan *frame
 	// silentSince is when a call was first abandoned with frames.receivedBytes at silentAtBytes.
 	silentSince   time.Time
@@ -65,7 +65,10 @@ func (t *Transport) callDirectly(ctx context.Context, destination route, request
 	}
 	request.setTimeout(ctx)
 	responses := make(chan *frame, 1)
-	request.callID = client.addCall(responses, routeCheckDelay+request.extraHoldTime)
+	request.callID = client.addCall(responses, request.nodeHash, routeCheckDelay+request.extraHoldTime)
+	if request.nodeHash != 0 {
+		request.status = statusAddressed
+	}
 	defer client.removeCall(request.callID)
 	if err := t.sendFrame(ctx, client.frames, request); err != nil {
 		return nil, err
@@ -197,7 +200,7 @@ func (c *clientConn) dispatchResponses(onResponse func()) error {
 	}
 }
 
-func (c *clientConn) addCall(responses chan *frame, checkDelay time.Duration) uint64 {
+func (c *clientConn) addCall(responses chan *frame, nodeHash uint32, checkDelay time.Duration) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isWatched {
@@ -205,8 +208,9 @@ func (c *clientConn) addCall(responses chan *frame, checkDelay time.Duration) ui
 		c.watchdog.Reset(checkDelay)
 	}
 	c.lastCallID++
-	c.pending[c.lastCallID] = responses
-	return c.lastCallID
+	callID := uint64(nodeHash)<<nodeHashShift | uint64(c.lastCallID)
+	c.pending[callID] = responses
+	return callID
 }
 
 func (c *clientConn) removeCall(callID uint64) chan *frame {

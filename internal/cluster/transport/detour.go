@@ -48,6 +48,8 @@ type forwardRequest struct {
 	Lane    Lane
 	Method  uint32
 	Body    []byte
+	// NodeHash is frame.nodeHash.
+	NodeHash uint32 `cbor:",omitempty"`
 }
 
 type forwardResponse struct {
@@ -157,7 +159,7 @@ func (t *Transport) callThrough(
 ) (*frame, error) {
 	outgoing := forwardMethod.encodeRequest(&forwardRequest{
 		Attachment: request.attachment, Address: destination.address, Lane: destination.lane,
-		Method: request.method, Body: request.body,
+		Method: request.method, Body: request.body, NodeHash: request.nodeHash,
 	})
 	incoming, err := t.callDirectly(ctx, route{address: intermediary, lane: destination.lane}, outgoing)
 	if err != nil {
@@ -176,6 +178,7 @@ func (t *Transport) handleForward(ctx context.Context, request *forwardRequest) 
 	}
 	incoming, err := t.callDirectly(ctx, route{address: request.Address, lane: request.Lane, isForwarded: true}, &frame{
 		method: request.Method, body: request.Body, attachment: Attachment{Parts: [][]byte{request.Data}},
+		nodeHash: request.NodeHash,
 	})
 	if err != nil {
 		return nil, err

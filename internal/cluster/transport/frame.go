@@ -33,6 +33,9 @@ const (
 const (
 	statusOK    = 0
 	statusError = 1 // the body is the text of the handler's error
+	// statusAddressed marks a request whose call ID has frame.nodeHash in its upper half. Earlier releases ignore both.
+	statusAddressed = 2
+	nodeHashShift   = 32
 )
 
 type frame struct {
@@ -43,6 +46,8 @@ type frame struct {
 	timeout    time.Duration
 	body       []byte
 	attachment Attachment
+	// nodeHash names the node that a request is for, or is zero.
+	nodeHash uint32
 	// extraHoldTime, isCancellable and isAnonymous are those of the Method. They are not sent.
 	extraHoldTime time.Duration
 	isCancellable bool
@@ -126,6 +131,9 @@ func (c *frameConn) readFrame() (*frame, error) {
 		callID:    binary.LittleEndian.Uint64(header[6:]),
 		clusterID: binary.LittleEndian.Uint64(header[14:]),
 		timeout:   time.Duration(binary.LittleEndian.Uint32(header[22:])) * time.Millisecond,
+	}
+	if incoming.status == statusAddressed {
+		incoming.nodeHash = uint32(incoming.callID >> nodeHashShift)
 	}
 	bodySize := int(binary.LittleEndian.Uint32(header[26:]))
 	attachmentSize := int(binary.LittleEndian.Uint32(header[30:]))

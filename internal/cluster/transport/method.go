@@ -51,25 +51,27 @@ func (a *Attachment) getAttachment() *Attachment { return a }
 
 type attachmentCarrier interface{ getAttachment() *Attachment }
 
-// Call runs the method on the node at address, without retries. It returns when ctx ends, and the
+// Call runs the method on peer, without retries. It returns when ctx ends, and the
 // handler's context has the same timeout. After an error the handler may or may not have run.
 func (m Method[Request, Response]) Call(
-	ctx context.Context, t *Transport, address string, request *Request,
+	ctx context.Context, t *Transport, peer Peer, request *Request,
 ) (*Response, error) {
-	incoming, err := t.callPeer(ctx, route{address: address, lane: m.Lane}, m.encodeRequest(request))
+	outgoing := m.encodeRequest(request)
+	outgoing.nodeHash = hashNode(peer.Node)
+	incoming, err := t.callPeer(ctx, route{address: peer.Address, lane: m.Lane}, outgoing)
 	if err != nil {
-		return nil, fmt.Errorf("%s on %s: %w", m.Name, address, err)
+		return nil, fmt.Errorf("%s on %s: %w", m.Name, peer.Address, err)
 	}
 	return decodeMessage[Response](incoming)
 }
 
 // CallWithTimeout is Call with ctx limited to timeout.
 func (m Method[Request, Response]) CallWithTimeout(
-	ctx context.Context, timeout time.Duration, t *Transport, address string, request *Request,
+	ctx context.Context, timeout time.Duration, t *Transport, peer Peer, request *Request,
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return m.Call(ctx, t, address, request)
+	return m.Call(ctx, t, peer, request)
 }
 
 // Handle registers the method's handler on t. Handlers run concurrently, so concurrent calls have

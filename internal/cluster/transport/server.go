@@ -113,6 +113,9 @@ func (t *Transport) runHandler(ctx context.Context, request *frame) (*frame, err
 	if own := t.clusterID.Load(); own != 0 && request.clusterID != 0 && own != request.clusterID {
 		return nil, fmt.Errorf("%s %016x, this node to cluster %016x", clusterMismatchText, request.clusterID, own)
 	}
+	if err := t.checkAddressee(request); err != nil {
+		return nil, err
+	}
 	registered, _ := t.handlers.Load(request.method)
 	handle, ok := registered.(handler)
 	if !ok {

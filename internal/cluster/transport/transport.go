@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
 )
 
@@ -45,8 +46,10 @@ type Transport struct {
 	startTime time.Time
 	sentBytes atomic.Int64
 
-	ownAddress string
-	localCalls chan localCall
+	ownNode     model.NodeID
+	ownNodeHash uint32
+	ownAddress  string
+	localCalls  chan localCall
 
 	// topology is nil until EnableDetours.
 	topology    atomic.Pointer[Topology]

@@ -14,10 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
 
 const serverAddress = "server:1"
+
+var serverPeer = transport.Peer{Node: "server", Address: serverAddress}
 
 type echoMessage struct {
 	transport.Attachment
@@ -38,6 +41,7 @@ func startServer(t *testing.T, world *simhost.World, machine string) *transport.
 	t.Helper()
 	network := world.GetMachine(machine).Start().Network
 	server := transport.New(network, slog.New(slog.DiscardHandler))
+	server.SetOwnNode(model.NodeID(machine))
 	echoMethod.Handle(server, func(_ context.Context, request *echoMessage) (*echoMessage, error) {
 		if request.Text == "fail" {
 			return nil, errors.New("requested failure")
@@ -65,7 +69,7 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 			calls.Go(func() {
 				request := &echoMessage{Text: "invalid UTF-8 \xff", Delay: time.Duration(20-index) * time.Second}
 				request.Parts = [][]byte{{byte(index)}, bytes.Repeat([]byte{byte(index)}, 1<<index)}
-				response, err := echoMethod.Call(t.Context(), client, serverAddress, request)
+				response, err := echoMethod.Call(t.Context(), client, serverPeer, request)
 				if assert.NoError(t, err) {
 					assert.Equal(t, request.Text, response.Text)
 					assert.Equal(t, bytes.Join(request.Parts, nil), response.Data)
@@ -81,16 +85,16 @@ func TestOnlyUnusedConnectionsAreClosed(t *testing.T) {
 		world, client, _ := startTransports(t)
 		appendMethod := echoMethod
 		appendMethod.Lane = transport.AppendLane
-		_, err := appendMethod.Call(t.Context(), client, serverAddress, &echoMessage{})
+		_, err := appendMethod.Call(t.Context(), client, serverPeer, &echoMessage{})
 		require.NoError(t, err)
-		_, err = echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{Delay: time.Minute})
+		_, err = echoMethod.Call(t.Context(), client, serverPeer, &echoMessage{Delay: time.Minute})
 		require.NoError(t, err)
 
 		time.Sleep(time.Minute)
 		world.Isolate(world.GetMachine("server"))
-		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, client, serverAddress, &echoMessage{})
+		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, client, serverPeer, &echoMessage{})
 		require.ErrorIs(t, err, transport.ErrNotSent)
-		_, err = appendMethod.CallWithTimeout(t.Context(), time.Second, client, serverAddress, &echoMessage{})
+		_, err = appendMethod.CallWithTimeout(t.Context(), time.Second, client, serverPeer, &echoMessage{})
 		require.NotErrorIs(t, err, transport.ErrNotSent)
 	})
 }
@@ -98,16 +102,16 @@ func TestOnlyUnusedConnectionsAreClosed(t *testing.T) {
 func TestCallErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, client, server := startTransports(t)
-		_, err := echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{Text: "fail"})
+		_, err := echoMethod.Call(t.Context(), client, serverPeer, &echoMessage{Text: "fail"})
 		require.ErrorContains(t, err, "requested failure")
 		require.NotErrorIs(t, err, transport.ErrNotSent)
 
-		_, err = echoMethod.Call(t.Context(), client, "server:2", &echoMessage{})
+		_, err = echoMethod.Call(t.Context(), client, transport.Peer{Address: "server:2"}, &echoMessage{})
 		require.ErrorIs(t, err, transport.ErrNotSent)
 
 		client.SetClusterID(1)
 		server.SetClusterID(2)
-		_, err = echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{})
+		_, err = echoMethod.Call(t.Context(), client, serverPeer, &echoMessage{})
 		require.ErrorContains(t, err, "caller belongs to cluster")
 	})
 }
@@ -115,16 +119,16 @@ func TestCallErrors(t *testing.T) {
 func TestTimeoutInterruptsBlockedWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		world, client, _ := startTransports(t)
-		_, err := echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{})
+		_, err := echoMethod.Call(t.Context(), client, serverPeer, &echoMessage{})
 		require.NoError(t, err)
 
 		world.Isolate(world.GetMachine("server"))
 		large := &echoMessage{Attachment: transport.Attachment{Parts: [][]byte{make([]byte, 32<<20)}}}
-		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, client, serverAddress, large)
+		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, client, serverPeer, large)
 		require.Error(t, err)
 
 		world.Heal()
-		response, err := echoMethod.Call(t.Context(), client, serverAddress, &echoMessage{Text: "healed"})
+		response, err := echoMethod.Call(t.Context(), client, serverPeer, &echoMessage{Text: "healed"})
 		require.NoError(t, err)
 		require.Equal(t, "healed", response.Text)
 	})
@@ -140,13 +144,13 @@ func TestBulkCallsToOwnAddressBypassTheNetwork(t *testing.T) {
 			return request, nil
 		})
 		request := &echoMessage{Text: "local", Attachment: transport.Attachment{Parts: [][]byte{{'a'}, {'b'}}}}
-		response, err := splitMethod.Call(t.Context(), server, serverAddress, request)
+		response, err := splitMethod.Call(t.Context(), server, serverPeer, request)
 		require.NoError(t, err)
 		require.Equal(t, "local <ab>", response.Text+" "+string(response.Data))
 
-		_, err = echoMethod.Call(t.Context(), server, serverAddress, &echoMessage{Text: "fail"})
+		_, err = echoMethod.Call(t.Context(), server, serverPeer, &echoMessage{Text: "fail"})
 		require.ErrorContains(t, err, "requested failure")
-		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, server, serverAddress, &echoMessage{Delay: time.Hour})
+		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, server, serverPeer, &echoMessage{Delay: time.Hour})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Zero(t, server.GetSentBytes())
 	})

@@ -91,7 +91,7 @@ func (m *Meter) ListServices(ctx context.Context) (services []Counts, from model
 			requests.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, countsTimeout)
 				defer cancel()
-				response, err := countsMethod.Call(ctx, m.network, member.Address, &transport.Empty{})
+				response, err := countsMethod.Call(ctx, m.network, member.GetPeer(), &transport.Empty{})
 				mutex.Lock()
 				defer mutex.Unlock()
 				for index := 0; err == nil && index < len(response.Services); index++ {

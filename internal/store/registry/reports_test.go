@@ -111,7 +111,7 @@ func TestReportsResumeAfterForcedReconfiguration(t *testing.T) {
 		f.Nodes[1].Crash()
 		survivor.Start()
 		_, err := survivor.GetInstance().Service.ForceReconfiguration(t.Context(), consensus.GetShardGroup(0),
-			[]string{survivor.Address}, []model.NodeID{f.Nodes[0].Node, f.Nodes[1].Node})
+			[]consensus.Peer{survivor.Peer}, []model.NodeID{f.Nodes[0].Node, f.Nodes[1].Node})
 		require.NoError(t, err)
 
 		next := makeReport(origin+3*bucket, 1, 0, 1)
