@@ -19,7 +19,11 @@ import (
 	"flowdedup/test/harness"
 )
 
-const scriptTimeout = 15 * time.Minute
+const (
+	scriptTimeout = 15 * time.Minute
+	// oldReleaseCommit is the release from which the scripts upgrade.
+	oldReleaseCommit = "6669f42"
+)
 
 var (
 	scriptConcurrency = flag.Int("script-concurrency", max(2, runtime.GOMAXPROCS(0)*2/3),
@@ -68,7 +72,7 @@ func prepareEnvironment(t *testing.T) []string {
 	runProgram(t, packageDirectory, "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund")
 	return append(os.Environ(),
 		"FLOWDEDUP="+harness.GetBinary(t),
-		"FLOWDEDUP_OLD="+harness.BuildPreviousRelease(t),
+		"FLOWDEDUP_OLD="+harness.Release{Commit: oldReleaseCommit}.BuildBinary(t),
 		"FLOWDEDUP_SOURCE="+root,
 		"OTELCOL="+collector,
 		"BASE_PORT=24000",
