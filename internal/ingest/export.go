@@ -86,7 +86,6 @@ func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Heade
 	e.ticket = admission.Ticket{Client: client, Timeout: header.Timeout, Waiter: header.Caller}
 	if e.isWaiting, err = r.queue.AddTicket(&e.ticket); err != nil {
 		e.releaseMemory()
-		r.config.RecordRefusal()
 		return nil, &requestError{refused, err}
 	}
 	if e.isWaiting {
@@ -97,12 +96,12 @@ func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Heade
 
 // resumeExport ends the wait for admission.
 func (e *export) resumeExport(refusal error) error {
-	// An exporter that is slowed down for long drops spans from its own queue, which tears traces as a refusal does.
-	if refusal != nil || e.receiver.queue.IsOverloaded() {
-		e.receiver.config.RecordRefusal()
-	}
 	if refusal != nil {
 		return &requestError{refused, refusal}
+	}
+	// An exporter that is slowed down for long drops spans from its own queue, which tears traces as a refusal does.
+	if e.receiver.queue.IsOverloaded() {
+		e.receiver.config.RecordRefusal()
 	}
 	e.isWaiting, e.memory.uploadStart = false, time.Now()
 	return e.memory.reserveBytes(requestOverhead - waitingOverhead)

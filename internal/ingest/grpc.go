@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
@@ -27,8 +28,8 @@ type grpcCall struct {
 	isSubmitted, hasFailed bool
 }
 
-func (r *Receiver) serveGRPC(ctx context.Context) error {
-	err := grpcserver.Serve(ctx, r.config.GRPCListener, grpcserver.Config{
+func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
+	err := grpcserver.Serve(ctx, listener, grpcserver.Config{
 		NewHandler:           r.newHandler,
 		DrawConnectionExpiry: r.drawConnectionExpiry,
 		AcceptEncoding:       supportedEncodings,

@@ -33,7 +33,7 @@ const (
 	maxSaveTime = 20 * time.Second
 )
 
-func (r *Receiver) serveHTTP(ctx context.Context) error {
+func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
 	var connections sync.WaitGroup
 	var connectionCount atomic.Int64
 	server := &http.Server{
@@ -61,10 +61,11 @@ func (r *Receiver) serveHTTP(ctx context.Context) error {
 		},
 	}
 	// Serve ends first, because it must not call ConnState during connections.Wait.
-	defer context.AfterFunc(ctx, func() { _ = r.config.HTTPListener.Close() })()
-	err := server.Serve(r.config.HTTPListener)
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	err := server.Serve(listener)
 	hasFailed := ctx.Err() == nil
-	shutdownContext, cancel := context.WithTimeout(context.Background(), r.config.ShutdownTimeout+shutdownResponseTimeout)
+	timeout := grpcserver.GetShutdownTimeout(ctx, r.config.ShutdownTimeout+shutdownResponseTimeout)
+	shutdownContext, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if server.Shutdown(shutdownContext) != nil {
 		_ = server.Close()

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/stream"
 )
 
 // RetryDelay is the hint that a refusal carries.
@@ -84,16 +83,13 @@ func (e *requestError) GRPCStatus() *status.Status {
 	return result
 }
 
-// recordFailure classifies and counts the error that ends a request. An error of no other class comes from decoding.
+// recordFailure classifies, counts and records the error that ends a request. An error of no other class comes from
+// decoding.
 func (r *Receiver) recordFailure(err error) *requestError {
 	failure, isClassified := errors.AsType[*requestError](err)
 	switch {
 	case isClassified:
-		if errors.Is(failure.cause, stream.ErrQueueFull) {
-			r.config.RecordRefusal()
-		}
 	case errors.Is(err, errMemoryBudget):
-		r.config.RecordRefusal()
 		failure = &requestError{refused, err}
 	case errors.Is(err, otlp.ErrTooLarge), errors.Is(err, otlp.ErrContextTooLarge):
 		failure = &requestError{tooLarge, err}
@@ -101,6 +97,10 @@ func (r *Receiver) recordFailure(err error) *requestError {
 		failure = &requestError{incomplete, err}
 	default:
 		failure = &requestError{malformed, err}
+	}
+	// The other outcomes are the client's doing, and must not let one client keep all flows from being announced.
+	if failure.outcome == refused || failure.outcome == unconfirmed {
+		r.config.RecordRefusal()
 	}
 	r.counters.requests[failure.outcome].Add(1)
 	return failure

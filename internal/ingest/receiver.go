@@ -72,9 +72,11 @@ type Config struct {
 	GetTime func() model.Time
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
 	FindRejections func(request []byte, batch *summary.Batch) usage.Rejection
-	// RecordRefusal, unless nil, precedes each refusal for overload and each rejection by a service's limit. It may
-	// block briefly.
+	// RecordRefusal, unless nil, precedes each answer by which the node fails to save valid spans. It may block briefly.
 	RecordRefusal func()
+	// Lease, unless nil, closes the listeners and their connections when it ends. Listen then opens them again.
+	Lease  Lease
+	Listen func() (grpcListener, httpListener net.Listener, err error)
 
 	// MaxInFlightBytes is the memory budget for unanswered requests. The default is 256 MiB.
 	MaxInFlightBytes int64
@@ -150,12 +152,7 @@ func (r *Receiver) drawConnectionExpiry() time.Time {
 // so stop the Appender only after it returns.
 func (r *Receiver) Run(ctx context.Context) error {
 	servers, ctx := errgroup.WithContext(ctx)
-	if r.config.GRPCListener != nil {
-		servers.Go(func() error { return r.serveGRPC(ctx) })
-	}
-	if r.config.HTTPListener != nil {
-		servers.Go(func() error { return r.serveHTTP(ctx) })
-	}
+	servers.Go(func() error { return r.servePorts(ctx) })
 	servers.Go(func() error { return r.queue.Run(ctx) })
 	<-ctx.Done()
 	defer r.cancelAppends()

@@ -257,14 +257,21 @@ func TestOnlyAnUnsavedRequestIsRefused(t *testing.T) {
 	})
 }
 
-func TestFullAppendQueueIsRecordedAsOverload(t *testing.T) {
+func TestEveryFailureOfAnAppendIsRecordedAsRefusal(t *testing.T) {
 	var refusalCount atomic.Int64
 	f := startFixture(t, otlptest.Protobuf, Config{RecordRefusal: func() { refusalCount.Add(1) }}, nil)
-	for expectedCount, cause := range []error{stream.ErrRefused, stream.ErrQueueFull} {
+	f.sendAndSave(t, "identity", encodeRequest(0))
+	f.client.Send(t, "identity", []byte{0xff}).RequireStatus(t, codes.InvalidArgument, 400, "")
+	require.Zero(t, refusalCount.Load())
+	for index, cause := range []error{stream.ErrRefused, stream.ErrQueueFull, errors.New("timeout")} {
 		waitForResponse := f.client.StartRequest(t, "identity", encodeRequest(0))
 		(<-f.calls).result <- cause
-		waitForResponse().RequireStatus(t, codes.Unavailable, 503, "")
-		require.EqualValues(t, expectedCount, refusalCount.Load())
+		if errors.Is(cause, stream.ErrRefused) {
+			waitForResponse().RequireStatus(t, codes.Unavailable, 503, "")
+		} else {
+			waitForResponse().RequireStatus(t, codes.DeadlineExceeded, 504, "")
+		}
+		require.EqualValues(t, index+1, refusalCount.Load())
 	}
 }
 

@@ -31,6 +31,7 @@ const (
 var (
 	errNotJoined   = errors.New("the node has not joined the cluster")
 	errNotWritable = errors.New("the node has no stream with a working disk and follower")
+	errNoLease     = errors.New("the node has closed its OTLP ports, because the metadata leader has not renewed its lease")
 	errStopping    = errors.New("the node is shutting down")
 )
 
@@ -95,6 +96,8 @@ func (n *Node) CheckReadiness() error {
 	switch {
 	case err != nil:
 		return err
+	case !n.metadata.HasLease():
+		return errNoLease
 	case !running.streams.GetStatus().IsWritable:
 		return errNotWritable
 	default:

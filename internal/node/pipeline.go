@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/metadata"
@@ -117,20 +118,28 @@ func (p *pipeline) startExport(client *registry.Client) error {
 	return err
 }
 
+func (p *pipeline) openOTLPListeners() (grpcListener, httpListener net.Listener, err error) {
+	n := p.node
+	if grpcListener, httpListener, err = n.openListeners(n.Host.Network, n.Listen.OTLPGRPC, n.Listen.OTLPHTTP); err != nil {
+		return nil, nil, err
+	}
+	return n.wrapListener(p.batcher.WrapListener(grpcListener), "h2"),
+		n.wrapListener(p.batcher.WrapListener(httpListener), "http/1.1"), nil
+}
+
 // startReceiver opens the OTLP ports. Until then clients get a connection error, and fail over at once.
 func (p *pipeline) startReceiver() error {
 	n := p.node
-	grpcListener, httpListener, err := n.openListeners(n.Host.Network, n.Listen.OTLPGRPC, n.Listen.OTLPHTTP)
+	grpcListener, httpListener, err := p.openOTLPListeners()
 	if err != nil {
 		return err
 	}
-	grpcListener, httpListener = p.batcher.WrapListener(grpcListener), p.batcher.WrapListener(httpListener)
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRefusal: n.metadata.RecordRefusal,
+		GRPCListener: grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
 		MaxConnectionAge: n.MaxConnectionAge,
-		GRPCListener:     n.wrapListener(grpcListener, "h2"), HTTPListener: n.wrapListener(httpListener, "http/1.1"),
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	n.startComponent("background share", p.adjustBackgroundShare)

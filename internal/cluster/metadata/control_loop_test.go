@@ -77,6 +77,7 @@ func (l *controlLoop) commitChange(change func(*State)) {
 	next := base.clone()
 	next.Version++
 	change(next)
+	l.controller.assumeRefusals(base, next)
 	require.True(l, reflect.DeepEqual(base, baseCopy), "the base version was modified")
 	l.state, err = applyDeltas(base, encodeDelta(base, next))
 	require.NoError(l, err)
@@ -103,7 +104,7 @@ func (l *controlLoop) buildHeartbeats() []*heartbeatRequest {
 	var requests []*heartbeatRequest
 	for _, member := range l.state.listMembers() {
 		request := &heartbeatRequest{Process: member.Process, Status: buildCurrentStatus(l.state, member.Process.Node)}
-		request.LatestFormat = model.LatestFormatVersion
+		request.LatestFormat, request.Time = model.LatestFormatVersion, testStartTime.Add(l.now)
 		for id, group := range l.state.iterateGroups {
 			if slices.Index(group.Desired, member.Process.Node) == 0 {
 				request.Groups = append(request.Groups, groupReport{Group: id, Voters: group.Desired})

@@ -47,8 +47,6 @@ type controller struct {
 	// hasUsage is true once every live member has reported its usage.
 	hasUsage bool
 
-	// inheritedTime is the State.Time of the previous leader's last version.
-	inheritedTime model.Time
 	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
 	detectsFailuresFrom time.Duration
 	lastJoinAt          time.Duration
@@ -65,6 +63,9 @@ type observedNode struct {
 	isStopped   bool
 	lastSeenAt  time.Duration
 	lastLiveAt  time.Duration
+	// refusals and accountedEnd are the NodeStatus.Refusals and the Time of the newest heartbeat.
+	refusals     RefusalHistory
+	accountedEnd model.Time
 	// latestFormat is the format version that the process has announced, or zero.
 	latestFormat model.FormatVersion
 	// failedPingAt is when the last unanswered ping was sent.
@@ -145,6 +146,7 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	node.isStopped = node.isStopped || request.IsStopping
 	node.status, node.detours = request.Status, request.Detours
 	node.latestFormat = request.LatestFormat
+	node.addRefusals(request)
 	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {
 		return cmp.Compare(a.Partition, b.Partition)
 	})
@@ -180,7 +182,8 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateLiveness(state, now)
 	c.raiseFormatVersion(state)
 	c.markFillingDisks(state)
-	advanceFrontier(state)
+	c.updateRefusalHistory(state)
+	state.advanceFrontier(c.getFrontierLimit(state))
 	c.advanceCursors(state)
 	c.measureCursorStalls(state, now)
 	c.updateGroupLeaders(state)
@@ -195,7 +198,6 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.placeGroups(state, now)
 	c.maintainStreams(state, now)
 	c.updateRefusal(state, now)
-	c.updateRefusalHistory(state)
 	c.updateServiceLimits(state)
 	state.pruneHistory()
 	state.deleteLeavingMembers()
@@ -213,9 +215,9 @@ func (s *State) GetStepEnd(epoch model.Epoch) model.Epoch {
 	return (epoch + step - 1) / step * step
 }
 
-func advanceFrontier(state *State) {
-	limit := state.Settings.GetEpoch(state.Time) - frontierDelay
-	state.Frontier = max(state.Frontier, state.GetStepEnd(limit+1)-state.GetFrontierStep())
+// advanceFrontier moves the frontier to the last step at or before limit.
+func (s *State) advanceFrontier(limit model.Epoch) {
+	s.Frontier = max(s.Frontier, s.GetStepEnd(limit+1)-s.GetFrontierStep())
 }
 
 func (c *controller) advanceCursors(state *State) {

@@ -78,7 +78,7 @@ func TestFrontierStepGrowsWithCluster(t *testing.T) {
 		for range 20 {
 			previous := state.Frontier
 			state.Time = state.Time.Add(time.Second)
-			advanceFrontier(state)
+			state.advanceFrontier(state.Settings.GetEpoch(state.Time) - frontierDelay)
 			require.Contains(t, []model.Epoch{previous, previous + expectedStep}, state.Frontier)
 			distance := state.Settings.GetEpoch(state.Time) - state.Frontier
 			require.True(t, distance >= 2 && distance < 2+expectedStep, "distance %d", distance)

@@ -41,6 +41,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 		switch {
 		case state.IsRegistered(s.config.Self.Process):
 			isRegistered = true
+			s.renewLease(state)
 		case slices.Contains(state.Removed, s.config.Self.getReplica()):
 			return ErrRemoved
 		case isRegistered:
@@ -94,9 +95,10 @@ func (s *Service) sendLastHeartbeat(ctx context.Context) {
 }
 
 func (s *Service) buildHeartbeat() *heartbeatRequest {
+	now := s.GetTime()
 	request := &heartbeatRequest{
 		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
-		Detours: s.config.Transport.ListDetours(), LatestFormat: model.LatestFormatVersion,
+		Detours: s.config.Transport.ListDetours(), LatestFormat: model.LatestFormatVersion, Time: now,
 	}
 	for _, status := range s.config.Consensus.ListStatuses() {
 		if !status.IsLeader {

@@ -89,7 +89,6 @@ func (s *Service) newLeader() *leader {
 }
 
 func (l *leader) run(ctx context.Context) error {
-	l.controller.inheritedTime = l.machine.getState().Time
 	if err := l.commitBatch(ctx, nil, true); err != nil {
 		return err
 	}
@@ -141,6 +140,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	next := base.clone()
 	next.Version++
 	next.Time = max(next.Time, l.GetTime())
+	assumeOutage(base, next)
 	for _, pending := range batch {
 		if isClosed(pending.abandoned) {
 			pending.response.IsRedirect = true
@@ -154,6 +154,9 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	if hasStep {
 		proposal.Counters = l.runControlStep(ctx, next)
 	}
+	l.mutex.Lock()
+	l.controller.assumeRefusals(base, next)
+	l.mutex.Unlock()
 	change := newDelta(base, next)
 	proposal.Delta = encodeVersioned(next.FormatVersion, change)
 	if err := l.proposeEntry(ctx, &proposal); err != nil {

@@ -61,9 +61,7 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 		node := c.observeNode(member.Process, now)
 		isDown, allowance := member.IsDown, c.getSearchAllowance(node)
 		if now-node.lastSeenAt > timeout+allowance && now >= c.detectsFailuresFrom+allowance {
-			if isDown = true; !member.IsDown {
-				c.assumeRefusal(state, node, now)
-			}
+			isDown = true
 		} else if node.hasReported && now-node.lastSeenAt <= downTimeout {
 			isDown = node.isStopped || node.status.IsDiskFailed || id == slowNode
 		}

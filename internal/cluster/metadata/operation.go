@@ -55,7 +55,7 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 	case o.SetLimits != nil:
 		return state.setLimits(*o.SetLimits)
 	case o.AddRefusal != nil:
-		state.Refusals = state.Refusals.addRange(*o.AddRefusal, state.Settings.Window)
+		state.addRefusal(state, *o.AddRefusal)
 		return nil
 	case o.SetServiceLimit != nil:
 		return state.setServiceLimit(o.SetServiceLimit)

@@ -83,6 +83,8 @@ type heartbeatRequest struct {
 	Version   uint64
 	ClockSkew time.Duration
 	Status    NodeStatus
+	// Time is the node's cluster time before it built Status. A build of format version 4 omits it.
+	Time model.Time `cbor:",omitempty"`
 	// LatestFormat is the latest format version that the process reads.
 	LatestFormat model.FormatVersion
 	// Groups lists the Raft groups that the node leads.

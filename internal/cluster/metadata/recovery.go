@@ -58,7 +58,7 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 // setOrigin sets the times of a new cluster's first version.
 func (s *State) setOrigin(now model.Time) {
 	s.Time = now
-	advanceFrontier(s)
+	s.advanceFrontier(s.Settings.GetEpoch(now) - frontierDelay)
 	s.Settings.Origin = s.Settings.GetInterval(s.Settings.GetEpochStart(s.Frontier + 1)).From
 	s.Reported, s.CompleteCursor, s.Cursor = s.Settings.Origin, s.Settings.Origin, s.Settings.Origin
 	s.IndexWatermark = s.GetIndexWatermark()

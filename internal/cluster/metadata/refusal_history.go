@@ -57,7 +57,7 @@ func (h RefusalHistory) coversRange(times model.TimeRange) bool {
 }
 
 // MayBePartial reports whether spans were refused within a window of start, so that a trace which opened then may lack
-// some. The answer is final once that window has closed.
+// some. From format version 5 on, the answer is final once the frontier has passed that window.
 func (s *State) MayBePartial(start model.Time) bool {
 	return s.MayHavePartialTraces(model.TimeRange{From: start, To: start + 1})
 }
@@ -74,15 +74,30 @@ func (s *State) MayAllBePartial(starts model.TimeRange) bool {
 	return found.From.Add(-s.Settings.Window) <= starts.From && starts.To <= found.To.Add(s.Settings.Window)
 }
 
-// updateRefusalHistory waits for format 4, because a replica of format 3 drops State.Refusals.
-func (c *controller) updateRefusalHistory(state *State) {
-	if !state.AllowsFormat(model.FormatVersion4) {
-		return
+// addRefusal adds the part of times that is not final in base. It waits for format 4, because a replica of format 3
+// drops State.Refusals.
+func (s *State) addRefusal(base *State, times model.TimeRange) {
+	if base.AllowsFormat(model.FormatVersion5) {
+		times.From = max(times.From, base.GetFinalRefusalsEnd())
 	}
+	if s.AllowsFormat(model.FormatVersion4) && times.From < times.To {
+		s.Refusals = s.Refusals.addRange(times, s.Settings.Window)
+	}
+}
+
+// addRefusals ignores a heartbeat that a later one has overtaken.
+func (n *observedNode) addRefusals(request *heartbeatRequest) {
+	if request.Time >= n.accountedEnd {
+		n.refusals, n.accountedEnd = request.Status.Refusals, request.Time
+	}
+}
+
+// updateRefusalHistory must precede advanceFrontier.
+func (c *controller) updateRefusalHistory(state *State) {
 	for _, member := range state.listMembers() {
 		if node := c.nodes[member.Process.Node]; node != nil {
-			for _, refusal := range node.status.Refusals {
-				state.Refusals = state.Refusals.addRange(refusal, state.Settings.Window)
+			for _, refusal := range node.refusals {
+				state.addRefusal(state, refusal)
 			}
 		}
 	}

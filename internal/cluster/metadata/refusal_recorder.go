@@ -39,16 +39,19 @@ type refusalRecorder struct {
 
 type refusalsFile struct{ Refusals RefusalHistory }
 
-// RecordRefusal must precede a refusal, so that a crash of the node cannot leave a torn trace unmarked. It returns once
-// State.Refusals covers the current time, which takes a commit at the start of an overload. Without a leader it syncs
-// a file instead, and a later heartbeat of this process or the next reports the refusal.
+// RecordRefusal must precede a refusal. From format version 5 on, a heartbeat reports it, and the frontier waits for that
+// heartbeat or for assumeRefusals.
+//
+// A leader of format version 4 does not wait. RecordRefusal then returns once State.Refusals covers the current time,
+// which takes a commit at the start of an overload. Without a leader it syncs a file instead, and a later heartbeat of
+// this process or the next reports the refusal.
 func (s *Service) RecordRefusal() {
 	state, now, recorder := s.GetState(), s.GetTime(), &s.refusals
 	lease := model.TimeRange{From: now, To: now.Add(refusalLeaseSteps * state.getHeartbeatInterval())}
 	recorder.mutex.Lock()
 	recorder.pending = recorder.pending.addRange(lease, state.Settings.Window)
 	recorder.mutex.Unlock()
-	if !state.AllowsFormat(model.FormatVersion4) {
+	if state.FormatVersion != model.FormatVersion4 {
 		return
 	}
 	// A commit that is already running may cover only earlier times, or only later ones.
@@ -103,7 +106,8 @@ func (s *Service) listPendingRefusals() RefusalHistory {
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	s.refusals.pending = slices.DeleteFunc(slices.Clone(s.refusals.pending), func(times model.TimeRange) bool {
-		return state.Refusals.coversRange(times) || state.isExpired(times)
+		isFinal := state.AllowsFormat(model.FormatVersion5) && times.To <= state.GetFinalRefusalsEnd()
+		return isFinal || state.Refusals.coversRange(times) || state.isExpired(times)
 	})
 	return s.refusals.pending
 }
@@ -111,18 +115,4 @@ func (s *Service) listPendingRefusals() RefusalHistory {
 // getHeartbeatInterval returns the usual time between two heartbeats of a node.
 func (s *State) getHeartbeatInterval() time.Duration {
 	return s.Settings.EpochLength + s.getHeartbeatExtension()
-}
-
-// assumeRefusal covers the time from the last heartbeat of a silent node until it counts as failed. The node may have
-// refused spans then, and may never return with its file.
-func (c *controller) assumeRefusal(state *State, node *observedNode, now time.Duration) {
-	silentFrom := c.inheritedTime
-	if node.hasReported {
-		silentFrom = state.Time.Add(node.lastSeenAt - now)
-	}
-	if state.AllowsFormat(model.FormatVersion4) {
-		// The last heartbeat was built before the leader received it.
-		unknown := model.TimeRange{From: silentFrom.Add(-state.getHeartbeatInterval()), To: silentFrom.Add(downTimeout)}
-		state.Refusals = state.Refusals.addRange(unknown, state.Settings.Window)
-	}
 }

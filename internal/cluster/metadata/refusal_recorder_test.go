@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
 )
 
 func TestRefusalWithoutALeaderSurvivesACrash(t *testing.T) {
@@ -19,11 +21,29 @@ func TestRefusalWithoutALeaderSurvivesACrash(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.startNodes(c.nodes...)
 		c.waitUntil("the refusal is in the state", func() bool { return c.nodes[1].GetState().MayBePartial(refusedAt) })
-		require.Len(t, c.nodes[1].GetState().Refusals, 1, "a restart of all nodes is no refusal")
+		require.Len(t, c.nodes[1].GetState().Refusals, 1)
 	})
 }
 
-func TestSilenceCountsAsRefusalUntilTheNodeIsDown(t *testing.T) {
+func TestOutageOfAllNodesCountsAsRefusal(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		outage := model.TimeRange{From: c.nodes[0].GetTime()}
+		c.crashNodes(c.nodes...)
+		time.Sleep(time.Hour)
+		c.startNodes(c.nodes...)
+		outage.To = c.nodes[0].GetTime()
+		time.Sleep(time.Minute)
+		state := c.nodes[0].GetState()
+		require.True(t, state.Refusals.coversRange(outage), state.Refusals)
+		require.False(t, state.MayBePartial(outage.From.Add(-5*time.Second)))
+		require.False(t, state.MayBePartial(outage.To.Add(minLeaseDuration+10*time.Second)))
+	})
+}
+
+func TestSilenceCountsAsRefusalUntilTheLeaseEnds(t *testing.T) {
 	t.Parallel()
 	for _, isLeader := range []bool{false, true} {
 		runClusterTest(t, 3, func(c *testCluster) {
@@ -31,14 +51,59 @@ func TestSilenceCountsAsRefusalUntilTheNodeIsDown(t *testing.T) {
 			time.Sleep(time.Minute)
 			victim, others := c.findLeader()
 			if !isLeader {
-				victim = others[1]
+				victim, others = others[1], others[:1]
 			}
-			crashedAt := victim.GetTime()
-			c.crashNodes(victim)
+			silence := model.TimeRange{From: victim.GetTime()}
+			c.world.Isolate(victim.server)
+			require.NoError(t, victim.WaitForLeaseEnd(c.newContext()))
+			silence.To = victim.GetTime()
 			time.Sleep(time.Minute)
 			refusals := others[0].GetState().Refusals
-			require.True(t, refusals.containsTime(crashedAt) && refusals.containsTime(crashedAt.Add(2*time.Second)), refusals)
-			require.False(t, refusals.containsTime(crashedAt.Add(5*time.Second)))
+			require.True(t, refusals.coversRange(silence), refusals)
+			require.False(t, refusals.containsTime(silence.To.Add(10*time.Second)), refusals)
+			require.True(t, others[0].HasLease())
+
+			victim.RecordRefusal()
+			time.Sleep(time.Minute)
+			c.world.Heal()
+			require.NoError(t, victim.WaitForLease(c.newContext()))
+			time.Sleep(time.Minute)
+			require.Equal(t, refusals, others[0].GetState().Refusals, "the past has changed")
+			require.Empty(t, victim.listPendingRefusals())
+		})
+	}
+}
+
+func TestQuickRestartAfterACrashCountsAsRefusal(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		leader, others := c.findLeader()
+		refusedAt := others[0].GetTime()
+		others[0].RecordRefusal()
+		c.crashNodes(others[0])
+		others[0].wipeDisk()
+		c.startNodes(others[0])
+		require.True(t, leader.GetState().Refusals.containsTime(refusedAt))
+	})
+}
+
+func TestFrontierPassesARefusalOnlyTogetherWithItsRecord(t *testing.T) {
+	t.Parallel()
+	for _, silence := range []time.Duration{0, 2 * time.Second, time.Minute} {
+		runClusterTest(t, 3, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			time.Sleep(time.Minute)
+			leader, others := c.findLeader()
+			c.world.Isolate(others[0].server)
+			defer time.AfterFunc(silence, c.world.Heal).Stop()
+			refusedAt := others[0].GetTime()
+			others[0].RecordRefusal()
+			require.NoError(t, leader.waitForState(c.newContext(), func(state *State) bool {
+				return state.GetFinalRefusalsEnd() > refusedAt
+			}))
+			require.True(t, leader.GetState().Refusals.containsTime(refusedAt), silence)
 		})
 	}
 }

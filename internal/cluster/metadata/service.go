@@ -61,6 +61,7 @@ type Service struct {
 	// contactAt is when the last heartbeat response arrived, or nil.
 	contactAt atomic.Pointer[time.Time]
 	refusals  refusalRecorder
+	lease     lease
 }
 
 type stateView struct {

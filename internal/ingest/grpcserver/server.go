@@ -13,6 +13,7 @@ package grpcserver
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -98,6 +99,17 @@ type Config struct {
 	IdleTimeout time.Duration
 	// ShutdownTimeout is the time that calls get to finish after the context of Serve ends.
 	ShutdownTimeout time.Duration
+}
+
+// ErrAborted is the cause with which a server's context ends if its connections must close at once.
+var ErrAborted = errors.New("the server is aborted")
+
+// GetShutdownTimeout returns timeout, or zero if ctx has ended with ErrAborted.
+func GetShutdownTimeout(ctx context.Context, timeout time.Duration) time.Duration {
+	if errors.Is(context.Cause(ctx), ErrAborted) {
+		return 0
+	}
+	return timeout
 }
 
 // Serve accepts connections until ctx ends or listener is closed. It then sends GOAWAY, and returns when all

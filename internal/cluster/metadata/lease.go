@@ -1,0 +1,135 @@
+package metadata
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+)
+
+// A node receives spans only under a lease, which lasts from the State.Time of the newest version in which its process
+// is live. Only a heartbeat shows that a node has not refused spans, so the leader counts the rest of a lease as a
+// refusal when it stops waiting for heartbeats. After that the node's ports are closed, and its absence marks nothing.
+
+// minLeaseDuration exceeds the time in which one failed machine can keep the metadata from committing.
+const minLeaseDuration = 12 * time.Second
+
+func (s *State) getLeaseDuration() time.Duration {
+	return minLeaseDuration + getSearchTime(s) + s.getHeartbeatExtension()
+}
+
+// lease is the node's side of its lease.
+type lease struct {
+	mutex sync.Mutex
+	// endsAt is a reading of the monotonic clock.
+	endsAt  time.Duration
+	renewed notify.Broadcast
+}
+
+// renewLease follows a heartbeat, which has set the clock.
+func (s *Service) renewLease(state *State) {
+	if self := s.config.Self.Process; !state.IsRegistered(self) || !state.IsLive(self.Node) {
+		return
+	}
+	now := s.getMonotonicTime()
+	remaining := convertToReading(state.Time) + state.getLeaseDuration() - s.clock.getReadingAt(now)
+	s.lease.mutex.Lock()
+	defer s.lease.mutex.Unlock()
+	s.lease.endsAt = max(s.lease.endsAt, now+remaining)
+	s.lease.renewed.NotifyAll()
+}
+
+// watchLease returns the remaining time of the lease, and a channel that the next renewal closes.
+func (s *Service) watchLease() (time.Duration, <-chan struct{}) {
+	s.lease.mutex.Lock()
+	defer s.lease.mutex.Unlock()
+	return s.lease.endsAt - s.getMonotonicTime(), s.lease.renewed.WatchNext()
+}
+
+// HasLease reports whether this node may receive spans.
+func (s *Service) HasLease() bool {
+	remaining, _ := s.watchLease()
+	return remaining > 0
+}
+
+// WaitForLease returns nil once HasLease is true.
+func (s *Service) WaitForLease(ctx context.Context) error {
+	for remaining, renewed := s.watchLease(); remaining <= 0; remaining, renewed = s.watchLease() {
+		if err := notify.Wait(ctx, renewed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitForLeaseEnd returns nil once HasLease is false.
+func (s *Service) WaitForLeaseEnd(ctx context.Context) error {
+	for remaining, _ := s.watchLease(); remaining > 0; remaining, _ = s.watchLease() {
+		if err := host.Sleep(ctx, remaining); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assumeRefusals adds to next the times for which no heartbeat will tell whether spans were refused. It must see every
+// version before it is committed.
+func (c *controller) assumeRefusals(base, next *State) {
+	// No member renews its lease from next, or from a later version, before it is live again.
+	leaseEnd := next.Time.Add(base.getLeaseDuration())
+	for id, member := range base.Members {
+		successor, node := next.Members[id], c.findObservedNode(member.Process)
+		isRenewed := successor.isLive() && successor.Process == member.Process
+		// A stopped process has closed its ports before its last heartbeat, and a drained one has no clients.
+		if member.IsDown || isRenewed || node != nil && node.isStopped || successor == nil && member.IsLeaving {
+			continue
+		}
+		next.addRefusal(base, model.TimeRange{From: c.getAccountedEnd(base, member), To: leaseEnd})
+	}
+}
+
+// assumeOutage counts a long time without commits as a refusal, because all leases may have ended in it. Exporters drop
+// spans then, and until they have found the ports open again.
+func assumeOutage(base, next *State) {
+	if duration := base.getLeaseDuration(); len(base.Members) > 0 && next.Time.Sub(base.Time) > duration/2 {
+		next.addRefusal(base, model.TimeRange{From: base.GetFinalRefusalsEnd(), To: next.Time.Add(duration)})
+	}
+}
+
+// findObservedNode returns nil unless the controller has a record of process.
+func (c *controller) findObservedNode(process model.Process) *observedNode {
+	if node := c.nodes[process.Node]; node != nil && node.process == process {
+		return node
+	}
+	return nil
+}
+
+// getAccountedEnd returns the time before which the leader knows of every refusal by member.
+func (c *controller) getAccountedEnd(state *State, member *Member) model.Time {
+	end := state.GetFinalRefusalsEnd()
+	if node := c.findObservedNode(member.Process); node != nil {
+		end = max(end, min(node.accountedEnd, state.Time))
+	}
+	if known := state.Refusals.findRange(end); known.Contains(end) {
+		return known.To
+	}
+	return end
+}
+
+// getFrontierLimit returns the last epoch that the frontier may reach. From format version 5 on, that is the last one
+// for which every live member has reported its refusals, so the mark of a trace is final before it is decided.
+func (c *controller) getFrontierLimit(state *State) model.Epoch {
+	limit := state.Settings.GetEpoch(state.Time) - frontierDelay
+	for _, member := range state.Members {
+		if member.isLive() && state.AllowsFormat(model.FormatVersion5) {
+			limit = min(limit, state.Settings.GetEpoch(c.getAccountedEnd(state, member)-1)-1)
+		}
+	}
+	return limit
+}
+
+// GetFinalRefusalsEnd returns the time before which Refusals gains no period, from format version 5 on.
+func (s *State) GetFinalRefusalsEnd() model.Time { return s.Settings.GetEpochStart(s.Frontier+1) + 1 }

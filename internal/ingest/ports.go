@@ -1,0 +1,71 @@
+package ingest
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/ingest/grpcserver"
+	"flowdedup/internal/platform/host"
+)
+
+// listenRetryDelay is the time between attempts to open the ports again.
+const listenRetryDelay = time.Second
+
+// Lease is the time in which the cluster learns of a node's refusals. *metadata.Service implements it.
+type Lease interface {
+	WaitForLease(ctx context.Context) error
+	WaitForLeaseEnd(ctx context.Context) error
+}
+
+// servePorts keeps the ports open during each lease, until ctx ends.
+func (r *Receiver) servePorts(ctx context.Context) error {
+	grpcListener, httpListener := r.config.GRPCListener, r.config.HTTPListener
+	for {
+		if err := r.serveDuringLease(ctx, grpcListener, httpListener); err != nil || ctx.Err() != nil {
+			return err
+		}
+		if grpcListener, httpListener = r.reopenListeners(ctx); grpcListener == nil {
+			return nil
+		}
+		r.config.Logger.Info("opened the OTLP ports again")
+	}
+}
+
+func (r *Receiver) serveDuringLease(ctx context.Context, grpcListener, httpListener net.Listener) error {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	servers, ctx := errgroup.WithContext(ctx)
+	if grpcListener != nil {
+		servers.Go(func() error { return r.serveGRPC(ctx, grpcListener) })
+	}
+	if httpListener != nil {
+		servers.Go(func() error { return r.serveHTTP(ctx, httpListener) })
+	}
+	if r.config.Lease == nil {
+		<-ctx.Done()
+	} else if r.config.Lease.WaitForLeaseEnd(ctx) == nil {
+		// No later refusal would be marked, so the requests in progress get no answer.
+		abort(grpcserver.ErrAborted)
+		r.config.Logger.Warn("closed the OTLP ports, because the metadata leader has not renewed this node's lease")
+		r.config.RecordRefusal()
+	}
+	return servers.Wait()
+}
+
+// reopenListeners returns nil if ctx ends first.
+func (r *Receiver) reopenListeners(ctx context.Context) (grpcListener, httpListener net.Listener) {
+	for r.config.Lease.WaitForLease(ctx) == nil {
+		grpcListener, httpListener, err := r.config.Listen()
+		if err == nil {
+			return grpcListener, httpListener
+		}
+		r.config.Logger.Error("cannot open the OTLP ports again", "error", err)
+		if host.Sleep(ctx, listenRetryDelay) != nil {
+			break
+		}
+	}
+	return nil, nil
+}
