@@ -88,6 +88,7 @@ func TestNodeThatIsCutOffMarksWhatItRefusesAndThenClosesItsPorts(t *testing.T) {
 		c.WaitUntilReady()
 		time.Sleep(time.Minute)
 		require.Equal(t, during, readFlowsByName(c, arrival))
-		require.True(t, readFlowsByName(c, c.SendSpansTo(2, harness.Span{Trace: harness.NewTraceID(1001), Name: "after"}))["after"].IsNew)
+		arrival = c.SendSpansTo(2, harness.Span{Trace: harness.NewTraceID(1001), Name: "after"})
+		require.True(t, readFlowsByName(c, arrival)["after"].IsNew)
 	})
 }

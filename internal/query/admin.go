@@ -26,12 +26,8 @@ func decodeRequest(request *http.Request, destination any) error {
 	return nil
 }
 
-func (r *reader) getConfig(ctx context.Context) (any, error) {
-	state, err := r.handler.config.Metadata.FetchState(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return describeConfig(state, r.getTime()), nil
+func (r *reader) getConfig(context.Context) (any, error) {
+	return describeConfig(r.state, r.getTime()), nil
 }
 
 func describeConfig(state *metadata.State, now model.Time) *api.Config {

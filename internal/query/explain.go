@@ -28,15 +28,7 @@ func (r *reader) getExplanation(ctx context.Context) (any, error) {
 	if r.parameters.readValue("trace_id", &id); r.parameters.err != nil {
 		return nil, r.parameters.err
 	}
-	// A span that was acknowledged before this request may not have reached its assembler yet.
-	requestTime := r.getTime()
 	windows, known, err := r.collectEvidence(ctx, id)
-	for err == nil && len(windows) == 0 && known.To <= requestTime {
-		if host.Sleep(ctx, r.state.Settings.EpochLength/8) != nil {
-			return nil, fmt.Errorf("the trace is not stored, and its partition is assembled only up to %s", known.To)
-		}
-		windows, known, err = r.collectEvidence(ctx, id)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -56,11 +48,26 @@ func (r *reader) getExplanation(ctx context.Context) (any, error) {
 	return explanation, nil
 }
 
+// fetchTraceState waits until the partition of id has every span that was acknowledged before the call. A node that
+// has lost the partition without knowing it never gets that far.
+func (r *reader) fetchTraceState(ctx context.Context, id model.TraceID) (assembly.TraceState, error) {
+	requestTime := r.getTime()
+	for {
+		state, err := r.Assembly.ExplainTrace(ctx, id)
+		if err != nil || state.Known.To > requestTime {
+			return state, err
+		}
+		if host.Sleep(ctx, r.state.Settings.EpochLength/8) != nil {
+			return state, fmt.Errorf("the trace's partition is assembled only up to %s", state.Known.To)
+		}
+	}
+}
+
 // collectEvidence returns the windows of id by start, and the window starts that assembly has covered.
 func (r *reader) collectEvidence(
 	ctx context.Context, id model.TraceID,
 ) (windows map[model.Time]windowEvidence, known model.TimeRange, err error) {
-	state, err := r.Assembly.ExplainTrace(ctx, id)
+	state, err := r.fetchTraceState(ctx, id)
 	if err != nil {
 		return nil, known, err
 	}

@@ -47,11 +47,16 @@ func (h *Handler) adaptStreamer(stream func(*reader, context.Context, *responseS
 		account := h.config.Budget.Requests.OpenAccount()
 		defer account.Close()
 		ctx = readbudget.WithAccount(ctx, account)
-		err := stream(&reader{
-			Clients: clients, requestMemory: requestMemory{account: account}, handler: h, parameters: newParameters(request),
-			state: h.config.Metadata.GetState(), timer: output.readTimer,
-			newFlows: &newFlowCache{shards: map[newFlowKey]*newFlowSet{}},
-		}, ctx, output)
+		// The node's own copy can be of any age after a pause or a partition.
+		state, err := h.config.Metadata.FetchState(ctx)
+		if err == nil {
+			output.readTimer.Reset(readTimeout)
+			err = stream(&reader{
+				Clients: clients, requestMemory: requestMemory{account: account}, handler: h,
+				parameters: newParameters(request), state: state, timer: output.readTimer,
+				newFlows: &newFlowCache{shards: map[newFlowKey]*newFlowSet{}},
+			}, ctx, output)
+		}
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("no answer within %s: %w", readTimeout, err)
 		}
@@ -69,7 +74,8 @@ func (h *Handler) adaptGetter(get func(*reader, context.Context) (any, error)) r
 	})
 }
 
-func (r *reader) getTime() model.Time { return r.handler.config.Metadata.GetTime() }
+// getTime allows for a clock that has stood still, as that of a suspended machine does until its next heartbeat.
+func (r *reader) getTime() model.Time { return max(r.handler.config.Metadata.GetTime(), r.state.Time) }
 
 func (r *reader) recordProgress() { r.timer.Reset(readTimeout) }
 

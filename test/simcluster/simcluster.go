@@ -91,6 +91,13 @@ func (c *Cluster) StartNodes() {
 	c.nodes = nodes
 }
 
+// NewClient returns a client that calls the node at index.
+func (c *Cluster) NewClient(index int) *api.Client {
+	client := api.NewClient(c.Machines[index].String() + ":4380")
+	client.HTTPClient = c.Client.HTTPClient
+	return client
+}
+
 // WaitUntilReady waits until every node accepts spans.
 func (c *Cluster) WaitUntilReady() {
 	for _, started := range c.nodes {

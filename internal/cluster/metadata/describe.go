@@ -27,15 +27,6 @@ func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) 
 	return response.Status, nil
 }
 
-// FetchState returns a state that includes every change that the leader had applied before the call.
-func (s *Service) FetchState(ctx context.Context) (*State, error) {
-	response, err := callLeader(ctx, s, statusMethod, &transport.Empty{})
-	if err == nil {
-		err = s.waitForState(ctx, func(state *State) bool { return state.Version >= response.Version })
-	}
-	return s.GetState(), err
-}
-
 func (c *controller) describeCluster(state *State, now time.Duration) *ClusterStatus {
 	status := &ClusterStatus{
 		Refusal: state.Refusal, DecisionLag: state.getLag(state.CompleteCursor),

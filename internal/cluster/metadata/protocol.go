@@ -212,6 +212,7 @@ func (s *Service) registerHandlers() {
 	})
 	handleOnLeader(s, heartbeatMethod, (*leader).handleHeartbeat)
 	handleOnLeader(s, operationMethod, (*leader).handleOperation)
-	handleOnLeader(s, statusMethod, (*leader).handleStatus)
-	handleOnLeader(s, countersMethod, (*leader).handleCounters)
+	handleOnLeader(s, statusMethod, requireQuorum((*leader).handleStatus))
+	handleOnLeader(s, countersMethod, requireQuorum((*leader).handleCounters))
+	handleOnLeader(s, fetchMethod, requireQuorum((*leader).handleFetch))
 }

@@ -1,0 +1,56 @@
+package metadata
+
+import (
+	"context"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+)
+
+// fetchMethod needs model.FormatVersion5.
+var fetchMethod = transport.Method[fetchRequest, fetchResponse]{Name: "metadata.Fetch"}
+
+// fetchRequest has the caller's state version.
+type fetchRequest struct{ Version uint64 }
+
+type fetchResponse struct {
+	consensus.Redirect
+	Deltas [][]byte `cbor:",omitempty"`
+}
+
+// FetchState returns a state that includes every change that was committed before the call.
+func (s *Service) FetchState(ctx context.Context) (*State, error) {
+	state := s.GetState()
+	if !state.AllowsFormat(model.FormatVersion5) {
+		response, err := callLeader(ctx, s, statusMethod, &transport.Empty{})
+		if err == nil {
+			err = s.waitForState(ctx, func(state *State) bool { return state.Version >= response.Version })
+		}
+		return s.GetState(), err
+	}
+	response, err := callLeader(ctx, s, fetchMethod, &fetchRequest{Version: state.Version})
+	if err == nil {
+		err = s.receiveDeltas(response.Deltas)
+	}
+	return s.GetState(), err
+}
+
+func (l *leader) handleFetch(_ context.Context, request *fetchRequest) (*fetchResponse, error) {
+	if request.Version > l.machine.getState().Version {
+		return nil, consensus.ErrNotLeader
+	}
+	return &fetchResponse{Deltas: l.machine.listDeltas(request.Version)}, nil
+}
+
+// requireQuorum makes handle fail on a leader that has been deposed without knowing it.
+func requireQuorum[Request, Response any](
+	handle func(*leader, context.Context, *Request) (*Response, error),
+) func(*leader, context.Context, *Request) (*Response, error) {
+	return func(l *leader, ctx context.Context, request *Request) (*Response, error) {
+		if err := l.group.WaitForReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+		return handle(l, ctx, request)
+	}
+}
