@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"net/url"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,5 +91,84 @@ func TestNodeThatIsCutOffMarksWhatItRefusesAndThenClosesItsPorts(t *testing.T) {
 		require.Equal(t, during, readFlowsByName(c, arrival))
 		arrival = c.SendSpansTo(2, harness.Span{Trace: harness.NewTraceID(1001), Name: "after"})
 		require.True(t, readFlowsByName(c, arrival)["after"].IsNew)
+	})
+}
+
+// limitService rejects every span of service.
+func limitService(t *testing.T, c *simcluster.Cluster, service string) {
+	err := c.Client.SetServiceLimit(t.Context(), api.ServiceLimit{
+		Service: service, Mode: "fixed", SpansPerSecond: new(0.0),
+	})
+	require.NoError(t, err)
+	time.Sleep(time.Second)
+}
+
+func TestLimitedServiceMarksOnlyTheRecordsThatItMayHaveCut(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		whole := harness.NewTraceID(1)
+		c.WaitUntilSealed(c.SendSpans(
+			harness.Span{Trace: whole, Service: "shop", Name: "checkout"},
+			harness.Span{Trace: whole, ID: 2, Parent: 1, Service: "shop", Name: "known caller"},
+			harness.Span{Trace: whole, ID: 3, Parent: 2, Service: "audit", Name: "write"},
+			harness.Span{Trace: whole, ID: 4, Parent: 3, Service: "disk", Name: "known callee"},
+		))
+		limitService(t, c, "audit")
+		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), ID: 2, Parent: 1, Service: "audit"}))
+		require.NoError(t, trySendSpans(t, c, 2,
+			harness.Span{Trace: harness.NewTraceID(3), ID: 2, Parent: 1, Service: "audit"},
+			harness.Span{Trace: harness.NewTraceID(4), Service: "shop", Name: "in a mixed request"}))
+		arrival := c.SendSpans(
+			harness.Span{Trace: harness.NewTraceID(2), Service: "shop", Name: "child refused"},
+			harness.Span{Trace: harness.NewTraceID(3), Service: "shop", Name: "child rejected"},
+			// The exporter of the limited service has dropped the other spans of these two.
+			harness.Span{Trace: harness.NewTraceID(5), Service: "shop", Name: "known caller"},
+			harness.Span{Trace: harness.NewTraceID(6), ID: 4, Parent: 3, Service: "disk", Name: "known callee"},
+			harness.Span{Trace: harness.NewTraceID(7), Service: "shop", Name: "unrelated"},
+		)
+		flows := readFlowsByName(c, arrival)
+		for name, isPartial := range map[string]bool{
+			"child refused": true, "child rejected": true, "known caller": true, "known callee": true,
+			"in a mixed request": false, "unrelated": false,
+		} {
+			require.Equal(t, [2]bool{isPartial, !isPartial}, [2]bool{flows[name].MayBePartial, flows[name].IsNew}, name)
+		}
+		changes, err := c.Client.GetChanges(t.Context(), url.Values{"from": {api.FormatTime(flows["unrelated"].Bucket)}})
+		require.NoError(t, err)
+		require.Equal(t, [2]int{2, 3}, [2]int{changes.NewCount, changes.PossiblyPartialCount})
+	})
+}
+
+func TestRejectionMarksItsTraceAlthoughTheNodeHasRestarted(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		limitService(t, c, "audit")
+		trace := harness.NewTraceID(1)
+		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: trace, ID: 2, Parent: 1, Service: "audit"}))
+		arrival := c.SendSpans(harness.Span{Trace: trace, Name: "torn"})
+		c.RestartNode(1)
+		require.True(t, readFlowsByName(c, arrival)["torn"].MayBePartial)
+	})
+}
+
+func TestNewDoesNotChangeWhenEarlierBucketsExpire(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{Retention: new(api.Duration(time.Minute))})
+		require.NoError(t, err)
+		limitService(t, c, "audit")
+		time.Sleep(time.Until(time.Now().Truncate(5 * time.Second).Add(5100 * time.Millisecond)))
+		c.SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "steady"})
+		time.Sleep(3 * time.Second)
+		c.SendSpans(harness.Span{Trace: harness.NewTraceID(2), Name: "rare"},
+			harness.Span{Trace: harness.NewTraceID(2), ID: 2, Parent: 1, Service: "audit"})
+		time.Sleep(40 * time.Second)
+		arrival := c.SendSpans(harness.Span{Trace: harness.NewTraceID(3), Name: "steady"},
+			harness.Span{Trace: harness.NewTraceID(4), Name: "rare"})
+		buckets := c.WaitUntilSealed(arrival)
+		require.Len(t, buckets, 2)
+		for time.Since(arrival) < 55*time.Second {
+			records := c.ReadRecords(buckets[1])
+			require.Equal(t, [2]bool{false, true}, [2]bool{records["steady"].IsNew, records["rare"].IsNew})
+			time.Sleep(time.Second)
+		}
+		require.Len(t, c.WaitUntilSealed(arrival), 1, "the first bucket has not expired")
 	})
 }

@@ -122,10 +122,10 @@ func TestManyFlowsFirstSeenDuringARejectionAreNewOnceAfterIt(t *testing.T) {
 	for round, expected := range []int{0, flowCount, 0} {
 		var spans []harness.Span
 		for flow := range flowCount {
-			spans = append(spans, harness.Span{Trace: harness.NewTraceID(round*flowCount + flow), Name: strconv.Itoa(flow)})
-		}
-		if round == 0 {
-			spans = append(spans, harness.Span{Trace: harness.NewTraceID(0), ID: 2, Parent: 1, Service: "audit"})
+			trace := harness.NewTraceID(round*flowCount + flow)
+			if spans = append(spans, harness.Span{Trace: trace, Name: strconv.Itoa(flow)}); round == 0 {
+				spans = append(spans, harness.Span{Trace: trace, ID: 2, Parent: 1, Service: "audit"})
+			}
 		}
 		arrival := cluster.Nodes[0].SendSpans(spans...)
 		records := cluster.ReadSealedRecords(arrival, arrival)

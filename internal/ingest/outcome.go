@@ -99,7 +99,8 @@ func (r *Receiver) recordFailure(err error) *requestError {
 		failure = &requestError{malformed, err}
 	}
 	// The other outcomes are the client's doing, and must not let one client keep all flows from being announced.
-	if failure.outcome == refused || failure.outcome == unconfirmed {
+	if _, isLimit := errors.AsType[limitError](failure.cause); !isLimit &&
+		(failure.outcome == refused || failure.outcome == unconfirmed) {
 		r.config.RecordRefusal()
 	}
 	r.counters.requests[failure.outcome].Add(1)

@@ -72,7 +72,10 @@ type Config struct {
 	GetTime func() model.Time
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
 	FindRejections func(request []byte, batch *summary.Batch) usage.Rejection
-	// RecordRefusal, unless nil, precedes each answer by which the node fails to save valid spans. It may block briefly.
+	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.
+	RecordRejection func(usage.Rejection)
+	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans. Both may
+	// block briefly.
 	RecordRefusal func()
 	// Lease, unless nil, closes the listeners and their connections when it ends. Listen then opens them again.
 	Lease  Lease

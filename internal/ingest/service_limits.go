@@ -1,13 +1,17 @@
 package ingest
 
 import (
-	"errors"
 	"strings"
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 )
+
+// limitError is the cause of a refusal that Config.RecordRejection has recorded.
+type limitError string
+
+func (e limitError) Error() string { return string(e) }
 
 // applyServiceLimits measures a scanned request, once. If limits reject some of its services, it makes the others the
 // payload and reports that the caller must scan it again. If they reject all, it refuses the request.
@@ -21,10 +25,10 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 	if len(rejection.Services) == 0 {
 		return false, nil
 	}
-	e.receiver.config.RecordRefusal()
+	e.receiver.config.RecordRejection(rejection)
 	e.limitReason, e.offeredSpanCount = strings.Join(rejection.Reasons, "; "), batch.SpanCount+result.RejectedSpans
 	if !rejection.HasOthers {
-		return false, &requestError{refused, errors.New(e.limitReason)}
+		return false, &requestError{refused, limitError(e.limitReason)}
 	}
 	remainder, err := e.memory.Allocate(len(request))
 	if err != nil {

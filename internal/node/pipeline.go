@@ -83,6 +83,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	p.materializer = materialize.New(materialize.Config{
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
 		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
+		FilterBudget: n.MemoryBudget / usageMemoryDivisor, Process: n.process, Transport: n.transport,
 		Metadata: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	p.disk.updateStoreSpace(n.consensus, p.getDiskUsage())
@@ -137,7 +138,7 @@ func (p *pipeline) startReceiver() error {
 	p.receiver = ingest.New(ingest.Config{
 		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
-		FindRejections: p.usage.RecordRequest, RecordRefusal: n.metadata.RecordRefusal,
+		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection, RecordRefusal: n.metadata.RecordRefusal,
 		GRPCListener: grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
 		MaxConnectionAge: n.MaxConnectionAge,
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
@@ -146,6 +147,11 @@ func (p *pipeline) startReceiver() error {
 	n.startComponent("receiver", p.receiver.Run)
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)
 	return nil
+}
+
+func (p *pipeline) recordRejection(rejection usage.Rejection) {
+	p.materializer.RecordRejectedTraces(rejection.TraceIDs)
+	p.node.metadata.RecordRejection(rejection.LimitNames)
 }
 
 func (p *pipeline) getDiskUsage() int64 {

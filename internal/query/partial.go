@@ -11,8 +11,9 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// A record is marked if metadata.State.MayBePartial is true for its representative. A flow is new in the first bucket
-// in which it has an unmarked record, because a marked one may be a torn trace of another flow.
+// A record is marked if it may be partial. A flow is new in the first bucket in which it has an unmarked record, because
+// a marked one may be a torn trace of another flow. The registry stores both facts from format version 5 on. For earlier
+// buckets, they are derived from the periods of refusal.
 
 // findUnmarked reports for each of flows whether it has an unmarked record in buckets. It reads records only where a
 // refusal has affected every bucket that has the flow. It is safe for concurrent use.
@@ -54,6 +55,14 @@ func (r *reader) findUnmarked(ctx context.Context, flows []registry.Flow, bucket
 func (r *reader) classifyBuckets(
 	flow *registry.Flow, buckets model.TimeRange,
 ) (hasUnmarked bool, uncertain []registry.RecordKey) {
+	if marksFrom := r.state.GetStoredMarksStart(); marksFrom < buckets.To {
+		stored := model.TimeRange{From: max(buckets.From, marksFrom), To: buckets.To}
+		length, _ := flow.Runs.MeasureOverlap(stored)
+		if partialLength, _ := flow.PartialRuns.MeasureOverlap(stored); length > partialLength {
+			return true, nil
+		}
+		buckets.To = marksFrom
+	}
 	for key := range r.listKeysNewestFirst(flow, buckets) {
 		switch bucket := r.state.Settings.GetBucket(key.Bucket); {
 		case !r.state.MayHavePartialTraces(bucket):
@@ -66,7 +75,7 @@ func (r *reader) classifyBuckets(
 }
 
 func (r *reader) isMarked(record *registry.Record) bool {
-	return r.state.MayBePartial(record.Representative.Start)
+	return record.Mark.IsPartial(r.state, record.Representative.Start)
 }
 
 // mayBeFirstUnmarked reports whether the earlier records of a flow that was first seen at firstSeen can all be marked.
@@ -98,6 +107,8 @@ func (r *reader) isNewSince(ctx context.Context, record *registry.Record, since 
 	const maxSingleLookups = 8
 	if !record.IsAnnounced() || r.isMarked(record) || record.Key.Bucket < since {
 		return false, nil
+	} else if record.Mark == registry.Whole {
+		return record.FirstWhole >= since, nil
 	} else if !r.mayBeFirstUnmarked(record.FirstSeen, since) {
 		return record.FirstSeen >= since, nil
 	}

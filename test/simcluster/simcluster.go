@@ -42,6 +42,8 @@ type Cluster struct {
 	t        *testing.T
 	settings model.Settings
 	nodes    []*node.Node
+	// stops is parallel to nodes. Each waits until its node has shut down.
+	stops []func()
 }
 
 // New returns a cluster with empty disks, whose nodes StartNodes starts. They stop when t ends, and t fails if one of
@@ -67,28 +69,44 @@ func New(t *testing.T, settings model.Settings) *Cluster {
 
 // StartNodes starts the nodes without waiting for them.
 func (c *Cluster) StartNodes() {
+	c.nodes, c.stops = make([]*node.Node, len(c.Machines)), make([]func(), len(c.Machines))
+	c.StopNodes = func() {
+		var stopping sync.WaitGroup
+		for _, stop := range c.stops {
+			stopping.Go(stop)
+		}
+		stopping.Wait()
+	}
+	for index := range c.Machines {
+		c.startNode(index)
+	}
+}
+
+// RestartNode shuts the node at index down, and starts it again without waiting for it.
+func (c *Cluster) RestartNode(index int) {
+	c.stops[index]()
+	c.startNode(index)
+}
+
+func (c *Cluster) startNode(index int) {
+	name := c.Machines[index].String()
+	started := node.New(node.Config{
+		Host: c.Hosts[index], ID: model.NodeID(name), Machine: name, Directory: "/data", IsInsecure: true,
+		Listen: node.Addresses{
+			OTLPGRPC: name + ":4317", OTLPHTTP: name + ":4318", API: name + ":4380", Peer: name + ":4383",
+		},
+		Seeds:        []string{"a:4383", "b:4383", "c:4383"},
+		Settings:     c.settings,
+		MemoryBudget: 1 << 30, DiskBudget: c.DiskBudget, Metrics: prometheus.NewRegistry(),
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
+	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
-	c.StopNodes = func() {
+	running.Go(func() { assert.NoError(c.t, started.Run(ctx)) })
+	c.nodes[index], c.stops[index] = started, func() {
 		cancel()
 		running.Wait()
 	}
-	nodes := make([]*node.Node, len(c.Machines))
-	for index, machine := range c.Machines {
-		name := machine.String()
-		nodes[index] = node.New(node.Config{
-			Host: c.Hosts[index], ID: model.NodeID(name), Machine: name, Directory: "/data", IsInsecure: true,
-			Listen: node.Addresses{
-				OTLPGRPC: name + ":4317", OTLPHTTP: name + ":4318", API: name + ":4380", Peer: name + ":4383",
-			},
-			Seeds:        []string{"a:4383", "b:4383", "c:4383"},
-			Settings:     c.settings,
-			MemoryBudget: 1 << 30, DiskBudget: c.DiskBudget, Metrics: prometheus.NewRegistry(),
-			Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
-		})
-		running.Go(func() { assert.NoError(c.t, nodes[index].Run(ctx)) })
-	}
-	c.nodes = nodes
 }
 
 // NewClient returns a client that calls the node at index.

@@ -63,8 +63,9 @@ type observedNode struct {
 	isStopped   bool
 	lastSeenAt  time.Duration
 	lastLiveAt  time.Duration
-	// refusals and accountedEnd are the NodeStatus.Refusals and the Time of the newest heartbeat.
+	// refusals, rejections and accountedEnd are from the heartbeat with the highest Time.
 	refusals     RefusalHistory
+	rejections   RejectionPeriods
 	accountedEnd model.Time
 	// latestFormat is the format version that the process has announced, or zero.
 	latestFormat model.FormatVersion
@@ -183,6 +184,7 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.raiseFormatVersion(state)
 	c.markFillingDisks(state)
 	c.updateRefusalHistory(state)
+	c.updateRejections(state)
 	state.advanceFrontier(c.getFrontierLimit(state))
 	c.advanceCursors(state)
 	c.measureCursorStalls(state, now)

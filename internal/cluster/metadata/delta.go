@@ -36,6 +36,7 @@ type delta struct {
 	ServiceLimits  map[string]*quota.Limit    `cbor:",omitempty"`
 	ServiceHistory *quota.Snapshot            `cbor:",omitempty"`
 	Refusals       *refusalChange             `cbor:",omitempty"`
+	Rejections     *Rejections                `cbor:",omitempty"`
 	// StreamUpdates holds the changed streams whose Extents are those of the base version, without them.
 	StreamUpdates map[model.StreamID]Stream `cbor:",omitempty"`
 }
@@ -98,6 +99,7 @@ func newDelta(base, next *State) *delta {
 		ServiceLimits:  diffMaps(base.ServiceLimits, next.ServiceLimits),
 		ServiceHistory: diffPointers(base.ServiceHistory, next.ServiceHistory),
 		Refusals:       diffRefusals(base.Refusals, next.Refusals),
+		Rejections:     diffValues(base.Rejections, next.Rejections),
 	}
 	if base.AllowsFormat(model.FormatVersion4) {
 		change.omitKnownExtents(base)
@@ -172,6 +174,7 @@ func (d *delta) applyTo(state *State) {
 	patchMap(state.ServiceLimits, d.ServiceLimits)
 	state.ServiceHistory = cmp.Or(d.ServiceHistory, state.ServiceHistory)
 	state.Refusals = d.Refusals.applyTo(state.Refusals)
+	state.Rejections = *cmp.Or(d.Rejections, &state.Rejections)
 }
 
 func diffValues[Value any](base, next Value) *Value {

@@ -82,12 +82,18 @@ func (c *controller) assumeRefusals(base, next *State) {
 	leaseEnd := next.Time.Add(base.getLeaseDuration())
 	for id, member := range base.Members {
 		successor, node := next.Members[id], c.findObservedNode(member.Process)
-		isRenewed := successor.isLive() && successor.Process == member.Process
-		// A stopped process has closed its ports before its last heartbeat, and a drained one has no clients.
-		if member.IsDown || isRenewed || node != nil && node.isStopped || successor == nil && member.IsLeaving {
+		if member.IsDown || successor.isLive() && successor.Process == member.Process {
 			continue
 		}
-		next.addRefusal(base, model.TimeRange{From: c.getAccountedEnd(base, member), To: leaseEnd})
+		// A stopped process has closed its ports before its last heartbeat, and a drained one has no clients.
+		end := next.Time
+		if isOrderly := node != nil && node.isStopped || successor == nil && member.IsLeaving; !isOrderly {
+			end = leaseEnd
+			next.addRefusal(base, model.TimeRange{From: c.getAccountedEnd(base, member), To: end})
+		}
+		if next.AllowsFormat(model.FormatVersion5) {
+			next.Rejections.KnownFrom = max(next.Rejections.KnownFrom, end)
+		}
 	}
 }
 

@@ -64,8 +64,13 @@ func (s *State) MayBePartial(start model.Time) bool {
 
 // MayHavePartialTraces reports whether MayBePartial is true for any of starts.
 func (s *State) MayHavePartialTraces(starts model.TimeRange) bool {
-	near := model.TimeRange{From: starts.From.Add(-s.Settings.Window), To: starts.To.Add(s.Settings.Window)}
+	near := s.GetNearRange(starts)
 	return s.Refusals.findRange(near.From).Overlaps(near)
+}
+
+// GetNearRange returns the times within a window of times.
+func (s *State) GetNearRange(times model.TimeRange) model.TimeRange {
+	return model.TimeRange{From: times.From.Add(-s.Settings.Window), To: times.To.Add(s.Settings.Window)}
 }
 
 // MayAllBePartial reports whether MayBePartial is true for all of starts.
@@ -88,7 +93,7 @@ func (s *State) addRefusal(base *State, times model.TimeRange) {
 // addRefusals ignores a heartbeat that a later one has overtaken.
 func (n *observedNode) addRefusals(request *heartbeatRequest) {
 	if request.Time >= n.accountedEnd {
-		n.refusals, n.accountedEnd = request.Status.Refusals, request.Time
+		n.refusals, n.rejections, n.accountedEnd = request.Status.Refusals, request.Status.Rejections, request.Time
 	}
 }
 

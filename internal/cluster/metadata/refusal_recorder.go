@@ -28,8 +28,9 @@ const (
 type refusalRecorder struct {
 	commits singleflight.Group
 
-	mutex   sync.Mutex
-	pending RefusalHistory
+	mutex             sync.Mutex
+	pending           RefusalHistory
+	pendingRejections RejectionPeriods
 
 	// fileLock is held during a write.
 	fileLock *semaphore.Weighted
@@ -47,7 +48,7 @@ type refusalsFile struct{ Refusals RefusalHistory }
 // this process or the next reports the refusal.
 func (s *Service) RecordRefusal() {
 	state, now, recorder := s.GetState(), s.GetTime(), &s.refusals
-	lease := model.TimeRange{From: now, To: now.Add(refusalLeaseSteps * state.getHeartbeatInterval())}
+	lease := state.getRefusalPeriod(now)
 	recorder.mutex.Lock()
 	recorder.pending = recorder.pending.addRange(lease, state.Settings.Window)
 	recorder.mutex.Unlock()
@@ -110,6 +111,11 @@ func (s *Service) listPendingRefusals() RefusalHistory {
 		return isFinal || state.Refusals.coversRange(times) || state.isExpired(times)
 	})
 	return s.refusals.pending
+}
+
+// getRefusalPeriod returns the period that is recorded for a refusal at now.
+func (s *State) getRefusalPeriod(now model.Time) model.TimeRange {
+	return model.TimeRange{From: now, To: now.Add(refusalLeaseSteps * s.getHeartbeatInterval())}
 }
 
 // getHeartbeatInterval returns the usual time between two heartbeats of a node.

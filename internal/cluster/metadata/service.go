@@ -167,7 +167,7 @@ func (s *Service) getNodeStatus() (status NodeStatus) {
 	if getStatus := s.statusSource.Load(); getStatus != nil {
 		status = (*getStatus)()
 	}
-	status.Refusals = s.listPendingRefusals()
+	status.Refusals, status.Rejections = s.listPendingRefusals(), s.listPendingRejections()
 	return status
 }
 

@@ -73,8 +73,9 @@ type State struct {
 	Refusal string
 	// MaxSpanRate is the spans per second that each node may accept while decisions lag, or 0 for any number.
 	MaxSpanRate float64
-	// Refusals lists when any node refused spans for overload.
-	Refusals RefusalHistory
+	// Refusals lists when any node may have refused spans, except by a service's limit.
+	Refusals   RefusalHistory
+	Rejections Rejections
 	// ServiceLimits is indexed by quota.NormalizeName.
 	ServiceLimits map[string]*quota.Limit
 	// ServiceHistory is nil until a leader has measured the services.

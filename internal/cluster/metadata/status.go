@@ -38,6 +38,8 @@ type NodeStatus struct {
 	Export *ExportStatus `cbor:",omitempty"`
 	// Refusals lists the node's refusals that State.Refusals lacks.
 	Refusals RefusalHistory `cbor:",omitempty"`
+	// Rejections lists the node's rejections that State.Rejections lacks.
+	Rejections RejectionPeriods `cbor:",omitempty"`
 	// Usage is nil while the node starts.
 	Usage *quota.Report `cbor:",omitempty"`
 	// Counters counts from the start of this process.

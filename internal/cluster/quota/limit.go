@@ -28,6 +28,12 @@ func GetNamePattern(name string) string {
 	return name[:strings.LastIndexAny(name, "-_.:/@ ")+1] + "*"
 }
 
+// IsNamedBy reports whether the limit with the key limitName can apply to the service.name serviceName.
+func IsNamedBy(serviceName, limitName string) bool {
+	name := NormalizeName(serviceName)
+	return name == limitName || strings.HasSuffix(limitName, "*") && GetNamePattern(name) == limitName
+}
+
 // Mode tells who has set a Limit, and how.
 type Mode string
 

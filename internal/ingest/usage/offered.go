@@ -40,8 +40,10 @@ type offer struct {
 type Rejection struct {
 	// Services is indexed by quota.NormalizeName.
 	Services map[string]bool
-	// Reasons has a sentence for each limit.
-	Reasons   []string
+	// LimitNames has the key of each limit, and Reasons a sentence for it.
+	LimitNames, Reasons []string
+	// TraceIDs has the trace of each run of rejected spans.
+	TraceIDs  []model.TraceID
 	HasOthers bool
 }
 
@@ -50,7 +52,7 @@ func (r *Rejection) addService(offered *offer, limit *quota.Limit) {
 		r.Services = map[string]bool{}
 	}
 	if name := offered.account.name; !r.Services[name] {
-		r.Services[name] = true
+		r.Services[name], r.LimitNames = true, append(r.LimitNames, name)
 		r.Reasons = append(r.Reasons, fmt.Sprintf("service %q is limited: %s", name, limit.GetReason()))
 	}
 	r.Services[offered.name] = true
@@ -79,7 +81,24 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 			offered.counts[0].SpansAccepted += uint64(offered.spanCount)
 		}
 	}
+	if len(rejection.Services) > 0 {
+		rejection.TraceIDs = listTraceIDs(batch, rejection.Services)
+	}
 	return rejection
+}
+
+// listTraceIDs returns the trace of each run of batch that has spans of one of services.
+func listTraceIDs(batch *summary.Batch, services map[string]bool) (ids []model.TraceID) {
+	isSelected := map[summary.ServiceHash]bool{}
+	for _, service := range batch.Services {
+		isSelected[service.Hash] = services[quota.NormalizeName(service.Name)]
+	}
+	for offset, run := range batch.IterateRuns() {
+		if run.GetKind() == summary.Spans && isSelected[batch.GetService(offset)] {
+			ids = append(ids, *run.GetTraceID())
+		}
+	}
+	return ids
 }
 
 // measureLargeServices returns the bytes of each service, or nil if span counts are a good enough guide.

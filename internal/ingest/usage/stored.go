@@ -90,7 +90,7 @@ func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Tim
 		owner.counts[0].RecordsStored += uint64(math.Round(weight))
 	}
 	// A shape that a refusal has torn is no fault of its services.
-	if isRecord && owner.novelSpanCount == 0 && state.MayBePartial(start) {
+	if isRecord && owner.novelSpanCount == 0 && (state.MayBePartial(start) || len(state.ListRejectedServices(start)) > 0) {
 		return
 	}
 	if owner.account.usage[quota.StoredBytes] += weight * float64(size); !isRecurring {

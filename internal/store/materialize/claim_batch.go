@@ -39,13 +39,21 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 		return err
 	}
 	w.findClaimedWindows(batch, claims, table)
+	getMark := func(model.TraceKey, []byte) registry.Mark { return tasks[0].GetMark() }
+	if first.Queue != registry.LargeClaims {
+		marks, err := w.newMarker(ctx, batch.claims)
+		if err != nil {
+			return err
+		}
+		getMark = marks.getMark
+	}
 	batch.writer = w.shard.NewWriter(getNewestStart(batch.windows), batch.outcome.Finished...)
 	largeIndexes, err := w.storeClaimedTraces(ctx, first.Queue, batch)
 	// A trace that takes minutes holds back neither the other claims nor Progress.CompleteCursor, so it causes no
 	// refusal and no failover.
 	for _, index := range largeIndexes {
-		id := registry.TaskID{Queue: registry.LargeClaims, Anchor: first.Anchor}
-		batch.outcome.Claims = append(batch.outcome.Claims, registry.Task{ID: id, Members: batch.claims[index : index+1]})
+		claim := batch.claims[index]
+		batch.outcome.Claims = append(batch.outcome.Claims, registry.NewLargeClaim(claim, first.Anchor, getMark(claim.Trace, nil)))
 	}
 	if err == nil && len(batch.lost) > 0 {
 		err = w.replaceClaims(ctx, &batch.outcome, batch.lost, limit)
@@ -53,6 +61,7 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	if err != nil {
 		return err
 	}
+	batch.writer.SetMarks(getMark)
 	return batch.writer.Commit(ctx, batch.outcome)
 }
 

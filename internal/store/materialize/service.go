@@ -24,6 +24,7 @@ import (
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
@@ -63,6 +64,7 @@ type Streams interface {
 type Shards interface {
 	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
+	VisitAdjacentOperations(ctx context.Context, shard model.Shard, limitName string, visit func([]uint64) error) error
 }
 
 // Config configures a Service.
@@ -74,6 +76,11 @@ type Config struct {
 	Metadata metadata.View
 	// MemoryBudget sizes the fetches and the link plans, in bytes. Larger ones read each request fewer times.
 	MemoryBudget int64
+	// FilterBudget bounds the bytes in which the node remembers the traces that service limits have cut.
+	FilterBudget int64
+	// Transport may be nil if no service is limited.
+	Transport *transport.Transport
+	Process   model.Process
 	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except in a record's first part.
 	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte)
 	Gate         *priority.Gate
@@ -96,6 +103,8 @@ type Service struct {
 	ledShardCount atomic.Int32
 	// lateCursors holds, for each shard, the last cursor for which runLateMarks has finished on this node.
 	lateCursors []atomic.Int64
+	rejected    rejectedTraces
+	adjacencies adjacencyCache
 }
 
 // New returns a Service. config.Metadata must already be valid.
@@ -117,6 +126,10 @@ func New(config Config) *Service {
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
 	s.lateCursors = make([]atomic.Int64, s.settings.ShardCount)
 	s.linkFetcher = newFetcher(s, true)
+	s.adjacencies.searches = map[string]*adjacency{}
+	if config.Transport != nil {
+		rejectionsMethod.Handle(config.Transport, s.handleRejections)
+	}
 	return s
 }
 

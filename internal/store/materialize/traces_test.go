@@ -38,6 +38,36 @@ func TestLargeTraceDelaysNoOtherRecordOfItsShard(t *testing.T) {
 	})
 }
 
+func TestFlowIsFirstSeenWithItsLargeTraceAlthoughALaterOneIsStoredBefore(t *testing.T) {
+	for name, report := range map[string]func(*fixture){
+		"separate batches": func(f *fixture) {
+			for f.reported < origin+2*bucket {
+				f.reportInterval()
+			}
+		},
+		"one batch": func(f *fixture) { f.reportBacklog(int(2 * bucket / interval)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				large, small := newLargeTrace(newTrace(1, bucket-1, 2)), newTrace(2, bucket, 2)
+				p := newPipeline(1, []*trace{large, small})
+				p.traceSize, p.blockedID = 1<<30, large.ID
+				f := startFixture(t, 1, p)
+				report(f)
+				f.WaitUntil("the small trace is stored", func() bool { return f.getTotals().CompleteCount == 1 })
+				close(p.unblocked)
+				f.waitUntilIdle()
+				groups := f.readGroups()
+				require.Len(t, groups, 2)
+				for _, group := range groups {
+					require.Equal(t, origin, group.FirstSeen)
+					require.Equal(t, origin, group.FirstWhole)
+				}
+			})
+		})
+	}
+}
+
 func TestGroupsOfLargeTracesGrowWhateverTheOrderOfStoring(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		blocked, older, newer := newTrace(1, 0, 2), newLargeTrace(newTrace(2, 1, 4)), newLargeTrace(newTrace(3, interval, 6))

@@ -28,18 +28,25 @@ func (s *Snapshot) findFeatures(rows scan) page[uint64] {
 	if rows.Sought == nil {
 		return page[uint64]{}
 	}
-	search, shapes := shape.NewFeatureSearch(rows.Sought.Features), new(shape.Decoder)
+	search := shape.NewFeatureSearch(rows.Sought.Features)
+	next := s.visitFlowShapes(rows, rows.Sought.Buckets, search.AddFlow)
+	return page[uint64]{Items: search.Found, Next: next}
+}
+
+// visitFlowShapes calls visit for each announced flow of one page that has a record in buckets. It returns page.Next.
+func (s *Snapshot) visitFlowShapes(rows scan, buckets model.TimeRange, visit func(*shape.Shape)) (next []byte) {
+	shapes := new(shape.Decoder)
 	addShape := func(encoded []byte) {
 		decoded, err := shapes.Decode(encoded)
 		if s.recordError(err); err == nil {
-			search.AddFlow(decoded)
+			visit(decoded)
 		}
 	}
 	var flow Flow
 	var missing []RecordKey
-	next := readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (_ struct{}, size int) {
+	next = readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (_ struct{}, size int) {
 		s.recordError(flow.readEntry(value.data))
-		switch length, end := flow.Runs.MeasureOverlap(rows.Sought.Buckets); {
+		switch length, end := flow.Runs.MeasureOverlap(buckets); {
 		case length == 0 || !flow.IsAnnounced:
 		case flow.Shape != nil:
 			addShape(flow.Shape)
@@ -56,5 +63,5 @@ func (s *Snapshot) findFeatures(rows scan) page[uint64] {
 			addShape(record.Shape)
 		}
 	}
-	return page[uint64]{Items: search.Found, Next: next}
+	return next
 }

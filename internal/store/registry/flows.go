@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"sort"
 	"time"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/model"
 )
@@ -81,8 +83,11 @@ func (r *Runs) addRun(run model.TimeRange) {
 	}
 }
 
-// addRuns makes r the union with other, which is not empty and usually follows it.
+// addRuns makes r the union with other, which usually follows it.
 func (r *Runs) addRuns(other Runs) {
+	if len(other) == 0 {
+		return
+	}
 	if len(*r) == 0 || (*r)[len(*r)-1].To <= other[0].From {
 		r.addRun(other[0])
 		*r = append(*r, other[1:]...)
@@ -96,22 +101,39 @@ func (r *Runs) addRuns(other Runs) {
 	}
 }
 
+// trimRuns removes the times that are less than before.
+func (r *Runs) trimRuns(before model.Time) {
+	expiredCount := sort.Search(len(*r), func(index int) bool { return (*r)[index].To > before })
+	if *r = slices.Delete(*r, 0, expiredCount); len(*r) > 0 {
+		(*r)[0].From = max((*r)[0].From, before)
+	}
+}
+
 // TrimRuns removes the times that are less than before, and reports whether any run remains.
 func (f *Flow) TrimRuns(before model.Time) bool {
-	expiredCount := sort.Search(len(f.Runs), func(index int) bool { return f.Runs[index].To > before })
-	if f.Runs = slices.Delete(f.Runs, 0, expiredCount); len(f.Runs) > 0 {
-		f.Runs[0].From = max(f.Runs[0].From, before)
-	}
+	f.Runs.trimRuns(before)
+	f.PartialRuns.trimRuns(before)
 	return len(f.Runs) > 0
 }
 
-// inheritFrom adds the fields of other, apart from Runs, to f.
+// inheritFrom adds the fields of other, apart from its runs, to f.
 func (f *Flow) inheritFrom(other *Flow) {
 	f.FirstSeen, f.IsAnnounced = min(f.FirstSeen, other.FirstSeen), f.IsAnnounced || other.IsAnnounced
+	if other.FirstWhole != 0 {
+		f.FirstWhole = min(cmp.Or(f.FirstWhole, NoWholeRecord), other.FirstWhole)
+	}
 }
+
+// marksPrefix begins an entry that has FirstWhole and PartialRuns. No shortest varint begins with it.
+var marksPrefix = []byte{0x80, 0}
 
 // appendEntry appends the value of the entry for f, whose key is f.Fingerprint.
 func (f *Flow) appendEntry(data []byte) []byte {
+	if f.FirstWhole != 0 {
+		partialRuns, _ := f.PartialRuns.MarshalBinary() // It cannot fail.
+		data = appendVarints(append(data, marksPrefix...), uint64(f.FirstWhole-f.FirstSeen), uint64(len(partialRuns)))
+		data = append(data, partialRuns...)
+	}
 	data = appendVarints(appendFlaggedTime(data, 0, f.FirstSeen, f.IsAnnounced), uint64(len(f.Shape)))
 	data, _ = f.Runs.AppendBinary(append(data, f.Shape...)) // It cannot fail.
 	return data
@@ -119,12 +141,19 @@ func (f *Flow) appendEntry(data []byte) []byte {
 
 // readEntry makes f.Shape a part of data.
 func (f *Flow) readEntry(data []byte) error {
-	packed := decoder{data: data}
+	data, hasMarks := bytes.CutPrefix(data, marksPrefix)
+	packed, wholeOffset, partialRuns := decoder{data: data}, uint64(0), []byte(nil)
+	if hasMarks {
+		wholeOffset, partialRuns = packed.readVarint(), packed.readSizedBytes()
+	}
 	f.FirstSeen, f.IsAnnounced = packed.readFlaggedTime(0)
+	if f.FirstWhole = 0; hasMarks {
+		f.FirstWhole = f.FirstSeen + model.Time(wholeOffset)
+	}
 	if f.Shape = packed.readSizedBytes(); len(f.Shape) == 0 {
 		f.Shape = nil
 	}
-	return cmp.Or(packed.err, f.Runs.UnmarshalBinary(packed.data))
+	return cmp.Or(packed.err, f.PartialRuns.UnmarshalBinary(partialRuns), f.Runs.UnmarshalBinary(packed.data))
 }
 
 // combineFlows is combineValues for the flow table. The value is valid until the next call.
@@ -133,11 +162,12 @@ func (s *Snapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRe
 		values = append(slices.Clip(values), s.convertVersion3Flow(row))
 	}
 	sum, part := &s.cache.flowSum, &s.cache.flowPart
-	*sum = Flow{FirstSeen: allBuckets, Runs: sum.Runs[:0]}
+	*sum = Flow{FirstSeen: allBuckets, Runs: sum.Runs[:0], PartialRuns: sum.PartialRuns[:0]}
 	for _, entry := range slices.Backward(values) {
 		if s.recordError(part.readEntry(entry)); part.TrimRuns(s.State.ExpiredBefore) {
 			sum.inheritFrom(part)
 			sum.Runs.addRuns(part.Runs)
+			sum.PartialRuns.addRuns(part.PartialRuns)
 		}
 		if part.Shape != nil && !s.cache.omitsShapes {
 			sum.Shape = part.Shape
@@ -154,10 +184,11 @@ func (s *Snapshot) inheritFlows(flows []Flow) (ends []model.Time) {
 	var earlier Flow
 	inheritEntry := func(index int, _, value []byte) bool {
 		if s.recordError(earlier.readEntry(value)); earlier.TrimRuns(s.State.ExpiredBefore) {
-			ends[index] = earlier.Runs[len(earlier.Runs)-1].To
+			ends[index] = max(ends[index], earlier.Runs[len(earlier.Runs)-1].To)
 			flows[index].inheritFrom(&earlier)
 		}
-		return ends[index] != 0
+		// The entry of a large trace may follow one that its writer has not seen.
+		return ends[index] != 0 && flows[index].FirstWhole != NoWholeRecord
 	}
 	s.lookupEntries(flowIndex, len(flows), func(index int) []byte { return flows[index].Fingerprint[:] }, inheritEntry)
 	if s.State.FormatVersion == formatVersion && s.State.Version3SequenceEnd == 0 {
@@ -172,9 +203,11 @@ func (s *Snapshot) inheritFlows(flows []Flow) (ends []model.Time) {
 	return ends
 }
 
-// buildFlowSegment sets the FirstSeen of records, which are in order of key, and returns the change that adds them
-// to their flows.
-func (s *Snapshot) buildFlowSegment(records []*Record, emitRow func(key, value []byte)) segmentChange {
+// buildFlowSegment sets the FirstSeen and FirstWhole of records, which are in order of key, and returns the change
+// that adds them to their flows. claims is Outcome.Claims.
+func (s *Snapshot) buildFlowSegment(
+	records []*Record, claims []Task, state *metadata.State, emitRow func(key, value []byte),
+) segmentChange {
 	builder := flowIndex.newBuilder(records[len(records)-1].Key.Bucket, rand.Uint64(), emitRow)
 	records = slices.Clone(records)
 	sortByFingerprint(records)
@@ -185,6 +218,14 @@ func (s *Snapshot) buildFlowSegment(records []*Record, emitRow func(key, value [
 		}
 	}
 	ends, copiedSize := s.inheritFlows(flows), 0
+	for index := range flows {
+		if flow := &flows[index]; flow.FirstWhole == 0 && state.AllowsFormat(model.FormatVersion5) {
+			if flow.FirstWhole = NoWholeRecord; ends[index] != 0 {
+				flow.FirstWhole = s.findFirstWhole(flow, state)
+			}
+		}
+	}
+	s.addLargeClaims(flows, claims, state)
 	var runs Runs
 	var value []byte
 	for index := range flows {
@@ -194,6 +235,7 @@ func (s *Snapshot) buildFlowSegment(records []*Record, emitRow func(key, value [
 			flow.Shape, copiedSize = first.Shape, copiedSize+len(first.Shape)
 		}
 		for flow.Runs = runs[:0]; len(records) > 0 && records[0].Key.Fingerprint == flow.Fingerprint; records = records[1:] {
+			flow.addBucket(records[0].Key.Bucket, records[0].Mark.IsPartial(state, records[0].Representative.Start))
 			flow.addRecord(records[0], s.machine.settings)
 		}
 		runs, value = flow.Runs, flow.appendEntry(value[:0])
@@ -210,10 +252,16 @@ func sortByFingerprint(records []*Record) {
 	})
 }
 
-// addRecord adds record, whose bucket is after those of f, and sets its FirstSeen.
+// addRecord adds record, whose bucket is after those of f, and sets its FirstSeen and FirstWhole.
 func (f *Flow) addRecord(record *Record, settings model.Settings) {
 	record.FirstSeen, f.IsAnnounced = f.FirstSeen, f.IsAnnounced || record.IsAnnounced()
 	f.Runs.addRun(settings.GetBucket(record.Key.Bucket))
+	switch record.Mark {
+	case Whole:
+		record.FirstWhole = f.FirstWhole
+	case Partial:
+		f.PartialRuns.addRun(settings.GetBucket(record.Key.Bucket))
+	}
 }
 
 // flowPage is a page of the flow table.

@@ -5,16 +5,23 @@ import "flowdedup/internal/platform/model"
 // externalParentFlag is added to a header's queue number. Only runs of format version 4 lead to it.
 const externalParentFlag = 0x40
 
+// markShift is the position of a header's Mark in that number. With the mark Whole, FirstWhole ends the header.
+const markShift = 7
+
 func appendHeader(data key, header *Header) []byte {
 	data = appendLocation(appendLocation(data.addTrace(header.Representative), header.location), header.shapeLocation)
 	data = appendFlaggedTime(data, 0, header.StoredAt, header.IsComplete)
 	data = appendFlaggedTime(data, 0, header.FirstSeen, header.IsTruncated)
 	data = appendVarints(data, uint64(header.SpanCount), uint64(header.MemberCount), uint64(header.UnresolvedCount))
-	queueAndFlags := uint64(header.task.Queue)
+	queueAndFlags := uint64(header.task.Queue) | uint64(header.Mark)<<markShift
 	if header.HasExternalParent {
 		queueAndFlags |= externalParentFlag
 	}
-	return appendVarints(data, queueAndFlags, uint64(header.task.Anchor), header.task.Number)
+	data = appendVarints(data, queueAndFlags, uint64(header.task.Anchor), header.task.Number)
+	if header.Mark == Whole {
+		data = appendVarints(data, uint64(header.FirstWhole-header.FirstSeen))
+	}
+	return data
 }
 
 // readHeader reads the result of appendHeader, which has no Shape.
@@ -26,8 +33,11 @@ func (d *decoder) readHeader() (header Header) {
 	header.UnresolvedCount = int(d.readVarint())
 	queueAndFlags := d.readVarint()
 	header.HasExternalParent = queueAndFlags&externalParentFlag != 0
-	queue := Queue(queueAndFlags &^ externalParentFlag)
+	queue := Queue(queueAndFlags % externalParentFlag)
 	header.task = TaskID{Queue: queue, Anchor: model.Time(d.readVarint()), Number: d.readVarint()}
+	if header.Mark = Mark(queueAndFlags >> markShift); header.Mark == Whole {
+		header.FirstWhole = header.FirstSeen + model.Time(d.readVarint())
+	}
 	return header
 }
 

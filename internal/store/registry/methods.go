@@ -50,6 +50,8 @@ type scan struct {
 	WithShapes bool `cbor:",omitempty"`
 	// Sought is for findFeaturesMethod.
 	Sought *featureQuery `cbor:",omitempty"`
+	// LimitName is for findAdjacentMethod.
+	LimitName string `cbor:",omitempty"`
 	// MinTraceCount is RecordQuery.MinTraceCount.
 	MinTraceCount uint64 `cbor:",omitempty"`
 }

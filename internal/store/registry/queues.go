@@ -73,7 +73,8 @@ type TaskID struct {
 
 // Task is a unit of work in a queue.
 type Task struct {
-	ID      TaskID
+	ID TaskID
+	// Action is a Mark in LargeClaims.
 	Action  Action
 	Members []Member
 	// Due is the link cursor that a task in a deferred queue waits for.

@@ -117,7 +117,9 @@ func TestRetentionTrimsFlowsAndAdditions(t *testing.T) {
 		runs := registry.Runs{
 			{From: origin + bucket, To: origin + 2*bucket}, {From: origin + 3*bucket, To: origin + 4*bucket},
 		}
-		require.Equal(t, []registry.Flow{{Fingerprint: makeID(0), IsAnnounced: true, FirstSeen: origin, Runs: runs}}, flows)
+		require.Equal(t, []registry.Flow{
+			{Fingerprint: makeID(0), IsAnnounced: true, FirstSeen: origin, FirstWhole: origin, Runs: runs},
+		}, flows)
 		require.Equal(t, 2, f.GetSummary(0).MemberCount)
 		additions, err := f.Client.ListAdditions(t.Context(), 0, 0)
 		require.NoError(t, err)
@@ -213,7 +215,7 @@ func TestReadInPartsNeverMixesCopiesOfATrace(t *testing.T) {
 func TestIntermittentFlowKeepsEveryRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t)
-		expected := registry.Flow{Fingerprint: makeID(0), IsAnnounced: true, FirstSeen: origin}
+		expected := registry.Flow{Fingerprint: makeID(0), IsAnnounced: true, FirstSeen: origin, FirstWhole: origin}
 		for index := range model.Time(21) {
 			start := origin + 2*index*bucket
 			expected.Runs = append(expected.Runs, model.TimeRange{From: start, To: start + bucket})

@@ -56,6 +56,9 @@ type Header struct {
 	StoredAt          model.Time
 	// FirstSeen is Flow.FirstSeen at StoredAt.
 	FirstSeen model.Time
+	Mark      Mark
+	// FirstWhole is Flow.FirstWhole at StoredAt. It is set only with the mark Whole.
+	FirstWhole model.Time
 	// SpanCount counts the spans of the representative.
 	SpanCount int
 	// MemberCount includes the representative.
@@ -230,6 +233,10 @@ type Flow struct {
 	FirstSeen model.Time
 	// Runs lists the maximal ranges of consecutive retained buckets, in ascending order.
 	Runs Runs
+	// FirstWhole is the start of the first bucket whose record is not partial, which may have expired, or NoWholeRecord.
+	// It is zero if all records have NoMark. PartialRuns is the part of Runs whose records have the mark Partial.
+	FirstWhole  model.Time `cbor:"-"`
+	PartialRuns Runs       `cbor:"-"`
 	// Shape is the Header.Shape of one of the flow's records, or empty. Only Client.VisitFlowsWithShapes returns it.
 	Shape []byte `cbor:"-"`
 }

@@ -65,6 +65,7 @@ func (c *Cluster) Start(t testing.TB, seed uint64, setup func(*consensustest.Ins
 		Identity: model.IdentityHistory{{}},
 		Limits:   model.Limits{Retention: time.Hour, MaxGroupTraces: 100_000, MaxBucketLinkedTraces: 2_000_000},
 		Members:  map[model.NodeID]*metadata.Member{}, Shards: make([]metadata.Group, ShardCount), Cursor: Origin,
+		Frontier: math.MaxInt32,
 	})
 	peers, state := consensustest.ListPeers(0, 1, 2), c.GetState()
 	for _, peer := range peers {

@@ -1,0 +1,105 @@
+package materialize
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// An exporter whose requests are refused drops spans that no node ever sees. Their traces are recognized by the
+// operations that called the limited service, or that it called, in the stored flows.
+
+const (
+	// adjacencyLifetime is the age at which the stored flows are searched again.
+	adjacencyLifetime = 10 * time.Minute
+	// adjacencyWait is how long after the start of a search the batches wait for it. Later ones mark their records.
+	adjacencyWait = 5 * time.Second
+	// maxAdjacentCount bounds the operations of one service. Beyond it, every record is marked.
+	maxAdjacentCount = 64 << 10
+)
+
+// adjacency is the search for the operations that are adjacent to one limited service.
+type adjacency struct {
+	startedAt time.Time
+	// done is closed at the end of the search.
+	done chan struct{}
+	// operations is immutable. It is that of the previous search until the end of this one, or nil if there is none.
+	operations map[uint64]bool
+}
+
+// adjacencyCache has the searches of this node, by the name of the limit.
+type adjacencyCache struct {
+	mutex    sync.Mutex
+	searches map[string]*adjacency
+}
+
+// getAdjacentOperations returns the results of shape.ListAdjacentOperations for service in all stored flows, or nil if
+// they are unknown.
+func (s *Service) getAdjacentOperations(ctx context.Context, service string) map[uint64]bool {
+	cache := &s.adjacencies
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	search := cache.searches[service]
+	if search == nil || time.Since(search.startedAt) > adjacencyLifetime {
+		search = s.startSearch(ctx, service)
+	}
+	if search.operations == nil {
+		cache.mutex.Unlock()
+		select {
+		case <-search.done:
+		case <-time.After(time.Until(search.startedAt.Add(adjacencyWait))):
+		}
+		cache.mutex.Lock()
+	}
+	return search.operations
+}
+
+// startSearch requires the mutex of s.adjacencies. The search ends with ctx, and the next batch then starts another.
+func (s *Service) startSearch(ctx context.Context, service string) *adjacency {
+	cache, search := &s.adjacencies, &adjacency{startedAt: time.Now(), done: make(chan struct{})}
+	if previous := cache.searches[service]; previous != nil {
+		search.operations = previous.operations
+	}
+	cache.searches[service] = search
+	go func() {
+		defer close(search.done)
+		operations, err := s.searchOperations(ctx, service)
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		if search.operations = operations; err != nil {
+			delete(cache.searches, service)
+		}
+	}()
+	return search
+}
+
+func (s *Service) searchOperations(ctx context.Context, service string) (map[uint64]bool, error) {
+	operations := map[uint64]bool{}
+	for shard := range model.Shard(s.settings.ShardCount) {
+		err := s.config.Shards.VisitAdjacentOperations(ctx, shard, service, func(page []uint64) error {
+			for _, operation := range page {
+				if len(operations) < maxAdjacentCount {
+					operations[operation] = true
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(operations) == maxAdjacentCount {
+		return nil, nil
+	}
+	return operations, nil
+}
+
+// forgetSearches drops the searches for limits that no longer reject spans, because flows may then gain their services.
+func (c *adjacencyCache) forgetSearches(isRejecting func(service string) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.searches, func(service string, _ *adjacency) bool { return !isRejecting(service) })
+}

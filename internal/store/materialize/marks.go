@@ -1,0 +1,88 @@
+package materialize
+
+import (
+	"context"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
+)
+
+// marker decides which records of a batch may be partial.
+type marker struct {
+	state *metadata.State
+	// intact has the traces that opened near a rejection, and of which no node has rejected a span.
+	intact map[model.TraceKey]bool
+	// adjacent has the result of getAdjacentOperations for each limit that has rejected spans near one of them.
+	adjacent map[string]map[uint64]bool
+	shapes   shape.Decoder
+}
+
+// newMarker waits until this node knows of every refusal that can have cut the traces of claims. It must precede
+// their fetch, because nodes remember their rejections only while they run.
+func (w *worker) newMarker(ctx context.Context, claims []registry.Member) (*marker, error) {
+	var newestStart model.Time
+	for _, claim := range claims {
+		newestStart = max(newestStart, claim.Trace.Start)
+	}
+	state, changed := w.config.Metadata.WatchState()
+	for ; state.GetFinalRefusalsEnd() <= newestStart.Add(w.settings.Window); state, changed = w.config.Metadata.WatchState() {
+		if err := notify.Wait(ctx, changed); err != nil {
+			return nil, err
+		}
+	}
+	m := &marker{state: state, adjacent: map[string]map[uint64]bool{}}
+	w.adjacencies.forgetSearches(func(service string) bool { return state.Rejections.Periods[service] != nil })
+	if len(state.Rejections.Periods) == 0 {
+		return m, nil
+	}
+	var candidates []model.TraceKey
+	for _, claim := range claims {
+		services := state.ListRejectedServices(claim.Trace.Start)
+		if len(services) == 0 || claim.Trace.Start.Add(-w.settings.Window) < state.Rejections.KnownFrom {
+			continue
+		}
+		candidates = append(candidates, claim.Trace)
+		for _, service := range services {
+			m.adjacent[service] = nil
+		}
+	}
+	m.intact = w.findIntact(ctx, state, candidates)
+	for service := range m.adjacent {
+		m.adjacent[service] = w.getAdjacentOperations(ctx, service)
+	}
+	return m, ctx.Err()
+}
+
+// getMark returns the mark of the record for trace. encodedShape is nil if the trace has not been read.
+func (m *marker) getMark(trace model.TraceKey, encodedShape []byte) registry.Mark {
+	switch {
+	case trace.Start < m.state.GetStoredMarksStart():
+		return registry.NoMark
+	case m.state.MayBePartial(trace.Start) || m.mayBeCut(trace, encodedShape):
+		return registry.Partial
+	}
+	return registry.Whole
+}
+
+// mayBeCut reports whether a service's limit may have kept spans of trace from arriving.
+func (m *marker) mayBeCut(trace model.TraceKey, encodedShape []byte) bool {
+	services := m.state.ListRejectedServices(trace.Start)
+	if len(services) == 0 {
+		return false
+	}
+	flow, err := m.shapes.Decode(encodedShape)
+	if !m.intact[trace] || err != nil || flow.IsTruncated() {
+		return true
+	}
+	for _, service := range services {
+		isLimited := func(name string) bool { return quota.IsNamedBy(name, service) }
+		if operations := m.adjacent[service]; operations == nil || flow.MayLackService(isLimited, operations) {
+			return true
+		}
+	}
+	return false
+}

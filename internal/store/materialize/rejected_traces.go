@@ -1,0 +1,127 @@
+package materialize
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/segment"
+)
+
+const (
+	// A node has up to maxFilterCount filters, each for a window plus minFilterPeriod. While storing is too far behind
+	// for that, the newest one fills up, and its false positives mark more traces.
+	maxFilterCount  = 8
+	minFilterPeriod = 10 * time.Second
+	// filterKeySize is the bytes that segment.NewFilter takes for each key.
+	filterKeySize = 2
+	maxFilterSize = 16 << 20
+
+	rejectionsTimeout       = 2 * time.Second
+	maxConcurrentRejections = 32
+)
+
+var rejectionsMethod = transport.Method[rejectionsRequest, rejectionsResponse]{Name: "materialize.Rejections"}
+
+type rejectionsRequest struct{ Traces []model.TraceKey }
+
+type rejectionsResponse struct {
+	Process model.Process
+	// Indexes lists the traces of which Process may have rejected a span.
+	Indexes []int
+}
+
+// rejectionFilter has the IDs of the traces with spans that were rejected in times.
+type rejectionFilter struct {
+	segment.Filter
+	times model.TimeRange
+}
+
+// rejectedTraces remembers what this node has rejected, until the traces are stored.
+type rejectedTraces struct {
+	mutex   sync.Mutex
+	filters []rejectionFilter
+}
+
+// releaseFilters requires mutex.
+func (r *rejectedTraces) releaseFilters(state *metadata.State) {
+	r.filters = slices.DeleteFunc(r.filters, func(filter rejectionFilter) bool {
+		return state.GetNearRange(filter.times).To < state.Cursor
+	})
+}
+
+// RecordRejectedTraces must precede the answer that rejects spans of the traces with ids.
+func (s *Service) RecordRejectedTraces(ids []model.TraceID) {
+	r := &s.rejected
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.releaseFilters(s.config.Metadata.GetState())
+	now, count := s.config.Metadata.GetTime(), len(r.filters)
+	if count == 0 || count < maxFilterCount && now.Sub(r.filters[count-1].times.From) > s.settings.Window+minFilterPeriod {
+		keyCount := int(min(s.config.FilterBudget/maxFilterCount, maxFilterSize) / filterKeySize)
+		r.filters = append(r.filters, rejectionFilter{segment.NewFilter(keyCount), model.TimeRange{From: now}})
+	}
+	newest := &r.filters[len(r.filters)-1]
+	newest.times.To = now + 1
+	for index := range ids {
+		newest.AddHash(xxh3.Hash(ids[index][:]))
+	}
+}
+
+func (s *Service) handleRejections(_ context.Context, request *rejectionsRequest) (*rejectionsResponse, error) {
+	r, state := &s.rejected, s.config.Metadata.GetState()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.releaseFilters(state)
+	response := &rejectionsResponse{Process: s.config.Process}
+	for index, trace := range request.Traces {
+		hash, near := xxh3.Hash(trace.ID[:]), state.GetNearRange(model.TimeRange{From: trace.Start, To: trace.Start + 1})
+		if slices.ContainsFunc(r.filters, func(filter rejectionFilter) bool {
+			return filter.times.Overlaps(near) && filter.MayContain(hash)
+		}) {
+			response.Indexes = append(response.Indexes, index)
+		}
+	}
+	return response, nil
+}
+
+// findIntact returns those of traces of which no live member of state has rejected a span. It returns none if a member
+// does not answer.
+func (s *Service) findIntact(ctx context.Context, state *metadata.State, traces []model.TraceKey) map[model.TraceKey]bool {
+	var mutex sync.Mutex
+	intact := make(map[model.TraceKey]bool, len(traces))
+	for _, trace := range traces {
+		intact[trace] = true
+	}
+	ctx, cancel := context.WithTimeout(ctx, rejectionsTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentRejections)
+	for _, member := range state.Members {
+		if member.IsDown || len(traces) == 0 {
+			continue
+		}
+		calls.Go(func() error {
+			response, err := rejectionsMethod.Call(ctx, s.config.Transport, member.GetPeer(), &rejectionsRequest{traces})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil || response.Process != member.Process {
+				clear(intact)
+				return nil
+			}
+			for _, index := range response.Indexes {
+				delete(intact, traces[index])
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+	return intact
+}

@@ -1,0 +1,97 @@
+package registry
+
+import (
+	"slices"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+)
+
+// Mark tells whether a refusal may have torn a representative. It never changes.
+type Mark uint8
+
+// The values of Mark.
+const (
+	// NoMark is that of a bucket before metadata.State.GetStoredMarksStart. State.MayBePartial decides there.
+	NoMark Mark = iota
+	Whole
+	Partial
+)
+
+// NoWholeRecord is the FirstWhole of a flow that has only partial records.
+const NoWholeRecord = allBuckets
+
+// IsPartial reports whether a record with mark m, whose representative opened at start, may be partial.
+func (m Mark) IsPartial(state *metadata.State, start model.Time) bool {
+	return m == Partial || m == NoMark && state.MayBePartial(start)
+}
+
+// NewLargeClaim returns the task that stores claim separately. The task keeps mark, because the flow's next record
+// may be stored first.
+func NewLargeClaim(claim Member, anchor model.Time, mark Mark) Task {
+	return Task{ID: TaskID{Queue: LargeClaims, Anchor: anchor}, Action: Action(mark), Members: []Member{claim}}
+}
+
+// GetMark returns the mark of a task of LargeClaims.
+func (t Task) GetMark() Mark { return Mark(t.Action) }
+
+// SetMarks sets the mark of each record that PutRepresentative has added.
+func (w *Writer) SetMarks(getMark func(trace model.TraceKey, encodedShape []byte) Mark) {
+	for _, record := range w.records {
+		record.Mark = getMark(record.Representative, record.Shape)
+	}
+}
+
+// addBucket updates FirstSeen and FirstWhole for a record, which need not be the newest.
+func (f *Flow) addBucket(bucket model.Time, isPartial bool) {
+	if f.FirstSeen = min(f.FirstSeen, bucket); f.FirstWhole != 0 && !isPartial {
+		f.FirstWhole = min(f.FirstWhole, bucket)
+	}
+}
+
+// addLargeClaims applies addBucket to flows, which are in order of fingerprint, for the records that are claimed but
+// wait in LargeClaims. added has the claims that are about to join that queue.
+func (s *Snapshot) addLargeClaims(flows []Flow, added []Task, state *metadata.State) {
+	addTask := func(task Task) {
+		for _, claim := range task.Members {
+			index, isFound := slices.BinarySearchFunc(flows, claim.Record.Fingerprint,
+				func(flow Flow, target model.Fingerprint) int { return flow.Fingerprint.Compare(target) })
+			if isFound && task.ID.Queue == LargeClaims {
+				flows[index].addBucket(claim.Record.Bucket, task.GetMark().IsPartial(state, claim.Trace.Start))
+			}
+		}
+	}
+	s.scanTasks(LargeClaims, noAnchor, func(task Task, members *decoder) bool {
+		task.Members = members.readMembers()
+		addTask(task)
+		return true
+	})
+	for _, task := range added {
+		addTask(task)
+	}
+}
+
+// findFirstWhole returns the FirstWhole of a stored flow whose entries lack it, because its records have NoMark.
+func (s *Snapshot) findFirstWhole(flow *Flow, state *metadata.State) model.Time {
+	if !state.MayHavePartialTraces(state.Settings.GetBucket(flow.FirstSeen)) {
+		return flow.FirstSeen
+	}
+	var stored Flow
+	prefix := newKey(flowTable).addID(flow.Fingerprint)
+	s.scanTable(prefix, prefix.getEnd(), func(_, value *decoder) bool {
+		s.recordError(stored.readEntry(value.data))
+		return false
+	})
+	if stored.FirstWhole != 0 {
+		return stored.FirstWhole
+	}
+	for _, run := range stored.Runs {
+		for bucket := run.From; bucket < run.To; bucket = bucket.Add(state.Settings.Bucket) {
+			header := s.GetHeader(RecordKey{Bucket: bucket, Fingerprint: flow.Fingerprint})
+			if header != nil && !header.Mark.IsPartial(state, header.Representative.Start) {
+				return bucket
+			}
+		}
+	}
+	return NoWholeRecord
+}
