@@ -62,4 +62,14 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [idle-cost.md](idle-cost.md) | Idle CPU and memory at 200 nodes, and recovery from saturated cores |
 | [scale.md](scale.md) | What broke on up to 1,000 nodes, and the roofline at 6 million spans a second |
 
+The following entries each record a bug, or the bugs of one cause: who found it, how it showed, its cause, its fix and its test.
+
+| Entry | Bug |
+|---|---|
+| [unreliable-tests.md](unreliable-tests.md) | Tests that failed now and then through their own faults |
+| [unmarked-torn-traces.md](unmarked-torn-traces.md) | Torn traces were announced as new flows |
+| [unstable-new.md](unstable-new.md) | `new` changed after sealing |
+| [limited-service-marks.md](limited-service-marks.md) | One limited service suppressed every new flow |
+| [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |
+
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

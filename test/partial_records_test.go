@@ -113,7 +113,8 @@ func TestLimitedServiceMarksOnlyTheRecordsThatItMayHaveCut(t *testing.T) {
 			harness.Span{Trace: whole, ID: 4, Parent: 3, Service: "disk", Name: "known callee"},
 		))
 		limitService(t, c, "audit")
-		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), ID: 2, Parent: 1, Service: "audit"}))
+		require.Error(t, trySendSpans(t, c, 1,
+			harness.Span{Trace: harness.NewTraceID(2), ID: 2, Parent: 1, Service: "audit"}))
 		require.NoError(t, trySendSpans(t, c, 2,
 			harness.Span{Trace: harness.NewTraceID(3), ID: 2, Parent: 1, Service: "audit"},
 			harness.Span{Trace: harness.NewTraceID(4), Service: "shop", Name: "in a mixed request"}))

@@ -31,7 +31,7 @@ const (
 var (
 	errNotJoined   = errors.New("the node has not joined the cluster")
 	errNotWritable = errors.New("the node has no stream with a working disk and follower")
-	errNoLease     = errors.New("the node has closed its OTLP ports, because the metadata leader has not renewed its lease")
+	errNoLease     = errors.New("the OTLP ports are closed, because the metadata leader has not renewed the lease")
 	errStopping    = errors.New("the node is shutting down")
 )
 

@@ -121,7 +121,8 @@ func (p *pipeline) startExport(client *registry.Client) error {
 
 func (p *pipeline) openOTLPListeners() (grpcListener, httpListener net.Listener, err error) {
 	n := p.node
-	if grpcListener, httpListener, err = n.openListeners(n.Host.Network, n.Listen.OTLPGRPC, n.Listen.OTLPHTTP); err != nil {
+	grpcListener, httpListener, err = n.openListeners(n.Host.Network, n.Listen.OTLPGRPC, n.Listen.OTLPHTTP)
+	if err != nil {
 		return nil, nil, err
 	}
 	return n.wrapListener(p.batcher.WrapListener(grpcListener), "h2"),

@@ -11,9 +11,9 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// A record is marked if it may be partial. A flow is new in the first bucket in which it has an unmarked record, because
-// a marked one may be a torn trace of another flow. The registry stores both facts from format version 5 on. For earlier
-// buckets, they are derived from the periods of refusal.
+// A record is marked if it may be partial. A flow is new in the first bucket in which it has an unmarked record,
+// because a marked one may be a torn trace of another flow. The registry stores both facts from format version 5 on.
+// For earlier buckets, they are derived from the periods of refusal.
 
 // findUnmarked reports for each of flows whether it has an unmarked record in buckets. It reads records only where a
 // refusal has affected every bucket that has the flow. It is safe for concurrent use.
@@ -105,11 +105,12 @@ type newFlowSet struct {
 // request reads only a few.
 func (r *reader) isNewSince(ctx context.Context, record *registry.Record, since model.Time) (bool, error) {
 	const maxSingleLookups = 8
-	if !record.IsAnnounced() || r.isMarked(record) || record.Key.Bucket < since {
+	switch {
+	case !record.IsAnnounced() || r.isMarked(record) || record.Key.Bucket < since:
 		return false, nil
-	} else if record.Mark == registry.Whole {
+	case record.Mark == registry.Whole:
 		return record.FirstWhole >= since, nil
-	} else if !r.mayBeFirstUnmarked(record.FirstSeen, since) {
+	case !r.mayBeFirstUnmarked(record.FirstSeen, since):
 		return record.FirstSeen >= since, nil
 	}
 	cache, fingerprint := r.newFlows, record.Key.Fingerprint

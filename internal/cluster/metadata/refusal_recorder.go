@@ -40,8 +40,8 @@ type refusalRecorder struct {
 
 type refusalsFile struct{ Refusals RefusalHistory }
 
-// RecordRefusal must precede a refusal. From format version 5 on, a heartbeat reports it, and the frontier waits for that
-// heartbeat or for assumeRefusals.
+// RecordRefusal must precede a refusal. From format version 5 on, a heartbeat reports it, and the frontier waits for
+// that heartbeat or for assumeRefusals.
 //
 // A leader of format version 4 does not wait. RecordRefusal then returns once State.Refusals covers the current time,
 // which takes a commit at the start of an overload. Without a leader it syncs a file instead, and a later heartbeat of

@@ -84,9 +84,10 @@ func (s *Service) listPendingRejections() RejectionPeriods {
 	state := s.GetState()
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
-	s.refusals.pendingRejections = s.refusals.pendingRejections.deleteRanges(func(name string, times model.TimeRange) bool {
-		return state.Rejections.Periods[name].coversRange(times) || state.isRejectionObsolete(times)
-	})
+	isReported := func(service string, times model.TimeRange) bool {
+		return state.Rejections.Periods[service].coversRange(times) || state.isRejectionObsolete(times)
+	}
+	s.refusals.pendingRejections = s.refusals.pendingRejections.deleteRanges(isReported)
 	return s.refusals.pendingRejections
 }
 

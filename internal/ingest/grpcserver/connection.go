@@ -82,7 +82,9 @@ func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *co
 }
 
 func (c *connection) run(ctx context.Context) {
-	stopWatching := context.AfterFunc(ctx, func() { c.writer.drainStreams(GetShutdownTimeout(ctx, c.config.ShutdownTimeout)) })
+	stopWatching := context.AfterFunc(ctx, func() {
+		c.writer.drainStreams(GetShutdownTimeout(ctx, c.config.ShutdownTimeout))
+	})
 	defer stopWatching()
 	c.lock <- struct{}{}
 	err := c.readPreface(ctx)

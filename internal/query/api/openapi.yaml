@@ -337,7 +337,7 @@ components:
         error_count: {type: integer, format: int64}
         root_duration: {$ref: "#/components/schemas/Histogram"}
         first_seen: {$ref: "#/components/schemas/Time"}
-        may_be_partial: {type: boolean, description: The cluster refused spans within a window of window_start.}
+        may_be_partial: {type: boolean, description: The cluster may have kept spans of the representative from arriving.}
         new: {type: boolean}
         root_service: {type: string}
         root_name: {type: string}

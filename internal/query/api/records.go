@@ -65,7 +65,7 @@ type Flow struct {
 	DurationThresholdSeconds float64 `json:"duration_threshold_seconds"`
 	// FirstSeen is the start of the first bucket in which the flow was stored.
 	FirstSeen time.Time `json:"first_seen"`
-	// MayBePartial is true if the cluster refused spans within a window of WindowStart.
+	// MayBePartial is true if the cluster may have kept spans of the representative from arriving.
 	MayBePartial bool `json:"may_be_partial"`
 	// IsNew is true in the first record without MayBePartial of a flow that is complete or has an external parent.
 	IsNew       bool   `json:"new"`

@@ -24,7 +24,8 @@ func (s *Shape) ListAdjacentOperations(operations []uint64, isSelected func(serv
 		if node.Parent < 0 {
 			continue
 		}
-		isChildSelected, isParentSelected := isSelected(s.getLabel(index).Service), isSelected(s.getLabel(node.Parent).Service)
+		isChildSelected := isSelected(s.getLabel(index).Service)
+		isParentSelected := isSelected(s.getLabel(node.Parent).Service)
 		if isChildSelected && !isParentSelected {
 			operations = append(operations, s.hashOperation(node.Parent, callerRole))
 		} else if isParentSelected && !isChildSelected {
@@ -35,7 +36,7 @@ func (s *Shape) ListAdjacentOperations(operations []uint64, isSelected func(serv
 }
 
 // MayLackService reports whether s may be what remains of a flow without some spans of a selected service: it has that
-// service, one of its callers, or one of its callees without a parent. operations has results of ListAdjacentOperations.
+// service, one of its callers, or one of its callees without a parent. operations is from ListAdjacentOperations.
 func (s *Shape) MayLackService(isSelected func(service string) bool, operations map[uint64]bool) bool {
 	for index, node := range s.Nodes {
 		if operations[s.hashOperation(index, callerRole)] ||

@@ -53,7 +53,8 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	// refusal and no failover.
 	for _, index := range largeIndexes {
 		claim := batch.claims[index]
-		batch.outcome.Claims = append(batch.outcome.Claims, registry.NewLargeClaim(claim, first.Anchor, getMark(claim.Trace, nil)))
+		task := registry.NewLargeClaim(claim, first.Anchor, getMark(claim.Trace, nil))
+		batch.outcome.Claims = append(batch.outcome.Claims, task)
 	}
 	if err == nil && len(batch.lost) > 0 {
 		err = w.replaceClaims(ctx, &batch.outcome, batch.lost, limit)

@@ -29,10 +29,11 @@ func (w *worker) newMarker(ctx context.Context, claims []registry.Member) (*mark
 		newestStart = max(newestStart, claim.Trace.Start)
 	}
 	state, changed := w.config.Metadata.WatchState()
-	for ; state.GetFinalRefusalsEnd() <= newestStart.Add(w.settings.Window); state, changed = w.config.Metadata.WatchState() {
+	for state.GetFinalRefusalsEnd() <= newestStart.Add(w.settings.Window) {
 		if err := notify.Wait(ctx, changed); err != nil {
 			return nil, err
 		}
+		state, changed = w.config.Metadata.WatchState()
 	}
 	m := &marker{state: state, adjacent: map[string]map[uint64]bool{}}
 	w.adjacencies.forgetSearches(func(service string) bool { return state.Rejections.Periods[service] != nil })

@@ -94,7 +94,9 @@ func (s *Service) handleRejections(_ context.Context, request *rejectionsRequest
 
 // findIntact returns those of traces of which no live member of state has rejected a span. It returns none if a member
 // does not answer.
-func (s *Service) findIntact(ctx context.Context, state *metadata.State, traces []model.TraceKey) map[model.TraceKey]bool {
+func (s *Service) findIntact(
+	ctx context.Context, state *metadata.State, traces []model.TraceKey,
+) map[model.TraceKey]bool {
 	var mutex sync.Mutex
 	intact := make(map[model.TraceKey]bool, len(traces))
 	for _, trace := range traces {
