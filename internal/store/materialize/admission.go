@@ -119,7 +119,7 @@ func (t *traversal) admitNeighbors(
 			t.admitNeighbor(snapshot, g, v, candidate, &deferred)
 		}
 	}
-	if deferred.linkCount > 0 {
+	if deferred.hasLinks() {
 		t.plan.addDeferral(deferred)
 	}
 	return handledCount
@@ -153,24 +153,24 @@ func (t *traversal) admitNeighbor(
 		return
 	}
 	added := addition{group: g, visit: visit{record: v.record, anchor: v.anchor}, isLeaf: candidate.isLeaf && !needsEdge}
-	if t.admitMember(snapshot, deferred.queue, added, candidate); added.isLeaf && g.planned.hasNumber(candidate.number) {
+	added.isBudgeted = deferred.queue == registry.IndirectLinks && !v.record.IsProvisional() &&
+		g.header.MemberCount >= guaranteedGroupSize && !t.isReservedFor(snapshot, v.record, candidate)
+	if added.isBudgeted && t.deferForReservation(snapshot, deferred, v, candidate, max(newest, candidate.Start)) {
+		return
+	}
+	if t.admitMember(added, candidate); added.isLeaf && g.planned.hasNumber(candidate.number) {
 		t.watchLeafLinks(v.record, candidate, trace)
 	}
 }
 
 // admitMember plans candidate for the group of added, or the truncation of that group if a limit excludes it.
-func (t *traversal) admitMember(
-	snapshot *registry.Snapshot, queue registry.Queue, added addition, candidate *neighbor,
-) {
+func (t *traversal) admitMember(added addition, candidate *neighbor) {
 	if added.record.IsProvisional() {
 		t.admitProvisionalMember(added, candidate)
 		return
 	}
-	memberCount := added.group.header.MemberCount
-	if added.isBudgeted = queue == registry.IndirectLinks && memberCount >= guaranteedGroupSize; added.isBudgeted {
-		memberCount += t.countReserved(snapshot, added.record)
-	}
-	if isGroupFull(memberCount, t.limits) || (added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
+	if isGroupFull(added.group.header.MemberCount, t.limits) ||
+		(added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
 		t.truncateGroup(added.group, added.record)
 		return
 	}

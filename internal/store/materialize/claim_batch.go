@@ -48,6 +48,9 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 		getMark = marks.getMark
 	}
 	batch.writer = w.shard.NewWriter(getNewestStart(batch.windows), batch.outcome.Finished...)
+	if err := batch.writer.CancelAbandonedLinks(ctx, batch.claims); err != nil {
+		return err
+	}
 	largeIndexes, err := w.storeClaimedTraces(ctx, first.Queue, batch)
 	// A trace that takes minutes holds back neither the other claims nor Progress.CompleteCursor, so it causes no
 	// refusal and no failover.

@@ -2,7 +2,6 @@ package materialize
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"flowdedup/internal/platform/model"
@@ -13,16 +12,16 @@ import (
 // the 2-minute deadline is for one step of the link cursor (20 s) and for the lag that a failure may cause (55 s).
 const maxWaitAfterBucket = 45 * time.Second
 
-// deferral is a member with links in one direction whose targets can still open a nearer window. Its task follows
-// those links again at Task.Due, and until then its anchor keeps the traces behind them recoverable.
+// deferral is a member with links in one direction whose targets can still open a nearer window, or that wait for
+// the direct links of its group. Its task follows those links again at Task.Due, and until then its anchor keeps the
+// traces behind them recoverable.
 type deferral struct {
 	member registry.Member
 	queue  registry.Queue
 	action registry.Action
 	anchor model.Time
-	// finalAt is the latest neighbor.finalAt of the linkCount links.
-	finalAt   model.Time
-	linkCount int
+	// finalAt is the latest time for which one of the links waits.
+	finalAt model.Time
 }
 
 // getWaitLimit returns the time at which the links of a task with anchor stop waiting.
@@ -41,16 +40,11 @@ func (t *traversal) deferLink(d *deferral, v *visit, candidate *neighbor, newest
 	if candidate.finalAt == 0 {
 		return false
 	}
-	// A link that arrives later can have a source that opened up to a window earlier. See isDeferredFrom.
-	earliestSource := t.settings.GetInterval(newest.Add(-t.settings.Window)).From
-	anchor := max(v.anchor, t.settings.GetBucket(newest).From, earliestSource)
+	anchor := t.getDeferralAnchor(v, newest)
 	if t.getReadTo() >= t.getWaitLimit(anchor) {
 		return false
 	}
-	if d.linkCount == 0 || anchor < d.anchor {
-		d.anchor = anchor
-	}
-	d.finalAt, d.linkCount = max(d.finalAt, candidate.finalAt), d.linkCount+1
+	d.addLink(anchor, candidate.finalAt)
 	// The source of a link that is not final is the later of the two traces.
 	if candidate.Start > d.member.Trace.Start {
 		d.action, v.deferredAnchor = registry.FollowAllIncoming, d.anchor
@@ -58,13 +52,29 @@ func (t *traversal) deferLink(d *deferral, v *visit, candidate *neighbor, newest
 	return true
 }
 
-// deferSource defers the linkCount links of a representative that opened after the cursor until the cursor has passed
+// getDeferralAnchor returns the latest anchor that keeps the reach of a path of v whose latest start is newest.
+func (t *traversal) getDeferralAnchor(v *visit, newest model.Time) model.Time {
+	// A link that arrives later can have a source that opened up to a window earlier. See isDeferredFrom.
+	earliestSource := t.settings.GetInterval(newest.Add(-t.settings.Window)).From
+	return max(v.anchor, t.settings.GetBucket(newest).From, earliestSource)
+}
+
+func (d *deferral) addLink(anchor, finalAt model.Time) {
+	if !d.hasLinks() || anchor < d.anchor {
+		d.anchor = anchor
+	}
+	d.finalAt = max(d.finalAt, finalAt)
+}
+
+func (d *deferral) hasLinks() bool { return d.finalAt != 0 }
+
+// deferSource defers the links of a representative that opened after the cursor until the cursor has passed
 // it, since even the windows before it are not all known. A batch of claims from a backlog can have such traces.
-func (t *traversal) deferSource(queue registry.Queue, source *node, linkCount int) {
+func (t *traversal) deferSource(queue registry.Queue, source *node) {
 	start := source.trace.Start
 	for _, v := range source.visits {
 		t.plan.addDeferral(deferral{
-			member: registry.Member{Record: v.record, Trace: source.trace}, queue: queue, linkCount: linkCount,
+			member: registry.Member{Record: v.record, Trace: source.trace}, queue: queue,
 			anchor: t.settings.GetInterval(start).From, finalAt: start.Add(t.settings.Window),
 		})
 	}
@@ -81,44 +91,19 @@ func (t *traversal) enqueueDeferrals() {
 		if t.isDropped(d.member) {
 			continue
 		}
-		// The oldest link is final by this time, and the others can then wait with a later anchor.
-		oldestFinalAt := d.anchor.Add(t.settings.Window + t.settings.ReportInterval + t.settings.Lookback)
-		readTo := min(d.finalAt, oldestFinalAt, t.getWaitLimit(d.anchor))
 		task := registry.Task{
 			ID:     registry.TaskID{Queue: d.queue.GetDeferredQueue(), Anchor: d.anchor},
-			Action: d.action, Due: t.getDueCursor(readTo),
+			Action: d.action, Due: t.getDeferralDue(d),
 		}
-		for range max(d.getReservedCount(), 1) {
-			t.plan.Links.Tasks = appendMember(t.plan.Links.Tasks, task, d.member)
-		}
+		t.plan.Links.Tasks = appendMember(t.plan.Links.Tasks, task, d.member)
 	}
 }
 
-// getReservedCount returns the number of members for which d reserves capacity in its group: the targets of the
-// representative's own links. The task lists its member once for each.
-func (d deferral) getReservedCount() int {
-	if d.queue == registry.DirectLinks && d.action == registry.FollowLinks {
-		return d.linkCount
-	}
-	return 0
-}
-
-// countReserved returns the sum of getReservedCount over the committed and planned deferrals of record.
-func (t *traversal) countReserved(snapshot *registry.Snapshot, record registry.RecordKey) int {
-	if t.plan.reservedCounts == nil {
-		counts := map[registry.RecordKey]int{}
-		snapshot.VisitDeferredTasks(registry.DeferredDirectLinks, math.MaxInt64, func(task registry.Task) bool {
-			for index := 0; index < len(task.Members) && task.Action == registry.FollowLinks; index++ {
-				counts[task.Members[index].Record]++
-			}
-			return true
-		})
-		for _, d := range t.plan.deferrals {
-			counts[d.member.Record] += d.getReservedCount()
-		}
-		t.plan.reservedCounts = counts
-	}
-	return t.plan.reservedCounts[record]
+// getDeferralDue returns the Task.Due of d.
+func (w *worker) getDeferralDue(d deferral) model.Time {
+	// The oldest link is final by this time, and the others can then wait with a later anchor.
+	oldestFinalAt := d.anchor.Add(w.settings.Window + w.settings.ReportInterval + w.settings.Lookback)
+	return w.getDueCursor(min(d.finalAt, oldestFinalAt, w.getWaitLimit(d.anchor)))
 }
 
 // resumeTasks moves the deferred tasks that are due at the end of the scan back to queue.

@@ -25,6 +25,8 @@ type fixture struct {
 	pipeline *pipeline
 	reported model.Time
 	metrics  []*prometheus.Registry
+	// replicas has shard 0 of each process that was started.
+	replicas []*registry.Shard
 	// lag is the time from the close of an interval's last window to its report.
 	lag model.Time
 	// shardDelay is the time between the reports to successive shards.
@@ -39,7 +41,7 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 	f.Start(t, seed, func(instance *consensustest.Instance, service *registry.Service) {
 		f.EditState(func(state *metadata.State) { state.Settings.Lookback = p.lookback.Sub(0) })
 		metrics := prometheus.NewRegistry()
-		f.metrics = append(f.metrics, metrics)
+		f.metrics, f.replicas = append(f.metrics, metrics), append(f.replicas, service.ListShards()[0])
 		instance.Go(materialize.New(materialize.Config{
 			Registry: service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
 			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
@@ -62,6 +64,16 @@ func (f *fixture) reportBacklog(intervalCount int) {
 		_, err := f.Client.SubmitReport(f.t.Context(), shard, empty)
 		require.NoError(f.t, err)
 	}
+}
+
+// reportBehindBlockedTrace reports each interval up to that of start, and then unblocks the pipeline.
+func (f *fixture) reportBehindBlockedTrace(start model.Time) {
+	for f.reported <= start {
+		f.reportInterval()
+		time.Sleep(time.Second)
+	}
+	close(f.pipeline.unblocked)
+	f.waitUntilIdle()
 }
 
 func (f *fixture) reportPartitions(partitions ...model.Partition) {

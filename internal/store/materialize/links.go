@@ -84,7 +84,7 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	var provisional provisionalState
 	remaining, isFrontier := maxBatchMembers, false
 	err := l.shard.Read(func(snapshot *registry.Snapshot) {
-		maxAnchor = slices.Min(snapshot.State.QueueHeads[registry.DirectLinks : registry.DeferredIndirectLinks+1])
+		maxAnchor = getLowestLinkAnchor(&snapshot.State)
 		provisional = readProvisionalState(snapshot)
 		takeTasks := func(queue registry.Queue) bool {
 			for _, task := range snapshot.ListTasks(queue, l.cursor, remaining) {
@@ -101,6 +101,11 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 		return err
 	}
 	return newTraversal(l, maxAnchor, provisional).runTasks(ctx, tasks, isFrontier)
+}
+
+// getLowestLinkAnchor returns the lowest anchor of the shard's link tasks, deferred or not.
+func getLowestLinkAnchor(state *registry.ShardState) model.Time {
+	return slices.Min(state.QueueHeads[registry.DirectLinks : registry.DeferredIndirectLinks+1])
 }
 
 // commitOutcome commits outcome, whose Links is set, under the worker's version.

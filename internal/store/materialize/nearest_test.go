@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,12 +91,7 @@ func TestBackloggedRepresentativeWaitsForTheLinkCursor(t *testing.T) {
 		p := newPipeline(1, []*trace{blocked, target, source, newTrace(3, 9000, 6)})
 		p.blockedID = blocked.ID
 		f := startFixture(t, 1, p)
-		for f.reported <= source.Start {
-			f.reportInterval()
-			time.Sleep(time.Second)
-		}
-		close(p.unblocked)
-		f.waitUntilIdle()
+		f.reportBehindBlockedTrace(source.Start)
 		f.runUntil(3 * lookback)
 		require.Equal(t, listKeys(source, target), f.readGroups()[source.TraceKey].Members)
 	})

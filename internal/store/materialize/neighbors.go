@@ -65,7 +65,7 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 					}
 					source, targets, nodes, lists = nodes[0], lists[0], nodes[1:], lists[1:]
 					if source.trace.Start >= t.cursor && len(targets) > 0 {
-						t.deferSource(current.queue, source, len(targets))
+						t.deferSource(current.queue, source)
 						targets = nil
 					}
 					continue

@@ -35,8 +35,8 @@ type plan struct {
 	// groups lists those that have a growth.
 	groups    []*group
 	deferrals []deferral
-	// reservedCounts caches countReserved. Direct links are followed first, so no later deferral changes it.
-	reservedCounts map[registry.RecordKey]int
+	// reservationEnds caches getReservationEnd. Direct links are followed first, so no later deferral changes it.
+	reservationEnds map[registry.RecordKey]model.Time
 	// weight counts the planned members, their links, the watches, the edges and the deferrals.
 	weight int
 }
@@ -104,7 +104,7 @@ func (p *plan) addEdge(edges *[]registry.Edge, edge registry.Edge) {
 
 func (p *plan) addDeferral(d deferral) {
 	p.deferrals = append(p.deferrals, d)
-	p.weight += 1 + d.getReservedCount()
+	p.weight++
 }
 
 // editGrowth returns the growth of g, the group of record.

@@ -194,7 +194,9 @@ func (s *linkScan) decidePendingLink(snapshot *registry.Snapshot, link registry.
 	s.decidedTarget = target
 	memberships := slices.DeleteFunc(snapshot.AppendMemberships(nil, snapshot.LookupTraces([]model.TraceID{target.ID})[0]),
 		func(m registry.Membership) bool { return m.Member.Trace != target || m.Member.Record.IsProvisional() })
+	// The deferred task of a full provisional group can finish first, so these tasks take over its reach.
+	anchor := min(s.starts.From, getLowestLinkAnchor(&snapshot.State))
 	for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
-		s.addTask(queue, registry.FollowLinks, member)
+		s.addTask(registry.TaskID{Queue: queue, Anchor: anchor}, registry.FollowLinks, member)
 	}
 }

@@ -90,7 +90,7 @@ func (s *linkScan) matchDistinctTargets(ctx context.Context, ids []model.TraceID
 				}
 			}
 			for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
-				s.addTask(queue, registry.FollowIncoming, member)
+				s.addTask(registry.TaskID{Queue: queue, Anchor: s.starts.From}, registry.FollowIncoming, member)
 			}
 		})
 		if err == nil {
@@ -144,7 +144,8 @@ func (s *linkScan) matchWatches(ctx context.Context) error {
 		}
 		for _, watch := range watches {
 			if target := table.findWindow(watch.Target, model.TimeRange{To: watch.Deadline + 1}); target.Window != nil {
-				s.addTask(watch.Queue, registry.AddMember, registry.Member{Record: watch.Record, Trace: target.getKey()})
+				id := registry.TaskID{Queue: watch.Queue, Anchor: s.starts.From}
+				s.addTask(id, registry.AddMember, registry.Member{Record: watch.Record, Trace: target.getKey()})
 			}
 		}
 		if err := s.commitTasks(ctx, maxScanMembers); err != nil || next == nil {
@@ -153,8 +154,7 @@ func (s *linkScan) matchWatches(ctx context.Context) error {
 	}
 }
 
-func (s *linkScan) addTask(queue registry.Queue, action registry.Action, member registry.Member) {
-	id := registry.TaskID{Queue: queue, Anchor: s.starts.From}
+func (s *linkScan) addTask(id registry.TaskID, action registry.Action, member registry.Member) {
 	s.tasks = appendMember(s.tasks, registry.Task{ID: id, Action: action}, member)
 	s.memberCount++
 }
@@ -176,6 +176,17 @@ func appendMember(tasks []registry.Task, template registry.Task, member registry
 func (s *linkScan) commitTasks(ctx context.Context, minMemberCount int) error {
 	if s.memberCount < minMemberCount {
 		return nil
+	}
+	// One trace can be in any number of groups. Its tasks are repeatable, so they need not commit together.
+	for index := range s.tasks {
+		for task := &s.tasks[index]; len(task.Members) > 2*maxScanMembers; task.Members = task.Members[maxScanMembers:] {
+			part := *task
+			part.Members = part.Members[:maxScanMembers]
+			outcome := registry.Outcome{Links: &registry.LinkUpdate{Tasks: []registry.Task{part}}}
+			if err := s.commitOutcome(ctx, s.shard.NewWriter(s.cursor), outcome); err != nil {
+				return err
+			}
+		}
 	}
 	outcome := registry.Outcome{Links: &registry.LinkUpdate{Tasks: s.tasks, Cursor: s.cursor}, Finished: s.finished}
 	outcome.Links.Provisional = s.provisional

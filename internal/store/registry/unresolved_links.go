@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"bytes"
+	"context"
 	"math"
 	"slices"
 
@@ -164,6 +166,35 @@ func (s *Snapshot) SelectLinkingRecords(records []RecordKey) []bool {
 			return false
 		})
 	return isSelected
+}
+
+// IsUnresolvedDirectLink reports whether the representative of record links to target, which is not in its group.
+func (s *Snapshot) IsUnresolvedDirectLink(record RecordKey, target model.TraceID) bool {
+	return bytes.Equal(s.getRow(getUnresolvedKey(record, target)), key{}.addInteger(1))
+}
+
+// CancelAbandonedLinks must precede PutRepresentative for claims. A writer commits the unresolved links of a large
+// batch before its records, so an interrupted one can have left those of a trace that has since been lost. They become
+// links that were resolved from the start.
+func (w *Writer) CancelAbandonedLinks(ctx context.Context, claims []Member) error {
+	// A replica of version 3 takes every row of a target outside the group for an unresolved link.
+	if w.rows.version == baseVersion {
+		return nil
+	}
+	getPrefix := func(index int) key { return newKey(unresolvedTable).addRecord(claims[index].Record) }
+	cancelled := key{}.addInteger(1).addInteger(1)
+	err := w.shard.Read(func(snapshot *Snapshot) {
+		snapshot.visitPrefixes(len(claims), getPrefix, func(_ int, rowKey, versions []byte) bool {
+			if len(versions) == integerSize {
+				w.rows.addRow(rowKey, cancelled)
+			}
+			return true
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return w.Flush(ctx)
 }
 
 // listUnresolvedLinks reads rows that hold the member count at which a target became unresolved,
