@@ -213,7 +213,7 @@ func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.T
 		w.spans = retained.AppendSpans(w.spans, int(grouped.offset))
 		if start < retained.previousLabelsTo {
 			for index := firstSpan; index < len(w.spans); index++ {
-				w.spans[index].Label = w.spans[index].PreviousLabel
+				w.spans[index].UsePreviousRules()
 			}
 		}
 	}

@@ -21,7 +21,7 @@ type SpanDescription struct {
 	Name, Operation string
 	// Tags has the tag keys that have a value, in ascending order. A status code of UNSET is omitted.
 	Tags []Tag
-	// Label is the hash that Scan computes, unless IsIgnored makes that model.IgnoredLabel.
+	// Label is the hash that Scan computes, unless that is model.IgnoredLabel.
 	Label     uint64
 	IsIgnored bool
 	// StartTime and EndTime are Unix nanoseconds.

@@ -114,7 +114,8 @@ func ValidateRules(rules *model.IdentityRules) error {
 
 // haveEqualLabels reports whether a and b are both nil, or give every span the same label.
 func haveEqualLabels(a, b *model.IdentityRules) bool {
-	return a == b || a != nil && b != nil && slices.Equal(a.TagKeys, b.TagKeys) && slices.Equal(a.NameRules, b.NameRules)
+	return a == b || a != nil && b != nil && a.KeepsIgnoredLabels == b.KeepsIgnoredLabels &&
+		slices.Equal(a.TagKeys, b.TagKeys) && slices.Equal(a.NameRules, b.NameRules)
 }
 
 // setRules compiles rules, unless they equal the labeler's.
@@ -201,19 +202,24 @@ func (l *labeler) saveSpanTerms(name []byte, statusCode int32) spanTerms {
 	return saved
 }
 
-// computeSavedLabel returns the label hash of span, which has terms, in the current resource.
-func (l *labeler) computeSavedLabel(terms *spanTerms, span *summary.Span) uint64 {
+// computeSavedLabel is computeLabel for span, which has terms, in the current resource.
+func (l *labeler) computeSavedLabel(terms *spanTerms, span *summary.Span) (label uint64, isIgnored bool) {
 	sum, nameTerm := l.resource.sum+terms.sum, terms.nameTerm
 	for overridden := terms.tagMask & l.resource.tagMask; overridden != 0; overridden &= overridden - 1 {
 		sum -= l.resource.tagTerms[bits.TrailingZeros64(overridden)]
 	}
 	if len(l.resource.serviceRules) > 0 {
-		var isIgnored bool
-		if nameTerm, isIgnored = l.computeNameTerm(terms.name); isIgnored && canIgnoreSpan(span.ParentID, span.HasError) {
-			return model.IgnoredLabel
-		}
+		nameTerm, isIgnored = l.computeNameTerm(terms.name)
 	}
-	return hashSum(sum + nameTerm)
+	return l.applyIgnoreRules(hashSum(sum+nameTerm), isIgnored && canIgnoreSpan(span.ParentID, span.HasError))
+}
+
+// applyIgnoreRules returns the results of computeLabel for a span whose own label hash is label.
+func (l *labeler) applyIgnoreRules(label uint64, isIgnored bool) (uint64, bool) {
+	if isIgnored && !l.rules.KeepsIgnoredLabels {
+		return model.IgnoredLabel, true
+	}
+	return label, isIgnored
 }
 
 // claimTag returns the state of key if it is a tag key and this is its first occurrence in the resource or span.
@@ -237,13 +243,10 @@ func (l *labeler) findTag(key []byte) *tagState {
 	return nil
 }
 
-// computeLabel returns the label hash of the current span.
-func (l *labeler) computeLabel(name []byte, statusCode int32, isIgnorable bool) uint64 {
+// computeLabel returns the label hash of the current span, and whether a name rule ignores it.
+func (l *labeler) computeLabel(name []byte, statusCode int32, isIgnorable bool) (label uint64, isIgnored bool) {
 	nameTerm, isIgnored := l.computeNameTerm(repairUTF8(name))
-	if isIgnored && isIgnorable {
-		return model.IgnoredLabel
-	}
-	return l.combineTerms(nameTerm, statusCode)
+	return l.applyIgnoreRules(l.combineTerms(nameTerm, statusCode), isIgnored && isIgnorable)
 }
 
 func (l *labeler) combineTerms(nameTerm uint64, statusCode int32) uint64 {

@@ -163,6 +163,29 @@ func TestIgnoreRuleMatchesRewrittenNamesOfChildrenThatSucceed(t *testing.T) {
 	require.Equal(t, expected, scanSpans(t, request, model.EpochRules{Current: rules}))
 }
 
+func TestIgnoredSpanKeepsItsLabelUnderEitherRules(t *testing.T) {
+	ignoreName := func(name string, version model.FormatVersion) *model.IdentityRules {
+		rules := &model.IdentityRules{NameRules: []model.NameRule{{Pattern: name, IsIgnored: true}}}
+		rules.SelectFormat(version)
+		return rules
+	}
+	parent := EncodeString(4, "12345678")
+	request := EncodeRequest(EncodeSpan(1, 1, parent, EncodeString(5, "a")),
+		EncodeSpan(1, 2, parent, EncodeString(5, "b")))
+	plain := scanSpans(t, request, newRules())
+	for _, versions := range [][2]model.FormatVersion{{5, 5}, {5, 4}} {
+		rules := model.EpochRules{Current: ignoreName("a", versions[0]), Previous: ignoreName("b", versions[1])}
+		for index, span := range scanSpans(t, request, rules) {
+			require.Equal(t, plain[index].TimeDigest.GetHash(), span.TimeDigest.GetHash())
+			require.Equal(t, plain[index].Label, span.Label)
+			require.Equal(t, index == 0, span.IsIgnored(rules.Current))
+			span.UsePreviousRules()
+			require.Equal(t, index == 1, span.IsIgnored(rules.Previous))
+			require.Equal(t, index == 0 || rules.Previous.KeepsIgnoredLabels, span.Label == plain[index].Label)
+		}
+	}
+}
+
 func TestValidateRules(t *testing.T) {
 	ambiguous := []model.NameRule{{Pattern: "a", Replacement: "b", IsIgnored: true}}
 	require.ErrorContains(t, otlp.ValidateRules(&model.IdentityRules{NameRules: ambiguous}), "both ignore and")

@@ -294,9 +294,13 @@ func (s *scanState) summarizeSpan(data []byte) (isAccepted bool, err error) {
 	span.ID, span.ParentID, span.HasError = decodeSpanID(s.spanID), decodeSpanID(s.parentID), s.hasError()
 	span.IsEntry, span.TimeDigest = s.isEntry(), summary.NewTimeDigest(s.startTime, s.endTime)
 	isIgnorable := canIgnoreSpan(span.ParentID, span.HasError)
-	span.Label = s.labelers[0].computeLabel(s.name, s.statusCode, isIgnorable)
+	var isIgnored, wasIgnored bool
+	span.Label, isIgnored = s.labelers[0].computeLabel(s.name, s.statusCode, isIgnorable)
 	if len(s.labelers) > 1 {
-		span.PreviousLabel = s.labelers[1].computeLabel(s.name, s.statusCode, isIgnorable)
+		span.PreviousLabel, wasIgnored = s.labelers[1].computeLabel(s.name, s.statusCode, isIgnorable)
+	}
+	if s.batch.HasIgnoreFlags {
+		span.SetIgnoreFlags(isIgnored, wasIgnored)
 	}
 	for _, target := range s.linkTargets {
 		s.batch.AddLink(traceID, target)

@@ -77,9 +77,13 @@ func (s *scanState) addTemplateSpan(
 	span := s.batch.AddSpan((*model.TraceID)(traceID), getDuration(startTime, endTime))
 	span.ID, span.ParentID, span.HasError, span.IsEntry = spanID, parentID, common.hasError, common.isEntry
 	span.TimeDigest = summary.NewTimeDigest(startTime, endTime)
-	span.Label = s.labelers[0].computeSavedLabel(&common.terms[0], span)
+	var isIgnored, wasIgnored bool
+	span.Label, isIgnored = s.labelers[0].computeSavedLabel(&common.terms[0], span)
 	if len(s.labelers) > 1 {
-		span.PreviousLabel = s.labelers[1].computeSavedLabel(&common.terms[1], span)
+		span.PreviousLabel, wasIgnored = s.labelers[1].computeSavedLabel(&common.terms[1], span)
+	}
+	if s.batch.HasIgnoreFlags {
+		span.SetIgnoreFlags(isIgnored, wasIgnored)
 	}
 }
 

@@ -68,6 +68,8 @@ type node struct {
 	isShared        bool
 	// isCrowded is true if the node has more children than model.IdentityRules.MaxSiblingCount.
 	isCrowded bool
+	// isIgnorable is true if the rules ignore the first span and all its copies, whose status may differ.
+	isIgnorable bool
 }
 
 // Hasher holds buffers that Compute reuses. The zero value is ready for use by one goroutine.
@@ -88,7 +90,7 @@ type Hasher struct {
 // Compute returns the shape of the trace that consists of spans, in any order. It ignores the fields
 // PreviousLabel and HasError.
 func (h *Hasher) Compute(spans []summary.Span, rules *model.IdentityRules) Shape {
-	h.createNodes(spans)
+	h.createNodes(spans, rules)
 	lastRootSpan := h.resolveParents(spans)
 	if len(h.sharers) > 0 {
 		h.mergeSharers(spans)
@@ -144,7 +146,7 @@ func (h *Hasher) describeOnlyOrphan(spans []summary.Span) (duration model.Durati
 }
 
 // createNodes creates one node for each span ID and collects the other distinct spans in sharers.
-func (h *Hasher) createNodes(spans []summary.Span) {
+func (h *Hasher) createNodes(spans []summary.Span, rules *model.IdentityRules) {
 	if h.seed == 0 {
 		h.seed = rand.Uint64()
 	}
@@ -157,11 +159,13 @@ func (h *Hasher) createNodes(spans []summary.Span) {
 	for index := range spans {
 		span := &spans[index]
 		if slot := h.findSlot(span.ID); *slot == 0 {
-			h.nodes[nodeCount] = node{id: span.ID, firstSpan: int32(index)}
+			h.nodes[nodeCount] = node{id: span.ID, firstSpan: int32(index), isIgnorable: span.IsIgnored(rules)}
 			*slot = nodeCount
 			nodeCount++
 		} else if !areCopies(*span, spans[h.nodes[*slot].firstSpan]) {
 			h.sharers = append(h.sharers, *span)
+		} else if !span.IsIgnored(rules) {
+			h.nodes[*slot].isIgnorable = false
 		}
 	}
 	h.nodes = h.nodes[:nodeCount]
@@ -233,7 +237,7 @@ func (h *Hasher) hashForest(spans []summary.Span, maxSiblingCount int) digest {
 	for next := 0; next < queueLength; next++ {
 		child := &nodes[queue[next]]
 		parent := &nodes[child.parent]
-		if !child.isIgnored(spans) {
+		if !child.isIgnored() {
 			hash := child.computeHash(spans)
 			if !parent.isCrowded || h.countEqualSiblings(queue[next], hash) <= maxSiblingCount {
 				parent.sum.add(hash)
@@ -257,8 +261,8 @@ func (h *Hasher) hashForest(spans []summary.Span, maxSiblingCount int) digest {
 
 // isIgnored reports whether n, whose children have been hashed, adds nothing to its parent. The sum of a shared node
 // is not zero.
-func (n *node) isIgnored(spans []summary.Span) bool {
-	return spans[n.firstSpan].Label == model.IgnoredLabel && n.sum == digest{} && n.parent >= firstSpanNode
+func (n *node) isIgnored() bool {
+	return n.isIgnorable && n.sum == digest{} && n.parent >= firstSpanNode
 }
 
 func (n *node) computeHash(spans []summary.Span) digest {
@@ -286,11 +290,12 @@ func hashWords(first, second uint64, sum digest) digest {
 }
 
 func areCopies(a, b summary.Span) bool {
-	return a.ID == b.ID && a.ParentID == b.ParentID && a.Label == b.Label && a.TimeDigest == b.TimeDigest
+	return a.ID == b.ID && a.ParentID == b.ParentID && a.Label == b.Label &&
+		a.TimeDigest.GetHash() == b.TimeDigest.GetHash()
 }
 
 // compareSpans orders spans so that copies are adjacent.
 func compareSpans(a, b summary.Span) int {
 	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.ParentID, b.ParentID),
-		cmp.Compare(a.Label, b.Label), cmp.Compare(a.TimeDigest, b.TimeDigest))
+		cmp.Compare(a.Label, b.Label), cmp.Compare(a.TimeDigest.GetHash(), b.TimeDigest.GetHash()))
 }

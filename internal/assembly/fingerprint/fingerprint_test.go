@@ -246,3 +246,19 @@ func TestIgnoredSpansCountOnlyAtTheTopOrAboveOtherSpans(t *testing.T) {
 		require.NotEqual(t, plain, computeFingerprint(text), text)
 	}
 }
+
+func TestIgnoredSpanThatCountsHasItsOwnLabel(t *testing.T) {
+	// The rules ignore the labels from 8 on, except in the last of the spans.
+	computeFingerprint := func(text string) model.Fingerprint {
+		spans := parseSpans(t, text)
+		for index := range spans {
+			spans[index].SetIgnoreFlags(spans[index].Label >= 8 && index < len(spans)-1, false)
+		}
+		return new(Hasher).Compute(spans, &model.IdentityRules{KeepsIgnoredLabels: true}).Fingerprint
+	}
+	require.Equal(t, computeFingerprint("1<0:1"), computeFingerprint("2<1:8 3<2:9 1<0:1"))
+	for _, text := range []string{"2<1:8 3<2:2 1<0:1", "2<9:8 1<0:1", "2<1:8 2<1:9 1<0:1", "1<0:1 2<1:8 2<1:8"} {
+		expected := new(Hasher).Compute(parseSpans(t, text), &model.IdentityRules{}).Fingerprint
+		require.Equal(t, expected, computeFingerprint(text), text)
+	}
+}

@@ -182,6 +182,7 @@ func (c *controller) findProgress(node model.NodeID, partition model.Partition) 
 func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateLiveness(state, now)
 	c.raiseFormatVersion(state)
+	state.upgradeIdentity()
 	c.markFillingDisks(state)
 	c.updateRefusalHistory(state)
 	c.updateRejections(state)

@@ -182,6 +182,7 @@ func (s *Service) createCluster(founders []*discoverResponse) error {
 		founder := &response.Self
 		record.Members = append(record.Members, founder)
 		record.Configuration.FormatVersion = min(record.Configuration.FormatVersion, resolveFormat(response.LatestFormat))
+		record.Configuration.Identity[0].SelectFormat(record.Configuration.FormatVersion)
 		if founder.Options != nil {
 			limits := &record.Configuration.Limits
 			limits.Retention = max(limits.Retention, founder.Options.Limits.Retention)

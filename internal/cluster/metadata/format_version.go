@@ -58,6 +58,11 @@ func (c *controller) raiseFormatVersion(state *State) {
 	}
 }
 
+// upgradeIdentity schedules a copy of the latest identity rules if the format version labels spans differently.
+func (s *State) upgradeIdentity() {
+	_, _ = s.changeIdentity(&IdentityChange{}) // If the history is full, a later step succeeds.
+}
+
 func encodeVersioned(version model.FormatVersion, value any) []byte {
 	return compressVersioned(version, codec.Encode(value))
 }

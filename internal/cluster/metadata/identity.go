@@ -89,7 +89,9 @@ func (s *State) changeIdentity(change *IdentityChange) (*model.IdentityRules, er
 	if change.DurationThresholds != nil {
 		rules.DurationThresholds = *change.DurationThresholds
 	}
+	rules.SelectFormat(s.FormatVersion)
 	if slices.Equal(rules.TagKeys, latest.TagKeys) && slices.Equal(rules.NameRules, latest.NameRules) &&
+		rules.KeepsIgnoredLabels == latest.KeepsIgnoredLabels &&
 		rules.MaxSiblingCount == latest.MaxSiblingCount && slices.Equal(rules.DurationThresholds, latest.DurationThresholds) {
 		return latest, nil
 	}

@@ -44,6 +44,8 @@ type Batch struct {
 	SpanCount int
 	// RulesVersion is the model.EpochRules version of the labels.
 	RulesVersion uint64
+	// HasIgnoreFlags is that of the model.EpochRules. The caller of AddSpan must then call Span.SetIgnoreFlags.
+	HasIgnoreFlags bool
 
 	service ServiceHash
 	// The open run is not encoded yet, because the parent of one of its spans may follow.
@@ -59,6 +61,7 @@ type Batch struct {
 func (b *Batch) Reset(rules model.EpochRules) {
 	b.Section, b.Services = Section{Runs: b.Runs[:0], Layout: GetLayout(rules)}, b.Services[:0]
 	b.RulesVersion, b.SpanCount, b.service, b.openCount = rules.GetVersion(), 0, 0, 0
+	b.HasIgnoreFlags = rules.HasIgnoreFlags()
 }
 
 // SetService sets the service.name of the spans that are added next.

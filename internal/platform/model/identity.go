@@ -21,9 +21,12 @@ type IdentityRules struct {
 	MaxSiblingCount int `cbor:",omitempty"`
 	// DurationThresholds is a result of SortDurationThresholds.
 	DurationThresholds []time.Duration `cbor:",omitempty"`
+	// KeepsIgnoredLabels makes a span that a name rule ignores keep its label, for the cases in which it still counts.
+	// It needs FormatVersion5. See SelectFormat.
+	KeepsIgnoredLabels bool `cbor:",omitempty"`
 }
 
-// IgnoredLabel is the label hash of a child span that is not part of flow identity, unless one of its children is.
+// IgnoredLabel replaces the label hash of a span that a name rule ignores, unless IdentityRules.KeepsIgnoredLabels.
 const IgnoredLabel = 0x082efa98ec4e6c89
 
 // NameRule rewrites span names for flow identity. Stored spans keep their names.
@@ -33,8 +36,8 @@ type NameRule struct {
 	// Pattern is an RE2 expression. Every match is replaced.
 	Pattern     string `json:"pattern"`
 	Replacement string `json:"replacement"`
-	// IsIgnored makes the rule replace nothing. A span whose rewritten name matches then gets IgnoredLabel, unless it has
-	// no parent ID or its status is ERROR.
+	// IsIgnored makes the rule replace nothing. A span whose rewritten name matches is then not part of flow
+	// identity, unless it has status ERROR, is a root or an orphan, shares its span ID or has a child that is.
 	IsIgnored bool `json:"ignore,omitempty" cbor:"IsIgnored,omitempty"`
 }
 
@@ -54,7 +57,8 @@ type EpochRules struct {
 func GetDefaultTagKeys() []string {
 	return []string{
 		"otel.status_code", "error.type", "http.response.status_code", "http.status_code", "rpc.grpc.status_code",
-		"service.namespace", "deployment.environment.name", "deployment.environment",
+		"rpc.response.status_code", "rpc.status_code", "service.namespace", "deployment.environment.name",
+		"deployment.environment",
 	}
 }
 
@@ -85,6 +89,12 @@ func FormatDurations(durations []time.Duration) string {
 		texts[index] = duration.String()
 	}
 	return strings.Join(texts, ",")
+}
+
+// SelectFormat sets KeepsIgnoredLabels, in rules that are not in use yet, for a cluster of the given version.
+func (r *IdentityRules) SelectFormat(version FormatVersion) {
+	r.KeepsIgnoredLabels = version >= FormatVersion5 &&
+		slices.ContainsFunc(r.NameRules, func(rule NameRule) bool { return rule.IsIgnored })
 }
 
 // FindDurationBand returns the number of DurationThresholds at or below duration, or zero for NoDuration.
@@ -131,6 +141,11 @@ func (r EpochRules) GetTraceRules(start Time) *IdentityRules {
 		return r.Previous
 	}
 	return r.Current
+}
+
+// HasIgnoreFlags reports whether the epoch's summaries mark the spans that a name rule ignores.
+func (r EpochRules) HasIgnoreFlags() bool {
+	return r.Current.KeepsIgnoredLabels || r.Previous != nil && r.Previous.KeepsIgnoredLabels
 }
 
 // GetVersion returns a number that is equal for equal rules of one cluster.

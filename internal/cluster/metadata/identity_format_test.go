@@ -1,0 +1,44 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+func TestIgnoredSpansKeepTheirLabelsFromABucketAfterTheUpgrade(t *testing.T) {
+	for _, isIgnored := range []bool{false, true} {
+		loop := startMixedLoop(t)
+		loop.editHeartbeat = func(request *heartbeatRequest) bool {
+			if request.Process.Node == "node2" {
+				request.LatestFormat = model.FormatVersion4
+			}
+			return true
+		}
+		loop.runSteps(3)
+		loop.commitChange(func(next *State) {
+			_, err := next.changeIdentity(&IdentityChange{NameRules: &[]model.NameRule{{Pattern: "a", IsIgnored: isIgnored}}})
+			require.NoError(t, err)
+		})
+		loop.runSteps(3)
+		require.Len(t, loop.state.Identity, 2)
+		released := *loop.state.Identity[1]
+		require.False(t, released.KeepsIgnoredLabels)
+
+		loop.editHeartbeat = nil
+		loop.runSteps(5)
+		require.Equal(t, released, *loop.state.Identity[1])
+		if !isIgnored {
+			require.Len(t, loop.state.Identity, 2)
+			continue
+		}
+		require.Len(t, loop.state.Identity, 3)
+		from := loop.state.Identity[2].From
+		require.Equal(t, loop.state.Settings.GetBucket(from).From, from)
+		require.Greater(t, from, max(released.From, loop.state.Version5From))
+		released.From, released.KeepsIgnoredLabels = from, true
+		require.Equal(t, released, *loop.state.Identity[2])
+	}
+}
