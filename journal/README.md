@@ -67,6 +67,11 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | Entry | Bug |
 |---|---|
 | [unreliable-tests.md](unreliable-tests.md) | Tests that failed now and then through their own faults |
+| [pending-link-reach.md](pending-link-reach.md) | A group lost a member behind a pending link |
+| [waiting-direct-links.md](waiting-direct-links.md) | Waiting direct links truncated a group, or stopped sealing |
+| [abandoned-link-rows.md](abandoned-link-rows.md) | A record listed a lost trace's links |
+| [ignored-span-label.md](ignored-span-label.md) | An ignored span that still counted lost its label |
+| [rpc-status-keys.md](rpc-status-keys.md) | A refused gRPC call was a repeat of the successful one |
 | [unmarked-torn-traces.md](unmarked-torn-traces.md) | Torn traces were announced as new flows |
 | [unstable-new.md](unstable-new.md) | `new` changed after sealing |
 | [limited-service-marks.md](limited-service-marks.md) | One limited service suppressed every new flow |
