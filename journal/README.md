@@ -76,5 +76,6 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [unstable-new.md](unstable-new.md) | `new` changed after sealing |
 | [limited-service-marks.md](limited-service-marks.md) | One limited service suppressed every new flow |
 | [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |
+| [export-skips.md](export-skips.md) | The export skipped valid traces, stopped at size and rate limits, and miscounted |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

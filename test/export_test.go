@@ -144,3 +144,27 @@ func TestStatusNamesNodeWithoutExportEndpoint(t *testing.T) {
 	// The next step of a rolling restart that adds the flag must not wait for the export.
 	require.Zero(t, harness.TryCommand(t, "status", "--wait", "--api", node.API).ExitCode)
 }
+
+func TestStatusReportsExportSkipsAfterRestart(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(writer, `{"partialSuccess": {"rejectedSpans": 1}}`)
+	}))
+	t.Cleanup(server.Close)
+	cluster := harness.Start(t, harness.Options{Flags: []string{"--export-endpoint", server.URL}})
+	cluster.Nodes[0].SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "rejected"})
+	checkStatus := func(ctx context.Context) error {
+		status, err := cluster.Nodes[0].Client.GetStatus(ctx)
+		expected := regexp.MustCompile(`^degraded .*through partial success: [1-9]`)
+		if err == nil && !expected.MatchString(fmt.Sprint(status.Health, " ", status.Problems)) {
+			return fmt.Errorf("the health is %s, with problems %v", status.Health, status.Problems)
+		}
+		return err
+	}
+	harness.WaitUntil(t, checkStatus)
+	for _, node := range cluster.Nodes {
+		node.Restart()
+	}
+	harness.WaitUntil(t, checkStatus)
+}

@@ -119,6 +119,14 @@ groups:
         annotations:
           summary: The export backend is over 10 minutes behind.
           runbook: docs/operations.md#runbook
+      - alert: FlowdedupExportSkipping
+        expr: >-
+          sum by (job) (increase(flowdedup_export_rejected_traces_total[30m])
+          + increase(flowdedup_export_rejected_spans_total[30m]) + increase(flowdedup_export_expired_traces_total[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The export has skipped traces or spans. Run flowdedup status.
+          runbook: docs/operations.md#runbook
       - alert: FlowdedupClockSkew
         expr: abs(flowdedup_clock_skew_seconds) > 5
         for: 10m

@@ -134,6 +134,17 @@ tests:
         exp_samples: [{labels: "{}", value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'flowdedup_export_rejected_traces_total', values: 0+0x39 1+0x20}
+      - {series: 'flowdedup_export_rejected_spans_total', values: 0+0x60}
+      - {series: 'flowdedup_export_expired_traces_total', values: 0+0x60}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupExportSkipping, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupExportSkipping", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'flowdedup_clock_skew_seconds', values: 0+0x29 -9+0x30}
     alert_rule_test:
       - {eval_time: 29m, alertname: FlowdedupClockSkew, exp_alerts: []}

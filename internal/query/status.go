@@ -43,7 +43,7 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	}
 	status.Notices = listNotices(cluster, state)
 	diagnoseCluster(status, cluster, state)
-	diagnoseExport(status, cluster)
+	diagnoseExport(status, cluster, state)
 	diagnoseServices(status, state)
 	return output.appendJSON(status)
 }

@@ -57,6 +57,8 @@ type ExportStatus struct {
 	IsEnabled bool `cbor:",omitempty"`
 	// Lag is the time since the oldest unexported trace was stored, over the shards that the node leads.
 	Lag time.Duration `cbor:",omitempty"`
+	// Skips is the sum over the same shards.
+	Skips ExportSkips `cbor:",omitzero"`
 }
 
 // Counters are the ingest totals of a process or of the cluster.

@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"flowdedup/internal/otlp"
@@ -30,7 +32,7 @@ import (
 
 const (
 	requestTimeout  = 30 * time.Second
-	maxResponseSize = 64 << 10
+	maxResponseSize = 4 << 20
 	maxRetryAfter   = 5 * time.Minute
 )
 
@@ -39,28 +41,22 @@ type (
 	exportResponse = collectorpb.ExportTraceServiceResponse
 )
 
-// Rejections have a code that OTLP does not retry. They omit the backend's message, which may quote spans.
+// Rejections are the failures that the content of a request can cause. They omit the backend's message, which may
+// quote spans.
 var (
-	// errRejected can be caused by the content, by the credentials or by a failure of the backend.
+	// errRejected can also be caused by a failure of the backend.
 	errRejected = errors.New("the backend rejected the request")
 	// errContentRejected marks a request that the backend found malformed or too large.
 	errContentRejected = fmt.Errorf("%w as malformed or too large", errRejected)
 )
 
-var retryableHTTPCodes = []int{
-	http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
-}
+// sizeMessagePattern matches the messages of the gRPC libraries for a request above their size limit.
+var sizeMessagePattern = regexp.MustCompile(`larger than max|exceeds (the )?maximum.* size|length too large`)
 
 // throttlingError is a failure after which the backend asked for a delay.
 type throttlingError struct {
 	error
 	retryAfter time.Duration
-}
-
-// isThrottled reports whether the backend has said that err is due to its load.
-func isThrottled(err error) bool {
-	_, isThrottling := errors.AsType[throttlingError](err)
-	return isThrottling || status.Code(err) == codes.ResourceExhausted
 }
 
 func getRetryAfter(err error) time.Duration {
@@ -143,17 +139,16 @@ func (b *Backend) sendGRPC(ctx context.Context, request *exportRequest) (*export
 	switch failure.Code() {
 	case codes.ResourceExhausted:
 		// This is also the code of rate limits, which only the message distinguishes.
-		if !strings.Contains(failure.Message(), "larger than max") {
+		if !sizeMessagePattern.MatchString(failure.Message()) {
 			return nil, err
 		}
 		fallthrough
 	case codes.InvalidArgument:
 		return nil, fmt.Errorf("%w with gRPC code %s", errContentRejected, failure.Code())
-	case codes.OK, codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.OutOfRange, codes.Unavailable,
-		codes.DataLoss:
-		return response, err
+	case codes.Internal, codes.Unknown, codes.FailedPrecondition:
+		return nil, fmt.Errorf("%w with gRPC code %s", errRejected, failure.Code())
 	}
-	return nil, fmt.Errorf("%w with gRPC code %s", errRejected, failure.Code())
+	return response, err
 }
 
 func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*exportResponse, error) {
@@ -174,22 +169,39 @@ func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*export
 		return nil, err
 	}
 	defer reply.Body.Close()
-	// The status code decides the outcome, even if the body is incomplete or not protobuf.
-	body, _ = io.ReadAll(io.LimitReader(reply.Body, maxResponseSize))
+	body, err = io.ReadAll(io.LimitReader(reply.Body, maxResponseSize))
 	switch code := reply.StatusCode; {
+	case code/100 == 2 && err != nil:
+		return nil, fmt.Errorf("read the backend's response: %w", err)
 	case code/100 == 2:
-		response := new(exportResponse)
-		_ = proto.Unmarshal(body, response)
-		return response, nil
-	case code == http.StatusBadRequest || code == http.StatusRequestEntityTooLarge:
+		return decodeResponse(reply.Header.Get("Content-Type"), body)
+	case code == http.StatusBadRequest, code == http.StatusRequestEntityTooLarge, code == http.StatusUnprocessableEntity:
 		return nil, fmt.Errorf("%w with HTTP status %d", errContentRejected, code)
-	case !slices.Contains(retryableHTTPCodes, code):
+	case code == http.StatusInternalServerError:
 		return nil, fmt.Errorf("%w with HTTP status %d", errRejected, code)
 	}
 	err = fmt.Errorf("the backend returned HTTP status %d", reply.StatusCode)
-	seconds, _ := strconv.Atoi(reply.Header.Get("Retry-After")) // 0 selects the default delay
-	if seconds > 0 || reply.StatusCode == http.StatusTooManyRequests {
+	if seconds, _ := strconv.Atoi(reply.Header.Get("Retry-After")); seconds > 0 {
 		err = throttlingError{error: err, retryAfter: time.Duration(seconds) * time.Second}
 	}
 	return nil, err
+}
+
+// decodeResponse fails unless body is an ExportTraceServiceResponse, because a server that is no OTLP endpoint can
+// answer with status 200 too. Some backends answer in JSON, or declare no content type for an empty body.
+func decodeResponse(contentType string, body []byte) (*exportResponse, error) {
+	response, isValid := new(exportResponse), false
+	switch mediaType, _, _ := mime.ParseMediaType(contentType); mediaType {
+	case "text/html":
+	case "application/x-protobuf":
+		isValid = proto.Unmarshal(body, response) == nil
+	case "application/json":
+		isValid = len(body) == 0 || protojson.Unmarshal(body, response) == nil
+	default:
+		isValid = proto.Unmarshal(body, response) == nil && len(response.ProtoReflect().GetUnknown()) == 0
+	}
+	if !isValid {
+		return nil, fmt.Errorf("the response of type %.80q is not OTLP: check the endpoint's port and path", contentType)
+	}
+	return response, nil
 }

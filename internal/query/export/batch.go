@@ -1,20 +1,15 @@
 package export
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
-	"time"
 
-	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
-	resourcepb "go.opentelemetry.io/proto/otlp/resource/v1"
-	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
-
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/store/registry"
 )
@@ -28,52 +23,62 @@ const (
 	batchSize = 2 << 20
 	// batchMemory is for a batch as read, annotated, concatenated and marshaled.
 	batchMemory = 4 * batchSize
-	// maxPartSize divides large traces, and maxRequestSize is below gRPC's default limit of 4 MiB.
-	maxPartSize    = 256 << 10
-	maxRequestSize = 3 << 20
+	// maxPartSize divides large traces. A part is the smallest request.
+	maxPartSize = 64 << 10
 )
 
-var errBatchFull = errors.New("the batch is full")
+// errStopReading ends a read early, and is no failure.
+var errStopReading = errors.New("no more parts are needed")
 
-// sendPrefix delivers the first of additions, at least one if there are any, and returns their number.
-func (w *worker) sendPrefix(ctx context.Context, additions []registry.Addition) (traceCount int, err error) {
-	keys := make([]model.TraceKey, len(additions))
-	for index, addition := range additions {
-		keys[index] = addition.Member.Trace
-	}
-	var parts [][]byte
-	size, hasSentParts := 0, false
-	sendPending := func(ctx context.Context) error { return w.sendParts(ctx, parts) }
-	addPart := func(part []byte) (err error) {
-		// Only a large trace exceeds this size. The cursor cannot point into it, so a failed request is retried here.
-		if size >= 2*batchSize {
-			err = w.retryUntilSuccess(ctx, sendPending)
-			parts, size, hasSentParts = nil, 0, true
-		}
-		parts, size = append(parts, annotatePart(part, &additions[traceCount])), size+len(part)
+// tracePart is a TracesData with consecutive spans of trace.
+type tracePart struct {
+	trace *pendingTrace
+	data  []byte
+}
+
+// readBatch passes the unfinished parts of a prefix of traces to send. Only a large trace takes several calls.
+func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send func([]tracePart) error) error {
+	account := w.config.ReadPool.OpenAccount()
+	defer account.Close()
+	if err := account.Reserve(ctx, batchMemory); err != nil {
 		return err
 	}
-	err = w.config.Client.VisitTraceData(ctx, w.id, keys, func(trace otlp.StoredTrace) error {
-		err := trace.VisitParts(maxPartSize, addPart)
-		if traceCount++; err == nil && (size >= batchSize || trace.ReadAt != nil) {
-			return errBatchFull
+	ctx, shard := readbudget.WithAccount(ctx, account), w.getSourceShard(traces[0])
+	var keys []model.TraceKey
+	for len(keys) < len(traces) && w.getSourceShard(traces[len(keys)]) == shard {
+		keys = append(keys, traces[len(keys)].Member.Trace)
+	}
+	traces = traces[:len(keys)]
+	var parts []tracePart
+	size := 0
+	err := w.config.Client.VisitTraceData(ctx, shard, keys, func(stored otlp.StoredTrace) error {
+		trace, partCount := traces[0], 0
+		traces = traces[1:]
+		err := stored.VisitParts(maxPartSize, func(data []byte) error {
+			if partCount++; partCount <= trace.nextPart {
+				return nil
+			}
+			if size >= 2*batchSize {
+				if err := send(parts); err != nil {
+					return err
+				}
+				parts, size = nil, 0
+			}
+			parts, size = append(parts, tracePart{trace, annotatePart(data, &trace.Addition)}), size+len(data)
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		return err
+		if trace.partCount = partCount; size < batchSize && stored.ReadAt == nil && len(traces) > 0 {
+			return nil
+		}
+		return cmp.Or(send(parts), errStopReading)
 	})
-	if err != nil && !errors.Is(err, errBatchFull) || traceCount == 0 {
-		return 0, err
+	if errors.Is(err, errStopReading) {
+		return nil
 	}
-	// Any other batch is read again after a failure, so that it holds no memory while the backend is down.
-	if hasSentParts {
-		err = w.retryUntilSuccess(ctx, sendPending)
-	} else {
-		err = sendPending(ctx)
-	}
-	if err != nil {
-		return 0, err
-	}
-	w.sentTraces.Add(float64(traceCount))
-	return traceCount, nil
+	return err
 }
 
 // annotatePart adds the flowdedup attributes to every resource of part.
@@ -90,70 +95,72 @@ func annotatePart(part []byte, addition *registry.Addition) []byte {
 	})
 }
 
-// isSuspect reports whether the content of a request may be the cause of err.
-func (w *worker) isSuspect(err error) bool {
-	// A trace can also make a backend crash, hang or close the connection.
-	isOverdue := !w.failingSince.IsZero() && time.Since(w.failingSince) > maxRetryTime
-	return errors.Is(err, errRejected) || err != nil && isOverdue && !isThrottled(err) && !errors.Is(err, context.Canceled)
+// sendQueued sends a batch of the traces that are not deferred.
+func (w *worker) sendQueued(ctx context.Context) error {
+	traces := w.listQueued()
+	if len(traces) == 0 {
+		return nil
+	}
+	return w.readBatch(ctx, traces, func(parts []tracePart) error { return w.sendParts(ctx, parts) })
 }
 
-// sendParts sends parts as one request, or in halves if that is too large or the backend rejects it. A single part
-// that is the cause of a rejection is counted and skipped.
-func (w *worker) sendParts(ctx context.Context, parts [][]byte) error {
-	if body := slices.Concat(parts...); len(parts) == 1 || len(body) <= maxRequestSize {
-		// A request has the encoding of TracesData, and unknown fields are marshaled unchanged.
-		request := new(exportRequest)
-		request.ProtoReflect().SetUnknown(body)
-		err := w.sendSpans(ctx, request)
-		if !w.isSuspect(err) {
+// sendParts sends parts in requests of the size that the backend takes, and defers each trace that fails alone. It
+// returns a failure that lasts, so that the batch holds no memory while the backend is down.
+func (w *worker) sendParts(ctx context.Context, parts []tracePart) error {
+	lastTrace := parts[len(parts)-1].trace
+	for len(parts) > 0 {
+		trace := parts[0].trace
+		if trace.deferral != nil {
+			parts = parts[1:]
+			continue
+		}
+		count, size := w.sizer.selectPrefix(parts)
+		err := w.sendRequest(ctx, parts[:count])
+		if err == nil {
+			w.sizer.recordSuccess(size)
+			parts, w.failureCount = parts[count:], 0
+			continue
+		}
+		if ctx.Err() != nil {
 			return err
 		}
-		if len(parts) == 1 {
-			return w.resolveRejection(ctx, request, err)
+		isRejection := errors.Is(err, errRejected)
+		isLasting := w.sizer.recordFailure(size, isRejection, w.acceptedCount.Load())
+		if count == 1 && (isRejection || isLasting) {
+			w.deferTrace(trace, err)
+		}
+		if isLasting {
+			return err
+		}
+		if isRejection {
+			w.failures.Inc()
+		} else if err := w.waitAfterFailure(ctx, err); err != nil {
+			return err
 		}
 	}
-	if err := w.sendParts(ctx, parts[:len(parts)/2]); err != nil {
-		return err
+	if lastTrace.deferral != nil {
+		return errStopReading
 	}
-	return w.sendParts(ctx, parts[len(parts)/2:])
-}
-
-func (w *worker) sendSpans(ctx context.Context, request *exportRequest) error {
-	response, err := w.config.Backend.sendRequest(ctx, request)
-	w.rejectedSpans.Add(float64(max(response.GetPartialSuccess().GetRejectedSpans(), 0)))
-	return err
-}
-
-// resolveRejection skips request if its content is the cause of rejection. It fails if the backend rejects other
-// requests too, because no trace may be skipped for an outage or a wrong configuration.
-func (w *worker) resolveRejection(ctx context.Context, request *exportRequest, rejection error) error {
-	// The Collector accepts an empty request without running its pipeline, so that reveals no outage.
-	isAmbiguous, probe := !errors.Is(rejection, errContentRejected), new(exportRequest)
-	if isAmbiguous {
-		probe = newProbeRequest()
-	}
-	if _, err := w.config.Backend.sendRequest(ctx, probe); err != nil {
-		return fmt.Errorf("send a probe request: %w", err)
-	}
-	if isAmbiguous {
-		// An outage may have ended just before the probe.
-		if rejection = w.sendSpans(ctx, request); !w.isSuspect(rejection) {
-			return rejection
-		}
-	}
-	w.rejectedTraces.Inc()
-	w.config.Logger.Warn("skipping a trace in the export", "error", rejection)
 	return nil
 }
 
-// newProbeRequest returns a request with one span that every working backend accepts.
-func newProbeRequest() *exportRequest {
-	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rand.Uint64()|1), rand.Uint64())
-	now := uint64(time.Now().UnixNano())
-	span := &tracepb.Span{TraceId: id, SpanId: id[:8], Name: "export probe", StartTimeUnixNano: now, EndTimeUnixNano: now}
-	service := &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: "flowdedup"}}
-	return &exportRequest{ResourceSpans: []*tracepb.ResourceSpans{{
-		Resource:   &resourcepb.Resource{Attributes: []*commonpb.KeyValue{{Key: "service.name", Value: service}}},
-		ScopeSpans: []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{span}}},
-	}}}
+// sendRequest makes one attempt, and records the parts as delivered if it succeeds.
+func (w *worker) sendRequest(ctx context.Context, parts []tracePart) error {
+	bodies := make([][]byte, len(parts))
+	for index, part := range parts {
+		bodies[index] = part.data
+	}
+	// A request has the encoding of TracesData, and unknown fields are marshaled unchanged.
+	request := new(exportRequest)
+	request.ProtoReflect().SetUnknown(slices.Concat(bodies...))
+	response, err := w.config.Backend.sendRequest(ctx, request)
+	if err != nil {
+		return err
+	}
+	w.acceptedCount.Add(1)
+	w.recordSkips(metadata.ExportSkips{RejectedSpans: uint64(max(response.GetPartialSuccess().GetRejectedSpans(), 0))})
+	for _, part := range parts {
+		part.trace.nextPart++
+	}
+	return nil
 }

@@ -1,13 +1,19 @@
 // Package export sends the stored traces to an OTLP backend, at least once.
 //
 // Each shard numbers the traces that become members of its groups, and replicates a cursor into that
-// sequence. The shard's leader sends what follows the cursor and advances it after the backend has
-// acknowledged, so a trace is sent again only after a failed request or a change of leader. The export
-// only reads the store: a backend that is down delays nothing else.
+// sequence. The shard's leader sends what follows the cursor. The export only reads the store: a backend that is down
+// delays nothing else.
+//
+// Invariants:
+//   - The cursor passes a trace only if the backend has taken it, if the backend keeps rejecting it while it takes
+//     other stored traces (deferral.go), or if it has expired. The last two cases are counted.
+//   - A leader does not send an acknowledged part again, unless the group of a partly sent trace expires.
+//   - A trace that fails alone is deferred, and holds back the cursor but not the traces after it.
 package export
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -17,9 +23,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/store/registry"
 )
@@ -27,15 +35,27 @@ import (
 const (
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 8 * time.Second
-	// After maxRetryTime, the content of a request is suspected of causing even a failure that OTLP retries.
-	maxRetryTime = 5 * time.Minute
 )
+
+// Store is the part of registry.Client that the export uses.
+type Store interface {
+	ListAdditions(ctx context.Context, shard model.Shard, from uint64) ([]registry.Addition, error)
+	FindTrace(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
+	VisitTraceData(context.Context, model.Shard, []model.TraceKey, func(otlp.StoredTrace) error) error
+	RecordExportProgress(ctx context.Context, shard model.Shard, cursor uint64, skips metadata.ExportSkips) error
+}
+
+// shardReplica is the part of registry.Shard that the export uses.
+type shardReplica interface {
+	RunWhileLeader(ctx context.Context, lead func(context.Context))
+	WaitUntil(ctx context.Context, isReady func(*registry.ShardState) bool) error
+}
 
 // Config configures a Service.
 type Config struct {
 	Backend  *Backend
 	Registry *registry.Service
-	Client   *registry.Client
+	Client   Store
 	Metadata metadata.View
 	ReadPool *readbudget.Pool
 	Logger   *slog.Logger
@@ -46,6 +66,10 @@ type Config struct {
 type Service struct {
 	config  Config
 	workers []*worker
+
+	// acceptedCount counts the requests that the backend has accepted, and reversalCount those of them that have a part
+	// which it had rejected alone.
+	acceptedCount, reversalCount atomic.Uint64
 
 	sentTraces, failures, rejectedSpans, rejectedTraces, expiredTraces prometheus.Counter
 }
@@ -59,7 +83,7 @@ func New(config Config) *Service {
 		failures:   factory.NewCounter("failures_total", "Failed export attempts. Each is retried."),
 		rejectedSpans: factory.NewCounter("rejected_spans_total",
 			"Spans that the backend rejected through partial success."),
-		rejectedTraces: factory.NewCounter("rejected_traces_total", "Traces or parts that the backend rejected permanently."),
+		rejectedTraces: factory.NewCounter("rejected_traces_total", "Skipped traces that the backend kept rejecting."),
 		expiredTraces: factory.NewCounter("expired_traces_total",
 			"Traces that retention removed before they were exported."),
 	}
@@ -77,7 +101,13 @@ func (s *Service) GetStatus() *metadata.ExportStatus {
 	if s == nil {
 		return &metadata.ExportStatus{}
 	}
-	return &metadata.ExportStatus{IsEnabled: true, Lag: s.getLag()}
+	status := &metadata.ExportStatus{IsEnabled: true, Lag: s.getLag()}
+	for _, w := range s.workers {
+		if skips := w.publishedSkips.Load(); skips != nil {
+			status.Skips.Add(*skips)
+		}
+	}
+	return status
 }
 
 func (s *Service) getLag() (lag time.Duration) {
@@ -103,91 +133,137 @@ func (s *Service) Run(ctx context.Context) error {
 type worker struct {
 	*Service
 	id    model.Shard
-	shard *registry.Shard
-	// cursor is the first addition that this process does not know to be exported.
-	cursor uint64
-	// pendingSince is the StoredAt of that addition, or zero if there is none.
+	shard shardReplica
+	// pendingSince is the StoredAt of the first addition that is not exported, or zero if there is none.
 	pendingSince atomic.Int64
-	// failingSince is the time of the first failure after the last success, or zero.
-	failingSince time.Time
+	// skips holds the shard's totals. publishedSkips is a copy, or nil while this node does not lead the shard.
+	skips          metadata.ExportSkips
+	publishedSkips atomic.Pointer[metadata.ExportSkips]
+	term
+}
+
+// term is the state of a worker that ends with its leadership.
+type term struct {
+	// pending holds, in ascending order, the selected additions before nextSequence that are not finished.
+	pending      []*pendingTrace
+	nextSequence uint64
+	// hasListed is true once this leader has listed additions.
+	hasListed bool
+	// unsettled, unless nil, is closed when the next addition, which was stored at unsettledSince, may have settled.
+	unsettled      <-chan struct{}
+	unsettledSince model.Time
+	sizer          requestSizer
+	// failureCount counts the delays since the last success.
+	failureCount int
+	// deferredRetryAt is the time before which no deferred trace is retried.
+	deferredRetryAt time.Time
 }
 
 func (w *worker) leadShard(ctx context.Context) {
 	defer w.pendingSince.Store(0)
+	defer w.publishedSkips.Store(nil)
+	defer func() { w.term = term{} }()
 	for ctx.Err() == nil {
-		_ = w.retryUntilSuccess(ctx, w.exportPage)
-	}
-}
-
-// retryUntilSuccess repeats attempt with a backoff. It fails only after ctx has ended.
-func (w *worker) retryUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		err := attempt(ctx)
-		if err == nil || ctx.Err() != nil {
-			w.failingSince = time.Time{}
-		} else if w.failingSince.IsZero() {
-			w.failingSince = time.Now()
-		}
-		if err == nil || host.Sleep(ctx, max(delay/2+rand.N(delay/2), getRetryAfter(err))) != nil {
-			return err
-		}
-		if w.failures.Inc(); delay == minRetryDelay {
-			w.config.Logger.Warn("the export failed and is retried until it succeeds", "shard", w.id, "error", err)
+		if err := w.exportBatch(ctx); err == nil {
+			w.failureCount = 0
+		} else if ctx.Err() == nil {
+			_ = w.waitAfterFailure(ctx, err)
 		}
 	}
 }
 
-// exportPage waits for additions after the cursor and exports at least the first.
-func (w *worker) exportPage(ctx context.Context) error {
-	var end uint64
-	err := w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
-		w.cursor, end = state.ExportCursor, state.NextSequence
-		return w.cursor < end
+// waitAfterFailure counts err and sleeps with an exponential backoff. It fails only after ctx has ended.
+func (w *worker) waitAfterFailure(ctx context.Context, err error) error {
+	if w.failures.Inc(); w.failureCount == 0 {
+		w.config.Logger.Warn("the export failed and is retried until it succeeds", "shard", w.id, "error", err)
+	}
+	delay := getBackoff(minRetryDelay, maxRetryDelay, w.failureCount)
+	if w.failureCount++; errors.Is(err, errRejected) {
+		// The next request has another trace, which the backend may accept.
+		delay = min(delay, time.Second)
+	}
+	return host.Sleep(ctx, max(delay/2+rand.N(delay/2), getRetryAfter(err)))
+}
+
+func getBackoff(minDelay, maxDelay time.Duration, failureCount int) time.Duration {
+	return min(minDelay<<min(failureCount, 16), maxDelay)
+}
+
+// exportBatch sends one batch and the deferred traces that are due, commits the progress, and waits for more work.
+func (w *worker) exportBatch(ctx context.Context) error {
+	var state registry.ShardState
+	err := w.shard.WaitUntil(ctx, func(current *registry.ShardState) bool {
+		state = *current
+		return true
 	})
 	if err != nil {
 		return err
 	}
-	additions, err := w.config.Client.ListAdditions(ctx, w.id, w.cursor)
-	if err != nil {
+	w.skips.RaiseTo(state.ExportSkips)
+	w.publishedSkips.Store(new(w.skips))
+	if err := w.resolveExpired(ctx, state.ExpiredBefore); err != nil {
 		return err
 	}
-	if len(additions) == 0 {
-		return w.advanceCursor(ctx, end, 0)
-	}
-	w.pendingSince.Store(int64(additions[0].StoredAt))
-	if additions, err = w.waitUntilSettled(ctx, additions); err != nil {
+	if err := w.fillPending(ctx, &state); err != nil {
 		return err
 	}
-	account := w.config.ReadPool.OpenAccount()
-	defer account.Close()
-	if err := account.Reserve(ctx, batchMemory); err != nil {
+	if err = w.sendQueued(ctx); err == nil {
+		err = w.retryDeferred(ctx)
+	}
+	if err := errors.Join(err, w.commitProgress(ctx, &state)); err != nil {
 		return err
 	}
-	ctx = readbudget.WithAccount(ctx, account)
-	selected, err := w.selectAdditions(ctx, additions)
-	if err != nil {
-		return err
-	}
-	sentCount, err := w.sendPrefix(ctx, selected)
-	if err != nil {
-		return err
-	}
-	for sentCount < len(selected) && additions[len(additions)-1].Sequence >= selected[sentCount].Sequence {
-		additions = additions[:len(additions)-1]
-	}
-	return w.advanceCursor(ctx, additions[len(additions)-1].Sequence+1, len(additions))
+	w.waitForWork(ctx, &state)
+	return nil
 }
 
-// advanceCursor commits cursor. Of the additions that it passes, all but retainedCount have expired.
-func (w *worker) advanceCursor(ctx context.Context, cursor uint64, retainedCount int) error {
+// waitForWork returns when exportBatch, which last saw state, may have something to do.
+func (w *worker) waitForWork(ctx context.Context, state *registry.ShardState) {
+	if len(w.listQueued()) > 0 {
+		return
+	}
+	if trace, retryAt := w.findNextDeferred(); trace != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, retryAt)
+		defer cancel()
+	}
+	if w.unsettled != nil {
+		_ = notify.Wait(ctx, w.unsettled)
+		return
+	}
+	_ = w.shard.WaitUntil(ctx, func(current *registry.ShardState) bool {
+		return w.canListMore(current) || len(w.pending) > 0 && current.ExpiredBefore > state.ExpiredBefore
+	})
+}
+
+// commitProgress replicates the cursor and the skips, if they differ from state.
+func (w *worker) commitProgress(ctx context.Context, state *registry.ShardState) error {
+	w.removeFinished()
+	cursor := w.nextSequence
+	if len(w.pending) > 0 {
+		cursor = w.pending[0].Sequence
+	}
+	areSkipsCommitted := state.ExportSkips != nil && *state.ExportSkips == w.skips ||
+		!w.config.Metadata.GetState().AllowsFormat(model.FormatVersion5)
+	if cursor <= state.ExportCursor && areSkipsCommitted {
+		return nil
+	}
 	// The commit outlives the leadership, so that a planned transfer rarely causes a resend.
 	commitContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, cancel) })()
-	if err := w.config.Client.AdvanceExportCursor(commitContext, w.id, cursor); err != nil {
-		return err
+	return w.config.Client.RecordExportProgress(commitContext, w.id, cursor, w.skips)
+}
+
+// recordSkips adds skips to the shard's totals and to the metrics.
+func (w *worker) recordSkips(skips metadata.ExportSkips) {
+	if skips == (metadata.ExportSkips{}) {
+		return
 	}
-	w.expiredTraces.Add(float64(cursor - w.cursor - uint64(retainedCount)))
-	w.pendingSince.Store(0)
-	return w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool { return state.ExportCursor >= cursor })
+	skips.LastSkippedAt = w.config.Metadata.GetTime()
+	w.skips.Add(skips)
+	w.publishedSkips.Store(new(w.skips))
+	w.rejectedTraces.Add(float64(skips.RejectedTraces))
+	w.rejectedSpans.Add(float64(skips.RejectedSpans))
+	w.expiredTraces.Add(float64(skips.ExpiredTraces))
 }

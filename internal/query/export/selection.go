@@ -1,13 +1,14 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/store/registry"
 )
 
@@ -18,56 +19,65 @@ import (
 // settleTime exceeds the normal time from an addition's StoredAt to its commit.
 const settleTime = 2 * time.Second
 
-// waitUntilSettled returns a non-empty prefix of additions for which no preferred membership can still
-// appear: the traces' own flows are decided, and every earlier addition is committed.
-func (w *worker) waitUntilSettled(ctx context.Context, additions []registry.Addition) ([]registry.Addition, error) {
-	for {
-		state, changed := w.config.Metadata.WatchState()
-		storedBefore := w.config.Metadata.GetTime().Add(-settleTime)
-		settledCount := slices.IndexFunc(additions, func(addition registry.Addition) bool {
-			return addition.StoredAt >= storedBefore || addition.Member.Trace.Start >= state.Cursor
-		})
-		if settledCount < 0 {
-			return additions, nil
-		} else if settledCount > 0 {
-			return additions[:settledCount], nil
-		}
-		if err := notify.Wait(ctx, changed); err != nil {
-			return nil, err
-		}
+// countSettled returns the length of the prefix of additions for which no preferred membership can still appear: the
+// traces' own flows are decided, and every earlier addition is committed. changed is closed when that may have grown.
+func (w *worker) countSettled(additions []registry.Addition) (count int, changed <-chan struct{}) {
+	state, changed := w.config.Metadata.WatchState()
+	storedBefore := w.config.Metadata.GetTime().Add(-settleTime)
+	for count < len(additions) && additions[count].StoredAt < storedBefore &&
+		additions[count].Member.Trace.Start < state.Cursor {
+		count++
 	}
+	return count, changed
 }
 
 // selectAdditions returns the additions for which their traces are exported. Only a linked trace needs a
 // lookup in every shard.
 func (w *worker) selectAdditions(ctx context.Context, additions []registry.Addition) ([]registry.Addition, error) {
 	var ids []model.TraceID
-	isListed := map[model.TraceID]bool{}
 	for _, addition := range additions {
-		if id := addition.Member.Trace.ID; !addition.IsRepresentative && !isListed[id] {
-			ids, isListed[id] = append(ids, id), true
+		if !addition.IsRepresentative {
+			ids = append(ids, addition.Member.Trace.ID)
 		}
 	}
-	if len(ids) == 0 {
-		return additions, nil
-	}
-	memberships, err := w.config.Client.FindTrace(ctx, ids...)
+	preferred, err := w.findPreferred(ctx, ids, 0)
 	if err != nil {
 		return nil, err
 	}
-	preferred := map[model.TraceKey]registry.Membership{}
-	for _, membership := range memberships {
-		if other, isKnown := preferred[membership.Member.Trace]; !isKnown || isPreferred(membership, other) {
-			preferred[membership.Member.Trace] = membership
-		}
-	}
 	var selected []registry.Addition
 	for _, addition := range additions {
-		if addition.IsRepresentative || preferred[addition.Member.Trace].Member == addition.Member {
+		// The lookup omits an addition that has expired since it was listed. resolveExpired handles it.
+		other, isRetained := preferred[addition.Member.Trace]
+		if addition.IsRepresentative || !isRetained || other.Member == addition.Member ||
+			isPreferred(registry.Membership{Member: addition.Member, StoredAt: addition.StoredAt}, other) {
 			selected = append(selected, addition)
 		}
 	}
 	return selected, nil
+}
+
+// findPreferred returns the preferred membership of each window of ids, among the buckets from firstBucket on.
+func (w *worker) findPreferred(
+	ctx context.Context, ids []model.TraceID, firstBucket model.Time,
+) (map[model.TraceKey]registry.Membership, error) {
+	preferred := map[model.TraceKey]registry.Membership{}
+	if len(ids) == 0 {
+		return preferred, nil
+	}
+	account := w.config.ReadPool.OpenAccount()
+	defer account.Close()
+	if err := account.Reserve(ctx, batchMemory); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(ids, func(a, b model.TraceID) int { return bytes.Compare(a[:], b[:]) })
+	memberships, err := w.config.Client.FindTrace(readbudget.WithAccount(ctx, account), slices.Compact(ids)...)
+	for _, membership := range memberships {
+		other, isKnown := preferred[membership.Member.Trace]
+		if membership.Member.Record.Bucket >= firstBucket && (!isKnown || isPreferred(membership, other)) {
+			preferred[membership.Member.Trace] = membership
+		}
+	}
+	return preferred, err
 }
 
 func isPreferred(membership, other registry.Membership) bool {

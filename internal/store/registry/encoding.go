@@ -29,6 +29,7 @@ const (
 	exportCommand
 	expireCommand
 	markLateCommand
+	exportProgressCommand
 )
 
 var errMalformed = errors.New("registry value is truncated or malformed")

@@ -74,13 +74,15 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 		result = applyBody(m, body, m.expireBuckets)
 	case markLateCommand:
 		result = applyBody(m, body, m.markLateTraces)
+	case exportProgressCommand:
+		result = applyBody(m, body, m.recordExportProgress)
 	}
 	return result, m.err
 }
 
 func validateCommand(command []byte) error {
 	if len(command) < 2 || command[0] < baseVersion || command[0] > formatVersion ||
-		commandKind(command[1]) < reportCommand || commandKind(command[1]) > markLateCommand {
+		commandKind(command[1]) < reportCommand || commandKind(command[1]) > exportProgressCommand {
 		return fmt.Errorf("registry command has unknown version and kind %v; this program supports versions up to %d",
 			command[:min(len(command), 2)], formatVersion)
 	}

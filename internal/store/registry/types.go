@@ -214,6 +214,8 @@ type ShardState struct {
 	NextSequence uint64
 	// ExportCursor is the highest value passed to Client.AdvanceExportCursor.
 	ExportCursor uint64
+	// ExportSkips is nil until an export has run with model.FormatVersion5.
+	ExportSkips *metadata.ExportSkips `cbor:",omitempty"`
 }
 
 // ShardSummary is a consistent view of a shard's state and buckets.

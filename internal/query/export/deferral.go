@@ -1,0 +1,130 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"flowdedup/internal/cluster/metadata"
+)
+
+// No status code proves that the content of a request caused its rejection: a gateway passes on the 400 of a
+// misconfigured backend, and one replica behind a balancer can fail alone. So a part that fails alone is retried in
+// rounds. A round counts only if the backend has accepted other stored traces since the previous one, and then rejects
+// the part in every attempt. All counts on the node start again when the backend accepts a part that it had rejected.
+const (
+	// attemptsPerRound defeats a balancer that alternates between replicas.
+	attemptsPerRound = 3
+	minRoundDelay    = time.Second
+	maxRoundDelay    = 64 * time.Second
+	// A part is skipped after requiredContentRounds (1 minute) of errContentRejected, or else after requiredRounds
+	// (10 minutes), because an internal error for some traces is also the symptom of a partial outage.
+	requiredContentRounds = 6
+	requiredRounds        = 15
+	// deferredPause follows each failed round that does not count, for all deferred traces of the shard.
+	deferredPause = 2 * time.Second
+	// maxRoundsPerBatch bounds the delay of the queued traces.
+	maxRoundsPerBatch = 64
+)
+
+// deferral is the retry state of a part that has failed alone.
+type deferral struct {
+	retryAt time.Time
+	// acceptedCount and reversalCount are those of the Service after the last round.
+	acceptedCount, reversalCount uint64
+	// failedRounds counts the failures, of any kind, between which the backend has accepted other traces.
+	// rejectedRounds counts the rejections among them since the last reversal.
+	failedRounds, rejectedRounds int
+	wasRejected                  bool
+}
+
+func (w *worker) deferTrace(trace *pendingTrace, failure error) {
+	trace.deferral = &deferral{
+		retryAt:       time.Now().Add(max(minRoundDelay, getRetryAfter(failure))),
+		acceptedCount: w.acceptedCount.Load(), reversalCount: w.reversalCount.Load(),
+		wasRejected: errors.Is(failure, errRejected),
+	}
+}
+
+// findNextDeferred returns the deferred trace to retry next, or nil, and the time of that retry.
+func (w *worker) findNextDeferred() (next *pendingTrace, retryAt time.Time) {
+	for _, trace := range w.pending {
+		if trace.deferral != nil && (next == nil || trace.deferral.retryAt.Before(retryAt)) {
+			next, retryAt = trace, trace.deferral.retryAt
+		}
+	}
+	if retryAt.Before(w.deferredRetryAt) {
+		retryAt = w.deferredRetryAt
+	}
+	return next, retryAt
+}
+
+// retryDeferred runs the rounds that are due. It returns the errors of the store, and not those of the backend.
+func (w *worker) retryDeferred(ctx context.Context) error {
+	for range maxRoundsPerBatch {
+		trace, retryAt := w.findNextDeferred()
+		if trace == nil || time.Now().Before(retryAt) {
+			break
+		}
+		err := w.readBatch(ctx, []*pendingTrace{trace}, func(parts []tracePart) error {
+			w.runRound(ctx, parts[0])
+			return errStopReading
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runRound retries part. Once it is delivered or skipped, the remaining parts of its trace are queued again.
+func (w *worker) runRound(ctx context.Context, part tracePart) {
+	trace, state := part.trace, part.trace.deferral
+	hasAcceptedOthers := w.acceptedCount.Load() != state.acceptedCount
+	var err error
+	for range attemptsPerRound {
+		if err = w.sendRequest(ctx, []tracePart{part}); err == nil {
+			if trace.deferral = nil; state.wasRejected {
+				w.reversalCount.Add(1)
+			}
+			w.sizer.recordSuccess(len(part.data))
+			return
+		}
+		if w.failures.Inc(); !errors.Is(err, errRejected) {
+			break
+		}
+		if state.wasRejected = true; !hasAcceptedOthers {
+			break
+		}
+	}
+	if reversalCount := w.reversalCount.Load(); reversalCount != state.reversalCount {
+		state.reversalCount, state.rejectedRounds = reversalCount, 0
+	}
+	if hasAcceptedOthers {
+		if state.failedRounds++; state.failedRounds == 1 {
+			w.config.Logger.Warn("the backend takes other traces but not this one, which is retried",
+				"trace_id", trace.Member.Trace.ID, "error", err)
+		}
+	}
+	if hasAcceptedOthers && errors.Is(err, errRejected) {
+		state.rejectedRounds++
+		if state.rejectedRounds >= requiredRounds ||
+			state.rejectedRounds >= requiredContentRounds && errors.Is(err, errContentRejected) {
+			w.skipPart(trace, err)
+		}
+	} else {
+		w.deferredRetryAt = time.Now().Add(max(deferredPause, getRetryAfter(err)))
+	}
+	state.acceptedCount = w.acceptedCount.Load()
+	state.retryAt = time.Now().Add(getBackoff(minRoundDelay, maxRoundDelay, state.failedRounds))
+}
+
+// skipPart passes the part at trace.nextPart.
+func (w *worker) skipPart(trace *pendingTrace, rejection error) {
+	if !trace.isRejected {
+		w.recordSkips(metadata.ExportSkips{RejectedTraces: 1})
+		w.config.Logger.Warn("skipping a trace in the export",
+			"trace_id", trace.Member.Trace.ID, "bucket", trace.Member.Record.Bucket, "error", rejection)
+	}
+	trace.nextPart, trace.isRejected, trace.deferral = trace.nextPart+1, true, nil
+}

@@ -1,0 +1,159 @@
+package export
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/store/registry"
+)
+
+var failureReplies = map[string]reply{
+	"400": {httpStatus: 400}, "401": {httpStatus: 401}, "403": {httpStatus: 403}, "404": {httpStatus: 404},
+	"413": {httpStatus: 413}, "429": {httpStatus: 429}, "500": {httpStatus: 500}, "503": {httpStatus: 503},
+	"closed":          {httpStatus: closeConnection},
+	"html":            {httpStatus: 200, contentType: "text/html", body: "<html></html>"},
+	"invalid":         {grpcError: status.Error(codes.InvalidArgument, "invalid span")},
+	"internal":        {grpcError: status.Error(codes.Internal, "cannot process the request")},
+	"unauthenticated": {grpcError: status.Error(codes.Unauthenticated, "no token")},
+	"unavailable":     {grpcError: status.Error(codes.Unavailable, "the queue is full")},
+	"exhausted":       {grpcError: status.Error(codes.ResourceExhausted, "rate limit")},
+	"size":            {grpcError: status.Error(codes.ResourceExhausted, "gRPC message exceeds maximum size 1: 2")},
+}
+
+// runWithEachFailure runs test for each of failureReplies, with a backend that gives it if isFailing.
+func runWithEachFailure(t *testing.T, isFailing func([]string, time.Duration) bool, test func(string, *fixture)) {
+	for name, failure := range failureReplies {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				scheme, start := "http", time.Now()
+				if failure.grpcError != nil {
+					scheme = "grpc"
+				}
+				test(name, startFixture(t, scheme, func(names []string, _ int) reply {
+					if isFailing(names, time.Since(start)) {
+						return failure
+					}
+					return reply{}
+				}))
+			})
+		})
+	}
+}
+
+func padName(name string, size int) string { return name + strings.Repeat(" ", size) }
+
+func TestBackendThatFailsForAllSpansCausesNoSkip(t *testing.T) {
+	isFailing := func(names []string, elapsed time.Duration) bool { return len(names) > 0 && elapsed < 20*time.Minute }
+	runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
+		f.storeTraces(40, "valid", 30*time.Second)
+		f.requireResult(map[string]int{"valid": 40}, metadata.ExportSkips{})
+	})
+}
+
+func TestShortOutageCausesNoSkip(t *testing.T) {
+	for failureCount := range 10 {
+		remainingCount := 0
+		isFailing := func([]string, time.Duration) bool {
+			remainingCount--
+			return remainingCount >= 0
+		}
+		runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
+			remainingCount = failureCount
+			f.storeTraces(3, "valid", 0)
+			f.requireResult(map[string]int{"valid": 3}, metadata.ExportSkips{})
+		})
+	}
+}
+
+func TestOneFailingReplicaCausesNoSkip(t *testing.T) {
+	var random *rand.Rand
+	requestCount := 0
+	for _, isFailing := range []func([]string, time.Duration) bool{
+		func([]string, time.Duration) bool { return random.IntN(2) == 0 },
+		func([]string, time.Duration) bool {
+			requestCount++
+			return requestCount%2 == 1
+		},
+	} {
+		runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
+			random, requestCount = rand.New(rand.NewPCG(1, 2)), 0
+			f.storeTraces(100, "valid", time.Second)
+			f.requireResult(map[string]int{"valid": 100}, metadata.ExportSkips{})
+		})
+	}
+}
+
+func TestFailingTraceDelaysNoOtherAndIsSkippedOnlyForItsContent(t *testing.T) {
+	isFailing := func(names []string, elapsed time.Duration) bool {
+		return slices.Contains(names, "failing") && elapsed < 21*time.Minute
+	}
+	runWithEachFailure(t, isFailing, func(failure string, f *fixture) {
+		f.storeTraces(3, "failing", 0)
+		f.storeTraces(40, "valid", 30*time.Second)
+		require.Equal(f.t, map[string]int{"valid": 40}, f.getDeliveries())
+		if !slices.Contains([]string{"400", "413", "500", "invalid", "internal", "size"}, failure) {
+			f.requireResult(map[string]int{"valid": 40, "failing": 3}, metadata.ExportSkips{})
+			return
+		}
+		f.requireResult(map[string]int{"valid": 40}, metadata.ExportSkips{RejectedTraces: 3})
+		require.InDelta(f.t, 40, testutil.ToFloat64(f.service.sentTraces), 0)
+		require.InDelta(f.t, 3, testutil.ToFloat64(f.service.rejectedTraces), 0)
+	})
+}
+
+func TestLargeTraceIsSplitAndOnlyItsOversizedSpanIsSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "grpc", func([]string, int) reply { return reply{} })
+		f.storeTrace(slices.Repeat([]string{padName("large", 1000)}, 10_000)...)
+		f.storeTrace("before", padName("oversized", 5<<20), "after")
+		f.storeTraces(10, "valid", 30*time.Second)
+		f.requireResult(map[string]int{"large": 10_000, "before": 1, "after": 1, "valid": 10},
+			metadata.ExportSkips{RejectedTraces: 1})
+	})
+}
+
+func TestBacklogPassesSizeAndRateLimitsWithoutDuplicates(t *testing.T) {
+	for _, sizeStatus := range []int{413, 429, 503} {
+		synctest.Test(t, func(t *testing.T) {
+			var lastRequestAt time.Time
+			f := startFixture(t, "http", func(_ []string, size int) reply {
+				if time.Since(lastRequestAt) < time.Second {
+					return reply{httpStatus: http.StatusTooManyRequests}
+				}
+				if lastRequestAt = time.Now(); size > 500_000 {
+					return reply{httpStatus: sizeStatus}
+				}
+				return reply{}
+			})
+			f.storeTraces(300, padName("valid", 10_000), 0)
+			f.requireResult(map[string]int{"valid": 300}, metadata.ExportSkips{})
+		})
+	}
+}
+
+func TestExpiredTraceCountsOnceUnlessAnotherGroupRetainsIt(t *testing.T) {
+	isFailing := func(_ []string, elapsed time.Duration) bool { return elapsed < 2*time.Minute }
+	runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
+		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 1}, Trace: f.storeTrace("expired")}, false)
+		remote := registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: f.storeTrace("retained")}
+		for random := rand.NewChaCha8([32]byte{}); remote.Record.Fingerprint.GetShard(2) != 1; {
+			_, _ = random.Read(remote.Record.Fingerprint[:])
+		}
+		f.updateStore(func() { f.remoteMemberships = []registry.Membership{{Member: remote, StoredAt: f.GetTime()}} })
+		time.Sleep(time.Minute)
+		f.updateStore(func() { f.state.ExpiredBefore = 2 })
+		f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{ExpiredTraces: 1})
+		require.InDelta(f.t, 1, testutil.ToFloat64(f.service.expiredTraces), 0)
+	})
+}

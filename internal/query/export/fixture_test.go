@@ -1,0 +1,272 @@
+package export
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/grpc"
+	grpcmetadata "google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/proto"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/store/registry"
+)
+
+// fixture runs the export of shard 0 of 2 in a synctest bubble. It is the store, the network and the backend.
+type fixture struct {
+	collectorpb.UnimplementedTraceServiceServer
+
+	t        *testing.T
+	service  *Service
+	listener *bufconn.Listener
+	respond  responder
+
+	mutex     sync.Mutex
+	state     registry.ShardState
+	changed   notify.Broadcast
+	additions []registry.Addition
+	// remoteMemberships are those of shard 1.
+	remoteMemberships []registry.Membership
+	traces            map[model.TraceKey][]byte
+	// deliveries counts the accepted spans by name, without trailing spaces.
+	deliveries map[string]int
+}
+
+// reply is the backend's answer. The zero value accepts the request.
+type reply struct {
+	httpStatus        int
+	contentType, body string
+	grpcError         error
+}
+
+// responder gets the span names and the size of a request.
+type responder func(names []string, size int) reply
+
+func startFixture(t *testing.T, scheme string, respond responder) *fixture {
+	f := &fixture{
+		t: t, listener: bufconn.Listen(1 << 20), respond: respond,
+		traces: map[model.TraceKey][]byte{}, deliveries: map[string]int{},
+	}
+	if scheme == "grpc" {
+		server := grpc.NewServer()
+		collectorpb.RegisterTraceServiceServer(server, f)
+		go func() { _ = server.Serve(f.listener) }()
+		t.Cleanup(server.Stop)
+	} else {
+		server := &http.Server{Handler: f}
+		go func() { _ = server.Serve(f.listener) }()
+		t.Cleanup(func() { _ = server.Close() })
+	}
+	backend, err := NewBackend(f, scheme+"://backend.invalid:4317", map[string]string{"Authorization": "Bearer test"})
+	require.NoError(t, err)
+	f.service = New(Config{
+		Backend: backend, Registry: new(registry.Service), Client: f, Metadata: f, Logger: slog.New(slog.DiscardHandler),
+	})
+	f.service.workers = []*worker{{Service: f.service, shard: f}, {Service: f.service, id: 1, shard: follower{}}}
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(t, f.service.Run(t.Context())) })
+	t.Cleanup(running.Wait)
+	return f
+}
+
+type follower struct{ shardReplica }
+
+func (follower) RunWhileLeader(context.Context, func(context.Context)) {}
+
+func (f *fixture) updateStore(update func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	update()
+	f.changed.NotifyAll()
+}
+
+// storeTrace adds a representative in bucket 0 with one span for each of names.
+func (f *fixture) storeTrace(names ...string) (key model.TraceKey) {
+	binary.BigEndian.PutUint64(key.ID[:], uint64(len(f.traces)+1))
+	scope := new(tracepb.ScopeSpans)
+	for _, name := range names {
+		scope.Spans = append(scope.Spans, &tracepb.Span{Name: name})
+	}
+	resource := &tracepb.ResourceSpans{ScopeSpans: []*tracepb.ScopeSpans{scope}}
+	data, err := proto.Marshal(&tracepb.TracesData{ResourceSpans: []*tracepb.ResourceSpans{resource}})
+	require.NoError(f.t, err)
+	f.updateStore(func() { f.traces[key] = data })
+	f.addMember(registry.Member{Trace: key}, true)
+	return key
+}
+
+func (f *fixture) storeTraces(count int, name string, interval time.Duration) {
+	for range count {
+		f.storeTrace(name)
+		time.Sleep(interval)
+	}
+}
+
+func (f *fixture) addMember(member registry.Member, isRepresentative bool) {
+	f.updateStore(func() {
+		f.additions = append(f.additions, registry.Addition{
+			Sequence: f.state.NextSequence, Member: member, IsRepresentative: isRepresentative, StoredAt: f.GetTime(),
+		})
+		f.state.NextSequence++
+	})
+}
+
+// requireResult requires, after 10 minutes, that the cursor is at the end, with these deliveries and skips.
+func (f *fixture) requireResult(deliveries map[string]int, skips metadata.ExportSkips) {
+	f.t.Helper()
+	time.Sleep(10 * time.Minute)
+	require.Equal(f.t, deliveries, f.getDeliveries())
+	state, _ := f.watchShard()
+	require.Equal(f.t, state.NextSequence, state.ExportCursor)
+	skips.LastSkippedAt = state.ExportSkips.LastSkippedAt
+	require.Equal(f.t, skips, *state.ExportSkips)
+	require.Equal(f.t, &metadata.ExportStatus{IsEnabled: true, Skips: skips}, f.service.GetStatus())
+}
+
+func (f *fixture) getDeliveries() map[string]int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return maps.Clone(f.deliveries)
+}
+
+func (f *fixture) handleRequest(request *exportRequest) reply {
+	var names []string
+	for _, resource := range request.GetResourceSpans() {
+		for _, span := range resource.GetScopeSpans()[0].GetSpans() {
+			names = append(names, strings.TrimSpace(span.GetName()))
+		}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	result := f.respond(names, proto.Size(request))
+	if result == (reply{}) {
+		for _, name := range names {
+			f.deliveries[name]++
+		}
+	}
+	return result
+}
+
+func (f *fixture) Export(ctx context.Context, request *exportRequest) (*exportResponse, error) {
+	assert.Equal(f.t, []string{"Bearer test"}, grpcmetadata.ValueFromIncomingContext(ctx, "authorization"))
+	return new(exportResponse), f.handleRequest(request).grpcError
+}
+
+// closeConnection is a reply.httpStatus.
+const closeConnection = -1
+
+func (f *fixture) ServeHTTP(writer http.ResponseWriter, post *http.Request) {
+	assert.Equal(f.t, "Bearer test", post.Header.Get("Authorization"))
+	request := new(exportRequest)
+	if body, err := io.ReadAll(post.Body); err != nil || proto.Unmarshal(body, request) != nil {
+		panic(http.ErrAbortHandler)
+	}
+	switch result := f.handleRequest(request); result.httpStatus {
+	case 0:
+	case closeConnection:
+		panic(http.ErrAbortHandler)
+	default:
+		writer.Header().Set("Content-Type", result.contentType)
+		writer.WriteHeader(result.httpStatus)
+		_, _ = io.WriteString(writer, result.body)
+	}
+}
+
+func (f *fixture) Listen(string) (net.Listener, error) { return f.listener, nil }
+
+func (f *fixture) Dial(ctx context.Context, _ string) (net.Conn, error) {
+	return f.listener.DialContext(ctx)
+}
+
+func (f *fixture) GetTime() model.Time { return model.Time(time.Now().UnixMilli()) }
+
+func (f *fixture) GetState() *metadata.State {
+	return &metadata.State{FormatVersion: model.LatestFormatVersion, Cursor: f.GetTime()}
+}
+
+func (f *fixture) WatchState() (*metadata.State, <-chan struct{}) {
+	changed := make(chan struct{})
+	time.AfterFunc(time.Second, func() { close(changed) })
+	return f.GetState(), changed
+}
+
+func (f *fixture) RunWhileLeader(ctx context.Context, lead func(context.Context)) { lead(ctx) }
+
+func (f *fixture) watchShard() (registry.ShardState, <-chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state, f.changed.WatchNext()
+}
+
+func (f *fixture) WaitUntil(ctx context.Context, isReady func(*registry.ShardState) bool) error {
+	for {
+		if state, changed := f.watchShard(); isReady(&state) || notify.Wait(ctx, changed) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+func (f *fixture) ListAdditions(_ context.Context, _ model.Shard, from uint64) ([]registry.Addition, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(f.additions[from:]), func(addition registry.Addition) bool {
+		return addition.Member.Record.Bucket < f.state.ExpiredBefore
+	}), nil
+}
+
+func (f *fixture) FindTrace(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error) {
+	additions, err := f.ListAdditions(ctx, 0, 0)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	memberships := slices.Clone(f.remoteMemberships)
+	for _, addition := range additions {
+		memberships = append(memberships, registry.Membership{
+			Member: addition.Member, IsRepresentative: addition.IsRepresentative, StoredAt: addition.StoredAt,
+		})
+	}
+	return slices.DeleteFunc(memberships, func(membership registry.Membership) bool {
+		return !slices.Contains(ids, membership.Member.Trace.ID)
+	}), err
+}
+
+func (f *fixture) VisitTraceData(
+	_ context.Context, shard model.Shard, keys []model.TraceKey, visit func(otlp.StoredTrace) error,
+) error {
+	for _, key := range keys {
+		f.mutex.Lock()
+		data, isExpired := f.traces[key], shard == 0 && f.state.ExpiredBefore > 0
+		f.mutex.Unlock()
+		if isExpired {
+			return registry.ErrExpired
+		}
+		if err := visit(otlp.StoredTrace{Data: data}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fixture) RecordExportProgress(
+	_ context.Context, _ model.Shard, cursor uint64, skips metadata.ExportSkips,
+) error {
+	f.updateStore(func() { f.state.ExportCursor, f.state.ExportSkips = cursor, &skips })
+	return nil
+}

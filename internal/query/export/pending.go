@@ -1,0 +1,144 @@
+package export
+
+import (
+	"context"
+	"slices"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+// maxPendingTraces bounds worker.pending, at about 1 MiB, apart from one page. The worker lists that far ahead, so that
+// it can pass many deferred traces, and knows which of the additions that expire were selected.
+const maxPendingTraces = 8192
+
+// pendingTrace is an addition for which its trace is exported.
+type pendingTrace struct {
+	registry.Addition
+	// The parts before nextPart are delivered or skipped. partCount is zero until the trace has been read to its end.
+	nextPart, partCount int
+	// isRejected is true once a part has been skipped.
+	isRejected bool
+	// deferral is nil unless the part at nextPart has failed alone.
+	deferral *deferral
+}
+
+func (t *pendingTrace) isFinished() bool { return t.partCount > 0 && t.nextPart == t.partCount }
+
+func (w *worker) canListMore(state *registry.ShardState) bool {
+	return w.nextSequence < state.NextSequence && len(w.pending) < maxPendingTraces
+}
+
+// fillPending appends the selected additions that have settled to pending.
+func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) error {
+	w.nextSequence, w.unsettled = max(w.nextSequence, state.ExportCursor), nil
+	for w.canListMore(state) {
+		additions, err := w.config.Client.ListAdditions(ctx, w.id, w.nextSequence)
+		if err != nil {
+			return err
+		}
+		first := state.NextSequence
+		if len(additions) > 0 {
+			first = additions[0].Sequence
+			w.pendingSince.CompareAndSwap(0, int64(additions[0].StoredAt))
+		}
+		// A shard's first export starts with what is retained, so the additions before that are no skips.
+		if !w.hasListed && state.ExportCursor == 0 && state.ExportSkips == nil {
+			w.nextSequence = first
+		}
+		w.hasListed = true
+		w.passExpired(first)
+		settledCount, changed := w.countSettled(additions)
+		selected, err := w.selectAdditions(ctx, additions[:settledCount])
+		if err != nil {
+			return err
+		}
+		for _, addition := range additions[:settledCount] {
+			w.passExpired(addition.Sequence)
+			w.nextSequence++
+		}
+		for _, addition := range selected {
+			w.pending = append(w.pending, &pendingTrace{Addition: addition})
+		}
+		if settledCount < len(additions) {
+			w.unsettled, w.unsettledSince = changed, additions[settledCount].StoredAt
+			break
+		}
+	}
+	return nil
+}
+
+// passExpired raises nextSequence to end, over additions that have expired before they were listed. Each counts as a
+// trace, because it is unknown whether it would have been selected.
+func (w *worker) passExpired(end uint64) {
+	w.recordSkips(metadata.ExportSkips{ExpiredTraces: end - w.nextSequence})
+	w.nextSequence = end
+}
+
+// getSourceShard returns the shard from which trace is read. Only resolveExpired makes it differ from w.id.
+func (w *worker) getSourceShard(trace *pendingTrace) model.Shard {
+	return trace.Member.Record.Fingerprint.GetShard(len(w.workers))
+}
+
+// resolveExpired moves each pending trace whose group has expired to a retained group, whose shard has left the trace's
+// export to this one. It removes and counts the traces that have no such group.
+func (w *worker) resolveExpired(ctx context.Context, expiredBefore model.Time) error {
+	mayBeExpired := func(trace *pendingTrace) bool {
+		return trace.Member.Record.Bucket < expiredBefore || w.getSourceShard(trace) != w.id
+	}
+	var ids []model.TraceID
+	for _, trace := range w.pending {
+		if mayBeExpired(trace) {
+			ids = append(ids, trace.Member.Trace.ID)
+		}
+	}
+	preferred, err := w.findPreferred(ctx, ids, expiredBefore)
+	if err != nil {
+		return err
+	}
+	var skips metadata.ExportSkips
+	w.pending = slices.DeleteFunc(w.pending, func(trace *pendingTrace) bool {
+		if !mayBeExpired(trace) {
+			return false
+		}
+		membership, isRetained := preferred[trace.Member.Trace]
+		if isRetained && membership.Member != trace.Member {
+			trace.Member, trace.IsRepresentative = membership.Member, membership.IsRepresentative
+			trace.nextPart, trace.partCount, trace.deferral = 0, 0, nil
+		} else if !isRetained && !trace.isRejected {
+			skips.ExpiredTraces++
+		}
+		return !isRetained
+	})
+	w.recordSkips(skips)
+	return nil
+}
+
+// removeFinished counts the delivered traces, and updates pendingSince.
+func (w *worker) removeFinished() {
+	w.pending = slices.DeleteFunc(w.pending, func(trace *pendingTrace) bool {
+		if trace.isFinished() && !trace.isRejected {
+			w.sentTraces.Inc()
+		}
+		return trace.isFinished()
+	})
+	switch {
+	case len(w.pending) > 0:
+		w.pendingSince.Store(int64(w.pending[0].StoredAt))
+	case w.unsettled != nil:
+		w.pendingSince.Store(int64(w.unsettledSince))
+	default:
+		w.pendingSince.Store(0)
+	}
+}
+
+// listQueued returns the unfinished traces that are not deferred.
+func (w *worker) listQueued() (traces []*pendingTrace) {
+	for _, trace := range w.pending {
+		if trace.deferral == nil && !trace.isFinished() {
+			traces = append(traces, trace)
+		}
+	}
+	return traces
+}
