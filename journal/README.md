@@ -67,6 +67,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | Entry | Bug |
 |---|---|
 | [unreliable-tests.md](unreliable-tests.md) | Tests that failed now and then through their own faults |
+| [early-expiry.md](early-expiry.md) | Buckets and marks were deleted early, and a step of cluster time stopped ingest |
+| [repeated-commands.md](repeated-commands.md) | Operators' commands applied twice, and an upgrade dropped options |
 | [pending-link-reach.md](pending-link-reach.md) | A group lost a member behind a pending link |
 | [waiting-direct-links.md](waiting-direct-links.md) | Waiting direct links truncated a group, or stopped sealing |
 | [abandoned-link-rows.md](abandoned-link-rows.md) | A record listed a lost trace's links |

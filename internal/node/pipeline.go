@@ -187,5 +187,6 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		Partitions:       assembler.Partitions,
 		Checkpoints:      assembler.Checkpoints,
 		Shards:           p.materializer.ListProgress(),
+		ExpiredBefore:    p.registry.ListExpiryTimes(),
 	}
 }

@@ -106,7 +106,8 @@ func (r *reader) getBucketList(ctx context.Context) (any, error) {
 	}
 	retained := r.getRetainedRange(summary)
 	list := api.BucketList{Buckets: []api.Bucket{}}
-	for start := max(starts.From, retained.From); start < min(starts.To, retained.To); start = start.Add(settings.Bucket) {
+	listEnd := min(starts.To, retained.To)
+	for start := max(starts.From, retained.From); start < listEnd; start = r.getNextListedBucket(summary, start) {
 		end, totals := start.Add(settings.Bucket), summary.buckets[start].Totals
 		state := api.BucketOpen
 		if end <= summary.cursor {

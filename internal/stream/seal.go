@@ -76,6 +76,10 @@ func (s *Service) checkProgress(state *metadata.State, stream *metadata.Stream, 
 	if other := s.getOtherHolder(stream); !state.IsRegistered(other) || !stream.HasCopy(other.Node) {
 		return fmt.Errorf("node %s has restarted or left", other.Node)
 	}
+	if state.HasLongTimeGapAfter(stream.FirstEpoch) {
+		// Assemblers read every epoch of an open stream, and only the extents of a sealed one.
+		return errors.New("cluster time has skipped many epochs")
+	}
 	published, lastProgress := held.getProgress()
 	// After downtime a new stream's first epoch is old, so only its age counts until it publishes.
 	lag := time.Since(lastProgress)

@@ -16,6 +16,12 @@ const (
 	skewTolerance = 5 * time.Millisecond
 	// stepThreshold is the median skew above which cluster time jumps forward instead of slewing.
 	stepThreshold = 10 * time.Second
+	// stepConfirmationTime is how long the median skew must exceed stepThreshold, because a step cannot be undone.
+	stepConfirmationTime = 10 * time.Second
+	// maxSkewReportInterval is the longest time between two rounds of heartbeats that confirm one step.
+	maxSkewReportInterval = 3 * time.Second
+	// jumpCheckInterval is the minimum time between two comparisons of the monotonic clock with the wall clock.
+	jumpCheckInterval = 10 * time.Millisecond
 	// minStepInterval keeps skews that were measured before a jump from causing another.
 	minStepInterval = time.Minute
 )
@@ -26,11 +32,51 @@ type clusterClock struct {
 	source host.Clock
 
 	mutex sync.Mutex
+	// origin is the source's monotonic time at the start of the process, plus all of its jumps.
+	origin time.Duration
+	// checkedAt is the source's monotonic time just after checkedWallReading was taken.
+	checkedAt, checkedWallReading time.Duration
 	// offset is cluster time minus monotonic time, or zero before the first synchronization.
 	offset time.Duration
 	// latest is the highest reading returned. After offset decreases, readings stay at it for a while.
 	latest     time.Duration
 	nextStepAt time.Duration
+	// The median skew has exceeded stepThreshold from the monotonic time skewedFrom to skewedTo, or both are zero.
+	skewedFrom, skewedTo time.Duration
+}
+
+func newClusterClock(source host.Clock) *clusterClock {
+	c := &clusterClock{source: source}
+	c.checkedWallReading, c.checkedAt = c.getWallReading(), source.GetMonotonicTime()
+	c.origin = c.checkedAt
+	return c
+}
+
+// getMonotonicTime returns the age of the process. It never decreases.
+func (c *clusterClock) getMonotonicTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getMonotonicTimeLocked()
+}
+
+// getMonotonicTimeLocked omits a jump of the monotonic clock. A pause of the process advances the wall clock too.
+func (c *clusterClock) getMonotonicTimeLocked() time.Duration {
+	now := c.source.GetMonotonicTime()
+	if elapsed := now - c.checkedAt; elapsed >= jumpCheckInterval {
+		wallReading := c.getWallReading()
+		if jump := elapsed - max(wallReading-c.checkedWallReading, jumpCheckInterval); jump >= stepThreshold {
+			c.origin += jump
+		}
+		c.checkedAt, c.checkedWallReading = c.source.GetMonotonicTime(), wallReading
+	}
+	return now - c.origin
+}
+
+// getLead returns the time by which readings are ahead of the leader's clock, because they cannot decrease.
+func (c *clusterClock) getLead() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(0, c.latest-c.getMonotonicTimeLocked()-c.offset)
 }
 
 func convertToTime(reading time.Duration) model.Time { return model.Time(reading.Milliseconds()) }
@@ -42,7 +88,7 @@ func (c *clusterClock) getReading() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.offset != 0 {
-		c.latest = max(c.latest, c.source.GetMonotonicTime()+c.offset)
+		c.latest = max(c.latest, c.getMonotonicTimeLocked()+c.offset)
 	}
 	return c.latest
 }
@@ -71,26 +117,34 @@ func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.
 func (c *clusterClock) advanceTo(reading time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.offset = max(c.offset, reading-c.source.GetMonotonicTime())
+	c.offset = max(c.offset, reading-c.getMonotonicTimeLocked())
 }
 
 // correctSkew moves the clock toward the median of skews, each a wall clock minus cluster time.
-// elapsed is the time since the previous correction.
-func (c *clusterClock) correctSkew(skews []time.Duration, elapsed time.Duration) {
+// elapsed is the time since the previous correction. It returns the correction.
+func (c *clusterClock) correctSkew(skews []time.Duration, elapsed time.Duration) time.Duration {
 	slices.Sort(skews)
 	// Of two middle values the one nearer to zero counts, so that a correction needs a majority.
 	correction := clamp(0, getLowerMedian(skews), skews[len(skews)/2])
 	if correction.Abs() < skewTolerance {
-		return
+		return 0
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now := c.source.GetMonotonicTime(); correction >= stepThreshold && now >= c.nextStepAt {
+	now := c.getMonotonicTimeLocked()
+	if correction >= stepThreshold {
+		if c.skewedTo == 0 || now-c.skewedTo > maxSkewReportInterval {
+			c.skewedFrom = now
+		}
+		c.skewedTo = now
+	}
+	if correction >= stepThreshold && now-c.skewedFrom >= stepConfirmationTime && now >= c.nextStepAt {
 		c.nextStepAt = now + minStepInterval
 	} else {
 		correction = clamp(correction, -elapsed/slewDivisor, elapsed/slewDivisor)
 	}
 	c.offset += correction
+	return correction
 }
 
 // chooseStartReading returns cluster time for a leader that has none: that of the members that still
@@ -105,6 +159,9 @@ func chooseStartReading(committed time.Duration, pings []*pingResponse) time.Dur
 		wallReadings = append(wallReadings, ping.WallReading)
 	}
 	if len(clusterReadings) > 0 {
+		// A reading far above the others is from a clock that has jumped.
+		limit := getLowerMedian(clusterReadings) + stepThreshold
+		clusterReadings = slices.DeleteFunc(clusterReadings, func(reading time.Duration) bool { return reading > limit })
 		return max(committed, slices.Max(clusterReadings))
 	}
 	plausible := slices.DeleteFunc(wallReadings, func(reading time.Duration) bool { return reading < committed })

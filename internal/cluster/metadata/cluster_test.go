@@ -27,6 +27,7 @@ type testCluster struct {
 	*testing.T
 	world *simhost.World
 	nodes []*testNode
+	seeds []string
 }
 
 type testNode struct {
@@ -45,7 +46,7 @@ type testNode struct {
 // runClusterTest calls test with nodeCount nodes that have not been started.
 func runClusterTest(t *testing.T, nodeCount int, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{T: t, world: simhost.NewWorld(1)}
+		c := &testCluster{T: t, world: simhost.NewWorld(1), seeds: []string{"node0:1", "node1:1", "node2:1"}}
 		for index := range nodeCount {
 			self := newTestMember(index)
 			c.nodes = append(c.nodes, &testNode{
@@ -83,7 +84,7 @@ func (n *testNode) start() {
 		groups.OpenGroup(consensus.GetShardGroup(shard), newMachine())
 	}
 	service, err := New(Config{
-		Host: system, Directory: "/data", Self: n.self, Seeds: []string{"node0:1", "node1:1", "node2:1"},
+		Host: system, Directory: "/data", Self: n.self, Seeds: t.seeds,
 		Settings: n.settings, ExpectedNodeCount: len(t.nodes), Consensus: groups, Transport: peers, Logger: logger,
 	})
 	require.NoError(t, err)

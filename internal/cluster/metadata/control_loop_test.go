@@ -21,6 +21,8 @@ type controlLoop struct {
 	state      *State
 	controller *controller
 	now        time.Duration
+	// timeOffset is the sum of the steps of cluster time.
+	timeOffset time.Duration
 	// editHeartbeat, if set, may change a heartbeat, or return false to drop it.
 	editHeartbeat func(*heartbeatRequest) bool
 }
@@ -62,7 +64,7 @@ func (l *controlLoop) runSteps(count int) {
 			}
 		}
 		l.commitChange(func(next *State) {
-			next.Time = testStartTime.Add(l.now)
+			next.advanceTime(testStartTime.Add(l.now+l.timeOffset), l.now)
 			l.controller.updateState(next, l.now)
 		})
 	}
@@ -104,7 +106,7 @@ func (l *controlLoop) buildHeartbeats() []*heartbeatRequest {
 	var requests []*heartbeatRequest
 	for _, member := range l.state.listMembers() {
 		request := &heartbeatRequest{Process: member.Process, Status: buildCurrentStatus(l.state, member.Process.Node)}
-		request.LatestFormat, request.Time = model.LatestFormatVersion, testStartTime.Add(l.now)
+		request.LatestFormat, request.Time = model.LatestFormatVersion, testStartTime.Add(l.now+l.timeOffset)
 		for id, group := range l.state.iterateGroups {
 			if slices.Index(group.Desired, member.Process.Node) == 0 {
 				request.Groups = append(request.Groups, groupReport{Group: id, Voters: group.Desired})

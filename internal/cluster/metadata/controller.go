@@ -42,6 +42,7 @@ type controller struct {
 	// standbys is indexed by model.Partition.
 	standbys []standbyChoice
 
+	expiry expiryObserver
 	pacer  pacer
 	quotas quota.Policy
 	// hasUsage is true once every live member has reported its usage.
@@ -88,7 +89,8 @@ type observedNode struct {
 
 type observedShard struct {
 	ShardProgress
-	materializer stallDetector
+	expiredBefore model.Time
+	materializer  stallDetector
 }
 
 type observedGroup struct {
@@ -157,6 +159,9 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 		shard.CompleteCursor = max(shard.CompleteCursor, progress.CompleteCursor)
 		shard.Cursor = max(shard.Cursor, progress.Cursor)
 	}
+	for id, expiredBefore := range request.Status.ExpiredBefore {
+		c.observeShard(id).expiredBefore = expiredBefore
+	}
 	for _, report := range request.Groups {
 		if known := c.groups[report.Group]; report.Term >= known.Term || now-known.reportedAt > downTimeout {
 			c.groups[report.Group] = observedGroup{groupReport: report, leader: request.Process.Node, reportedAt: now}
@@ -188,6 +193,7 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateRejections(state)
 	state.advanceFrontier(c.getFrontierLimit(state))
 	c.advanceCursors(state)
+	c.updateExpiry(state, now)
 	c.measureCursorStalls(state, now)
 	c.updateGroupLeaders(state)
 	c.suspendStalledNodes(state, now)
@@ -203,6 +209,7 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateRefusal(state, now)
 	c.updateServiceLimits(state)
 	state.pruneHistory()
+	state.pruneCommandResults()
 	state.deleteLeavingMembers()
 }
 

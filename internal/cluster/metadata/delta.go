@@ -37,6 +37,8 @@ type delta struct {
 	ServiceHistory *quota.Snapshot            `cbor:",omitempty"`
 	Refusals       *refusalChange             `cbor:",omitempty"`
 	Rejections     *Rejections                `cbor:",omitempty"`
+	Expiry         *Expiry                    `cbor:",omitempty"`
+	Commands       map[uint64]*CommandResult  `cbor:",omitempty"`
 	// StreamUpdates holds the changed streams whose Extents are those of the base version, without them.
 	StreamUpdates map[model.StreamID]Stream `cbor:",omitempty"`
 }
@@ -100,6 +102,8 @@ func newDelta(base, next *State) *delta {
 		ServiceHistory: diffPointers(base.ServiceHistory, next.ServiceHistory),
 		Refusals:       diffRefusals(base.Refusals, next.Refusals),
 		Rejections:     diffValues(base.Rejections, next.Rejections),
+		Expiry:         diffValues(base.Expiry, next.Expiry),
+		Commands:       diffMaps(base.Commands, next.Commands),
 	}
 	if base.AllowsFormat(model.FormatVersion4) {
 		change.omitKnownExtents(base)
@@ -172,6 +176,10 @@ func (d *delta) applyTo(state *State) {
 	patchSlice(state.Checkpoints, d.Checkpoints)
 	patchSlice(state.Shards, d.Shards)
 	patchMap(state.ServiceLimits, d.ServiceLimits)
+	patchMap(state.Commands, d.Commands)
+	if d.Expiry != nil {
+		state.Expiry = *d.Expiry
+	}
 	state.ServiceHistory = cmp.Or(d.ServiceHistory, state.ServiceHistory)
 	state.Refusals = d.Refusals.applyTo(state.Refusals)
 	state.Rejections = *cmp.Or(d.Rejections, &state.Rejections)

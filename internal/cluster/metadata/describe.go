@@ -48,7 +48,7 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 			LatestFormat: c.getAnnouncedFormat(state, member),
 		}
 		described.Status.Partitions, described.Status.Checkpoints, described.Status.Shards = nil, nil, nil
-		described.Status.Usage = nil
+		described.Status.Usage, described.Status.ExpiredBefore = nil, nil
 		status.Nodes = append(status.Nodes, described)
 		// In a large cluster, some node is cancelling a hedged block at any time.
 		if node.status.LacksStandby && member.isActive() && len(state.Members) <= promptClusterSize {

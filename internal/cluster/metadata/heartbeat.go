@@ -31,6 +31,9 @@ func (s *Service) followLeader(ctx context.Context) error {
 	isRegistered, uncertaintyLimit := false, maxJoinUncertainty
 	for ctx.Err() == nil {
 		response, uncertainty := s.sendHeartbeat(ctx)
+		if err := s.checkClock(response != nil); err != nil {
+			return err
+		}
 		if response == nil {
 			continue
 		}
@@ -51,6 +54,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 				return err
 			}
 		}
+		s.recordOptions(ctx, state)
 		if isRegistered && !isClosed(s.joined) {
 			if uncertainty <= uncertaintyLimit {
 				s.config.Logger.Info("joined the cluster", "member_count", len(state.Members))

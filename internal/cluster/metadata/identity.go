@@ -68,10 +68,14 @@ func (s *State) checkIdentityFormat(change *IdentityChange) error {
 
 func (s *State) setLimits(change model.Limits) error {
 	limits, err := mergeLimits(s.Limits, change)
-	if err == nil {
-		s.Limits = limits
+	if err != nil {
+		return err
 	}
-	return err
+	s.Limits = limits
+	if change.Retention != 0 {
+		s.Expiry.RestoredBefore = 0
+	}
+	return nil
 }
 
 func (s *State) changeIdentity(change *IdentityChange) (*model.IdentityRules, error) {
@@ -111,7 +115,7 @@ func (s *State) changeIdentity(change *IdentityChange) (*model.IdentityRules, er
 
 // pruneHistory drops the identity rules and losses that no stream or retained bucket refers to.
 func (s *State) pruneHistory() {
-	oldest := min(s.Time.Add(-s.Limits.Retention), s.Settings.GetEpochStart(s.GetIndexWatermark()))
+	oldest := min(s.Expiry.DeletedBefore, s.Settings.GetEpochStart(s.GetIndexWatermark()))
 	oldest = oldest.Add(-s.Settings.Bucket - s.Settings.Window - s.Settings.Lookback)
 	for len(s.Identity) > 1 && s.Identity[1].From < oldest {
 		s.Identity = s.Identity[1:]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
@@ -44,6 +45,9 @@ type leader struct {
 	steppedAt   time.Duration
 	// hasUrgentChange is true while an operation or a delta that is not routine is unpublished.
 	hasUrgentChange bool
+	// confirmedTime is the model.Time of the last version plus the later corrections. See confirmTime.
+	confirmedTime atomic.Int64
+	withheld      withheldFields
 
 	mutex      sync.Mutex
 	controller *controller
@@ -137,15 +141,20 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	if base.Version == 0 {
 		return errNoState
 	}
+	now, err := l.confirmTime(ctx, base)
+	if err != nil {
+		return err
+	}
 	next := base.clone()
 	next.Version++
-	next.Time = max(next.Time, l.GetTime())
+	l.withheld.restoreTo(next)
+	next.advanceTime(now, l.getMonotonicTime())
 	assumeOutage(base, next)
 	for _, pending := range batch {
 		if isClosed(pending.abandoned) {
 			pending.response.IsRedirect = true
-		} else if err := pending.request.applyTo(next, &pending.response); err != nil {
-			pending.response.Rejection = err.Error()
+		} else {
+			pending.request.applyOnce(next, &pending.response)
 		}
 		// DeclareLost needs a step, because no version may assign a partition to a removed node.
 		hasStep = hasStep || pending.request.RunControlStep || pending.request.DeclareLost != nil
@@ -157,6 +166,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	l.mutex.Lock()
 	l.controller.assumeRefusals(base, next)
 	l.mutex.Unlock()
+	l.withheld.takeFrom(next)
 	change := newDelta(base, next)
 	proposal.Delta = encodeVersioned(next.FormatVersion, change)
 	if err := l.proposeEntry(ctx, &proposal); err != nil {
@@ -193,7 +203,7 @@ func (l *leader) runControlStep(ctx context.Context, next *State) counterTable {
 	l.steppedAt = now
 	l.controller.updateState(next, now)
 	l.pingOverdueMembers(ctx, next, now)
-	l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength)
+	l.confirmedTime.Add(l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength).Milliseconds())
 	changed := l.changedCounters
 	l.changedCounters = counterTable{}
 	return changed
@@ -253,6 +263,9 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version)}
 	sentAt := l.getMonotonicTime()
 	response.ClusterReading, response.HoldDuration = l.clock.getReadingAt(sentAt), sentAt-receivedAt
+	if !l.isTimeConfirmed(convertToTime(response.ClusterReading)) {
+		return nil, consensus.ErrNotLeader
+	}
 	return response, nil
 }
 

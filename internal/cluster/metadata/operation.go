@@ -17,6 +17,8 @@ type operation struct {
 	Caller model.Process
 	// Version is the caller's state version. A leader that is behind it has been replaced.
 	Version uint64
+	// Command is set if isCommand is true, unless the caller is a build of format version 4 or earlier.
+	Command *commandHeader `cbor:",omitempty"`
 
 	RunControlStep bool            `cbor:",omitempty"`
 	Register       *registration   `cbor:",omitempty"`
@@ -28,6 +30,8 @@ type operation struct {
 
 	SetServiceLimit *ServiceLimitChange `cbor:",omitempty"`
 	AddRefusal      *model.TimeRange    `cbor:",omitempty"`
+
+	RecordOptions *Options `cbor:",omitempty"`
 
 	// OpenStream names the follower.
 	OpenStream     *model.Process    `cbor:",omitempty"`
@@ -64,6 +68,9 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 		return err
 	case !state.IsRegistered(o.Caller):
 		return fmt.Errorf("the caller is not the registered process of node %q", o.Caller.Node)
+	case o.RecordOptions != nil:
+		state.editMember(o.Caller.Node).Options = o.RecordOptions
+		return nil
 	case o.OpenStream != nil:
 		response.Stream, err = state.openStream(o.Caller, *o.OpenStream)
 		return err
@@ -94,6 +101,9 @@ func (s *Service) sendOperation(ctx context.Context, request operation) (*operat
 		return nil, fmt.Errorf("cannot reach the metadata leader: %w", err)
 	}
 	request.Caller, request.Version = s.config.Self.Process, s.GetState().Version
+	if request.isCommand() {
+		return s.sendCommand(ctx, request)
+	}
 	return callLeader(ctx, s, operationMethod, &request)
 }
 

@@ -214,6 +214,7 @@ func TestIdentityChangesAreSpacedAndPruned(t *testing.T) {
 
 	state = loop.state.clone()
 	state.Time = state.Time.Add(state.Limits.Retention + time.Hour)
+	state.Expiry.DeletedBefore = state.Time.Add(-state.Limits.Retention)
 	state.pruneHistory()
 	require.Len(t, state.Identity, 3, "undecided epochs need their rules")
 	state.Cursor = state.Time

@@ -152,6 +152,19 @@ func (s *Service) applyOptions(ctx context.Context, state *State) error {
 	return nil
 }
 
+// recordOptions follows each heartbeat. A replica of format version 3 drops Member.Options, even
+// if this node's state has them, so a process that has seen that version sends them again after the upgrade.
+func (s *Service) recordOptions(ctx context.Context, state *State) {
+	if !state.AllowsFormat(model.FormatVersion4) {
+		s.hasUnrecordedOptions = true
+	} else if s.hasUnrecordedOptions && state.AllowsFormat(model.FormatVersion5) {
+		ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+		defer cancel()
+		_, err := s.sendOperation(ctx, operation{RecordOptions: s.config.Self.Options})
+		s.hasUnrecordedOptions = err != nil
+	}
+}
+
 func (s *Service) logOptionConflicts(state *State) {
 	for _, conflict := range state.ListOptionConflicts(s.config.Self.Options) {
 		s.config.Logger.Warn("an option has no effect: change it, or change the setting with `flowdedup config set`",

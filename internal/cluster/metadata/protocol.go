@@ -119,6 +119,8 @@ type operationResponse struct {
 	// Stream is the result of OpenStream, and Rules that of ChangeIdentity.
 	Stream *Stream              `cbor:",omitempty"`
 	Rules  *model.IdentityRules `cbor:",omitempty"`
+	// ExpiredAt is the leader's time if a command was past its deadline and has never been applied.
+	ExpiredAt model.Time `cbor:",omitempty"`
 }
 
 type statusResponse struct {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,9 +17,6 @@ import (
 )
 
 const (
-	// clockSampleSize is the number of members outside the metadata group whose clocks a leader without
-	// cluster time reads.
-	clockSampleSize = 12
 	// recoveryVersionGap puts a recovered state above every version that a lost replica has committed.
 	recoveryVersionGap = 1 << 32
 	// recoveryStreamIDGap does the same for stream IDs, which are never reused.
@@ -38,7 +34,9 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 		state = record.buildState()
 	}
 	if s.clock.getReading() == 0 {
-		s.startClock(ctx, state)
+		if err := s.startClock(ctx, state); err != nil {
+			return err
+		}
 	}
 	s.clock.advanceTo(convertToReading(state.Time))
 	switch {
@@ -64,12 +62,12 @@ func (s *State) setOrigin(now model.Time) {
 	s.IndexWatermark = s.GetIndexWatermark()
 }
 
-// startClock sets cluster time from the clocks of the metadata group and of some other members.
-func (s *Service) startClock(ctx context.Context, state *State) {
-	sample := state.lookUpMembers(state.MetadataGroup.Voters)
-	others := slices.DeleteFunc(state.listMembers(), func(m *Member) bool { return slices.Contains(sample, m) })
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	pings := s.pingMembers(ctx, append(sample, others[:min(len(others), clockSampleSize)]...), peerCallTimeout)
+// startClock sets cluster time from the clocks of a majority of the metadata group and of some other members.
+func (s *Service) startClock(ctx context.Context, state *State) error {
+	pings, voterCount := s.sampleClocks(ctx, state)
+	if 2*len(pings) <= voterCount {
+		return fmt.Errorf("only %d clocks were read, and the metadata group has %d voters", len(pings), voterCount)
+	}
 	now := s.getMonotonicTime()
 	for _, ping := range pings {
 		ping.WallReading += now - ping.receivedAt
@@ -77,10 +75,8 @@ func (s *Service) startClock(ctx context.Context, state *State) {
 			ping.ClusterReading += now - ping.receivedAt
 		}
 	}
-	if len(pings) == 0 {
-		pings = append(pings, &pingResponse{WallReading: s.clock.getWallReading()})
-	}
 	s.clock.advanceTo(chooseStartReading(convertToReading(state.Time), pings))
+	return nil
 }
 
 // recoverState continues after a forced reconfiguration from the newest version that a reachable

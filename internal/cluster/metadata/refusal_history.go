@@ -113,7 +113,7 @@ func (c *controller) updateRefusalHistory(state *State) {
 
 // isExpired reports whether no retained record opened within a window of times.
 func (s *State) isExpired(times model.TimeRange) bool {
-	return times.To < min(s.Time.Add(-s.Limits.Retention), s.Cursor).Add(-2*s.Settings.Bucket-s.Settings.Window)
+	return times.To < s.Expiry.DeletedBefore.Add(-2*s.Settings.Bucket-s.Settings.Window)
 }
 
 // refusalChange turns one RefusalHistory into the next, which usually differs only in its last range.

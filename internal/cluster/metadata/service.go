@@ -27,14 +27,17 @@ var (
 
 // Service is a node's membership in the cluster. It implements StreamCatalog.
 type Service struct {
-	config  Config
-	clock   clusterClock
-	machine *machine
-	group   *consensus.Group
-	client  *consensus.Client
+	config     Config
+	clock      *clusterClock
+	clockFault clockFaultDetector
+	machine    *machine
+	group      *consensus.Group
+	client     *consensus.Client
 	// leader is set while this node leads the metadata group.
 	leader       atomic.Pointer[leader]
 	statusSource atomic.Pointer[func() NodeStatus]
+	// hasUnrecordedOptions belongs to followLeader.
+	hasUnrecordedOptions bool
 	// joined is closed once this process is registered and has cluster time.
 	joined chan struct{}
 
@@ -83,7 +86,7 @@ func New(config Config) (*Service, error) {
 		MaxSiblingCount: config.MaxSiblingCount, DurationThresholds: config.DurationThresholds,
 	}
 	s := &Service{
-		config: config, clock: clusterClock{source: config.Host.Clock}, machine: newMachine(), joined: make(chan struct{}),
+		config: config, clock: newClusterClock(config.Host.Clock), machine: newMachine(), joined: make(chan struct{}),
 		refusals: refusalRecorder{fileLock: semaphore.NewWeighted(1)},
 	}
 	s.view.Store(&stateView{state: &State{}, replaced: make(chan struct{})})
@@ -183,7 +186,7 @@ func (s *Service) WatchState() (*State, <-chan struct{}) {
 // GetTime implements View.
 func (s *Service) GetTime() model.Time { return convertToTime(s.clock.getReading()) }
 
-func (s *Service) getMonotonicTime() time.Duration { return s.config.Host.Clock.GetMonotonicTime() }
+func (s *Service) getMonotonicTime() time.Duration { return s.clock.getMonotonicTime() }
 
 // getClockSkew returns the wall clock minus cluster time, or zero before this process has joined.
 func (s *Service) getClockSkew() time.Duration {

@@ -80,6 +80,9 @@ type State struct {
 	ServiceLimits map[string]*quota.Limit
 	// ServiceHistory is nil until a leader has measured the services.
 	ServiceHistory *quota.Snapshot
+	Expiry         Expiry
+	// Commands holds the results of operators' recent commands by their IDs.
+	Commands map[uint64]*CommandResult
 }
 
 // Member is a node of the cluster.
@@ -260,7 +263,7 @@ func (s *State) iterateGroups(yield func(consensus.GroupID, *Group) bool) {
 func (s *State) clone() *State {
 	next := *s
 	next.Members, next.Streams = cloneMap(s.Members), cloneMap(s.Streams)
-	next.ServiceLimits = cloneMap(s.ServiceLimits)
+	next.ServiceLimits, next.Commands = cloneMap(s.ServiceLimits), cloneMap(s.Commands)
 	next.Partitions, next.Shards = slices.Clone(s.Partitions), slices.Clone(s.Shards)
 	next.Checkpoints = slices.Clone(s.Checkpoints)
 	return &next

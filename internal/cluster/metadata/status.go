@@ -50,6 +50,8 @@ type NodeStatus struct {
 	Checkpoints []CheckpointRange `cbor:",omitempty"`
 	// Shards covers the shards that the node leads. Other replicas may be included.
 	Shards []ShardProgress `cbor:",omitempty"`
+	// ExpiredBefore has, for the shards that the node leads, the time before which they have removed their buckets.
+	ExpiredBefore map[model.Shard]model.Time `cbor:",omitempty"`
 }
 
 // ExportStatus describes a node's export of stored traces.

@@ -183,7 +183,7 @@ func TestRetentionKeepsSharedTraces(t *testing.T) {
 		f := startFixture(t, 1, newPipeline(1, []*trace{old, recent}))
 		f.runUntil(4 * bucket)
 		expireBuckets := func(before model.Time) []registry.Membership {
-			f.EditState(func(state *metadata.State) { state.Limits.Retention = f.GetTime().Sub(before) })
+			f.EditState(func(state *metadata.State) { state.Expiry.Horizon = before })
 			f.WaitUntil("the buckets expire", func() bool { return f.GetSummary(0).ExpiredBefore == before })
 			memberships, err := f.Client.FindTrace(t.Context(), old.ID)
 			require.NoError(t, err)

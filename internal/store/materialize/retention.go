@@ -5,17 +5,22 @@ import (
 	"time"
 
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
 
 const maxRetentionInterval = 10 * time.Second
 
-// runRetention removes each sealed bucket once its end is older than the retention.
+// runRetention removes each sealed bucket once the metadata's expiry horizon has passed it.
 func (w *worker) runRetention(ctx context.Context) error {
 	// Starting from the origin repeats the last expiry, which an earlier leader may not have finished.
 	expiredBefore := w.settings.GetBucket(w.settings.Origin).From
-	for {
-		before := w.config.Metadata.GetTime().Add(-w.config.Metadata.GetState().Limits.Retention)
+	for startTime := time.Now(); ; {
+		state := w.config.Metadata.GetState()
+		before := state.GetExpiryHorizon()
+		if !state.AllowsFormat(model.FormatVersion5) {
+			before = getVersion4Horizon(state, time.Since(startTime))
+		}
 		err := w.shard.Read(func(snapshot *registry.Snapshot) {
 			before = w.settings.GetBucket(min(before, snapshot.State.GetSealedTo())).From
 		})

@@ -22,6 +22,17 @@ func (s *Shard) ExpireBuckets(ctx context.Context, before model.Time) error {
 	}
 }
 
+// ListExpiryTimes returns ShardState.ExpiredBefore of the shards that this node leads. It does not block.
+func (s *Service) ListExpiryTimes() map[model.Shard]model.Time {
+	times := map[model.Shard]model.Time{}
+	for _, state := range s.listLeaderStates() {
+		if state.ExpiredBefore != 0 {
+			times[state.Progress.Shard] = state.ExpiredBefore
+		}
+	}
+	return times
+}
+
 func (m *machine) expireBuckets(before model.Time) commandResult {
 	previous := m.State.ExpiredBefore
 	if before = m.settings.GetBucket(min(before, m.State.GetSealedTo())).From; before > previous {

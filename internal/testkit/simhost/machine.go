@@ -1,6 +1,7 @@
 package simhost
 
 import (
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,6 +27,8 @@ type Machine struct {
 	isPaused     bool
 	clockOffset  time.Duration
 	lastPort     int
+	// monotonicOffset is a time.Duration.
+	monotonicOffset atomic.Int64
 
 	files        *vfs.MemFS
 	syncLatency  Latency
@@ -118,6 +121,9 @@ func (m *Machine) SetClockOffset(offset time.Duration) {
 	m.world.applyChange(func() { m.clockOffset = offset })
 }
 
+// AdvanceMonotonicClock makes the monotonic clock jump forward. Timers are not affected.
+func (m *Machine) AdvanceMonotonicClock(jump time.Duration) { m.monotonicOffset.Add(int64(jump)) }
+
 func (m *Machine) detachProcess() {
 	if m.process != nil {
 		for _, l := range m.process.listeners {
@@ -148,4 +154,6 @@ func (p *process) GetWallTime() time.Time {
 	return time.Now().Add(p.machine.clockOffset).Round(0)
 }
 
-func (p *process) GetMonotonicTime() time.Duration { return time.Since(p.startTime) }
+func (p *process) GetMonotonicTime() time.Duration {
+	return time.Since(p.startTime) + time.Duration(p.machine.monotonicOffset.Load())
+}

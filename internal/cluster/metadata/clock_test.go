@@ -1,0 +1,77 @@
+package metadata
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBriefJumpOfMostWallClocksCausesNoStep(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		for range 3 {
+			for _, offset := range []time.Duration{8 * day, 0} {
+				c.nodes[0].server.SetClockOffset(offset)
+				c.nodes[1].server.SetClockOffset(offset)
+				time.Sleep(5 * time.Second)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		c.requireCorrectTime(0, c.nodes...)
+	})
+}
+
+func TestJumpOfAMonotonicClockChangesNoTime(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		for _, node := range c.nodes {
+			node.server.AdvanceMonotonicClock(8 * day)
+			c.requireCorrectTime(0, c.nodes...)
+		}
+	})
+}
+
+func TestProcessStopsAfterAJumpOfBothOfItsClocks(t *testing.T) {
+	t.Parallel()
+	for _, isLeader := range []bool{false, true} {
+		runClusterTest(t, 3, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			faulty, others := c.findLeader()
+			if !isLeader {
+				faulty, others[0] = others[0], faulty
+			}
+			faulty.server.SetClockOffset(8 * day)
+			faulty.server.AdvanceMonotonicClock(8 * day)
+			require.Greater(c, faulty.GetTime().Sub(others[0].GetTime()), 7*day)
+			require.ErrorIs(c, c.waitForExit(faulty), errClockJumped)
+			c.requireCorrectTime(0, others...)
+			faulty.server.Crash()
+			c.startNodes(faulty)
+			c.requireCorrectTime(0, c.nodes...)
+		})
+	}
+}
+
+func TestMovedClusterIgnoresOneWrongClock(t *testing.T) {
+	t.Parallel()
+	for wrongIndex := range 3 {
+		runClusterTest(t, 3, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			time.Sleep(5 * time.Second)
+			c.crashNodes(c.nodes...)
+			time.Sleep(time.Hour)
+			c.seeds = nil
+			for _, node := range c.nodes {
+				node.self.Address = fmt.Sprintf("%s:2", node.getID())
+				c.seeds = append(c.seeds, node.self.Address)
+			}
+			c.nodes[wrongIndex].server.SetClockOffset(8 * day)
+			c.startNodes(c.nodes...)
+			c.requireCorrectTime(0, c.nodes...)
+		})
+	}
+}

@@ -1,0 +1,90 @@
+package metadata
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// A call to the leader is repeated until it is answered, and the network can deliver an earlier attempt at any later
+// time. An operator's command is not idempotent once another has followed it. The state therefore holds the result of
+// each command until its deadline has passed, and no command applies after its deadline.
+
+const (
+	// maxCommandLifetime is the time to the deadline of a command whose context has no earlier one.
+	maxCommandLifetime = time.Minute
+	// commandResultVersionCount is the minimum number of versions for which a result is kept, so that a caller still
+	// gets it after a step of cluster time.
+	commandResultVersionCount = 4096
+)
+
+// commandHeader identifies all attempts of one command.
+type commandHeader struct {
+	ID uint64
+	// Deadline is the cluster time at which the caller stops waiting.
+	Deadline model.Time
+}
+
+// CommandResult is the outcome of an operator's command, whether it was applied or rejected.
+type CommandResult struct {
+	Deadline model.Time
+	// Version is the version that has the outcome.
+	Version   uint64
+	Rejection string               `cbor:",omitempty"`
+	Rules     *model.IdentityRules `cbor:",omitempty"`
+}
+
+// isCommand reports whether o must apply at most once. The other operations are idempotent or name what they replace.
+func (o *operation) isCommand() bool {
+	return o.SetDraining != nil || o.RemoveNode != nil || o.DeclareLost != nil || o.SetLimits != nil ||
+		o.ChangeIdentity != nil || o.SetServiceLimit != nil
+}
+
+// applyOnce executes o on a cloned state, unless it is a command that has a result already or is past its deadline.
+func (o *operation) applyOnce(state *State, response *operationResponse) {
+	if o.Command != nil {
+		if result := state.Commands[o.Command.ID]; result != nil {
+			response.Rejection, response.Rules = result.Rejection, result.Rules
+			return
+		}
+		if state.Time > o.Command.Deadline {
+			response.ExpiredAt = state.Time
+			return
+		}
+	}
+	if err := o.applyTo(state, response); err != nil {
+		response.Rejection = err.Error()
+	}
+	if o.Command != nil {
+		state.Commands[o.Command.ID] = &CommandResult{
+			Deadline: o.Command.Deadline, Version: state.Version, Rejection: response.Rejection, Rules: response.Rules,
+		}
+	}
+}
+
+func (s *State) pruneCommandResults() {
+	maps.DeleteFunc(s.Commands, func(_ uint64, result *CommandResult) bool {
+		return s.Time > result.Deadline && s.Version-result.Version > commandResultVersionCount
+	})
+}
+
+// sendCommand sends request until the leader has applied or rejected it.
+func (s *Service) sendCommand(ctx context.Context, request operation) (*operationResponse, error) {
+	// The ID stays the same with a new deadline, which a step of cluster time or an unset clock makes necessary.
+	id := rand.Uint64()
+	for now := s.GetTime(); ; {
+		lifetime := maxCommandLifetime
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			lifetime = min(lifetime, time.Until(deadline))
+		}
+		request.Command = &commandHeader{ID: id, Deadline: now.Add(lifetime)}
+		response, err := callLeader(ctx, s, operationMethod, &request)
+		if err != nil || response.ExpiredAt == 0 {
+			return response, err
+		}
+		now = response.ExpiredAt
+	}
+}

@@ -1,0 +1,124 @@
+package metadata
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/model"
+)
+
+// deliverCommand sends one attempt of request with id, and returns its response and the state that reflects it.
+func (n *testNode) deliverCommand(request operation, id uint64, deadline model.Time) (*operationResponse, *State) {
+	c := n.cluster
+	request.Command = &commandHeader{ID: id, Deadline: deadline}
+	response, err := callLeader(c.newContext(), n.Service, operationMethod, &request)
+	require.NoError(c, err)
+	hasOutcome := func(state *State) bool { return state.Version >= response.Version }
+	require.NoError(c, n.waitForState(c.newContext(), hasOutcome))
+	return response, n.GetState()
+}
+
+func TestDelayedDuplicateOfACommandHasNoEffect(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		first, second operation
+		getValue      func(*State) any
+	}{
+		"limits": {
+			operation{SetLimits: &model.Limits{Retention: time.Minute}}, operation{SetLimits: &model.Limits{Retention: day}},
+			func(state *State) any { return state.Limits },
+		},
+		"identity": {
+			operation{ChangeIdentity: &IdentityChange{TagKeys: &[]string{"a"}}},
+			operation{ChangeIdentity: &IdentityChange{TagKeys: &[]string{"b"}}},
+			func(state *State) any { return state.Identity },
+		},
+		"draining": {
+			operation{SetDraining: &drainChange{"node3", true}}, operation{SetDraining: &drainChange{"node3", false}},
+			func(state *State) any { return state.Members["node3"].IsDraining },
+		},
+		"service limit": {
+			operation{SetServiceLimit: &ServiceLimitChange{Service: "cart", Mode: quota.Fixed}},
+			operation{SetServiceLimit: &ServiceLimitChange{Service: "cart", Mode: quota.Automatic}},
+			func(state *State) any { return len(state.ServiceLimits) },
+		},
+		"rejected removal": {
+			operation{RemoveNode: new(model.NodeID("node3"))}, operation{SetDraining: &drainChange{"node3", true}},
+			func(state *State) any { return state.Members["node3"] != nil && !state.Members["node3"].IsLeaving },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runClusterTest(t, 4, func(c *testCluster) {
+				c.startNodes(c.nodes...)
+				caller := c.nodes[3]
+				require.True(c, test.first.isCommand())
+				deadline := caller.GetTime().Add(time.Hour)
+				original, _ := caller.deliverCommand(test.first, 1, deadline)
+				_, state := caller.deliverCommand(test.second, 2, deadline)
+				leader, _ := c.findLeader()
+				c.crashNodes(leader)
+				c.startNodes(leader)
+				time.Sleep(time.Minute)
+				duplicate, later := caller.deliverCommand(test.first, 1, deadline)
+				require.Equal(c, test.getValue(state), test.getValue(later))
+				require.Equal(c, original.Rejection, duplicate.Rejection)
+				require.Equal(c, original.Rules, duplicate.Rules)
+			})
+		})
+	}
+}
+
+func TestDelayedDuplicateOfDeclareLostKeepsTheReplacement(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		caller, lost := c.nodes[0], c.nodes[3]
+		c.crashNodes(lost)
+		request, deadline := operation{DeclareLost: []model.NodeID{lost.getID()}}, caller.GetTime().Add(time.Hour)
+		require.True(c, request.isCommand())
+		_, state := caller.deliverCommand(request, 1, deadline)
+		require.NotContains(c, state.Members, lost.getID())
+		lost.wipeDisk()
+		c.startNodes(lost)
+		_, state = caller.deliverCommand(request, 1, deadline)
+		require.Contains(c, state.Members, lost.getID())
+	})
+}
+
+func TestCommandDoesNotApplyAfterItsDeadline(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		_, others := c.findLeader()
+		caller, limits := others[0], model.Limits{Retention: time.Minute}
+		response, state := caller.deliverCommand(operation{SetLimits: &limits}, 1, caller.GetTime().Add(-time.Second))
+		require.NotZero(c, response.ExpiredAt)
+		require.Equal(c, getDefaultLimits(), state.Limits)
+
+		// A caller whose clock is behind is still waiting, and so extends the deadline.
+		caller.clock.mutex.Lock()
+		caller.clock.offset, caller.clock.latest = caller.clock.offset-time.Hour, 0
+		caller.clock.mutex.Unlock()
+		require.NoError(c, caller.SetLimits(c.newContext(), limits))
+		require.Equal(c, time.Minute, caller.GetState().Limits.Retention)
+		require.Len(c, caller.GetState().Commands, 1)
+	})
+}
+
+func TestCommandResultsArePrunedOnlyAfterTheirDeadline(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 3)
+	state.Version = 2 * commandResultVersionCount
+	state.Commands = map[uint64]*CommandResult{
+		1: {Deadline: state.Time - 1, Version: 1},
+		2: {Deadline: state.Time, Version: 1},
+		3: {Deadline: state.Time - 1, Version: state.Version - 1},
+	}
+	state.pruneCommandResults()
+	require.Len(t, state.Commands, 2)
+	require.NotContains(t, state.Commands, uint64(1))
+}

@@ -1,0 +1,30 @@
+package query
+
+import (
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+// maxListedGapBuckets is the number of buckets in one step of cluster time or one downtime, above which the empty ones
+// are not listed. They do not age, so the retention does not bound their number.
+const maxListedGapBuckets = 1024
+
+// getNextListedBucket returns the start of the first listed bucket after the one at previous.
+func (r *reader) getNextListedBucket(summary *storeSummary, previous model.Time) model.Time {
+	settings := r.state.Settings
+	start := previous.Add(settings.Bucket)
+	for _, gap := range r.state.Expiry.Gaps {
+		if !gap.Contains(start) || gap.To.Sub(gap.From)/settings.Bucket <= maxListedGapBuckets {
+			continue
+		}
+		next := settings.GetBucket(gap.To).From
+		// A gap that has been joined with another can cover buckets with content.
+		for candidate, bucket := range summary.buckets {
+			if candidate >= start && bucket.Totals != (registry.Totals{}) {
+				next = min(next, candidate)
+			}
+		}
+		return next
+	}
+	return start
+}
