@@ -59,6 +59,9 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [contract-check.md](contract-check.md) | The required behaviour checked with a separate client, and the bound on trace size |
 | [known-faults.md](known-faults.md) | The faults of the first release, and the test that shows each |
 | [partial-partitions.md](partial-partitions.md) | A machine that is cut off from only some of the others |
+| [calls-name-their-node.md](calls-name-their-node.md) | A node answered for another one whose address it had taken |
+| [tombstones-block-declare-lost.md](tombstones-block-declare-lost.md) | `declare-lost` waited for a removed node |
+| [moved-nodes.md](moved-nodes.md) | Moves, restore drills and emptied founders that split or blocked a cluster |
 | [idle-cost.md](idle-cost.md) | Idle CPU and memory at 200 nodes, and recovery from saturated cores |
 | [scale.md](scale.md) | What broke on up to 1,000 nodes, and the roofline at 6 million spans a second |
 

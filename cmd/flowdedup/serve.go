@@ -37,6 +37,8 @@ type serveCommand struct {
 	DataDirectory string   `name:"data-dir" type:"path" required:"" help:"Directory of this node's data."`
 	Seeds         []string `required:"" placeholder:"HOST:PORT" help:"Peer addresses. The first three create the cluster."`
 
+	CreationDelay time.Duration `default:"5s" help:"Time for a running cluster to find seeds with empty disks."`
+
 	OTLPGRPC      string `name:"otlp-grpc" default:"127.0.0.1:4317" help:"Listen address for OTLP/gRPC."`
 	OTLPHTTP      string `name:"otlp-http" default:"127.0.0.1:4318" help:"Listen address for OTLP/HTTP."`
 	API           string `default:"127.0.0.1:4380" help:"Listen address for the API, web page, metrics and probes."`
@@ -65,6 +67,9 @@ func (c *serveCommand) Validate() error {
 	}
 	if c.MaxConnectionAge < 0 {
 		return fmt.Errorf("--max-connection-age is %v, but must be positive", c.MaxConnectionAge)
+	}
+	if c.CreationDelay < 0 {
+		return fmt.Errorf("--creation-delay is %v, but must not be negative", c.CreationDelay)
 	}
 	peerHost, _, err := net.SplitHostPort(c.Peer)
 	if err != nil {
@@ -114,6 +119,7 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		Listen:             node.Addresses{OTLPGRPC: c.OTLPGRPC, OTLPHTTP: c.OTLPHTTP, API: c.API, Peer: c.Peer},
 		AdvertiseHost:      c.AdvertiseHost,
 		Seeds:              c.Seeds,
+		CreationDelay:      c.CreationDelay,
 		Settings:           c.getSettings(),
 		Limits:             c.getLimits(),
 		TagKeys:            parseList(c.TagKeys),

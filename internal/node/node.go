@@ -107,7 +107,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	}
 	n.startComponent("consensus", n.consensus.Run)
 	if n.metadata, err = metadata.New(metadata.Config{
-		Host: waitingHost, Directory: n.Directory, Self: self, Seeds: n.Seeds,
+		Host: waitingHost, Directory: n.Directory, Self: self, Seeds: n.Seeds, CreationDelay: n.CreationDelay,
 		Settings: n.Settings, Limits: n.Limits, TagKeys: n.TagKeys, ExpectedNodeCount: n.ExpectedNodeCount,
 		MaxSiblingCount: n.MaxSiblingCount, DurationThresholds: n.DurationThresholds,
 		Consensus: n.consensus, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,

@@ -48,6 +48,12 @@ func diagnoseWithoutQuorum(status *api.Status, state *metadata.State) {
 		return slices.Contains(state.MetadataGroup.Voters, node.ID) || slices.Contains(state.MetadataGroup.Desired, node.ID)
 	}
 	down := joinNodeIDs(status.Nodes, selectState(api.NodeDown))
+	isMoveWaiting := func(node api.Node) bool { return node.State != api.NodeDown && state.Members[node.ID].IsMoveWaiting }
+	if waiting := joinNodeIDs(status.Nodes, isMoveWaiting); waiting != "" {
+		addProblem(status, "Make sure that they do not. Then restart a node that has kept its address with these nodes "+
+			"among its seeds, or, if there is none, remove the seeds that do not answer.",
+			"Nodes %s have new addresses, and wait because they may still run at their previous ones.", waiting)
+	}
 	switch {
 	case len(status.Nodes) == 0:
 		addProblem(status, "Start the other nodes, and check this node's join addresses and log.",

@@ -19,7 +19,7 @@ const (
 	pingTimeout   = time.Second
 )
 
-var pingMethod = transport.Method[transport.Empty, transport.Empty]{Name: "query.Ping", Lane: transport.ControlLane}
+var pingMethod = transport.Method[transport.Empty, transport.Empty]{Name: "query.Ping", IsDiscovery: true}
 
 func (h *Handler) serveStatus(request *http.Request, output *responseStream) error {
 	ctx, cancel := context.WithTimeout(request.Context(), leaderTimeout)

@@ -64,10 +64,13 @@ func TestMovedClusterIgnoresOneWrongClock(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			c.crashNodes(c.nodes...)
 			time.Sleep(time.Hour)
-			c.seeds = nil
+			var seeds []string
 			for _, node := range c.nodes {
 				node.self.Address = fmt.Sprintf("%s:2", node.getID())
-				c.seeds = append(c.seeds, node.self.Address)
+				seeds = append(seeds, node.self.Address)
+			}
+			for _, node := range c.nodes {
+				node.seeds = seeds
 			}
 			c.nodes[wrongIndex].server.SetClockOffset(8 * day)
 			c.startNodes(c.nodes...)

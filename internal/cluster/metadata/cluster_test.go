@@ -27,15 +27,16 @@ type testCluster struct {
 	*testing.T
 	world *simhost.World
 	nodes []*testNode
-	seeds []string
 }
 
 type testNode struct {
 	*Service
-	cluster  *testCluster
-	server   *simhost.Machine
-	self     Member
-	settings model.Settings
+	cluster       *testCluster
+	server        *simhost.Machine
+	self          Member
+	settings      model.Settings
+	seeds         []string
+	creationDelay time.Duration
 
 	spanCount *atomic.Uint64
 	// stop ends the process gracefully, and exited receives the result of Run.
@@ -46,11 +47,12 @@ type testNode struct {
 // runClusterTest calls test with nodeCount nodes that have not been started.
 func runClusterTest(t *testing.T, nodeCount int, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{T: t, world: simhost.NewWorld(1), seeds: []string{"node0:1", "node1:1", "node2:1"}}
+		c := &testCluster{T: t, world: simhost.NewWorld(1)}
 		for index := range nodeCount {
 			self := newTestMember(index)
 			c.nodes = append(c.nodes, &testNode{
 				cluster: c, server: c.world.GetMachine(self.Machine), self: *self, stop: func() {},
+				seeds:    []string{"node0:1", "node1:1", "node2:1"},
 				settings: model.Settings{Window: 2 * time.Second, PartitionCount: 8, ShardCount: testShardCount},
 			})
 		}
@@ -84,7 +86,7 @@ func (n *testNode) start() {
 		groups.OpenGroup(consensus.GetShardGroup(shard), newMachine())
 	}
 	service, err := New(Config{
-		Host: system, Directory: "/data", Self: n.self, Seeds: t.seeds,
+		Host: system, Directory: "/data", Self: n.self, Seeds: n.seeds, CreationDelay: n.creationDelay,
 		Settings: n.settings, ExpectedNodeCount: len(t.nodes), Consensus: groups, Transport: peers, Logger: logger,
 	})
 	require.NoError(t, err)

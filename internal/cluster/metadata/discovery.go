@@ -27,6 +27,7 @@ const (
 // answered, in one round, that they belong to none. It stores the record before it reveals it, and so
 // does every node that adopts it, before it starts a replica. A cluster that ever had a leader is
 // therefore known to two founders, and a founder with an emptied disk cannot create a second one.
+// If all three are emptied, the members that remain call them within Config.CreationDelay.
 
 func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*discoverResponse, error) {
 	if s.hasDamagedRecord && s.record.Load() == nil {
@@ -38,14 +39,23 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 		defer s.adoptionMutex.Unlock()
 		s.creatorRequestCount.Add(1)
 	}
-	if request.Version > max(s.getRecord().Version, s.GetState().Version) {
+	if !request.IsWaiting && request.Version > max(s.getRecord().Version, s.GetState().Version) {
 		s.newerRecordAddress.Store(&request.Address)
 	}
-	s.recordWitness(request.Node, request.Version)
-	return &discoverResponse{
+	response := &discoverResponse{
 		Self: s.config.Self, LatestFormat: model.LatestFormatVersion, Record: s.record.Load(),
-		InstanceID: s.config.Transport.GetClusterID(), IsNewFork: s.isNewFork.Load(), HasLeader: s.hasLeaderContact(),
-	}, nil
+		InstanceID: s.config.Transport.GetClusterID(), moveStatus: s.getMoveStatus(), HasLeader: s.hasLeaderContact(),
+	}
+	if request.IsWaiting {
+		response.Seeds = s.config.Seeds
+	} else {
+		s.recordWitness(request.Node, request.Version)
+	}
+	if response.Record != nil && request.ClusterID == response.Record.Configuration.ClusterID {
+		s.recordPeerAddress(request.Node, request.Address, request.moveStatus)
+		response.Announcements = s.listAnnouncements()
+	}
+	return response, nil
 }
 
 func (s *Service) listFounderAddresses() []string {
@@ -57,8 +67,9 @@ func (s *Service) listFounderAddresses() []string {
 func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
 	record := s.getRecord()
 	addresses := slices.Concat(s.listFounderAddresses(), listAddresses(record.Members))
+	addresses = append(addresses, listAddresses(s.locateMembers(record.buildState()).listMembers())...)
 	addresses = append(addresses, listAddresses(s.listUncheckedMembers(record))...)
-	members := s.GetState().listMembers()
+	members := s.locateMembers(s.GetState()).listMembers()
 	others := slices.Concat(s.config.Seeds[len(s.listFounderAddresses()):], listAddresses(members))
 	addresses = append(addresses, sampleAddresses(others)...)
 	if s.leader.Load() != nil {
@@ -70,13 +81,14 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 	request := &discoverRequest{
 		Node: s.config.Self.Process.Node, Address: s.config.Self.Address,
 		ClusterID: record.Configuration.ClusterID, Version: record.Version, IsCreator: isCreator,
+		moveStatus: s.getMoveStatus(),
 	}
 	slices.Sort(addresses)
 	return callEach(ctx, slices.Compact(addresses), peerCallTimeout,
 		func(ctx context.Context, address string) (*discoverResponse, error) {
 			response, err := discoverMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, request)
 			if err == nil {
-				s.recordWitness(response.Self.Process.Node, cmp.Or(response.Record, &clusterRecord{}).Version)
+				s.recordResponse(response, request.ClusterID)
 			} else if transport.IsClusterMismatch(err) && slices.Contains(s.config.Seeds, address) {
 				response, err = identifyMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, &discoverRequest{})
 			}
@@ -85,6 +97,27 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 			}
 			return response, err
 		})
+}
+
+// recordResponse handles the response of a node that belongs to this instance or to no cluster.
+func (s *Service) recordResponse(response *discoverResponse, clusterID uint64) {
+	node, record := response.Self.Process.Node, cmp.Or(response.Record, &clusterRecord{})
+	if !response.IsWaiting {
+		s.recordWitness(node, record.Version)
+	}
+	if clusterID != 0 && record.Configuration.ClusterID == clusterID {
+		s.recordPeerAddress(node, response.Self.Address, response.moveStatus)
+		for other, entry := range response.Announcements {
+			s.recordAnnouncement(other, entry, false)
+		}
+	}
+}
+
+// discoverOwnCluster returns the responses to a discovery round that have this node's cluster ID, in any instance.
+func (s *Service) discoverOwnCluster(ctx context.Context) []*discoverResponse {
+	return slices.DeleteFunc(s.runDiscoveryRound(ctx, false), func(response *discoverResponse) bool {
+		return response.Record == nil || response.Record.Configuration.ClusterID != s.record.Load().Configuration.ClusterID
+	})
 }
 
 // sampleAddresses shuffles addresses and returns up to extraSeedCount of them.
@@ -102,7 +135,7 @@ func (s *Service) findCluster(ctx context.Context) error {
 		founders, missing := s.matchFounders(responses)
 		var err error
 		if members := s.selectSeedInstance(responses); len(members) > 0 {
-			err = s.adoptRecord(findNewestRecord(members), members[0].getInstanceID(), requestCount)
+			err = s.adoptRecord(findNewestRecord(members), members[0], requestCount)
 		} else if isCreator && len(founders) == groupSize {
 			err = s.createCluster(founders)
 		}
@@ -110,8 +143,8 @@ func (s *Service) findCluster(ctx context.Context) error {
 			return err
 		}
 		isCreator = findNewestRecord(responses) == nil && len(founders) == groupSize &&
-			founders[0].Self.Process == s.config.Self.Process
-		if time.Since(loggedAt) > waitingLogInterval {
+			founders[0].Self.Process == s.config.Self.Process && s.config.Transport.GetUncalledTime() >= s.config.CreationDelay
+		if time.Since(loggedAt) > waitingLogInterval && len(founders) < groupSize {
 			loggedAt = time.Now()
 			s.config.Logger.Warn("no seed belongs to a cluster, and creating one needs the first three seeds",
 				"seed_count", len(s.config.Seeds), "unreachable", missing)
@@ -147,16 +180,19 @@ func findNewestRecord(responses []*discoverResponse) *clusterRecord {
 
 // adoptRecord binds this node to record, unless it has told a creator that it has no cluster since
 // the round that found record began, when it had answered requestCount creator requests.
-func (s *Service) adoptRecord(record *clusterRecord, instanceID, requestCount uint64) error {
+func (s *Service) adoptRecord(record *clusterRecord, seed *discoverResponse, requestCount uint64) error {
 	s.adoptionMutex.Lock()
 	defer s.adoptionMutex.Unlock()
 	if s.creatorRequestCount.Load() != requestCount {
 		return nil
 	}
-	return s.bindToCluster(record, instanceID)
+	if seed.IsNewFork {
+		return s.bindToCluster(record, seed.getInstanceID(), moveForked)
+	}
+	return s.bindToCluster(record, seed.getInstanceID(), moveComplete)
 }
 
-func (s *Service) bindToCluster(record *clusterRecord, instanceID uint64) error {
+func (s *Service) bindToCluster(record *clusterRecord, instanceID uint64, state moveState) error {
 	if err := s.checkRecord(record); err != nil {
 		return err
 	}
@@ -166,7 +202,7 @@ func (s *Service) bindToCluster(record *clusterRecord, instanceID uint64) error 
 	if err := s.saveRecord(record); err != nil {
 		return err
 	}
-	s.config.Transport.SetClusterID(instanceID)
+	s.setInstance(instanceID, state)
 	s.record.Store(record)
 	return nil
 }
@@ -196,7 +232,7 @@ func (s *Service) createCluster(founders []*discoverResponse) error {
 	}
 	group.Voters = sortNodes(group.Desired)
 	s.config.Logger.Info("creating a cluster", "founders", group.Desired)
-	return s.bindToCluster(record, record.Configuration.ClusterID)
+	return s.bindToCluster(record, record.Configuration.ClusterID, moveComplete)
 }
 
 // buildConfiguration returns the configuration of a cluster that this node would create.
@@ -224,15 +260,20 @@ func (c *Config) buildConfiguration() (configuration, error) {
 // stops a node that was declared lost before it can form a quorum with other lost nodes.
 func (s *Service) rediscoverCluster(ctx context.Context) error {
 	record := s.record.Load()
-	responses := slices.DeleteFunc(s.runDiscoveryRound(ctx, false), func(response *discoverResponse) bool {
-		return response.Record == nil || response.Record.Configuration.ClusterID != record.Configuration.ClusterID
-	})
-	if err := s.followSeeds(ctx, responses); err != nil {
+	responses := s.discoverOwnCluster(ctx)
+	if !s.followSeeds(responses) {
+		s.checkUnknownAddress(ctx, record)
+	}
+	if err := s.waitForMove(ctx); err != nil {
 		return err
 	}
 	responses = slices.DeleteFunc(responses, func(response *discoverResponse) bool {
-		return response.getInstanceID() != s.config.Transport.GetClusterID()
+		return response.getInstanceID() != s.config.Transport.GetClusterID() || response.IsWaiting
 	})
+	// The predecessor may have resumed since this node was admitted.
+	if index := slices.IndexFunc(responses, s.isFromOriginal); index >= 0 && s.getMoveStatus().HasMoved {
+		return newCopyError(responses[index])
+	}
 	if newest := findNewestRecord(responses); newest != nil && newest.Version > record.Version {
 		record = newest
 		s.replaceRecord(record)
@@ -287,7 +328,7 @@ func (s *Service) listLeaderAddresses() []string {
 	}
 	state := s.GetState()
 	if record := s.record.Load(); record != nil && (state.Version == 0 || record.Version > state.Version) {
-		return listAddresses(record.Members)
+		state = record.buildState()
 	}
-	return state.listGroupAddresses(&state.MetadataGroup)
+	return s.locateMembers(state).listGroupAddresses(&state.MetadataGroup)
 }

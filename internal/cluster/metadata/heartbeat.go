@@ -125,10 +125,8 @@ func (s *Service) registerProcess(ctx context.Context, state *State) error {
 	request := &registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
 	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
 		request.Replaces = previous.Process.Incarnation
-		if previous.getReplica() == s.config.Self.getReplica() && previous.Address != s.startLocation.Address {
-			if err := s.checkNotRunningAt(ctx, previous.Address); err != nil {
-				return err
-			}
+		if isFenced, err := s.checkPredecessor(ctx, previous); err != nil || !isFenced {
+			return err
 		}
 	}
 	if err := s.applyOptions(ctx, state); err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -21,7 +20,7 @@ import (
 // original, so the transport checks an instance ID, which is the cluster ID until the cluster forks. A node forks if
 // it starts at a new address and knows none of its seeds. The new ID depends only on the cluster ID and the seeds, so
 // copies that name each other agree on it. A node without a leader takes the ID of its seeds, so a node that has only
-// moved finds its cluster again.
+// moved finds its cluster again. move.go has the conditions for that.
 
 const locationFileName = "location"
 
@@ -46,18 +45,27 @@ func (s *Service) loadLocation(record *clusterRecord) error {
 	}
 	if decodeFile(data, &s.startLocation) != nil {
 		// The record can change before the node has joined, so a later start could not detect this move.
-		if err := s.saveLocation(inferLocation(record, s.config.Self.Process.Node)); err != nil && s.hasMoved() {
+		if err := s.saveLocation(inferLocation(record, s.config.Self.Process.Node)); err != nil &&
+			s.hasMoved() && s.startLocation.Address != "" {
 			return err
 		}
 	}
-	instanceID := s.startLocation.InstanceID
-	if s.hasMoved() {
-		seeds := slices.Sorted(slices.Values(s.listFounderAddresses()))
-		instanceID = xxh3.HashStringSeed(strings.Join(seeds, ","), record.Configuration.ClusterID) | 1
-		s.isNewFork.Store(true)
+	isKnown := func(seed string) bool { return slices.Contains(s.startLocation.Peers, seed) }
+	switch {
+	case !s.hasMoved():
+		s.setInstance(s.startLocation.InstanceID, moveComplete)
+	case slices.ContainsFunc(s.config.Seeds, isKnown):
+		s.setInstance(s.startLocation.InstanceID, moveWaiting)
+	default:
+		s.setInstance(s.getForkID(record), moveForked)
 	}
-	s.config.Transport.SetClusterID(instanceID)
 	return nil
+}
+
+// getForkID returns the instance ID of the copies that have this node's founders as their seeds.
+func (s *Service) getForkID(record *clusterRecord) uint64 {
+	seeds := slices.Sorted(slices.Values(s.listFounderAddresses()))
+	return xxh3.HashStringSeed(strings.Join(seeds, ","), record.Configuration.ClusterID) | 1
 }
 
 // inferLocation replaces a location file that is missing or damaged.
@@ -69,9 +77,8 @@ func inferLocation(record *clusterRecord, node model.NodeID) location {
 	}
 }
 
-func (s *Service) hasMoved() bool {
-	return s.startLocation.Address != "" && s.startLocation.Address != s.config.Self.Address
-}
+// hasMoved is also true if the previous address is unknown. It requires that the node has a record.
+func (s *Service) hasMoved() bool { return s.startLocation.Address != s.config.Self.Address }
 
 // getCurrentLocation returns the location of this process in the cluster of record.
 func (s *Service) getCurrentLocation(record *clusterRecord, instanceID uint64) location {
@@ -96,7 +103,7 @@ func (s *Service) saveLocation(stored location) error {
 
 // confirmLocation stores the location at which this process has joined.
 func (s *Service) confirmLocation() {
-	s.isNewFork.Store(false)
+	s.moveState.Store(int32(moveComplete))
 	current := s.getCurrentLocation(s.record.Load(), s.config.Transport.GetClusterID())
 	if reflect.DeepEqual(current, s.startLocation) {
 		return
@@ -107,59 +114,75 @@ func (s *Service) confirmLocation() {
 	}
 }
 
-// resolveMove returns a node that has moved to its previous instance, if that had one of its seeds.
+// resolveMove returns once a node that has moved may take part in an instance.
 func (s *Service) resolveMove(ctx context.Context) error {
-	isKnown := func(seed string) bool { return slices.Contains(s.startLocation.Peers, seed) }
-	switch {
-	case !s.hasMoved():
-		return nil
-	case slices.ContainsFunc(s.config.Seeds, isKnown):
-		return s.joinInstance(ctx, s.startLocation.InstanceID)
-	default:
-		s.config.Logger.Warn("the address and all seeds have changed: this node works only with the cluster of its seeds",
-			"previous_address", s.startLocation.Address)
-		return nil
+	if s.getMoveStatus().IsWaiting {
+		return s.waitForMove(ctx)
 	}
+	if s.hasMoved() {
+		s.config.Logger.Warn("the directory knows neither this address nor a seed: "+
+			"this node works only with the cluster of its seeds", "previous_address", s.startLocation.Address)
+	}
+	return nil
 }
 
-// followSeeds takes the instance ID of a seed that has a better claim to it than this node. responses are from nodes
-// with this node's cluster ID.
-func (s *Service) followSeeds(ctx context.Context, responses []*discoverResponse) error {
-	ownID := s.config.Transport.GetClusterID()
-	for _, response := range responses {
-		hasBetterClaim := response.HasLeader || s.isNewFork.Load() && !response.IsNewFork
-		if response.getInstanceID() != ownID && hasBetterClaim && !s.hasLeaderContact() {
-			s.config.Logger.Info("joining the cluster of a seed", "seed", response.calledAddress)
-			return s.joinInstance(ctx, response.getInstanceID())
+// followSeeds takes the instance ID of a seed that has a better claim to it than this node, and reports whether it has.
+// responses are from nodes with this node's cluster ID.
+func (s *Service) followSeeds(responses []*discoverResponse) bool {
+	seeds := slices.DeleteFunc(slices.Clone(responses), func(r *discoverResponse) bool {
+		return !slices.Contains(s.config.Seeds, r.calledAddress) || r.IsWaiting || r.Self.Process == s.config.Self.Process
+	})
+	index := slices.IndexFunc(seeds, func(seed *discoverResponse) bool {
+		return seed.getInstanceID() != s.config.Transport.GetClusterID() && s.hasBetterClaim(seed, seeds, responses)
+	})
+	if index < 0 || s.hasLeaderContact() {
+		return false
+	}
+	seed, state := seeds[index], moveAdmitted
+	if seed.IsNewFork {
+		state = moveForked
+	} else if seed.getInstanceID() == s.startLocation.InstanceID && s.hasMoved() {
+		state = moveWaiting
+	}
+	s.config.Logger.Info("joining the cluster of a seed", "seed", seed.calledAddress)
+	s.setInstance(seed.getInstanceID(), state)
+	return true
+}
+
+// hasBetterClaim reports whether this node must join the instance of seed, which is one of seeds.
+func (s *Service) hasBetterClaim(seed *discoverResponse, seeds, responses []*discoverResponse) bool {
+	if moveState(s.moveState.Load()) == moveForked {
+		// Only the founders are certain to derive the same instance ID.
+		return seed.HasLeader || !seed.IsNewFork || !slices.ContainsFunc(s.listFounderAddresses(), func(founder string) bool {
+			return s.isOwnAddress(founder, responses)
+		})
+	}
+	agreeingCount := 0
+	for _, other := range seeds {
+		if other.getInstanceID() == s.config.Transport.GetClusterID() {
+			return false
+		} else if other.getInstanceID() == seed.getInstanceID() {
+			agreeingCount++
 		}
 	}
-	return nil
+	// The address of one seed may have passed to a copy, unless the operator has added that seed since the last join.
+	isIntended := !isClosed(s.joined) && !slices.Contains(s.startLocation.Peers, seed.calledAddress) ||
+		2*agreeingCount > len(s.listFounderAddresses())
+	return isIntended && (seed.HasLeader || seed.IsNewFork)
 }
 
-func (s *Service) joinInstance(ctx context.Context, instanceID uint64) error {
-	if instanceID == s.startLocation.InstanceID {
-		if err := s.checkNotRunningAt(ctx, s.startLocation.Address); err != nil {
-			return err
-		}
+// checkUnknownAddress returns a fork to its previous instance, if its location has no address and the metadata group
+// has registered the node at the current one. The node then rejoins although its seeds are gone.
+func (s *Service) checkUnknownAddress(ctx context.Context, record *clusterRecord) {
+	if s.startLocation.Address != "" || !s.getMoveStatus().IsNewFork {
+		return
 	}
-	s.config.Transport.SetClusterID(instanceID)
-	s.isNewFork.Store(false)
-	return nil
-}
-
-// checkNotRunningAt returns an error if another process at address uses the original of this data directory.
-func (s *Service) checkNotRunningAt(ctx context.Context, address string) error {
-	if address == "" || address == s.config.Self.Address {
-		return nil
+	registrations := callEach(ctx, record.Members, recoveryTimeout, func(ctx context.Context, m *Member) (*Member, error) {
+		return s.fetchRegistration(ctx, m.GetPeer())
+	})
+	if slices.ContainsFunc(registrations, func(member *Member) bool { return member.Address == s.config.Self.Address }) {
+		s.setInstance(s.startLocation.InstanceID, moveAdmitted)
 	}
-	peer := transport.Peer{Address: address}
-	response, err := identifyMethod.CallWithTimeout(ctx, peerCallTimeout, s.config.Transport, peer, &discoverRequest{})
-	if err == nil && response.Self.getReplica() == s.config.Self.getReplica() &&
-		response.Self.Process != s.config.Self.Process {
-		return fmt.Errorf("the data directory is a copy of the one that node %q is using at %s: "+
-			"stop that node first, or give this one seeds that name only other copies", response.Self.Process.Node, address)
-	}
-	return nil
 }
 
 // getInstanceID requires that r has a Record.
@@ -169,7 +192,9 @@ func (r *discoverResponse) getInstanceID() uint64 {
 
 // selectSeedInstance returns those of responses that belong to the same instance as the first seed with a cluster.
 func (s *Service) selectSeedInstance(responses []*discoverResponse) []*discoverResponse {
-	responses = slices.DeleteFunc(slices.Clone(responses), func(r *discoverResponse) bool { return r.Record == nil })
+	responses = slices.DeleteFunc(slices.Clone(responses), func(r *discoverResponse) bool {
+		return r.Record == nil || r.IsWaiting
+	})
 	if len(responses) == 0 {
 		return nil
 	}

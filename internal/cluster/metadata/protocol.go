@@ -26,11 +26,13 @@ const (
 
 // Methods that every node serves.
 var (
-	discoverMethod = transport.Method[discoverRequest, discoverResponse]{Name: "metadata.Discover"}
+	discoverMethod = transport.Method[discoverRequest, discoverResponse]{Name: "metadata.Discover", IsDiscovery: true}
 	// identifyMethod has no effect on the receiver if its request is empty.
-	identifyMethod = transport.Method[discoverRequest, discoverResponse]{Name: discoverMethod.Name, IsAnonymous: true}
-	pingMethod     = transport.Method[transport.Empty, pingResponse]{Name: "metadata.Ping"}
-	snapshotMethod = transport.Method[transport.Empty, snapshotResponse]{Name: "metadata.Snapshot"}
+	identifyMethod = transport.Method[discoverRequest, discoverResponse]{
+		Name: discoverMethod.Name, IsAnonymous: true, IsDiscovery: true,
+	}
+	pingMethod     = transport.Method[transport.Empty, pingResponse]{Name: "metadata.Ping", IsDiscovery: true}
+	snapshotMethod = transport.Method[transport.Empty, snapshotResponse]{Name: "metadata.Snapshot", IsDiscovery: true}
 )
 
 // Methods that the leader serves.
@@ -48,6 +50,7 @@ type discoverRequest struct {
 	ClusterID, Version uint64
 	// IsCreator is true if the caller creates a cluster unless a response names one.
 	IsCreator bool
+	moveStatus
 }
 
 type discoverResponse struct {
@@ -56,9 +59,13 @@ type discoverResponse struct {
 	LatestFormat model.FormatVersion
 	// Record is nil if the node belongs to no cluster.
 	Record *clusterRecord
-	// InstanceID is read through getInstanceID. IsNewFork is true until the node has joined the instance that it forked.
-	InstanceID           uint64
-	IsNewFork, HasLeader bool
+	// InstanceID is read through getInstanceID.
+	InstanceID uint64
+	HasLeader  bool
+	moveStatus
+	// Seeds is set for a caller that waits to move, and Announcements for one with a record.
+	Seeds         []string                      `cbor:",omitempty"`
+	Announcements map[model.NodeID]announcement `cbor:",omitempty"`
 
 	// calledAddress is set by the caller.
 	calledAddress string

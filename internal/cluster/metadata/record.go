@@ -124,6 +124,11 @@ func (s *Service) declarePlacements(state *State) {
 // responders take precedence, because a restarted node cannot register a new one without a quorum.
 func (s *Service) declareMetadataGroup(record *clusterRecord, responders []*discoverResponse) {
 	state := record.buildState()
+	for node, entry := range s.listAnnouncements() {
+		if state.Members[node] != nil && !entry.IsWaiting {
+			state.editMember(node).Address = entry.Address
+		}
+	}
 	for _, responder := range responders {
 		state.Members[responder.Self.Process.Node] = &responder.Self
 	}

@@ -23,6 +23,8 @@ const (
 	recoveryStreamIDGap = 1 << 20
 	recoveryTimeout     = 3 * time.Second
 	lossCheckInterval   = 5 * time.Second
+	// registrationTimeout exceeds the time in which a new leader marks a silent predecessor down.
+	registrationTimeout = 8 * time.Second
 )
 
 var errNoState = errors.New("the cluster exists, but this leader has no copy of its metadata")
@@ -34,7 +36,7 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 		state = record.buildState()
 	}
 	if s.clock.getReading() == 0 {
-		if err := s.startClock(ctx, state); err != nil {
+		if err := s.startClock(ctx, s.locateMembers(state)); err != nil {
 			return err
 		}
 	}
@@ -89,7 +91,7 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 		return errNoState
 	}
 	for {
-		pings := s.pingMembers(ctx, state.listMembers(), recoveryTimeout)
+		pings := s.pingMembers(ctx, s.locateMembers(state).listMembers(), recoveryTimeout)
 		if len(pings) == 0 {
 			return errors.New("no member is reachable")
 		}
@@ -97,7 +99,7 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 		if newest.Version <= state.Version {
 			break
 		}
-		peer := state.GetPeer(newest.Process.Node)
+		peer := s.locateMembers(state).GetPeer(newest.Process.Node)
 		response, err := snapshotMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, peer, &transport.Empty{})
 		if err != nil {
 			return err
@@ -117,12 +119,20 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 // DeclareLost removes unreachable nodes together with their data. It needs no quorum, and may be
 // called before this process has joined.
 func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
+	if s.getMoveStatus().IsWaiting {
+		return fmt.Errorf("%w: this node has moved and cannot join yet: see its log, or use another node", ErrRejected)
+	}
+	if s.record.Load() != nil && !s.hasLeaderContact() {
+		s.runDiscoveryRound(ctx, false) // It finds the members that have just moved.
+	}
+	moved := s.listAnnouncements()
 	if err := s.recoverMetadataGroup(ctx, nodes); err != nil {
 		return err
 	}
 	if _, err := s.executeOperation(ctx, operation{DeclareLost: nodes}); err != nil {
 		return err
 	}
+	s.waitForRegistrations(ctx, moved)
 	state := s.GetState()
 	var shards errgroup.Group
 	for shard, group := range state.Shards {
@@ -141,9 +151,23 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	return err
 }
 
+// waitForRegistrations gives this process and the nodes that have moved some time to join, which starts their shards.
+func (s *Service) waitForRegistrations(ctx context.Context, moved map[model.NodeID]announcement) {
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	_ = s.waitForState(ctx, func(state *State) bool { // The caller reports a node that is still missing.
+		for node, entry := range moved {
+			if member := state.Members[node]; member != nil && member.Address != entry.Address {
+				return false
+			}
+		}
+		return state.IsRegistered(s.config.Self.Process)
+	})
+}
+
 // recoverMetadataGroup checks that lost are not running, and lets the metadata group continue without them.
 func (s *Service) recoverMetadataGroup(ctx context.Context, lost []model.NodeID) error {
-	state, record, hasState := s.GetLastKnownState(), s.getRecord(), s.GetState().Version != 0
+	state, record, hasState := s.getStoredState(), s.getRecord(), s.GetState().Version != 0
 	if err := s.checkNodesLost(ctx, state, lost); err != nil {
 		return fmt.Errorf("%w: %w", ErrRejected, err)
 	}
@@ -218,7 +242,11 @@ func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (l
 
 // GetLastKnownState is GetState for a node that may be unable to join because the cluster has no
 // quorum. The result may be stale, or list only the members of the metadata group, or be empty.
-func (s *Service) GetLastKnownState() *State {
+// It has the addresses that members have announced but could not register.
+func (s *Service) GetLastKnownState() *State { return s.locateMembers(s.getStoredState()) }
+
+// getStoredState is GetLastKnownState with the registered addresses.
+func (s *Service) getStoredState() *State {
 	if state := s.GetState(); state.Version != 0 {
 		return state
 	}
@@ -233,7 +261,16 @@ func (s *Service) checkNodesLost(ctx context.Context, state *State, nodes []mode
 	if len(nodes) == 0 {
 		return errors.New("no node is named")
 	}
-	for _, ping := range s.pingMembers(ctx, state.lookUpMembers(nodes), peerCallTimeout) {
+	members := state.lookUpMembers(nodes)
+	for node, entry := range s.listAnnouncements() {
+		if slices.Contains(nodes, node) {
+			members = append(members, &Member{Process: model.Process{Node: node}, Address: entry.Address})
+		}
+	}
+	if slices.Contains(nodes, s.config.Self.Process.Node) {
+		members = append(members, &s.config.Self)
+	}
+	for _, ping := range s.pingMembers(ctx, members, peerCallTimeout) {
 		if slices.Contains(nodes, ping.Process.Node) {
 			return fmt.Errorf("node %q is running: stop it first, or drain it instead", ping.Process.Node)
 		}
@@ -249,6 +286,7 @@ func (s *Service) forceGroup(
 	ctx context.Context, state *State, id consensus.GroupID, group *Group, lost []model.NodeID,
 ) error {
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
+	state = s.locateMembers(state)
 	members := state.lookUpMembers(group.listNodes())
 	survivorCount := len(slices.DeleteFunc(slices.Clone(group.Voters), isLost))
 	switch {

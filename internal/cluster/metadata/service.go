@@ -50,7 +50,8 @@ type Service struct {
 	creatorRequestCount atomic.Uint64
 	// startLocation is where the data directory had last joined when this process started.
 	startLocation location
-	isNewFork     atomic.Bool
+	moveState     atomic.Int32
+	announcements announcementTable
 	// newerRecordAddress is that of the last discovery caller with a newer record. It leads a node with an
 	// old or empty disk to the cluster after all of its seeds and recorded peers have been removed.
 	newerRecordAddress atomic.Pointer[string]
@@ -89,6 +90,7 @@ func New(config Config) (*Service, error) {
 		config: config, clock: newClusterClock(config.Host.Clock), machine: newMachine(), joined: make(chan struct{}),
 		refusals: refusalRecorder{fileLock: semaphore.NewWeighted(1)},
 	}
+	s.announcements.entries = map[model.NodeID]announcement{}
 	s.view.Store(&stateView{state: &State{}, replaced: make(chan struct{})})
 	record, err := s.loadRecord()
 	if record != nil {

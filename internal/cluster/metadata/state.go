@@ -107,6 +107,8 @@ type Member struct {
 	LastStreamBeforeDrain model.StreamID `cbor:",omitempty"`
 	// IsLeaving is true for a drained node that must seal its streams. It is removed once they are copied.
 	IsLeaving bool `cbor:",omitempty"`
+	// IsMoveWaiting is set only by GetLastKnownState, for a node that may not join from its new Address yet.
+	IsMoveWaiting bool `cbor:"-"`
 }
 
 // Assignment names the nodes that assemble a partition.

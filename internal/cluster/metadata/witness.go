@@ -26,7 +26,7 @@ func (s *Service) listUncheckedMembers(record *clusterRecord) []*Member {
 	if s.GetState().Version != 0 {
 		return nil
 	}
-	state := s.machine.getState()
+	state := s.locateMembers(s.machine.getState())
 	return slices.DeleteFunc(state.listMembers(), func(member *Member) bool {
 		node := member.Process.Node
 		version, isKnown := s.witnessVersions.Load(node)

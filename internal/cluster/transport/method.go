@@ -32,6 +32,8 @@ type Method[Request, Response any] struct {
 	IsCancellable bool
 	// IsAnonymous omits the cluster ID from the request, so that a node of any cluster answers.
 	IsAnonymous bool
+	// IsDiscovery exempts the method from Transport.SetDiscoveryOnly.
+	IsDiscovery bool
 }
 
 // Empty is a message without content.
@@ -56,6 +58,9 @@ type attachmentCarrier interface{ getAttachment() *Attachment }
 func (m Method[Request, Response]) Call(
 	ctx context.Context, t *Transport, peer Peer, request *Request,
 ) (*Response, error) {
+	if t.isDiscoveryOnly.Load() && !m.IsDiscovery {
+		return nil, fmt.Errorf("%s on %s: %w: %w", m.Name, peer.Address, ErrNotSent, errDiscoveryOnly)
+	}
 	outgoing := m.encodeRequest(request)
 	outgoing.nodeHash = hashNode(peer.Node)
 	incoming, err := t.callPeer(ctx, route{address: peer.Address, lane: m.Lane}, outgoing)
@@ -85,6 +90,9 @@ func (m Method[Request, Response]) Handle(t *Transport, handle func(context.Cont
 		t.cancellableMethods.Store(m.getID(), nil)
 	}
 	t.registerHandler(m.Name, m.getID(), func(ctx context.Context, incoming *frame) (*frame, error) {
+		if t.isDiscoveryOnly.Load() && !m.IsDiscovery {
+			return nil, errDiscoveryOnly
+		}
 		request, err := decodeMessage[Request](incoming)
 		if err != nil {
 			return nil, err

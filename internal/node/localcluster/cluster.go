@@ -55,9 +55,13 @@ func (c *Cluster) startNodes(ctx context.Context, config Config) error {
 	if err := checkPorts(ctx, config); err != nil {
 		return err
 	}
+	var variables []string
+	if config.CountExistingNodes() == 0 {
+		variables = []string{"FLOWDEDUP_SERVE_CREATION_DELAY=0s"} // No earlier cluster can be running.
+	}
 	for index := range config.NodeCount {
 		node := config.DescribeNode(index)
-		process, err := StartProcess(node.Argv, node.LogFile)
+		process, err := StartProcess(node.Argv, node.LogFile, variables...)
 		if err != nil {
 			return fmt.Errorf("start %s: %w", node.ID, err)
 		}

@@ -1,0 +1,231 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+// A directory at a new address may be a copy whose original, the predecessor, is only paused or cut off. Before it
+// takes part in the predecessor's instance, the node therefore makes only discovery calls until
+//   - the leader has marked the predecessor down, or,
+//   - without a leader, the silent predecessors cannot form a quorum, or the operator has confirmed the move.
+
+// moveState is the progress of a node whose address differs from that of its location.
+type moveState int32
+
+const (
+	// moveComplete is also the state of a node that has not moved.
+	moveComplete moveState = iota
+	// moveWaiting limits the node to discovery calls.
+	moveWaiting
+	// moveForked lasts until the node has joined the instance that it forked. It follows seeds of another instance.
+	moveForked
+	// moveAdmitted lasts until the node has joined the instance that it has selected.
+	moveAdmitted
+)
+
+// moveStatus is the part of the discovery messages that describes the sender's moveState.
+type moveStatus struct {
+	HasMoved, IsWaiting bool `cbor:",omitempty"`
+	// IsNewFork is also true with IsWaiting, so that earlier releases do not follow the node.
+	IsNewFork bool
+}
+
+func (s *Service) getMoveStatus() moveStatus {
+	state := moveState(s.moveState.Load())
+	return moveStatus{
+		HasMoved: state != moveComplete && s.hasMoved(), IsWaiting: state == moveWaiting,
+		IsNewFork: state == moveForked || state == moveWaiting,
+	}
+}
+
+func (s *Service) setInstance(instanceID uint64, state moveState) {
+	// No other call may be made or served in between.
+	s.config.Transport.SetDiscoveryOnly(true)
+	s.config.Transport.SetClusterID(instanceID)
+	s.moveState.Store(int32(state))
+	s.config.Transport.SetDiscoveryOnly(state == moveWaiting)
+}
+
+// moveEvidence is the result of one round of calls of a node in moveWaiting.
+type moveEvidence struct {
+	// responses are from all nodes of the cluster, and peers from the other processes of this instance.
+	responses, peers []*discoverResponse
+	record           *clusterRecord
+	// silentVoters lists the metadata voters at whose registered address nothing answers or refuses the connection.
+	silentVoters []model.NodeID
+}
+
+// waitForMove returns once the node has left moveWaiting, or with an error if its predecessor is running.
+func (s *Service) waitForMove(ctx context.Context) error {
+	loggedAt := time.Now()
+	for delay := retryDelay; s.getMoveStatus().IsWaiting; delay = min(2*delay, rediscoveryInterval) {
+		evidence := s.collectMoveEvidence(ctx)
+		if _, err := s.checkNotRunningAt(ctx, s.startLocation.Address); err != nil {
+			return err
+		}
+		obstacle := s.findMoveObstacle(ctx, evidence)
+		switch {
+		case obstacle == "":
+			s.setInstance(s.startLocation.InstanceID, moveAdmitted)
+			return nil
+		case s.areFoundersCopies(evidence.responses):
+			s.config.Logger.Warn("all founders have moved: they continue as a cluster that excludes their previous addresses")
+			s.setInstance(s.getForkID(s.record.Load()), moveForked)
+			return nil
+		case s.followSeeds(evidence.responses):
+			return nil
+		case time.Since(loggedAt) > waitingLogInterval:
+			loggedAt = time.Now()
+			s.config.Logger.Warn("this node has moved, and cannot join yet",
+				"previous_address", s.startLocation.Address, "reason", obstacle)
+		}
+		if err := host.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) collectMoveEvidence(ctx context.Context) *moveEvidence {
+	evidence := &moveEvidence{responses: s.discoverOwnCluster(ctx)}
+	evidence.peers = slices.DeleteFunc(slices.Clone(evidence.responses), func(r *discoverResponse) bool {
+		return r.getInstanceID() != s.startLocation.InstanceID || r.Self.Process == s.config.Self.Process
+	})
+	evidence.record = findNewestRecord(append(slices.Clip(evidence.peers), &discoverResponse{Record: s.record.Load()}))
+	voters := evidence.record.buildState().lookUpMembers(evidence.record.MetadataGroup.Voters)
+	isSilent := callEach(ctx, voters, peerCallTimeout, func(ctx context.Context, voter *Member) (*bool, error) {
+		_, isSilent := s.identifyAddress(ctx, voter.Address)
+		return &isSilent, nil
+	})
+	for index, voter := range voters {
+		if *isSilent[index] {
+			evidence.silentVoters = append(evidence.silentVoters, voter.Process.Node)
+		}
+	}
+	return evidence
+}
+
+// findMoveObstacle returns the reason for which this node may not join its previous instance yet, or "".
+func (s *Service) findMoveObstacle(ctx context.Context, evidence *moveEvidence) string {
+	self := s.config.Self.Process.Node
+	if index := slices.IndexFunc(evidence.peers, func(r *discoverResponse) bool { return r.HasLeader }); index >= 0 {
+		registered, err := s.fetchRegistration(ctx, evidence.peers[index].Self.GetPeer())
+		if err != nil {
+			return err.Error()
+		}
+		if registered.isLive() && registered.Address != s.config.Self.Address {
+			return fmt.Sprintf("the leader has not marked the process at %s as down", registered.Address)
+		}
+		return ""
+	}
+	isMajority := func(voters []model.NodeID) bool { return 2*len(voters) > len(evidence.record.MetadataGroup.Voters) }
+	settled := slices.DeleteFunc(slices.Clone(evidence.peers), func(r *discoverResponse) bool { return r.HasMoved })
+	if len(settled) == 0 {
+		hasContact := len(s.listFounderResponses(evidence.responses)) == len(s.listFounderAddresses()) ||
+			slices.ContainsFunc(evidence.peers, func(r *discoverResponse) bool {
+				return !r.IsWaiting || slices.Contains(s.startLocation.Peers, r.calledAddress)
+			})
+		if hasContact && !isMajority(evidence.silentVoters) {
+			return ""
+		}
+		return "no node answers that has kept its address: start one, or remove the seeds that do not answer"
+	}
+	announced := s.listAnnouncements()
+	movedVoters := slices.DeleteFunc(slices.Clone(evidence.silentVoters), func(node model.NodeID) bool {
+		return node != self && announced[node].Address == ""
+	})
+	isConfirmed := slices.ContainsFunc(settled, func(r *discoverResponse) bool {
+		return slices.ContainsFunc(r.Seeds, func(seed string) bool { return s.isOwnAddress(seed, evidence.responses) })
+	})
+	if slices.Contains(movedVoters, self) && isMajority(movedVoters) && !isConfirmed {
+		return fmt.Sprintf("nodes %v, a majority of the metadata group, may still run at their previous addresses: "+
+			"make sure that they do not, and restart node %q with this node among its seeds",
+			movedVoters, settled[0].Self.Process.Node)
+	}
+	return ""
+}
+
+func (s *Service) isOwnAddress(address string, responses []*discoverResponse) bool {
+	return address == s.config.Self.Address || slices.ContainsFunc(responses, func(r *discoverResponse) bool {
+		return r.calledAddress == address && r.Self.Process == s.config.Self.Process
+	})
+}
+
+// areFoundersCopies reports whether all founders have moved and found no way into their previous instance. That happens
+// if the seeds are host names.
+func (s *Service) areFoundersCopies(responses []*discoverResponse) bool {
+	founders := s.listFounderResponses(responses)
+	return len(founders) == len(s.listFounderAddresses()) &&
+		!slices.ContainsFunc(founders, func(r *discoverResponse) bool { return !r.HasMoved || !r.IsNewFork }) &&
+		!slices.ContainsFunc(responses, func(r *discoverResponse) bool { return r.HasLeader })
+}
+
+func (s *Service) listFounderResponses(responses []*discoverResponse) []*discoverResponse {
+	founders, _ := s.matchFounders(responses)
+	return founders
+}
+
+// fetchRegistration returns this node's entry in the state of peer, which may belong to another instance, or nil.
+func (s *Service) fetchRegistration(ctx context.Context, peer transport.Peer) (*Member, error) {
+	method := snapshotMethod
+	method.IsAnonymous = true
+	response, err := method.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, peer, &transport.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	state, err := applyDeltas(&State{}, response.Snapshot)
+	if err != nil || state.ClusterID != s.record.Load().Configuration.ClusterID {
+		return nil, err
+	}
+	return state.Members[s.config.Self.Process.Node], nil
+}
+
+// identifyAddress returns the response of the node at address, or nil. isSilent is false if it shows what runs there.
+func (s *Service) identifyAddress(ctx context.Context, address string) (response *discoverResponse, isSilent bool) {
+	peer := transport.Peer{Address: address}
+	response, err := identifyMethod.CallWithTimeout(ctx, peerCallTimeout, s.config.Transport, peer, &discoverRequest{})
+	return response, err != nil && !errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// checkNotRunningAt returns an error if another process at address uses the original of this data directory.
+func (s *Service) checkNotRunningAt(ctx context.Context, address string) (isSilent bool, err error) {
+	if address == "" || address == s.config.Self.Address {
+		return false, nil
+	}
+	response, isSilent := s.identifyAddress(ctx, address)
+	if response != nil && s.isFromOriginal(response) {
+		return false, newCopyError(response)
+	}
+	return isSilent, nil
+}
+
+func (s *Service) isFromOriginal(response *discoverResponse) bool {
+	return response.Self.getReplica() == s.config.Self.getReplica() && response.Self.Process != s.config.Self.Process
+}
+
+func newCopyError(original *discoverResponse) error {
+	return fmt.Errorf("the data directory is a copy of the one that node %q is using at %s: stop that node first, "+
+		"or give this one seeds that name only other copies", original.Self.Process.Node, original.Self.Address)
+}
+
+// checkPredecessor returns an error if previous, the registered process of this node, runs on the original of this
+// directory. isFenced is false while that is possible and the leader has not marked it down.
+func (s *Service) checkPredecessor(ctx context.Context, previous *Member) (isFenced bool, err error) {
+	hasForked := s.config.Transport.GetClusterID() != s.startLocation.InstanceID
+	if previous.getReplica() != s.config.Self.getReplica() ||
+		hasForked && previous.Address == cmp.Or(s.startLocation.Address, previous.Address) {
+		return true, nil
+	}
+	isSilent, err := s.checkNotRunningAt(ctx, previous.Address)
+	return !isSilent || previous.IsDown, err
+}
