@@ -62,6 +62,8 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [calls-name-their-node.md](calls-name-their-node.md) | A node answered for another one whose address it had taken |
 | [tombstones-block-declare-lost.md](tombstones-block-declare-lost.md) | `declare-lost` waited for a removed node |
 | [moved-nodes.md](moved-nodes.md) | Moves, restore drills and emptied founders that split or blocked a cluster |
+| [drain-with-down-member.md](drain-with-down-member.md) | A drain that could not finish was accepted |
+| [up-after-removal.md](up-after-removal.md) | `up` did not resume after `node remove` |
 | [idle-cost.md](idle-cost.md) | Idle CPU and memory at 200 nodes, and recovery from saturated cores |
 | [scale.md](scale.md) | What broke on up to 1,000 nodes, and the roofline at 6 million spans a second |
 

@@ -41,6 +41,20 @@ func TestUpResumesItsDataDirectory(t *testing.T) {
 	require.Empty(t, config.TagKeys)
 }
 
+func TestUpResumesWithoutARemovedNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	added, removed := cluster.AddNode(), cluster.Nodes[0].ID
+	harness.RunCommand(t, "node", "drain", "--api", added.API, string(removed))
+	harness.RunCommand(t, "node", "remove", "--api", added.API, string(removed))
+	cluster.Restart()
+
+	require.Len(t, cluster.Nodes, 3)
+	require.NotEqual(t, removed, cluster.Nodes[0].ID)
+	arrival := cluster.Nodes[0].SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "after the restart"})
+	require.Len(t, cluster.ReadSealedRecords(arrival, arrival), 1)
+}
+
 func TestStartRefusesConflicts(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})

@@ -13,7 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/node"
+	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
@@ -105,8 +107,16 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	config.LargeReads = notify.NewSignal()
 	go resources.ScaleProcessors(ctx, config.Gate, config.LargeReads)
 	go resources.TuneGarbageCollector(ctx, config.MemoryBudget)
-	return node.New(config).Run(ctx)
+	if err = node.New(config).Run(ctx); errors.Is(err, metadata.ErrRemoved) {
+		return removedError{err}
+	}
+	return err
 }
+
+// removedError implements kong.ExitCoder.
+type removedError struct{ error }
+
+func (removedError) ExitCode() int { return localcluster.RemovedExitCode }
 
 func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 	hostName, err := os.Hostname()

@@ -75,14 +75,23 @@ func (s *State) setDraining(change *drainChange) error {
 		return newUnknownNodeError(change.Node)
 	}
 	remainingCount := 0
+	var down []model.NodeID
 	for node, member := range s.Members {
-		if node != change.Node && !member.IsDraining {
+		switch {
+		case node == change.Node || member.IsDraining:
+		case member.IsDown:
+			down = append(down, node)
+		default:
 			remainingCount++
 		}
 	}
 	if change.IsDraining && remainingCount < groupSize {
-		return fmt.Errorf("draining node %q would leave %d nodes, and the minimum is %d: add a node first",
-			change.Node, remainingCount, groupSize)
+		remedy := "add a node first"
+		if len(down) > 0 {
+			remedy += fmt.Sprintf(", or restart nodes %v, which are down", sortNodes(down))
+		}
+		return fmt.Errorf("draining node %q would leave %d nodes, and the minimum is %d: %s",
+			change.Node, remainingCount, groupSize, remedy)
 	}
 	if s.Members[change.Node].IsDraining != change.IsDraining {
 		member := s.editMember(change.Node)

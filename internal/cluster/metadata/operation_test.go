@@ -134,6 +134,15 @@ func TestUnresponsiveCopyTargetIsSupplemented(t *testing.T) {
 	require.Equal(t, confirmations{"node1": true, target: true}, loop.getConfirmations(id))
 }
 
+func TestDrainNeedsThreeOtherLiveNodes(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 4).clone()
+	state.editMember("node0").IsDown = true
+	require.ErrorContains(t, state.setDraining(&drainChange{"node3", true}), "[node0]")
+	require.NoError(t, state.setDraining(&drainChange{"node3", false}))
+	require.NoError(t, state.setDraining(&drainChange{"node0", true}))
+}
+
 func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 4))

@@ -74,29 +74,42 @@ func (c *Cluster) startNodes(ctx context.Context, config Config) error {
 	return writeManifest(c.dataDirectory, c.Manifest)
 }
 
-// waitUntilReady fails as soon as any node exits, because the others may wait for that node.
+// waitUntilReady drops the nodes that the cluster has removed. It fails as soon as any other node exits, because the
+// rest may wait for that node.
 func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c.WatchExits(ctx, func(node Node, process *Process) {
-		cancel(fmt.Errorf("start %s: %s", node.ID, process.DescribeExit()))
+		if !process.isRemoved() {
+			cancel(fmt.Errorf("start %s: %s", node.ID, process.DescribeExit()))
+		}
 	})
+	var nodes []Node
+	var processes []*Process
 	for index, node := range c.Nodes {
-		if c.Processes[index].WaitUntil(ctx, func() bool { return node.IsReady(ctx) }) != nil {
+		process := c.Processes[index]
+		if process.WaitUntil(ctx, func() bool { return node.IsReady(ctx) }) == nil {
+			nodes, processes = append(nodes, node), append(processes, process)
+		} else if ctx.Err() != nil || !process.isRemoved() {
 			<-ctx.Done()
 			return context.Cause(ctx)
 		}
 	}
+	if len(nodes) == 0 {
+		return fmt.Errorf("every node in %s was removed from the cluster", c.dataDirectory)
+	}
+	c.Nodes, c.Processes = nodes, processes
 	return nil
 }
 
 // WatchExits calls report, on another goroutine, for each node that exits before ctx ends.
 func (c *Cluster) WatchExits(ctx context.Context, report func(Node, *Process)) {
 	for index, process := range c.Processes {
+		node := c.Nodes[index]
 		go func() {
 			select {
 			case <-process.Done():
-				report(c.Nodes[index], process)
+				report(node, process)
 			case <-ctx.Done():
 			}
 		}()

@@ -20,6 +20,9 @@ const (
 	failureLineCount = 10
 )
 
+// RemovedExitCode is the exit code of a node that was removed from its cluster or declared lost.
+const RemovedExitCode = 3
+
 // Process is a child process. On Linux it is killed when its parent dies.
 type Process struct {
 	*os.Process
@@ -56,6 +59,12 @@ func (p *Process) Done() <-chan struct{} { return p.exited }
 func (p *Process) Wait() error {
 	<-p.exited
 	return p.exitError
+}
+
+// isRemoved waits for the process, and reports whether it has exited with RemovedExitCode.
+func (p *Process) isRemoved() bool {
+	var exit *exec.ExitError
+	return errors.As(p.Wait(), &exit) && exit.ExitCode() == RemovedExitCode
 }
 
 // Stop sends SIGTERM, resumes the process if it is paused, and returns the result of Wait. After
