@@ -59,11 +59,6 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [contract-check.md](contract-check.md) | The required behaviour checked with a separate client, and the bound on trace size |
 | [known-faults.md](known-faults.md) | The faults of the first release, and the test that shows each |
 | [partial-partitions.md](partial-partitions.md) | A machine that is cut off from only some of the others |
-| [calls-name-their-node.md](calls-name-their-node.md) | A node answered for another one whose address it had taken |
-| [tombstones-block-declare-lost.md](tombstones-block-declare-lost.md) | `declare-lost` waited for a removed node |
-| [moved-nodes.md](moved-nodes.md) | Moves, restore drills and emptied founders that split or blocked a cluster |
-| [drain-with-down-member.md](drain-with-down-member.md) | A drain that could not finish was accepted |
-| [up-after-removal.md](up-after-removal.md) | `up` did not resume after `node remove` |
 | [idle-cost.md](idle-cost.md) | Idle CPU and memory at 200 nodes, and recovery from saturated cores |
 | [scale.md](scale.md) | What broke on up to 1,000 nodes, and the roofline at 6 million spans a second |
 
@@ -74,6 +69,11 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [unreliable-tests.md](unreliable-tests.md) | Tests that failed now and then through their own faults |
 | [early-expiry.md](early-expiry.md) | Buckets and marks were deleted early, and a step of cluster time stopped ingest |
 | [repeated-commands.md](repeated-commands.md) | Operators' commands applied twice, and an upgrade dropped options |
+| [calls-name-their-node.md](calls-name-their-node.md) | A node answered for another one whose address it had taken |
+| [tombstones-block-declare-lost.md](tombstones-block-declare-lost.md) | `declare-lost` waited for a removed node |
+| [moved-nodes.md](moved-nodes.md) | Moves, restore drills and emptied founders that split or blocked a cluster |
+| [drain-with-down-member.md](drain-with-down-member.md) | A drain that could not finish was accepted |
+| [up-after-removal.md](up-after-removal.md) | `up` did not resume after `node remove` |
 | [pending-link-reach.md](pending-link-reach.md) | A group lost a member behind a pending link |
 | [waiting-direct-links.md](waiting-direct-links.md) | Waiting direct links truncated a group, or stopped sealing |
 | [abandoned-link-rows.md](abandoned-link-rows.md) | A record listed a lost trace's links |
