@@ -209,6 +209,9 @@ func (s *Service) bindToCluster(record *clusterRecord, instanceID uint64, state 
 
 func (s *Service) createCluster(founders []*discoverResponse) error {
 	configuration, err := s.config.buildConfiguration()
+	if err == nil {
+		err = checkNewWindow(configuration.Settings.Window)
+	}
 	if err != nil {
 		return err
 	}

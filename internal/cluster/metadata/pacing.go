@@ -10,9 +10,7 @@ import (
 const (
 	// transientLag exceeds the excess lag that the start of a bucket causes. Up to it, nothing is paced.
 	transientLag = 10 * time.Second
-	// The cluster accepts spans as fast as it finishes them if their lag is going to be targetLag.
-	targetLag = 30 * time.Second
-	// Above maxExcessLag it refuses everything, which leaves time before the deadline of 2 minutes.
+	// maxExcessLag is the highest result of State.getRefusalLag.
 	maxExcessLag = 60 * time.Second
 	// The rate of finishing is the highest mean over finishInterval within maxExcessLag, so that a stall does not hide it.
 	finishInterval = 15 * time.Second
@@ -25,7 +23,7 @@ func (s *State) IsBehind() bool { return s.GetExcessLag() > transientLag }
 
 // GetUrgency is 0 while decisions keep up, and rises to 1 at the lag at which admission is paced.
 func (s *State) GetUrgency() float64 {
-	return min(s.GetExcessLag().Seconds()/targetLag.Seconds(), 1)
+	return min(s.GetExcessLag().Seconds()/s.getTargetLag().Seconds(), 1)
 }
 
 // pacer derives State.MaxSpanRate from the work that the cluster owes: the spans that it has acknowledged but not
@@ -97,7 +95,7 @@ func (p *pacer) getMaxSpanRate(state *State) float64 {
 	if owed > maxOwedMultiple*(latest.finished-p.findSample(state.Time.Add(-maxExcessLag)).finished) {
 		return state.MaxSpanRate
 	}
-	targetAge := state.Settings.Window + getNormalLag(state) + targetLag
+	targetAge := state.Settings.Window + getNormalLag(state) + state.getTargetLag()
 	clusterRate := 2*finishRate - owed/targetAge.Seconds()
 	earlier := p.findSample(state.Time.Add(-finishInterval))
 	busiestShare := max((latest.busiest-earlier.busiest)/max(latest.accepted-earlier.accepted, 1),

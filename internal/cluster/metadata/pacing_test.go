@@ -67,7 +67,7 @@ func TestOverloadIsPacedAtTheRateOfThePipeline(t *testing.T) {
 	require.Greater(t, lowestRate, cluster.capacity*3/4)
 	lowestRate, highestLag = cluster.runLoad(600, 150_000, 150_000, 150_000)
 	require.InEpsilon(t, cluster.capacity, lowestRate, 0.1)
-	require.InDelta(t, targetLag, highestLag, float64(10*time.Second))
+	require.InDelta(t, 30*time.Second, highestLag, float64(10*time.Second))
 
 	lowestRate, _ = cluster.runLoad(200, 70_000, 70_000, 70_000)
 	require.InDelta(t, 210_000, lowestRate, 0)

@@ -65,7 +65,7 @@ func (c *controller) findFullBudget(state *State) string {
 // It ignores State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
 func findExcessiveLag(state *State) string {
 	switch {
-	case state.GetExcessLag() <= maxExcessLag:
+	case state.GetExcessLag() <= state.getRefusalLag():
 		return ""
 	case state.isLagInStoring():
 		return storingLagReason

@@ -111,7 +111,7 @@ func (c *controller) suspendNode(state *State, id model.NodeID, stage string, no
 			overloadedCount++
 		}
 	}
-	// Overloaded nodes have no time for a replay. If the stall is real, they stop counting at maxExcessLag.
+	// Overloaded nodes have no time for a replay. If the stall is real, they stop counting at getRefusalLag.
 	if 2*overloadedCount >= len(state.Members) {
 		return
 	}
