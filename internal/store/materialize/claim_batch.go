@@ -39,9 +39,13 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 		return err
 	}
 	w.findClaimedWindows(batch, claims, table)
+	state, err := w.waitForMetadata(ctx, batch.claims)
+	if err != nil {
+		return err
+	}
 	getMark := func(model.TraceKey, []byte) registry.Mark { return tasks[0].GetMark() }
 	if first.Queue != registry.LargeClaims {
-		marks, err := w.newMarker(ctx, batch.claims)
+		marks, err := w.newMarker(ctx, state, batch.claims)
 		if err != nil {
 			return err
 		}

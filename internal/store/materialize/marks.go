@@ -21,9 +21,8 @@ type marker struct {
 	shapes   shape.Decoder
 }
 
-// newMarker waits until this node knows of every refusal that can have cut the traces of claims. It must precede
-// their fetch, because nodes remember their rejections only while they run.
-func (w *worker) newMarker(ctx context.Context, claims []registry.Member) (*marker, error) {
+// waitForMetadata returns a state that has the identity rules of claims, and every refusal that can have cut them.
+func (w *worker) waitForMetadata(ctx context.Context, claims []registry.Member) (*metadata.State, error) {
 	var newestStart model.Time
 	for _, claim := range claims {
 		newestStart = max(newestStart, claim.Trace.Start)
@@ -35,6 +34,12 @@ func (w *worker) newMarker(ctx context.Context, claims []registry.Member) (*mark
 		}
 		state, changed = w.config.Metadata.WatchState()
 	}
+	return state, nil
+}
+
+// newMarker takes the result of waitForMetadata. It must precede the fetch of claims, because nodes remember their
+// rejections only while they run.
+func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []registry.Member) (*marker, error) {
 	m := &marker{state: state, adjacent: map[string]map[uint64]bool{}}
 	w.adjacencies.forgetSearches(func(service string) bool { return state.Rejections.Periods[service] != nil })
 	if len(state.Rejections.Periods) == 0 {

@@ -3,8 +3,11 @@ package materialize_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/metadata"
 )
 
 func newLargeTrace(t *trace) *trace {
@@ -85,5 +88,27 @@ func TestGroupsOfLargeTracesGrowWhateverTheOrderOfStoring(t *testing.T) {
 		groups := f.readGroups()
 		require.Equal(t, listKeys(older, olderSource), groups[older.TraceKey].Members)
 		require.Equal(t, listKeys(newer, newerSource), groups[newer.TraceKey].Members)
+	})
+}
+
+// Stale metadata lacks the identity rules that the trace's shape needs.
+func TestLargeTraceWaitsForTheMetadataOfItsWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		large := newLargeTrace(newTrace(1, 1, 2))
+		p := newPipeline(1, []*trace{large})
+		p.traceSize, p.blockedID = 1<<30, large.ID
+		f := startFixture(t, 1, p)
+		f.reportInterval()
+		f.WaitUntil("the claim is deferred", func() bool { return f.GetSummary(0).Progress.CompleteCursor == f.reported })
+		frontier := f.GetState().Frontier
+		f.EditState(func(state *metadata.State) { state.Frontier = 0 })
+		f.RestartReplicas()
+		close(p.unblocked)
+		time.Sleep(time.Minute)
+		require.Zero(t, f.getTotals().CompleteCount)
+
+		f.EditState(func(state *metadata.State) { state.Frontier = frontier })
+		f.RestartReplicas()
+		f.WaitUntil("the trace is stored", func() bool { return f.getTotals().CompleteCount == 1 })
 	})
 }
