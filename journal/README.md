@@ -70,6 +70,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [early-expiry.md](early-expiry.md) | Buckets and marks were deleted early, and a step of cluster time stopped ingest |
 | [window-and-deadline.md](window-and-deadline.md) | A permitted `window` made the deadline impossible |
 | [stale-identity-rules.md](stale-identity-rules.md) | A large trace could be stored under stale identity rules |
+| [space-after-expiry.md](space-after-expiry.md) | A shorter retention left a third of the space in use |
 | [repeated-commands.md](repeated-commands.md) | Operators' commands applied twice, and an upgrade dropped options |
 | [calls-name-their-node.md](calls-name-their-node.md) | A node answered for another one whose address it had taken |
 | [tombstones-block-declare-lost.md](tombstones-block-declare-lost.md) | `declare-lost` waited for a removed node |

@@ -204,3 +204,27 @@ func TestSnapshotReplacesDamagedRowOfOldDisk(t *testing.T) {
 		f.requireStoredRowCount(1, rowCount+2+1)
 	})
 }
+
+func TestIdleStoreIsCompactedAfterItsAttachedRowsAreDeleted(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		const commandCount, valueSize = 64, 256 << 10
+		service := f.Nodes[0].GetInstance().Service
+		for range commandCount {
+			_, err := f.callLeader(f.client, "same", strings.Repeat("x", valueSize), time.Minute)
+			require.NoError(t, err)
+		}
+		f.attachRows(0, 40)
+		service.SetDiskSpace(consensus.DiskSpace{FreeBytes: 1 << 40})
+		f.deleteRows()
+		f.requireStoredRowCount(0, 0)
+		service.SetDiskSpace(consensus.DiskSpace{FreeBytes: 1 << 40})
+		time.Sleep(time.Minute)
+		var blobSize int64
+		for _, file := range f.Nodes[0].Machine.ListFiles() {
+			if strings.HasSuffix(file.Path, ".blob") {
+				blobSize += file.Size
+			}
+		}
+		require.Less(t, blobSize, int64(commandCount*valueSize/4), "the truncated log entries are removed")
+	})
+}

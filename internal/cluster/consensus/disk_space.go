@@ -67,7 +67,7 @@ type spaceTracker struct {
 func (s *Service) SetDiskSpace(space DiskSpace) {
 	s.store.space.own.Store(&space)
 	s.store.space.applyChange(func() {})
-	if space.NeedsCompaction {
+	if s.store.detectRowDeletion() || space.NeedsCompaction {
 		s.store.space.updated.NotifyOne()
 	}
 }

@@ -20,10 +20,26 @@ const (
 	minCompactionPause    = 2 * time.Second
 	// fullDiskPause delays Pebble's immediate retry of a compaction that has filled the disk.
 	fullDiskPause = 10 * time.Second
+	// The store is compacted when its row files have shrunk by minRowDeletion and by 1/rowDeletionDivisor of the
+	// database's size, so the work is proportional to the deleted bytes.
+	minRowDeletion     = 8 << 20
+	rowDeletionDivisor = 4
 )
 
-// reclaimSpace compacts the store whenever it is full and ranges have been deleted, until the service stops. Pebble
-// compacts in proportion to the writes, and a full store has almost none.
+// detectRowDeletion reports, once for each decrease, whether the row files have shrunk enough for a compaction.
+func (s *store) detectRowDeletion() bool {
+	size := s.rowFileBytes.Load()
+	peak := max(size, s.peakRowFileBytes.Load())
+	isDue := peak-size >= max(minRowDeletion, s.storedBytes.Load()/rowDeletionDivisor)
+	if isDue {
+		peak = size
+	}
+	s.peakRowFileBytes.Store(peak)
+	return isDue
+}
+
+// reclaimSpace compacts the store after a large deletion, or any deletion while it is full, until the service stops.
+// Pebble compacts in proportion to the writes, and a full or idle store has almost none.
 func (s *Service) reclaimSpace() {
 	compactedCount := int64(-1)
 	for notify.Wait(s.lifetime, s.store.space.updated) == nil {

@@ -49,6 +49,8 @@ type store struct {
 	unmeasuredBytes atomic.Int64
 	unflushedBytes  atomic.Int64
 	space           spaceTracker
+	// peakRowFileBytes is the highest rowFileBytes since detectRowDeletion last returned true.
+	peakRowFileBytes atomic.Int64
 	// rangeDeletionCount counts the committed batches that delete a range.
 	rangeDeletionCount   atomic.Int64
 	compactionResumeTime atomic.Pointer[time.Time]
