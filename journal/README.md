@@ -82,6 +82,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [abandoned-link-rows.md](abandoned-link-rows.md) | A record listed a lost trace's links |
 | [ignored-span-label.md](ignored-span-label.md) | An ignored span that still counted lost its label |
 | [rpc-status-keys.md](rpc-status-keys.md) | A refused gRPC call was a repeat of the successful one |
+| [diverging-replicas.md](diverging-replicas.md) | An upgrade or a rollback lost linked and large traces |
 | [unmarked-torn-traces.md](unmarked-torn-traces.md) | Torn traces were announced as new flows |
 | [unstable-new.md](unstable-new.md) | `new` changed after sealing |
 | [limited-service-marks.md](limited-service-marks.md) | One limited service suppressed every new flow |

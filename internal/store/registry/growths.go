@@ -77,9 +77,13 @@ func getMemberKey(record RecordKey, firstIndex int) key {
 	return newKey(memberTable).addRecord(record).addInteger(uint64(firstIndex))
 }
 
+func sortGrowths(growths []Growth) {
+	slices.SortStableFunc(growths, func(a, b Growth) int { return cmp.Compare(a.Record.Bucket, b.Record.Bucket) })
+}
+
+// growGroups applies links.Growths in order. That order numbers the additions, to which ShardState.ExportCursor refers.
 func (m *machine) growGroups(links *LinkUpdate, now model.Time, members memberWriter) {
 	growths := links.Growths
-	slices.SortStableFunc(growths, func(a, b Growth) int { return cmp.Compare(a.Record.Bucket, b.Record.Bucket) })
 	records := make([]RecordKey, len(growths))
 	for index := range growths {
 		records[index] = growths[index].Record

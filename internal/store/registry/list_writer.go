@@ -27,7 +27,9 @@ type bucketEntry struct {
 	owner RecordKey
 }
 
+// newListWriter also sorts links.Growths.
 func (m *machine) newListWriter(links *LinkUpdate, now model.Time) *listWriter {
+	sortGrowths(links.Growths)
 	count := len(links.Traces)
 	w := &listWriter{
 		machine: m, traces: links.Traces, now: now, stored: make([]Placements, count), entries: make([]bucketEntry, count),

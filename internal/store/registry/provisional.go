@@ -67,6 +67,7 @@ func (m *machine) applyProvisionalUpdate(update ProvisionalUpdate) {
 		m.batch.Set(link.getKey(pendingTable), nil)
 		if m.State.ProvisionalFrom == 0 || link.Bucket < m.State.ProvisionalFrom {
 			m.State.ProvisionalFrom = link.Bucket
+			m.State.raiseToBaseVersion()
 		}
 	}
 	for _, link := range update.Decided {

@@ -160,6 +160,9 @@ func (m *machine) putTask(task Task, members []byte) {
 	if task.ID.Queue.isDeferred() {
 		value = value.addTime(task.Due)
 	}
+	if task.ID.Queue > IndirectLinks {
+		m.State.raiseToBaseVersion()
+	}
 	m.batch.SetParts(task.ID.getKey(), value, members)
 	m.State.QueueHeads[task.ID.Queue] = min(m.State.QueueHeads[task.ID.Queue], task.ID.Anchor)
 }

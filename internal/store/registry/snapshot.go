@@ -69,6 +69,10 @@ func newShardState(shard model.Shard, origin model.Time) ShardState {
 	return state
 }
 
+// raiseToBaseVersion must accompany a pending link, and a task in a queue after IndirectLinks. The release of version 3
+// creates a state with FormatVersion 1, and takes those queues for empty as long as it has that number.
+func (s *ShardState) raiseToBaseVersion() { s.FormatVersion = max(s.FormatVersion, baseVersion) }
+
 func (s *ShardState) updateProgress() {
 	s.Progress.CompleteCursor = min(s.Progress.Reported, s.QueueHeads[CompleteClaims])
 	s.Progress.Cursor = min(s.Progress.Reported, s.LinkCursor)

@@ -16,6 +16,8 @@ type version3Growth struct {
 }
 
 func convertLinksToVersion3(links LinkUpdate) *LinkUpdate {
+	// A replica of the release of version 4 sorts the growths, and one of version 3 does not.
+	sortGrowths(links.Growths)
 	for _, growth := range links.Growths {
 		converted := version3Growth{
 			Record: growth.Record, BudgetedCount: growth.BudgetedCount, IsTruncated: growth.IsTruncated,
