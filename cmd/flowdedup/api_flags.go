@@ -59,7 +59,17 @@ type bucketFlag struct {
 	Bucket time.Time `placeholder:"TIME" help:"An RFC 3339 time in the bucket. Default: the newest bucket with records."`
 }
 
+// findBucket also warns on standard error if the bucket may have lost spans.
 func (f *bucketFlag) findBucket(ctx context.Context, client *api.Client) (api.Bucket, error) {
+	bucket, err := f.selectBucket(ctx, client)
+	if bucket.MayHaveLostSpans {
+		fmt.Fprintf(os.Stderr, "Bucket %s may have lost spans, so flows may be missing from it or incomplete.\n",
+			api.FormatTime(bucket.Start))
+	}
+	return bucket, err
+}
+
+func (f *bucketFlag) selectBucket(ctx context.Context, client *api.Client) (api.Bucket, error) {
 	buckets, err := client.ListBuckets(ctx)
 	if err != nil {
 		return api.Bucket{}, err

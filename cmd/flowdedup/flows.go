@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/url"
 	"os"
+	"strconv"
 
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/display"
@@ -20,7 +21,7 @@ type flowsCommand struct {
 	Tag        []string `sep:"none" placeholder:"KEY[=VALUE]" help:"Only flows with a span that has this identity tag."`
 	Search     string   `help:"Only flows whose services, span names or tag values contain this text."`
 	MinCount   uint64   `help:"Only flows with at least this many traces."`
-	MaxCount   uint64   `help:"Only flows with at most this many traces."`
+	MaxCount   *uint64  `help:"Only flows with at most this many traces."`
 	Errors     bool     `help:"Only flows with failed traces."`
 	New        bool     `help:"Only flows that are new in the bucket."`
 	Complete   bool     `xor:"shape" help:"Only complete flows."`
@@ -62,7 +63,9 @@ func (c *flowsCommand) getParameters() url.Values {
 	setParameter(parameters, "operation", c.Operation)
 	setParameter(parameters, "search", c.Search)
 	setParameter(parameters, "min_count", c.MinCount)
-	setParameter(parameters, "max_count", c.MaxCount)
+	if c.MaxCount != nil {
+		parameters.Set("max_count", strconv.FormatUint(*c.MaxCount, 10))
+	}
 	setParameter(parameters, "errors", c.Errors)
 	setParameter(parameters, "new", c.New)
 	setParameter(parameters, "complete", c.Complete)

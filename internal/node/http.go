@@ -54,9 +54,11 @@ func (n *Node) buildRoutes() http.Handler {
 }
 
 func (n *Node) serveAPI(ctx context.Context, listener net.Listener) error {
-	listener = n.wrapListener(netutil.LimitListener(listener, maxAPIConnections), "http/1.1")
+	sockets := &socketListener{Listener: listener}
+	listener = n.wrapListener(netutil.LimitListener(sockets, maxAPIConnections), "http/1.1")
 	server := &http.Server{
-		Handler:           n.buildRoutes(),
+		Handler:           resetIncompleteResponses(n.buildRoutes()),
+		ConnContext:       sockets.addSocket,
 		MaxHeaderBytes:    maxAPIHeaderSize,
 		ReadTimeout:       apiReadTimeout,
 		WriteTimeout:      apiWriteTimeout,

@@ -97,7 +97,7 @@ func (d *Describer) copyString(text []byte) string {
 }
 
 // HasSpanDuration reports whether matches is true for the duration of a span of data, a part of a StoredTrace.
-// A span that ends before its start has a duration of zero.
+// A span without a duration counts as zero.
 func HasSpanDuration(data []byte, matches func(time.Duration) bool) (bool, error) {
 	var span spanParser
 	iterator := newSpanIterator(data)
@@ -105,7 +105,7 @@ func HasSpanDuration(data []byte, matches func(time.Duration) bool) (bool, error
 		if err := span.parseSpan(iterator.getSpan()); err != nil {
 			return false, err
 		}
-		if matches(time.Duration(max(span.endTime, span.startTime) - span.startTime)) {
+		if matches(max(GetSpanDuration(span.startTime, span.endTime), 0)) {
 			return true, nil
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -290,7 +292,7 @@ func (s *scanState) summarizeSpan(data []byte) (isAccepted bool, err error) {
 		return false, ErrNeedsNormalization
 	}
 	s.addServiceToBatch()
-	span := s.batch.AddSpan(&traceID, getDuration(s.startTime, s.endTime))
+	span := s.batch.AddSpan(&traceID, uint64(GetSpanDuration(s.startTime, s.endTime)))
 	span.ID, span.ParentID, span.HasError = decodeSpanID(s.spanID), decodeSpanID(s.parentID), s.hasError()
 	span.IsEntry, span.TimeDigest = s.isEntry(), summary.NewTimeDigest(s.startTime, s.endTime)
 	isIgnorable := canIgnoreSpan(span.ParentID, span.HasError)
@@ -323,5 +325,10 @@ func (s *scanState) setBatchService() {
 	}
 }
 
-// getDuration returns zero for a span that ends before its start.
-func getDuration(startTime, endTime uint64) uint64 { return max(endTime, startTime) - startTime }
+// GetSpanDuration returns -1 if a time is unset or negative, or the span ends before its start.
+func GetSpanDuration(startTime, endTime uint64) time.Duration {
+	if startTime == 0 || endTime < startTime || endTime > math.MaxInt64 {
+		return -1
+	}
+	return time.Duration(endTime - startTime)
+}

@@ -65,7 +65,7 @@ func TestScanSummarizesSpansAndLinks(t *testing.T) {
 	spans := decodeBatch(&batch)
 	require.NotEqual(t, spans[0].TimeDigest, spans[2].TimeDigest)
 	require.Equal(t, 250*time.Microsecond, spans[0].Duration.GetDuration())
-	require.Equal(t, model.EncodeDuration(0), spans[2].Duration)
+	require.Equal(t, model.NoDuration, spans[2].Duration)
 	for index := range spans {
 		spans[index].Label, spans[index].TimeDigest, spans[index].Duration = 0, 0, 0
 	}

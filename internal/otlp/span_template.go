@@ -74,7 +74,7 @@ func (s *scanState) addTemplateSpan(
 	common *templateSummary, traceID *[traceIDSize]byte, spanID, parentID, startTime, endTime uint64,
 ) {
 	s.addServiceToBatch()
-	span := s.batch.AddSpan((*model.TraceID)(traceID), getDuration(startTime, endTime))
+	span := s.batch.AddSpan((*model.TraceID)(traceID), uint64(GetSpanDuration(startTime, endTime)))
 	span.ID, span.ParentID, span.HasError, span.IsEntry = spanID, parentID, common.hasError, common.isEntry
 	span.TimeDigest = summary.NewTimeDigest(startTime, endTime)
 	var isIgnored, wasIgnored bool

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -12,6 +13,9 @@ import (
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/store/registry"
 )
+
+// maxUnreservedCount is the number of buckets whose summary needs no part of the read budget.
+const maxUnreservedCount = 4096
 
 // storeSummary combines the summaries of all shards.
 type storeSummary struct {
@@ -53,7 +57,7 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 // retainSummaryMemory makes a summary wait for the read budget if starts has far more buckets than the default settings
 // retain.
 func (r *reader) retainSummaryMemory(ctx context.Context, starts model.TimeRange) error {
-	const maxUnreservedCount, maxSize = 4096, 256 << 20
+	const maxSize = 256 << 20
 	settings, now := r.state.Settings, r.getTime()
 	from := max(starts.From, settings.Origin, now.Add(-r.state.Limits.Retention))
 	if to := min(starts.To, now); to > from && to.Sub(from)/settings.Bucket > maxUnreservedCount {
@@ -68,10 +72,24 @@ func (r *reader) getRetainedRange(summary *storeSummary) model.TimeRange {
 	return alignToBuckets(model.TimeRange{From: from, To: max(from, r.getTime()) + 1}, r.state.Settings)
 }
 
+// clampToRetained returns times without the buckets that have expired. If times has buckets and ends before the
+// retained ones, it sets the error of the parameters.
+func (r *reader) clampToRetained(times model.TimeRange, summary *storeSummary) model.TimeRange {
+	from := r.getRetainedRange(summary).From
+	if times.From < times.To && times.To <= from && r.parameters.err == nil {
+		r.parameters.err = newError(http.StatusNotFound,
+			"the range that ends at %s is not retained; the oldest bucket starts at %s", times.To, from)
+	}
+	if summary.expiredBefore <= r.state.Settings.Origin {
+		return times
+	}
+	return model.TimeRange{From: max(times.From, from), To: max(times.To, from)}
+}
+
 // confirmRetained fails if retention has removed part of bucket, so that a finished read may be short.
 func (r *reader) confirmRetained(ctx context.Context, bucket model.Time) error {
 	summary, err := r.readSummary(ctx, model.TimeRange{})
-	if err == nil && bucket < summary.expiredBefore {
+	if err == nil && max(bucket, r.state.Settings.Origin) < summary.expiredBefore {
 		return registry.ErrExpired
 	}
 	return err
@@ -94,35 +112,59 @@ func (r *reader) openBucket(ctx context.Context) (model.Time, error) {
 	return start, err
 }
 
-func (r *reader) getBucketList(ctx context.Context) (any, error) {
-	settings := r.state.Settings
-	starts := r.parameters.getBucketRange("", model.TimeRange{To: maxTime}, settings)
+// streamBucketList writes an api.BucketList.
+func (r *reader) streamBucketList(ctx context.Context, output *responseStream) error {
+	starts := r.parameters.getBucketRange("", model.TimeRange{To: maxTime}, r.state.Settings)
 	if r.parameters.err != nil {
-		return nil, r.parameters.err
+		return r.parameters.err
 	}
-	summary, err := r.readSummary(ctx, starts)
+	output.appendText(`{"buckets":[`)
+	defer output.appendText("]}")
+	return r.visitBuckets(ctx, starts, func(bucket api.Bucket) error {
+		return cmp.Or(output.beginElement(), output.appendJSON(bucket))
+	})
+}
+
+// visitBuckets passes the retained buckets that start in starts to visit. It reads maxUnreservedCount at a time.
+func (r *reader) visitBuckets(ctx context.Context, starts model.TimeRange, visit func(api.Bucket) error) error {
+	summary, err := r.readSummary(ctx, model.TimeRange{})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	retained := r.getRetainedRange(summary)
-	list := api.BucketList{Buckets: []api.Bucket{}}
-	listEnd := min(starts.To, retained.To)
+	length, retained := r.state.Settings.Bucket, r.getRetainedRange(summary)
+	var page model.TimeRange
+	listEnd, hasVisited := min(starts.To, retained.To), false
 	for start := max(starts.From, retained.From); start < listEnd; start = r.getNextListedBucket(summary, start) {
-		end, totals := start.Add(settings.Bucket), summary.buckets[start].Totals
+		if start >= page.To {
+			page = model.TimeRange{From: start, To: min(r.skipGap(start.Add(maxUnreservedCount*length)), starts.To)}
+			if summary, err = r.readSummary(ctx, page); err != nil {
+				return err
+			}
+		}
+		if start < summary.expiredBefore {
+			if hasVisited {
+				return registry.ErrExpired
+			}
+			continue
+		}
+		end, totals := start.Add(length), summary.buckets[start].Totals
 		state := api.BucketOpen
 		if end <= summary.cursor {
 			state = api.BucketSealed
 		} else if end < retained.To {
 			state = api.BucketClosing
 		}
-		list.Buckets = append(list.Buckets, api.Bucket{
+		hasVisited, err = true, visit(api.Bucket{
 			Start: start.UTC(), End: end.UTC(), State: state,
 			FlowCount: totals.CompleteCount, IncompleteCount: totals.IncompleteCount, TraceCount: totals.TraceCount,
 			SpanCount: totals.SpanCount, LateSpanCount: totals.LateSpanCount,
 			MayHaveLostSpans: summary.buckets[start].MayHaveLostSpans || r.Registry.IsAffectedByLoss(start),
 		})
+		if err != nil {
+			return err
+		}
 	}
-	return list, nil
+	return nil
 }
 
 func (r *reader) getStats(ctx context.Context) (any, error) {

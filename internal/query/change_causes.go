@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"flowdedup/internal/platform/model"
@@ -16,14 +17,15 @@ import (
 const maxNoveltySize = 16 << 20
 
 // findCauses groups the first block of added, after its readPage, by what no flow of baseline has.
-func (r *reader) findCauses(ctx context.Context, added *changeList, baseline model.TimeRange) ([]api.Cause, error) {
+func (r *reader) findCauses(
+	ctx context.Context, added *changeList, current, baseline model.TimeRange,
+) ([]api.Cause, error) {
 	keys := listNewestKeys(takePrefix(added.top.listItems(), rankedBlockSize))
 	if len(keys) == 0 || baseline.From == baseline.To {
 		return []api.Cause{}, nil
 	}
 	var analysis shape.NoveltyAnalysis
-	var traceCounts []uint64
-	totalSize := 0
+	totalSize, analysedCount := 0, 0
 	defer func() { r.freeMemory(totalSize) }()
 	err := r.visitKeys(ctx, keys, registry.HeaderOnly, func(record *registry.Record) error {
 		if totalSize > maxNoveltySize {
@@ -33,7 +35,7 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 		if err != nil {
 			return err
 		}
-		traceCounts = append(traceCounts, record.Counts.TraceCount)
+		analysedCount++
 		size := 4*len(record.Shape) + analysis.AddNewFlow(flow)
 		totalSize += size
 		return r.retainMemory(ctx, size)
@@ -44,6 +46,13 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 	if err := r.markKnownFeatures(ctx, &analysis, baseline); err != nil {
 		return nil, err
 	}
+	if err := r.compareAmbiguousFlows(ctx, &analysis, keys, baseline); err != nil {
+		return nil, err
+	}
+	traceCounts, err := r.countTraces(ctx, added.top.listItems()[:analysedCount], current)
+	if err != nil {
+		return nil, err
+	}
 	var causes []api.Cause
 	for _, novelty := range analysis.ListNovelties() {
 		cause := api.Cause{
@@ -52,11 +61,101 @@ func (r *reader) findCauses(ctx context.Context, added *changeList, baseline mod
 		}
 		for _, index := range novelty.Flows {
 			cause.Fingerprints = append(cause.Fingerprints, keys[index].Fingerprint)
-			cause.TraceCount += traceCounts[index]
+			cause.TraceCount += traceCounts[keys[index].Fingerprint]
 		}
 		causes = append(causes, cause)
 	}
 	return causes, nil
+}
+
+// countTraces returns the number of traces of each of flows in buckets.
+func (r *reader) countTraces(
+	ctx context.Context, flows []presence, buckets model.TimeRange,
+) (map[model.Fingerprint]uint64, error) {
+	counts := map[model.Fingerprint]uint64{}
+	// Each round reads one bucket of every flow, and reduces its presence to the earlier buckets.
+	for flows = slices.Clone(flows); len(flows) > 0; r.recordProgress() {
+		records, err := r.Registry.GetRecords(ctx, listNewestKeys(flows), registry.WithoutShape)
+		if err != nil {
+			return nil, err
+		}
+		for index, record := range records {
+			flow := &flows[index]
+			if flow.newest.Bucket = flow.newest.Bucket.Add(-r.state.Settings.Bucket); record != nil {
+				counts[flow.newest.Fingerprint] += record.Counts.TraceCount
+				flow.bucketCount--
+			}
+		}
+		flows = slices.DeleteFunc(flows, func(flow presence) bool {
+			return flow.bucketCount == 0 || flow.newest.Bucket < buckets.From
+		})
+	}
+	return counts, nil
+}
+
+// compareAmbiguousFlows reads the representatives of the new flows whose shapes do not show how they differ from a
+// flow of baseline. keys is parallel to the flows of analysis.
+func (r *reader) compareAmbiguousFlows(
+	ctx context.Context, analysis *shape.NoveltyAnalysis, keys []registry.RecordKey, baseline model.TimeRange,
+) error {
+	ambiguous := analysis.ListAmbiguousFlows()
+	if len(ambiguous) == 0 {
+		return nil
+	}
+	type pair struct {
+		index int
+		known registry.RecordKey
+	}
+	listPairs := func(_ context.Context, flows decodedFlows) (pairs []pair, _ error) {
+		var hasher shape.Hasher
+		for flow, decoded := range flows {
+			for _, index := range ambiguous[hasher.HashStructure(decoded)] {
+				if flow.Fingerprint != keys[index].Fingerprint && len(pairs) < pageMemory/entryMemory {
+					pairs = append(pairs, pair{index, flow.newest})
+				}
+			}
+		}
+		return pairs, nil
+	}
+	known := map[int]registry.RecordKey{}
+	err := scanShapes(ctx, r, baseline, listPairs, func(found pair) error {
+		if found.known.Compare(known[found.index]) > 0 {
+			known[found.index] = found.known
+		}
+		return nil
+	})
+	for index, key := range known {
+		if err == nil {
+			err = r.compareWholeFlows(ctx, analysis, index, []registry.RecordKey{keys[index], key})
+		}
+	}
+	return err
+}
+
+// compareWholeFlows calls CompareWhole. keys has the records of the new flow at index and of the known flow.
+func (r *reader) compareWholeFlows(
+	ctx context.Context, analysis *shape.NoveltyAnalysis, index int, keys []registry.RecordKey,
+) error {
+	var shapes []*shape.Shape
+	size := 0
+	defer func() { r.freeMemory(size) }()
+	err := r.visitKeys(ctx, keys, registry.HeaderOnly, func(record *registry.Record) error {
+		stored, err := r.decoder.Decode(record.Shape)
+		if err != nil {
+			return err
+		}
+		size += getBuilderMemory(record)
+		builder, err := r.loadBuilder(ctx, record, r.state.Identity.GetRules(keys[0].Bucket))
+		if err == nil {
+			whole := builder.BuildWithIdentities(record.SpanCount)
+			whole.DurationThreshold, shapes = stored.DurationThreshold, append(shapes, whole)
+		}
+		return err
+	})
+	if err == nil {
+		analysis.CompareWhole(index, shapes[0], shapes[1])
+	}
+	return err
 }
 
 // markKnownFeatures marks the features of analysis that an announced flow of baseline has.

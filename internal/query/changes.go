@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"flowdedup/internal/platform/model"
@@ -9,7 +10,21 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
+// getChanges starts again if a bucket expires during the read, because the default baseline has the oldest one.
 func (r *reader) getChanges(ctx context.Context) (any, error) {
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		changes, err := r.compareRanges(ctx)
+		if err == nil {
+			err = r.confirmRetained(ctx, model.Time(min(changes.From.UnixMilli(), changes.BaselineFrom.UnixMilli())))
+		}
+		if !errors.Is(err, registry.ErrExpired) || attemptCount == maxAttemptCount {
+			return changes, err
+		}
+	}
+}
+
+func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 	summary, err := r.readSummary(ctx, model.TimeRange{})
 	if err != nil {
 		return nil, err
@@ -19,8 +34,10 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	end := r.parameters.getTime("to", retained.To)
 	defaultStart := min(max(min(sealedEnd, end)-1, retained.From), end)
 	current := r.parameters.getBucketRange("", model.TimeRange{From: defaultStart, To: end}, settings)
+	current = r.clampToRetained(current, summary)
 	baseline := r.parameters.getBucketRange("baseline_",
 		model.TimeRange{From: min(retained.From, current.From), To: current.From}, settings)
+	baseline = r.clampToRetained(baseline, summary)
 	selection, isBrief := parseChangeSelection(r.parameters), r.parameters.getFlag("brief")
 	if r.parameters.err != nil {
 		return nil, r.parameters.err
@@ -35,6 +52,14 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 		}),
 		Shifted: []api.ShiftedFlow{}, Causes: []api.Cause{},
 	}
+	for _, times := range []model.TimeRange{current, baseline} {
+		if err := r.visitBuckets(ctx, times, func(bucket api.Bucket) error {
+			changes.MayHaveLostSpans = changes.MayHaveLostSpans || bucket.MayHaveLostSpans
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
 	if isBrief {
 		_, err = r.listChangedFlows(ctx, changes, selection, current, baseline)
 		return changes, err
@@ -48,7 +73,7 @@ func (r *reader) getChanges(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if changes.Causes, err = r.findCauses(ctx, added, baseline); err != nil {
+	if changes.Causes, err = r.findCauses(ctx, added, current, baseline); err != nil {
 		return nil, err
 	}
 	return changes, finishShifts()
@@ -113,17 +138,21 @@ func (r *reader) newChangeSource(selection *changeSelection, current, baseline m
 	})
 }
 
-// listFlowChanges is safe for concurrent use. Only an unmarked record shows that the baseline has a flow.
+// listFlowChanges is safe for concurrent use. A marked record of the baseline counts only if its flow has an
+// unmarked one by then.
 func (r *reader) listFlowChanges(
 	ctx context.Context, flows []registry.Flow, current, baseline model.TimeRange,
 ) (changes []flowChange, err error) {
 	flows = slices.DeleteFunc(flows, func(flow registry.Flow) bool { return !flow.IsAnnounced })
-	isKnown, err := r.findUnmarked(ctx, flows, baseline)
+	isKnown, err := r.findUnmarked(ctx, flows, model.TimeRange{To: baseline.To})
 	if err != nil {
 		return nil, err
 	}
 	unknown := flows[:0]
 	for index := range flows {
+		firstWhole := flows[index].FirstWhole
+		isKnown[index] = (isKnown[index] || firstWhole != 0 && firstWhole < baseline.To) &&
+			r.getPresence(&flows[index], baseline).bucketCount > 0
 		if isPresent := r.getPresence(&flows[index], current).bucketCount > 0; isKnown[index] && !isPresent {
 			changes = append(changes, flowChange{r.getPresence(&flows[index], baseline), vanishedFlow, flows[index].Shape})
 		} else if !isKnown[index] && isPresent {

@@ -52,12 +52,21 @@ func (r *reader) getDifference(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	hasPreviousDurations, err := r.loadSpanDurations(ctx, nearest.record, previous)
+	// Identities are comparable only under the same rules.
+	if getRules := r.state.Identity.GetRules; !hasDurations || !hasPreviousDurations ||
+		getRules(target.record.Key.Bucket) != getRules(nearest.record.Key.Bucket) {
+		for _, labels := range [][]shape.Label{current.Labels, previous.Labels} {
+			for index := range labels {
+				labels[index].Identity = 0
+			}
+		}
+	}
 	for _, row := range shape.ComputeDifference(current, previous) {
 		span := convertDifferenceRow(row)
-		if hasDurations && row.Current != nil {
+		if hasDurations && row.Current != nil && row.Duration >= 0 {
 			span.DurationSeconds = new(convertToSeconds(row.Duration))
 		}
-		if hasPreviousDurations && row.Previous != nil {
+		if hasPreviousDurations && row.Previous != nil && row.PreviousDuration >= 0 {
 			span.PreviousDurationSeconds = new(convertToSeconds(row.PreviousDuration))
 		}
 		difference.Spans = append(difference.Spans, span)
@@ -71,21 +80,33 @@ func (r *reader) loadSpanDurations(ctx context.Context, record *registry.Record,
 	if record == nil || record.SpanCount > maxTimedSpanCount {
 		return false, nil
 	}
-	size := record.SpanCount * recordMemory / 4
-	defer r.freeMemory(size)
-	if err := r.retainMemory(ctx, size); err != nil {
-		return false, err
+	builder, err := r.loadBuilder(ctx, record, r.state.Identity.GetRules(record.Representative.Start))
+	defer r.freeMemory(getBuilderMemory(record))
+	return err == nil && builder.CopyDurations(stored), err
+}
+
+// getBuilderMemory is bounded, because a shape.Builder trims its spans.
+func getBuilderMemory(record *registry.Record) int {
+	return min(record.SpanCount*recordMemory/4, 64<<20)
+}
+
+// loadBuilder returns a builder with the representative of record. It retains getBuilderMemory(record), also if it
+// fails.
+func (r *reader) loadBuilder(
+	ctx context.Context, record *registry.Record, rules *model.IdentityRules,
+) (*shape.Builder, error) {
+	if err := r.retainMemory(ctx, getBuilderMemory(record)); err != nil {
+		return nil, err
 	}
 	trace, err := r.readRepresentative(ctx, record)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	var builder shape.Builder
-	err = trace.VisitParts(maxPartSize, func(part []byte) error {
+	builder := new(shape.Builder)
+	return builder, trace.VisitParts(maxPartSize, func(part []byte) error {
 		r.recordProgress()
-		return builder.AddSpans(part, r.state.Identity.GetRules(record.Representative.Start))
+		return builder.AddSpans(part, rules)
 	})
-	return err == nil && builder.CopyDurations(stored), err
 }
 
 type flowRecord struct {
@@ -122,7 +143,7 @@ func convertDifferenceRow(row shape.DifferenceRow) api.SpanDifference {
 		span.Change = api.SpanAdded
 	case row.Current == nil:
 		span.Change = api.SpanRemoved
-	case !slices.Equal(row.Current.Tags, row.Previous.Tags):
+	case !slices.Equal(row.Current.Tags, row.Previous.Tags) || row.Current.Identity != row.Previous.Identity:
 		span.Change, span.PreviousTags = api.SpanChanged, formatTags(row.Previous.Tags)
 	}
 	return span

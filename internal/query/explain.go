@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,6 +40,14 @@ func (r *reader) getExplanation(ctx context.Context) (any, error) {
 	}
 	for _, start := range slices.Sorted(maps.Keys(windows)) {
 		window, err := r.explainWindow(ctx, model.TraceKey{ID: id, Start: start}, windows[start])
+		if err == nil && window.Status == api.TracePending {
+			if err = r.confirmRetained(ctx, start); errors.Is(err, registry.ErrExpired) {
+				if len(explanation.Windows) == 0 {
+					explanation.Summary = fmt.Sprintf("The trace opened at %s, in a bucket that is no longer retained.", start)
+				}
+				continue
+			}
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -48,7 +48,8 @@ func (r *reader) listShapedFlows(
 		if flow.bucketCount == 0 {
 			continue
 		}
-		if flow.Shape == nil {
+		// The records of one flow can differ in their ignored spans.
+		if flow.Shape == nil || hasIgnoreRule(r.state.Identity.GetRules(flow.newest.Bucket)) {
 			missingKeys, missingIndexes = append(missingKeys, flow.newest), append(missingIndexes, len(page))
 		}
 		page = append(page, flow)

@@ -26,14 +26,18 @@ const nameCopyCount = 3
 func (r *reader) listRecentNames(ctx context.Context, getName func(*shape.Label) string) (any, error) {
 	buckets := alignToBuckets(model.TimeRange{From: r.getTime().Add(-jaegerDefaultRange), To: maxTime}, r.state.Settings)
 	names := map[string]bool{}
-	listNames := func(_ context.Context, flows decodedFlows) ([]string, error) {
+	listNames := func(ctx context.Context, flows decodedFlows) ([]string, error) {
 		distinct := map[string]bool{}
-		for _, decoded := range flows {
-			for index := range decoded.Labels {
-				distinct[getName(&decoded.Labels[index])] = true
+		err := r.visitWholeFlows(ctx, flows, func(_ *shapedFlow, whole *shape.Shape) {
+			previous := ""
+			for index := range whole.Labels {
+				// Comparing a name that labels share is faster than hashing it, and it can have megabytes.
+				if name := getName(&whole.Labels[index]); name != previous {
+					distinct[name], previous = true, name
+				}
 			}
-		}
-		return slices.Collect(maps.Keys(distinct)), nil
+		})
+		return slices.Collect(maps.Keys(distinct)), err
 	}
 	err := scanShapes(ctx, r, buckets, listNames, func(name string) error {
 		if name == "" || names[name] {
@@ -96,7 +100,7 @@ type serviceCall struct {
 func (r *reader) listServiceCalls(ctx context.Context, flows decodedFlows) ([]serviceCall, error) {
 	var keys []registry.RecordKey
 	var calls []serviceCall
-	for flow, decoded := range flows {
+	err := r.visitWholeFlows(ctx, flows, func(flow *shapedFlow, decoded *shape.Shape) {
 		for _, node := range decoded.Nodes {
 			if node.Parent < 0 {
 				continue
@@ -110,6 +114,9 @@ func (r *reader) listServiceCalls(ctx context.Context, flows decodedFlows) ([]se
 			}
 		}
 		keys = append(keys, flow.newest)
+	})
+	if err != nil {
+		return nil, err
 	}
 	records, err := r.lookUpRecords(ctx, keys, registry.CountsOnly)
 	if err != nil {

@@ -5,13 +5,17 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/jaeger"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
@@ -22,6 +26,8 @@ const (
 	defaultSearchLimit         = 100
 	// maxSearchedRecords limits the records that one search examines.
 	maxSearchedRecords = 50_000
+	// maxUnlikelyRecords limits the further ones, in which only an event, a resource or an ignored span can match.
+	maxUnlikelyRecords = 2_000_000
 	// maxSearchBatchSize limits the representatives that the shards read for one search at a time.
 	maxSearchBatchSize = 16 << 10
 )
@@ -34,8 +40,12 @@ type traceSearch struct {
 	labels       shape.Filter
 	windowStarts model.TimeRange
 	spans        jaeger.Query
+	// matchesIgnored is true if a name rule can ignore a span with the service and the operation of labels.
+	matchesIgnored bool
+	// isUnlikely has the candidate flows whose shapes do not match labels.
+	isUnlikely map[model.Fingerprint]bool
 
-	limit, matchCount, searchedCount int
+	limit, matchCount, searchedCount, unlikelyCount int
 }
 
 func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
@@ -44,7 +54,6 @@ func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
 		reader: r, output: output, limit: cmp.Or(p.getCount("limit", 0), defaultSearchLimit),
 		labels: shape.Filter{Service: p.getText("service"), Operation: p.getText("operation")},
 		spans: jaeger.Query{
-			Service:     p.getText("service"),
 			MinDuration: parseParameter(p, "minDuration", 0, "a duration such as 100ms", time.ParseDuration),
 			MaxDuration: parseParameter(p, "maxDuration", 0, "a duration such as 100ms", time.ParseDuration),
 			Tags:        parseParameter(p, "tags", nil, "a JSON object of strings", parseTags),
@@ -53,6 +62,21 @@ func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
 	end := cmp.Or(model.Time(p.getCount("end", 0)/microsecondsPerMillisecond), r.getTime())
 	start := p.getCount("start", int(end.Add(-jaegerDefaultRange))*microsecondsPerMillisecond)
 	s.windowStarts = model.TimeRange{From: model.Time(start / microsecondsPerMillisecond), To: end + 1}
+	if p.query.Has("traceID") {
+		p.rejectRequest("traceID is not a parameter of a search; request /api/traces/{id}")
+	}
+	tags := map[string]string{}
+	for _, tag := range p.query["tag"] {
+		key, value, hasValue := strings.Cut(tag, ":")
+		if tags[key] = value; !hasValue {
+			p.rejectRequest("tag %.80q is not key:value", tag)
+		}
+	}
+	maps.Copy(tags, s.spans.Tags)
+	s.spans.Tags, s.isUnlikely = tags, map[model.Fingerprint]bool{}
+	s.matchesIgnored = slices.ContainsFunc(r.state.Identity, func(rules *model.IdentityRules) bool {
+		return slices.ContainsFunc(rules.NameRules, s.canIgnoreMatch)
+	})
 	for key, value := range s.spans.Tags {
 		if key == "error" && value == "true" {
 			key, value = otlp.StatusCodeKey, "ERROR"
@@ -63,6 +87,15 @@ func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
 		}
 	}
 	return s
+}
+
+func (s *traceSearch) canIgnoreMatch(rule model.NameRule) bool {
+	service, operation := s.labels.Service, s.labels.Operation
+	if !rule.IsIgnored || rule.Service != "" && service != "" && rule.Service != service {
+		return false
+	}
+	isMatch, _ := regexp.MatchString(rule.Pattern, operation) // The pattern was validated when it was set.
+	return isMatch || operation == ""
 }
 
 func parseTags(text string) (tags map[string]string, err error) {
@@ -77,14 +110,13 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	}
 	buckets := alignToBuckets(search.windowStarts, r.state.Settings)
 	var flows []registry.Flow
-	err := scanShapes(ctx, r, buckets, search.listCandidates, func(flow shapedFlow) error {
-		isMatch, err := r.matchLabels(ctx, &search.labels, flow.newest, flow.Shape)
-		if !isMatch {
-			return err
+	err := scanShapes(ctx, r, buckets, search.listCandidates, func(flow searchCandidate) error {
+		if flow.isUnlikely {
+			search.isUnlikely[flow.Fingerprint] = true
 		}
 		const runSize = 16
 		flows = append(flows, registry.Flow{Fingerprint: flow.Fingerprint, Runs: slices.Clone(flow.Runs)})
-		return r.retainMemory(ctx, entryMemory+runSize*len(flow.Runs))
+		return r.retainMemory(ctx, 2*entryMemory+runSize*len(flow.Runs))
 	})
 	slices.SortFunc(flows, func(left, right registry.Flow) int { return left.Fingerprint.Compare(right.Fingerprint) })
 	output.appendText(`{"data":[`)
@@ -104,12 +136,26 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	return nil
 }
 
-// listCandidates returns the flows for which matchLabels can be true. It is safe for concurrent use.
-func (s *traceSearch) listCandidates(_ context.Context, flows decodedFlows) (candidates []shapedFlow, _ error) {
-	labels := s.labels
+type searchCandidate struct {
+	*registry.Flow
+	isUnlikely bool
+}
+
+// listCandidates returns the flows whose representatives can match. It is safe for concurrent use.
+func (s *traceSearch) listCandidates(_ context.Context, flows decodedFlows) (candidates []searchCandidate, _ error) {
+	labels, required := s.labels, s.labels
+	// Any other tag can be on an event, or on a resource whose span overrides it. A shape has neither.
+	required.Tags = slices.DeleteFunc(slices.Clone(labels.Tags), func(tag string) bool {
+		return !strings.HasPrefix(tag, otlp.StatusCodeKey+"=")
+	})
+	fingerprint, hasFingerprint := s.spans.Tags[api.FingerprintKey]
 	for flow, decoded := range flows {
-		if decoded.IsTruncated() || labels.MatchesShape(decoded) {
-			candidates = append(candidates, *flow)
+		if hasFingerprint && fingerprint != flow.Fingerprint.String() {
+			continue
+		}
+		isLikely := decoded.IsTruncated() || labels.MatchesShape(decoded)
+		if isLikely || s.matchesIgnored || required.MatchesShape(decoded) || decoded.HasCutString() {
+			candidates = append(candidates, searchCandidate{&flow.Flow, !isLikely})
 		}
 	}
 	return candidates, nil
@@ -144,11 +190,16 @@ func (s *traceSearch) getBatchSize() int {
 // searchRecords writes the matching representatives of keys, and returns errScanDone at the limit.
 func (s *traceSearch) searchRecords(ctx context.Context, keys []registry.RecordKey) error {
 	for len(keys) > 0 {
-		size := min(len(keys), 2*s.getBatchSize(), maxSearchedRecords-s.searchedCount)
-		if size == 0 {
+		size := 0
+		for size < min(len(keys), 2*s.getBatchSize()) && s.searchedCount+size-s.unlikelyCount < maxSearchedRecords {
+			if size++; s.isUnlikely[keys[size-1].Fingerprint] {
+				s.unlikelyCount++
+			}
+		}
+		if size == 0 || s.unlikelyCount > maxUnlikelyRecords {
 			return newError(http.StatusBadRequest,
 				"the search exceeds the limit of %d examined traces; name an operation or shorten the range",
-				maxSearchedRecords)
+				s.searchedCount)
 		}
 		matches, err := s.listMatches(ctx, keys[:size])
 		if err != nil {
@@ -175,8 +226,9 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 	isMatch := make([]bool, len(keys))
 	matchTrace := func(index int, start model.Time, trace otlp.StoredTrace) (err error) {
 		if s.windowStarts.Contains(start) {
-			rules := s.state.Identity.GetRules(start)
-			isMatch[index], err = hasMatchingPart(trace, func(part []byte) (bool, error) { return s.matchPart(part, rules) })
+			isMatch[index], err = hasMatchingPart(trace, func(part []byte) (bool, error) {
+				return s.matchPart(part, keys[index])
+			})
 		}
 		return err
 	}
@@ -191,7 +243,7 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 }
 
 // matchPart reports whether one span of part satisfies the whole search. It is safe for concurrent use.
-func (s *traceSearch) matchPart(part []byte, rules *model.IdentityRules) (bool, error) {
+func (s *traceSearch) matchPart(part []byte, record registry.RecordKey) (bool, error) {
 	s.handler.config.Gate.YieldToRequests()
 	if hasDuration, err := otlp.HasSpanDuration(part, s.spans.MatchesDuration); !hasDuration {
 		return false, err
@@ -200,17 +252,22 @@ func (s *traceSearch) matchPart(part []byte, rules *model.IdentityRules) (bool, 
 	if err != nil {
 		return false, err
 	}
+	setRecordTags(trace, record)
 	var descriptions []otlp.SpanDescription
 	for index := range trace.Spans {
-		if !s.spans.MatchesSpan(trace, &trace.Spans[index]) {
+		span := &trace.Spans[index]
+		if !s.spans.MatchesSpan(trace, span) {
 			continue
 		}
-		if s.labels.Operation != "" && descriptions == nil {
-			if descriptions, err = otlp.DescribeTrace(part, rules); err != nil {
+		if descriptions == nil {
+			if descriptions, err = otlp.DescribeTrace(part, s.state.Identity.GetRules(record.Bucket)); err != nil {
 				return false, err
 			}
 		}
-		if s.labels.Operation == "" || s.labels.Operation == descriptions[index].Operation {
+		// A service.name that is not a string is written differently in the list of services and in a process.
+		services := []string{"", descriptions[index].Service, trace.Processes[span.ProcessID].ServiceName}
+		if operation := s.labels.Operation; slices.Contains(services, s.labels.Service) &&
+			(operation == "" || operation == descriptions[index].Operation) {
 			return true, nil
 		}
 	}

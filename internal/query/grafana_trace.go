@@ -79,17 +79,23 @@ func (r *reader) writeJaegerTrace(
 	})
 }
 
-// writeJaegerProcesses adds the tags by which a user finds record, which stores the trace.
+// setRecordTags adds the tags by which a user finds record, which stores the trace, to the processes of part.
+func setRecordTags(part *jaeger.Trace, record registry.RecordKey) {
+	for id, process := range part.Processes {
+		process.SetTag(api.FingerprintKey, record.Fingerprint.String())
+		process.SetTag(api.BucketKey, record.Bucket.String())
+		part.Processes[id] = process
+	}
+}
+
 func writeJaegerProcesses(output *responseStream, part *jaeger.Trace, record registry.RecordKey) error {
+	setRecordTags(part, record)
 	for _, id := range slices.Sorted(maps.Keys(part.Processes)) {
 		if err := output.beginElement(); err != nil {
 			return err
 		}
 		output.appendText(`"` + id + `":`)
-		process := part.Processes[id]
-		process.SetTag(api.FingerprintKey, record.Fingerprint.String())
-		process.SetTag(api.BucketKey, record.Bucket.String())
-		if err := output.appendJSON(process); err != nil {
+		if err := output.appendJSON(part.Processes[id]); err != nil {
 			return err
 		}
 	}

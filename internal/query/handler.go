@@ -133,7 +133,7 @@ func (h *Handler) listRoutes() map[string]route {
 		"GET /api/v1/services":                            h.adaptGetter((*reader).getServices),
 		"POST /api/v1/services/limit":                     h.changeServiceLimit,
 		"GET /api/v1/stats":                               h.adaptGetter((*reader).getStats),
-		"GET /api/v1/buckets":                             h.adaptGetter((*reader).getBucketList),
+		"GET /api/v1/buckets":                             h.adaptStreamer((*reader).streamBucketList),
 		"GET /api/v1/buckets/{start}/representatives":     h.adaptStreamer((*reader).streamRepresentatives),
 		"GET /api/v1/buckets/{start}/flows":               h.adaptStreamer((*reader).streamFlows),
 		"GET /api/v1/buckets/{start}/cardinality":         h.adaptGetter((*reader).getCardinalityReport),

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 )
@@ -41,7 +42,8 @@ func (c lateCounts) listByCount() []*model.LateCount {
 // streamLateReport writes an api.LateReport. It holds the counts of one bucket at a time.
 func (r *reader) streamLateReport(ctx context.Context, output *responseStream) error {
 	starts := r.parameters.getBucketRange("", model.TimeRange{To: maxTime}, r.state.Settings)
-	service, isSummary := r.parameters.getText("service"), r.parameters.getFlag("summary")
+	service := summary.NewTruncatedService([]byte(r.parameters.getText("service"))).Name
+	isSummary := r.parameters.getFlag("summary")
 	if r.parameters.err != nil {
 		return r.parameters.err
 	}
@@ -49,12 +51,16 @@ func (r *reader) streamLateReport(ctx context.Context, output *responseStream) e
 	if err != nil {
 		return err
 	}
-	starts.From = max(starts.From, summary.expiredBefore)
+	if starts = r.clampToRetained(starts, summary); r.parameters.err != nil {
+		return r.parameters.err
+	}
+	from := max(starts.From, r.getRetainedRange(summary).From)
 	buckets := slices.DeleteFunc(slices.Sorted(maps.Keys(summary.buckets)), func(bucket model.Time) bool {
 		return bucket < starts.From || summary.buckets[bucket].Totals.LateSpanCount == 0
 	})
 	var totals lateCounts
-	output.appendText(`{"window":"` + r.state.Settings.Window.String() + `","late":[`)
+	output.appendText(`{"from":"` + api.FormatTime(from.UTC()) + `",`)
+	output.appendText(`"window":"` + r.state.Settings.Window.String() + `","late":[`)
 	if isSummary {
 		totals, err = r.readLateCounts(ctx, starts, service)
 	} else {

@@ -15,6 +15,9 @@ import (
 // maxTime is later than every bucket.
 const maxTime = model.Time(math.MaxInt64 / 2)
 
+// maxParameterTime is 9999-01-01. The end of its bucket can still be written in RFC 3339.
+const maxParameterTime = model.Time(253_370_764_800_000)
+
 // parameters parses the path and query parameters of a request. An empty parameter is absent.
 type parameters struct {
 	request *http.Request
@@ -92,7 +95,7 @@ func (p *parameters) getFlag(name string) bool {
 func (p *parameters) getTime(name string, fallback model.Time) model.Time {
 	return parseParameter(p, name, fallback, "an RFC 3339 time", func(text string) (model.Time, error) {
 		parsed, err := time.Parse(time.RFC3339, strings.ToUpper(text))
-		return model.Time(max(parsed.UnixMilli(), 0)), err
+		return min(model.Time(max(parsed.UnixMilli(), 0)), maxParameterTime), err
 	})
 }
 

@@ -84,8 +84,8 @@ func (s *selection) matchesHeader(record *registry.Record) bool {
 		(s.after == nil || *s.after != record.Key.Fingerprint)
 }
 
-// matchLabels applies filter to the encoded shape of the record at key. It reads the representative if the shape is
-// truncated and does not match.
+// matchLabels applies filter to the encoded shape of the record at key. It reads the representative if the shape
+// omits labels and does not match.
 func (r *reader) matchLabels(
 	ctx context.Context, filter *shape.Filter, key registry.RecordKey, encoded []byte,
 ) (bool, error) {
@@ -96,26 +96,14 @@ func (r *reader) matchLabels(
 	if err != nil {
 		return false, err
 	}
-	if isMatch := filter.MatchesShape(stored); isMatch || !stored.IsTruncated() {
+	if isMatch := filter.MatchesShape(stored); isMatch || !r.omitsLabels(stored, key.Bucket) {
 		return isMatch, nil
 	}
 	unmatched := filter.RemoveMatched(stored)
-	record, err := r.readRecord(ctx, key)
-	if err != nil {
-		return false, err
-	}
-	trace, err := r.readRepresentative(ctx, record)
-	if err != nil {
-		return false, err
-	}
-	return hasMatchingPart(trace, func(part []byte) (bool, error) {
-		partial, err := shape.Build(part, r.state.Identity.GetRules(record.Representative.Start))
-		if err != nil {
-			return false, err
-		}
-		unmatched = unmatched.RemoveMatched(partial)
-		return unmatched.IsEmpty(), nil
+	err = r.visitWholeShapes(ctx, []registry.RecordKey{key}, func(_ int, whole *shape.Shape) {
+		unmatched = unmatched.RemoveMatched(whole)
 	})
+	return err == nil && unmatched.IsEmpty(), err
 }
 
 func (r *reader) readRepresentative(ctx context.Context, record *registry.Record) (otlp.StoredTrace, error) {

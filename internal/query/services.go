@@ -15,9 +15,11 @@ import (
 
 // getServices lists the services that have a limit first, even those without recent traffic.
 func (r *reader) getServices(ctx context.Context) (any, error) {
-	counts, from := r.Usage.ListServices(ctx)
+	counts, from, missing := r.Usage.ListServices(ctx)
 	limits := r.state.ServiceLimits
-	list := &api.ServiceList{From: from.UTC(), To: r.getTime().UTC(), Services: []api.Service{}}
+	list := &api.ServiceList{
+		From: from.UTC(), To: r.getTime().UTC(), Services: []api.Service{}, MissingNodes: ensureNotNil(missing),
+	}
 	for _, name := range slices.Sorted(maps.Keys(limits)) {
 		service := usage.Counts{Name: name}
 		if index := slices.IndexFunc(counts, func(other usage.Counts) bool { return other.Name == name }); index >= 0 {

@@ -9,7 +9,18 @@ import (
 // are not listed. They do not age, so the retention does not bound their number.
 const maxListedGapBuckets = 1024
 
-// getNextListedBucket returns the start of the first listed bucket after the one at previous.
+// skipGap returns moment, or the end of the gap that contains it.
+func (r *reader) skipGap(moment model.Time) model.Time {
+	for _, gap := range r.state.Expiry.Gaps {
+		if gap.Contains(moment) {
+			moment = r.state.Settings.GetBucket(gap.To).To
+		}
+	}
+	return moment
+}
+
+// getNextListedBucket returns the start of the first listed bucket after the one at previous. The range of summary must
+// end at a result of skipGap.
 func (r *reader) getNextListedBucket(summary *storeSummary, previous model.Time) model.Time {
 	settings := r.state.Settings
 	start := previous.Add(settings.Bucket)

@@ -79,14 +79,15 @@ func (m *Meter) handleCounts(context.Context, *transport.Empty) (*countsResponse
 	return &countsResponse{Services: counts[:min(len(counts), maxListedServices)]}, nil
 }
 
-// ListServices returns the cluster's most active services since from, in descending order. It omits what the nodes that
-// do not answer have counted.
-func (m *Meter) ListServices(ctx context.Context) (services []Counts, from model.Time) {
+// ListServices returns the cluster's most active services since from, in descending order. It omits what the missing
+// nodes, which do not answer, have counted.
+func (m *Meter) ListServices(ctx context.Context) (services []Counts, from model.Time, missing []model.NodeID) {
 	var mutex sync.Mutex
 	var requests errgroup.Group
 	requests.SetLimit(maxConcurrentRequests)
 	totals, state := map[string]Counts{}, m.view.GetState()
-	for _, node := range slices.Sorted(maps.Keys(state.Members)) {
+	nodes, hasAnswered := slices.Sorted(maps.Keys(state.Members)), map[model.NodeID]bool{}
+	for _, node := range nodes {
 		if member := state.Members[node]; !member.IsDown {
 			requests.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, countsTimeout)
@@ -94,6 +95,7 @@ func (m *Meter) ListServices(ctx context.Context) (services []Counts, from model
 				response, err := countsMethod.Call(ctx, m.network, member.GetPeer(), &transport.Empty{})
 				mutex.Lock()
 				defer mutex.Unlock()
+				hasAnswered[node] = err == nil
 				for index := 0; err == nil && index < len(response.Services); index++ {
 					counts := response.Services[index]
 					if _, isKnown := totals[counts.Name]; isKnown || len(totals) < maxServiceCount || index == 0 {
@@ -107,5 +109,6 @@ func (m *Meter) ListServices(ctx context.Context) (services []Counts, from model
 	_ = requests.Wait()
 	services = slices.SortedFunc(maps.Values(totals), compareCounts)
 	from = max(m.view.GetTime().Truncate(countInterval).Add(-countInterval), state.Settings.Origin)
-	return services[:min(len(services), maxListedServices)], from
+	missing = slices.DeleteFunc(nodes, func(node model.NodeID) bool { return hasAnswered[node] })
+	return services[:min(len(services), maxListedServices)], from, missing
 }

@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -52,7 +51,7 @@ type Batch struct {
 	openTraceID   model.TraceID
 	openCount     int
 	openSpans     [maxRunSpans]Span
-	openDurations [maxRunSpans]uint64
+	openDurations [maxRunSpans]time.Duration
 	// parents is the buffer of EndRun.
 	parents runParents
 }
@@ -79,14 +78,15 @@ func (b *Batch) SetKnownService(service Service) {
 	}
 }
 
-// AddSpan adds a span of traceID that lasts durationNanos. The caller sets the fields of the result.
+// AddSpan adds a span of traceID that lasts durationNanos, or has no duration if that exceeds math.MaxInt64. The
+// caller sets the fields of the result.
 func (b *Batch) AddSpan(traceID *model.TraceID, durationNanos uint64) *Span {
 	if *traceID != b.openTraceID || b.openCount == maxRunSpans {
 		b.EndRun()
 		b.openTraceID = *traceID
 	}
 	index := b.openCount
-	b.openDurations[index], b.openCount, b.SpanCount = durationNanos, index+1, b.SpanCount+1
+	b.openDurations[index], b.openCount, b.SpanCount = time.Duration(durationNanos), index+1, b.SpanCount+1
 	return &b.openSpans[index]
 }
 
@@ -148,13 +148,13 @@ type runParents struct {
 	codes      [maxRunSpans]byte
 	outerCount int
 	outerIDs   [maxRunSpans]uint64
-	// durations has the nanoseconds of the first root, and then of the longest child of each outer parent.
-	durations [1 + maxRunSpans]uint64
+	// durations has that of the first root, and then of the longest child of each outer parent. Negative means none.
+	durations [1 + maxRunSpans]time.Duration
 	hasRoot   bool
 }
 
 // resolve replaces the content of p.
-func (p *runParents) resolve(spans []Span, durations *[maxRunSpans]uint64) {
+func (p *runParents) resolve(spans []Span, durations *[maxRunSpans]time.Duration) {
 	p.outerCount, p.hasRoot, p.durations[0] = 0, false, 0
 	for index := range spans {
 		span, code := &spans[index], -1
@@ -182,14 +182,14 @@ func (p *runParents) resolve(spans []Span, durations *[maxRunSpans]uint64) {
 }
 
 // addOuterChild returns the index of parentID among the outer parents.
-func (p *runParents) addOuterChild(parentID, durationNanos uint64) int {
+func (p *runParents) addOuterChild(parentID uint64, duration time.Duration) int {
 	index := slices.Index(p.outerIDs[:p.outerCount], parentID)
 	if index < 0 || parentID == 0 {
 		index = p.outerCount
-		p.outerIDs[index], p.durations[1+index] = parentID, 0
+		p.outerIDs[index], p.durations[1+index] = parentID, -1
 		p.outerCount++
 	}
-	p.durations[1+index] = max(p.durations[1+index], durationNanos)
+	p.durations[1+index] = max(p.durations[1+index], duration)
 	return index
 }
 
@@ -199,8 +199,12 @@ func (p *runParents) writeDurations(run Run) {
 	if p.hasRoot || p.outerCount == 0 {
 		durations, flags = p.durations[:1+p.outerCount], rootSlotFlag
 	}
-	for slot, nanoseconds := range durations {
-		run.setDuration(slot, model.EncodeDuration(time.Duration(min(nanoseconds, math.MaxInt64))))
+	for slot, duration := range durations {
+		code := model.NoDuration
+		if duration >= 0 {
+			code = model.EncodeDuration(duration)
+		}
+		run.setDuration(slot, code)
 	}
 	run[flagsOffset] |= flags
 }

@@ -63,6 +63,14 @@ func newTCPConn(socket socket, waiter readinessWaiter) *tcpConn {
 	return c
 }
 
+// SetLinger is that of net.TCPConn. A connection of a ReadBatcher does not support it.
+func (c *tcpConn) SetLinger(seconds int) error {
+	if conn, isRuntimeConn := c.socket.(*net.TCPConn); isRuntimeConn {
+		return conn.SetLinger(seconds)
+	}
+	return errors.ErrUnsupported
+}
+
 func (c *tcpConn) Read(buffer []byte) (int, error) {
 	count, err := c.reader.transferBuffers(c.waiter.Read, buffer)
 	if count == 0 && err == nil && len(buffer) > 0 {

@@ -23,7 +23,7 @@ type Cause struct {
 	Name        string `json:"name"`
 	Description string `json:"description"`
 	FlowCount   int    `json:"flow_count"`
-	// TraceCount is the sum over each flow's newest record.
+	// TraceCount counts the traces of the flows in the whole range.
 	TraceCount   uint64              `json:"trace_count"`
 	Fingerprints []model.Fingerprint `json:"fingerprints"`
 }

@@ -35,6 +35,8 @@ type Changes struct {
 	Vanished []ChangedFlow `json:"vanished"`
 	// HasIdentityChanged is true if a setting of flow identity changes after the baseline and before the range's end.
 	HasIdentityChanged bool `json:"identity_changed"`
+	// MayHaveLostSpans is true if a bucket of either range has Bucket.MayHaveLostSpans.
+	MayHaveLostSpans bool `json:"may_have_lost_spans"`
 	// Causes groups the first 2,000 new flows, or fewer large ones, in descending order of FlowCount.
 	Causes       []Cause       `json:"causes"`
 	ShiftedCount int           `json:"shifted_count"`

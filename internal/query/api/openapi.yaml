@@ -362,8 +362,9 @@ components:
         traces: {$ref: "#/components/schemas/TracesData"}
     LateReport:
       type: object
-      required: [window, late, services]
+      required: [from, window, late, services]
       properties:
+        from: {$ref: "#/components/schemas/Time"}
         window: {$ref: "#/components/schemas/Duration"}
         late: {type: array, items: {$ref: "#/components/schemas/LateSpans"}}
         services: {type: array, items: {$ref: "#/components/schemas/LateSpans"}}
@@ -481,6 +482,7 @@ components:
           items: {$ref: "#/components/schemas/ChangedFlow"}
         vanished: {type: array, items: {$ref: "#/components/schemas/ChangedFlow"}}
         identity_changed: {type: boolean}
+        may_have_lost_spans: {type: boolean, description: A bucket of either range has may_have_lost_spans.}
         causes: {type: array, items: {$ref: "#/components/schemas/Cause"}}
         shifted_count: {type: integer}
         shifted: {type: array, items: {$ref: "#/components/schemas/ShiftedFlow"}}
@@ -565,8 +567,9 @@ components:
         decision_lag_seconds: {type: number}
     ServiceList:
       type: object
-      required: [from, to, services]
+      required: [from, to, missing_nodes, services]
       properties:
+        missing_nodes: {type: array, items: {type: string}, description: The members whose traffic the counts lack.}
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
         services: {type: array, items: {$ref: "#/components/schemas/Service"}}

@@ -98,7 +98,9 @@ type FurtherWindow struct {
 
 // LateReport is the response of GET /api/v1/late.
 type LateReport struct {
-	Window Duration `json:"window"`
+	// From is the start of the first retained bucket of the range.
+	From   time.Time `json:"from"`
+	Window Duration  `json:"window"`
 	// Late has one entry per bucket and service, by bucket and then by descending count.
 	Late []LateSpans `json:"late"`
 	// Services has one entry per service, summed over the buckets, by descending count.

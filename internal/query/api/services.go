@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"time"
+
+	"flowdedup/internal/platform/model"
 )
 
 // ServiceList is the response of GET /api/v1/services. Its counts are estimates for the time between From and To.
@@ -11,6 +13,8 @@ type ServiceList struct {
 	From     time.Time `json:"from"`
 	To       time.Time `json:"to"`
 	Services []Service `json:"services"`
+	// MissingNodes lists the members that are down or did not answer. The counts lack what they have counted.
+	MissingNodes []model.NodeID `json:"missing_nodes"`
 }
 
 // Service describes the recent traffic and the limit of one service.name.

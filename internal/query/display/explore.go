@@ -1,6 +1,7 @@
 package display
 
 import (
+	"slices"
 	"strings"
 
 	"flowdedup/internal/query/api"
@@ -28,6 +29,9 @@ func (p *Printer) PrintChanges(changes *api.Changes) {
 	}
 	if changes.HasIdentityChanged {
 		p.Printf("The settings of flow identity have changed since the baseline, which can make flows new or vanished.")
+	}
+	if changes.MayHaveLostSpans {
+		p.Printf("Some of these buckets may have lost spans, which can make flows new or vanished.")
 	}
 	p.printCauses(changes)
 	p.printChangedFlows("New", changes.NewCount, changes.New)
@@ -80,7 +84,9 @@ func (p *Printer) PrintDifference(difference *api.Difference) {
 	p.PrintRow("", "SERVICE", "NAME", "DURATION", "OTHER FLOW", "TAGS")
 	for _, span := range difference.Spans {
 		tags := strings.Join(span.Tags, " ")
-		if len(span.PreviousTags) > 0 {
+		if span.Change == api.SpanChanged && slices.Equal(span.Tags, span.PreviousTags) {
+			tags += " (the type of a value, or text beyond 1 KiB, differs)"
+		} else if len(span.PreviousTags) > 0 {
 			tags += " (was " + strings.Join(span.PreviousTags, " ") + ")"
 		}
 		p.PrintRow(marks[span.Change], shortenText(span.Service), indentText(span.Name, span.Depth),

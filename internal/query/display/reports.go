@@ -60,10 +60,12 @@ func formatNotes(flow *api.Flow) string {
 // included their spans.
 func (p *Printer) PrintLateReport(report *api.LateReport) {
 	if len(report.Services) == 0 {
-		p.Printf("No span arrived after its %s window.", report.Window)
+		p.Printf("No span arrived after its %s window. The range starts at %s.", report.Window,
+			api.FormatTime(report.From))
 		return
 	}
 	p.Printf("These services sent spans after the %s window had closed. Stored traces lack those spans.", report.Window)
+	p.Printf("The range starts at %s.", api.FormatTime(report.From))
 	if slices.ContainsFunc(report.Services, func(late api.LateSpans) bool { return late.ErrorCount > 0 }) {
 		p.Printf("The error counts of flows lack the ERRORS among them, so a failing flow can look healthy.")
 	}
@@ -75,13 +77,16 @@ func (p *Printer) PrintLateReport(report *api.LateReport) {
 		if len(late.SampleTraceIDs) > 0 {
 			sample = late.SampleTraceIDs[0]
 		}
-		bound := ""
+		bound, p99Bound := "", ""
 		if late.IsBeyondLookback {
 			bound = ">="
 		}
+		if late.WindowForP99 == late.WindowForAll {
+			p99Bound = bound
+		}
 		p.PrintRow(shortenText(late.Service), late.Count, late.ErrorCount, formatBounds(late.Lateness.P50BoundsSeconds),
 			formatBounds(late.Lateness.P99BoundsSeconds), bound+formatSeconds(late.MaxLatenessSeconds),
-			bound+late.WindowForP99.String(), bound+late.WindowForAll.String(), sample)
+			p99Bound+late.WindowForP99.String(), bound+late.WindowForAll.String(), sample)
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 func (p *Printer) PrintServices(list *api.ServiceList) {
 	var problems []api.Problem
 	p.Printf("Estimates since %s", api.FormatTime(list.From))
+	if len(list.MissingNodes) > 0 {
+		p.Printf("The counts lack the traffic of nodes that did not answer: %v", list.MissingNodes)
+	}
 	p.PrintRow()
 	p.PrintRow("SERVICE", "SPANS ACCEPTED", "SPANS REFUSED", "RECORDS STORED", "LIMIT")
 	for _, service := range list.Services {

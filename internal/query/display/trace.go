@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/otlp"
@@ -37,15 +38,23 @@ func (p *Printer) PrintTrace(trace ptrace.Traces) {
 		return cmp.Compare(left.span.StartTimestamp(), right.span.StartTimestamp())
 	})
 	p.PrintRow("SPAN ID", "START", "DURATION", "STATUS", "SERVICE", "NAME")
+	first := slices.IndexFunc(rows, func(row *spanRow) bool { return row.span.StartTimestamp() != 0 })
 	for _, row := range sortDepthFirst(rows) {
-		start := row.span.StartTimestamp().AsTime()
-		p.PrintRow(row.span.SpanID(), "+"+formatSeconds(start.Sub(rows[0].span.StartTimestamp().AsTime()).Seconds()),
-			formatSeconds(row.span.EndTimestamp().AsTime().Sub(start).Seconds()), row.span.Status().Code(),
+		start := row.span.StartTimestamp()
+		p.PrintRow(row.span.SpanID(), formatInterval("+", rows[max(first, 0)].span.StartTimestamp(), start),
+			formatInterval("", start, row.span.EndTimestamp()), row.span.Status().Code(),
 			shortenText(row.service), indentText(row.span.Name(), row.depth))
 		for _, link := range row.span.Links().All() {
 			p.PrintRow("", "", "", "", "", indentText("link to trace "+link.TraceID().String(), row.depth+1))
 		}
 	}
+}
+
+func formatInterval(prefix string, start, end pcommon.Timestamp) string {
+	if duration := otlp.GetSpanDuration(uint64(start), uint64(end)); duration >= 0 {
+		return prefix + formatSeconds(duration.Seconds())
+	}
+	return "-"
 }
 
 // sortDepthFirst returns every row once, after its parent, and sets the depths. It keeps the order

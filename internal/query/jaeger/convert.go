@@ -52,7 +52,7 @@ func convertSpan(span *tracepb.Span, scope *commonpb.InstrumentationScope) Span 
 	converted := Span{
 		TraceID: hex.EncodeToString(span.GetTraceId()), SpanID: hex.EncodeToString(span.GetSpanId()),
 		OperationName: span.GetName(), StartTime: start / 1000,
-		Duration:   (max(span.GetEndTimeUnixNano(), start) - start) / 1000,
+		Duration:   uint64(otlp.GetSpanDuration(start, span.GetEndTimeUnixNano()).Microseconds()),
 		Tags:       append(convertAttributes(span.GetAttributes()), listFieldTags(span, scope)...),
 		References: []Reference{}, Logs: []Log{},
 	}
@@ -107,8 +107,15 @@ func convertAttributes(attributes []*commonpb.KeyValue) []Tag {
 
 // newTag takes a result of convertValue. Arrays and maps become JSON text.
 func newTag(key string, value any) Tag {
-	switch value.(type) {
-	case string, bool, int64, float64:
+	// JavaScript rounds larger integers, so Jaeger writes them as strings.
+	const maxSafeInteger = 1<<53 - 1
+	switch typed := value.(type) {
+	case int64:
+		if typed > maxSafeInteger || typed < -maxSafeInteger {
+			value = strconv.FormatInt(typed, 10)
+		}
+		return Tag{Key: key, Type: "int64", Value: value}
+	case string, bool, float64:
 		return Tag{Key: key, Type: fmt.Sprintf("%T", value), Value: value}
 	case []byte:
 		return Tag{Key: key, Type: "binary", Value: value}

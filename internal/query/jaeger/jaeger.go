@@ -3,8 +3,10 @@
 package jaeger
 
 import (
+	"encoding/base64"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -53,6 +55,18 @@ type Tag struct {
 	Value any    `json:"value"`
 }
 
+// hasValue reports whether text is a way of writing the value of t.
+func (t Tag) hasValue(text string) bool {
+	switch value := t.Value.(type) {
+	case float64:
+		number, err := strconv.ParseFloat(text, 64)
+		return err == nil && number == value
+	case []byte:
+		return base64.StdEncoding.EncodeToString(value) == text
+	}
+	return fmt.Sprint(t.Value) == text
+}
+
 // Log is a span event.
 type Log struct {
 	Timestamp uint64 `json:"timestamp"`
@@ -80,7 +94,6 @@ type Dependency struct {
 
 // Query holds the conditions of a search that need span bodies. Zero fields select every span.
 type Query struct {
-	Service                  string
 	Tags                     map[string]string
 	MinDuration, MaxDuration time.Duration
 }
@@ -95,12 +108,12 @@ func (q *Query) MatchesDuration(duration time.Duration) bool {
 // tag may be on the span, on one of its events or on its resource.
 func (q *Query) MatchesSpan(trace *Trace, span *Span) bool {
 	process, duration := trace.Processes[span.ProcessID], time.Duration(span.Duration)*time.Microsecond
-	if q.Service != "" && q.Service != process.ServiceName || !q.MatchesDuration(duration) {
+	if !q.MatchesDuration(duration) {
 		return false
 	}
 	for key, value := range q.Tags {
 		hasTag := func(tags []Tag) bool {
-			return slices.ContainsFunc(tags, func(tag Tag) bool { return tag.Key == key && fmt.Sprint(tag.Value) == value })
+			return slices.ContainsFunc(tags, func(tag Tag) bool { return tag.Key == key && tag.hasValue(value) })
 		}
 		if !hasTag(span.Tags) && !hasTag(process.Tags) &&
 			!slices.ContainsFunc(span.Logs, func(log Log) bool { return hasTag(log.Fields) }) {

@@ -81,15 +81,26 @@ func (b *Builder) Encode(spanCount, durationBand int) []byte {
 	return b.encoded
 }
 
-// CopyDurations sets Node.Duration in stored, the decoded shape of b's trace. It returns false if stored has another
-// order, as shapes of earlier releases can.
+// BuildWithIdentities returns the shape of a trace with spanCount distinct spans, with Label.Identity. It is valid
+// until Reset.
+func (b *Builder) BuildWithIdentities(spanCount int) *Shape {
+	b.forest.keepsIdentities = true
+	defer func() { b.forest.keepsIdentities = false }()
+	return b.buildShape(spanCount)
+}
+
+// CopyDurations sets Node.Duration and Label.Identity in stored, the decoded shape of b's trace. It returns false if
+// stored has another order, as shapes of earlier releases can.
 func (b *Builder) CopyDurations(stored *Shape) bool {
-	nodes := b.buildShape(stored.SpanCount).Nodes
-	nodes = nodes[:min(len(nodes), len(stored.Nodes))]
+	built := b.BuildWithIdentities(stored.SpanCount)
+	nodes := built.Nodes[:min(len(built.Nodes), len(stored.Nodes))]
 	if !slices.EqualFunc(nodes, stored.Nodes, func(x, y Node) bool { return x.Label == y.Label && x.Parent == y.Parent }) {
 		return false
 	}
 	copy(stored.Nodes, nodes)
+	for index := range stored.Labels {
+		stored.Labels[index].Identity = built.Labels[index].Identity
+	}
 	return true
 }
 

@@ -26,8 +26,9 @@ func TestBuilderKeepsTheTopOfALargeTrace(t *testing.T) {
 		require.Less(t, len(builder.spans), spanCount/2)
 		whole = append(whole, data...)
 	}
-	expected, err := Build(whole, rules)
+	described, err := otlp.DescribeTrace(whole, rules)
 	require.NoError(t, err)
+	expected := Build(described, 0)
 	require.Equal(t, expected.AppendEncoding(nil), builder.Encode(spanCount, 0))
 }
 

@@ -17,6 +17,8 @@ type flowFeatures struct {
 	labels, calls []uint64
 	// structure ignores the duration band, and unrepeated also the numbers of equal siblings.
 	structure, unrepeated uint64
+	// banded is structure with the duration band. Nodes before format version 5 never find it.
+	banded uint64
 }
 
 // findFeatures returns a result that is valid until the next call.
@@ -24,6 +26,7 @@ func (finder *featureFinder) findFeatures(flow *Shape) *flowFeatures {
 	f := &finder.features
 	f.structure, f.labels, f.calls = finder.hasher.HashStructure(flow), f.labels[:0], f.calls[:0]
 	f.unrepeated = model.MixBits(finder.hasher.hashForest(flow, finder.hasher.labelHashes, 1))
+	f.banded = model.MixBits(f.structure+flow.hashBand()) + 1
 	for _, node := range flow.Nodes {
 		// A known label is no new call at the top level.
 		label := finder.hasher.labelHashes[node.Label]
@@ -37,7 +40,7 @@ func (finder *featureFinder) findFeatures(flow *Shape) *flowFeatures {
 }
 
 func (f *flowFeatures) visitHashes(visit func(hash uint64)) {
-	for _, hashes := range [...][]uint64{f.labels, f.calls, {f.structure, f.unrepeated}} {
+	for _, hashes := range [...][]uint64{f.labels, f.calls, {f.structure, f.unrepeated, f.banded}} {
 		for _, hash := range hashes {
 			visit(hash)
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+	"unsafe"
 
 	"flowdedup/internal/otlp"
 )
@@ -20,8 +21,9 @@ type Filter struct {
 	// Words are in lower case. Each must occur in some service, span name or tag value, in any case.
 	Words []string
 
-	// text is the searchable text of the current shape.
-	text []byte
+	// text and absentWords are buffers of hasWords.
+	text        []byte
+	absentWords []string
 }
 
 // IsEmpty reports whether f selects every shape.
@@ -41,10 +43,7 @@ func (f *Filter) MatchesShape(s *Shape) bool {
 			return false
 		}
 	}
-	if len(f.Words) > 0 {
-		f.text = s.appendSearchableText(f.text[:0])
-	}
-	return !slices.ContainsFunc(f.Words, func(word string) bool { return !bytes.Contains(f.text, []byte(word)) })
+	return len(f.Words) == 0 || f.hasWords(s)
 }
 
 // RemoveMatched returns a filter with the conditions of f that s does not satisfy, for matching a trace in parts.
@@ -66,20 +65,33 @@ func (f *Filter) matchesOperation(label Label) bool {
 	return (f.Service == "" || f.Service == label.Service) && (f.Operation == "" || f.Operation == label.Name)
 }
 
-// appendSearchableText appends the services, names and tag values in lower case, separated by spaces.
-func (s *Shape) appendSearchableText(output []byte) []byte {
-	appendText := func(text string) {
-		for _, character := range text {
-			output = utf8.AppendRune(output, unicode.ToLower(character))
+// hasWords reports whether each of f.Words occurs in a service, a name or a tag value of s.
+func (f *Filter) hasWords(s *Shape) bool {
+	f.absentWords = append(f.absentWords[:0], f.Words...)
+	// The labels of one resource share its strings, which can have megabytes.
+	isSearched := map[*byte]bool{}
+	searchText := func(text string) {
+		if len(text) > maxStringSize {
+			address := unsafe.StringData(text)
+			if isSearched[address] {
+				return
+			}
+			isSearched[address] = true
 		}
-		output = append(output, ' ')
+		f.text = f.text[:0]
+		for _, character := range text {
+			f.text = utf8.AppendRune(f.text, unicode.ToLower(character))
+		}
+		f.absentWords = slices.DeleteFunc(f.absentWords, func(word string) bool {
+			return bytes.Contains(f.text, []byte(word))
+		})
 	}
 	for _, label := range s.Labels {
-		appendText(label.Service)
-		appendText(label.Name)
+		searchText(label.Service)
+		searchText(label.Name)
 		for _, tag := range label.Tags {
-			appendText(tag.Value)
+			searchText(tag.Value)
 		}
 	}
-	return output
+	return len(f.absentWords) == 0
 }

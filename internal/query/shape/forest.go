@@ -2,9 +2,7 @@ package shape
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"time"
 
 	"flowdedup/internal/otlp"
 )
@@ -19,6 +17,8 @@ type forest struct {
 	labelIndexes   map[uint64]int
 	hasher         Hasher
 	shape          Shape
+	// keepsIdentities sets Label.Identity.
+	keepsIdentities bool
 }
 
 // vertex is one distinct span.
@@ -122,8 +122,11 @@ func (f *forest) addNode(added *vertex) {
 		labelIndex = len(result.Labels)
 		f.labelIndexes[span.Label] = labelIndex
 		result.Labels = append(result.Labels, Label{Service: span.Service, Name: span.Operation, Tags: span.Tags})
+		if f.keepsIdentities {
+			result.Labels[labelIndex].Identity = span.Label
+		}
 	}
-	duration := time.Duration(min(max(span.EndTime, span.StartTime)-span.StartTime, math.MaxInt64))
+	duration := otlp.GetSpanDuration(span.StartTime, span.EndTime)
 	result.Nodes = append(result.Nodes, Node{Label: labelIndex, Parent: added.parent, Duration: duration})
 	for child := added.firstChild; child != nil; child = child.nextSibling {
 		f.enqueueVertex(child, len(result.Nodes)-1)

@@ -22,7 +22,7 @@ func (l *Label) hashTags() (sum uint64) {
 	for _, tag := range l.Tags {
 		sum += hashTag(tag)
 	}
-	return sum
+	return sum + l.Identity
 }
 
 // hashLabels returns the hash of each label, in buffer.

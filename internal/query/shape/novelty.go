@@ -45,12 +45,14 @@ type NoveltyAnalysis struct {
 	// isKnown has an entry for each feature of a new flow.
 	isKnown map[uint64]bool
 	finder  featureFinder
+	// compared has the results of CompareWhole, by the index of the flow.
+	compared map[int][]Novelty
 }
 
 // AddNewFlow keeps flow, and returns the approximate bytes that the analysis needs for it.
 func (a *NoveltyAnalysis) AddNewFlow(flow *Shape) (size int) {
 	if a.isKnown == nil {
-		a.isKnown = map[uint64]bool{}
+		a.isKnown, a.compared = map[uint64]bool{}, map[int][]Novelty{}
 	}
 	a.flows = append(a.flows, flow)
 	a.finder.findFeatures(flow).visitHashes(func(feature uint64) { a.isKnown[feature] = false })
@@ -63,13 +65,41 @@ func (a *NoveltyAnalysis) ListFeatures() []uint64 { return slices.Collect(maps.K
 // MarkKnown records that a known flow has feature.
 func (a *NoveltyAnalysis) MarkKnown(feature uint64) { a.isKnown[feature] = true }
 
+// ListAmbiguousFlows returns the indexes of the new flows whose stored shapes equal that of a known flow, by
+// Hasher.HashStructure. They differ in what a shape omits.
+func (a *NoveltyAnalysis) ListAmbiguousFlows() map[uint64][]int {
+	ambiguous := map[uint64][]int{}
+	for index, flow := range a.flows {
+		features := a.finder.findFeatures(flow)
+		if a.isKnown[features.banded] || flow.IsTruncated() && a.isKnown[features.structure] {
+			ambiguous[features.structure] = append(ambiguous[features.structure], index)
+		}
+	}
+	return ambiguous
+}
+
+// CompareWhole takes the causes of the ambiguous flow at index from current and known, the results of
+// Builder.BuildWithIdentities for it and for the flow with the same stored shape.
+func (a *NoveltyAnalysis) CompareWhole(index int, current, known *Shape) {
+	const maxCandidateCount = 8
+	var pair NoveltyAnalysis
+	pair.AddNewFlow(current)
+	pair.finder.findFeatures(known).visitHashes(pair.MarkKnown)
+	candidates := pair.listCandidates(current)
+	a.compared[index] = slices.Clone(candidates[:min(len(candidates), maxCandidateCount)])
+}
+
 // ListNovelties assigns each new flow to that of its possible causes which most flows have. It returns the causes by
 // descending number of flows.
 func (a *NoveltyAnalysis) ListNovelties() []*Novelty {
 	candidates, flowCounts := make([][]uint64, len(a.flows)), map[uint64]int{}
 	novelties := map[uint64]*Novelty{}
 	for index, flow := range a.flows {
-		for _, novelty := range a.listCandidates(flow) {
+		possible := a.compared[index]
+		if possible == nil {
+			possible = a.listCandidates(flow)
+		}
+		for _, novelty := range possible {
 			if key := novelty.getKey(); !slices.Contains(candidates[index], key) {
 				candidates[index], novelties[key] = append(candidates[index], key), &novelty
 				flowCounts[key]++
@@ -109,7 +139,8 @@ func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
 	switch {
 	case len(candidates) > 0:
 		return candidates
-	case a.isKnown[features.structure] && !flow.IsTruncated():
+	case a.isKnown[features.banded] || flow.IsTruncated():
+	case a.isKnown[features.structure]:
 		root.Kind, root.Threshold = DurationNovelty, flow.DurationThreshold
 	case a.isKnown[features.unrepeated]:
 		root.Kind = RepetitionNovelty
@@ -117,27 +148,36 @@ func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
 	return []Novelty{root}
 }
 
-// listLabelCandidates returns the deepest spans that have a new label, or that fail below such a span. A failure
-// changes the labels of the callers too, and only its origin is the same under every caller.
-func (a *NoveltyAnalysis) listLabelCandidates(flow *Shape, features *flowFeatures) (candidates []Novelty) {
-	isAffected, hasCandidateBelow := make([]bool, len(flow.Nodes)), make([]bool, len(flow.Nodes))
+// listLabelCandidates returns the deepest spans that fail at or below a new label, or else the deepest with a new
+// label. A failure changes the labels of the callers too, and only its origin is the same under every caller.
+func (a *NoveltyAnalysis) listLabelCandidates(flow *Shape, features *flowFeatures) []Novelty {
+	isNew := func(index int) bool { return !a.isKnown[features.labels[index]] }
+	isAffected := make([]bool, len(flow.Nodes))
 	for index, node := range flow.Nodes {
-		isAffected[index] = !a.isKnown[features.labels[index]] || node.Parent >= 0 && isAffected[node.Parent]
+		isAffected[index] = isNew(index) || node.Parent >= 0 && isAffected[node.Parent]
 	}
+	isFailure := func(index int) bool { return isAffected[index] && flow.getLabel(index).isFailing() }
+	if failures := listDeepest(flow, ErrorNovelty, isFailure); len(failures) > 0 {
+		return failures
+	}
+	return listDeepest(flow, SpanNovelty, isNew)
+}
+
+// listDeepest returns a novelty of kind for each selected node that has no selected descendant.
+func listDeepest(flow *Shape, kind NoveltyKind, isSelected func(index int) bool) (deepest []Novelty) {
+	hasSelectedBelow := make([]bool, len(flow.Nodes))
 	for index, node := range slices.Backward(flow.Nodes) {
-		candidate := Novelty{Kind: SpanNovelty, Label: *flow.getLabel(index)}
-		if candidate.Label.isFailing() {
-			candidate.Kind = ErrorNovelty
+		if !hasSelectedBelow[index] {
+			if !isSelected(index) {
+				continue
+			}
+			deepest = append(deepest, Novelty{Kind: kind, Label: *flow.getLabel(index)})
 		}
-		isCandidate := !a.isKnown[features.labels[index]] || isAffected[index] && candidate.Kind == ErrorNovelty
-		if isCandidate && !hasCandidateBelow[index] {
-			candidates = append(candidates, candidate)
-		}
-		if node.Parent >= 0 && (isCandidate || hasCandidateBelow[index]) {
-			hasCandidateBelow[node.Parent] = true
+		if node.Parent >= 0 {
+			hasSelectedBelow[node.Parent] = true
 		}
 	}
-	return candidates
+	return deepest
 }
 
 func (l *Label) isFailing() bool {

@@ -38,8 +38,11 @@ func compareSpans(a, b *otlp.SpanDescription) int {
 	if a.ID != b.ID {
 		return cmp.Compare(a.ID, b.ID)
 	}
-	return cmp.Or(cmp.Compare(getCallSide(a), getCallSide(b)), strings.Compare(a.Service, b.Service),
-		cmp.Compare(a.StartTime, b.StartTime))
+	return cmp.Or(compareGroups(a, b), cmp.Compare(a.StartTime, b.StartTime))
+}
+
+func compareGroups(a, b *otlp.SpanDescription) int {
+	return cmp.Or(cmp.Compare(getCallSide(a), getCallSide(b)), strings.Compare(a.Service, b.Service))
 }
 
 // findParent returns the index in spans of the parent of spans[index], or RootParent or OrphanParent. spans is sorted
@@ -51,7 +54,7 @@ func findParent(spans []*otlp.SpanDescription, index int) int {
 	span := spans[index]
 	if index > 0 && spans[index-1].ID == span.ID {
 		if first := findFirst(spans, span.ID); getCallSide(spans[first]) < getCallSide(span) {
-			return first
+			return first + selectAttempt(listSharing(spans, first), spans[first], spans, index)
 		}
 	}
 	if span.ParentID == 0 {
@@ -64,32 +67,49 @@ func findParent(spans []*otlp.SpanDescription, index int) int {
 	if first+1 == len(spans) || spans[first+1].ID != span.ParentID {
 		return first
 	}
-	count := countLeading(spans[first:], func(other *otlp.SpanDescription) bool { return other.ID == span.ParentID })
-	return first + selectParent(spans[first:first+count], span)
+	candidates := listSharing(spans, first)
+	return first + selectAttempt(candidates, selectGroup(candidates, span), spans, index)
 }
 
-// selectParent returns the index of the parent of child among candidates, which share an ID.
-func selectParent(candidates []*otlp.SpanDescription, child *otlp.SpanDescription) int {
+// listSharing returns the spans from the index first on that have the ID of that span.
+func listSharing(spans []*otlp.SpanDescription, first int) []*otlp.SpanDescription {
+	spans = spans[first:]
+	return spans[:countLeading(spans, func(other *otlp.SpanDescription) bool { return other.ID == spans[0].ID })]
+}
+
+// selectGroup returns one of candidates, which share an ID, that has the call side and service of child's parent.
+func selectGroup(candidates []*otlp.SpanDescription, child *otlp.SpanDescription) *otlp.SpanDescription {
 	// A server span in the caller's service is a call back from the callee, so it is never under the client span.
 	lowestSide := callerSide
 	if getCallSide(child) == calleeSide {
 		lowestSide = unknownSide
 	}
 	for side := calleeSide; side >= lowestSide; side-- {
-		compareGroup := func(span *otlp.SpanDescription) int {
+		index, isFound := slices.BinarySearchFunc(candidates, side, func(span *otlp.SpanDescription, side callSide) int {
 			return cmp.Or(cmp.Compare(getCallSide(span), side), strings.Compare(span.Service, child.Service))
-		}
-		end := countLeading(candidates, func(span *otlp.SpanDescription) bool {
-			return cmp.Or(compareGroup(span), cmp.Compare(span.StartTime, child.StartTime)) <= 0
 		})
-		// Of several attempts, the parent is the last that has started before child, or else the first.
-		for index := max(end-1, 0); index < min(end+1, len(candidates)); index++ {
-			if compareGroup(candidates[index]) == 0 {
-				return index
-			}
+		if isFound {
+			return candidates[index]
 		}
 	}
-	return len(candidates) - 1
+	return candidates[len(candidates)-1]
+}
+
+// selectAttempt returns the index of the parent of spans[index] among those candidates that have the call side and
+// service of group: the last that has started before it, or else the first. Copies of the child go to successive
+// copies of the parent.
+func selectAttempt(
+	candidates []*otlp.SpanDescription, group *otlp.SpanDescription, spans []*otlp.SpanDescription, index int,
+) int {
+	countUpTo := func(startTime uint64) int {
+		target := otlp.SpanDescription{ID: group.ID, Kind: group.Kind, Service: group.Service, StartTime: startTime}
+		return countLeading(candidates, func(span *otlp.SpanDescription) bool { return compareSpans(span, &target) <= 0 })
+	}
+	first, _ := slices.BinarySearchFunc(candidates, group, compareGroups)
+	end := countUpTo(max(spans[index].StartTime, candidates[first].StartTime))
+	start, _ := slices.BinarySearchFunc(candidates, candidates[end-1], compareSpans)
+	firstCopy, _ := slices.BinarySearchFunc(spans, spans[index], compareSpans)
+	return start + (index-firstCopy)%(end-start)
 }
 
 // findFirst returns the index of the first of spans whose ID is at least id.

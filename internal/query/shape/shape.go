@@ -7,10 +7,10 @@
 package shape
 
 import (
+	"slices"
 	"time"
 
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/platform/model"
 )
 
 // The values of Node.Parent that are not indexes.
@@ -36,18 +36,30 @@ type Shape struct {
 type Label struct {
 	Service, Name string
 	Tags          []otlp.Tag
+	// Identity is zero or otlp.SpanDescription.Label, which also covers the types of tags and the ends of long strings.
+	// It is not encoded.
+	Identity uint64
 }
 
 // Node is one span. findParent arranges those that share a span ID.
 type Node struct {
 	// Label is an index into Shape.Labels, and Parent an index into Shape.Nodes.
 	Label, Parent int
-	// Duration is not encoded.
+	// Duration is a result of otlp.GetSpanDuration. It is not encoded.
 	Duration time.Duration
 }
 
 // IsTruncated reports whether the size limit of the encoding has removed nodes.
 func (s *Shape) IsTruncated() bool { return len(s.Nodes)+s.IgnoredCount < s.SpanCount }
+
+// HasCutString reports whether the encoding may have cut a string of s.
+func (s *Shape) HasCutString() bool {
+	isCut := func(text string) bool { return len(text) >= maxStringSize }
+	return slices.ContainsFunc(s.Labels, func(label Label) bool {
+		return isCut(label.Service) || isCut(label.Name) ||
+			slices.ContainsFunc(label.Tags, func(tag otlp.Tag) bool { return isCut(tag.Key) || isCut(tag.Value) })
+	})
+}
 
 func (s *Shape) getLabel(node int) *Label { return &s.Labels[s.Nodes[node].Label] }
 
@@ -59,11 +71,7 @@ func (s *Shape) GetRoot() Label {
 	return s.Labels[0]
 }
 
-// Build returns the whole shape of data, a part of an otlp.StoredTrace, under rules. It has no DurationThreshold.
-func Build(data []byte, rules *model.IdentityRules) (*Shape, error) {
-	spans, err := otlp.DescribeTrace(data, rules)
-	if err != nil {
-		return nil, err
-	}
-	return new(forest).buildShape(spans, rules.MaxSiblingCount), nil
+// Build returns the whole shape of spans. It has no DurationThreshold.
+func Build(spans []otlp.SpanDescription, maxSiblingCount int) *Shape {
+	return new(forest).buildShape(spans, maxSiblingCount)
 }

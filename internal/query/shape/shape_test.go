@@ -48,7 +48,7 @@ func formatCanonically(s *Shape, parent int, rewrite func(Label) Label) string {
 	var children []string
 	for index, node := range s.Nodes {
 		if node.Parent == parent {
-			children = append(children, fmt.Sprintf("%q", rewrite(s.Labels[node.Label]))+formatCanonically(s, index, rewrite))
+			children = append(children, fmt.Sprintf("%#v", rewrite(s.Labels[node.Label]))+formatCanonically(s, index, rewrite))
 		}
 	}
 	slices.Sort(children)
@@ -184,7 +184,7 @@ func TestSiblingLimitKeepsTheLongestOfEqualSubtrees(t *testing.T) {
 	}
 	limited := new(forest).buildShape(spans, 2)
 	require.Equal(t, []Node{
-		{0, RootParent, 0}, {1, 0, 200}, {1, 0, 100}, {2, 1, 0}, {2, 1, 0}, {2, 2, 0}, {2, 2, 0},
+		{0, RootParent, -1}, {1, 0, 200}, {1, 0, 100}, {2, 1, -1}, {2, 1, -1}, {2, 2, -1}, {2, 2, -1},
 	}, limited.Nodes)
 	require.Equal(t, len(spans), limited.SpanCount)
 	require.False(t, limited.IsTruncated())

@@ -45,30 +45,37 @@ function listRows(trace) {
     const service = formatValue(resource.find(({ key }) => key === "service.name")?.value) || "unknown_service";
     return resourceSpans.scopeSpans.flatMap(({ spans }) => spans).map((span) => {
       const [start, end] = [BigInt(span.startTimeUnixNano ?? 0), BigInt(span.endTimeUnixNano ?? 0)];
-      const duration = start > 0n && end >= start ? Number(end - start) / 1e9 : undefined;
+      const duration = start > 0n && end >= start && end < 2n ** 63n ? Number(end - start) / 1e9 : undefined;
       const isError = statusNames[span.status?.code ?? 0] === "ERROR";
       return { span, resource, service, start, duration, isError, depth: 0, children: [] };
     });
   }).sort((left, right) => Number(left.start - right.start));
 }
 
+/** Returns the number of rows that start before time. @param {Row[]} rows In order of start. @param {bigint} time */
+function countEarlier(rows, time) {
+  let [low, high] = [0, rows.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (rows[middle].start < time) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
+
+/** @param {Row} row */
+const getGroupKey = (row) => `${getRank(row)}${row.service}`;
+
 /**
- * Chooses the parent of child among spans that share an ID, by the rule of internal/query/shape/parents.go.
+ * Returns the possible parents of child among spans that share an ID, by the rule of internal/query/shape/parents.go.
  * @param {Row} child
  * @param {Row[]} sharing In order of rank, service and start.
  * @param {Map<string, Row[]>} byRankAndService
  */
-function chooseSharedParent(child, sharing, byRankAndService) {
+function selectGroup(child, sharing, byRankAndService) {
   const ranks = getRank(child) === calleeRank ? [calleeRank, otherRank] : [calleeRank, otherRank, callerRank];
-  const candidates = ranks.map((rank) => byRankAndService.get(`${rank}${child.service}`)).find(Boolean);
-  if (!candidates) return sharing[sharing.length - 1];
-  let [low, high] = [0, candidates.length - 1];
-  while (low < high) {
-    const middle = (low + high + 1) >> 1;
-    if (candidates[middle].start <= child.start) low = middle;
-    else high = middle - 1;
-  }
-  return candidates[low];
+  const keys = [...ranks.map((rank) => `${rank}${child.service}`), getGroupKey(sharing[sharing.length - 1])];
+  return keys.map((key) => byRankAndService.get(key)).find(Boolean);
 }
 
 /** Fills the children of rows, and returns those without a parent. @param {Row[]} rows In order of start time. */
@@ -80,15 +87,28 @@ function linkChildren(rows) {
     if (sharing.length === 1) continue;
     sharing.sort((left, right) =>
       getRank(left) - getRank(right) || Number(left.service > right.service) - Number(left.service < right.service));
-    sharedIndexes.set(sharing, Map.groupBy(sharing, (row) => `${getRank(row)}${row.service}`));
+    sharedIndexes.set(sharing, Map.groupBy(sharing, getGroupKey));
   }
   /** @param {Row} row */
-  function findParent(row) {
-    const head = byID.get(row.span.spanId)?.[0] ?? row;
-    if (getRank(row) > getRank(head)) return head;
+  function listAttempts(row) {
+    const own = byID.get(row.span.spanId) ?? [row];
+    if (getRank(row) > getRank(own[0])) return sharedIndexes.get(own)?.get(getGroupKey(own[0]));
     const sharing = byID.get(row.span.parentSpanId);
     const index = sharing && sharedIndexes.get(sharing);
-    return index ? chooseSharedParent(row, sharing, index) : sharing?.[0];
+    return index ? selectGroup(row, sharing, index) : sharing;
+  }
+  /** @type {Map<string, number>} */
+  const copyCounts = new Map();
+  /** Copies of row go to successive copies of its parent. @param {Row} row */
+  function findParent(row) {
+    const attempts = listAttempts(row) ?? [];
+    if (attempts.length < 2) return attempts.at(0);
+    const key = `${row.span.spanId} ${row.start} ${getGroupKey(row)}`;
+    const copyIndex = copyCounts.get(key) ?? 0;
+    copyCounts.set(key, copyIndex + 1);
+    const { start } = attempts[Math.max(countEarlier(attempts, row.start + 1n) - 1, 0)];
+    const first = countEarlier(attempts, start);
+    return attempts[first + (copyIndex % (countEarlier(attempts, start + 1n) - first))];
   }
   /** @type {Row[]} */
   const roots = [];

@@ -1,0 +1,90 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/readbudget"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
+)
+
+// A stored shape omits the lower levels of a large flow, the ends of long strings, and the spans that a name rule
+// ignores. A read that needs those takes them from the representative.
+
+const (
+	// maxWholeShapeSize is the memory from which visitWholeShapes starts another part of a trace.
+	maxWholeShapeSize = 128 << 20
+	// describedSpanMemory is for a span's description, its node and its label, without their strings.
+	describedSpanMemory = 512
+)
+
+func hasIgnoreRule(rules *model.IdentityRules) bool {
+	return slices.ContainsFunc(rules.NameRules, func(rule model.NameRule) bool { return rule.IsIgnored })
+}
+
+// omitsLabels reports whether stored, the shape of a record of bucket, may lack a label of its representative.
+func (r *reader) omitsLabels(stored *shape.Shape, bucket model.Time) bool {
+	return stored.IsTruncated() || stored.HasCutString() ||
+		stored.IgnoredCount > 0 && hasIgnoreRule(r.state.Identity.GetRules(bucket))
+}
+
+// visitWholeShapes passes the shape of the representative of each of keys, which are in one shard, to visit. It has
+// every label. A trace of more than about 200,000 spans gives several shapes. It is safe for concurrent use.
+func (r *reader) visitWholeShapes(
+	ctx context.Context, keys []registry.RecordKey, visit func(index int, whole *shape.Shape),
+) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	var describer otlp.Describer
+	account := readbudget.GetAccount(ctx)
+	return r.Registry.VisitRepresentatives(ctx, keys, func(index int, start model.Time, trace otlp.StoredTrace) error {
+		var spans []otlp.SpanDescription
+		var reservedSize int64
+		rules := r.state.Identity.GetRules(start)
+		flushSpans := func() {
+			visit(index, shape.Build(spans, rules.MaxSiblingCount))
+			account.Release(reservedSize)
+			spans, reservedSize = nil, 0
+		}
+		defer flushSpans()
+		return trace.VisitParts(maxPartSize, func(part []byte) error {
+			r.handler.config.Gate.YieldToRequests()
+			if r.recordProgress(); reservedSize > maxWholeShapeSize {
+				flushSpans()
+			}
+			oldCount := len(spans)
+			err := describer.VisitSpans(part, rules, func(span *otlp.SpanDescription) {
+				span.IsIgnored = false
+				spans = append(spans, *span)
+			})
+			size := int64(len(part) + (len(spans)-oldCount)*describedSpanMemory)
+			if trace.ReadAt == nil && len(trace.Data) <= maxPartSize {
+				return err // The memory of the scan's pages covers a small trace.
+			}
+			if err = cmp.Or(err, account.Reserve(ctx, size)); err == nil {
+				reservedSize += size
+			}
+			return err
+		})
+	})
+}
+
+// visitWholeFlows passes each of flows to visit, with a shape that has every label of its newest representative. It
+// is safe for concurrent use.
+func (r *reader) visitWholeFlows(ctx context.Context, flows decodedFlows, visit func(*shapedFlow, *shape.Shape)) error {
+	var omitting []*shapedFlow
+	var keys []registry.RecordKey
+	for flow, stored := range flows {
+		if r.omitsLabels(stored, flow.newest.Bucket) {
+			omitting, keys = append(omitting, flow), append(keys, flow.newest)
+		} else {
+			visit(flow, stored)
+		}
+	}
+	return r.visitWholeShapes(ctx, keys, func(index int, whole *shape.Shape) { visit(omitting[index], whole) })
+}
