@@ -89,7 +89,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [shortened-answers.md](shortened-answers.md) | Partial answers were presented as whole |
 | [shape-omissions.md](shape-omissions.md) | Searches and reports missed what a shape omits |
 | [wrong-changes.md](wrong-changes.md) | `changes` gave wrong flows, causes and counts |
-| [displayed-values.md](displayed-values.md) | Wrong durations, trees and integers |
+| [displayed-values.md](displayed-values.md) | Wrong values in views and reports |
 | [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |
 | [export-skips.md](export-skips.md) | The export skipped valid traces, stopped at size and rate limits, and miscounted |
 

@@ -22,7 +22,9 @@ failures of the append itself were at none of them.
 - A node receives spans only under a lease of 12 s. When the leader gives up on a node, or sees a new process of it without an orderly
   stop, it counts the whole rest of that lease as a refusal. The node closes its OTLP ports when the lease ends, so a long absence marks
   nothing further.
-- A gap of half a lease between two commits counts as a refusal, with one further lease.
+- A gap of half a lease between two commits counts as a refusal, with one further lease and the connection backoff of gRPC clients.
+  The first version lacked the backoff. An independent test of the core then had Collectors deliver their queues 42 s after an outage of 90 s,
+  into unmarked records (`closed_ports_backoff_tears_traces`).
 - A heartbeat carries the time up to which it lists refusals, and the frontier waits for that time from every live node. A period can
   therefore not be added behind the frontier, and a mark is final before its trace is decided.
 

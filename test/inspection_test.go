@@ -88,7 +88,9 @@ func TestReadAPIAndInspectionCommands(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})
 	node := cluster.Nodes[1]
-	require.JSONEq(t, `{"window":"2s","late":[],"services":[]}`, string(getAPI[json.RawMessage](t, node, "/api/v1/late")))
+	origin := api.FormatTime(getAPI[api.BucketList](t, node, "/api/v1/buckets").Buckets[0].Start)
+	require.JSONEq(t, `{"from":"`+origin+`","window":"2s","late":[],"services":[]}`,
+		string(getAPI[json.RawMessage](t, node, "/api/v1/late")))
 	bucket := sendShopTraffic(cluster)
 	bucketPath := "/api/v1/buckets/" + api.FormatTime(bucket.Start)
 	listFlows := func(query string) (names []string, records []*api.Record) {

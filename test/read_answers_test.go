@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -19,6 +20,7 @@ import (
 	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/display"
 	"flowdedup/internal/query/jaeger"
 	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
@@ -126,6 +128,51 @@ func TestExpiredTraceIsNotExplainedAsPending(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, api.TraceUnknown, explanation.Status)
 		require.Contains(t, explanation.Summary, "no longer retained")
+	})
+}
+
+func TestExplanationCoversWaitingLinksAndFurtherGroups(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := simcluster.New(t, model.Settings{Window: 2 * time.Second, Bucket: time.Hour, Lookback: 10 * time.Second})
+		c.StartNodes()
+		c.WaitUntilReady()
+		target, source := harness.NewTraceID(1), harness.NewTraceID(2)
+		spans := []harness.Span{{Trace: target, Name: "publish"}, {Trace: harness.NewTraceID(3), Name: "consume"}}
+		for number := 10; number < 40; number++ {
+			spans = append(spans,
+				harness.Span{Trace: harness.NewTraceID(number), Name: fmt.Sprint(number), Links: []model.TraceID{target}})
+		}
+		c.SendSpans(spans...)
+		time.Sleep(25 * time.Second)
+		c.SendSpans(harness.Span{Trace: source, Name: "consume", Links: []model.TraceID{target}})
+		var statuses []api.TraceStatus
+		for range 4 {
+			time.Sleep(8 * time.Second)
+			explanation, err := c.Client.ExplainTrace(t.Context(), source)
+			require.NoError(t, err)
+			statuses = append(statuses, explanation.Status)
+		}
+		assert.Equal(t, []api.TraceStatus{api.TracePending, api.TraceLinked}, slices.Compact(statuses))
+		_, body := requestPath(t, c, "/api/v1/traces/"+target.String()+"/explanation")
+		assert.Contains(t, body, `"may_have_more_records":true`)
+	})
+}
+
+func TestStatusShowsNoFiguresThatAreUnknown(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		printStatusWithout := func(index int) string {
+			cutOffNode(c, index)
+			time.Sleep(10 * time.Second)
+			var output strings.Builder
+			printer := display.NewPrinter(&output)
+			printer.PrintNodes(decodePath[api.Status](t, c, "/api/v1/status").Nodes)
+			require.NoError(t, printer.Flush())
+			return output.String()
+		}
+		defer c.World.Heal()
+		assert.Regexp(t, `(?m)^b +up .* \d+ +[\d.]+ \w*B +[\d.]+ \w*B\nc +down .* \d+ +- +-$`, printStatusWithout(2))
+		assert.Regexp(t, `(?m)^a +up .*( +-){6}$`, printStatusWithout(1))
 	})
 }
 

@@ -22,6 +22,8 @@ type windowEvidence struct {
 	assembled assembly.WindowState
 	// groups lists the records that store the trace, its own first.
 	groups []registry.RecordKey
+	// isWaiting is true while a provisional group keeps the trace for a link that is not resolved yet.
+	isWaiting bool
 }
 
 func (r *reader) getExplanation(ctx context.Context) (any, error) {
@@ -84,14 +86,22 @@ func (r *reader) collectEvidence(
 	for _, window := range state.Windows {
 		windows[window.Start] = windowEvidence{assembled: window}
 	}
-	memberships, err := r.findTrace(ctx, id)
+	var memberships []registry.Membership
+	err = r.runUnqueuedRead(ctx, func() (err error) {
+		memberships, err = r.Registry.ListMemberships(ctx, id)
+		return err
+	})
 	for _, membership := range memberships {
 		evidence := windows[membership.Member.Trace.Start]
 		position := len(evidence.groups)
 		if membership.IsRepresentative {
 			position = 0
 		}
-		evidence.groups = slices.Insert(evidence.groups, position, membership.Member.Record)
+		if membership.Member.Record.IsProvisional() {
+			evidence.isWaiting = true
+		} else {
+			evidence.groups = slices.Insert(evidence.groups, position, membership.Member.Record)
+		}
 		windows[membership.Member.Trace.Start] = evidence
 	}
 	return windows, state.Known, err
@@ -103,7 +113,8 @@ func (r *reader) explainWindow(
 	settings := r.state.Settings
 	window := api.TraceWindow{
 		WindowStart: trace.Start.UTC(), Fingerprint: evidence.assembled.Fingerprint,
-		HasLateSpans: evidence.assembled.LastArrival >= trace.Start.Add(settings.Window),
+		HasLateSpans:       evidence.assembled.LastArrival >= trace.Start.Add(settings.Window),
+		MayHaveMoreRecords: len(evidence.groups) >= maxExplainedRecordCount,
 	}
 	keys := takePrefix(evidence.groups, maxExplainedRecordCount)
 	// The mark is stored before assembly forgets the trace. A group that the trace joined later may lack it.
@@ -114,7 +125,7 @@ func (r *reader) explainWindow(
 			return window, err
 		}
 	}
-	if len(keys) == 0 && !evidence.assembled.IsOpen {
+	if len(keys) == 0 && !evidence.assembled.IsOpen && !evidence.isWaiting {
 		own := []registry.RecordKey{{Bucket: settings.GetBucket(trace.Start).From, Fingerprint: window.Fingerprint}}
 		if records, err := r.Registry.GetRecords(ctx, own, registry.HeaderOnly); err != nil {
 			return window, err
@@ -127,6 +138,9 @@ func (r *reader) explainWindow(
 	case len(records) == 0 && evidence.assembled.IsOpen:
 		window.Status = api.TraceOpen
 		window.Summary = fmt.Sprintf("The trace is still open. Its window closes at %s.", trace.Start.Add(settings.Window))
+	case len(records) == 0 && evidence.isWaiting:
+		window.Status = api.TracePending
+		window.Summary = "The trace is closed. It is kept for a link that waits for the nearest window of its target."
 	case len(records) == 0:
 		window.Status = api.TracePending
 		window.Summary = fmt.Sprintf("The trace is closed. Its flow %s has no stored representative yet.", window.Fingerprint)

@@ -39,7 +39,10 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	status.Time, status.Leader = cluster.Time.UTC(), cluster.Leader
 	status.DecisionLagSeconds, status.IsCatchingUp = convertToSeconds(cluster.DecisionLag), cluster.IsCatchingUp
 	for _, member := range cluster.Nodes {
-		status.Nodes = append(status.Nodes, describeMember(&member))
+		node := describeMember(&member)
+		node.HasCounts = true
+		node.HasSizes = node.State != api.NodeDown && (node.IsWritable || node.StreamBytes+node.StoreBytes > 0)
+		status.Nodes = append(status.Nodes, node)
 	}
 	status.Notices = listNotices(cluster, state)
 	diagnoseCluster(status, cluster, state)

@@ -63,6 +63,10 @@ func TestWebPage(t *testing.T) {
 		t.Parallel()
 		runScript(t, harness.Start(t, harness.Options{}), "windows.js")
 	})
+	t.Run("current values", func(t *testing.T) {
+		t.Parallel()
+		runScript(t, harness.Start(t, harness.Options{Bucket: 30 * time.Second}), "current_values.js")
+	})
 	t.Run("token", func(t *testing.T) {
 		t.Parallel()
 		cluster := harness.Start(t, harness.Options{})

@@ -100,8 +100,12 @@ func (c *controller) assumeRefusals(base, next *State) {
 // assumeOutage counts a long time without commits as a refusal, because all leases may have ended in it. Exporters drop
 // spans then, and until they have found the ports open again.
 func assumeOutage(base, next *State) {
-	if duration := base.getLeaseDuration(); len(base.Members) > 0 && next.Time.Sub(base.Time) > duration/2 {
-		next.addRefusal(base, model.TimeRange{From: base.GetFinalRefusalsEnd(), To: next.Time.Add(duration)})
+	// A gRPC client's delay between connection attempts grows by a factor of 1.6, with 20% of jitter. It is
+	// therefore up to three quarters of the time for which they have failed, and at most 120 s plus 20%.
+	const maxReconnectDelay = 144 * time.Second
+	if duration, gap := base.getLeaseDuration(), next.Time.Sub(base.Time); len(base.Members) > 0 && gap > duration/2 {
+		end := next.Time.Add(duration + min(gap*3/4, maxReconnectDelay))
+		next.addRefusal(base, model.TimeRange{From: base.GetFinalRefusalsEnd(), To: end})
 	}
 }
 

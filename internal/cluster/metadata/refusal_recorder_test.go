@@ -39,7 +39,9 @@ func TestOutageOfAllNodesCountsAsRefusal(t *testing.T) {
 		state := c.nodes[0].GetState()
 		require.True(t, state.Refusals.coversRange(outage), state.Refusals)
 		require.False(t, state.MayBePartial(outage.From.Add(-5*time.Second)))
-		require.False(t, state.MayBePartial(outage.To.Add(minLeaseDuration+10*time.Second)))
+		const maxGRPCBackoff = 144 * time.Second
+		require.True(t, state.MayBePartial(outage.To.Add(maxGRPCBackoff)))
+		require.False(t, state.MayBePartial(outage.To.Add(maxGRPCBackoff+minLeaseDuration+10*time.Second)))
 	})
 }
 

@@ -93,6 +93,9 @@ type Node struct {
 	StoreBytes       int64        `json:"store_bytes"`
 	AssemblyBytes    int64        `json:"assembly_bytes"`
 	ClockSkewSeconds float64      `json:"clock_skew_seconds"`
+	// HasCounts is false without a metadata leader, and HasSizes without a current report of the node.
+	HasCounts bool `json:"has_counts"`
+	HasSizes  bool `json:"has_sizes"`
 }
 
 // NodeAction is an administrative operation on members: the last segment of its request path.

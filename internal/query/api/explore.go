@@ -96,7 +96,7 @@ type TraceStatus string
 const (
 	TraceUnknown        TraceStatus = "unknown" // not stored, and not received within the lookback
 	TraceOpen           TraceStatus = "open"
-	TracePending        TraceStatus = "pending" // closed, and its flow has no stored representative yet
+	TracePending        TraceStatus = "pending" // closed, and waiting for its flow's representative or for a link
 	TraceRepresentative TraceStatus = "representative"
 	TraceLinked         TraceStatus = "linked"
 	TraceRepeat         TraceStatus = "repeat"
@@ -125,4 +125,6 @@ type TraceWindow struct {
 	// Records has up to 20 records whose groups store the trace, its own first. For a repeat it has
 	// the record of the flow's representative.
 	Records []Flow `json:"records"`
+	// MayHaveMoreRecords is true if Records is at its limit.
+	MayHaveMoreRecords bool `json:"may_have_more_records"`
 }

@@ -549,6 +549,7 @@ components:
         summary: {type: string}
         fingerprint: {$ref: "#/components/schemas/ID"}
         has_late_spans: {type: boolean}
+        may_have_more_records: {type: boolean, description: records is at its limit of 20.}
         records: {type: array, items: {$ref: "#/components/schemas/Flow"}}
     Stats:
       type: object
@@ -639,6 +640,8 @@ components:
         store_bytes: {type: integer, format: int64}
         assembly_bytes: {type: integer, format: int64}
         clock_skew_seconds: {type: number}
+        has_counts: {type: boolean, description: "False without a metadata leader. The counts are then unknown, and zero."}
+        has_sizes: {type: boolean, description: False if the node has no current report of its bytes.}
     NodeList:
       type: object
       required: [nodes]

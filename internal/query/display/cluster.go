@@ -40,9 +40,15 @@ func (p *Printer) PrintProblems(problems []api.Problem) {
 func (p *Printer) PrintNodes(nodes []api.Node) {
 	p.PrintRow("NODE", "STATE", "API", "MACHINE", "ZONE", "PARTITIONS", "REPLICAS", "STREAMS", "LOG", "STORE")
 	for _, node := range nodes {
-		p.PrintRow(node.ID, node.State, node.APIAddress, node.Machine, cmp.Or(node.Zone, "-"), node.PartitionCount,
-			node.ReplicaCount, node.StreamCount,
-			humanize.IBytes(uint64(node.StreamBytes)), humanize.IBytes(uint64(node.StoreBytes)))
+		counts, sizes := []any{"-", "-", "-"}, []any{"-", "-"}
+		if node.HasCounts {
+			counts = []any{node.PartitionCount, node.ReplicaCount, node.StreamCount}
+		}
+		if node.HasSizes {
+			sizes = []any{humanize.IBytes(uint64(node.StreamBytes)), humanize.IBytes(uint64(node.StoreBytes))}
+		}
+		identity := []any{node.ID, node.State, node.APIAddress, node.Machine, cmp.Or(node.Zone, "-")}
+		p.PrintRow(slices.Concat(identity, counts, sizes)...)
 	}
 }
 

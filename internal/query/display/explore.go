@@ -109,6 +109,9 @@ func (p *Printer) PrintExplanation(explanation *api.Explanation) {
 			groups = groups[1:]
 		}
 		p.printGroups(groups)
+		if window.MayHaveMoreRecords {
+			p.Printf("It may be in more groups, which are not shown.")
+		}
 	}
 }
 

@@ -173,6 +173,19 @@ func TestSuggestedRules(t *testing.T) {
 	}
 }
 
+func TestSuggestedRuleMatchesOnlyTheNamesOfItsTemplate(t *testing.T) {
+	suggested := suggestRule("service", "POST /payments/1000")
+	pattern := regexp.MustCompile(suggested.rule.Pattern)
+	for _, word := range []string{
+		"7", "3ds-challenge", "oauth2-callback", "p2p", "P2P", "sha256", "OLJCESPC7Z", "3MmlLrLkdIwHu7ix0snN0B15",
+		"e15464e4-66fd-47c8-b24d-e92600ecad0b", "1000-refund",
+	} {
+		name := "POST /payments/" + word
+		other := suggestRule("service", name)
+		require.Equal(t, other != nil && other.template == suggested.template, pattern.MatchString(name), name)
+	}
+}
+
 func TestSiblingLimitKeepsTheLongestOfEqualSubtrees(t *testing.T) {
 	spans := []otlp.SpanDescription{newSpan(1, 0, "shop", "list")}
 	for call := uint64(1); call <= 4; call++ {

@@ -3,12 +3,16 @@ package shape
 import (
 	"regexp"
 	"strings"
-	"unicode"
 
 	"flowdedup/internal/platform/model"
 )
 
+// idExpression matches a number, a UUID, a word with three digits before its end, or a long code in upper case with
+// a digit. It does not match "v2", "sha256" or "OAuth2Token". Rules use it too, so they merge only what was counted.
+const idExpression = `(?:\d+|[[:xdigit:]-]{36}|(?:[A-Za-z]*\d){3}[A-Za-z\d]+|[A-Z\d]{6,}\d[A-Z]*|[A-Z]*\d[A-Z\d]{6,})`
+
 var (
+	idPattern    = regexp.MustCompile("^" + idExpression + "$")
 	queryPattern = regexp.MustCompile(`\?[^\s=]+=\S*`)
 	// candidatePattern matches an email address, a UUID, or a word that contains a digit.
 	candidatePattern = regexp.MustCompile(
@@ -53,21 +57,13 @@ func suggestRule(service, name string) *suggestion {
 }
 
 // classifyIdentifier returns the placeholder and the expression for a match of candidatePattern, or
-// empty strings for a word such as "v2" or "OAuth2Token".
+// empty strings if it is no identifier.
 func classifyIdentifier(candidate string) (placeholder, expression string) {
-	const minLength, minDigitCount = 8, 3
-	digitCount := 0
-	for _, character := range candidate {
-		if unicode.IsDigit(character) {
-			digitCount++
-		}
-	}
 	switch {
 	case strings.Contains(candidate, "@"):
 		return "{email}", `[\w.+-]+@[\w.-]+`
-	case digitCount == len(candidate),
-		len(candidate) >= minLength && (digitCount >= minDigitCount || !strings.ContainsFunc(candidate, unicode.IsLower)):
-		return "{id}", `[A-Za-z-]*\d[A-Za-z\d-]*`
+	case idPattern.MatchString(candidate):
+		return "{id}", idExpression
 	}
 	return "", ""
 }

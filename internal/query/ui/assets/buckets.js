@@ -33,7 +33,7 @@ export function findDefaultBucket(buckets) {
  */
 export function findRecentStart(buckets) {
   const open = buckets[buckets.length - 1];
-  const first = buckets.find((bucket) => bucket.flow_count > 0) ?? open;
+  const first = buckets.find((bucket) => bucket.flow_count + bucket.incomplete_count > 0) ?? open;
   if (first === open) return open.start;
   return new Date(Math.max(Date.parse(first.end), Date.parse(open.start) - 3_600_000)).toISOString();
 }

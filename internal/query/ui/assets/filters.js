@@ -31,7 +31,7 @@ function createControl({ name, type, options, fetchSuggestions }, value) {
     if (value && !items.some((item) => item.selected)) items.unshift(new Option(value, value, false, true));
     return [setAttributes(createElement("select", items), { name })];
   }
-  const text = type === "datetime-local" ? value.slice(0, 19) : value;
+  const text = type === "datetime-local" ? new Date(value).toJSON()?.slice(0, 19) ?? "" : value;
   const input = setAttributes(createElement("input"), { name, type: type ?? "text", step: "1", value: text });
   return [input, fetchSuggestions && createSuggestionList(input, `${name}-suggestions`, fetchSuggestions)];
 }

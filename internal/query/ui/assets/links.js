@@ -38,7 +38,8 @@ export function createTargetLink({ traceId: id = "", spanId }, source) {
   const route = formatRoute("trace", { id, span: spanId, from_id: source.traceID, from_span: source.spanID });
   const element = createElement("span", createLink(route, createElement("code", id)));
   return appendDescription(element, { trace_id: id }, (rows) => {
-    const row = rows.find(({ span }) => span.spanId === spanId) ?? rows[0];
+    const row = rows.find(({ span }) => span.spanId === spanId);
+    if (!row) return [createElement("span.muted", "The linked span is not in this trace's first stored window.")];
     return [describeSpan(row), row.isError && createBadge("bad", "error")];
   });
 }

@@ -15,14 +15,15 @@ const formatMoreLabel = (count) => `Show more (${formatCount(count)} left)`;
  * the order changes until a bucket is sealed, so reading from an offset would skip rows.
  * @param {string} name @param {number} firstLimit
  * @param {(limit: number, createMoreButton: (remainingCount: number) => Child) => Promise<HTMLElement>} render
+ * @param {number} [refreshSeconds]
  */
-export const renderGrowingList = (name, firstLimit, render) => renderAsynchronously((update) => {
+export const renderGrowingList = (name, firstLimit, render, refreshSeconds) => renderAsynchronously((update) => {
   const limit = getHistoryValue(name, firstLimit);
   return render(limit, (remainingCount) => remainingCount > 0 && createButton(formatMoreLabel(remainingCount), () => {
     setHistoryValue(name, 2 * limit);
     update();
   }));
-});
+}, refreshSeconds);
 
 /**
  * Renders a range of items that buttons extend by pageSize. revealItem moves the range if it lacks index.

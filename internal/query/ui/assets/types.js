@@ -18,19 +18,20 @@
  * @typedef {{from: string, to: string, baseline_from: string, baseline_to: string, final: boolean,
  *   has_sealed_bucket: boolean, new_count: number, vanished_count: number, new: Flow[], vanished: Flow[],
  *   possibly_partial_count: number, possibly_partial: Flow[], shifted_count: number, shifted: ShiftedFlow[],
- *   causes: Cause[], identity_changed: boolean}} Changes
+ *   causes: Cause[], identity_changed: boolean, may_have_lost_spans: boolean}} Changes
  * @typedef {{change: "unchanged" | "added" | "removed" | "changed", depth: number, service: string, name: string,
  *   tags: string[], previous_tags: string[], duration_seconds: number | null,
  *   previous_duration_seconds: number | null}} SpanDifference
  * @typedef {{nearest: Flow | null, spans: SpanDifference[], truncated: boolean}} Difference
  * @typedef {{window_start: string, status: string, summary: string, fingerprint?: string,
- *   has_late_spans: boolean, records: Flow[]}} TraceWindow
+ *   has_late_spans: boolean, records: Flow[], may_have_more_records: boolean}} TraceWindow
  * @typedef {{trace_id: string, status: string, summary: string, windows: TraceWindow[]}} Explanation
  * @typedef {{spans_accepted: number, spans_late: number, spans_late_with_error: number, requests_refused: number,
  *   traces_decided: number, representatives_stored: number, linked_traces_stored: number,
  *   decision_lag_seconds: number}} Stats
  * @typedef {{id: string, state: string, api_address: string, zone: string, partition_count: number,
- *   replica_count: number, stream_bytes: number, store_bytes: number}} ClusterNode
+ *   replica_count: number, stream_bytes: number, store_bytes: number, has_counts: boolean,
+ *   has_sizes: boolean}} ClusterNode
  * @typedef {{description: string, remedy?: string}} Problem
  * @typedef {{node: string, health: "ok" | "degraded" | "delayed" | "unavailable", summary: string,
  *   problems: Problem[], notices: Problem[], limited_services?: string[], nodes: ClusterNode[]}} Status
@@ -39,7 +40,7 @@
  * @typedef {{window: string, services: LateSpans[]}} LateReport
  * @typedef {{name: string, spans_accepted: number, spans_refused: number, records_stored: number, limited: string,
  *   remedy?: string, mode: string, spans_per_second?: number}} Service
- * @typedef {{from: string, services: Service[]}} ServiceList
+ * @typedef {{from: string, services: Service[], missing_nodes: string[]}} ServiceList
  * @typedef {{suggested_max_sibling_count: number, limits: {max_sibling_count: number, excess_flow_count: number}[],
  *   operations: {service: string, name: string, flow_count: number, max_count: number}[]}} Repetition
  * @typedef {{value_count: number, flow_count: number, excess_flow_count: number, examples: string[]}} Cardinality

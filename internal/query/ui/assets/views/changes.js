@@ -128,6 +128,8 @@ export async function renderChanges(query) {
         matchCount === 0 && await completeServiceName("changes", query),
         changes.identity_changed && createNotice("warning",
           "A setting of flow identity has changed in this time, so the flows that it affects are new and vanished."),
+        changes.may_have_lost_spans && createNotice("warning",
+          "Some of these buckets may have lost spans, which can make flows new or vanished."),
         createCauseCard(changes.causes),
         createListCards(changes, (remainingCount) => limit < maxRowCount && createMoreButton(remainingCount)));
     }),

@@ -50,7 +50,9 @@ async function renderTraffic(samples) {
       createRateTile(samples, stats),
       createReductionTile(stats),
       createTile("Flows", formatCount(recent.flow_count),
-        `in the ${recent.state} bucket of ${formatTime(recent.start).slice(11)}`),
+        `in the ${recent.state} bucket of ${formatTime(recent.start).slice(11)}` + (recent.incomplete_count > 0
+          ? `; ${formatCount(recent.incomplete_count)} more are incomplete or have an external parent`
+          : "")),
       createTile("Decision lag", formatSeconds(stats.decision_lag_seconds),
         `${formatCompact(stats.requests_refused)} requests refused in total`),
       createTile("Late spans", formatCompact(stats.spans_late), createLink(formatRoute("late"),
@@ -82,10 +84,14 @@ async function renderNodes() {
     { title: "State", render: (node) => createBadge(node.state === "up" ? "good" : "warning", node.state) },
     { title: "API", render: (node) => node.api_address },
     { title: "Zone", render: (node) => node.zone || "–" },
-    { title: "Partitions", isNumber: true, render: (node) => formatCount(node.partition_count) },
-    { title: "Replicas", isNumber: true, render: (node) => formatCount(node.replica_count) },
-    { title: "Log", isNumber: true, render: (node) => formatBytes(node.stream_bytes) },
-    { title: "Store", isNumber: true, render: (node) => formatBytes(node.store_bytes) },
+    {
+      title: "Partitions",
+      isNumber: true,
+      render: (node) => (node.has_counts ? formatCount(node.partition_count) : "–"),
+    },
+    { title: "Replicas", isNumber: true, render: (node) => (node.has_counts ? formatCount(node.replica_count) : "–") },
+    { title: "Log", isNumber: true, render: (node) => (node.has_sizes ? formatBytes(node.stream_bytes) : "–") },
+    { title: "Store", isNumber: true, render: (node) => (node.has_sizes ? formatBytes(node.store_bytes) : "–") },
   ]);
 }
 

@@ -1,5 +1,5 @@
 import { fetchJSON } from "../api.js";
-import { createBadge, createCard, createClippedText } from "../components.js";
+import { createBadge, createCard, createClippedText, createNotice } from "../components.js";
 import { createElement, createLink } from "../dom.js";
 import { createFilterForm } from "../filters.js";
 import { formatCount, formatQuantity, formatTime } from "../format.js";
@@ -12,6 +12,7 @@ import { createTable } from "../tables.js";
 /** @import {Service, ServiceList} from "../types.js" */
 
 const firstRowCount = 100;
+const refreshSeconds = 5;
 
 /** @param {Service} service */
 const describeLimit = ({ limited, remedy, mode, spans_per_second: rate }) => [
@@ -44,7 +45,9 @@ export async function renderServices(query) {
       return createCard(formatQuantity(services.length, "service"),
         createElement("p.muted", `Estimates since ${formatTime(list.from)} UTC. `,
           "Services with a limit come first, and then the most active ones."),
+        list.missing_nodes.length > 0 && createNotice("warning",
+          `The counts lack the traffic of nodes that did not answer: ${list.missing_nodes.join(", ")}.`),
         createTable(services.slice(0, limit), "None.", columns), createMoreButton(services.length - limit));
-    }),
+    }, refreshSeconds),
   ];
 }

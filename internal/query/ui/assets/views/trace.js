@@ -8,7 +8,7 @@ import { formatRoute } from "../routes.js";
 import { createFlowTable, createTable } from "../tables.js";
 import { createWaterfall } from "../waterfall.js";
 
-/** @import {Explanation, Flow, FlowRecord, TraceWindow} from "../types.js" */
+/** @import {Explanation, Flow, FlowHistory, FlowRecord, TraceWindow} from "../types.js" */
 
 const refreshSeconds = 2;
 
@@ -35,6 +35,14 @@ const createMemberCard = (id, windowStart, group) => group.member_count > 1 && r
   return createLinkedTraceCard(record, id, windowStart);
 });
 
+/** The figures of record grow until its bucket is sealed. @param {Flow} record */
+const createOwnFlowTable = ({ bucket, fingerprint }) => renderAsynchronously(async () => {
+  const to = new Date(Date.parse(bucket) + 1).toISOString();
+  /** @type {FlowHistory} */
+  const history = await fetchJSON(["flows", fingerprint], { from: bucket, to });
+  return createFlowTable(history.buckets, "The bucket is no longer retained.");
+}, refreshSeconds);
+
 /** @param {string} id @param {TraceWindow} traceWindow @param {string} [spanID] */
 function createWindowSection(id, traceWindow, spanID) {
   const { window_start: start, status, fingerprint, records } = traceWindow;
@@ -44,10 +52,11 @@ function createWindowSection(id, traceWindow, spanID) {
     createCard(`Window opened at ${formatTime(start)} UTC`, createOutcome(traceWindow),
       traceWindow.has_late_spans && createLateWarning("this trace"),
       ownRecords.length > 0 &&
-        [createElement("h3", "Its flow, over all traces of the bucket"), createFlowTable(ownRecords, "")],
+        [createElement("h3", "Its flow, over all traces of the bucket"), createOwnFlowTable(ownRecords[0])],
       status === "linked" && fingerprint && createElement("p", "Its own flow is ",
         createLink(formatRoute("flow", { fingerprint }), createElement("code", fingerprint))),
-      createGroupTable(records.slice(ownRecords.length))),
+      createGroupTable(records.slice(ownRecords.length)),
+      traceWindow.may_have_more_records && createElement("p.muted", "It may be in more groups, which are not shown.")),
     isStored && createCard("Stored spans",
       createElement("p", createLink(formatAPIURL(["traces", id], { window_start: start }), "OTLP/JSON")),
       createWaterfall(id, start, spanID)),
