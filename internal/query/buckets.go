@@ -21,7 +21,9 @@ const maxUnreservedCount = 4096
 type storeSummary struct {
 	// cursor and completeCursor are the lowest of the shards' values, and expiredBefore the highest.
 	cursor, completeCursor, expiredBefore model.Time
-	totals                                registry.Totals
+	// finishedTo is cursor without the links that wait.
+	finishedTo model.Time
+	totals     registry.Totals
 	// buckets omits the buckets without content.
 	buckets map[model.Time]registry.BucketSummary
 }
@@ -32,7 +34,9 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 		return nil, err
 	}
 	var mutex sync.Mutex
-	summary := &storeSummary{cursor: maxTime, completeCursor: maxTime, buckets: map[model.Time]registry.BucketSummary{}}
+	summary := &storeSummary{
+		cursor: maxTime, completeCursor: maxTime, finishedTo: maxTime, buckets: map[model.Time]registry.BucketSummary{},
+	}
 	return summary, r.runOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
 		part, err := r.Registry.GetSummary(ctx, shard, starts)
 		if err != nil {
@@ -41,6 +45,7 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 		mutex.Lock()
 		defer mutex.Unlock()
 		summary.cursor = min(summary.cursor, part.GetSealedTo())
+		summary.finishedTo = min(summary.finishedTo, part.Progress.Cursor)
 		summary.completeCursor = min(summary.completeCursor, part.Progress.CompleteCursor)
 		summary.expiredBefore = max(summary.expiredBefore, part.ExpiredBefore)
 		summary.totals.Add(part.Totals)

@@ -22,7 +22,7 @@ type windowEvidence struct {
 	assembled assembly.WindowState
 	// groups lists the records that store the trace, its own first.
 	groups []registry.RecordKey
-	// isWaiting is true while a provisional group keeps the trace for a link that is not resolved yet.
+	// isWaiting is true until the links of its time have been followed, and while a provisional group keeps the trace.
 	isWaiting bool
 }
 
@@ -82,9 +82,13 @@ func (r *reader) collectEvidence(
 	if err != nil {
 		return nil, known, err
 	}
+	summary, err := r.readSummary(ctx, model.TimeRange{})
+	if err != nil {
+		return nil, known, err
+	}
 	windows = map[model.Time]windowEvidence{}
 	for _, window := range state.Windows {
-		windows[window.Start] = windowEvidence{assembled: window}
+		windows[window.Start] = windowEvidence{assembled: window, isWaiting: window.Start >= summary.finishedTo}
 	}
 	var memberships []registry.Membership
 	err = r.runUnqueuedRead(ctx, func() (err error) {
@@ -140,7 +144,7 @@ func (r *reader) explainWindow(
 		window.Summary = fmt.Sprintf("The trace is still open. Its window closes at %s.", trace.Start.Add(settings.Window))
 	case len(records) == 0 && evidence.isWaiting:
 		window.Status = api.TracePending
-		window.Summary = "The trace is closed. It is kept for a link that waits for the nearest window of its target."
+		window.Summary = "The trace is closed. Its flow or its links are not decided yet."
 	case len(records) == 0:
 		window.Status = api.TracePending
 		window.Summary = fmt.Sprintf("The trace is closed. Its flow %s has no stored representative yet.", window.Fingerprint)
