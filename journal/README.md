@@ -92,5 +92,6 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [displayed-values.md](displayed-values.md) | Wrong values in views and reports |
 | [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |
 | [export-skips.md](export-skips.md) | The export skipped valid traces, stopped at size and rate limits, and miscounted |
+| [agent-and-clients.md](agent-and-clients.md) | The Collector agent, `send` and the JavaScript exporter lost or damaged spans |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -128,9 +128,9 @@ func TestEachRequestRequiresItsRight(t *testing.T) {
 
 // requireRights requires that a client can use exactly the routes of rights, which is nil for an unknown client.
 func (c secureCluster) requireRights(config *tls.Config, authorization string, rights []string) {
-	deniedCode, deniedStatus := codes.PermissionDenied, http.StatusForbidden
+	deniedMessage, deniedStatus := "lacks the ingest right", http.StatusForbidden
 	if rights == nil {
-		deniedCode, deniedStatus = codes.Unauthenticated, http.StatusUnauthorized
+		deniedMessage, deniedStatus = "valid token or client certificate with the ingest right", http.StatusUnauthorized
 	}
 	for right, routes := range map[string][]string{
 		"":        {"GET /healthz"},
@@ -154,8 +154,9 @@ func (c secureCluster) requireRights(config *tls.Config, authorization string, r
 		harness.WaitUntil(c.t, func(context.Context) error {
 			switch response := client.Send(c.t, "identity", encodeConfidentialSpan(c.t)); {
 			case !slices.Contains(rights, "ingest"):
-				response.RequireStatus(c.t, deniedCode, deniedStatus, "ingest right")
+				response.RequireStatus(c.t, codes.Unavailable, http.StatusServiceUnavailable, deniedMessage)
 			case response.Code == codes.Unavailable:
+				require.NotContains(c.t, response.Message, "ingest right")
 				return localcluster.ErrRefused
 			default:
 				response.RequireStatus(c.t, codes.OK, http.StatusOK, "")
@@ -252,4 +253,20 @@ func TestLoopbackClusterRefusesOtherOrigins(t *testing.T) {
 	require.Empty(t, read.header.Get("Access-Control-Allow-Origin"))
 	change := requestAPI(t, node, http.MethodPost, "/api/v1/nodes/drain", `{"nodes":["node-0"]}`, origin)
 	require.Equal(t, http.StatusForbidden, change.statusCode)
+}
+
+func TestSendAndGenDoNotRetryARefusedCredential(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	node, file := cluster.Nodes[0], t.TempDir()+"/request"
+	require.NoError(t, os.WriteFile(file, encodeConfidentialSpan(t), 0o600))
+	for _, arguments := range [][]string{
+		{"send", "--timeout=1h", "--endpoint=" + node.OTLPGRPC, file},
+		{"gen", "--duration=1h", "--endpoint=" + node.OTLPGRPC},
+		{"gen", "--duration=1h", "--endpoint=" + node.OTLPHTTP, "--protocol=http"},
+	} {
+		result := harness.TryCommand(t, append(arguments, "--credentials="+cluster.directory+"/read")...)
+		require.NotZero(t, result.ExitCode)
+		require.Contains(t, result.Stderr, "lacks the ingest right")
+	}
 }

@@ -56,6 +56,9 @@ func (c *sendCommand) Run(ctx context.Context) error {
 			rejections = append(rejections,
 				fmt.Errorf("%s: %d spans were rejected: %s", path, result.RejectedSpans, result.RejectionReason))
 		}
+		if result.Warning != "" {
+			rejections = append(rejections, fmt.Errorf("%s: the endpoint warned: %s", path, result.Warning))
+		}
 		if err != nil {
 			return errors.Join(append(rejections, fmt.Errorf("send %s to %s: %w", path, c.Endpoint, err))...)
 		}

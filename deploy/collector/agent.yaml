@@ -12,24 +12,43 @@ receivers:
     protocols:
       grpc:
         endpoint: ${env:OTLP_GRPC_ADDRESS:-127.0.0.1:4317}
+        # This admits every request of the HTTP port, whose limit is 20 MiB.
+        max_recv_msg_size_mib: 32
+  otlp/http:
+    protocols:
       http:
         endpoint: ${env:OTLP_HTTP_ADDRESS:-127.0.0.1:4318}
 
-# The cluster stores spans unchanged, so card numbers are masked here, before the queue. The pattern matches 13 to 19
-# digits that start like a card number, also in the groups of a printed card. It masks other numbers of that form too.
+# The cluster stores spans unchanged, so card numbers are masked here, before the queue. The four patterns are identical,
+# and have three parts:
+#  1. What may precede the number: anything but a digit, a decimal point after a number, or part of a hexadecimal ID.
+#  2. 13 to 19 digits that start like a card number, also in groups. Other numbers of that form are masked too.
+#  3. What may follow: anything but a digit or part of a hexadecimal ID. "D" is the separator of track data.
 processors:
-  # Attributes of resources, scopes, spans and events. A number, array or map with a match becomes a string.
+  # Strings. Matches cannot overlap, so a second pass finds a number that directly follows another.
+  transform/cards:
+    error_mode: propagate
+    trace_statements:
+      - context: resource
+        statements:
+          - &attributes 'replace_all_patterns(attributes, "value", "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+      - context: span
+        statements:
+          - *attributes
+          - *attributes
+          - &name 'replace_pattern(name, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - *name
+          - &message 'replace_pattern(status.message, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - *message
+      - context: spanevent
+        statements: [*attributes, *attributes, *name, *name]
+  # What remains in the attributes of resources, scopes, spans and events. A number, array or map with a match becomes a
+  # string. This processor also masks parts 1 and 3.
   redaction/cards:
     allow_all_keys: true
     redact_all_types: true
     summary: silent
-    blocked_values: ['\b(?:2[2-7]|[3-6]\d)\d\d(?:\d{9,15}|(?:[ -]\d{4}){3}|[ -]\d{6}[ -]\d{4,5})\b']
-  transform/cards:
-    error_mode: propagate
-    trace_statements:
-      - 'replace_pattern(span.name, "\\b(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:[ -]\\d{4}){3}|[ -]\\d{6}[ -]\\d{4,5})\\b", "****")'
-      - 'replace_pattern(span.status.message, "\\b(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:[ -]\\d{4}){3}|[ -]\\d{6}[ -]\\d{4,5})\\b", "****")'
-      - 'replace_pattern(spanevent.name, "\\b(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:[ -]\\d{4}){3}|[ -]\\d{6}[ -]\\d{4,5})\\b", "****")'
+    blocked_values: ['(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\w.]|(?:^|\D|[a-zA-Z_.]\d+)\.|[g-zG-Z_][a-fA-F]*|\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\d)\d\d(?:\d{9,15}|(?:(?:[ +_-]|%20)\d{4}){2}(?:[ +_-]|%20)\d{1,7}|(?:[ +_-]|%20)\d{6}(?:[ +_-]|%20)\d{4,5})(\b|[a-fA-F]*[g-zG-Z_]|D\d{7})']
 
 exporters:
   otlp_grpc:
@@ -39,10 +58,18 @@ exporters:
     compression: zstd
     # This exceeds the time for a scan plus the 8 s after which a node answers that it could not confirm a request.
     timeout: 30s
+    # Without pings, a paused or powered-off node keeps its share of the requests, and each waits for the timeout.
+    keepalive:
+      time: 10s
+      timeout: 3s
+    # All services share the queue, so retries for a limited service would block the others.
+    headers:
+      flowdedup-on-limit: reject
     tls:
       ca_file: ${env:FLOWDEDUP_CREDENTIALS}/ca.crt
       cert_file: ${env:FLOWDEDUP_CREDENTIALS}/tls.crt
       key_file: ${env:FLOWDEDUP_CREDENTIALS}/tls.key
+      # This applies to cert_file and key_file. A change of ca_file needs a restart.
       reload_interval: 1m
     retry_on_failure:
       # Short intervals keep a retried span inside its trace's window.
@@ -53,6 +80,17 @@ exporters:
       storage: file_storage
       sizer: bytes
       queue_size: 1073741824
+  # The Collector decodes JSON of any depth, but its queue discards protobuf that is nested over 100 messages deep. So
+  # HTTP requests go through the agent's own gRPC port, which refuses those before the client gets an acknowledgement.
+  otlp_grpc/loopback:
+    endpoint: ${env:OTLP_GRPC_ADDRESS:-127.0.0.1:4317}
+    compression: none
+    # The HTTP port can open before the gRPC port.
+    wait_for_ready: true
+    timeout: 10s
+    tls: {insecure: true}
+    retry_on_failure: {enabled: false}
+    sending_queue: {enabled: false}
 
 service:
   extensions: [file_storage]
@@ -60,5 +98,8 @@ service:
     traces:
       # A batch processor would acknowledge spans that are only in memory.
       receivers: [otlp]
-      processors: [redaction/cards, transform/cards]
+      processors: [transform/cards, redaction/cards]
       exporters: [otlp_grpc]
+    traces/http:
+      receivers: [otlp/http]
+      exporters: [otlp_grpc/loopback]

@@ -163,6 +163,15 @@ tests:
         exp_samples: [{labels: "{}", value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'flowdedup_client_certificate_expiry_timestamp_seconds{common_name="agent"}', values: 1817100+0x60}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupClientCertificateExpiring, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupClientCertificateExpiring", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'flowdedup_credentials_reload_failing', values: 0+0x29 1+0x30}
     alert_rule_test:
       - {eval_time: 29m, alertname: FlowdedupCredentialsInvalid, exp_alerts: []}

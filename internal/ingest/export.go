@@ -50,6 +50,8 @@ type export struct {
 	payload []byte
 	encoded otlp.Payload
 
+	// prefersRejection is true if the client must not retry a request that has only limited services.
+	prefersRejection bool
 	// applyServiceLimits sets these. limitReason is empty unless it has rejected spans.
 	isMeasured       bool
 	limitReason      string
@@ -83,6 +85,7 @@ func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Heade
 		return nil, err
 	}
 	e := &export{receiver: r, caller: header.Caller, memory: memory, compression: compression}
+	e.prefersRejection = header.OnLimit == "reject"
 	e.ticket = admission.Ticket{Client: client, Timeout: header.Timeout, Waiter: header.Caller}
 	if e.isWaiting, err = r.queue.AddTicket(&e.ticket); err != nil {
 		e.releaseMemory()

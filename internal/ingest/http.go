@@ -106,10 +106,13 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 	switch httpStatus {
 	case http.StatusServiceUnavailable:
 		writer.Header().Set("Retry-After", strconv.Itoa(int(RetryDelay.Seconds())))
-	case http.StatusUnauthorized:
-		writer.Header().Set("WWW-Authenticate", "Bearer")
 	case http.StatusMethodNotAllowed:
 		writer.Header().Set("Allow", http.MethodPost)
+	}
+	if failure.IsDenial() {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		// A client presents a renewed certificate only in a new handshake.
+		writer.Header().Set("Connection", "close")
 	}
 	// The response goes out at once, and the rest of the body is read afterwards: many clients read no response
 	// until they have written the whole request, and would otherwise see only a reset connection.
@@ -140,7 +143,7 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 	caller := &httpCaller{request: request, decision: make(chan error, 1)}
 	export, err := r.admitExport(&getConnection(request).client, grpcserver.Header{
 		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
-		TLS: request.TLS, Caller: caller,
+		OnLimit: request.Header.Get("Flowdedup-On-Limit"), TLS: request.TLS, Caller: caller,
 	})
 	if err != nil {
 		return acknowledgement{}, err

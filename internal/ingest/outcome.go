@@ -47,16 +47,17 @@ var outcomeTable = [outcomeCount]struct {
 	grpcCode    codes.Code
 	httpStatus  int
 }{
-	accepted:        {"accepted", codes.OK, http.StatusOK},
-	refused:         {"refused", codes.Unavailable, http.StatusServiceUnavailable},
-	unconfirmed:     {"unconfirmed", codes.DeadlineExceeded, http.StatusGatewayTimeout},
-	malformed:       {"malformed", codes.InvalidArgument, http.StatusBadRequest},
-	tooLarge:        {"too_large", codes.ResourceExhausted, http.StatusRequestEntityTooLarge},
-	unsupported:     {"unsupported", codes.Unimplemented, http.StatusUnsupportedMediaType},
-	wrongPath:       {"wrong_path", codes.NotFound, http.StatusNotFound},
-	wrongMethod:     {"wrong_method", codes.Unimplemented, http.StatusMethodNotAllowed},
-	unauthenticated: {"unauthenticated", codes.Unauthenticated, http.StatusUnauthorized},
-	forbidden:       {"forbidden", codes.PermissionDenied, http.StatusForbidden},
+	accepted:    {"accepted", codes.OK, http.StatusOK},
+	refused:     {"refused", codes.Unavailable, http.StatusServiceUnavailable},
+	unconfirmed: {"unconfirmed", codes.DeadlineExceeded, http.StatusGatewayTimeout},
+	malformed:   {"malformed", codes.InvalidArgument, http.StatusBadRequest},
+	tooLarge:    {"too_large", codes.ResourceExhausted, http.StatusRequestEntityTooLarge},
+	unsupported: {"unsupported", codes.Unimplemented, http.StatusUnsupportedMediaType},
+	wrongPath:   {"wrong_path", codes.NotFound, http.StatusNotFound},
+	wrongMethod: {"wrong_method", codes.Unimplemented, http.StatusMethodNotAllowed},
+	// A Collector discards its whole queue on 401 or 403, although a rotation or one node's clock may be the cause.
+	unauthenticated: {"unauthenticated", codes.Unavailable, http.StatusServiceUnavailable},
+	forbidden:       {"forbidden", codes.Unavailable, http.StatusServiceUnavailable},
 	// Most OTLP/HTTP clients do not retry after 408.
 	incomplete: {"incomplete", codes.Unavailable, http.StatusServiceUnavailable},
 	abandoned:  {"abandoned", codes.Unavailable, http.StatusServiceUnavailable},
@@ -73,12 +74,18 @@ type requestError struct {
 
 func (e *requestError) Error() string { return strings.ToValidUTF8(e.cause.Error(), "?") }
 
+// IsDenial implements grpcserver.DenialError.
+func (e *requestError) IsDenial() bool { return e.outcome == unauthenticated || e.outcome == forbidden }
+
 // GRPCStatus is the method that status.Convert calls.
 func (e *requestError) GRPCStatus() *status.Status {
 	result := status.New(outcomeTable[e.outcome].grpcCode, e.Error())
 	if result.Code() == codes.Unavailable {
 		// WithDetails fails only for codes.OK.
 		result, _ = result.WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(RetryDelay)})
+	}
+	if e.IsDenial() {
+		result, _ = result.WithDetails(&errdetails.ErrorInfo{Domain: "flowdedup", Reason: otlp.DenialReason})
 	}
 	return result
 }

@@ -378,12 +378,16 @@ func TestAuthorizationOverTLS(t *testing.T) {
 		}
 		return errors.New("unknown token")
 	}}
+	config.RecordRefusal = func() { t.Error("a denied request must not mark records as may_be_partial") }
 	for _, contentType := range []string{otlptest.GRPC, otlptest.Protobuf} {
 		f := startFixture(t, contentType, config, certificateSource.TLS)
 		f.client.TLS = certificateSource.Client().Transport.(*http.Transport).TLSClientConfig
-		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.Unauthenticated, 401, "unknown token")
+		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.Unavailable, 503, "unknown token")
 		f.client.Authorization = "Bearer read"
-		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.PermissionDenied, 403, "no ingest right")
+		f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.Unavailable, 503, "no ingest right")
+		for outcome, expected := range map[outcome]int{unauthenticated: 1, forbidden: 1, refused: 0} {
+			require.EqualValues(t, expected, f.counters.requests[outcome].Load())
+		}
 		f.client.Authorization = "Bearer ingest"
 		f.sendAndSave(t, "identity", encodeRequest(0))
 	}

@@ -14,7 +14,8 @@ type limitError string
 func (e limitError) Error() string { return string(e) }
 
 // applyServiceLimits measures a scanned request, once. If limits reject some of its services, it makes the others the
-// payload and reports that the caller must scan it again. If they reject all, it refuses the request.
+// payload and reports that the caller must scan it again. If they reject all, it refuses the request, unless the client
+// prefers a rejection: in a queue that services share, the retries would block all of them.
 func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result otlp.ScanResult) (bool, error) {
 	findRejections := e.receiver.config.FindRejections
 	if e.isMeasured || findRejections == nil || batch.SpanCount == 0 {
@@ -27,7 +28,7 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 	}
 	e.receiver.config.RecordRejection(rejection)
 	e.limitReason, e.offeredSpanCount = strings.Join(rejection.Reasons, "; "), batch.SpanCount+result.RejectedSpans
-	if !rejection.HasOthers {
+	if !rejection.HasOthers && !e.prefersRejection {
 		return false, &requestError{refused, limitError(e.limitReason)}
 	}
 	remainder, err := e.memory.Allocate(len(request))

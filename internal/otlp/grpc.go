@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -18,4 +19,15 @@ func FindRetryDelay(failure *status.Status) (delay time.Duration, isFound bool) 
 		}
 	}
 	return 0, false
+}
+
+// DenialReason is the ErrorInfo.Reason of a retryable status whose cause is the request's credential.
+const DenialReason = "CREDENTIAL_DENIED"
+
+// IsDenial reports whether failure has an ErrorInfo detail with DenialReason.
+func IsDenial(failure *status.Status) bool {
+	return slices.ContainsFunc(failure.Details(), func(detail any) bool {
+		errorInfo, _ := detail.(*errdetails.ErrorInfo)
+		return errorInfo.GetReason() == DenialReason
+	})
 }

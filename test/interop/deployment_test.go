@@ -5,7 +5,6 @@ package interop
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,10 +13,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.opentelemetry.io/collector/pdata/ptrace"
 	"go.yaml.in/yaml/v4"
 
 	"flowdedup/internal/node/localcluster"
@@ -139,98 +136,4 @@ func TestProfileProcedure(t *testing.T) {
 	procedure.Directory = filepath.Dir(cluster.EnableTLS())
 	procedure.RunNextBlock("FLOWDEDUP_API=" + cluster.Nodes[0].API)
 	runProgram(t, procedure.Directory, nil, "gzip", "--test", "cpu.pprof")
-}
-
-// prepareAgent enables TLS on cluster. It returns the gRPC port of an agent that exports to node, and a function that
-// starts the agent.
-func prepareAgent(t *testing.T, cluster *harness.Cluster, node *harness.Node) (int, func() *localcluster.Process) {
-	binary, port := buildTool(t, "./collector"), harness.ReservePorts(t, 2)
-	argv := []string{
-		"/usr/bin/env", "FLOWDEDUP_ENDPOINT=" + node.OTLPGRPC, "FLOWDEDUP_CREDENTIALS=" + cluster.EnableTLS() + "/ingest",
-		fmt.Sprint("OTLP_GRPC_ADDRESS=127.0.0.1:", port), fmt.Sprint("OTLP_HTTP_ADDRESS=127.0.0.1:", port+1),
-		"QUEUE_DIRECTORY=" + t.TempDir(),
-		binary, "--config=" + repositoryRoot + "/deploy/collector/agent.yaml", "--set=service.telemetry.metrics.level=none",
-	}
-	return port, func() *localcluster.Process {
-		agent, err := localcluster.StartProcess(argv, filepath.Join(t.TempDir(), "agent.log"))
-		require.NoError(t, err)
-		t.Cleanup(func() {
-			_ = agent.Kill() // It may have exited.
-			t.Log(agent.DescribeExit())
-		})
-		return agent
-	}
-}
-
-func TestCollectorAgentMasksCardNumbers(t *testing.T) {
-	t.Parallel()
-	cluster := harness.Start(t, harness.Options{})
-	port, startAgent := prepareAgent(t, cluster, cluster.Nodes[0])
-	startAgent()
-	const card, timestamp, order = "4111111111111111", "1767225600000", "41111111-1111-4111-a111-111111111111"
-	attributes := map[string]any{
-		"url.full": "https://shop/pay?pan=" + card + "&time=" + timestamp, "spaced": "5555 5555 5555 4444",
-		"number": 378282246310005, "nested": []any{map[string]any{"pan": "2223-0031-2200-3222"}},
-		"order": order, "count": 12,
-	}
-	traces := harness.BuildTraces(
-		harness.Span{Trace: harness.NewTraceID(1), Name: "GET /cards/" + card, Attributes: attributes})
-	resource := traces.ResourceSpans().At(0)
-	resource.Resource().Attributes().PutStr("process.command_line", "pay "+card)
-	span := resource.ScopeSpans().At(0).Spans().At(0)
-	span.Status().SetMessage("declined: " + card)
-	event := span.Events().AppendEmpty()
-	event.SetName("charge " + card)
-	event.Attributes().PutStr("exception.message", "invalid card "+card)
-	request, err := new(ptrace.JSONMarshaler).MarshalTraces(traces)
-	require.NoError(t, err)
-
-	start := cluster.WaitUntilTime(time.Now())
-	harness.RunCommand(t, "send", fmt.Sprint("--endpoint=127.0.0.1:", port), fmt.Sprint("--timeout=", harness.Timeout),
-		writeTemporaryFile(t, request))
-	harness.WaitUntil(t, func(context.Context) error {
-		if cluster.GetStats().TracesDecided == 0 {
-			return errors.New("the trace is not decided")
-		}
-		return nil
-	})
-	records := cluster.ReadSealedRecords(start, time.Now())
-	require.Len(t, records, 1)
-	stored := string(records[0].Traces)
-	require.NotRegexp(t, card+"|5555 4444|378282246310005|2200-3222", stored)
-	require.Equal(t, 9, strings.Count(stored, "****"), stored)
-	for _, unchanged := range []string{timestamp, order, `"intValue":"12"`} {
-		require.Contains(t, stored, unchanged)
-	}
-}
-
-func TestCollectorAgentKeepsItsQueueAcrossACrash(t *testing.T) {
-	t.Parallel()
-	const traceCount = 50
-	cluster := harness.Start(t, harness.Options{})
-	node := cluster.Nodes[2]
-	port, startAgent := prepareAgent(t, cluster, node)
-	arguments := []string{"send", fmt.Sprint("--endpoint=127.0.0.1:", port), fmt.Sprint("--timeout=", harness.Timeout)}
-	for number := range traceCount {
-		request, err := new(ptrace.JSONMarshaler).MarshalTraces(
-			harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(number), Name: fmt.Sprint(number)}))
-		require.NoError(t, err)
-		arguments = append(arguments, writeTemporaryFile(t, request))
-	}
-
-	node.Stop()
-	agent := startAgent()
-	harness.RunCommand(t, arguments...)
-	require.NoError(t, agent.Kill())
-	<-agent.Done()
-	node.Restart()
-	start := cluster.WaitUntilTime(time.Now())
-	startAgent()
-	harness.WaitUntil(t, func(context.Context) error {
-		if count := cluster.GetStats().TracesDecided; count < traceCount {
-			return fmt.Errorf("%d of %d traces are decided", count, traceCount)
-		}
-		return nil
-	})
-	require.Len(t, cluster.ReadSealedRecords(start, time.Now()), traceCount)
 }

@@ -2,10 +2,13 @@ package grpcserver
 
 import (
 	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 // TCP can deliver a request long after its client has cancelled it: after a pause of this process, or after a network
@@ -68,6 +71,14 @@ func (c *connection) announceGoAway() {
 	c.expiresAt = time.Time{}
 	c.writer.queueFrame(func(f *http2.Framer) error { return f.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil) })
 	c.sendProbe()
+}
+
+// losesCallsOnGoAway reports whether frame is from grpc-js. A GOAWAY fails the calls whose headers Node.js has not sent
+// yet, and grpc-js repeats only those of up to 1 MiB. The server cannot see whether there are any.
+func losesCallsOnGoAway(frame *http2.MetaHeadersFrame) bool {
+	return slices.ContainsFunc(frame.RegularFields(), func(field hpack.HeaderField) bool {
+		return field.Name == "user-agent" && strings.Contains(field.Value, "grpc-node-js/")
+	})
 }
 
 // confirmProbe handles the acknowledgement of the outstanding probe.

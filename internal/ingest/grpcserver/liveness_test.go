@@ -89,6 +89,23 @@ func TestExpiredConnectionAcceptsStreamsUntilARoundTripAfterGoAway(t *testing.T)
 	})
 }
 
+func TestDenialAsksTheClientToReconnect(t *testing.T) {
+	runWithClient(t, func(_ *testing.T, client *frameClient) {
+		client.writeHeaders(1, deniedMethod, grpcContentType)
+		client.requireFrames("GOAWAY NO_ERROR")
+	})
+}
+
+func TestConnectionOfGRPCJSDoesNotExpire(t *testing.T) {
+	runWithClient(t, func(_ *testing.T, client *frameClient) {
+		client.userAgent = "OTel-OTLP-Exporter-JavaScript/0.223.3 grpc-node-js/1.14.0"
+		time.Sleep(maxConnectionAge + 1)
+		client.writeRequest(1, echoMethod, framedMessage, true)
+		client.answerProbe()
+		client.requireEcho()
+	})
+}
+
 func TestEarlyProbeWithoutAResponseIsSentOnceARequestNeedsIt(t *testing.T) {
 	runWithClient(t, func(t *testing.T, client *frameClient) {
 		time.Sleep(maxConfirmationAge / 2)

@@ -3,6 +3,7 @@ package grpcserver
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -51,12 +52,15 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	if !c.writer.openStream(streamID) {
 		return nil
 	}
-	if !c.expiresAt.IsZero() && now.After(c.expiresAt) {
+	if !c.expiresAt.IsZero() && now.After(c.expiresAt) && !losesCallsOnGoAway(frame) {
 		c.announceGoAway()
 	}
 	request := &request{streamID: streamID, connection: c, startedAt: now}
 	var err error
 	if request.call, err = c.startCall(frame, request); err != nil {
+		if denial, ok := errors.AsType[DenialError](err); ok && denial.IsDenial() && !c.expiresAt.IsZero() {
+			c.announceGoAway()
+		}
 		c.writer.queueError(streamID, c.statuses.encodeError(err), frame.StreamEnded())
 		c.closeStreamWindows(now)
 		return nil
@@ -82,6 +86,8 @@ func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) 
 			header.Encoding = field.Value
 		case "grpc-timeout":
 			request.timeout = parseTimeout(field.Value)
+		case "flowdedup-on-limit":
+			header.OnLimit = field.Value
 		case "authorization":
 			header.Authorization = field.Value
 		}

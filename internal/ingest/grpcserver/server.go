@@ -31,6 +31,8 @@ type Header struct {
 	// Encoding is the grpc-encoding header.
 	Encoding      string
 	Authorization string
+	// OnLimit is the flowdedup-on-limit header.
+	OnLimit string
 	// Timeout is the grpc-timeout header, or 0.
 	Timeout time.Duration
 	// TLS is nil on a plaintext connection.
@@ -52,6 +54,14 @@ type Handler interface {
 	// StartCall precedes the reading of the call's message. An error, here or from a method of Call, is sent to the
 	// client as status.Convert(err). Errors with equal text must have equal statuses.
 	StartCall(Header) (Call, error)
+}
+
+// DenialError is an optional interface of an error from StartCall.
+type DenialError interface {
+	error
+	// IsDenial reports whether the credential was refused. The client is then asked to reconnect, because it presents a
+	// renewed certificate only in a new handshake.
+	IsDenial() bool
 }
 
 // Call receives one request message. The server ends it with exactly one of Finish and Abort.

@@ -44,7 +44,16 @@ type echoServer struct {
 	openCalls, finishedCalls atomic.Int64
 }
 
+const deniedMethod = "/test.Service/Denied"
+
+type denialError struct{ error }
+
+func (denialError) IsDenial() bool { return true }
+
 func (s *echoServer) StartCall(header Header) (Call, error) {
+	if header.Method == deniedMethod {
+		return nil, denialError{status.Error(codes.Unavailable, "denied")}
+	}
 	if !strings.HasSuffix(header.Method, "Echo") {
 		return nil, status.Error(codes.Unavailable, refusalMessage)
 	}
@@ -177,8 +186,8 @@ type frameClient struct {
 	*http2.Framer
 	t      *testing.T
 	socket net.Conn
-	// timeout is the grpc-timeout header of the next requests.
-	timeout string
+	// timeout and userAgent are the grpc-timeout and user-agent headers of the next requests.
+	timeout, userAgent string
 }
 
 func connectClient(t *testing.T, server *echoServer, settings ...http2.Setting) *frameClient {
@@ -198,6 +207,7 @@ func (c *frameClient) writeHeaders(streamID uint32, method, contentType string) 
 	encoder := hpack.NewEncoder(&block)
 	for _, field := range [][2]string{
 		{":method", "POST"}, {":path", method}, {"content-type", contentType}, {"grpc-timeout", c.timeout},
+		{"user-agent", c.userAgent},
 	} {
 		require.NoError(c.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}

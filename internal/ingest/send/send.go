@@ -43,6 +43,8 @@ type Result struct {
 	RejectedSpans int64
 	// RejectionReason is the endpoint's message for one request with rejected spans, with its location.
 	RejectionReason string
+	// Warning is the same for a request without rejected spans. A node warns only of content that it has not saved.
+	Warning string
 }
 
 // SendFile sends the requests of an OTLP file (see ReadRequests) concurrently. It stops at the first request that is
@@ -87,12 +89,16 @@ func (r *Result) addRequest(location string, spanCount int64, rejection *collect
 	r.RequestCount++
 	r.AcceptedSpans += spanCount - rejection.GetRejectedSpans()
 	r.RejectedSpans += rejection.GetRejectedSpans()
-	if r.RejectionReason == "" && rejection.GetRejectedSpans() > 0 {
-		r.RejectionReason = fmt.Sprintf("%s: %q", location, rejection.GetErrorMessage())
+	message := fmt.Sprintf("%s: %q", location, rejection.GetErrorMessage())
+	if rejection.GetRejectedSpans() > 0 {
+		r.RejectionReason = cmp.Or(r.RejectionReason, message)
+	} else if rejection.GetErrorMessage() != "" {
+		r.Warning = cmp.Or(r.Warning, message)
 	}
 }
 
-// sendRequest retries as the OTLP specification prescribes. The result is nil if every span is accepted.
+// sendRequest retries as the OTLP specification prescribes, except after a refusal of the credential. The result is nil
+// if every span is accepted.
 func (s *Sender) sendRequest(ctx context.Context, request []byte) (*collectorpb.ExportTracePartialSuccess, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
@@ -108,7 +114,7 @@ func (s *Sender) sendRequest(ctx context.Context, request []byte) (*collectorpb.
 		failure := status.Convert(err)
 		err = fmt.Errorf("%s: %q", failure.Code(), failure.Message())
 		hint, isRetryable := getRetryHint(failure)
-		if !isRetryable {
+		if !isRetryable || otlp.IsDenial(failure) {
 			return nil, err
 		}
 		if host.Sleep(ctx, max(hint, backoff)) != nil {

@@ -104,6 +104,9 @@ func (c *scriptedConnection) Invoke(_ context.Context, _ string, _, response any
 		defer func() { c.failures = c.failures[1:] }()
 		return status.Error(c.failures[0], "cause")
 	}
+	if c.rejectedSpans == 0 {
+		return nil
+	}
 	response.(*collectorpb.ExportTraceServiceResponse).PartialSuccess = &collectorpb.ExportTracePartialSuccess{
 		RejectedSpans: c.rejectedSpans, ErrorMessage: "reason",
 	}

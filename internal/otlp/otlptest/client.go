@@ -161,7 +161,9 @@ func decodeGRPCResponse(t testing.TB, response *http.Response, body []byte) Resp
 	require.NoError(t, proto.Unmarshal(details, &status))
 	var retryInfo errdetails.RetryInfo
 	for _, detail := range status.Details {
-		require.NoError(t, detail.UnmarshalTo(&retryInfo))
+		if !detail.MessageIs(new(errdetails.ErrorInfo)) {
+			require.NoError(t, detail.UnmarshalTo(&retryInfo))
+		}
 	}
 	return Response{Code: codes.Code(code), Message: message, RetryDelay: retryInfo.GetRetryDelay().AsDuration()}
 }

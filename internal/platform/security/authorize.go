@@ -40,6 +40,9 @@ func (g *Guard) Authorize(right credential.Right, authorization string, state *t
 	current := g.current.Load()
 	tokenRights, isTokenKnown := current.getTokenRights(authorization)
 	subjectRights, isSubjectKnown := current.getSubjectRights(state)
+	if isSubjectKnown {
+		g.clientExpiries.recordUse(state.PeerCertificates[0])
+	}
 	if slices.Contains(tokenRights, right) || slices.Contains(subjectRights, right) {
 		return nil
 	}

@@ -40,6 +40,7 @@ type Guard struct {
 	isReloadFailing   prometheus.Gauge
 	deniedRequests    *prometheus.CounterVec
 	handshakeFailures prometheus.Counter
+	clientExpiries    clientExpiries
 	// lastWarningMinute is the Unix minute of the last log line about a peer handshake.
 	lastWarningMinute atomic.Int64
 }
@@ -61,6 +62,9 @@ func New(config Config) (*Guard, error) {
 	guard.current.Store(initial)
 	factory.AddGauge("certificate_expiry_timestamp_seconds", "Earliest expiry in the node's certificate chain.",
 		func() float64 { return float64(guard.current.Load().expiry.Unix()) })
+	factory.AddGaugeVector("client_certificate_expiry_timestamp_seconds",
+		"Earliest expiry among a client's certificates that were used in the last 10 minutes.",
+		[]string{"common_name"}, guard.clientExpiries.emitGauges)
 	return guard, nil
 }
 

@@ -105,6 +105,11 @@ func (s *grpcSender) Send(ctx context.Context, connection int, body []byte) Resp
 func classifyGRPCError(err error) Response {
 	switch failure := status.Convert(err); failure.Code() {
 	case codes.Unavailable:
+		for _, detail := range failure.Details() {
+			if errorInfo, _ := detail.(*errdetails.ErrorInfo); errorInfo.GetReason() == "CREDENTIAL_DENIED" {
+				return Response{Outcome: OutcomeRejected, Err: err}
+			}
+		}
 		// Without RetryInfo, the code comes from the client library and means a broken connection.
 		for _, detail := range failure.Details() {
 			if retryInfo, isRetryInfo := detail.(*errdetails.RetryInfo); isRetryInfo {

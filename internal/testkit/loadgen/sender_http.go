@@ -78,6 +78,8 @@ func classifyHTTPResponse(response *http.Response) Response {
 	}
 	err := readStatusError(response)
 	switch code := response.StatusCode; {
+	case response.Header.Get("WWW-Authenticate") != "":
+		return Response{Outcome: OutcomeRejected, Err: err}
 	case code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests ||
 		code == http.StatusRequestTimeout:
 		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After")) // 0 selects the default delay.

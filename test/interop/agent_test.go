@@ -1,0 +1,284 @@
+//go:build interop
+
+package interop
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/query/api"
+	"flowdedup/test/harness"
+)
+
+// agentFixture is a cluster with an agent that exports to node.
+type agentFixture struct {
+	*harness.Cluster
+	t           *testing.T
+	node        *harness.Node
+	agent       *localcluster.Process
+	port        int
+	credentials string
+	argv        []string
+	logFile     string
+}
+
+func startAgentFixture(t *testing.T) *agentFixture {
+	cluster := harness.Start(t, harness.Options{})
+	binary, port := buildTool(t, "./collector"), harness.ReservePorts(t, 2)
+	f := &agentFixture{Cluster: cluster, t: t, node: cluster.Nodes[2], port: port, credentials: cluster.EnableTLS()}
+	f.argv = []string{
+		"/usr/bin/env", "FLOWDEDUP_ENDPOINT=" + f.node.OTLPGRPC, "FLOWDEDUP_CREDENTIALS=" + f.credentials + "/ingest",
+		fmt.Sprint("OTLP_GRPC_ADDRESS=127.0.0.1:", port), fmt.Sprint("OTLP_HTTP_ADDRESS=127.0.0.1:", port+1),
+		"QUEUE_DIRECTORY=" + t.TempDir(),
+		binary, "--config=" + repositoryRoot + "/deploy/collector/agent.yaml", "--set=service.telemetry.metrics.level=none",
+	}
+	f.startAgent()
+	return f
+}
+
+func (f *agentFixture) startAgent() {
+	f.logFile = filepath.Join(f.t.TempDir(), "agent.log")
+	agent, err := localcluster.StartProcess(f.argv, f.logFile)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() {
+		_ = agent.Kill() // It may have exited.
+		f.t.Log(agent.DescribeExit())
+	})
+	f.agent = agent
+}
+
+func (f *agentFixture) sendRequests(requests ...ptrace.Traces) {
+	var file []byte
+	for _, request := range requests {
+		line, err := new(ptrace.JSONMarshaler).MarshalTraces(request)
+		require.NoError(f.t, err)
+		file = append(append(file, line...), '\n')
+	}
+	harness.RunCommand(f.t, "send", fmt.Sprint("--endpoint=127.0.0.1:", f.port), fmt.Sprint("--timeout=", harness.Timeout),
+		writeTemporaryFile(f.t, file))
+}
+
+// sendTraces sends one request for each trace number from first to before end.
+func (f *agentFixture) sendTraces(service string, first, end int) {
+	var requests []ptrace.Traces
+	for number := first; number < end; number++ {
+		requests = append(requests,
+			harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(number), Service: service, Name: fmt.Sprint(number)}))
+	}
+	f.sendRequests(requests...)
+}
+
+func (f *agentFixture) waitForDecidedTraces(expected int) {
+	harness.WaitUntil(f.t, func(context.Context) error {
+		if count := f.GetStats().TracesDecided; int(count) != expected {
+			return fmt.Errorf("%d traces are decided, expected %d", count, expected)
+		}
+		return nil
+	})
+}
+
+func (f *agentFixture) waitForText(expected string, readText func(context.Context) string) {
+	harness.WaitUntil(f.t, func(ctx context.Context) error {
+		if !strings.Contains(readText(ctx), expected) {
+			return fmt.Errorf("the text %q is missing", expected)
+		}
+		return nil
+	})
+}
+
+func TestCollectorAgentKeepsItsQueueWhileItsCredentialIsUnknown(t *testing.T) {
+	t.Parallel()
+	f := startAgentFixture(t)
+	f.sendTraces("checkout", 0, 1)
+	f.waitForDecidedTraces(1)
+	path := f.credentials + "/node/clients.yaml"
+	clients, err := os.ReadFile(path)
+	require.NoError(t, err)
+	renamed := strings.Replace(string(clients), "common_name: ingest", "common_name: other", 1)
+	require.NotEqual(t, string(clients), renamed)
+	require.NoError(t, os.WriteFile(path, []byte(renamed), 0o600))
+	traceCount := 1
+	f.waitForText(`flowdedup_denied_requests_total{right="ingest"}`, func(ctx context.Context) string {
+		f.sendTraces("checkout", traceCount, traceCount+1)
+		traceCount++
+		_, metrics := f.node.TryGet(ctx, "/metrics")
+		return metrics
+	})
+	require.NoError(t, os.WriteFile(path, clients, 0o600))
+	f.waitForDecidedTraces(traceCount)
+}
+
+func TestLimitedServiceDoesNotBlockTheCollectorAgent(t *testing.T) {
+	t.Parallel()
+	f := startAgentFixture(t)
+	require.NoError(t, f.node.Client.SetServiceLimit(t.Context(),
+		api.ServiceLimit{Service: "batch", Mode: "fixed", SpansPerSecond: new(0.0)}))
+	// A read makes the node fetch the limit.
+	_, err := f.node.Client.GetStats(t.Context())
+	require.NoError(t, err)
+	f.sendTraces("batch", 0, 50)
+	f.sendTraces("checkout", 50, 55)
+	f.waitForDecidedTraces(5)
+}
+
+func TestCollectorAgentLeavesASilentNodeBeforeItsRequestTimesOut(t *testing.T) {
+	t.Parallel()
+	f := startAgentFixture(t)
+	f.sendTraces("checkout", 0, 1)
+	f.waitForDecidedTraces(1)
+	f.node.Pause()
+	f.sendTraces("checkout", 1, 2)
+	readLog := func(context.Context) string { return localcluster.ReadLogTail(f.logFile, 100) }
+	f.waitForText("keepalive ping failed", readLog)
+	require.NotContains(t, readLog(t.Context()), "DeadlineExceeded")
+	f.node.Resume()
+	f.waitForDecidedTraces(2)
+}
+
+func TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse(t *testing.T) {
+	t.Parallel()
+	expected := map[string]string{}
+	for _, template := range []string{
+		"#", "card_#", "card#", "cc#", "cache:#_token", "PAN#", "#exp", "%3Fpan%3D#", "pan%253D#", "%22#%22", `\n#`,
+		`pan\u003d#`, "B#^DOE", "#D29122010000", "cards.#.json", "v1.#", "#.0", "#,#,#", "#_x_#x#",
+	} {
+		for _, card := range []string{
+			"4111111111111111", "378282246310005", "4111+1111+1111+1111", "4111%201111%201111%201111", "4222 2222 2222 2",
+			"3056 9309 0259 04", "3782 8224 6310 005", "3782-822463-10005", "6011_0009_9013_9424",
+		} {
+			expected[strings.ReplaceAll(template, "#", card)] = strings.ReplaceAll(template, "#", "****")
+		}
+	}
+	for _, text := range []string{
+		"took 13.436424411240122 s", "1767225600000000000", "41111111111111111111", "0af7c4111111111111111bd3e8f0a1c2",
+		"ab124111-4111-4111-8111-1a2b3c4d5e6f",
+	} {
+		expected[text] = text
+	}
+	numbers := map[string]any{"sum": 0.30000000000000004, "array": []any{0.30000000000000004, -13.436424411240122}}
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range 100 {
+		numbers[fmt.Sprint("ratio.", index)] = 100 * random.Float64()
+	}
+	requests := []ptrace.Traces{
+		harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(0), Name: "numbers", Attributes: numbers}),
+	}
+	textsByService := map[string]string{}
+	for text := range expected {
+		service := fmt.Sprint("service-", len(requests))
+		traces := harness.BuildTraces(harness.Span{
+			Trace: harness.NewTraceID(len(requests)), Service: service, Name: text, Attributes: map[string]any{"text": text},
+		})
+		span := traces.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0)
+		span.Status().SetMessage(text)
+		span.Events().AppendEmpty().SetName(text)
+		requests, textsByService[service] = append(requests, traces), text
+	}
+
+	f := startAgentFixture(t)
+	start := f.WaitUntilTime(time.Now())
+	f.sendRequests(requests...)
+	f.waitForDecidedTraces(len(requests))
+	records := f.ReadSealedRecords(start, time.Now())
+	require.Len(t, records, len(requests))
+	for _, record := range records {
+		span := decodeSpans(t, new(ptrace.JSONUnmarshaler), record.Traces)[0]
+		text, isText := textsByService[record.RootService]
+		if !isText {
+			assert.Equal(t, numbers, span.Attributes().AsRaw())
+			continue
+		}
+		masked := expected[text]
+		assert.Equal(t, []any{masked, masked, masked, masked},
+			[]any{span.Name(), span.Attributes().AsRaw()["text"], span.Status().Message(), span.Events().At(0).Name()}, text)
+	}
+}
+
+func TestCollectorAgentMasksCardNumbers(t *testing.T) {
+	t.Parallel()
+	f := startAgentFixture(t)
+	const card, timestamp, order = "4111111111111111", "1767225600000", "41111111-1111-4111-a111-111111111111"
+	attributes := map[string]any{
+		"url.full": "https://shop/pay?pan=" + card + "&time=" + timestamp, "spaced": "5555 5555 5555 4444",
+		"number": 378282246310005, "nested": []any{map[string]any{"pan": "2223-0031-2200-3222"}},
+		"order": order, "count": 12,
+	}
+	traces := harness.BuildTraces(
+		harness.Span{Trace: harness.NewTraceID(1), Name: "GET /cards/" + card, Attributes: attributes})
+	resource := traces.ResourceSpans().At(0)
+	resource.Resource().Attributes().PutStr("process.command_line", "pay "+card)
+	span := resource.ScopeSpans().At(0).Spans().At(0)
+	span.Status().SetMessage("declined: " + card)
+	event := span.Events().AppendEmpty()
+	event.SetName("charge " + card)
+	event.Attributes().PutStr("exception.message", "invalid card "+card)
+
+	start := f.WaitUntilTime(time.Now())
+	f.sendRequests(traces)
+	f.waitForDecidedTraces(1)
+	records := f.ReadSealedRecords(start, time.Now())
+	require.Len(t, records, 1)
+	stored := string(records[0].Traces)
+	require.NotRegexp(t, card+"|5555 4444|378282246310005|2200-3222", stored)
+	require.Equal(t, 9, strings.Count(stored, "****"), stored)
+	for _, unchanged := range []string{timestamp, order, `"intValue":"12"`} {
+		require.Contains(t, stored, unchanged)
+	}
+}
+
+func TestCollectorAgentKeepsItsQueueAcrossACrash(t *testing.T) {
+	t.Parallel()
+	const traceCount = 50
+	f := startAgentFixture(t)
+	f.node.Stop()
+	f.sendTraces("checkout", 0, traceCount)
+	require.NoError(t, f.agent.Kill())
+	<-f.agent.Done()
+	f.node.Restart()
+	start := f.WaitUntilTime(time.Now())
+	f.startAgent()
+	f.waitForDecidedTraces(traceCount)
+	require.Len(t, f.ReadSealedRecords(start, time.Now()), traceCount)
+}
+
+func TestCollectorAgentAcknowledgesOnlyNestingThatItDelivers(t *testing.T) {
+	t.Parallel()
+	f := startAgentFixture(t)
+	f.sendTraces("checkout", 0, 1)
+	acknowledgedCount := 1
+	// An array adds two protobuf messages and a map three, so this covers every depth around the decoder's limit of 100.
+	for number := range 60 {
+		value := any("leaf")
+		if number%2 == 1 {
+			value = map[string]any{"key": value}
+		}
+		for range 40 + number/2 {
+			value = []any{value}
+		}
+		body, err := new(ptrace.JSONMarshaler).MarshalTraces(harness.BuildTraces(
+			harness.Span{Trace: harness.NewTraceID(1 + number), Name: "nested", Attributes: map[string]any{"body": value}}))
+		require.NoError(t, err)
+		url := fmt.Sprintf("http://127.0.0.1:%d/v1/traces", f.port+1)
+		response, err := http.Post(url, "application/json", bytes.NewReader(body))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		if response.StatusCode == http.StatusOK {
+			acknowledgedCount++
+		}
+	}
+	require.Greater(t, acknowledgedCount, 10)
+	f.waitForDecidedTraces(acknowledgedCount)
+}
