@@ -45,6 +45,11 @@ Test: `TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse`.
 In `send_hides_unsaved_content`, it kept the message of `partial_success` only with a count above zero. It now prints any message and
 fails. Test: `TestSendFailsIfContentIsNotSaved`.
 
+## `send` could not read a rotated file after its compression
+
+In `send_rejects_compressed_rotated_file`, leading NUL bytes were skipped only before decompression, and not before an array or if there
+were fewer than four. Now they are. Test: `TestNULBytesBeforeJSONAreSkippedInsideCompression`.
+
 ## A GOAWAY made the JavaScript exporter drop batches
 
 In `js_reconnect_drops_batch`, 8 of 1,053 concurrent exports failed. A GOAWAY fails calls that have not reached the wire, and grpc-js

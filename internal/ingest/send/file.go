@@ -31,13 +31,17 @@ const (
 	lengthPrefixSize = 4
 )
 
-// jsonStart matches the start of a JSON object, which no record's length and first bytes do.
-var jsonStart = regexp.MustCompile(`^\x{feff}?\s*\{\s*"[a-z]`)
+// jsonStart matches the start of a JSON object, also in an array.
+var jsonStart = regexp.MustCompile(`^\x{feff}?\s*(\[\s*)?\{\s*"[a-z]`)
 
 // ReadRequests calls handleRequest with each request of an OTLP file, as protobuf in a buffer of its own, and with
 // its location in the file. The file is JSON, JSON Lines, one protobuf request, or records: requests that each follow
 // a 4-byte big-endian length. The file may be compressed with gzip or zstd, and each record with zstd.
 func ReadRequests(file io.Reader, handleRequest func(request []byte, location string) error) error {
+	return readFile(file, true, handleRequest)
+}
+
+func readFile(file io.Reader, mayBeCompressed bool, handleRequest func([]byte, string) error) error {
 	input := bufio.NewReaderSize(file, detectionSize)
 	if nulCount, isAmbiguous := skipLeadingNULs(input); isAmbiguous {
 		if err := readRecords(input, handleRequest); err != nil {
@@ -48,19 +52,20 @@ func ReadRequests(file io.Reader, handleRequest func(request []byte, location st
 	}
 	magic, _ := input.Peek(len(zstdMagic)) // an error recurs on the next read
 	switch {
+	case !mayBeCompressed:
 	case bytes.HasPrefix(magic, []byte(gzipMagic)):
 		decoder, err := gzip.NewReader(input)
 		if err != nil {
 			return err
 		}
-		return readUncompressed(decoder, handleRequest)
+		return readFile(decoder, false, handleRequest)
 	case string(magic) == zstdMagic:
 		decoder, err := zstd.NewReader(input)
 		if err != nil {
 			return err
 		}
 		defer decoder.Close()
-		return readUncompressed(decoder, handleRequest)
+		return readFile(decoder, false, handleRequest)
 	}
 	return readUncompressed(input, handleRequest)
 }
@@ -73,18 +78,24 @@ func skipLeadingNULs(input *bufio.Reader) (nulCount int, isAmbiguous bool) {
 		content := bytes.TrimLeft(prefix, "\x00")
 		count := len(prefix) - len(content)
 		switch nulCount = skippedCount + count; {
-		case nulCount < lengthPrefixSize:
+		case nulCount < lengthPrefixSize && !isJSONAfterNULs(content, nulCount):
 			return nulCount, false
 		case count > detectionSize/2:
 			skipped, _ := input.Discard(detectionSize / 2) // The bytes are buffered.
 			skippedCount += skipped
-		case len(content) == 0, jsonStart.Match(content), isCompressed(content):
+		case len(content) == 0, isJSONAfterNULs(content, nulCount), isCompressed(content):
 			_, _ = input.Discard(count) // The bytes are buffered.
 			return nulCount, false
 		default:
 			return nulCount, true
 		}
 	}
+}
+
+// isJSONAfterNULs excludes a JSON record whose length prefix ends with the bytes of whitespace or of a bracket.
+func isJSONAfterNULs(content []byte, nulCount int) bool {
+	offset := nulCount % lengthPrefixSize
+	return jsonStart.Match(content) && (offset == 0 || !bytes.HasPrefix(content[lengthPrefixSize-offset:], []byte("{")))
 }
 
 func isCompressed(content []byte) bool {

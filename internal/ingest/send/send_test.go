@@ -84,6 +84,34 @@ func TestLeadingNULBytesAreSkipped(t *testing.T) {
 	}
 }
 
+func TestNULBytesBeforeJSONAreSkippedInsideCompression(t *testing.T) {
+	request, line, _ := encodeSample(t)
+	// The length prefix of this record is two NUL bytes and JSON whitespace.
+	record := encodeRecord([]byte(line + strings.Repeat(" ", 0x0a20-len(line))))
+	files := []string{record, "\x00\x00\x00\x00" + record, strings.Repeat("\x00", 8) + "[" + line + "]"}
+	for _, count := range []int{1, 2, 3, 4096} {
+		files = append(files, strings.Repeat("\x00", count)+line)
+	}
+	for index, file := range files {
+		for _, encoding := range []string{"identity", "gzip", "zstd"} {
+			requests, err := readAllRequests(otlptest.Compress(t, encoding, []byte(file)))
+			require.NoError(t, err, "file %d, %s", index, encoding)
+			require.Equal(t, [][]byte{request}, requests, "file %d, %s", index, encoding)
+		}
+	}
+}
+
+func TestTruncatedCompressionIsAnError(t *testing.T) {
+	_, line, record := encodeSample(t)
+	for _, file := range []string{line + "\n", record, "\x00\x00\x00\x00" + record} {
+		for _, encoding := range []string{"gzip", "zstd"} {
+			compressed := otlptest.Compress(t, encoding, []byte(file))
+			_, err := readAllRequests(compressed[:len(compressed)-1])
+			require.Error(t, err, encoding)
+		}
+	}
+}
+
 func TestProtobufThatStartsLikeJSONIsRecognized(t *testing.T) {
 	request := otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, otlptest.EncodeString(5, strings.Repeat("x", 63))))
 	require.Equal(t, "\n{", string(request[:2]))
