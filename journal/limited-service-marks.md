@@ -20,6 +20,10 @@ Rejections have their own periods in the metadata, by service. When a record is 
 - It has the service, an operation that calls the service in any stored flow, or an orphan that the service calls there.
 - One of the two cannot be told: a node has restarted or does not answer, or the trace is large or its shape truncated.
 
+The first version kept its scan of the stored flows for 10 minutes, and an independent test of the clients had a caller that was first
+stored in that time announced as new when torn (`limit_marks_use_stale_callers`). Each node now also reports the adjacent operations that
+it has stored recently. `TestCallerThatIsFirstStoredDuringALimitIsMarked` failed without that.
+
 What remains: an operation that has never called the limited service in a stored flow starts to, and the exporter drops that span unsent.
 Nothing in the cluster can tell that trace from a whole one.
 

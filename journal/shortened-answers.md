@@ -9,6 +9,7 @@ Found by independent tests of the read API.
 | `services_omits_silent_nodes` | A paused node's services had no traffic. | Errors were discarded. | The answer has `missing_nodes`. Failing would have taken the command away during the incidents for which it exists. |
 | `lossy_bucket_reads_without_warning` | Lost flows were listed as vanished, without a warning. | Only the list of buckets read the loss. | `changes` has `may_have_lost_spans`, and the commands that select a bucket warn. |
 | `explain_pending_after_expiry` | An expired representative was `pending`. | A closed window without a record counted as undecided. | It is compared with the expired range first. |
+| `bucket_list_omits_lossy_gap` | After `declare-lost`, the buckets that had lost everything were not listed. | The list skips the empty buckets of a long gap in cluster time. | It keeps those that may have lost spans. The script remains as a test. |
 | `bucket_list_exceeds_memory` | A list of 2.6 million buckets took 1.5 GiB. | The response was built in memory. | It is read and written 4,096 buckets at a time. |
 
 The first version of the reset passed its unit test and failed the script: the node's own connection type hid `SetLinger`. The test now

@@ -78,3 +78,16 @@ func TestCauseNamesASpanWhoseChangeTheShapeOmits(t *testing.T) {
 		require.Equal(t, map[string]string{"typed": "span", "long": "span", "deep": "error"}, kinds)
 	})
 }
+
+func TestFailureIsComparedWithALaterSuccess(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		var bucket api.Bucket
+		for number, isError := range []bool{true, false, true} {
+			bucket = storeSpans(t, c, buildChain(number, harness.Span{Name: "pay", IsError: isError})...)
+		}
+		difference, err := c.Client.GetDifference(t.Context(), c.ReadRecords(bucket)["pay"].Fingerprint, nil)
+		require.NoError(t, err)
+		require.NotNil(t, difference.Nearest)
+		require.Zero(t, difference.Nearest.ErrorCount)
+	})
+}

@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -136,6 +137,33 @@ func TestLimitedServiceMarksOnlyTheRecordsThatItMayHaveCut(t *testing.T) {
 		changes, err := c.Client.GetChanges(t.Context(), url.Values{"from": {api.FormatTime(flows["unrelated"].Bucket)}})
 		require.NoError(t, err)
 		require.Equal(t, [2]int{2, 3}, [2]int{changes.NewCount, changes.PossiblyPartialCount})
+	})
+}
+
+func TestCallerThatIsFirstStoredDuringALimitIsMarked(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		limit := api.ServiceLimit{Service: "audit", Mode: "fixed", SpansPerSecond: new(30.0)}
+		require.NoError(t, c.Client.SetServiceLimit(t.Context(), limit))
+		time.Sleep(3 * time.Second)
+		floodService := func(seconds int) {
+			for range 2 * seconds {
+				_ = trySendSpans(t, c, 1, slices.Repeat([]harness.Span{{Trace: harness.NewTraceID(9), Service: "audit"}}, 20)...)
+				time.Sleep(time.Second / 2)
+			}
+		}
+		floodService(5)
+		c.SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "unrelated"})
+		floodService(8)
+		whole := buildChain(2, harness.Span{Name: "checkout"}, harness.Span{Name: "caller"}, harness.Span{Service: "audit"})
+		c.SendSpans(whole...)
+		floodService(8)
+		arrival := c.SendSpans(harness.Span{Trace: harness.NewTraceID(3), Name: "caller"},
+			harness.Span{Trace: harness.NewTraceID(4), Name: "other"})
+		floodService(8)
+		buckets := c.WaitUntilSealed(arrival)
+		records := c.ReadRecords(buckets[slices.IndexFunc(buckets, func(b api.Bucket) bool { return b.End.After(arrival) })])
+		require.True(t, records["caller"].MayBePartial)
+		require.False(t, records["other"].MayBePartial)
 	})
 }
 

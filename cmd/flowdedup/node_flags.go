@@ -21,18 +21,18 @@ const nodeFlagGroup = "Settings"
 
 // nodeFlags are the flags of serve that up passes to every node. A zero value selects the default.
 type nodeFlags struct {
-	Window     time.Duration `help:"Completion window of a trace, fixed at creation. Default: 30s."`
-	Bucket     time.Duration `help:"Bucket length, fixed at creation. Default: 10m."`
-	Lookback   time.Duration `help:"Time for which a closed trace stays recoverable, fixed at creation. Default: 5m."`
-	Partitions int           `help:"Number of trace partitions, fixed at creation. Default: by cluster size."`
-	Shards     int           `help:"Number of registry shards, fixed at creation. Default: by cluster size."`
+	Window     positiveDuration `help:"Completion window of a trace, fixed at creation. Default: 30s."`
+	Bucket     positiveDuration `help:"Bucket length, fixed at creation. Default: 10m."`
+	Lookback   positiveDuration `help:"Time for which a closed trace stays recoverable, fixed at creation. Default: 5m."`
+	Partitions int              `help:"Number of trace partitions, fixed at creation. Default: by cluster size."`
+	Shards     int              `help:"Number of registry shards, fixed at creation. Default: by cluster size."`
 
-	TagKeys               *string       `list:"" placeholder:"KEY,..." help:"Tags of flow identity. May be empty."`
-	MaxSiblingCount       *siblingCount `placeholder:"N" help:"Equal sibling subtrees that count. Default: 0, for all."`
-	DurationThresholds    *durationList `list:"" placeholder:"DURATION,..." help:"Durations that divide flows into bands."`
-	Retention             api.Duration  `help:"Time for which buckets are kept. Only config set shortens it. Default: 7d."`
-	MaxGroupTraces        int           `help:"Limit on the members of a link group. Default: 100000."`
-	MaxBucketLinkedTraces int           `help:"Budget of a bucket for indirect members. Default: 2000000."`
+	TagKeys               *string          `list:"" placeholder:"KEY,..." help:"Tags of flow identity. May be empty."`
+	MaxSiblingCount       *siblingCount    `placeholder:"N" help:"Equal sibling subtrees that count. Default: 0, for all."`
+	DurationThresholds    *durationList    `list:"" placeholder:"DURATION,..." help:"Durations that split flows by band."`
+	Retention             positiveDuration `help:"How long buckets are kept. Only config set shortens it. Default: 7d."`
+	MaxGroupTraces        positiveCount    `help:"Limit on the members of a link group. Default: 100000."`
+	MaxBucketLinkedTraces positiveCount    `help:"Budget of a bucket for indirect members. Default: 2000000."`
 
 	MaxCommitDelay   time.Duration `help:"Time for which requests may accumulate before a commit. Default: 50ms."`
 	MaxConnectionAge time.Duration `help:"Time after which an OTLP client is asked to reconnect. Default: 3m."`
@@ -48,15 +48,16 @@ type nodeFlags struct {
 
 func (f *nodeFlags) getSettings() model.Settings {
 	return model.Settings{
-		Window: f.Window, Bucket: f.Bucket, Lookback: f.Lookback, PartitionCount: f.Partitions, ShardCount: f.Shards,
+		Window: time.Duration(f.Window), Bucket: time.Duration(f.Bucket), Lookback: time.Duration(f.Lookback),
+		PartitionCount: f.Partitions, ShardCount: f.Shards,
 	}
 }
 
 func (f *nodeFlags) getLimits() model.Limits {
 	return model.Limits{
 		Retention:             time.Duration(f.Retention),
-		MaxGroupTraces:        f.MaxGroupTraces,
-		MaxBucketLinkedTraces: f.MaxBucketLinkedTraces,
+		MaxGroupTraces:        int(f.MaxGroupTraces),
+		MaxBucketLinkedTraces: int(f.MaxBucketLinkedTraces),
 	}
 }
 
@@ -72,6 +73,29 @@ func parseList(flag *string) []string {
 		}
 	}
 	return elements
+}
+
+// positiveDuration is a flag for which an explicit zero would silently select the default.
+type positiveDuration api.Duration
+
+func (d *positiveDuration) UnmarshalText(text []byte) error {
+	if err := (*api.Duration)(d).UnmarshalText(text); err != nil || *d > 0 {
+		return err
+	}
+	return fmt.Errorf("%q is not a positive duration", text)
+}
+
+func (d positiveDuration) String() string { return api.Duration(d).String() }
+
+// positiveCount is positiveDuration for a number.
+type positiveCount int
+
+func (c *positiveCount) UnmarshalText(text []byte) error {
+	count, err := strconv.ParseInt(string(text), 0, 0)
+	if *c = positiveCount(count); err != nil || count <= 0 {
+		return fmt.Errorf("%q is not a positive number", text)
+	}
+	return nil
 }
 
 // siblingCount is a value of max_sibling_count.

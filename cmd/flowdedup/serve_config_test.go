@@ -48,7 +48,7 @@ export-headers: {Authorization: "a=b; c"}
 	require.NoError(t, err)
 	require.Equal(t, []string{"a:1", "b:1", "c:1"}, command.Seeds)
 	require.Equal(t, []any{"010", "no", 2 * time.Second, byteCount(1 << 30), ":80"},
-		[]any{command.ID, command.Zone, command.Window, command.MemoryBudget, command.API})
+		[]any{command.ID, command.Zone, time.Duration(command.Window), command.MemoryBudget, command.API})
 	require.Equal(t, []string{}, parseList(command.TagKeys))
 	require.Equal(t, headerMap{"Authorization": "a=b; c"}, command.ExportHeaders)
 

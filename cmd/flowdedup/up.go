@@ -29,8 +29,8 @@ type upCommand struct {
 func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	unsetServeVariables()
 	if c.Demo {
-		c.Window, c.Bucket = cmp.Or(c.Window, demoWindow), cmp.Or(c.Bucket, demoBucket)
-		c.Lookback = cmp.Or(c.Lookback, demoLookback)
+		c.Window, c.Bucket = cmp.Or(c.Window, positiveDuration(demoWindow)), cmp.Or(c.Bucket, positiveDuration(demoBucket))
+		c.Lookback = cmp.Or(c.Lookback, positiveDuration(demoLookback))
 	}
 	if c.Demo && c.DataDirectory == "" {
 		directory, err := os.MkdirTemp("", "flowdedup-demo-")

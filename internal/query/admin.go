@@ -1,11 +1,13 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
@@ -77,6 +79,12 @@ func (h *Handler) changeConfig(request *http.Request, output *responseStream) er
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), adminTimeout)
 	defer cancel()
+	if limits != (model.Limits{}) && identity != (metadata.IdentityChange{}) {
+		state, err := h.config.Metadata.FetchState(ctx)
+		if err = cmp.Or(err, state.CheckSettings(limits, identity)); err != nil {
+			return fmt.Errorf("change the settings: %w", err)
+		}
+	}
 	if limits != (model.Limits{}) {
 		if err := h.config.Metadata.SetLimits(ctx, limits); err != nil {
 			return fmt.Errorf("change limits: %w", err)
@@ -151,18 +159,41 @@ func (h *Handler) applyNodeAction(ctx context.Context, action api.NodeAction, no
 	if action == api.DeclareNodesLost {
 		return h.config.Metadata.DeclareLost(ctx, nodes)
 	}
-	for _, node := range nodes {
-		switch action {
-		case api.DrainNodes, api.UndrainNodes:
-			err = h.config.Metadata.SetDraining(ctx, node, action == api.DrainNodes)
-		case api.RemoveNodes:
+	if !slices.Contains([]api.NodeAction{api.DrainNodes, api.UndrainNodes, api.RemoveNodes}, action) {
+		return newError(http.StatusNotFound, "action %.80q is not drain, undrain, remove or declare-lost", action)
+	}
+	if nodes = slices.Clone(nodes); len(nodes) > 1 {
+		if err := h.checkNodeAction(ctx, action, nodes); err != nil {
+			return fmt.Errorf("%s nodes %q: %w", action, nodes, err)
+		}
+	}
+	// This node stops once it is removed.
+	if index := slices.Index(nodes, h.config.Node); index >= 0 {
+		nodes = append(slices.Delete(nodes, index, index+1), h.config.Node)
+	}
+	for index, node := range nodes {
+		if action == api.RemoveNodes {
 			err = h.config.Metadata.RemoveNode(ctx, node)
-		default:
-			return newError(http.StatusNotFound, "action %.80q is not drain, undrain, remove or declare-lost", action)
+		} else {
+			err = h.config.Metadata.SetDraining(ctx, node, action == api.DrainNodes)
+		}
+		if err != nil && index > 0 {
+			err = fmt.Errorf("%w; the action was applied to %q", err, nodes[:index])
 		}
 		if err != nil {
 			return fmt.Errorf("%s node %q: %w", action, node, err)
 		}
 	}
 	return nil
+}
+
+func (h *Handler) checkNodeAction(ctx context.Context, action api.NodeAction, nodes []model.NodeID) error {
+	switch state, err := h.config.Metadata.FetchState(ctx); {
+	case err != nil:
+		return err
+	case action == api.RemoveNodes:
+		return state.CheckRemoval(nodes)
+	default:
+		return state.CheckDraining(nodes, action == api.DrainNodes)
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// nearestFlowRange is the time before a flow's first bucket in which its nearest flow is sought.
+// nearestFlowRange is the time before a flow's first and its newest bucket in which its nearest flow is sought.
 const nearestFlowRange = 24 * time.Hour
 
 // The indexes of flowCosts, in order of precedence.
@@ -51,15 +51,18 @@ type nearestSearch struct {
 func (r *reader) findNearestFlow(
 	ctx context.Context, target flowRecord, targetShape *shape.Shape,
 ) (*registry.Record, error) {
-	first := r.state.Settings.GetBucket(target.flow.Runs[0].From)
-	buckets := alignToBuckets(model.TimeRange{From: first.From.Add(-nearestFlowRange), To: first.To}, r.state.Settings)
 	search := &nearestSearch{reader: r, target: target, targetShape: targetShape, lowestCosts: flowCosts{math.MaxInt}}
-	err := scanShapes(ctx, r, buckets, search.listCandidates, func(candidate nearestCandidate) error {
-		return search.addCandidate(ctx, candidate)
-	})
-	if err == nil {
-		err = search.compareCandidates(ctx)
+	var buckets model.TimeRange
+	for _, last := range slices.Compact([]model.Time{target.flow.Runs[0].From, target.record.Key.Bucket}) {
+		buckets = model.TimeRange{From: max(last.Add(-nearestFlowRange), buckets.To), To: last + 1}
+		buckets = alignToBuckets(buckets, r.state.Settings)
+		if err := scanShapes(ctx, r, buckets, search.listCandidates, func(candidate nearestCandidate) error {
+			return search.addCandidate(ctx, candidate)
+		}); err != nil {
+			return nil, err
+		}
 	}
+	err := search.compareCandidates(ctx)
 	return search.nearest, err
 }
 

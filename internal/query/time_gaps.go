@@ -31,8 +31,14 @@ func (r *reader) getNextListedBucket(summary *storeSummary, previous model.Time)
 		next := settings.GetBucket(gap.To).From
 		// A gap that has been joined with another can cover buckets with content.
 		for candidate, bucket := range summary.buckets {
-			if candidate >= start && bucket.Totals != (registry.Totals{}) {
+			if candidate >= start && (bucket.Totals != registry.Totals{} || bucket.MayHaveLostSpans) {
 				next = min(next, candidate)
+			}
+		}
+		for _, loss := range r.state.Losses {
+			first := max(start, settings.GetBucket(loss.From.Add(-settings.Window)).From)
+			if r.Registry.IsAffectedByLoss(first) {
+				next = min(next, first)
 			}
 		}
 		return next

@@ -3,6 +3,7 @@ package materialize
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,11 +20,15 @@ const (
 	adjacencyWait = 5 * time.Second
 	// maxAdjacentCount bounds the operations of one service. Beyond it, every record is marked.
 	maxAdjacentCount = 64 << 10
+	// maxRecentCount is the same for those that one node has stored recently.
+	maxRecentCount = 4 << 10
 )
 
 // adjacency is the search for the operations that are adjacent to one limited service.
 type adjacency struct {
 	startedAt time.Time
+	// knownFrom is metadata.Rejections.KnownFrom at the start.
+	knownFrom model.Time
 	// done is closed at the end of the search.
 	done chan struct{}
 	// operations is immutable. It is that of the previous search until the end of this one, or nil if there is none.
@@ -34,6 +39,9 @@ type adjacency struct {
 type adjacencyCache struct {
 	mutex    sync.Mutex
 	searches map[string]*adjacency
+	// recent has the time at which this node last stored each adjacent operation. The other nodes add these to the
+	// results of their searches, which can be older.
+	recent map[string]map[uint64]time.Time
 }
 
 // getAdjacentOperations returns the results of shape.ListAdjacentOperations for service in all stored flows, or nil if
@@ -42,6 +50,9 @@ func (s *Service) getAdjacentOperations(ctx context.Context, service string) map
 	cache := &s.adjacencies
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	if previous := cache.searches[service]; previous != nil && previous.knownFrom != s.getKnownFrom() {
+		delete(cache.searches, service) // A process has ended, and its recent operations with it.
+	}
 	search := cache.searches[service]
 	if search == nil || time.Since(search.startedAt) > adjacencyLifetime {
 		search = s.startSearch(ctx, service)
@@ -57,9 +68,12 @@ func (s *Service) getAdjacentOperations(ctx context.Context, service string) map
 	return search.operations
 }
 
+func (s *Service) getKnownFrom() model.Time { return s.config.Metadata.GetState().Rejections.KnownFrom }
+
 // startSearch requires the mutex of s.adjacencies. The search ends with ctx, and the next batch then starts another.
 func (s *Service) startSearch(ctx context.Context, service string) *adjacency {
-	cache, search := &s.adjacencies, &adjacency{startedAt: time.Now(), done: make(chan struct{})}
+	cache := &s.adjacencies
+	search := &adjacency{startedAt: time.Now(), knownFrom: s.getKnownFrom(), done: make(chan struct{})}
 	if previous := cache.searches[service]; previous != nil {
 		search.operations = previous.operations
 	}
@@ -102,4 +116,28 @@ func (c *adjacencyCache) forgetSearches(isRejecting func(service string) bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.searches, func(service string, _ *adjacency) bool { return !isRejecting(service) })
+	maps.DeleteFunc(c.recent, func(service string, _ map[uint64]time.Time) bool { return !isRejecting(service) })
+}
+
+func (c *adjacencyCache) addRecent(service string, operations []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.recent[service] == nil {
+		c.recent[service] = map[uint64]time.Time{}
+	}
+	for _, operation := range operations[:min(len(operations), maxRecentCount-len(c.recent[service]))] {
+		c.recent[service][operation] = time.Now()
+	}
+}
+
+// listRecent returns, by the name of the limit, the operations that the search of another node may lack.
+func (c *adjacencyCache) listRecent() map[string][]uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	result := map[string][]uint64{}
+	for service, times := range c.recent {
+		maps.DeleteFunc(times, func(_ uint64, storedAt time.Time) bool { return time.Since(storedAt) > 2*adjacencyLifetime })
+		result[service] = slices.Collect(maps.Keys(times))
+	}
+	return result
 }

@@ -18,7 +18,10 @@ type marker struct {
 	intact map[model.TraceKey]bool
 	// adjacent has the result of getAdjacentOperations for each limit that has rejected spans near one of them.
 	adjacent map[string]map[uint64]bool
-	shapes   shape.Decoder
+	// recent has the operations that have become adjacent since.
+	recent map[string]map[uint64]bool
+	cache  *adjacencyCache
+	shapes shape.Decoder
 }
 
 // waitForMetadata returns a state that has the identity rules of claims, and every refusal that can have cut them.
@@ -40,7 +43,7 @@ func (w *worker) waitForMetadata(ctx context.Context, claims []registry.Member) 
 // newMarker takes the result of waitForMetadata. It must precede the fetch of claims, because nodes remember their
 // rejections only while they run.
 func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []registry.Member) (*marker, error) {
-	m := &marker{state: state, adjacent: map[string]map[uint64]bool{}}
+	m := &marker{state: state, adjacent: map[string]map[uint64]bool{}, cache: &w.adjacencies}
 	w.adjacencies.forgetSearches(func(service string) bool { return state.Rejections.Periods[service] != nil })
 	if len(state.Rejections.Periods) == 0 {
 		return m, nil
@@ -56,7 +59,7 @@ func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []
 			m.adjacent[service] = nil
 		}
 	}
-	m.intact = w.findIntact(ctx, state, candidates)
+	m.intact, m.recent = w.findIntact(ctx, state, candidates)
 	for service := range m.adjacent {
 		m.adjacent[service] = w.getAdjacentOperations(ctx, service)
 	}
@@ -65,13 +68,25 @@ func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []
 
 // getMark returns the mark of the record for trace. encodedShape is nil if the trace has not been read.
 func (m *marker) getMark(trace model.TraceKey, encodedShape []byte) registry.Mark {
-	switch {
+	switch m.recordAdjacency(encodedShape); {
 	case trace.Start < m.state.GetStoredMarksStart():
 		return registry.NoMark
 	case m.state.MayBePartial(trace.Start) || m.mayBeCut(trace, encodedShape):
 		return registry.Partial
 	}
 	return registry.Whole
+}
+
+func (m *marker) recordAdjacency(encodedShape []byte) {
+	if len(m.state.Rejections.Periods) == 0 {
+		return
+	}
+	if flow, err := m.shapes.Decode(encodedShape); err == nil {
+		for service := range m.state.Rejections.Periods {
+			isLimited := func(name string) bool { return quota.IsNamedBy(name, service) }
+			m.cache.addRecent(service, flow.ListAdjacentOperations(nil, isLimited))
+		}
+	}
 }
 
 // mayBeCut reports whether a service's limit may have kept spans of trace from arriving.
@@ -86,8 +101,10 @@ func (m *marker) mayBeCut(trace model.TraceKey, encodedShape []byte) bool {
 	}
 	for _, service := range services {
 		isLimited := func(name string) bool { return quota.IsNamedBy(name, service) }
-		if operations := m.adjacent[service]; operations == nil || flow.MayLackService(isLimited, operations) {
-			return true
+		for _, operations := range [...]map[uint64]bool{m.adjacent[service], m.recent[service]} {
+			if operations == nil || flow.MayLackService(isLimited, operations) {
+				return true
+			}
 		}
 	}
 	return false

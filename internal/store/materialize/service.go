@@ -126,7 +126,7 @@ func New(config Config) *Service {
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
 	s.lateCursors = make([]atomic.Int64, s.settings.ShardCount)
 	s.linkFetcher = newFetcher(s, true)
-	s.adjacencies.searches = map[string]*adjacency{}
+	s.adjacencies.searches, s.adjacencies.recent = map[string]*adjacency{}, map[string]map[uint64]time.Time{}
 	if config.Transport != nil {
 		rejectionsMethod.Handle(config.Transport, s.handleRejections)
 	}
