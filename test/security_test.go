@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -21,7 +22,9 @@ import (
 	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/platform/credential"
+	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 )
 
 const confidentialText = "card-4111111111111111"
@@ -202,6 +205,29 @@ func TestListenersCloseUnauthenticatedConnections(t *testing.T) {
 	}
 	requireCommandFailure(t, "unknown authority", "status", "--api", node.API,
 		"--credentials", filepath.Join(cluster.directory, "other/admin"))
+}
+
+func TestRemovedNodeLosesAccessToPeerPorts(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	survivor, lost := cluster.Nodes[0], cluster.Nodes[2]
+	config := cluster.loadCertificate("node")
+	config.ServerName = credential.PeerName
+	lost.Kill()
+	harness.WaitUntil(t, func(ctx context.Context) error {
+		return survivor.Client.ChangeNodes(ctx, api.DeclareNodesLost, lost.ID)
+	})
+	conn, err := tls.Dial("tcp", survivor.Peer, config)
+	require.NoError(t, err)
+	defer conn.Close()
+	// A TLS 1.3 client learns of a rejected certificate at its first read. Otherwise the node closes without an alert.
+	require.NoError(t, conn.SetDeadline(time.Now().Add(harness.Timeout)))
+	require.NoError(t, conn.CloseWrite())
+	var failure error
+	if _, err = conn.Read(make([]byte, 1)); !strings.Contains(fmt.Sprint(err), "remote error: tls:") {
+		failure = fmt.Errorf("the key of %s is still accepted: the read has returned %w", lost.ID, err)
+	}
+	knownissues.ExpectFailure(t, failure)
 }
 
 func TestCommandsAndWebPageUseCredentials(t *testing.T) {

@@ -60,6 +60,10 @@ func (n *Node) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
+	return n.resendOrphansAtExit(ctx, n.runComponents(ctx, storeID))
+}
+
+func (n *Node) runComponents(ctx context.Context, storeID uint64) error {
 	n.process = model.Process{Node: n.ID, StoreID: storeID, Incarnation: rand.Uint64()}
 	peerListener, apiListener, err := n.openListeners(n.getPeerNetwork(), n.Listen.Peer, n.Listen.API)
 	if err != nil {

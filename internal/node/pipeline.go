@@ -14,6 +14,7 @@ import (
 	"flowdedup/internal/store/materialize"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/stream"
+	"flowdedup/internal/stream/orphan"
 )
 
 // Shares of the budgets. The remaining memory is for Raft, caches and garbage between collections.
@@ -98,6 +99,9 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	if err := p.startReceiver(); err != nil {
 		return err
 	}
+	orphan.Receiver{Metadata: n.metadata, Streams: p.streams, CheckAdmission: p.checkAdmission}.
+		RegisterHandler(n.transport)
+	n.startComponent("orphans", n.resendOrphans)
 	n.metadata.SetStatusSource(p.getNodeStatus)
 	n.pipeline.Store(p)
 	return nil

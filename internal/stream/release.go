@@ -49,7 +49,8 @@ func (s *Service) isFileRetained(state *metadata.State, file epochlog.File) bool
 	} else if file.Kind != epochlog.IndexFile {
 		return true
 	}
-	if file.Stream > state.LastStreamID {
+	// A state that excludes this process may lack streams whose requests it must resend.
+	if file.Stream > state.LastStreamID || !state.IsRegistered(s.config.Process) {
 		return true
 	}
 	return s.isHolder(state, file.Stream) && file.Epoch >= watermark

@@ -38,6 +38,8 @@ type Cluster struct {
 	DiskBudget int64
 	// StopNodes shuts the running nodes down and waits for them.
 	StopNodes func()
+	// Exits, unless nil, receives the errors with which nodes exit, which then do not fail the test.
+	Exits chan error
 
 	t        *testing.T
 	settings model.Settings
@@ -88,6 +90,17 @@ func (c *Cluster) RestartNode(index int) {
 	c.startNode(index)
 }
 
+// AddNode starts a node on a new machine without waiting for it.
+func (c *Cluster) AddNode(name string) {
+	machine := c.World.GetMachine(name)
+	c.Machines, c.Hosts = append(c.Machines, machine), append(c.Hosts, machine.Start())
+	c.nodes, c.stops = append(c.nodes, nil), append(c.stops, nil)
+	c.startNode(len(c.nodes) - 1)
+}
+
+// StopNode shuts the node at index down.
+func (c *Cluster) StopNode(index int) { c.stops[index]() }
+
 func (c *Cluster) startNode(index int) {
 	name := c.Machines[index].String()
 	started := node.New(node.Config{
@@ -102,7 +115,13 @@ func (c *Cluster) startNode(index int) {
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { assert.NoError(c.t, started.Run(ctx)) })
+	running.Go(func() {
+		if err := started.Run(ctx); err != nil && c.Exits != nil {
+			c.Exits <- err
+		} else {
+			assert.NoError(c.t, err)
+		}
+	})
 	c.nodes[index], c.stops[index] = started, func() {
 		cancel()
 		running.Wait()

@@ -138,7 +138,10 @@ func (s *State) addLoss(first, last model.Epoch) {
 	if first > last {
 		return
 	}
-	added := model.TimeRange{From: s.Settings.GetEpochStart(first), To: s.Settings.GetEpochStart(last + 1)}
+	s.addLossRange(model.TimeRange{From: s.Settings.GetEpochStart(first), To: s.Settings.GetEpochStart(last + 1)})
+}
+
+func (s *State) addLossRange(added model.TimeRange) {
 	var losses []model.TimeRange
 	for _, loss := range s.Losses {
 		if loss.To < added.From || added.To < loss.From {

@@ -177,9 +177,7 @@ func (s *Service) checkUnknownAddress(ctx context.Context, record *clusterRecord
 	if s.startLocation.Address != "" || !s.getMoveStatus().IsNewFork {
 		return
 	}
-	registrations := callEach(ctx, record.Members, recoveryTimeout, func(ctx context.Context, m *Member) (*Member, error) {
-		return s.fetchRegistration(ctx, m.GetPeer())
-	})
+	registrations := callEach(ctx, record.Members, recoveryTimeout, s.fetchRegistration)
 	if slices.ContainsFunc(registrations, func(member *Member) bool { return member.Address == s.config.Self.Address }) {
 		s.setInstance(s.startLocation.InstanceID, moveAdmitted)
 	}

@@ -119,7 +119,7 @@ func (s *Service) collectMoveEvidence(ctx context.Context) *moveEvidence {
 func (s *Service) findMoveObstacle(ctx context.Context, evidence *moveEvidence) string {
 	self := s.config.Self.Process.Node
 	if index := slices.IndexFunc(evidence.peers, func(r *discoverResponse) bool { return r.HasLeader }); index >= 0 {
-		registered, err := s.fetchRegistration(ctx, evidence.peers[index].Self.GetPeer())
+		registered, err := s.fetchRegistration(ctx, &evidence.peers[index].Self)
 		if err != nil {
 			return err.Error()
 		}
@@ -175,16 +175,25 @@ func (s *Service) listFounderResponses(responses []*discoverResponse) []*discove
 	return founders
 }
 
-// fetchRegistration returns this node's entry in the state of peer, which may belong to another instance, or nil.
-func (s *Service) fetchRegistration(ctx context.Context, peer transport.Peer) (*Member, error) {
+// fetchSnapshot returns the state of member, which may belong to another instance of this node's cluster.
+func (s *Service) fetchSnapshot(ctx context.Context, member *Member) (*State, error) {
 	method := snapshotMethod
 	method.IsAnonymous = true
-	response, err := method.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, peer, &transport.Empty{})
+	response, err := method.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, member.GetPeer(), &transport.Empty{})
 	if err != nil {
 		return nil, err
 	}
 	state, err := applyDeltas(&State{}, response.Snapshot)
-	if err != nil || state.ClusterID != s.record.Load().Configuration.ClusterID {
+	if err == nil && state.ClusterID != s.record.Load().Configuration.ClusterID {
+		return nil, fmt.Errorf("node %q has no state of this cluster", member.Process.Node)
+	}
+	return state, err
+}
+
+// fetchRegistration returns this node's entry in the state of member, or nil.
+func (s *Service) fetchRegistration(ctx context.Context, member *Member) (*Member, error) {
+	state, err := s.fetchSnapshot(ctx, member)
+	if err != nil {
 		return nil, err
 	}
 	return state.Members[s.config.Self.Process.Node], nil

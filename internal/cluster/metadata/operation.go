@@ -30,6 +30,7 @@ type operation struct {
 
 	SetServiceLimit *ServiceLimitChange `cbor:",omitempty"`
 	AddRefusal      *model.TimeRange    `cbor:",omitempty"`
+	AddLoss         *model.TimeRange    `cbor:",omitempty"`
 
 	RecordOptions *Options `cbor:",omitempty"`
 
@@ -70,6 +71,9 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 		return fmt.Errorf("the caller is not the registered process of node %q", o.Caller.Node)
 	case o.RecordOptions != nil:
 		state.editMember(o.Caller.Node).Options = o.RecordOptions
+		return nil
+	case o.AddLoss != nil:
+		state.addLossRange(*o.AddLoss)
 		return nil
 	case o.OpenStream != nil:
 		response.Stream, err = state.openStream(o.Caller, *o.OpenStream)

@@ -62,6 +62,7 @@ type Service struct {
 	// updateMutex serializes the writers of view.
 	updateMutex sync.Mutex
 	view        atomic.Pointer[stateView]
+	history     processHistory
 	// contactAt is when the last heartbeat response arrived, or nil.
 	contactAt atomic.Pointer[time.Time]
 	refusals  refusalRecorder
@@ -123,6 +124,7 @@ func (s *Service) Run(ctx context.Context) error {
 	err := s.discoverCluster(ctx)
 	if err == nil {
 		err = s.runMembership(ctx)
+		s.fetchExcludingState(ctx, err)
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -224,6 +226,9 @@ func (s *Service) receiveDeltas(encodedDeltas [][]byte) error {
 	state, err := applyDeltas(previous.state, encodedDeltas...)
 	if err != nil || state == previous.state {
 		return err
+	}
+	if state.IsRegistered(s.config.Self.Process) {
+		s.history.recordState(state)
 	}
 	s.declarePlacements(state)
 	s.view.Store(&stateView{state: state, replaced: make(chan struct{})})

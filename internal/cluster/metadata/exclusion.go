@@ -1,0 +1,139 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+)
+
+// A process can acknowledge spans in a history that the cluster does not continue: if it was declared lost while it was
+// cut off, or if it belongs to a metadata group that was restored from old disks. When it meets the cluster, it compares
+// the two histories to find those spans.
+
+// maxExclusionPeerCount bounds Exclusion.Peers.
+const maxExclusionPeerCount = 8
+
+// Exclusion describes the requests that this process has acknowledged and the cluster lacks.
+type Exclusion struct {
+	// InstanceID and Peers locate the cluster.
+	InstanceID uint64
+	Peers      []transport.Peer
+	// Streams hold the requests from FirstEpoch on, unless their logs are released.
+	Streams    []model.StreamID
+	FirstEpoch model.Epoch
+	Arrivals   model.TimeRange
+}
+
+// processHistory is protected by Service.updateMutex.
+type processHistory struct {
+	// registered is the last state that lists this process, and excluding the cluster's state that has stopped it.
+	registered, excluding *State
+	joinedAt              model.Time
+	// downCursors holds the State.Cursor at which each member was last marked down.
+	downCursors map[model.NodeID]model.Time
+}
+
+// recordState takes each state that lists this process.
+func (h *processHistory) recordState(state *State) {
+	if h.registered == nil {
+		h.joinedAt, h.downCursors = state.Time.Add(-state.Settings.EpochLength), map[model.NodeID]model.Time{}
+	}
+	for node, member := range state.Members {
+		if member.IsDown && h.registered != nil && h.registered.IsLive(node) {
+			h.downCursors[node] = h.registered.Cursor
+		}
+	}
+	h.registered = state
+}
+
+// fetchExcludingState follows the end of the membership with cause.
+func (s *Service) fetchExcludingState(ctx context.Context, cause error) {
+	if !errors.Is(cause, ErrRemoved) && !errors.Is(cause, ErrSuperseded) && !errors.Is(cause, errOutdatedGroup) {
+		return
+	}
+	newest := s.GetState()
+	if record := s.getRecord(); newest.IsRegistered(s.config.Self.Process) {
+		newest = record.buildState()
+		for _, state := range callEach(ctx, record.Members, recoveryTimeout, s.fetchSnapshot) {
+			if state.Version > newest.Version && !state.IsRegistered(s.config.Self.Process) {
+				newest = state
+			}
+		}
+	}
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	s.history.excluding = newest
+}
+
+// GetExclusion returns nil unless Run has ended because the cluster continues without some of this process's streams.
+// The process must have stopped acknowledging requests.
+func (s *Service) GetExclusion() *Exclusion {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	h := &s.history
+	if h.registered == nil || h.excluding == nil {
+		return nil
+	}
+	from := h.findSharedEnd(s.config.Self.getReplica())
+	exclusion := &Exclusion{
+		InstanceID: s.config.Transport.GetClusterID(),
+		FirstEpoch: h.registered.Settings.GetEpoch(from), Arrivals: model.TimeRange{From: from, To: s.GetTime() + 1},
+	}
+	for id, stream := range h.registered.Streams {
+		if self := s.config.Self.Process; stream.Writer == self && stream.HasCopy(self.Node) && h.isOrphaned(stream) {
+			exclusion.Streams = append(exclusion.Streams, id)
+		}
+	}
+	if len(exclusion.Streams) == 0 {
+		return nil
+	}
+	for _, member := range h.excluding.listMembers() {
+		if member.isLive() && len(exclusion.Peers) < maxExclusionPeerCount {
+			exclusion.Peers = append(exclusion.Peers, member.GetPeer())
+		}
+	}
+	return exclusion
+}
+
+// isOrphaned reports whether the cluster lacks stream without having finished it.
+func (h *processHistory) isOrphaned(stream *Stream) bool {
+	cluster := h.excluding
+	if known := cluster.Streams[stream.ID]; known != nil && known.Writer == stream.Writer {
+		return len(known.Copies) == 0
+	}
+	mayBeReleased := h.registered.Settings.GetEpoch(h.registered.Time) < cluster.IndexWatermark
+	isFollowerRemoved := slices.Contains(cluster.Removed, Replica{stream.Follower.Node, stream.Follower.StoreID})
+	return isFollowerRemoved || !mayBeReleased && !cluster.IsRegistered(stream.Follower)
+}
+
+// findSharedEnd returns the arrival time before which the cluster has finished this process's spans: the cursor at the
+// time when the last of the surviving members was cut off.
+func (h *processHistory) findSharedEnd(self Replica) model.Time {
+	end, isRemoved := h.joinedAt, slices.Contains(h.excluding.Removed, self)
+	for node, member := range h.registered.Members {
+		// If this node is still a member, a node with another process may have been restored with it, and has rejoined.
+		survivor := h.excluding.Members[node]
+		switch {
+		case !survivor.isLive() || survivor.getReplica() != member.getReplica():
+		case survivor.Process != member.Process && !isRemoved:
+		case member.IsDown:
+			end = max(end, h.downCursors[node])
+		default:
+			end = max(end, h.registered.Cursor)
+		}
+	}
+	return end
+}
+
+// AddLoss adds arrivals to State.Losses.
+func (s *Service) AddLoss(ctx context.Context, arrivals model.TimeRange) error {
+	arrivals.To = min(arrivals.To, s.GetTime()+1)
+	if arrivals.From >= arrivals.To {
+		return nil
+	}
+	_, err := s.executeOperation(ctx, operation{AddLoss: &arrivals})
+	return err
+}

@@ -1,0 +1,65 @@
+// Package orphan returns to a cluster the requests that a node has acknowledged outside the cluster's history. See
+// metadata.Exclusion. The node moves their logs to a directory of their own, and resends them like a client that retries.
+package orphan
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/stream/epochlog"
+)
+
+// Directory holds the logs that have yet to be resent, and their metadata.Exclusion.
+type Directory struct {
+	Disk vfs.FS
+	Path string
+}
+
+func (d Directory) getExclusionPath() string { return d.Disk.PathJoin(d.Path, "exclusion.json") }
+
+// loadExclusion returns fs.ErrNotExist if there is nothing to resend.
+func (d Directory) loadExclusion() (exclusion metadata.Exclusion, err error) {
+	data, err := host.ReadFile(d.Disk, d.getExclusionPath())
+	if err == nil {
+		err = json.Unmarshal(data, &exclusion)
+	}
+	if err != nil {
+		return exclusion, fmt.Errorf("read %s: %w", d.getExclusionPath(), err)
+	}
+	return exclusion, nil
+}
+
+// AddLogs moves the logs of exclusion out of streamDirectory, which must not be in use.
+func (d Directory) AddLogs(streamDirectory string, exclusion metadata.Exclusion) error {
+	source, err := epochlog.Open(d.Disk, streamDirectory, nil)
+	if err != nil {
+		return err
+	}
+	destination, err := epochlog.Open(d.Disk, d.Path, nil)
+	if err != nil {
+		return err
+	}
+	if pending, err := d.loadExclusion(); err == nil {
+		exclusion.Arrivals.From = min(exclusion.Arrivals.From, pending.Arrivals.From)
+	}
+	files, err := source.ListFiles()
+	for _, file := range files {
+		if err == nil && file.Kind == epochlog.LogFile && file.Epoch >= exclusion.FirstEpoch &&
+			slices.Contains(exclusion.Streams, file.Stream) {
+			err = source.MoveFile(file, destination)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	data, err := json.Marshal(exclusion)
+	if err != nil {
+		return err
+	}
+	return host.WriteFile(d.Disk, d.getExclusionPath(), data) // This syncs the directory.
+}

@@ -1,0 +1,13 @@
+# A removed machine keeps its access
+
+**Found by** a review of the security design. It is open.
+
+**Symptom.** After `node remove` or `declare-lost`, the node's key still opens the peer ports.
+
+**Cause.** All nodes share that key. Whoever has it may join as a new node with an empty directory, so no list of removed IDs
+or addresses can exclude its holder.
+
+**Why it is open.** A fix needs a key per node, or an approval of each join. Either ends the promise that a new or emptied node joins
+with the existing credentials. Neither was built. Replacing the authority revokes the key.
+
+**Test.** `TestRemovedNodeLosesAccessToPeerPorts`, which is expected to fail.

@@ -1,0 +1,165 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/testkit/simhost"
+	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
+	"flowdedup/test/simcluster"
+)
+
+// runOrphanTest calls test with three nodes, which may exit. They keep their logs for about a minute.
+func runOrphanTest(t *testing.T, test func(*testing.T, *simcluster.Cluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := simcluster.New(t, model.Settings{
+			Window: 8 * time.Second, Bucket: 20 * time.Second, Lookback: 40 * time.Second, PartitionCount: 8, ShardCount: 2,
+		})
+		c.Exits = make(chan error, 16)
+		c.StartNodes()
+		c.WaitUntilReady()
+		c.WaitUntilSealed(c.SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "shared"}))
+		test(t, c)
+	})
+}
+
+func sendOrphanedSpans(c *simcluster.Cluster) time.Time {
+	return c.SendSpansTo(0,
+		harness.Span{Trace: harness.NewTraceID(2), Name: "orphaned"},
+		harness.Span{Trace: harness.NewTraceID(3), Name: "orphaned"})
+}
+
+// requireSurvivingHistory checks that the bucket of arrival is marked and no trace is counted twice. It returns an
+// error if the cluster lacks the traces of sendOrphanedSpans.
+func requireSurvivingHistory(t *testing.T, c *simcluster.Cluster, arrival time.Time) error {
+	traceCounts := map[string]int{}
+	for _, bucket := range c.WaitUntilSealed(time.Now()) {
+		for record, err := range c.Client.ListRepresentatives(t.Context(), bucket.Start, nil) {
+			require.NoError(t, err)
+			require.Equal(t, record.RootName == "orphaned", record.MayBePartial)
+			traceCounts[record.RootName] += int(record.OccurrenceCount)
+		}
+	}
+	require.Equal(t, 1, traceCounts["shared"])
+	buckets, err := c.Client.ListBuckets(t.Context())
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(buckets, func(bucket api.Bucket) bool {
+		return bucket.MayHaveLostSpans && !bucket.Start.After(arrival) && bucket.End.After(arrival)
+	}), "the bucket of %s is not marked; trace counts: %v", arrival, traceCounts)
+	if traceCounts["orphaned"] != 2 {
+		return fmt.Errorf("%d of 2 acknowledged traces are counted", traceCounts["orphaned"])
+	}
+	return nil
+}
+
+// declareMajorityLost leaves nodes a and b running, and node c as the only member.
+func declareMajorityLost(t *testing.T, c *simcluster.Cluster) {
+	cutOffNode(c, 2)
+	time.Sleep(10 * time.Second)
+	c.Client = c.NewClient(2)
+	require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DeclareNodesLost, "a", "b"))
+}
+
+// replaceLostMajority adds two nodes that reach only node c.
+func replaceLostMajority(c *simcluster.Cluster) {
+	for _, name := range []string{"d", "e"} {
+		partitionMachines(c, c.Machines[:2], []*simhost.Machine{c.World.GetMachine(name)})
+		c.AddNode(name)
+	}
+	time.Sleep(15 * time.Second)
+}
+
+func partitionMachines(c *simcluster.Cluster, side, otherSide []*simhost.Machine) {
+	for _, machine := range side {
+		for _, other := range otherSide {
+			c.World.Partition(machine, other)
+		}
+	}
+}
+
+func TestNodesDeclaredLostWhileCutOffResendTheirSpans(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		declareMajorityLost(t, c)
+		replaceLostMajority(c)
+		arrival := sendOrphanedSpans(c)
+		c.World.Heal()
+		for range 2 {
+			require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+		}
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
+
+func TestLostNodeKeepsItsSpansUntilTheClusterAcceptsThem(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		declareMajorityLost(t, c)
+		arrival := sendOrphanedSpans(c)
+		c.World.Heal()
+		require.ErrorContains(t, errors.Join(<-c.Exits, <-c.Exits), "keep its data directory")
+		replaceLostMajority(c)
+		c.RestartNode(0)
+		require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
+
+func TestLostNodesResendSpansOlderThanTheirLogs(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		declareMajorityLost(t, c)
+		arrival := sendOrphanedSpans(c)
+		replaceLostMajority(c)
+		time.Sleep(90 * time.Second)
+		c.World.Heal()
+		require.ErrorIs(t, errors.Join(<-c.Exits, <-c.Exits), metadata.ErrRemoved)
+		knownissues.ExpectFailure(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
+
+func TestFoundersRestoredTogetherResendTheirSpans(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		founders := c.Machines
+		var backups []simhost.Snapshot
+		for _, founder := range founders {
+			backups = append(backups, founder.TakeSnapshot())
+		}
+		for _, name := range []string{"d", "e", "f"} {
+			c.AddNode(name)
+		}
+		c.WaitUntilReady()
+		c.Client = c.NewClient(3)
+		require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DrainNodes, "a", "b", "c"))
+		time.Sleep(45 * time.Second)
+		for index, founder := range founders {
+			c.StopNode(index)
+			founder.Crash()
+			founder.RestoreSnapshot(backups[index])
+			c.Hosts[index] = founder.Start()
+		}
+		partitionMachines(c, founders, c.Machines[3:])
+		for index := range founders {
+			c.RestartNode(index)
+		}
+		c.WaitUntilReady()
+		arrival := sendOrphanedSpans(c)
+		c.World.Heal()
+		for range founders {
+			require.NotContains(t, (<-c.Exits).Error(), "keep its data directory")
+		}
+		for index := range founders {
+			c.RestartNode(index)
+		}
+		c.WaitUntilReady()
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
