@@ -291,7 +291,8 @@ func (d *delivery) decodeMessages() ([]*raftpb.Message, error) {
 // the local one belongs to a committed membership, so an empty replica is created for it.
 func (s *Service) resolveRecipient(id GroupID, sender *peerState, message *raftpb.Message) *replica {
 	group := s.startedGroups[id]
-	if group == nil {
+	// Removed replicas that were restored together can elect a leader, whose IDs and terms collide with the group's.
+	if group == nil || group.replica != nil && group.record.Membership.hasRemoved(message.GetFrom()) {
 		return nil
 	}
 	if message.GetTo() > group.record.ID {

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"flowdedup/internal/platform/model"
 )
 
 const (
@@ -80,8 +82,12 @@ func (l *leadership) isEntryNeeded(index uint64) bool {
 }
 
 func (l *leadership) isDesired(candidate member) bool {
-	desired := l.replica.group.placement.Desired
-	return len(desired) == 0 || slices.ContainsFunc(desired, func(peer Peer) bool { return peer.Node == candidate.Node })
+	return l.replica.group.isDesired(candidate.Node)
+}
+
+func (g *Group) isDesired(node model.NodeID) bool {
+	desired := g.placement.Desired
+	return len(desired) == 0 || slices.ContainsFunc(desired, func(peer Peer) bool { return peer.Node == node })
 }
 
 // reconcilePlacement takes at most one step toward the desired placement.

@@ -54,11 +54,11 @@ func (r *replica) startValidation() {
 }
 
 // tickValidation repeats the probes until the replica is validated. Afterwards it probes while the
-// leader or a follower is silent, because this replica may have been removed.
+// leader or a follower is silent or its node is not desired, because this replica may have been removed.
 func (r *replica) tickValidation() {
 	state := &r.validation
 	isConnected := r.leaderID != 0 && (r.leadership == nil || !r.leadership.hasInactiveMember())
-	if r.log == nil || state.isProbing || isConnected {
+	if r.log == nil || state.isProbing || isConnected && r.group.isDesired(r.service.config.Process.Node) {
 		state.idleTicks = 0
 		return
 	}

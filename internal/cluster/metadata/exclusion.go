@@ -10,8 +10,8 @@ import (
 )
 
 // A process can acknowledge spans in a history that the cluster does not continue: if it was declared lost while it was
-// cut off, or if it belongs to a metadata group that was restored from old disks. When it meets the cluster, it compares
-// the two histories to find those spans.
+// cut off, or if it belongs to a metadata group that was restored from old disks. When it meets the cluster, it
+// compares the two histories to find those spans.
 
 // maxExclusionPeerCount bounds Exclusion.Peers.
 const maxExclusionPeerCount = 8

@@ -1,5 +1,5 @@
 // Package orphan returns to a cluster the requests that a node has acknowledged outside the cluster's history. See
-// metadata.Exclusion. The node moves their logs to a directory of their own, and resends them like a client that retries.
+// metadata.Exclusion. The node moves their logs to a directory of their own, and resends them like a retrying client.
 package orphan
 
 import (
