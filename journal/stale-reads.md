@@ -28,3 +28,6 @@ A read takes a round trip to the leader and one among the voters more, and fails
 
 `TestNodeThatReturnsFromAPartitionReadsCurrentMarks`, `TestDeposedLeaderDoesNotServeItsConfiguration` and
 `TestExplanationIncludesEverySpanAcknowledgedBeforeIt` failed without the fix. All four scripts pass.
+
+An independent test of the core then had reads fail at 400 ms of latency to the leader, because the barrier did not fit into the timeout of
+one attempt (`leader_latency_fails_reads`). These calls now have 4 s instead of 2 s.

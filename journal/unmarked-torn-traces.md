@@ -31,6 +31,14 @@ failures of the append itself were at none of them.
 The lease must outlast the time for which one failed machine can keep the metadata from committing, or the loss of the leader would
 close every port. That gave 12 s, plus the time for which nodes search for the leader.
 
+An independent test of the core found three gaps in the first version:
+
+| Gap | Fix | Test that failed without it |
+|---|---|---|
+| A restart just after a heartbeat lost that heartbeat's refusals, which waited for the next control step (`quick_restart_loses_refusal`). | They are added whenever a process stops being live. | `TestRefusalInTheLastHeartbeatSurvivesAQuickRestart` |
+| A node that was cut off during its removal went on refusing (`removed_node_refusal_unmarked`). | A leaving node closes its ports. The removal waits until it has said so, or is down. | `TestRemovalWaitsForClosedPortsOrMarksTheLease` |
+| A stop of all nodes by SIGTERM for 3 s was not marked (`graceful_outage_unmarked`). | The orderly stop of the last live node is marked. | `TestShortOrderlyStopOfAllNodesIsMarked` |
+
 ## Cost
 
 - One crash marks about 15 s plus a window on each side, where it marked 3 s. A flow that first appears then is announced with its next record.

@@ -201,3 +201,13 @@ func TestNewDoesNotChangeWhenEarlierBucketsExpire(t *testing.T) {
 		require.Len(t, c.WaitUntilSealed(arrival), 1, "the first bucket has not expired")
 	})
 }
+
+func TestShortOrderlyStopOfAllNodesIsMarked(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		arrival := c.SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "torn"})
+		c.StopNodes()
+		c.StartNodes()
+		c.WaitUntilReady()
+		require.True(t, readFlowsByName(c, arrival)["torn"].MayBePartial)
+	})
+}

@@ -24,7 +24,9 @@ groups:
           summary: No node reaches a metadata leader.
           runbook: docs/operations.md#lost-quorum
       - alert: FlowdedupNoMetrics
-        expr: absent(flowdedup_ready)
+        expr: |
+          group by (job) (last_over_time(flowdedup_ready[1d])) unless group by (job) (flowdedup_ready)
+          or on () absent(flowdedup_ready)
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -61,7 +63,10 @@ groups:
           summary: A node accepts no spans. Its /readyz gives the reason.
           runbook: docs/operations.md#runbook
       - alert: FlowdedupDataLost
-        expr: max by (job) (flowdedup_cluster_lost_ranges > flowdedup_cluster_lost_ranges offset 1h)
+        expr: |
+          max by (job) (flowdedup_cluster_lost_ranges) > 0
+          unless max by (job) (flowdedup_cluster_lost_ranges) <= max by (job) (flowdedup_cluster_lost_ranges offset 1h)
+          or max by (job) (flowdedup_cluster_lost_seconds) > max by (job) (flowdedup_cluster_lost_seconds offset 1h)
         labels: {severity: critical}
         annotations:
           summary: Acknowledged spans may have been lost.
@@ -101,13 +106,17 @@ groups:
             Repair the service as flowdedup services says, or run flowdedup services unlimit.
           runbook: docs/service-limits.md
       - alert: FlowdedupLateErrors
-        expr: sum by (job) (increase(flowdedup_registry_late_errors_total[30m])) > 0
+        expr: |
+          sum by (job) (max by (job, shard) (max_over_time(flowdedup_registry_late_errors_total[30m]))
+          - min by (job, shard) (min_over_time(flowdedup_registry_late_errors_total[30m]))) > 0
         labels: {severity: warning}
         annotations:
           summary: Failed spans arrived late, so their flows may look healthy. Run flowdedup late.
           runbook: docs/operations.md#runbook
       - alert: FlowdedupGroupsTruncated
-        expr: sum by (job) (increase(flowdedup_registry_groups_truncated_total[30m])) > 0
+        expr: |
+          sum by (job) (max by (job, shard) (max_over_time(flowdedup_registry_groups_truncated_total[30m]))
+          - min by (job, shard) (min_over_time(flowdedup_registry_groups_truncated_total[30m]))) > 0
         labels: {severity: warning}
         annotations:
           summary: Link groups have reached a size limit.

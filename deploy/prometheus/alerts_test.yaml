@@ -189,3 +189,47 @@ tests:
       - eval_time: 60m
         expr: count by (service) (ALERTS{alertname="FlowdedupServiceLimited", alertstate="firing"})
         exp_samples: [{labels: '{service="cart"}', value: 1}]
+  # One of two clusters is down.
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_ready{job="a"}', values: 1+0x19 stale}
+      - {series: 'flowdedup_ready{job="b"}', values: 1+0x60}
+    promql_expr_test:
+      - eval_time: 40m
+        expr: count(ALERTS{alertname="FlowdedupNoMetrics", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  # There is no sample from an hour before the loss.
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_cluster_lost_ranges', values: _x30 1+0x30}
+    promql_expr_test:
+      - eval_time: 40m
+        expr: count(ALERTS{alertname="FlowdedupDataLost", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  # A second loss extends the range of the first.
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_cluster_lost_ranges', values: 1+0x100}
+      - {series: 'flowdedup_cluster_lost_seconds', values: 5+0x80 9+0x20}
+    promql_expr_test:
+      - eval_time: 90m
+        expr: count(ALERTS{alertname="FlowdedupDataLost", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  # The counter grows while the shard's leader changes.
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_registry_late_errors_total{shard="0",instance="a"}', values: 0+0x29 stale}
+      - {series: 'flowdedup_registry_late_errors_total{shard="0",instance="b"}', values: _x30 1+0x30}
+    promql_expr_test:
+      - eval_time: 40m
+        expr: count(ALERTS{alertname="FlowdedupLateErrors", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  # The counter grows while the shard's leader changes.
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_registry_groups_truncated_total{shard="0",instance="a"}', values: 0+0x29 stale}
+      - {series: 'flowdedup_registry_groups_truncated_total{shard="0",instance="b"}', values: _x30 1+0x30}
+    promql_expr_test:
+      - eval_time: 40m
+        expr: count(ALERTS{alertname="FlowdedupGroupsTruncated", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]

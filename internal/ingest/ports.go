@@ -18,7 +18,12 @@ const listenRetryDelay = time.Second
 type Lease interface {
 	WaitForLease(ctx context.Context) error
 	WaitForLeaseEnd(ctx context.Context) error
+	// IsLeaving is true if the lease has ended for a removal, which waits for HasClosedPorts.
+	IsLeaving() bool
 }
+
+// HasClosedPorts reports whether the lease has ended, and every request with it.
+func (r *Receiver) HasClosedPorts() bool { return r.hasClosedPorts.Load() }
 
 // servePorts keeps the ports open during each lease, until ctx ends.
 func (r *Receiver) servePorts(ctx context.Context) error {
@@ -27,9 +32,11 @@ func (r *Receiver) servePorts(ctx context.Context) error {
 		if err := r.serveDuringLease(ctx, grpcListener, httpListener); err != nil || ctx.Err() != nil {
 			return err
 		}
+		r.hasClosedPorts.Store(true)
 		if grpcListener, httpListener = r.reopenListeners(ctx); grpcListener == nil {
 			return nil
 		}
+		r.hasClosedPorts.Store(false)
 		r.config.Logger.Info("opened the OTLP ports again")
 	}
 }
@@ -44,9 +51,12 @@ func (r *Receiver) serveDuringLease(ctx context.Context, grpcListener, httpListe
 	if httpListener != nil {
 		servers.Go(func() error { return r.serveHTTP(ctx, httpListener) })
 	}
-	if r.config.Lease == nil {
+	switch {
+	case r.config.Lease == nil || r.config.Lease.WaitForLeaseEnd(ctx) != nil:
 		<-ctx.Done()
-	} else if r.config.Lease.WaitForLeaseEnd(ctx) == nil {
+	case r.config.Lease.IsLeaving():
+		abort(nil)
+	default:
 		// No later refusal would be marked, so the requests in progress get no answer.
 		abort(grpcserver.ErrAborted)
 		r.config.Logger.Warn("closed the OTLP ports, because the metadata leader has not renewed this node's lease")

@@ -20,6 +20,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -104,6 +105,8 @@ type Config struct {
 
 // Receiver serves OTLP/gRPC and OTLP/HTTP.
 type Receiver struct {
+	hasClosedPorts atomic.Bool
+
 	config  Config
 	scanner otlp.Scanner
 	budget  memoryBudget

@@ -184,6 +184,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		DiskShortage:     p.disk.getShortage(),
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
+		HasClosedPorts:   p.receiver.HasClosedPorts(),
 		IsOverloaded:     p.receiver.IsOverloaded(),
 		Usage:            p.getUsageReport(streams.StoredBytes+assembler.CheckpointBytes, assembler.MemoryBytes),
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},

@@ -139,6 +139,7 @@ func buildCurrentStatus(state *State, node model.NodeID) NodeStatus {
 				ShardProgress{Shard: model.Shard(index), Reported: cursor, CompleteCursor: cursor, Cursor: cursor})
 		}
 	}
+	status.HasClosedPorts = state.Members[node] != nil && state.Members[node].IsLeaving
 	return status
 }
 

@@ -210,7 +210,7 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateServiceLimits(state)
 	state.pruneHistory()
 	state.pruneCommandResults()
-	state.deleteLeavingMembers()
+	c.deleteLeavingMembers(state)
 }
 
 // GetFrontierStep returns the number of epochs by which the frontier advances at a time.

@@ -8,8 +8,11 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+// barrierTimeout allows for two round trips among the voters, because a read barrier can wait for an earlier one.
+const barrierTimeout = leaderCallTimeout
+
 // fetchMethod needs model.FormatVersion5.
-var fetchMethod = transport.Method[fetchRequest, fetchResponse]{Name: "metadata.Fetch"}
+var fetchMethod = transport.Method[fetchRequest, fetchResponse]{Name: "metadata.Fetch", ExtraHoldTime: barrierTimeout}
 
 // fetchRequest has the caller's state version.
 type fetchRequest struct{ Version uint64 }

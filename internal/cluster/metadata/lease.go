@@ -2,10 +2,10 @@ package metadata
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -39,6 +39,9 @@ func (s *Service) renewLease(state *State) {
 	s.lease.mutex.Lock()
 	defer s.lease.mutex.Unlock()
 	s.lease.endsAt = max(s.lease.endsAt, now+remaining)
+	if s.IsLeaving() {
+		s.lease.endsAt = now
+	}
 	s.lease.renewed.NotifyAll()
 }
 
@@ -47,6 +50,12 @@ func (s *Service) watchLease() (time.Duration, <-chan struct{}) {
 	s.lease.mutex.Lock()
 	defer s.lease.mutex.Unlock()
 	return s.lease.endsAt - s.getMonotonicTime(), s.lease.renewed.WatchNext()
+}
+
+// IsLeaving reports whether this node is being removed, which ends its lease.
+func (s *Service) IsLeaving() bool {
+	self := s.GetState().Members[s.config.Self.Process.Node]
+	return self != nil && self.IsLeaving
 }
 
 // HasLease reports whether this node may receive spans.
@@ -67,9 +76,12 @@ func (s *Service) WaitForLease(ctx context.Context) error {
 
 // WaitForLeaseEnd returns nil once HasLease is false.
 func (s *Service) WaitForLeaseEnd(ctx context.Context) error {
-	for remaining, _ := s.watchLease(); remaining > 0; remaining, _ = s.watchLease() {
-		if err := host.Sleep(ctx, remaining); err != nil {
-			return err
+	for remaining, renewed := s.watchLease(); remaining > 0; remaining, renewed = s.watchLease() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-renewed:
+		case <-time.After(remaining):
 		}
 	}
 	return nil
@@ -85,9 +97,15 @@ func (c *controller) assumeRefusals(base, next *State) {
 		if member.IsDown || successor.isLive() && successor.Process == member.Process {
 			continue
 		}
-		// A stopped process has closed its ports before its last heartbeat, and a drained one has no clients.
+		if node != nil {
+			// No control step may have seen the last heartbeat.
+			next.addReportedRefusals(base, node)
+			next.addReportedRejections(node)
+		}
+		// A process that stops or leaves closes its ports first, and its clients move to the other members.
 		end := next.Time
-		if isOrderly := node != nil && node.isStopped || successor == nil && member.IsLeaving; !isOrderly {
+		isOrderly := node != nil && (node.isStopped || member.IsLeaving && node.status.HasClosedPorts)
+		if !isOrderly || !slices.ContainsFunc(next.listMembers(), (*Member).isLive) {
 			end = leaseEnd
 			next.addRefusal(base, model.TimeRange{From: c.getAccountedEnd(base, member), To: end})
 		}

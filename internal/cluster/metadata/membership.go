@@ -32,7 +32,7 @@ func (s *Service) SetDraining(ctx context.Context, node model.NodeID, isDraining
 	return err
 }
 
-// RemoveNode makes a drained node refuse spans and leave the cluster once its last streams are copied.
+// RemoveNode makes a drained node close its OTLP ports and leave the cluster once its last streams are copied.
 // It waits for that, unless node is this node, whose process then stops.
 func (s *Service) RemoveNode(ctx context.Context, node model.NodeID) error {
 	_, err := s.executeOperation(ctx, operation{RemoveNode: &node})
@@ -118,12 +118,13 @@ func (s *State) removeDrainedNode(node model.NodeID) error {
 	return nil
 }
 
-// deleteLeavingMembers completes the removal of the nodes that hold nothing.
-func (s *State) deleteLeavingMembers() {
-	countLoads := sync.OnceValue(s.countLoads)
-	for node, member := range s.Members {
-		if member.IsLeaving && countLoads()[node].isEmpty() {
-			s.deleteMember(node)
+// deleteLeavingMembers completes the removal of the nodes that hold nothing and have closed their ports.
+func (c *controller) deleteLeavingMembers(state *State) {
+	countLoads := sync.OnceValue(state.countLoads)
+	for node, member := range state.Members {
+		isReceiving := member.isLive() && state.AllowsFormat(model.FormatVersion5) && !c.nodes[node].status.HasClosedPorts
+		if member.IsLeaving && !isReceiving && countLoads()[node].isEmpty() {
+			state.deleteMember(node)
 		}
 	}
 }

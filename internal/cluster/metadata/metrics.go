@@ -20,6 +20,13 @@ func (s *Service) registerMetrics() {
 		func(state *State) float64 { return float64(countDegradedStreams(state)) })
 	addGauge("cluster_lost_ranges", "Ranges of arrival time in which acknowledged spans may be lost.",
 		func(state *State) float64 { return float64(len(state.Losses)) })
+	addGauge("cluster_lost_seconds", "Total length of the ranges in which acknowledged spans may be lost.",
+		func(state *State) (seconds float64) {
+			for _, loss := range state.Losses {
+				seconds += loss.To.Sub(loss.From).Seconds()
+			}
+			return seconds
+		})
 	addGauge("cluster_refusing", "1 while the whole cluster refuses requests.",
 		func(state *State) float64 { return metric.ConvertBool(state.Refusal != "") })
 	addGauge("cluster_max_span_rate", "Spans per second that each node may accept while decisions lag, or 0.",
@@ -36,7 +43,7 @@ func (s *Service) registerMetrics() {
 	addGauge("cluster_assembly_lag_seconds", "Time since the close of the oldest unreported window.",
 		func(state *State) float64 { return state.getLag(state.Reported).Seconds() })
 	addGauge("cluster_decision_lag_seconds", "Time since the close of the oldest window that is not fully decided.",
-		func(state *State) float64 { return state.getLag(state.CompleteCursor).Seconds() })
+		s.getDecisionLagSeconds)
 	addGauge("cluster_release_lag_seconds", "Time since the close of the oldest window that still retains its streams.",
 		func(state *State) float64 { return state.getLag(state.Cursor).Seconds() })
 	addGauge("cluster_checkpoint_lag_seconds", "Time since the close of the oldest window that a takeover would replay.",
@@ -52,4 +59,13 @@ func (s *Service) registerMetrics() {
 		func(*State) float64 { return metric.ConvertBool(s.hasLeaderContact()) })
 	addGauge("clock_skew_seconds", "This node's wall clock minus cluster time.",
 		func(*State) float64 { return s.getClockSkew().Seconds() })
+}
+
+// getDecisionLagSeconds keeps growing without a leader, while State.Time stands still.
+func (s *Service) getDecisionLagSeconds(state *State) float64 {
+	lag := state.getLag(state.CompleteCursor)
+	if state.Version > 0 && !s.hasLeaderContact() {
+		lag += max(s.GetTime().Sub(state.Time), 0)
+	}
+	return lag.Seconds()
 }

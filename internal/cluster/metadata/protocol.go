@@ -39,8 +39,12 @@ var (
 var (
 	heartbeatMethod = transport.Method[heartbeatRequest, heartbeatResponse]{Name: "metadata.Heartbeat"}
 	operationMethod = transport.Method[operation, operationResponse]{Name: "metadata.Execute"}
-	statusMethod    = transport.Method[transport.Empty, statusResponse]{Name: "metadata.Status"}
-	countersMethod  = transport.Method[transport.Empty, countersResponse]{Name: "metadata.Counters"}
+	statusMethod    = transport.Method[transport.Empty, statusResponse]{
+		Name: "metadata.Status", ExtraHoldTime: barrierTimeout,
+	}
+	countersMethod = transport.Method[transport.Empty, countersResponse]{
+		Name: "metadata.Counters", ExtraHoldTime: barrierTimeout,
+	}
 )
 
 type discoverRequest struct {

@@ -97,13 +97,17 @@ func (n *observedNode) addRefusals(request *heartbeatRequest) {
 	}
 }
 
+func (s *State) addReportedRefusals(base *State, node *observedNode) {
+	for _, refusal := range node.refusals {
+		s.addRefusal(base, refusal)
+	}
+}
+
 // updateRefusalHistory must precede advanceFrontier.
 func (c *controller) updateRefusalHistory(state *State) {
 	for _, member := range state.listMembers() {
 		if node := c.nodes[member.Process.Node]; node != nil {
-			for _, refusal := range node.refusals {
-				state.addRefusal(state, refusal)
-			}
+			state.addReportedRefusals(state, node)
 		}
 	}
 	for len(state.Refusals) > 0 && state.isExpired(state.Refusals[0]) {

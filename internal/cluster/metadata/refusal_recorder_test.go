@@ -124,3 +124,38 @@ func TestGracefulStopIsNoRefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalInTheLastHeartbeatSurvivesAQuickRestart(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		leader, others := c.findLeader()
+		base, process := leader.GetState(), others[0].self.Process
+		refusal := model.TimeRange{From: base.GetFinalRefusalsEnd(), To: base.GetFinalRefusalsEnd() + 1}
+		heard := &observedNode{process: process, refusals: RefusalHistory{refusal}, accountedEnd: base.Time}
+		next := base.clone()
+		next.editMember(process.Node).Process.Incarnation++
+		(&controller{nodes: map[model.NodeID]*observedNode{process.Node: heard}}).assumeRefusals(base, next)
+		require.True(t, next.Refusals.coversRange(refusal))
+	})
+}
+
+func TestRemovalWaitsForClosedPortsOrMarksTheLease(t *testing.T) {
+	t.Parallel()
+	for _, isCutOff := range []bool{false, true} {
+		runClusterTest(t, 4, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			time.Sleep(time.Minute)
+			operator, removed := c.nodes[0], c.nodes[3]
+			require.NoError(t, operator.SetDraining(c.newContext(), removed.getID(), true))
+			time.Sleep(time.Minute)
+			if isCutOff {
+				c.world.Isolate(removed.server)
+			}
+			require.NoError(t, operator.RemoveNode(c.newContext(), removed.getID()))
+			require.Equal(t, isCutOff, operator.GetState().Refusals.containsTime(operator.GetTime()))
+			require.Equal(t, isCutOff, removed.HasLease())
+		})
+	}
+}

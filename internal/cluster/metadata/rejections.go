@@ -95,17 +95,20 @@ func (s *State) isRejectionObsolete(times model.TimeRange) bool {
 	return s.GetNearRange(times).To < s.Cursor
 }
 
-// updateRejections must precede advanceFrontier.
-func (c *controller) updateRejections(state *State) {
-	periods := state.Rejections.Periods
-	for _, member := range state.listMembers() {
-		for service, history := range c.nodes[member.Process.Node].rejections {
-			for _, times := range history {
-				periods = periods.addRange(service, times, state)
-			}
+func (s *State) addReportedRejections(node *observedNode) {
+	for service, history := range node.rejections {
+		for _, times := range history {
+			s.Rejections.Periods = s.Rejections.Periods.addRange(service, times, s)
 		}
 	}
-	state.Rejections.Periods = periods.deleteRanges(func(_ string, times model.TimeRange) bool {
+}
+
+// updateRejections must precede advanceFrontier.
+func (c *controller) updateRejections(state *State) {
+	for _, member := range state.listMembers() {
+		state.addReportedRejections(c.nodes[member.Process.Node])
+	}
+	state.Rejections.Periods = state.Rejections.Periods.deleteRanges(func(_ string, times model.TimeRange) bool {
 		return state.isRejectionObsolete(times)
 	})
 }

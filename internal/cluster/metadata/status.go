@@ -36,6 +36,8 @@ type NodeStatus struct {
 	IsOverloaded bool `cbor:",omitempty"`
 	// Export is nil until the node has started its pipeline.
 	Export *ExportStatus `cbor:",omitempty"`
+	// HasClosedPorts is true between two leases, once the last request has ended.
+	HasClosedPorts bool `cbor:",omitempty"`
 	// Refusals lists the node's refusals that State.Refusals lacks.
 	Refusals RefusalHistory `cbor:",omitempty"`
 	// Rejections lists the node's rejections that State.Rejections lacks.
