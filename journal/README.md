@@ -80,6 +80,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [second-history.md](second-history.md) | Spans that were acknowledged outside the cluster's history were discarded |
 | [removed-node-access.md](removed-node-access.md) | A removed machine keeps its access (open) |
 | [restored-replicas.md](restored-replicas.md) | Restored former replicas destroyed their group's current replicas |
+| [restore-later-node.md](restore-later-node.md) | A later node overwrote a restored cluster, and the order of seeds blocked a restore |
 | [pending-link-reach.md](pending-link-reach.md) | A group lost a member behind a pending link |
 | [waiting-direct-links.md](waiting-direct-links.md) | Waiting direct links truncated a group, or stopped sealing |
 | [abandoned-link-rows.md](abandoned-link-rows.md) | A record listed a lost trace's links |

@@ -128,6 +128,8 @@ func (s *Service) registerProcess(ctx context.Context, state *State) error {
 		if isFenced, err := s.checkPredecessor(ctx, previous); err != nil || !isFenced {
 			return err
 		}
+	} else if mayJoin, err := s.checkUnlistedDirectory(ctx, state); !mayJoin {
+		return err
 	}
 	if err := s.applyOptions(ctx, state); err != nil {
 		return err

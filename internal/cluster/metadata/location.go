@@ -31,6 +31,8 @@ type location struct {
 	Address string
 	// Peers holds the addresses of the seeds and of the metadata group, in ascending order.
 	Peers []string
+	// HasJoined is true once the cluster has listed the node as a member. Earlier releases omit it.
+	HasJoined bool `cbor:",omitempty"`
 }
 
 func (s *Service) getLocationPath() string {
@@ -105,6 +107,7 @@ func (s *Service) saveLocation(stored location) error {
 func (s *Service) confirmLocation() {
 	s.moveState.Store(int32(moveComplete))
 	current := s.getCurrentLocation(s.record.Load(), s.config.Transport.GetClusterID())
+	current.HasJoined = true
 	if reflect.DeepEqual(current, s.startLocation) {
 		return
 	}
@@ -112,6 +115,25 @@ func (s *Service) confirmLocation() {
 	if err := s.writeLocation(current); err != nil {
 		s.config.Logger.Warn("cannot store the node's location", "error", err)
 	}
+}
+
+// checkUnlistedDirectory returns an error if this directory has joined the cluster, although state has never listed its
+// node. Its replicas are then from a history that a restore has discarded, and would replace the current ones.
+func (s *Service) checkUnlistedDirectory(ctx context.Context, state *State) (mayJoin bool, err error) {
+	switch {
+	case !s.startLocation.HasJoined:
+		return true, nil
+	case s.confirmedVersion == 0:
+		// state may be from a deposed leader, which cannot commit the operation.
+		ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+		defer cancel()
+		if response, err := s.sendOperation(ctx, operation{RunControlStep: true}); err == nil {
+			s.confirmedVersion = response.Version
+		}
+	case state.Version >= s.confirmedVersion:
+		err = errUnlistedDirectory
+	}
+	return false, err
 }
 
 // resolveMove returns once a node that has moved may take part in an instance.
@@ -151,19 +173,22 @@ func (s *Service) followSeeds(responses []*discoverResponse) bool {
 
 // hasBetterClaim reports whether this node must join the instance of seed, which is one of seeds.
 func (s *Service) hasBetterClaim(seed *discoverResponse, seeds, responses []*discoverResponse) bool {
+	ownID, otherID := s.config.Transport.GetClusterID(), seed.getInstanceID()
+	seedCounts := map[uint64]int{}
+	for _, other := range seeds {
+		seedCounts[other.getInstanceID()]++
+	}
+	agreeingCount := seedCounts[otherID]
 	if moveState(s.moveState.Load()) == moveForked {
-		// Only the founders are certain to derive the same instance ID.
-		return seed.HasLeader || !seed.IsNewFork || !slices.ContainsFunc(s.listFounderAddresses(), func(founder string) bool {
+		isFounder := slices.ContainsFunc(s.listFounderAddresses(), func(founder string) bool {
 			return s.isOwnAddress(founder, responses)
 		})
+		// Founders whose seeds are in another order derive different IDs. The most common wins, and then the lowest.
+		isPreferred := cmp.Or(cmp.Compare(agreeingCount, seedCounts[ownID]+1), cmp.Compare(ownID, otherID)) > 0
+		return seed.HasLeader || !seed.IsNewFork || !isFounder || isPreferred
 	}
-	agreeingCount := 0
-	for _, other := range seeds {
-		if other.getInstanceID() == s.config.Transport.GetClusterID() {
-			return false
-		} else if other.getInstanceID() == seed.getInstanceID() {
-			agreeingCount++
-		}
+	if seedCounts[ownID] > 0 {
+		return false
 	}
 	// The address of one seed may have passed to a copy, unless the operator has added that seed since the last join.
 	isIntended := !isClosed(s.joined) && !slices.Contains(s.startLocation.Peers, seed.calledAddress) ||

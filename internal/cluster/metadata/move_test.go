@@ -243,3 +243,36 @@ func TestEmptiedFoundersRejoinTheRunningCluster(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreSucceedsWithAnyOrderOfSeeds(t *testing.T) {
+	t.Parallel()
+	for _, firstReordered := range []int{3, 0} {
+		runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
+			seeds := append(getCopySeeds(), "copy3:1")
+			moved := c.moveNodes(seeds, nodes...)
+			for index := firstReordered; index < len(moved); index++ {
+				moved[index].seeds = slices.Concat(seeds[index:], seeds[:index])
+			}
+			c.startNodes(moved...)
+		})
+	}
+}
+
+func TestNodeThatJoinedAfterTheBackupDoesNotJoinTheRestoredCluster(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		founders, added := c.nodes[:3], c.nodes[3]
+		c.startNodes(founders...)
+		restoreFounders := c.backUpFounders()
+		c.startNodes(added)
+		c.crashNodes(added)
+		restoreFounders()
+		c.startNodes(founders...)
+		added.start()
+		require.ErrorContains(c, c.waitForExit(added), "restored")
+		require.NotContains(c, founders[0].GetState().Members, added.getID())
+		c.crashNodes(added)
+		added.wipeDisk()
+		c.startNodes(added)
+	})
+}

@@ -22,6 +22,8 @@ var (
 		"this node was removed from the cluster or declared lost: empty its data directory to add it again")
 	ErrSuperseded = errors.New("another process has registered with this node's ID")
 
+	errUnlistedDirectory = errors.New("this node joined after the backup from which the cluster was restored: " +
+		"if that restore is intended, empty its data directory to add it again")
 	errOutdatedGroup = errors.New("this node has followed a metadata group that was restored from old disks: restart it")
 )
 
@@ -50,8 +52,10 @@ type Service struct {
 	creatorRequestCount atomic.Uint64
 	// startLocation is where the data directory had last joined when this process started.
 	startLocation location
-	moveState     atomic.Int32
-	announcements announcementTable
+	// confirmedVersion belongs to checkUnlistedDirectory.
+	confirmedVersion uint64
+	moveState        atomic.Int32
+	announcements    announcementTable
 	// newerRecordAddress is that of the last discovery caller with a newer record. It leads a node with an
 	// old or empty disk to the cluster after all of its seeds and recorded peers have been removed.
 	newerRecordAddress atomic.Pointer[string]
