@@ -87,6 +87,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [ignored-span-label.md](ignored-span-label.md) | An ignored span that still counted lost its label |
 | [rpc-status-keys.md](rpc-status-keys.md) | A refused gRPC call was a repeat of the successful one |
 | [diverging-replicas.md](diverging-replicas.md) | An upgrade or a rollback lost linked and large traces |
+| [slow-link-work.md](slow-link-work.md) | Many links, chains and hubs delayed sealing |
+| [external-parent.md](external-parent.md) | A flow with an external parent was never new |
 | [unmarked-torn-traces.md](unmarked-torn-traces.md) | Torn traces were announced as new flows |
 | [unstable-new.md](unstable-new.md) | `new` changed after sealing |
 | [limited-service-marks.md](limited-service-marks.md) | One limited service suppressed every new flow |

@@ -171,10 +171,12 @@ func (c *rowComparison) requireEqualRows() {
 				continue
 			}
 			isCompared[at.shard] = true
-			require.Equal(c.t, slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(actual)), "keys at %+v", at)
+			require.Equal(c.t, listAppliedKeys(expected), listAppliedKeys(actual), "keys at %+v", at)
 			for key, value := range expected {
-				c.comparedTables[key[0]] = true
-				require.Equal(c.t, value, actual[key], "row %q at %+v", key, at)
+				if actualValue, isPresent := actual[key]; isPresent {
+					c.comparedTables[key[0]] = true
+					require.Equal(c.t, value, actualValue, "row %q at %+v", key, at)
+				}
 			}
 		}
 		if len(isCompared) < comparedShardCount {
@@ -182,4 +184,9 @@ func (c *rowComparison) requireEqualRows() {
 		}
 		return nil
 	})
+}
+
+// listAppliedKeys omits the blocks of traces. A replica writes those when it appends their entry, before it applies it.
+func listAppliedKeys(rows map[string]string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(rows)), func(key string) bool { return key[0] == 't' })
 }

@@ -48,6 +48,7 @@ type engine struct {
 
 	// In traces, a period starts with a window. In linkTargets, a period covers incoming links.
 	traces, linkTargets activityTable
+	linkIndexes         linkIndexes
 	// cohorts covers consecutive epochs.
 	cohorts []cohort
 	// outputs holds the intervals that have content, in ascending order.
@@ -286,10 +287,12 @@ func (e *engine) releaseBefore(before model.Time, work *workspace) {
 	forgottenBefore := min(e.retainedFrom, e.getReadTo().Add(-gap))
 	e.traces.releaseBefore(forgottenBefore, gap, work)
 	e.linkTargets.releaseBefore(forgottenBefore, gap, work)
+	e.linkIndexes.releaseBefore(e.retainedFrom)
 }
 
 func (e *engine) getMemorySize() int {
 	size := e.traces.getMemorySize() + e.linkTargets.getMemorySize() + e.records.getMemorySize()
+	size += e.linkIndexes.getMemorySize()
 	closingSize := 0
 	for index := range e.cohorts {
 		size, closingSize = size+e.cohorts[index].getMemorySize(), max(closingSize, e.cohorts[index].getClosingSize())

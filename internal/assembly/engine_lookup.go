@@ -56,18 +56,34 @@ func (e *engine) scanIncomingLinks(
 	skippedCount := 0
 	for _, active := range e.linkTargets.listPeriods(getTableKey(&query.Target, e.hashSeed)) {
 		start, end := query.Next.AdvanceTo(max(active.first, arrivals.From)), min(active.last+1, arrivals.To)
-		if start.Time >= end {
-			continue
-		}
-		next, err := e.records.scanRecords(cache, checkpoint.IncomingLinks, start, end, func(entry record) bool {
-			if *entry.ID == query.Target {
-				return visit(entry)
+		for start.Time < end {
+			if index := e.linkIndexes.getIndex(start.Time); index != nil {
+				next, err := e.scanIndexedLinks(cache, index, LinkQuery{Target: query.Target, Next: start}, visit)
+				if next != nil || err != nil {
+					return next, err
+				}
+				start = Continuation{Time: start.Time + 1}
+				continue
 			}
-			skippedCount++
-			return skippedCount <= maxSkippedLinks
-		})
-		if next != nil || err != nil {
-			return next, err
+			var skipped runCounter
+			next, err := e.records.scanRecords(cache, checkpoint.IncomingLinks, start, end, func(entry record) bool {
+				if *entry.ID == query.Target {
+					return visit(entry)
+				}
+				skippedCount++
+				skipped.addLink(entry)
+				return skippedCount <= maxSkippedLinks && skipped.runCount < minIndexedRunCount
+			})
+			if next == nil && err == nil {
+				break
+			}
+			if skippedCount > maxSkippedLinks || skipped.runCount < minIndexedRunCount {
+				return next, err
+			}
+			if err := e.ensureLinkIndex(next.Time); err != nil {
+				return nil, err
+			}
+			start = *next
 		}
 	}
 	return nil, nil

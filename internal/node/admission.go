@@ -56,6 +56,7 @@ func (p *pipeline) getUsageReport(logBytes, assemblyBytes int64) *quota.Report {
 	report.MemoryFill = float64(assemblyBytes) / float64(p.node.MemoryBudget/assemblyMemoryDivisor)
 	report.StoreCapacity = float64(min(p.node.DiskBudget/storeDiskDivisor, diskLimit))
 	report.StoreFill = float64(p.node.consensus.GetStoredBytes()) / max(report.StoreCapacity, 1)
+	report.AreLinksBehind = p.materializer.AreLinksBehind()
 	report.CoreCount = p.node.Gate.GetCoreCount()
 	return &report
 }

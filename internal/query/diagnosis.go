@@ -137,6 +137,20 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 		addProblem(status, remedy, "Decisions are %s behind. The slowest stage is %s on node %q.",
 			cluster.DecisionLag.Round(time.Second), stage.Name, stage.Node)
 	}
+	addOverdueBucket(status, cluster, state)
+}
+
+// addOverdueBucket reports the oldest unsealed bucket if it is past its deadline, and no other problem explains that.
+func addOverdueBucket(status *api.Status, cluster *metadata.ClusterStatus, state *metadata.State) {
+	cursor, deadline := max(state.Cursor, state.Settings.Origin), max(storeDeadline, state.Settings.Window+time.Minute)
+	if len(status.Problems) > 0 || cluster.Time.Sub(cursor) <= deadline {
+		return
+	}
+	if bucket := state.Settings.GetBucket(cursor); cluster.Time.Sub(bucket.To) > deadline {
+		addProblem(status, "Add nodes with `flowdedup serve`, or limit their service with `flowdedup services`.",
+			"Bucket %s is not sealed %s after its end, because linked, large or incomplete traces are still being stored.",
+			bucket.From, cluster.Time.Sub(bucket.To).Round(time.Second))
+	}
 }
 
 func listOverloadedNodes(cluster *metadata.ClusterStatus) (nodes []model.NodeID) {

@@ -35,12 +35,15 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 				SlowestStage: metadata.Stage{Name: "assembly", Node: "n1", StallDuration: time.Minute},
 			},
 		},
+		`^ok All promises hold: .*\[\]$`:                               {cluster: metadata.ClusterStatus{Time: 180_000}},
+		`^delayed .*not sealed 2m1s after its end.*flowdedup services`: {cluster: metadata.ClusterStatus{Time: 181_000}},
 		`^delayed .*overloaded and delay or refuse some`: {
 			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{IsOverloaded: true}}}},
 		},
 	} {
 		status := &api.Status{Nodes: []api.Node{testCase.node}}
-		state := &metadata.State{Settings: model.Settings{Window: 30 * time.Second}, Losses: testCase.losses}
+		settings := model.Settings{Window: 30 * time.Second, Bucket: time.Minute}
+		state := &metadata.State{Settings: settings, Losses: testCase.losses}
 		diagnoseCluster(status, &testCase.cluster, state)
 		require.Regexp(t, pattern, fmt.Sprintf("%s %s %v", status.Health, status.Summary, status.Problems))
 	}

@@ -18,7 +18,7 @@ import (
 // ReplicaRows is the content of one replica of a registry shard.
 type ReplicaRows struct {
 	AppliedIndex uint64
-	// Rows maps the keys of the state machine to their values. It omits attached rows, which replicas only copy.
+	// Rows maps the keys of the state machine to their values. From format version 4 on, it omits attached rows.
 	Rows map[string]string
 }
 

@@ -47,6 +47,11 @@ func getBuckets(input Input) *bucketSet {
 	replicaCount := min(cmp.Or(input.Report.nodeCount, storeReplicaCount), storeReplicaCount)
 	capacity := input.Report.StoreCapacity / float64(replicaCount)
 	pace, storingRate := capacity/input.Retention.Seconds(), float64(input.Report.CoreCount*storingRatePerCore)
+	// Links hold back only the sealing of buckets, so their backlog does not show in IsStoringBehind.
+	linkRate := storingRate
+	if input.IsStoringBehind || input.Report.AreLinksBehind {
+		linkRate /= behindDivisor
+	}
 	if input.IsStoringBehind {
 		storingRate /= behindDivisor
 	}
@@ -59,7 +64,7 @@ func getBuckets(input Input) *bucketSet {
 			[]Cause{ConstantTraceID, UniqueNames, HubOfLinks, NewFlows}},
 		{StoreSpace, StoredBytes, pace, recurringSize, []Cause{NewFlows}},
 		{StoringTime, NovelTraces, storingRate, backlog, []Cause{UniqueNames}},
-		{StoringTime, HubLinks, storingRate, backlog, []Cause{HubOfLinks}},
+		{StoringTime, HubLinks, linkRate, linkRate * maxStoringBacklog.Seconds(), []Cause{HubOfLinks}},
 		{AssemblyMemory, RepeatedSpans, maxOneTraceRate, maxOneTraceSpans, []Cause{ConstantTraceID}},
 	}
 }

@@ -28,6 +28,8 @@ type testCluster struct {
 	// storingDelay is added to the window, and storedBytes is the sum of NewStoredBytes.
 	storingDelay int
 	storedBytes  float64
+
+	areLinksBehind bool
 }
 
 func newTestCluster() *testCluster {
@@ -47,6 +49,7 @@ func (c *testCluster) sumAccepted(measure Measure, secondCount int) (sum float64
 func (c *testCluster) runFor(duration time.Duration) (maxFill float64) {
 	for range int(duration.Seconds()) {
 		report := &Report{Services: map[string]*Usage{"flood": {}}, StoreCapacity: 3 << 30, CoreCount: 12}
+		report.AreLinksBehind = c.areLinksBehind
 		var accepted Usage
 		for name, rates := range c.services {
 			report.Services[name] = new(*rates)
@@ -179,6 +182,17 @@ func TestLimitForStoringTimeEndsAfterTheLag(t *testing.T) {
 	cluster.storingDelay = 0
 	cluster.runFor(retestTime)
 	require.Empty(t, cluster.limits)
+}
+
+func TestHubIsLimitedOnceLinksAreBehind(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["steady"] = &Usage{Spans: 50_000, HubLinks: 50_000}
+	cluster.runFor(10 * time.Minute)
+	require.Empty(t, cluster.limits)
+	cluster.areLinksBehind = true
+	cluster.runFor(10 * time.Second)
+	require.Equal(t, []string{"steady"}, cluster.listLimited())
+	require.Equal(t, HubOfLinks, cluster.limits["steady"].Cause)
 }
 
 func TestNewFlowsWithKnownLabelsAreRetested(t *testing.T) {

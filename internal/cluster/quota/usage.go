@@ -83,6 +83,8 @@ type Report struct {
 	CoreCount     int     `cbor:"6,keyasint,omitempty"`
 	// StoreFill is the used part of StoreCapacity.
 	StoreFill float64 `cbor:"7,keyasint,omitempty"`
+	// AreLinksBehind is true if a shard follows links far later than it stores representatives.
+	AreLinksBehind bool `cbor:"12,keyasint,omitempty"`
 
 	// nodeCount is the number of calls of Add.
 	nodeCount int
@@ -104,6 +106,7 @@ func (r *Report) Add(node *Report) {
 	}
 	r.LogFill, r.maxLogFill = max(r.LogFill, min(r.maxLogFill, node.LogFill)), max(r.maxLogFill, node.LogFill)
 	r.MemoryFill, r.StoreFill = max(r.MemoryFill, node.MemoryFill), max(r.StoreFill, node.StoreFill)
+	r.AreLinksBehind = r.AreLinksBehind || node.AreLinksBehind
 	r.nodeCount++
 	r.StoreCapacity += node.StoreCapacity
 	r.CoreCount += min(node.CoreCount, maxStoringCores)

@@ -70,6 +70,18 @@ func (c *lookupCache) hasID(id model.TraceID) bool {
 	return isCached
 }
 
+// listLinkedIDs returns up to limit cached sources of the links to id, and as many targets of each of its windows.
+func (c *lookupCache) listLinkedIDs(id model.TraceID, limit int) (ids []model.TraceID) {
+	incoming := c.incoming[id].Links
+	for _, link := range incoming[:min(len(incoming), limit)] {
+		ids = append(ids, link.Source)
+	}
+	for _, found := range c.windows[id] {
+		ids = append(ids, found.LinkTargets[:min(len(found.LinkTargets), limit)]...)
+	}
+	return ids
+}
+
 // listIncomingLinks returns a page for each of queries. Those that it must read have about getEdgeLimit links in all.
 func (l *linkWorker) listIncomingLinks(
 	ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange,

@@ -3,6 +3,7 @@ package materialize
 import (
 	"context"
 	"slices"
+	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -14,7 +15,14 @@ const (
 	// intervalsPerScan is the usual step of the link cursor. Linked traces are spread over many requests,
 	// and a longer step reads each of them fewer times.
 	intervalsPerScan = 4
+	// linkLagTolerance is the time that a step of the link cursor may take before links count as behind.
+	linkLagTolerance = 20 * time.Second
 )
+
+// AreLinksBehind reports whether a shard that this node leads has a backlog of links. It does not block.
+func (s *Service) AreLinksBehind() bool {
+	return s.config.Registry.GetLinkLag() > (intervalsPerScan+1)*s.settings.ReportInterval+linkLagTolerance
+}
 
 // linkWorker grows the groups of one shard. It is their only writer: if another has committed, its
 // next commit fails on the version.

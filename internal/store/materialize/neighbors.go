@@ -56,29 +56,27 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 	for len(nodes)+len(targets) > 0 {
 		var edges []edgeSet
 		var ids []model.TraceID
-		err := t.shard.Read(func(snapshot *registry.Snapshot) {
-			for len(nodes)+len(targets) > 0 && len(ids) < t.getEdgeLimit() {
-				if len(targets) == 0 {
-					if len(lists) == 0 {
-						lists = snapshot.ListLinkTargets(locations, t.getEdgeLimit())
-						locations = locations[len(lists):]
-					}
-					source, targets, nodes, lists = nodes[0], lists[0], nodes[1:], lists[1:]
-					if source.trace.Start >= t.cursor && len(targets) > 0 {
-						t.deferSource(current.queue, source)
-						targets = nil
-					}
-					continue
-				}
+		for len(nodes)+len(targets) > 0 && len(ids) < t.getEdgeLimit() {
+			if len(targets) > 0 {
 				count := min(len(targets), t.getEdgeLimit()-len(ids))
 				edges = append(edges, edgeSet{node: source, neighbors: make([]neighbor, count)})
 				ids, targets = append(ids, targets[:count]...), targets[count:]
+				continue
 			}
-		})
-		if err == nil {
-			err = t.admitTargets(ctx, current, edges, ids)
+			if len(lists) == 0 {
+				err := t.shard.Read(func(s *registry.Snapshot) { lists = s.ListLinkTargets(locations, t.getEdgeLimit()) })
+				if err != nil {
+					return err
+				}
+				locations = locations[len(lists):]
+			}
+			source, targets, nodes, lists = nodes[0], lists[0], nodes[1:], lists[1:]
+			if source.trace.Start >= t.cursor && len(targets) > 0 {
+				t.deferSource(current.queue, source)
+				targets = nil
+			}
 		}
-		if err != nil {
+		if err := t.admitTargets(ctx, current, edges, ids); err != nil {
 			return err
 		}
 	}

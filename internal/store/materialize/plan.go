@@ -28,6 +28,8 @@ func (s *Service) getPlanLimit() int {
 type plan struct {
 	registry.Outcome
 	traces traceTable
+	// placements caches lookupPlacements. Only a commit of the plan adds members to a group.
+	placements map[model.TraceID]registry.Placements
 	// additions is in breadth-first order. The plan has followed the links of the first followedCount, and no longer
 	// extends the first closedCount.
 	additions                  []addition
@@ -52,6 +54,7 @@ type addition struct {
 func newPlan() plan {
 	return plan{
 		Outcome: registry.Outcome{Links: &registry.LinkUpdate{}}, traces: traceTable{numbers: map[model.TraceKey]int{}},
+		placements: map[model.TraceID]registry.Placements{},
 	}
 }
 

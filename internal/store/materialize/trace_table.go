@@ -81,12 +81,16 @@ func (t *traversal) prepareEdges(ctx context.Context, snapshot *registry.Snapsho
 				if table.numbers[candidate.getKey()] = number; candidate.isStored || t.filter.mayContain(candidate.id) {
 					ids, numbers = append(ids, candidate.id), append(numbers, number)
 				}
+				if candidate.isStored {
+					// It cannot be fetched, and it may be a representative that was stored after the cached lookup.
+					delete(t.plan.placements, candidate.id)
+				}
 			}
 			candidate.number = number
 		}
 	}
 	t.loadGroups(snapshot, records)
-	for index, placements := range t.lookupTraces(ctx, snapshot, ids) {
+	for index, placements := range t.lookupPlacements(ctx, snapshot, ids) {
 		table.entries[numbers[index]].placements = placements
 	}
 }

@@ -235,7 +235,9 @@ func (s *Snapshot) buildFlowSegment(
 			flow.Shape, copiedSize = first.Shape, copiedSize+len(first.Shape)
 		}
 		for flow.Runs = runs[:0]; len(records) > 0 && records[0].Key.Fingerprint == flow.Fingerprint; records = records[1:] {
-			flow.addBucket(records[0].Key.Bucket, records[0].Mark.IsPartial(state, records[0].Representative.Start))
+			// A fragment can have the fingerprint of a flow with an external parent, which is then still new.
+			isPartial := records[0].Mark.IsPartial(state, records[0].Representative.Start) || !records[0].IsAnnounced()
+			flow.addBucket(records[0].Key.Bucket, isPartial)
 			flow.addRecord(records[0], s.machine.settings)
 		}
 		runs, value = flow.Runs, flow.appendEntry(value[:0])

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/codec"
@@ -27,6 +28,8 @@ type machine struct {
 	dirtyBuckets    map[model.Time]*BucketSummary
 	counts          countsCache
 
+	lastDecoded atomic.Pointer[decodedState]
+
 	mutex     sync.Mutex
 	published ShardState
 	// changed is notified when published is replaced.
@@ -42,7 +45,8 @@ func newMachine(shard model.Shard, settings model.Settings) *machine {
 
 // Load implements consensus.StateMachine.
 func (m *machine) Load(reader *consensus.Reader) error {
-	m.Snapshot = *m.newSnapshot(reader)
+	m.Snapshot = Snapshot{machine: m, reader: reader}
+	m.decodeState(m.getRow(newKey(stateTable)))
 	if m.err == nil && m.State.FormatVersion > formatVersion {
 		return fmt.Errorf("registry shard %d has format version %d, but this program supports versions up to %d",
 			m.shard, m.State.FormatVersion, formatVersion)

@@ -92,6 +92,14 @@ func (s *Service) ListProgress() (progress []metadata.ShardProgress) {
 	return progress
 }
 
+// GetLinkLag returns the most by which the link cursor of a shard that this node leads is behind its representatives.
+func (s *Service) GetLinkLag() (lag time.Duration) {
+	for _, state := range s.listLeaderStates() {
+		lag = max(lag, state.Progress.CompleteCursor.Sub(state.LinkCursor))
+	}
+	return lag
+}
+
 func (s *Service) listLeaderStates() (states []ShardState) {
 	for _, shard := range s.shards {
 		if shard.group.GetStatus().IsLeader {

@@ -50,13 +50,32 @@ func (s *Snapshot) countRows(count int) {
 	}
 }
 
+// decodedState is a state row and its content. A traversal opens snapshots for each link of a chain, and decoding would
+// be most of their cost. Snapshots share what state points to, so the state machine decodes its own copy.
+type decodedState struct {
+	row   string
+	state ShardState
+}
+
 // newSnapshot is safe for concurrent use.
 func (m *machine) newSnapshot(reader *consensus.Reader) *Snapshot {
 	snapshot := &Snapshot{machine: m, reader: reader}
-	if !snapshot.getValue(newKey(stateTable), &snapshot.State) {
-		snapshot.State = newShardState(m.shard, m.settings.Origin)
+	row := snapshot.getRow(newKey(stateTable))
+	if last := m.lastDecoded.Load(); last != nil && last.row == string(row) {
+		snapshot.State = last.state
+	} else if snapshot.decodeState(row); snapshot.err == nil {
+		m.lastDecoded.Store(&decodedState{row: string(row), state: snapshot.State})
 	}
 	return snapshot
+}
+
+// decodeState sets State from row, which is nil in a new shard.
+func (s *Snapshot) decodeState(row []byte) {
+	if row == nil {
+		s.State = newShardState(s.machine.shard, s.machine.settings.Origin)
+	} else {
+		s.decodeValue(row, &s.State)
+	}
 }
 
 func newShardState(shard model.Shard, origin model.Time) ShardState {
