@@ -10,6 +10,7 @@ Found by independent tests of the connectors and of the operator's tools.
 | `export_accepts_html_page` | A web page consumed the backlog | Any 2xx was an acknowledgement |
 | `export_batch_exceeds_burst`, `export_blocked_by_size_message` | Nothing arrived | A throttled request was never divided |
 | `export_split_batch_livelock` | The first part of a batch arrived for ever | A failure restarted the whole batch |
+| `export_stays_on_hung_connection` | Nothing arrived after one replica hung | HTTP/2 keeps its connection after a timeout |
 | `export_counts_skipped_as_delivered`, `export_counters_too_high` | Three counters were too high | They counted batches, attempts and memberships instead of traces |
 
 `status` showed none of the skips. `export_omits_trace_of_expired_group` found another: a trace in two groups was left to the first, and was never sent
@@ -21,6 +22,7 @@ One answer, or a synthetic probe, cannot show that content is at fault. Each sha
 trace, adapts its request size after any error, and defers a trace that fails alone. The later traces are the probe:
 [the manual](../docs/exploring.md#failures-and-skips) has the rule. The totals of skips are replicated with the cursor from format
 version 5 on, and `status` and an alert report them. A pending trace whose group expires is read from another group.
+A timeout during which no request succeeds closes the connection. Pings would miss a replica that hangs but still answers them.
 
 ## Cost
 
@@ -33,6 +35,7 @@ version 5 on, and `status` and an alert report them. A pending trace whose group
 ## Tests
 
 The tests of `internal/query/export/export_test.go` run 16 kinds of failure in simulated time, and failed on the previous code.
-`TestStatusReportsExportSkipsAfterRestart` covers `status`. Nine of the ten scripts pass. `export_counters_too_high` expects a skip
+`TestStatusReportsExportSkipsAfterRestart` covers `status`. `TestConnectionToAHungReplicaIsReplaced` failed without its fix.
+Ten of the eleven scripts pass. `export_counters_too_high` expects a skip
 without further traffic, which the rule forbids. `TestFailingTraceDelaysNoOtherAndIsSkippedOnlyForItsContent` and
 `TestExpiredTraceCountsOnceUnlessAnotherGroupRetainsIt` require its two exact counts instead.

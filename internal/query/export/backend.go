@@ -9,10 +9,12 @@ import (
 	"mime"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
@@ -71,6 +73,9 @@ type Backend struct {
 	connection *grpc.ClientConn
 	transport  *http.Transport
 	url        string
+	// lastSocket is the most recent socket in use. successCount counts the acknowledged requests.
+	lastSocket   atomic.Pointer[net.Conn]
+	successCount atomic.Uint64
 }
 
 // NewBackend returns the backend at endpoint, a URL with scheme grpc, grpcs, http or https. An HTTP URL
@@ -89,8 +94,15 @@ func NewBackend(network host.Network, endpoint string, headers map[string]string
 		}
 		reconnection := backoff.DefaultConfig
 		reconnection.MaxDelay = maxRetryDelay
+		dialSocket := func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := network.Dial(ctx, address)
+			if err == nil {
+				backend.lastSocket.Store(&socket)
+			}
+			return socket, err
+		}
 		backend.connection, err = grpc.NewClient("passthrough:///"+target.Host,
-			grpc.WithTransportCredentials(security), grpc.WithContextDialer(network.Dial),
+			grpc.WithTransportCredentials(security), grpc.WithContextDialer(dialSocket),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: maxRetryDelay}))
 		return backend, err
 	case "http", "https":
@@ -119,14 +131,23 @@ func (b *Backend) Close() error {
 	return nil
 }
 
-// sendRequest makes one attempt.
+// sendRequest makes one attempt. HTTP/2 keeps a connection after a timeout, also to a replica that hangs, so it closes
+// the socket if no other request has succeeded meanwhile.
 func (b *Backend) sendRequest(ctx context.Context, request *exportRequest) (*exportResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	deadline, successCount := time.Now().Add(requestTimeout), b.successCount.Load()
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	send := b.sendHTTP
 	if b.connection != nil {
-		return b.sendGRPC(ctx, request)
+		send = b.sendGRPC
 	}
-	return b.sendHTTP(ctx, request)
+	response, err := send(ctx, request)
+	if socket := b.lastSocket.Load(); err == nil {
+		b.successCount.Add(1)
+	} else if socket != nil && !time.Now().Before(deadline) && b.successCount.Load() == successCount {
+		_ = (*socket).Close() // It may be closed already.
+	}
+	return response, err
 }
 
 func (b *Backend) sendGRPC(ctx context.Context, request *exportRequest) (*exportResponse, error) {
@@ -156,6 +177,9 @@ func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*export
 	if err != nil {
 		return nil, err
 	}
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { b.lastSocket.Store(&info.Conn) },
+	})
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, b.url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -1,12 +1,19 @@
 package export
 
 import (
+	"context"
+	"crypto/tls"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
 
 	"flowdedup/internal/platform/host"
 )
@@ -39,5 +46,56 @@ func TestInvalidEndpointIsRefusedWithoutItsSecret(t *testing.T) {
 		_, err := NewBackend(nil, endpoint, nil)
 		require.ErrorContains(t, err, "SCHEME://HOST:PORT")
 		require.NotContains(t, err.Error(), "secret")
+	}
+}
+
+func TestConnectionToAHungReplicaIsReplaced(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	type hungKey struct{}
+	for _, scheme := range []string{"grpc", "https"} {
+		t.Run(scheme, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := &fixture{t: t, listener: bufconn.Listen(1 << 20), respond: func([]string, int) reply { return reply{} }}
+				handler, listener, connectionCount := http.Handler(f), net.Listener(f.listener), 0
+				if scheme == "grpc" {
+					server := grpc.NewServer()
+					collectorpb.RegisterTraceServiceServer(server, f)
+					handler = server
+				} else {
+					listener = tls.NewListener(listener,
+						&tls.Config{Certificates: certificateSource.TLS.Certificates, NextProtos: []string{"h2"}})
+				}
+				server := &http.Server{
+					Protocols: new(http.Protocols),
+					ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+						connectionCount++
+						return context.WithValue(ctx, hungKey{}, connectionCount == 1)
+					},
+					Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+						if request.Context().Value(hungKey{}).(bool) {
+							<-request.Context().Done()
+							return
+						}
+						handler.ServeHTTP(writer, request)
+					}),
+				}
+				server.Protocols.SetHTTP2(true)
+				server.Protocols.SetUnencryptedHTTP2(true)
+				go func() { _ = server.Serve(listener) }()
+				defer server.Close()
+				backend, err := NewBackend(f, scheme+"://example.com:4317", map[string]string{"Authorization": "Bearer test"})
+				require.NoError(t, err)
+				defer backend.Close()
+				if scheme == "https" {
+					backend.transport.TLSClientConfig = certificateSource.Client().Transport.(*http.Transport).TLSClientConfig
+				}
+				_, err = backend.sendRequest(t.Context(), new(exportRequest))
+				require.ErrorContains(t, err, "deadline exceeded")
+				time.Sleep(minRetryDelay)
+				_, err = backend.sendRequest(t.Context(), new(exportRequest))
+				require.NoError(t, err)
+			})
+		})
 	}
 }
