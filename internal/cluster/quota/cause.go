@@ -61,5 +61,5 @@ func (c Cause) getSignal(rates *Usage) float64 {
 	if row := c.getDefinition(); row.minPerSpan > 0 {
 		return rates.getPerSpan(row.measure)
 	}
-	return rates[Spans]
+	return rates[Spans] - rates[RetriedSpans]
 }

@@ -65,6 +65,8 @@ type Limit struct {
 	// AdmittedShare is the part of the time in which the service's spans are accepted.
 	AdmittedShare  float64 `cbor:",omitempty"`
 	SpansPerSecond float64 `cbor:",omitempty"`
+	// ExcessSpanCount is the number of accepted spans that SpansPerSecond has yet to pay off.
+	ExcessSpanCount float64 `cbor:",omitempty"`
 
 	// These fields belong to an Automatic limit. Its cause is present while the cause's signal reaches Threshold.
 	Resource  Resource `cbor:",omitempty"`

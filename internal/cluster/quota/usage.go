@@ -24,7 +24,7 @@ const (
 	NovelSpans
 	NovelTraces
 	NovelBytes
-	// RepeatedSpans counts the spans of requests in which the service has only one trace ID, which has lasted.
+	// RepeatedSpans counts the spans of a trace ID that has lasted, in requests in which it has most of the service's.
 	RepeatedSpans
 	// HubLinks counts the links to a trace that unusually many have linked to.
 	HubLinks
@@ -32,6 +32,10 @@ const (
 	// that an earlier bucket has too.
 	StoredBytes
 	NewStoredBytes
+	// These are measured only for a service with a Limit. RetriedSpans counts the spans of requests that the node has
+	// rejected before.
+	AcceptedSpans
+	RetriedSpans
 	measureCount
 )
 

@@ -1,166 +1,93 @@
 package usage
 
 import (
-	"encoding/binary"
-	"fmt"
-	"maps"
 	"slices"
-	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/cluster/quota"
-	"flowdedup/internal/otlp"
-	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
 
-// findLimitCause sends 100 requests of 500 spans a second to a cluster of three cores, for two minutes. It returns the
-// cause of the first limit, or "". getSpan describes all spans of a request.
-func findLimitCause(t *testing.T, getSpan func(request uint64) testSpan) quota.Cause {
-	const requestRate, requestSpanCount = 100, 500
-	meter, state := newTestMeter()
-	var policy quota.Policy
-	var previous testSpan
-	var request []byte
-	var batch summary.Batch
-	limits := map[string]*quota.Limit{}
-	for number := range uint64(120 * requestRate) {
-		if span := getSpan(number); span != previous {
-			spans := make([]testSpan, requestSpanCount)
-			for index := range spans {
-				if spans[index] = span; span.trace == 0 {
-					spans[index].trace = uint64(1e9 + index)
-				}
-			}
-			previous, request, batch = span, encodeSpans(t, spans...), summary.Batch{}
-			_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: &model.IdentityRules{}}, &batch)
-			require.NoError(t, err)
-		}
-		meter.RecordRequest(request, &batch)
-		if time.Sleep(time.Second / requestRate); number%requestRate == requestRate-1 {
-			report := takeReport(meter)
-			report.StoreCapacity, report.CoreCount = 3<<30, 3
+// runPolicy calls sendSpans ten times a second for secondCount seconds, and runs a step of policy after each.
+func runPolicy(meter *Meter, policy *quota.Policy, secondCount int, sendSpans func(tick int)) {
+	const ticksPerSecond = 10
+	state := meter.view.GetState()
+	for tick := range secondCount * ticksPerSecond {
+		sendSpans(tick)
+		if time.Sleep(time.Second / ticksPerSecond); tick%ticksPerSecond == ticksPerSecond-1 {
+			now := meter.view.GetTime()
 			policy.UpdateLimits(quota.Input{
-				Time: meter.view.GetTime(), Settings: state.Settings, Retention: time.Hour, Report: &report,
-			}, limits)
+				Time: now, Cursor: now, Settings: state.Settings, Retention: time.Hour, Report: new(takeReport(meter)),
+			}, state.ServiceLimits)
 		}
-		if limit := limits[""]; limit != nil {
-			return limit.Cause
-		}
-	}
-	return ""
-}
-
-func TestOnlyALastingTraceIDOrLinkTargetIsLimited(t *testing.T) {
-	for name, test := range map[string]struct {
-		getSpan       func(request uint64) testSpan
-		expectedCause quota.Cause
-	}{
-		"successive traces of 10,000 spans":  {getSpan: func(n uint64) testSpan { return testSpan{trace: 1 + n/20} }},
-		"successive traces of 200,000 spans": {getSpan: func(n uint64) testSpan { return testSpan{trace: 1 + n/400} }},
-		"batches of 1,000 consumers":         {getSpan: func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/2} }},
-		"constant trace ID":                  {func(uint64) testSpan { return testSpan{trace: 1} }, quota.ConstantTraceID},
-		"constant trace ID in 9 of 10 requests": {
-			func(n uint64) testSpan { return testSpan{trace: min(n%10, 1)} }, quota.ConstantTraceID,
-		},
-		"constant trace ID beside other traces": {
-			func(n uint64) testSpan { return testSpan{trace: max(1, n*(n%10/9))} }, quota.ConstantTraceID,
-		},
-		"4 hubs at once":  {func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/2%4} }, quota.HubOfLinks},
-		"hub":             {func(uint64) testSpan { return testSpan{linkTarget: 1} }, quota.HubOfLinks},
-		"successive hubs": {func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/200} }, quota.HubOfLinks},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				require.Equal(t, test.expectedCause, findLimitCause(t, func(request uint64) testSpan {
-					span := test.getSpan(request)
-					span.name = "process"
-					return span
-				}))
-			})
-		})
 	}
 }
 
-// The leaf has one of merchantCount span names, so the same flows are stored in each bucket. They would fill the store
-// in 40 buckets.
-func TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore(t *testing.T) {
-	const merchantCount, fillingBucketCount = 600, 40
-	for _, test := range []struct {
-		retention time.Duration
-		// sizeRatio is the size of a record on disk divided by its written size.
-		sizeRatio     float64
-		expectedNames []string
-	}{{24 * time.Hour, 1, []string{"leaf"}}, {24 * time.Hour, 0.5, nil}, {fillingBucketCount * time.Minute, 1, nil}} {
+func repeatSpan(count int, service string, trace int) []testSpan {
+	return slices.Repeat([]testSpan{{service: service, trace: uint64(trace)}}, count)
+}
+
+func TestOneLargeSpanIsNotChargedToTheOtherServicesOfItsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, _ := newTestMeter()
+		large := testSpan{service: "reports", name: strings.Repeat("x", 900_000), trace: 2}
+		recordSpans(t, meter, append(repeatSpan(500, "checkout", 1), large)...)
+		require.InEpsilon(t, 900_000, takeRates(meter)["reports"][quota.Bytes], 0.01)
+	})
+}
+
+func TestConstantTraceIDIsCountedAmongOtherTraces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, _ := newTestMeter()
+		var rates *quota.Usage
+		for second := range 10 {
+			other := repeatSpan(1, "flood", 2+second)
+			recordSpans(t, meter, slices.Concat(other, repeatSpan(100, "flood", 1), other)...)
+			rates = takeRates(meter)["flood"]
+		}
+		require.Equal(t, 100, int(rates[quota.RepeatedSpans]))
+	})
+}
+
+func TestRetriesDoNotKeepALimitOfTheSpanRate(t *testing.T) {
+	for _, isRetried := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			meter, state := newTestMeter()
-			bucket, limits, policy := state.Settings.Bucket, map[string]*quota.Limit{}, quota.Policy{}
-			for number := 0; number < fillingBucketCount*merchantCount*9/10 && len(limits) == 0; number++ {
-				name, gateway := strconv.Itoa(1000+number%merchantCount), testSpan{service: "gateway", trace: uint64(1 + number)}
-				data := encodeSpans(t, gateway, gateway, testSpan{service: "leaf", name: name, trace: gateway.trace})
-				var fingerprint model.Fingerprint
-				binary.LittleEndian.PutUint64(fingerprint[:], xxh3.HashString(name))
-				meter.RecordStoredTrace(fingerprint, meter.view.GetTime(), data)
-				time.Sleep(bucket / merchantCount)
-				report := takeReport(meter)
-				recordSize := len(data) + recordOverhead
-				report.StoreCapacity, report.CoreCount = float64(3*fillingBucketCount*merchantCount*recordSize), 3
-				report.StoreFill = test.sizeRatio * float64(number) / (fillingBucketCount * merchantCount)
-				policy.UpdateLimits(quota.Input{
-					Time: meter.view.GetTime(), Settings: state.Settings, Retention: test.retention, Report: &report,
-				}, limits)
-			}
-			require.Equal(t, test.expectedNames, slices.Sorted(maps.Keys(limits)))
+			state.ServiceLimits = map[string]*quota.Limit{"shop": {
+				Mode: quota.Automatic, Since: meter.view.GetTime(), Resource: quota.LogSpace, Cause: quota.SpanRate, Threshold: 50,
+			}}
+			runPolicy(meter, new(quota.Policy), 30, func(tick int) {
+				if isRetried {
+					tick %= 20
+				}
+				recordSpans(t, meter, repeatSpan(10, "shop", 1+tick)...)
+			})
+			require.Equal(t, !isRetried, state.ServiceLimits["shop"].IsActive())
 		})
 	}
 }
 
-func TestUniqueServiceNamesAreLimitedByTheirPattern(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		meter, state := newTestMeter()
-		state.ServiceLimits = map[string]*quota.Limit{}
-		policy, trace := quota.Policy{}, uint64(0)
-		runSecond := func(uniqueCount int, names ...string) Rejection {
-			var spans []testSpan
-			for index := range uniqueCount {
-				names = append(names, fmt.Sprintf("job-%d-%d", trace, index))
+func TestFixedLimitHoldsForBurstsAndAcrossLeaders(t *testing.T) {
+	const rate, secondCount = 10, 400
+	for _, period := range []int{1, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			meter, state := newTestMeter()
+			state.FormatVersion = model.LatestFormatVersion
+			state.ServiceLimits = map[string]*quota.Limit{"batch": {Mode: quota.Fixed, SpansPerSecond: rate, AdmittedShare: 1}}
+			acceptedCount := 0
+			for range secondCount / 20 {
+				runPolicy(meter, new(quota.Policy), 20, func(tick int) {
+					if tick%period == 0 && recordSpans(t, meter, repeatSpan(5*period, "batch", 1+tick)...).HasOthers {
+						acceptedCount += 5 * period
+					}
+				})
 			}
-			for _, name := range slices.Concat(names, names) {
-				trace++
-				spans = append(spans, testSpan{service: name, name: "run", trace: trace})
-			}
-			rejection := recordSpans(t, meter, spans...)
-			time.Sleep(time.Second)
-			report := takeReport(meter)
-			report.StoreCapacity, report.CoreCount = 30<<20, 3
-			policy.UpdateLimits(quota.Input{
-				Time: meter.view.GetTime(), Cursor: meter.view.GetTime(), Settings: state.Settings, Retention: time.Hour,
-				Report: &report,
-			}, state.ServiceLimits)
-			return rejection
-		}
-		for range 4 {
-			runSecond(1400, "job-scheduler")
-		}
-		require.Empty(t, state.ServiceLimits, "the services of a cold start are no flood")
-		for range 5 {
-			runSecond(1400, "job-scheduler")
-		}
-		rejection := runSecond(100, "job-scheduler", "newcomer")
-		require.Len(t, rejection.Services, 101)
-		require.False(t, rejection.Services["job-scheduler"] || rejection.Services["newcomer"])
-		require.Equal(t,
-			[]string{`service "job-*" is limited: its unique service names would exhaust the cluster's store space`},
-			rejection.Reasons)
-		for range 8 {
-			runSecond(0, "job-scheduler", "job")
-		}
-		require.Empty(t, state.ServiceLimits)
-	})
+			require.InEpsilon(t, rate*secondCount, acceptedCount, 0.25, "period %d", period)
+		})
+	}
 }

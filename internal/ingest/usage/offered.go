@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/otlp"
@@ -15,8 +17,6 @@ import (
 const (
 	// recordOverhead is the stored size of a record apart from its spans.
 	recordOverhead = 480
-	// Up to maxProratedSpanSize bytes a span, the bytes of a request are divided among its services by span count.
-	maxProratedSpanSize = 2 << 10
 	// A lookup of a label misses the CPU's cache. A service's labels are therefore looked up in one request of
 	// lookupRatio, and each novel one causes lookupRatio further lookups. No count is extrapolated, so none is too high.
 	lookupRatio = 16
@@ -31,9 +31,9 @@ type offer struct {
 	minNovelty novelty
 
 	spanCount, novelSpanCount, novelTraceCount, hubLinkCount int
-	// traceID is that of the first run, and novelTraceID that of the last run with a novel span.
-	traceID, novelTraceID model.TraceID
-	hasSeveralTraces      bool
+	// novelTraceID is that of the last run with a novel span.
+	novelTraceID model.TraceID
+	majority     majorityTrace
 }
 
 // Rejection lists the services whose spans a request must not save.
@@ -60,11 +60,18 @@ func (r *Rejection) addService(offered *offer, limit *quota.Limit) {
 
 // RecordRequest measures an uncompressed request, whose scan has filled batch.
 func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection Rejection) {
-	limits, sizes := m.view.GetState().ServiceLimits, measureLargeServices(request, batch)
+	state := m.view.GetState()
+	limits, sizes := state.ServiceLimits, measureServices(request, batch)
 	meanSpanSize := float64(len(request)) / float64(batch.SpanCount)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	offers := m.measureBatch(batch, m.offeredLabels)
+	offers, requestNovelty := m.measureBatch(batch, m.offeredLabels), ignored
+	isRetry := func() bool {
+		if requestNovelty == ignored {
+			requestNovelty = m.offeredLabels.addKey(xxh3.Hash(batch.Runs), 0)
+		}
+		return requestNovelty != novel
+	}
 	for index := range offers {
 		offered := &offers[index]
 		size := meanSpanSize * float64(offered.spanCount)
@@ -72,12 +79,17 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 			size = sizes[offered.name]
 		}
 		offered.chargeAccount(size)
-		limit := limits[offered.account.name]
+		limit, spanCount := limits[offered.account.name], float64(offered.spanCount)
 		if limit.IsActive() && !admission.IsInShare(m.view.GetTime(), limit.AdmittedShare) {
 			rejection.addService(offered, limit)
 			offered.account.counts[0].SpansRefused += uint64(offered.spanCount)
+			if isRetry() {
+				offered.account.usage[quota.RetriedSpans] += spanCount
+			}
 		} else {
-			rejection.HasOthers = true
+			if rejection.HasOthers = true; limit != nil && state.AllowsFormat(model.FormatVersion5) {
+				offered.account.usage[quota.AcceptedSpans] += spanCount
+			}
 			offered.counts[0].SpansAccepted += uint64(offered.spanCount)
 		}
 	}
@@ -101,9 +113,9 @@ func listTraceIDs(batch *summary.Batch, services map[string]bool) (ids []model.T
 	return ids
 }
 
-// measureLargeServices returns the bytes of each service, or nil if span counts are a good enough guide.
-func measureLargeServices(request []byte, batch *summary.Batch) (sizes map[string]float64) {
-	if len(batch.Services) > 1 && len(request) > batch.SpanCount*maxProratedSpanSize {
+// measureServices returns the bytes of each service, or nil if there is only one.
+func measureServices(request []byte, batch *summary.Batch) (sizes map[string]float64) {
+	if len(batch.Services) > 1 {
 		sizes = map[string]float64{}
 		otlp.VisitResources(request, func(serviceName, field []byte) {
 			sizes[quota.NormalizeName(string(serviceName))] += float64(len(field))
@@ -134,7 +146,7 @@ func (m *Meter) measureBatch(batch *summary.Batch, labels *noveltyTable) []offer
 		}
 		current.spanCount += run.GetSpanCount()
 		current.hubLinkCount, hubLinkCount = current.hubLinkCount+hubLinkCount, 0
-		current.hasSeveralTraces = current.hasSeveralTraces || *run.GetTraceID() != current.traceID
+		current.majority.addRun(run.GetTraceID(), run.GetSpanCount())
 		if current.minNovelty != ignored {
 			current.addLabels(batch, offset, labels)
 		}
@@ -149,7 +161,7 @@ func (m *Meter) getOffer(described summary.Service, traceID *model.TraceID, labe
 		return &m.offers[index]
 	}
 	known.indexInRequest = len(m.offers)
-	m.offers = append(m.offers, offer{service: known, account: known, traceID: *traceID, minNovelty: novel})
+	m.offers = append(m.offers, offer{service: known, account: known, minNovelty: novel})
 	added, isOffered := &m.offers[known.indexInRequest], labels == m.offeredLabels
 	limits := m.view.GetState().ServiceLimits
 	if !known.hasRecurred {
@@ -199,7 +211,7 @@ func (o *offer) chargeAccount(size float64) {
 		account.usage[quota.NovelBytes] += size*float64(o.novelSpanCount)/spanCount +
 			float64(o.novelTraceCount*recordOverhead)
 	}
-	if !o.hasSeveralTraces && account.soleTrace.addRequest(o.traceID, o.spanCount) {
-		account.usage[quota.RepeatedSpans] += spanCount
+	if count := o.majority.spanCount; 2*count > o.spanCount && account.soleTrace.addRequest(o.majority.id, count) {
+		account.usage[quota.RepeatedSpans] += float64(count)
 	}
 }

@@ -39,7 +39,21 @@ func (f *frequentID) addVote(id model.TraceID, amount int) bool {
 	return true
 }
 
-// soleTrace follows the requests in which a service has only one trace ID.
+// majorityTrace is the same vote among the spans of one request. spanCount counts from when id took the lead.
+type majorityTrace struct {
+	id              model.TraceID
+	lead, spanCount int
+}
+
+func (m *majorityTrace) addRun(id *model.TraceID, spanCount int) {
+	if *id == m.id {
+		m.lead, m.spanCount = m.lead+spanCount, m.spanCount+spanCount
+	} else if m.lead -= spanCount; m.lead < 0 {
+		*m = majorityTrace{*id, -m.lead, spanCount}
+	}
+}
+
+// soleTrace follows the requests in which most spans of a service have one trace ID.
 type soleTrace struct {
 	frequentID
 	startedAt time.Time
