@@ -12,3 +12,13 @@ func EnableDirectIO(file vfs.File) {
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
 	}
 }
+
+// DropCachedPages makes the next reads of the file at path reach the disk, whose damage the page cache would hide.
+func DropCachedPages(disk vfs.FS, path string) {
+	if file, err := disk.Open(path); err == nil {
+		if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+			_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED)
+		}
+		_ = file.Close() // The file is read-only.
+	}
+}

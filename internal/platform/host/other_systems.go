@@ -12,6 +12,9 @@ import (
 // EnableDirectIO has an effect on Linux only.
 func EnableDirectIO(vfs.File) {}
 
+// DropCachedPages has an effect on Linux only.
+func DropCachedPages(vfs.FS, string) {}
+
 func wrapConnection(conn *net.TCPConn) net.Conn { return conn }
 
 // poller leaves all connections to the Go runtime.

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -32,6 +33,16 @@ func (m *Machine) SetSyncLatency(latency Latency) {
 
 // SetDiskError makes every disk operation but Close fail with err. A nil err ends the fault.
 func (m *Machine) SetDiskError(err error) { m.world.applyChange(func() { m.diskError = err }) }
+
+// AddBadSector makes the reads of the 4 KiB around offset in the file at filePath fail with EIO, until a rename
+// replaces it or RemoveBadSectors is called. The sector stays with a file that is renamed, also with its directory.
+func (m *Machine) AddBadSector(filePath string, offset int64) {
+	added := badSector{filePath, offset / sectorSize * sectorSize}
+	m.world.applyChange(func() { m.badSectors = append(m.badSectors, added) })
+}
+
+// RemoveBadSectors ends the effect of AddBadSector.
+func (m *Machine) RemoveBadSectors() { m.world.applyChange(func() { m.badSectors = nil }) }
 
 // SetDiskHung blocks or resumes every disk operation.
 func (m *Machine) SetDiskHung(isHung bool) { m.world.applyChange(func() { m.isDiskHung = isHung }) }
@@ -189,4 +200,68 @@ func (d *disk) injectFault(operation errorfs.Op) error {
 	default:
 		return machine.diskError
 	}
+}
+
+const sectorSize = 4 << 10
+
+type badSector struct {
+	path   string
+	offset int64
+}
+
+func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &inputFile{File: file, machine: d.process.machine, path: name}, nil
+}
+
+func (d *disk) Rename(oldName, name string) error {
+	if err := d.FS.Rename(oldName, name); err != nil {
+		return err
+	}
+	machine := d.process.machine
+	machine.world.mutex.Lock()
+	defer machine.world.mutex.Unlock()
+	machine.badSectors = slices.DeleteFunc(machine.badSectors, func(sector badSector) bool { return sector.path == name })
+	for index, sector := range machine.badSectors {
+		if rest, isMoved := strings.CutPrefix(sector.path+"/", oldName+"/"); isMoved {
+			machine.badSectors[index].path = path.Join(name, rest)
+		}
+	}
+	return nil
+}
+
+// inputFile fails the reads of bad sectors.
+type inputFile struct {
+	vfs.File
+	machine *Machine
+	path    string
+	// offset is that of the next Read.
+	offset int64
+}
+
+func (f *inputFile) hasBadSector(offset int64, size int) bool {
+	f.machine.world.mutex.Lock()
+	defer f.machine.world.mutex.Unlock()
+	return slices.ContainsFunc(f.machine.badSectors, func(sector badSector) bool {
+		return sector.path == f.path && offset < sector.offset+sectorSize && sector.offset < offset+int64(size)
+	})
+}
+
+func (f *inputFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if f.hasBadSector(offset, len(destination)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(destination, offset)
+}
+
+func (f *inputFile) Read(destination []byte) (int, error) {
+	if f.hasBadSector(f.offset, len(destination)) {
+		return 0, syscall.EIO
+	}
+	size, err := f.File.Read(destination)
+	f.offset += int64(size)
+	return size, err
 }

@@ -33,6 +33,7 @@ type Machine struct {
 	files        *vfs.MemFS
 	syncLatency  Latency
 	diskError    error
+	badSectors   []badSector
 	isDiskHung   bool
 	diskCapacity int64
 }
