@@ -91,7 +91,7 @@ func listPlantedBugs() []plantedBug {
 		{
 			name:            "acknowledging a Raft entry before the fsync of its traces",
 			change:          replaceText("internal/cluster/consensus/row_files.go", "f.output.SyncData()", "error(nil)"),
-			expectedFailure: "^durability: .* quarantined",
+			expectedFailure: "^durability: .* has lost bytes of a file of traces",
 		},
 		{
 			name: "a snapshot without the files of traces",

@@ -44,6 +44,9 @@ func (g *Group) loadState(record replicaRecord) (appliedIndex uint64, err error)
 	if appliedIndex = max(applied.Index, record.Truncated.Index); appliedIndex > 0 {
 		g.loadedGeneration.Store(&record.Generation)
 	}
+	if g.deletedRowsEnd.Store(nil); deletedRowsEnd != nil {
+		g.deletedRowsEnd.Store(&deletedRowsEnd)
+	}
 	if g.appliedIndex.Store(appliedIndex); deletedRowsEnd != nil || record.IsRemoved {
 		g.queueRowDeletion(deletedRowsEnd)
 	}
@@ -72,6 +75,7 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 	}
 	writes := g.service.store.database.NewIndexedBatchWithSize(getBatchCapacity(size))
 	batch := &Batch{Reader: *g.newReader(writes, generation), writes: writes}
+	batch.recoverRow = g.waitForRow
 	defer g.rowFiles.pinFiles()()
 	results = make([]any, len(entries))
 	needsFlush := false
@@ -85,7 +89,10 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 			continue
 		}
 		if needsFlush = true; err != nil {
-			return nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+			if err = fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err); batch.hasMissingRow {
+				err = g.handleMissingRow(entry.GetIndex(), err)
+			}
+			return nil, err
 		}
 	}
 	last := entries[len(entries)-1]
@@ -103,6 +110,7 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 		return nil, err
 	}
 	if g.appliedIndex.Store(applied.Index); batch.deletedRowsEnd != nil {
+		g.deletedRowsEnd.Store(new(batch.deletedRowsEnd))
 		g.queueRowDeletion(batch.deletedRowsEnd)
 	}
 	return results, nil

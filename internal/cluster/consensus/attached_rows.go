@@ -64,7 +64,7 @@ func getCommand(entry *raftpb.Entry) (command []byte, err error) {
 	switch entry.GetType() {
 	case raftpb.EntryNormal:
 		command = entry.Data
-	case attachedEntryType:
+	case attachedEntryType, withheldEntryType:
 		_, command, err = splitEntry(entry.Data, func(_, _ []byte) {})
 	}
 	return command, err
@@ -95,18 +95,28 @@ func (r *Reader) getRowLocations() *Reader {
 
 // VisitAttachedRows is VisitValues for attached rows, in any order.
 func (r *Reader) VisitAttachedRows(keys [][]byte, visit func(index int, value []byte)) error {
-	values, missing := rowReader{files: r.rowFiles}, slices.Clone(keys)
+	values, missing, foundCount := rowReader{files: r.rowFiles}, slices.Clone(keys), 0
+	visitFound := func(index int, value []byte) {
+		foundCount++
+		visit(index, value)
+	}
 	defer values.close()
 	var readError error
 	err := r.getRowLocations().VisitValues(keys, func(index int, location []byte) {
 		if missing[index] = nil; readError == nil {
 			var value []byte
-			if value, readError = values.readValue(location); readError == nil {
-				visit(index, value)
+			if value, readError = values.readValue(location); errors.Is(readError, errRowUnreadable) {
+				value, readError = r.recoverRow(r.ctx, keys[index], location, readError)
+			}
+			if readError == nil {
+				visitFound(index, value)
 			}
 		}
 	})
-	return cmp.Or(readError, err, r.VisitValues(missing, visit))
+	if err = cmp.Or(readError, err, r.VisitValues(missing, visitFound)); foundCount < len(keys) {
+		r.hasMissingRow = r.hasMissingRow || err == nil || errors.Is(err, errRowLost)
+	}
+	return err
 }
 
 // DeleteAttachedRows is DeleteRange for attached rows, none of which is below lower. upper must not decrease between

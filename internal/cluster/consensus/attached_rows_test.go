@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
@@ -168,31 +167,8 @@ func TestSnapshotOmitsRowsOfEarlierTransfers(t *testing.T) {
 	})
 }
 
-func TestDamagedRowIsNeverReturnedAndIsCopiedAgain(t *testing.T) {
-	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
-		f.attachRows(0, 4)
-		// Node 1 finds the damage in a read, and node 2 at its start.
-		for _, node := range f.Nodes[1:] {
-			f.requireReplicatedState(0)
-			files, _ := listRowFiles(node)
-			require.NoError(t, node.Machine.FlipBit(files[0].Path, files[0].Size/2))
-			if node == f.Nodes[1] {
-				err := f.getGroup(node).ReadLocal(func(reader *consensus.Reader) error {
-					return compareRows(reader, f.attachedRows)
-				})
-				require.ErrorIs(t, err, pebble.ErrCorruption)
-				require.ErrorIs(t, node.WaitForExit(), pebble.ErrCorruption)
-			}
-			node.Crash()
-			node.Start()
-		}
-		f.requireReplicatedState(0)
-	})
-}
-
 func TestSnapshotReplacesDamagedRowOfOldDisk(t *testing.T) {
 	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
-		// A start does not verify the first of that many rows.
 		const rowCount = 20
 		f.attachRows(0, rowCount)
 		f.requireReplicatedState(0)

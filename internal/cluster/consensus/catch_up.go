@@ -78,7 +78,11 @@ func (r *replica) continueLogCopy(peer *peerState, recipientID, previousIndex ui
 	if r.leaderID != 0 || previousIndex >= last.Index {
 		return
 	}
-	transfer := r.newTransfer(peer, r.buildCopyMessage(recipientID, previousIndex))
+	message := r.buildCopyMessage(recipientID, previousIndex)
+	if r.isWithheld(message) {
+		return
+	}
+	transfer := r.newTransfer(peer, message)
 	transfer.sourceLast, r.isCopyingTo[recipientID] = &last, true
 	r.service.workers.Go(func() {
 		sentIndex, err := transfer.sendCopyMessage(r.service.lifetime)

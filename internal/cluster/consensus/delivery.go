@@ -111,7 +111,8 @@ func (s *Service) stageMessage(sender *replica, message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp && sender.group.id != MetadataGroup {
 		box = &peer.bulk
 	}
-	if box.queuedBytes.Load() > maxOutboxSize || box == &peer.bulk && sender.isPausedForSpace(message.GetTo()) {
+	if box.queuedBytes.Load() > maxOutboxSize || box == &peer.bulk && sender.isPausedForSpace(message.GetTo()) ||
+		sender.isWithheld(message) {
 		sender.node.ReportUnreachable(message.GetTo())
 		return
 	}

@@ -46,11 +46,14 @@ func (g diskGuard) OpenDir(name string) (vfs.File, error) {
 func (g diskGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasSuffix(name, ".blob") {
 		if err := g.checkBlobFooter(name); isCorruption(err) {
-			// The result must not wrap err, or Pebble would recognize it.
-			return nil, errors.New(g.store.recordFailure(err).Error())
+			return nil, g.store.reportCorruption(err)
 		}
 	}
-	return g.FS.Open(name, options...)
+	file, err := g.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readGuard{File: file, store: g.store, name: name}, nil
 }
 
 func (g diskGuard) checkBlobFooter(name string) error {

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -25,6 +26,8 @@ const (
 	testGroup   consensus.GroupID = 1
 	countersKey                   = "counters"
 	rowPrefix                     = "row-"
+	// requirePrefix starts a command that fails without the attached row of the key that follows.
+	requirePrefix = "require-"
 )
 
 // counters is the part of a claimMachine that is written only by Flush.
@@ -48,6 +51,9 @@ func (m *claimMachine) Apply(batch *consensus.Batch, command []byte) (any, error
 	if separator < 0 {
 		batch.DeleteAttachedRows([]byte(rowPrefix), append([]byte(rowPrefix), command...))
 		return command, nil
+	}
+	if key, isRequired := bytes.CutPrefix(command[:separator], []byte(requirePrefix)); isRequired {
+		return nil, requireRow(batch, key)
 	}
 	winner, err := batch.Get(command[:separator])
 	if winner == nil && err == nil {

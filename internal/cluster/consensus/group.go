@@ -27,9 +27,12 @@ type Group struct {
 	proposalBudget *semaphore.Weighted
 	rowFiles       *rowFiles
 	fileRemovals   *workQueue[rowFile]
+	damage         damageSet
 
 	status       atomic.Pointer[GroupStatus]
 	appliedIndex atomic.Uint64
+	// deletedRowsEnd is the key below which the applied commands have deleted the attached rows, or nil.
+	deletedRowsEnd atomic.Pointer[[]byte]
 	// loadedGeneration is the state generation that machine has loaded, or nil if there is no state.
 	loadedGeneration atomic.Pointer[uint32]
 
@@ -56,6 +59,7 @@ func newGroup(service *Service, id GroupID, machine StateMachine) *Group {
 	g.machineTasks = newWorkQueue(&service.workers, g.runMachineTasks)
 	g.fileRemovals = newWorkQueue(&service.workers, g.rowFiles.removeFiles)
 	g.status.Store(&GroupStatus{Group: id})
+	g.damage.needsVerification = g.rowFiles.hasShortFile
 	return g
 }
 
@@ -141,10 +145,15 @@ func (g *Group) ReadLocal(read func(*Reader) error) error {
 }
 
 func (g *Group) readGeneration(generation *uint32, read func(*Reader) error) error {
+	defer g.rowFiles.pinFiles()()
+	return g.readUnpinned(generation, read)
+}
+
+// readUnpinned is readGeneration for a reader whose attached rows may be deleted meanwhile.
+func (g *Group) readUnpinned(generation *uint32, read func(*Reader) error) error {
 	if generation == nil {
 		return ErrNotLeader
 	}
-	defer g.rowFiles.pinFiles()()
 	return g.service.store.readSnapshot(func(source pebble.Reader) error {
 		// A generation is deleted only after it is unloaded, so source holds all of one that is still loaded.
 		if g.loadedGeneration.Load() != generation {
@@ -156,7 +165,10 @@ func (g *Group) readGeneration(generation *uint32, read func(*Reader) error) err
 
 // newReader returns the state machine's view of generation in source.
 func (g *Group) newReader(source pebble.Reader, generation uint32) *Reader {
-	return &Reader{source: source, prefix: makeMachinePrefix(g.id, generation), rowFiles: g.rowFiles, gate: g.getGate()}
+	return &Reader{
+		source: source, prefix: makeMachinePrefix(g.id, generation), gate: g.getGate(),
+		rowFiles: g.rowFiles, recoverRow: g.recoverRow,
+	}
 }
 
 // RunWhileLeader calls lead each time this node has become leader and applied all entries of earlier

@@ -20,8 +20,11 @@ type Reader struct {
 	// source is nil in an empty Reader.
 	source pebble.Reader
 	prefix []byte
-	// rowFiles is set in the readers of a state machine.
-	rowFiles *rowFiles
+	// rowFiles and recoverRow are set in the readers of a state machine. recoverRow handles an unreadable attached row.
+	rowFiles   *rowFiles
+	recoverRow func(ctx context.Context, key, location []byte, cause error) ([]byte, error)
+	// hasMissingRow is set once VisitAttachedRows has not found a key or a value.
+	hasMissingRow bool
 	// gate, unless nil, makes scans and writes background work.
 	gate *priority.Gate
 	// ctx, unless nil, ends scans.

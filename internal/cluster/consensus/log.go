@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -189,14 +191,22 @@ func (l *raftLog) readEntries(first, last uint64) (entries []*raftpb.Entry) {
 }
 
 // restoreRows reads the attached rows of entries. It returns false if a later command may have deleted one, so that
-// only a snapshot can replace the entry. An entry that is not applied can lack only rows that no command needs.
+// only a snapshot can replace the entry. An entry that is not applied can lack only rows that no command needs, and
+// gets withheldEntryType if one is damaged.
 func (l *raftLog) restoreRows(entries []*raftpb.Entry) bool {
 	g := l.group
 	defer g.rowFiles.pinFiles()()
 	state := g.newReader(g.service.store.database, g.record.Generation)
-	state.gate = nil // The event loop never yields.
+	// The event loop never yields, and never waits for another node.
+	state.gate, state.recoverRow = nil, func(_ context.Context, key, _ []byte, cause error) ([]byte, error) {
+		g.recordDamagedRow(key, cause)
+		return nil, cause
+	}
 	for _, entry := range entries {
 		isWhole, err := attachValues(state, entry)
+		if errors.Is(err, errRowUnreadable) {
+			entry.Type, err = withheldEntryType.Enum(), nil
+		}
 		if checkLogRead(err); !isWhole && entry.GetIndex() <= max(g.replica.appliedIndex, g.appliedIndex.Load()) {
 			return false
 		}

@@ -44,8 +44,7 @@ func (s *Service) reclaimSpace() {
 	compactedCount := int64(-1)
 	for notify.Wait(s.lifetime, s.store.space.updated) == nil {
 		startTime, deletionCount := time.Now(), s.store.rangeDeletionCount.Load()
-		// The database is open once it has a size.
-		if s.GetStoredBytes() == 0 || s.store.getFailure() != nil {
+		if !s.store.isOpen() || s.store.getFailure() != nil {
 			continue
 		}
 		if deletionCount != compactedCount {

@@ -35,6 +35,7 @@ type follower struct {
 	// hasHeartbeatResponse is true if Raft has received one since the last tick.
 	hasHeartbeatResponse bool
 	isReceivingSnapshot  bool
+	earlyDeletion        earlyDeletion
 }
 
 func (l *leadership) getFollower(id uint64) *follower {

@@ -105,6 +105,7 @@ func (r *replica) handleTick() {
 	if r.node != nil {
 		if r.leadership != nil {
 			r.leadership.reconcilePlacement()
+			r.leadership.sendEarlyDeletions()
 			r.node.Tick()
 		} else {
 			r.tickElection()

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
@@ -44,6 +42,8 @@ func (f *rowFile) getName() string {
 type rowFiles struct {
 	store *store
 	group GroupID
+	// hasShortFile is true if a file was missing or truncated at the start.
+	hasShortFile bool
 
 	// The log writer owns these fields. output is nil, or the last of files.
 	files      []rowFile
@@ -172,10 +172,14 @@ type rowReader struct {
 	buffer     []byte
 }
 
-// readValue returns the verified value at an encoded rowLocation, which is valid until the next call.
+// readValue returns the verified value at an encoded rowLocation, which is valid until the next call. Every failure of
+// the file is errRowUnreadable.
 func (r *rowReader) readValue(encodedLocation []byte) ([]byte, error) {
 	location, err := decodeRowLocation(encodedLocation)
-	if err == nil && location.fileNumber != r.fileNumber {
+	if err != nil {
+		return nil, err
+	}
+	if location.fileNumber != r.fileNumber {
 		r.close()
 		if r.file, err = r.files.store.disk.Open(r.files.getPath(location.fileNumber)); err == nil {
 			r.fileNumber = location.fileNumber
@@ -184,9 +188,12 @@ func (r *rowReader) readValue(encodedLocation []byte) ([]byte, error) {
 	if r.buffer = bufferpool.Resize(r.buffer[:0], location.size); err == nil && location.size > 0 {
 		_, err = r.file.ReadAt(r.buffer, location.offset)
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || err == nil && xxh3.Hash(r.buffer) != location.checksum {
-		err = fmt.Errorf("%d bytes at offset %d of %s are missing or fail their checksum: %w",
-			location.size, location.offset, r.files.getPath(location.fileNumber), pebble.ErrCorruption)
+	if err == nil && xxh3.Hash(r.buffer) != location.checksum {
+		err = errors.New("checksum mismatch")
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: %d bytes at offset %d of %s: %w",
+			errRowUnreadable, location.size, location.offset, r.files.getPath(location.fileNumber), err)
 	}
 	return r.buffer, err
 }

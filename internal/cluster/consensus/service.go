@@ -56,8 +56,11 @@ type Service struct {
 	writes  *workQueue[logWrite]
 	// queuedCommandBytes is the approximate size of the commands in writes.
 	queuedCommandBytes atomic.Int64
-	usesRowFiles       atomic.Bool
-	events             chan func()
+	// queuedRepairBytes is that of the recovered rows. damageFound signals a change of a Group.damage.
+	queuedRepairBytes atomic.Int64
+	damageFound       notify.Signal
+	usesRowFiles      atomic.Bool
+	events            chan func()
 	// groupsChanged signals a call of OpenGroup or SetPlacement.
 	groupsChanged notify.Signal
 	// snapshotSlots limits the concurrent outgoing snapshots.
@@ -90,6 +93,7 @@ func New(config Config) (*Service, error) {
 		metrics:       newMetrics(config.Metrics),
 		events:        make(chan func(), eventQueueSize),
 		groupsChanged: notify.NewSignal(),
+		damageFound:   notify.NewSignal(),
 		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
 		placements:    map[GroupID]Placement{},
 		startedGroups: map[GroupID]*Group{},
@@ -122,12 +126,17 @@ func New(config Config) (*Service, error) {
 	probeMethod.Handle(config.Transport, s.handleProbe)
 	copyMethod.Handle(config.Transport, s.handleCopy)
 	forceMethod.Handle(config.Transport, s.handleForce)
+	readRowMethod.Handle(config.Transport, s.handleReadRow)
+	deleteRowsMethod.Handle(config.Transport, s.handleDeleteRows)
+	s.registerDamageMetrics()
 	return s, nil
 }
 
 // Run drives the replicas until ctx ends, which returns nil, or until the disk fails.
 func (s *Service) Run(ctx context.Context) error {
 	s.workers.Go(s.reclaimSpace)
+	s.workers.Go(s.repairRows)
+	s.workers.Go(s.scrubStore)
 	s.runEventLoop(ctx)
 	for _, group := range s.listGroups() {
 		group.stopReplica()
@@ -161,7 +170,9 @@ func (s *Service) OpenGroup(id GroupID, machine StateMachine) *Group {
 	group := newGroup(s, id, machine)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.groups = append(s.groups, group)
+	if s.groups = append(s.groups, group); group.rowFiles.hasShortFile {
+		s.damageFound.NotifyOne()
+	}
 	s.groupsChanged.NotifyOne()
 	return group
 }

@@ -42,6 +42,8 @@ type snapshotChunk struct {
 	IsLast          bool
 	OfferedKeys     [][]byte `cbor:",omitempty"`
 	HasAttachedRows bool     `cbor:",omitempty"`
+	// DamagedRows are offered rows that the receiver lacks and the sender cannot recover. The response confirms each.
+	DamagedRows []rowDigest `cbor:",omitempty"`
 	// rows is in the format of AttachedRows.
 	rows []byte
 }
@@ -106,7 +108,8 @@ func (o *outgoingTransfer) streamSnapshot(ctx context.Context) error {
 		}
 	}
 	generation := g.loadedGeneration.Load()
-	return g.readGeneration(generation, func(reader *Reader) error {
+	// A transfer can take hours, for which expired files must not stay on the disk.
+	return g.readUnpinned(generation, func(reader *Reader) error {
 		applied, err := readAppliedPosition(reader.source, g.id, *generation)
 		if err != nil {
 			return err
@@ -160,7 +163,12 @@ func (o *outgoingTransfer) sendMissingRows(ctx context.Context, keys, locations 
 			continue
 		}
 		value, err := values.readValue(locations[index])
-		if err == nil {
+		if errors.Is(err, errRowUnreadable) {
+			value, err = o.recoverRow(ctx, key, locations[index], err)
+		}
+		if errors.Is(err, errRowUnreadable) {
+			err = o.sendDamagedRow(ctx, key, locations[index])
+		} else if err == nil {
 			err = o.addRow(ctx, &chunk, key, value)
 		}
 		if err != nil {
@@ -169,6 +177,28 @@ func (o *outgoingTransfer) sendMissingRows(ctx context.Context, keys, locations 
 	}
 	if len(chunk.rows) > 0 {
 		_, err = o.sendChunk(ctx, chunk)
+	}
+	return err
+}
+
+// recoverRow is Group.recoverRow, but fails if the row has been deleted. The next transfer then has a newer state, and
+// omits the rows of this one.
+func (o *outgoingTransfer) recoverRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
+	if _, err := o.group.getRowLocation(key); err != nil {
+		return nil, err
+	}
+	return o.group.recoverRow(ctx, key, location, cause)
+}
+
+// sendDamagedRow lets the transfer continue without a row, so that the receiver gets a copy of all others.
+func (o *outgoingTransfer) sendDamagedRow(ctx context.Context, key, location []byte) error {
+	digest, err := newRowDigest(key, location)
+	if err != nil {
+		return err
+	}
+	confirmations, err := o.sendChunk(ctx, snapshotChunk{DamagedRows: []rowDigest{digest}})
+	if err == nil && len(confirmations) == 0 {
+		return fmt.Errorf("row %x is damaged, which the receiver's release cannot record", key)
 	}
 	return err
 }

@@ -34,6 +34,10 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 		r.answerOffer(chunk, reply)
 		return
 	}
+	if len(chunk.DamagedRows) > 0 {
+		r.receiveDamagedRows(chunk.DamagedRows, reply)
+		return
+	}
 	generation := record.Generation + 1
 	r.service.writes.pushItems(logWrite{onDurable: func() { reply(nil, nil) }, write: func(batch *Batch) {
 		if chunk.HasAttachedRows {
@@ -48,6 +52,22 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 		// If Raft accepted the snapshot, its generation is now current and the next one is empty.
 		r.discardIncomingSnapshot()
 	}
+}
+
+func (r *replica) receiveDamagedRows(rows []rowDigest, reply transferReply) {
+	r.service.writes.pushItems(logWrite{
+		write: func(batch *Batch) {
+			for _, row := range rows {
+				r.group.appendPlaceholder(batch, row)
+			}
+		},
+		onDurable: func() {
+			for _, row := range rows {
+				r.group.recordDamagedRow(row.Key, errRowUnreadable)
+			}
+			reply(slices.Repeat([]bool{true}, len(rows)), nil)
+		},
+	})
 }
 
 // answerOffer replies with the offered rows that the replica cannot read after its queued writes.

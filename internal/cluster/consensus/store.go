@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,11 +34,16 @@ type store struct {
 	disk         vfs.FS
 	directory    string
 	logger       *slog.Logger
+	// subdirectory replaces databaseName unless it is empty. isSalvageSource tolerates missing tables.
+	subdirectory    string
+	isSalvageSource bool
+	readErrors      host.ReadErrorTracker
 	// failed signals that failure may be set.
 	failed notify.Signal
 
 	// database is set before the first write, which precedes all other uses.
-	database *pebble.DB
+	database   *pebble.DB
+	blockCache *pebble.Cache
 	// hasQuarantine is true if directory holds a corrupt database.
 	hasQuarantine bool
 	failure       atomic.Pointer[error]
@@ -67,7 +73,12 @@ type store struct {
 
 func (s *store) getPath(name string) string { return s.disk.PathJoin(s.directory, name) }
 
-func (s *store) getWALDirectory() string { return s.disk.PathJoin(s.directory, databaseName, "wal") }
+func (s *store) getDatabasePath() string { return s.getPath(cmp.Or(s.subdirectory, databaseName)) }
+
+func (s *store) getWALDirectory() string { return s.disk.PathJoin(s.getDatabasePath(), "wal") }
+
+// isOpen reports whether any goroutine may use database, which has been measured by then.
+func (s *store) isOpen() bool { return s.storedBytes.Load() > 0 }
 
 func isCorruption(err error) bool {
 	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrCorruption)

@@ -76,7 +76,9 @@ func TestStoreWithMissingOrResizedFileIsQuarantinedOrReadable(t *testing.T) {
 					return
 				}
 				require.NotNil(t, s.database, "a new database would replace the remaining files")
-				require.True(t, filepath.Ext(file) != rowFileExtension || name == "extended", "rows are missing")
+				require.NoError(t, s.loadRowFiles())
+				require.Equal(t, filepath.Ext(file) == rowFileExtension && name != "extended",
+					s.getRowFiles(MetadataGroup).hasShortFile, "missing rows are known at the start")
 				// A shortened log or MANIFEST looks like an older disk, which validation repairs.
 				keys := ""
 				require.NoError(t, (&Reader{source: s.database}).Scan([]byte("x"), nil, func(key, _ []byte) (bool, error) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -24,27 +25,43 @@ var (
 	errStillOpen          = errors.New("the database has failed while opening")
 )
 
-// openExisting returns the records of the database, if one exists. A corrupt database is renamed
-// and never deleted, and the node continues as with an empty disk.
+// openExisting returns the records of the database, if one exists. A corrupt database is renamed and never deleted,
+// and the node continues with what salvageGroups has copied from it, or as with an empty disk.
 func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
 	names, err := s.disk.List(s.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	s.hasQuarantine = slices.ContainsFunc(names, func(name string) bool {
-		return strings.HasPrefix(name, quarantinePrefix)
-	})
+	lastNumber := 0
+	for _, name := range names {
+		if suffix, isQuarantine := strings.CutPrefix(name, quarantinePrefix); isQuarantine {
+			number, _ := strconv.Atoi(suffix)
+			s.hasQuarantine, lastNumber = true, max(lastNumber, number)
+		}
+	}
 	if !slices.Contains(names, databaseName) {
+		if lastNumber > 0 && slices.Contains(names, salvageName) {
+			return s.openSalvage(fmt.Sprint(quarantinePrefix, lastNumber))
+		}
 		return nil, nil
 	}
-	if _, err := s.disk.Stat(s.getMarkerPath()); err == nil {
-		return nil, s.quarantineDatabase(names, errors.New("the previous run detected corruption"))
+	var records map[GroupID]replicaRecord
+	if _, err = s.disk.Stat(s.getMarkerPath()); err == nil {
+		err = fmt.Errorf("the previous run detected corruption: %w", pebble.ErrCorruption)
+	} else {
+		records, err = s.openVerified()
 	}
-	records, err := s.openVerified()
 	if isCorruption(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, s.quarantineDatabase(names, err)
+		return s.quarantineDatabase(fmt.Sprint(quarantinePrefix, lastNumber+1), err)
 	}
 	return records, err
+}
+
+func (s *store) openSalvage(quarantine string) (map[GroupID]replicaRecord, error) {
+	if err := s.installSalvage(quarantine); err != nil {
+		return nil, err
+	}
+	return s.openVerified()
 }
 
 // openVerified checks the database in read-only mode first, because opening it for writing deletes the
@@ -116,7 +133,7 @@ func (s *store) loadRecords(isReadOnly bool) (map[GroupID]replicaRecord, error) 
 	}
 	records, err := readRecords(s.database)
 	if isReadOnly { // Otherwise a compaction may delete a file during the check.
-		err = cmp.Or(err, s.checkBlobFiles(), s.checkRowFiles())
+		err = cmp.Or(err, s.checkBlobFiles())
 	}
 	if err = cmp.Or(err, s.checkVisibility(), s.checkContinuity()); err != nil {
 		return nil, cmp.Or(err, s.database.Close())
@@ -146,19 +163,30 @@ func (f optionsFilter) List(directory string) ([]string, error) {
 	return slices.DeleteFunc(names, isOptionsFile), err
 }
 
-func (s *store) quarantineDatabase(existingNames []string, cause error) error {
-	name := quarantinePrefix + "1"
-	for number := 2; slices.Contains(existingNames, name); number++ {
-		name = fmt.Sprint(quarantinePrefix, number)
-	}
-	s.logger.Error("Raft store is corrupt; its replicas will be copied from other nodes",
-		"moved_to", s.getPath(name), "error", cause)
+func (s *store) quarantineDatabase(name string, cause error) (map[GroupID]replicaRecord, error) {
 	s.database, s.hasPanicked, s.hasQuarantine = nil, false, true
 	s.failure.Store(nil)
-	if err := s.disk.Rename(s.getPath(databaseName), s.getPath(name)); err != nil {
-		return err
+	if err := s.disk.RemoveAll(s.getPath(salvageName)); err != nil {
+		return nil, err
 	}
-	return host.SyncDirectory(s.disk, s.directory)
+	dropped, salvageError := s.salvageGroups()
+	if salvageError == nil {
+		s.logger.Error("Raft store is corrupt; its intact replicas are kept, and the others will be copied from other nodes",
+			"moved_to", s.getPath(name), "damaged_groups", dropped, "error", cause)
+	} else {
+		s.logger.Error("Raft store is corrupt; its replicas will be copied from other nodes",
+			"moved_to", s.getPath(name), "error", cause, "salvage_error", salvageError)
+		if err := cmp.Or(s.disk.RemoveAll(s.getPath(salvageName)), host.SyncDirectory(s.disk, s.directory)); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.disk.Rename(s.getPath(databaseName), s.getPath(name)); err != nil {
+		return nil, err
+	}
+	if err := host.SyncDirectory(s.disk, s.directory); err != nil || salvageError != nil {
+		return nil, err
+	}
+	return s.openSalvage(name)
 }
 
 func (s *store) openDatabase() error { return s.openInMode(false) }
@@ -167,6 +195,7 @@ func (s *store) openDatabase() error { return s.openInMode(false) }
 func (s *store) openInMode(isReadOnly bool) error {
 	fatal, opened := notify.NewSignal(), make(chan struct{})
 	var database *pebble.DB
+	var cache *pebble.Cache
 	var err error
 	go func() {
 		defer close(opened)
@@ -175,11 +204,14 @@ func (s *store) openInMode(isReadOnly bool) error {
 		if options.ReadOnly = isReadOnly; isReadOnly {
 			options.FS = optionsFilter{options.FS}
 		}
-		database, err = pebble.Open(s.getPath(databaseName), options)
+		options.Cache = pebble.NewCache(options.CacheSize)
+		defer options.Cache.Unref() // An open database has its own reference.
+		cache = options.Cache
+		database, err = pebble.Open(s.getDatabasePath(), options)
 	}()
 	select {
 	case <-opened:
-		s.database = database
+		s.database, s.blockCache = database, cache
 		return err
 	case <-fatal:
 		// The cause is not wrapped, because a database that may still be open must not be quarantined.

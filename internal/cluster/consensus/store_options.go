@@ -32,6 +32,8 @@ func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
 	walDirectory := s.getWALDirectory()
 	memTableSize := min(max(s.memoryBudget/memTablesPerCache, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
+		DisableConsistencyCheck:     s.isSalvageSource,
+		DisableTableStats:           s.isSalvageSource,
 		WALDir:                      walDirectory,
 		FS:                          diskGuard{FS: s.disk, store: s, walDirectory: walDirectory},
 		Logger:                      pebbleLogger{raftLogger{s.logger}, s, fatal},

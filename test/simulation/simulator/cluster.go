@@ -151,7 +151,7 @@ func (s *server) startNode() {
 		Limits: model.Limits{Retention: c.Retention},
 
 		MemoryBudget: 1 << 30, DiskBudget: 1 << 34, IsInsecure: true, Gate: c.startProcessor(started.id),
-		Logger: c.logger.With("on", s.id), Metrics: prometheus.NewRegistry(),
+		Logger: slog.New(rowFileChecker{c.logger.Handler(), s}).With("on", s.id), Metrics: prometheus.NewRegistry(),
 	})
 	s.process = started
 	go pprof.Do(ctx, pprof.Labels("process", fmt.Sprint(s.id, "/", started.id)), func(ctx context.Context) {

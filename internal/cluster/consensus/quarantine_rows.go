@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/platform/host"
+)
+
+const (
+	searchWindowSize = 1 << 20
+	sectorSize       = 4 << 10
+)
+
+// searchQuarantines returns the value of a row from a quarantined store's files, or nil. Such a store's database may be
+// unreadable, so it searches the files for the key, which precedes each value.
+func (s *store) searchQuarantines(ctx context.Context, group GroupID, row *rowDigest) ([]byte, error) {
+	paths, err := s.listQuarantinedRowFiles(group)
+	if err != nil {
+		return nil, err
+	}
+	// Keys mostly ascend, so the row is probably in the last file that starts at or below it.
+	firstKeys := map[string][]byte{}
+	for _, path := range paths {
+		if key := s.readFirstKey(path); bytes.Compare(key, row.Key) <= 0 {
+			firstKeys[path] = key
+		}
+	}
+	slices.SortStableFunc(paths, func(a, b string) int { return bytes.Compare(firstKeys[b], firstKeys[a]) })
+	var failure error
+	for _, path := range paths {
+		value, err := s.searchFile(ctx, path, row)
+		if value != nil {
+			return value, nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return nil, failure
+}
+
+func (s *store) listQuarantinedRowFiles(group GroupID) (paths []string, err error) {
+	directories, err := s.disk.List(s.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, directory := range slices.Sorted(slices.Values(directories)) {
+		if !strings.HasPrefix(directory, quarantinePrefix) {
+			continue
+		}
+		names, listError := s.disk.List(s.getPath(directory))
+		err = errors.Join(err, listError)
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if strings.HasPrefix(name, fmt.Sprint(group, "-")) && strings.HasSuffix(name, rowFileExtension) {
+				paths = append(paths, s.disk.PathJoin(s.directory, directory, name))
+			}
+		}
+	}
+	return paths, err
+}
+
+// readFirstKey returns nil if the start of the file is unreadable.
+func (s *store) readFirstKey(path string) (key []byte) {
+	if file, err := s.disk.Open(path); err == nil {
+		start := make([]byte, sectorSize)
+		size, _ := file.ReadAt(start, 0)
+		key, _ = protowire.ConsumeBytes(start[:size])
+		_ = file.Close() // The file is read-only.
+	}
+	return slices.Clone(key)
+}
+
+func (s *store) searchFile(ctx context.Context, path string, row *rowDigest) (value []byte, err error) {
+	info, err := s.disk.Stat(path)
+	if err != nil || int64(row.Size) > info.Size() || row.Size < 0 {
+		return nil, err
+	}
+	file, err := s.disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // The file is read-only.
+	header := binary.AppendUvarint(protowire.AppendBytes(nil, row.Key), uint64(row.Size))
+	window, value := make([]byte, searchWindowSize+len(header)), make([]byte, row.Size)
+	for start := int64(0); start < info.Size() && ctx.Err() == nil; start += searchWindowSize {
+		readSkippingBadSectors(file, window, start)
+		for end := 0; bytes.Contains(window[end:], header); {
+			end += bytes.Index(window[end:], header) + len(header)
+			if readSkippingBadSectors(file, value, start+int64(end)); row.isValue(value) {
+				return value, nil
+			}
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// readSkippingBadSectors fills destination from offset on, with zeros for the bytes that are unreadable or absent.
+func readSkippingBadSectors(file vfs.File, destination []byte, offset int64) {
+	size, err := file.ReadAt(destination, offset)
+	if clear(destination[size:]); host.IsMediaError(err) && len(destination) > sectorSize {
+		for sector := range slices.Chunk(destination, sectorSize) {
+			readSkippingBadSectors(file, sector, offset)
+			offset += sectorSize
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/platform/host"
+)
+
+func isTableFile(name string) bool { return path.Ext(name) == ".sst" || path.Ext(name) == ".blob" }
+
+// readGuard is a file of Pebble that reports a lasting read error, or a table that ends early, as corruption. Pebble
+// would pass either on to a reader, which would retry for ever.
+type readGuard struct {
+	vfs.File
+	store *store
+	name  string
+}
+
+func (f readGuard) ReadAt(destination []byte, offset int64) (int, error) {
+	size, err := f.repeatRead(func() (int, error) { return f.File.ReadAt(destination, offset) })
+	if errors.Is(err, io.EOF) && size < len(destination) && isTableFile(f.name) {
+		err = f.store.reportCorruption(fmt.Errorf("%s ends before offset %d", f.name, offset+int64(len(destination))))
+	}
+	return size, err
+}
+
+func (f readGuard) Read(destination []byte) (int, error) {
+	return f.repeatRead(func() (int, error) {
+		size, err := f.File.Read(destination)
+		if size > 0 && host.IsMediaError(err) {
+			err = nil // The next call starts at the bad sector.
+		}
+		return size, err
+	})
+}
+
+func (f readGuard) repeatRead(read func() (int, error)) (size int, err error) {
+	isLasting, err := f.store.readErrors.RepeatRead(f.store.disk, f.store.directory, func() (err error) {
+		size, err = read()
+		return err
+	})
+	if isLasting {
+		err = f.store.reportCorruption(err)
+	}
+	return size, err
+}
+
+// reportCorruption fails the store. The result does not wrap cause, or Pebble would recognize it and might panic.
+func (s *store) reportCorruption(cause error) error {
+	_ = s.recordFailure(errors.Join(pebble.ErrCorruption, cause))
+	return errors.New(cause.Error())
+}

@@ -1,0 +1,225 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/notify"
+)
+
+const (
+	// maxDamagedRowCount bounds a damageSet. A verification of the whole group finds the further rows.
+	maxDamagedRowCount = 1024
+	// maxQueuedRepairSize bounds the recovered values that wait for the log writer.
+	maxQueuedRepairSize = 16 << 20
+	// After a round of repairs, the next waits repairPauseFactor times as long as that took.
+	repairPauseFactor = 4
+	minRepairPause    = time.Second
+	lostRowRetryDelay = time.Minute
+)
+
+// withheldEntryType replaces attachedEntryType in an entry that was read from the disk without a damaged row. Such an
+// entry can be applied, but is never stored or sent.
+const withheldEntryType raftpb.EntryType = 4
+
+// Damage counts a node's attached rows that are known to be unreadable.
+type Damage struct {
+	// PendingCount is for the rows that are being restored, and LostCount for those of which no member has a copy.
+	PendingCount, LostCount int
+}
+
+// damageSet holds the unreadable rows of one group. It is safe for concurrent use.
+type damageSet struct {
+	mutex sync.Mutex
+	// lostAt has the time at which every member last lacked the row, or zero.
+	lostAt map[string]time.Time
+	// needsVerification is true if further rows may be unreadable, and isVerifying while those are being searched.
+	needsVerification, isVerifying bool
+}
+
+// addKey reports whether the set was empty.
+func (d *damageSet) addKey(key []byte) (isFirst bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if isFirst = len(d.lostAt) == 0; isFirst {
+		d.lostAt = map[string]time.Time{}
+	}
+	if _, isKnown := d.lostAt[string(key)]; !isKnown && len(d.lostAt) < maxDamagedRowCount {
+		d.lostAt[string(key)] = time.Time{}
+	} else if !isKnown {
+		d.needsVerification = true
+	}
+	return isFirst
+}
+
+func (d *damageSet) removeKey(key []byte) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.lostAt, string(key))
+}
+
+func (d *damageSet) setLost(key []byte, isLost bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if _, isKnown := d.lostAt[string(key)]; isKnown && isLost {
+		d.lostAt[string(key)] = time.Now()
+	}
+}
+
+// startRepair returns the keys to try now, and whether to verify the whole group. finishRepair must follow.
+func (d *damageSet) startRepair() (keys []string, needsVerification bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isVerifying, d.needsVerification = d.needsVerification, false
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.lostAt)), func(key string) bool {
+		return time.Since(d.lostAt[key]) < lostRowRetryDelay
+	}), d.isVerifying
+}
+
+func (d *damageSet) finishRepair() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isVerifying = false
+}
+
+func (d *damageSet) addCounts(damage *Damage) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.needsVerification || d.isVerifying {
+		damage.PendingCount++
+	}
+	for _, lostAt := range d.lostAt {
+		if lostAt.IsZero() {
+			damage.PendingCount++
+		} else {
+			damage.LostCount++
+		}
+	}
+}
+
+// HasQuarantine reports whether the directory held a corrupt store at the start.
+func (s *Service) HasQuarantine() bool { return s.store.hasQuarantine }
+
+// GetDamage does not wait for the disk.
+func (s *Service) GetDamage() (damage Damage) {
+	for _, group := range s.listGroups() {
+		group.damage.addCounts(&damage)
+	}
+	return damage
+}
+
+func (g *Group) recordDamagedRow(key []byte, cause error) {
+	if g.damage.addKey(key) {
+		g.service.config.Logger.Warn("restoring a damaged block from another replica", "group", g.id, "error", cause)
+	}
+	g.service.damageFound.NotifyOne()
+}
+
+// queueRowRepair appends value to the newest file, unless its row has left location.
+func (g *Group) queueRowRepair(key, location, value []byte) {
+	s, size := g.service, int64(len(value))
+	if s.queuedRepairBytes.Add(size) > maxQueuedRepairSize || s.store.space.getOwnSpace().IsExhausted {
+		s.queuedRepairBytes.Add(-size)
+		return
+	}
+	var rows AttachedRows
+	rows.AddRow(key, value)
+	s.writes.pushItems(logWrite{
+		write: func(batch *Batch) {
+			current, err := g.newReader(s.store.database, 0).getRowLocations().Get(key)
+			// Without files, an earlier write of this batch has deleted every row.
+			if batch.recordError(err); bytes.Equal(current, location) && len(g.rowFiles.files) > 0 {
+				batch.recordError(g.rowFiles.appendRows(batch, rows.data))
+				s.metrics.repairedRows.Inc()
+			}
+		},
+		onDurable: func() {
+			s.queuedRepairBytes.Add(-size)
+			g.damage.removeKey(key)
+		},
+	})
+}
+
+// appendPlaceholder stores a row that reads as damaged, so that it is restored once a copy is reachable.
+func (g *Group) appendPlaceholder(batch *Batch, digest rowDigest) {
+	var rows AttachedRows
+	rows.AddRow(digest.Key, nil)
+	batch.recordError(g.rowFiles.appendRows(batch, rows.data))
+	location := rowLocation{fileNumber: g.rowFiles.lastNumber, size: digest.Size, checksum: digest.Checksum}
+	batch.Set(append(makeGroupKey(rowKeyTag, g.id), digest.Key...), location.encode())
+}
+
+// repairRows restores the damaged rows of all groups, until the service stops.
+func (s *Service) repairRows() {
+	for notify.Wait(s.lifetime, s.damageFound) == nil {
+		startTime := time.Now()
+		for _, g := range s.listGroups() {
+			keys, needsVerification := g.damage.startRepair()
+			for _, key := range keys {
+				g.repairRow(s.lifetime, []byte(key))
+			}
+			if needsVerification {
+				g.verifyRows(s.lifetime, func(int) { s.config.Gate.YieldToRequests() })
+			}
+			g.damage.finishRepair()
+		}
+		if s.GetDamage() != (Damage{}) {
+			s.damageFound.NotifyOne()
+		}
+		_ = host.Sleep(s.lifetime, min(max(repairPauseFactor*time.Since(startTime), minRepairPause), lostRowRetryDelay))
+	}
+}
+
+// repairRow restores the row of key if it exists and is unreadable. After a failure, it stays in g.damage.
+func (g *Group) repairRow(ctx context.Context, key []byte) {
+	unpin, values := g.rowFiles.pinFiles(), rowReader{files: g.rowFiles}
+	location, err := g.getRowLocation(key)
+	if err == nil {
+		_, err = values.readValue(location)
+	}
+	values.close()
+	if unpin(); err == nil || errors.Is(err, errRowDeleted) {
+		g.damage.removeKey(key)
+	} else if errors.Is(err, errRowUnreadable) {
+		value, _ := g.recoverRow(ctx, key, location, err)
+		g.service.config.Gate.WaitForTransfer(ctx, int64(len(value)))
+	}
+}
+
+// isWithheld reports whether message has an entry that lacks a damaged row. Raft repeats it after the repair.
+func (r *replica) isWithheld(message *raftpb.Message) bool {
+	index := slices.IndexFunc(message.Entries, func(e *raftpb.Entry) bool { return e.GetType() == withheldEntryType })
+	if index < 0 {
+		return false
+	}
+	var damage Damage
+	r.group.damage.addCounts(&damage)
+	if damage.LostCount > 0 && message.Entries[index].GetIndex() > r.group.record.Commit {
+		// No other member has the entry, so they can continue only without this log.
+		r.postEvent(func() { r.group.discardReplica(errRowLost) })
+	}
+	return true
+}
+
+// discardReplica deletes the log and the state, but not the attached rows, and stops the service. Only a new process
+// may continue with the empty replica, because its probes fence the messages of this one.
+func (g *Group) discardReplica(cause error) {
+	g.service.config.Logger.Error("discarding a Raft replica; the next start copies it from other nodes",
+		"group", g.id, "error", cause)
+	g.stopReplica()
+	g.record = g.record.getEmptySuccessor()
+	g.writeRecord(func(batch *Batch) { deleteLog(batch, g.id) }, func() { _ = g.service.store.recordFailure(cause) })
+}
+
+// getEmptySuccessor returns the record of the same replica after the loss of its log and its state.
+func (r *replicaRecord) getEmptySuccessor() replicaRecord {
+	return replicaRecord{FormatVersion: formatVersion, ID: r.ID, Generation: r.Generation + 2}
+}

@@ -1,0 +1,180 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+)
+
+// A key has one value on every replica, and the local rowLocation has its checksum. So a damaged attached row is read
+// from any node that has it, whatever the state of that node's replica, and affects no other row.
+
+const (
+	rowFetchTimeout    = 10 * time.Second
+	rowFetchRetryDelay = time.Second
+)
+
+var (
+	readRowMethod = transport.Method[readRowRequest, readRowResponse]{
+		Name: "consensus.v1.ReadRow", Lane: transport.BulkLane,
+	}
+
+	errRowUnreadable = errors.New("a stored block is unreadable")
+	errRowLost       = errors.New("no replica has an intact copy")
+	errRowDeleted    = errors.New("the attached row has been deleted")
+)
+
+// rowDigest identifies the value of an attached row.
+type rowDigest struct {
+	Key      []byte
+	Size     int
+	Checksum uint64
+}
+
+func (d *rowDigest) isValue(value []byte) bool {
+	return len(value) == d.Size && xxh3.Hash(value) == d.Checksum
+}
+
+func newRowDigest(key, encodedLocation []byte) (rowDigest, error) {
+	location, err := decodeRowLocation(encodedLocation)
+	return rowDigest{Key: slices.Clone(key), Size: location.size, Checksum: location.checksum}, err
+}
+
+type readRowRequest struct {
+	Group GroupID
+	Row   rowDigest
+}
+
+type readRowResponse struct {
+	IsFound bool
+	Value   []byte
+}
+
+func (s *Service) handleReadRow(ctx context.Context, request *readRowRequest) (*readRowResponse, error) {
+	groups := s.listGroups()
+	index := slices.IndexFunc(groups, func(g *Group) bool { return g.id == request.Group })
+	if index < 0 {
+		return nil, fmt.Errorf("group %d is not loaded yet", request.Group)
+	}
+	value, err := groups[index].readLocalRow(request.Row.Key)
+	if err == nil && request.Row.isValue(value) {
+		return &readRowResponse{IsFound: true, Value: value}, nil
+	}
+	if err != nil && !errors.Is(err, errRowUnreadable) && !errors.Is(err, errRowDeleted) {
+		return nil, err
+	}
+	value, err = s.store.searchQuarantines(ctx, request.Group, &request.Row)
+	return &readRowResponse{IsFound: value != nil, Value: value}, err
+}
+
+// getRowLocation returns the current encoded rowLocation of key, or errRowDeleted.
+func (g *Group) getRowLocation(key []byte) (location []byte, err error) {
+	if g.service.store.isOpen() {
+		err = g.service.store.readSnapshot(func(source pebble.Reader) (err error) {
+			location, err = g.newReader(source, 0).getRowLocations().Get(key)
+			return err
+		})
+	}
+	if location == nil {
+		return nil, cmp.Or(err, errRowDeleted)
+	}
+	return location, err
+}
+
+// readLocalRow returns a copy of this node's value of key.
+func (g *Group) readLocalRow(key []byte) (value []byte, err error) {
+	defer g.rowFiles.pinFiles()()
+	location, err := g.getRowLocation(key)
+	if errors.Is(err, errRowDeleted) {
+		// A row that arrived before EnableRowFiles is a key of the state machine.
+		if g.ReadLocal(func(reader *Reader) (err error) { value, err = reader.Get(key); return err }) == nil && value != nil {
+			return value, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	values := rowReader{files: g.rowFiles}
+	defer values.close()
+	if value, err = values.readValue(location); err != nil {
+		g.recordDamagedRow(key, err)
+		return nil, err
+	}
+	return slices.Clone(value), nil
+}
+
+// recoverRow returns the value of the row whose read at location has failed with cause, and restores the local copy.
+func (g *Group) recoverRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
+	digest, err := newRowDigest(key, location)
+	if err != nil {
+		return nil, err
+	}
+	g.recordDamagedRow(key, cause)
+	value, err := g.fetchRow(cmp.Or(ctx, g.service.lifetime), digest)
+	if g.damage.setLost(key, errors.Is(err, errRowLost)); err != nil {
+		return nil, fmt.Errorf("%w: %w", cause, err)
+	}
+	g.queueRowRepair(digest.Key, slices.Clone(location), value)
+	return value, nil
+}
+
+// waitForRow is recoverRow for the state machine, which cannot continue without the row.
+func (g *Group) waitForRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
+	for {
+		value, err := g.recoverRow(ctx, key, location, cause)
+		if err == nil || errors.Is(err, errRowLost) || isCorruption(err) ||
+			host.Sleep(g.service.lifetime, rowFetchRetryDelay) != nil {
+			return value, err
+		}
+	}
+}
+
+// fetchRow asks this node and all members at once. It returns errRowLost if all have answered without the value.
+func (g *Group) fetchRow(ctx context.Context, digest rowDigest) ([]byte, error) {
+	s, request, replicas := g.service, &readRowRequest{Group: g.id, Row: digest}, g.GetStatus().Replicas
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, rowFetchTimeout)
+	defer cancel()
+	type result struct {
+		response *readRowResponse
+		err      error
+	}
+	results, callCount := make(chan result, len(replicas)+1), 1
+	calls.Go(func() {
+		response, err := s.handleReadRow(ctx, request)
+		results <- result{response, err}
+	})
+	for _, replica := range replicas {
+		if replica.Node != s.config.Process.Node {
+			callCount++
+			calls.Go(func() {
+				peer := transport.Peer{Node: replica.Node, Address: replica.Address}
+				response, err := readRowMethod.Call(ctx, s.config.Transport, peer, request)
+				results <- result{response, err}
+			})
+		}
+	}
+	failure := errRowLost
+	if len(replicas) == 0 {
+		failure = errors.New("the replica knows no other member yet")
+	}
+	for range callCount {
+		if next := <-results; next.err != nil {
+			failure = fmt.Errorf("ask the other replicas: %w", next.err)
+		} else if next.response.IsFound && digest.isValue(next.response.Value) {
+			return next.response.Value, nil
+		}
+	}
+	return nil, failure
+}

@@ -1,0 +1,153 @@
+package consensus
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/testkit/simhost"
+)
+
+const salvageValueSize = 100 << 10
+
+func restartStore(machine *simhost.Machine) *store {
+	machine.Crash()
+	return &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+}
+
+func makeTestValue(group GroupID) []byte { return bytes.Repeat([]byte{byte(group)}, salvageValueSize) }
+
+// writeGroups stores a value and an attached row for each of groups 1 to 3. It returns the blob file with the values.
+func writeGroups(t *testing.T, machine *simhost.Machine) simhost.File {
+	s := restartStore(machine)
+	require.NoError(t, s.openDatabase())
+	batch := &Batch{writes: s.database.NewBatch()}
+	for group := GroupID(1); group <= 3; group++ {
+		record := replicaRecord{FormatVersion: formatVersion, ID: 7, Term: 5}
+		batch.Set(makeGroupKey(recordKeyTag, group), codec.Encode(record))
+		batch.Set(append(makeMachinePrefix(group, 0), 'x'), makeTestValue(group))
+		var rows AttachedRows
+		rows.AddRow([]byte("row"), makeTestValue(group))
+		require.NoError(t, s.getRowFiles(group).appendRows(batch, rows.data))
+	}
+	require.NoError(t, s.syncRowFiles(batch))
+	require.NoError(t, s.commitBatch(batch, pebble.Sync))
+	require.NoError(t, s.database.Flush())
+	require.NoError(t, s.close())
+	files := machine.ListFiles()
+	return files[slices.IndexFunc(files, func(file simhost.File) bool { return strings.HasSuffix(file.Path, ".blob") })]
+}
+
+func openStore(t *testing.T, machine *simhost.Machine) (*store, map[GroupID]replicaRecord) {
+	s := restartStore(machine)
+	records, err := s.openExisting()
+	require.NoError(t, err)
+	return s, records
+}
+
+// requireSalvagedGroups checks that only group 2 has lost its state, and that every group has its attached row.
+func requireSalvagedGroups(t *testing.T, s *store, records map[GroupID]replicaRecord) {
+	require.True(t, s.hasQuarantine)
+	require.Equal(t, []GroupID{1, 2, 3}, slices.Sorted(maps.Keys(records)))
+	require.NoError(t, s.loadRowFiles())
+	for group, record := range records {
+		value, err := (&Reader{source: s.database}).Get(append(makeMachinePrefix(group, 0), 'x'))
+		require.NoError(t, err)
+		if group == 2 {
+			require.Nil(t, value)
+			require.Equal(t, replicaRecord{FormatVersion: formatVersion, ID: 7, Generation: 2}, record)
+		} else {
+			require.Equal(t, makeTestValue(group), value)
+			require.EqualValues(t, 5, record.Term)
+		}
+		location, err := (&Reader{source: s.database}).Get(append(makeGroupKey(rowKeyTag, group), "row"...))
+		require.NoError(t, err)
+		value, err = (&rowReader{files: s.getRowFiles(group)}).readValue(location)
+		require.NoError(t, err)
+		require.Equal(t, makeTestValue(group), value)
+	}
+	require.NoError(t, s.close())
+}
+
+func TestScrubFindsDamagedBlockAndOnlyItsGroupIsDropped(t *testing.T) {
+	for _, isBadSector := range []bool{false, true} {
+		t.Run(fmt.Sprint("bad sector ", isBadSector), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				machine := simhost.NewWorld(1).GetMachine("node")
+				blob := writeGroups(t, machine)
+				s, _ := openStore(t, machine)
+				s.verifyKeys(t.Context(), func(int) {})
+				require.NoError(t, s.getFailure())
+				if isBadSector {
+					machine.AddBadSector(blob.Path, blob.Size/2)
+				} else {
+					require.NoError(t, machine.FlipBit(blob.Path, blob.Size/2))
+				}
+				s.verifyKeys(t.Context(), func(int) {})
+				require.True(t, isCorruption(s.getFailure()))
+				require.NoError(t, s.close())
+				s, records := openStore(t, machine)
+				requireSalvagedGroups(t, s, records)
+			})
+		})
+	}
+}
+
+func TestBriefReadErrorIsNoCorruption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := simhost.NewWorld(1).GetMachine("node")
+		blob := writeGroups(t, machine)
+		s, _ := openStore(t, machine)
+		machine.AddBadSector(blob.Path, blob.Size/2)
+		time.AfterFunc(host.LastingErrorTime/2, machine.RemoveBadSectors)
+		value, err := (&Reader{source: s.database}).Get(append(makeMachinePrefix(2, 0), 'x'))
+		require.NoError(t, err)
+		require.Equal(t, makeTestValue(2), value)
+		require.NoError(t, s.getFailure())
+		require.NoError(t, s.close())
+	})
+}
+
+// renameObserver calls onRename before each rename.
+type renameObserver struct {
+	vfs.FS
+	onRename func()
+}
+
+func (o renameObserver) Rename(oldName, name string) error {
+	o.onRename()
+	return o.FS.Rename(oldName, name)
+}
+
+func TestInterruptedSalvageIsCompleted(t *testing.T) {
+	machine := simhost.NewWorld(1).GetMachine("node")
+	blob := writeGroups(t, machine)
+	require.NoError(t, machine.FlipBit(blob.Path, blob.Size/2))
+	s := restartStore(machine)
+	require.Error(t, s.recordFailure(pebble.ErrCorruption))
+	s = restartStore(machine)
+	var snapshots []simhost.Snapshot
+	s.disk = renameObserver{s.disk, func() { snapshots = append(snapshots, machine.TakeSnapshot()) }}
+	records, err := s.openExisting()
+	require.NoError(t, err)
+	requireSalvagedGroups(t, s, records)
+	require.Greater(t, len(snapshots), 4)
+	for _, snapshot := range snapshots {
+		machine.Crash()
+		machine.RestoreSnapshot(snapshot)
+		s, records := openStore(t, machine)
+		requireSalvagedGroups(t, s, records)
+	}
+}
