@@ -27,7 +27,7 @@ type copyRequest struct {
 	epochlog.Derivation
 	Kind   epochlog.FileKind
 	Offset int64
-	// NeedsRuns asks for an index that is usable without the log.
+	// NeedsRuns asks for an index that is usable without the log, or for what remains of a released log.
 	NeedsRuns bool `cbor:",omitempty"`
 }
 
@@ -36,10 +36,12 @@ type copyRequest struct {
 type copyResponse struct{ transport.Attachment }
 
 // copyLog takes each block from any copy that has it, so two copies that are damaged in different
-// blocks repair each other.
-func (s *Service) copyLog(ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation) error {
+// blocks repair each other. isReleased is true for a log that is needed only to derive its runs.
+func (s *Service) copyLog(
+	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, isReleased bool,
+) error {
 	err := s.store.RestoreLog(derivation.Key, derivation.LogSize, func(offset int64) ([]byte, error) {
-		return s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.LogFile, offset, false}, false)
+		return s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.LogFile, offset, isReleased}, false)
 	})
 	if err == nil {
 		s.copiedFileCount.Add(1)
@@ -129,4 +131,10 @@ func (s *Service) yieldBeforeCopy(ctx context.Context, request *copyRequest) {
 	}
 }
 
-func (r *copyRequest) getFile() epochlog.File { return epochlog.File{Key: r.Key, Kind: r.Kind} }
+// getFile returns the file that the requester needs.
+func (r *copyRequest) getFile() epochlog.File {
+	if r.NeedsRuns {
+		return epochlog.File{Key: r.Key, Kind: epochlog.IndexFile}
+	}
+	return epochlog.File{Key: r.Key, Kind: r.Kind}
+}

@@ -144,7 +144,7 @@ func (s *Service) useFinalIndex(key epochlog.Key, use func(epochlog.Index) error
 func (s *Service) useIndex(id model.StreamID, extent metadata.Extent, use func(epochlog.Index) error) error {
 	state := s.config.Catalog.GetState()
 	derivation := getDerivation(state, id, extent)
-	if err := s.store.UseIndex(derivation, use); !errors.Is(err, epochlog.ErrMissing) {
+	if err := s.store.UseIndex(derivation, use); !isDamage(err) {
 		return err
 	}
 	derived, err, _ := s.derivations.Do(fmt.Sprint(id, extent, derivation.RulesVersion), func() (any, error) {

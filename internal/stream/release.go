@@ -36,7 +36,7 @@ func (s *Service) releaseUnlessRetained(file epochlog.File) error {
 	err := s.releaseFile(state, file)
 	if file.Epoch >= state.GetIndexWatermark() && !s.isHolder(state, file.Stream) {
 		// If the copy was listed again during the removal, runRepair has seen the file and must check it again.
-		s.damage.addKey(file.Key)
+		s.damage.addKey(file.Key, false)
 	}
 	return err
 }
@@ -70,7 +70,9 @@ func (s *Service) releaseFile(state *metadata.State, file epochlog.File) error {
 		}
 		if len(extents) > 0 {
 			err := s.useFinalIndex(file.Key, epochlog.Index.CheckStoredRuns)
-			if err != nil && !errors.Is(err, epochlog.ErrMissing) {
+			if isDamage(err) {
+				return nil // runRepair may need the intact blocks of every copy.
+			} else if err != nil {
 				return err
 			}
 		}

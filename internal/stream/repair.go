@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
-	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
@@ -25,24 +25,54 @@ var errCopyDamaged = errors.New("this node's copy is damaged")
 // damageSet holds the epochs whose files may be missing or damaged.
 type damageSet struct {
 	mutex sync.Mutex
-	keys  map[epochlog.Key]bool
+	// keys is true for the epochs of which a read has failed. taken is the result of the last takeKeys, until finishKeys.
+	keys, taken map[epochlog.Key]bool
 }
 
-func (d *damageSet) addKey(key epochlog.Key) {
+// addKey reports whether key is the first whose read has failed.
+func (d *damageSet) addKey(key epochlog.Key, hasFailed bool) (isFirst bool) {
+	isFirst = hasFailed && d.countFailedKeys() == 0
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.keys == nil {
 		d.keys = map[epochlog.Key]bool{}
 	}
-	d.keys[key] = true
+	d.keys[key] = d.keys[key] || hasFailed
+	return isFirst
 }
 
 func (d *damageSet) takeKeys() map[epochlog.Key]bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	keys := d.keys
-	d.keys = nil
-	return keys
+	d.keys, d.taken = nil, d.keys
+	return d.taken
+}
+
+func (d *damageSet) finishKeys() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.taken = nil
+}
+
+func (d *damageSet) countFailedKeys() (count int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key, hasFailed := range d.keys {
+		if hasFailed && !d.taken[key] {
+			count++
+		}
+	}
+	for _, hasFailed := range d.taken {
+		if hasFailed {
+			count++
+		}
+	}
+	return count
+}
+
+// isDamage reports whether another copy should replace the file whose read has failed with err.
+func isDamage(err error) bool {
+	return errors.Is(err, epochlog.ErrMissing) || errors.Is(err, epochlog.ErrUnreadable)
 }
 
 // reportReadError schedules a repair if err shows damage. Only sealed streams are repaired, so it
@@ -51,11 +81,15 @@ func (s *Service) reportReadError(key epochlog.Key, err error) {
 	if err == nil || key.Epoch < s.config.Catalog.GetState().GetIndexWatermark() {
 		return
 	}
-	s.config.Logger.Debug("cannot read a stream file", "stream", key.Stream, "epoch", key.Epoch, "error", err)
-	if errors.Is(err, epochlog.ErrMissing) {
-		s.damage.addKey(key)
+	level := slog.LevelDebug
+	if isDamage(err) {
+		if s.damage.addKey(key, true) && errors.Is(err, epochlog.ErrUnreadable) {
+			level = slog.LevelWarn
+		}
 		s.replicas.stopReplica(key.Stream, fmt.Errorf("%w: %w", errCopyDamaged, err))
 	}
+	s.config.Logger.Log(context.Background(), level, "cannot read a stream file",
+		"stream", key.Stream, "epoch", key.Epoch, "error", err)
 }
 
 // runRepair completes this node's copies of sealed streams: after a seal, after a restart, when the
@@ -72,11 +106,12 @@ func (s *Service) runRepair(ctx context.Context) {
 			s.store.ProbeDisk() // A node that is marked down has no other writes that could show its recovery.
 		}
 		state := s.config.Catalog.GetState()
-		for key := range s.damage.takeKeys() {
+		for key, hasFailed := range s.damage.takeKeys() {
 			if !isSealed(state, key.Stream) || !s.repairExtent(ctx, key, true) {
-				s.damage.addKey(key)
+				s.damage.addKey(key, hasFailed)
 			}
 		}
+		s.damage.finishKeys()
 		unconfirmed := s.listUnconfirmedStreams(state)
 		maps.DeleteFunc(isComplete, func(key epochlog.Key, _ bool) bool { return unconfirmed[key.Stream] == nil })
 		s.completeCopies(ctx, unconfirmed, isComplete)
@@ -174,19 +209,14 @@ func (s *Service) restoreFiles(
 		if !isSuspect {
 			return nil
 		}
-		encoded, err := index.ReadAll()
-		bufferpool.Put(encoded)
-		return err
+		return verifyIndex(index)
 	}
 	// An index is written after its log, so an intact index shows that the log was complete.
 	hasIndex := s.store.UseIndex(derivation, checkIndex) == nil
 	logFile := epochlog.File{Key: derivation.Key, Kind: epochlog.LogFile}
 	if needsLog && (isSuspect || !hasIndex || s.store.GetFileSize(logFile) < extent.Size) {
 		if size, _ := s.store.MeasureLog(derivation.Key); size < extent.Size {
-			if err := s.checkSpace(); err != nil {
-				return err
-			}
-			if err := s.copyLog(ctx, stream, derivation); err != nil {
+			if err := s.replaceLog(ctx, stream, derivation, isSuspect); err != nil {
 				return err
 			}
 		}
@@ -195,8 +225,41 @@ func (s *Service) restoreFiles(
 		return nil
 	}
 	err := s.copyIndex(ctx, stream, derivation, needsLog)
-	if err != nil && needsLog {
-		return s.useIndex(stream.ID, extent, checkIndex)
+	if _, isLost := errors.AsType[lostDataError](err); isLost && !needsLog {
+		// No copy has the runs or a whole log, but together the logs may have every block.
+		if err = s.copyLog(ctx, stream, derivation, true); err != nil {
+			return s.confirmLoss(ctx, stream, derivation, err)
+		}
+	} else if err == nil || !needsLog {
+		return err
+	}
+	return s.useIndex(stream.ID, extent, checkIndex)
+}
+
+// replaceLog copies a log. If isSuspect, the copy counts only if the disk returns it.
+func (s *Service) replaceLog(
+	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, isSuspect bool,
+) error {
+	err := s.checkSpace()
+	if err == nil {
+		err = s.copyLog(ctx, stream, derivation, false)
+	}
+	if err == nil && isSuspect {
+		err = s.store.VerifyLog(derivation.Key, derivation.LogSize)
+	}
+	return err
+}
+
+// confirmLoss asks for the runs again after the copy of a released log has failed with logError, because another holder
+// may have replaced its log with them meanwhile.
+func (s *Service) confirmLoss(
+	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, logError error,
+) error {
+	err := s.copyIndex(ctx, stream, derivation, false)
+	// An earlier release answers every request for a released log with an error.
+	_, isLost := errors.AsType[lostDataError](err)
+	if isLost && s.config.Catalog.GetState().AllowsFormat(model.FormatVersion5) {
+		return logError
 	}
 	return err
 }

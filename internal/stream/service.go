@@ -68,6 +68,8 @@ type Status struct {
 	StoredBytes  int64
 	// CopiedFileCount counts the files that this process has fetched from other holders.
 	CopiedFileCount int64
+	// DamagedEpochCount counts the epochs whose files have failed a read and are not restored yet.
+	DamagedEpochCount int
 }
 
 // Service writes this node's streams, holds copies of other nodes' streams, and reads all streams.
@@ -139,6 +141,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.tasks.Go(func() { s.runSealer(ctx) })
 	s.tasks.Go(func() { s.runRecovery(ctx) })
 	s.tasks.Go(func() { s.runRepair(ctx) })
+	s.tasks.Go(func() { s.runScrub(ctx) })
 	s.tasks.Go(func() { s.runTailReplication(ctx) })
 	s.tasks.Go(func() { s.runRelease(ctx) })
 	<-ctx.Done()
@@ -151,12 +154,13 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) GetStatus() Status {
 	health := s.store.GetHealth()
 	return Status{
-		IsWritable:      !health.IsFailed() && s.outputs.hasUsableStream(),
-		HasStandby:      s.outputs.hasStandby(),
-		IsDiskFailed:    health.IsFailed(),
-		WriteLatency:    health.WriteLatency,
-		StoredBytes:     s.store.GetStoredBytes(),
-		CopiedFileCount: s.copiedFileCount.Load(),
+		IsWritable:        !health.IsFailed() && s.outputs.hasUsableStream(),
+		HasStandby:        s.outputs.hasStandby(),
+		IsDiskFailed:      health.IsFailed(),
+		WriteLatency:      health.WriteLatency,
+		StoredBytes:       s.store.GetStoredBytes(),
+		CopiedFileCount:   s.copiedFileCount.Load(),
+		DamagedEpochCount: s.damage.countFailedKeys(),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 // errTailPending means that a read includes a metadata.Tail, and must wait until that is cleared.
@@ -54,8 +55,11 @@ func (s *Service) replicateTail(ctx context.Context, stream *metadata.Stream) er
 		}
 		derivation := getDerivation(state, stream.ID, extent)
 		size, err := s.store.MeasureLog(derivation.Key)
+		if errors.Is(err, epochlog.ErrUnreadable) {
+			size, err = 0, nil
+		}
 		if err == nil && size < extent.Size && extent.Epoch >= state.GetBodyWatermark() {
-			err = s.copyLog(ctx, stream, derivation)
+			err = s.copyLog(ctx, stream, derivation, false)
 		}
 		if err != nil {
 			s.truncateIfLost(ctx, stream, extent.Epoch, err)

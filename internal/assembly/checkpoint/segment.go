@@ -17,7 +17,7 @@ import (
 var errDamaged = errors.New("checkpoint data is damaged")
 
 // Segment holds the records of one partition in a range of time. One with records lies within a checkpoint interval,
-// and ends with it. Apart from its location, a segment is immutable.
+// and ends with it. Its exported fields are immutable.
 type Segment struct {
 	_         struct{} `cbor:",toarray"`
 	Partition model.Partition
@@ -26,6 +26,8 @@ type Segment struct {
 	Blocks    [logCount][]block
 
 	location atomic.Pointer[location]
+	// isUnreadable is true from a failed read, which may be transient, until the next successful scrub.
+	isUnreadable atomic.Bool
 }
 
 // location is where the bytes of a segment are: in data until pack is set.
@@ -49,12 +51,20 @@ func (s *Segment) readBytes(start, end int, buffer *[]byte) ([]byte, error) {
 func (s *Segment) readBlocks(blocks []block, buffer *[]byte) ([]byte, error) {
 	start, end := getExtent(blocks)
 	data, err := s.readBytes(start, end, buffer)
-	for index := 0; err == nil && index < len(blocks); index++ {
-		if current := blocks[index]; xxh3.Hash(data[current.Offset-start:][:current.Size]) != current.Checksum {
-			err = fmt.Errorf("%w: checksum mismatch in partition %d at %s", errDamaged, s.Partition, current.FirstTime)
-		}
+	if err == nil {
+		err = s.verifyBlocks(blocks, data, start)
 	}
 	return data, err
+}
+
+// verifyBlocks checks blocks against data, which has the bytes of s from start on.
+func (s *Segment) verifyBlocks(blocks []block, data []byte, start int) error {
+	for _, current := range blocks {
+		if xxh3.Hash(data[current.Offset-start:][:current.Size]) != current.Checksum {
+			return fmt.Errorf("%w: checksum mismatch in partition %d at %s", errDamaged, s.Partition, current.FirstTime)
+		}
+	}
+	return nil
 }
 
 // appendContent appends the verified bytes of s to output, which is from bufferpool.

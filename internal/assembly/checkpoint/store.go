@@ -22,6 +22,7 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -61,6 +62,7 @@ type Store struct {
 	config                    Config
 	errorCount, fetchedBytes  prometheus.Counter
 	writerWakeup, fetchWakeup notify.Signal
+	readErrors                host.ReadErrorTracker
 
 	// These fields belong to runWriter.
 	packs          []*pack
@@ -111,6 +113,7 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { newFetcher(s).run(ctx) })
+	tasks.Go(func() { s.runScrub(ctx) })
 	s.runWriter(ctx)
 	tasks.Wait()
 }
@@ -221,22 +224,30 @@ func (s *Store) findNextSegment(partition model.Partition, timeRange model.TimeR
 	return nil, nil
 }
 
-// handleReadError forgets segment if err shows that it is damaged, so that it is fetched or built again. It returns
-// the error for the reader.
+// handleReadError forgets segment if err shows that it is damaged, so that it is fetched or built again. Until a read
+// error has lasted, the segment only stops counting as synced. It returns the error for the reader.
 func (s *Store) handleReadError(segment *Segment, err error) error {
+	isMediaError := host.IsMediaError(err)
+	if isMediaError && s.readErrors.RecordError(s.config.Disk, s.config.Directory) == host.LastingError {
+		err = fmt.Errorf("%w: %w", errDamaged, err)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if segment.Range.To <= s.releasedBefore {
 		return ErrReleased
 	}
 	source := s.getCopy(segment.Partition)
-	if index := slices.Index(source.segments, segment); index >= 0 && errors.Is(err, errDamaged) {
+	switch index := slices.Index(source.segments, segment); {
+	case index >= 0 && errors.Is(err, errDamaged):
 		s.config.Logger.Warn("discarding a checkpoint segment", "error", err)
 		s.errorCount.Inc()
 		source.segments = slices.Delete(source.segments, index, index+1)
 		source.covered.removeRange(segment.Range)
 		source.synced.removeRange(segment.Range)
 		s.fetchWakeup.NotifyOne()
+	case index >= 0 && isMediaError:
+		source.synced.removeRange(segment.Range)
+		segment.isUnreadable.Store(true)
 	}
 	return err
 }

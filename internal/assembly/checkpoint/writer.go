@@ -52,8 +52,12 @@ func (s *Store) loadPacks() error {
 }
 
 func (s *Store) loadPack(loaded *pack) error {
-	segments, err := loaded.readSegments()
-	if errors.Is(err, errDamaged) {
+	var segments []*Segment
+	isLasting, err := s.readErrors.RepeatRead(s.config.Disk, s.config.Directory, func() (err error) {
+		segments, err = loaded.readSegments()
+		return err
+	})
+	if isLasting || errors.Is(err, errDamaged) {
 		s.config.Logger.Warn("discarding a checkpoint file", "error", err)
 		s.errorCount.Inc()
 		return loaded.deleteFile()

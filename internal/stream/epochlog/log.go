@@ -76,6 +76,14 @@ func (s *Store) visitBlocks(key Key, offset, end int64, visit func(offset int64,
 	return nil
 }
 
+// VerifyLog returns an error unless the first size bytes of the log of key are intact.
+func (s *Store) VerifyLog(key Key, size int64) error {
+	return s.visitBlocks(key, 0, size, func(int64, Block) error {
+		s.gate.YieldToRequests()
+		return nil
+	})
+}
+
 // MeasureLog returns the size of the intact blocks at the start of the log of key, which is zero if
 // there is no such file. It syncs them, because a killed process may not have.
 func (s *Store) MeasureLog(key Key) (int64, error) {

@@ -36,6 +36,10 @@ const writeChunkSize = 512 << 10
 // ErrMissing means that the disk works but lacks the data or holds a damaged copy.
 var ErrMissing = errors.New("data is missing or damaged")
 
+// ErrUnreadable means that a read has failed as that of a bad sector does. Once such errors have lasted for
+// host.LastingErrorTime on a disk that works otherwise, they are ErrMissing too.
+var ErrUnreadable = errors.New("data is unreadable")
+
 // Key identifies one epoch of one stream.
 type Key struct {
 	Stream model.StreamID
@@ -71,6 +75,7 @@ type Store struct {
 	directory     string
 	gate          *priority.Gate
 	health        healthTracker
+	readErrors    host.ReadErrorTracker
 	recentIndexes indexCache
 	recentEntries entryCache
 	idleScanners  sync.Pool // of *logScanner
@@ -243,7 +248,21 @@ func (s *Store) openFile(file File, options ...vfs.OpenOption) (inputFile, error
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: no %s file for %v", ErrMissing, file.Kind, file.Key)
 	}
-	return inputFile{store: s, key: file.Key, file: opened}, err
+	return inputFile{store: s, key: file.Key, file: opened}, s.classifyReadError(err)
+}
+
+func (s *Store) classifyReadError(err error) error {
+	if !host.IsMediaError(err) {
+		return err
+	}
+	switch s.readErrors.RecordError(s.disk, s.directory) {
+	case host.TransientError:
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	case host.LastingError:
+		return fmt.Errorf("%w: %w: %w", ErrMissing, ErrUnreadable, err)
+	default:
+		return err
+	}
 }
 
 func (f inputFile) readAt(destination []byte, offset int64) error {
@@ -258,7 +277,7 @@ func (f inputFile) readAt(destination []byte, offset int64) error {
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: file of %v ends before offset %d", ErrMissing, f.key, offset+int64(len(destination)))
 	default:
-		return err
+		return f.store.classifyReadError(err)
 	}
 }
 
