@@ -102,5 +102,9 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |
 | [export-skips.md](export-skips.md) | The export skipped valid traces, stopped at size and rate limits, and miscounted |
 | [agent-and-clients.md](agent-and-clients.md) | The Collector agent, `send` and the JavaScript exporter lost or damaged spans |
+| [damaged-store.md](damaged-store.md) | A damaged block destroyed a shard, and an unreadable one stopped it |
+| [damaged-streams.md](damaged-streams.md) | Damaged stream and checkpoint files counted as copies |
+| [full-replica.md](full-replica.md) | A full replica never applied the expiry that would free it |
+| [premature-ok.md](premature-ok.md) | `status` was OK before the copies existed |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

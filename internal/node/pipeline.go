@@ -165,7 +165,7 @@ func (p *pipeline) getDiskUsage() int64 {
 
 func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 	streams, assembler, receiver := p.streams.GetStatus(), p.assembler.GetStatus(), p.receiver.GetStatus()
-	storeBytes := p.node.consensus.GetStoredBytes()
+	storeBytes, damage := p.node.consensus.GetStoredBytes(), p.node.consensus.GetDamage()
 	storeSpace := p.disk.latest.Load().getStoreSpace(p.node.consensus)
 	// The runs that spare a takeover their derivation get a part of what assembly leaves of its share.
 	assemblyBudget := p.node.MemoryBudget / assemblyMemoryDivisor
@@ -177,6 +177,9 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		WriteLatency:     streams.WriteLatency,
 		StreamBytes:      streams.StoredBytes,
 		CopiedFileCount:  streams.CopiedFileCount,
+		DamagedCount:     streams.DamagedEpochCount + damage.PendingCount,
+		LostBlockCount:   damage.LostCount,
+		HasQuarantine:    p.node.consensus.HasQuarantine(),
 		DiskUsagePercent: p.disk.getUsagePercent(),
 		StoreBytes:       storeBytes,
 		IsStoreFull:      storeSpace.NeedsCompaction,
@@ -192,6 +195,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		Partitions:       assembler.Partitions,
 		Checkpoints:      assembler.Checkpoints,
 		Shards:           p.materializer.ListProgress(),
+		LossyBuckets:     p.registry.ListLossyBuckets(),
 		ExpiredBefore:    p.registry.ListExpiryTimes(),
 	}
 }

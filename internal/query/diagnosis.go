@@ -78,6 +78,15 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 	delayCount := len(status.Problems)
 	addDiskShortages(status, cluster)
 	addNodeFailures(status)
+	addPendingRepairs(status, cluster)
+	if len(cluster.SilentNodes) > 0 {
+		addProblem(status, "They may have just failed. Run `flowdedup status` again, and stop no other node until then.",
+			"Nodes %q have not reported since this request.", cluster.SilentNodes)
+	}
+	if cluster.ColocatedGroupCount > 0 {
+		addProblem(status, "They are separated automatically. Stop no machine until then.",
+			"%d Raft groups have several replicas on one machine or in one zone.", cluster.ColocatedGroupCount)
+	}
 	if len(cluster.CutOffNodes) > 0 {
 		addProblem(status, "Repair the peer network. The nodes' logs name the unreachable peers.",
 			"Nodes %q exchange calls with some peers only through a third node.", cluster.CutOffNodes)
@@ -96,14 +105,11 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 		status.Health = api.HealthDegraded
 		status.Summary = "All promises hold, but another failure could delay decisions or destroy a last copy."
 	}
-	if len(state.Losses) > 0 {
-		lost := state.Losses[0]
-		for _, loss := range state.Losses {
-			lost.From, lost.To = min(lost.From, loss.From), max(lost.To, loss.To)
-		}
-		status.Summary += " The exception is data that was declared lost."
+	addDiskLosses(status, cluster)
+	if lost := state.ListLostRanges(); len(lost) > 0 {
+		status.Summary += " The exception is data whose copies were all destroyed or declared lost."
 		addProblem(status, "`flowdedup buckets` marks the affected buckets until they expire.",
-			"Spans that arrived between %s and %s may be lost.", lost.From, lost.To)
+			"Spans that arrived between %s and %s may be lost.", lost[0].From, lost[len(lost)-1].To)
 	}
 }
 

@@ -25,6 +25,8 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		`^ok .*declared lost.*flowdedup buckets`:  {losses: []model.TimeRange{{From: 1000, To: 2000}}},
 		`^degraded .*failed disk: n1.*restart`:    {node: api.Node{ID: "n1", State: api.NodeDiskFailed}},
 		`^degraded .*no replicated log.*n1`:       {node: api.Node{ID: "n1", State: api.NodeUp}},
+		`^degraded .*"n1"\] have not reported`:    {cluster: metadata.ClusterStatus{SilentNodes: []model.NodeID{"n1"}}},
+		`^degraded .*2 Raft groups.*one machine`:  {cluster: metadata.ClusterStatus{ColocatedGroupCount: 2}},
 		`^delayed .*1m0s behind.*Add nodes`:       {cluster: metadata.ClusterStatus{DecisionLag: time.Minute}},
 		`^delayed .*wait because shard 3`:         {cluster: metadata.ClusterStatus{WaitingFor: []string{"shard 3"}}},
 		`^delayed .*refuses spans.*--retention`:   {cluster: metadata.ClusterStatus{Refusal: "full", IsStoreFull: true}},
@@ -37,6 +39,9 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		},
 		`^ok All promises hold: .*\[\]$`:                               {cluster: metadata.ClusterStatus{Time: 180_000}},
 		`^delayed .*not sealed 2m1s after its end.*flowdedup services`: {cluster: metadata.ClusterStatus{Time: 181_000}},
+		`^degraded .*damaged or unreadable blocks`: {
+			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{DamagedCount: 1}}}},
+		},
 		`^delayed .*overloaded and delay or refuse some`: {
 			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{IsOverloaded: true}}}},
 		},

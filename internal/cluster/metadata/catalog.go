@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -142,15 +141,5 @@ func (s *State) addLoss(first, last model.Epoch) {
 }
 
 func (s *State) addLossRange(added model.TimeRange) {
-	var losses []model.TimeRange
-	for _, loss := range s.Losses {
-		if loss.To < added.From || added.To < loss.From {
-			losses = append(losses, loss)
-		} else {
-			added = model.TimeRange{From: min(added.From, loss.From), To: max(added.To, loss.To)}
-		}
-	}
-	losses = append(losses, added)
-	slices.SortFunc(losses, func(a, b model.TimeRange) int { return cmp.Compare(a.From, b.From) })
-	s.Losses = losses
+	s.Losses = model.AddRange(s.Losses, added)
 }

@@ -68,6 +68,8 @@ type observedNode struct {
 	refusals     RefusalHistory
 	rejections   RejectionPeriods
 	accountedEnd model.Time
+	// round is the highest heartbeatRequest.Round.
+	round uint64
 	// latestFormat is the format version that the process has announced, or zero.
 	latestFormat model.FormatVersion
 	// failedPingAt is when the last unanswered ping was sent.
@@ -144,7 +146,7 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	if node.hasReported && now-node.lastSeenAt > downTimeout+c.getSearchAllowance(node) {
 		node.resumedAt = now
 	}
-	node.hasReported, node.lastSeenAt = true, now
+	node.hasReported, node.lastSeenAt, node.round = true, now, max(node.round, request.Round)
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
 	node.isStopped = node.isStopped || request.IsStopping
 	node.status, node.detours = request.Status, request.Detours
@@ -196,6 +198,7 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateExpiry(state, now)
 	c.measureCursorStalls(state, now)
 	c.updateGroupLeaders(state)
+	c.updateLossyBuckets(state)
 	c.suspendStalledNodes(state, now)
 	c.completeHandovers(state)
 	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }

@@ -1,13 +1,11 @@
 package metadata
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
 
@@ -18,21 +16,13 @@ const (
 	lagTolerance = 2 * time.Second
 )
 
-// GetClusterStatus asks the leader for the status of the cluster.
-func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
-	response, err := callLeader(ctx, s, statusMethod, &transport.Empty{})
-	if err != nil {
-		return nil, err
-	}
-	return response.Status, nil
-}
-
 func (c *controller) describeCluster(state *State, now time.Duration) *ClusterStatus {
 	status := &ClusterStatus{
 		Refusal: state.Refusal, DecisionLag: state.getLag(state.CompleteCursor),
 		DegradedStreamCount: countDegradedStreams(state), DegradedGroupCount: c.countDegradedGroups(state, now),
 		CutOffNodes: c.listCutOffNodes(state), SlowestStage: c.findSlowestStage(state, now),
 	}
+	status.ColocatedGroupCount = countColocatedGroups(state)
 	status.IsStoreFull = slices.ContainsFunc(state.Shards, c.isStoreFull)
 	degradedCount, obstacles := c.describeCheckpoints(state)
 	status.DegradedStreamCount += degradedCount
@@ -77,16 +67,6 @@ func (c *controller) isCatchingUp(state *State, now time.Duration) bool {
 	}
 	isPlacementPending := now-c.lastJoinAt < 2*state.Settings.EpochLength
 	return isPlacementPending || state.GetExcessLag() > lagTolerance
-}
-
-// hasReportsSince reports whether every live member has sent a heartbeat since startTime.
-func (c *controller) hasReportsSince(state *State, startTime time.Duration) bool {
-	for id, node := range c.nodes {
-		if state.Members[id].isLive() && node.lastSeenAt < startTime {
-			return false
-		}
-	}
-	return true
 }
 
 func (c *controller) listShardObstacles(state *State, now time.Duration) []string {
@@ -156,11 +136,35 @@ func countDegradedStreams(state *State) (degradedCount int) {
 
 func (c *controller) countDegradedGroups(state *State, now time.Duration) (degradedCount int) {
 	isUnverified := func(id model.NodeID) bool { return c.nodes[id] == nil || now < c.nodes[id].unverifiedUntil }
-	for id := range state.iterateGroups {
+	for id, group := range state.iterateGroups {
 		observed := c.groups[id]
-		if !observed.IsSettled || len(observed.Voters) < groupSize || slices.ContainsFunc(observed.Voters, isUnverified) {
+		// The group's leader may not have received a new placement yet.
+		isSettled := observed.IsSettled && slices.Equal(sortNodes(observed.Voters), sortNodes(group.Desired))
+		if !isSettled || len(observed.Voters) < groupSize || slices.ContainsFunc(observed.Voters, isUnverified) {
 			degradedCount++
 		}
 	}
 	return degradedCount
+}
+
+func countColocatedGroups(state *State) (count int) {
+	if isColocated(state, &state.MetadataGroup, newCandidatePool(state, (*Member).isActive)) {
+		count++
+	}
+	workers := newCandidatePool(state, state.isWorker)
+	for index := range state.Shards {
+		if isColocated(state, &state.Shards[index], workers) {
+			count++
+		}
+	}
+	return count
+}
+
+// isColocated reports whether moving one voter of group to a node of pool would separate it further from the others.
+func isColocated(state *State, group *Group, pool *candidatePool) bool {
+	return slices.ContainsFunc(state.lookUpMembers(group.Voters), func(voter *Member) bool {
+		others := state.lookUpMembers(excludeNode(group.Voters, voter.Process.Node))
+		best := pool.chooseCandidate(0, others)
+		return best != nil && getOverlapCost(best.Member, others...) < getOverlapCost(voter, others...)
+	})
 }

@@ -26,7 +26,7 @@ type fetchResponse struct {
 func (s *Service) FetchState(ctx context.Context) (*State, error) {
 	state := s.GetState()
 	if !state.AllowsFormat(model.FormatVersion5) {
-		response, err := callLeader(ctx, s, statusMethod, &transport.Empty{})
+		response, err := callLeader(ctx, s, statusMethod, &statusRequest{IsVersionOnly: true})
 		if err == nil {
 			err = s.waitForState(ctx, func(state *State) bool { return state.Version >= response.Version })
 		}

@@ -76,6 +76,7 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout+method.ExtraHoldTime)
 	defer cancel()
 	request := s.buildHeartbeat()
+	request.Round = s.receivedRound.Load()
 	sentAt := s.getMonotonicTime()
 	response, err := callLeader(ctx, s, method, request)
 	if err != nil {
@@ -85,6 +86,7 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	uncertainty = max(0, receivedAt-sentAt-response.HoldDuration)
 	s.clock.applyLeaderReading(response.ClusterReading, uncertainty, receivedAt)
 	s.contactAt.Store(new(time.Now()))
+	s.receivedRound.Store(response.Round)
 	return response, uncertainty
 }
 

@@ -10,6 +10,7 @@ import (
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
 
@@ -19,8 +20,6 @@ const (
 	commitTimeout = 15 * time.Second
 	// maxHeartbeatHold is how long a heartbeat waits for a new version. It exceeds the longest epoch.
 	maxHeartbeatHold = 1200 * time.Millisecond
-	// refreshTimeout is how long a status request waits for new heartbeats.
-	refreshTimeout = 100 * time.Millisecond
 	// maxPendingOperations bounds the queue of operations, and one batch of them.
 	maxPendingOperations = 256
 
@@ -45,6 +44,8 @@ type leader struct {
 	steppedAt   time.Duration
 	// hasUrgentChange is true while an operation or a delta that is not routine is unpublished.
 	hasUrgentChange bool
+	// round is heartbeatResponse.Round.
+	round atomic.Uint64
 	// confirmedTime is the model.Time of the last version plus the later corrections. See confirmTime.
 	confirmedTime atomic.Int64
 	withheld      withheldFields
@@ -97,6 +98,7 @@ func (l *leader) run(ctx context.Context) error {
 		return err
 	}
 	l.config.Logger.Info("leading the metadata group")
+	l.round.Store(l.machine.getState().Version * roundsPerVersion)
 	l.leader.Store(l)
 	defer close(l.stopped)
 	defer l.leader.Store(nil)
@@ -233,6 +235,9 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	receivedAt := l.getMonotonicTime()
 	l.mutex.Lock()
 	state := l.machine.getState()
+	if request.LatestFormat < model.FormatVersion5 {
+		request.Round = l.round.Load() // An earlier release repeats no round, so the time of arrival has to do.
+	}
 	if state.IsRegistered(request.Process) {
 		l.controller.recordHeartbeat(request, receivedAt)
 		l.reported.NotifyAll()
@@ -250,7 +255,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 		_, err := l.handleOperation(ctx, &operation{RunControlStep: true})
 		return &heartbeatResponse{}, err
 	}
-	if isCurrent {
+	if isAwaited := len(state.Members) <= promptClusterSize && request.Round < l.round.Load(); isCurrent && !isAwaited {
 		select {
 		case <-published:
 		case <-time.After(maxHeartbeatHold + state.getHeartbeatExtension()):
@@ -260,7 +265,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 			return nil, ctx.Err()
 		}
 	}
-	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version)}
+	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
 	sentAt := l.getMonotonicTime()
 	response.ClusterReading, response.HoldDuration = l.clock.getReadingAt(sentAt), sentAt-receivedAt
 	if !l.isTimeConfirmed(convertToTime(response.ClusterReading)) {
@@ -292,36 +297,6 @@ func (l *leader) handleCounters(context.Context, *transport.Empty) (*countersRes
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return &countersResponse{Records: cloneMap(l.counters)}, nil
-}
-
-// refreshReports releases the held heartbeats of a small cluster and waits for the next ones, so that no report
-// from before a failure makes the status ok.
-func (l *leader) refreshReports(ctx context.Context) {
-	state, startTime := l.machine.getState(), l.getMonotonicTime()
-	if len(state.Members) > promptClusterSize {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.published.NotifyAll()
-	for ctx.Err() == nil && !l.controller.hasReportsSince(state, startTime) {
-		reported := l.reported.WatchNext()
-		l.mutex.Unlock()
-		_ = notify.Wait(ctx, reported)
-		l.mutex.Lock()
-	}
-}
-
-func (l *leader) handleStatus(ctx context.Context, _ *transport.Empty) (*statusResponse, error) {
-	l.refreshReports(ctx)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	state := l.machine.getState()
-	status := l.controller.describeCluster(state, l.getMonotonicTime())
-	status.Time, status.Leader = l.GetTime(), l.config.Self.Process.Node
-	return &statusResponse{Status: status, Version: state.Version}, nil
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -19,10 +19,10 @@ func (s *Service) registerMetrics() {
 	addGauge("cluster_degraded_streams", "Streams that lack a copy on a live node.",
 		func(state *State) float64 { return float64(countDegradedStreams(state)) })
 	addGauge("cluster_lost_ranges", "Ranges of arrival time in which acknowledged spans may be lost.",
-		func(state *State) float64 { return float64(len(state.Losses)) })
+		func(state *State) float64 { return float64(len(state.ListLostRanges())) })
 	addGauge("cluster_lost_seconds", "Total length of the ranges in which acknowledged spans may be lost.",
 		func(state *State) (seconds float64) {
-			for _, loss := range state.Losses {
+			for _, loss := range state.ListLostRanges() {
 				seconds += loss.To.Sub(loss.From).Seconds()
 			}
 			return seconds

@@ -39,7 +39,7 @@ var (
 var (
 	heartbeatMethod = transport.Method[heartbeatRequest, heartbeatResponse]{Name: "metadata.Heartbeat"}
 	operationMethod = transport.Method[operation, operationResponse]{Name: "metadata.Execute"}
-	statusMethod    = transport.Method[transport.Empty, statusResponse]{
+	statusMethod    = transport.Method[statusRequest, statusResponse]{
 		Name: "metadata.Status", ExtraHoldTime: barrierTimeout,
 	}
 	countersMethod = transport.Method[transport.Empty, countersResponse]{
@@ -102,6 +102,8 @@ type heartbeatRequest struct {
 	Groups []groupReport `cbor:",omitempty"`
 	// Detours lists the addresses that the node reaches only through another node.
 	Detours []string `cbor:",omitempty"`
+	// Round is that of the last heartbeatResponse before the node built Status.
+	Round uint64 `cbor:",omitempty"`
 	// IsStopping is true in the last heartbeat of a process.
 	IsStopping bool `cbor:",omitempty"`
 }
@@ -120,6 +122,8 @@ type heartbeatResponse struct {
 	// ClusterReading is taken when the response is sent, HoldDuration after the request arrived.
 	ClusterReading time.Duration
 	HoldDuration   time.Duration
+	// Round increases with each status request.
+	Round uint64 `cbor:",omitempty"`
 }
 
 type operationResponse struct {

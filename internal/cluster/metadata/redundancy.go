@@ -13,10 +13,24 @@ import (
 // replica of this node, which must have joined. It ignores those that cannot be restored while other members are down.
 func (s *Service) CheckOwnCopies() error {
 	state, node := s.GetState(), s.config.Self.Process.Node
+	status := s.getNodeStatus()
+	var damageError error
+	if status.DamagedCount > 0 && state.countDownMembers() == 0 {
+		damageError = fmt.Errorf("the node has yet to restore %d damaged blocks", status.DamagedCount)
+	}
 	return errors.Join(
-		state.checkCopies(node, s.config.Consensus.ListStatuses()),
-		state.checkCheckpoints(node, s.getNodeStatus().Checkpoints),
+		state.checkCopies(node, s.config.Consensus.ListStatuses()), state.checkCheckpoints(node, status.Checkpoints),
+		damageError,
 	)
+}
+
+func (s *State) countDownMembers() (count int) {
+	for _, member := range s.Members {
+		if member.IsDown {
+			count++
+		}
+	}
+	return count
 }
 
 // checkCheckpoints relies on node staying a holder until either it or two others have the checkpoint.

@@ -69,8 +69,10 @@ type Service struct {
 	history     processHistory
 	// contactAt is when the last heartbeat response arrived, or nil.
 	contactAt atomic.Pointer[time.Time]
-	refusals  refusalRecorder
-	lease     lease
+	// receivedRound is the Round of the last heartbeatResponse.
+	receivedRound atomic.Uint64
+	refusals      refusalRecorder
+	lease         lease
 }
 
 type stateView struct {

@@ -131,6 +131,8 @@ type Group struct {
 	Voters []model.NodeID
 	// Leader is the last node known to lead the group. It is a hint, and may be empty.
 	Leader model.NodeID
+	// LossyBuckets is a shard's entry in NodeStatus.LossyBuckets, as last reported by Leader, from format version 5 on.
+	LossyBuckets []model.TimeRange `cbor:",omitempty"`
 }
 
 // Replica identifies one data directory of a node.

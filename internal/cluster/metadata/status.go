@@ -20,6 +20,12 @@ type NodeStatus struct {
 	StreamBytes int64 `cbor:",omitempty"`
 	// CopiedFileCount counts the stream files that this process has fetched from other holders.
 	CopiedFileCount int64 `cbor:",omitempty"`
+	// DamagedCount counts the stream epochs and the blocks of stored traces that the node has yet to restore.
+	// LostBlockCount counts the blocks that no replica has either.
+	DamagedCount   int `cbor:",omitempty"`
+	LostBlockCount int `cbor:",omitempty"`
+	// HasQuarantine is true if the node had a corrupt Raft store on its disk when it started.
+	HasQuarantine bool `cbor:",omitempty"`
 	// DiskUsagePercent is the used part of the disk budget, or of the space on the file system if that is less.
 	DiskUsagePercent int `cbor:",omitempty"`
 	// StoreBytes is the size of the node's registry replicas, and IsStoreFull is true at its budget.
@@ -52,6 +58,8 @@ type NodeStatus struct {
 	Checkpoints []CheckpointRange `cbor:",omitempty"`
 	// Shards covers the shards that the node leads. Other replicas may be included.
 	Shards []ShardProgress `cbor:",omitempty"`
+	// LossyBuckets has an entry for each shard that the node leads: the retained buckets in which it found data missing.
+	LossyBuckets map[model.Shard][]model.TimeRange `cbor:",omitempty"`
 	// ExpiredBefore has, for the shards that the node leads, the time before which they have removed their buckets.
 	ExpiredBefore map[model.Shard]model.Time `cbor:",omitempty"`
 }
@@ -111,11 +119,15 @@ type ClusterStatus struct {
 	// WaitingFor names, in sentences, the failures that block decisions.
 	WaitingFor   []string
 	SlowestStage Stage
+	// SilentNodes lists the live members that have sent no heartbeat since the request.
+	SilentNodes []model.NodeID `cbor:",omitempty"`
 	// CutOffNodes lists the nodes that are an end of the most detours.
 	CutOffNodes []model.NodeID
 	// DegradedStreamCount and DegradedGroupCount count the streams and checkpoints, and the Raft groups, that are not
 	// known to have all of their copies on live nodes.
 	DegradedStreamCount, DegradedGroupCount int
+	// ColocatedGroupCount counts the Raft groups whose voters share a machine or a zone that a move would separate.
+	ColocatedGroupCount int `cbor:",omitempty"`
 }
 
 // MemberStatus describes one member in a ClusterStatus.

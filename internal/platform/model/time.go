@@ -29,5 +29,21 @@ func (t Time) String() string { return t.UTC().Format(time.RFC3339Nano) }
 // Contains reports whether t is in r.
 func (r TimeRange) Contains(t Time) bool { return r.From <= t && t < r.To }
 
+// AddRange returns the union of ranges and added, in ascending order and without adjacent ranges, as ranges must be.
+// It does not modify ranges.
+func AddRange(ranges []TimeRange, added TimeRange) (union []TimeRange) {
+	for index, known := range ranges {
+		switch {
+		case known.To < added.From:
+			union = append(union, known)
+		case added.To < known.From:
+			return append(append(union, added), ranges[index:]...)
+		default:
+			added = TimeRange{From: min(added.From, known.From), To: max(added.To, known.To)}
+		}
+	}
+	return append(union, added)
+}
+
 // Overlaps reports whether r and other share a millisecond.
 func (r TimeRange) Overlaps(other TimeRange) bool { return r.From < other.To && other.From < r.To }

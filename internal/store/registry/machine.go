@@ -27,11 +27,14 @@ type machine struct {
 	areCursorsDirty bool
 	dirtyBuckets    map[model.Time]*BucketSummary
 	counts          countsCache
+	// lossyBuckets covers the buckets with MayHaveLostSpans, and may include expired ones. Its array is never modified.
+	lossyBuckets []model.TimeRange
 
 	lastDecoded atomic.Pointer[decodedState]
 
-	mutex     sync.Mutex
-	published ShardState
+	mutex                 sync.Mutex
+	published             ShardState
+	publishedLossyBuckets []model.TimeRange
 	// changed is notified when published is replaced.
 	changed notify.Broadcast
 }
@@ -53,6 +56,7 @@ func (m *machine) Load(reader *consensus.Reader) error {
 	}
 	clear(m.dirtyBuckets)
 	m.loadCursors()
+	m.loadLossyBuckets()
 	m.replayJournal()
 	m.publishState()
 	return m.err
@@ -115,6 +119,7 @@ func (m *machine) Flush(batch *consensus.Batch) error {
 	for _, start := range slices.Sorted(maps.Keys(m.dirtyBuckets)) {
 		if start >= m.State.ExpiredBefore {
 			batch.Set(newKey(bucketTable).addTime(start), codec.Encode(m.dirtyBuckets[start]))
+			m.addLossyBucket(m.dirtyBuckets[start])
 		}
 	}
 	clear(m.dirtyBuckets)
@@ -131,7 +136,7 @@ func (m *machine) Flush(batch *consensus.Batch) error {
 func (m *machine) publishState() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.published = m.State
+	m.published, m.publishedLossyBuckets = m.State, m.lossyBuckets
 	m.changed.NotifyAll()
 }
 

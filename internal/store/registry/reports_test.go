@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,5 +126,14 @@ func TestReportsResumeAfterForcedReconfiguration(t *testing.T) {
 			flags = append(flags, summary.MayHaveLostSpans)
 		}
 		require.Equal(t, []bool{true, true, false}, flags)
+
+		lossy := []model.TimeRange{{From: origin + bucket, To: origin + 3*bucket}}
+		require.Equal(t, lossy, f.shards[survivor.Node].ListLossyBuckets())
+		f.submitReport(makeReport(next.Range.To, 1, 0, 1))
+		survivor.Crash()
+		survivor.Start()
+		f.WaitUntil("the lossy buckets are loaded", func() bool {
+			return slices.Equal(lossy, f.shards[survivor.Node].ListLossyBuckets())
+		})
 	})
 }

@@ -1,0 +1,100 @@
+package metadata
+
+import (
+	"context"
+	"time"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+)
+
+// An operator destroys the next copy as soon as the status is OK, so no report from before a failure may make it so.
+// Each status request starts a round. Heartbeat responses carry its number, and a heartbeat that repeats the number was
+// built after the request.
+
+const (
+	// A leader's first round is its state's version times roundsPerVersion, which exceeds its predecessors' rounds.
+	roundsPerVersion = 1 << 20
+	// statusResponseTime is the part of a caller's timeout in which the leader does not wait for heartbeats.
+	statusResponseTime = 400 * time.Millisecond
+)
+
+type statusRequest struct {
+	// ReportTimeout is how long the leader waits for new heartbeats. It is zero before format version 5.
+	ReportTimeout time.Duration `cbor:",omitempty"`
+	// IsVersionOnly asks for a response without Status.
+	IsVersionOnly bool `cbor:",omitempty"`
+}
+
+// minReportTimeout is the lowest effective statusRequest.ReportTimeout.
+const minReportTimeout = 100 * time.Millisecond
+
+// GetClusterStatus asks the leader for the status of the cluster.
+func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
+	// This finds the leader, so that the wait for heartbeats gets only the time that an election has left.
+	if s.GetState().AllowsFormat(model.FormatVersion5) {
+		if _, err := s.FetchState(ctx); err != nil {
+			return nil, err
+		}
+	}
+	timeout := overdueHeartbeatAge + s.GetState().getHeartbeatExtension()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, max(time.Until(deadline)-statusResponseTime, 0))
+	}
+	method := statusMethod
+	method.ExtraHoldTime += timeout
+	response, err := callLeader(ctx, s, method, &statusRequest{ReportTimeout: timeout})
+	if err != nil {
+		return nil, err
+	}
+	return response.Status, nil
+}
+
+func (l *leader) handleStatus(ctx context.Context, request *statusRequest) (*statusResponse, error) {
+	if request.IsVersionOnly {
+		return &statusResponse{Version: l.machine.getState().Version}, nil
+	}
+	round := l.refreshReports(ctx, max(request.ReportTimeout, minReportTimeout))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state := l.machine.getState()
+	status := l.controller.describeCluster(state, l.getMonotonicTime())
+	status.Time, status.Leader = l.GetTime(), l.config.Self.Process.Node
+	for _, member := range state.listMembers() {
+		if l.controller.lacksReport(member, round) {
+			status.SilentNodes = append(status.SilentNodes, member.Process.Node)
+		}
+	}
+	return &statusResponse{Status: status, Version: state.Version}, nil
+}
+
+// refreshReports starts a round, and waits up to timeout for every live member's heartbeat of it. It releases the held
+// heartbeats only in a small cluster, so that status requests add no load to the leader of a large one.
+func (l *leader) refreshReports(ctx context.Context, timeout time.Duration) (round uint64) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state, round := l.machine.getState(), l.round.Add(1)
+	if len(state.Members) <= promptClusterSize {
+		l.published.NotifyAll()
+	}
+	for node := range state.Members {
+		for ctx.Err() == nil && l.controller.lacksReport(l.machine.getState().Members[node], round) {
+			reported := l.reported.WatchNext()
+			l.mutex.Unlock()
+			_ = notify.Wait(ctx, reported)
+			l.mutex.Lock()
+		}
+	}
+	return round
+}
+
+// lacksReport reports whether member is live, but its process has sent no heartbeat of round or a later one.
+func (c *controller) lacksReport(member *Member, round uint64) bool {
+	if !member.isLive() {
+		return false
+	}
+	node := c.nodes[member.Process.Node]
+	return node == nil || node.process != member.Process || node.round < round
+}
