@@ -16,20 +16,27 @@ import (
 const (
 	scrubRate  = 16 << 20
 	scrubPause = 2 * time.Second
+	// uncachedScrubInterval is the time between the passes that bypass the page cache, which hides damage on the disk.
+	uncachedScrubInterval = 30 * time.Second
 )
 
 // runScrub verifies the written segments repeatedly, until ctx ends.
 func (s *Store) runScrub(ctx context.Context) {
-	for host.Sleep(ctx, scrubPause) == nil {
-		s.scrubPacks(ctx)
+	for uncachedAt := time.Now(); host.Sleep(ctx, scrubPause) == nil; {
+		isUncached := time.Since(uncachedAt) >= uncachedScrubInterval
+		if s.scrubPacks(ctx, isUncached); isUncached {
+			uncachedAt = time.Now()
+		}
 	}
 }
 
-func (s *Store) scrubPacks(ctx context.Context) {
+func (s *Store) scrubPacks(ctx context.Context, isUncached bool) {
 	pacer, segments := host.NewReadPacer(scrubRate), s.groupSegmentsByPack()
 	packs := slices.SortedFunc(maps.Keys(segments), func(a, b *pack) int { return cmp.Compare(a.path, b.path) })
 	for index := 0; index < len(packs) && ctx.Err() == nil; index++ {
-		s.config.Gate.YieldToRequests()
+		if s.config.Gate.YieldToRequests(); isUncached {
+			host.DropCachedPages(s.config.Disk, packs[index].path)
+		}
 		s.verifyPack(packs[index], segments[packs[index]])
 		pacer.WaitAfterRead(ctx, packs[index].size)
 	}
