@@ -20,3 +20,7 @@ row that has expired, and the next transfer omits the rows that have arrived.
 ## Cost
 
 One more peer method, which earlier releases refuse without harm. Discarding a replica stops its node once.
+
+## Still open
+
+Expiry is a Raft write. While most replicas of a shard have no free byte at all, it waits for space, as do the shard's reads.

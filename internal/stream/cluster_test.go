@@ -21,6 +21,7 @@ import (
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -49,6 +50,8 @@ type testNode struct {
 	stop    func()
 	// diskHook, unless nil, runs before each disk operation of the next process.
 	diskHook errorfs.InjectorFunc
+	// gate is that of the next process.
+	gate *priority.Gate
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
@@ -92,6 +95,7 @@ func (c *testCluster) startNode(node *testNode) {
 	service, err := stream.New(stream.Config{
 		Host: machine, Directory: "/streams", Process: node.process, Transport: peers, Logger: logger,
 		Catalog: catalog{sharedState: c.metadata, process: node.process, lifetime: ctx}, ReadBatcher: batcher,
+		Gate: node.gate,
 	})
 	require.NoError(c.t, err)
 	var running sync.WaitGroup

@@ -16,6 +16,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -88,6 +89,8 @@ func (n *Node) Start() {
 	t, environment := n.cluster.t, n.Machine.Start()
 	n.startCount++
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.Node)
+	lifetime, cancel := context.WithCancel(context.Background())
+	environment.Disk = host.NewSpaceWaitingDisk(lifetime, environment.Disk, logger)
 	instance := &Instance{Config: consensus.Config{
 		Host: environment, Directory: "/raft", Address: n.Address, Logger: logger, Metrics: prometheus.NewRegistry(),
 		Process:   model.Process{Node: n.Node, StoreID: n.StoreID, Incarnation: n.startCount},
@@ -98,7 +101,7 @@ func (n *Node) Start() {
 	instance.Service, err = consensus.New(instance.Config)
 	require.NoError(t, err)
 	instance.Service.EnableRowFiles()
-	instance.lifetime, instance.cancel = context.WithCancel(context.Background())
+	instance.lifetime, instance.cancel = lifetime, cancel
 	instance.tasks, instance.lifetime = errgroup.WithContext(instance.lifetime)
 	n.cluster.setup(instance)
 	instance.Go(instance.Service.Run)
