@@ -21,7 +21,9 @@ if that group expired during an outage, although the second retained it.
 One answer, or a synthetic probe, cannot show that content is at fault. Each shard now tracks the delivered parts of each pending
 trace, adapts its request size after any error, and defers a trace that fails alone. The later traces are the probe:
 [the manual](../docs/exploring.md#failures-and-skips) has the rule. The totals of skips are replicated with the cursor from format
-version 5 on, and `status` and an alert report them. A pending trace whose group expires is read from another group.
+version 5 on, and `status` and an alert report them. A group that outlives a trace's preferred group holds its own
+cursor until that trace is exported. The first attempt moved the trace to the other group in the leader's memory, and an independent test
+lost it with a restart (`export_restart_forgets_moved_trace`).
 A timeout during which no request succeeds closes the connection. Pings would miss a replica that hangs but still answers them.
 
 ## Cost
@@ -30,12 +32,13 @@ A timeout during which no request succeeds closes the connection. Pings would mi
 - A trace that always causes a timeout or a retryable error holds the cursor until it expires. Later traces are delivered, but
   `status` reports the lag, and a new leader sends them again.
 - A backend that answers 200 with a body that is no OTLP response is now failing.
+- A trace in groups of several buckets can be sent twice when one shard stalls for a minute.
 - Pending traces take about 1 MiB per shard.
 
 ## Tests
 
 The tests of `internal/query/export/export_test.go` run 16 kinds of failure in simulated time, and failed on the previous code.
 `TestStatusReportsExportSkipsAfterRestart` covers `status`. `TestConnectionToAHungReplicaIsReplaced` failed without its fix.
-Ten of the eleven scripts pass. `export_counters_too_high` expects a skip
+Eleven of the twelve scripts pass. `export_counters_too_high` expects a skip
 without further traffic, which the rule forbids. `TestFailingTraceDelaysNoOtherAndIsSkippedOnlyForItsContent` and
 `TestExpiredTraceCountsOnceUnlessAnotherGroupRetainsIt` require its two exact counts instead.

@@ -43,15 +43,14 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 	if err := account.Reserve(ctx, batchMemory); err != nil {
 		return err
 	}
-	ctx, shard := readbudget.WithAccount(ctx, account), w.getSourceShard(traces[0])
-	var keys []model.TraceKey
-	for len(keys) < len(traces) && w.getSourceShard(traces[len(keys)]) == shard {
-		keys = append(keys, traces[len(keys)].Member.Trace)
+	ctx = readbudget.WithAccount(ctx, account)
+	keys := make([]model.TraceKey, len(traces))
+	for index, trace := range traces {
+		keys[index] = trace.Member.Trace
 	}
-	traces = traces[:len(keys)]
 	var parts []tracePart
 	size := 0
-	err := w.config.Client.VisitTraceData(ctx, shard, keys, func(stored otlp.StoredTrace) error {
+	err := w.config.Client.VisitTraceData(ctx, w.id, keys, func(stored otlp.StoredTrace) error {
 		trace, partCount := traces[0], 0
 		traces = traces[1:]
 		err := stored.VisitParts(maxPartSize, func(data []byte) error {

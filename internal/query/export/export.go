@@ -5,9 +5,9 @@
 // delays nothing else.
 //
 // Invariants:
-//   - The cursor passes a trace only if the backend has taken it, if the backend keeps rejecting it while it takes
-//     other stored traces (deferral.go), or if it has expired. The last two cases are counted.
-//   - A leader does not send an acknowledged part again, unless the group of a partly sent trace expires.
+//   - The cursor passes a selected trace only if the backend has taken it, if the backend keeps rejecting it while it
+//     takes other stored traces (deferral.go), or if it has expired. The last two cases are counted.
+//   - A leader does not send an acknowledged part again for the same membership.
 //   - A trace that fails alone is deferred, and holds back the cursor but not the traces after it.
 package export
 
@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ const (
 
 // Store is the part of registry.Client that the export uses.
 type Store interface {
+	GetSummary(ctx context.Context, shard model.Shard, starts model.TimeRange) (*registry.ShardSummary, error)
 	ListAdditions(ctx context.Context, shard model.Shard, from uint64) ([]registry.Addition, error)
 	FindTrace(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	VisitTraceData(context.Context, model.Shard, []model.TraceKey, func(otlp.StoredTrace) error) error
@@ -177,6 +179,11 @@ func (w *worker) waitAfterFailure(ctx context.Context, err error) error {
 	if w.failures.Inc(); w.failureCount == 0 {
 		w.config.Logger.Warn("the export failed and is retried until it succeeds", "shard", w.id, "error", err)
 	}
+	for _, trace := range w.pending {
+		if trace.standby != nil {
+			trace.standby.restartTimeout()
+		}
+	}
 	delay := getBackoff(minRetryDelay, maxRetryDelay, w.failureCount)
 	if w.failureCount++; errors.Is(err, errRejected) {
 		// The next request has another trace, which the backend may accept.
@@ -201,10 +208,13 @@ func (w *worker) exportBatch(ctx context.Context) error {
 	}
 	w.skips.RaiseTo(state.ExportSkips)
 	w.publishedSkips.Store(new(w.skips))
-	if err := w.resolveExpired(ctx, state.ExpiredBefore); err != nil {
+	if err := w.fillPending(ctx, &state); err != nil {
 		return err
 	}
-	if err := w.fillPending(ctx, &state); err != nil {
+	if err := w.resolveStandbys(ctx); err != nil {
+		return err
+	}
+	if err := w.resolveExpired(ctx, state.ExpiredBefore); err != nil {
 		return err
 	}
 	if err = w.sendQueued(ctx); err == nil {
@@ -225,6 +235,11 @@ func (w *worker) waitForWork(ctx context.Context, state *registry.ShardState) {
 	if trace, retryAt := w.findNextDeferred(); trace != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, retryAt)
+		defer cancel()
+	}
+	if slices.ContainsFunc(w.pending, func(trace *pendingTrace) bool { return trace.standby != nil }) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, standbyPollInterval)
 		defer cancel()
 	}
 	if w.unsettled != nil {

@@ -146,14 +146,36 @@ func TestExpiredTraceCountsOnceUnlessAnotherGroupRetainsIt(t *testing.T) {
 	isFailing := func(_ []string, elapsed time.Duration) bool { return elapsed < 2*time.Minute }
 	runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
 		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 1}, Trace: f.storeTrace("expired")}, false)
-		remote := registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: f.storeTrace("retained")}
-		for random := rand.NewChaCha8([32]byte{}); remote.Record.Fingerprint.GetShard(2) != 1; {
-			_, _ = random.Read(remote.Record.Fingerprint[:])
-		}
-		f.updateStore(func() { f.remoteMemberships = []registry.Membership{{Member: remote, StoredAt: f.GetTime()}} })
+		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: f.storeTrace("retained")}, false)
 		time.Sleep(time.Minute)
 		f.updateStore(func() { f.state.ExpiredBefore = 2 })
 		f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{ExpiredTraces: 1})
 		require.InDelta(f.t, 1, testutil.ToFloat64(f.service.expiredTraces), 0)
+	})
+}
+
+func TestNewLeaderExportsTraceWhosePreferredGroupHasExpired(t *testing.T) {
+	isFailing := func(_ []string, elapsed time.Duration) bool { return elapsed < 5*time.Minute }
+	runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
+		f.storeSharedTrace("retained")
+		time.Sleep(3 * time.Minute)
+		f.updateStore(func() { f.state.ExpiredBefore = 2 })
+		time.Sleep(time.Minute)
+		f.updateStore(func() { f.endTerm() })
+		f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{})
+	})
+}
+
+func TestSharedTraceIsSentByALaterGroupOnlyIfThePreferredShardStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "http", func([]string, int) reply { return reply{} })
+		local := f.putTraceData("local")
+		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: local}, false)
+		f.addMember(registry.Member{Trace: local}, true)
+		f.storeSharedTrace("exported")
+		f.storeSharedTrace("stalled")
+		time.Sleep(standbyTimeout / 2)
+		f.updateStore(func() { f.remoteCursor = 1 })
+		f.requireResult(map[string]int{"local": 1, "stalled": 1}, metadata.ExportSkips{})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -43,9 +44,11 @@ type fixture struct {
 	state     registry.ShardState
 	changed   notify.Broadcast
 	additions []registry.Addition
-	// remoteMemberships are those of shard 1.
-	remoteMemberships []registry.Membership
-	traces            map[model.TraceKey][]byte
+	// remoteAdditions and remoteCursor are those of shard 1.
+	remoteAdditions []registry.Addition
+	remoteCursor    uint64
+	endTerm         context.CancelFunc
+	traces          map[model.TraceKey][]byte
 	// deliveries counts the accepted spans by name, without trailing spaces.
 	deliveries map[string]int
 }
@@ -99,7 +102,27 @@ func (f *fixture) updateStore(update func()) {
 }
 
 // storeTrace adds a representative in bucket 0 with one span for each of names.
-func (f *fixture) storeTrace(names ...string) (key model.TraceKey) {
+func (f *fixture) storeTrace(names ...string) model.TraceKey {
+	key := f.putTraceData(names...)
+	f.addMember(registry.Member{Trace: key}, true)
+	return key
+}
+
+// storeSharedTrace adds a representative of bucket 0 to shard 1, and makes it a member of a group of bucket 2.
+func (f *fixture) storeSharedTrace(name string) {
+	remote := registry.Member{Trace: f.putTraceData(name)}
+	for random := rand.NewChaCha8([32]byte{}); remote.Record.Fingerprint.GetShard(2) != 1; {
+		_, _ = random.Read(remote.Record.Fingerprint[:])
+	}
+	f.updateStore(func() {
+		f.remoteAdditions = append(f.remoteAdditions, registry.Addition{
+			Sequence: uint64(len(f.remoteAdditions)), Member: remote, IsRepresentative: true, StoredAt: f.GetTime(),
+		})
+	})
+	f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: remote.Trace}, false)
+}
+
+func (f *fixture) putTraceData(names ...string) (key model.TraceKey) {
 	binary.BigEndian.PutUint64(key.ID[:], uint64(len(f.traces)+1))
 	scope := new(tracepb.ScopeSpans)
 	for _, name := range names {
@@ -109,7 +132,6 @@ func (f *fixture) storeTrace(names ...string) (key model.TraceKey) {
 	data, err := proto.Marshal(&tracepb.TracesData{ResourceSpans: []*tracepb.ResourceSpans{resource}})
 	require.NoError(f.t, err)
 	f.updateStore(func() { f.traces[key] = data })
-	f.addMember(registry.Member{Trace: key}, true)
 	return key
 }
 
@@ -208,7 +230,13 @@ func (f *fixture) WatchState() (*metadata.State, <-chan struct{}) {
 	return f.GetState(), changed
 }
 
-func (f *fixture) RunWhileLeader(ctx context.Context, lead func(context.Context)) { lead(ctx) }
+func (f *fixture) RunWhileLeader(ctx context.Context, lead func(context.Context)) {
+	for ctx.Err() == nil {
+		termContext, cancel := context.WithCancel(ctx)
+		f.updateStore(func() { f.endTerm = cancel })
+		lead(termContext)
+	}
+}
 
 func (f *fixture) watchShard() (registry.ShardState, <-chan struct{}) {
 	f.mutex.Lock()
@@ -224,19 +252,29 @@ func (f *fixture) WaitUntil(ctx context.Context, isReady func(*registry.ShardSta
 	}
 }
 
-func (f *fixture) ListAdditions(_ context.Context, _ model.Shard, from uint64) ([]registry.Addition, error) {
+func (f *fixture) GetSummary(_ context.Context, shard model.Shard, _ model.TimeRange) (*registry.ShardSummary, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(f.additions[from:]), func(addition registry.Addition) bool {
+	summary := &registry.ShardSummary{ShardState: f.state}
+	if shard == 1 {
+		summary.ExportCursor = f.remoteCursor
+	}
+	return summary, nil
+}
+
+func (f *fixture) ListAdditions(_ context.Context, shard model.Shard, from uint64) ([]registry.Addition, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	additions := [][]registry.Addition{f.additions, f.remoteAdditions}[shard]
+	return slices.DeleteFunc(slices.Clone(additions[from:]), func(addition registry.Addition) bool {
 		return addition.Member.Record.Bucket < f.state.ExpiredBefore
 	}), nil
 }
 
-func (f *fixture) FindTrace(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error) {
-	additions, err := f.ListAdditions(ctx, 0, 0)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	memberships := slices.Clone(f.remoteMemberships)
+func (f *fixture) FindTrace(ctx context.Context, ids ...model.TraceID) (memberships []registry.Membership, _ error) {
+	additions, _ := f.ListAdditions(ctx, 0, 0)
+	remoteAdditions, err := f.ListAdditions(ctx, 1, 0)
+	additions = append(additions, remoteAdditions...)
 	for _, addition := range additions {
 		memberships = append(memberships, registry.Membership{
 			Member: addition.Member, IsRepresentative: addition.IsRepresentative, StoredAt: addition.StoredAt,
@@ -248,15 +286,12 @@ func (f *fixture) FindTrace(ctx context.Context, ids ...model.TraceID) ([]regist
 }
 
 func (f *fixture) VisitTraceData(
-	_ context.Context, shard model.Shard, keys []model.TraceKey, visit func(otlp.StoredTrace) error,
+	_ context.Context, _ model.Shard, keys []model.TraceKey, visit func(otlp.StoredTrace) error,
 ) error {
 	for _, key := range keys {
 		f.mutex.Lock()
-		data, isExpired := f.traces[key], shard == 0 && f.state.ExpiredBefore > 0
+		data := f.traces[key]
 		f.mutex.Unlock()
-		if isExpired {
-			return registry.ErrExpired
-		}
 		if err := visit(otlp.StoredTrace{Data: data}); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"slices"
+	"time"
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
@@ -22,6 +23,8 @@ type pendingTrace struct {
 	isRejected bool
 	// deferral is nil unless the part at nextPart has failed alone.
 	deferral *deferral
+	// standby is nil unless another membership of the trace is preferred.
+	standby *standby
 }
 
 func (t *pendingTrace) isFinished() bool { return t.partCount > 0 && t.nextPart == t.partCount }
@@ -58,9 +61,7 @@ func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) er
 			w.passExpired(addition.Sequence)
 			w.nextSequence++
 		}
-		for _, addition := range selected {
-			w.pending = append(w.pending, &pendingTrace{Addition: addition})
-		}
+		w.pending = append(w.pending, selected...)
 		if settledCount < len(additions) {
 			w.unsettled, w.unsettledSince = changed, additions[settledCount].StoredAt
 			break
@@ -76,20 +77,12 @@ func (w *worker) passExpired(end uint64) {
 	w.nextSequence = end
 }
 
-// getSourceShard returns the shard from which trace is read. Only resolveExpired makes it differ from w.id.
-func (w *worker) getSourceShard(trace *pendingTrace) model.Shard {
-	return trace.Member.Record.Fingerprint.GetShard(len(w.workers))
-}
-
-// resolveExpired moves each pending trace whose group has expired to a retained group, whose shard has left the trace's
-// export to this one. It removes and counts the traces that have no such group.
+// resolveExpired removes the pending traces whose groups have expired. It counts those that no other group retains.
 func (w *worker) resolveExpired(ctx context.Context, expiredBefore model.Time) error {
-	mayBeExpired := func(trace *pendingTrace) bool {
-		return trace.Member.Record.Bucket < expiredBefore || w.getSourceShard(trace) != w.id
-	}
+	isExpired := func(trace *pendingTrace) bool { return trace.Member.Record.Bucket < expiredBefore }
 	var ids []model.TraceID
 	for _, trace := range w.pending {
-		if mayBeExpired(trace) {
+		if isExpired(trace) {
 			ids = append(ids, trace.Member.Trace.ID)
 		}
 	}
@@ -99,17 +92,11 @@ func (w *worker) resolveExpired(ctx context.Context, expiredBefore model.Time) e
 	}
 	var skips metadata.ExportSkips
 	w.pending = slices.DeleteFunc(w.pending, func(trace *pendingTrace) bool {
-		if !mayBeExpired(trace) {
-			return false
-		}
-		membership, isRetained := preferred[trace.Member.Trace]
-		if isRetained && membership.Member != trace.Member {
-			trace.Member, trace.IsRepresentative = membership.Member, membership.IsRepresentative
-			trace.nextPart, trace.partCount, trace.deferral = 0, 0, nil
-		} else if !isRetained && !trace.isRejected {
+		_, isRetained := preferred[trace.Member.Trace]
+		if isExpired(trace) && !isRetained && !trace.isRejected && trace.standby == nil {
 			skips.ExpiredTraces++
 		}
-		return !isRetained
+		return isExpired(trace)
 	})
 	w.recordSkips(skips)
 	return nil
@@ -133,10 +120,11 @@ func (w *worker) removeFinished() {
 	}
 }
 
-// listQueued returns the unfinished traces that are not deferred.
+// listQueued returns the unfinished traces that are not deferred and wait for no other shard.
 func (w *worker) listQueued() (traces []*pendingTrace) {
 	for _, trace := range w.pending {
-		if trace.deferral == nil && !trace.isFinished() {
+		isWaiting := trace.standby != nil && time.Now().Before(trace.standby.deadline)
+		if trace.deferral == nil && !trace.isFinished() && !isWaiting {
 			traces = append(traces, trace)
 		}
 	}

@@ -31,9 +31,9 @@ func (w *worker) countSettled(additions []registry.Addition) (count int, changed
 	return count, changed
 }
 
-// selectAdditions returns the additions for which their traces are exported. Only a linked trace needs a
-// lookup in every shard.
-func (w *worker) selectAdditions(ctx context.Context, additions []registry.Addition) ([]registry.Addition, error) {
+// selectAdditions returns the additions for which their traces are exported, and the standbys. Only a linked trace
+// needs a lookup in every shard.
+func (w *worker) selectAdditions(ctx context.Context, additions []registry.Addition) ([]*pendingTrace, error) {
 	var ids []model.TraceID
 	for _, addition := range additions {
 		if !addition.IsRepresentative {
@@ -44,13 +44,17 @@ func (w *worker) selectAdditions(ctx context.Context, additions []registry.Addit
 	if err != nil {
 		return nil, err
 	}
-	var selected []registry.Addition
+	var selected []*pendingTrace
 	for _, addition := range additions {
 		// The lookup omits an addition that has expired since it was listed. resolveExpired handles it.
 		other, isRetained := preferred[addition.Member.Trace]
 		if addition.IsRepresentative || !isRetained || other.Member == addition.Member ||
 			isPreferred(registry.Membership{Member: addition.Member, StoredAt: addition.StoredAt}, other) {
-			selected = append(selected, addition)
+			selected = append(selected, &pendingTrace{Addition: addition})
+		} else if other.Member.Record.Bucket < addition.Member.Record.Bucket {
+			state := &standby{awaited: other.Member}
+			state.restartTimeout()
+			selected = append(selected, &pendingTrace{Addition: addition, standby: state})
 		}
 	}
 	return selected, nil

@@ -1,0 +1,116 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+// A membership that outlives the preferred one is a standby. It holds its shard's cursor until the preferred one is
+// exported, so that it can take over, under any leader, if that one expires first.
+const (
+	standbyPollInterval = time.Second
+	// A standby is sent too if the awaited cursor has not moved for standbyTimeout, and no request has failed meanwhile.
+	// A deferred trace or another standby can hold that cursor until its expiry.
+	standbyTimeout = time.Minute
+)
+
+// standby is the state of a pending trace that waits for the export of awaited.
+type standby struct {
+	awaited registry.Member
+	// endSequence follows the sequence of awaited, or is zero if the cursor had passed that. It requires isLocated.
+	endSequence uint64
+	isLocated   bool
+	// cursor is the last known cursor of the awaited shard.
+	cursor   uint64
+	deadline time.Time
+}
+
+func (s *standby) restartTimeout() { s.deadline = time.Now().Add(standbyTimeout) }
+
+// resolveStandbys removes the standbys whose traces are exported, and selects again for those whose awaited
+// membership has expired.
+func (w *worker) resolveStandbys(ctx context.Context) error {
+	byShard := map[model.Shard][]*pendingTrace{}
+	isPending := map[uint64]bool{}
+	for _, trace := range w.pending {
+		if isPending[trace.Sequence] = true; trace.standby != nil {
+			shard := trace.standby.awaited.Record.Fingerprint.GetShard(len(w.workers))
+			byShard[shard] = append(byShard[shard], trace)
+		}
+	}
+	isResolved := map[*pendingTrace]bool{}
+	var unassigned []registry.Addition
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		// GetSummary follows locateAwaited, which cannot distinguish an expired addition from an exported one.
+		if err := w.locateAwaited(ctx, shard, byShard[shard]); err != nil {
+			return err
+		}
+		summary, err := w.config.Client.GetSummary(ctx, shard, model.TimeRange{})
+		if err != nil {
+			return err
+		}
+		for _, trace := range byShard[shard] {
+			switch state := trace.standby; {
+			case trace.Member.Record.Bucket < summary.ExpiredBefore: // resolveExpired removes it.
+			case state.awaited.Record.Bucket < summary.ExpiredBefore:
+				isResolved[trace], unassigned = true, append(unassigned, trace.Addition)
+			case state.endSequence <= summary.ExportCursor,
+				shard == w.id && state.endSequence <= w.nextSequence && !isPending[state.endSequence-1]:
+				isResolved[trace] = true
+			case state.cursor != summary.ExportCursor:
+				state.cursor = summary.ExportCursor
+				state.restartTimeout()
+			}
+		}
+	}
+	selected, err := w.selectAdditions(ctx, unassigned)
+	if err != nil {
+		return err
+	}
+	w.pending = append(slices.DeleteFunc(w.pending, func(t *pendingTrace) bool { return isResolved[t] }), selected...)
+	slices.SortFunc(w.pending, func(a, b *pendingTrace) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return nil
+}
+
+// locateAwaited sets endSequence in the standbys of traces, which all wait for shard.
+func (w *worker) locateAwaited(ctx context.Context, shard model.Shard, traces []*pendingTrace) error {
+	endSequences := map[registry.Member]uint64{}
+	for _, trace := range traces {
+		if !trace.standby.isLocated {
+			endSequences[trace.standby.awaited] = 0
+		}
+	}
+	if len(endSequences) == 0 {
+		return nil
+	}
+	summary, err := w.config.Client.GetSummary(ctx, shard, model.TimeRange{})
+	if err != nil {
+		return err
+	}
+	for from, missingCount := summary.ExportCursor, len(endSequences); missingCount > 0; {
+		additions, err := w.config.Client.ListAdditions(ctx, shard, from)
+		if err != nil {
+			return err
+		} else if len(additions) == 0 {
+			break
+		}
+		for _, addition := range additions {
+			from = addition.Sequence + 1
+			if end, isAwaited := endSequences[addition.Member]; isAwaited && end == 0 {
+				endSequences[addition.Member], missingCount = from, missingCount-1
+			}
+		}
+	}
+	for _, trace := range traces {
+		if state := trace.standby; !state.isLocated {
+			state.endSequence, state.isLocated = endSequences[state.awaited], true
+		}
+	}
+	return nil
+}
