@@ -4,6 +4,7 @@
 
 **Symptoms.** After a rollback, or after an old node had received a snapshot, groups lacked the targets of waiting links, and large
 representatives were never stored. A plain upgrade made the export skip linked traces. No bucket was marked.
+Without any rollback, an old node that restarted with an empty disk made the second release lose 18 of 60 large representatives, and this one none.
 
 **Cause.** The second release changed the registry's state machine at format version 3, in two ways that seemed harmless in isolation.
 
@@ -20,6 +21,7 @@ the second, as the first does. That takes a cluster that has not finished its up
 second release has already numbered differently are not renumbered.
 
 **Tests.** `TestStateOfVersion1IsRaisedByTheRowsThatItLacks`, `TestAdditionsOfVersion3HaveTheOrderOfTheirCommand`, and
-`TestReleasesWriteEqualRegistryRows`, which compares the rows of real binaries.
+`TestReleasesWriteEqualRegistryRows`, which compares the rows of real binaries. It fails on the sorted growths, and on a planted bug that
+stores marks at version 4.
 
 **Cost.** None.

@@ -74,8 +74,8 @@ func listPlantedBugs() []plantedBug {
 			name: "ending a link lookup at the limit on skipped links",
 			change: replaceText(
 				"internal/assembly/engine_lookup.go",
-				"if next != nil || err != nil {",
-				"if skippedCount > maxSkippedLinks { return nil, nil } else if next != nil || err != nil {",
+				"if next == nil && err == nil {",
+				"if skippedCount > maxSkippedLinks { return nil, nil } else if next == nil && err == nil {",
 			),
 			expectedFailure: "violations of P4",
 		},
