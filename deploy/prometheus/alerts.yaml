@@ -105,6 +105,12 @@ groups:
             Spans of {{ $labels.service }} are rejected, because {{ $labels.reason }}.
             Repair the service as flowdedup services says, or run flowdedup services unlimit.
           runbook: docs/service-limits.md
+      - alert: FlowdedupServiceAtFixedLimit
+        expr: max by (job, service, reason) (flowdedup_service_limited{mode="fixed"}) > 0
+        labels: {severity: info}
+        annotations:
+          summary: Spans of {{ $labels.service }} are rejected, because {{ $labels.reason }}.
+          runbook: docs/service-limits.md
       - alert: FlowdedupLateErrors
         expr: |
           sum by (job) (max by (job, shard) (max_over_time(flowdedup_registry_late_errors_total[30m]))

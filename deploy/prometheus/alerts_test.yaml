@@ -189,6 +189,9 @@ tests:
       - eval_time: 60m
         expr: count by (service) (ALERTS{alertname="FlowdedupServiceLimited", alertstate="firing"})
         exp_samples: [{labels: '{service="cart"}', value: 1}]
+      - eval_time: 60m
+        expr: count by (service) (ALERTS{alertname="FlowdedupServiceAtFixedLimit", alertstate="firing"})
+        exp_samples: [{labels: '{service="batch"}', value: 1}]
   # One of two clusters is down.
   - interval: 1m
     input_series:

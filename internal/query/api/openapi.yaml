@@ -4,6 +4,7 @@ info:
   version: "1"
   description: |
     Any node answers for the whole cluster. Times are RFC 3339, and lists are never null.
+    The bounds of a percentile are a pair, or null.
     A read that cannot be complete fails with 503. If it fails after the first byte, the server aborts the connection.
     An application/x-ndjson response has one JSON value of the given schema on each line.
 paths:
