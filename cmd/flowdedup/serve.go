@@ -21,6 +21,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/logqueue"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/priority"
@@ -98,7 +99,9 @@ func (c *serveCommand) Validate() error {
 }
 
 func (c *serveCommand) Run(ctx context.Context) error {
-	config, err := c.buildNodeConfig()
+	logger, logWriter := c.newLogger()
+	defer logWriter.Flush(time.Second)
+	config, err := c.buildNodeConfig(logger)
 	if err != nil {
 		return err
 	}
@@ -122,7 +125,7 @@ type removedError struct{ error }
 
 func (removedError) ExitCode() int { return localcluster.RemovedExitCode }
 
-func (c *serveCommand) buildNodeConfig() (node.Config, error) {
+func (c *serveCommand) buildNodeConfig(logger *slog.Logger) (node.Config, error) {
 	hostName, err := os.Hostname()
 	config := node.Config{
 		Host:               host.NewSystemHost(),
@@ -149,7 +152,7 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 		IsInsecure:         c.Insecure,
 		ExportEndpoint:     c.ExportEndpoint,
 		ExportHeaders:      c.ExportHeaders,
-		Logger:             c.newLogger(),
+		Logger:             logger,
 		Metrics:            prometheus.NewRegistry(),
 	}
 	if err == nil && c.Credentials != "" {
@@ -166,10 +169,13 @@ func (c *serveCommand) buildNodeConfig() (node.Config, error) {
 	return config, err
 }
 
-func (c *serveCommand) newLogger() *slog.Logger {
+func (c *serveCommand) newLogger() (logger *slog.Logger, writer *logqueue.Writer) {
+	writer = logqueue.NewWriter(os.Stderr, func(droppedCount int) {
+		logger.Warn("dropped log lines while standard error was blocked", "line_count", droppedCount)
+	})
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogJSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(writer, options)), writer
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(writer, options)), writer
 }

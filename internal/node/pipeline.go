@@ -175,6 +175,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		LacksStandby:     !streams.HasStandby,
 		IsDiskFailed:     streams.IsDiskFailed,
 		WriteLatency:     streams.WriteLatency,
+		ReadLatency:      streams.ReadLatency,
 		StreamBytes:      streams.StoredBytes,
 		CopiedFileCount:  streams.CopiedFileCount,
 		DamagedCount:     streams.DamagedEpochCount + damage.PendingCount,
@@ -197,5 +198,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		Shards:           p.materializer.ListProgress(),
 		LossyBuckets:     p.registry.ListLossyBuckets(),
 		ExpiredBefore:    p.registry.ListExpiryTimes(),
+
+		HasInvalidCertificate: p.node.Guard != nil && !p.node.Guard.IsCertificateValid(),
 	}
 }

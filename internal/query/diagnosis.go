@@ -77,7 +77,7 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 	addDelays(status, cluster, state)
 	delayCount := len(status.Problems)
 	addDiskShortages(status, cluster)
-	addNodeFailures(status)
+	addNodeFailures(status, addNodeFaults(status, cluster))
 	addPendingRepairs(status, cluster)
 	if len(cluster.SilentNodes) > 0 {
 		addProblem(status, "They may have just failed. Run `flowdedup status` again, and stop no other node until then.",
@@ -168,8 +168,10 @@ func listOverloadedNodes(cluster *metadata.ClusterStatus) (nodes []model.NodeID)
 	return nodes
 }
 
-func addNodeFailures(status *api.Status) {
-	if nodes := joinNodeIDs(status.Nodes, selectState(api.NodeDown)); nodes != "" {
+// addNodeFailures does not advise to restart the nodes in faulty, or to declare them lost.
+func addNodeFailures(status *api.Status, faulty []model.NodeID) {
+	isSilent := func(node api.Node) bool { return node.State == api.NodeDown && !slices.Contains(faulty, node.ID) }
+	if nodes := joinNodeIDs(status.Nodes, isSilent); nodes != "" {
 		addProblem(status, formatRecoveryRemedy(nodes), "Nodes that are down: %s.", nodes)
 	}
 	if nodes := joinNodeIDs(status.Nodes, selectState(api.NodeDiskFailed)); nodes != "" {

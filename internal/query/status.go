@@ -75,7 +75,8 @@ func describeMember(status *metadata.MemberStatus) api.Node {
 	switch {
 	case status.IsDrained:
 		state = api.NodeDrained
-	case status.Status.IsDiskFailed, member.IsDown && status.Status.WriteLatency > metadata.SlowDiskLatency:
+	case status.Status.IsDiskFailed, member.IsDown && status.Fault == metadata.FaultSlowDisk,
+		member.IsDown && status.Status.WriteLatency > metadata.SlowDiskLatency:
 		state = api.NodeDiskFailed
 	case member.IsDown:
 		state = api.NodeDown

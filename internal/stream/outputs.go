@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,10 @@ const (
 	drainRotationAge = 5 * time.Second
 )
 
-var errReplaced = errors.New("stream was replaced")
+var (
+	errReplaced = errors.New("stream was replaced")
+	errEvicted  = fmt.Errorf("%w: this node is evicted", ErrRefused)
+)
 
 // outputStream is a stream that this process writes.
 type outputStream struct {
@@ -83,13 +87,17 @@ func (o *outputSet) run(ctx context.Context) {
 }
 
 // checkWriter returns the reason for which self must have no open stream, if any.
-func (o *outputSet) checkWriter(self *metadata.Member) error {
+func (o *outputSet) checkWriter(state *metadata.State, self *metadata.Member) error {
+	fault, health := state.GetEvictionFault(o.service.config.Process.Node), o.service.store.GetHealth()
 	switch {
 	case self == nil || self.IsLeaving:
 		return errShutdown
-	case self.IsDown && o.service.store.GetHealth().WriteLatency > metadata.SlowDiskLatency:
+	case self.IsDown && health.WriteLatency > metadata.SlowDiskLatency,
+		fault == metadata.FaultSlowDisk && health.GetMaxLatency() > metadata.SuspectDiskLatency:
 		// Every assembler would wait for this node's indexes.
 		return errDiskFailed
+	case fault != "" && fault != metadata.FaultSlowDisk:
+		return errEvicted
 	}
 	return nil
 }
@@ -97,7 +105,7 @@ func (o *outputSet) checkWriter(self *metadata.Member) error {
 func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State) {
 	o.stopUnusedStreams(state)
 	self := state.Members[o.service.config.Process.Node]
-	if streams, cause := o.updateStreams(state), o.checkWriter(self); cause != nil {
+	if streams, cause := o.updateStreams(state), o.checkWriter(state, self); cause != nil {
 		for _, stream := range streams {
 			stream.stop(cause)
 		}

@@ -102,7 +102,7 @@ func (s *Service) runRepair(ctx context.Context) {
 			s.store.ProbeDisk()
 			continue
 		}
-		if s.store.GetHealth().WriteLatency > metadata.SlowDiskLatency {
+		if s.store.GetHealth().GetMaxLatency() > metadata.SuspectDiskLatency {
 			s.store.ProbeDisk() // A node that is marked down has no other writes that could show its recovery.
 		}
 		state := s.config.Catalog.GetState()

@@ -60,6 +60,8 @@ type Config struct {
 type Status struct {
 	// WriteLatency is the recent average duration of a synced write.
 	WriteLatency time.Duration
+	// ReadLatency is the same for a read.
+	ReadLatency time.Duration
 	// IsWritable is true if the disk works and the node has a stream with a follower.
 	IsWritable bool
 	// HasStandby is true if the node stays writable when one follower fails.
@@ -158,6 +160,7 @@ func (s *Service) GetStatus() Status {
 		HasStandby:        s.outputs.hasStandby(),
 		IsDiskFailed:      health.IsFailed(),
 		WriteLatency:      health.WriteLatency,
+		ReadLatency:       health.ReadLatency,
 		StoredBytes:       s.store.GetStoredBytes(),
 		CopiedFileCount:   s.copiedFileCount.Load(),
 		DamagedEpochCount: s.damage.countFailedKeys(),

@@ -43,3 +43,16 @@ func TestHungCommitTimesOutAndIsNotReportedAsRefused(t *testing.T) {
 		require.Equal(t, 8*time.Second, time.Since(startTime), "virtual time")
 	})
 }
+
+func TestReadLatencyFallsAfterRecoveryWithoutReaders(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.appendRequests()
+		c.writer.SetReadLatency(400 * time.Millisecond)
+		c.requireAcknowledgedRequests(c.writer)
+		time.Sleep(time.Minute)
+		require.Greater(t, c.writer.service.GetStatus().ReadLatency, metadata.SuspectDiskLatency)
+		c.writer.SetReadLatency(0)
+		time.Sleep(30 * time.Second)
+		require.Less(t, c.writer.service.GetStatus().ReadLatency, metadata.SuspectDiskLatency)
+	})
+}

@@ -3,6 +3,11 @@ package consensus
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"flowdedup/internal/platform/model"
 )
 
 const (
@@ -10,6 +15,8 @@ const (
 	electionTicks = 6
 	// maxElectionBackoff limits the multiplier of the timeout after elections without a winner.
 	maxElectionBackoff = 4
+	// handoverTimeout is how long a leader that is down has to hand over, before a follower deposes it.
+	handoverTimeout = 2500 * time.Millisecond
 )
 
 // electionTimer replaces the Raft library's timer, which cannot be suspended while a replica is
@@ -51,7 +58,11 @@ func (r *replica) tickElection() {
 	if timer.elapsedTicks >= electionTicks-1 {
 		_ = r.node.ForgetLeader() // Allows votes for a replica whose ticks come slightly earlier.
 	}
-	if timer.elapsedTicks >= timer.timeoutTicks || (timer.startupTicks > 0 && r.isPreferredLeader()) {
+	timeoutTicks := timer.timeoutTicks
+	if r.isDown(r.service.config.Process.Node) {
+		timeoutTicks += electionTicks // A deposed leader has the longest log, and would win again.
+	}
+	if timer.elapsedTicks >= timeoutTicks || (timer.startupTicks > 0 && r.isPreferredLeader()) {
 		timer.reset()
 		if r.hasReachedVoteFloor() && !r.isStalled {
 			_ = r.node.Campaign()
@@ -59,13 +70,33 @@ func (r *replica) tickElection() {
 	}
 }
 
-// replaceDownLeader asks for leadership if the placement lists the leader, but not this node, as down.
+// replaceDownLeader asks for leadership if the placement lists the leader, but not this node, as down. A handover needs
+// the leader's whole log, which may never arrive, so an election follows. It is called only for a new placement, so
+// that an outdated one deposes no leader.
 func (r *replica) replaceDownLeader() {
-	down := r.group.placement.Down
-	if r.leaderID != 0 && !r.isStalled && slices.Contains(down, r.getPeer(r.leaderID).node) &&
-		!slices.Contains(down, r.service.config.Process.Node) && r.hasReachedVoteFloor() {
-		r.node.TransferLeader(r.id)
+	if r.leaderID == 0 || r.isStalled || !r.isDown(r.getPeer(r.leaderID).node) ||
+		r.isDown(r.service.config.Process.Node) || !r.hasReachedVoteFloor() {
+		r.handoverDeadline = time.Time{}
+		return
 	}
+	if r.handoverDeadline.IsZero() {
+		// All followers receive a placement at once, and would split their votes.
+		r.handoverDeadline = time.Now().Add(handoverTimeout + rand.N(handoverTimeout))
+	}
+	isLive := func(voter member) bool { return !r.isDown(voter.Node) }
+	if time.Now().Before(r.handoverDeadline) || !r.group.record.Membership.hasQuorum(isLive) {
+		r.node.TransferLeader(r.id)
+		return
+	}
+	r.handoverDeadline = time.Time{}
+	// Unlike Campaign, this gets the votes of replicas that still hear the leader. Step fails only for responses.
+	_ = r.node.Step(&raftpb.Message{
+		Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.leaderID), To: new(r.id), Term: new(r.node.BasicStatus().GetTerm()),
+	})
+}
+
+func (r *replica) isDown(node model.NodeID) bool {
+	return slices.Contains(r.group.placement.Down, node)
 }
 
 func (r *replica) isPreferredLeader() bool {

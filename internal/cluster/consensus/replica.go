@@ -44,6 +44,8 @@ type replica struct {
 	leaderID   uint64
 	// followedTerm is the last term in which this run has received a leader's message.
 	followedTerm uint64
+	// handoverDeadline is zero unless this replica waits for a leader that is down to hand over.
+	handoverDeadline time.Time
 
 	appliedIndex uint64
 	// replicatedIndex is the highest index that every member holds, according to the leader.

@@ -58,6 +58,7 @@ type controller struct {
 
 // observedNode describes the registered process of a member.
 type observedNode struct {
+	nodeHistory
 	process model.Process
 	// hasReported is false until the first heartbeat. lastSeenAt is then the time of registration.
 	hasReported bool
@@ -79,14 +80,22 @@ type observedNode struct {
 	// clockSkew is the node's wall clock minus cluster time. takeSkews resets uncorrectedSkew.
 	clockSkew, uncorrectedSkew time.Duration
 	// status has its Partitions in ascending order.
-	status         NodeStatus
-	detours        []string
-	assembly       stallDetector
-	suspendedUntil time.Duration
-	// slowDiskUntil is the time before which the node's disk counts as slow.
-	slowDiskUntil time.Duration
+	status           NodeStatus
+	detours          []string
+	unreachablePeers []model.NodeID
+	reachability     reachabilityObserver
+	// startedAt is when the leader learned of the process, and crashCount counts the consecutive crashes before it.
+	startedAt  time.Duration
+	crashCount int
 	// unverifiedUntil is the time before which a group's report may describe the node's previous process.
 	unverifiedUntil time.Duration
+}
+
+// nodeHistory is the part of an observedNode that a restart does not reset.
+type nodeHistory struct {
+	faults         faultHistory
+	assembly       stallDetector
+	suspendedUntil time.Duration
 }
 
 type observedShard struct {
@@ -123,9 +132,11 @@ func (c *controller) observeNode(process model.Process, now time.Duration) *obse
 		c.lastJoinAt = now
 	}
 	if node == nil || node.process != process {
-		isRestart := node != nil
-		node = &observedNode{process: process, lastSeenAt: now, lastLiveAt: now}
-		if isRestart {
+		previous := node
+		node = &observedNode{process: process, startedAt: now, lastSeenAt: now, lastLiveAt: now}
+		if previous != nil {
+			node.nodeHistory, node.crashCount = previous.nodeHistory, previous.countCrashes(now)
+			node.lastLiveAt = previous.lastLiveAt
 			node.unverifiedUntil = now + downTimeout
 		}
 		c.nodes[process.Node] = node
@@ -149,7 +160,7 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	node.hasReported, node.lastSeenAt, node.round = true, now, max(node.round, request.Round)
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
 	node.isStopped = node.isStopped || request.IsStopping
-	node.status, node.detours = request.Status, request.Detours
+	node.status, node.detours, node.unreachablePeers = request.Status, request.Detours, request.UnreachablePeers
 	node.latestFormat = request.LatestFormat
 	node.addRefusals(request)
 	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {

@@ -53,8 +53,9 @@ func TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork(t *testing.T) {
 	const fast, slow = 5 * time.Millisecond, time.Second
 	require.True(t, isMarkedDown(1, map[model.NodeID]time.Duration{"node0": fast, "node1": slow, "node2": fast}))
 	require.False(t, isMarkedDown(5, map[model.NodeID]time.Duration{"node0": fast, "node1": slow}))
-	require.True(t, isMarkedDown(20, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
-	require.False(t, isMarkedDown(10, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
+	require.True(t, isMarkedDown(1, map[model.NodeID]time.Duration{"node0": fast, "node1": slow, "node2": fast}))
+	require.True(t, isMarkedDown(4, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
+	require.False(t, isMarkedDown(1, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
 	require.False(t, isMarkedDown(5, map[model.NodeID]time.Duration{"node0": slow, "node1": slow, "node2": fast}))
 }
 

@@ -39,6 +39,7 @@ type delta struct {
 	Rejections     *Rejections                `cbor:",omitempty"`
 	Expiry         *Expiry                    `cbor:",omitempty"`
 	Commands       map[uint64]*CommandResult  `cbor:",omitempty"`
+	Evictions      map[model.NodeID]*Eviction `cbor:",omitempty"`
 	// StreamUpdates holds the changed streams whose Extents are those of the base version, without them.
 	StreamUpdates map[model.StreamID]Stream `cbor:",omitempty"`
 }
@@ -104,6 +105,7 @@ func newDelta(base, next *State) *delta {
 		Rejections:     diffValues(base.Rejections, next.Rejections),
 		Expiry:         diffValues(base.Expiry, next.Expiry),
 		Commands:       diffMaps(base.Commands, next.Commands),
+		Evictions:      diffMaps(base.Evictions, next.Evictions),
 	}
 	if base.AllowsFormat(model.FormatVersion4) {
 		change.omitKnownExtents(base)
@@ -177,6 +179,7 @@ func (d *delta) applyTo(state *State) {
 	patchSlice(state.Shards, d.Shards)
 	patchMap(state.ServiceLimits, d.ServiceLimits)
 	patchMap(state.Commands, d.Commands)
+	patchMap(state.Evictions, d.Evictions)
 	if d.Expiry != nil {
 		state.Expiry = *d.Expiry
 	}

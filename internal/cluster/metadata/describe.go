@@ -39,6 +39,9 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 		}
 		described.Status.Partitions, described.Status.Checkpoints, described.Status.Shards = nil, nil, nil
 		described.Status.Usage, described.Status.ExpiredBefore = nil, nil
+		if fault := node.faults.getFault(now); fault == FaultCrashLoop || c.isReporting(node, now) {
+			described.Fault = fault
+		}
 		status.Nodes = append(status.Nodes, described)
 		// In a large cluster, some node is cancelling a hedged block at any time.
 		if node.status.LacksStandby && member.isActive() && len(state.Members) <= promptClusterSize {

@@ -105,6 +105,7 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 	request := &heartbeatRequest{
 		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
 		Detours: s.config.Transport.ListDetours(), LatestFormat: model.LatestFormatVersion, Time: now,
+		UnreachablePeers: s.listUnreachablePeers(),
 	}
 	for _, status := range s.config.Consensus.ListStatuses() {
 		if !status.IsLeader {

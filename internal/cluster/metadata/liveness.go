@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"flowdedup/internal/platform/model"
 )
 
 // The heartbeat timeout is overloadedDownTimeout while minResumedCount processes have resumed their heartbeats
@@ -56,17 +58,24 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 		}
 	}
 	c.searchTime = getSearchTime(state) + state.getHeartbeatExtension()
-	slowNode, timeout := c.findSlowDisk(state, now), c.getDownTimeout(now)
+	hasFailed, timeout := map[model.NodeID]bool{}, c.getDownTimeout(now)
 	for id, member := range state.Members {
 		node := c.observeNode(member.Process, now)
 		isDown, allowance := member.IsDown, c.getSearchAllowance(node)
 		if now-node.lastSeenAt > timeout+allowance && now >= c.detectsFailuresFrom+allowance {
 			isDown = true
 		} else if node.hasReported && now-node.lastSeenAt <= downTimeout {
-			isDown = node.isStopped || node.status.IsDiskFailed || id == slowNode
+			isDown = node.isStopped || node.status.IsDiskFailed
 		}
+		if isDown {
+			hasFailed[id] = true
+		}
+	}
+	c.updateEvictions(state, hasFailed, now)
+	for id, member := range state.Members {
+		isDown := hasFailed[id] || state.Evictions[id] != nil
 		if !isDown {
-			node.lastLiveAt = now
+			c.nodes[id].lastLiveAt = now
 		}
 		if isDown != member.IsDown {
 			c.logger.Info("member liveness changed", "member", id, "is_down", isDown)

@@ -61,6 +61,7 @@ func (s *State) registerMember(request *registration) error {
 		}
 		member.IsDraining, member.IsLeaving = previous.IsDraining, previous.IsLeaving
 		member.LastStreamBeforeDrain = previous.LastStreamBeforeDrain
+		member.IsDown = s.Evictions[node] != nil
 		for id := range s.Streams {
 			s.setCopyConfirmed(id, node, false)
 			s.resetTailHolder(id, node)
@@ -152,6 +153,7 @@ func (s *State) deleteMember(node model.NodeID) {
 	s.Removed = append(slices.Clip(s.Removed), s.Members[node].getReplica())
 	s.Removed = s.Removed[max(0, len(s.Removed)-maxRemovedCount):]
 	delete(s.Members, node)
+	delete(s.Evictions, node)
 	s.removeCheckpointCopies(node)
 	for _, group := range s.iterateGroups {
 		group.Desired, group.Voters = excludeNode(group.Desired, node), excludeNode(group.Voters, node)

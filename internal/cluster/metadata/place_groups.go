@@ -29,7 +29,8 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 	metadataGroup := &state.MetadataGroup
 	c.placeReplicas(state, []*Group{metadataGroup}, newCandidatePool(state, (*Member).isActive), now)
 	metadataGroup.preferLeader(metadataGroup.Leader)
-	spreadLeaders([]*Group{metadataGroup}, newCandidatePool(state, (*Member).isActive), false)
+	isHealthy := func(member *Member) bool { return member.isActive() && !c.isFaulty(member, now) }
+	spreadLeaders([]*Group{metadataGroup}, newCandidatePool(state, isHealthy, (*Member).isActive), false)
 
 	if c.isAwaitingMembers(state, now) {
 		return
@@ -41,7 +42,7 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 	holders := newCandidatePool(state, state.isWorker)
 	c.placeReplicas(state, shards, holders, now)
 	mayLead := func(member *Member) bool {
-		return member.isActive() && !c.isSuspended(member, now) && !c.nodes[member.Process.Node].status.IsStoringPaused
+		return isHealthy(member) && !c.isSuspended(member, now) && !c.nodes[member.Process.Node].status.IsStoringPaused
 	}
 	leaders := newCandidatePool(state, mayLead)
 	// The only node of a zone holds a replica of every shard, and in return leads fewer.

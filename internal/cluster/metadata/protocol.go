@@ -104,6 +104,8 @@ type heartbeatRequest struct {
 	Detours []string `cbor:",omitempty"`
 	// Round is that of the last heartbeatResponse before the node built Status.
 	Round uint64 `cbor:",omitempty"`
+	// UnreachablePeers lists the members that failed the node's last round of probes, if another passed it.
+	UnreachablePeers []model.NodeID `cbor:",omitempty"`
 	// IsStopping is true in the last heartbeat of a process.
 	IsStopping bool `cbor:",omitempty"`
 }

@@ -62,6 +62,8 @@ type Service struct {
 	// witnessVersions maps a model.NodeID to the lowest record version that the node has reported to this process.
 	witnessVersions sync.Map
 	liveAddresses   atomic.Pointer[addressSet]
+	// unreachablePeers is nil or the value of heartbeatRequest.UnreachablePeers.
+	unreachablePeers atomic.Pointer[[]model.NodeID]
 
 	// updateMutex serializes the writers of view.
 	updateMutex sync.Mutex
@@ -144,6 +146,12 @@ func (s *Service) runMembership(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.maintainRecord(ctx) })
 	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
+	tasks.Go(func() error {
+		if s.WaitUntilJoined(ctx) == nil {
+			s.probePeers(ctx)
+		}
+		return nil
+	})
 	tasks.Go(func() error {
 		defer stopLeading()
 		defer s.sendLastHeartbeat(leaderContext)

@@ -3,41 +3,51 @@ package metadata
 import (
 	"slices"
 	"time"
-
-	"flowdedup/internal/platform/model"
 )
 
 const (
 	// SlowDiskLatency is the NodeStatus.WriteLatency above which a disk may count as slow. It must also
-	// exceed slowDiskFactor times the median, because overload slows the writes of all nodes.
+	// exceed slowDiskFactor times the median, because overload slows the disks of all nodes.
 	SlowDiskLatency = 300 * time.Millisecond
 	slowDiskFactor  = 10
-	// slowDiskDuration is how long a disk counts as slow after its last high latency.
-	slowDiskDuration = 30 * time.Second
+	// SuspectDiskLatency replaces SlowDiskLatency, also for NodeStatus.ReadLatency, once decisions are behind.
+	SuspectDiskLatency = 100 * time.Millisecond
 )
 
-// findSlowDisk returns the member that must be marked down for its slow disk, or "". Such a node still
-// makes progress, but every reader waits for it. It stays up while over a tenth of the members are
-// unavailable, because its copies and its capacity may then be needed.
-func (c *controller) findSlowDisk(state *State, now time.Duration) (slowNode model.NodeID) {
-	latencies := make([]time.Duration, 0, len(state.Members))
+type diskLatencies struct{ write, read time.Duration }
+
+// getMedianLatencies returns nil if too few members report for a comparison.
+func (c *controller) getMedianLatencies(now time.Duration) *diskLatencies {
+	var writes, reads []time.Duration
 	for _, node := range c.nodes {
-		if node.hasReported && now-node.lastSeenAt <= downTimeout && !node.isStopped && !node.status.IsDiskFailed {
-			latencies = append(latencies, node.status.WriteLatency)
+		if c.isReporting(node, now) && !node.status.IsDiskFailed {
+			writes, reads = append(writes, node.status.WriteLatency), append(reads, node.status.ReadLatency)
 		}
 	}
-	if len(latencies) < max(groupSize, len(state.Members)-len(state.Members)/suspensionDivisor) {
-		return ""
+	if len(writes) < groupSize {
+		return nil
 	}
-	slices.Sort(latencies)
-	limit := max(SlowDiskLatency, slowDiskFactor*latencies[len(latencies)/2])
-	for id, node := range c.nodes {
-		if node.status.WriteLatency > limit {
-			node.slowDiskUntil = node.lastSeenAt + slowDiskDuration
-		}
-		if now < node.slowDiskUntil {
-			slowNode = max(slowNode, id)
-		}
+	slices.Sort(writes)
+	slices.Sort(reads)
+	return &diskLatencies{write: writes[len(writes)/2], read: reads[len(reads)/2]}
+}
+
+// hasSlowDisk reports whether node has FaultSlowDisk. Such a node still makes progress, but every reader waits for it.
+func hasSlowDisk(state *State, node *observedNode, medians *diskLatencies) bool {
+	if medians == nil {
+		return false
 	}
-	return slowNode
+	status := &node.status
+	// The disk of an overloaded node may only have more work than the others.
+	if state.IsBehind() && !status.IsOverloaded || state.GetEvictionFault(node.process.Node) == FaultSlowDisk {
+		return status.WriteLatency > max(SuspectDiskLatency, slowDiskFactor*medians.write) ||
+			status.ReadLatency > max(SuspectDiskLatency, slowDiskFactor*medians.read)
+	}
+	return status.WriteLatency > max(SlowDiskLatency, slowDiskFactor*medians.write)
+}
+
+// needsSlowDisk reports whether a member with a slow disk must stay up beside otherCount available members. It must
+// while over a tenth of the members are unavailable, because its copies and its capacity may then be needed.
+func needsSlowDisk(state *State, otherCount int) bool {
+	return otherCount+1 < len(state.Members)-len(state.Members)/suspensionDivisor
 }

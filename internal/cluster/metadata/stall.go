@@ -102,22 +102,42 @@ func (c *controller) suspendNode(state *State, id model.NodeID, stage string, no
 	if member := state.Members[id]; !member.isLive() || c.isSuspended(member, now) {
 		return
 	}
-	suspendedCount, overloadedCount := 0, 0
-	for other, member := range state.Members {
+	suspendedCount := 0
+	for _, member := range state.Members {
 		if member.isLive() && c.isSuspended(member, now) {
 			suspendedCount++
 		}
-		if member.isLive() && other != id && c.nodes[other].status.IsOverloaded {
+	}
+	// Overloaded nodes have no time for a replay.
+	if suspendedCount < getMaxSuspendedCount(state) && !c.isMajorityOverloaded(state, id) {
+		c.logger.Warn("moving work off a member that makes no progress", "member", id, "stage", stage)
+		c.nodes[id].suspendedUntil = now + suspensionDuration
+	}
+}
+
+func getMaxSuspendedCount(state *State) int {
+	return min(len(state.Members)/suspensionDivisor+1, maxSuspendedCount)
+}
+
+// isMajorityOverloaded reports whether at least half of the members are overloaded, not counting excluded. If one
+// node holds them up, they stop counting at getRefusalLag.
+func (c *controller) isMajorityOverloaded(state *State, excluded model.NodeID) bool {
+	overloadedCount := 0
+	for id, node := range c.nodes {
+		if state.IsLive(id) && id != excluded && node.status.IsOverloaded {
 			overloadedCount++
 		}
 	}
-	// Overloaded nodes have no time for a replay. If the stall is real, they stop counting at getRefusalLag.
-	if 2*overloadedCount >= len(state.Members) {
-		return
+	return 2*overloadedCount >= len(state.Members)
+}
+
+// endSuspensions follows an eviction, because the suspended nodes have probably waited for the evicted one.
+func (c *controller) endSuspensions() {
+	for _, node := range c.nodes {
+		node.suspendedUntil, node.assembly = 0, stallDetector{}
 	}
-	if suspendedCount < min(len(state.Members)/suspensionDivisor+1, maxSuspendedCount) {
-		c.logger.Warn("moving work off a member that makes no progress", "member", id, "stage", stage)
-		c.nodes[id].suspendedUntil = now + suspensionDuration
+	for _, shard := range c.shards {
+		shard.materializer = stallDetector{}
 	}
 }
 

@@ -83,6 +83,8 @@ type State struct {
 	Expiry         Expiry
 	// Commands holds the results of operators' recent commands by their IDs.
 	Commands map[uint64]*CommandResult
+	// Evictions has an entry for each member that is down for a Fault.
+	Evictions map[model.NodeID]*Eviction
 }
 
 // Member is a node of the cluster.
@@ -97,7 +99,7 @@ type Member struct {
 	Zone       string
 	// Options is nil if they are unknown, because a build of format version 3 has handled the registration.
 	Options *Options `cbor:",omitempty"`
-	// IsDown is true while the node sends no heartbeats or reports a failed disk.
+	// IsDown is true while the node sends no heartbeats, reports a failed disk or is evicted.
 	IsDown bool
 	// IsDiskFilling is true while the node is close to refusing requests for lack of disk space.
 	IsDiskFilling bool `cbor:",omitempty"`
@@ -269,7 +271,7 @@ func (s *State) clone() *State {
 	next.Members, next.Streams = cloneMap(s.Members), cloneMap(s.Streams)
 	next.ServiceLimits, next.Commands = cloneMap(s.ServiceLimits), cloneMap(s.Commands)
 	next.Partitions, next.Shards = slices.Clone(s.Partitions), slices.Clone(s.Shards)
-	next.Checkpoints = slices.Clone(s.Checkpoints)
+	next.Checkpoints, next.Evictions = slices.Clone(s.Checkpoints), cloneMap(s.Evictions)
 	return &next
 }
 

@@ -16,6 +16,10 @@ type NodeStatus struct {
 	LacksStandby bool `cbor:",omitempty"`
 	// WriteLatency is the recent average duration of a synced write.
 	WriteLatency time.Duration `cbor:",omitempty"`
+	// ReadLatency is the recent average duration of a read of a stream file.
+	ReadLatency time.Duration `cbor:",omitempty"`
+	// HasInvalidCertificate is true while the node's certificate is outside its validity period, by the node's clock.
+	HasInvalidCertificate bool `cbor:",omitempty"`
 	// StreamBytes is the size of the node's stream files.
 	StreamBytes int64 `cbor:",omitempty"`
 	// CopiedFileCount counts the stream files that this process has fetched from other holders.
@@ -135,6 +139,8 @@ type MemberStatus struct {
 	Member Member
 	// Status is the last one reported, without Partitions, Checkpoints, Shards and Usage.
 	Status NodeStatus
+	// Fault is empty unless the node cannot work or is on probation.
+	Fault Fault `cbor:",omitempty"`
 	// ClockSkew is the node's wall clock minus cluster time.
 	ClockSkew      time.Duration
 	PartitionCount int

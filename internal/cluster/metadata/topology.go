@@ -30,7 +30,7 @@ func (s *Service) ListIntermediaries(address string) []string {
 	return append(followers, leader...)
 }
 
-// addressSet holds the addresses of the live members of state.
+// addressSet holds the addresses of the live members of state, and of those that a detour would make live.
 type addressSet struct {
 	state  *State
 	isLive map[string]bool
@@ -41,8 +41,9 @@ func (s *Service) isLiveAddress(state *State, address string) bool {
 	set := s.liveAddresses.Load()
 	if set == nil || set.state != state {
 		set = &addressSet{state, make(map[string]bool, len(state.Members))}
-		for _, member := range state.Members {
-			set.isLive[member.Address] = set.isLive[member.Address] || member.isLive()
+		for id, member := range state.Members {
+			isLive := member.isLive() || state.GetEvictionFault(id) == FaultUnreachable
+			set.isLive[member.Address] = set.isLive[member.Address] || isLive
 		}
 		s.liveAddresses.Store(set)
 	}

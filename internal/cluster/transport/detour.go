@@ -68,14 +68,19 @@ type routeCheck struct {
 // forward such calls for others. AppendLane is never detoured, because a writer can choose another follower.
 func (t *Transport) EnableDetours(topology Topology) {
 	t.topology.Store(&topology)
-	pingMethod.Handle(t, func(context.Context, *Empty) (*Empty, error) { return &Empty{}, nil })
+	probeMethod.Handle(t, handleProbe)
 	forwardMethod.Handle(t, t.handleForward)
 }
 
 // ListDetours returns the addresses of the peers that this node currently calls through another node.
-func (t *Transport) ListDetours() (addresses []string) {
+func (t *Transport) ListDetours() []string { return t.listRouteChecks(true) }
+
+// ListSilentPeers returns the addresses of the peers that give no direct response and have no detour.
+func (t *Transport) ListSilentPeers() []string { return t.listRouteChecks(false) }
+
+func (t *Transport) listRouteChecks(hasDetour bool) (addresses []string) {
 	for address, check := range t.routeChecks.Range {
-		if check.(*routeCheck).intermediary.Load() != nil {
+		if (check.(*routeCheck).intermediary.Load() != nil) == hasDetour {
 			addresses = append(addresses, address.(string))
 		}
 	}

@@ -19,6 +19,7 @@ const (
 	ControlLane Lane = iota // heartbeats, votes and other small messages
 	AppendLane              // stream appends, which clients wait for
 	BulkLane                // indexes, span bodies, log entries and snapshots
+	probeLane               // Transport.ProbePeer
 )
 
 // Method is a remote procedure. Its messages are encoded by package codec.

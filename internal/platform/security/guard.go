@@ -90,6 +90,12 @@ func (g *Guard) Run(ctx context.Context) error {
 	return nil
 }
 
+// IsCertificateValid reports whether the wall clock is within the validity period of the node's certificate chain.
+func (g *Guard) IsCertificateValid() bool {
+	current, now := g.current.Load(), time.Now()
+	return !now.Before(current.validFrom) && !now.After(current.expiry)
+}
+
 // WrapListener returns a TLS listener for clients that offers protocol through ALPN.
 func (g *Guard) WrapListener(listener net.Listener, protocol string) net.Listener {
 	return tls.NewListener(listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {

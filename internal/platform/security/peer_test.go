@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -113,4 +114,13 @@ func BenchmarkPeerWrite(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestCertificateBecomesInvalidWithoutAReload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := newTestGuard(t)
+		require.True(t, guard.IsCertificateValid())
+		time.Sleep(time.Hour + time.Second)
+		require.False(t, guard.IsCertificateValid())
+	})
 }

@@ -13,12 +13,13 @@ import (
 
 // snapshot is the content of a credential directory.
 type snapshot struct {
-	certificate   tls.Certificate
-	expiry        time.Time
-	authorities   []*x509.Certificate
-	pool          *x509.CertPool
-	tokenRights   map[credential.TokenHash][]credential.Right
-	subjectRights map[string][]credential.Right
+	certificate tls.Certificate
+	// The certificate's chain is valid from validFrom to expiry.
+	validFrom, expiry time.Time
+	authorities       []*x509.Certificate
+	pool              *x509.CertPool
+	tokenRights       map[credential.TokenHash][]credential.Right
+	subjectRights     map[string][]credential.Right
 }
 
 func readSnapshot(directory string) (*snapshot, error) {
@@ -45,18 +46,18 @@ func readSnapshot(directory string) (*snapshot, error) {
 	if s.certificate, err = credential.ReadKeyPair(path, filepath.Join(directory, credential.KeyFile)); err != nil {
 		return nil, err
 	}
-	if s.expiry, err = s.verifyCertificate(); err != nil {
+	if err = s.verifyCertificate(); err != nil {
 		return nil, fmt.Errorf("%s is not a valid node certificate: %w", path, err)
 	}
 	return s, nil
 }
 
-// verifyCertificate checks the node's own certificate as its peers will, and returns the expiry of its chain.
-func (s *snapshot) verifyCertificate() (expiry time.Time, err error) {
+// verifyCertificate checks the node's own certificate as its peers will, and sets the validity period.
+func (s *snapshot) verifyCertificate() error {
 	options := x509.VerifyOptions{DNSName: credential.PeerName, Roots: s.pool, Intermediates: x509.NewCertPool()}
 	intermediates, err := x509.ParseCertificates(slices.Concat(s.certificate.Certificate[1:]...))
 	if err != nil {
-		return expiry, err
+		return err
 	}
 	for _, intermediate := range intermediates {
 		options.Intermediates.AddCert(intermediate)
@@ -65,11 +66,15 @@ func (s *snapshot) verifyCertificate() (expiry time.Time, err error) {
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
 		chains, err := s.certificate.Leaf.Verify(options)
 		if err != nil {
-			return expiry, err
+			return err
 		}
-		expiry = getExpiry(chains[0])
+		s.validFrom, s.expiry = getValidityStart(chains[0]), getExpiry(chains[0])
 	}
-	return expiry, nil
+	return nil
+}
+
+func getValidityStart(chain []*x509.Certificate) time.Time {
+	return slices.MaxFunc(chain, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) }).NotBefore
 }
 
 func getExpiry(chain []*x509.Certificate) time.Time {

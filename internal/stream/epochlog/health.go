@@ -6,11 +6,17 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // stallTimeout is the age at which a running disk operation counts as stalled.
 const stallTimeout = 4 * time.Second
+
+// latencyReadSize is the size in bytes to which the duration of a larger read is scaled.
+const latencyReadSize = 1 << 20
 
 // Health is the recent behaviour of the disk.
 type Health struct {
@@ -19,7 +25,12 @@ type Health struct {
 	WriteError error
 	// WriteLatency is an exponential moving average of the duration of a synced write.
 	WriteLatency time.Duration
+	// ReadLatency is the same for a read of up to latencyReadSize bytes.
+	ReadLatency time.Duration
 }
+
+// GetMaxLatency returns the higher of the two latencies.
+func (h Health) GetMaxLatency() time.Duration { return max(h.WriteLatency, h.ReadLatency) }
 
 // IsFailed reports whether the disk is unfit for new records.
 func (h Health) IsFailed() bool { return h.IsStalled || h.WriteError != nil }
@@ -30,13 +41,16 @@ type healthTracker struct {
 	startTimes   list.List
 	writeError   error
 	writeLatency time.Duration
+	readLatency  time.Duration
 }
 
 // GetHealth returns the disk's health without accessing it.
 func (s *Store) GetHealth() Health {
 	s.health.mutex.Lock()
 	defer s.health.mutex.Unlock()
-	health := Health{WriteError: s.health.writeError, WriteLatency: s.health.writeLatency}
+	health := Health{
+		WriteError: s.health.writeError, WriteLatency: s.health.writeLatency, ReadLatency: s.health.readLatency,
+	}
 	if oldest := s.health.startTimes.Front(); oldest != nil {
 		startTime, _ := oldest.Value.(time.Time)
 		health.IsStalled = time.Since(startTime) > stallTimeout
@@ -44,12 +58,18 @@ func (s *Store) GetHealth() Health {
 	return health
 }
 
-// ProbeDisk writes and removes a small file, and sets Health.WriteError to the result.
+// ProbeDisk writes, reads and removes a small file, and sets Health.WriteError to the result.
 func (s *Store) ProbeDisk() {
 	probe := File{Kind: "probe"}
 	err := s.replaceFile(probe, func(output vfs.File) error {
 		return s.writeDurably(output, make([]byte, 64*blockAlignment))
 	})
+	if input, err := s.openFile(probe); err == nil {
+		host.EnableDirectIO(input.file)
+		pages, _ := input.readPages(0, blockAlignment) // Only the duration matters.
+		bufferpool.Put(pages.buffer)
+		input.close()
+	}
 	s.health.setWriteError(errors.Join(err, s.RemoveFile(probe)))
 }
 
@@ -68,7 +88,7 @@ func (t *healthTracker) endOperation(operation *list.Element) {
 func (t *healthTracker) trackWrite(write func() error) error {
 	startTime := time.Now()
 	err := t.trackOperation(write)
-	t.addWriteLatency(time.Since(startTime))
+	t.addLatency(&t.writeLatency, time.Since(startTime))
 	return err
 }
 
@@ -82,11 +102,11 @@ func (t *healthTracker) trackOperation(write func() error) error {
 	return err
 }
 
-// addWriteLatency caps latency, so that the few writes in progress during a pause move the average little.
-func (t *healthTracker) addWriteLatency(latency time.Duration) {
+// addLatency caps latency, so that the few operations in progress during a pause move the average little.
+func (t *healthTracker) addLatency(average *time.Duration, latency time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.writeLatency += (min(latency, time.Second) - t.writeLatency) / 16
+	*average += (min(latency, time.Second) - *average) / 16
 }
 
 func (t *healthTracker) setWriteError(err error) {

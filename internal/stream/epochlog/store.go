@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -270,7 +271,9 @@ func (f inputFile) readAt(destination []byte, offset int64) error {
 		return nil
 	}
 	defer f.store.health.endOperation(f.store.health.beginOperation())
+	startTime, health := time.Now(), &f.store.health
 	count, err := f.file.ReadAt(destination, offset)
+	health.addLatency(&health.readLatency, time.Since(startTime)/time.Duration(1+len(destination)/latencyReadSize))
 	switch {
 	case count == len(destination):
 		return nil

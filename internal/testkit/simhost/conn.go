@@ -32,6 +32,8 @@ type conn struct {
 	isReset       bool
 	readDeadline  time.Time
 	writeDeadline time.Time
+	// sentAt is when the link finishes sending this end's writes.
+	sentAt time.Time
 }
 
 func newConn(machine *Machine, port string) *conn {
@@ -85,7 +87,7 @@ func (c *conn) Write(data []byte) (int, error) {
 			c.peer.changed.waitUntil(c.writeDeadline)
 		default:
 			end := min(len(data), written+bufferSize-c.peer.inboundBytes)
-			c.peer.enqueue(segment{data: bytes.Clone(data[written:end]), due: c.drawDueTime()})
+			c.peer.enqueue(segment{data: bytes.Clone(data[written:end]), due: c.drawDueTime().Add(c.reserveLink(end - written))})
 			written = end
 		}
 	}
@@ -134,7 +136,18 @@ func (c *conn) dequeue(buffer []byte) int {
 }
 
 func (c *conn) drawDueTime() time.Time {
-	return time.Now().Add(c.machine.world.drawDelay(c.machine.world.latency))
+	return time.Now().Add(c.machine.world.drawDelay(c.machine.world.latency) + c.machine.link.Delay)
+}
+
+// reserveLink returns the time until byteCount further bytes are sent.
+func (c *conn) reserveLink(byteCount int) time.Duration {
+	rate := c.machine.link.BytesPerSecond
+	if rate == 0 {
+		return 0
+	}
+	delay := max(time.Until(c.sentAt), 0) + time.Duration(byteCount)*time.Second/time.Duration(rate)
+	c.sentAt = time.Now().Add(delay)
+	return delay
 }
 
 func (c *conn) LocalAddr() net.Addr { return c.address }

@@ -31,6 +31,11 @@ func (m *Machine) SetSyncLatency(latency Latency) {
 	m.world.applyChange(func() { m.syncLatency = latency })
 }
 
+// SetReadLatency sets the duration of each ReadAt. It is zero by default.
+func (m *Machine) SetReadLatency(latency time.Duration) {
+	m.world.applyChange(func() { m.readLatency = latency })
+}
+
 // SetDiskError makes every disk operation but Close fail with err. A nil err ends the fault.
 func (m *Machine) SetDiskError(err error) { m.world.applyChange(func() { m.diskError = err }) }
 
@@ -181,8 +186,13 @@ func (d *disk) injectFault(operation errorfs.Op) error {
 	machine, world := d.process.machine, d.process.machine.world
 	world.mutex.Lock()
 	defer world.mutex.Unlock()
+	var delay time.Duration
 	if (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && machine.syncLatency.Max > 0 {
-		delay := world.drawDelay(machine.syncLatency)
+		delay = world.drawDelay(machine.syncLatency)
+	} else if operation.Kind == errorfs.OpFileReadAt {
+		delay = machine.readLatency
+	}
+	if delay > 0 {
 		world.mutex.Unlock()
 		time.Sleep(delay)
 		world.mutex.Lock()

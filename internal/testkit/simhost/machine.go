@@ -27,11 +27,13 @@ type Machine struct {
 	isPaused     bool
 	clockOffset  time.Duration
 	lastPort     int
+	link         Link
 	// monotonicOffset is a time.Duration.
 	monotonicOffset atomic.Int64
 
 	files        *vfs.MemFS
 	syncLatency  Latency
+	readLatency  time.Duration
 	diskError    error
 	badSectors   []badSector
 	isDiskHung   bool

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 	"syscall"
+	"time"
 
 	"flowdedup/internal/platform/host"
 )
@@ -18,6 +19,19 @@ type address string
 func (address) Network() string { return "tcp" }
 
 func (a address) String() string { return string(a) }
+
+// Link describes the faults of one machine's network link. The zero value has none.
+type Link struct {
+	// Delay is added to the latency of the data that the machine sends.
+	Delay time.Duration
+	// BytesPerSecond, unless zero, limits what the machine sends on each connection.
+	BytesPerSecond int
+	// RefusesConnections makes the dials of other machines fail.
+	RefusesConnections bool
+}
+
+// SetLink applies link to later writes and dials.
+func (m *Machine) SetLink(link Link) { m.world.applyChange(func() { m.link = link }) }
 
 type listener struct {
 	process *process
@@ -80,7 +94,8 @@ func (p *process) connect(ctx context.Context, destination *Machine, port string
 			return nil, net.ErrClosed
 		case isBlocked || source.isPaused || destination.isPoweredOff:
 			world.changed.Wait()
-		case destination.process == nil || destination.process.listeners[port] == nil:
+		case destination.process == nil || destination.process.listeners[port] == nil,
+			destination.link.RefusesConnections && source != destination:
 			return nil, syscall.ECONNREFUSED
 		default:
 			client, server := newConn(source, source.allocatePort()), newConn(destination, port)

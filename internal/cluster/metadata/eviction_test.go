@@ -1,0 +1,146 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/model"
+)
+
+// editHeartbeats adds edit to the changes of the heartbeats of nodes.
+func (l *controlLoop) editHeartbeats(edit func(*heartbeatRequest), nodes ...model.NodeID) {
+	previous := l.editHeartbeat
+	l.editHeartbeat = func(request *heartbeatRequest) bool {
+		if slices.Contains(nodes, request.Process.Node) {
+			edit(request)
+		}
+		return previous == nil || previous(request)
+	}
+}
+
+func (l *controlLoop) registerNextProcess(node model.NodeID) {
+	member := *l.state.Members[node]
+	member.Process.Incarnation++
+	member.IsDown = false
+	l.requireOperation(operation{Register: newRegistration(member, member.Process.Incarnation-1)})
+}
+
+func (l *controlLoop) requireAllLive(stepCount int) {
+	for range stepCount {
+		l.runSteps(1)
+		require.Empty(l, slices.DeleteFunc(l.state.listMembers(), (*Member).isLive))
+	}
+}
+
+func TestCrashLoopKeepsMemberDownUntilAProcessSurvives(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 5))
+	for crashCount := range 20 {
+		loop.registerNextProcess("node4")
+		require.Equal(t, crashCount >= 3, loop.state.Members["node4"].IsDown)
+		loop.runSteps(2)
+	}
+	require.True(t, loop.state.countLoads()["node4"].isEmpty())
+	loop.runSteps(15)
+	require.NotZero(t, loop.state.countLoads()["node4"].partitionCount)
+}
+
+func TestGracefulRestartsAreNoCrashLoop(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	for range 5 {
+		loop.editHeartbeats(func(r *heartbeatRequest) { r.IsStopping, r.Status.Usage = true, &quota.Report{} }, "node2")
+		loop.runSteps(1)
+		loop.editHeartbeat = nil
+		loop.registerNextProcess("node2")
+		loop.requireAllLive(2)
+	}
+}
+
+func TestSlowReadsEvictOnlyOnceDecisionsAreBehind(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	slowReads := func(r *heartbeatRequest) { r.Status.ReadLatency = 250 * time.Millisecond }
+	loop.editHeartbeats(slowReads, "node1")
+	loop.requireAllLive(60)
+	loop.delayProgress(20*time.Second, "node0", "node1", "node2")
+	loop.editHeartbeats(slowReads, "node1")
+	loop.runSteps(25)
+	require.True(t, loop.state.Members["node1"].IsDown)
+
+	// Neither the end of the lag nor a leader change ends the eviction.
+	loop.editHeartbeat, loop.controller = nil, newController(loop.controller.logger, loop.now)
+	loop.editHeartbeats(slowReads, "node1")
+	for range 90 {
+		loop.runSteps(1)
+		require.True(t, loop.state.Members["node1"].IsDown)
+	}
+}
+
+func TestProbationDoublesWithEachFault(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	for _, expectedSeconds := range []int{5, 10, 20, 40, 40} {
+		loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.WriteLatency = time.Second }, "node1")
+		loop.runSteps(1)
+		loop.editHeartbeat = nil
+		loop.runSteps(expectedSeconds - 1)
+		require.True(t, loop.state.Members["node1"].IsDown)
+		loop.requireAllLive(1)
+	}
+}
+
+func TestInvalidCertificateCostsTheLeadershipEvenIfTheMemberIsNeeded(t *testing.T) {
+	t.Parallel()
+	for _, isNeeded := range []bool{false, true} {
+		state := newTestState(t, 3)
+		state.MetadataGroup.Desired = []model.NodeID{"node0", "node1", "node2"}
+		loop := startControlLoop(t, state)
+		require.EqualValues(t, "node0", loop.state.MetadataGroup.Leader)
+		if isNeeded {
+			loop.dropHeartbeats("node2")
+			loop.runSteps(10)
+		}
+		loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.HasInvalidCertificate = true }, "node0")
+		loop.runSteps(3)
+		require.Zero(t, loop.state.countLoads()["node0"].leaderCount)
+		require.Equal(t, isNeeded, loop.state.IsLive("node0"))
+		require.Equal(t, FaultInvalidCertificate, loop.controller.describeCluster(loop.state, loop.now).Nodes[0].Fault)
+	}
+}
+
+func TestCommonCausesAndSingleReportsEvictNobody(t *testing.T) {
+	t.Parallel()
+	reportNode4 := func(r *heartbeatRequest) { r.UnreachablePeers = []model.NodeID{"node4"} }
+	for name, edit := range map[string]func(*heartbeatRequest){
+		"expired certificates": func(r *heartbeatRequest) { r.Status.HasInvalidCertificate = true },
+		"slow disks":           func(r *heartbeatRequest) { r.Status.ReadLatency = time.Second },
+		"overload":             func(r *heartbeatRequest) { reportNode4(r); r.Status.IsOverloaded = true },
+		"one reporter": func(r *heartbeatRequest) {
+			if r.Process.Node == "node0" {
+				reportNode4(r)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			loop := startControlLoop(t, newTestState(t, 5))
+			loop.delayProgress(30 * time.Second)
+			loop.editHeartbeats(edit, "node0", "node1", "node2")
+			loop.requireAllLive(90)
+		})
+	}
+}
+
+func TestEvictionsAreCapped(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 12))
+	loop.editHeartbeats(func(r *heartbeatRequest) {
+		r.UnreachablePeers = []model.NodeID{"node2", "node3", "node4", "node5"}
+	}, "node0", "node1")
+	loop.runSteps(20)
+	require.Len(t, slices.DeleteFunc(loop.state.listMembers(), (*Member).isLive), 2)
+}

@@ -1,0 +1,119 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+// A heartbeat shows only that small messages from its sender arrive. So while decisions lag or a peer does not answer,
+// nodes probe each other, and report the failures in their heartbeats. A healthy cluster sends no probes.
+
+const (
+	probeInterval = time.Second
+	// A node probes probeTargetCount successors in the order of node IDs, and as many other peers that it suspects.
+	probeTargetCount = 3
+	// A member has FaultUnreachable once minReporterCount peers have reported it for unreachableTimeout, during which it
+	// has sent heartbeats. The reports from a pause or a restart end sooner.
+	minReporterCount   = 2
+	unreachableTimeout = 8 * time.Second
+)
+
+// probePeers maintains s.unreachablePeers until ctx ends.
+func (s *Service) probePeers(ctx context.Context) {
+	var failed []model.NodeID
+	for delay := probeInterval; host.Sleep(ctx, delay) == nil; {
+		state := s.GetState()
+		targets := s.listProbeTargets(state, failed)
+		reached := callEach(ctx, targets, time.Minute, func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
+			if err := s.config.Transport.ProbePeer(ctx, state.GetPeer(node)); err != nil {
+				s.config.Logger.Debug("a peer failed a probe", "peer", node, "error", err)
+				return nil, err
+			}
+			return &node, nil
+		})
+		failed, delay = targets, probeInterval
+		for _, node := range reached {
+			failed = excludeNode(failed, *node)
+		}
+		if len(reached) == 0 {
+			s.unreachablePeers.Store(nil) // This node may be the cause.
+		} else {
+			s.unreachablePeers.Store(new(failed))
+		}
+		if len(failed) == 0 || len(reached) == 0 {
+			delay += time.Duration(state.GetFrontierStep()) * state.Settings.EpochLength
+		}
+	}
+}
+
+// listProbeTargets returns the peers for the round that follows one in which the probes of failed have failed.
+func (s *Service) listProbeTargets(state *State, failed []model.NodeID) []model.NodeID {
+	silent, isLagging := s.config.Transport.ListSilentPeers(), state.GetExcessLag() > lagTolerance
+	if !s.hasLeaderContact() || !isLagging && len(silent)+len(failed)+len(state.Evictions) == 0 {
+		return nil
+	}
+	members := state.listMembers()
+	ownIndex := slices.Index(members, state.Members[s.config.Self.Process.Node])
+	var successors, suspects []model.NodeID
+	for _, member := range slices.Concat(members[ownIndex+1:], members[:max(ownIndex, 0)]) {
+		node := member.Process.Node
+		hasFailed := slices.Contains(failed, node)
+		// Before format version 5, only the leader knows why a member is down.
+		isEvicted := state.GetEvictionFault(node) == FaultUnreachable || hasFailed && !state.AllowsFormat(model.FormatVersion5)
+		if member.IsDown && !isEvicted {
+			continue
+		}
+		isSuccessor := len(successors) < probeTargetCount
+		if isSuccessor {
+			successors = append(successors, node)
+		}
+		if hasFailed || isEvicted && isSuccessor || slices.Contains(silent, member.Address) {
+			suspects = append(suspects, node)
+		}
+	}
+	if !isLagging && len(suspects) == 0 {
+		return nil
+	}
+	return slices.Compact(sortNodes(append(successors, suspects[:min(len(suspects), probeTargetCount)]...)))
+}
+
+func (s *Service) listUnreachablePeers() []model.NodeID {
+	if peers := s.unreachablePeers.Load(); peers != nil {
+		return *peers
+	}
+	return nil
+}
+
+// reachabilityObserver accumulates the time for which a process has sent heartbeats while its peers could not reach it.
+type reachabilityObserver struct {
+	unreachableDuration time.Duration
+	countedUntil        time.Duration
+}
+
+// checkUnreachable reports whether the process has FaultUnreachable. Successful probes reduce the time only gradually,
+// because some succeed on a lossy link.
+func (o *reachabilityObserver) checkUnreachable(isReported bool, lastSeenAt time.Duration) bool {
+	elapsed := min(lastSeenAt-o.countedUntil, leaderCallTimeout)
+	if o.countedUntil = lastSeenAt; !isReported {
+		elapsed = -elapsed
+	}
+	o.unreachableDuration = min(max(o.unreachableDuration+elapsed, 0), unreachableTimeout)
+	return isReported && o.unreachableDuration == unreachableTimeout
+}
+
+// countUnreachableReports returns for each member the number of live peers that cannot reach it.
+func (c *controller) countUnreachableReports(state *State) map[model.NodeID]int {
+	counts := map[model.NodeID]int{}
+	for id, node := range c.nodes {
+		for _, peer := range node.unreachablePeers {
+			if state.IsLive(id) {
+				counts[peer]++
+			}
+		}
+	}
+	return counts
+}

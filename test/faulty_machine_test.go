@@ -1,0 +1,81 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/testkit/simhost"
+	"flowdedup/test/harness"
+	"flowdedup/test/simcluster"
+)
+
+func getSimulatedStatus(t *testing.T, c *simcluster.Cluster, index int) *api.Status {
+	status, err := c.NewClient(index).GetStatus(t.Context())
+	require.NoError(t, err)
+	return status
+}
+
+// sendDistinctFlows sends 20 new flows a second to the node at index, which must accept them.
+func sendDistinctFlows(c *simcluster.Cluster, index int, duration time.Duration) (flowCount int, arrival time.Time) {
+	for range int(duration.Seconds()) {
+		spans := make([]harness.Span, 20)
+		for offset := range spans {
+			flowCount++
+			spans[offset] = harness.Span{Trace: harness.NewTraceID(flowCount), Name: fmt.Sprint("flow-", flowCount)}
+		}
+		arrival = c.SendSpansTo(index, spans...)
+		time.Sleep(time.Second)
+	}
+	return flowCount, arrival
+}
+
+func TestMachineWithAFaultyLinkLosesItsWorkUntilItRecovers(t *testing.T) {
+	t.Parallel()
+	for name, link := range map[string]simhost.Link{
+		"blocked port":  {RefusesConnections: true},
+		"low bandwidth": {BytesPerSecond: 4000},
+		"high latency":  {Delay: 700 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+				status := getSimulatedStatus(t, c, 0)
+				faulty := 1 + slices.IndexFunc(status.Nodes[1:], func(node api.Node) bool { return node.ID != status.Leader })
+				c.Machines[faulty].SetLink(link)
+				c.Machines[faulty].ResetConnections()
+				flowCount, arrival := sendDistinctFlows(c, 0, 90*time.Second)
+				flows := readFlowsByName(c, arrival)
+				require.Less(t, time.Since(arrival), 20*time.Second, "virtual time")
+				require.Len(t, flows, flowCount)
+				require.True(t, flows[fmt.Sprint("flow-", flowCount)].IsNew)
+				status = getSimulatedStatus(t, c, 0)
+				require.Zero(t, status.Nodes[faulty].PartitionCount+status.Nodes[faulty].LeaderCount)
+				require.Contains(t, fmt.Sprint(status.Problems), fmt.Sprintf("Node %q sends heartbeats", c.Machines[faulty]))
+
+				c.Machines[faulty].SetLink(simhost.Link{})
+				time.Sleep(time.Minute)
+				status = getSimulatedStatus(t, c, 0)
+				require.Empty(t, status.Problems)
+				require.NotZero(t, status.Nodes[faulty].PartitionCount)
+			})
+		})
+	}
+}
+
+func TestNodeAcceptsSpansSoonAfterItsDiskRecovers(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		c.Machines[2].SetSyncLatency(simhost.Latency{Min: time.Second, Max: time.Second})
+		for number := 1; getSimulatedStatus(t, c, 0).Nodes[2].State == api.NodeUp; number++ {
+			require.Less(t, number, 60)
+			_ = trySendSpans(t, c, 2, harness.Span{Trace: harness.NewTraceID(number)})
+		}
+		c.Machines[2].SetSyncLatency(simhost.Latency{})
+		time.Sleep(10 * time.Second)
+		sendDistinctFlows(c, 2, 20*time.Second)
+		require.NotZero(t, getSimulatedStatus(t, c, 0).Nodes[2].PartitionCount)
+	})
+}
