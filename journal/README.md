@@ -100,6 +100,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [silent-alerts.md](silent-alerts.md) | Alerts that did not fire |
 | [service-limit-faults.md](service-limit-faults.md) | Service limits that hit the wrong service, or did not hold |
 | [contradictions.md](contradictions.md) | Documents that contradicted each other |
+| [faulty-machines.md](faulty-machines.md) | One machine that sent heartbeats stopped the cluster |
+| [slow-machine.md](slow-machine.md) | One slow machine kept the cluster behind |
 | [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |
 | [export-skips.md](export-skips.md) | The export skipped valid traces, stopped at size and rate limits, and miscounted |
 | [agent-and-clients.md](agent-and-clients.md) | The Collector agent, `send` and the JavaScript exporter lost or damaged spans |

@@ -124,6 +124,14 @@ func TestOverloadIsSurvived(t *testing.T) {
 	})
 }
 
+func TestClusterCatchesUpDespiteASlowMachine(t *testing.T) {
+	program := buildOverloadSimulator(t)
+	program.faults = "slow-machine"
+	runSeeds(t, program, 1, 2, func(result runResult) bool {
+		return assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
+	})
+}
+
 func TestSeedReplaysItsRun(t *testing.T) {
 	program := buildSimulator(t)
 	var hashes []string

@@ -19,7 +19,7 @@ func startFollower() *replica {
 		Membership: newFoundingMembership([]Peer{{Node: "a"}, {Node: "b"}, {Node: "c"}}),
 	}}
 	r := &replica{
-		group: group, id: 1, logger: slog.New(slog.DiscardHandler),
+		service: &Service{}, group: group, id: 1, logger: slog.New(slog.DiscardHandler),
 		log: &raftLog{group: group, slots: []logSlot{{term: 1}, {term: 2}, {term: 2}}},
 	}
 	r.startRaft()

@@ -84,6 +84,7 @@ type observedNode struct {
 	detours          []string
 	unreachablePeers []model.NodeID
 	reachability     reachabilityObserver
+	share            workShare
 	// startedAt is when the leader learned of the process, and crashCount counts the consecutive crashes before it.
 	startedAt  time.Duration
 	crashCount int
@@ -211,10 +212,13 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateGroupLeaders(state)
 	c.updateLossyBuckets(state)
 	c.suspendStalledNodes(state, now)
+	c.updateWorkShares(state, now)
 	c.completeHandovers(state)
 	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }
 	if !c.isAwaitingMembers(state, now) {
-		placePartitions(state, newCandidatePool(state, isAssembler, (*Member).isActive, (*Member).isLive))
+		assemblers := newCandidatePool(state, isAssembler, (*Member).isActive, (*Member).isLive)
+		c.applyWorkShares(assemblers, len(state.Partitions))
+		placePartitions(state, assemblers)
 	}
 	c.maintainCheckpoints(state, now)
 	state.AdvanceIndexWatermark()

@@ -63,7 +63,8 @@ func (s *Service) listProbeTargets(state *State, failed []model.NodeID) []model.
 		node := member.Process.Node
 		hasFailed := slices.Contains(failed, node)
 		// Before format version 5, only the leader knows why a member is down.
-		isEvicted := state.GetEvictionFault(node) == FaultUnreachable || hasFailed && !state.AllowsFormat(model.FormatVersion5)
+		isEvicted := state.GetEvictionFault(node) == FaultUnreachable ||
+			hasFailed && !state.AllowsFormat(model.FormatVersion5)
 		if member.IsDown && !isEvicted {
 			continue
 		}

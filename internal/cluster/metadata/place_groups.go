@@ -42,7 +42,8 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 	holders := newCandidatePool(state, state.isWorker)
 	c.placeReplicas(state, shards, holders, now)
 	mayLead := func(member *Member) bool {
-		return isHealthy(member) && !c.isSuspended(member, now) && !c.nodes[member.Process.Node].status.IsStoringPaused
+		return isHealthy(member) && !c.isSuspended(member, now) && !c.hasReducedShare(member) &&
+			!c.nodes[member.Process.Node].status.IsStoringPaused
 	}
 	leaders := newCandidatePool(state, mayLead)
 	// The only node of a zone holds a replica of every shard, and in return leads fewer.

@@ -9,13 +9,17 @@ import (
 )
 
 // placePartitions balances the partitions over pool, so that loads differ by at most one. A partition
-// moves only if its node has left the pool or has too many.
+// moves only if its node has left the pool or has too many. The loads that pool has initially count as partitions.
 func placePartitions(state *State, pool *candidatePool) {
 	if len(pool.candidates) == 0 {
 		return
 	}
 	if state.Partitions[0].Owner == "" {
 		assignRanges(state, pool)
+	}
+	totalLoad := len(state.Partitions)
+	for _, member := range pool.candidates {
+		totalLoad += member.load
 	}
 	targets := make([]*candidate, len(state.Partitions))
 	for partition, assignment := range state.Partitions {
@@ -29,7 +33,7 @@ func placePartitions(state *State, pool *candidatePool) {
 		targets[partition].load++
 	}
 	// A node that has the checkpoint takes over without a transfer.
-	minLoad := len(targets) / len(pool.candidates)
+	minLoad := totalLoad / len(pool.candidates)
 	for partition, copies := range state.Checkpoints {
 		for _, node := range copies.Holders {
 			if holder := pool.byNode[node]; targets[partition] == nil && holder != nil && holder.load < minLoad {

@@ -52,13 +52,14 @@ func setPanicHandler(handle func(processID uint16))
 
 func main() {
 	nodeCount := flag.Int("nodes", 0, "number of nodes; 0 draws a small cluster")
-	faults := flag.String("faults", "mixed", "fault schedule: mixed, partial-partition or overload")
+	faults := flag.String("faults", "mixed", "fault schedule: mixed, partial-partition, overload or slow-machine")
 	flag.Parse()
 	injectFaults := map[string]func(*cluster){
 		"mixed": (*cluster).injectFaults, "partial-partition": (*cluster).injectLongPartialPartition,
 	}[*faults]
+	runLoad := map[string]func(uint64, *slog.Logger){"overload": runOverload, "slow-machine": runSlowMachine}[*faults]
 	seed, err := strconv.ParseUint(flag.Arg(0), 10, 64)
-	if err != nil || injectFaults == nil && *faults != "overload" ||
+	if err != nil || injectFaults == nil && runLoad == nil ||
 		os.Getenv("GOMAXPROCS") != "1" || os.Getenv("GOGC") != "off" {
 		fmt.Fprintln(os.Stderr, "usage: GOMAXPROCS=1 GOGC=off simulator [-nodes N] [-faults SCHEDULE] SEED")
 		os.Exit(2)
@@ -78,8 +79,8 @@ func main() {
 	}
 	// This fails only if a lower limit is already in force.
 	_ = syscall.Setrlimit(syscall.RLIMIT_DATA, &syscall.Rlimit{Cur: maxMemorySize, Max: maxMemorySize})
-	if *faults == "overload" {
-		runOverload(seed, newHistoryLogger())
+	if runLoad != nil {
+		runLoad(seed, newHistoryLogger())
 		return
 	}
 	runScenario(drawScenario(), injectFaults, newHistoryLogger())

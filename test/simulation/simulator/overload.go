@@ -97,8 +97,8 @@ type overloadRun struct {
 	lastRefusal, lastFloodAttempt time.Time
 }
 
-func runOverload(seed uint64, logger *slog.Logger) {
-	parameters := scenario{
+func newOverloadScenario() scenario {
+	return scenario{
 		NodeCount: 3, ZoneCount: 1, ConcurrentFaultCount: 1,
 		Settings: model.Settings{
 			Window: 30 * time.Second, Bucket: overloadBucket, Lookback: 90 * time.Second, PartitionCount: 48, ShardCount: 3,
@@ -108,7 +108,11 @@ func runOverload(seed uint64, logger *slog.Logger) {
 			"scan": scanCost, "assemble": assemblyCost, "store": storingCost, "refuse": refusalCost,
 		},
 	}
-	run, kind := &overloadRun{cluster: startCluster(parameters, logger)}, clientKinds[seed%uint64(len(clientKinds))]
+}
+
+func runOverload(seed uint64, logger *slog.Logger) {
+	run := &overloadRun{cluster: startCluster(newOverloadScenario(), logger)}
+	kind := clientKinds[seed%uint64(len(clientKinds))]
 	go run.watchInvariants()
 	waitUntil(progressTimeout, run.checkHealth)
 	const warmUpTime = overloadBucket + 10*time.Second

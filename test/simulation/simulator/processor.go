@@ -29,10 +29,12 @@ type processor struct {
 	userCount int
 	// unpaid has, for each kind of work, the time that does not fill a quantum yet.
 	unpaid map[string]time.Duration
+	// slowdown multiplies the cost of all work.
+	slowdown int
 }
 
 func (c *cluster) startProcessor(processID uint16) *priority.Gate {
-	started := &processor{core: make(chan struct{}, 1), unpaid: map[string]time.Duration{}}
+	started := &processor{core: make(chan struct{}, 1), unpaid: map[string]time.Duration{}, slowdown: 1}
 	c.processors[processID] = started
 	return priority.NewGateWithSchedulers(1, started, started)
 }
@@ -44,7 +46,7 @@ func (c *cluster) runWork(kind string, count int) {
 		return
 	}
 	p := c.processors[getCurrentProcess()]
-	cost += p.unpaid[kind]
+	cost = cost*time.Duration(p.slowdown) + p.unpaid[kind]
 	p.unpaid[kind] = cost % quantum
 	for range cost / quantum {
 		p.userCount++

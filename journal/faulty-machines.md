@@ -1,0 +1,39 @@
+# One machine that sent heartbeats stopped the cluster
+
+Independent testers found the first six on real processes, and the simulation the last.
+
+| Bug | How it showed | Cause |
+|---|---|---|
+| `inbound_partition_stops_cluster` | A firewall before one peer port: nothing was sealed, and every node refused spans. | Liveness rested on the node's own calls. The stall was attributed to its callers. |
+| `slow_link_stops_cluster` | The same, with a link of 8 kB/s. | The same. A leader also had to hand over itself, for which a follower needs its whole log. |
+| `crash_loop_stops_cluster` | The same, with a restart every 2 s. | Each registration reset every timer. |
+| `slow_reads_miss_deadline` | 250 ms for each read and fsync: sealing was over 135 s late. | Reads were not measured. All shards waited for that disk, which counted as overload. |
+| `stale_tls_leader_blocks_joins` | No node could rejoin a leader with an expired certificate. | Its open connections kept it the leader. |
+| `blocked_log_stops_cluster` | A full log pipe on the metadata leader stopped all decisions. | The control step logged synchronously while it held the heartbeats' mutex. |
+| Simulation seed 8 | A node closed its OTLP ports 12 s after its disk had recovered. | A slow disk kept a node down for 30 s more, which exceeds its lease. |
+
+## Fix
+
+The leader [evicts](../docs/cluster.md#evictions) a faulty node: it marks the node down, and records why in the metadata, so that neither
+a restart nor a new leader undoes it. The evidence is the peers' probes, the count of crashes, and the node's own report of its disk and
+certificate. Followers depose a leader that is down and does not hand over. The log goes through a bounded queue.
+
+Considered and not built:
+
+- Attributing stalls more exactly. Every stage waits for every node, so progress alone does not show which one is at fault.
+- Constant probes. They would cost idle CPU time, and could evict a node that delays nothing.
+- Closing connections when a certificate expires. A cluster whose certificates expire together would stop at once, and of three nodes, a restarted
+  one needs the faulty node's vote.
+
+## Cost
+
+An eviction marks about 15 s of records `may_be_partial`, like a crash. While decisions lag, each node exchanges up to 192 KiB with its
+successors every 2 s. A node that has crashed three times in a row accepts spans 10 s later. Log lines can be dropped.
+
+## Tests
+
+These failed without the fix: `TestMachineWithAFaultyLinkLosesItsWorkUntilItRecovers`, `TestFollowersDeposeADownLeaderWhoseLogDoesNotArrive`,
+`TestCrashLoopKeepsMemberDownUntilAProcessSurvives`, `TestSlowReadsEvictOnlyOnceDecisionsAreBehind`,
+`TestInvalidCertificateCostsTheLeadershipEvenIfTheMemberIsNeeded`, `TestFullStandardErrorDoesNotBlockTheLogger` and
+`TestNodeAcceptsSpansSoonAfterItsDiskRecovers`. `TestCommonCausesAndSingleReportsEvictNobody` covers the opposite mistake.
+All six scripts passed, with one run each.
