@@ -25,6 +25,36 @@ func TestRefusalWithoutALeaderSurvivesACrash(t *testing.T) {
 	})
 }
 
+// recordVersion4Refusal records a refusal as in a cluster of format version 4, and returns its time.
+func (n *testNode) recordVersion4Refusal() model.Time {
+	view := *n.view.Load()
+	view.state = view.state.clone()
+	view.state.FormatVersion = model.FormatVersion4
+	n.view.Store(&view)
+	refusedAt := n.GetTime()
+	n.RecordRefusal()
+	return refusedAt
+}
+
+func TestRefusalOfVersion4IsCommittedOrSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		leader, others := c.findLeader()
+		node := others[0]
+		refusedAt := node.recordVersion4Refusal()
+		require.True(t, node.GetState().Refusals.containsTime(refusedAt))
+
+		c.crashNodes(leader, others[1])
+		time.Sleep(time.Minute)
+		refusedAt = node.recordVersion4Refusal()
+		c.crashNodes(node)
+		node.start()
+		require.True(t, node.listPendingRefusals().containsTime(refusedAt))
+	})
+}
+
 func TestOutageOfAllNodesCountsAsRefusal(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
@@ -59,6 +89,7 @@ func TestSilenceCountsAsRefusalUntilTheLeaseEnds(t *testing.T) {
 			c.world.Isolate(victim.server)
 			require.NoError(t, victim.WaitForLeaseEnd(c.newContext()))
 			silence.To = victim.GetTime()
+			require.LessOrEqual(t, silence.To.Sub(silence.From), minLeaseDuration+2*time.Second)
 			time.Sleep(time.Minute)
 			refusals := others[0].GetState().Refusals
 			require.True(t, refusals.coversRange(silence), refusals)

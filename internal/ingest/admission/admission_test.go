@@ -18,8 +18,9 @@ import (
 
 const (
 	// serviceTime is the time that modelNode needs for one request.
-	serviceTime     = 5 * time.Millisecond
-	spansPerRequest = 100
+	serviceTime      = 5 * time.Millisecond
+	spansPerRequest  = 100
+	collectorTimeout = 5 * time.Second
 )
 
 // modelNode is a Queue in front of a network and one processor, on the virtual time of package synctest.
@@ -50,7 +51,8 @@ type loadResult struct {
 	// maxDelay is the longest time from the arrival of a body to its answer, and maxLatency that from the headers.
 	maxDelay, maxLatency time.Duration
 	// phaseCounts has the admitted requests that were sent in each half of a slice.
-	phaseCounts [2]int
+	phaseCounts  [2]int
+	clientCounts map[*Client]int // of the answered requests
 }
 
 func getTime() model.Time { return model.Time(time.Now().UnixMilli()) }
@@ -93,7 +95,7 @@ func (n *modelNode) sendRequest(client *Client, timeout time.Duration) *modelReq
 
 // runLoad offers loadFactor times the node's capacity for duration.
 func (n *modelNode) runLoad(loadFactor float64, duration time.Duration) loadResult {
-	n.result = loadResult{}
+	n.result = loadResult{clientCounts: map[*Client]int{}}
 	dueCount := 0.0
 	for range duration / serviceTime {
 		for dueCount += loadFactor; dueCount >= 1; dueCount-- {
@@ -118,6 +120,7 @@ func (n *modelNode) answerRequest() {
 	n.result.maxDelay = max(n.result.maxDelay, time.Since(request.arrivesAt))
 	n.result.maxLatency = max(n.result.maxLatency, time.Since(request.sentAt))
 	n.result.servedCount++
+	n.result.clientCounts[request.Client]++
 	n.load.SpanCount += spansPerRequest
 	n.EndTicket(&request.Ticket, true)
 }
@@ -132,6 +135,7 @@ func TestOverloadKeepsThroughputAndEnds(t *testing.T) {
 					result := node.runLoad(loadFactor, time.Minute)
 					require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.01)
 					require.Less(t, result.maxDelay, 2*time.Second)
+					require.Less(t, result.maxLatency, collectorTimeout)
 					require.True(t, node.IsOverloaded())
 
 					node.runLoad(0.7, 20*time.Second)
@@ -149,7 +153,7 @@ func TestWaitIsBoundedAtTheStartOfOverload(t *testing.T) {
 		node.runLoad(0.1, time.Minute)
 		result := node.runLoad(3, time.Minute)
 		require.Less(t, result.maxDelay, 2*time.Second)
-		require.Less(t, result.maxLatency, 5*time.Second, "the Collector's timeout")
+		require.Less(t, result.maxLatency, collectorTimeout)
 	})
 }
 
@@ -158,7 +162,8 @@ func TestFullMemoryIsOverloadBelowTheTargetDelay(t *testing.T) {
 		node.maxBacklogSize = 20
 		result := node.runLoad(3, time.Minute)
 		require.InEpsilon(t, int(time.Minute/serviceTime), result.servedCount, 0.01)
-		require.LessOrEqual(t, result.maxDelay, 25*serviceTime)
+		require.LessOrEqual(t, result.maxDelay, 21*serviceTime, "the backlog and the request itself")
+		require.Less(t, result.maxLatency, collectorTimeout)
 		require.True(t, node.IsOverloaded())
 	})
 }
@@ -181,7 +186,7 @@ func TestRefusalEndsWithAStall(t *testing.T) {
 		require.False(t, node.IsOverloaded())
 		require.Positive(t, node.runLoad(0.5, time.Minute).refusedCount)
 		node.isStalled = false
-		node.runLoad(0.5, slicePeriod)
+		node.runLoad(0.5, 1500*time.Millisecond)
 		require.Zero(t, node.runLoad(0.5, time.Minute).refusedCount)
 	})
 }
@@ -191,6 +196,18 @@ func TestRequestsOfTheStartOfEachSliceAreAdmitted(t *testing.T) {
 		node.runLoad(3, 15*time.Second)
 		require.Zero(t, node.runLoad(3, time.Minute).phaseCounts[1])
 	})
+}
+
+func TestEveryClientGetsItsShare(t *testing.T) {
+	for _, share := range []float64{0.28, 0.02} {
+		runWithNode(t, 100, func(t *testing.T, node *modelNode) {
+			node.runLoad(1/share, 15*time.Second)
+			result := node.runLoad(1/share, 3*time.Minute)
+			for index := range node.clients {
+				require.InEpsilon(t, result.servedCount/len(node.clients), result.clientCounts[&node.clients[index]], 0.2)
+			}
+		})
+	}
 }
 
 func TestRetryIsAdmittedOnTheSameOrANewConnection(t *testing.T) {

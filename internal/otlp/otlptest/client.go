@@ -161,7 +161,9 @@ func decodeGRPCResponse(t testing.TB, response *http.Response, body []byte) Resp
 	require.NoError(t, proto.Unmarshal(details, &status))
 	var retryInfo errdetails.RetryInfo
 	for _, detail := range status.Details {
-		if !detail.MessageIs(new(errdetails.ErrorInfo)) {
+		if detail.MessageIs(new(errdetails.ErrorInfo)) {
+			require.Regexp(t, "token|ingest right", message, "only a denied credential has an ErrorInfo")
+		} else {
 			require.NoError(t, detail.UnmarshalTo(&retryInfo))
 		}
 	}
