@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,8 @@ type Load struct {
 	stop      context.CancelFunc
 	task      errgroup.Group
 	ledger    *verify.Ledger
+	// workingAPIs has, from VerifyHistory on, the API addresses of the nodes that must answer reads.
+	workingAPIs sync.Map
 }
 
 // LoadOption changes the configuration of StartLoad.
@@ -48,6 +51,10 @@ func (c *Cluster) StartLoad(options ...LoadOption) *Load {
 	require.NoError(c.t, err)
 	loadContext, stop := context.WithCancel(c.t.Context())
 	load := &Load{cluster: c, generator: generator, stop: stop}
+	checks.IsWorking = func(address string) bool {
+		_, isWorking := load.workingAPIs.Load(address)
+		return isWorking
+	}
 	load.task.Go(func() (err error) {
 		load.ledger, err = verify.RunShard(c.t.Context(), loadContext, generator, checks)
 		return err
@@ -102,6 +109,11 @@ func (l *Load) GetEndpointSummary(node *Node) loadgen.EndpointSummary {
 func (l *Load) VerifyHistory() {
 	t := l.cluster.t
 	t.Helper()
+	for _, node := range l.cluster.Nodes {
+		if node.IsRunning() && !node.isPaused {
+			l.workingAPIs.Store(node.API, true)
+		}
+	}
 	l.stop()
 	require.NoError(t, l.task.Wait())
 	report, err := verify.MergeLedgers([]*verify.Ledger{l.ledger})

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -22,6 +23,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"flowdedup/test/knownissues"
 )
 
 // runTimeout, in real time, ends a run in which a busy loop has stopped virtual time.
@@ -116,12 +119,18 @@ func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
 	}
 }
 
-// Each seed has another kind of client.
+// Each seed has another kind of client. A run fails by itself below the figures that the system is known to reach.
 func TestOverloadIsSurvived(t *testing.T) {
-	runSeeds(t, buildOverloadSimulator(t), 1, 5, func(result runResult) bool {
-		t.Logf("seed %d: %s", result.seed, regexp.MustCompile(`msg=overload .*`).Find(result.history))
+	var misses [5]error
+	runSeeds(t, buildOverloadSimulator(t), 1, len(misses), func(result runResult) bool {
+		summary := regexp.MustCompile(`msg=overload .*`).Find(result.history)
+		t.Logf("seed %d: %s", result.seed, summary)
+		if !bytes.Contains(result.history, []byte("msg=targets met=true")) {
+			misses[result.seed-1] = fmt.Errorf("seed %d misses a target: %s", result.seed, summary)
+		}
 		return assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
 	})
+	knownissues.ExpectFailure(t, errors.Join(misses[:]...))
 }
 
 func TestClusterCatchesUpDespiteASlowMachine(t *testing.T) {

@@ -13,7 +13,7 @@ func listSmallLimits() []substitution {
 	return []substitution{
 		setConstant("assembly/client.go", "maxRequestQueries", 7),
 		setConstant("assembly/client.go", "targetPageSize", 3),
-		setConstant("assembly/engine_lookup.go", "maxSkippedLinks", 20),
+		setConstant("assembly/engine_lookup.go", "maxSkippedLinks", 2),
 		setConstant("assembly/reporter.go", "maxReportEntries", 4),
 		setConstant("assembly/checkpoint/log.go", "blockSize", 100),
 		setConstant("assembly/checkpoint/writer.go", "targetPackSize", 512),

@@ -175,3 +175,9 @@ func (w *Workload) GetMaxOffset() time.Duration {
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
+
+// HasService reports whether the profile has a service of that name. It does not know the services of a capture.
+func (w *Workload) HasService(name string) bool {
+	_, exists := w.catalog.serviceIndexes[name]
+	return exists
+}

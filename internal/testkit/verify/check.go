@@ -9,8 +9,8 @@ import (
 
 // checkRecords compares the final state of this shard's records with outcomes and adds them to v.ledger.
 func (v *verifier) checkRecords(outcomes outcomeTable) {
+	v.checkDeadlines()
 	for _, bucket := range v.listBuckets() {
-		v.checkDeadlines(bucket)
 		for _, record := range bucket.records {
 			if record.bucketMs != bucket.startMs || v.timing.getBucketStart(record.windowStartMs) != bucket.startMs {
 				v.addRecordViolation(RuleTime, record, "it is listed in bucket %s", formatTime(bucket.startMs))
@@ -43,34 +43,6 @@ func (v *verifier) checkRecord(record *observedRecord, outcomes outcomeTable) {
 	totals.LinkedTraces += int64(len(record.members) - 1)
 	if representative.spans&rootSpan != 0 && v.workload.IsOnceOnly(representative.trace) {
 		totals.OnceOnlyRecords++
-	}
-}
-
-// sealingSlackMs is the time allowed between storing a bucket's last incomplete shape and sealing it.
-const sealingSlackMs = 10_000
-
-// checkDeadlines checks P2's deadline for the complete records of bucket and for its sealing.
-func (v *verifier) checkDeadlines(bucket *observedBucket) {
-	totals := &v.ledger.Totals
-	endMs := bucket.startMs + v.timing.bucket
-	isOverdue := func(timeMs int64) bool {
-		return v.config.Deadline > 0 && timeMs > endMs+v.config.Deadline.Milliseconds()
-	}
-	isDelayedByIncompleteShapes := false
-	for _, record := range bucket.records {
-		if !record.isComplete {
-			isDelayedByIncompleteShapes = isDelayedByIncompleteShapes || isOverdue(record.storedAtMs+sealingSlackMs)
-			continue
-		}
-		totals.MaxStoreDelayMs = max(totals.MaxStoreDelayMs, record.storedAtMs-endMs)
-		if isOverdue(record.storedAtMs) {
-			v.addRecordViolation(RuleCoverage, record, "stored %d ms after its bucket closed", record.storedAtMs-endMs)
-		}
-	}
-	totals.MaxSealDelayMs = max(totals.MaxSealDelayMs, bucket.sealedMs-endMs)
-	if isOverdue(bucket.lastUnsealedMs-clockToleranceMs) && !isDelayedByIncompleteShapes {
-		v.violations.addViolation(RuleCoverage, "bucket %s was not sealed %d ms after it closed",
-			formatTime(bucket.startMs), bucket.lastUnsealedMs-endMs)
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	// startTimeout limits the retries of the reads that precede the load.
 	startTimeout = 15 * time.Second
 	// A node is skipped after a failed read, so that an unreachable node does not fail every sequence of reads.
-	// It is skipped for longer if the read took idleTimeout.
+	// It is skipped for longer if the read took idleTimeout. verifier.readFromEveryNode skips none.
 	failedSkipCount       = 10
 	unresponsiveSkipCount = 1000
 	// idleTimeout limits the time for which a response may make no progress.
@@ -65,6 +65,7 @@ type apiRecord struct {
 	Fingerprint       hexID          `json:"fingerprint"`
 	IsComplete        bool           `json:"complete"`
 	HasExternalParent bool           `json:"external_parent"`
+	MayBePartial      bool           `json:"may_be_partial"`
 	RootDuration      apiHistogram   `json:"root_duration"`
 	TraceID           hexID          `json:"trace_id"`
 	WindowStart       time.Time      `json:"window_start"`
@@ -100,6 +101,11 @@ func newAPIClient(load *loadgen.Config, config *Config) *apiClient {
 		load: load, transport: load.NewHTTPTransport(), addresses: config.APIs, requestCount: max(0, load.ShardIndex),
 		skipCounts: map[string]int{},
 	}
+}
+
+// withAddress returns a client that reads only from address.
+func (c *apiClient) withAddress(address string) *apiClient {
+	return &apiClient{load: c.load, transport: c.transport, addresses: []string{address}, skipCounts: map[string]int{}}
 }
 
 func (c *apiClient) closeConnections() { c.transport.CloseIdleConnections() }
@@ -157,16 +163,6 @@ func (c *apiClient) readResponse(ctx context.Context, path string, consume func(
 
 func (c *apiClient) getJSON(ctx context.Context, path string, result any) error {
 	return c.readResponse(ctx, path, func(body io.Reader) error { return json.UnmarshalRead(body, result) })
-}
-
-// fetchLateCounts returns an errorCount of -1 if the server has no such counter.
-func (c *apiClient) fetchLateCounts(ctx context.Context, timeout time.Duration) (spanCount, errorCount int64, _ error) {
-	statistics := struct {
-		SpansLate          int64 `json:"spans_late"`
-		SpansLateWithError int64 `json:"spans_late_with_error"`
-	}{SpansLateWithError: -1}
-	err := retryUntil(ctx, timeout, func() error { return c.getJSON(ctx, "/api/v1/stats", &statistics) })
-	return statistics.SpansLate, statistics.SpansLateWithError, err
 }
 
 // readRecords calls visit, concurrently, for at most limit records of the bucket that starts at bucketMs. It returns

@@ -105,6 +105,9 @@ func (v *verifier) checkAbsentMember(
 		isOpenedBeforeEnd = isOpenedBeforeEnd && openingMs < record.bucketMs+v.timing.bucket
 	}
 	source := v.getTraceID(v.workload.GetLinkGroup(path[0]).Source)
+	if record.bucketMs < v.retainedFromMs && !isOpenedBeforeEnd {
+		return // It may have joined after the last read.
+	}
 	if !hasJoinedLater {
 		v.addRecordViolation(RuleContent, record, "the group lacks the end of path %q (links from %s)", openings, source)
 	} else if isOpenedBeforeEnd {

@@ -33,6 +33,16 @@ func (c *apiClient) fetchIdentityHistory(ctx context.Context, timeout time.Durat
 	return history, nil
 }
 
+// updateIdentities reads v.identities.Applied again, and keeps the entries of the buckets that have expired.
+func (v *verifier) updateIdentities(ctx context.Context, timeout time.Duration) error {
+	current, err := v.client.fetchIdentityHistory(ctx, timeout)
+	if err == nil && len(current.Applied) > 0 {
+		isListed := func(identity apiIdentity) bool { return !identity.From.Before(current.Applied[0].From) }
+		v.identities.Applied = append(slices.DeleteFunc(v.identities.Applied, isListed), current.Applied...)
+	}
+	return err
+}
+
 func (h *identityHistory) findIdentity(bucketMs int64) apiIdentity {
 	for _, identity := range slices.Backward(h.Applied) {
 		if identity.From.UnixMilli() <= bucketMs {

@@ -10,7 +10,7 @@ import (
 )
 
 // ledgerHeader starts a ledger file and states its version. docs/formats/ledger.md describes the format.
-const ledgerHeader = "flowdedup ledger 2\n"
+const ledgerHeader = "flowdedup ledger 3\n"
 
 // Totals describes the extent of a check.
 type Totals struct {
@@ -51,6 +51,13 @@ type ExpectedFlow struct {
 	ExampleID          [16]byte
 }
 
+// ExpectedPeriod is the part of Totals.ExpectedTraces whose windows open in the buckets from FirstMs to LastMs.
+type ExpectedPeriod struct {
+	_                  struct{} `cbor:",toarray"`
+	FirstMs, LastMs    int64
+	MinCount, MaxCount int64
+}
+
 // StoredFlow is a record of a sealed bucket.
 type StoredFlow struct {
 	_                    struct{} `cbor:",toarray"`
@@ -68,15 +75,19 @@ type Ledger struct {
 	HasFaults              bool
 	// HasUnsealedBuckets is true if the wait for sealing timed out. The sums are then not final and are not checked.
 	HasUnsealedBuckets bool
-	// ExpiredBeforeMs, unless 0, is the end of the last bucket of the run that retention has removed.
+	// ExpiredBeforeMs, unless 0, is the end of the last bucket of the run that expired before its final read.
 	ExpiredBeforeMs int64
-	// LateSpansBefore and LateSpansAfter are the cluster's spans_late before the load and after sealing.
+	// HasUnattributedLateSpans is true if the late counts may include spans of a flood or another client.
+	HasUnattributedLateSpans bool
+	// LateSpansBefore and LateSpansAfter are the cluster's spans_late before the load and after sealing, without those
+	// of floods and other clients.
 	LateSpansBefore, LateSpansAfter int64
 	// LateErrorsBefore and LateErrorsAfter are its spans_late_with_error, or -1 if the server has no such counter.
 	LateErrorsBefore, LateErrorsAfter int64
 	Totals                            Totals
 	Violations                        Violations
 	Expected                          []ExpectedFlow
+	ExpectedPeriods                   []ExpectedPeriod
 	// Stored has the records whose representatives this shard generated.
 	Stored []StoredFlow
 }

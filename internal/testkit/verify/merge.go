@@ -94,18 +94,42 @@ func validateLedgers(ledgers []*Ledger) error {
 // checkTotals checks the sums over all flows, which are exact even where a trace's flow or bucket is ambiguous.
 func (r *Report) checkTotals(ledgers []*Ledger, violations *violationLog) {
 	hasFaults := slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasFaults })
-	if getExpiredBeforeMs(ledgers) == 0 && !r.ExpectedTraces.containsValue(r.CountedTraces) {
-		violations.addViolation(RuleDurability, "the records count %d traces, but %s were saved",
-			r.CountedTraces, r.ExpectedTraces)
-	}
+	isUnbounded := slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasUnattributedLateSpans })
+	checkTraceCount(ledgers, violations)
 	checkLateCount := func(name string, count int64, expected Range) {
-		if count < expected.Min || count > expected.Max && !hasFaults {
+		if hasFaults {
+			expected.Max *= 2 // A request counts twice if a node fails while logging it.
+		}
+		if count < expected.Min || count > expected.Max && !isUnbounded {
 			violations.addViolation(RuleLateSpans, "%s grew by %d, expected %s", name, count, expected)
 		}
 	}
 	checkLateCount("spans_late", r.CountedLateSpans, r.ExpectedLateSpans)
 	if r.CountedLateErrors != -1 {
 		checkLateCount("spans_late_with_error", r.CountedLateErrors, r.ExpectedLateErrors)
+	}
+}
+
+// checkTraceCount checks the sum of the occurrence counts, from the first bucket on after which none expired unread.
+func checkTraceCount(ledgers []*Ledger, violations *violationLog) {
+	fromMs, count, expected := getExpiredBeforeMs(ledgers), int64(0), Range{}
+	for _, ledger := range ledgers {
+		for _, stored := range ledger.Stored {
+			if stored.BucketMs >= fromMs {
+				count += stored.OccurrenceCount
+			}
+		}
+		for _, period := range ledger.ExpectedPeriods {
+			if period.FirstMs >= fromMs {
+				expected.Min += period.MinCount
+			}
+			if period.LastMs >= fromMs {
+				expected.Max += period.MaxCount
+			}
+		}
+	}
+	if !expected.containsValue(count) {
+		violations.addViolation(RuleDurability, "the records count %d traces, but %s were saved", count, expected)
 	}
 }
 

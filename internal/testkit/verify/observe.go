@@ -21,9 +21,17 @@ type observedBucket struct {
 	lastUnsealedMs, sealedMs int64
 	nextReadTime             time.Time
 	readCount                int
+	// lastOpenTime, unless zero, is the local time before the last poll that showed the bucket open.
+	lastOpenTime time.Time
+	// hasSealedRead is true after a read since sealing, and hasFinalRead if such a read had all records.
+	hasSealedRead, hasFinalRead bool
 
-	mutex   sync.Mutex                // protects records during a read
+	mutex   sync.Mutex                // protects the following fields during a read
 	records map[hexID]*observedRecord // by fingerprint, only this shard's
+	// lastIncompleteMs is the latest stored_at of an incomplete shape of any client. hasTornShapes is true if such a
+	// shape has may_be_partial.
+	lastIncompleteMs int64
+	hasTornShapes    bool
 }
 
 func (v *verifier) getPollInterval() time.Duration {
@@ -48,6 +56,7 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 	var list struct {
 		Buckets []apiBucket `json:"buckets"`
 	}
+	pollTime := time.Now()
 	if err := v.client.getJSON(ctx, "/api/v1/buckets", &list); err != nil {
 		return err
 	}
@@ -62,11 +71,14 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 	var due []*observedBucket
 	for _, listed := range list.Buckets {
 		startMs := listed.Start.UnixMilli()
-		if startMs < max(firstMs, v.ledger.ExpiredBeforeMs) {
+		if startMs < max(firstMs, v.retainedFromMs) {
 			continue
 		}
 		if v.buckets[startMs] == nil {
 			v.buckets[startMs] = &observedBucket{startMs: startMs, records: map[hexID]*observedRecord{}}
+		}
+		if listed.State == "open" {
+			v.buckets[startMs].lastOpenTime = pollTime
 		}
 		if bucket := v.buckets[startMs]; v.updateState(bucket, listed.State, nowMs) {
 			due = append(due, bucket)
@@ -74,30 +86,58 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 	}
 	for _, bucket := range due {
 		bucket.nextReadTime = time.Now().Add(v.config.Bucket / readsPerBucket)
-		if err := v.readBucket(ctx, bucket, v.config.SampleSize); err != nil {
+		if err := v.sampleBucket(ctx, bucket); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// sampleBucket reads SampleSize records of bucket. Of a sealed bucket that can expire before the final read, it reads
+// everything that the checks need.
+func (v *verifier) sampleBucket(ctx context.Context, bucket *observedBucket) error {
+	canExpire := time.Since(v.startTime)+v.config.Bucket+v.config.SealTimeout > v.identities.Retention.Duration
+	if !bucket.isSealed || !canExpire {
+		return v.readBucket(ctx, bucket, v.config.SampleSize)
+	}
+	if err := v.updateIdentities(ctx, 0); err != nil {
+		return err
+	}
+	if err := v.readOtherLateSpans(ctx, bucket.startMs); err != nil {
+		return err
+	}
+	return v.readBucket(ctx, bucket, math.MaxInt)
+}
+
 // removeExpiredBuckets handles a list that starts at listedMs and was read by nowMs. firstMs is the run's first bucket.
+// An expired bucket that has a final read stays in v.buckets, and is checked like a retained one.
 func (v *verifier) removeExpiredBuckets(firstMs, listedMs, nowMs int64) {
-	mayHaveExpired := listedMs+v.identities.Retention.Milliseconds() <= nowMs+clockToleranceMs
-	if listedMs < v.ledger.ExpiredBeforeMs {
+	if listedMs < v.retainedFromMs {
 		v.violations.addViolation(RuleUniqueness, "bucket %s had expired and is listed again", formatTime(listedMs))
-	} else if mayHaveExpired && listedMs > firstMs {
-		v.ledger.ExpiredBeforeMs = listedMs
 	}
-	for _, bucket := range v.listBuckets() {
-		if bucket.startMs >= listedMs {
-			break
-		}
-		if delete(v.buckets, bucket.startMs); !mayHaveExpired {
+	mayHaveExpired := listedMs+v.identities.Retention.Milliseconds() <= nowMs+clockToleranceMs
+	for startMs := max(firstMs, v.retainedFromMs); startMs < listedMs; startMs += v.timing.bucket {
+		bucket := v.buckets[startMs]
+		if bucket != nil && (!mayHaveExpired || v.isRetainedByLocalClock(bucket)) {
 			v.violations.addViolation(RuleUniqueness, "bucket %s has expired before its retention of %s has ended",
-				formatTime(bucket.startMs), v.identities.Retention)
+				formatTime(startMs), v.identities.Retention)
+		}
+		if bucket == nil && !mayHaveExpired {
+			continue // It may precede the cluster. Otherwise its flows are reported as missing.
+		}
+		if v.retainedFromMs = startMs + v.timing.bucket; bucket == nil || !bucket.hasFinalRead {
+			delete(v.buckets, startMs)
+			v.ledger.ExpiredBeforeMs = v.retainedFromMs
+			v.ledger.HasUnattributedLateSpans = v.hasOtherLateSpans()
 		}
 	}
+}
+
+// isRetainedByLocalClock does not depend on cluster time, whose steps age no bucket from format version 5 on.
+func (v *verifier) isRetainedByLocalClock(bucket *observedBucket) bool {
+	const maxSlewPercent = 1
+	minAge := v.identities.Retention.Duration/100*(100-maxSlewPercent) - clockToleranceMs*time.Millisecond
+	return v.identities.FormatVersion >= 5 && time.Since(bucket.lastOpenTime) < minAge
 }
 
 // updateState records that bucket had the given state after nowMs, and reports whether a sample read is due.
@@ -107,7 +147,7 @@ func (v *verifier) updateState(bucket *observedBucket, state string, nowMs int64
 		if !isSealed {
 			v.violations.addViolation(RuleUniqueness, "bucket %s was sealed and is now %q", formatTime(bucket.startMs), state)
 		}
-		return false
+		return !bucket.hasSealedRead
 	case isSealed:
 		bucket.isSealed, bucket.sealedMs = true, nowMs
 		return true
@@ -133,21 +173,51 @@ func (v *verifier) observeFinalState(ctx context.Context) (err error) {
 	}
 	sealed := slices.DeleteFunc(v.listBuckets(), func(bucket *observedBucket) bool { return !bucket.isSealed })
 	for _, bucket := range sealed {
-		err := retryUntil(ctx, v.config.SealTimeout, func() error {
-			err := v.readBucket(ctx, bucket, math.MaxInt)
-			if err != nil && v.pollBuckets(ctx) == nil && bucket.startMs < v.ledger.ExpiredBeforeMs {
-				return nil
-			}
-			return err
-		})
+		err := retryUntil(ctx, v.config.SealTimeout, func() error { return v.readUnlessExpired(ctx, bucket, math.MaxInt) })
 		if err != nil {
 			return err
 		}
 		v.config.Logger.Info("read a bucket", "start", formatTime(bucket.startMs), "records", len(bucket.records))
 	}
+	if len(sealed) > 0 && !v.ledger.HasUnsealedBuckets {
+		v.readFromEveryNode(ctx, sealed)
+	}
 	maps.DeleteFunc(v.buckets, func(_ int64, bucket *observedBucket) bool { return !slices.Contains(sealed, bucket) })
-	v.ledger.LateSpansAfter, v.ledger.LateErrorsAfter, err = v.client.fetchLateCounts(ctx, v.config.SealTimeout)
+	v.ledger.LateSpansAfter, v.ledger.LateErrorsAfter, err = v.fetchLateCounts(ctx, v.config.SealTimeout)
 	return err
+}
+
+func (v *verifier) readUnlessExpired(ctx context.Context, bucket *observedBucket, limit int) error {
+	if bucket.startMs < v.retainedFromMs {
+		return nil
+	}
+	err := v.readBucket(ctx, bucket, limit)
+	if err != nil && v.pollBuckets(ctx) == nil && bucket.startMs < v.retainedFromMs {
+		return nil
+	}
+	return err
+}
+
+// readFromEveryNode reads a sample of the last of the sealed buckets that has records from each working node.
+func (v *verifier) readFromEveryNode(ctx context.Context, sealed []*observedBucket) {
+	const recordCount = 10
+	for len(sealed) > 1 && len(sealed[len(sealed)-1].records) == 0 {
+		sealed = sealed[:len(sealed)-1]
+	}
+	client, deadline := v.client, time.Now().Add(v.config.SealTimeout)
+	defer func() { v.client = client }()
+	for _, address := range client.addresses {
+		v.client = client.withAddress(address)
+		err := retryUntil(ctx, time.Until(deadline), func() error {
+			if !v.config.IsWorking(address) {
+				return nil
+			}
+			return v.readUnlessExpired(ctx, sealed[len(sealed)-1], recordCount)
+		})
+		if err != nil {
+			v.violations.addViolation(RuleCoverage, "records are not readable on %s: %v", address, err)
+		}
+	}
 }
 
 // checkSealed polls once, and fails unless the bucket at lastStartMs and all earlier ones are sealed.
@@ -172,9 +242,11 @@ func (v *verifier) readBucket(ctx context.Context, bucket *observedBucket, limit
 	isWhole, err := v.client.readRecords(ctx, bucket.startMs, limit, func(record *apiRecord) {
 		v.observeRecord(bucket, record)
 	})
+	bucket.hasSealedRead = bucket.hasSealedRead || bucket.isSealed && err == nil
 	if err != nil || !isWhole {
 		return err
 	}
+	bucket.hasFinalRead = bucket.hasFinalRead || bucket.isSealed && limit == math.MaxInt
 	for fingerprint, record := range bucket.records {
 		if record.lastRead != bucket.readCount {
 			v.addRecordViolation(RuleUniqueness, record, "it was readable and has disappeared")

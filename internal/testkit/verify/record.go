@@ -71,6 +71,10 @@ func (v *verifier) observeRecord(bucket *observedBucket, line *apiRecord) {
 	}
 	bucket.mutex.Lock()
 	defer bucket.mutex.Unlock()
+	if !line.IsComplete {
+		bucket.lastIncompleteMs = max(bucket.lastIncompleteMs, current.storedAtMs)
+		bucket.hasTornShapes = bucket.hasTornShapes || line.MayBePartial
+	}
 	if previous := bucket.records[line.Fingerprint]; previous != nil {
 		v.compareReads(previous, current)
 	}

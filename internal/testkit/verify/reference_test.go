@@ -63,6 +63,12 @@ type defect struct {
 	lostFraction, savedRefusalFraction  float64
 	lateCountError, lateErrorCountError int64
 	windowError, sealDelay              time.Duration
+	// delaysOnlyIncomplete limits sealDelay to the buckets that have an incomplete shape.
+	delaysOnlyIncomplete bool
+	// clockStep is added to the time by which buckets are listed and expire, once the first bucket has ended.
+	clockStep time.Duration
+	// failingHost fails every read of records.
+	failingHost string
 }
 
 // referenceServer is a direct in-memory implementation of docs/guarantees.md, with injectable defects.
@@ -71,6 +77,9 @@ type referenceServer struct {
 	// Fractions of the attempts that fail in ways that the guarantees allow.
 	refusalFraction, unknownFraction float64
 	identities                       identityHistory
+	// extraLateCount is the number of late spans of extraLateService that arrive during the run.
+	extraLateService string
+	extraLateCount   int64
 
 	mutex                     sync.Mutex
 	random                    *rand.Rand
@@ -153,7 +162,11 @@ func (s *referenceServer) isClosed(trace *referenceTrace) bool {
 }
 
 func (s *referenceServer) isSealed(start time.Time) bool {
-	return getClusterTime().Sub(start) >= testBucket+testWindow+s.windowError+s.sealDelay
+	delay, isIncomplete := s.sealDelay, func(record referenceRecord) bool { return !record.IsComplete }
+	if s.delaysOnlyIncomplete && !slices.ContainsFunc(s.listRecords(start), isIncomplete) {
+		delay = 0
+	}
+	return getClusterTime().Sub(start) >= testBucket+testWindow+s.windowError+delay
 }
 
 // findNearestWindow returns the window of target that a link from source means, or nil.
@@ -269,6 +282,9 @@ func (s *referenceServer) encodeMembers(record *referenceRecord) (err error) {
 
 func (s *referenceServer) serveRecords(request *http.Request) ([]any, error) {
 	start, err := time.Parse(time.RFC3339, request.PathValue("start"))
+	if start.Before(s.getRetainedStart()) || request.Host == s.failingHost {
+		return nil, errors.New("unreadable")
+	}
 	records := s.listRecords(start)
 	if s.editRecords != nil && len(records) > 0 {
 		records = s.editRecords(records, s.isSealed(start))
@@ -281,12 +297,39 @@ func (s *referenceServer) serveRecords(request *http.Request) ([]any, error) {
 	return lines, err
 }
 
+func (s *referenceServer) getSteppedTime() time.Time {
+	if getClusterTime().Sub(s.traces[0].opening) < testBucket {
+		return getClusterTime()
+	}
+	return getClusterTime().Add(s.clockStep)
+}
+
+func (s *referenceServer) getRetainedStart() time.Time {
+	times := []time.Time{s.traces[0].opening, s.getSteppedTime().Add(-s.identities.Retention.Duration)}
+	return slices.MaxFunc(times, time.Time.Compare).Truncate(testBucket)
+}
+
+func (s *referenceServer) serveLateSpans(*http.Request) ([]any, error) {
+	var late []any
+	if len(s.traces) > 0 {
+		late = append(late, map[string]any{
+			"bucket": s.traces[0].opening.Truncate(testBucket), "service": s.extraLateService, "count": s.extraLateCount,
+		})
+		if s.getRetainedStart().After(s.traces[0].opening) {
+			late = nil
+		}
+	}
+	return []any{map[string]any{"late": late}}, nil
+}
+
 func (s *referenceServer) serveBuckets(*http.Request) ([]any, error) {
 	var buckets []apiBucket
-	for start := s.traces[0].opening.Truncate(testBucket); !start.After(getClusterTime()); start = start.Add(testBucket) {
+	for start := s.getRetainedStart(); !start.After(s.getSteppedTime()); start = start.Add(testBucket) {
 		state := "open"
 		if s.isSealed(start) {
 			state = "sealed"
+		} else if getClusterTime().Sub(start) >= testBucket {
+			state = "closing"
 		}
 		buckets = append(buckets, apiBucket{start, state})
 	}
@@ -297,7 +340,7 @@ func (s *referenceServer) serveStatistics(*http.Request) ([]any, error) {
 	const countBeforeRun = 1000
 	count, errorCount := countBeforeRun+s.lateCount, countBeforeRun+s.lateErrorCount
 	if len(s.traces) > 0 {
-		count += s.lateCountError
+		count += s.lateCountError + s.extraLateCount
 		errorCount += s.lateErrorCountError
 	}
 	return []any{map[string]any{"spans_late": count, "spans_late_with_error": errorCount}}, nil
@@ -306,7 +349,8 @@ func (s *referenceServer) serveStatistics(*http.Request) ([]any, error) {
 func (s *referenceServer) serveSettings(*http.Request) ([]any, error) {
 	return []any{map[string]any{
 		"window": testWindow.String(), "bucket": testBucket.String(), "lookback": testLookback.String(),
-		"tag_keys": getTestTagKeys(), "format_version": 4, "applied": s.identities.Applied,
+		"tag_keys": getTestTagKeys(), "format_version": 5, "applied": s.identities.Applied,
+		"retention": s.identities.Retention,
 	}}, nil
 }
 
@@ -314,7 +358,7 @@ func (s *referenceServer) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	for path, listLines := range map[string]func(*http.Request) ([]any, error){
 		"config": s.serveSettings, "stats": s.serveStatistics, "buckets": s.serveBuckets,
-		"buckets/{start}/representatives": s.serveRecords,
+		"buckets/{start}/representatives": s.serveRecords, "late": s.serveLateSpans,
 	} {
 		mux.HandleFunc("GET /api/v1/"+path, func(writer http.ResponseWriter, request *http.Request) {
 			s.mutex.Lock()

@@ -42,6 +42,7 @@ type replay struct {
 	windows    []window
 	counts     map[countKey]*expectedCount
 	totals     Totals
+	periods    map[Range]Range           // the trace count, by the first and last bucket of a trace ID's windows
 	errorSpans map[int32]loadgen.SpanSet // by flow
 	outcomes   outcomeTable              // shared by all replays, each of which writes only the outcomes of its traces
 }
@@ -53,7 +54,7 @@ func (v *verifier) replayWorkload() outcomeTable {
 	var workers sync.WaitGroup
 	for index := range replays {
 		replays[index] = replay{
-			verifier: v, outcomes: outcomes, errorSpans: map[int32]loadgen.SpanSet{},
+			verifier: v, outcomes: outcomes, errorSpans: map[int32]loadgen.SpanSet{}, periods: map[Range]Range{},
 			pending: map[loadgen.TraceNumber]*pendingTrace{}, counts: map[countKey]*expectedCount{},
 		}
 		workers.Go(func() { replays[index].replayTraces(loadgen.TraceNumber(index), loadgen.TraceNumber(len(replays))) })
@@ -61,6 +62,10 @@ func (v *verifier) replayWorkload() outcomeTable {
 	workers.Wait()
 	for _, r := range replays {
 		v.ledger.Totals.addTotals(r.totals)
+		for period, count := range r.periods {
+			v.ledger.ExpectedPeriods = append(v.ledger.ExpectedPeriods,
+				ExpectedPeriod{FirstMs: period.Min, LastMs: period.Max, MinCount: count.Min, MaxCount: count.Max})
+		}
 	}
 	sum := &replays[0]
 	for _, r := range replays[1:] {
@@ -161,6 +166,12 @@ func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 	result := r.timing.computeOutcome(pending.deliveries, r.windows)
 	r.windows = result.windows
 	r.countWindows(trace, pending.flow, &result)
+	if windows := result.windows; len(windows) > 0 {
+		period := Range{
+			r.timing.getBucketStart(windows[0].opening.Min), r.timing.getBucketStart(windows[len(windows)-1].opening.Max),
+		}
+		r.periods[period] = r.periods[period].addRange(result.windowCount)
+	}
 	totals := &r.totals
 	totals.ExpectedTraces = totals.ExpectedTraces.addRange(result.windowCount)
 	totals.ExpectedLateSpans = totals.ExpectedLateSpans.addRange(result.lateSpans)

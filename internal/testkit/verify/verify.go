@@ -36,11 +36,16 @@ type Config struct {
 
 	Deadline     time.Duration `help:"P2's limit after a bucket closes. Negative: not checked. Default: 2m."`
 	SealTimeout  time.Duration `help:"Time to wait for sealing after the last bucket closes. Default: 10m."`
-	HasFaults    bool          `name:"faults" help:"Nodes fail during the run, so spans_late may overcount."`
+	HasFaults    bool          `name:"faults" help:"Nodes fail during the run: late spans may count twice."`
 	MaxSaveDelay time.Duration `help:"Time after a failed attempt in which a paused node may save it. Default: 2m."`
 	SampleSize   int           `help:"Records per bucket that are read repeatedly during the run. Default: 1000."`
 
-	Logger *slog.Logger `kong:"-"`
+	// HasOtherClients allows late spans of services that the workload does not have.
+	HasOtherClients bool `kong:"-"`
+	// IsWorking reports whether the node of an element of APIs must answer reads after the load. By default every node
+	// must, unless HasFaults is true.
+	IsWorking func(address string) bool `kong:"-"`
+	Logger    *slog.Logger              `kong:"-"`
 }
 
 // clockToleranceMs bounds the difference between the cluster times of two nodes. It is at most 100 ms on
@@ -83,6 +88,9 @@ func (c *Config) applyDefaults(ctx context.Context, load loadgen.Config) error {
 	c.MaxSaveDelay = cmp.Or(c.MaxSaveDelay, 2*time.Minute)
 	c.SampleSize = cmp.Or(c.SampleSize, 1000)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.IsWorking == nil {
+		c.IsWorking = func(string) bool { return !c.HasFaults }
+	}
 	if err := FetchSettings(ctx, &load, c); err != nil {
 		return err
 	}
@@ -120,10 +128,12 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 		timing:   timing{load.Window.Milliseconds(), load.Lookback.Milliseconds(), config.Bucket.Milliseconds()},
 		buckets:  map[int64]*observedBucket{},
 		ledger:   &Ledger{Seed: load.Seed, ShardIndex: load.ShardIndex, ShardCount: load.ShardCount},
+
+		otherLateCounts: map[int64]lateCount{},
 	}
 	defer v.client.closeConnections()
 	var err error
-	if v.ledger.LateSpansBefore, v.ledger.LateErrorsBefore, err = v.client.fetchLateCounts(ctx, startTimeout); err != nil {
+	if v.ledger.LateSpansBefore, v.ledger.LateErrorsBefore, err = v.fetchLateCounts(ctx, startTimeout); err != nil {
 		return nil, err
 	}
 	if v.identities, err = v.client.fetchIdentityHistory(ctx, startTimeout); err != nil {
@@ -136,12 +146,12 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 	if err := v.observeFinalState(ctx); err != nil {
 		return nil, err
 	}
-	if v.identities, err = v.client.fetchIdentityHistory(ctx, config.SealTimeout); err != nil {
+	if err := v.updateIdentities(ctx, config.SealTimeout); err != nil {
 		return nil, err
 	}
 	config.Logger.Info("replaying the workload")
 	v.checkRecords(v.replayWorkload())
-	v.ledger.HasFaults = config.HasFaults || load.CanCauseLateSpans()
+	v.ledger.HasFaults = config.HasFaults
 	v.ledger.Violations = v.violations.Violations
 	return v.ledger, nil
 }
@@ -158,7 +168,12 @@ type verifier struct {
 	violations violationLog
 	ledger     *Ledger
 
-	// identities is read before the load, and again once it is final.
+	// retainedFromMs, unless 0, is the start of the oldest listed bucket, once one of the run has expired.
+	retainedFromMs int64
+	// otherLateCounts has, by bucket, the late spans for which isOtherService is true.
+	otherLateCounts map[int64]lateCount
+
+	// identities is read before the load. Its Applied is updated whenever a bucket is sealed.
 	identities identityHistory
 	// hasAllDurations is false if the cluster had format version 3, in which only roots have durations.
 	hasAllDurations bool

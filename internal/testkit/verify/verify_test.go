@@ -31,8 +31,9 @@ type scenario struct {
 func newScenario(seed uint64) *scenario {
 	return &scenario{
 		server: &referenceServer{
-			random:  rand.New(rand.NewPCG(seed, 0)),
-			windows: map[hexID][]*referenceTrace{}, sources: map[hexID][]*referenceTrace{},
+			random:     rand.New(rand.NewPCG(seed, 0)),
+			identities: identityHistory{Retention: duration{24 * time.Hour}},
+			windows:    map[hexID][]*referenceTrace{}, sources: map[hexID][]*referenceTrace{},
 		},
 		load: loadgen.Config{
 			Endpoints: []string{"a:1", "b:1"}, Seed: seed, Rate: 500, Duration: 12 * time.Second, Flows: 12, BatchSize: 32,
@@ -166,7 +167,7 @@ func TestShardsMergeThroughLedgerFiles(t *testing.T) {
 
 func TestReadLedgerRefusesNewerVersion(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ledger")
-	require.NoError(t, os.WriteFile(path, []byte("flowdedup ledger 3\n"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("flowdedup ledger 4\n"), 0o600))
 	_, err := ReadLedger(path)
 	require.ErrorContains(t, err, "supported version")
 }

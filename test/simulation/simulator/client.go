@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/loadgen"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -21,7 +22,7 @@ const (
 	maxHealthyLatency = time.Second
 	// damageRecoveryTime allows a node to restore the Raft replicas of a quarantined store.
 	damageRecoveryTime = 5 * time.Second
-	// One in durabilitySampleInterval acknowledgements is checked against the disks.
+	// One in durabilitySampleInterval prompt acknowledgements is checked against the disks, and every slow one.
 	durabilitySampleInterval = 16
 )
 
@@ -72,7 +73,8 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	if !isPrompt && target.isHealthySince(startTime) && !c.hasSeveralFaults(startTime) {
 		failRun("availability: a request to the working node %s took %s: %v", target.id, latency, response.Err)
 	}
-	if !isPrompt || rand.N(durabilitySampleInterval) != 0 {
+	if response.Outcome != loadgen.OutcomeAcknowledged || isPrompt && rand.N(durabilitySampleInterval) != 0 ||
+		!isPrompt && c.isReleased(model.Time(response.ArrivalMs)) {
 		return
 	}
 	if response.RejectedSpans > 0 {
@@ -87,6 +89,14 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	if copyCount < 2 {
 		failRun("durability: %s acknowledged a request that is synced on %d machines", target.id, copyCount)
 	}
+}
+
+// isReleased reports whether a request that arrived at arrival has been decided and is no longer needed.
+func (c *cluster) isReleased(arrival model.Time) bool {
+	return slices.ContainsFunc(c.servers, func(s *server) bool {
+		view := s.getView()
+		return view != nil && view.GetState().Cursor.Sub(arrival) > c.Settings.Window+c.Settings.Lookback
+	})
 }
 
 // hasSeveralFaults counts flipped bits as a fault until their files are deleted, since any read can find them.

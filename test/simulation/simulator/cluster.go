@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,10 +14,13 @@ import (
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/node"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -80,9 +84,10 @@ type server struct {
 
 type process struct {
 	*node.Node
-	id     uint16
-	cancel context.CancelFunc
-	exited chan struct{}
+	id        uint16
+	cancel    context.CancelFunc
+	exited    chan struct{}
+	startTime time.Time
 	// mayFail is true if a disk operation of the process may have failed.
 	mayFail  bool
 	isPaused bool
@@ -153,7 +158,7 @@ func (s *server) startNode() {
 		MemoryBudget: 1 << 30, DiskBudget: 1 << 34, IsInsecure: true, Gate: c.startProcessor(started.id),
 		Logger: slog.New(rowFileChecker{c.logger.Handler(), s}).With("on", s.id), Metrics: prometheus.NewRegistry(),
 	})
-	s.process = started
+	s.process, started.startTime = started, time.Now()
 	go pprof.Do(ctx, pprof.Labels("process", fmt.Sprint(s.id, "/", started.id)), func(ctx context.Context) {
 		enterProcess(started.id)
 		started.Logger.Info("process started", "process", started.id)
@@ -165,8 +170,8 @@ func (s *server) startNode() {
 
 func (s *server) handleExit(exited *process, err error, isRequested bool) {
 	exited.Logger.Info("process exited", "error", err)
-	if isExpected := isRequested && err == nil || exited.mayFail || s.isDamaged || s.isRetired; !isExpected {
-		failRun("node %s exited without a disk fault: %v", s.id, err)
+	if isExpected := isRequested && err == nil || s.isCausedByFault(exited, err); !isExpected {
+		failRun("node %s exited with an error that no fault explains: %v", s.id, err)
 	}
 	s.killNode()
 	if !isRequested {
@@ -178,6 +183,16 @@ func (s *server) handleExit(exited *process, err error, isRequested bool) {
 	}
 }
 
+// isCausedByFault reports whether err, with which exited has ended, names a fault that s had.
+func (s *server) isCausedByFault(exited *process, err error) bool {
+	isDiskError := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, errPebblePanic)
+	hadDamage := s.hasDamagedFile() || s.lastDamageTime.After(exited.startTime)
+	return exited.mayFail && isDiskError || hadDamage && pebble.IsCorruptionError(err) ||
+		s.isRetired && errors.Is(err, metadata.ErrRemoved)
+}
+
+var errPebblePanic = errors.New("panic in pebble")
+
 // handlePanic ends only the process if Pebble has raised the panic, which is how it reports some disk
 // errors. Without a disk fault, handleExit then fails the run.
 func (c *cluster) handlePanic(processID uint16) {
@@ -185,7 +200,7 @@ func (c *cluster) handlePanic(processID uint16) {
 	for _, s := range c.servers {
 		if s.process != nil && s.process.id == processID && match != nil {
 			enterProcess(0)
-			s.handleExit(s.process, fmt.Errorf("panic in pebble%s", match[1]), false)
+			s.handleExit(s.process, fmt.Errorf("%w%s", errPebblePanic, match[1]), false)
 			select {}
 		}
 	}

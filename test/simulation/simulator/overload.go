@@ -127,7 +127,7 @@ func runOverload(seed uint64, logger *slog.Logger) {
 			failRun("flood: %v", err)
 		}
 	})
-	checks := verify.Config{HasFaults: true, SealTimeout: 10 * time.Minute, SampleSize: 10}
+	checks := verify.Config{HasOtherClients: true, SealTimeout: 10 * time.Minute, SampleSize: 10}
 	for _, server := range run.servers {
 		checks.APIs = append(checks.APIs, server.addresses.API)
 	}
@@ -240,9 +240,11 @@ func (r *overloadRun) listFingerprints(bucket time.Time, isUnaffected bool) (fin
 	return fingerprints
 }
 
+// checkResult fails the run below the figures that the system reaches. It logs whether it meets the targets.
 func (r *overloadRun) checkResult(kind clientKind) {
 	result, retriesEverySecond := r.result, kind.policy.Exporter == "" && kind.policy.MaxRetryDelay <= time.Second
 	minMeanShare, minWholeShare := 0.8, 0.95
+	r.logger.Info("targets", "met", result.MeanShare >= minMeanShare && result.WholeShare >= minWholeShare)
 	if kind.policy.Exporter != "" {
 		minWholeShare = 0.85 // Each exporter drops from its own queue, at times that the server cannot select.
 	} else if !retriesEverySecond {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -128,6 +129,9 @@ func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.
 	waitUntil(progressTimeout, c.checkHealth)
 
 	verification := verify.Config{HasFaults: true, SealTimeout: progressTimeout, MaxSaveDelay: maxFaultDuration}
+	verification.IsWorking = func(address string) bool {
+		return slices.ContainsFunc(c.listMembers(), func(s *server) bool { return s.addresses.API == address })
+	}
 	if parameters.ConcurrentFaultCount > 1 {
 		verification.Deadline = -1
 	}
