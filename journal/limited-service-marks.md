@@ -27,6 +27,9 @@ it has stored recently. `TestCallerThatIsFirstStoredDuringALimitIsMarked` failed
 What remains: an operation that has never called the limited service in a stored flow starts to, and the exporter drops that span unsent.
 Nothing in the cluster can tell that trace from a whole one.
 
+The filters have a fixed size. At 150,000 rejected traces a second on a node with 768 MiB, their false positives marked half of the
+other records (`limited_flood_saturates_filters`). By calculation, shorter periods would only halve that, so it is a known issue.
+
 ## Cost
 
 Only while a limit rejects spans: one call to each node for each batch of records, a scan of the stored flows every 10 minutes for each

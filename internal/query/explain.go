@@ -63,10 +63,14 @@ func (r *reader) getExplanation(ctx context.Context) (any, error) {
 // has lost the partition without knowing it never gets that far.
 func (r *reader) fetchTraceState(ctx context.Context, id model.TraceID) (assembly.TraceState, error) {
 	requestTime := r.getTime()
-	for {
+	for assembledTo := model.Time(0); ; {
 		state, err := r.Assembly.ExplainTrace(ctx, id)
 		if err != nil || state.Known.To > requestTime {
 			return state, err
+		}
+		if state.Known.To > assembledTo {
+			assembledTo = state.Known.To
+			r.recordProgress()
 		}
 		if host.Sleep(ctx, r.state.Settings.EpochLength/8) != nil {
 			return state, fmt.Errorf("the trace's partition is assembled only up to %s", state.Known.To)
