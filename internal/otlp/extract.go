@@ -30,8 +30,7 @@ type Extractor struct {
 	selections   []uint32
 	cursors      []columns.Cursor
 
-	output    []byte
-	fragments [][]byte
+	output []byte
 }
 
 // selectedSpan has indexes in Extractor.contexts and Extractor.spans.
@@ -39,9 +38,34 @@ type selectedSpan struct{ context, next int32 }
 
 type spanList struct{ first, last, count int32 }
 
-// ExtractTraces returns, for each of ids, a TracesData with the spans of that trace which Scan accepted in request,
-// or nil if there are none. The fragments do not refer to the memory of request, and are valid until the next call.
+// FragmentVisitor receives the TracesData for the ID at index, which is valid during the call. It returns the lowest
+// index that it still needs. Each fragment repeats its resources, so all together can far exceed their request.
+type FragmentVisitor func(index int, fragment []byte) (nextIndex int)
+
+// fragmentList has a fragment or nil for each ID.
+type fragmentList [][]byte
+
+func (l fragmentList) copyFragment(index int, fragment []byte) (nextIndex int) {
+	l[index] = slices.Clone(fragment)
+	return index + 1
+}
+
+// ExtractTraces returns a copy of each fragment of VisitTraces, and nil for the other IDs.
 func (e *Extractor) ExtractTraces(request []byte, ids []model.TraceID) ([][]byte, error) {
+	fragments := make(fragmentList, len(ids))
+	return fragments, e.VisitTraces(request, ids, fragments.copyFragment)
+}
+
+// ExtractFromColumns is ExtractTraces for a record of Columns.
+func (e *Extractor) ExtractFromColumns(
+	record []byte, readDefinition DefinitionReader, ids []model.TraceID,
+) ([][]byte, error) {
+	fragments := make(fragmentList, len(ids))
+	return fragments, e.VisitColumnTraces(record, readDefinition, ids, fragments.copyFragment)
+}
+
+// VisitTraces calls visit, in order, for each of ids that has spans which Scan accepted in request.
+func (e *Extractor) VisitTraces(request []byte, ids []model.TraceID, visit FragmentVisitor) error {
 	e.beginRequest(ids)
 	iterator := newSpanIterator(request)
 	for iterator.readSpan() {
@@ -57,7 +81,7 @@ func (e *Extractor) ExtractTraces(request []byte, ids []model.TraceID) ([][]byte
 			continue
 		}
 		if err := e.parser.parseSpan(span); err != nil {
-			return nil, err
+			return err
 		}
 		if e.parser.getRejection() != "" {
 			continue
@@ -69,20 +93,20 @@ func (e *Extractor) ExtractTraces(request []byte, ids []model.TraceID) ([][]byte
 		e.selectSpan(selection)
 	}
 	if err := iterator.getError(); err != nil {
-		return nil, err
+		return err
 	}
-	return e.writeFragments(func(index int32) ([]byte, error) { return e.requestSpans[index], nil })
+	return e.writeFragments(visit, func(index int32) ([]byte, error) { return e.requestSpans[index], nil })
 }
 
-// ExtractFromColumns is ExtractTraces for a record of Columns. It rebuilds only the spans of ids.
-func (e *Extractor) ExtractFromColumns(
-	record []byte, readDefinition DefinitionReader, ids []model.TraceID,
-) ([][]byte, error) {
+// VisitColumnTraces is VisitTraces for a record of Columns. It rebuilds only the spans of ids.
+func (e *Extractor) VisitColumnTraces(
+	record []byte, readDefinition DefinitionReader, ids []model.TraceID, visit FragmentVisitor,
+) error {
 	e.beginRequest(ids)
 	decoder := &e.decoder
 	decoder.readDefinition = readDefinition
 	if err := decoder.Reset(record); err != nil {
-		return nil, err
+		return err
 	}
 	for column := decoder.GetTraceIDs(); len(column) >= traceIDSize; column = column[traceIDSize:] {
 		e.selections = append(e.selections, *e.traces.findSlot((*model.TraceID)(column)))
@@ -94,17 +118,17 @@ func (e *Extractor) ExtractFromColumns(
 		resource, resourceError := decoder.decodeContext(decoder.Resource)
 		scope, scopeError := decoder.decodeContext(decoder.Scope)
 		if resourceError != nil || scopeError != nil {
-			return nil, errors.Join(resourceError, scopeError)
+			return errors.Join(resourceError, scopeError)
 		}
 		for e.contexts = append(e.contexts, spanContext{resource, scope}); len(e.spans) < len(e.cursors); {
 			e.selectSpan(e.cursors[len(e.spans)].Selection)
 		}
 	}
 	if err := decoder.GetError(); err != nil {
-		return nil, err
+		return err
 	}
 	decoder.prefetchTemplates(e.cursors)
-	return e.writeFragments(func(index int32) ([]byte, error) {
+	return e.writeFragments(visit, func(index int32) ([]byte, error) {
 		if err := decoder.ReadSpanAt(&e.cursors[index]); err != nil {
 			return nil, err
 		}
@@ -117,7 +141,6 @@ func (e *Extractor) beginRequest(ids []model.TraceID) {
 	e.lists = append(e.lists[:0], make([]spanList, len(ids))...)
 	e.spans, e.selections, e.cursors = e.spans[:0], e.selections[:0], e.cursors[:0]
 	e.contexts, e.requestSpans = e.contexts[:0], e.requestSpans[:0]
-	e.fragments = slices.Delete(e.fragments, 0, len(e.fragments))
 }
 
 // selectSpan adds the next span, which has the last context, to the trace with a slot's value of selection.
@@ -133,30 +156,28 @@ func (e *Extractor) selectSpan(selection uint32) {
 }
 
 // writeFragments calls getSpan with indexes in e.spans. It then drops the references to the request.
-func (e *Extractor) writeFragments(getSpan func(index int32) ([]byte, error)) ([][]byte, error) {
+func (e *Extractor) writeFragments(visit FragmentVisitor, getSpan func(index int32) ([]byte, error)) error {
 	defer clear(e.contexts)
 	defer clear(e.requestSpans)
-	unused, totalSize := e.output[:0], 0
-	for traceIndex, list := range e.lists {
-		var fragment []byte
-		if list.count > 0 {
-			builder := traceBuilder{output: unused}
-			for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
-				span, err := getSpan(index)
-				if err != nil {
-					return nil, err
-				}
-				builder.addSpan(e.contexts[e.spans[index].context], span)
-			}
-			fragment = builder.closeContainers()
-			unused, totalSize = fragment[len(fragment):], totalSize+len(fragment)
-		} else if first := int(*e.traces.findSlot(&e.traces.ids[traceIndex])) - 1; first < traceIndex {
-			fragment = e.fragments[first]
+	for traceIndex := 0; traceIndex < len(e.lists); {
+		list := e.lists[*e.traces.findSlot(&e.traces.ids[traceIndex])-1]
+		if list.count == 0 {
+			traceIndex++
+			continue
 		}
-		e.fragments = append(e.fragments, slices.Clip(fragment))
+		builder := traceBuilder{output: e.output[:0]}
+		for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
+			span, err := getSpan(index)
+			if err != nil {
+				return err
+			}
+			builder.addSpan(e.contexts[e.spans[index].context], span)
+		}
+		fragment := builder.closeContainers()
+		if cap(fragment) <= maxOutputBufferSize {
+			e.output = fragment
+		}
+		traceIndex = max(visit(traceIndex, fragment), traceIndex+1)
 	}
-	if totalSize > cap(e.output) && cap(e.output) < maxOutputBufferSize {
-		e.output = make([]byte, 0, min(2*totalSize, maxOutputBufferSize))
-	}
-	return e.fragments, nil
+	return nil
 }

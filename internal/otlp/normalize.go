@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -87,7 +88,7 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 			output = f.appendRepeatedField(output, tag, field, occurrences)
 		case field.kind == messageKind:
 			keepsDefault := message == anyValueMessage || f == normalForm
-			output = f.appendField(output, number, field, mergeOccurrences(occurrences, tag), keepsDefault)
+			output = f.appendField(output, number, field, mergeRecursively(field.message, occurrences, tag), keepsDefault)
 		default:
 			output = f.appendField(output, number, field, data[extent.lastValue:extent.end], message == anyValueMessage)
 		}
@@ -102,8 +103,7 @@ func (f form) appendMessage(output []byte, message messageType, data []byte) []b
 func (f form) appendRepeatedField(output []byte, tag uint64, field *fieldSchema, data []byte) []byte {
 	for reader := (fieldReader{data: data}); ; {
 		if field.message == keyValueMessage {
-			end := skipShortFields(data, reader.end, byte(tag))
-			output, reader.end = appendScalarAttributes(output, data[:end], reader.end)
+			output, reader.end = appendScalarAttributes(output, data, reader.end, byte(tag))
 		}
 		if !reader.findField(tag) {
 			return output
@@ -130,20 +130,32 @@ func appendUnknownFields(output []byte, message messageType, data []byte) []byte
 
 // appendSortedEntries appends the label form of a valid KeyValueList.
 func appendSortedEntries(output, list []byte) []byte {
-	type entry struct{ key, attribute []byte }
-	entries := make([]entry, 0, 8)
-	field := keyValueListMessage.findField(tagMapEntry >> 3)
+	// An entry can have 5 bytes, so slices would take ten times the size of list.
+	type entry struct{ offset, keyStart, keyEnd uint32 }
+	field, entryCount, keysSize := keyValueListMessage.findField(tagMapEntry>>3), 0, 0
 	for reader := (fieldReader{data: list}); reader.findField(tagMapEntry); {
-		// Entries without a key sort first. They can be as short as two bytes, so they are not buffered.
+		// Entries without a key sort first.
 		if key := findLastValue(reader.getValue(), tagKey); len(key) == 0 {
 			output = labelForm.appendField(output, tagMapEntry>>3, field, reader.getValue(), true)
 		} else {
-			entries = append(entries, entry{repairUTF8(key), reader.getValue()})
+			entryCount, keysSize = entryCount+1, keysSize+len(key)
 		}
 	}
-	slices.SortStableFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
+	entries, keys := make([]entry, 0, entryCount), make([]byte, 0, keysSize)
+	for reader, offset := (fieldReader{data: list}), 0; reader.findField(tagMapEntry); offset = reader.end {
+		if key := repairUTF8(findLastValue(reader.getValue(), tagKey)); len(key) > 0 {
+			entries = append(entries, entry{uint32(offset), uint32(len(keys)), uint32(len(keys) + len(key))})
+			keys = append(keys, key...)
+		}
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		return cmp.Or(bytes.Compare(keys[a.keyStart:a.keyEnd], keys[b.keyStart:b.keyEnd]), cmp.Compare(a.offset, b.offset))
+	})
+	output = slices.Grow(output, len(list))
 	for _, entry := range entries {
-		output = labelForm.appendField(output, tagMapEntry>>3, field, entry.attribute, true)
+		reader := fieldReader{data: list, end: int(entry.offset)}
+		reader.findField(tagMapEntry)
+		output = labelForm.appendField(output, tagMapEntry>>3, field, reader.getValue(), true)
 	}
 	return output
 }
@@ -192,22 +204,6 @@ func isNormalScalar(value []byte) bool {
 		return len(value) == 2 || value[len(value)-1] != 0
 	}
 	return !math.IsNaN(math.Float64frombits(decodeNumber(doubleKind, value[1:])))
-}
-
-// mergeOccurrences returns the value of a singular message field: the concatenation of its occurrences in parent.
-// It allocates only if there are several.
-func mergeOccurrences(parent []byte, tag uint64) (merged []byte) {
-	for reader, index := (fieldReader{data: parent}), 0; reader.findField(tag); index++ {
-		switch index {
-		case 0:
-			merged = reader.getValue()
-		case 1:
-			merged = slices.Concat(merged, reader.getValue())
-		default:
-			merged = append(merged, reader.getValue()...)
-		}
-	}
-	return merged
 }
 
 // repairUTF8 replaces each invalid byte of text with U+FFFD. It returns text itself if that is valid.

@@ -29,7 +29,7 @@ func appendCommonMessage(output []byte, message messageType, data []byte, depth 
 		}
 		for reader := (fieldReader{data: data[:extent.end], end: int(extent.start)}); ; {
 			if field.message == keyValueMessage {
-				output, reader.end = appendScalarAttributes(output, reader.data, reader.end)
+				output, reader.end = appendScalarAttributes(output, reader.data, reader.end, data[extent.start])
 			}
 			if reader.end == len(reader.data) {
 				break
@@ -91,10 +91,14 @@ func (f *fieldExtents) locateFields(message messageType, data []byte) bool {
 
 // skipShortFields skips the fields of under 128 bytes from data[offset] on that have tag.
 func skipShortFields(data []byte, offset int, tag byte) int {
-	for offset+2 <= len(data) && data[offset] == tag && int(data[offset+1]) < min(0x80, len(data)-offset-1) {
+	for isShortField(data, offset, tag) {
 		offset += 2 + int(data[offset+1])
 	}
 	return offset
+}
+
+func isShortField(data []byte, offset int, tag byte) bool {
+	return offset+2 <= len(data) && data[offset] == tag && int(data[offset+1]) < min(0x80, len(data)-offset-1)
 }
 
 // hasNormalPrefix reports whether the current field, which starts at offset, has the wire type of field, and a
@@ -127,20 +131,23 @@ func classifyValue(kind fieldKind, value []byte) (isNormal, isDefault bool) {
 	return string(appendNumber(buffer[:0], kind, number)) == string(value), number == 0
 }
 
-// appendScalarAttributes takes data that has only attributes of one field from offset on. It appends the first of them,
-// key first, while they are valid and no form changes their key or their value. It returns the offset of the next.
-func appendScalarAttributes(output, data []byte, offset int) (extended []byte, end int) {
-	shift := len(output) - offset
-	for asciiEnd := offset; offset < len(data) && data[offset+1] < 0x80; {
+// appendScalarAttributes appends the attributes with tag from data[offset] on, key first, while they are valid and no
+// form changes their key or their value. It returns the offset of the next field, in time linear in what it appends.
+func appendScalarAttributes(output, data []byte, offset int, tag byte) (extended []byte, end int) {
+	shift, start := len(output)-offset, offset
+	for asciiEnd := offset; isShortField(data, offset, tag); {
 		end := offset + 2 + int(data[offset+1])
-		// Tags and short lengths are ASCII too, so one pass validates the strings of many attributes.
-		if asciiEnd <= offset {
-			asciiEnd = skipASCII(data, offset)
-		}
 		attribute := data[offset+2 : end]
 		key, value := splitScalarAttribute(attribute)
-		if len(key) == 0 ||
-			(end > asciiEnd || value[0] != tagStringValue) && (!isValidUTF8(key) || !isNormalScalar(value)) {
+		if len(key) == 0 {
+			break
+		}
+		// Tags and short lengths are ASCII too, so one pass validates the strings of many attributes.
+		if asciiEnd <= offset {
+			const minPassSize = 512
+			asciiEnd = skipASCII(data[:min(offset+max(offset-start, minPassSize), len(data))], offset)
+		}
+		if (end > asciiEnd || value[0] != tagStringValue) && (!isValidUTF8(key) || !isNormalScalar(value)) {
 			break
 		}
 		// The attributes that start with their key are copied together.

@@ -30,6 +30,13 @@ func TestOccurrencesOfOneofMembersAreNormalizedLikeProtobuf(t *testing.T) {
 				data, expected := slices.Concat(first, second, third), &commonpb.AnyValue{}
 				require.NoError(t, proto.Unmarshal(data, expected))
 				require.Equal(t, encodeValue(expected), normalForm.appendMessage(nil, anyValueMessage, data), "%v", expected)
+				// Two occurrences of the enclosing array make mergeInPlace handle data.
+				const tagArray, tagElement = 5<<3 | 2, 1<<3 | 2
+				unknownField := []byte{15 << 3, 1}
+				data = appendBytesField(nil, tagElement, slices.Concat(first, unknownField, second, third, unknownField))
+				data = slices.Repeat(appendBytesField(nil, tagArray, data), 2)
+				require.NoError(t, proto.Unmarshal(data, expected))
+				require.Equal(t, encodeValue(expected), normalForm.appendMessage(nil, anyValueMessage, data), "%v", expected)
 			}
 		}
 	}

@@ -48,7 +48,7 @@ func appendJSONObject(output []byte, message messageType, data []byte) (extended
 		case field.isRepeated:
 			output, isValid = appendJSONArray(output, field, tag, occurrences)
 		default:
-			output, isValid = appendJSONObject(output, field.message, mergeOccurrences(occurrences, tag))
+			output, isValid = appendJSONObject(output, field.message, mergeRecursively(field.message, occurrences, tag))
 		}
 	}
 	if separator == '{' {

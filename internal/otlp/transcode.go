@@ -27,6 +27,9 @@ type transcoder struct {
 	jsonReader
 	invalidValues
 	output []byte
+	// warningEnd is an offset in output at or before the end of the note about an ignored key, or zero without one. Scan
+	// reports only the first, and each is ten times the size of the smallest container that causes it.
+	warningEnd int
 }
 
 // TranscodeJSON appends the protobuf encoding of an OTLP/JSON request to output. Like the OpenTelemetry Collector,
@@ -58,7 +61,7 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 		return t.skipInvalidValue(message.isContainer() || message == spanMessage, "an object")
 	}
 	var ignoredKey string
-	firstSpan := t.spanCount
+	firstChild := t.childCount
 	for isFirst := true; !t.skipByte('}'); isFirst = false {
 		if !isFirst && !t.skipByte(',') {
 			return t.newSyntaxError()
@@ -83,8 +86,9 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 			return err
 		}
 	}
-	if ignoredKey != "" && t.spanCount == firstSpan {
+	if ignoredKey != "" && t.childCount == firstChild && t.warningEnd == 0 {
 		t.output = appendNote(t.output, formatIgnoredField(message, fmt.Sprintf("key %.80q", ignoredKey)))
+		t.warningEnd = len(t.output)
 	}
 	return nil
 }

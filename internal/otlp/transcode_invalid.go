@@ -15,21 +15,24 @@ type invalidValues struct {
 	firstError error
 	// noteEnd is an offset in the output at or before the end of the note with firstError, or zero without a note.
 	noteEnd int
-	// spanCount counts the spans that have been read.
-	spanCount int
+	// spanCount counts the spans that have been read, and childCount the containers too.
+	spanCount, childCount int
 }
 
 // transcodeChild transcodes a span or a container, or placeholders for its spans if it has an invalid value.
 func (t *transcoder) transcodeChild(message messageType) error {
 	start, firstSpan, isParentInvalid := len(t.output), t.spanCount, t.hasInvalidValue
 	t.hasInvalidValue = false
-	if message == spanMessage {
+	if t.childCount++; message == spanMessage {
 		t.spanCount++
 	}
 	err := t.transcodeMessage(message, 0)
 	if t.hasInvalidValue {
 		if t.output = t.output[:start]; t.noteEnd > start {
 			t.noteEnd = 0
+		}
+		if t.warningEnd > start {
+			t.warningEnd = 0
 		}
 		t.appendPlaceholders(message, t.spanCount-firstSpan)
 	}

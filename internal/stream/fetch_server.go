@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -41,20 +42,18 @@ type extractCall struct {
 	size  int
 }
 
-// addFragments copies the fragments of the keys from firstIndex on.
-func (c *extractCall) addFragments(firstIndex int, fragments [][]byte) {
+// addFragment copies the fragment of the key at index, and reports whether there is room for another.
+func (c *extractCall) addFragment(index int, fragment []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for offset, fragment := range fragments {
-		if fragment == nil || c.size >= c.sizeLimit {
-			continue
-		}
+	if c.size < c.sizeLimit {
 		size, last := fragmentHeaderSize+len(fragment), len(c.parts)-1
 		if last < 0 || cap(c.parts[last])-len(c.parts[last]) < size {
 			c.parts, last = append(c.parts, bufferpool.Get(max(size, responsePartSize))[:0]), last+1
 		}
-		c.parts[last], c.size = appendFragment(c.parts[last], firstIndex+offset, fragment), c.size+size
+		c.parts[last], c.size = appendFragment(c.parts[last], index, fragment), c.size+size
 	}
+	return c.size < c.sizeLimit
 }
 
 func (c *extractCall) isFull() bool {
@@ -116,7 +115,7 @@ func (s *Service) subscribeToLog(directory *epochlog.Directory, keys subscriptio
 	call := keys.call
 	for keys.to > keys.from && int(call.keys[keys.to-1].Ordinal) >= len(directory.Records) {
 		if keys.to--; len(directory.Records) > 0 {
-			call.addFragments(keys.to, [][]byte{{}})
+			call.addFragment(keys.to, nil)
 		}
 	}
 	for from, to := keys.from, keys.from; from < keys.to; from = to {
@@ -170,14 +169,21 @@ func (s *Service) runExtraction(e *extraction) {
 		}
 		s.config.Gate.YieldToRequests()
 		s.metrics.extractedRequests.Inc()
-		fragments, err := extractor.ExtractTraces(ordinals, ids)
-		if s.reportReadError(e.key.Key, err); err != nil {
-			continue
+		s.reportReadError(e.key.Key, extractor.VisitTraces(ordinals, ids, newFragmentVisitor(receivers)))
+	}
+}
+
+// newFragmentVisitor returns the visitor for the concatenated keys of receivers. It skips those of a full call.
+func newFragmentVisitor(receivers []subscription) otlp.FragmentVisitor {
+	end := receivers[0].to - receivers[0].from
+	return func(index int, fragment []byte) (nextIndex int) {
+		for index >= end {
+			receivers = receivers[1:]
+			end += receivers[0].to - receivers[0].from
 		}
-		for _, receiver := range receivers {
-			count := receiver.to - receiver.from
-			receiver.call.addFragments(receiver.from, fragments[:count])
-			fragments = fragments[count:]
+		if receivers[0].call.addFragment(receivers[0].to-(end-index), fragment) {
+			return index + 1
 		}
+		return end
 	}
 }

@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
@@ -78,5 +80,42 @@ func TestIndexReadIsBoundedInBytes(t *testing.T) {
 		indexes, err := c.standby.service.ReadIndexes(t.Context(), epochs[0], epochs[0], partitions)
 		require.NoError(t, err)
 		require.Greater(t, indexes.GetSize(), linkCount*2*len(model.TraceID{}))
+	})
+}
+
+// appendLargeRequest returns the position of request, which has the trace with number 1 and is the first of its epoch.
+func (c *testCluster) appendLargeRequest(request []byte) model.Position {
+	var batch summary.Batch
+	_, err := new(otlp.Scanner).Scan(request, c.writer.service.GetRules(), &batch)
+	require.NoError(c.t, err)
+	arrival, err := c.appendPayload(otlp.Payload{Data: request}, &batch)
+	require.NoError(c.t, err)
+	settings := c.metadata.GetState().Settings
+	epoch, partition := settings.GetEpoch(arrival), otlptest.NewTraceID(1).GetPartition(settings.PartitionCount)
+	indexes, err := c.standby.service.ReadIndexes(c.t.Context(), epoch, epoch, []model.Partition{partition})
+	require.NoError(c.t, err)
+	return model.Position{Epoch: epoch, Stream: indexes.GetSlices(epoch, 0)[0].Stream}
+}
+
+func TestFetchStopsCopyingASharedResourceAtItsLimit(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		const traceCount, resourceSize = 20_000, 16_000
+		var spans [][]byte
+		for number := range uint64(traceCount) {
+			spans = append(spans, otlptest.EncodeSpan(number+1, 1))
+		}
+		resource := otlptest.EncodeResource("shop", otlptest.EncodeAttribute(1, strings.Repeat("k", resourceSize)))
+		positions := []model.Position{
+			c.appendLargeRequest(otlptest.EncodeField(1, resource, otlptest.EncodeField(2, spans...))),
+		}
+		var locations []stream.TraceLocation
+		for number := range uint64(traceCount) {
+			locations = append(locations, stream.TraceLocation{ID: otlptest.NewTraceID(number + 1), Positions: positions})
+		}
+		size := otlptest.MeasureAllocation(func() {
+			_, err := c.standby.service.FetchTraces(t.Context(), locations, 1<<20)
+			require.ErrorIs(t, err, stream.ErrTooLarge)
+		})
+		require.Less(t, size, traceCount*resourceSize/4)
 	})
 }

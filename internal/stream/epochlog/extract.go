@@ -45,28 +45,24 @@ func (e *Extractor) Close() {
 	*e = Extractor{}
 }
 
-// ExtractTraces returns what otlp.Extractor.ExtractTraces returns for the request with ordinals[0]. The other ordinals
-// ascend, and are those of the next calls: it reads the nearby ones ahead.
-func (e *Extractor) ExtractTraces(ordinals []uint32, ids []model.TraceID) (fragments [][]byte, err error) {
+// VisitTraces is otlp.Extractor.VisitTraces for the request with ordinals[0]. The other ordinals ascend, and are those
+// of the next calls: it reads the nearby ones ahead.
+func (e *Extractor) VisitTraces(ordinals []uint32, ids []model.TraceID, visit otlp.FragmentVisitor) error {
 	location := e.directory.Records[ordinals[0]]
 	// A short file or a bad sector must not hide the intact records before it.
 	if !e.pages.hasRecord(location) && e.readAhead(ordinals) != nil {
 		if err := e.readAhead(ordinals[:1]); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	record, err := e.pages.getRecord(e.directory.Key, location)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if record.Compression == otlp.Columns {
-		return e.spans.ExtractFromColumns(record.Payload, e.readDefinition, ids)
+		return e.spans.VisitColumnTraces(record.Payload, e.readDefinition, ids, visit)
 	}
-	err = record.useRequest(func(request []byte) error {
-		fragments, err = e.spans.ExtractTraces(request, ids)
-		return err
-	})
-	return fragments, err
+	return record.useRequest(func(request []byte) error { return e.spans.VisitTraces(request, ids, visit) })
 }
 
 // readAhead replaces e.pages with the records of ordinals, up to the first gap above maxReadGap.

@@ -55,7 +55,11 @@ func (l *testLog) listFailures(t *testing.T, store *Store, ordinals ...uint32) (
 	defer extractor.Close()
 	for index, ordinal := range ordinals {
 		ids := []model.TraceID{otlptest.NewTraceID(uint64(ordinal) + 1)}
-		actual, err := extractor.ExtractTraces(ordinals[index:], ids)
+		actual := make([][]byte, len(ids))
+		err := extractor.VisitTraces(ordinals[index:], ids, func(index int, fragment []byte) int {
+			actual[index] = slices.Clone(fragment)
+			return index + 1
+		})
 		if err != nil {
 			require.ErrorIs(t, err, ErrMissing)
 			failures = append(failures, ordinal)

@@ -1,6 +1,8 @@
 package epochlog
 
 import (
+	"cmp"
+
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -45,11 +47,14 @@ func (l *logScanner) visitTraces(record []byte, extractor *otlp.Extractor, visit
 			ids, isListed[id] = append(ids, id), true
 		}
 	}
-	fragments, err := extractor.ExtractFromColumns(record, l.getEntry, ids)
-	for index := 0; err == nil && index < len(fragments); index++ {
-		err = visit(fragments[index])
-	}
-	return err
+	var visitError error
+	err := extractor.VisitColumnTraces(record, l.getEntry, ids, func(index int, fragment []byte) int {
+		if visitError = visit(fragment); visitError != nil {
+			return len(ids)
+		}
+		return index + 1
+	})
+	return cmp.Or(err, visitError)
 }
 
 // MoveFile moves file to destination, which must be on the same file system. It syncs neither directory.
