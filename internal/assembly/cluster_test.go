@@ -253,9 +253,15 @@ func (c *testCluster) ReadIndexes(_ context.Context, first, last model.Epoch, id
 	return testIndexes{history: c.history, partitions: ids}, nil
 }
 
-func (c *testCluster) ListServices(context.Context, model.StreamID, model.Epoch) ([]summary.Service, error) {
+func (c *testCluster) ListServices(
+	_ context.Context, _ model.StreamID, _ model.Epoch, hashes []summary.ServiceHash,
+) ([]summary.Service, error) {
 	c.listingCount.Add(1)
-	return slices.Collect(maps.Keys(c.history.services)), nil
+	hashes = slices.Sorted(slices.Values(hashes))
+	return slices.DeleteFunc(slices.Collect(maps.Keys(c.history.services)), func(service summary.Service) bool {
+		_, isRequested := slices.BinarySearch(hashes, service.Hash)
+		return !isRequested
+	}), nil
 }
 
 func (c *testCluster) SubmitReport(_ context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {

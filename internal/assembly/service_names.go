@@ -44,7 +44,10 @@ func (s *Service) listLateCounts(
 	ctx context.Context, services map[summary.ServiceHash]*lateService,
 ) (counts []model.LateCount, _ error) {
 	names := map[summary.ServiceHash]string{otherServicesHash: model.OtherServices}
-	isListed := map[indexKey]bool{}
+	unlisted := map[indexKey][]summary.ServiceHash{}
+	for hash, service := range services {
+		unlisted[service.index] = append(unlisted[service.index], hash)
+	}
 	for _, hash := range slices.Sorted(maps.Keys(services)) {
 		s.config.Gate.YieldToRequests()
 		service := services[hash]
@@ -52,8 +55,8 @@ func (s *Service) listLateCounts(
 		if !isKnown {
 			name, isKnown = s.serviceNames.findName(hash)
 		}
-		if !isKnown && !isListed[service.index] {
-			listed, err := s.config.Indexes.ListServices(ctx, service.index.stream, service.index.epoch)
+		if hashes := unlisted[service.index]; !isKnown && hashes != nil {
+			listed, err := s.config.Indexes.ListServices(ctx, service.index.stream, service.index.epoch, hashes)
 			if err != nil && !errors.Is(err, stream.ErrReleased) {
 				return nil, err
 			}
@@ -63,7 +66,7 @@ func (s *Service) listLateCounts(
 					s.serviceNames.addService(candidate)
 				}
 			}
-			name, isListed[service.index] = names[hash], true
+			name, unlisted[service.index] = names[hash], nil
 		}
 		service.count.Service = name
 		if !s.config.View.GetState().AllowsFormat(model.FormatVersion4) {

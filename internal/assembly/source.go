@@ -11,7 +11,9 @@ import (
 // IndexSource reads epoch indexes, with the contracts of the methods of stream.Service.
 type IndexSource interface {
 	ReadIndexes(ctx context.Context, first, last model.Epoch, partitions []model.Partition) (Indexes, error)
-	ListServices(ctx context.Context, id model.StreamID, epoch model.Epoch) ([]summary.Service, error)
+	ListServices(
+		ctx context.Context, id model.StreamID, epoch model.Epoch, hashes []summary.ServiceHash,
+	) ([]summary.Service, error)
 }
 
 // Indexes has the contracts of the methods of stream.Indexes.

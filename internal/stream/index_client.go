@@ -176,10 +176,11 @@ func (r *indexRead) addResponse(response *readRunsResponse, err error) error {
 	return nil
 }
 
-// ListServices returns the names for the service hashes in one epoch of a stream. It fails like
-// ReadIndexes.
-func (s *Service) ListServices(ctx context.Context, id model.StreamID, epoch model.Epoch) ([]summary.Service, error) {
-	read := &serviceRead{transport: s.config.Transport, key: epochlog.Key{Stream: id, Epoch: epoch}}
+// ListServices returns the names for hashes in one epoch of a stream, and possibly others. It fails like ReadIndexes.
+func (s *Service) ListServices(
+	ctx context.Context, id model.StreamID, epoch model.Epoch, hashes []summary.ServiceHash,
+) ([]summary.Service, error) {
+	read := &serviceRead{transport: s.config.Transport, key: epochlog.Key{Stream: id, Epoch: epoch}, hashes: hashes}
 	if err := s.runRead(ctx, read); err != nil || read.services == nil {
 		return nil, err
 	}
@@ -189,6 +190,7 @@ func (s *Service) ListServices(ctx context.Context, id model.StreamID, epoch mod
 type serviceRead struct {
 	transport *transport.Transport
 	key       epochlog.Key
+	hashes    []summary.ServiceHash
 	services  *[]summary.Service
 }
 
@@ -205,6 +207,6 @@ func (r *serviceRead) listPendingStreams(state *metadata.State) ([]*metadata.Str
 }
 
 func (r *serviceRead) readFromHolder(ctx context.Context, peer transport.Peer, _ []model.StreamID) (err error) {
-	r.services, err = listServicesMethod.Call(ctx, r.transport, peer, &r.key)
+	r.services, err = listServicesMethod.Call(ctx, r.transport, peer, &listServicesRequest{r.key, r.hashes})
 	return err
 }

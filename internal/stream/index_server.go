@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ var (
 	readRunsMethod = transport.Method[readRunsRequest, readRunsResponse]{
 		Name: "stream.ReadRuns", Lane: transport.BulkLane,
 	}
-	listServicesMethod = transport.Method[epochlog.Key, []summary.Service]{
+	listServicesMethod = transport.Method[listServicesRequest, []summary.Service]{
 		Name: "stream.ListServices", Lane: transport.BulkLane,
 	}
 )
@@ -119,13 +120,37 @@ func (s *Service) appendStreamRuns(
 	response.Parts = append(response.Parts, parts...)
 }
 
-func (s *Service) handleListServices(_ context.Context, key *epochlog.Key) (*[]summary.Service, error) {
-	var services []summary.Service
-	err := s.useFinalIndex(*key, func(index epochlog.Index) (err error) {
-		services, err = index.ListServices()
-		return err
+type listServicesRequest struct {
+	epochlog.Key
+	// Hashes selects the services. Nodes of format versions 3 and 4 omit and ignore it, which selects all.
+	Hashes []summary.ServiceHash `cbor:",omitempty"`
+}
+
+// handleListServices decodes one epoch's services at a time, for all concurrent calls. They can be as large as its log.
+func (s *Service) handleListServices(_ context.Context, request *listServicesRequest) (*[]summary.Service, error) {
+	compareHash := func(service summary.Service, hash summary.ServiceHash) int { return cmp.Compare(service.Hash, hash) }
+	listed, err, _ := s.serviceListings.Do(request.String(), func() (any, error) {
+		var services []summary.Service
+		err := s.useFinalIndex(request.Key, func(index epochlog.Index) (err error) {
+			s.listingSlot <- struct{}{}
+			defer func() { <-s.listingSlot }()
+			services, err = index.ListServices()
+			slices.SortStableFunc(services, func(a, b summary.Service) int { return compareHash(a, b.Hash) })
+			return err
+		})
+		return services, err
 	})
-	return &services, err
+	services := listed.([]summary.Service)
+	if len(request.Hashes) == 0 {
+		return &services, err
+	}
+	selected := []summary.Service{}
+	for _, hash := range request.Hashes {
+		if index, isFound := slices.BinarySearchFunc(services, hash, compareHash); isFound {
+			selected = append(selected, services[index])
+		}
+	}
+	return &selected, err
 }
 
 // useFinalIndex calls useIndex for an epoch that is published or sealed, and reports damage.

@@ -92,6 +92,9 @@ type Service struct {
 	derivations  singleflight.Group
 	extractions  *extractionQueue
 	dictionaries otlp.Dictionaries
+	// serviceListings and listingSlot belong to handleListServices.
+	serviceListings singleflight.Group
+	listingSlot     chan struct{}
 	// cachedIndexes, which is ordered by age, and cachedSize belong to the publisher.
 	cachedIndexes []cachedIndex
 	cachedSize    int64
@@ -118,6 +121,7 @@ func New(config Config) (*Service, error) {
 	s.dictionaries.MemoryBudget = config.TemplateBudget / 2
 	store.SetDefinitionBudget(config.TemplateBudget / 2)
 	s.committerWakeup = notify.NewSignal()
+	s.listingSlot = make(chan struct{}, 1)
 	s.replicas = newReplicaTable(config.Catalog, store)
 	s.outputs = &outputSet{service: s}
 	s.metrics = newMetrics(s)

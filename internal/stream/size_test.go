@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -117,5 +118,24 @@ func TestFetchStopsCopyingASharedResourceAtItsLimit(t *testing.T) {
 			require.ErrorIs(t, err, stream.ErrTooLarge)
 		})
 		require.Less(t, size, traceCount*resourceSize/4)
+	})
+}
+
+func TestOnlyTheRequestedServicesAreListed(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		const serviceCount = 1000
+		var request []byte
+		for number := range uint64(serviceCount) {
+			scope := otlptest.EncodeField(2, otlptest.EncodeSpan(1, number+1))
+			request = append(request, otlptest.EncodeField(1, otlptest.EncodeResource(fmt.Sprint("s", number)), scope)...)
+		}
+		position, service := c.appendLargeRequest(request), summary.NewService("s500")
+		hashes := []summary.ServiceHash{summary.NewService("absent").Hash, service.Hash}
+		listed, err := c.standby.service.ListServices(t.Context(), position.Stream, position.Epoch, hashes)
+		require.NoError(t, err)
+		require.Equal(t, []summary.Service{service}, listed)
+		listed, err = c.standby.service.ListServices(t.Context(), position.Stream, position.Epoch, nil)
+		require.NoError(t, err)
+		require.Len(t, listed, serviceCount, "an earlier release names no hashes")
 	})
 }
