@@ -102,6 +102,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [contradictions.md](contradictions.md) | Documents that contradicted each other |
 | [faulty-machines.md](faulty-machines.md) | One machine that sent heartbeats stopped the cluster |
 | [slow-machine.md](slow-machine.md) | One slow machine kept the cluster behind |
+| [costly-requests.md](costly-requests.md) | One request stalled the cluster or exceeded the memory budget |
+| [slow-clients.md](slow-clients.md) | Slow or idle clients blocked the others |
 | [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |
 | [export-skips.md](export-skips.md) | The export skipped valid traces, stopped at size and rate limits, and miscounted |
 | [agent-and-clients.md](agent-and-clients.md) | The Collector agent, `send` and the JavaScript exporter lost or damaged spans |

@@ -123,6 +123,9 @@ func checkRendering(t *testing.T, stored []byte) (document []byte) {
 	document, err := otlp.AppendJSON(nil, stored)
 	require.NoError(t, err)
 	require.True(t, json.Valid(document) && utf8.Valid(document), "%q", document)
+	if len(stored) > 0 {
+		require.LessOrEqual(t, len(document), otlp.MeasurePart(stored).JSONSize)
+	}
 	again, err := otlp.AppendJSON(nil, transcodeDocument(t, string(document)))
 	require.NoError(t, err)
 	require.Equal(t, string(document), string(again))

@@ -227,7 +227,7 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 	matchTrace := func(index int, start model.Time, trace otlp.StoredTrace) (err error) {
 		if s.windowStarts.Contains(start) {
 			isMatch[index], err = hasMatchingPart(trace, func(part []byte) (bool, error) {
-				return s.matchPart(part, keys[index])
+				return s.matchPart(ctx, part, keys[index])
 			})
 		}
 		return err
@@ -243,15 +243,20 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 }
 
 // matchPart reports whether one span of part satisfies the whole search. It is safe for concurrent use.
-func (s *traceSearch) matchPart(part []byte, record registry.RecordKey) (bool, error) {
+func (s *traceSearch) matchPart(ctx context.Context, part []byte, record registry.RecordKey) (isMatch bool, err error) {
 	s.handler.config.Gate.YieldToRequests()
 	if hasDuration, err := otlp.HasSpanDuration(part, s.spans.MatchesDuration); !hasDuration {
 		return false, err
 	}
-	trace, err := jaeger.ConvertTrace(part, 0)
-	if err != nil {
-		return false, err
-	}
+	err = useJaegerPart(ctx, part, 0, func(trace *jaeger.Trace) (err error) {
+		isMatch, err = s.matchSpans(trace, part, record)
+		return err
+	})
+	return isMatch, err
+}
+
+// matchSpans is matchPart for trace, the conversion of part.
+func (s *traceSearch) matchSpans(trace *jaeger.Trace, part []byte, record registry.RecordKey) (_ bool, err error) {
 	setRecordTags(trace, record)
 	var descriptions []otlp.SpanDescription
 	for index := range trace.Spans {

@@ -55,10 +55,13 @@ func (r *reader) writeJaegerTrace(
 		return err
 	}
 	output.appendText(`{"traceID":"` + member.Trace.ID.String() + `","spans":[`)
-	var lastPart *jaeger.Trace
+	// The reservation for a part ends with its visit, so only small processes are kept.
+	var keptPart *jaeger.Trace
 	partCount, spanCount := 0, 0
-	err = visitJaegerParts(trace, func(part *jaeger.Trace) (err error) {
-		lastPart, partCount = part, partCount+1
+	err = visitJaegerParts(ctx, trace, func(part *jaeger.Trace) (err error) {
+		if partCount++; trace.ReadAt == nil && len(trace.Data) <= maxPartSize {
+			keptPart = &jaeger.Trace{Processes: part.Processes}
+		}
 		for index := 0; index < len(part.Spans) && err == nil; index++ {
 			rewriter.RewriteSpan(&part.Spans[index], spanCount)
 			spanCount++
@@ -71,10 +74,10 @@ func (r *reader) writeJaegerTrace(
 	}
 	output.appendText(`],"processes":{`)
 	defer output.appendText("}}")
-	if partCount == 1 {
-		return writeJaegerProcesses(output, lastPart, member.Record)
+	if partCount == 1 && keptPart != nil {
+		return writeJaegerProcesses(output, keptPart, member.Record)
 	}
-	return visitJaegerParts(trace, func(part *jaeger.Trace) error {
+	return visitJaegerParts(ctx, trace, func(part *jaeger.Trace) error {
 		return writeJaegerProcesses(output, part, member.Record)
 	})
 }
@@ -103,14 +106,23 @@ func writeJaegerProcesses(output *responseStream, part *jaeger.Trace, record reg
 }
 
 // visitJaegerParts converts the parts of trace, with process IDs that are distinct in the whole trace.
-func visitJaegerParts(trace otlp.StoredTrace, visit func(*jaeger.Trace) error) error {
+func visitJaegerParts(ctx context.Context, trace otlp.StoredTrace, visit func(*jaeger.Trace) error) error {
 	processCount := 0
 	return trace.VisitParts(maxPartSize, func(data []byte) error {
+		return useJaegerPart(ctx, data, processCount, func(part *jaeger.Trace) error {
+			processCount += len(part.Processes)
+			return visit(part)
+		})
+	})
+}
+
+// useJaegerPart passes the result of jaeger.ConvertTrace to use, within the read budget.
+func useJaegerPart(ctx context.Context, data []byte, processCount int, use func(*jaeger.Trace) error) error {
+	return runConversion(ctx, jaeger.EstimateMemory(data), func() error {
 		part, err := jaeger.ConvertTrace(data, processCount)
 		if err != nil {
 			return err
 		}
-		processCount += len(part.Processes)
-		return visit(part)
+		return use(part)
 	})
 }

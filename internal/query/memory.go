@@ -50,6 +50,19 @@ func (m *requestMemory) trimMemory() {
 	m.reservedSize = m.usedSize
 }
 
+// runConversion calls convert, which needs size bytes, with a reservation unless the memory of a page covers that.
+// It is safe for concurrent use.
+func runConversion(ctx context.Context, size int, convert func() error) error {
+	if size > pageMemory {
+		account := readbudget.GetAccount(ctx)
+		if err := account.Reserve(ctx, int64(size)); err != nil {
+			return err
+		}
+		defer account.Release(int64(size))
+	}
+	return convert()
+}
+
 // topList keeps the first limit items of a sequence in the order of compare, in memory for about twice as many.
 type topList[Item any] struct {
 	limit   int

@@ -46,7 +46,7 @@ func (h *Handler) adaptStreamer(stream func(*reader, context.Context, *responseS
 		ctx = registry.WithProgress(ctx, func() { output.readTimer.Reset(readTimeout) })
 		account := h.config.Budget.Requests.OpenAccount()
 		defer account.Close()
-		ctx = readbudget.WithAccount(ctx, account)
+		ctx, output.account = readbudget.WithAccount(ctx, account), account
 		// The node's own copy can be of any age after a pause or a partition.
 		state, err := h.config.Metadata.FetchState(ctx)
 		if err == nil {

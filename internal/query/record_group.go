@@ -91,7 +91,7 @@ func (w *groupWriter) writeTraces(ctx context.Context) error {
 			}
 			return nil
 		}
-		return writeResourceSpans(w.output, trace)
+		return writeResourceSpans(ctx, w.output, trace)
 	})
 }
 
@@ -115,7 +115,7 @@ func (w *groupWriter) writeFurtherWindows(ctx context.Context, detail registry.D
 		remaining = remaining[1:]
 		w.output.appendText(`,"traces":{"resourceSpans":[`)
 		defer w.output.appendText("]}}")
-		return writeResourceSpans(w.output, trace)
+		return writeResourceSpans(ctx, w.output, trace)
 	})
 }
 

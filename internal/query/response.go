@@ -19,6 +19,9 @@ const (
 	writeTimeout = time.Minute
 	// contendedWriteTimeout replaces it while another read waits for memory, which a stalled response would keep from it.
 	contendedWriteTimeout = readTimeout / 2
+	// A client is slow while it is maxClientLag behind minClientRate, in bytes a second.
+	minClientRate = 1 << 20
+	maxClientLag  = readTimeout / 4
 )
 
 // responseStream buffers the body of a 200 response. Until hasStarted, an error can replace it.
@@ -32,6 +35,10 @@ type responseStream struct {
 	isWriting atomic.Bool
 	gate      *priority.Gate
 	pool      *readbudget.Pool
+	// account is nil in a response that reserves nothing.
+	account *readbudget.Account
+	// clientLag is the time by which the recent writes have exceeded their time at minClientRate.
+	clientLag time.Duration
 }
 
 func newResponseStream(writer http.ResponseWriter, gate *priority.Gate, pool *readbudget.Pool) *responseStream {
@@ -104,14 +111,16 @@ func (s *responseStream) sendBytes(data []byte) error {
 	return nil
 }
 
-// writePart applies contendedWriteTimeout to one write.
+// writePart makes one write, which fails while another read waits for memory if it exceeds contendedWriteTimeout, or if
+// a slow client holds the pool's overdraft. Slow downloads can fill the capacity, so other reads depend on that.
 func (s *responseStream) writePart(part []byte, controller *http.ResponseController) error {
 	const pollInterval = 100 * time.Millisecond
 	ctx, cancel := context.WithCancel(context.Background())
 	finished := make(chan struct{})
-	timer := time.AfterFunc(contendedWriteTimeout, func() {
+	startTime, expectedDuration := time.Now(), time.Duration(len(part))*time.Second/minClientRate
+	timer := time.AfterFunc(expectedDuration+maxClientLag-s.clientLag, func() {
 		defer close(finished)
-		for !s.pool.HasWaitingReads() {
+		for !s.pool.HasWaitingReads() || !s.account.HasOverdraft() && time.Since(startTime) < contendedWriteTimeout {
 			if host.Sleep(ctx, pollInterval) != nil {
 				return
 			}
@@ -119,6 +128,7 @@ func (s *responseStream) writePart(part []byte, controller *http.ResponseControl
 		_ = controller.SetWriteDeadline(time.Now())
 	})
 	_, err := s.writer.Write(part)
+	s.clientLag = min(max(s.clientLag+time.Since(startTime)-expectedDuration, 0), maxClientLag)
 	if cancel(); !timer.Stop() {
 		<-finished // controller is invalid once the handler has returned.
 	}

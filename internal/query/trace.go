@@ -32,20 +32,40 @@ func (r *reader) streamTrace(ctx context.Context, output *responseStream) error 
 	}
 	output.setHeader("Flowdedup-Window-Start", member.Trace.Start.String())
 	output.appendText(`{"resourceSpans":[`)
-	err = writeResourceSpans(output, trace)
+	err = writeResourceSpans(ctx, output, trace)
 	output.appendText("]}")
 	return err
 }
 
 // writeResourceSpans appends trace to the open array of output.
-func writeResourceSpans(output *responseStream, trace otlp.StoredTrace) error {
-	return trace.VisitStoredParts(maxPartSize, func(part []byte) (err error) {
-		if err = output.beginElement(); err == nil {
-			// The JSON of a large span is about as large, and growing a buffer in steps would copy it several times.
-			output.buffer = slices.Grow(output.buffer, len(part)+len(part)/8)
-			output.buffer, err = otlp.AppendResourceSpansJSON(output.buffer, part)
+func writeResourceSpans(ctx context.Context, output *responseStream, trace otlp.StoredTrace) error {
+	return trace.VisitStoredParts(maxPartSize, func(part []byte) error {
+		if err := output.beginElement(); err != nil {
+			return err
 		}
-		return err
+		return appendPart(ctx, output, part, otlp.AppendResourceSpansJSON)
+	})
+}
+
+// appendPart applies render, a JSON encoder of package otlp, to the buffer of output.
+func appendPart(
+	ctx context.Context, output *responseStream, part []byte, render func(output, data []byte) ([]byte, error),
+) error {
+	// The JSON of a large span can be seven times as large, and growing a buffer in steps would copy it several times.
+	size := len(part) + len(part)/8
+	if len(part) > maxPartSize {
+		size = otlp.MeasurePart(part).JSONSize + flushSize
+	}
+	return runConversion(ctx, size-jsonExpansion*len(part), func() (err error) {
+		output.buffer, err = render(slices.Grow(output.buffer, size), part)
+		if err != nil || size <= pageMemory || output.writer == nil {
+			return err
+		}
+		// The buffer must not outlast the reservation, and beginElement reads its last byte.
+		lastIndex := len(output.buffer) - 1
+		data := output.buffer[:lastIndex]
+		output.buffer = slices.Clone(output.buffer[lastIndex:])
+		return output.sendBytes(data)
 	})
 }
 
@@ -99,9 +119,12 @@ func (r *reader) openTrace(ctx context.Context, member registry.Member) (otlp.St
 	return trace, err
 }
 
-// maxDumpLineSize limits the protobuf size of one line of a dump, unless it is a single span. JSON is at
-// most 6 times larger in strings, which keeps a line below the 1 MiB that the Collector reads by default.
-const maxDumpLineSize = 128 << 10
+const (
+	// maxDumpLineSize, with the line's end, is below the 1 MiB that the Collector reads by default.
+	maxDumpLineSize = 1<<20 - 2
+	// dumpPartSize is the usual protobuf size of a line. JSON is less than 16 times as large.
+	dumpPartSize = 128 << 10
+)
 
 // streamDump writes each trace of the selected records once, as OTLP JSON Lines. It holds the key of
 // every trace written. A further window of a trace ID is marked with its start.
@@ -128,22 +151,28 @@ func (r *reader) streamDump(ctx context.Context, output *responseStream) error {
 			}
 			isWritten[member], firstStarts[member.ID] = true, cmp.Or(firstStarts[member.ID], member.Start)
 			if firstStarts[member.ID] == member.Start {
-				return writeDumpLines(output, trace)
+				return writeDumpLines(ctx, output, trace)
 			}
-			return writeDumpLines(output, trace, otlp.Tag{Key: api.WindowStartKey, Value: member.Start.String()})
+			return writeDumpLines(ctx, output, trace, otlp.Tag{Key: api.WindowStartKey, Value: member.Start.String()})
 		})
 	})
 }
 
-func writeDumpLines(output *responseStream, trace otlp.StoredTrace, attributes ...otlp.Tag) error {
-	return trace.VisitParts(maxDumpLineSize, func(part []byte) (err error) {
-		if len(attributes) > 0 {
-			part = otlp.SetResourceAttributes(part, attributes)
-		}
-		if output.buffer, err = otlp.AppendJSON(output.buffer, part); err != nil {
+func writeDumpLines(ctx context.Context, output *responseStream, trace otlp.StoredTrace, attributes ...otlp.Tag) error {
+	writeLine := func(part []byte) error {
+		if err := appendPart(ctx, output, part, otlp.AppendJSON); err != nil {
 			return err
 		}
 		output.appendText("\n")
 		return output.flushIfFull()
+	}
+	return trace.VisitParts(dumpPartSize, func(part []byte) error {
+		if len(attributes) > 0 {
+			part = otlp.SetResourceAttributes(part, attributes)
+		}
+		if len(part) <= dumpPartSize/2 {
+			return writeLine(part)
+		}
+		return otlp.DivideJSONPart(part, maxDumpLineSize, writeLine)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,8 +22,12 @@ import (
 	"flowdedup/internal/platform/notify"
 )
 
-// minOverdraftLimit suffices to convert a span of the largest request to any format.
-const minOverdraftLimit = 512 << 20
+const (
+	// minOverdraftLimit suffices to convert a span of the largest request, unless it has millions of tiny fields.
+	minOverdraftLimit = 512 << 20
+	// After maxCapacityWait the first read in the queue may exceed the capacity, which slow clients can hold for hours.
+	maxCapacityWait = 2 * time.Second
+)
 
 // ErrExhausted means that a read did not get the memory that it needs.
 var ErrExhausted = errors.New("the node's memory for reads is exhausted")
@@ -121,9 +126,20 @@ func (a *Account) Reserve(ctx context.Context, size int64) error {
 			return fmt.Errorf("%w by other reads: %w", ErrExhausted, err)
 		}
 		defer a.pool.queueHead.Release(1)
+		if size <= a.pool.capacity {
+			capacityContext, cancel := context.WithTimeout(ctx, maxCapacityWait)
+			defer cancel()
+			if a.waitForMemory(capacityContext, size, false) == nil {
+				return nil
+			}
+		}
 	}
+	return a.waitForMemory(ctx, size, true)
+}
+
+func (a *Account) waitForMemory(ctx context.Context, size int64, allowsOverdraft bool) error {
 	for {
-		released, err := a.tryReserve(size)
+		released, err := a.tryReserve(size, allowsOverdraft && ctx.Err() == nil)
 		if released == nil {
 			return err
 		}
@@ -135,6 +151,16 @@ func (a *Account) Reserve(ctx context.Context, size int64) error {
 	}
 }
 
+// HasOverdraft reports whether a is the one account that exceeds the pool's capacity.
+func (a *Account) HasOverdraft() bool {
+	if a == nil {
+		return false
+	}
+	a.pool.mutex.Lock()
+	defer a.pool.mutex.Unlock()
+	return a.pool.overdraftOwner == a
+}
+
 func (a *Account) hasReservation() bool {
 	a.pool.mutex.Lock()
 	defer a.pool.mutex.Unlock()
@@ -142,12 +168,11 @@ func (a *Account) hasReservation() bool {
 }
 
 // tryReserve returns a channel if the caller must wait for it and try again.
-func (a *Account) tryReserve(size int64) (released <-chan struct{}, err error) {
+func (a *Account) tryReserve(size int64, allowsOverdraft bool) (released <-chan struct{}, err error) {
 	p := a.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// A first reservation waits for the capacity, unless that could never suffice.
-	mayOverdraw := p.overdraftOwner == a || p.overdraftOwner == nil && (a.usedSize > 0 || size > p.capacity)
+	mayOverdraw := p.overdraftOwner == a || p.overdraftOwner == nil && allowsOverdraft
 	switch limit := max(p.capacity, minOverdraftLimit); {
 	case p.usedSize+size <= p.capacity:
 		a.usedSize, p.usedSize = a.usedSize+size, p.usedSize+size

@@ -53,7 +53,7 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 	err := w.config.Client.VisitTraceData(ctx, w.id, keys, func(stored otlp.StoredTrace) error {
 		trace, partCount := traces[0], 0
 		traces = traces[1:]
-		err := stored.VisitParts(maxPartSize, func(data []byte) error {
+		err := visitRequestParts(stored, func(data []byte) error {
 			if partCount++; partCount <= trace.nextPart {
 				return nil
 			}
@@ -78,6 +78,14 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 		return nil
 	}
 	return err
+}
+
+// visitRequestParts divides trace into parts that fit in a request, also if they repeat a large resource.
+func visitRequestParts(trace otlp.StoredTrace, visit func([]byte) error) error {
+	const maxAnnotationSize = 1 << 10
+	return trace.VisitParts(maxPartSize, func(part []byte) error {
+		return otlp.DividePart(part, maxRequestSize-maxAnnotationSize, visit)
+	})
 }
 
 // annotatePart adds the flowdedup attributes to every resource of part.

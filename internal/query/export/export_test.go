@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
 
@@ -177,5 +180,23 @@ func TestSharedTraceIsSentByALaterGroupOnlyIfThePreferredShardStalls(t *testing.
 		time.Sleep(standbyTimeout / 2)
 		f.updateStore(func() { f.remoteCursor = 1 })
 		f.requireResult(map[string]int{"local": 1, "stalled": 1}, metadata.ExportSkips{})
+	})
+}
+
+func TestTraceWithALargeResourceFitsInRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spanCount = 4000
+		f := startFixture(t, "grpc", func(_ []string, size int) reply {
+			assert.LessOrEqual(t, size, maxRequestSize)
+			return reply{}
+		})
+		span := otlptest.EncodeSpan(1, 1, otlptest.EncodeString(5, padName("large", 1000)))
+		resource := otlptest.EncodeResource(strings.Repeat("r", 9<<18))
+		key := model.TraceKey{ID: otlptest.NewTraceID(1)}
+		f.updateStore(func() {
+			f.traces[key] = otlptest.EncodeField(1, resource, otlptest.EncodeField(2, slices.Repeat(span, spanCount)))
+		})
+		f.addMember(registry.Member{Trace: key}, true)
+		f.requireResult(map[string]int{"large": spanCount}, metadata.ExportSkips{})
 	})
 }

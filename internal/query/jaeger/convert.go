@@ -1,6 +1,7 @@
 package jaeger
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,19 @@ import (
 
 	"flowdedup/internal/otlp"
 )
+
+// EstimateMemory returns the peak memory of ConvertTrace and of encoding its result as JSON, beyond the few copies of
+// data that every conversion needs.
+func EstimateMemory(data []byte) int {
+	// A message is decoded, converted and encoded. JSON is in a buffer that doubles, in its copy and in the response.
+	const valueMemory, attributeMemory, otherMemory, jsonCopyCount = 112, 320, 448, 4
+	measurement := otlp.MeasurePart(data)
+	for _, character := range []byte("<>&") {
+		measurement.EscapeSize += (len(`\u003c`) - 1) * bytes.Count(data, []byte{character})
+	}
+	return measurement.ValueCount*valueMemory + measurement.AttributeCount*attributeMemory +
+		measurement.OtherCount*otherMemory + measurement.EscapeSize*jsonCopyCount
+}
 
 // ConvertTrace converts a part of an otlp.StoredTrace whose earlier parts have processCount processes. The spans
 // keep their order.

@@ -1,0 +1,63 @@
+package test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/query/api"
+	"flowdedup/test/harness"
+	"flowdedup/test/simcluster"
+)
+
+func TestJaegerConversionIsReservedFromTheReadBudget(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		const eventCount = 1_500_000 // They have 2 bytes each, and take 700 MB to convert.
+		traces := harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(1), Service: "import"})
+		span := traces.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0)
+		for range eventCount {
+			span.Events().AppendEmpty()
+		}
+		storeTraces(t, c, traces)
+		for _, path := range []string{"/api/traces/" + span.TraceID().String(), "/api/traces"} {
+			statusCode, body := requestPath(t, c, path, "service", "import")
+			require.Equal(t, http.StatusServiceUnavailable, statusCode, path)
+			require.Contains(t, body, "--memory-budget")
+		}
+		statusCode, body := requestPath(t, c, "/api/v1/traces/"+span.TraceID().String())
+		require.Equal(t, http.StatusOK, statusCode)
+		require.GreaterOrEqual(t, strings.Count(body, "{}"), eventCount)
+	})
+}
+
+func TestDumpLinesWithALargeResourceStayBelowTheLimit(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		const spanCount = 9000
+		traces := ptrace.NewTraces()
+		for index, value := range []string{strings.Repeat("x", 900_000), strings.Repeat("\x01", 150_000)} {
+			resource := traces.ResourceSpans().AppendEmpty()
+			resource.Resource().Attributes().PutStr("large", value)
+			resource.Resource().Attributes().PutStr("service.name", value[:1])
+			spans := resource.ScopeSpans().AppendEmpty().Spans()
+			for number := range spanCount {
+				span := spans.AppendEmpty()
+				span.SetTraceID([16]byte{1, byte(index)})
+				span.SetSpanID([8]byte{1, byte(number), byte(number >> 8)})
+			}
+		}
+		bucket := storeTraces(t, c, traces)
+		statusCode, body := requestPath(t, c, "/api/v1/buckets/"+api.FormatTime(bucket.Start)+"/traces")
+		require.Equal(t, http.StatusOK, statusCode)
+		actualCount := 0
+		for line := range strings.Lines(body) {
+			require.Less(t, len(line), 1<<20)
+			decoded, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces([]byte(line))
+			require.NoError(t, err)
+			actualCount += decoded.SpanCount()
+		}
+		require.Equal(t, traces.SpanCount(), actualCount)
+	})
+}
