@@ -113,5 +113,6 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [premature-ok.md](premature-ok.md) | `status` was OK before the copies existed |
 | [loose-checks.md](loose-checks.md) | Exemptions in the verifier and the simulation could hide a loss |
 | [replaced-tests.md](replaced-tests.md) | Whether each replaced test is as strict as its predecessor |
+| [copies-fill-disk.md](copies-fill-disk.md) | Restored copies filled the disks and blocked storing |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -22,9 +22,13 @@ const (
 	writeMargin = 16 << 20
 )
 
+// diskUsage is the size of a node's files. usedBytes includes streamBytes.
+type diskUsage struct{ usedBytes, streamBytes int64 }
+
 // diskSample is one measurement of a node's disk.
 type diskSample struct {
-	budget, usedBytes int64
+	diskUsage
+	budget int64
 	// fileSystem is zero if its usage is unknown.
 	fileSystem vfs.DiskUsage
 	// margin is free space that the file system keeps in addition to the reserve.
@@ -100,7 +104,7 @@ type diskMonitor struct {
 
 func newDiskMonitor(config *Config) *diskMonitor {
 	monitor := &diskMonitor{config: config}
-	monitor.takeSample(0)
+	monitor.takeSample(diskUsage{})
 	factory := metric.NewFactory(config.Metrics, "flowdedup_")
 	factory.NewGauge("disk_budget_bytes", "Disk budget of this node. Requests are refused above 80%.").
 		Set(float64(config.DiskBudget))
@@ -112,11 +116,11 @@ func newDiskMonitor(config *Config) *diskMonitor {
 }
 
 // run keeps the sample, and store's view of it, current until ctx ends.
-func (m *diskMonitor) run(ctx context.Context, store *consensus.Service, getUsedBytes func() int64) error {
+func (m *diskMonitor) run(ctx context.Context, store *consensus.Service, getUsage func() diskUsage) error {
 	timer := time.NewTimer(diskSampleInterval)
 	defer timer.Stop()
 	for {
-		m.updateStoreSpace(store, getUsedBytes())
+		m.updateStoreSpace(store, getUsage())
 		timer.Reset(diskSampleInterval)
 		select {
 		case <-timer.C:
@@ -127,14 +131,14 @@ func (m *diskMonitor) run(ctx context.Context, store *consensus.Service, getUsed
 	}
 }
 
-func (m *diskMonitor) updateStoreSpace(store *consensus.Service, usedBytes int64) {
-	m.takeSample(usedBytes)
+func (m *diskMonitor) updateStoreSpace(store *consensus.Service, used diskUsage) {
+	m.takeSample(used)
 	store.SetDiskSpace(m.latest.Load().getStoreSpace(store))
 }
 
-func (m *diskMonitor) takeSample(usedBytes int64) {
+func (m *diskMonitor) takeSample(used diskUsage) {
 	usage, _ := m.config.Host.Disk.GetDiskUsage(m.config.Directory) // Package stream detects a failed disk.
-	m.latest.Store(&diskSample{budget: m.config.DiskBudget, usedBytes: usedBytes, fileSystem: usage, margin: writeMargin})
+	m.latest.Store(&diskSample{budget: m.config.DiskBudget, diskUsage: used, fileSystem: usage, margin: writeMargin})
 }
 
 // checkRequestSpace fails while the node must refuse its own clients.
@@ -142,6 +146,19 @@ func (m *diskMonitor) checkRequestSpace() error { return m.latest.Load().checkSp
 
 // checkReplicaSpace fails while the node must also refuse other nodes' records.
 func (m *diskMonitor) checkReplicaSpace() error { return m.latest.Load().checkSpace(streamCopyDivisor) }
+
+// checkCopySpace implements stream.Config.CheckCopySpace. An additional copy leaves the whole reserve, because storing
+// needs it before any stream is released.
+func (m *diskMonitor) checkCopySpace(streamBytes int64, isUrgent bool) error {
+	sample := *m.latest.Load()
+	growth := max(streamBytes-sample.streamBytes, 0)
+	sample.usedBytes += growth
+	sample.fileSystem.AvailBytes -= min(uint64(growth), sample.fileSystem.AvailBytes)
+	if isUrgent {
+		return sample.checkSpace(streamCopyDivisor)
+	}
+	return sample.checkSpace(requestDivisor)
+}
 
 // getUsagePercent returns metadata.NodeStatus.DiskUsagePercent.
 func (m *diskMonitor) getUsagePercent() int {

@@ -61,7 +61,7 @@ func TestRequestsAreRefusedBeforeReplicas(t *testing.T) {
 	} {
 		var monitor diskMonitor
 		monitor.latest.Store(&diskSample{
-			budget: 1000, usedBytes: test.usedBytes,
+			budget: 1000, diskUsage: diskUsage{usedBytes: test.usedBytes},
 			fileSystem: vfs.DiskUsage{TotalBytes: 10_000, AvailBytes: test.availableBytes},
 		})
 		require.Equal(t, test.acceptsRequests, monitor.checkRequestSpace() == nil, "%+v", test)

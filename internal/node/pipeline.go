@@ -62,7 +62,8 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	n.startComponent("read batcher", p.batcher.Run)
 	if p.streams, err = stream.New(stream.Config{
 		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: n.metadata,
-		Transport: n.transport, ReadBatcher: p.batcher, CheckSpace: p.disk.checkReplicaSpace,
+		Transport: n.transport, ReadBatcher: p.batcher,
+		CheckCopySpace: p.disk.checkCopySpace,
 		MaxCommitDelay: n.MaxCommitDelay, TemplateBudget: n.MemoryBudget / templateMemoryDivisor,
 		Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
@@ -159,8 +160,10 @@ func (p *pipeline) recordRejection(rejection usage.Rejection) {
 	p.node.metadata.RecordRejection(rejection.LimitNames)
 }
 
-func (p *pipeline) getDiskUsage() int64 {
-	return p.streams.GetStatus().StoredBytes + p.assembler.GetStatus().CheckpointBytes + p.node.consensus.GetStoredBytes()
+func (p *pipeline) getDiskUsage() diskUsage {
+	streamBytes := p.streams.GetStatus().StoredBytes
+	usedBytes := streamBytes + p.assembler.GetStatus().CheckpointBytes + p.node.consensus.GetStoredBytes()
+	return diskUsage{usedBytes: usedBytes, streamBytes: streamBytes}
 }
 
 func (p *pipeline) getNodeStatus() metadata.NodeStatus {

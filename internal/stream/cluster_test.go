@@ -52,6 +52,8 @@ type testNode struct {
 	diskHook errorfs.InjectorFunc
 	// gate is that of the next process.
 	gate *priority.Gate
+	// checkCopySpace is that of the next process.
+	checkCopySpace func(storedBytes int64, isRepair bool) error
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
@@ -95,7 +97,7 @@ func (c *testCluster) startNode(node *testNode) {
 	service, err := stream.New(stream.Config{
 		Host: machine, Directory: "/streams", Process: node.process, Transport: peers, Logger: logger,
 		Catalog: catalog{sharedState: c.metadata, process: node.process, lifetime: ctx}, ReadBatcher: batcher,
-		Gate: node.gate,
+		Gate: node.gate, CheckCopySpace: node.checkCopySpace,
 	})
 	require.NoError(c.t, err)
 	var running sync.WaitGroup

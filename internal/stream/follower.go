@@ -65,12 +65,7 @@ func (s *Service) handleProbe(context.Context, *transport.Empty) (*probeResponse
 	return &probeResponse{CanFollow: !health.IsFailed() && s.checkSpace() == nil, CanRead: !health.IsStalled}, nil
 }
 
-func (s *Service) checkSpace() error {
-	if s.config.CheckSpace == nil {
-		return nil
-	}
-	return s.config.CheckSpace()
-}
+func (s *Service) checkSpace() error { return s.checkCopySpace(0, true) }
 
 func (s *Service) handleAppend(_ context.Context, request *appendRequest) (*transport.Empty, error) {
 	return s.updateFollowedReplica(request.Stream, request.Incarnation, func(followed *replica) error {

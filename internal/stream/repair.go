@@ -224,6 +224,11 @@ func (s *Service) restoreFiles(
 	if hasIndex {
 		return nil
 	}
+	if !needsLog && !isSuspect {
+		if err := s.checkCopySpace(0, false); err != nil {
+			return err
+		}
+	}
 	err := s.copyIndex(ctx, stream, derivation, needsLog)
 	if _, isLost := errors.AsType[lostDataError](err); isLost && !needsLog {
 		// No copy has the runs or a whole log, but together the logs may have every block.
@@ -236,11 +241,20 @@ func (s *Service) restoreFiles(
 	return s.useIndex(stream.ID, extent, checkIndex)
 }
 
+// checkCopySpace fails unless size more bytes fit. Copying is too fast for a periodic measurement.
+func (s *Service) checkCopySpace(size int64, isUrgent bool) error {
+	if s.config.CheckCopySpace == nil {
+		return nil
+	}
+	return s.config.CheckCopySpace(s.store.GetStoredBytes()+size, isUrgent)
+}
+
 // replaceLog copies a log. If isSuspect, the copy counts only if the disk returns it.
 func (s *Service) replaceLog(
 	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, isSuspect bool,
 ) error {
-	err := s.checkSpace()
+	oldSize := s.store.GetFileSize(epochlog.File{Key: derivation.Key, Kind: epochlog.LogFile})
+	err := s.checkCopySpace(derivation.LogSize-oldSize, isSuspect)
 	if err == nil {
 		err = s.copyLog(ctx, stream, derivation, false)
 	}

@@ -48,12 +48,12 @@ type Config struct {
 	// TemplateBudget is the memory, in bytes, that the dictionary and the cache of definitions share equally. Zero leaves
 	// each at its own maximum.
 	TemplateBudget int64
-	// CheckSpace, if set, returns an error while the disk has no room for other nodes' records. It is
-	// called for each block, so it must not block.
-	CheckSpace func() error
-	Gate       *priority.Gate
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	// CheckCopySpace, if set, returns an error unless other nodes' records may increase Status.StoredBytes to
+	// storedBytes. isUrgent is true for a new block, and for a file whose read has failed. It must not block.
+	CheckCopySpace func(storedBytes int64, isUrgent bool) error
+	Gate           *priority.Gate
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
 // Status is a node's ability to log requests.
