@@ -27,6 +27,10 @@ it has stored recently. `TestCallerThatIsFirstStoredDuringALimitIsMarked` failed
 What remains: an operation that has never called the limited service in a stored flow starts to, and the exporter drops that span unsent.
 Nothing in the cluster can tell that trace from a whole one.
 
+The retries of a limited service also block a Collector's queue for the other services in it, whose torn traces were then announced
+(`limit_tears_other_service_unmarked`). This is a regression, since every record was marked before. The shipped agent now asks for
+rejections instead. For other Collectors it is a known issue. The change stays, because the old bug suppressed every announcement for everyone.
+
 The filters have a fixed size. At 150,000 rejected traces a second on a node with 768 MiB, their false positives marked half of the
 other records (`limited_flood_saturates_filters`). By calculation, shorter periods would only halve that, so it is a known issue.
 

@@ -15,3 +15,9 @@ nodes removes itself last. `TestRejectedRequestChangesNothing` and `TestRejected
 
 `retention: 0` meant 7 days (`zero_option_selects_default`), because zero stood for an absent option. The three durations of assembly
 and the two limits on links had the same fault. Parsing now refuses zero. `TestZeroIsNotTakenForTheDefaultOfASetting` failed without that.
+
+## Two leads from the same tests
+
+`name-rule add --ignore=false` added a rule that deleted the matched text, and `node drain` took a status without a leader, which lists
+no node, for the end of the drain. `TestNameRuleWithoutAnActionIsRefused` and `TestDrainDoesNotEndWithAStatusThatHasNoLeader` failed
+without the checks that now prevent them.

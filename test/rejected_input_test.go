@@ -1,6 +1,9 @@
 package test
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -41,4 +44,26 @@ func TestZeroIsNotTakenForTheDefaultOfASetting(t *testing.T) {
 		// The second flag ends the command also if the first is accepted.
 		assert.Contains(t, harness.TryCommand(t, "serve", flag, "--memory-budget=invalid").Stderr, "is not a positive", flag)
 	}
+}
+
+func TestNameRuleWithoutAnActionIsRefused(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	result := harness.TryCommand(t, "config", "name-rule", "add", "--api", server.URL, "--pattern=GET", "--ignore=false")
+	require.Contains(t, result.Stderr, "needs --replacement")
+}
+
+func TestDrainDoesNotEndWithAStatusThatHasNoLeader(t *testing.T) {
+	t.Parallel()
+	responses := make(chan string, 3)
+	responses <- `{"nodes":["d"]}`
+	responses <- `{"health":"unavailable","nodes":[]}`
+	responses <- `{"leader":"a","nodes":[{"id":"d","state":"drained"}]}`
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, <-responses)
+	}))
+	defer server.Close()
+	harness.RunCommand(t, "node", "drain", "--api", server.URL, "d")
+	require.Empty(t, responses)
 }

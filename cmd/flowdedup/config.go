@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -50,15 +51,20 @@ func (c *configSetCommand) Run(ctx context.Context) error {
 
 type nameRuleAddCommand struct {
 	apiFlags
-	Service     string `help:"The service.name whose spans the rule applies to. Default: every service."`
-	Pattern     string `required:"" help:"An RE2 expression. Every match in a span name is replaced."`
-	Replacement string `required:"" xor:"action" help:"The text that replaces each match."`
-	Ignore      bool   `required:"" xor:"action" help:"Leave matching leaf spans out of identity, unless they fail."`
+	Service     string  `help:"The service.name whose spans the rule applies to. Default: every service."`
+	Pattern     string  `required:"" help:"An RE2 expression. Every match in a span name is replaced."`
+	Replacement *string `required:"" xor:"action" help:"The text that replaces each match."`
+	Ignore      bool    `required:"" xor:"action" help:"Leave matching leaf spans out of identity, unless they fail."`
 }
 
 // Run repeats the change while concurrent commands change the list.
 func (c *nameRuleAddCommand) Run(ctx context.Context) error {
-	rule := model.NameRule{Service: c.Service, Pattern: c.Pattern, Replacement: c.Replacement, IsIgnored: c.Ignore}
+	rule := model.NameRule{Service: c.Service, Pattern: c.Pattern, IsIgnored: c.Ignore}
+	if c.Replacement != nil {
+		rule.Replacement = *c.Replacement
+	} else if !c.Ignore {
+		return errors.New("a rule needs --replacement or --ignore=true")
+	}
 	var change api.ConfigChange
 	var changeError error
 	for {

@@ -71,7 +71,8 @@ func (c *nodeDrainCommand) Run(ctx context.Context) error {
 	for {
 		status, err := client.GetStatus(ctx)
 		if err == nil {
-			if !slices.ContainsFunc(status.Nodes, isPending) {
+			// Without a leader, the status may list no node at all.
+			if status.Leader != "" && !slices.ContainsFunc(status.Nodes, isPending) {
 				return c.printOutcome("is drained; `flowdedup node remove` removes it.")
 			}
 			err = host.Sleep(ctx, time.Second)
