@@ -1,6 +1,6 @@
 # One machine that sent heartbeats stopped the cluster
 
-Independent testers found the first six on real processes, and the simulation the last.
+Independent testers found the first eight on real processes, and the simulation the last.
 
 | Bug | How it showed | Cause |
 |---|---|---|
@@ -10,13 +10,16 @@ Independent testers found the first six on real processes, and the simulation th
 | `slow_reads_miss_deadline` | 250 ms for each read and fsync: sealing was over 135 s late. | Reads were not measured. All shards waited for that disk, which counted as overload. |
 | `stale_tls_leader_blocks_joins` | No node could rejoin a leader with an expired certificate. | Its open connections kept it the leader. |
 | `blocked_log_stops_cluster` | A full log pipe on the metadata leader stopped all decisions. | The control step logged synchronously while it held the heartbeats' mutex. |
-| Simulation seed 8 | A node closed its OTLP ports 12 s after its disk had recovered. | A slow disk kept a node down for 30 s more, which exceeds its lease. |
+| `one_node_latency_stops_cluster` | With 450 ms of latency at one node, the lag grew until every node refused spans. | Only a full stop counted as a stall. |
+| `flapping_node_suppresses_new_flows` | With 1.1 s of latency at one node, every record was `may_be_partial`. | Each heartbeat made the node live, although no response reached it, and each timeout marked another lease. |
+| Simulation seeds 8 and 77 | A node closed its OTLP ports 12 s after its disk had recovered. | A slow disk kept a node down for 30 s more, which exceeds its lease. |
 
 ## Fix
 
 The leader [evicts](../docs/cluster.md#evictions) a faulty node: it marks the node down, and records why in the metadata, so that neither
-a restart nor a new leader undoes it. The evidence is the peers' probes, the count of crashes, and the node's own report of its disk and
+a restart nor a new leader undoes it. The evidence is the peers' probes, the count of crashes and silences, and the node's own report of its disk and
 certificate. Followers depose a leader that is down and does not hand over. The log goes through a bounded queue.
+A heartbeat makes a node live only if its version shows that responses reach it.
 
 Considered and not built:
 
@@ -34,6 +37,7 @@ successors every 2 s. A node that has crashed three times in a row accepts spans
 
 These failed without the fix: `TestMachineWithAFaultyLinkLosesItsWorkUntilItRecovers`, `TestFollowersDeposeADownLeaderWhoseLogDoesNotArrive`,
 `TestCrashLoopKeepsMemberDownUntilAProcessSurvives`, `TestSlowReadsEvictOnlyOnceDecisionsAreBehind`,
-`TestInvalidCertificateCostsTheLeadershipEvenIfTheMemberIsNeeded`, `TestFullStandardErrorDoesNotBlockTheLogger` and
+`TestInvalidCertificateCostsTheLeadershipEvenIfTheMemberIsNeeded`, `TestFullStandardErrorDoesNotBlockTheLogger`,
+`TestMemberThatGetsNoResponsesStaysDown`, `TestFlappingMemberStopsMarkingRecords` and
 `TestNodeAcceptsSpansSoonAfterItsDiskRecovers`. `TestCommonCausesAndSingleReportsEvictNobody` covers the opposite mistake.
-All six scripts passed, with one run each.
+All eight scripts passed, with one run each.

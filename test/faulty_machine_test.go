@@ -51,7 +51,9 @@ func TestMachineWithAFaultyLinkLosesItsWorkUntilItRecovers(t *testing.T) {
 				flows := readFlowsByName(c, arrival)
 				require.Less(t, time.Since(arrival), 20*time.Second, "virtual time")
 				require.Len(t, flows, flowCount)
-				require.True(t, flows[fmt.Sprint("flow-", flowCount)].IsNew)
+				for number := flowCount * 2 / 3; number <= flowCount; number++ {
+					require.True(t, flows[fmt.Sprint("flow-", number)].IsNew, number)
+				}
 				status = getSimulatedStatus(t, c, 0)
 				require.Zero(t, status.Nodes[faulty].PartitionCount+status.Nodes[faulty].LeaderCount)
 				require.Contains(t, fmt.Sprint(status.Problems), fmt.Sprintf("Node %q sends heartbeats", c.Machines[faulty]))

@@ -16,6 +16,8 @@ func addNodeFaults(status *api.Status, cluster *metadata.ClusterStatus) (faulty 
 			remedy = "Repair its network link, or the firewall of its peer port."
 		case metadata.FaultCrashLoop:
 			symptom, remedy = "keeps crashing", "Check its log and its memory limit."
+		case metadata.FaultFlapping:
+			symptom, remedy = "keeps missing heartbeats", "Check its network link, and its machine for pauses."
 		case metadata.FaultSlowDisk:
 			symptom, remedy = "has a much slower disk than the others", "Check the disk and what else uses it."
 		case metadata.FaultInvalidCertificate:

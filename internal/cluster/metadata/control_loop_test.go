@@ -106,6 +106,7 @@ func (l *controlLoop) buildHeartbeats() []*heartbeatRequest {
 	var requests []*heartbeatRequest
 	for _, member := range l.state.listMembers() {
 		request := &heartbeatRequest{Process: member.Process, Status: buildCurrentStatus(l.state, member.Process.Node)}
+		request.Version = l.state.Version
 		request.LatestFormat, request.Time = model.LatestFormatVersion, testStartTime.Add(l.now+l.timeOffset)
 		for id, group := range l.state.iterateGroups {
 			if slices.Index(group.Desired, member.Process.Node) == 0 {

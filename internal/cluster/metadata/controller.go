@@ -77,6 +77,11 @@ type observedNode struct {
 	failedPingAt time.Duration
 	// resumedAt is the time of the last heartbeat that followed over downTimeout of silence, or zero.
 	resumedAt time.Duration
+	// resumptionCount counts the consecutive such heartbeats that were at most recurrenceInterval apart.
+	resumptionCount int
+	// version is that of the node's state. updatedAt is when it last changed, which shows that responses reach the node.
+	version   uint64
+	updatedAt time.Duration
 	// clockSkew is the node's wall clock minus cluster time. takeSkews resets uncorrectedSkew.
 	clockSkew, uncorrectedSkew time.Duration
 	// status has its Partitions in ascending order.
@@ -134,7 +139,7 @@ func (c *controller) observeNode(process model.Process, now time.Duration) *obse
 	}
 	if node == nil || node.process != process {
 		previous := node
-		node = &observedNode{process: process, startedAt: now, lastSeenAt: now, lastLiveAt: now}
+		node = &observedNode{process: process, startedAt: now, lastSeenAt: now, updatedAt: now, lastLiveAt: now}
 		if previous != nil {
 			node.nodeHistory, node.crashCount = previous.nodeHistory, previous.countCrashes(now)
 			node.lastLiveAt = previous.lastLiveAt
@@ -156,7 +161,13 @@ func (c *controller) observeShard(shard model.Shard) *observedShard {
 func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duration) {
 	node := c.observeNode(request.Process, now)
 	if node.hasReported && now-node.lastSeenAt > downTimeout+c.getSearchAllowance(node) {
-		node.resumedAt = now
+		if now-node.resumedAt > recurrenceInterval {
+			node.resumptionCount = 0
+		}
+		node.resumedAt, node.resumptionCount = now, node.resumptionCount+1
+	}
+	if !node.hasReported || request.Version != node.version {
+		node.version, node.updatedAt = request.Version, now
 	}
 	node.hasReported, node.lastSeenAt, node.round = true, now, max(node.round, request.Round)
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew

@@ -16,6 +16,7 @@ type Fault string
 const (
 	FaultUnreachable        Fault = "unreachable"
 	FaultCrashLoop          Fault = "crash_loop"
+	FaultFlapping           Fault = "flapping"
 	FaultSlowDisk           Fault = "slow_disk"
 	FaultInvalidCertificate Fault = "invalid_certificate"
 )
@@ -30,9 +31,9 @@ const (
 	maxProbation        = 40 * time.Second
 	faultMemoryDuration = 10 * time.Minute
 
-	// A crash loop is crashLoopCount crashes, each within crashLoopInterval of the previous restart.
-	crashLoopCount    = 3
-	crashLoopInterval = time.Minute
+	// Crashes or silences are a fault after recurrenceCount of them, each within recurrenceInterval of the previous one.
+	recurrenceCount    = 3
+	recurrenceInterval = time.Minute
 )
 
 // GetEvictionFault returns the fault for which node is evicted, or "".
@@ -73,7 +74,7 @@ func (n *observedNode) countCrashes(now time.Duration) int {
 	switch {
 	case n.isStopped && n.status.Usage != nil:
 		return 0
-	case now-n.startedAt > crashLoopInterval:
+	case now-n.startedAt > recurrenceInterval:
 		return 1
 	}
 	return n.crashCount + 1
@@ -82,21 +83,23 @@ func (n *observedNode) countCrashes(now time.Duration) int {
 // detectFaults updates the fault history of every member.
 func (c *controller) detectFaults(state *State, now time.Duration) {
 	reportCounts, medians := c.countUnreachableReports(state), c.getMedianLatencies(now)
-	isOverloaded := c.isMajorityOverloaded(state, "")
+	isOverloaded, areSeveralSilent := c.isMajorityOverloaded(state, ""), c.getDownTimeout(now) > downTimeout
 	for id, node := range c.nodes {
 		evictedFor, isReported := state.GetEvictionFault(id), reportCounts[id] >= minReporterCount
 		isUnreachable := node.reachability.checkUnreachable(isReported && !isOverloaded, node.lastSeenAt)
 		var fault Fault
 		switch {
-		case node.crashCount >= crashLoopCount && now-node.startedAt < minProbation:
+		case node.crashCount >= recurrenceCount && now-node.startedAt < minProbation:
 			fault = FaultCrashLoop
-		case now-node.lastSeenAt > crashLoopInterval:
+		case now-node.lastSeenAt > recurrenceInterval:
 		case !c.isReporting(node, now), evictedFor != "" && node.faults.last == "":
 			fault = evictedFor
 		case node.status.HasInvalidCertificate:
 			fault = FaultInvalidCertificate
 		case isUnreachable, isReported && evictedFor == FaultUnreachable:
 			fault = FaultUnreachable
+		case node.resumptionCount >= recurrenceCount && now-node.resumedAt < downTimeout && !areSeveralSilent:
+			fault = FaultFlapping
 		case hasSlowDisk(state, node, medians):
 			fault = FaultSlowDisk
 		}

@@ -144,3 +144,30 @@ func TestEvictionsAreCapped(t *testing.T) {
 	loop.runSteps(20)
 	require.Len(t, slices.DeleteFunc(loop.state.listMembers(), (*Member).isLive), 2)
 }
+
+func TestMemberThatGetsNoResponsesStaysDown(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 5))
+	version := loop.state.Version
+	loop.editHeartbeats(func(r *heartbeatRequest) { r.Version = version }, "node4")
+	loop.runSteps(int(minLeaseDuration.Seconds()))
+	for range 60 {
+		require.True(t, loop.state.Members["node4"].IsDown)
+		loop.runSteps(1)
+	}
+	loop.editHeartbeat = nil
+	loop.requireAllLive(1)
+}
+
+func TestFlappingMemberStopsMarkingRecords(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 5))
+	loop.editHeartbeat = func(r *heartbeatRequest) bool { return r.Process.Node != "node4" || loop.now/time.Second%15 > 5 }
+	loop.runSteps(120)
+	expected := loop.state.Refusals
+	loop.runSteps(120)
+	require.Equal(t, expected, loop.state.Refusals)
+	loop.editHeartbeat = nil
+	loop.runSteps(int(maxProbation.Seconds()))
+	loop.requireAllLive(1)
+}

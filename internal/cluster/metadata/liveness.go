@@ -62,10 +62,12 @@ func (c *controller) updateLiveness(state *State, now time.Duration) {
 	for id, member := range state.Members {
 		node := c.observeNode(member.Process, now)
 		isDown, allowance := member.IsDown, c.getSearchAllowance(node)
-		if now-node.lastSeenAt > timeout+allowance && now >= c.detectsFailuresFrom+allowance {
+		// A node that gets no responses has no lease, and learns of no work.
+		isSilent := now-node.lastSeenAt > timeout+allowance || now-node.updatedAt > overloadedDownTimeout+allowance
+		if isSilent && now >= c.detectsFailuresFrom+allowance {
 			isDown = true
 		} else if node.hasReported && now-node.lastSeenAt <= downTimeout {
-			isDown = node.isStopped || node.status.IsDiskFailed
+			isDown = node.isStopped || node.status.IsDiskFailed || isDown && now-node.updatedAt > downTimeout
 		}
 		if isDown {
 			hasFailed[id] = true
