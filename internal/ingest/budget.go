@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"container/list"
 	"errors"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +17,6 @@ const (
 	waitingOverhead = 1 << 10
 	// A request is large if it needs more than the budget divided by largeRequestDivisor.
 	largeRequestDivisor = 16
-	// An upload is slow once its transfer has lasted slowUploadDuration.
-	slowUploadDuration = time.Second
 )
 
 var errMemoryBudget = errors.New("the node is overloaded: its memory budget for requests is in use")
@@ -25,6 +25,7 @@ var errMemoryBudget = errors.New("the node is overloaded: its memory budget for 
 //
 //   - New requests are admitted up to three quarters of the limit, which leaves room for admitted ones to finish.
 //   - Large requests and slow uploads get memory up to half of the limit, so that they cannot starve ordinary ones.
+//   - A request that lacks memory evicts slow uploads.
 //   - One large request at a time may continue outside the budget, so that a request of any legal size can succeed
 //     under any limit.
 type memoryBudget struct {
@@ -33,28 +34,41 @@ type memoryBudget struct {
 	hasExemptRequest atomic.Bool
 	// uploadBytes is the part of usedBytes whose requests are still arriving.
 	uploadBytes atomic.Int64
+	uploads     uploadList
 }
 
 // reservation is one request's share of a memoryBudget. It implements otlp.Allocator.
 type reservation struct {
-	budget   *memoryBudget
-	size     int64
-	isExempt bool
-	// uploadStart is the time of the request's headers, or zero after its last byte.
+	budget *memoryBudget
+	// uploadStart is the time of the request's headers or admission, or zero after its last byte.
 	uploadStart time.Time
+	// progressOffset is the time.Duration from uploadStart to the latest byte.
+	progressOffset atomic.Int64
+	listElement    *list.Element
+	interrupt      func(error)
+
+	// During the upload, changes of these fields require mutex, which follows that of the uploadList.
+	mutex         sync.Mutex
+	size          int64
+	isExempt      atomic.Bool
+	evictionError error
 }
 
 func (b *memoryBudget) getAdmissionLimit() int64 { return max(b.limit/4*3, requestOverhead) }
 
 // isFull reports whether the requests that have arrived have 5/8 of the budget. The rest is for uploads and for
 // requests that wait for admission.
-func (b *memoryBudget) isFull() bool { return b.usedBytes.Load()-b.uploadBytes.Load() > b.limit/8*5 }
+func (b *memoryBudget) isFull() bool { return b.getArrivedBytes() > b.limit/8*5 }
 
-func (b *memoryBudget) admitRequest() (reservation, error) {
-	if !b.acquireBytes(requestOverhead, b.getAdmissionLimit()) {
-		return reservation{}, errMemoryBudget
+func (b *memoryBudget) getArrivedBytes() int64 { return b.usedBytes.Load() - b.uploadBytes.Load() }
+
+func (b *memoryBudget) admitRequest() (*reservation, error) {
+	for limit := b.getAdmissionLimit(); !b.acquireBytes(requestOverhead, limit); {
+		if b.getArrivedBytes()+requestOverhead > limit || !b.evictUpload(evictionScope{includesSlow: true}) {
+			return nil, errMemoryBudget
+		}
 	}
-	memory := reservation{budget: b, uploadStart: time.Now()}
+	memory := &reservation{budget: b, uploadStart: time.Now()}
 	memory.changeSize(requestOverhead)
 	return memory, nil
 }
@@ -72,12 +86,6 @@ func (r *reservation) changeSize(delta int64) {
 	}
 }
 
-// endUpload makes the request a part of the node's queue.
-func (r *reservation) endUpload() {
-	r.budget.uploadBytes.Add(-r.size)
-	r.uploadStart = time.Time{}
-}
-
 func (b *memoryBudget) acquireBytes(size, limit int64) bool {
 	for {
 		usedBytes := b.usedBytes.Load()
@@ -91,34 +99,64 @@ func (b *memoryBudget) acquireBytes(size, limit int64) bool {
 }
 
 func (r *reservation) reserveBytes(size int64) error {
-	limit := r.budget.limit
-	isLarge := r.size+size > limit/largeRequestDivisor
+	for budget := r.budget; ; {
+		limit, isLarge, err := r.tryReserve(size)
+		if !errors.Is(err, errMemoryBudget) {
+			return err
+		}
+		scope := evictionScope{requester: r, isExempt: isLarge}
+		if isLarge && budget.evictUpload(scope) {
+			continue
+		}
+		scope.isExempt, scope.includesSlow = false, limit == budget.limit
+		if budget.getArrivedBytes()+size > limit || !budget.evictUpload(scope) {
+			return err
+		}
+	}
+}
+
+// tryReserve also returns the limit on usedBytes that applies to the request.
+func (r *reservation) tryReserve(size int64) (limit int64, isLarge bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	limit = r.budget.limit
+	isLarge = r.size+size > limit/largeRequestDivisor
 	if isLarge || r.isUploading() && time.Since(r.uploadStart) > slowUploadDuration {
 		limit /= 2
 	}
 	switch {
-	case r.isExempt:
+	case r.evictionError != nil:
+		err = r.evictionError
+	case r.isExempt.Load():
 	case r.budget.acquireBytes(size, limit):
 		r.changeSize(size)
 	case isLarge && r.budget.hasExemptRequest.CompareAndSwap(false, true):
-		r.releaseBytes(r.size)
-		r.isExempt = true
+		r.endCharge()
+		r.isExempt.Store(true)
 	default:
-		return errMemoryBudget
+		err = errMemoryBudget
 	}
-	return nil
+	return limit, isLarge, err
 }
 
 func (r *reservation) releaseBytes(size int64) {
-	if !r.isExempt {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isExempt.Load() && r.evictionError == nil {
 		r.budget.usedBytes.Add(-size)
 		r.changeSize(-size)
 	}
 }
 
 func (r *reservation) releaseAll() {
-	r.releaseBytes(r.size)
-	if r.isExempt {
+	r.preventEviction()
+	r.endCharge()
+}
+
+func (r *reservation) endCharge() {
+	r.budget.usedBytes.Add(-r.size)
+	r.changeSize(-r.size)
+	if r.isExempt.Swap(false) {
 		r.budget.hasExemptRequest.Store(false)
 	}
 }

@@ -41,7 +41,7 @@ type export struct {
 	caller      grpcserver.Caller
 	ticket      admission.Ticket
 	isWaiting   bool
-	memory      reservation
+	memory      *reservation
 	compression otlp.Compression
 	isJSON      bool
 	// declaredSize is the size of the complete payload, or negative if it is unknown.
@@ -93,20 +93,27 @@ func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Heade
 	}
 	if e.isWaiting {
 		e.memory.releaseBytes(requestOverhead - waitingOverhead)
+	} else {
+		e.memory.beginUpload(e.interruptUpload)
 	}
 	return e, nil
 }
 
+func (e *export) interruptUpload(failure error) { e.caller.EndWait(failure) }
+
 // resumeExport ends the wait for admission.
 func (e *export) resumeExport(refusal error) error {
-	if refusal != nil {
+	if isEviction(refusal) {
+		return refusal
+	} else if refusal != nil {
 		return &requestError{refused, refusal}
 	}
 	// An exporter that is slowed down for long drops spans from its own queue, which tears traces as a refusal does.
 	if e.receiver.queue.IsOverloaded() {
 		e.receiver.config.RecordRefusal()
 	}
-	e.isWaiting, e.memory.uploadStart = false, time.Now()
+	e.isWaiting = false
+	e.memory.beginUpload(e.interruptUpload)
 	return e.memory.reserveBytes(requestOverhead - waitingOverhead)
 }
 
@@ -159,6 +166,7 @@ func (e *export) growPayload(count int) error {
 }
 
 func (e *export) appendPayload(data []byte) error {
+	e.memory.recordProgress()
 	if err := e.growPayload(len(data)); err != nil {
 		return err
 	}
@@ -261,7 +269,7 @@ func (e *export) waitForResult() (acknowledgement, error) {
 func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err error) {
 	request := e.payload
 	if e.compression != otlp.None && len(e.payload) > 0 {
-		if request, err = otlp.DecompressWithAllocator(e.compression, e.payload, &e.memory); err != nil {
+		if request, err = otlp.DecompressWithAllocator(e.compression, e.payload, e.memory); err != nil {
 			return result, err
 		}
 		defer e.memory.Free(request)

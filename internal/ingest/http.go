@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +13,12 @@ import (
 	"path"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/connlimit"
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 
 func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
 	var connections sync.WaitGroup
-	var connectionCount atomic.Int64
+	table := connlimit.NewTable(r.config.MaxConnections)
 	server := &http.Server{
 		Handler:     r.newHTTPHandler(),
 		ConnContext: r.attachConnection,
@@ -48,14 +49,10 @@ func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(r.config.Logger.Handler(), slog.LevelWarn),
 		ConnState: func(socket net.Conn, state http.ConnState) {
-			switch state {
+			switch table.TrackState(socket, state); state {
 			case http.StateNew:
 				connections.Add(1)
-				if connectionCount.Add(1) > int64(r.config.MaxConnections) {
-					_ = socket.Close()
-				}
 			case http.StateClosed:
-				connectionCount.Add(-1)
 				connections.Done()
 			}
 		},
@@ -113,6 +110,9 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		// A client presents a renewed certificate only in a new handshake.
 		writer.Header().Set("Connection", "close")
+	}
+	if isEviction(failure) {
+		writer.Header().Set("Connection", "close") // The interrupted read may have cancelled the connection's context.
 	}
 	// The response goes out at once, and the rest of the body is read afterwards: many clients read no response
 	// until they have written the whole request, and would otherwise see only a reset connection.
@@ -177,6 +177,7 @@ func (e *export) readPayload(body io.Reader) error {
 		if size := len(e.payload); size < cap(e.payload) {
 			count, readError = body.Read(e.payload[size:cap(e.payload)])
 			e.payload = e.payload[:size+count]
+			e.memory.recordProgress()
 		} else {
 			// The buffer grows only if there is another byte.
 			count, readError = body.Read(probe[:])
@@ -187,7 +188,7 @@ func (e *export) readPayload(body io.Reader) error {
 		if errors.Is(readError, io.EOF) {
 			return nil
 		} else if readError != nil {
-			return fmt.Errorf("cannot read the request body: %w", readError)
+			return cmp.Or(e.memory.getEvictionError(), fmt.Errorf("cannot read the request body: %w", readError))
 		}
 	}
 }

@@ -19,6 +19,7 @@ type httpConnectionKey struct{}
 
 // httpConnection is the state of one OTLP/HTTP connection.
 type httpConnection struct {
+	conn net.Conn
 	// socket is nil if the system cannot monitor the peer.
 	socket host.MonitoredConn
 	// The response to the first request after expiresAt closes the connection.
@@ -28,7 +29,7 @@ type httpConnection struct {
 
 // attachConnection is http.Server.ConnContext.
 func (r *Receiver) attachConnection(ctx context.Context, socket net.Conn) context.Context {
-	connection := &httpConnection{socket: host.GetMonitoredConn(socket), expiresAt: r.drawConnectionExpiry()}
+	connection := &httpConnection{conn: socket, socket: host.GetMonitoredConn(socket), expiresAt: r.drawConnectionExpiry()}
 	if connection.socket != nil {
 		_ = connection.socket.SetPeerTimeout(peerTimeout) // It fails only on a closed connection.
 	}
@@ -45,7 +46,13 @@ type httpCaller struct {
 	decision chan error
 }
 
-func (c *httpCaller) EndWait(refusal error) { c.decision <- refusal }
+func (c *httpCaller) EndWait(refusal error) {
+	if isEviction(refusal) {
+		_ = getConnection(c.request).conn.SetReadDeadline(time.Now()) // It fails only on a closed connection.
+	} else {
+		c.decision <- refusal
+	}
+}
 
 // IsAbandoned asks the socket too, because net/http notices a close only some time after the end of the body.
 func (c *httpCaller) IsAbandoned() bool {

@@ -30,6 +30,7 @@ import (
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
@@ -84,7 +85,7 @@ type Config struct {
 
 	// MaxInFlightBytes is the memory budget for unanswered requests. The default is 256 MiB.
 	MaxInFlightBytes int64
-	// MaxConnections bounds the connections of each listener. The default is 32,768.
+	// MaxConnections bounds the connections of each listener, as does a quarter of the descriptors. The default is 32,768.
 	MaxConnections int
 	// HandshakeTimeout bounds the TLS handshake and the HTTP/2 preface. The default is 10 s.
 	HandshakeTimeout time.Duration
@@ -122,7 +123,7 @@ type Receiver struct {
 // New returns a Receiver. It accepts connections once Run is called.
 func New(config Config) *Receiver {
 	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, 256<<20)
-	config.MaxConnections = cmp.Or(config.MaxConnections, 32768)
+	config.MaxConnections = connlimit.FitToDescriptors(cmp.Or(config.MaxConnections, 32768), 4)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 10*time.Second)
 	config.TransferTimeout = cmp.Or(config.TransferTimeout, 30*time.Second)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 5*time.Minute)

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
+	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/credential"
 )
 
@@ -55,10 +55,11 @@ func (n *Node) buildRoutes() http.Handler {
 
 func (n *Node) serveAPI(ctx context.Context, listener net.Listener) error {
 	sockets := &socketListener{Listener: listener}
-	listener = n.wrapListener(netutil.LimitListener(sockets, maxAPIConnections), "http/1.1")
+	listener = n.wrapListener(sockets, "http/1.1")
 	server := &http.Server{
 		Handler:           resetIncompleteResponses(n.buildRoutes()),
 		ConnContext:       sockets.addSocket,
+		ConnState:         connlimit.NewTable(connlimit.FitToDescriptors(maxAPIConnections, 8)).TrackState,
 		MaxHeaderBytes:    maxAPIHeaderSize,
 		ReadTimeout:       apiReadTimeout,
 		WriteTimeout:      apiWriteTimeout,

@@ -133,7 +133,7 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 			return count, err
 		case !deadline.Equal(c.getReadDeadline()): // The oldest request has ended meanwhile.
 		case len(c.requests) > 0:
-			c.failRequest(c.requests[0], status.Errorf(codes.DeadlineExceeded,
+			c.failRequest(c.requests[0], status.Errorf(codes.Unavailable,
 				"the request did not arrive within the timeout of %s", c.config.TransferTimeout))
 		default:
 			c.isIdle = true

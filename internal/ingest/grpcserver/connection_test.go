@@ -90,7 +90,7 @@ func TestRequestThatStallsWithinAFrameTimesOut(t *testing.T) {
 		client.writeHeaders(1, echoMethod, grpcContentType)
 		_, err := io.WriteString(client.socket, "\x00\x00\x08\x00\x01\x00\x00\x00\x01"+framedMessage[:6])
 		require.NoError(t, err)
-		client.requireFrames("HEADERS 200 4", "RST_STREAM NO_ERROR")
+		client.requireFrames("HEADERS 200 14", "RST_STREAM NO_ERROR")
 		_, err = io.WriteString(client.socket, framedMessage[6:])
 		require.NoError(t, err)
 		client.writeRequest(3, echoMethod, framedMessage, true)

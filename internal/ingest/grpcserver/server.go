@@ -16,11 +16,11 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
 
+	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/host"
 )
 
@@ -46,6 +46,7 @@ type Caller interface {
 	// the connection, or the call's timeout has passed. It is safe for concurrent use.
 	IsAbandoned() bool
 	// EndWait leads to Call.Resume, unless the call has ended. It does not block, and is safe for concurrent use.
+	// With a refusal, it also ends the wait for the message of an admitted call.
 	EndWait(refusal error)
 }
 
@@ -99,7 +100,7 @@ type Config struct {
 	DrawConnectionExpiry func() time.Time
 	// AcceptEncoding is the value of the grpc-accept-encoding header.
 	AcceptEncoding string
-	// MaxConnections bounds the open connections. Further ones are closed at once.
+	// MaxConnections is the size of the connlimit.Table.
 	MaxConnections int
 	// HandshakeTimeout bounds the TLS handshake and the HTTP/2 preface.
 	HandshakeTimeout time.Duration
@@ -133,7 +134,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		<-ctx.Done()
 		_ = listener.Close()
 	})
-	var connectionCount atomic.Int64
+	table := connlimit.NewTable(config.MaxConnections)
 	statuses := &statusEncoder{acceptEncoding: config.AcceptEncoding}
 	for {
 		socket, err := host.AcceptConnection(ctx, listener, func(error) {})
@@ -142,12 +143,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			return nil
 		case err != nil:
 			return err
-		case connectionCount.Load() >= int64(config.MaxConnections):
-			_ = socket.Close()
-		default:
-			connectionCount.Add(1)
+		case table.AddConnection(socket):
 			connections.Go(func() {
-				defer connectionCount.Add(-1)
+				defer table.RemoveConnection(socket)
 				newConnection(socket, &config, statuses).run(ctx)
 			})
 		}

@@ -7,11 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/platform/host"
 )
@@ -50,13 +48,14 @@ func (n peerNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &peerListener{Listener: listener, guard: n.guard, slots: semaphore.NewWeighted(maxPendingHandshakes)}, nil
+	handshakes := connlimit.NewTable(connlimit.FitToDescriptors(maxPendingHandshakes, 16))
+	return &peerListener{Listener: listener, guard: n.guard, handshakes: handshakes}, nil
 }
 
 type peerListener struct {
 	net.Listener
-	guard *Guard
-	slots *semaphore.Weighted
+	guard      *Guard
+	handshakes *connlimit.Table
 }
 
 // Accept returns a connection whose first Read runs the handshake.
@@ -66,12 +65,11 @@ func (l *peerListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.slots.TryAcquire(1) {
+		if l.handshakes.AddConnection(socket) {
 			conn := l.guard.newPeerConn(socket, tls.Server)
-			conn.releaseSlot = sync.OnceFunc(func() { l.slots.Release(1) })
+			conn.releaseSlot = func() { l.handshakes.RemoveConnection(socket) }
 			return conn, nil
 		}
-		_ = socket.Close()
 	}
 }
 

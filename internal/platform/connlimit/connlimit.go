@@ -1,0 +1,102 @@
+// Package connlimit bounds the connections of a port, and shares them among client addresses.
+package connlimit
+
+import (
+	"container/list"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+)
+
+// FitToDescriptors returns maxCount, or 1/divisor of the process's limit on file descriptors if that is less.
+// A node that cannot open a file exits.
+func FitToDescriptors(maxCount, divisor int) int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return maxCount
+	}
+	return int(min(uint64(maxCount), max(limit.Cur/uint64(divisor), 1)))
+}
+
+// Table has the open connections of one port. It is safe for concurrent use.
+type Table struct {
+	maxCount int
+
+	mutex sync.Mutex
+	// clients has the connections of each address, oldest first.
+	clients  map[string]*list.List
+	elements map[net.Conn]*list.Element
+}
+
+// NewTable returns a table for up to maxCount connections.
+func NewTable(maxCount int) *Table {
+	return &Table{maxCount: maxCount, clients: map[string]*list.List{}, elements: map[net.Conn]*list.Element{}}
+}
+
+// AddConnection reports whether socket stays open. If the table is full, it closes the newest connection of the
+// address that has the most, which can be socket.
+func (t *Table) AddConnection(socket net.Conn) bool {
+	excess := t.insertConnection(socket)
+	if encrypted, isEncrypted := excess.(*tls.Conn); isEncrypted {
+		_ = encrypted.NetConn().Close() // The write of a close_notify alert could block.
+	} else if excess != nil {
+		_ = excess.Close()
+	}
+	return excess != socket
+}
+
+// insertConnection returns nil, or the connection that it has removed.
+func (t *Table) insertConnection(socket net.Conn) (excess net.Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	address := getClientAddress(socket)
+	if t.clients[address] == nil {
+		t.clients[address] = list.New()
+	}
+	longest := t.clients[address]
+	if t.elements[socket] = longest.PushBack(socket); len(t.elements) <= t.maxCount {
+		return nil
+	}
+	for _, connections := range t.clients {
+		if connections.Len() > longest.Len() {
+			longest = connections
+		}
+	}
+	excess = longest.Back().Value.(net.Conn)
+	t.deleteConnection(excess)
+	return excess
+}
+
+// RemoveConnection ignores a socket that is not in the table.
+func (t *Table) RemoveConnection(socket net.Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deleteConnection(socket)
+}
+
+func (t *Table) deleteConnection(socket net.Conn) {
+	if element := t.elements[socket]; element != nil {
+		address := getClientAddress(socket)
+		delete(t.elements, socket)
+		if t.clients[address].Remove(element); t.clients[address].Len() == 0 {
+			delete(t.clients, address)
+		}
+	}
+}
+
+// TrackState is an http.Server.ConnState.
+func (t *Table) TrackState(socket net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		t.AddConnection(socket)
+	case http.StateClosed, http.StateHijacked:
+		t.RemoveConnection(socket)
+	}
+}
+
+func getClientAddress(socket net.Conn) string {
+	address, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	return address
+}
