@@ -33,5 +33,5 @@ Raft's addresses, and a leader whose time has jumped asks the members before it 
 - The retention no longer bounds the number of retained buckets, so the list omits the empty ones of a long gap.
 - A shorter retention and a correct step each take 10 s longer.
 - A process exits if both of its clocks jump ahead, since it has already used those times.
-- `Expiry` needs format version 5. Before that, shards use the time and the retention of one committed version. That
-  excludes one node's stale setting or clock, but a step or downtime still ages buckets, as it does on the older nodes.
+- The horizon needs format version 5. Before that, shards derive it from one committed version: see
+  [restore-before-version-5.md](restore-before-version-5.md).

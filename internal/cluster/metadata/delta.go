@@ -110,6 +110,9 @@ func newDelta(base, next *State) *delta {
 	if base.AllowsFormat(model.FormatVersion4) {
 		change.omitKnownExtents(base)
 	}
+	if base.Version != 0 && !base.AllowsFormat(model.FormatVersion5) {
+		change.Expiry = &next.Expiry // The receiver's base may lack it. See encodeStoredSnapshot.
+	}
 	return change
 }
 

@@ -25,7 +25,7 @@ const (
 	minRestoreDowntime = time.Hour
 )
 
-// Expiry holds the decisions about the retention of buckets. It is zero before format version 5.
+// Expiry holds the decisions about the retention of buckets. Horizon is zero before format version 5.
 type Expiry struct {
 	// Horizon is read through State.GetExpiryHorizon.
 	Horizon model.Time `cbor:",omitempty"`
@@ -53,6 +53,11 @@ func (s *State) GetEffectiveRetention() time.Duration {
 		}
 	}
 	return retention
+}
+
+// GetRetentionStart returns the latest time whose age has reached the effective retention in this version.
+func (s *State) GetRetentionStart() model.Time {
+	return s.Expiry.subtractAge(s.Time, s.GetEffectiveRetention())
 }
 
 // HasLongTimeGapAfter reports whether one gap covers at least longTimeGap from epoch on.
@@ -117,20 +122,23 @@ func (c *controller) updateExpiry(state *State, now time.Duration) {
 	if retention != c.expiry.retention {
 		c.expiry = expiryObserver{retention: retention, retentionFrom: now}
 	}
-	// Before format version 5 no horizon is published, so it must not outlast a change of the retention.
-	if now-c.expiry.retentionFrom >= retentionDelay && state.AllowsFormat(model.FormatVersion5) {
-		horizon := state.Settings.GetBucket(min(expiry.subtractAge(state.Time, retention), state.Cursor)).From
-		if horizon > state.Settings.Origin {
-			expiry.Horizon = max(expiry.Horizon, horizon)
+	horizon := expiry.Horizon
+	if now-c.expiry.retentionFrom >= retentionDelay {
+		if due := state.Settings.GetBucket(min(state.GetRetentionStart(), state.Cursor)).From; due > state.Settings.Origin {
+			horizon = max(horizon, due)
 		}
 	}
-	isExpired := func(gap model.TimeRange) bool { return gap.To <= expiry.Horizon }
+	isExpired := func(gap model.TimeRange) bool { return gap.To <= horizon }
 	if slices.ContainsFunc(expiry.Gaps, isExpired) {
 		// The result is nil if it is empty, as after decoding.
 		expiry.Gaps = append([]model.TimeRange(nil), slices.DeleteFunc(slices.Clone(expiry.Gaps), isExpired)...)
 	}
-	if expiry.RestoredBefore < expiry.Horizon {
+	if expiry.RestoredBefore < horizon {
 		expiry.RestoredBefore = 0
+	}
+	// A leader of an earlier release would not advance the horizon, so shards derive their own until then.
+	if state.AllowsFormat(model.FormatVersion5) {
+		expiry.Horizon = horizon
 	}
 	deletedBefore := c.observeShard(0).expiredBefore
 	for shard := range state.Shards {

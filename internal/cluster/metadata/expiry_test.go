@@ -143,17 +143,62 @@ func TestFieldsOfVersion5AreCommittedWithTheRaise(t *testing.T) {
 	state := newTestState(t, 3)
 	state.FormatVersion = model.FormatVersion4
 	withheld.restoreTo(state)
-	state.advanceTime(state.Time.Add(day), 0)
 	command := operation{Command: &commandHeader{ID: 1, Deadline: state.Time}, SetLimits: &model.Limits{Retention: day}}
 	command.applyOnce(state, &operationResponse{})
 	withheld.takeFrom(state)
 	snapshot := newDelta(&State{}, state)
-	require.Nil(t, snapshot.Expiry)
 	require.Empty(t, snapshot.Commands)
 
 	withheld.restoreTo(state)
 	state.FormatVersion = model.FormatVersion5
 	withheld.takeFrom(state)
-	require.Len(t, state.Expiry.Gaps, 1)
 	require.Len(t, state.Commands, 1)
+}
+
+func TestStoredSnapshotOfVersion4OmitsGapsAndTheNextDeltaHasThem(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 3)
+	state.FormatVersion = model.FormatVersion4
+	state.advanceTime(state.Time.Add(day), 0)
+	loaded, err := applyDeltas(&State{}, encodeStoredSnapshot(state))
+	require.NoError(t, err)
+	require.Zero(t, loaded.Expiry)
+	for _, version := range []model.FormatVersion{model.FormatVersion4, model.FormatVersion5} {
+		next := state.clone()
+		next.Version, next.FormatVersion = state.Version+1, version
+		received, err := applyDeltas(loaded, encodeDelta(state, next))
+		require.NoError(t, err)
+		require.Len(t, received.Expiry.Gaps, 1)
+	}
+}
+
+func TestDowntimeBeforeVersion5SurvivesRestarts(t *testing.T) {
+	runClusterTest(t, 4, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		c.crashNodes(c.nodes[3]) // It keeps the format version from being raised.
+		running := c.nodes[:3]
+		c.nodes = running
+		time.Sleep(2 * replacementDelay)
+		// restartFromSnapshot stops the nodes with a stored snapshot of version 4 as their last entry.
+		restartFromSnapshot := func(downtime time.Duration) {
+			leader, _ := c.findLeader()
+			state := leader.machine.getState().clone()
+			state.Version, state.FormatVersion = state.Version+100, model.FormatVersion4
+			require.NoError(c, leader.proposeEntry(c.newContext(), &entry{Delta: encodeStoredSnapshot(state)}))
+			c.crashNodes(running...)
+			time.Sleep(downtime)
+			c.startNodes(running...)
+			c.requireProgress(running...)
+		}
+		restartFromSnapshot(day)
+		expected := running[0].GetState().Expiry
+		require.Len(c, expected.Gaps, 1)
+		require.NotZero(c, expected.RestoredBefore)
+		restartFromSnapshot(0)
+		for _, node := range running {
+			require.Equal(c, model.FormatVersion4, node.GetState().FormatVersion)
+			require.Contains(c, node.GetState().Expiry.Gaps, expected.Gaps[0])
+			require.Equal(c, expected.RestoredBefore, node.GetState().Expiry.RestoredBefore)
+		}
+	})
 }

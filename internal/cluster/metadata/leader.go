@@ -150,6 +150,9 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	next := base.clone()
 	next.Version++
 	l.withheld.restoreTo(next)
+	if isFirstCommit := l.leader.Load() != l; isFirstCommit {
+		l.getRecord().restoreExpiry(next)
+	}
 	next.advanceTime(now, l.getMonotonicTime())
 	assumeOutage(base, next)
 	for _, pending := range batch {

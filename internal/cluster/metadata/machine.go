@@ -73,7 +73,7 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	if m.entryCount >= checkpointEntryCount {
 		batch.DeleteRange(getEntryKey(0), nil)
 		m.entryCount = 0
-		checkpoint := &entry{Delta: encodeSnapshot(m.state), Counters: m.counters, IsLoss: m.hasLoss}
+		checkpoint := &entry{Delta: encodeStoredSnapshot(m.state), Counters: m.counters, IsLoss: m.hasLoss}
 		command = encodeVersioned(m.state.FormatVersion, checkpoint)
 	}
 	batch.Set(getEntryKey(m.entryCount), command)

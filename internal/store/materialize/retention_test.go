@@ -1,6 +1,7 @@
 package materialize_test
 
 import (
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,4 +35,28 @@ func TestShardExpiresOnlyWhatTheMetadataHasCommitted(t *testing.T) {
 			f.WaitUntil("the bucket expires", func() bool { return f.GetSummary(0).ExpiredBefore == end })
 		})
 	}
+}
+
+func TestRestoreBeforeVersion5ExpiresNoBucketEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, 1, newPipeline(1, []*trace{newTrace(0, 0, 2)}))
+		f.runUntil(4 * bucket)
+		retention := f.GetState().Limits.Retention
+		downtime := model.TimeRange{From: f.GetTime(), To: f.GetTime().Add(2 * retention)}
+		f.EditState(func(state *metadata.State) {
+			state.FormatVersion, state.Time = model.FormatVersion4, downtime.To
+			state.Expiry = metadata.Expiry{Gaps: []model.TimeRange{downtime}, RestoredBefore: downtime.From}
+		})
+		time.Sleep(2 * time.Minute)
+		require.Len(t, f.readGroups(), 1)
+
+		f.EditState(func(state *metadata.State) {
+			options := &metadata.Options{Limits: model.Limits{Retention: 3 * retention}}
+			state.Members = maps.Clone(state.Members)
+			state.Members["other"] = &metadata.Member{Options: options, IsDown: true}
+			state.Time = state.Time.Add(2 * retention)
+		})
+		time.Sleep(2 * time.Minute)
+		require.Len(t, f.readGroups(), 1, "a member has a longer option")
+	})
 }

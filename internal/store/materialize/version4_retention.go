@@ -17,5 +17,5 @@ func getVersion4Horizon(state *metadata.State, leadershipDuration time.Duration)
 	if leadershipDuration < version4ExpiryDelay {
 		return 0
 	}
-	return state.Time.Add(-state.Limits.Retention)
+	return state.GetRetentionStart()
 }
