@@ -115,5 +115,6 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [replaced-tests.md](replaced-tests.md) | Whether each replaced test is as strict as its predecessor |
 | [copies-fill-disk.md](copies-fill-disk.md) | Restored copies filled the disks and blocked storing |
 | [restore-before-version-5.md](restore-before-version-5.md) | A restored backup of an earlier release expired at once |
+| [placement-faults.md](placement-faults.md) | Placement let one machine or zone stop the cluster, and a drain stalled |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -112,7 +112,7 @@ func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State)
 		return
 	}
 	selectedCount := 0
-	for _, follower := range o.rankFollowers(state) {
+	for _, follower := range o.addFallbackFollowers(state, o.rankFollowers(state)) {
 		if selectedCount == outputCount || o.service.store.GetHealth().IsFailed() {
 			break
 		}
@@ -169,10 +169,13 @@ func (o *outputSet) updateStreams(state *metadata.State, added ...*outputStream)
 		rank := slices.IndexFunc(followers, func(member *metadata.Member) bool {
 			return member.Process == stream.follower.Process
 		})
-		if rank < 0 {
-			return len(followers)
+		if rank >= 0 {
+			return rank
 		}
-		return rank
+		if member := state.Members[stream.follower.Process.Node]; member == nil || member.IsDown || member.IsDraining {
+			return len(followers) + 1 // A fallback follower replaces it too.
+		}
+		return len(followers)
 	}
 	slices.SortStableFunc(streams, func(a, b *outputStream) int { return getRank(a) - getRank(b) })
 	o.streams.Store(&streams)

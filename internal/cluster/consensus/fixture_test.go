@@ -103,7 +103,7 @@ type fixture struct {
 func newFixture(t testing.TB, seed uint64, nodeCount int) *fixture {
 	founders := consensustest.ListPeers(0, 1, 2)
 	f := &fixture{t: t, expected: map[string]string{}, attachedRows: map[string]string{}}
-	f.placement = consensus.Placement{Founders: founders, Desired: founders}
+	f.placement = consensus.Placement{Founders: founders, Desired: founders, GetOverlap: getZoneOverlap}
 	for _, founder := range founders {
 		f.placement.FoundingProcesses = append(f.placement.FoundingProcesses,
 			model.Process{Node: founder.Node, StoreID: founder.StoreID, Incarnation: 1})

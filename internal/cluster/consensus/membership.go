@@ -23,6 +23,10 @@ type member struct {
 	Peer
 	// LearnerTerm is the term in which a learner was added. It is zero for a voter.
 	LearnerTerm uint64
+	// In a joint membership, one voter IsIncoming and the voter that it replaces IsOutgoing. Elections and commits then
+	// need a majority of the voters without the first, and a majority of those without the second.
+	IsIncoming bool `cbor:",omitempty"`
+	IsOutgoing bool `cbor:",omitempty"`
 }
 
 func (m member) isVoter() bool { return m.LearnerTerm == 0 }
@@ -64,11 +68,41 @@ func (m membership) listVoters() []member {
 	return slices.DeleteFunc(slices.Clone(m.Members), func(candidate member) bool { return !candidate.isVoter() })
 }
 
-// hasQuorum reports whether a majority of the voters satisfies isAvailable.
+func (m membership) listOldVoters() []member {
+	return slices.DeleteFunc(m.listVoters(), func(voter member) bool { return voter.IsIncoming })
+}
+
+func (m membership) listNewVoters() []member {
+	return slices.DeleteFunc(m.listVoters(), func(voter member) bool { return voter.IsOutgoing })
+}
+
+// getOutgoingVoter returns the zero member unless m is joint.
+func (m membership) getOutgoingVoter() member {
+	return findFirst(m.Members, func(candidate member) bool { return candidate.IsOutgoing })
+}
+
+func (m membership) isJoint() bool { return m.getOutgoingVoter().ID != 0 }
+
+// hasQuorum reports whether a majority of the old voters and a majority of the new voters satisfy isAvailable.
 func (m membership) hasQuorum(isAvailable func(member) bool) bool {
-	voters := m.listVoters()
-	voterCount := len(voters)
-	return 2*len(slices.DeleteFunc(voters, isAvailable)) < voterCount
+	hasMajority := func(voters []member) bool { return 2*len(slices.DeleteFunc(voters, isAvailable)) < len(voters) }
+	return hasMajority(m.listOldVoters()) && hasMajority(m.listNewVoters())
+}
+
+// enterJoint returns the next version, in which learner is replacing voter.
+func (m membership) enterJoint(learner, voter member) membership {
+	next := m.setMember(member{ID: learner.ID, Peer: learner.Peer, IsIncoming: true})
+	next.Members[slices.Index(next.Members, voter)].IsOutgoing = true
+	return next
+}
+
+// leaveJoint returns the next version, which completes the replacement.
+func (m membership) leaveJoint() membership {
+	next := m.removeNode(m.getOutgoingVoter().Node)
+	for index := range next.Members {
+		next.Members[index].IsIncoming = false
+	}
+	return next
 }
 
 // removeNode returns the next version, which has no member on node.
@@ -92,17 +126,35 @@ func (m membership) addLearner(peer Peer, term uint64) membership {
 func (m membership) getConfState() *raftpb.ConfState {
 	state := raftpb.EnsureConfState(nil)
 	for _, current := range m.Members {
-		if current.isVoter() {
-			state.Voters = append(state.Voters, current.ID)
-		} else {
+		if !current.isVoter() {
 			state.Learners = append(state.Learners, current.ID)
+		} else if !current.IsOutgoing {
+			state.Voters = append(state.Voters, current.ID)
+		}
+	}
+	if m.isJoint() {
+		for _, voter := range m.listOldVoters() {
+			state.VotersOutgoing = append(state.VotersOutgoing, voter.ID)
 		}
 	}
 	return state
 }
 
 // listChanges returns the Raft configuration changes that lead from m to next.
-func (m membership) listChanges(next membership) (changes []*raftpb.ConfChange) {
+func (m membership) listChanges(next membership) (changes []raftpb.ConfChangeI) {
+	if m.isJoint() {
+		return append(changes, &raftpb.ConfChangeV2{}) // An empty change leaves the joint configuration.
+	}
+	if next.isJoint() {
+		incoming := findFirst(next.Members, func(candidate member) bool { return candidate.IsIncoming })
+		return append(changes, &raftpb.ConfChangeV2{
+			Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
+			Changes: []*raftpb.ConfChangeSingle{
+				{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &incoming.ID},
+				{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(next.getOutgoingVoter().ID)},
+			},
+		})
+	}
 	for _, previous := range m.Members {
 		if !next.hasMember(previous.ID) {
 			changes = append(changes, &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &previous.ID})

@@ -1,7 +1,8 @@
 package consensus
 
 import (
-	"maps"
+	"cmp"
+	"context"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -30,6 +31,8 @@ type follower struct {
 	// currentTicks counts the consecutive ticks at which the member was active and not behind.
 	currentTicks int
 	isUnreliable bool
+	// cancelSnapshot ends the latest transfer of a snapshot, and is nil before the first.
+	cancelSnapshot context.CancelFunc
 	// isRolledBack is true if the member has lost entries that it acknowledged in this term.
 	isRolledBack bool
 	// hasHeartbeatResponse is true if Raft has received one since the last tick.
@@ -95,7 +98,8 @@ func (g *Group) isDesired(node model.NodeID) bool {
 func (l *leadership) reconcilePlacement() {
 	r := l.replica
 	l.updateFollowers()
-	if r.appliedIndex < l.membershipIndex || r.node.BasicStatus().LeadTransferee != 0 {
+	hasPendingChange := r.group.record.Proposed.Version > r.group.record.Membership.Version
+	if hasPendingChange || r.appliedIndex < l.membershipIndex || r.node.BasicStatus().LeadTransferee != 0 {
 		return
 	}
 	if next, reason := l.planMembership(); reason != "" {
@@ -112,7 +116,15 @@ func (l *leadership) reconcilePlacement() {
 
 func (l *leadership) updateFollowers() {
 	r, record := l.replica, &l.replica.group.record
-	maps.DeleteFunc(l.followers, func(id uint64, _ *follower) bool { return !record.Membership.hasMember(id) })
+	for id, state := range l.followers {
+		if record.Membership.hasMember(id) {
+			continue
+		}
+		// The transfer would repeat its chunk for chunkRetryTimeout, and hold a slot that the successor needs.
+		if delete(l.followers, id); state.cancelSnapshot != nil {
+			state.cancelSnapshot()
+		}
+	}
 	requiredIndex := max(l.recentCommits[0], l.firstIndex)
 	copy(l.recentCommits[:], l.recentCommits[1:])
 	l.recentCommits[maxLagTicks-1] = record.Commit
@@ -133,9 +145,14 @@ func (l *leadership) updateFollowers() {
 }
 
 // planMembership returns the next membership and a description of the change, which is empty if
-// there is none. Each change adds or removes at most one voter.
+// there is none. Each change adds or removes at most one voter, or enters or leaves a joint membership.
 func (l *leadership) planMembership() (next membership, description string) {
 	current := l.replica.group.record.Membership
+	if outgoing := current.getOutgoingVoter(); outgoing.ID == l.replica.id {
+		return current, "" // The next leader leaves the joint membership.
+	} else if outgoing.ID != 0 {
+		return current.leaveJoint(), "remove voter on " + string(outgoing.Node)
+	}
 	for _, m := range current.Members {
 		state := l.getFollower(m.ID)
 		switch {
@@ -147,7 +164,7 @@ func (l *leadership) planMembership() (next membership, description string) {
 			// Elections ignore a learner's log, so it may hold entries that every voter has lost.
 			return current.addLearner(m.Peer, l.term), "replace learner on " + string(m.Node)
 		case !m.isVoter() && state.currentTicks > 0:
-			return current.setMember(member{ID: m.ID, Peer: m.Peer}), "promote learner on " + string(m.Node)
+			return l.planPromotion(m), "promote learner on " + string(m.Node)
 		}
 	}
 	if surplus := l.selectSurplusVoter(); surplus.ID != 0 {
@@ -159,6 +176,22 @@ func (l *leadership) planMembership() (next membership, description string) {
 		}
 	}
 	return current, ""
+}
+
+// planPromotion lets learner replace the undesired voter with which it shares the most failure domains. As a fourth
+// voter, it could give one domain half of the votes.
+func (l *leadership) planPromotion(learner member) membership {
+	current, placement := l.replica.group.record.Membership, &l.replica.group.placement
+	replaceable := slices.DeleteFunc(current.listVoters(), func(voter member) bool {
+		return l.isDesired(voter) || !current.enterJoint(learner, voter).hasQuorum(l.isActive)
+	})
+	if placement.GetOverlap == nil || len(replaceable) == 0 || len(current.listVoters()) < len(placement.Desired) {
+		return current.setMember(member{ID: learner.ID, Peer: learner.Peer})
+	}
+	return current.enterJoint(learner, slices.MaxFunc(replaceable, func(a, b member) int {
+		return cmp.Or(placement.GetOverlap(learner.Node, a.Node)-placement.GetOverlap(learner.Node, b.Node),
+			l.getFollower(a.ID).silentTicks-l.getFollower(b.ID).silentTicks)
+	}))
 }
 
 // canRemove reports whether the other voters have an active quorum.
@@ -185,11 +218,15 @@ func (l *leadership) selectSurplusVoter() (surplus member) {
 // A leader accepts any desired node if its own node is undesired, or its own disk is behind the quorum.
 func (l *leadership) selectTransferee() uint64 {
 	current, candidates := l.replica.group.record.Membership, l.replica.group.placement.Desired
-	// A new leader would restart the snapshot of an active learner.
-	if slices.ContainsFunc(current.Members, func(m member) bool { return !m.isVoter() && l.isActive(m) }) {
-		return 0
-	}
-	if l.isDesired(current.getMember(l.replica.id)) && l.getFollower(l.replica.id).currentTicks > 0 {
+	switch self := current.getMember(l.replica.id); {
+	case self.IsOutgoing:
+		// No other change is possible until another voter leads, even if the placement has changed again.
+		for _, voter := range current.listNewVoters() {
+			candidates = append(slices.Clip(candidates), voter.Peer)
+		}
+	case slices.ContainsFunc(current.Members, func(m member) bool { return !m.isVoter() && l.isActive(m) }):
+		return 0 // A new leader would restart the snapshot of an active learner.
+	case l.isDesired(self) && l.getFollower(self.ID).currentTicks > 0:
 		for len(candidates) > 0 && l.isUnreachable(current.getMemberOnNode(candidates[0].Node)) {
 			candidates = candidates[1:]
 		}

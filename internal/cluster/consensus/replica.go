@@ -81,6 +81,9 @@ func (r *replica) startRaft() {
 		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightSize,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
 		DisableProposalForwarding: true, StepDownOnRemoval: true,
+		// Raft cannot read a membership entry, and would drop the one that leaves a joint membership.
+		// reconcilePlacement proposes one change at a time.
+		DisableConfChangeValidation: true,
 	})
 	checkLogRead(err)
 	r.node = node

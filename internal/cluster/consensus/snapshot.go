@@ -81,10 +81,12 @@ func (r *replica) startSnapshot(message *raftpb.Message) {
 	peer := r.getPeer(message.GetTo())
 	transfer := r.newTransfer(peer, message)
 	recipient := leader.getFollower(message.GetTo())
-	recipient.isReceivingSnapshot = true
+	ctx, cancel := context.WithCancel(leader.lifetime)
+	recipient.isReceivingSnapshot, recipient.cancelSnapshot = true, cancel
 	r.service.workers.Go(func() {
+		defer cancel()
 		status := raft.SnapshotFinish
-		if err := transfer.streamSnapshot(leader.lifetime); err != nil {
+		if err := transfer.streamSnapshot(ctx); err != nil {
 			status = raft.SnapshotFailure
 			r.logger.Info("cannot send Raft snapshot", "peer", peer.node, "error", err)
 		}

@@ -63,7 +63,7 @@ func (s *State) sealStream(seal *Seal) {
 	stream := s.editStream(seal.Stream)
 	stream.IsSealed, stream.Extents, stream.Tail = true, seal.Extents, seal.Tail
 	if stream.Tail != nil {
-		s.placeTail(stream, newCandidatePool(s, s.isWorker))
+		s.placeTail(stream, newHolderPool(s))
 	}
 	if seal.MayHaveLostData {
 		s.addLoss(stream.FirstEpoch, s.Settings.GetEpoch(s.Time))

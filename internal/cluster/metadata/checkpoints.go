@@ -183,9 +183,9 @@ func (c *controller) updateHolders(state *State) {
 // placeStandbys spreads the standbys of each owner's partitions over the other workers by rendezvous hashing, so that
 // all of them share a takeover. It waits for a holder that may return, as placeCopies does.
 func (c *controller) placeStandbys(state *State, now time.Duration) {
-	pool, poolHash := newCandidatePool(state, state.isWorker), uint64(0)
+	pool, poolHash := newHolderPool(state), uint64(0)
 	for _, member := range pool.candidates {
-		poolHash += xxh3.HashStringSeed(member.Zone+"/"+member.Machine, member.hash)
+		poolHash += xxh3.HashStringSeed(member.Zone+"/"+member.Machine, member.hash+uint64(member.reservationCost))
 	}
 	if c.standbys == nil {
 		c.standbys = make([]standbyChoice, len(state.Partitions))

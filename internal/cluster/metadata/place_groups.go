@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 	for shard := range shards {
 		shards[shard] = &state.Shards[shard]
 	}
-	holders := newCandidatePool(state, state.isWorker)
+	holders := newHolderPool(state)
 	c.placeReplicas(state, shards, holders, now)
 	mayLead := func(member *Member) bool {
 		return isHealthy(member) && !c.isSuspended(member, now) && !c.hasReducedShare(member) &&
@@ -110,11 +111,14 @@ func (g *Group) addFounder(member *Member) {
 }
 
 // isBetter reports whether moving a replica from member to replacement separates it further from
-// holders, or else evens out the loads.
+// holders, or else frees a reserved node, or else evens out the loads.
 func (p *candidatePool) isBetter(replacement *candidate, member *Member, holders []*Member) bool {
 	gain := getOverlapCost(member, holders...) - getOverlapCost(replacement.Member, holders...)
 	current := p.byNode[member.Process.Node]
-	return gain > 0 || gain == 0 && (current == nil || replacement.load+1 < current.load)
+	if gain != 0 || current == nil {
+		return gain >= 0
+	}
+	return cmp.Or(replacement.reservationCost-current.reservationCost, replacement.load+1-current.load) < 0
 }
 
 // spreadLeaders changes a group's preferred leader if it is not in pool, or leads at least two groups
@@ -159,15 +163,23 @@ func (g *Group) listNodes() []model.NodeID {
 
 func (g *Group) isSettled() bool { return slices.Equal(sortNodes(g.Desired), g.Voters) }
 
-// getPlacement converts g for package consensus.
-func (g *Group) getPlacement(getAddress func(model.NodeID) string) consensus.Placement {
-	placement := consensus.Placement{FoundingProcesses: g.FoundingProcesses}
-	for _, founder := range g.Founders {
+// getPlacement converts group for package consensus.
+func (s *State) getPlacement(group *Group) consensus.Placement {
+	placement := consensus.Placement{FoundingProcesses: group.FoundingProcesses}
+	for _, founder := range group.Founders {
 		placement.Founders = append(placement.Founders,
-			consensus.Peer{Node: founder.Node, StoreID: founder.StoreID, Address: getAddress(founder.Node)})
+			consensus.Peer{Node: founder.Node, StoreID: founder.StoreID, Address: s.GetAddress(founder.Node)})
 	}
-	for _, node := range g.Desired {
-		placement.Desired = append(placement.Desired, consensus.Peer{Node: node, Address: getAddress(node)})
+	for _, node := range group.Desired {
+		placement.Desired = append(placement.Desired, consensus.Peer{Node: node, Address: s.GetAddress(node)})
+	}
+	if s.AllowsFormat(model.FormatVersion5) {
+		placement.GetOverlap = func(first, second model.NodeID) int {
+			if s.Members[first] == nil || s.Members[second] == nil {
+				return 0
+			}
+			return getOverlapCost(s.Members[first], s.Members[second])
+		}
 	}
 	return placement
 }

@@ -19,7 +19,7 @@ const (
 // maintainStreams deletes the released streams and keeps two copies of the other sealed streams.
 func (c *controller) maintainStreams(state *State, now time.Duration) {
 	watermark := state.GetIndexWatermark()
-	pool := newCandidatePool(state, state.isWorker)
+	pool := newHolderPool(state)
 	// A copy adds up to half to its target's streams.
 	for _, target := range pool.candidates {
 		if target.IsDiskFilling {

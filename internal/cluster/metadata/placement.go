@@ -37,6 +37,8 @@ type candidate struct {
 	*Member
 	hash uint64
 	load int
+	// reservationCost is 1 for a reserved node in the result of newHolderPool, and otherwise 0.
+	reservationCost int
 }
 
 func newCandidate(member *Member) *candidate {
@@ -71,6 +73,18 @@ func newCandidatePool(state *State, filters ...func(*Member) bool) *candidatePoo
 	return pool
 }
 
+// newHolderPool returns the candidates for shard replicas and for copies of streams and checkpoints. A reserved node
+// gets only a copy that no other node separates as well from the other copies.
+func newHolderPool(state *State) *candidatePool {
+	pool := newCandidatePool(state, (*Member).isActive)
+	for _, holder := range pool.candidates {
+		if !state.isWorker(holder.Member) {
+			holder.reservationCost = 1
+		}
+	}
+	return pool
+}
+
 // addLoad changes the load of node if it is in the pool.
 func (p *candidatePool) addLoad(node model.NodeID, change int) {
 	if found := p.byNode[node]; found != nil {
@@ -79,8 +93,8 @@ func (p *candidatePool) addLoad(node model.NodeID, change int) {
 }
 
 // chooseCandidate returns the best node for an item that holders have already: the one with the
-// lowest overlap cost, then the lowest load, then the highest rendezvous score for key. It returns
-// nil if every candidate is a holder.
+// lowest overlap cost, then the lowest reservation cost, then the lowest load, then the highest
+// rendezvous score for key. It returns nil if every candidate is a holder.
 func (p *candidatePool) chooseCandidate(key uint64, holders []*Member) *candidate {
 	var best *candidate
 	var bestCost int
@@ -89,7 +103,7 @@ func (p *candidatePool) chooseCandidate(key uint64, holders []*Member) *candidat
 		cost := getOverlapCost(current.Member, holders...)
 		order := -1
 		if best != nil {
-			order = cmp.Or(cost-bestCost, current.load-best.load)
+			order = cmp.Or(cost-bestCost, current.reservationCost-best.reservationCost, current.load-best.load)
 		}
 		if order > 0 || slices.Contains(holders, current.Member) {
 			continue
@@ -101,7 +115,7 @@ func (p *candidatePool) chooseCandidate(key uint64, holders []*Member) *candidat
 	return best
 }
 
-// isWorker reports whether member may be given partitions, shards and stream copies.
+// isWorker reports whether member is active and not reserved for the metadata group.
 func (s *State) isWorker(member *Member) bool {
 	isReserved := len(s.Members) >= largeClusterSize && slices.Contains(s.MetadataGroup.Desired, member.Process.Node)
 	return member.isActive() && !isReserved
@@ -118,13 +132,19 @@ func (s *State) lookUpMembers(nodes []model.NodeID) []*Member {
 	return members
 }
 
-// ListFollowers returns the best follower candidates for writer, most preferred first. They are
+// ListFollowers returns the first followerCandidateCount results of ListAllFollowers.
+func (s *State) ListFollowers(writer model.NodeID) []*Member {
+	followers := s.ListAllFollowers(writer)
+	return followers[:min(followerCandidateCount, len(followers))]
+}
+
+// ListAllFollowers returns the members that may follow writer, most preferred first. They are
 // active, in another zone if possible, and on another machine unless the cluster has only one.
 //
 // The members form a ring sorted by zone, machine and hash. Every writer starts its search the same distance
 // ahead, so each node is the first choice of about one writer. Inactive members stay in the ring, because
 // removing one would replace the streams of all writers within that distance.
-func (s *State) ListFollowers(writer model.NodeID) []*Member {
+func (s *State) ListAllFollowers(writer model.NodeID) []*Member {
 	self := s.Members[writer]
 	if self == nil {
 		return nil
@@ -153,15 +173,27 @@ func (s *State) ListFollowers(writer model.NodeID) []*Member {
 	otherZone, sameZone = ring.rotateMembers(otherZone, next, self), ring.rotateMembers(sameZone, next, self)
 	slices.SortStableFunc(otherZone[:min(followerCandidateCount, len(otherZone))], compareDiskSpace)
 	slices.SortStableFunc(sameZone, compareDiskSpace)
-	// The second choice is the standby. In a third zone, it survives the outage of the first choice's zone.
-	thirdZone := slices.DeleteFunc(slices.Clone(otherZone), func(m *Member) bool { return m.Zone == otherZone[0].Zone })
-	if len(thirdZone) > 0 {
-		standby := ring.rotateMembers(thirdZone, ring.findNext(next), self)[0]
-		otherZone = slices.DeleteFunc(otherZone, func(member *Member) bool { return member == standby })
-		otherZone = slices.Insert(otherZone, 1, standby)
-	}
 	followers := slices.Concat(otherZone, sameZone)
-	return followers[:min(followerCandidateCount, len(followers))]
+	if len(followers) > 2 {
+		standby := ring.chooseStandby(self, followers)
+		followers = slices.Insert(slices.DeleteFunc(followers, func(m *Member) bool { return m == standby }), 1, standby)
+	}
+	return followers
+}
+
+// chooseStandby returns the follower of writer's second stream. In a third zone or on a third machine, it survives the
+// outage of followers[0].
+func (r memberRing) chooseStandby(writer *Member, followers []*Member) *Member {
+	getCost := func(m *Member) int { return 2*getOverlapCost(m, writer) + getOverlapCost(m, followers[0]) }
+	lowest := getCost(slices.MinFunc(followers[1:], func(a, b *Member) int { return getCost(a) - getCost(b) }))
+	best := slices.DeleteFunc(slices.Clone(followers[1:]), func(m *Member) bool { return getCost(m) > lowest })
+	// Within one zone, the order of followers already spreads the writers.
+	if preferred, isThirdZone := r.findNext(r.findNext(writer)), lowest == 0; isThirdZone {
+		return r.rotateMembers(best, preferred, writer)[0]
+	} else if slices.Contains(best, preferred) && !preferred.IsDiskFilling {
+		return preferred
+	}
+	return best[0]
 }
 
 // memberRing holds all members, sorted by zone, machine and hash.

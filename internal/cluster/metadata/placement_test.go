@@ -227,3 +227,37 @@ func TestLeadersAreBalancedOnlyWithoutABacklog(t *testing.T) {
 		require.Equal(t, expected, groups[0].Desired[0])
 	}
 }
+
+func TestReservedNodeHoldsTheCopiesThatNeedItsMachine(t *testing.T) {
+	t.Parallel()
+	for _, largeMachineCount := range []int{1, 2} {
+		state := newZonedState(t, largeClusterSize+1, largeMachineCount, 1)
+		state.Members["node2"].Machine = "small"
+		loop := startControlLoop(t, state)
+		loop.runSteps(10)
+		for _, group := range loop.state.iterateGroups {
+			require.Contains(t, group.Desired, model.NodeID("node2"))
+		}
+		for partition, copies := range loop.state.Checkpoints {
+			owner := loop.state.Members[loop.state.Partitions[partition].Owner]
+			require.NotEqual(t, owner.Machine, loop.state.Members[copies.Standby].Machine)
+		}
+
+		added := newTestMember(100)
+		added.Machine, added.Zone = "small", "0"
+		loop.requireOperation(operation{Register: newRegistration(*added, 0)})
+		loop.runSteps(20)
+		require.Equal(t, 1, loop.state.countLoads()["node2"].replicaCount)
+	}
+}
+
+func TestFollowerAndStandbyAreOnDifferentMachines(t *testing.T) {
+	t.Parallel()
+	for _, zoneCount := range []int{1, 2} {
+		state := newZonedState(t, 24, 4, zoneCount)
+		for writer := range state.Members {
+			followers := state.ListFollowers(writer)
+			require.NotEqual(t, followers[0].Machine, followers[1].Machine, "%s with %d zones", writer, zoneCount)
+		}
+	}
+}

@@ -111,7 +111,7 @@ func (s *Service) declarePlacements(state *State) {
 		}
 	}
 	for id, group := range state.iterateGroups {
-		placement := group.getPlacement(state.GetAddress)
+		placement := state.getPlacement(group)
 		placement.Readded = readded
 		for _, node := range group.Voters {
 			if member := state.Members[node]; member != nil && member.IsDown {
@@ -134,7 +134,7 @@ func (s *Service) declareMetadataGroup(record *clusterRecord, responders []*disc
 	for _, responder := range responders {
 		state.Members[responder.Self.Process.Node] = &responder.Self
 	}
-	placement := state.MetadataGroup.getPlacement(state.GetAddress)
+	placement := state.getPlacement(&state.MetadataGroup)
 	placement.ListPendingWitnesses = s.newWitnessLister(record)
 	s.config.Consensus.SetPlacement(consensus.MetadataGroup, placement)
 }
