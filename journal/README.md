@@ -116,5 +116,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [copies-fill-disk.md](copies-fill-disk.md) | Restored copies filled the disks and blocked storing |
 | [restore-before-version-5.md](restore-before-version-5.md) | A restored backup of an earlier release expired at once |
 | [placement-faults.md](placement-faults.md) | Placement let one machine or zone stop the cluster, and a drain stalled |
+| [unmarked-losses.md](unmarked-losses.md) | Two rolled-back disks lost spans without a mark |
+| [inexact-totals.md](inexact-totals.md) | Totals decreased, and abandoned HTTP requests count as late |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -180,6 +180,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		WriteLatency:     streams.WriteLatency,
 		ReadLatency:      streams.ReadLatency,
 		StreamBytes:      streams.StoredBytes,
+		StreamEnds:       streams.Ends,
 		CopiedFileCount:  streams.CopiedFileCount,
 		DamagedCount:     streams.DamagedEpochCount + damage.PendingCount,
 		LostBlockCount:   damage.LostCount,

@@ -54,6 +54,17 @@ func (o *outputSet) listStreams() []*outputStream {
 	return nil
 }
 
+// listEnds returns the last committed extent of each stream that has one.
+func (o *outputSet) listEnds() map[model.StreamID]metadata.Extent {
+	ends := map[model.StreamID]metadata.Extent{}
+	for _, stream := range o.listStreams() {
+		if end := stream.getLastExtent(); end.Size > 0 {
+			ends[stream.id] = end
+		}
+	}
+	return ends
+}
+
 // findStream returns the most preferred running stream that satisfies isSuitable, or nil.
 func (o *outputSet) findStream(isSuitable func(*outputStream) bool) *outputStream {
 	for _, stream := range o.listStreams() {

@@ -196,6 +196,16 @@ func (r *replica) getProgress() (published model.Epoch, lastProgress time.Time) 
 	return r.published, r.lastProgress
 }
 
+// getLastExtent returns the zero extent if the replica has none.
+func (r *replica) getLastExtent() (last metadata.Extent) {
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
+	if len(r.extents) > 0 {
+		last = r.extents[len(r.extents)-1]
+	}
+	return last
+}
+
 // stop freezes the replica and returns its extents. The sealer then seals the stream.
 func (r *replica) stop(cause error) []metadata.Extent {
 	r.table.mutex.Lock()

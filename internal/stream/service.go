@@ -70,6 +70,8 @@ type Status struct {
 	StoredBytes  int64
 	// CopiedFileCount counts the files that this process has fetched from other holders.
 	CopiedFileCount int64
+	// Ends is metadata.NodeStatus.StreamEnds.
+	Ends map[model.StreamID]metadata.Extent
 	// DamagedEpochCount counts the epochs whose files have failed a read and are not restored yet.
 	DamagedEpochCount int
 }
@@ -166,6 +168,7 @@ func (s *Service) GetStatus() Status {
 		WriteLatency:      health.WriteLatency,
 		ReadLatency:       health.ReadLatency,
 		StoredBytes:       s.store.GetStoredBytes(),
+		Ends:              s.outputs.listEnds(),
 		CopiedFileCount:   s.copiedFileCount.Load(),
 		DamagedEpochCount: s.damage.countFailedKeys(),
 	}

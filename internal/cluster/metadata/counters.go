@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
 
@@ -38,7 +37,8 @@ func (t counterTable) updateRecord(process model.Process, counters Counters) boo
 		counters.RequestsRefused <= record.Current.RequestsRefused {
 		return false
 	}
-	record.Current = counters
+	record.Current.SpansAccepted = max(record.Current.SpansAccepted, counters.SpansAccepted)
+	record.Current.RequestsRefused = max(record.Current.RequestsRefused, counters.RequestsRefused)
 	t[process.Node] = record
 	return true
 }
@@ -51,18 +51,47 @@ func (t counterTable) getTotal() Counters {
 	return total
 }
 
-// GetCounters returns the current cluster-wide ingest totals. They omit only what a failed process
-// counted after its last heartbeat.
+// recordCounters includes the counters of a registered process in the next proposal. The caller holds l.mutex.
+func (l *leader) recordCounters(process model.Process, counters Counters) {
+	if l.counters.updateRecord(process, counters) {
+		l.changedCounters[process.Node] = l.counters[process.Node]
+	}
+}
+
+// handleCounters commits the polled counters before it returns them, so that no later response has lower totals.
+func (l *leader) handleCounters(ctx context.Context, request *countersRequest) (*countersResponse, error) {
+	l.mutex.Lock()
+	state := l.machine.getState()
+	for _, polled := range request.Polled {
+		if state.IsRegistered(polled.Process) {
+			l.recordCounters(polled.Process, polled.Counters)
+		}
+	}
+	isCommitted := l.counters.getTotal() == l.machine.copyCounters().getTotal()
+	l.mutex.Unlock()
+	if !isCommitted {
+		if _, err := l.handleOperation(ctx, &operation{commitsCounters: true}); err != nil {
+			return nil, err
+		}
+	}
+	return &countersResponse{Records: l.machine.copyCounters(), IncludesPolled: true}, nil
+}
+
+// GetCounters returns the current cluster-wide ingest totals, which never decrease. They omit only what a failed
+// process counted after its last heartbeat and after the last call.
 func (s *Service) GetCounters(ctx context.Context) (Counters, error) {
-	response, err := callLeader(ctx, s, countersMethod, &transport.Empty{})
+	state, request := s.GetState(), &countersRequest{}
+	liveMembers := slices.DeleteFunc(state.listMembers(), func(member *Member) bool { return member.IsDown })
+	for _, ping := range s.pingMembers(ctx, liveMembers, counterPollTimeout) {
+		request.Polled = append(request.Polled, polledCounters{Process: ping.Process, Counters: ping.Counters})
+	}
+	response, err := callLeader(ctx, s, countersMethod, request)
 	if err != nil {
 		return Counters{}, err
 	}
-	state := s.GetState()
-	liveMembers := slices.DeleteFunc(state.listMembers(), func(member *Member) bool { return member.IsDown })
-	for _, ping := range s.pingMembers(ctx, liveMembers, counterPollTimeout) {
-		if state.IsRegistered(ping.Process) {
-			response.Records.updateRecord(ping.Process, ping.Counters)
+	for _, polled := range request.Polled {
+		if !response.IncludesPolled && s.GetState().IsRegistered(polled.Process) {
+			response.Records.updateRecord(polled.Process, polled.Counters)
 		}
 	}
 	return response.Records.getTotal(), nil

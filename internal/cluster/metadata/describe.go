@@ -38,7 +38,7 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 			LatestFormat: c.getAnnouncedFormat(state, member),
 		}
 		described.Status.Partitions, described.Status.Checkpoints, described.Status.Shards = nil, nil, nil
-		described.Status.Usage, described.Status.ExpiredBefore = nil, nil
+		described.Status.Usage, described.Status.ExpiredBefore, described.Status.StreamEnds = nil, nil, nil
 		if fault := node.faults.getFault(now); fault == FaultCrashLoop || c.isReporting(node, now) {
 			described.Fault = fault
 		}

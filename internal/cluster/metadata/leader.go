@@ -3,12 +3,12 @@ package metadata
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -55,6 +55,8 @@ type leader struct {
 	counters   counterTable
 	// changedCounters holds the records of counters that are not yet proposed.
 	changedCounters counterTable
+	// reportedEnds holds the ends from heartbeats that are not yet proposed.
+	reportedEnds streamEnds
 	// published is notified when publishedVersion increases.
 	published        notify.Broadcast
 	publishedVersion uint64
@@ -89,7 +91,7 @@ func (s *Service) newLeader() *leader {
 	return &leader{
 		Service: s, operations: make(chan *pendingOperation, maxPendingOperations), stopped: make(chan struct{}),
 		steppedAt: now, controller: newController(s.config.Logger, now),
-		counters: s.machine.copyCounters(), changedCounters: counterTable{},
+		counters: s.machine.copyCounters(), changedCounters: counterTable{}, reportedEnds: streamEnds{},
 	}
 }
 
@@ -159,17 +161,21 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 		if isClosed(pending.abandoned) {
 			pending.response.IsRedirect = true
 		} else {
+			if seal := pending.request.SealStream; seal != nil {
+				l.checkSeal(next, seal)
+			}
 			pending.request.applyOnce(next, &pending.response)
 		}
 		// DeclareLost needs a step, because no version may assign a partition to a removed node.
 		hasStep = hasStep || pending.request.RunControlStep || pending.request.DeclareLost != nil
 	}
-	var proposal entry
 	if hasStep {
-		proposal.Counters = l.runControlStep(ctx, next)
+		l.runControlStep(ctx, next)
 	}
 	l.mutex.Lock()
 	l.controller.assumeRefusals(base, next)
+	proposal := entry{Counters: l.changedCounters, StreamEnds: l.takeStreamEnds(next)}
+	l.changedCounters = counterTable{}
 	l.mutex.Unlock()
 	l.withheld.takeFrom(next)
 	change := newDelta(base, next)
@@ -181,7 +187,8 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 		pending.response.Version = next.Version
 		close(pending.committed)
 	}
-	l.hasUrgentChange = l.hasUrgentChange || len(batch) > 0 || !change.isRoutine(base)
+	hasOperation := slices.ContainsFunc(batch, func(p *pendingOperation) bool { return !p.request.commitsCounters })
+	l.hasUrgentChange = l.hasUrgentChange || hasOperation || !change.isRoutine(base)
 	if l.isPublicationDue(next, hasStep) {
 		l.publishVersion(next.Version)
 	}
@@ -193,11 +200,12 @@ func (l *leader) isPublicationDue(state *State, hasStep bool) bool {
 	if hasStep {
 		return l.hasUrgentChange || elapsed >= state.getHeartbeatExtension()*9/8
 	}
-	return len(state.Members) <= promptClusterSize || elapsed >= time.Duration(len(state.Members))*publishIntervalPerNode
+	return len(state.Members) <= promptClusterSize ||
+		l.hasUrgentChange && elapsed >= time.Duration(len(state.Members))*publishIntervalPerNode
 }
 
-// runControlStep updates next and cluster time, and returns the counter records to commit.
-func (l *leader) runControlStep(ctx context.Context, next *State) counterTable {
+// runControlStep updates next and cluster time.
+func (l *leader) runControlStep(ctx context.Context, next *State) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.getMonotonicTime()
@@ -209,9 +217,6 @@ func (l *leader) runControlStep(ctx context.Context, next *State) counterTable {
 	l.controller.updateState(next, now)
 	l.pingOverdueMembers(ctx, next, now)
 	l.confirmedTime.Add(l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength).Milliseconds())
-	changed := l.changedCounters
-	l.changedCounters = counterTable{}
-	return changed
 }
 
 func (s *Service) proposeEntry(ctx context.Context, proposal *entry) error {
@@ -244,9 +249,8 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	if state.IsRegistered(request.Process) {
 		l.controller.recordHeartbeat(request, receivedAt)
 		l.reported.NotifyAll()
-		if l.counters.updateRecord(request.Process, request.Status.Counters) {
-			l.changedCounters[request.Process.Node] = l.counters[request.Process.Node]
-		}
+		l.recordCounters(request.Process, request.Status.Counters)
+		l.reportedEnds.addEnds(request.Status.StreamEnds)
 	}
 	published, isCurrent := l.published.WatchNext(), request.Version >= l.publishedVersion
 	l.mutex.Unlock()
@@ -294,12 +298,6 @@ func (l *leader) handleOperation(ctx context.Context, request *operation) (*oper
 			return nil, ctx.Err()
 		}
 	}
-}
-
-func (l *leader) handleCounters(context.Context, *transport.Empty) (*countersResponse, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return &countersResponse{Records: cloneMap(l.counters)}, nil
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/platform/model"
 )
 
 const (
@@ -25,6 +24,8 @@ type entry struct {
 	Delta []byte `cbor:",omitempty"`
 	// Counters holds the records that changed. They are replicated but not sent to other nodes.
 	Counters counterTable `cbor:",omitempty"`
+	// StreamEnds holds the ends that have advanced. It needs model.FormatVersion5.
+	StreamEnds streamEnds `cbor:",omitempty"`
 	// IsLoss marks a forced reconfiguration: other nodes may have seen versions that the log lacks.
 	IsLoss bool `cbor:",omitempty"`
 }
@@ -35,6 +36,8 @@ type machine struct {
 	mutex    sync.Mutex
 	state    *State
 	counters counterTable
+	// streamEnds includes the streams that were sealed since the last snapshot entry.
+	streamEnds streamEnds
 	// hasLoss is true from a forced reconfiguration until the next delta.
 	hasLoss    bool
 	entryCount uint32
@@ -47,13 +50,16 @@ type machine struct {
 	snapshotVersion uint64
 }
 
-func newMachine() *machine { return &machine{state: &State{}, counters: counterTable{}} }
+func newMachine() *machine {
+	return &machine{state: &State{}, counters: counterTable{}, streamEnds: streamEnds{}}
+}
 
 // Load implements consensus.StateMachine.
 func (m *machine) Load(reader *consensus.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state, m.counters, m.hasLoss, m.entryCount = &State{}, counterTable{}, false, 0
+	clear(m.streamEnds)
 	m.clearHistory()
 	err := reader.Scan(nil, nil, func(_, value []byte) (bool, error) {
 		_, err := m.applyEntry(value)
@@ -73,7 +79,10 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	if m.entryCount >= checkpointEntryCount {
 		batch.DeleteRange(getEntryKey(0), nil)
 		m.entryCount = 0
-		checkpoint := &entry{Delta: encodeStoredSnapshot(m.state), Counters: m.counters, IsLoss: m.hasLoss}
+		m.streamEnds.deleteSealed(m.state)
+		checkpoint := &entry{
+			Delta: encodeStoredSnapshot(m.state), Counters: m.counters, StreamEnds: m.streamEnds, IsLoss: m.hasLoss,
+		}
 		command = encodeVersioned(m.state.FormatVersion, checkpoint)
 	}
 	batch.Set(getEntryKey(m.entryCount), command)
@@ -112,6 +121,7 @@ func (m *machine) applyEntry(encoded []byte) (isApplied bool, err error) {
 		m.state = next
 	}
 	maps.Copy(m.counters, decoded.Counters)
+	m.streamEnds.addEnds(decoded.StreamEnds)
 	m.hasLoss = decoded.IsLoss
 	return true, nil
 }
@@ -140,7 +150,7 @@ func (m *machine) isRecoveryNeeded() bool {
 	return m.hasLoss
 }
 
-func (m *machine) copyCounters() map[model.NodeID]counterRecord {
+func (m *machine) copyCounters() counterTable {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return maps.Clone(m.counters)

@@ -42,12 +42,15 @@ type operation struct {
 	TruncateExtent *extentTruncation `cbor:",omitempty"`
 
 	DiscardCheckpoints *CheckpointVersion `cbor:",omitempty"`
+
+	// commitsCounters is set only by the leader itself. Every proposal includes the counters.
+	commitsCounters bool
 }
 
 // applyTo executes the operation on a cloned state. After an error the state is unchanged.
 func (o *operation) applyTo(state *State, response *operationResponse) (err error) {
 	switch {
-	case o.RunControlStep:
+	case o.RunControlStep, o.commitsCounters:
 		return nil
 	case o.Register != nil:
 		return state.registerMember(o.Register)

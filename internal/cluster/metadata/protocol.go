@@ -42,7 +42,7 @@ var (
 	statusMethod    = transport.Method[statusRequest, statusResponse]{
 		Name: "metadata.Status", ExtraHoldTime: barrierTimeout,
 	}
-	countersMethod = transport.Method[transport.Empty, countersResponse]{
+	countersMethod = transport.Method[countersRequest, countersResponse]{
 		Name: "metadata.Counters", ExtraHoldTime: barrierTimeout,
 	}
 )
@@ -147,9 +147,20 @@ type statusResponse struct {
 	Version uint64
 }
 
+type countersRequest struct {
+	Polled []polledCounters `cbor:",omitempty"`
+}
+
+type polledCounters struct {
+	Process  model.Process
+	Counters Counters
+}
+
 type countersResponse struct {
 	consensus.Redirect
 	Records counterTable
+	// IncludesPolled is false if the leader is a build of format version 4 or earlier, which ignores the request.
+	IncludesPolled bool `cbor:",omitempty"`
 }
 
 // callLeader calls method on the metadata leader, and retries until ctx ends.

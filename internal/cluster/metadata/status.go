@@ -64,6 +64,8 @@ type NodeStatus struct {
 	Shards []ShardProgress `cbor:",omitempty"`
 	// LossyBuckets has an entry for each shard that the node leads: the retained buckets in which it found data missing.
 	LossyBuckets map[model.Shard][]model.TimeRange `cbor:",omitempty"`
+	// StreamEnds has the last committed extent of each open stream that the node writes.
+	StreamEnds map[model.StreamID]Extent `cbor:",omitempty"`
 	// ExpiredBefore has, for the shards that the node leads, the time before which they have removed their buckets.
 	ExpiredBefore map[model.Shard]model.Time `cbor:",omitempty"`
 }
