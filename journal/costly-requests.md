@@ -23,3 +23,13 @@ The Jaeger routes answer 503 for a span with over about a million events or attr
 So does a search that examines it. The other routes return it. A streaming converter would avoid that, and was not attempted.
 
 A resource within 1/64 of a line's or a request's limit can still exceed it: without that floor, the output would be the resource times its spans.
+
+## Open
+
+The two loads that [exceeded a budget of 128 MiB](extraction.md#a-memory-budget-of-128-mib) by up to 34% now peak at 123 to 127 MiB, in one
+run each with the same disk faults. No change here was aimed at them. One request of 60 MiB still takes such a node to 278 MiB
+(`large_request_exceeds_small_budget`). Receiving, logging and storing would all have to stream it.
+
+The limit on large shared resources refuses requests below 64 MiB (`TestLargeResourceOfManyTracesIsAccepted`). Each trace is fetched and
+merged with its own copy, so without the limit one request could take days to store. Lifting it needs shared resources in the fetch
+protocol and the merger. Neither change was attempted.
