@@ -101,6 +101,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [service-limit-faults.md](service-limit-faults.md) | Service limits that hit the wrong service, or did not hold |
 | [contradictions.md](contradictions.md) | Documents that contradicted each other |
 | [faulty-machines.md](faulty-machines.md) | One machine that sent heartbeats stopped the cluster |
+| [saturated-cores.md](saturated-cores.md) | A cluster on saturated cores stays unavailable (open) |
 | [slow-machine.md](slow-machine.md) | One slow machine kept the cluster behind |
 | [costly-requests.md](costly-requests.md) | One request stalled the cluster or exceeded the memory budget |
 | [slow-clients.md](slow-clients.md) | Slow or idle clients blocked the others |

@@ -21,6 +21,9 @@ a restart nor a new leader undoes it. The evidence is the peers' probes, the cou
 certificate. Followers depose a leader that is down and does not hand over. The log goes through a bounded queue.
 A heartbeat makes a node live only if its version shows that responses reach it.
 
+The first version evicted a node for a slow disk when 64 nodes saturated one core. The measured latency includes waiting for a processor, so
+nodes now report that delay too, and the median needs the reports of half of the members.
+
 Considered and not built:
 
 - Attributing stalls more exactly. Every stage waits for every node, so progress alone does not show which one is at fault.

@@ -120,6 +120,11 @@ func TestCommonCausesAndSingleReportsEvictNobody(t *testing.T) {
 		"expired certificates": func(r *heartbeatRequest) { r.Status.HasInvalidCertificate = true },
 		"slow disks":           func(r *heartbeatRequest) { r.Status.ReadLatency = time.Second },
 		"overload":             func(r *heartbeatRequest) { reportNode4(r); r.Status.IsOverloaded = true },
+		"starved process": func(r *heartbeatRequest) {
+			if r.Process.Node == "node0" {
+				r.Status.WriteLatency, r.Status.SchedulingDelay = 500*time.Millisecond, 200*time.Millisecond
+			}
+		},
 		"one reporter": func(r *heartbeatRequest) {
 			if r.Process.Node == "node0" {
 				reportNode4(r)

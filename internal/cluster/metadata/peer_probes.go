@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
 
@@ -25,7 +24,7 @@ const (
 // probePeers maintains s.unreachablePeers until ctx ends.
 func (s *Service) probePeers(ctx context.Context) {
 	var failed []model.NodeID
-	for delay := probeInterval; host.Sleep(ctx, delay) == nil; {
+	for delay := probeInterval; s.sleepAndMeasureDelay(ctx, delay) == nil; {
 		state := s.GetState()
 		targets := s.listProbeTargets(state, failed)
 		reached := callEach(ctx, targets, time.Minute, func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {

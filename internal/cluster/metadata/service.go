@@ -64,6 +64,8 @@ type Service struct {
 	liveAddresses   atomic.Pointer[addressSet]
 	// unreachablePeers is nil or the value of heartbeatRequest.UnreachablePeers.
 	unreachablePeers atomic.Pointer[[]model.NodeID]
+	// schedulingDelay is the value of NodeStatus.SchedulingDelay.
+	schedulingDelay atomic.Int64
 
 	// updateMutex serializes the writers of view.
 	updateMutex sync.Mutex
@@ -188,6 +190,7 @@ func (s *Service) getNodeStatus() (status NodeStatus) {
 	if getStatus := s.statusSource.Load(); getStatus != nil {
 		status = (*getStatus)()
 	}
+	status.SchedulingDelay = time.Duration(s.schedulingDelay.Load())
 	status.Refusals, status.Rejections = s.listPendingRefusals(), s.listPendingRejections()
 	return status
 }

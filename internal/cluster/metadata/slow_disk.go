@@ -1,8 +1,11 @@
 package metadata
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"flowdedup/internal/platform/host"
 )
 
 const (
@@ -12,7 +15,17 @@ const (
 	slowDiskFactor  = 10
 	// SuspectDiskLatency replaces SlowDiskLatency, also for NodeStatus.ReadLatency, once decisions are behind.
 	SuspectDiskLatency = 100 * time.Millisecond
+	// A disk operation may wait this often for a processor, which is part of its measured latency.
+	processorWaitCount = 4
 )
+
+// sleepAndMeasureDelay is host.Sleep, and updates s.schedulingDelay with the time by which it returns late.
+func (s *Service) sleepAndMeasureDelay(ctx context.Context, duration time.Duration) error {
+	dueTime := time.Now().Add(duration)
+	err := host.Sleep(ctx, duration)
+	s.schedulingDelay.Store(max(int64(min(time.Since(dueTime), time.Second)), s.schedulingDelay.Load()*7/8))
+	return err
+}
 
 type diskLatencies struct{ write, read time.Duration }
 
@@ -24,7 +37,7 @@ func (c *controller) getMedianLatencies(now time.Duration) *diskLatencies {
 			writes, reads = append(writes, node.status.WriteLatency), append(reads, node.status.ReadLatency)
 		}
 	}
-	if len(writes) < groupSize {
+	if len(writes) < max(groupSize, len(c.nodes)/2) {
 		return nil
 	}
 	slices.Sort(writes)
@@ -38,8 +51,12 @@ func hasSlowDisk(state *State, node *observedNode, medians *diskLatencies) bool 
 		return false
 	}
 	status := &node.status
+	isEvicted := state.GetEvictionFault(node.process.Node) == FaultSlowDisk
+	if !isEvicted && max(status.WriteLatency, status.ReadLatency) <= processorWaitCount*status.SchedulingDelay {
+		return false
+	}
 	// The disk of an overloaded node may only have more work than the others.
-	if state.IsBehind() && !status.IsOverloaded || state.GetEvictionFault(node.process.Node) == FaultSlowDisk {
+	if state.IsBehind() && !status.IsOverloaded || isEvicted {
 		return status.WriteLatency > max(SuspectDiskLatency, slowDiskFactor*medians.write) ||
 			status.ReadLatency > max(SuspectDiskLatency, slowDiskFactor*medians.read)
 	}

@@ -18,6 +18,8 @@ type NodeStatus struct {
 	WriteLatency time.Duration `cbor:",omitempty"`
 	// ReadLatency is the recent average duration of a read of a stream file.
 	ReadLatency time.Duration `cbor:",omitempty"`
+	// SchedulingDelay is the recent peak of the time for which a goroutine waited for a processor.
+	SchedulingDelay time.Duration `cbor:",omitempty"`
 	// HasInvalidCertificate is true while the node's certificate is outside its validity period, by the node's clock.
 	HasInvalidCertificate bool `cbor:",omitempty"`
 	// StreamBytes is the size of the node's stream files.
