@@ -14,12 +14,15 @@ import (
 // appendOnFollowerOnly leaves a request that only the follower has synced, and cuts the power of crashed.
 func (c *testCluster) appendOnFollowerOnly(crashed ...*testNode) {
 	c.writer.SetDiskHung(true)
-	result := make(chan error)
+	result := make(chan error, 1)
 	go func() { result <- c.appendRequest() }()
 	time.Sleep(50 * time.Millisecond)
+	require.Empty(c.t, result, "the request has ended before the writer's disk has synced it")
 	crashNodes(crashed...)
 	c.writer.SetDiskHung(false)
-	require.Error(c.t, <-result)
+	// The crashed process can finish the append on its discarded copy of the disk, but reaches no client.
+	<-result
+	delete(c.acknowledged, model.TraceID{c.requestCount})
 }
 
 func TestUnacknowledgedRequestSurvivesDiskLossOnceRead(t *testing.T) {
