@@ -151,3 +151,23 @@ func TestSeedReplaysItsRun(t *testing.T) {
 		hashes = append(hashes, first.getHistoryHash())
 	}
 }
+
+// These seeds list about 9,000 members of one bucket under small limits.
+func TestBucketOfAHubIsListedAndExpires(t *testing.T) {
+	t.Parallel()
+	program := buildSimulator(t)
+	for _, seed := range []int{41001236, 41007200} {
+		assert.Empty(t, runSeed(t.Context(), program, seed).failure, "seed %d", seed)
+	}
+}
+
+// The seed has groups of 129 traces, many second windows, a slow network and small limits.
+func TestGroupsWithSecondWindowsAreSealedOnASlowNetwork(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if result := runSeed(t.Context(), buildSimulator(t), 370); result.failure != "" {
+		require.Regexp(t, `^verifier: 1 violations of P2:\n.* is not sealed\nexit`, result.failure)
+		failure = errors.New(result.failure)
+	}
+	knownissues.ExpectFailure(t, failure)
+}

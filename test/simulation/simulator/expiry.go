@@ -40,6 +40,7 @@ func (c *cluster) stopExpiryAfterLoad() {
 
 // checkExpiry requires that the indexes agree with the retained buckets, and then that everything expires.
 func (c *cluster) checkExpiry() {
+	waitUntil(progressTimeout, c.checkHorizonApplied)
 	var records []*api.Record
 	waitUntil(progressTimeout, func() (err error) {
 		records, err = c.listRecords()
@@ -60,6 +61,16 @@ func (c *cluster) checkExpiry() {
 		waitUntil(progressTimeout, func() error { return c.checkIndexes(record, nil) })
 	}
 	waitUntil(progressTimeout, c.checkPackFilesDeleted)
+}
+
+// checkHorizonApplied fails until the shards have removed the buckets that expired under the earlier retention.
+func (c *cluster) checkHorizonApplied() error {
+	for _, s := range c.listMembers() {
+		if view := s.getView(); view == nil || view.GetState().Expiry.DeletedBefore < view.GetState().GetExpiryHorizon() {
+			return fmt.Errorf("expiry: on %s, a shard has not reached the expiry horizon", s.id)
+		}
+	}
+	return nil
 }
 
 // checkLateSums fails unless the sum of all late spans equals that of the retained buckets.
