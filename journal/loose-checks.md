@@ -25,12 +25,23 @@ The cost is ledger version 3, and memory for the records of expired buckets.
 | It accepted | It now requires |
 |---|---|
 | An acknowledgement after over 1 s, without looking at the disks | Two synced copies of each, unless the request is already released |
-| Any exit or Pebble panic of a node that ever had flipped bits, or was being removed | A corruption error while a damaged file exists, `ErrRemoved`, or the error of a disk fault |
-| `maxSkippedLinks` of 20, because buckets had missed the deadline with 2 | 2 again. No seed has missed the deadline. |
+| Any exit or Pebble panic of a node that ever had flipped bits, or was being removed | A corruption error while a damaged file exists, `ErrRemoved`, the error of a disk fault, or `ErrReplicaDiscarded` after either fault |
+| `maxSkippedLinks` of 20, because buckets had missed the deadline with 2 | 2 again |
 | 85% of the flows whole and 70% throughput under overload | 95% and 80%, as an expected failure. The lower figures remain as a regression check. |
 
 The overload targets are still missed: Collectors had 90% of the flows whole, and clients with a long backoff 92.5% at 76% of capacity.
 Admission was not changed. [admission-queue.md](admission-queue.md) has the earlier attempts.
+
+### Seeds 1 to 500 under these checks
+
+They ran twice, before and after the eviction of faulty nodes was added.
+
+| Seed | Failure | Result |
+|---|---|---|
+| 29, 209 | A node lost its lease after a slow disk had recovered. | Known, and absent from the second run |
+| 370 | Link work for about 7,000 members held a bucket for about 230 s, and for 117 s with `maxSkippedLinks` of 20. | Open: `TestGroupsWithSecondWindowsAreSealedOnASlowNetwork`. The product's limit is 1,000,000. |
+| 379 | After a full disk, a node exited with "registry value is truncated or malformed". | It had [discarded a replica](full-replica.md), as designed. The error now says so, and the check accepts it. |
+| 407 | A bucket was listed and then removed, about 35 s after the retention had grown. | From reading: a shard applies a committed horizon only once it has sealed the bucket. `checkExpiry` now first requires every shard to reach the horizon. Unconfirmed, because every added print statement made the seed pass. |
 
 ### Seeds 41001236 and 41007200
 
@@ -38,6 +49,7 @@ Both have a hub and small limits, so listing a bucket reads about 9,000 members 
 response, which no promise states, and which the network's round trips alone nearly used up. The listing still has 15 s, plus one
 round trip at the seed's highest latency for each 20 members that it has delivered. A response that stalls at its start, or that
 has no linked traces, fails as early as before. An idle timeout was rejected, since it accepts 15 s for every record.
+`TestBucketOfAHubIsListedAndExpires` runs both seeds.
 
 ## Unchanged
 

@@ -21,3 +21,12 @@ A developer who wrote none of these changes compared each test with its predeces
 | `TestAuthorizationOverTLS`, `requireRights` | As strict. The message and the counters distinguish what 401 and 403 did. |
 | `otlptest` and `ErrorInfo` | Looser: an overload refusal with that detail, which `send` and `gen` would not retry, passed. Mended: only a denial may have it. |
 | The mock of `send` | As strict. `send_warning_test.go` covers a warning without rejected spans. |
+| The tests of damaged rows, for `TestDamagedRowIsNeverReturnedAndIsCopiedAgain` | Stricter: the read must return the right row, and each node must get its own copy back, also after a bad sector. |
+| `TestStoreWithMissingOrResizedFileIsQuarantinedOrReadable` | As strict. Exactly the short files must be detected at the start. |
+| The detector of the planted fsync bug | As strict. It depends on a log message, but the planted bug fails the test if that changes. |
+| The planted bug in the link lookup | As strict: the same defect and the same expected violation. |
+| `TestRequestThatStallsWithinAFrameTimesOut` | As strict: one exact code. |
+| `TestRetentionKeepsSharedTraces`, `TestIdentityChangesAreSpacedAndPruned` | As strict. Only their setup changed. |
+| `appendOnFollowerOnly` | As strict. It requires no answer before the crash, after which none reaches a client. |
+| `TestFieldsOfVersion5AreCommittedWithTheRaise` | As strict. Both assertions are in `TestStoredSnapshotOfVersion4OmitsGapsAndTheNextDeltaHasThem`. |
+| `TestReleasesWriteEqualRegistryRows` | Looser, and not mended: a block of traces that only one build has passes. The old check was wrong, since blocks are written before their entry is applied. Only the reads of `TestRollingUpgradeFromPreviousRelease` would find a missing block. |

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -215,7 +216,7 @@ func (g *Group) discardReplica(cause error) {
 	g.service.config.Logger.Error("discarding a Raft replica; the next start copies it from other nodes",
 		"group", g.id, "error", cause)
 	g.stopReplica()
-	g.record = g.record.getEmptySuccessor()
+	g.record, cause = g.record.getEmptySuccessor(), fmt.Errorf("%w: %w", ErrReplicaDiscarded, cause)
 	g.writeRecord(func(batch *Batch) { deleteLog(batch, g.id) }, func() { _ = g.service.store.recordFailure(cause) })
 }
 
