@@ -29,7 +29,8 @@ The cost is ledger version 3, and memory for the records of expired buckets.
 | `maxSkippedLinks` of 20, because buckets had missed the deadline with 2 | 2 again |
 | 85% of the flows whole and 70% throughput under overload | 95% and 80%, as an expected failure. The lower figures remain as a regression check. |
 
-The overload targets are still missed: Collectors had 90% of the flows whole, and clients with a long backoff 92.5% at 76% of capacity.
+The overload targets are still missed: in two runs, SDKs, Collectors and clients with a long backoff had 90 to 95% of the flows
+whole, the last at 76% of capacity.
 Admission was not changed. [admission-queue.md](admission-queue.md) has the earlier attempts.
 
 ### Seeds 1 to 500 under these checks

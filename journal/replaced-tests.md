@@ -30,3 +30,4 @@ A developer who wrote none of these changes compared each test with its predeces
 | `appendOnFollowerOnly` | As strict. It requires no answer before the crash, after which none reaches a client. |
 | `TestFieldsOfVersion5AreCommittedWithTheRaise` | As strict. Both assertions are in `TestStoredSnapshotOfVersion4OmitsGapsAndTheNextDeltaHasThem`. |
 | `TestReleasesWriteEqualRegistryRows` | Looser, and not mended: a block of traces that only one build has passes. The old check was wrong, since blocks are written before their entry is applied. Only the reads of `TestRollingUpgradeFromPreviousRelease` would find a missing block. |
+| `TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork` | Stricter: the return is fixed to one step, where it had ten. |
