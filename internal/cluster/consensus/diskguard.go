@@ -32,7 +32,23 @@ func (g diskGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 			return nil, err
 		}
 	}
-	return g.openGuarded(name, func() (vfs.File, error) { return g.FS.Create(name, category) })
+	file, err := g.openGuarded(name, func() (vfs.File, error) { return g.FS.Create(name, category) })
+	switch {
+	case err != nil:
+		return nil, err
+	case strings.HasSuffix(name, ".blob"):
+		return &withholdingFile{File: file, store: g.store}, nil
+	case strings.HasPrefix(g.PathBase(name), "MANIFEST-"):
+		return manifestFile{file, g.store}, nil
+	}
+	return file, nil
+}
+
+func (g diskGuard) Remove(name string) error {
+	if err := g.store.getWithheldError(); err != nil {
+		return err
+	}
+	return g.FS.Remove(name)
 }
 
 func (g diskGuard) ReuseForWrite(oldName, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -40,7 +56,11 @@ func (g diskGuard) ReuseForWrite(oldName, name string, category vfs.DiskWriteCat
 }
 
 func (g diskGuard) OpenDir(name string) (vfs.File, error) {
-	return g.openGuarded(name, func() (vfs.File, error) { return g.FS.OpenDir(name) })
+	directory, err := g.openGuarded(name, func() (vfs.File, error) { return g.FS.OpenDir(name) })
+	if err != nil {
+		return nil, err
+	}
+	return &withholdingFile{File: directory, store: g.store}, nil
 }
 
 func (g diskGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {

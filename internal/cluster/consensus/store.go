@@ -61,6 +61,8 @@ type store struct {
 	rangeDeletionCount   atomic.Int64
 	compactionResumeTime atomic.Pointer[time.Time]
 
+	withheldError atomic.Pointer[error]
+
 	// commitMutex keeps writers out of Pebble after it has panicked with its locks held.
 	commitMutex sync.Mutex
 	hasPanicked bool

@@ -215,6 +215,6 @@ func (s *store) openInMode(isReadOnly bool) error {
 		return err
 	case <-fatal:
 		// The cause is not wrapped, because a database that may still be open must not be quarantined.
-		return fmt.Errorf("%w: %s", errStillOpen, s.getFailure().Error())
+		return errors.Join(fmt.Errorf("%w: %s", errStillOpen, s.getFailure().Error()), s.getWithheldError())
 	}
 }
