@@ -51,8 +51,9 @@ type Meter struct {
 
 	mutex    sync.Mutex
 	services map[summary.ServiceHash]*service
-	targets  linkTargets
 	offers   []offer
+	// largeTraces finds the constant IDs of which none has most spans of its service, as when each host has its own.
+	linkTargets, largeTraces frequentIDs
 
 	offeredLabels, storedLabels *noveltyTable
 	// unlisted stands for the services that were evicted or found no room. Its name is that of no limit.

@@ -64,12 +64,16 @@ func newTestMeter() (*Meter, *metadata.State) {
 	return NewMeter(view, nil, 1<<30), &view.state
 }
 
-func recordSpans(t *testing.T, meter *Meter, spans ...testSpan) Rejection {
+func scanRequest(t *testing.T, request []byte) *summary.Batch {
 	var batch summary.Batch
-	request := encodeSpans(t, spans...)
 	_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: &model.IdentityRules{}}, &batch)
 	require.NoError(t, err)
-	return meter.RecordRequest(request, &batch)
+	return &batch
+}
+
+func recordSpans(t *testing.T, meter *Meter, spans ...testSpan) Rejection {
+	request := encodeSpans(t, spans...)
+	return meter.RecordRequest(request, scanRequest(t, request))
 }
 
 // takeReport models a store that writes as many bytes as meter has estimated.
@@ -149,11 +153,12 @@ func TestUniqueKeysDoNotEvictRecurringOnes(t *testing.T) {
 
 func TestStoredTraceIsChargedToTheServiceThatMadeItNew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		meter, state := newTestMeter()
+		meter, _ := newTestMeter()
+		const tornFlow = 3
 		storeTrace := func(flow, trace uint64, start time.Duration, leafName string) {
 			meter.RecordStoredTrace(model.Fingerprint{byte(flow), 7: byte(flow)}, model.Time(0).Add(start), encodeSpans(t,
 				testSpan{service: "gateway", name: "a", trace: trace}, testSpan{service: "gateway", name: "b", trace: trace},
-				testSpan{service: "leaf", name: leafName, trace: trace}))
+				testSpan{service: "leaf", name: leafName, trace: trace}), flow == tornFlow)
 		}
 		storeTrace(1, 1, 0, "known")
 		takeRates(meter)
@@ -167,9 +172,11 @@ func TestStoredTraceIsChargedToTheServiceThatMadeItNew(t *testing.T) {
 		require.Len(t, rates, 1)
 		require.Positive(t, rates["leaf"][quota.NewStoredBytes])
 
-		state.Refusals = metadata.RefusalHistory{{From: 60_000, To: 60_001}}
-		storeTrace(3, 4, time.Minute, "known")
-		require.Empty(t, takeRates(meter), "a torn shape is free")
+		storeTrace(tornFlow, 4, time.Minute, "known")
+		rates = takeRates(meter)
+		require.Len(t, rates, 1)
+		require.Zero(t, rates["gateway"][quota.NewStoredBytes], "a torn shape is not new")
+		require.Positive(t, rates["gateway"][quota.StoredBytes], "torn shapes must not fill the store")
 		storeTrace(4, 5, 2*time.Minute, "known")
 		require.Positive(t, takeRates(meter)["gateway"][quota.NewStoredBytes])
 	})
@@ -204,7 +211,7 @@ func TestStoredTracesAreChargedWhatTheStoreWrites(t *testing.T) {
 		data := encodeSpans(t, testSpan{service: "verbose", name: strings.Repeat("x", 15_000), trace: 1})
 		for second := range int64(10) {
 			for range traceRate {
-				meter.RecordStoredTrace(model.Fingerprint{}, 0, data)
+				meter.RecordStoredTrace(model.Fingerprint{}, 0, data, false)
 			}
 			time.Sleep(time.Second)
 			rates := meter.GetReport((second + 1) * traceRate * storedSize).Services["verbose"]

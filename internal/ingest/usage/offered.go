@@ -30,7 +30,7 @@ type offer struct {
 	// minNovelty is the least novelty of a span that counts as novel.
 	minNovelty novelty
 
-	spanCount, novelSpanCount, novelTraceCount, hubLinkCount int
+	spanCount, novelSpanCount, novelTraceCount, hubLinkCount, repeatedSpanCount int
 	// novelTraceID is that of the last run with a novel span.
 	novelTraceID model.TraceID
 	majority     majorityTrace
@@ -135,7 +135,8 @@ func (m *Meter) measureBatch(batch *summary.Batch, labels *noveltyTable) []offer
 	hubLinkCount := 0
 	for offset, run := range batch.IterateRuns() {
 		if kind := run.GetKind(); kind != summary.Spans {
-			if kind == summary.OutgoingLink && labels == m.offeredLabels && m.targets.addLink(run.GetLinkedTraceID()) {
+			if kind == summary.OutgoingLink && labels == m.offeredLabels &&
+				m.linkTargets.addAmount(run.GetLinkedTraceID(), 1) > maxUsualLinkCount {
 				hubLinkCount++
 			}
 			continue
@@ -147,6 +148,10 @@ func (m *Meter) measureBatch(batch *summary.Batch, labels *noveltyTable) []offer
 		current.spanCount += run.GetSpanCount()
 		current.hubLinkCount, hubLinkCount = current.hubLinkCount+hubLinkCount, 0
 		current.majority.addRun(run.GetTraceID(), run.GetSpanCount())
+		if count := run.GetSpanCount(); count >= minVotingRunLength && labels == m.offeredLabels &&
+			m.largeTraces.addAmount(*run.GetTraceID(), count) > maxUsualTraceSpans {
+			current.repeatedSpanCount += count
+		}
 		if current.minNovelty != ignored {
 			current.addLabels(batch, offset, labels)
 		}
@@ -212,6 +217,7 @@ func (o *offer) chargeAccount(size float64) {
 			float64(o.novelTraceCount*recordOverhead)
 	}
 	if count := o.majority.spanCount; 2*count > o.spanCount && account.soleTrace.addRequest(o.majority.id, count) {
-		account.usage[quota.RepeatedSpans] += float64(count)
+		o.repeatedSpanCount = max(o.repeatedSpanCount, count)
 	}
+	account.usage[quota.RepeatedSpans] += float64(o.repeatedSpanCount)
 }

@@ -16,7 +16,9 @@ const (
 
 	// maxLead is the number of votes for other IDs after which an ID that has ended is replaced.
 	maxLead         = 256
-	linkTargetCount = 1024
+	frequentIDCount = 1024
+	// minVotingRunLength keeps the runs of most healthy traces out of Meter.largeTraces.
+	minVotingRunLength = 8
 )
 
 // frequentID is the Boyer-Moore majority vote over recent IDs, so that a few others do not restart its count.
@@ -70,12 +72,15 @@ func (t *soleTrace) addRequest(id model.TraceID, spanCount int) (isConstant bool
 	return t.count > maxUsualTraceSpans || time.Since(t.startedAt) > maxUsualTraceTime
 }
 
-// linkTargets follows the targets of all services' links, divided by hash.
-type linkTargets [linkTargetCount]frequentID
+// frequentIDs follows IDs of all services, divided by hash.
+type frequentIDs [frequentIDCount]frequentID
 
-func (t *linkTargets) addLink(target model.TraceID) (isHub bool) {
-	frequent := &t[foldTraceID(&target)%linkTargetCount]
-	return frequent.addVote(target, 1) && frequent.count > maxUsualLinkCount
+// addAmount returns the sum of the amounts of id, or 0 unless it is frequent.
+func (f *frequentIDs) addAmount(id model.TraceID, amount int) int {
+	if frequent := &f[foldTraceID(&id)%frequentIDCount]; frequent.addVote(id, amount) {
+		return frequent.count
+	}
+	return 0
 }
 
 func foldTraceID(id *model.TraceID) uint64 {

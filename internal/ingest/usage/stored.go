@@ -62,7 +62,7 @@ func (s *storedSampler) finishInterval(totalWritten int64, elapsed time.Duration
 // RecordStoredTrace attributes the spans of a window that opened at start. fingerprint is zero unless data is the first
 // part of a representative. The trace belongs to the service with the most novel labels, which has made it a new flow,
 // or else to the one with the most spans. For a recurring flow, a label is novel if it is the first in its bucket.
-func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Time, data []byte) {
+func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Time, data []byte, mayBePartial bool) {
 	state, isRecord, size := m.view.GetState(), fingerprint != model.Fingerprint{}, len(data)+recordOverhead
 	bucketNumber := uint64(start.Sub(0) / state.Settings.Bucket)
 	m.stored.mutex.Lock()
@@ -89,11 +89,9 @@ func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Tim
 	if isRecord {
 		owner.counts[0].RecordsStored += uint64(math.Round(weight))
 	}
-	// A shape that a refusal has torn is no fault of its services.
-	if isRecord && owner.novelSpanCount == 0 && (state.MayBePartial(start) || len(state.ListRejectedServices(start)) > 0) {
-		return
-	}
-	if owner.account.usage[quota.StoredBytes] += weight * float64(size); !isRecurring {
+	// A torn shape is no fault of its services, so it counts like a recurring flow: only when the store is nearly full.
+	mayBeTorn := mayBePartial && owner.novelSpanCount == 0
+	if owner.account.usage[quota.StoredBytes] += weight * float64(size); !isRecurring && !mayBeTorn {
 		owner.account.usage[quota.NewStoredBytes] += weight * float64(size)
 	}
 }

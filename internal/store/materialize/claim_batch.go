@@ -11,6 +11,8 @@ import (
 type claimBatch struct {
 	outcome registry.Outcome
 	writer  *registry.Writer
+	// marker is nil for large traces.
+	marker *marker
 	// claims and windows have equal lengths.
 	claims  []registry.Member
 	windows []window
@@ -22,6 +24,7 @@ func (b *claimBatch) addTrace(index int, trace *storedTrace) {
 	if trace == nil {
 		b.lost = append(b.lost, b.claims[index])
 	} else {
+		trace.mayBePartial = b.marker != nil && b.marker.mayBePartial(b.claims[index].Trace, trace.shape)
 		b.writer.PutRepresentative(newRepresentative(b.claims[index], b.windows[index], trace))
 	}
 }
@@ -45,11 +48,10 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	}
 	getMark := func(model.TraceKey, []byte) registry.Mark { return tasks[0].GetMark() }
 	if first.Queue != registry.LargeClaims {
-		marks, err := w.newMarker(ctx, state, batch.claims)
-		if err != nil {
+		if batch.marker, err = w.newMarker(ctx, state, batch.claims); err != nil {
 			return err
 		}
-		getMark = marks.getMark
+		getMark = batch.marker.getMark
 	}
 	batch.writer = w.shard.NewWriter(getNewestStart(batch.windows), batch.outcome.Finished...)
 	if err := batch.writer.CancelAbandonedLinks(ctx, batch.claims); err != nil {

@@ -109,5 +109,6 @@ func (j *fetchJob) storeTrace(index int, fetched stream.FetchedTrace) error {
 		trace.location = j.writer.PutTrace(j.windows[index].LinkTargets, data)
 	}
 	j.visit(index, trace)
+	j.merger.observeChunk(data, true, trace != nil && trace.mayBePartial)
 	return nil
 }

@@ -71,10 +71,14 @@ func (m *marker) getMark(trace model.TraceKey, encodedShape []byte) registry.Mar
 	switch m.recordAdjacency(encodedShape); {
 	case trace.Start < m.state.GetStoredMarksStart():
 		return registry.NoMark
-	case m.state.MayBePartial(trace.Start) || m.mayBeCut(trace, encodedShape):
+	case m.mayBePartial(trace, encodedShape):
 		return registry.Partial
 	}
 	return registry.Whole
+}
+
+func (m *marker) mayBePartial(trace model.TraceKey, encodedShape []byte) bool {
+	return m.state.MayBePartial(trace.Start) || m.mayBeCut(trace, encodedShape)
 }
 
 func (m *marker) recordAdjacency(encodedShape []byte) {

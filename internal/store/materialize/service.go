@@ -82,7 +82,8 @@ type Config struct {
 	Transport *transport.Transport
 	Process   model.Process
 	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except in a record's first part.
-	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte)
+	// mayBePartial is true only for a marked record that has one part.
+	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte, mayBePartial bool)
 	Gate         *priority.Gate
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer

@@ -26,6 +26,8 @@ type storedTrace struct {
 	spanCount int
 	// shape is set for a representative.
 	shape []byte
+	// mayBePartial is set by the traceVisitor.
+	mayBePartial bool
 }
 
 // traceMerger converts the fragments of a window to its stored form, in one or more chunks.
@@ -55,12 +57,19 @@ func (m *traceMerger) beginTrace(source window) {
 	m.builder.Reset()
 }
 
-// mergeChunk returns the next bytes of the stored trace.
-func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) (data []byte, err error) {
+// observeChunk passes a result of mergeChunk to Config.ObserveTrace.
+func (m *traceMerger) observeChunk(data []byte, isFirst, mayBePartial bool) {
 	var fingerprint model.Fingerprint
-	if m.needsShape && m.spans.SpanCount == 0 {
+	if m.needsShape && isFirst {
 		fingerprint = m.source.Fingerprint
 	}
+	if m.config.ObserveTrace != nil {
+		m.config.ObserveTrace(fingerprint, m.source.Start, data, mayBePartial)
+	}
+}
+
+// mergeChunk returns the next bytes of the stored trace.
+func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) (data []byte, err error) {
 	if m.canJoin && !chunk.IsLost {
 		data = m.spans.JoinFragments(chunk.Fragments, m.source.SpanCount)
 	}
@@ -75,9 +84,6 @@ func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) (data []byte, err er
 	}
 	m.isLost = m.isLost || chunk.IsLost
 	m.fetchedBytes.Add(float64(len(data)))
-	if m.config.ObserveTrace != nil {
-		m.config.ObserveTrace(fingerprint, m.source.Start, data)
-	}
 	return data, nil
 }
 
@@ -149,9 +155,11 @@ func (m *traceMerger) fetchChunk(
 	for _, fragment := range chunks[0].Fragments {
 		fetchedSize += len(fragment)
 	}
+	isFirst := m.spans.SpanCount == 0
 	data, err := m.mergeChunk(chunks[0])
 	if err != nil {
 		return 0, err
 	}
+	m.observeChunk(data, isFirst, false)
 	return fetchedSize, write(data)
 }
