@@ -14,8 +14,9 @@ const (
 	maxExcessLag = 60 * time.Second
 	// The rate of finishing is the highest mean over finishInterval within maxExcessLag, so that a stall does not hide it.
 	finishInterval = 15 * time.Second
-	// minSpanRate is the rate of one node below which a lag is not caused by the number of spans.
-	minSpanRate = 10_000
+	// Below both of these rates, of one node and of the cluster, a lag is not caused by the number of spans.
+	minSpanRate        = 10_000
+	minClusterSpanRate = 100 * minSpanRate
 )
 
 // IsBehind reports whether decisions lag by more than a transient does.
@@ -100,5 +101,6 @@ func (p *pacer) getMaxSpanRate(state *State) float64 {
 	earlier := p.findSample(state.Time.Add(-finishInterval))
 	busiestShare := max((latest.busiest-earlier.busiest)/max(latest.accepted-earlier.accepted, 1),
 		1/float64(len(state.Members)))
-	return max(max(clusterRate, finishRate/2)*busiestShare, minSpanRate)
+	minRate := min(minSpanRate, minClusterSpanRate/float64(len(state.Members)))
+	return max(max(clusterRate, finishRate/2)*busiestShare, minRate)
 }

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// pacedCluster models three nodes whose pipeline finishes capacity spans per second, from a window after their arrival.
+// pacedCluster models nodes whose pipeline finishes capacity spans per second, from a window after their arrival.
 type pacedCluster struct {
 	pacer    pacer
 	state    *State
@@ -20,8 +21,8 @@ type pacedCluster struct {
 	unfinished []float64
 }
 
-func newPacedCluster(t *testing.T) *pacedCluster {
-	c := &pacedCluster{state: newTestState(t, 3), nodes: map[model.NodeID]*observedNode{}, capacity: 300_000}
+func newPacedCluster(t *testing.T, nodeCount int) *pacedCluster {
+	c := &pacedCluster{state: newTestState(t, nodeCount), nodes: map[model.NodeID]*observedNode{}, capacity: 300_000}
 	c.state.Time, c.state.CompleteCursor = testStartTime, testStartTime
 	for id, member := range c.state.Members {
 		c.nodes[id] = &observedNode{process: member.Process, hasReported: true}
@@ -56,7 +57,7 @@ func (c *pacedCluster) runLoad(secondCount int, rates ...float64) (lowestRate fl
 }
 
 func TestOverloadIsPacedAtTheRateOfThePipeline(t *testing.T) {
-	cluster := newPacedCluster(t)
+	cluster := newPacedCluster(t, 3)
 	cluster.runLoad(120, 30_000, 30_000, 30_000)
 	lowestRate, highestLag := cluster.runLoad(200, 150_000, 150_000, 150_000)
 	require.Greater(t, lowestRate, cluster.capacity/2)
@@ -76,7 +77,7 @@ func TestOverloadIsPacedAtTheRateOfThePipeline(t *testing.T) {
 
 func TestStallOfAFailoverIsNotPaced(t *testing.T) {
 	for _, rates := range [][]float64{{60_000, 60_000, 60_000}, {90_000, 90_000}, {180_000}} {
-		cluster := newPacedCluster(t)
+		cluster := newPacedCluster(t, 3)
 		cluster.runLoad(120, 60_000, 60_000, 60_000)
 		cluster.capacity = 0
 		duringStall, _ := cluster.runLoad(30, rates...)
@@ -84,4 +85,14 @@ func TestStallOfAFailoverIsNotPaced(t *testing.T) {
 		afterStall, _ := cluster.runLoad(100, rates...)
 		require.InDelta(t, 180_000, min(duringStall, afterStall), 0, "%v", rates)
 	}
+}
+
+func TestOverloadOfAThousandNodesIsPaced(t *testing.T) {
+	const nodeCount = 1000
+	cluster := newPacedCluster(t, nodeCount)
+	cluster.capacity = 6_000_000
+	cluster.runLoad(120, slices.Repeat([]float64{2000}, nodeCount)...)
+	lowestRate, highestLag := cluster.runLoad(400, slices.Repeat([]float64{9000}, nodeCount)...)
+	require.Greater(t, lowestRate, cluster.capacity/2)
+	require.Less(t, highestLag, maxExcessLag)
 }
