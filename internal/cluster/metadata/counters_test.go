@@ -19,6 +19,7 @@ func TestTotalsNeverDecrease(t *testing.T) {
 		for _, countingIndex := range []int{0, 3} {
 			runClusterTest(t, 4, func(c *testCluster) {
 				c.startNodes(c.nodes...)
+				c.waitUntil("node1 knows all members", func() bool { return len(c.nodes[1].GetState().Members) == 4 })
 				requireSpanCount := func(expected uint64) {
 					counters, err := c.nodes[1].GetCounters(c.newContext())
 					require.NoError(c, err)
