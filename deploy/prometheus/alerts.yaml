@@ -71,6 +71,12 @@ groups:
         annotations:
           summary: Acknowledged spans may have been lost.
           runbook: docs/operations.md#lost-quorum
+      - alert: FlowdedupStoredTracesLost
+        expr: flowdedup_raft_lost_blocks > 0
+        labels: {severity: critical}
+        annotations:
+          summary: No replica has an intact copy of some stored traces.
+          runbook: docs/replication.md#damage
       - alert: FlowdedupDiskFilling
         expr: |
           flowdedup_disk_used_bytes / flowdedup_disk_budget_bytes > 0.7

@@ -236,3 +236,12 @@ tests:
       - eval_time: 40m
         expr: count(ALERTS{alertname="FlowdedupGroupsTruncated", alertstate="firing"})
         exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_raft_lost_blocks', values: 0+0x29 1+0x30}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupStoredTracesLost, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 31m
+        expr: count(ALERTS{alertname="FlowdedupStoredTracesLost", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]

@@ -98,6 +98,7 @@ func (r *Receiver) recordFailure(err error) *requestError {
 	case isClassified:
 	case errors.Is(err, errMemoryBudget):
 		failure = &requestError{refused, err}
+		r.queue.RecordOverload()
 	case errors.Is(err, otlp.ErrTooLarge), errors.Is(err, otlp.ErrContextTooLarge):
 		failure = &requestError{tooLarge, err}
 	case errors.Is(err, os.ErrDeadlineExceeded):

@@ -456,6 +456,26 @@ func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
 	require.EqualValues(t, requestOverhead+minPayloadCapacity, receiver.GetStatus().InFlightBytes)
 }
 
+func TestRefusalForLackOfMemoryIsAnOverload(t *testing.T) {
+	now := model.Time(1_000_000)
+	receiver := New(Config{
+		GetLoad: func() admission.Load { return admission.Load{} }, GetTime: func() model.Time { return now },
+		MaxInFlightBytes: 1 << 20,
+	})
+	var refusal error
+	for refusal == nil {
+		require.False(t, receiver.IsOverloaded())
+		export, err := receiver.admitExport(new(admission.Client), grpcserver.Header{})
+		require.NoError(t, err)
+		refusal = export.appendPayload(make([]byte, 1<<20))
+		export.memory.endUpload()
+	}
+	require.ErrorContains(t, receiver.recordFailure(refusal), "overloaded")
+	require.True(t, receiver.IsOverloaded())
+	now = now.Add(12 * time.Second)
+	require.False(t, receiver.IsOverloaded())
+}
+
 // An overloaded node marks records as possibly partial for each request that has waited.
 func TestInvalidRequestDuringAShortWaitIsNoOverload(t *testing.T) {
 	receiver := New(Config{

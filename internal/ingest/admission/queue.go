@@ -101,7 +101,7 @@ type Queue struct {
 func NewQueue(getLoad func() Load, getTime func() model.Time, registerer prometheus.Registerer) *Queue {
 	q := &Queue{getLoad: getLoad, getTime: getTime, hasStarted: notify.NewSignal()}
 	factory := metric.NewFactory(registerer, "flowdedup_admission_")
-	factory.AddGauge("overloaded", "1 while this node keeps delaying requests, or refuses those that have waited.",
+	factory.AddGauge("overloaded", "1 while this node keeps delaying requests, or lacks the time or memory for some.",
 		func() float64 { return metric.ConvertBool(q.IsOverloaded()) })
 	factory.AddGauge("queue_delay_seconds",
 		"Time that a request waits for its admission, its scan and its commit.", func() float64 {
@@ -253,7 +253,14 @@ func (q *Queue) getLongestWait(now model.Time) (wait time.Duration) {
 	return wait
 }
 
-// IsOverloaded reports whether the node has recently refused a waiting request, or has had waiting ones for a slice.
+// RecordOverload follows a refusal for overload that the Queue has not made.
+func (q *Queue) RecordOverload() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.lastOverload = q.getTime()
+}
+
+// IsOverloaded reports whether the node has recently refused a request for overload, or had waiting ones for a slice.
 func (q *Queue) IsOverloaded() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
