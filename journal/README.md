@@ -119,5 +119,10 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [placement-faults.md](placement-faults.md) | Placement let one machine or zone stop the cluster, and a drain stalled |
 | [unmarked-losses.md](unmarked-losses.md) | Two rolled-back disks lost spans without a mark |
 | [inexact-totals.md](inexact-totals.md) | Totals decreased, and abandoned HTTP requests count as late |
+| [unreported-failures.md](unreported-failures.md) | Refusals for memory, lost blocks and failed commits went unreported |
+| [evaded-limits.md](evaded-limits.md) | Floods evaded the service limits and pacing (partly open) |
+| [pebble-panics.md](pebble-panics.md) | Pebble panicked after a disk error |
+| [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
+| [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -40,6 +40,17 @@ func sendOrphanedSpans(c *simcluster.Cluster) time.Time {
 		harness.Span{Trace: harness.NewTraceID(3), Name: "orphaned"})
 }
 
+func checkLossIsMarked(t *testing.T, c *simcluster.Cluster, arrival time.Time) error {
+	buckets, err := c.Client.ListBuckets(t.Context())
+	require.NoError(t, err)
+	if !slices.ContainsFunc(buckets, func(bucket api.Bucket) bool {
+		return bucket.MayHaveLostSpans && !bucket.Start.After(arrival) && bucket.End.After(arrival)
+	}) {
+		return fmt.Errorf("the bucket of %s is not marked", arrival)
+	}
+	return nil
+}
+
 // requireSurvivingHistory checks that the bucket of arrival is marked and no trace is counted twice. It returns an
 // error if the cluster lacks the traces of sendOrphanedSpans.
 func requireSurvivingHistory(t *testing.T, c *simcluster.Cluster, arrival time.Time) error {
@@ -52,11 +63,7 @@ func requireSurvivingHistory(t *testing.T, c *simcluster.Cluster, arrival time.T
 		}
 	}
 	require.Equal(t, 1, traceCounts["shared"])
-	buckets, err := c.Client.ListBuckets(t.Context())
-	require.NoError(t, err)
-	require.True(t, slices.ContainsFunc(buckets, func(bucket api.Bucket) bool {
-		return bucket.MayHaveLostSpans && !bucket.Start.After(arrival) && bucket.End.After(arrival)
-	}), "the bucket of %s is not marked; trace counts: %v", arrival, traceCounts)
+	require.NoError(t, checkLossIsMarked(t, c, arrival), "trace counts: %v", traceCounts)
 	if traceCounts["orphaned"] != 2 {
 		return fmt.Errorf("%d of 2 acknowledged traces are counted", traceCounts["orphaned"])
 	}
@@ -123,6 +130,24 @@ func TestLostNodesResendSpansOlderThanTheirLogs(t *testing.T) {
 		c.World.Heal()
 		require.ErrorIs(t, errors.Join(<-c.Exits, <-c.Exits), metadata.ErrRemoved)
 		knownissues.ExpectFailure(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
+
+func TestLostNodesThatRestartHaveTheirSpansMarked(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		declareMajorityLost(t, c)
+		replaceLostMajority(c)
+		time.Sleep(time.Minute) // declare-lost has marked the earlier buckets.
+		arrival := sendOrphanedSpans(c)
+		c.StopNode(0)
+		c.StopNode(1)
+		c.World.Heal()
+		for index := range 2 {
+			c.RestartNode(index)
+			require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+		}
+		c.WaitUntilSealed(time.Now())
+		knownissues.ExpectFailure(t, checkLossIsMarked(t, c, arrival))
 	})
 }
 

@@ -95,6 +95,25 @@ func TestNodeThatIsCutOffMarksWhatItRefusesAndThenClosesItsPorts(t *testing.T) {
 	})
 }
 
+func TestUnconfirmedRequestMarksTheTracesOfItsArrival(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		c.AddNode("d") // It has no replica of the metadata, so its heartbeats need no disk.
+		c.WaitUntilReady()
+		trace := harness.NewTraceID(1)
+		c.SendSpans(harness.Span{Trace: harness.NewTraceID(2), Name: "before"})
+		time.Sleep(2 * time.Second)
+		arrival := c.SendSpans(harness.Span{Trace: trace, Name: "torn"})
+		time.Sleep(1500 * time.Millisecond)
+		c.Machines[3].SetDiskHung(true)
+		err := trySendSpans(t, c, 3, harness.Span{Trace: trace, ID: 2, Parent: 1})
+		c.Machines[3].SetDiskHung(false)
+		require.ErrorContains(t, err, "may or may not be saved")
+		flows := readFlowsByName(c, arrival)
+		require.True(t, flows["torn"].MayBePartial)
+		require.False(t, flows["before"].MayBePartial)
+	})
+}
+
 // limitService rejects every span of service.
 func limitService(t *testing.T, c *simcluster.Cluster, service string) {
 	err := c.Client.SetServiceLimit(t.Context(), api.ServiceLimit{

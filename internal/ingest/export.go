@@ -14,6 +14,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
 )
 
@@ -243,12 +244,21 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 	return &requestError{refused, err}
 }
 
+// trackCommit returns the result of waitForCommit.
+func (e *export) trackCommit() (arrival model.Time, err error) {
+	if tracker := e.receiver.config.CommitTracker; tracker != nil {
+		start := tracker.BeginCommitWait()
+		defer func() { tracker.EndCommitWait(start, err == nil) }()
+	}
+	return e.waitForCommit(e.receiver.appendContext)
+}
+
 // waitForResult follows submitRequest.
 func (e *export) waitForResult() (acknowledgement, error) {
 	if e.submitError != nil {
 		return acknowledgement{}, e.submitError
 	}
-	arrival, err := e.waitForCommit(e.receiver.appendContext)
+	arrival, err := e.trackCommit()
 	if errors.Is(err, stream.ErrRefused) {
 		return acknowledgement{}, &requestError{refused, err}
 	} else if err != nil {

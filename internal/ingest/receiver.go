@@ -54,6 +54,12 @@ type Appender interface {
 	GetRules() model.EpochRules
 }
 
+// CommitTracker learns of each wait for a commit. *metadata.Service implements it.
+type CommitTracker interface {
+	BeginCommitWait() (start model.Time)
+	EndCommitWait(start model.Time, isCommitted bool)
+}
+
 // Config configures a Receiver. Only Appender, ReadBatcher, GetLoad and GetTime are required.
 type Config struct {
 	Appender Appender
@@ -79,6 +85,7 @@ type Config struct {
 	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans. Both may
 	// block briefly.
 	RecordRefusal func()
+	CommitTracker CommitTracker
 	// Lease, unless nil, closes the listeners and their connections when it ends. Listen then opens them again.
 	Lease  Lease
 	Listen func() (grpcListener, httpListener net.Listener, err error)

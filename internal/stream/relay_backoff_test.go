@@ -1,12 +1,16 @@
 package stream
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 func TestOnlyWideRetriesOfALargeClusterBackOff(t *testing.T) {
@@ -20,4 +24,26 @@ func TestOnlyWideRetriesOfALargeClusterBackOff(t *testing.T) {
 	}
 	require.Greater(t, longest, maxBackoff/2)
 	require.LessOrEqual(t, longest, maxBackoff)
+}
+
+func TestReplayInALargeClusterUsesRelays(t *testing.T) {
+	const nodeCount, epoch = 1000, 100
+	state := &metadata.State{
+		Settings: model.Settings{Window: time.Minute, EpochLength: time.Second, PartitionCount: 2048},
+		Members:  map[model.NodeID]*metadata.Member{}, Identity: model.IdentityHistory{{}},
+	}
+	for index := range nodeCount {
+		node := model.NodeID(fmt.Sprint("node", index))
+		state.Members[node] = &metadata.Member{Process: model.Process{Node: node}}
+	}
+	countRelayCells := func() int {
+		return len(new(Service).planIndexReads(state, epoch, epoch, []model.Partition{0}, new(Indexes))[0][0].relays)
+	}
+	require.Positive(t, countRelayCells())
+	state.Reported = state.Settings.GetEpochStart(epoch)
+	var failure error
+	if countRelayCells() == 0 {
+		failure = errors.New("each node that takes over a partition calls the holders of all streams")
+	}
+	knownissues.ExpectFailure(t, failure)
 }

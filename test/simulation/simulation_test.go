@@ -141,6 +141,20 @@ func TestClusterCatchesUpDespiteASlowMachine(t *testing.T) {
 	})
 }
 
+func TestPartitionUnderHighLoadDelaysNoHealthyNode(t *testing.T) {
+	program := buildOverloadSimulator(t)
+	program.faults = "busy-failover"
+	result := runSeed(t.Context(), program, 1)
+	require.Empty(t, fmt.Sprintf("%.2000s", result.failure))
+	summary := regexp.MustCompile(`msg=failover .*`).Find(result.history)
+	require.NotNil(t, summary)
+	var failure error
+	if !bytes.HasSuffix(summary, []byte("met=true")) {
+		failure = fmt.Errorf("the healthy nodes miss a target: %s", summary)
+	}
+	knownissues.ExpectFailure(t, failure)
+}
+
 func TestSeedReplaysItsRun(t *testing.T) {
 	program := buildSimulator(t)
 	var hashes []string

@@ -65,10 +65,11 @@ type observedNode struct {
 	isStopped   bool
 	lastSeenAt  time.Duration
 	lastLiveAt  time.Duration
-	// refusals, rejections and accountedEnd are from the heartbeat with the highest Time.
-	refusals     RefusalHistory
-	rejections   RejectionPeriods
-	accountedEnd model.Time
+	// refusals, rejections, accountedEnd and oldestCommitWait are from the heartbeat with the highest Time.
+	refusals         RefusalHistory
+	rejections       RejectionPeriods
+	accountedEnd     model.Time
+	oldestCommitWait model.Time
 	// round is the highest heartbeatRequest.Round.
 	round uint64
 	// latestFormat is the format version that the process has announced, or zero.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -139,7 +140,7 @@ func (c *controller) findObservedNode(process model.Process) *observedNode {
 func (c *controller) getAccountedEnd(state *State, member *Member) model.Time {
 	end := state.GetFinalRefusalsEnd()
 	if node := c.findObservedNode(member.Process); node != nil {
-		end = max(end, min(node.accountedEnd, state.Time))
+		end = max(end, min(node.accountedEnd, cmp.Or(node.oldestCommitWait, state.Time), state.Time))
 	}
 	if known := state.Refusals.findRange(end); known.Contains(end) {
 		return known.To

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 // copyNodes returns unstarted nodes on the machines copy0, copy1 and so on, with the present disks of originals.
@@ -244,6 +246,30 @@ func TestEmptiedFoundersRejoinTheRunningCluster(t *testing.T) {
 	}
 }
 
+func TestEmptiedFoundersThatAreCutOffRejoinTheRunningCluster(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+		c.moveMetadataGroup()
+		c.crashNodes(nodes[:3]...)
+		for _, founder := range nodes[:3] {
+			for _, other := range nodes[3:] {
+				c.world.Partition(founder.server, other.server)
+			}
+			founder.wipeDisk()
+			founder.creationDelay = 5 * time.Second
+			founder.start()
+		}
+		time.Sleep(30 * time.Second)
+		c.world.Heal()
+		time.Sleep(time.Minute)
+		var failure error
+		if nodes[0].HasLease() && nodes[0].GetState().ClusterID != nodes[3].GetState().ClusterID {
+			failure = errors.New("the founders accept spans as a second cluster")
+		}
+		knownissues.ExpectFailure(c, failure)
+	})
+}
+
 func TestRestoreSucceedsWithAnyOrderOfSeeds(t *testing.T) {
 	t.Parallel()
 	for _, firstReordered := range []int{3, 0} {
@@ -275,4 +301,43 @@ func TestNodeThatJoinedAfterTheBackupDoesNotJoinTheRestoredCluster(t *testing.T)
 		added.wipeDisk()
 		c.startNodes(added)
 	})
+}
+
+func TestLaterMetadataReplicasLeaveTheRestoredClusterIntact(t *testing.T) {
+	t.Parallel()
+	for _, drainedIndexes := range [][]int{{2}, {0, 1}, {0, 1, 2}} {
+		t.Run(fmt.Sprint(drainedIndexes), func(t *testing.T) {
+			t.Parallel()
+			runClusterTest(t, 3+len(drainedIndexes), func(c *testCluster) {
+				founders, added := c.nodes[:3], c.nodes[3:]
+				c.startNodes(founders...)
+				restoreFounders := c.backUpFounders()
+				c.startNodes(added...)
+				time.Sleep(time.Minute) // The record of the later group gets a version that the restored one lacks.
+				for _, index := range drainedIndexes {
+					require.NoError(c, added[0].SetDraining(c.newContext(), founders[index].getID(), true))
+				}
+				time.Sleep(30 * time.Second)
+				require.Contains(c, added[0].getRecord().MetadataGroup.Voters, added[0].getID())
+				c.crashNodes(added...)
+				restoreFounders()
+				c.startNodes(founders...)
+				stream := c.openStream(founders[0], founders[1])
+				for _, node := range added {
+					node.start()
+				}
+				time.Sleep(time.Minute)
+				for _, founder := range founders {
+					if len(founder.exited) > 0 {
+						require.NoError(c, c.waitForExit(founder))
+					}
+					require.Contains(c, founder.GetState().Streams, stream.ID)
+				}
+				c.requireProgress(founders...)
+				for _, node := range added {
+					require.ErrorIs(c, c.waitForExit(node), errUnlistedDirectory)
+				}
+			})
+		})
+	}
 }

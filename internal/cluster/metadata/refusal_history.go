@@ -94,6 +94,7 @@ func (s *State) addRefusal(base *State, times model.TimeRange) {
 func (n *observedNode) addRefusals(request *heartbeatRequest) {
 	if request.Time >= n.accountedEnd {
 		n.refusals, n.rejections, n.accountedEnd = request.Status.Refusals, request.Status.Rejections, request.Time
+		n.oldestCommitWait = request.Status.OldestCommitWait
 	}
 }
 

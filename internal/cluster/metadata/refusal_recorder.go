@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -31,6 +32,8 @@ type refusalRecorder struct {
 	mutex             sync.Mutex
 	pending           RefusalHistory
 	pendingRejections RejectionPeriods
+	// waitCounts has the number of requests that wait for their commit, by the result of BeginCommitWait.
+	waitCounts map[model.Time]int
 
 	// fileLock is held during a write.
 	fileLock *semaphore.Weighted
@@ -68,6 +71,42 @@ func (s *Service) RecordRefusal() {
 			return s.executeOperation(ctx, operation{AddRefusal: &lease})
 		})
 	}
+}
+
+// BeginCommitWait returns the argument of EndCommitWait. Until that call, the frontier stays before the current time,
+// because the request may still fail, and then has torn the traces that are open now.
+func (s *Service) BeginCommitWait() (start model.Time) {
+	s.refusals.mutex.Lock()
+	defer s.refusals.mutex.Unlock()
+	if start = s.GetTime(); s.refusals.waitCounts == nil {
+		s.refusals.waitCounts = map[model.Time]int{}
+	}
+	s.refusals.waitCounts[start]++
+	return start
+}
+
+// EndCommitWait counts the time since start as a refusal, unless isCommitted.
+func (s *Service) EndCommitWait(start model.Time, isCommitted bool) {
+	recorder := &s.refusals
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	if recorder.waitCounts[start]--; recorder.waitCounts[start] == 0 {
+		delete(recorder.waitCounts, start)
+	}
+	if !isCommitted {
+		wait := model.TimeRange{From: start, To: max(s.GetTime(), start) + 1}
+		recorder.pending = recorder.pending.addRange(wait, s.GetState().Settings.Window)
+	}
+}
+
+// getOldestCommitWait returns NodeStatus.OldestCommitWait. It must precede listPendingRefusals.
+func (s *Service) getOldestCommitWait() (oldest model.Time) {
+	s.refusals.mutex.Lock()
+	defer s.refusals.mutex.Unlock()
+	for start := range s.refusals.waitCounts {
+		oldest = min(cmp.Or(oldest, start), start)
+	}
+	return oldest
 }
 
 func (s *Service) getRefusalsPath() string {

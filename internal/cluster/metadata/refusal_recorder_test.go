@@ -1,12 +1,15 @@
 package metadata
 
 import (
+	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 func TestRefusalWithoutALeaderSurvivesACrash(t *testing.T) {
@@ -189,4 +192,26 @@ func TestRemovalWaitsForClosedPortsOrMarksTheLease(t *testing.T) {
 			require.Equal(t, isCutOff, removed.HasLease())
 		})
 	}
+}
+
+func TestRefusalAtFormatVersion3MarksItsTraces(t *testing.T) {
+	isMarked := func(version model.FormatVersion) bool {
+		state := newTestState(t, 3)
+		state.FormatVersion = version
+		loop := &controlLoop{TB: t, state: state, controller: newController(slog.New(slog.DiscardHandler), 0)}
+		refusedAt := testStartTime.Add(time.Minute)
+		loop.editHeartbeat = func(request *heartbeatRequest) bool {
+			request.LatestFormat, request.Status.Refusals = version, RefusalHistory{state.getRefusalPeriod(refusedAt)}
+			return true
+		}
+		loop.runSteps(120)
+		require.Equal(t, version, loop.state.FormatVersion)
+		return loop.state.MayBePartial(refusedAt)
+	}
+	require.True(t, isMarked(model.FormatVersion4))
+	var failure error
+	if !isMarked(model.FormatVersion3) {
+		failure = errors.New("the metadata lacks the refusal")
+	}
+	knownissues.ExpectFailure(t, failure)
 }

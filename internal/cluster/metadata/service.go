@@ -165,6 +165,9 @@ func (s *Service) runMembership(ctx context.Context) error {
 
 func (s *Service) discoverCluster(ctx context.Context) error {
 	if s.record.Load() != nil {
+		if err := s.checkRestoredSeeds(ctx); err != nil {
+			return err
+		}
 		if err := s.resolveMove(ctx); err != nil {
 			return err
 		}
@@ -191,6 +194,7 @@ func (s *Service) getNodeStatus() (status NodeStatus) {
 		status = (*getStatus)()
 	}
 	status.SchedulingDelay = time.Duration(s.schedulingDelay.Load())
+	status.OldestCommitWait = s.getOldestCommitWait()
 	status.Refusals, status.Rejections = s.listPendingRefusals(), s.listPendingRejections()
 	return status
 }

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 // runPolicy calls sendSpans ten times a second for secondCount seconds, and runs a step of policy after each.
@@ -51,6 +54,51 @@ func TestConstantTraceIDIsCountedAmongOtherTraces(t *testing.T) {
 			rates = takeRates(meter)["flood"]
 		}
 		require.Equal(t, 100, int(rates[quota.RepeatedSpans]))
+	})
+}
+
+func TestHostsWithAConstantTraceIDEachAreCounted(t *testing.T) {
+	const hostCount, runLength = 5, 500
+	for _, hostsPerRequest := range []int{1, hostCount} {
+		synctest.Test(t, func(t *testing.T) {
+			meter, _ := newTestMeter()
+			var spans []testSpan
+			for host := range hostCount {
+				spans = append(spans, repeatSpan(runLength, "flood", 1+host)...)
+			}
+			var batches []*summary.Batch
+			for request := range slices.Chunk(spans, hostsPerRequest*runLength) {
+				batches = append(batches, scanRequest(t, encodeSpans(t, request...)))
+			}
+			countRepeated := func(roundCount int) int {
+				for _, batch := range slices.Repeat(batches, roundCount) {
+					meter.RecordRequest(nil, batch)
+				}
+				return int(takeRates(meter)["flood"][quota.RepeatedSpans])
+			}
+			require.Zero(t, countRepeated(maxUsualTraceSpans/runLength))
+			require.InEpsilon(t, 200*len(spans), countRepeated(200), 0.05)
+		})
+	}
+}
+
+func TestServiceNamesThatLastAFewRequestsAreChargedToTheirPattern(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestsPerName, nameCount = 4, 1000
+		meter, _ := newTestMeter()
+		for number := range (maxUsualNameCount + 2*nameCount) * requestsPerName {
+			if number == (maxUsualNameCount+nameCount)*requestsPerName {
+				takeRates(meter)
+			}
+			recordSpans(t, meter, testSpan{service: fmt.Sprint("job-", number/requestsPerName), trace: uint64(1 + number)})
+		}
+		rates := takeRates(meter)
+		require.Len(t, rates, 1)
+		var failure error
+		if count := int(rates["job-*"][quota.Spans]); count < nameCount*requestsPerName*9/10 {
+			failure = fmt.Errorf("a limit can apply to only %d of %d spans", count, nameCount*requestsPerName)
+		}
+		knownissues.ExpectFailure(t, failure)
 	})
 }
 

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
+	"flowdedup/test/knownissues"
 )
 
 var failureReplies = map[string]reply{
@@ -112,6 +114,29 @@ func TestFailingTraceDelaysNoOtherAndIsSkippedOnlyForItsContent(t *testing.T) {
 		f.requireResult(map[string]int{"valid": 40}, metadata.ExportSkips{RejectedTraces: 3})
 		require.InDelta(f.t, 40, testutil.ToFloat64(f.service.sentTraces), 0)
 		require.InDelta(f.t, 3, testutil.ToFloat64(f.service.rejectedTraces), 0)
+	})
+}
+
+func TestTraceThatTimesOutMakesNoNewLeaderRepeatLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const traceCount = 60
+		f := startFixture(t, "http", func(names []string, _ int) reply {
+			if slices.Contains(names, "slow") {
+				return reply{httpStatus: withholdResponse}
+			}
+			return reply{}
+		})
+		f.storeTrace("slow")
+		f.storeTraces(traceCount, "valid", time.Minute)
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, map[string]int{"valid": traceCount}, f.getDeliveries())
+		f.updateStore(func() { f.endTerm() })
+		time.Sleep(time.Hour)
+		var failure error
+		if count := f.getDeliveries()["valid"]; count > traceCount {
+			failure = fmt.Errorf("%d traces were delivered %d times", traceCount, count)
+		}
+		knownissues.ExpectFailure(t, failure)
 	})
 }
 

@@ -192,8 +192,8 @@ func (f *fixture) Export(ctx context.Context, request *exportRequest) (*exportRe
 	return new(exportResponse), f.handleRequest(request).grpcError
 }
 
-// closeConnection is a reply.httpStatus.
-const closeConnection = -1
+// These are values of reply.httpStatus.
+const closeConnection, withholdResponse = -1, -2
 
 func (f *fixture) ServeHTTP(writer http.ResponseWriter, post *http.Request) {
 	assert.Equal(f.t, "Bearer test", post.Header.Get("Authorization"))
@@ -203,6 +203,8 @@ func (f *fixture) ServeHTTP(writer http.ResponseWriter, post *http.Request) {
 	}
 	switch result := f.handleRequest(request); result.httpStatus {
 	case 0:
+	case withholdResponse:
+		<-post.Context().Done()
 	case closeConnection:
 		panic(http.ErrAbortHandler)
 	default:
