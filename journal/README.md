@@ -66,7 +66,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 
 | Entry | Bug |
 |---|---|
-| [unreliable-tests.md](unreliable-tests.md) | Tests that failed now and then through their own faults |
+| [unreliable-tests.md](unreliable-tests.md) | Tests that failed now and then |
 | [early-expiry.md](early-expiry.md) | Buckets and marks were deleted early, and a step of cluster time stopped ingest |
 | [window-and-deadline.md](window-and-deadline.md) | A permitted `window` made the deadline impossible |
 | [stale-identity-rules.md](stale-identity-rules.md) | A large trace could be stored under stale identity rules |

@@ -10,7 +10,7 @@ Found by independent tests of the clients, the web page and the Jaeger routes.
 | A down node had "0 MiB", and without a quorum every node had no partitions. | Unknown figures were zeros. | The status says which figures are known, and the views print a dash for the others. | `TestStatusShowsNoFiguresThatAreUnknown` |
 | `explain` called a trace dropped, and then unknown, while its link waited (`explain_denies_waiting_linked_trace`). | It ignored provisional groups, and links that were not followed yet. | Such a trace is `pending`. | `TestExplanationCoversWaitingLinksAndFurtherGroups` |
 | `explain` listed 20 of 30 groups as if they were all (`explain_omits_groups`). | The limit was not reported. | It is. | The same |
-| The rule that `cardinality` suggested for `/payments/{id}` also merged `/payments/3ds-challenge` (`suggested_rule_merges_other_flows`). | The analysis and the rule had different definitions of an identifier. | Both use one expression. An opaque ID with fewer than three digits is no longer merged. | `TestSuggestedRuleMatchesOnlyTheNamesOfItsTemplate` |
+| The rule that `cardinality` suggested for `/payments/{id}` also merged `/payments/3ds-challenge` (`suggested_rule_merges_other_flows`). | The analysis and the rule had different definitions of an identifier. | Both use one expression. Its first version needed three digits, and missed a quarter of random IDs (`suggested_rule_misses_random_ids`). | `TestSuggestedRuleMatchesOnlyTheNamesOfItsTemplate` |
 | The page showed a time with an offset as UTC, the root for a link to a span that is not stored, and no new flows if all had an external parent. | It cut the text of the time, fell back to the first span, and looked only at complete flows. | It converts the time, says that the span is absent, and counts all records. | `TestWebPage/current_values` |
 | The page kept a service's old limit, and the first figures of a repeat's flow. | Neither was read again. | Both refresh. | The same |
 

@@ -1,4 +1,4 @@
-# Tests that failed now and then through their own faults
+# Tests that failed now and then
 
 ## A data race in the export's test backend
 
@@ -9,3 +9,9 @@ the backend's list of traces while the handler appended to it. The list now has 
 
 Found by a developer, on a loaded machine. `requireProgress` read the epoch length from a node that had not joined yet, and whose settings
 were still zero. It now waits for the join first. The check itself and its timeout are unchanged.
+
+## `declare-lost` with a survivor that joins late
+
+`TestDeclareLostFindsSurvivorsAtNewAddresses` failed in 13 of 200 runs, through a fault of the product. A moved survivor joins only once its old
+address is fenced. Two changes of leader delayed that beyond the command's wait, and the command then probed the old address. It now
+tries the shards again with the state that it has by then. 400 of 400 runs pass.

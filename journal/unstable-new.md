@@ -18,6 +18,9 @@ that bucket beyond its expiry. A large claim keeps its mark in its task, and cou
 
 The change starts at a bucket boundary. Earlier buckets keep the derivation, and a flow's first such bucket is computed once, when
 it gets its first record with a stored mark.
+That computation first read the header of every retained record after a lasting limit, which delayed sealing by 30 s at 1.3 million
+records (`upgrade_after_limit_stalls_storing`, from an independent test of upgrades). It now skips the buckets that are marked as a whole.
+Only that script shows the difference, since the result is the same.
 
 ## Cost
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
@@ -89,5 +90,17 @@ func TestFailureIsComparedWithALaterSuccess(t *testing.T) {
 		require.NoError(t, err)
 		require.NotNil(t, difference.Nearest)
 		require.Zero(t, difference.Nearest.ErrorCount)
+	})
+}
+
+func TestFlowWithAnExternalParentIsAChangeAfterAFragment(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		var bucket api.Bucket
+		for number, kind := range []ptrace.SpanKind{ptrace.SpanKindClient, ptrace.SpanKindServer} {
+			traces := harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(number), Parent: 9})
+			getSpanAt(traces, 0).SetKind(kind)
+			bucket = storeTraces(t, c, traces)
+		}
+		require.Equal(t, 1, readChangesSince(t, c, bucket).NewCount)
 	})
 }

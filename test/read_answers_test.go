@@ -290,3 +290,21 @@ func TestRepeatedSpanIDsGiveSeparateChains(t *testing.T) {
 		}
 	})
 }
+
+func TestRecordIsChargedToAnIgnoredSpanThatMadeItNew(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		config, err := c.Client.ChangeConfig(t.Context(),
+			api.ConfigChange{NameRules: []model.NameRule{{Pattern: "^forward", IsIgnored: true}}})
+		require.NoError(t, err)
+		time.Sleep(time.Until(config.GetLatestIdentity().From) + 5*time.Second)
+		var spans []harness.Span
+		for number := range 50 {
+			forward, call := harness.Span{Service: "proxy", Name: fmt.Sprint("forward", number)}, harness.Span{}
+			spans = append(spans, buildChain(number, call, forward, call, call)...)
+		}
+		storeSpans(t, c, spans...)
+		services := decodePath[api.ServiceList](t, c, "/api/v1/services").Services
+		index := slices.IndexFunc(services, func(service api.Service) bool { return service.Name == "proxy" })
+		require.Greater(t, services[index].RecordsStored, uint64(40))
+	})
+}

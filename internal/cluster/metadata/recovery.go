@@ -134,16 +134,13 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	}
 	s.waitForRegistrations(ctx, moved)
 	state := s.GetState()
-	var shards errgroup.Group
-	for shard, group := range state.Shards {
-		if len(group.Voters) >= groupSize {
-			continue // If a lost node blocks the group nevertheless, resumeLossRecovery forces it.
-		}
-		shards.Go(func() error {
-			return s.forceGroup(ctx, state, consensus.GetShardGroup(model.Shard(shard)), &state.Shards[shard], nodes)
-		})
+	err := s.forceShards(ctx, state, nodes)
+	// A node that has moved joins only once its old address is fenced, which a change of leader delays.
+	if err != nil && !state.hasAddresses(moved) && ctx.Err() == nil {
+		s.waitForRegistrations(ctx, moved)
+		state = s.GetState()
+		err = s.forceShards(ctx, state, nodes)
 	}
-	err := shards.Wait()
 	// After a restart without a metadata quorum, resumeLossRecovery finds the declaration in the record.
 	for err == nil && s.record.Load().Version < state.Version {
 		err = host.Sleep(ctx, retryDelay)
@@ -156,13 +153,30 @@ func (s *Service) waitForRegistrations(ctx context.Context, moved map[model.Node
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
 	_ = s.waitForState(ctx, func(state *State) bool { // The caller reports a node that is still missing.
-		for node, entry := range moved {
-			if member := state.Members[node]; member != nil && member.Address != entry.Address {
-				return false
-			}
-		}
-		return state.IsRegistered(s.config.Self.Process)
+		return state.hasAddresses(moved) && state.IsRegistered(s.config.Self.Process)
 	})
+}
+
+func (s *State) hasAddresses(moved map[model.NodeID]announcement) bool {
+	for node, entry := range moved {
+		if member := s.Members[node]; member != nil && member.Address != entry.Address {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Service) forceShards(ctx context.Context, state *State, lost []model.NodeID) error {
+	var shards errgroup.Group
+	for shard, group := range state.Shards {
+		if len(group.Voters) >= groupSize {
+			continue // If a lost node blocks the group nevertheless, resumeLossRecovery forces it.
+		}
+		shards.Go(func() error {
+			return s.forceGroup(ctx, state, consensus.GetShardGroup(model.Shard(shard)), &state.Shards[shard], lost)
+		})
+	}
+	return shards.Wait()
 }
 
 // recoverMetadataGroup checks that lost are not running, and lets the metadata group continue without them.

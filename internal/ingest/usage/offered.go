@@ -128,6 +128,11 @@ func measureServices(request []byte, batch *summary.Batch) (sizes map[string]flo
 func (m *Meter) measureBatch(batch *summary.Batch, labels *noveltyTable) []offer {
 	m.evictServices()
 	m.offers = m.offers[:0]
+	// Only a stored trace is whole, and so shows which ignored spans are part of its flow.
+	var parentIDs map[uint64]bool
+	if labels == m.storedLabels {
+		parentIDs = batch.ListParentIDs()
+	}
 	var current *offer
 	// batch.Services has an entry for each change of the service between runs.
 	remaining := batch.Services
@@ -153,7 +158,7 @@ func (m *Meter) measureBatch(batch *summary.Batch, labels *noveltyTable) []offer
 			current.repeatedSpanCount += count
 		}
 		if current.minNovelty != ignored {
-			current.addLabels(batch, offset, labels)
+			current.addLabels(batch, offset, labels, parentIDs)
 		}
 	}
 	return m.offers
@@ -189,10 +194,10 @@ func (m *Meter) getOffer(described summary.Service, traceID *model.TraceID, labe
 	return added
 }
 
-func (o *offer) addLabels(batch *summary.Batch, offset int, labels *noveltyTable) {
+func (o *offer) addLabels(batch *summary.Batch, offset int, labels *noveltyTable, parentIDs map[uint64]bool) {
 	traceID := summary.Run(batch.Runs[offset:]).GetTraceID()
 	salt := foldTraceID(traceID)
-	for id, label := range batch.IterateLabels(offset) {
+	for id, label := range batch.IterateLabels(offset, parentIDs) {
 		if labels.addKey(label^labels.salt, salt+id) >= o.minNovelty {
 			if o.novelSpanCount++; *traceID != o.novelTraceID {
 				o.novelTraceCount++

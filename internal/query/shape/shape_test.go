@@ -157,6 +157,7 @@ func TestSuggestedRules(t *testing.T) {
 		"load e15464e4-66fd-47c8-b24d-e92600ecad0b":   "load {id}",
 		"GET /products/OLJCESPC7Z":                    "GET /products/{id}",
 		"charge ch_3MmlLrLkdIwHu7ix0snN0B15 ($USD)":   "charge ch_{id} ($USD)",
+		"GET /charges/MmlLrLkdIwHu7ixQsnNbBaZk":       "GET /charges/{id}",
 		"mail jo.doe@example.com":                     "mail {email}",
 		"GET /cart?session=abc":                       "GET /cart?{query}",
 		"S3.GetOAuth2Token":                           "",

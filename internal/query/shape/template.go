@@ -7,9 +7,10 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// idExpression matches a number, a UUID, a word with three digits before its end, or a long code in upper case with
-// a digit. It does not match "v2", "sha256" or "OAuth2Token". Rules use it too, so they merge only what was counted.
-const idExpression = `(?:\d+|[[:xdigit:]-]{36}|(?:[A-Za-z]*\d){3}[A-Za-z\d]+|[A-Z\d]{6,}\d[A-Z]*|[A-Z]*\d[A-Z\d]{6,})`
+// idExpression matches a number, a UUID, a word with three digits before its end, or a long word with a digit. It does
+// not match "v2", "sha256" or "OAuth2Token". Rules use it too, so they merge only what was counted.
+const idExpression = `(?:\d+|[[:xdigit:]-]{36}|(?:[A-Za-z]*\d){3}[A-Za-z\d]+|[A-Z\d]{6,}\d[A-Z]*|[A-Z]*\d[A-Z\d]{6,}|` +
+	`[A-Za-z\d]{12,}\d[A-Za-z]*|[A-Za-z]*\d[A-Za-z\d]{12,})`
 
 var (
 	idPattern    = regexp.MustCompile("^" + idExpression + "$")

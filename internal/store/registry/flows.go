@@ -258,10 +258,10 @@ func sortByFingerprint(records []*Record) {
 func (f *Flow) addRecord(record *Record, settings model.Settings) {
 	record.FirstSeen, f.IsAnnounced = f.FirstSeen, f.IsAnnounced || record.IsAnnounced()
 	f.Runs.addRun(settings.GetBucket(record.Key.Bucket))
-	switch record.Mark {
-	case Whole:
+	if record.Mark == Whole {
 		record.FirstWhole = f.FirstWhole
-	case Partial:
+	}
+	if record.Mark == Partial || record.Mark == Whole && !record.IsAnnounced() {
 		f.PartialRuns.addRun(settings.GetBucket(record.Key.Bucket))
 	}
 }

@@ -87,8 +87,11 @@ func (s *Snapshot) findFirstWhole(flow *Flow, state *metadata.State) model.Time 
 	}
 	for _, run := range stored.Runs {
 		for bucket := run.From; bucket < run.To; bucket = bucket.Add(state.Settings.Bucket) {
+			if state.MayAllBePartial(state.Settings.GetBucket(bucket)) {
+				continue // A lasting limit of format version 4 has marked every retained bucket.
+			}
 			header := s.GetHeader(RecordKey{Bucket: bucket, Fingerprint: flow.Fingerprint})
-			if header != nil && !header.Mark.IsPartial(state, header.Representative.Start) {
+			if header != nil && header.IsAnnounced() && !header.Mark.IsPartial(state, header.Representative.Start) {
 				return bucket
 			}
 		}

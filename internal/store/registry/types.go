@@ -236,7 +236,7 @@ type Flow struct {
 	// Runs lists the maximal ranges of consecutive retained buckets, in ascending order.
 	Runs Runs
 	// FirstWhole is the start of the first bucket whose record is not partial, which may have expired, or NoWholeRecord.
-	// It is zero if all records have NoMark. PartialRuns is the part of Runs whose records have the mark Partial.
+	// It is zero if all records have NoMark. PartialRuns is the part of Runs whose records are Partial or fragments.
 	FirstWhole  model.Time `cbor:"-"`
 	PartialRuns Runs       `cbor:"-"`
 	// Shape is the Header.Shape of one of the flow's records, or empty. Only Client.VisitFlowsWithShapes returns it.
