@@ -212,15 +212,20 @@ func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*export
 }
 
 // decodeResponse fails unless body is an ExportTraceServiceResponse, because a server that is no OTLP endpoint can
-// answer with status 200 too. Some backends answer in JSON, or declare no content type for an empty body.
+// answer with status 200 too. Some backends answer in JSON, or declare any content type for an empty body.
 func decodeResponse(contentType string, body []byte) (*exportResponse, error) {
-	response, isValid := new(exportResponse), false
+	response := new(exportResponse)
+	var isValid bool
 	switch mediaType, _, _ := mime.ParseMediaType(contentType); mediaType {
 	case "text/html":
+		isValid = len(body) == 0
 	case "application/x-protobuf":
 		isValid = proto.Unmarshal(body, response) == nil
 	case "application/json":
-		isValid = len(body) == 0 || protojson.Unmarshal(body, response) == nil
+		// Unknown fields are valid only beside a known one.
+		isValid = len(body) == 0 || protojson.Unmarshal(body, response) == nil ||
+			protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, response) == nil &&
+				response.GetPartialSuccess() != nil
 	default:
 		isValid = proto.Unmarshal(body, response) == nil && len(response.ProtoReflect().GetUnknown()) == 0
 	}

@@ -34,7 +34,9 @@ func TestRetryAfterIsRead(t *testing.T) {
 func TestOnlyAnOTLPResponseAcknowledges(t *testing.T) {
 	for response, isValid := range map[[2]string]bool{
 		{"", ""}: true, {"application/x-protobuf", "\n\x00"}: true, {"application/json", `{"partialSuccess":{}}`}: true,
-		{"text/html; charset=utf-8", ""}: false, {"text/plain", "ok"}: false, {"application/json", `{"data":[]}`}: false,
+		{"text/html; charset=utf-8", ""}: true, {"text/plain", "ok"}: false, {"application/json", `{"data":[]}`}: false,
+		{"text/html; charset=utf-8", "<p>"}: false, {"text/html", "\n\x00"}: false,
+		{"application/json", `{"partialSuccess":{"added":1},"added":1}`}: true,
 	} {
 		_, err := decodeResponse(response[0], []byte(response[1]))
 		require.Equal(t, isValid, err == nil, response)

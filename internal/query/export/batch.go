@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"flowdedup/internal/cluster/metadata"
@@ -107,6 +108,14 @@ func (w *worker) sendQueued(ctx context.Context) error {
 	traces := w.listQueued()
 	if len(traces) == 0 {
 		return nil
+	}
+	// Lasting rejections pass one trace per delay. To find one that the backend takes, batches then run backwards,
+	// alternately from the newest trace and from a random one.
+	if w.sizer.rejectionCount > maxTransientRejections {
+		if w.sizer.rejectionCount%2 == 0 {
+			traces = traces[:1+rand.N(len(traces))]
+		}
+		slices.Reverse(traces)
 	}
 	return w.readBatch(ctx, traces, func(parts []tracePart) error { return w.sendParts(ctx, parts) })
 }

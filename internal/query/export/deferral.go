@@ -44,6 +44,10 @@ func (w *worker) deferTrace(trace *pendingTrace, failure error) {
 		acceptedCount: w.acceptedCount.Load(), reversalCount: w.reversalCount.Load(),
 		wasRejected: errors.Is(failure, errRejected),
 	}
+	// The rounds of a skipped part count for the later parts, so that each needs only one more.
+	if last := trace.lastSkip; last != nil {
+		trace.deferral.rejectedRounds, trace.deferral.reversalCount = last.rejectedRounds, last.reversalCount
+	}
 }
 
 // findNextDeferred returns the deferred trace to retry next, or nil, and the time of that retry.
@@ -101,7 +105,7 @@ func (w *worker) runRound(ctx context.Context, part tracePart) {
 		state.reversalCount, state.rejectedRounds = reversalCount, 0
 	}
 	if hasAcceptedOthers {
-		if state.failedRounds++; state.failedRounds == 1 {
+		if state.failedRounds++; state.failedRounds == 1 && trace.lastSkip == nil {
 			w.config.Logger.Warn("the backend takes other traces but not this one, which is retried",
 				"trace_id", trace.Member.Trace.ID, "error", err)
 		}
@@ -121,10 +125,10 @@ func (w *worker) runRound(ctx context.Context, part tracePart) {
 
 // skipPart passes the part at trace.nextPart.
 func (w *worker) skipPart(trace *pendingTrace, rejection error) {
-	if !trace.isRejected {
+	if trace.lastSkip == nil {
 		w.recordSkips(metadata.ExportSkips{RejectedTraces: 1})
 		w.config.Logger.Warn("skipping a trace in the export",
 			"trace_id", trace.Member.Trace.ID, "bucket", trace.Member.Record.Bucket, "error", rejection)
 	}
-	trace.nextPart, trace.isRejected, trace.deferral = trace.nextPart+1, true, nil
+	trace.nextPart, trace.lastSkip, trace.deferral = trace.nextPart+1, trace.deferral, nil
 }

@@ -194,6 +194,54 @@ func TestNewLeaderExportsTraceWhosePreferredGroupHasExpired(t *testing.T) {
 	})
 }
 
+func TestUnselectedGroupThatExpiresLaterIsNoProofOfDelivery(t *testing.T) {
+	for _, hasNewLeader := range []bool{false, true} {
+		isFailing := func(_ []string, elapsed time.Duration) bool { return elapsed < 5*time.Minute }
+		runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
+			key := f.storeTrace("retained")
+			f.addRemoteMember(key, false)
+			f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: key}, false)
+			f.updateStore(func() { f.remoteCursor, f.isRemoteExpiryDelayed = 1, true })
+			time.Sleep(3 * time.Minute)
+			var skips metadata.ExportSkips
+			f.updateStore(func() {
+				if f.state.ExpiredBefore = 2; hasNewLeader {
+					f.endTerm()
+					skips.ExpiredTraces = 1 // passExpired counts an addition that the leader has never listed.
+				}
+			})
+			f.requireResult(map[string]int{"retained": 1}, skips)
+		})
+	}
+}
+
+func rejectMalformedSpans(names []string, _ int) reply {
+	if slices.Contains(names, "malformed") {
+		return reply{httpStatus: http.StatusBadRequest}
+	}
+	return reply{}
+}
+
+func TestRunOfRejectedTracesDoesNotBlockLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "http", rejectMalformedSpans)
+		f.storeTraces(1000, "malformed", 0)
+		f.storeTraces(50, "valid", 0)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, map[string]int{"valid": 50}, f.getDeliveries())
+	})
+}
+
+func TestFurtherPartsOfARejectedTraceAreSkippedAfterOneRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "http", rejectMalformedSpans)
+		f.storeTrace(append(slices.Repeat([]string{padName("malformed", 60_000)}, 16), padName("last", 60_000))...)
+		f.storeTraces(120, "valid", time.Second)
+		require.Less(t, f.service.getLag(), 10*time.Second)
+		f.requireResult(map[string]int{"valid": 120, "last": 1}, metadata.ExportSkips{RejectedTraces: 1})
+	})
+}
+
 func TestSharedTraceIsSentByALaterGroupOnlyIfThePreferredShardStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, "http", func([]string, int) reply { return reply{} })

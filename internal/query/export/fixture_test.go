@@ -51,6 +51,8 @@ type fixture struct {
 	traces          map[model.TraceKey][]byte
 	// deliveries counts the accepted spans by name, without trailing spaces.
 	deliveries map[string]int
+	// isRemoteExpiryDelayed exempts shard 1 from state.ExpiredBefore.
+	isRemoteExpiryDelayed bool
 }
 
 // reply is the backend's answer. The zero value accepts the request.
@@ -110,16 +112,22 @@ func (f *fixture) storeTrace(names ...string) model.TraceKey {
 
 // storeSharedTrace adds a representative of bucket 0 to shard 1, and makes it a member of a group of bucket 2.
 func (f *fixture) storeSharedTrace(name string) {
-	remote := registry.Member{Trace: f.putTraceData(name)}
+	key := f.putTraceData(name)
+	f.addRemoteMember(key, true)
+	f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: key}, false)
+}
+
+// addRemoteMember adds key to a group of bucket 0 in shard 1.
+func (f *fixture) addRemoteMember(key model.TraceKey, isRepresentative bool) {
+	remote := registry.Member{Trace: key}
 	for random := rand.NewChaCha8([32]byte{}); remote.Record.Fingerprint.GetShard(2) != 1; {
 		_, _ = random.Read(remote.Record.Fingerprint[:])
 	}
 	f.updateStore(func() {
 		f.remoteAdditions = append(f.remoteAdditions, registry.Addition{
-			Sequence: uint64(len(f.remoteAdditions)), Member: remote, IsRepresentative: true, StoredAt: f.GetTime(),
+			Sequence: uint64(len(f.remoteAdditions)), Member: remote, IsRepresentative: isRepresentative, StoredAt: f.GetTime(),
 		})
 	})
-	f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: remote.Trace}, false)
 }
 
 func (f *fixture) putTraceData(names ...string) (key model.TraceKey) {
@@ -259,9 +267,17 @@ func (f *fixture) GetSummary(_ context.Context, shard model.Shard, _ model.TimeR
 	defer f.mutex.Unlock()
 	summary := &registry.ShardSummary{ShardState: f.state}
 	if shard == 1 {
-		summary.ExportCursor = f.remoteCursor
+		summary.ExportCursor, summary.ExpiredBefore = f.remoteCursor, f.getExpiredBefore(shard)
 	}
 	return summary, nil
+}
+
+// getExpiredBefore requires mutex.
+func (f *fixture) getExpiredBefore(shard model.Shard) model.Time {
+	if shard == 1 && f.isRemoteExpiryDelayed {
+		return 0
+	}
+	return f.state.ExpiredBefore
 }
 
 func (f *fixture) ListAdditions(_ context.Context, shard model.Shard, from uint64) ([]registry.Addition, error) {
@@ -269,7 +285,7 @@ func (f *fixture) ListAdditions(_ context.Context, shard model.Shard, from uint6
 	defer f.mutex.Unlock()
 	additions := [][]registry.Addition{f.additions, f.remoteAdditions}[shard]
 	return slices.DeleteFunc(slices.Clone(additions[from:]), func(addition registry.Addition) bool {
-		return addition.Member.Record.Bucket < f.state.ExpiredBefore
+		return addition.Member.Record.Bucket < f.getExpiredBefore(shard)
 	}), nil
 }
 

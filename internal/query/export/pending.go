@@ -19,8 +19,8 @@ type pendingTrace struct {
 	registry.Addition
 	// The parts before nextPart are delivered or skipped. partCount is zero until the trace has been read to its end.
 	nextPart, partCount int
-	// isRejected is true once a part has been skipped.
-	isRejected bool
+	// lastSkip is the deferral of the last skipped part, or nil if no part has been skipped.
+	lastSkip *deferral
 	// deferral is nil unless the part at nextPart has failed alone.
 	deferral *deferral
 	// standby is nil unless another membership of the trace is preferred.
@@ -53,7 +53,7 @@ func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) er
 		w.hasListed = true
 		w.passExpired(first)
 		settledCount, changed := w.countSettled(additions)
-		selected, err := w.selectAdditions(ctx, additions[:settledCount])
+		selected, err := w.selectAdditions(ctx, additions[:settledCount], 0)
 		if err != nil {
 			return err
 		}
@@ -93,7 +93,7 @@ func (w *worker) resolveExpired(ctx context.Context, expiredBefore model.Time) e
 	var skips metadata.ExportSkips
 	w.pending = slices.DeleteFunc(w.pending, func(trace *pendingTrace) bool {
 		_, isRetained := preferred[trace.Member.Trace]
-		if isExpired(trace) && !isRetained && !trace.isRejected && trace.standby == nil {
+		if isExpired(trace) && !isRetained && trace.lastSkip == nil && trace.standby == nil {
 			skips.ExpiredTraces++
 		}
 		return isExpired(trace)
@@ -105,7 +105,7 @@ func (w *worker) resolveExpired(ctx context.Context, expiredBefore model.Time) e
 // removeFinished counts the delivered traces, and updates pendingSince.
 func (w *worker) removeFinished() {
 	w.pending = slices.DeleteFunc(w.pending, func(trace *pendingTrace) bool {
-		if trace.isFinished() && !trace.isRejected {
+		if trace.isFinished() && trace.lastSkip == nil {
 			w.sentTraces.Inc()
 		}
 		return trace.isFinished()

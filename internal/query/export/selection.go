@@ -32,15 +32,17 @@ func (w *worker) countSettled(additions []registry.Addition) (count int, changed
 }
 
 // selectAdditions returns the additions for which their traces are exported, and the standbys. Only a linked trace
-// needs a lookup in every shard.
-func (w *worker) selectAdditions(ctx context.Context, additions []registry.Addition) ([]*pendingTrace, error) {
+// needs a lookup in every shard, which ignores the memberships before firstBucket.
+func (w *worker) selectAdditions(
+	ctx context.Context, additions []registry.Addition, firstBucket model.Time,
+) ([]*pendingTrace, error) {
 	var ids []model.TraceID
 	for _, addition := range additions {
 		if !addition.IsRepresentative {
 			ids = append(ids, addition.Member.Trace.ID)
 		}
 	}
-	preferred, err := w.findPreferred(ctx, ids, 0)
+	preferred, err := w.findPreferred(ctx, ids, firstBucket)
 	if err != nil {
 		return nil, err
 	}

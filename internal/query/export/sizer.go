@@ -8,8 +8,8 @@ const (
 	// maxTransientFailures is the number of consecutive failures that a rate limit can explain. Their backoff takes
 	// about 6 s.
 	maxTransientFailures = 5
-	// maxTransientRejections exceeds the number of halvings that isolate one trace.
-	maxTransientRejections = 16
+	// maxTransientRejections is the number of rejections without a delay after each success on the node.
+	maxTransientRejections = 128
 )
 
 // requestSizer finds the request size that the backend takes. Any error can be due to the size: a token bucket

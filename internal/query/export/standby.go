@@ -44,38 +44,58 @@ func (w *worker) resolveStandbys(ctx context.Context) error {
 			byShard[shard] = append(byShard[shard], trace)
 		}
 	}
-	isResolved := map[*pendingTrace]bool{}
-	var unassigned []registry.Addition
-	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		// GetSummary follows locateAwaited, which cannot distinguish an expired addition from an exported one.
+	if len(byShard) == 0 {
+		return nil
+	}
+	shards := slices.Sorted(maps.Keys(byShard))
+	for _, shard := range shards {
 		if err := w.locateAwaited(ctx, shard, byShard[shard]); err != nil {
 			return err
 		}
-		summary, err := w.config.Client.GetSummary(ctx, shard, model.TimeRange{})
-		if err != nil {
-			return err
-		}
+	}
+	// readProgress follows locateAwaited, which cannot distinguish an expired addition from an exported one.
+	cursors, expiredBefore, err := w.readProgress(ctx)
+	if err != nil {
+		return err
+	}
+	isResolved := map[*pendingTrace]bool{}
+	var unassigned []registry.Addition
+	for _, shard := range shards {
 		for _, trace := range byShard[shard] {
 			switch state := trace.standby; {
-			case trace.Member.Record.Bucket < summary.ExpiredBefore: // resolveExpired removes it.
-			case state.awaited.Record.Bucket < summary.ExpiredBefore:
+			case trace.Member.Record.Bucket < expiredBefore: // resolveExpired removes it.
+			case state.awaited.Record.Bucket < expiredBefore:
 				isResolved[trace], unassigned = true, append(unassigned, trace.Addition)
-			case state.endSequence <= summary.ExportCursor,
+			case state.endSequence <= cursors[shard],
 				shard == w.id && state.endSequence <= w.nextSequence && !isPending[state.endSequence-1]:
 				isResolved[trace] = true
-			case state.cursor != summary.ExportCursor:
-				state.cursor = summary.ExportCursor
+			case state.cursor != cursors[shard]:
+				state.cursor = cursors[shard]
 				state.restartTimeout()
 			}
 		}
 	}
-	selected, err := w.selectAdditions(ctx, unassigned)
+	selected, err := w.selectAdditions(ctx, unassigned, expiredBefore)
 	if err != nil {
 		return err
 	}
 	w.pending = append(slices.DeleteFunc(w.pending, func(t *pendingTrace) bool { return isResolved[t] }), selected...)
 	slices.SortFunc(w.pending, func(a, b *pendingTrace) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return nil
+}
+
+// readProgress returns the export cursor of each shard, and the highest ExpiredBefore. Shards expire a bucket at
+// different times. Once one has, a remaining membership in that bucket can appear preferred although it was never
+// selected, so its cursor proves no delivery.
+func (w *worker) readProgress(ctx context.Context) (cursors []uint64, expiredBefore model.Time, _ error) {
+	for shard := range w.workers {
+		summary, err := w.config.Client.GetSummary(ctx, model.Shard(shard), model.TimeRange{})
+		if err != nil {
+			return nil, 0, err
+		}
+		cursors, expiredBefore = append(cursors, summary.ExportCursor), max(expiredBefore, summary.ExpiredBefore)
+	}
+	return cursors, expiredBefore, nil
 }
 
 // locateAwaited sets endSequence in the standbys of traces, which all wait for shard.
