@@ -32,15 +32,21 @@ processors:
       - context: resource
         statements:
           - &attributes 'replace_all_patterns(attributes, "value", "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+      # The pattern is slow, so the conditions first look for 13 digits or separators.
       - context: span
+        conditions: [&has_digits 'IsMatch(ToKeyValueString(attributes), "\\d[\\d +_%-]{12}")']
+        statements: [*attributes, *attributes]
+      - context: span
+        conditions:
+          - &name_has_digits 'IsMatch(name, "\\d[\\d +_%-]{12}")'
+          - 'IsMatch(status.message, "\\d[\\d +_%-]{12}")'
         statements:
-          - *attributes
-          - *attributes
           - &name 'replace_pattern(name, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
           - *name
           - &message 'replace_pattern(status.message, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
           - *message
       - context: spanevent
+        conditions: [*has_digits, *name_has_digits]
         statements: [*attributes, *attributes, *name, *name]
   # What remains in the attributes of resources, scopes, spans and events. A number, array or map with a match becomes a
   # string. This processor also masks parts 1 and 3.
@@ -48,6 +54,8 @@ processors:
     allow_all_keys: true
     redact_all_types: true
     summary: silent
+    # The negation of the conditions above.
+    allowed_values: ['^(?:\D|\d[\d +_%-]{0,11}(?:[^\d +_%-]|$))*$']
     blocked_values: ['(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\w.]|(?:^|\D|[a-zA-Z_.]\d+)\.|[g-zG-Z_][a-fA-F]*|\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\d)\d\d(?:\d{9,15}|(?:(?:[ +_-]|%20)\d{4}){2}(?:[ +_-]|%20)\d{1,7}|(?:[ +_-]|%20)\d{6}(?:[ +_-]|%20)\d{4,5})(\b|[a-fA-F]*[g-zG-Z_]|D\d{7})']
 
 exporters:
@@ -87,7 +95,8 @@ exporters:
     compression: none
     # The HTTP port can open before the gRPC port.
     wait_for_ready: true
-    timeout: 10s
+    # This includes the masking of up to 20 MiB on a busy host. A request that times out is queued nevertheless.
+    timeout: 5m
     tls: {insecure: true}
     retry_on_failure: {enabled: false}
     sending_queue: {enabled: false}

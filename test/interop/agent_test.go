@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,8 +19,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	"google.golang.org/grpc"
 
 	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
@@ -35,7 +40,7 @@ type agentFixture struct {
 	logFile     string
 }
 
-func startAgentFixture(t *testing.T) *agentFixture {
+func startAgentFixture(t *testing.T, flags ...string) *agentFixture {
 	cluster := harness.Start(t, harness.Options{})
 	binary, port := buildTool(t, "./collector"), harness.ReservePorts(t, 2)
 	f := &agentFixture{Cluster: cluster, t: t, node: cluster.Nodes[2], port: port, credentials: cluster.EnableTLS()}
@@ -45,6 +50,7 @@ func startAgentFixture(t *testing.T) *agentFixture {
 		"QUEUE_DIRECTORY=" + t.TempDir(),
 		binary, "--config=" + repositoryRoot + "/deploy/collector/agent.yaml", "--set=service.telemetry.metrics.level=none",
 	}
+	f.argv = append(f.argv, flags...)
 	f.startAgent()
 	return f
 }
@@ -214,7 +220,7 @@ func TestCollectorAgentMasksCardNumbers(t *testing.T) {
 	attributes := map[string]any{
 		"url.full": "https://shop/pay?pan=" + card + "&time=" + timestamp, "spaced": "5555 5555 5555 4444",
 		"number": 378282246310005, "nested": []any{map[string]any{"pan": "2223-0031-2200-3222"}},
-		"order": order, "count": 12,
+		"order": order, "count": 12, "ratio": math.NaN(), "ratios": []any{math.Inf(1)}, "empty": nil,
 	}
 	traces := harness.BuildTraces(
 		harness.Span{Trace: harness.NewTraceID(1), Name: "GET /cards/" + card, Attributes: attributes})
@@ -252,6 +258,41 @@ func TestCollectorAgentKeepsItsQueueAcrossACrash(t *testing.T) {
 	f.startAgent()
 	f.waitForDecidedTraces(traceCount)
 	require.Len(t, f.ReadSealedRecords(start, time.Now()), traceCount)
+}
+
+// slowTraceServer stands for a pipeline that takes 35 s to mask a large request.
+type slowTraceServer struct {
+	collectorpb.UnimplementedTraceServiceServer
+}
+
+func (slowTraceServer) Export(
+	ctx context.Context, _ *collectorpb.ExportTraceServiceRequest,
+) (*collectorpb.ExportTraceServiceResponse, error) {
+	return new(collectorpb.ExportTraceServiceResponse), host.Sleep(ctx, 35*time.Second)
+}
+
+func TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1)))
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	collectorpb.RegisterTraceServiceServer(server, slowTraceServer{})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	f := startAgentFixture(t, "--set=exporters.otlp_grpc/loopback.endpoint="+listener.Addr().String())
+	body, err := new(ptrace.JSONMarshaler).MarshalTraces(harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(1)}))
+	require.NoError(t, err)
+	var statusCode int
+	harness.WaitUntil(t, func(context.Context) error {
+		url := fmt.Sprintf("http://127.0.0.1:%d/v1/traces", f.port+1)
+		response, err := http.Post(url, "application/json", bytes.NewReader(body))
+		if err != nil {
+			return err
+		}
+		statusCode = response.StatusCode
+		return response.Body.Close()
+	})
+	require.Equal(t, http.StatusOK, statusCode)
 }
 
 func TestCollectorAgentAcknowledgesOnlyNestingThatItDelivers(t *testing.T) {
