@@ -107,6 +107,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [slow-clients.md](slow-clients.md) | Slow or idle clients blocked the others |
 | [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |
 | [export-skips.md](export-skips.md) | The export skipped valid traces, stopped at size and rate limits, and miscounted |
+| [export-and-agent-review.md](export-and-agent-review.md) | The fixes of the export and the agent left one loss and caused five regressions |
 | [agent-and-clients.md](agent-and-clients.md) | The Collector agent, `send` and the JavaScript exporter lost or damaged spans |
 | [damaged-store.md](damaged-store.md) | A damaged block destroyed a shard, and an unreadable one stopped it |
 | [damaged-streams.md](damaged-streams.md) | Damaged stream and checkpoint files counted as copies |
