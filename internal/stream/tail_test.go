@@ -21,7 +21,7 @@ func (c *testCluster) appendOnFollowerOnly(crashed ...*testNode) {
 	crashNodes(crashed...)
 	c.writer.SetDiskHung(false)
 	// The crashed process can finish the append on its discarded copy of the disk, but reaches no client.
-	<-result
+	c.t.Log("the crashed append has ended:", <-result)
 	delete(c.acknowledged, model.TraceID{c.requestCount})
 }
 
