@@ -115,7 +115,11 @@ func (s *Service) recordResponse(response *discoverResponse, clusterID uint64) {
 
 // discoverOwnCluster returns the responses to a discovery round that have this node's cluster ID, in any instance.
 func (s *Service) discoverOwnCluster(ctx context.Context) []*discoverResponse {
-	return slices.DeleteFunc(s.runDiscoveryRound(ctx, false), func(response *discoverResponse) bool {
+	return s.selectOwnCluster(s.runDiscoveryRound(ctx, false))
+}
+
+func (s *Service) selectOwnCluster(responses []*discoverResponse) []*discoverResponse {
+	return slices.DeleteFunc(slices.Clone(responses), func(response *discoverResponse) bool {
 		return response.Record == nil || response.Record.Configuration.ClusterID != s.record.Load().Configuration.ClusterID
 	})
 }
@@ -196,7 +200,9 @@ func (s *Service) bindToCluster(record *clusterRecord, instanceID uint64, state 
 	if err := s.checkRecord(record); err != nil {
 		return err
 	}
-	if err := s.saveLocation(s.getCurrentLocation(record, instanceID)); err != nil {
+	current := s.getCurrentLocation(record, instanceID)
+	current.MayBeUnlisted = true
+	if err := s.saveLocation(current); err != nil {
 		return err
 	}
 	if err := s.saveRecord(record); err != nil {

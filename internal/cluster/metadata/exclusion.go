@@ -25,6 +25,8 @@ type Exclusion struct {
 	Streams    []model.StreamID
 	FirstEpoch model.Epoch
 	Arrivals   model.TimeRange
+	// HasAllLogs is true if no log from FirstEpoch on is released. Streams without such logs then have no requests.
+	HasAllLogs bool `json:"-"`
 }
 
 // processHistory is protected by Service.updateMutex.
@@ -82,6 +84,7 @@ func (s *Service) GetExclusion() *Exclusion {
 		InstanceID: s.config.Transport.GetClusterID(),
 		FirstEpoch: h.registered.Settings.GetEpoch(from), Arrivals: model.TimeRange{From: from, To: s.GetTime() + 1},
 	}
+	exclusion.HasAllLogs = exclusion.FirstEpoch >= h.registered.GetBodyWatermark()
 	for id, stream := range h.registered.Streams {
 		if self := s.config.Self.Process; stream.Writer == self && stream.HasCopy(self.Node) && h.isOrphaned(stream) {
 			exclusion.Streams = append(exclusion.Streams, id)
@@ -106,7 +109,28 @@ func (h *processHistory) isOrphaned(stream *Stream) bool {
 	}
 	mayBeReleased := h.registered.Settings.GetEpoch(h.registered.Time) < cluster.IndexWatermark
 	isFollowerRemoved := slices.Contains(cluster.Removed, Replica{stream.Follower.Node, stream.Follower.StoreID})
+	if h.isContinuedByCluster(stream.Writer.Node, mayBeReleased) {
+		// The cluster has listed stream, so it has either finished it or recorded its loss.
+		isUnfinished := func(loss model.TimeRange) bool { return loss.To > h.registered.Cursor }
+		return isFollowerRemoved && slices.ContainsFunc(cluster.Losses, isUnfinished)
+	}
 	return isFollowerRemoved || !mayBeReleased && !cluster.IsRegistered(stream.Follower)
+}
+
+// isContinuedByCluster reports whether h.excluding descends from h.registered: the cluster has dropped the directory of
+// self without a forced recovery, and has kept a process that was live. If mayHaveRestarted, its directory suffices.
+func (h *processHistory) isContinuedByCluster(self model.NodeID, mayHaveRestarted bool) bool {
+	hasDirectory := func(member *Member) bool {
+		survivor := h.excluding.Members[member.Process.Node]
+		return survivor != nil && survivor.getReplica() == member.getReplica()
+	}
+	if countRecoveries(h.excluding.Version) != countRecoveries(h.registered.Version) ||
+		h.excluding.Version < h.registered.Version || hasDirectory(h.registered.Members[self]) {
+		return false
+	}
+	return slices.ContainsFunc(h.registered.listMembers(), func(member *Member) bool {
+		return member.isLive() && (h.excluding.IsRegistered(member.Process) || mayHaveRestarted && hasDirectory(member))
+	})
 }
 
 // findSharedEnd returns the arrival time before which the cluster has finished this process's spans: the cursor at the

@@ -131,8 +131,12 @@ func (s *Service) registerProcess(ctx context.Context, state *State) error {
 		if isFenced, err := s.checkPredecessor(ctx, previous); err != nil || !isFenced {
 			return err
 		}
-	} else if mayJoin, err := s.checkUnlistedDirectory(ctx, state); !mayJoin {
+	}
+	if mayJoin, err := s.checkUnlistedDirectory(ctx, state); !mayJoin {
 		return err
+	}
+	if !state.IsLive(s.config.Self.Process.Node) {
+		s.replacedIncarnation = request.Replaces
 	}
 	if err := s.applyOptions(ctx, state); err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -22,7 +21,11 @@ import (
 // copies that name each other agree on it. A node without a leader takes the ID of its seeds, so a node that has only
 // moved finds its cluster again. move.go has the conditions for that.
 
-const locationFileName = "location"
+const (
+	locationFileName = "location"
+	// maxReplacedIncarnationCount bounds location.ReplacedIncarnations.
+	maxReplacedIncarnationCount = 256
+)
 
 // location is where a data directory last joined its cluster.
 type location struct {
@@ -31,8 +34,24 @@ type location struct {
 	Address string
 	// Peers holds the addresses of the seeds and of the metadata group, in ascending order.
 	Peers []string
-	// HasJoined is true once the cluster has listed the node as a member. Earlier releases omit it.
-	HasJoined bool `cbor:",omitempty"`
+	// MayBeUnlisted is true until the cluster is known to have listed the node as a member. Earlier releases omit it.
+	MayBeUnlisted bool `cbor:",omitempty"`
+	// JoinedVersion is the State.Version at the last join.
+	JoinedVersion uint64 `cbor:",omitempty"`
+	// ReplacedIncarnations lists the latest processes that were marked down when this directory replaced them. Restored
+	// replicas do not consult such a member: see witness.go.
+	ReplacedIncarnations []uint64 `cbor:",omitempty"`
+}
+
+// isAheadOf reports whether the directory has joined as node in a version that state lacks.
+func (l *location) isAheadOf(state *State, node model.NodeID) bool {
+	member := state.Members[node]
+	if member == nil {
+		return !l.MayBeUnlisted
+	}
+	// A forced recovery can lose a registration too, and it needs the replicas of the survivors.
+	return slices.Contains(l.ReplacedIncarnations, member.Process.Incarnation) &&
+		countRecoveries(state.Version) <= countRecoveries(l.JoinedVersion)
 }
 
 func (s *Service) getLocationPath() string {
@@ -46,9 +65,12 @@ func (s *Service) loadLocation(record *clusterRecord) error {
 		return fmt.Errorf("read %s: %w", s.getLocationPath(), err)
 	}
 	if decodeFile(data, &s.startLocation) != nil {
+		inferred := inferLocation(record, s.config.Self.Process.Node)
+		if errors.Is(err, fs.ErrNotExist) {
+			inferred.MayBeUnlisted = false // The directory is from the first release, which has no such file.
+		}
 		// The record can change before the node has joined, so a later start could not detect this move.
-		if err := s.saveLocation(inferLocation(record, s.config.Self.Process.Node)); err != nil &&
-			s.hasMoved() && s.startLocation.Address != "" {
+		if err := s.saveLocation(inferred); err != nil && s.hasMoved() && s.startLocation.Address != "" {
 			return err
 		}
 	}
@@ -73,9 +95,10 @@ func (s *Service) getForkID(record *clusterRecord) uint64 {
 // inferLocation replaces a location file that is missing or damaged.
 func inferLocation(record *clusterRecord, node model.NodeID) location {
 	return location{
-		InstanceID: record.Configuration.ClusterID,
-		Address:    record.buildState().GetAddress(node),
-		Peers:      listAddresses(record.Members),
+		InstanceID:    record.Configuration.ClusterID,
+		Address:       record.buildState().GetAddress(node),
+		Peers:         listAddresses(record.Members),
+		MayBeUnlisted: true,
 	}
 }
 
@@ -106,22 +129,27 @@ func (s *Service) saveLocation(stored location) error {
 // confirmLocation stores the location at which this process has joined.
 func (s *Service) confirmLocation() {
 	s.moveState.Store(int32(moveComplete))
-	current := s.getCurrentLocation(s.record.Load(), s.config.Transport.GetClusterID())
-	current.HasJoined = true
-	if reflect.DeepEqual(current, s.startLocation) {
-		return
+	replaced := s.startLocation.ReplacedIncarnations
+	if s.replacedIncarnation != 0 {
+		replaced = append(slices.Clip(replaced), s.replacedIncarnation)
 	}
+	s.updateLocation(replaced[max(0, len(replaced)-maxReplacedIncarnationCount):])
+}
+
+func (s *Service) updateLocation(replacedIncarnations []uint64) {
+	current := s.getCurrentLocation(s.record.Load(), s.config.Transport.GetClusterID())
+	current.JoinedVersion, current.ReplacedIncarnations = s.GetState().Version, replacedIncarnations
 	// With the previous location, the next start repeats the decisions of this one.
 	if err := s.writeLocation(current); err != nil {
 		s.config.Logger.Warn("cannot store the node's location", "error", err)
 	}
 }
 
-// checkUnlistedDirectory returns an error if this directory has joined the cluster, although state has never listed its
-// node. Its replicas are then from a history that a restore has discarded, and would replace the current ones.
+// checkUnlistedDirectory returns an error if this directory has joined the cluster, although state lacks that
+// registration. Its replicas are then from a history that a restore has discarded, and would replace the current ones.
 func (s *Service) checkUnlistedDirectory(ctx context.Context, state *State) (mayJoin bool, err error) {
 	switch {
-	case !s.startLocation.HasJoined:
+	case !s.startLocation.isAheadOf(state, s.config.Self.Process.Node):
 		return true, nil
 	case s.confirmedVersion == 0:
 		// state may be from a deposed leader, which cannot commit the operation.

@@ -63,6 +63,12 @@ type moveEvidence struct {
 	record           *clusterRecord
 	// silentVoters lists the metadata voters at whose registered address nothing answers or refuses the connection.
 	silentVoters []model.NodeID
+	// emptyFounderCount is the number of founders that have answered without a record.
+	emptyFounderCount int
+}
+
+func (e *moveEvidence) isMajority(voters []model.NodeID) bool {
+	return 2*len(voters) > len(e.record.MetadataGroup.Voters)
 }
 
 // waitForMove returns once the node has left moveWaiting, or with an error if its predecessor is running.
@@ -78,7 +84,7 @@ func (s *Service) waitForMove(ctx context.Context) error {
 		case obstacle == "":
 			s.setInstance(s.startLocation.InstanceID, moveAdmitted)
 			return nil
-		case s.areFoundersCopies(evidence.responses):
+		case s.areFoundersCopies(evidence):
 			s.config.Logger.Warn("all founders have moved: they continue as a cluster that excludes their previous addresses")
 			s.setInstance(s.getForkID(s.record.Load()), moveForked)
 			return nil
@@ -97,7 +103,13 @@ func (s *Service) waitForMove(ctx context.Context) error {
 }
 
 func (s *Service) collectMoveEvidence(ctx context.Context) *moveEvidence {
-	evidence := &moveEvidence{responses: s.discoverOwnCluster(ctx)}
+	responses := s.runDiscoveryRound(ctx, false)
+	evidence := &moveEvidence{responses: s.selectOwnCluster(responses)}
+	for _, founder := range s.listFounderResponses(responses) {
+		if founder.Record == nil {
+			evidence.emptyFounderCount++
+		}
+	}
 	evidence.peers = slices.DeleteFunc(slices.Clone(evidence.responses), func(r *discoverResponse) bool {
 		return r.getInstanceID() != s.startLocation.InstanceID || r.Self.Process == s.config.Self.Process
 	})
@@ -128,15 +140,18 @@ func (s *Service) findMoveObstacle(ctx context.Context, evidence *moveEvidence) 
 		}
 		return ""
 	}
-	isMajority := func(voters []model.NodeID) bool { return 2*len(voters) > len(evidence.record.MetadataGroup.Voters) }
 	settled := slices.DeleteFunc(slices.Clone(evidence.peers), func(r *discoverResponse) bool { return r.HasMoved })
 	if len(settled) == 0 {
 		hasContact := len(s.listFounderResponses(evidence.responses)) == len(s.listFounderAddresses()) ||
 			slices.ContainsFunc(evidence.peers, func(r *discoverResponse) bool {
 				return !r.IsWaiting || slices.Contains(s.startLocation.Peers, r.calledAddress)
 			})
-		if hasContact && !isMajority(evidence.silentVoters) {
+		if hasContact && !evidence.isMajority(evidence.silentVoters) {
 			return ""
+		}
+		if missing := s.listMissingVoters(evidence); evidence.isMajority(missing) {
+			return fmt.Sprintf("nodes %v, a majority of the metadata group, do not answer: start them, or, "+
+				"if they are lost, restart the moved nodes with only their new IP addresses as seeds", missing)
 		}
 		return "no node answers that has kept its address: start one, or remove the seeds that do not answer"
 	}
@@ -147,7 +162,7 @@ func (s *Service) findMoveObstacle(ctx context.Context, evidence *moveEvidence) 
 	isConfirmed := slices.ContainsFunc(settled, func(r *discoverResponse) bool {
 		return slices.ContainsFunc(r.Seeds, func(seed string) bool { return s.isOwnAddress(seed, evidence.responses) })
 	})
-	if slices.Contains(movedVoters, self) && isMajority(movedVoters) && !isConfirmed {
+	if slices.Contains(movedVoters, self) && evidence.isMajority(movedVoters) && !isConfirmed {
 		return fmt.Sprintf("nodes %v, a majority of the metadata group, may still run at their previous addresses: "+
 			"make sure that they do not, and restart node %q with this node among its seeds",
 			movedVoters, settled[0].Self.Process.Node)
@@ -162,12 +177,22 @@ func (s *Service) isOwnAddress(address string, responses []*discoverResponse) bo
 }
 
 // areFoundersCopies reports whether all founders have moved and found no way into their previous instance. That happens
-// if the seeds are host names.
-func (s *Service) areFoundersCopies(responses []*discoverResponse) bool {
-	founders := s.listFounderResponses(responses)
-	return len(founders) == len(s.listFounderAddresses()) &&
+// if the seeds are host names. A minority of them may be empty. It is false while a quorum may be running unmoved.
+func (s *Service) areFoundersCopies(evidence *moveEvidence) bool {
+	founders := s.listFounderResponses(evidence.responses)
+	return len(founders)+evidence.emptyFounderCount == len(s.listFounderAddresses()) &&
+		len(founders) > evidence.emptyFounderCount && !evidence.isMajority(s.listMissingVoters(evidence)) &&
 		!slices.ContainsFunc(founders, func(r *discoverResponse) bool { return !r.HasMoved || !r.IsNewFork }) &&
-		!slices.ContainsFunc(responses, func(r *discoverResponse) bool { return r.HasLeader })
+		!slices.ContainsFunc(evidence.responses, func(r *discoverResponse) bool { return r.HasLeader })
+}
+
+// listMissingVoters returns the silent voters that are not known to run at another address.
+func (s *Service) listMissingVoters(evidence *moveEvidence) []model.NodeID {
+	announced := s.listAnnouncements()
+	return slices.DeleteFunc(slices.Clone(evidence.silentVoters), func(node model.NodeID) bool {
+		return node == s.config.Self.Process.Node || announced[node].Address != "" ||
+			slices.ContainsFunc(evidence.responses, func(r *discoverResponse) bool { return r.Self.Process.Node == node })
+	})
 }
 
 func (s *Service) listFounderResponses(responses []*discoverResponse) []*discoverResponse {

@@ -165,13 +165,7 @@ func TestRestoreFindsAMetadataGroupOutsideTheSeeds(t *testing.T) {
 func TestAllNodesMoveBehindUnchangedSeeds(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 5, func(c *testCluster, nodes []*testNode) {
-		// As with host names, the directories know the addresses at which the moved seeds answer.
-		for _, node := range nodes {
-			node.seeds = slices.Concat(node.seeds, getCopySeeds())
-		}
-		c.crashNodes(nodes...)
-		c.startNodes(nodes...)
-		time.Sleep(10 * time.Second)
+		c.addCopySeeds()
 		c.startNodes(c.moveNodes(getCopySeeds(), nodes...)...)
 	})
 }

@@ -29,6 +29,9 @@ const (
 
 var errNoState = errors.New("the cluster exists, but this leader has no copy of its metadata")
 
+// countRecoveries returns the number of times that recoverState has added recoveryVersionGap to version.
+func countRecoveries(version uint64) uint64 { return version / recoveryVersionGap }
+
 // prepareLeadership makes sure that a new leader has cluster time and a state to continue from.
 func (s *Service) prepareLeadership(ctx context.Context) error {
 	state, record := s.machine.getState(), s.record.Load()

@@ -22,7 +22,7 @@ var (
 		"this node was removed from the cluster or declared lost: empty its data directory to add it again")
 	ErrSuperseded = errors.New("another process has registered with this node's ID")
 
-	errUnlistedDirectory = errors.New("this node joined after the backup from which the cluster was restored: " +
+	errUnlistedDirectory = errors.New("this node last joined after the backup from which the cluster was restored: " +
 		"if that restore is intended, empty its data directory to add it again")
 	errOutdatedGroup = errors.New("this node has followed a metadata group that was restored from old disks: restart it")
 )
@@ -52,6 +52,8 @@ type Service struct {
 	creatorRequestCount atomic.Uint64
 	// startLocation is where the data directory had last joined when this process started.
 	startLocation location
+	// replacedIncarnation is added to location.ReplacedIncarnations at the join. It belongs to followLeader.
+	replacedIncarnation uint64
 	// confirmedVersion belongs to checkUnlistedDirectory.
 	confirmedVersion uint64
 	moveState        atomic.Int32
@@ -135,6 +137,10 @@ func (s *Service) Run(ctx context.Context) error {
 	if err == nil {
 		err = s.runMembership(ctx)
 		s.fetchExcludingState(ctx, err)
+		if isClosed(s.joined) && (errors.Is(err, errOutdatedGroup) || errors.Is(err, ErrSuperseded)) {
+			// The cluster may lack this process's registration, which must not stop the next start.
+			s.updateLocation(nil)
+		}
 	}
 	if ctx.Err() != nil {
 		return nil

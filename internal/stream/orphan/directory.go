@@ -48,14 +48,20 @@ func (d Directory) AddLogs(streamDirectory string, exclusion metadata.Exclusion)
 		exclusion.Arrivals.From = min(exclusion.Arrivals.From, pending.Arrivals.From)
 	}
 	files, err := source.ListFiles()
-	for _, file := range files {
-		if err == nil && file.Kind == epochlog.LogFile && file.Epoch >= exclusion.FirstEpoch &&
-			slices.Contains(exclusion.Streams, file.Stream) {
-			err = source.MoveFile(file, destination)
-		}
-	}
 	if err != nil {
 		return err
+	}
+	files = slices.DeleteFunc(files, func(file epochlog.File) bool {
+		return file.Kind != epochlog.LogFile || file.Epoch < exclusion.FirstEpoch ||
+			!slices.Contains(exclusion.Streams, file.Stream)
+	})
+	if len(files) == 0 && exclusion.HasAllLogs {
+		return nil
+	}
+	for _, file := range files {
+		if err := source.MoveFile(file, destination); err != nil {
+			return err
+		}
 	}
 	data, err := json.Marshal(exclusion)
 	if err != nil {

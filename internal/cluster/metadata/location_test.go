@@ -1,0 +1,45 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNodeThatWasDownDuringTheBackupDoesNotJoinTheRestoredCluster(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
+		founders, omitted := nodes[:3], nodes[3]
+		c.crashNodes(omitted)
+		restoreFounders := c.backUpFounders()
+		for range 2 {
+			c.startNodes(omitted)
+			c.crashNodes(omitted)
+		}
+		restoreFounders()
+		c.startNodes(founders...)
+		omitted.start()
+		require.ErrorIs(c, c.waitForExit(omitted), errUnlistedDirectory)
+		c.crashNodes(omitted)
+		omitted.wipeDisk()
+		c.startNodes(omitted)
+	})
+}
+
+func TestLaterNodeOfAnEarlierReleaseDoesNotJoinTheRestoredCluster(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		founders, added := c.nodes[:3], c.nodes[3]
+		c.startNodes(founders...)
+		restoreFounders := c.backUpFounders()
+		c.startNodes(added)
+		current := added.startLocation
+		version4Location := location{InstanceID: current.InstanceID, Address: current.Address, Peers: current.Peers}
+		require.NoError(c, added.writeLocation(version4Location))
+		c.crashNodes(added)
+		restoreFounders()
+		c.startNodes(founders...)
+		added.start()
+		require.ErrorIs(c, c.waitForExit(added), errUnlistedDirectory)
+	})
+}
