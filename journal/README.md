@@ -123,6 +123,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [unreported-failures.md](unreported-failures.md) | Refusals for memory, lost blocks and failed commits went unreported |
 | [evaded-limits.md](evaded-limits.md) | Floods evaded the service limits and pacing (partly open) |
 | [pebble-panics.md](pebble-panics.md) | Pebble panicked after a disk error |
+| [identity-regressions.md](identity-regressions.md) | Regressions and gaps in the fixes for moves, restores and lost nodes |
 | [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 

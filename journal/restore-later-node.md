@@ -9,4 +9,4 @@
 
 **Cost.** The operator must empty that node's directory. Doing so automatically would destroy the newer data after a mistaken restore.
 
-**Not covered.** A directory that only earlier releases have used lacks the flag. [later-metadata-replica.md](later-metadata-replica.md) covers a replica of the metadata group.
+**Not covered.** [identity-regressions.md](identity-regressions.md) covers the directories of earlier releases. [later-metadata-replica.md](later-metadata-replica.md) covers a replica of the metadata group.

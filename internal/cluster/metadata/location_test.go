@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -41,5 +42,25 @@ func TestLaterNodeOfAnEarlierReleaseDoesNotJoinTheRestoredCluster(t *testing.T) 
 		c.startNodes(founders...)
 		added.start()
 		require.ErrorIs(c, c.waitForExit(added), errUnlistedDirectory)
+	})
+}
+
+func TestMetadataReplicaThatWasDownDuringTheBackupStopsNoRestoredNode(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
+		founders, omitted := nodes[:3], nodes[3]
+		c.crashNodes(omitted)
+		restoreFounders := c.backUpFounders()
+		c.startNodes(omitted)
+		time.Sleep(time.Minute)
+		require.NoError(c, omitted.SetDraining(c.newContext(), founders[2].getID(), true))
+		time.Sleep(30 * time.Second)
+		c.crashNodes(omitted)
+		restoreFounders()
+		c.startNodes(founders...)
+		omitted.start()
+		require.ErrorIs(c, c.waitForExit(omitted), errUnlistedDirectory)
+		time.Sleep(10 * time.Second)
+		c.requireProgress(founders...)
 	})
 }

@@ -26,7 +26,7 @@ func (s *Service) checkRestoredSeeds(ctx context.Context) error {
 }
 
 // fetchEarlierState returns nil unless every responding node that has a leader is behind this node's record. It then
-// returns the state of one of them, if that does not list this node.
+// returns the state of one of them, if that lacks the registration of this directory.
 func (s *Service) fetchEarlierState(ctx context.Context) *State {
 	record := s.record.Load()
 	addresses := slices.Concat(s.listFounderAddresses(), listAddresses(record.Members))
@@ -42,7 +42,10 @@ func (s *Service) fetchEarlierState(ctx context.Context) *State {
 		return nil
 	}
 	state, err := s.fetchSnapshot(ctx, &responses[0].Self)
-	if err != nil || state.Version >= record.Version || state.Members[s.config.Self.Process.Node] != nil {
+	if err != nil || state.Version >= record.Version {
+		return nil
+	}
+	if self := s.config.Self.Process.Node; state.Members[self] != nil && !s.startLocation.isAheadOf(state, self) {
 		return nil
 	}
 	return state

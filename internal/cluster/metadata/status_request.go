@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -58,6 +59,9 @@ func (l *leader) handleStatus(ctx context.Context, request *statusRequest) (*sta
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	state := l.machine.getState()
+	if state.Version == 0 {
+		return nil, consensus.ErrNotLeader // The replica was reset during refreshReports.
+	}
 	status := l.controller.describeCluster(state, l.getMonotonicTime())
 	status.Time, status.Leader = l.GetTime(), l.config.Self.Process.Node
 	for _, member := range state.listMembers() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/model"
 )
 
@@ -85,4 +86,14 @@ func TestLossThatOnlyAShardDetectsIsListedUntilItExpires(t *testing.T) {
 	require.Empty(t, loop.state.Losses, "no further bucket is marked")
 	reportBuckets(nil)
 	require.Empty(t, loop.state.ListLostRanges())
+}
+
+func TestStatusRequestFailsOnceTheLeadersReplicaIsDeleted(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		emptied := &Service{config: c.nodes[0].config, clock: c.nodes[0].clock, machine: newMachine()}
+		_, err := emptied.newLeader().handleStatus(c.newContext(), &statusRequest{})
+		require.ErrorIs(c, err, consensus.ErrNotLeader)
+	})
 }
