@@ -34,6 +34,9 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 		// A response without a record could make the founders create a second cluster.
 		return nil, errors.New("this node's cluster record is damaged")
 	}
+	if request.Node != "" && s.isRecordWithheld.Load() {
+		return nil, errors.New("this node has not yet ruled out a restore of the cluster")
+	}
 	if request.IsCreator {
 		s.adoptionMutex.Lock()
 		defer s.adoptionMutex.Unlock()

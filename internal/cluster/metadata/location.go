@@ -64,6 +64,7 @@ func (s *Service) loadLocation(record *clusterRecord) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read %s: %w", s.getLocationPath(), err)
 	}
+	s.startLocation = location{} // Decoding does not reset omitted fields.
 	if decodeFile(data, &s.startLocation) != nil {
 		inferred := inferLocation(record, s.config.Self.Process.Node)
 		if errors.Is(err, fs.ErrNotExist) {

@@ -52,6 +52,8 @@ type Service struct {
 	creatorRequestCount atomic.Uint64
 	// startLocation is where the data directory had last joined when this process started.
 	startLocation location
+	// isRecordWithheld is true until checkRestoredSeeds has passed, if a restored leader may call this node as a member.
+	isRecordWithheld atomic.Bool
 	// replacedIncarnation is added to location.ReplacedIncarnations at the join. It belongs to followLeader.
 	replacedIncarnation uint64
 	// confirmedVersion belongs to checkUnlistedDirectory.
@@ -115,6 +117,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.record.Store(record)
+	s.isRecordWithheld.Store(len(s.startLocation.ReplacedIncarnations) > 0)
 	s.loadRefusals()
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {
@@ -174,6 +177,7 @@ func (s *Service) discoverCluster(ctx context.Context) error {
 		if err := s.checkRestoredSeeds(ctx); err != nil {
 			return err
 		}
+		s.isRecordWithheld.Store(false)
 		if err := s.resolveMove(ctx); err != nil {
 			return err
 		}
