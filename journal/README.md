@@ -125,6 +125,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [pebble-panics.md](pebble-panics.md) | Pebble panicked after a disk error |
 | [identity-regressions.md](identity-regressions.md) | Regressions and gaps in the fixes for moves, restores and lost nodes |
 | [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
+| [leader-transfer-on-full-disks.md](leader-transfer-on-full-disks.md) | Leadership transfers used up the space that an expiry had freed |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -109,6 +109,8 @@ type observedShard struct {
 	ShardProgress
 	expiredBefore model.Time
 	materializer  stallDetector
+	// keepsLeaderUntil is spaceRecoveryDelay after the last time that a majority of the replicas had paused storing.
+	keepsLeaderUntil time.Duration
 }
 
 type observedGroup struct {

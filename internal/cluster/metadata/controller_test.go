@@ -136,6 +136,30 @@ func TestStalledNodeLosesPartitionsAndLeadership(t *testing.T) {
 	}
 }
 
+func TestShardsKeepTheirLeadersUntilAMajorityHasDiskSpace(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	// listLeaders runs stepCount steps in which pausedNodes report IsStoringPaused.
+	listLeaders := func(stepCount int, pausedNodes ...model.NodeID) (leaders []model.NodeID) {
+		loop.editHeartbeat = func(request *heartbeatRequest) bool {
+			request.Status.IsStoringPaused = slices.Contains(pausedNodes, request.Process.Node)
+			return true
+		}
+		loop.runSteps(stepCount)
+		for _, group := range loop.state.Shards {
+			leaders = append(leaders, group.Desired[0])
+		}
+		return leaders
+	}
+	expected := listLeaders(40)
+	require.Subset(t, expected, []model.NodeID{"node0", "node1", "node2"})
+	require.Equal(t, expected, listLeaders(30, "node0", "node1", "node2"))
+	require.Equal(t, expected, listLeaders(30, "node0", "node2"), "only a minority has space")
+	require.Equal(t, expected, listLeaders(12, "node2"), "some shards have not applied the expiry yet")
+	require.NotContains(t, listLeaders(10, "node2"), model.NodeID("node2"))
+	require.NotContains(t, listLeaders(1, "node1"), model.NodeID("node1"), "one full disk must delay nothing")
+}
+
 func TestReplayCountsAsProgressWhileOtherPartitionsWait(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 4))

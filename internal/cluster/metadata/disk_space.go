@@ -1,11 +1,21 @@
 package metadata
 
+import (
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
 // Member.IsDiskFilling is set and cleared at these values of NodeStatus.DiskUsagePercent. Streams are released in
 // steps, so a single threshold would change followers at each one. A node refuses requests from 80% on.
 const (
 	diskHighWatermarkPercent = 65
 	diskLowWatermarkPercent  = 50
 )
+
+// spaceRecoveryDelay covers one expiry, which the shards apply up to 10 s apart. Meanwhile the replicas pause and
+// resume storing at different times.
+const spaceRecoveryDelay = 20 * time.Second
 
 func (c *controller) markFillingDisks(state *State) {
 	for id, node := range c.nodes {
@@ -31,11 +41,26 @@ func compareDiskSpace(a, b *Member) int {
 
 // isStoreFull reports whether a majority of the replicas of group has no room. A shard works without a minority.
 func (c *controller) isStoreFull(group Group) bool {
-	fullCount := 0
+	return c.hasMajority(group, func(status *NodeStatus) bool { return status.IsStoreFull })
+}
+
+// observeSpaceShortage reports whether a majority of the replicas of shard has had NodeStatus.IsStoringPaused within
+// spaceRecoveryDelay.
+func (c *controller) observeSpaceShortage(state *State, shard model.Shard, now time.Duration) bool {
+	observed := c.observeShard(shard)
+	if c.hasMajority(state.Shards[shard], func(status *NodeStatus) bool { return status.IsStoringPaused }) {
+		observed.keepsLeaderUntil = now + spaceRecoveryDelay
+	}
+	return now < observed.keepsLeaderUntil
+}
+
+// hasMajority reports whether the status of a majority of group.Voters satisfies isMatch.
+func (c *controller) hasMajority(group Group, isMatch func(*NodeStatus) bool) bool {
+	matchCount := 0
 	for _, id := range group.Voters {
-		if node := c.nodes[id]; node != nil && node.status.IsStoreFull {
-			fullCount++
+		if node := c.nodes[id]; node != nil && isMatch(&node.status) {
+			matchCount++
 		}
 	}
-	return 2*fullCount > len(group.Voters)
+	return 2*matchCount > len(group.Voters)
 }

@@ -43,16 +43,29 @@ func (c *controller) placeGroups(state *State, now time.Duration) {
 	holders := newHolderPool(state)
 	c.placeReplicas(state, shards, holders, now)
 	mayLead := func(member *Member) bool {
-		return isHealthy(member) && !c.isSuspended(member, now) && !c.hasReducedShare(member) &&
-			!c.nodes[member.Process.Node].status.IsStoringPaused
+		return isHealthy(member) && !c.isSuspended(member, now) && !c.hasReducedShare(member)
 	}
-	leaders := newCandidatePool(state, mayLead)
+	// No leader stores without a majority that has space, and a transfer leaves the current batch on the disks.
+	var blockedShards, storingShards []*Group
+	for shard, group := range shards {
+		if c.observeSpaceShortage(state, model.Shard(shard), now) {
+			blockedShards = append(blockedShards, group)
+		} else {
+			storingShards = append(storingShards, group)
+		}
+	}
+	if len(blockedShards) > 0 {
+		spreadLeaders(blockedShards, newCandidatePool(state, mayLead), true)
+	}
+	leaders := newCandidatePool(state, func(member *Member) bool {
+		return mayLead(member) && !c.nodes[member.Process.Node].status.IsStoringPaused
+	})
 	// The only node of a zone holds a replica of every shard, and in return leads fewer.
 	for _, holder := range holders.candidates {
 		excess := holder.load - groupSize*len(shards)/len(holders.candidates)
 		leaders.addLoad(holder.Process.Node, max(excess, 0)/replicasPerLeadership)
 	}
-	spreadLeaders(shards, leaders, state.GetExcessLag() > lagTolerance)
+	spreadLeaders(storingShards, leaders, state.GetExcessLag() > lagTolerance)
 }
 
 // placeReplicas completes groups from pool, replaces their departing nodes and improves the balance.
