@@ -31,3 +31,4 @@ The unflushed WAL, which counts four times against the free space, was not the c
 ## Still open
 
 Restarts and failures of a leader abandon batches too, with the same result on a nearly full disk. Only more disk space ends that.
+`TestBatchesThatRestartsAbandonDoNotBlockStoring` shows it. Row files are deleted only by time, so a fix needs a new kind of deletion.

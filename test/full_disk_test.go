@@ -18,6 +18,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -163,6 +164,31 @@ func TestLargerBudgetResumesStoring(t *testing.T) {
 		c.requireStored(stored)
 		c.waitForStatus(api.HealthOK)
 	})
+}
+
+func TestBatchesThatRestartsAbandonDoNotBlockStoring(t *testing.T) {
+	t.Parallel()
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		c := startOnSimulatedDisks(t, 0, fullDiskSize, 20*time.Second)
+		sent := c.sendBurst(20)
+		// Each budget admits a part of a batch. The last has space for the logs and the stored traces, about 45 MiB.
+		for _, budgetMiB := range []int64{22, 24, 26, 28, 30, 32, 34, 36, 56} {
+			c.StopNodes()
+			c.DiskBudget = budgetMiB << 20
+			c.StartNodes()
+			time.Sleep(c.bucket)
+		}
+		time.Sleep(4 * c.bucket)
+		buckets, err := c.Client.ListBuckets(t.Context())
+		require.NoError(t, err)
+		isSealed := func(b api.Bucket) bool { return b.End.After(sent.arrival) && b.State == api.BucketSealed }
+		if !slices.ContainsFunc(buckets, isSealed) {
+			c.waitForStatus(api.HealthDelayed, "Storing waits for disk space")
+			failure = fmt.Errorf("the bucket of %s is not sealed with a disk budget of %d bytes", sent.arrival, c.DiskBudget)
+		}
+	})
+	knownissues.ExpectFailure(t, failure)
 }
 
 // fillFileSystem leaves freeBytes on the disk at index, as another program would. It returns the function that undoes
