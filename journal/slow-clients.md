@@ -32,6 +32,8 @@ A review of the promises found that a gRPC upload's timeout was `DEADLINE_EXCEED
 |---|---|---|---|
 | An independent test opened 21,000 idle connections, and the node exited with "too many open files" (`idle_connections_stop_node`). | The limits of the ports ignored that on descriptors. | Each OTLP port gets at most a quarter of them, the API an eighth, and peer handshakes a sixteenth. | `TestConnectionsLeaveDescriptorsForTheNode` |
 | A security review noted that one client can occupy a port. | A full port refused whoever came next. | A full port closes the newest connection of the address that has the most. | `TestOneClientCannotOccupyAPort` |
+| An independent test filled a port, and the torn traces of further hosts were announced as new (`full_port_tears_traces_unmarked`). | Closing a connection recorded nothing. | It counts as a refusal, with a warning once a minute. | `TestFullPortRecordsARefusal` |
 
 Cost: fewer connections below 131,072 descriptors. A full API port closes a connection instead of leaving it in the backlog.
-Clients behind one proxy still count as one.
+Clients behind one proxy still count as one. A client that keeps overfilling an OTLP port marks every record, even without a credential:
+the node cannot know what a closed connection would have carried.

@@ -34,6 +34,7 @@ func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
 		DrawConnectionExpiry: r.drawConnectionExpiry,
 		AcceptEncoding:       supportedEncodings,
 		MaxConnections:       r.config.MaxConnections,
+		RecordExcess:         r.recordExcessConnection,
 		HandshakeTimeout:     r.config.HandshakeTimeout,
 		TransferTimeout:      r.config.TransferTimeout,
 		IdleTimeout:          r.config.IdleTimeout,

@@ -37,6 +37,7 @@ const (
 func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
 	var connections sync.WaitGroup
 	table := connlimit.NewTable(r.config.MaxConnections)
+	table.RecordExcess = r.recordExcessConnection
 	server := &http.Server{
 		Handler:     r.newHTTPHandler(),
 		ConnContext: r.attachConnection,

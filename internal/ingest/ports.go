@@ -65,6 +65,16 @@ func (r *Receiver) serveDuringLease(ctx context.Context, grpcListener, httpListe
 	return servers.Wait()
 }
 
+// recordExcessConnection counts a connection that a full port closes as a refused request, since it may carry spans.
+func (r *Receiver) recordExcessConnection() {
+	r.config.RecordRefusal()
+	r.counters.requests[refused].Add(1)
+	if minute := time.Now().Unix() / 60; r.fullPortLogMinute.Swap(minute) != minute {
+		r.config.Logger.Warn("closing connections, because an OTLP port is full: raise RLIMIT_NOFILE or add nodes",
+			"max_connections", r.config.MaxConnections)
+	}
+}
+
 // reopenListeners returns nil if ctx ends first.
 func (r *Receiver) reopenListeners(ctx context.Context) (grpcListener, httpListener net.Listener) {
 	for r.config.Lease.WaitForLease(ctx) == nil {

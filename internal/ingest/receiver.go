@@ -114,6 +114,8 @@ type Config struct {
 // Receiver serves OTLP/gRPC and OTLP/HTTP.
 type Receiver struct {
 	hasClosedPorts atomic.Bool
+	// fullPortLogMinute is the Unix minute of the last warning about a full port.
+	fullPortLogMinute atomic.Int64
 
 	config  Config
 	scanner otlp.Scanner

@@ -145,3 +145,12 @@ func TestConnectionsLeaveDescriptorsForTheNode(t *testing.T) {
 		f.openIdleConnections(t, net.IPv4(127, 0, 0, 1), descriptorLimit/4+1)
 	}
 }
+
+func TestFullPortRecordsARefusal(t *testing.T) {
+	for _, contentType := range []string{otlptest.GRPC, otlptest.Protobuf} {
+		var refusalCount atomic.Int64
+		config := Config{MaxConnections: 8, HandshakeTimeout: time.Hour, RecordRefusal: func() { refusalCount.Add(1) }}
+		startFixture(t, contentType, config, nil).openIdleConnections(t, net.IPv4(127, 0, 0, 1), 9)
+		require.EqualValues(t, 1, refusalCount.Load(), contentType)
+	}
+}

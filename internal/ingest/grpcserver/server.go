@@ -102,6 +102,8 @@ type Config struct {
 	AcceptEncoding string
 	// MaxConnections is the size of the connlimit.Table.
 	MaxConnections int
+	// RecordExcess is connlimit.Table.RecordExcess, and may be nil.
+	RecordExcess func()
 	// HandshakeTimeout bounds the TLS handshake and the HTTP/2 preface.
 	HandshakeTimeout time.Duration
 	// TransferTimeout bounds the time from a request's headers to its last byte, and each write.
@@ -135,6 +137,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		_ = listener.Close()
 	})
 	table := connlimit.NewTable(config.MaxConnections)
+	table.RecordExcess = config.RecordExcess
 	statuses := &statusEncoder{acceptEncoding: config.AcceptEncoding}
 	for {
 		socket, err := host.AcceptConnection(ctx, listener, func(error) {})

@@ -22,6 +22,9 @@ func FitToDescriptors(maxCount, divisor int) int {
 
 // Table has the open connections of one port. It is safe for concurrent use.
 type Table struct {
+	// RecordExcess, unless nil, is called before the table closes a connection. Set it before the first use.
+	RecordExcess func()
+
 	maxCount int
 
 	mutex sync.Mutex
@@ -39,6 +42,9 @@ func NewTable(maxCount int) *Table {
 // address that has the most, which can be socket.
 func (t *Table) AddConnection(socket net.Conn) bool {
 	excess := t.insertConnection(socket)
+	if excess != nil && t.RecordExcess != nil {
+		t.RecordExcess()
+	}
 	if encrypted, isEncrypted := excess.(*tls.Conn); isEncrypted {
 		_ = encrypted.NetConn().Close() // The write of a close_notify alert could block.
 	} else if excess != nil {
