@@ -44,3 +44,16 @@ These failed without the fix: `TestMachineWithAFaultyLinkLosesItsWorkUntilItReco
 `TestMemberThatGetsNoResponsesStaysDown`, `TestFlappingMemberStopsMarkingRecords` and
 `TestNodeAcceptsSpansSoonAfterItsDiskRecovers`. `TestCommonCausesAndSingleReportsEvictNobody` covers the opposite mistake.
 All eight scripts passed, with one run each.
+
+## Bugs in the fix
+
+Another independent tester found these.
+
+| Bug | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| `probation_outlasts_second_failure` | Two running nodes of three refused spans for 18 s. | A node in probation counted towards the majority, but stayed down. | No eviction leaves less than a majority up. | `TestProbationEndsWhenTheMajorityNeedsTheMember` |
+| `renewal_evicts_valid_node` | Renewing every expired certificate at once evicted a node. | A probation could start an eviction. | It only extends one. A faulty node that stayed up counts as healthy after 5 s. | `TestRenewalOnAllMembersEvictsNobody` |
+| `throttled_link_passes_probes`, `latency_below_probe_limit_stops_cluster` | With 40 kB/s or a round trip of 460 ms at one node, every node refused spans. | A probe required less than the work. | Stricter probes once decisions are behind, and for an evicted node. | `TestLinkThatIsOnlyTooSlowForTheWorkCausesALastingEviction` |
+
+Cost: a strict probe transfers eight times as much, and an evicted node stays down until it passes one. The required bandwidth is still a
+constant, which does not grow with the load.

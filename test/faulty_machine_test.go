@@ -81,3 +81,31 @@ func TestNodeAcceptsSpansSoonAfterItsDiskRecovers(t *testing.T) {
 		require.NotZero(t, getSimulatedStatus(t, c, 0).Nodes[2].PartitionCount)
 	})
 }
+
+func TestLinkThatIsOnlyTooSlowForTheWorkCausesALastingEviction(t *testing.T) {
+	t.Parallel()
+	for name, link := range map[string]simhost.Link{
+		"bandwidth": {BytesPerSecond: 40_000},
+		"latency":   {Delay: 460 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+				status := getSimulatedStatus(t, c, 0)
+				faulty := 1 + slices.IndexFunc(status.Nodes[1:], func(node api.Node) bool { return node.ID != status.Leader })
+				c.Machines[faulty].SetLink(link)
+				spans := make([]harness.Span, 600)
+				for second := range 90 {
+					for offset := range spans {
+						number := second*len(spans) + offset
+						spans[offset] = harness.Span{Trace: harness.NewTraceID(number), Name: fmt.Sprint("flow-", number)}
+					}
+					c.SendSpansTo(0, spans...)
+					if time.Sleep(time.Second); second >= 70 {
+						require.NotEqual(t, api.NodeUp, getSimulatedStatus(t, c, 0).Nodes[faulty].State, second)
+					}
+				}
+				require.Less(t, getSimulatedStatus(t, c, 0).DecisionLagSeconds, 10.0)
+			})
+		})
+	}
+}

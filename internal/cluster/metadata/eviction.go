@@ -135,11 +135,14 @@ func (c *controller) selectEvictions(
 	var faulty []model.NodeID
 	healthyCount, availableCount := 0, len(state.Members)-len(hasFailed)
 	for id, node := range c.nodes {
-		isFaulty := node.faults.getFault(now) != ""
-		if isFaulty {
+		isFaulty, isEvicted, faultAge := node.faults.getFault(now) != "", state.Evictions[id] != nil, now-node.faults.seenAt
+		// A probation only extends an eviction.
+		if isFaulty && (faultAge == 0 || isEvicted) {
 			faulty = append(faulty, id)
 		}
-		if !hasFailed[id] && (!isFaulty || node.faults.seenAt < now) {
+		// A common cause ends at a different time on each member, so the first to recover must not outvote the last.
+		hasRecovered := faultAge >= minProbation || isEvicted && faultAge > 0
+		if !hasFailed[id] && (!isFaulty || hasRecovered) {
 			healthyCount++
 		}
 	}
@@ -156,7 +159,8 @@ func (c *controller) selectEvictions(
 		if !hasFailed[id] {
 			remainingCount--
 		}
-		isNeeded := c.nodes[id].faults.last == FaultSlowDisk && needsSlowDisk(state, remainingCount)
+		isNeeded := 2*remainingCount <= len(state.Members) ||
+			c.nodes[id].faults.last == FaultSlowDisk && needsSlowDisk(state, remainingCount)
 		if !isNeeded && len(evicted) < getMaxSuspendedCount(state) {
 			evicted, availableCount = append(evicted, id), remainingCount
 		}

@@ -176,3 +176,28 @@ func TestFlappingMemberStopsMarkingRecords(t *testing.T) {
 	loop.runSteps(int(maxProbation.Seconds()))
 	loop.requireAllLive(1)
 }
+
+func TestProbationEndsWhenTheMajorityNeedsTheMember(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	for range 4 {
+		loop.registerNextProcess("node1")
+		loop.runSteps(2)
+	}
+	loop.runSteps(4)
+	require.True(t, loop.state.Members["node1"].IsDown)
+	loop.editHeartbeats(func(r *heartbeatRequest) { r.IsStopping = true }, "node2")
+	loop.runSteps(1)
+	require.True(t, loop.state.IsLive("node1"))
+}
+
+func TestRenewalOnAllMembersEvictsNobody(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	for expired := []model.NodeID{"node0", "node1", "node2"}; len(expired) > 0; expired = expired[1:] {
+		loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.HasInvalidCertificate = true }, expired...)
+		loop.requireAllLive(2)
+		loop.editHeartbeat = nil
+	}
+	loop.requireAllLive(10)
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
 
@@ -19,7 +20,22 @@ const (
 	// has sent heartbeats. The reports from a pause or a restart end sooner.
 	minReporterCount   = 2
 	unreachableTimeout = 8 * time.Second
+
+	probeSize       = 32 << 10
+	strictProbeSize = 256 << 10
+	// A report takes up to roundTripsPerReport round trips, and must end within its interval.
+	roundTripsPerReport = 4
 )
+
+// getProbeLimits is strict once decisions are behind. It stays so for an evicted node, whose eviction ends the lag.
+func (s *State) getProbeLimits(node model.NodeID) transport.ProbeLimits {
+	if !s.IsBehind() && s.GetEvictionFault(node) != FaultUnreachable {
+		return transport.ProbeLimits{TransferSize: probeSize}
+	}
+	return transport.ProbeLimits{
+		TransferSize: strictProbeSize, BestRoundTripTime: s.Settings.ReportInterval / roundTripsPerReport,
+	}
+}
 
 // probePeers maintains s.unreachablePeers until ctx ends.
 func (s *Service) probePeers(ctx context.Context) {
@@ -28,7 +44,7 @@ func (s *Service) probePeers(ctx context.Context) {
 		state := s.GetState()
 		targets := s.listProbeTargets(state, failed)
 		reached := callEach(ctx, targets, time.Minute, func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
-			if err := s.config.Transport.ProbePeer(ctx, state.GetPeer(node)); err != nil {
+			if err := s.config.Transport.ProbePeer(ctx, state.GetPeer(node), state.getProbeLimits(node)); err != nil {
 				s.config.Logger.Debug("a peer failed a probe", "peer", node, "error", err)
 				return nil, err
 			}

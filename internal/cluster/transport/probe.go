@@ -10,12 +10,19 @@ import (
 )
 
 const (
-	// A probe dials if necessary, pings, and transfers probeSize bytes in each direction, all within probeTimeout.
+	// A probe dials if necessary, pings, and transfers data in each direction, all within probeTimeout.
 	probeTimeout = 2 * time.Second
-	probeSize    = 32 << 10
 	// maxRoundTripTime limits the ping. A slower peer also times out as the follower of a stream.
 	maxRoundTripTime = 500 * time.Millisecond
 )
+
+// ProbeLimits is what a route must achieve in a probe.
+type ProbeLimits struct {
+	// TransferSize is the number of bytes in each direction.
+	TransferSize int
+	// BestRoundTripTime, unless zero, limits the fastest of the pings that fit into probeTimeout.
+	BestRoundTripTime time.Duration
+}
 
 // probeMethod extends pingMethod, so that a build of format version 3 or 4 answers it, without an attachment.
 var probeMethod = Method[probeMessage, probeMessage]{Name: pingMethod.Name, Lane: probeLane}
@@ -29,9 +36,9 @@ func handleProbe(_ context.Context, request *probeMessage) (*probeMessage, error
 	return &probeMessage{Attachment{Parts: [][]byte{bufferpool.Append(nil, request.Data)}}}, nil
 }
 
-// ProbePeer returns an error if peer is unreachable even through a detour, or if the route is too slow for any work.
-func (t *Transport) ProbePeer(ctx context.Context, peer Peer) error {
-	err := t.exchangeProbe(ctx, peer)
+// ProbePeer returns an error if peer is unreachable even through a detour, or if the route misses limits.
+func (t *Transport) ProbePeer(ctx context.Context, peer Peer, limits ProbeLimits) error {
+	err := t.exchangeProbe(ctx, peer, limits)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The next probe must not wait for this one's data, or for TCP's retransmission backoff.
@@ -41,13 +48,20 @@ func (t *Transport) ProbePeer(ctx context.Context, peer Peer) error {
 	return err
 }
 
-func (t *Transport) exchangeProbe(ctx context.Context, peer Peer) error {
+func (t *Transport) exchangeProbe(ctx context.Context, peer Peer, limits ProbeLimits) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	transfer := &probeMessage{Attachment{Parts: [][]byte{make([]byte, probeSize)}}}
+	transfer := &probeMessage{Attachment{Parts: [][]byte{make([]byte, limits.TransferSize)}}}
 	if _, err := probeMethod.Call(ctx, t, peer, transfer); err != nil {
-		return fmt.Errorf("transfer of %d bytes: %w", probeSize, err)
+		return fmt.Errorf("transfer of %d bytes: %w", limits.TransferSize, err)
 	}
-	_, err := probeMethod.CallWithTimeout(ctx, maxRoundTripTime, t, peer, &probeMessage{})
-	return err
+	for {
+		start := time.Now()
+		if _, err := probeMethod.CallWithTimeout(ctx, maxRoundTripTime, t, peer, &probeMessage{}); err != nil {
+			return fmt.Errorf("ping: %w", err)
+		}
+		if limits.BestRoundTripTime == 0 || time.Since(start) <= limits.BestRoundTripTime {
+			return nil
+		}
+	}
 }
