@@ -30,4 +30,6 @@ A read takes a round trip to the leader and one among the voters more, and fails
 `TestExplanationIncludesEverySpanAcknowledgedBeforeIt` failed without the fix. All four scripts pass.
 
 An independent test of the core then had reads fail at 400 ms of latency to the leader, because the barrier did not fit into the timeout of
-one attempt (`leader_latency_fails_reads`). These calls now have 4 s instead of 2 s.
+one attempt (`leader_latency_fails_reads`). Reads now have 4 s instead of 2 s. Giving `status` the same made it wait
+for a paused leader beyond its own timeout and report a lost quorum (`paused_leader_status_unavailable`), so it keeps 2 s.
+`TestStatusFindsTheSuccessorOfASilentLeader` shows that.

@@ -73,3 +73,13 @@ func TestExplanationIncludesEverySpanAcknowledgedBeforeIt(t *testing.T) {
 		require.Equal(t, traceCount, lateCount)
 	})
 }
+
+func TestStatusFindsTheSuccessorOfASilentLeader(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		cutOffNode(c, 0)
+		defer c.World.Heal()
+		status, err := c.NewClient(1).GetStatus(t.Context())
+		require.NoError(t, err)
+		require.NotEmpty(t, status.Leader, status.Summary)
+	})
+}

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"time"
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/transport"
@@ -12,7 +13,7 @@ import (
 const barrierTimeout = leaderCallTimeout
 
 // fetchMethod needs model.FormatVersion5.
-var fetchMethod = transport.Method[fetchRequest, fetchResponse]{Name: "metadata.Fetch", ExtraHoldTime: barrierTimeout}
+var fetchMethod = transport.Method[fetchRequest, fetchResponse]{Name: "metadata.Fetch"}
 
 // fetchRequest has the caller's state version.
 type fetchRequest struct{ Version uint64 }
@@ -24,7 +25,13 @@ type fetchResponse struct {
 
 // FetchState returns a state that includes every change that was committed before the call.
 func (s *Service) FetchState(ctx context.Context) (*State, error) {
-	state := s.GetState()
+	return s.fetchState(ctx, barrierTimeout)
+}
+
+// fetchState adds extraHoldTime to the timeout of each attempt.
+func (s *Service) fetchState(ctx context.Context, extraHoldTime time.Duration) (*State, error) {
+	state, method := s.GetState(), fetchMethod
+	method.ExtraHoldTime = extraHoldTime
 	if !state.AllowsFormat(model.FormatVersion5) {
 		response, err := callLeader(ctx, s, statusMethod, &statusRequest{IsVersionOnly: true})
 		if err == nil {
@@ -32,7 +39,7 @@ func (s *Service) FetchState(ctx context.Context) (*State, error) {
 		}
 		return s.GetState(), err
 	}
-	response, err := callLeader(ctx, s, fetchMethod, &fetchRequest{Version: state.Version})
+	response, err := callLeader(ctx, s, method, &fetchRequest{Version: state.Version})
 	if err == nil {
 		err = s.receiveDeltas(response.Deltas)
 	}

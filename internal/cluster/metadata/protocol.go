@@ -39,10 +39,8 @@ var (
 var (
 	heartbeatMethod = transport.Method[heartbeatRequest, heartbeatResponse]{Name: "metadata.Heartbeat"}
 	operationMethod = transport.Method[operation, operationResponse]{Name: "metadata.Execute"}
-	statusMethod    = transport.Method[statusRequest, statusResponse]{
-		Name: "metadata.Status", ExtraHoldTime: barrierTimeout,
-	}
-	countersMethod = transport.Method[countersRequest, countersResponse]{
+	statusMethod    = transport.Method[statusRequest, statusResponse]{Name: "metadata.Status"}
+	countersMethod  = transport.Method[countersRequest, countersResponse]{
 		Name: "metadata.Counters", ExtraHoldTime: barrierTimeout,
 	}
 )

@@ -34,7 +34,7 @@ const minReportTimeout = 100 * time.Millisecond
 func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 	// This finds the leader, so that the wait for heartbeats gets only the time that an election has left.
 	if s.GetState().AllowsFormat(model.FormatVersion5) {
-		if _, err := s.FetchState(ctx); err != nil {
+		if _, err := s.fetchState(ctx, 0); err != nil {
 			return nil, err
 		}
 	}
