@@ -33,3 +33,4 @@ An independent test of the core then had reads fail at 400 ms of latency to the 
 one attempt (`leader_latency_fails_reads`). Reads now have 4 s instead of 2 s. Giving `status` the same made it wait
 for a paused leader beyond its own timeout and report a lost quorum (`paused_leader_status_unavailable`), so it keeps 2 s.
 `TestStatusFindsTheSuccessorOfASilentLeader` shows that.
+`status` can therefore still fail at that latency, which is a known issue.
