@@ -57,3 +57,6 @@ Another independent tester found these.
 
 Cost: a strict probe transfers eight times as much, and an evicted node stays down until it passes one. The required bandwidth is still a
 constant, which does not grow with the load.
+
+`TestMachineWithAFaultyLinkLosesItsWorkUntilItRecovers` failed in 8 of 40 runs with a low bandwidth. When the node's heartbeats timed out just
+before its eviction, its peers stopped probing it, and the eviction came 40 s late. They now continue for 16 s, and 40 of 40 runs passed.

@@ -40,9 +40,10 @@ func (s *State) getProbeLimits(node model.NodeID) transport.ProbeLimits {
 // probePeers maintains s.unreachablePeers until ctx ends.
 func (s *Service) probePeers(ctx context.Context) {
 	var failed []model.NodeID
+	var liveFailureAt time.Time
 	for delay := probeInterval; s.sleepAndMeasureDelay(ctx, delay) == nil; {
 		state := s.GetState()
-		targets := s.listProbeTargets(state, failed)
+		targets := s.listProbeTargets(state, failed, time.Since(liveFailureAt) < 2*unreachableTimeout)
 		reached := callEach(ctx, targets, time.Minute, func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
 			if err := s.config.Transport.ProbePeer(ctx, state.GetPeer(node), state.getProbeLimits(node)); err != nil {
 				s.config.Logger.Debug("a peer failed a probe", "peer", node, "error", err)
@@ -53,6 +54,9 @@ func (s *Service) probePeers(ctx context.Context) {
 		failed, delay = targets, probeInterval
 		for _, node := range reached {
 			failed = excludeNode(failed, *node)
+		}
+		if slices.ContainsFunc(failed, state.IsLive) {
+			liveFailureAt = time.Now()
 		}
 		if len(reached) == 0 {
 			s.unreachablePeers.Store(nil) // This node may be the cause.
@@ -66,7 +70,8 @@ func (s *Service) probePeers(ctx context.Context) {
 }
 
 // listProbeTargets returns the peers for the round that follows one in which the probes of failed have failed.
-func (s *Service) listProbeTargets(state *State, failed []model.NodeID) []model.NodeID {
+// keepsDown keeps those of failed that are down: on a slow link, heartbeats time out before the evidence is complete.
+func (s *Service) listProbeTargets(state *State, failed []model.NodeID, keepsDown bool) []model.NodeID {
 	silent, isLagging := s.config.Transport.ListSilentPeers(), state.GetExcessLag() > lagTolerance
 	if !s.hasLeaderContact() || !isLagging && len(silent)+len(failed)+len(state.Evictions) == 0 {
 		return nil
@@ -80,7 +85,7 @@ func (s *Service) listProbeTargets(state *State, failed []model.NodeID) []model.
 		// Before format version 5, only the leader knows why a member is down.
 		isEvicted := state.GetEvictionFault(node) == FaultUnreachable ||
 			hasFailed && !state.AllowsFormat(model.FormatVersion5)
-		if member.IsDown && !isEvicted {
+		if isKept := hasFailed && keepsDown; member.IsDown && !isEvicted && !isKept {
 			continue
 		}
 		isSuccessor := len(successors) < probeTargetCount
