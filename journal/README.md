@@ -58,6 +58,8 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [independent-check.md](independent-check.md) | The promises under faults and overload, on separate machines |
 | [contract-check.md](contract-check.md) | The required behaviour checked with a separate client, and the bound on trace size |
 | [known-faults.md](known-faults.md) | The faults of the first release, and the test that shows each |
+| [promise-checks.md](promise-checks.md) | Which independent run checked each promise |
+| [cost-of-fixes.md](cost-of-fixes.md) | What the fixes since the second release cost |
 | [partial-partitions.md](partial-partitions.md) | A machine that is cut off from only some of the others |
 | [idle-cost.md](idle-cost.md) | Idle CPU and memory at 200 nodes, and recovery from saturated cores |
 | [scale.md](scale.md) | What broke on up to 1,000 nodes, and the roofline at 6 million spans a second |

@@ -31,3 +31,15 @@ A developer who wrote none of these changes compared each test with its predeces
 | `TestFieldsOfVersion5AreCommittedWithTheRaise` | As strict. Both assertions are in `TestStoredSnapshotOfVersion4OmitsGapsAndTheNextDeltaHasThem`. |
 | `TestReleasesWriteEqualRegistryRows` | Looser, and not mended: a block of traces that only one build has passes. The old check was wrong, since blocks are written before their entry is applied. Only the reads of `TestRollingUpgradeFromPreviousRelease` would find a missing block. |
 | `TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork` | Stricter: the return is fixed to one step, where it had ten. |
+
+Others checked the replacements that came after that review, and those of the review's own author.
+
+| Test | Verdict |
+|---|---|
+| The simulation's `isCausedByFault`, and the verifier's late counts | Stricter |
+| The simulation's `appendRecords` | Looser: a listing gets up to 1.5 ms more for each member. Seeds 41001236 and 41007200 pass only with that. |
+| The simulation's `checkHorizonApplied` | Looser: a bucket may expire during the new wait. Why seed 407 needed it is not confirmed. |
+| `TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork` | A second reader calls it looser, because it follows the shorter probation of the product. |
+| `TestOnlyAnOTLPResponseAcknowledges` | It follows a change of the product, which now accepts an empty HTML response, and has two more cases that must be refused. |
+| `TestStoredTraceIsChargedToTheServiceThatMadeItNew` | It follows a change of the product, and checks both measures. |
+| `TestTotalsNeverDecrease` | As strict. Only its setup changed. |

@@ -1,0 +1,30 @@
+# What the fixes since the second release cost
+
+## Speed
+
+`9eec188` and `ce27e36` ran alternately on an otherwise idle machine with 32 AMD EPYC cores. Every run was verified.
+
+```sh
+go run ./bench --rate 300000 --window 10s --lookback 5s --bucket 30s --encoder collector --compression gzip --no-align
+```
+
+| | `9eec188` | `ce27e36` |
+|---|---|---|
+| Spans per server CPU-second | 385,238, 402,813, 406,137 | 410,628, 387,084, 429,120 |
+| p99 of acknowledgements | 68 to 71 ms | 67 to 68 ms |
+| Sealed after the bucket's end | 12.7 s | 12.8 to 13.7 s |
+| Peak memory of three nodes | 1,351 to 1,365 MB | 1,356 to 1,385 MB |
+
+The ranges overlap, so the cost on this load is below the noise. The runs were too short for the scrubs to matter, and had no links,
+limits or export.
+
+## Availability
+
+| Change | Cost |
+|---|---|
+| [The lease](unmarked-torn-traces.md) | Without a metadata quorum, ingest stops after 12 s. A crash marks about 15 s of records, and an outage of all nodes up to 156 s beyond its end. |
+| [Current reads](stale-reads.md) | Every read except `status` needs the metadata quorum. `explain` takes 2 to 3 s. |
+| Expiry by the quorum | Downtime extends the retention. |
+| Node identity | A cluster is created 5 s later. A metadata majority that moves away from silent machines needs an operator. |
+| [Evictions](faulty-machines.md) | Each marks about 15 s of records. |
+| A current `status` | It can take 2.5 s after a failure. |

@@ -1,0 +1,33 @@
+# Which independent run checked each promise
+
+A review of the second release numbered its 217 promises by area. The table gives for each number the first of these runs that checked it.
+
+| Run | Commits | Content | Result |
+|---|---|---|---|
+| Histories | 842acca, c3b9132 | Five recorded histories on 3 to 7 nodes: 2.3 million spans and 128 faults. The checker detected 42 of 42 planted errors. | Nothing was lost. With 50 ms of latency at one node, 31 arrival times were 100 ms early (CORE-6). |
+| Limits | The same | Budgets of linked traces under kills, and 39 million spans of overload with faults. No error was planted. | No violation |
+| Clients | f0a77d7, 40c8ef7 | Two histories with the export, `dump` and the Jaeger routes: 283,000 spans, 24 faults, 8 of 8 planted errors. The Python SDK and `send`. | No violation |
+| Operations | 842acca to a4b0475 | Ten random sequences of runbook steps under load, old backups, 52 moves, and upgrades with TLS. Errors were planted only in records, counts and spans. | No violation |
+| Reviews | 5d7765d to 3f77226 | Five attempts to break the fixes, with rollouts, drains under faults, and 2,414 traces compared with the second release | See the finds |
+| Finds | As above | One script showed the promise broken in one way. Each is fixed or a [known issue](../README.md#known-issues). | |
+
+| Area | Histories | Limits | Clients | Operations | Reviews | Only by a find | Not checked |
+|---|---|---|---|---|---|---|---|
+| BRIEF | 1 to 5, 7, 8 |  | 9 |  |  | 10 | 6, 11 to 16 |
+| CORE | 2 to 14, 17, 20 to 23, 26, 28 to 31, 34 |  |  |  | 27 | 1 | 15, 16, 18, 19, 24, 25, 32, 33 |
+| LINK | 1 to 3, 5, 8, 9, 12 | 10, 11 |  |  |  |  | 4, 6, 7, 13 |
+| FAIL | 1, 4 to 6, 24 |  |  |  | 2, 3, 14, 15, 23 | 7, 12, 13, 22 | 8 to 11, 16 to 21 |
+| INGEST | 2, 15 |  | 1, 16 |  |  | 13 | 3 to 12, 14, 17, 18 |
+| OVERLOAD | 8 | 1 |  |  |  | 7, 9, 14, 15 | 2 to 6, 10 to 13 |
+| READ | 1, 2, 5, 6, 9 to 13, 18 |  | 24, 27 |  |  | 16, 17, 21, 22 | 3, 4, 7, 8, 14, 15, 19, 20, 23, 25, 26, 28, 29 |
+| EXPORT | 1, 2 |  |  |  |  | 3 to 5, 8 | 6, 7 |
+| OPS | 7 |  |  | 5, 6, 8 to 12, 14, 16, 18, 19, 23 |  | 2, 3, 13, 15, 17, 31 | 1, 4, 20 to 22, 24 to 30, 32 to 34 |
+| SEC |  |  |  | 8, 9 |  |  | 1 to 7, 10 to 16 |
+| TOOL |  |  | 3 |  |  | 1, 2 | 4 to 10 |
+
+## The developers' runs
+
+- **Soak, 86ef8d7.** Nine nodes in three zones took 21.6 million spans of skewed traffic with links in an hour, through 94 kills, stops, pauses
+  and partitions. `gen --verify` found no violation, and every bucket was sealed within 33 s. The two nodes without faults peaked at 102 and
+  95 MiB after 9 minutes, about 120 MiB after 30, and 145 MiB after 58, of a budget of 512 MiB. Whether that growth ends is not known.
+- **Simulation, 3f77226.** Of the 1,200 seeds from 52000001 on, [one failed](full-replica.md#still-open).
