@@ -16,7 +16,7 @@ A review of the second release numbered its 217 promises by area. The table give
 | BRIEF | 1 to 5, 7, 8 |  | 9 |  |  | 10 | 6, 11 to 16 |
 | CORE | 2 to 14, 17, 20 to 23, 26, 28 to 31, 34 |  |  |  | 27 | 1 | 15, 16, 18, 19, 24, 25, 32, 33 |
 | LINK | 1 to 3, 5, 8, 9, 12 | 10, 11 |  |  |  |  | 4, 6, 7, 13 |
-| FAIL | 1, 4 to 6, 24 |  |  |  | 2, 3, 14, 15, 23 | 7, 12, 13, 22 | 8 to 11, 16 to 21 |
+| FAIL | 1, 4 to 6, 24 |  |  |  | 3, 7, 9, 10, 15 | 2, 12 to 14, 22, 23 | 8, 11, 16 to 21 |
 | INGEST | 2, 15 |  | 1, 16 |  |  | 13 | 3 to 12, 14, 17, 18 |
 | OVERLOAD | 8 | 1 |  |  |  | 7, 9, 14, 15 | 2 to 6, 10 to 13 |
 | READ | 1, 2, 5, 6, 9 to 13, 18 |  | 24, 27 |  |  | 16, 17, 21, 22 | 3, 4, 7, 8, 14, 15, 19, 20, 23, 25, 26, 28, 29 |
@@ -24,6 +24,21 @@ A review of the second release numbered its 217 promises by area. The table give
 | OPS | 7 |  |  | 5, 6, 8 to 12, 14, 16, 18, 19, 23 |  | 2, 3, 13, 15, 17, 31 | 1, 4, 20 to 22, 24 to 30, 32 to 34 |
 | SEC |  |  |  | 8, 9 |  |  | 1 to 7, 10 to 16 |
 | TOOL |  |  | 3 |  |  | 1, 2 | 4 to 10 |
+
+## After the last fix
+
+A further independent test ran on 9f8dcd0, with the checker of the histories. It found no lost data and no wrong answer.
+
+| Run | Spans | Faults | Result |
+|---|---|---|---|
+| Nine nodes in three zones, with links | 482,235 | 51, overlapping | Sealing took up to 190 s. Only 4% of the records were unmarked. |
+| Five nodes with the export | 786,790 | 17, one at a time | Four buckets were sealed after up to 136 s. |
+| No fault | 169,815 | None | No mark, and all 3,081 flows were announced. |
+| Three graceful rolling restarts | 401,711 | 28 restarts | No mark, and all 14,149 flows were announced. |
+
+Other tests saturated the shared disk for two minutes. The four late buckets date from then, and no control ran, so the deadline under
+one fault is not confirmed on this commit. The last two rows are reruns, mostly on tmpfs: in that stall, nodes refused spans, and two restarts took over
+90 s. The checker also flagged eight `pending` explanations without a fingerprint, which no promise requires.
 
 ## The developers' runs
 

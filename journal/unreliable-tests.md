@@ -15,3 +15,8 @@ were still zero. It now waits for the join first. The check itself and its timeo
 `TestDeclareLostFindsSurvivorsAtNewAddresses` failed in 13 of 200 runs, through a fault of the product. A moved survivor joins only once its old
 address is fenced. Two changes of leader delayed that beyond the command's wait, and the command then probed the old address. It now
 tries the shards again with the state that it has by then. 400 of 400 runs pass.
+
+## A stalled disk
+
+`TestClientsReconnectWithoutAFailedExport` was refused once with "the disk is stalled", while the other stages of CI and further clusters
+wrote to the same disk. The black-box tests now run before the parallel stages.
