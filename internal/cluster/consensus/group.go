@@ -28,6 +28,8 @@ type Group struct {
 	rowFiles       *rowFiles
 	fileRemovals   *workQueue[rowFile]
 	damage         damageSet
+	writtenRepairs *workQueue[rowRepair]
+	repairBackoff  repairBackoff
 
 	status       atomic.Pointer[GroupStatus]
 	appliedIndex atomic.Uint64
@@ -58,6 +60,7 @@ func newGroup(service *Service, id GroupID, machine StateMachine) *Group {
 	}
 	g.machineTasks = newWorkQueue(&service.workers, g.runMachineTasks)
 	g.fileRemovals = newWorkQueue(&service.workers, g.rowFiles.removeFiles)
+	g.writtenRepairs = newWorkQueue(&service.workers, g.verifyRepairs)
 	g.status.Store(&GroupStatus{Group: id})
 	g.damage.needsVerification = g.rowFiles.hasShortFile
 	return g

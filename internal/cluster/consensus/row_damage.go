@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +18,6 @@ import (
 const (
 	// maxDamagedRowCount bounds a damageSet. A verification of the whole group finds the further rows.
 	maxDamagedRowCount = 1024
-	// maxQueuedRepairSize bounds the recovered values that wait for the log writer.
-	maxQueuedRepairSize = 16 << 20
 	// After a round of repairs, the next waits repairPauseFactor times as long as that took.
 	repairPauseFactor = 4
 	minRepairPause    = time.Second
@@ -65,6 +62,12 @@ func (d *damageSet) removeKey(key []byte) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	delete(d.lostAt, string(key))
+}
+
+func (d *damageSet) requestVerification() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.needsVerification = true
 }
 
 func (d *damageSet) setLost(key []byte, isLost bool) {
@@ -124,31 +127,6 @@ func (g *Group) recordDamagedRow(key []byte, cause error) {
 	g.service.damageFound.NotifyOne()
 }
 
-// queueRowRepair appends value to the newest file, unless its row has left location.
-func (g *Group) queueRowRepair(key, location, value []byte) {
-	s, size := g.service, int64(len(value))
-	if s.queuedRepairBytes.Add(size) > maxQueuedRepairSize || s.store.space.getOwnSpace().IsExhausted {
-		s.queuedRepairBytes.Add(-size)
-		return
-	}
-	var rows AttachedRows
-	rows.AddRow(key, value)
-	s.writes.pushItems(logWrite{
-		write: func(batch *Batch) {
-			current, err := g.newReader(s.store.database, 0).getRowLocations().Get(key)
-			// Without files, an earlier write of this batch has deleted every row.
-			if batch.recordError(err); bytes.Equal(current, location) && len(g.rowFiles.files) > 0 {
-				batch.recordError(g.rowFiles.appendRows(batch, rows.data))
-				s.metrics.repairedRows.Inc()
-			}
-		},
-		onDurable: func() {
-			s.queuedRepairBytes.Add(-size)
-			g.damage.removeKey(key)
-		},
-	})
-}
-
 // appendPlaceholder stores a row that reads as damaged, so that it is restored once a copy is reachable.
 func (g *Group) appendPlaceholder(batch *Batch, digest rowDigest) {
 	var rows AttachedRows
@@ -189,6 +167,8 @@ func (g *Group) repairRow(ctx context.Context, key []byte) {
 	values.close()
 	if unpin(); err == nil || errors.Is(err, errRowDeleted) {
 		g.damage.removeKey(key)
+	} else if errors.Is(err, errRowUnreadable) && g.repairBackoff.isActive() {
+		g.recordDamagedRow(key, err)
 	} else if errors.Is(err, errRowUnreadable) {
 		value, _ := g.recoverRow(ctx, key, location, err)
 		g.service.config.Gate.WaitForTransfer(ctx, int64(len(value)))

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -49,6 +50,10 @@ type rowFiles struct {
 	files      []rowFile
 	output     vfs.File
 	lastNumber uint64
+	// shortNumbers lists the files that detectShortFile has reported.
+	shortNumbers []uint64
+	// appendableNumber is the number of output, or zero once a read of that file has failed.
+	appendableNumber atomic.Uint64
 
 	mutex sync.Mutex
 	// readers counts the running reads that have started since the last call of removeFiles.
@@ -66,6 +71,11 @@ func (f *rowFiles) getPath(number uint64) string {
 
 // appendRows writes the encoded rows to a file, and their locations to batch, which syncs the file before it commits.
 func (f *rowFiles) appendRows(batch *Batch, rows []byte) error {
+	if f.output != nil && f.appendableNumber.Load() != f.lastNumber {
+		if err := errors.Join(f.output.SyncData(), f.closeOutput()); err != nil {
+			return err
+		}
+	}
 	if f.output == nil {
 		output, err := f.store.disk.Create(f.getPath(f.lastNumber+1), vfs.WriteCategoryUnspecified)
 		if err != nil {
@@ -73,6 +83,7 @@ func (f *rowFiles) appendRows(batch *Batch, rows []byte) error {
 		}
 		f.output, f.lastNumber, batch.hasNewRowFile = output, f.lastNumber+1, true
 		f.files = append(f.files, rowFile{Group: f.group, Number: f.lastNumber})
+		f.appendableNumber.Store(f.lastNumber)
 	}
 	if !slices.Contains(batch.unsyncedFiles, f) {
 		batch.unsyncedFiles = append(batch.unsyncedFiles, f)
@@ -105,6 +116,20 @@ func (f *rowFiles) syncOutput() error {
 		return err
 	}
 	return errors.Join(err, f.closeOutput())
+}
+
+// detectShortFile reports, once for each file, that the file of an encoded rowLocation is missing or ends before it.
+func (f *rowFiles) detectShortFile(encodedLocation []byte) bool {
+	location, err := decodeRowLocation(encodedLocation)
+	if err != nil || slices.Contains(f.shortNumbers, location.fileNumber) {
+		return false
+	}
+	info, err := f.store.disk.Stat(f.getPath(location.fileNumber))
+	if err == nil && info.Size() >= location.offset+int64(location.size) {
+		return false
+	}
+	f.shortNumbers = append(f.shortNumbers, location.fileNumber)
+	return true
 }
 
 func sumFileSizes(files []rowFile) (size int64) {
@@ -192,6 +217,7 @@ func (r *rowReader) readValue(encodedLocation []byte) ([]byte, error) {
 		err = errors.New("checksum mismatch")
 	}
 	if err != nil {
+		r.files.appendableNumber.CompareAndSwap(location.fileNumber, 0)
 		err = fmt.Errorf("%w: %d bytes at offset %d of %s: %w",
 			errRowUnreadable, location.size, location.offset, r.files.getPath(location.fileNumber), err)
 	}

@@ -6,10 +6,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -38,10 +41,27 @@ type Cluster struct {
 // Node is a machine that runs at most one Instance.
 type Node struct {
 	consensus.Peer
-	Machine    *simhost.Machine
-	cluster    *Cluster
-	startCount uint64
-	instance   atomic.Pointer[Instance]
+	Machine *simhost.Machine
+	// HasUnreadableRows makes opening a file of attached rows for reading fail with EIO.
+	HasUnreadableRows atomic.Bool
+	cluster           *Cluster
+	startCount        uint64
+	instance          atomic.Pointer[Instance]
+}
+
+// rowFaultDisk implements Node.HasUnreadableRows.
+type rowFaultDisk struct {
+	vfs.FS
+	node *Node
+}
+
+func (d rowFaultDisk) Unwrap() vfs.FS { return d.FS }
+
+func (d rowFaultDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if d.node.HasUnreadableRows.Load() && strings.HasSuffix(name, ".rows") {
+		return nil, syscall.EIO
+	}
+	return d.FS.Open(name, options...)
 }
 
 // Instance is one run of a node. Config holds its host, process, transport and logger.
@@ -90,7 +110,7 @@ func (n *Node) Start() {
 	n.startCount++
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.Node)
 	lifetime, cancel := context.WithCancel(context.Background())
-	environment.Disk = host.NewSpaceWaitingDisk(lifetime, environment.Disk, logger)
+	environment.Disk = host.NewSpaceWaitingDisk(lifetime, rowFaultDisk{environment.Disk, n}, logger)
 	instance := &Instance{Config: consensus.Config{
 		Host: environment, Directory: "/raft", Address: n.Address, Logger: logger, Metrics: prometheus.NewRegistry(),
 		Process:   model.Process{Node: n.Node, StoreID: n.StoreID, Incarnation: n.startCount},
