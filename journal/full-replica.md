@@ -25,4 +25,4 @@ One more peer method, which earlier releases refuse without harm. Discarding a r
 
 Expiry is a Raft write. While most replicas of a shard have no free byte at all, it waits for space, as do the shard's reads.
 
-A node exits once for each replica that it discards. Simulation seed 52000505, the only failure among 1,200 new seeds, showed a second exit.
+[repeated-exits.md](repeated-exits.md) has since removed the exit.

@@ -176,14 +176,9 @@ func TestBucketOfAHubIsListedAndExpires(t *testing.T) {
 }
 
 // In the seed, two replicas of one node have deleted expired rows ahead of their logs.
-func TestNodeThatWasFullRestartsOnlyOnce(t *testing.T) {
+func TestNodeThatWasFullDoesNotExit(t *testing.T) {
 	t.Parallel()
-	var failure error
-	if result := runSeed(t.Context(), buildSimulator(t), 52000505); result.failure != "" {
-		require.Contains(t, result.failure, "discarded a replica")
-		failure = errors.New(result.failure)
-	}
-	knownissues.ExpectFailure(t, failure)
+	assert.Empty(t, runSeed(t.Context(), buildSimulator(t), 52000505).failure)
 }
 
 // The seed has groups of 129 traces, many second windows, a slow network and small limits.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -89,10 +90,11 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 			continue
 		}
 		if needsFlush = true; err != nil {
-			if err = fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err); batch.hasMissingRow {
-				err = g.handleMissingRow(entry.GetIndex(), err)
+			// Only a snapshot can replace an entry that needs a row which was deleted early or is lost.
+			if batch.hasMissingRow && g.isAppliedElsewhere(entry.GetIndex()) {
+				err = fmt.Errorf("%w: %w", errReplicaDiscarded, err)
 			}
-			return nil, err
+			return nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 		}
 	}
 	last := entries[len(entries)-1]
@@ -129,8 +131,15 @@ func (r *replica) queueApply(message *raftpb.Message) {
 		}
 	}
 	r.group.machineTasks.pushItems(func() error {
-		results, err := r.group.applyEntries(generation, entries)
-		if err != nil {
+		results, err := r.applyOrDiscard(generation, entries)
+		if errors.Is(err, errReplicaDiscarded) {
+			for _, reply := range replies {
+				if reply != nil {
+					reply(nil, ErrOutcomeUnknown)
+				}
+			}
+			return nil
+		} else if err != nil {
 			return err
 		}
 		for offset, reply := range replies {
@@ -144,6 +153,19 @@ func (r *replica) queueApply(message *raftpb.Message) {
 		})
 		return nil
 	})
+}
+
+// applyOrDiscard is applyEntries. After errReplicaDiscarded, it discards the replica and applies no further entry.
+func (r *replica) applyOrDiscard(generation uint32, entries []*raftpb.Entry) ([]any, error) {
+	if r.isDiscarded {
+		return nil, errReplicaDiscarded
+	}
+	results, err := r.group.applyEntries(generation, entries)
+	if r.isDiscarded = errors.Is(err, errReplicaDiscarded); r.isDiscarded {
+		r.group.loadedGeneration.Store(nil) // The state machine's memory is ahead of its keys.
+		r.postEvent(func() { r.group.discardReplica(err) })
+	}
+	return results, err
 }
 
 // applyMembership adopts next, unless a restart, a snapshot or a forced reconfiguration has already

@@ -45,6 +45,8 @@ type delivery struct {
 	Chunk *snapshotChunk `cbor:",omitempty"`
 	// SourceLast, if set, is the sender's last log position, and the only message is part of a log copy.
 	SourceLast *logPosition `cbor:",omitempty"`
+	// fencingEpoch is that in which the oldest message was created.
+	fencingEpoch uint64
 }
 
 type envelope struct {
@@ -64,9 +66,10 @@ type deliveryResponse struct {
 
 type outgoingMessage struct {
 	envelope
-	message *raftpb.Message
-	sender  *replica
-	address string
+	message      *raftpb.Message
+	sender       *replica
+	fencingEpoch uint64
+	address      string
 }
 
 // peerState is this node's state for another node. The event loop owns all but outgoingToken.
@@ -120,7 +123,9 @@ func (s *Service) stageMessage(sender *replica, message *raftpb.Message) {
 		s.stagedOutboxes = append(s.stagedOutboxes, box)
 	}
 	header := envelope{Group: sender.group.id, ReplicatedIndex: sender.replicatedIndex, Size: uint32(proto.Size(message))}
-	outgoing := outgoingMessage{envelope: header, message: message, sender: sender, address: peer.address}
+	outgoing := outgoingMessage{
+		envelope: header, message: message, sender: sender, address: peer.address, fencingEpoch: s.fencingEpoch.Load(),
+	}
 	box.staged = append(box.staged, outgoing)
 	box.queuedBytes.Add(outgoing.getQueuedSize())
 }
@@ -150,6 +155,7 @@ func (s *Service) sendMessages(peer *peerState, box *outbox, method deliveryMeth
 		for index, outgoing := range messages[:count] {
 			request.Envelopes[index], data = outgoing.envelope, encodeProto(data, outgoing.message)
 		}
+		request.fencingEpoch = messages[0].fencingEpoch
 		_, err := s.sendDelivery(s.lifetime, method, peer, messages[count-1].address, request, data)
 		bufferpool.Put(data)
 		if err != nil {
@@ -184,7 +190,10 @@ func (s *Service) sendDelivery(
 	request.From, request.FromAddress = s.config.Process.Node, s.config.Address
 	request.To, request.Parts = peer.node, parts
 	for {
-		request.FencingToken = peer.outgoingToken.Load()
+		// In this order, the token precedes the probes of any later epoch.
+		if request.FencingToken = peer.outgoingToken.Load(); request.fencingEpoch != s.fencingEpoch.Load() {
+			return nil, errMessageFenced
+		}
 		response, err := method.Call(ctx, s.config.Transport, transport.Peer{Node: peer.node, Address: address}, request)
 		if err != nil {
 			return nil, err

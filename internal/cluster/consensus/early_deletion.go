@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
@@ -71,22 +70,4 @@ func (s *Service) handleDeleteRows(ctx context.Context, request *deleteRowsReque
 		g.queueRowDeletion(request.End)
 		s.writes.pushItems(logWrite{onDurable: func() { reply(&transport.Empty{}, nil) }})
 	})
-}
-
-// handleMissingRow handles the failure, with cause, of entries through lastIndex that need an attached row which was
-// deleted early or is lost. If another member has applied them, a snapshot must replace this replica. It returns when
-// the service stops.
-func (g *Group) handleMissingRow(lastIndex uint64, cause error) error {
-	s := g.service
-	var addresses []string
-	for _, replica := range g.GetStatus().Replicas {
-		addresses = append(addresses, replica.Address)
-	}
-	results := s.probeGroup(s.lifetime, &probeRequest{Group: g.id, From: s.config.Process, FromAddress: s.config.Address},
-		addresses, func(model.NodeID) bool { return false })
-	if slices.ContainsFunc(results, func(response *probeResponse) bool { return response.AppliedIndex >= lastIndex }) {
-		s.postEvent(func() { g.discardReplica(cause) })
-		<-s.lifetime.Done()
-	}
-	return cause
 }

@@ -57,7 +57,8 @@ func (s *Service) attemptReconfiguration(
 	ctx context.Context, id GroupID, survivors []Peer, lost []model.NodeID, isLastAttempt bool,
 ) (isForced bool, err error) {
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
-	request := &probeRequest{Group: id, From: s.config.Process, FromAddress: s.config.Address, IsForcing: true}
+	request := s.newProbeRequest(id)
+	request.IsForcing = true
 	var addresses []string
 	for _, peer := range survivors {
 		addresses = append(addresses, peer.Address)

@@ -52,6 +52,8 @@ type replica struct {
 	replicatedIndex   uint64
 	pendingWriteCount int
 	isStalled         bool
+	// isDiscarded belongs to the goroutine of Group.machineTasks.
+	isDiscarded bool
 	// senders locates the replicas that are missing from an outdated membership.
 	senders map[uint64]model.NodeID
 	// isCopyingTo holds the replicas to which a message of a log copy is in flight.

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -188,19 +187,4 @@ func (r *replica) isWithheld(message *raftpb.Message) bool {
 		r.postEvent(func() { r.group.discardReplica(errRowLost) })
 	}
 	return true
-}
-
-// discardReplica deletes the log and the state, but not the attached rows, and stops the service. Only a new process
-// may continue with the empty replica, because its probes fence the messages of this one.
-func (g *Group) discardReplica(cause error) {
-	g.service.config.Logger.Error("discarding a Raft replica; the next start copies it from other nodes",
-		"group", g.id, "error", cause)
-	g.stopReplica()
-	g.record, cause = g.record.getEmptySuccessor(), fmt.Errorf("%w: %w", ErrReplicaDiscarded, cause)
-	g.writeRecord(func(batch *Batch) { deleteLog(batch, g.id) }, func() { _ = g.service.store.recordFailure(cause) })
-}
-
-// getEmptySuccessor returns the record of the same replica after the loss of its log and its state.
-func (r *replicaRecord) getEmptySuccessor() replicaRecord {
-	return replicaRecord{FormatVersion: formatVersion, ID: r.ID, Generation: r.Generation + 2}
 }

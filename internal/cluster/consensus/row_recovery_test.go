@@ -221,8 +221,8 @@ func TestReplicaThatNeedsARowAfterItsEarlyDeletionIsRebuilt(t *testing.T) {
 		f.deleteRows()
 		f.requireStoredRowCount(2, 0)
 		f.setExhausted(2, false)
-		require.ErrorContains(t, f.Nodes[2].WaitForExit(), "is missing")
-		f.Nodes[2].Start()
+		time.Sleep(10 * time.Second)
+		require.False(t, f.Nodes[2].IsExiting())
 		f.requireReplicatedState(0)
 	})
 }

@@ -61,6 +61,8 @@ type Service struct {
 	damageFound       notify.Signal
 	usesRowFiles      atomic.Bool
 	events            chan func()
+	// fencingEpoch counts the calls of discardReplica.
+	fencingEpoch atomic.Uint64
 	// groupsChanged signals a call of OpenGroup or SetPlacement.
 	groupsChanged notify.Signal
 	// snapshotSlots limits the concurrent outgoing snapshots.

@@ -64,12 +64,16 @@ type outgoingTransfer struct {
 	address          string
 	message          *raftpb.Message
 	id, nextSequence uint64
+	fencingEpoch     uint64
 	// sourceLast is delivery.SourceLast.
 	sourceLast *logPosition
 }
 
 func (r *replica) newTransfer(peer *peerState, message *raftpb.Message) *outgoingTransfer {
-	return &outgoingTransfer{group: r.group, peer: peer, address: peer.address, message: message, id: rand.Uint64() | 1}
+	return &outgoingTransfer{
+		group: r.group, peer: peer, address: peer.address, message: message, id: rand.Uint64() | 1,
+		fencingEpoch: r.service.fencingEpoch.Load(),
+	}
 }
 
 // startSnapshot streams the state to the addressee of message, a MsgSnap, and reports the outcome to Raft.
@@ -250,7 +254,7 @@ func (s *Service) waitForChunk(ctx context.Context, id GroupID, chunk *snapshotC
 
 // isTransferRejection reports whether the receiver has ended the transfer. A peer's error arrives as text.
 func isTransferRejection(err error) bool {
-	return slices.ContainsFunc([]error{errSnapshotSuperseded, errNoSpaceForSnapshot, errCopyNotNeeded},
+	return slices.ContainsFunc([]error{errSnapshotSuperseded, errNoSpaceForSnapshot, errCopyNotNeeded, errMessageFenced},
 		func(rejection error) bool { return strings.Contains(err.Error(), rejection.Error()) })
 }
 
@@ -260,6 +264,7 @@ func (o *outgoingTransfer) sendMessage(
 	message := encodeProto(nil, o.message)
 	request := &delivery{
 		Envelopes: []envelope{{Group: o.group.id, Size: uint32(len(message))}}, Chunk: chunk, SourceLast: o.sourceLast,
+		fencingEpoch: o.fencingEpoch,
 	}
 	return o.group.service.sendDelivery(ctx, bulkMethod, o.peer, o.address, request, message, data)
 }

@@ -14,8 +14,6 @@ var (
 	ErrNotLeader = errors.New("this node is not the leader of the Raft group")
 	// ErrOutcomeUnknown means that leadership ended after the command was appended. It may still commit.
 	ErrOutcomeUnknown = errors.New("leadership ended before the command was applied")
-	// ErrReplicaDiscarded stops the service after it has emptied a replica that only a snapshot can restore.
-	ErrReplicaDiscarded = errors.New("discarded a replica, which the next start copies from other nodes")
 )
 
 // GroupID identifies a Raft group within the cluster.

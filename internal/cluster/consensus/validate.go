@@ -73,7 +73,7 @@ func (r *replica) tickValidation() {
 
 func (r *replica) startProbes() {
 	s := r.service
-	request := &probeRequest{Group: r.group.id, From: s.config.Process, FromAddress: s.config.Address}
+	request := s.newProbeRequest(r.group.id)
 	if r.node == nil {
 		request.ReplicaID, request.Last = r.id, r.log.getLastPosition()
 	}

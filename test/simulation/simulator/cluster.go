@@ -20,7 +20,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/node"
 	"flowdedup/internal/platform/host"
@@ -189,7 +188,6 @@ func (s *server) isCausedByFault(exited *process, err error) bool {
 	isDiskError := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, errPebblePanic)
 	hadDamage := s.hasDamagedFile() || s.lastDamageTime.After(exited.startTime)
 	return exited.mayFail && isDiskError || hadDamage && pebble.IsCorruptionError(err) ||
-		(exited.mayFail || hadDamage) && errors.Is(err, consensus.ErrReplicaDiscarded) ||
 		s.isRetired && errors.Is(err, metadata.ErrRemoved)
 }
 

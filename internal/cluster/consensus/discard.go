@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+
+	"flowdedup/internal/platform/model"
+)
+
+// A discarded replica continues empty under its ID, as after a restart with an old disk. Validation is then correct only
+// if no earlier message of the replica arrives after its probe. A discard therefore starts a new fencing epoch: the node
+// sends no message of an earlier epoch, and its probes make the peers reject those in flight.
+
+var (
+	errReplicaDiscarded = errors.New("the replica is being discarded")
+	errMessageFenced    = errors.New("the message precedes the discard of a replica")
+)
+
+// newProbeRequest returns a request with another incarnation in each fencing epoch.
+func (s *Service) newProbeRequest(group GroupID) *probeRequest {
+	process := s.config.Process
+	process.Incarnation += s.fencingEpoch.Load() << 32
+	return &probeRequest{Group: group, From: process, FromAddress: s.config.Address}
+}
+
+// discardReplica deletes the log and the state, but not the attached rows.
+func (g *Group) discardReplica(cause error) {
+	g.service.config.Logger.Warn("discarding a Raft replica, which will be copied from other nodes",
+		"group", g.id, "error", cause)
+	g.service.fencingEpoch.Add(1)
+	g.mayHaveHistory = true
+	g.resetReplica(g.record.getEmptySuccessor())
+}
+
+// getEmptySuccessor returns the record of the same replica after the loss of its log and its state.
+func (r *replicaRecord) getEmptySuccessor() replicaRecord {
+	return replicaRecord{FormatVersion: formatVersion, ID: r.ID, Generation: r.Generation + 2}
+}
+
+// isAppliedElsewhere reports whether a reachable member has applied the entry at index.
+func (g *Group) isAppliedElsewhere(index uint64) bool {
+	s := g.service
+	var addresses []string
+	for _, replica := range g.GetStatus().Replicas {
+		addresses = append(addresses, replica.Address)
+	}
+	results := s.probeGroup(s.lifetime, s.newProbeRequest(g.id), addresses, func(model.NodeID) bool { return false })
+	return slices.ContainsFunc(results, func(response *probeResponse) bool { return response.AppliedIndex >= index })
+}
