@@ -10,7 +10,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 )
 
 // sendOrphan sends a trace with a span for each of kinds. The spans share their ID and their absent parent.
@@ -75,5 +74,5 @@ func TestExternalParentBehindAFragmentIsAnnounced(t *testing.T) {
 			failure = nil
 		}
 	}
-	knownissues.ExpectFailure(t, failure)
+	require.NoError(t, failure)
 }

@@ -198,9 +198,10 @@ func (t totals) addReport(report *model.Report) {
 	total.SpanCount += report.SpanCount
 	for _, claim := range report.Claims {
 		sum, isKnown := total.Claims[claim.Fingerprint]
-		order := cmp.Or(cmp.Compare(claim.Trace.Start, sum.Trace.Start), claim.Trace.ID.Compare(sum.Trace.ID))
+		order := cmp.Or(convertToInt(sum.HasExternalParent)-convertToInt(claim.HasExternalParent),
+			cmp.Compare(claim.Trace.Start, sum.Trace.Start), claim.Trace.ID.Compare(sum.Trace.ID))
 		if !isKnown || order < 0 {
-			sum.Trace, sum.IsComplete = claim.Trace, claim.IsComplete
+			sum.Trace, sum.IsComplete, sum.HasExternalParent = claim.Trace, claim.IsComplete, claim.HasExternalParent
 		}
 		sum.TraceCount += claim.TraceCount
 		sum.ErrorCount += claim.ErrorCount
@@ -292,6 +293,7 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 		claim.Durations.Add(shape.Duration.GetBinIndex(), 1)
 	}
 	claim.Fingerprint, claim.IsComplete = shape.Fingerprint, shape.IsComplete
+	claim.HasExternalParent = shape.HasExternalParent
 	window.Fingerprint, window.IsComplete, window.SpanCount = shape.Fingerprint, shape.IsComplete, shape.SpanCount
 	window.LinkTargets = slices.Compact(slices.SortedFunc(slices.Values(window.LinkTargets), model.TraceID.Compare))
 	e.windows[key.ID] = append(e.windows[key.ID], window)

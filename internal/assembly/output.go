@@ -24,6 +24,7 @@ type decision struct {
 	trace                model.TraceKey
 	duration             model.DurationCode
 	isComplete, hasError bool
+	hasExternalParent    bool
 }
 
 // decisionBatch holds decisions in the order of their shards.

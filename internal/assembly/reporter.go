@@ -183,7 +183,10 @@ func (s *claimSet) addDecisions(decisions []decision) {
 				model.Claim{Fingerprint: added.fingerprint, IsComplete: added.isComplete, Trace: added.trace})
 		}
 		claim := &s.claims[claimIndex]
-		if added.trace.Start <= claim.Trace.Start && added.trace.Compare(claim.Trace) < 0 {
+		if added.hasExternalParent && !claim.HasExternalParent {
+			claim.Trace, claim.HasExternalParent = added.trace, true
+		} else if added.trace.Start <= claim.Trace.Start && added.hasExternalParent == claim.HasExternalParent &&
+			added.trace.Compare(claim.Trace) < 0 {
 			claim.Trace = added.trace
 		}
 		claim.TraceCount++

@@ -235,6 +235,7 @@ func (w *workspace) addDecision(id *model.TraceID, start model.Time, shape *fing
 	added := &w.decisions[len(w.decisions)-1]
 	added.trace.ID, added.trace.Start = *id, start
 	added.fingerprint, added.isComplete = shape.Fingerprint, shape.IsComplete
+	added.hasExternalParent = shape.HasExternalParent
 	errorCount := 0
 	for index := range w.spans {
 		errorCount += convertToInt(w.spans[index].HasError)

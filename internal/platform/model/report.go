@@ -31,6 +31,8 @@ type Report struct {
 type Claim struct {
 	Fingerprint Fingerprint
 	IsComplete  bool
+	// HasExternalParent is true if Trace has one. Such a trace takes precedence over the fragments of its flow.
+	HasExternalParent bool
 	// Trace is the earliest trace of the flow in the report, by window start and then ID.
 	Trace      TraceKey
 	TraceCount uint64

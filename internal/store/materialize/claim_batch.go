@@ -61,8 +61,8 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	// A trace that takes minutes holds back neither the other claims nor Progress.CompleteCursor, so it causes no
 	// refusal and no failover.
 	for _, index := range largeIndexes {
-		claim := batch.claims[index]
-		task := registry.NewLargeClaim(claim, first.Anchor, getMark(claim.Trace, nil))
+		claim, isAnnounced := batch.claims[index], batch.windows[index].IsComplete || batch.windows[index].HasExternalParent
+		task := registry.NewLargeClaim(claim, first.Anchor, getMark(claim.Trace, nil), isAnnounced)
 		batch.outcome.Claims = append(batch.outcome.Claims, task)
 	}
 	if err == nil && len(batch.lost) > 0 {

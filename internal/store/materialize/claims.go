@@ -40,8 +40,12 @@ func (w *worker) runClaims(ctx context.Context, queue registry.Queue) error {
 				tasks = w.selectBatch(snapshot, queue, limit)
 			})
 		}
-		if err == nil && len(tasks) > 0 {
-			err = w.storeClaims(ctx, tasks, limit)
+		claims, checks := splitParentChecks(tasks)
+		if err == nil && len(claims) > 0 {
+			err = w.storeClaims(ctx, claims, limit)
+		}
+		if err == nil && len(checks) > 0 {
+			err = w.checkExternalParents(ctx, checks)
 		}
 		if err != nil {
 			return err
@@ -54,6 +58,10 @@ func (w *worker) runClaims(ctx context.Context, queue registry.Queue) error {
 func (w *worker) selectBatch(snapshot *registry.Snapshot, queue registry.Queue, limit model.Time) []registry.Task {
 	if queue == registry.LargeClaims {
 		return snapshot.ListTasks(queue, limit, 1)
+	}
+	if head := snapshot.State.QueueHeads[queue]; queue == registry.IncompleteClaims && head < limit {
+		// checkExternalParents for one bucket decides whether a flow is new in the next.
+		limit = min(limit, w.settings.GetBucket(head).To)
 	}
 	tasks, end := snapshot.ListTasks(queue, limit, maxBacklogBatchClaims), model.Time(0)
 	for from, to, isSmall := 0, 0, true; from < len(tasks) && isSmall; from = to {

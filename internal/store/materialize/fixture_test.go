@@ -85,6 +85,7 @@ func (f *fixture) reportPartitions(partitions ...model.Partition) {
 			if t.flow != 0 && starts.Contains(t.Start) && t.getFingerprint().GetShard(registrytest.ShardCount) == shard {
 				report.Claims = append(report.Claims, model.Claim{
 					Fingerprint: t.getFingerprint(), IsComplete: !t.isIncomplete, Trace: t.TraceKey, TraceCount: 1,
+					HasExternalParent: t.hasExternalParent,
 				})
 			}
 		}

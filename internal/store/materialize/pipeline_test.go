@@ -34,9 +34,10 @@ const (
 type trace struct {
 	model.TraceKey
 	// flow is zero for a repeat, which is not reported.
-	flow         int
-	isIncomplete bool
-	isLost       bool
+	flow              int
+	isIncomplete      bool
+	hasExternalParent bool
+	isLost            bool
 	// copyCount is the number of further requests that have the same spans.
 	copyCount int
 	links     []model.TraceID
@@ -114,6 +115,7 @@ func newPipeline(seed uint64, traces []*trace) *pipeline {
 		p.windows[t.ID] = append(p.windows[t.ID], assembly.Window{
 			Start: t.Start, Fingerprint: t.getFingerprint(), SpanCount: 1, LinkTargets: t.links,
 			IsComplete: !t.isIncomplete, Positions: slices.Repeat([]model.Position{{Ordinal: uint32(index)}}, 1+t.copyCount),
+			HasExternalParent: t.hasExternalParent,
 		})
 		for _, target := range t.links {
 			p.incoming[target] = append(p.incoming[target], assembly.IncomingLink{Source: t.ID, Arrival: t.Start + t.linkDelay})

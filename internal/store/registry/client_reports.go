@@ -44,7 +44,7 @@ func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *mo
 		report = convertReportToVersion3(report)
 	}
 	var cursors []model.Time
-	for _, part := range splitReport(report) {
+	for _, part := range splitReport(report, report.Range.From >= c.view.GetState().GetStoredMarksStart()) {
 		part.Acknowledged = min(c.view.GetState().Reported, report.Range.From)
 		result, err := c.proposeCommand(ctx, shard, reportCommand, part)
 		if err != nil {
@@ -55,15 +55,16 @@ func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *mo
 	return cursors, nil
 }
 
-func splitReport(report *model.Report) []reportPart {
+func splitReport(report *model.Report, allowsExternalParents bool) []reportPart {
 	part := reportPart{Partitions: report.Partitions, Range: report.Range}
 	if report.IsEmpty() {
 		return []reportPart{part}
 	}
 	const typicalClaimSize = 48
 	claims := make([]byte, 0, typicalClaimSize*len(report.Claims))
-	for index := range report.Claims {
-		claims = appendClaim(claims, &report.Claims[index], report.Range.From)
+	for _, claim := range report.Claims {
+		claim.HasExternalParent = claim.HasExternalParent && allowsExternalParents
+		claims = appendClaim(claims, &claim, report.Range.From)
 	}
 	content := codec.Encode(reportContent{Claims: claims, Late: report.Late, SpanCount: report.SpanCount})
 	if part.LastIndex = (len(content) - 1) / maxReportPartSize; part.LastIndex > 0 {

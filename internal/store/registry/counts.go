@@ -93,9 +93,10 @@ func (m *machine) loadFoldedCounts(bucket model.Time, claims []byte) {
 	})
 }
 
-// countClaims adds the packed claims to the cache. It calls visitWinner for the first claim of each flow.
+// countClaims adds the packed claims to the cache. It calls visit for the first claim of each flow, and for the later
+// ones that flowCounts.addExternalParent selects.
 func (m *machine) countClaims(
-	intervalStart model.Time, claims []byte, visitWinner func(member Member, isComplete bool),
+	intervalStart model.Time, claims []byte, visit func(member Member, isComplete, isWinner bool),
 ) (totals Totals) {
 	m.counts.mutex.Lock()
 	defer m.counts.mutex.Unlock()
@@ -104,8 +105,11 @@ func (m *machine) countClaims(
 	m.loadFoldedCounts(claim.Record.Bucket, claims)
 	packed := decoder{data: claims}
 	for packed.hasMore() {
-		if packed.readClaim(&claim, intervalStart); m.counts.flows.addCounts(claim.Record, &claim.counts) {
-			visitWinner(claim.Member, claim.isComplete)
+		packed.readClaim(&claim, intervalStart)
+		isWinner := m.counts.flows.addCounts(claim.Record, &claim.counts)
+		needsCheck := claim.hasExternalParent && m.counts.flows.addExternalParent(claim.Record, intervalStart, isWinner)
+		if isWinner || needsCheck {
+			visit(claim.Member, claim.isComplete, isWinner)
 		}
 		totals.TraceCount += claim.counts.TraceCount
 		totals.ErrorCount += claim.counts.ErrorCount
@@ -114,10 +118,17 @@ func (m *machine) countClaims(
 	return totals
 }
 
+// externalParentOffset is added to the start of a packed claim that has an external parent. It exceeds every interval.
+const externalParentOffset model.Time = 1 << 26
+
 // appendClaim packs claim for countClaims.
 func appendClaim(data []byte, claim *model.Claim, intervalStart model.Time) []byte {
 	data = append(append(data, claim.Fingerprint[:]...), claim.Trace.ID[:]...)
-	data = appendFlaggedTime(data, intervalStart, claim.Trace.Start, claim.IsComplete)
+	start := claim.Trace.Start
+	if claim.HasExternalParent {
+		start += externalParentOffset
+	}
+	data = appendFlaggedTime(data, intervalStart, start, claim.IsComplete)
 	counts := Counts{TraceCount: claim.TraceCount, ErrorCount: claim.ErrorCount, Durations: claim.Durations}
 	return appendCounts(data, &counts)
 }
@@ -125,14 +136,17 @@ func appendClaim(data []byte, claim *model.Claim, intervalStart model.Time) []by
 // storedClaim is a decoded result of appendClaim.
 type storedClaim struct {
 	Member
-	isComplete bool
-	counts     Counts
+	isComplete, hasExternalParent bool
+	counts                        Counts
 }
 
 // readClaim keeps the bucket of claim, and reuses the array of its durations.
 func (d *decoder) readClaim(claim *storedClaim, intervalStart model.Time) {
 	claim.Record.Fingerprint, claim.Trace.ID = d.readID(), d.readID()
 	claim.Trace.Start, claim.isComplete = d.readFlaggedTime(intervalStart)
+	if claim.hasExternalParent = claim.Trace.Start-intervalStart >= externalParentOffset; claim.hasExternalParent {
+		claim.Trace.Start -= externalParentOffset
+	}
 	d.readCounts(&claim.counts)
 }
 
@@ -149,7 +163,7 @@ func (m *machine) replayJournal() {
 	m.counts.resetFlows(invalidFoldCount)
 	m.scanPrefix(newKey(journalTable), func(_, value *decoder) bool {
 		intervalStart := value.readTime()
-		m.countClaims(intervalStart, value.data, func(Member, bool) {})
+		m.countClaims(intervalStart, value.data, func(Member, bool, bool) {})
 		m.counts.journalLength++
 		m.counts.journalSize += len(value.data)
 		return true

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 
 	"flowdedup/internal/platform/model"
@@ -27,6 +28,9 @@ type countsEntry struct {
 	record                 RecordKey
 	traceCount, errorCount uint64
 	from, to, limit        int32
+	// checkedInterval is the state of addExternalParent: zero, everyInterval, or one more than the offset of an interval
+	// in the bucket. It depends only on the journal, so all replicas agree on it.
+	checkedInterval uint32
 }
 
 // findEntry returns the entry of record. If there is none, it returns nil, and uses a slot for the entry at newIndex
@@ -76,6 +80,21 @@ func (f *flowCounts) addCounts(record RecordKey, added *Counts) (isFirst bool) {
 	entry.traceCount += added.TraceCount
 	entry.errorCount += added.ErrorCount
 	return isFirst
+}
+
+// addExternalParent follows addCounts for a claim with an external parent. It reports whether the claim is the first
+// such one of its interval for a record whose representative may be a fragment.
+func (f *flowCounts) addExternalParent(record RecordKey, intervalStart model.Time, isWinner bool) bool {
+	const everyInterval = math.MaxUint32
+	entry, interval := f.findEntry(record, -1), uint32(intervalStart-record.Bucket)+1
+	if isWinner {
+		entry.checkedInterval = everyInterval
+	}
+	if entry.checkedInterval == everyInterval || entry.checkedInterval == interval {
+		return false
+	}
+	entry.checkedInterval = interval
+	return true
 }
 
 func (f *flowCounts) addDurations(entry *countsEntry, added model.Histogram) {

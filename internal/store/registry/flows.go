@@ -101,6 +101,28 @@ func (r *Runs) addRuns(other Runs) {
 	}
 }
 
+// removeRuns removes the times of other, which usually follows r.
+func (r *Runs) removeRuns(other Runs) {
+	if len(*r) == 0 || len(other) == 0 || (*r)[len(*r)-1].To <= other[0].From {
+		return
+	}
+	var kept Runs
+	for _, run := range *r {
+		for ; len(other) > 0 && other[0].From < run.To; other = other[1:] {
+			if run.From < other[0].From {
+				kept = append(kept, model.TimeRange{From: run.From, To: other[0].From})
+			}
+			if run.From = max(run.From, other[0].To); run.From >= run.To {
+				break
+			}
+		}
+		if run.From < run.To {
+			kept = append(kept, run)
+		}
+	}
+	*r = kept
+}
+
 // trimRuns removes the times that are less than before.
 func (r *Runs) trimRuns(before model.Time) {
 	expiredCount := sort.Search(len(*r), func(index int) bool { return (*r)[index].To > before })
@@ -167,6 +189,7 @@ func (s *Snapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRe
 		if s.recordError(part.readEntry(entry)); part.TrimRuns(s.State.ExpiredBefore) {
 			sum.inheritFrom(part)
 			sum.Runs.addRuns(part.Runs)
+			sum.PartialRuns.removeRuns(part.Runs) // announceRecords adds a second entry for a bucket.
 			sum.PartialRuns.addRuns(part.PartialRuns)
 		}
 		if part.Shape != nil && !s.cache.omitsShapes {
@@ -225,7 +248,7 @@ func (s *Snapshot) buildFlowSegment(
 			}
 		}
 	}
-	s.addLargeClaims(flows, claims, state)
+	s.addLargeClaims(flows, claims, func(mark Mark, start model.Time) bool { return mark.IsPartial(state, start) })
 	var runs Runs
 	var value []byte
 	for index := range flows {

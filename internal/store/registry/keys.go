@@ -35,6 +35,7 @@ const (
 	listTable       table = 'v'
 	watchTable      table = 'w'
 	segmentTable    table = 'x'
+	parentTable     table = 'y'
 	lateSumTable    table = 'z'
 )
 

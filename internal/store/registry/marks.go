@@ -26,14 +26,21 @@ func (m Mark) IsPartial(state *metadata.State, start model.Time) bool {
 	return m == Partial || m == NoMark && state.MayBePartial(start)
 }
 
-// NewLargeClaim returns the task that stores claim separately. The task keeps mark, because the flow's next record
-// may be stored first.
-func NewLargeClaim(claim Member, anchor model.Time, mark Mark) Task {
-	return Task{ID: TaskID{Queue: LargeClaims, Anchor: anchor}, Action: Action(mark), Members: []Member{claim}}
+// fragmentFlag is added to a large claim's mark, except to NoMark, if the trace does not announce its flow.
+const fragmentFlag Action = 0x40
+
+// NewLargeClaim returns the task that stores claim separately. The task keeps mark and isAnnounced, because the flow's
+// next record may be stored first.
+func NewLargeClaim(claim Member, anchor model.Time, mark Mark, isAnnounced bool) Task {
+	task := Task{ID: TaskID{Queue: LargeClaims, Anchor: anchor}, Action: Action(mark), Members: []Member{claim}}
+	if mark != NoMark && !isAnnounced {
+		task.Action |= fragmentFlag
+	}
+	return task
 }
 
 // GetMark returns the mark of a task of LargeClaims.
-func (t Task) GetMark() Mark { return Mark(t.Action) }
+func (t Task) GetMark() Mark { return Mark(t.Action &^ fragmentFlag) }
 
 // SetMarks sets the mark of each record that PutRepresentative has added.
 func (w *Writer) SetMarks(getMark func(trace model.TraceKey, encodedShape []byte) Mark) {
@@ -51,13 +58,14 @@ func (f *Flow) addBucket(bucket model.Time, isPartial bool) {
 
 // addLargeClaims applies addBucket to flows, which are in order of fingerprint, for the records that are claimed but
 // wait in LargeClaims. added has the claims that are about to join that queue.
-func (s *Snapshot) addLargeClaims(flows []Flow, added []Task, state *metadata.State) {
+func (s *Snapshot) addLargeClaims(flows []Flow, added []Task, isPartial func(mark Mark, start model.Time) bool) {
 	addTask := func(task Task) {
 		for _, claim := range task.Members {
 			index, isFound := slices.BinarySearchFunc(flows, claim.Record.Fingerprint,
 				func(flow Flow, target model.Fingerprint) int { return flow.Fingerprint.Compare(target) })
 			if isFound && task.ID.Queue == LargeClaims {
-				flows[index].addBucket(claim.Record.Bucket, task.GetMark().IsPartial(state, claim.Trace.Start))
+				isFragment := task.Action&fragmentFlag != 0 && !s.hasRow(getParentKey(claim.Record))
+				flows[index].addBucket(claim.Record.Bucket, isFragment || isPartial(task.GetMark(), claim.Trace.Start))
 			}
 		}
 	}

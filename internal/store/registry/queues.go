@@ -44,7 +44,7 @@ func (q Queue) HasRepresentatives() bool {
 	return q == CompleteRepresentatives || q == IncompleteRepresentatives || q == LargeRepresentatives
 }
 
-// Action is what a task in a queue of links does with its members.
+// Action is what a task does with its members.
 type Action uint8
 
 // The actions.
@@ -53,6 +53,9 @@ const (
 	FollowIncoming                  // add the traces that opened at or after Anchor and link to the member
 	AddMember                       // add the member itself
 	FollowAllIncoming               // add the traces that link to the member
+	// CheckExternalParent is for IncompleteClaims. Each member is a repeat with an external parent, which its record may
+	// lack.
+	CheckExternalParent
 )
 
 const (
@@ -74,7 +77,7 @@ type TaskID struct {
 // Task is a unit of work in a queue.
 type Task struct {
 	ID TaskID
-	// Action is a Mark in LargeClaims.
+	// In LargeClaims, Action is set by NewLargeClaim.
 	Action  Action
 	Members []Member
 	// Due is the link cursor that a task in a deferred queue waits for.

@@ -97,7 +97,12 @@ func (m *machine) applyContent(part *reportPart) bool {
 // applyClaims counts the packed claims of one report, and enqueues those that are the first of their flow.
 func (m *machine) applyClaims(intervalStart model.Time, claims []byte) Totals {
 	var winners [IncompleteClaims + 1]key
-	totals := m.countClaims(intervalStart, claims, func(member Member, isComplete bool) {
+	checks := Task{ID: TaskID{Queue: IncompleteClaims, Anchor: intervalStart}, Action: CheckExternalParent}
+	totals := m.countClaims(intervalStart, claims, func(member Member, isComplete, isWinner bool) {
+		if !isWinner {
+			checks.Members = append(checks.Members, member)
+			return
+		}
 		queue := GetClaimQueue(isComplete)
 		var packed [memberSize]byte
 		winners[queue] = bufferpool.Append(winners[queue], key(packed[:0]).addRecord(member.Record).addTrace(member.Trace))
@@ -107,5 +112,6 @@ func (m *machine) applyClaims(intervalStart model.Time, claims []byte) Totals {
 		m.enqueuePackedTasks(Task{ID: TaskID{Queue: Queue(queue), Anchor: intervalStart}}, members)
 		bufferpool.Put(members)
 	}
+	m.enqueueTasks(checks)
 	return totals
 }

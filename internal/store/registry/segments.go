@@ -194,7 +194,7 @@ func (s *Snapshot) lookupRecordEntries(t table, records []RecordKey, indexes []i
 }
 
 // combineValues returns the value of a key of t that has row, unless that is nil, and values in segments, the newest
-// first. A header has a row once its group has grown. All other rows are of version 3, and so older than the segments.
+// first. A header has a row once it has changed. All other rows are of version 3, and so older than the segments.
 func (s *Snapshot) combineValues(t table, entryKey, row []byte, values [][]byte) (value []byte, isRetained bool) {
 	switch {
 	case t == flowTable:

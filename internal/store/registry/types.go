@@ -50,7 +50,7 @@ type Counts struct {
 type Header struct {
 	_          struct{} `cbor:",toarray"`
 	IsComplete bool
-	// HasExternalParent is that of assembly.Window.
+	// HasExternalParent is that of the representative's assembly.Window, until Outcome.ExternalParents sets it.
 	HasExternalParent bool
 	Representative    model.TraceKey
 	StoredAt          model.Time

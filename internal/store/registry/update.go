@@ -33,6 +33,9 @@ type Outcome struct {
 	LossyBuckets []model.Time `cbor:",omitempty"`
 	// Claims are enqueued under new numbers. They replace claims whose traces are large or have lost spans.
 	Claims []Task `cbor:",omitempty"`
+	// ExternalParents lists the records in which to set HasExternalParent, now or when they are stored. It needs
+	// model.FormatVersion5.
+	ExternalParents []RecordKey `cbor:",omitempty"`
 	// Finished lists the tasks to delete.
 	Finished []TaskID `cbor:",omitempty"`
 }
@@ -73,9 +76,8 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 		}
 	}
 	if body.Links != nil && body.Links.Version != m.State.LinkVersion {
-		return commandResult{
-			Rejection: fmt.Sprintf("link version is %d, expected %d", body.Links.Version, m.State.LinkVersion),
-		}
+		rejection := fmt.Sprintf("link version is %d, expected %d", body.Links.Version, m.State.LinkVersion)
+		return commandResult{Rejection: rejection}
 	}
 	if body.Merge != nil && !m.acceptMergePart(body.Merge, len(body.Segments) > 0) {
 		return commandResult{Rejection: "another merge has started"}
@@ -89,6 +91,7 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 		m.putTask(Task{ID: body.Required[0].getNextID()}, body.Representatives)
 		m.appendAdditions(body.Representatives, body.Time)
 	}
+	m.setExternalParents(append(m.takePendingParents(&body), body.ExternalParents...))
 	for _, bucket := range body.Created {
 		m.addTotals(bucket.Start, bucket.Totals)
 	}

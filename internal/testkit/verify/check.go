@@ -38,6 +38,9 @@ func (v *verifier) checkRecord(record *observedRecord, outcomes outcomeTable) {
 	}
 	v.checkGroup(record, outcomes)
 	v.ledger.Stored = append(v.ledger.Stored, stored)
+	if record.hasParentFromRepeat {
+		v.ledger.ParentsFromRepeats = append(v.ledger.ParentsFromRepeats, stored)
+	}
 	totals := &v.ledger.Totals
 	totals.Records++
 	totals.LinkedTraces += int64(len(record.members) - 1)

@@ -169,6 +169,9 @@ func TestDetectsIdentityDefects(t *testing.T) {
 		"external parent not marked": newRecordDefect(func(record *referenceRecord, _ bool) {
 			record.HasExternalParent = false
 		}),
+		"fragment marked with an external parent": newRecordDefect(func(record *referenceRecord, _ bool) {
+			record.HasExternalParent = !record.IsComplete
+		}),
 		"fingerprint depends on the bucket": newRecordDefect(func(record *referenceRecord, _ bool) {
 			record.Fingerprint[0] += byte(record.Bucket.Second())
 		}),

@@ -84,9 +84,10 @@ type apiBin struct {
 
 // checkDurations checks the fields of a read that depend on the representative's duration and on its span kinds.
 func (v *verifier) checkDurations(record *observedRecord, line *apiRecord, expected shape) {
-	if line.HasExternalParent != expected.hasExternalParent {
-		v.addRecordViolation(RuleIdentity, record, "expected external_parent to be %t", expected.hasExternalParent)
+	if expected.hasExternalParent && !line.HasExternalParent {
+		v.addRecordViolation(RuleIdentity, record, "expected external_parent to be true")
 	}
+	record.hasParentFromRepeat = line.HasExternalParent && !expected.hasExternalParent
 	histogram := &line.RootDuration
 	traceDuration, hasDuration := v.getTraceDuration(record.members[0].trace, expected)
 	if !hasDuration {

@@ -90,6 +90,10 @@ type Ledger struct {
 	ExpectedPeriods                   []ExpectedPeriod
 	// Stored has the records whose representatives this shard generated.
 	Stored []StoredFlow
+	// ExpectedParents has the entries of Expected whose traces have an external parent.
+	ExpectedParents []ExpectedFlow
+	// ParentsFromRepeats has the entries of Stored that have external_parent although their representative is a fragment.
+	ParentsFromRepeats []StoredFlow
 }
 
 // WriteLedger writes ledger to the file at path.

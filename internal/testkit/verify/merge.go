@@ -64,6 +64,7 @@ func MergeLedgers(ledgers []*Ledger) (*Report, error) {
 		report.CountedLateErrors = -1
 	}
 	checkFingerprints(ledgers, &violations)
+	checkExternalParents(ledgers, &violations)
 	if !slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasUnsealedBuckets }) {
 		checkFlows(ledgers, &violations)
 		report.checkTotals(ledgers, &violations)
@@ -161,6 +162,24 @@ func checkFingerprints(ledgers []*Ledger, violations *violationLog) {
 type flowKey struct {
 	bucketMs int64
 	shape    uint64
+}
+
+// checkExternalParents checks that a fragment's record has external_parent only if one of its repeats has one.
+func checkExternalParents(ledgers []*Ledger, violations *violationLog) {
+	hasParent := map[flowKey]bool{}
+	for _, ledger := range ledgers {
+		for _, expected := range ledger.ExpectedParents {
+			hasParent[flowKey{expected.BucketMs, expected.Shape}] = true
+		}
+	}
+	for _, ledger := range ledgers {
+		for _, stored := range ledger.ParentsFromRepeats {
+			if !hasParent[flowKey{stored.BucketMs, stored.Shape}] {
+				violations.addViolation(RuleIdentity, "record %s/%x has external_parent, but none of its traces has one",
+					formatTime(stored.BucketMs), stored.Fingerprint)
+			}
+		}
+	}
 }
 
 // flowTotal is the sum over all shards for one flowKey.

@@ -26,6 +26,8 @@ type observedRecord struct {
 	occurrenceCount int64
 	isTruncated     bool
 	unresolvedLinks []hexID
+	// hasParentFromRepeat selects the record for Ledger.ParentsFromRepeats.
+	hasParentFromRepeat bool
 	// members are in the order of their first appearance, the representative first. It is empty if no read had valid
 	// content.
 	members []member

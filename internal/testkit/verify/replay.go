@@ -74,10 +74,14 @@ func (v *verifier) replayWorkload() outcomeTable {
 		}
 	}
 	for key, expected := range sum.counts {
-		v.ledger.Expected = append(v.ledger.Expected, ExpectedFlow{
-			BucketMs: key.bucketMs, Shape: v.getShape(expected.example, key.shape).hash,
+		flowShape := v.getShape(expected.example, key.shape)
+		flow := ExpectedFlow{
+			BucketMs: key.bucketMs, Shape: flowShape.hash,
 			MinCount: expected.count.Min, MaxCount: expected.count.Max, ExampleID: v.getTraceID(expected.example),
-		})
+		}
+		if v.ledger.Expected = append(v.ledger.Expected, flow); flowShape.hasExternalParent {
+			v.ledger.ExpectedParents = append(v.ledger.ExpectedParents, flow)
+		}
 	}
 	return outcomes
 }

@@ -1,0 +1,69 @@
+package materialize
+
+import (
+	"context"
+
+	"flowdedup/internal/store/registry"
+)
+
+// splitParentChecks separates the tasks of a queue of claims that have the action registry.CheckExternalParent.
+func splitParentChecks(tasks []registry.Task) (claims, checks []registry.Task) {
+	for _, task := range tasks {
+		if task.Action == registry.CheckExternalParent {
+			checks = append(checks, task)
+		} else {
+			claims = append(claims, task)
+		}
+	}
+	return claims, checks
+}
+
+// checkExternalParents finishes tasks, and gives the records of their members an external parent. A member that may be
+// torn does so only for a marked record, because an unmarked one would announce it as a new flow.
+func (w *worker) checkExternalParents(ctx context.Context, tasks []registry.Task) error {
+	var outcome registry.Outcome
+	var members []registry.Member
+	for _, task := range tasks {
+		members, outcome.Finished = append(members, task.Members...), append(outcome.Finished, task.ID)
+	}
+	members, headers, err := w.selectUnannounced(members)
+	if err != nil {
+		return err
+	}
+	state, err := w.waitForMetadata(ctx, members)
+	if err != nil {
+		return err
+	}
+	marks, err := w.newMarker(ctx, state, members)
+	if err != nil {
+		return err
+	}
+	for index, member := range members {
+		if headers[index].Mark == registry.Partial || !marks.mayBePartial(member.Trace, headers[index].Shape) {
+			outcome.ExternalParents = append(outcome.ExternalParents, member.Record)
+		}
+	}
+	return w.shard.NewWriter(0, outcome.Finished...).Commit(ctx, outcome)
+}
+
+// selectUnannounced returns those of members whose records are not announced, and the header of each. It is zero if the
+// record is not stored yet.
+func (w *worker) selectUnannounced(
+	members []registry.Member,
+) (selected []registry.Member, headers []registry.Header, err error) {
+	records := make([]registry.RecordKey, len(members))
+	for index, member := range members {
+		records[index] = member.Record
+	}
+	err = w.shard.Read(func(snapshot *registry.Snapshot) {
+		for index, header := range snapshot.GetHeaders(records) {
+			if header == nil {
+				selected, headers = append(selected, members[index]), append(headers, registry.Header{})
+			} else if !header.IsAnnounced() {
+				header.Shape = snapshot.GetShape(header)
+				selected, headers = append(selected, members[index]), append(headers, *header)
+			}
+		}
+	})
+	return selected, headers, err
+}
