@@ -90,6 +90,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [rpc-status-keys.md](rpc-status-keys.md) | A refused gRPC call was a repeat of the successful one |
 | [diverging-replicas.md](diverging-replicas.md) | An upgrade or a rollback lost linked and large traces |
 | [slow-link-work.md](slow-link-work.md) | Many links, chains and hubs delayed sealing |
+| [quadratic-lookups.md](quadratic-lookups.md) | Trace IDs of one partition took quadratic time to look up |
 | [external-parent.md](external-parent.md) | A flow with an external parent was never new |
 | [unmarked-torn-traces.md](unmarked-torn-traces.md) | Torn traces were announced as new flows |
 | [unstable-new.md](unstable-new.md) | `new` changed after sealing |

@@ -49,6 +49,7 @@ type engine struct {
 	// In traces, a period starts with a window. In linkTargets, a period covers incoming links.
 	traces, linkTargets activityTable
 	linkIndexes         linkIndexes
+	windowIndexes       linkIndexes
 	// cohorts covers consecutive epochs.
 	cohorts []cohort
 	// outputs holds the intervals that have content, in ascending order.
@@ -288,11 +289,12 @@ func (e *engine) releaseBefore(before model.Time, work *workspace) {
 	e.traces.releaseBefore(forgottenBefore, gap, work)
 	e.linkTargets.releaseBefore(forgottenBefore, gap, work)
 	e.linkIndexes.releaseBefore(e.retainedFrom)
+	e.windowIndexes.releaseBefore(e.retainedFrom)
 }
 
 func (e *engine) getMemorySize() int {
 	size := e.traces.getMemorySize() + e.linkTargets.getMemorySize() + e.records.getMemorySize()
-	size += e.linkIndexes.getMemorySize()
+	size += e.linkIndexes.getMemorySize() + e.windowIndexes.getMemorySize()
 	closingSize := 0
 	for index := range e.cohorts {
 		size, closingSize = size+e.cohorts[index].getMemorySize(), max(closingSize, e.cohorts[index].getClosingSize())

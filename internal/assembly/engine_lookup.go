@@ -14,13 +14,28 @@ const maxSkippedLinks = 1_000_000
 func (e *engine) visitWindow(
 	cache *checkpoint.BlockCache, id model.TraceID, start model.Time, visit func(payload []byte),
 ) error {
-	first := Continuation{Time: start}
-	_, err := e.records.scanRecords(cache, checkpoint.Windows, first, start+1, func(entry record) bool {
-		if *entry.ID == id {
+	first, isFound := Continuation{Time: start}, false
+	visitRecord := func(entry record) bool {
+		if isFound = *entry.ID == id; isFound {
 			visit(getWindowPayload(entry))
 		}
-		return *entry.ID != id
-	})
+		return !isFound
+	}
+	if e.windowIndexes.getIndex(start) == nil {
+		recordCount := 0
+		next, err := e.records.scanRecords(cache, checkpoint.Windows, first, start+1, func(entry record) bool {
+			recordCount++
+			return visitRecord(entry) && recordCount < minIndexedRecordCount
+		})
+		if next == nil || isFound {
+			return err
+		}
+		if err := e.ensureIndex(&e.windowIndexes, checkpoint.Windows, start); err != nil {
+			return err
+		}
+	}
+	query := LinkQuery{Target: id, Next: first}
+	_, err := e.scanIndex(cache, checkpoint.Windows, e.windowIndexes.getIndex(start), query, visitRecord)
 	return err
 }
 
@@ -58,7 +73,8 @@ func (e *engine) scanIncomingLinks(
 		start, end := query.Next.AdvanceTo(max(active.first, arrivals.From)), min(active.last+1, arrivals.To)
 		for start.Time < end {
 			if index := e.linkIndexes.getIndex(start.Time); index != nil {
-				next, err := e.scanIndexedLinks(cache, index, LinkQuery{Target: query.Target, Next: start}, visit)
+				rest := LinkQuery{Target: query.Target, Next: start}
+				next, err := e.scanIndex(cache, checkpoint.IncomingLinks, index, rest, visit)
 				if next != nil || err != nil {
 					return next, err
 				}
@@ -72,15 +88,15 @@ func (e *engine) scanIncomingLinks(
 				}
 				skippedCount++
 				skipped.addLink(entry)
-				return skippedCount <= maxSkippedLinks && skipped.runCount < minIndexedRunCount
+				return skippedCount <= maxSkippedLinks && skipped.recordCount < minIndexedRecordCount
 			})
 			if next == nil && err == nil {
 				break
 			}
-			if skippedCount > maxSkippedLinks || skipped.runCount < minIndexedRunCount {
+			if skippedCount > maxSkippedLinks || skipped.recordCount < minIndexedRecordCount {
 				return next, err
 			}
-			if err := e.ensureLinkIndex(next.Time); err != nil {
+			if err := e.ensureIndex(&e.linkIndexes, checkpoint.IncomingLinks, next.Time); err != nil {
 				return nil, err
 			}
 			start = *next

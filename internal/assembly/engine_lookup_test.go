@@ -24,15 +24,18 @@ func TestLinksBehindThoseOfAHubAreFoundOnALaterPage(t *testing.T) {
 	}
 	e.traces.advanceTime(windowStart + 10)
 	e.traces.recordArrival(getTableKey(&target, e.hashSeed), windowStart, work)
-	expected := []IncomingLink{
-		{Source: newTraceID(3), Arrival: windowStart + 1}, {Source: newTraceID(4), Arrival: windowStart + 1},
+	// No millisecond has enough links for an index, and the target's period covers them all.
+	arrival := windowStart + 1
+	for count := 0; count <= maxSkippedLinks; count, arrival = count+minIndexedRecordCount-1, arrival+1 {
+		addLinks(newTraceID(5), hub, arrival, minIndexedRecordCount-1)
+		e.linkTargets.recordArrival(getTableKey(&target, e.hashSeed), arrival, work)
 	}
-	addLinks(newTraceID(5), hub, windowStart+1, maxSkippedLinks+1)
+	expected := []IncomingLink{{Source: newTraceID(3), Arrival: arrival}, {Source: newTraceID(4), Arrival: arrival}}
 	for _, link := range expected {
 		addLinks(link.Source, target, link.Arrival, 1)
 	}
 
-	arrivals, query := model.TimeRange{From: windowStart + 1, To: windowStart + 2}, LinkQuery{Target: target}
+	arrivals, query := model.TimeRange{From: windowStart + 1, To: arrival + 1}, LinkQuery{Target: target}
 	for _, expectedLinks := range [][]IncomingLink{nil, expected} {
 		w := &answerWriter{timeRange: arrivals, pageSize: 10}
 		require.NoError(t, e.writeIncomingLinks(w, query))

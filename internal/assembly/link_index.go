@@ -10,14 +10,13 @@ import (
 )
 
 // A lookup finds incoming links by their arrival time, which all links of one request share. Scanning those for each of
-// their targets would take quadratic time, so the first such lookup indexes them.
+// their targets would take quadratic time, so the first such lookup indexes them. The same holds for windows.
 
-// minIndexedRunCount is the number of skipped runs of one arrival time at which a lookup builds a linkIndex. A run is a
-// sequence of consecutive links to one target.
-const minIndexedRunCount = 256
+// minIndexedRecordCount is the number of skipped records of one time at which a lookup builds a linkIndex.
+const minIndexedRecordCount = 256
 
 // linkIndex has a sorted entry for each run of one arrival time: 32 bits of the target's hash, and the
-// Continuation.Skip of the first link.
+// Continuation.Skip of the first link. A run is a sequence of consecutive records with one ID.
 type linkIndex []uint64
 
 const linkIndexEntrySize = 8
@@ -62,11 +61,11 @@ func (l *linkIndexes) getMemorySize() int {
 	return l.entryCount * linkIndexEntrySize
 }
 
-// runCounter counts the runs of the latest arrival time in a scan of incoming links.
+// runCounter counts the runs and the records of the latest time in a scan.
 type runCounter struct {
-	arrival  model.Time
-	target   model.TraceID
-	runCount int
+	arrival               model.Time
+	target                model.TraceID
+	runCount, recordCount int
 }
 
 func (c *runCounter) addLink(link record) {
@@ -75,15 +74,16 @@ func (c *runCounter) addLink(link record) {
 	} else if *link.ID != c.target {
 		c.target, c.runCount = *link.ID, c.runCount+1
 	}
+	c.recordCount++
 }
 
 func (e *engine) getLinkIndexEntry(target *model.TraceID, skip int) uint64 {
 	return getTableKey(target, e.hashSeed).hash&^math.MaxUint32 | uint64(skip)
 }
 
-// ensureLinkIndex builds the index of arrival, which is before getReadTo, unless it exists.
-func (e *engine) ensureLinkIndex(arrival model.Time) error {
-	if e.linkIndexes.getIndex(arrival) != nil {
+// ensureIndex adds the index of arrival to indexes, unless it exists. log must have all records of that time.
+func (e *engine) ensureIndex(indexes *linkIndexes, log checkpoint.Log, arrival model.Time) error {
+	if indexes.getIndex(arrival) != nil {
 		return nil
 	}
 	var index linkIndex
@@ -96,17 +96,17 @@ func (e *engine) ensureLinkIndex(arrival model.Time) error {
 		linkCount++
 		return true
 	}
-	_, err := e.records.scanRecords(nil, checkpoint.IncomingLinks, Continuation{Time: arrival}, arrival+1, addLink)
+	_, err := e.records.scanRecords(nil, log, Continuation{Time: arrival}, arrival+1, addLink)
 	if err == nil {
 		slices.Sort(index)
-		e.linkIndexes.setIndex(arrival, index)
+		indexes.setIndex(arrival, index)
 	}
 	return err
 }
 
-// scanIndexedLinks is recorder.scanRecords for the links of query that arrived at query.Next.Time, which has index.
-func (e *engine) scanIndexedLinks(
-	cache *checkpoint.BlockCache, index linkIndex, query LinkQuery, visit func(record) bool,
+// scanIndex is recorder.scanRecords for the records of query.Target at query.Next.Time, which has index.
+func (e *engine) scanIndex(
+	cache *checkpoint.BlockCache, log checkpoint.Log, index linkIndex, query LinkQuery, visit func(record) bool,
 ) (*Continuation, error) {
 	sought := e.getLinkIndexEntry(&query.Target, query.Next.Skip)
 	hasTargetHash := func(entry uint64) bool { return entry^sought <= math.MaxUint32 }
@@ -117,7 +117,7 @@ func (e *engine) scanIndexedLinks(
 	for ; position < len(index) && hasTargetHash(index[position]); position++ {
 		start := Continuation{Time: query.Next.Time, Skip: max(query.Next.Skip, int(uint32(index[position])))}
 		var isInRun bool
-		next, err := e.records.scanRecords(cache, checkpoint.IncomingLinks, start, start.Time+1, func(link record) bool {
+		next, err := e.records.scanRecords(cache, log, start, start.Time+1, func(link record) bool {
 			isInRun = *link.ID == query.Target
 			return isInRun && visit(link)
 		})

@@ -2,24 +2,26 @@ package assembly
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
 
-// linkFixture is an engine that receives only incoming links.
+// linkFixture is an engine that receives its records directly.
 type linkFixture struct {
 	*engine
-	t     *testing.T
+	t     testing.TB
 	work  workspace
 	batch summary.Batch
 }
 
-func newLinkFixture(t *testing.T) *linkFixture {
+func newLinkFixture(t testing.TB) *linkFixture {
 	settings := newTestSettings()
 	config := engineConfig{settings: settings, store: startStore(t, settings, vfs.NewMem(), "/")}
 	f := &linkFixture{t: t, engine: newEngine(config)}
@@ -39,6 +41,62 @@ func (f *linkFixture) readPage(query LinkQuery, pageSize int) LinkPage {
 	page, err := decodeLinkPage(w.data, w.next)
 	require.NoError(f.t, err)
 	return page
+}
+
+// addTargets adds a link to each trace from 1 to count, at offset after the origin.
+func (f *linkFixture) addTargets(count int, offset model.Time) {
+	for number := 1; number <= count; number++ {
+		f.addLink(newTraceID(number), IncomingLink{Source: newTraceID(count + 1), Arrival: f.settings.Origin + offset})
+	}
+}
+
+// addLinksAroundHub adds and returns two links to target, between which hubLinkCount links to one trace arrive at once.
+func (f *linkFixture) addLinksAroundHub(target model.TraceID, hubLinkCount int) []IncomingLink {
+	source, origin := newTraceID(1), f.settings.Origin
+	links := []IncomingLink{{Source: source, Arrival: origin}, {Source: source, Arrival: origin + 2}}
+	f.addLink(target, links[0])
+	for range hubLinkCount {
+		f.addLink(newTraceID(2), IncomingLink{Source: source, Arrival: origin + 1})
+	}
+	f.addLink(target, links[1])
+	return links
+}
+
+// addWindows adds a window at the origin for each trace from 1 to count. Its payload is that number.
+func (f *linkFixture) addWindows(count int) {
+	for number := 1; number <= count; number++ {
+		f.records.getSegment(f.settings.Origin).AddRecord(
+			checkpoint.Windows, f.settings.Origin, new(newTraceID(number)), []byte("\x00"+strconv.Itoa(number)))
+	}
+}
+
+func (f *linkFixture) readWindow(id model.TraceID) (result string) {
+	require.NoError(f.t, f.visitWindow(nil, id, f.settings.Origin, func(payload []byte) { result += string(payload) }))
+	return result
+}
+
+func TestLookupDoesNotScanTheLinksOfAHub(t *testing.T) {
+	f := newLinkFixture(t)
+	links := f.addLinksAroundHub(newTraceID(3), maxSkippedLinks+10)
+	// A scan would end the page after maxSkippedLinks.
+	require.Equal(t, LinkPage{Links: links}, f.readPage(LinkQuery{Target: newTraceID(3)}, 10))
+}
+
+func TestLookupDoesNotScanTheOtherWindowsOfALargeRequest(t *testing.T) {
+	const count = 3 * minIndexedRecordCount
+	f := newLinkFixture(t)
+	f.addWindows(count)
+	for number := 1; number <= count; number++ {
+		require.Equal(t, strconv.Itoa(number), f.readWindow(newTraceID(number)))
+	}
+	require.Empty(t, f.readWindow(newTraceID(count+1)))
+	// A scan would now stop at the first record.
+	_, err := f.records.scanRecords(nil, checkpoint.Windows, Continuation{}, f.settings.Origin+1, func(first record) bool {
+		*first.ID = newTraceID(count)
+		return false
+	})
+	require.NoError(t, err)
+	require.Equal(t, strconv.Itoa(count), f.readWindow(newTraceID(count)))
 }
 
 func TestLookupDoesNotScanTheOtherLinksOfALargeRequest(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 )
 
@@ -71,6 +72,36 @@ type block struct {
 	Offset, Size, RecordCount int
 	// Checksum is zero in a Builder.
 	Checksum uint64
+	// firstIndex is the number of records in the preceding blocks.
+	firstIndex int
+}
+
+// blockList is the blocks of one log of a segment.
+type blockList []block
+
+// UnmarshalCBOR decodes the blocks and restores their firstIndex.
+func (l *blockList) UnmarshalCBOR(data []byte) error {
+	err, recordCount := codec.Decode(data, (*[]block)(l)), 0
+	for index := range *l {
+		(*l)[index].firstIndex, recordCount = recordCount, recordCount+(*l)[index].RecordCount
+	}
+	return err
+}
+
+// skipBlocks removes the first blocks while all their records are at start.Time and before start. next is the
+// continuation of the first record of blocks, before and after the call.
+func skipBlocks(blocks []block, next *Continuation, start Continuation) []block {
+	if len(blocks) == 0 || blocks[0].FirstTime != start.Time || next.Skip >= start.Skip {
+		return blocks
+	}
+	offset := next.Skip - blocks[0].firstIndex
+	blocks = blocks[sort.Search(len(blocks), func(index int) bool {
+		return blocks[index].LastTime > start.Time || offset+blocks[index].firstIndex+blocks[index].RecordCount > start.Skip
+	}):]
+	if len(blocks) > 0 {
+		next.Skip = offset + blocks[0].firstIndex
+	}
+	return blocks
 }
 
 // blockReader returns the content of consecutive blocks, for which it may use buffer.
@@ -90,13 +121,10 @@ func scanBlocks(
 	blocks = blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].LastTime >= start.Time }):]
 	blocks = blocks[:sort.Search(len(blocks), func(index int) bool { return blocks[index].FirstTime >= end })]
 	next := Continuation{Time: start.Time}
-	for len(blocks) > 0 && blocks[0].FirstTime == start.Time && blocks[0].LastTime == start.Time &&
-		next.Skip+blocks[0].RecordCount <= start.Skip {
-		next.Skip, blocks = next.Skip+blocks[0].RecordCount, blocks[1:]
-	}
+	blocks = skipBlocks(blocks, &next, start)
 	var buffer []byte
 	defer func() { bufferpool.Put(buffer) }()
-	for count := 1; len(blocks) > 0; count = min(2*count, maxReadBlocks) {
+	for count := 1; len(blocks) > 0; {
 		batch := blocks[:min(count, len(blocks))]
 		content, err := read(batch, &buffer)
 		if err != nil {
@@ -116,7 +144,10 @@ func scanBlocks(
 				}
 			}
 		}
-		blocks = blocks[len(batch):]
+		if start.isBefore(next) {
+			count = min(2*count, maxReadBlocks)
+		}
+		blocks = skipBlocks(blocks[len(batch):], &next, start)
 	}
 	return nil, nil
 }

@@ -23,7 +23,7 @@ type Segment struct {
 	Partition model.Partition
 	Range     model.TimeRange
 	Size      int
-	Blocks    [logCount][]block
+	Blocks    [logCount]blockList
 
 	location atomic.Pointer[location]
 	// isUnreadable is true from a failed read, which may be transient, until the next successful scrub.
@@ -87,7 +87,7 @@ func (s *Segment) appendContent(output []byte) ([]byte, error) {
 // Builder collects the records of a segment. The zero value is empty.
 type Builder struct {
 	data   [logCount][]byte
-	blocks [logCount][]block
+	blocks [logCount]blockList
 }
 
 // AddRecord appends a record whose time is not before that of any earlier one in log.
@@ -95,7 +95,11 @@ func (b *Builder) AddRecord(log Log, time model.Time, id *model.TraceID, payload
 	data, blocks := b.data[log], b.blocks[log]
 	start := len(data)
 	if len(blocks) == 0 || blocks[len(blocks)-1].Size >= blockSize {
-		blocks = append(blocks, block{FirstTime: time, LastTime: time, Offset: start})
+		added := block{FirstTime: time, LastTime: time, Offset: start}
+		if count := len(blocks); count > 0 {
+			added.firstIndex = blocks[count-1].firstIndex + blocks[count-1].RecordCount
+		}
+		blocks = append(blocks, added)
 		b.blocks[log] = blocks
 	}
 	last := &blocks[len(blocks)-1]
