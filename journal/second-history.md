@@ -24,6 +24,37 @@ finished traces are not counted again. A later start continues an unfinished tra
 **Costs.** The spans count in a later bucket. A trace that was being decided at the start of the partition can count twice. A sealed
 bucket can gain `may_have_lost_spans`. The node exits later, by the time of the transfer.
 
-**Open.** A second history with a quorum releases its logs after `window + lookback`, and its stored records are not merged
-(`TestLostNodesResendSpansOlderThanTheirLogs`). Keeping logs while a member is down would let one failed node fill all disks. A process
-resends only its own streams, because it cannot tell which of its predecessor's the cluster has finished.
+## Restarts and released logs
+
+**Found by** the developer of the first fix.
+
+**Symptom.** A node that restarted before it met the cluster resent nothing, and no bucket was marked. After `window + lookback`, the
+spans were marked but lost.
+
+**Cause.** Only the process's memory held its history, and the cluster did not record where it had parted from that. A second history
+with a quorum releases its logs like any cluster.
+
+**Fix.** Histories can part only where one of them gets a new leader. Each leader and each forced recovery therefore adds a term with a
+random ID, the cursor and the last stream ID to the state. A node stores the terms and its own streams in `history`, and compares them with
+the cluster's when it joins or is stopped. The cluster lacks the streams after the last common term, and those whose holders it has
+declared lost. While a member is down, a writer moves its released logs to `retained/`, within a quarter of its free space.
+
+| Option | Outcome |
+|---|---|
+| Store the process's last state, and compare as before | An old disk whose follower has since been removed would resend finished spans. Not built. |
+| Mark everything from the removal to the restart | A node that only crashed would mark intact buckets. Not built. |
+| Hold back the release of all logs while a member is down | One failed node would fill all disks. Not built. |
+
+**Tests.** `TestLostNodesResendSpansOlderThanTheirLogs` and `TestLostNodesThatRestartHaveTheirSpansMarked` were expected to fail, and the
+second now also requires the spans. New: `TestLostNodeResendsTheSpansOfItsPreviousProcess`, `TestRestoredFoundersThatRestartResendTheirSpans`,
+`writer_history_test.go` and `retained_logs_test.go`.
+
+**Costs.** It needs format version 5. Opening a stream syncs one more small file, and a change of the leader rewrites two on every node.
+While a member is down, requests stay on their writer's disk for up to 24 hours.
+
+**Limits.** A node whose `history` is damaged or cannot be written judges only by its running process. After over 64 leaders or 128
+streams in the second history, the mark can start too early.
+
+**Open.** Restored founders see no member down, so they release their logs, and the loss is only marked
+(`TestRestoredFoundersResendSpansOlderThanTheirLogs`). They see exactly a power loss, so keeping those logs means keeping all requests
+after every restart of a whole cluster.

@@ -129,7 +129,7 @@ func TestLostNodesResendSpansOlderThanTheirLogs(t *testing.T) {
 		time.Sleep(90 * time.Second)
 		c.World.Heal()
 		require.ErrorIs(t, errors.Join(<-c.Exits, <-c.Exits), metadata.ErrRemoved)
-		knownissues.ExpectFailure(t, requireSurvivingHistory(t, c, arrival))
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
 }
 
@@ -146,45 +146,99 @@ func TestLostNodesThatRestartHaveTheirSpansMarked(t *testing.T) {
 			c.RestartNode(index)
 			require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
 		}
-		c.WaitUntilSealed(time.Now())
-		knownissues.ExpectFailure(t, checkLossIsMarked(t, c, arrival))
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
+}
+
+// restoreCutOffFounders moves the cluster to three other nodes, and runs the founders from backups without them.
+func restoreCutOffFounders(t *testing.T, c *simcluster.Cluster) {
+	founders := c.Machines
+	var backups []simhost.Snapshot
+	for _, founder := range founders {
+		backups = append(backups, founder.TakeSnapshot())
+	}
+	for _, name := range []string{"d", "e", "f"} {
+		c.AddNode(name)
+	}
+	c.WaitUntilReady()
+	c.Client = c.NewClient(3)
+	require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DrainNodes, "a", "b", "c"))
+	time.Sleep(45 * time.Second)
+	for index, founder := range founders {
+		c.StopNode(index)
+		founder.Crash()
+		founder.RestoreSnapshot(backups[index])
+		c.Hosts[index] = founder.Start()
+	}
+	partitionMachines(c, founders, c.Machines[3:])
+	for index := range founders {
+		c.RestartNode(index)
+	}
+	c.WaitUntilReady()
+}
+
+// rejoinFounders ends the partition, and restarts the founders once they have exited.
+func rejoinFounders(t *testing.T, c *simcluster.Cluster) {
+	c.World.Heal()
+	for range 3 {
+		require.NotContains(t, (<-c.Exits).Error(), "keep its data directory")
+	}
+	for index := range 3 {
+		c.RestartNode(index)
+	}
+	c.WaitUntilReady()
 }
 
 func TestFoundersRestoredTogetherResendTheirSpans(t *testing.T) {
 	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
-		founders := c.Machines
-		var backups []simhost.Snapshot
-		for _, founder := range founders {
-			backups = append(backups, founder.TakeSnapshot())
-		}
-		for _, name := range []string{"d", "e", "f"} {
-			c.AddNode(name)
-		}
-		c.WaitUntilReady()
-		c.Client = c.NewClient(3)
-		require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DrainNodes, "a", "b", "c"))
-		time.Sleep(45 * time.Second)
-		for index, founder := range founders {
-			c.StopNode(index)
-			founder.Crash()
-			founder.RestoreSnapshot(backups[index])
-			c.Hosts[index] = founder.Start()
-		}
-		partitionMachines(c, founders, c.Machines[3:])
-		for index := range founders {
-			c.RestartNode(index)
-		}
-		c.WaitUntilReady()
+		restoreCutOffFounders(t, c)
 		arrival := sendOrphanedSpans(c)
-		c.World.Heal()
-		for range founders {
-			require.NotContains(t, (<-c.Exits).Error(), "keep its data directory")
+		rejoinFounders(t, c)
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
+
+func TestRestoredFoundersThatRestartResendTheirSpans(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		restoreCutOffFounders(t, c)
+		arrival := sendOrphanedSpans(c)
+		for index := range 3 {
+			c.StopNode(index)
 		}
-		for index := range founders {
+		c.World.Heal()
+		for index := range 3 {
 			c.RestartNode(index)
+			time.Sleep(15 * time.Second)
 		}
 		c.WaitUntilReady()
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
+
+func TestRestoredFoundersResendSpansOlderThanTheirLogs(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		restoreCutOffFounders(t, c)
+		arrival := sendOrphanedSpans(c)
+		time.Sleep(90 * time.Second)
+		rejoinFounders(t, c)
+		knownissues.ExpectFailure(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
+
+func TestLostNodeResendsTheSpansOfItsPreviousProcess(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		declareMajorityLost(t, c)
+		replaceLostMajority(c)
+		time.Sleep(30 * time.Second)
+		arrival := sendOrphanedSpans(c)
+		time.Sleep(90 * time.Second)
+		c.StopNode(0)
+		c.RestartNode(0)
+		time.Sleep(15 * time.Second)
+		c.World.Heal()
+		require.ErrorIs(t, errors.Join(<-c.Exits, <-c.Exits), metadata.ErrRemoved)
+		c.RestartNode(0) // It must not resend them again.
+		require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
 		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
 }

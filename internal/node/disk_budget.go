@@ -144,6 +144,13 @@ func (m *diskMonitor) takeSample(used diskUsage) {
 // checkRequestSpace fails while the node must refuse its own clients.
 func (m *diskMonitor) checkRequestSpace() error { return m.latest.Load().checkSpace(requestDivisor) }
 
+// getRequestSpace returns the bytes that the node could add before it refuses requests, if it deleted retainedBytes
+// that the budget does not count.
+func (m *diskMonitor) getRequestSpace(retainedBytes int64) int64 {
+	inBudget, onFileSystem := m.latest.Load().getFreeBytes(requestDivisor)
+	return min(inBudget, onFileSystem+retainedBytes)
+}
+
 // checkReplicaSpace fails while the node must also refuse other nodes' records.
 func (m *diskMonitor) checkReplicaSpace() error { return m.latest.Load().checkSpace(streamCopyDivisor) }
 

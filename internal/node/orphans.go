@@ -18,17 +18,47 @@ func (n *Node) getOrphans() orphan.Directory {
 	return orphan.Directory{Disk: n.Host.Disk, Path: n.getPath("orphans")}
 }
 
-// resendOrphansAtExit follows the end of all components with cause. It returns cause unless requests remain.
-func (n *Node) resendOrphansAtExit(ctx context.Context, cause error) error {
+func (n *Node) openRecorder() *orphan.Recorder {
+	return orphan.OpenRecorder(orphan.RecorderConfig{
+		Orphans: n.getOrphans(), HistoryPath: n.getPath("history"), StreamDirectory: n.getPath("streams"),
+		RetainDirectory: n.getPath("retained"), Process: n.process, Logger: n.Logger,
+	})
+}
+
+// startRecorder sets aside the logs of earlier processes that the cluster lacks. It must precede the streams.
+func (n *Node) startRecorder() (orphan.Catalog, error) {
+	recorder := n.openRecorder()
+	if _, err := recorder.CollectLogs(n.metadata.GetInstance(), nil); err != nil {
+		return orphan.Catalog{}, fmt.Errorf("collect the logs that the cluster lacks: %w", err)
+	}
+	n.startComponent("stream history", func(ctx context.Context) error {
+		return recorder.Run(ctx, n.metadata, n.disk.getRequestSpace)
+	})
+	return orphan.Catalog{Service: n.metadata, Recorder: recorder}, nil
+}
+
+// collectOrphansAtExit reports whether the cluster has stopped this node with cause, and lacks some of its streams.
+func (n *Node) collectOrphansAtExit(cause error) (bool, error) {
+	var cluster metadata.Instance
+	if removal, isRemoval := errors.AsType[*metadata.RemovalError](cause); isRemoval {
+		cluster = removal.Cluster
+	} else if n.metadata != nil {
+		cluster = n.metadata.GetExcludingInstance()
+	}
+	if cluster.State == nil {
+		return false, nil
+	}
 	var exclusion *metadata.Exclusion
 	if p := n.pipeline.Load(); p != nil && p.receiver.GetStatus().SpansAccepted > 0 {
 		exclusion = n.metadata.GetExclusion()
 	}
-	var err error
-	if exclusion != nil {
-		err = n.getOrphans().AddLogs(n.getPath("streams"), *exclusion)
-	}
-	if err == nil && (exclusion != nil || errors.Is(cause, metadata.ErrRemoved)) {
+	return n.openRecorder().CollectLogs(cluster, exclusion)
+}
+
+// resendOrphansAtExit follows the end of all components with cause. It returns cause unless requests remain.
+func (n *Node) resendOrphansAtExit(ctx context.Context, cause error) error {
+	hasOrphans, err := n.collectOrphansAtExit(cause)
+	if err == nil && (hasOrphans || errors.Is(cause, metadata.ErrRemoved)) {
 		err = n.getOrphans().ResendLogs(ctx, n.getPeerNetwork(), n.Logger)
 	}
 	if err != nil {

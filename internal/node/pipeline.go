@@ -60,10 +60,14 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	})
 	p.batcher = host.NewReadBatcher()
 	n.startComponent("read batcher", p.batcher.Run)
+	catalog, err := n.startRecorder()
+	if err != nil {
+		return err
+	}
 	if p.streams, err = stream.New(stream.Config{
-		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: n.metadata,
+		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: catalog,
 		Transport: n.transport, ReadBatcher: p.batcher,
-		CheckCopySpace: p.disk.checkCopySpace,
+		CheckCopySpace: p.disk.checkCopySpace, ReleaseLog: catalog.ReleaseLog,
 		MaxCommitDelay: n.MaxCommitDelay, TemplateBudget: n.MemoryBudget / templateMemoryDivisor,
 		Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {

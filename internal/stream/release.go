@@ -77,5 +77,8 @@ func (s *Service) releaseFile(state *metadata.State, file epochlog.File) error {
 			}
 		}
 	}
+	if file.Kind == epochlog.LogFile && s.config.ReleaseLog != nil {
+		return s.config.ReleaseLog(s.store, file)
+	}
 	return s.store.RemoveFile(file)
 }

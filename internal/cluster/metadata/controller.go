@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,6 +33,8 @@ const (
 // It does no I/O and is not safe for concurrent use. Its times are readings of the monotonic clock.
 type controller struct {
 	logger *slog.Logger
+	// termID is the ID of this leader's Term.
+	termID uint64
 	nodes  map[model.NodeID]*observedNode
 	shards map[model.Shard]*observedShard
 	groups map[consensus.GroupID]observedGroup
@@ -123,7 +126,7 @@ func newController(logger *slog.Logger, now time.Duration) *controller {
 	c := &controller{
 		logger: logger, nodes: map[model.NodeID]*observedNode{}, shards: map[model.Shard]*observedShard{},
 		groups: map[consensus.GroupID]observedGroup{}, copyStalls: map[model.StreamID]stallDetector{},
-		lastFullBudgetAt: now,
+		lastFullBudgetAt: now, termID: rand.Uint64(),
 	}
 	c.delayFailureDetection(now)
 	return c
@@ -215,6 +218,7 @@ func (c *controller) findProgress(node model.NodeID, partition model.Partition) 
 func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateLiveness(state, now)
 	c.raiseFormatVersion(state)
+	state.startTerm(c.termID, false)
 	state.upgradeIdentity()
 	c.markFillingDisks(state)
 	c.updateRefusalHistory(state)

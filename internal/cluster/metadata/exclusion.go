@@ -29,6 +29,49 @@ type Exclusion struct {
 	HasAllLogs bool `json:"-"`
 }
 
+// AddArrivals extends e.Arrivals to cover added.
+func (e *Exclusion) AddArrivals(added model.TimeRange) {
+	if e.Arrivals.From >= e.Arrivals.To {
+		e.Arrivals = added
+	} else if added.From < added.To {
+		e.Arrivals = model.TimeRange{From: min(added.From, e.Arrivals.From), To: max(added.To, e.Arrivals.To)}
+	}
+}
+
+// Instance is a state together with the instance ID that calls to its members need.
+type Instance struct {
+	ID    uint64
+	State *State
+}
+
+// GetInstance returns GetState with its instance ID.
+func (s *Service) GetInstance() Instance {
+	return Instance{s.config.Transport.GetClusterID(), s.GetState()}
+}
+
+// GetExcludingInstance returns the cluster that has made Run end. Its State is nil if Run had another cause.
+func (s *Service) GetExcludingInstance() Instance {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	return Instance{s.config.Transport.GetClusterID(), s.history.excluding}
+}
+
+func (i Instance) newExclusion() *Exclusion {
+	exclusion := &Exclusion{InstanceID: i.ID}
+	for _, member := range i.State.listMembers() {
+		if member.isLive() && len(exclusion.Peers) < maxExclusionPeerCount {
+			exclusion.Peers = append(exclusion.Peers, member.GetPeer())
+		}
+	}
+	return exclusion
+}
+
+// RemovalError is the ErrRemoved of New. Cluster has the state in the directory's record.
+type RemovalError struct{ Cluster Instance }
+
+func (*RemovalError) Error() string { return ErrRemoved.Error() }
+func (*RemovalError) Unwrap() error { return ErrRemoved }
+
 // processHistory is protected by Service.updateMutex.
 type processHistory struct {
 	// registered is the last state that lists this process, and excluding the cluster's state that has stopped it.
@@ -57,7 +100,7 @@ func (s *Service) fetchExcludingState(ctx context.Context, cause error) {
 		return
 	}
 	newest := s.GetState()
-	if record := s.getRecord(); newest.IsRegistered(s.config.Self.Process) {
+	if record := s.getRecord(); newest.Version == 0 || newest.IsRegistered(s.config.Self.Process) {
 		newest = record.buildState()
 		for _, state := range callEach(ctx, record.Members, recoveryTimeout, s.fetchSnapshot) {
 			if state.Version > newest.Version && !state.IsRegistered(s.config.Self.Process) {
@@ -80,10 +123,9 @@ func (s *Service) GetExclusion() *Exclusion {
 		return nil
 	}
 	from := h.findSharedEnd(s.config.Self.getReplica())
-	exclusion := &Exclusion{
-		InstanceID: s.config.Transport.GetClusterID(),
-		FirstEpoch: h.registered.Settings.GetEpoch(from), Arrivals: model.TimeRange{From: from, To: s.GetTime() + 1},
-	}
+	exclusion := Instance{s.config.Transport.GetClusterID(), h.excluding}.newExclusion()
+	exclusion.FirstEpoch = h.registered.Settings.GetEpoch(from)
+	exclusion.Arrivals = model.TimeRange{From: from, To: s.GetTime() + 1}
 	exclusion.HasAllLogs = exclusion.FirstEpoch >= h.registered.GetBodyWatermark()
 	for id, stream := range h.registered.Streams {
 		if self := s.config.Self.Process; stream.Writer == self && stream.HasCopy(self.Node) && h.isOrphaned(stream) {
@@ -92,11 +134,6 @@ func (s *Service) GetExclusion() *Exclusion {
 	}
 	if len(exclusion.Streams) == 0 {
 		return nil
-	}
-	for _, member := range h.excluding.listMembers() {
-		if member.isLive() && len(exclusion.Peers) < maxExclusionPeerCount {
-			exclusion.Peers = append(exclusion.Peers, member.GetPeer())
-		}
 	}
 	return exclusion
 }

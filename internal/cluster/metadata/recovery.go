@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -114,6 +115,7 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", state.Version)
 	s.clock.advanceTo(convertToReading(state.Time))
 	state = state.clone()
+	state.startTerm(rand.Uint64(), true)
 	state.Version += recoveryVersionGap
 	state.LastStreamID += recoveryStreamIDGap
 	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})

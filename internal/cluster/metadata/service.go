@@ -111,6 +111,8 @@ func New(config Config) (*Service, error) {
 	if record != nil {
 		if err = s.checkRecord(record); err == nil {
 			err = s.loadLocation(record)
+		} else if errors.Is(err, ErrRemoved) && s.loadLocation(record) == nil {
+			err = &RemovalError{Instance{s.startLocation.InstanceID, record.buildState()}}
 		}
 	}
 	if err != nil {
@@ -139,12 +141,12 @@ func (s *Service) Run(ctx context.Context) error {
 	err := s.discoverCluster(ctx)
 	if err == nil {
 		err = s.runMembership(ctx)
-		s.fetchExcludingState(ctx, err)
 		if isClosed(s.joined) && (errors.Is(err, errOutdatedGroup) || errors.Is(err, ErrSuperseded)) {
 			// The cluster may lack this process's registration, which must not stop the next start.
 			s.updateLocation(nil)
 		}
 	}
+	s.fetchExcludingState(ctx, err)
 	if ctx.Err() != nil {
 		return nil
 	}

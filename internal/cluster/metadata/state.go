@@ -85,6 +85,8 @@ type State struct {
 	Commands map[uint64]*CommandResult
 	// Evictions has an entry for each member that is down for a Fault.
 	Evictions map[model.NodeID]*Eviction
+	// Terms identifies the history of this state, oldest first. It is empty before format version 5.
+	Terms []Term
 }
 
 // Member is a node of the cluster.
@@ -233,6 +235,9 @@ func (m *Member) getReplica() Replica {
 
 // IsLive reports whether node is a member that is not down.
 func (s *State) IsLive(node model.NodeID) bool { return s.Members[node].isLive() }
+
+// HasDownMember reports whether any member is down.
+func (s *State) HasDownMember() bool { return s.countDownMembers() > 0 }
 
 // IsMoving reports whether partition has a successor, which includes an owner that has failed.
 func (s *State) IsMoving(partition model.Partition) bool {

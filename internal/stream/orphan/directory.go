@@ -34,38 +34,42 @@ func (d Directory) loadExclusion() (exclusion metadata.Exclusion, err error) {
 	return exclusion, nil
 }
 
-// AddLogs moves the logs of exclusion out of streamDirectory, which must not be in use.
-func (d Directory) AddLogs(streamDirectory string, exclusion metadata.Exclusion) error {
-	source, err := epochlog.Open(d.Disk, streamDirectory, nil)
-	if err != nil {
-		return err
+// AddLogs moves the logs of exclusion out of sources, which must not be in use. After a crash, it can be repeated.
+func (d Directory) AddLogs(sources []*epochlog.Store, exclusion metadata.Exclusion) error {
+	logs := map[epochlog.File]*epochlog.Store{}
+	for _, source := range sources {
+		files, err := source.ListFiles()
+		if err != nil {
+			return err
+		}
+		for _, file := range files {
+			if file.Kind == epochlog.LogFile && file.Epoch >= exclusion.FirstEpoch &&
+				slices.Contains(exclusion.Streams, file.Stream) {
+				logs[file] = source
+			}
+		}
+	}
+	if len(logs) == 0 && exclusion.HasAllLogs {
+		return nil
 	}
 	destination, err := epochlog.Open(d.Disk, d.Path, nil)
 	if err != nil {
 		return err
 	}
 	if pending, err := d.loadExclusion(); err == nil {
-		exclusion.Arrivals.From = min(exclusion.Arrivals.From, pending.Arrivals.From)
-	}
-	files, err := source.ListFiles()
-	if err != nil {
-		return err
-	}
-	files = slices.DeleteFunc(files, func(file epochlog.File) bool {
-		return file.Kind != epochlog.LogFile || file.Epoch < exclusion.FirstEpoch ||
-			!slices.Contains(exclusion.Streams, file.Stream)
-	})
-	if len(files) == 0 && exclusion.HasAllLogs {
-		return nil
-	}
-	for _, file := range files {
-		if err := source.MoveFile(file, destination); err != nil {
-			return err
-		}
+		exclusion.AddArrivals(pending.Arrivals)
 	}
 	data, err := json.Marshal(exclusion)
 	if err != nil {
 		return err
 	}
-	return host.WriteFile(d.Disk, d.getExclusionPath(), data) // This syncs the directory.
+	if err := host.WriteFile(d.Disk, d.getExclusionPath(), data); err != nil {
+		return err
+	}
+	for file, source := range logs {
+		if err := source.MoveFile(file, destination); err != nil {
+			return err
+		}
+	}
+	return host.SyncDirectory(d.Disk, d.Path)
 }

@@ -1,7 +1,6 @@
 package orphan
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -56,9 +55,7 @@ func (d Directory) ResendLogs(
 	if err := s.sendRequest(ctx, &resendRequest{Loss: &exclusion.Arrivals}); err != nil {
 		return err
 	}
-	slices.SortFunc(files, func(a, b epochlog.File) int {
-		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Stream, b.Stream))
-	})
+	slices.SortFunc(files, compareFiles)
 	for _, file := range files {
 		if err := s.sendLog(ctx, store, file); err != nil {
 			return err
