@@ -17,6 +17,4 @@ A directory of an earlier release that stopped before its first registration mus
 
 **Limits.** After a forced recovery, or if no other member remains, a resumed node still judges by its follower alone.
 
-**Open.** `restore_undone_by_replacement_node`: restored nodes without a leader adopt the newer record of a node that has no backup.
-They see the same when only their own disks are old and the cluster has moved on, and must then follow that record. Telling the two
-apart needs a restore command that marks the directories, which was not built. The runbook says to empty such nodes first.
+`restore_undone_by_replacement_node` was [fixed later](undone-restore.md).

@@ -35,6 +35,7 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 		return nil, errors.New("this node's cluster record is damaged")
 	}
 	if request.Node != "" && s.isRecordWithheld.Load() {
+		s.restoreCheck.callerAddress.Store(&request.Address)
 		return nil, errors.New("this node has not yet ruled out a restore of the cluster")
 	}
 	if request.IsCreator {
@@ -48,6 +49,9 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 	response := &discoverResponse{
 		Self: s.config.Self, LatestFormat: model.LatestFormatVersion, Record: s.record.Load(),
 		InstanceID: s.config.Transport.GetClusterID(), moveStatus: s.getMoveStatus(), HasLeader: s.hasLeaderContact(),
+	}
+	if request.Subject != "" {
+		s.answerRestoreCheck(request, response)
 	}
 	if request.IsWaiting {
 		response.Seeds = s.config.Seeds
@@ -65,10 +69,9 @@ func (s *Service) listFounderAddresses() []string {
 	return s.config.Seeds[:min(groupSize, len(s.config.Seeds))]
 }
 
-// runDiscoveryRound asks the founders, the known metadata nodes, the witnesses and a few others for their records.
-// The leader also asks a few members that are down, which thereby learn its address.
-func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
-	record := s.getRecord()
+// listDiscoveryAddresses returns the founders, the known metadata nodes, the witnesses, a few others and extraAddress,
+// unless that is nil. The leader also asks a few members that are down, which thereby learn its address.
+func (s *Service) listDiscoveryAddresses(record *clusterRecord, extraAddress *string) []string {
 	addresses := slices.Concat(s.listFounderAddresses(), listAddresses(record.Members))
 	addresses = append(addresses, listAddresses(s.locateMembers(record.buildState()).listMembers())...)
 	addresses = append(addresses, listAddresses(s.listUncheckedMembers(record))...)
@@ -78,16 +81,22 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 	if s.leader.Load() != nil {
 		addresses = append(addresses, sampleAddresses(listAddresses(slices.DeleteFunc(members, (*Member).isLive)))...)
 	}
-	if address := s.newerRecordAddress.Swap(nil); address != nil {
-		addresses = append(addresses, *address)
+	if extraAddress != nil {
+		addresses = append(addresses, *extraAddress)
 	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// runDiscoveryRound asks listDiscoveryAddresses for their records.
+func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
+	record := s.getRecord()
 	request := &discoverRequest{
 		Node: s.config.Self.Process.Node, Address: s.config.Self.Address,
 		ClusterID: record.Configuration.ClusterID, Version: record.Version, IsCreator: isCreator,
 		moveStatus: s.getMoveStatus(),
 	}
-	slices.Sort(addresses)
-	return callEach(ctx, slices.Compact(addresses), peerCallTimeout,
+	return callEach(ctx, s.listDiscoveryAddresses(record, s.newerRecordAddress.Swap(nil)), peerCallTimeout,
 		func(ctx context.Context, address string) (*discoverResponse, error) {
 			response, err := discoverMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, request)
 			if err == nil {

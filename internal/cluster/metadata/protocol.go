@@ -53,6 +53,9 @@ type discoverRequest struct {
 	// IsCreator is true if the caller creates a cluster unless a response names one.
 	IsCreator bool
 	moveStatus
+	// Subject is the caller of identifyPeers, and WithheldVersion that of its record once it has found an earlier node.
+	Subject         model.NodeID `cbor:",omitempty"`
+	WithheldVersion uint64       `cbor:",omitempty"`
 }
 
 type discoverResponse struct {
@@ -68,6 +71,9 @@ type discoverResponse struct {
 	// Seeds is set for a caller that waits to move, and Announcements for one with a record.
 	Seeds         []string                      `cbor:",omitempty"`
 	Announcements map[model.NodeID]announcement `cbor:",omitempty"`
+	// Registration and IsWithholding are set for a request with a Subject. Registration is nil without a state.
+	Registration  *storedRegistration `cbor:",omitempty"`
+	IsWithholding bool                `cbor:",omitempty"`
 
 	// calledAddress is set by the caller.
 	calledAddress string

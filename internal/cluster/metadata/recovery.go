@@ -127,6 +127,10 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	if s.getMoveStatus().IsWaiting {
 		return fmt.Errorf("%w: this node has moved and cannot join yet: see its log, or use another node", ErrRejected)
 	}
+	if err := s.checkNoLaterNode(); err != nil {
+		return err
+	}
+	s.restoreCheck.isCancelled.Store(true)
 	if s.record.Load() != nil && !s.hasLeaderContact() {
 		s.runDiscoveryRound(ctx, false) // It finds the members that have just moved.
 	}

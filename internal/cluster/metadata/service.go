@@ -52,8 +52,9 @@ type Service struct {
 	creatorRequestCount atomic.Uint64
 	// startLocation is where the data directory had last joined when this process started.
 	startLocation location
-	// isRecordWithheld is true until checkRestoredSeeds has passed, if a restored leader may call this node as a member.
+	// isRecordWithheld is true until checkRestoredSeeds has passed.
 	isRecordWithheld atomic.Bool
+	restoreCheck     restoreCheck
 	// replacedIncarnation is added to location.ReplacedIncarnations at the join. It belongs to followLeader.
 	replacedIncarnation uint64
 	// confirmedVersion belongs to checkUnlistedDirectory.
@@ -119,7 +120,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.record.Store(record)
-	s.isRecordWithheld.Store(len(s.startLocation.ReplacedIncarnations) > 0)
+	s.isRecordWithheld.Store(record != nil)
 	s.loadRefusals()
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {
