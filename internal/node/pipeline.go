@@ -60,20 +60,9 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	})
 	p.batcher = host.NewReadBatcher()
 	n.startComponent("read batcher", p.batcher.Run)
-	catalog, err := n.startRecorder()
-	if err != nil {
+	if err := p.startStreams(); err != nil {
 		return err
 	}
-	if p.streams, err = stream.New(stream.Config{
-		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: catalog,
-		Transport: n.transport, ReadBatcher: p.batcher,
-		CheckCopySpace: p.disk.checkCopySpace, ReleaseLog: catalog.ReleaseLog,
-		MaxCommitDelay: n.MaxCommitDelay, TemplateBudget: n.MemoryBudget / templateMemoryDivisor,
-		Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
-	}); err != nil {
-		return err
-	}
-	n.startComponent("streams", p.streams.Run)
 	if err := n.deleteScratchFiles(); err != nil {
 		return err
 	}
@@ -109,6 +98,25 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	n.startComponent("orphans", n.resendOrphans)
 	n.metadata.SetStatusSource(p.getNodeStatus)
 	n.pipeline.Store(p)
+	return nil
+}
+
+func (p *pipeline) startStreams() error {
+	n := p.node
+	catalog, err := n.startRecorder()
+	if err != nil {
+		return err
+	}
+	if p.streams, err = stream.New(stream.Config{
+		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: catalog,
+		Transport: n.transport, ReadBatcher: p.batcher,
+		CheckCopySpace: p.disk.checkCopySpace, ReleaseLog: catalog.ReleaseLog,
+		MaxCommitDelay: n.MaxCommitDelay, TemplateBudget: n.MemoryBudget / templateMemoryDivisor,
+		Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+	}); err != nil {
+		return err
+	}
+	n.startComponent("streams", p.streams.Run)
 	return nil
 }
 
