@@ -130,6 +130,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [pebble-panics.md](pebble-panics.md) | Pebble panicked after a disk error |
 | [identity-regressions.md](identity-regressions.md) | Regressions and gaps in the fixes for moves, restores and lost nodes |
 | [undone-restore.md](undone-restore.md) | A node without a backup undid a restore |
+| [second-cluster.md](second-cluster.md) | A second cluster ran unnoticed next to the first (partly open) |
 | [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
 | [leader-transfer-on-full-disks.md](leader-transfer-on-full-disks.md) | Leadership transfers used up the space that an expiry had freed |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |

@@ -1,7 +1,7 @@
 # Six open bugs that had no test
 
 **Found by** reviews of the documents, and by the developers of related fixes. Each now reproduces. No fix was built then.
-[second-history.md](second-history.md) has the later fix for nodes that restart.
+[second-history.md](second-history.md) has the later fix for nodes that restart, and [second-cluster.md](second-cluster.md) that for emptied founders.
 
 | Bug | Result | Obstacle | Test |
 |---|---|---|---|

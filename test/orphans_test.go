@@ -152,6 +152,10 @@ func TestLostNodesThatRestartHaveTheirSpansMarked(t *testing.T) {
 
 // restoreCutOffFounders moves the cluster to three other nodes, and runs the founders from backups without them.
 func restoreCutOffFounders(t *testing.T, c *simcluster.Cluster) {
+	restartCutOffFounders(t, c, (*simhost.Machine).RestoreSnapshot)
+}
+
+func restartCutOffFounders(t *testing.T, c *simcluster.Cluster, resetDisk func(*simhost.Machine, simhost.Snapshot)) {
 	founders := c.Machines
 	var backups []simhost.Snapshot
 	for _, founder := range founders {
@@ -167,7 +171,7 @@ func restoreCutOffFounders(t *testing.T, c *simcluster.Cluster) {
 	for index, founder := range founders {
 		c.StopNode(index)
 		founder.Crash()
-		founder.RestoreSnapshot(backups[index])
+		resetDisk(founder, backups[index])
 		c.Hosts[index] = founder.Start()
 	}
 	partitionMachines(c, founders, c.Machines[3:])
@@ -239,6 +243,20 @@ func TestLostNodeResendsTheSpansOfItsPreviousProcess(t *testing.T) {
 		require.ErrorIs(t, errors.Join(<-c.Exits, <-c.Exits), metadata.ErrRemoved)
 		c.RestartNode(0) // It must not resend them again.
 		require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
+
+func TestFoundersOfASecondClusterResendTheirSpans(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		restartCutOffFounders(t, c, func(founder *simhost.Machine, _ simhost.Snapshot) { founder.WipeDisk() })
+		arrival := sendOrphanedSpans(c)
+		c.World.Heal()
+		time.Sleep(time.Minute)
+		require.Len(t, c.Exits, 3)
+		for range 3 {
+			require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+		}
 		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
 }

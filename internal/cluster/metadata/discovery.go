@@ -90,7 +90,7 @@ func (s *Service) listDiscoveryAddresses(record *clusterRecord, extraAddress *st
 
 // runDiscoveryRound asks listDiscoveryAddresses for their records.
 func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
-	record := s.getRecord()
+	record, isLeader := s.getRecord(), s.leader.Load() != nil
 	request := &discoverRequest{
 		Node: s.config.Self.Process.Node, Address: s.config.Self.Address,
 		ClusterID: record.Configuration.ClusterID, Version: record.Version, IsCreator: isCreator,
@@ -101,7 +101,7 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 			response, err := discoverMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, request)
 			if err == nil {
 				s.recordResponse(response, request.ClusterID)
-			} else if transport.IsClusterMismatch(err) && slices.Contains(s.config.Seeds, address) {
+			} else if transport.IsClusterMismatch(err) && (isLeader || slices.Contains(s.config.Seeds, address)) {
 				response, err = identifyMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, &discoverRequest{})
 			}
 			if err == nil {
@@ -125,11 +125,7 @@ func (s *Service) recordResponse(response *discoverResponse, clusterID uint64) {
 	}
 }
 
-// discoverOwnCluster returns the responses to a discovery round that have this node's cluster ID, in any instance.
-func (s *Service) discoverOwnCluster(ctx context.Context) []*discoverResponse {
-	return s.selectOwnCluster(s.runDiscoveryRound(ctx, false))
-}
-
+// selectOwnCluster returns the responses that have this node's cluster ID, in any instance.
 func (s *Service) selectOwnCluster(responses []*discoverResponse) []*discoverResponse {
 	return slices.DeleteFunc(slices.Clone(responses), func(response *discoverResponse) bool {
 		return response.Record == nil || response.Record.Configuration.ClusterID != s.record.Load().Configuration.ClusterID
@@ -281,7 +277,9 @@ func (c *Config) buildConfiguration() (configuration, error) {
 // stops a node that was declared lost before it can form a quorum with other lost nodes.
 func (s *Service) rediscoverCluster(ctx context.Context) error {
 	record := s.record.Load()
-	responses := s.discoverOwnCluster(ctx)
+	responses := s.runDiscoveryRound(ctx, false)
+	s.stopSecondCluster(ctx, responses)
+	responses = s.selectOwnCluster(responses)
 	if !s.followSeeds(responses) {
 		s.checkUnknownAddress(ctx, record)
 	}
@@ -324,6 +322,9 @@ func (s *Service) replaceRecord(record *clusterRecord) {
 // maintainRecord keeps the record current until ctx ends or shows that this node was removed.
 func (s *Service) maintainRecord(ctx context.Context) error {
 	for host.Sleep(ctx, rediscoveryInterval) == nil {
+		if err := s.secondClusterError.Load(); err != nil {
+			return err
+		}
 		state := s.GetState()
 		if state.Version > s.record.Load().Version {
 			s.replaceRecord(newClusterRecord(state))

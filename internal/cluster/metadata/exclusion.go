@@ -51,6 +51,9 @@ func (s *Service) GetInstance() Instance {
 
 // GetExcludingInstance returns the cluster that has made Run end. Its State is nil if Run had another cause.
 func (s *Service) GetExcludingInstance() Instance {
+	if first := s.secondClusterError.Load(); first != nil {
+		return Instance{first.InstanceID, first.Record.buildState()}
+	}
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
 	return Instance{s.config.Transport.GetClusterID(), s.history.excluding}
@@ -119,7 +122,7 @@ func (s *Service) GetExclusion() *Exclusion {
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
 	h := &s.history
-	if h.registered == nil || h.excluding == nil {
+	if h.registered == nil || h.excluding == nil || s.secondClusterError.Load() != nil {
 		return nil
 	}
 	from := h.findSharedEnd(s.config.Self.getReplica())

@@ -235,6 +235,7 @@ func listAddresses(members []*Member) []string {
 
 func (s *Service) registerHandlers() {
 	discoverMethod.Handle(s.config.Transport, s.handleDiscover)
+	stopSecondClusterMethod.Handle(s.config.Transport, s.handleStopSecondCluster)
 	pingMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*pingResponse, error) {
 		return &pingResponse{
 			Process: s.config.Self.Process, Version: s.GetState().Version, Counters: s.getNodeStatus().Counters,

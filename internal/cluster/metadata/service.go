@@ -55,6 +55,8 @@ type Service struct {
 	// isRecordWithheld is true until checkRestoredSeeds has passed.
 	isRecordWithheld atomic.Bool
 	restoreCheck     restoreCheck
+	// secondClusterError ends Run once it is set.
+	secondClusterError atomic.Pointer[secondClusterError]
 	// replacedIncarnation is added to location.ReplacedIncarnations at the join. It belongs to followLeader.
 	replacedIncarnation uint64
 	// confirmedVersion belongs to checkUnlistedDirectory.

@@ -82,8 +82,16 @@ func (h *WriterHistory) RecordState(cluster Instance, writer model.Process) (isC
 // remaining log. Exclusion.Arrivals is empty if none of the streams has had a request.
 func (h *WriterHistory) FindExclusion(cluster Instance, logEnds map[model.StreamID]model.Epoch) *Exclusion {
 	state := cluster.State
-	if h.ClusterID != state.ClusterID || h.InstanceID != cluster.ID {
+	if len(h.Streams) == 0 {
 		return nil
+	}
+	if h.ClusterID != state.ClusterID {
+		return h.buildExclusion(cluster, logEnds, state.Settings.Origin, func(*WrittenStream, model.Time) bool {
+			return true
+		})
+	}
+	if h.InstanceID != cluster.ID {
+		return nil // The requests of a drill do not belong to the original cluster.
 	}
 	commonEnd := findCommonEnd(h.Terms, state.Terms)
 	hasCommonTerm := slices.ContainsFunc(h.Terms, func(term Term) bool { return slices.Contains(state.Terms, term) })
