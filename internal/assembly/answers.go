@@ -63,6 +63,10 @@ type answerWriter struct {
 	data      []byte
 	// next is the continuation of the current answer, or nil.
 	next *Continuation
+	// answerStart is the offset of the current answer in data.
+	answerStart int
+	// isInterrupted is true if the current page has room, and its query can continue from next.
+	isInterrupted bool
 }
 
 func (w *answerWriter) writeBytes(data []byte) { w.data = bufferpool.Append(w.data, data) }

@@ -107,7 +107,10 @@ func (e *engine) scanIncomingLinks(
 
 // writeIncomingLinks writes one page of links that arrived in w.timeRange, a part of [retainedFrom, getReadTo).
 func (e *engine) writeIncomingLinks(w *answerWriter, query LinkQuery) (err error) {
-	end := len(w.data) + w.pageSize*incomingLinkSize
+	end := w.answerStart + w.pageSize*incomingLinkSize
+	if w.isInterrupted {
+		query.Next = *w.next
+	}
 	w.next, err = e.scanIncomingLinks(w.blocks, query, w.timeRange, func(entry record) bool {
 		if len(w.data) == end {
 			return false
@@ -116,6 +119,7 @@ func (e *engine) writeIncomingLinks(w *answerWriter, query LinkQuery) (err error
 		w.writeTime(entry.Time)
 		return true
 	})
+	w.isInterrupted = w.next != nil && len(w.data) < end
 	return err
 }
 

@@ -47,6 +47,17 @@ func TestLinksBehindThoseOfAHubAreFoundOnALaterPage(t *testing.T) {
 		}
 	}
 
+	// Within one call, a handler reads both pages.
+	handler := lookupHandler[LinkQuery]{
+		Service: new(Service), checkRange: func(*engine, model.TimeRange) error { return nil },
+		writeAnswer: (*engine).writeIncomingLinks,
+	}
+	answer := &answerWriter{timeRange: arrivals, pageSize: 10}
+	require.NoError(t, handler.answerQuery(t.Context(), &partition{engine: e}, answer, LinkQuery{Target: target}))
+	page, err := decodeLinkPage(answer.data[lengthSize:], answer.next)
+	require.NoError(t, err)
+	require.Equal(t, LinkPage{Links: expected}, page)
+
 	// Once the window is released, only the first link has its start.
 	e.retainedFrom = arrivals.From
 	w := &answerWriter{timeRange: arrivals}

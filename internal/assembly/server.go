@@ -107,7 +107,7 @@ func (h lookupHandler[Query]) answerQueries(
 		if !isAssigned {
 			break
 		}
-		if err := h.answerQuery(partitions[index], w, query); err != nil {
+		if err := h.answerQuery(ctx, partitions[index], w, query); err != nil {
 			if response.IsReleased = errors.Is(err, ErrReleased); !response.IsReleased && !errors.Is(err, errBehind) {
 				h.mutex.Lock()
 				h.failPartition(partitions[index], err)
@@ -129,8 +129,27 @@ func (h lookupHandler[Query]) answerQueries(
 	return response
 }
 
-// answerQuery appends the length and the content of one answer to w, or nothing if it fails.
-func (h lookupHandler[Query]) answerQuery(p *partition, w *answerWriter, query Query) error {
+// answerQuery appends the length and the content of one answer to w, or nothing if it fails. Until ctx ends, it
+// continues an interrupted page itself, so that the links of other targets cost the client no round trips.
+func (h lookupHandler[Query]) answerQuery(ctx context.Context, p *partition, w *answerWriter, query Query) error {
+	start := len(w.data)
+	w.writeLength(0)
+	w.answerStart, w.isInterrupted = len(w.data), false
+	err := h.extendAnswer(p, w, query)
+	for err == nil && w.isInterrupted && ctx.Err() == nil {
+		h.config.Gate.YieldToRequests()
+		err = h.extendAnswer(p, w, query)
+	}
+	if err != nil {
+		w.data = w.data[:start]
+		return err
+	}
+	binary.LittleEndian.PutUint32(w.data[start:], uint32(len(w.data)-w.answerStart))
+	return nil
+}
+
+// extendAnswer calls writeAnswer under the engine's lock.
+func (h lookupHandler[Query]) extendAnswer(p *partition, w *answerWriter, query Query) error {
 	p.engineMutex.RLock()
 	defer p.engineMutex.RUnlock()
 	if p.engine.unrestored != (model.TimeRange{}) {
@@ -139,12 +158,5 @@ func (h lookupHandler[Query]) answerQuery(p *partition, w *answerWriter, query Q
 	if err := h.checkRange(p.engine, w.timeRange); err != nil {
 		return err
 	}
-	start := len(w.data)
-	w.writeLength(0)
-	if err := h.writeAnswer(p.engine, w, query); err != nil {
-		w.data = w.data[:start]
-		return err
-	}
-	binary.LittleEndian.PutUint32(w.data[start:], uint32(len(w.data)-start-lengthSize))
-	return nil
+	return h.writeAnswer(p.engine, w, query)
 }

@@ -184,10 +184,5 @@ func TestNodeThatWasFullDoesNotExit(t *testing.T) {
 // The seed has groups of 129 traces, many second windows, a slow network and small limits.
 func TestGroupsWithSecondWindowsAreSealedOnASlowNetwork(t *testing.T) {
 	t.Parallel()
-	var failure error
-	if result := runSeed(t.Context(), buildSimulator(t), 370); result.failure != "" {
-		require.Regexp(t, `^verifier: 1 violations of P2:\n.* is not sealed\nexit`, result.failure)
-		failure = errors.New(result.failure)
-	}
-	knownissues.ExpectFailure(t, failure)
+	require.Empty(t, runSeed(t.Context(), buildSimulator(t), 370).failure)
 }

@@ -48,9 +48,8 @@ func (l *linkWorker) lookupNeighbors(
 	}
 	var lookups errgroup.Group
 	var table windowTable
-	var pages []assembly.LinkPage
 	lookups.Go(func() (err error) { table, err = l.lookupWindows(ctx, missing, reach); return err })
-	lookups.Go(func() (err error) { pages, err = l.listIncomingLinks(ctx, queries, arrivals); return err })
+	pages := l.requestIncomingLinks(ctx, &lookups, queries, arrivals)
 	if err := lookups.Wait(); err != nil {
 		return nil, err
 	}
@@ -82,10 +81,11 @@ func (c *lookupCache) listLinkedIDs(id model.TraceID, limit int) (ids []model.Tr
 	return ids
 }
 
-// listIncomingLinks returns a page for each of queries. Those that it must read have about getEdgeLimit links in all.
-func (l *linkWorker) listIncomingLinks(
-	ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange,
-) ([]assembly.LinkPage, error) {
+// requestIncomingLinks returns a page for each of queries, which is valid once lookups has succeeded. Those that it
+// must read have about getEdgeLimit links in all.
+func (l *linkWorker) requestIncomingLinks(
+	ctx context.Context, lookups *errgroup.Group, queries []assembly.LinkQuery, arrivals model.TimeRange,
+) []assembly.LinkPage {
 	pages := make([]assembly.LinkPage, len(queries))
 	var missing []assembly.LinkQuery
 	var indexes []int
@@ -97,12 +97,14 @@ func (l *linkWorker) listIncomingLinks(
 			missing, indexes = append(missing, query), append(indexes, index)
 		}
 	}
-	if len(missing) == 0 {
-		return pages, nil
+	if len(missing) > 0 {
+		lookups.Go(func() error {
+			results, err := l.config.Index.ListIncomingLinks(ctx, missing, arrivals, l.getEdgeLimit()/len(missing)+1)
+			for offset, page := range results {
+				pages[indexes[offset]] = page
+			}
+			return err
+		})
 	}
-	results, err := l.config.Index.ListIncomingLinks(ctx, missing, arrivals, l.getEdgeLimit()/len(missing)+1)
-	for offset, page := range results {
-		pages[indexes[offset]] = page
-	}
-	return pages, err
+	return pages
 }

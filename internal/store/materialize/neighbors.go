@@ -1,8 +1,11 @@
 package materialize
 
 import (
+	"cmp"
 	"context"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/platform/model"
@@ -154,19 +157,29 @@ func (t *traversal) admitTargets(ctx context.Context, current *level, edges []ed
 }
 
 // followIncoming adds the traces with a link to one of current's traces that arrived at or after from.
-// It stops reading the links to a trace when none of its groups can take them now.
-func (t *traversal) followIncoming(ctx context.Context, current *level, from model.Time) error {
+// It stops reading the links to a trace when none of its groups can take them now. Unless it is nil,
+// followFirst runs before it adds any trace, during the round trip for the first pages.
+func (t *traversal) followIncoming(
+	ctx context.Context, current *level, from model.Time, followFirst func(context.Context, *level) error,
+) (err error) {
 	arrivals, isAvailable := t.clampRange(model.TimeRange{From: from, To: t.getReadTo()})
 	nodes, queries := slices.Clone(current.nodes), make([]assembly.LinkQuery, 0, len(current.nodes))
 	for _, n := range nodes {
 		queries = append(queries, assembly.LinkQuery{Target: n.trace.ID})
 	}
-	for isAvailable && len(nodes) > 0 {
-		pages, err := t.listIncomingLinks(ctx, queries, arrivals)
-		if err == nil {
-			err = t.admitSources(ctx, current, nodes, pages)
+	for ; len(nodes) > 0; followFirst = nil {
+		var lookups errgroup.Group
+		var pages []assembly.LinkPage
+		if isAvailable {
+			pages = t.requestIncomingLinks(ctx, &lookups, queries, arrivals)
 		}
-		if err != nil {
+		if followFirst != nil {
+			err = followFirst(ctx, current)
+		}
+		if err = cmp.Or(err, lookups.Wait()); err != nil || !isAvailable {
+			return err
+		}
+		if err = t.admitSources(ctx, current, nodes, pages); err != nil {
 			return err
 		}
 		unfinished := nodes[:0]

@@ -176,9 +176,9 @@ func (t *traversal) runAction(
 	case action == registry.AddMember:
 		return t.addNodes(ctx, current)
 	case action == registry.FollowIncoming:
-		return t.followIncoming(ctx, current, from)
+		return t.followIncoming(ctx, current, from, nil)
 	case action == registry.FollowAllIncoming:
-		return t.followIncoming(ctx, current, t.getReach(current).From)
+		return t.followIncoming(ctx, current, t.getReach(current).From, nil)
 	default:
 		return t.followLinks(ctx, current)
 	}
@@ -222,8 +222,5 @@ func (t *traversal) followLinks(ctx context.Context, current *level) error {
 	if err := t.followProvisionalEdges(ctx, current); err != nil {
 		return err
 	}
-	if err := t.followOutgoing(ctx, current); err != nil {
-		return err
-	}
-	return t.followIncoming(ctx, current, t.getReach(current).From)
+	return t.followIncoming(ctx, current, t.getReach(current).From, t.followOutgoing)
 }
