@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,13 +20,29 @@ const maxUnreservedCount = 4096
 
 // storeSummary combines the summaries of all shards.
 type storeSummary struct {
-	// cursor and completeCursor are the lowest of the shards' values, and expiredBefore the highest.
-	cursor, completeCursor, expiredBefore model.Time
-	// finishedTo is cursor without the links that wait.
+	// completeCursor is the lowest of the shards' values, and expiredBefore the highest.
+	completeCursor, expiredBefore model.Time
+	// finishedTo is the lowest Progress.Cursor, which pending links do not hold.
 	finishedTo model.Time
-	totals     registry.Totals
+	// A bucket that ends at or before sealedTo is sealed, unless its start is in unsealedStarts.
+	sealedTo       model.Time
+	unsealedStarts []model.Time
+	totals         registry.Totals
 	// buckets omits the buckets without content.
 	buckets map[model.Time]registry.BucketSummary
+}
+
+// isSealed reports whether all buckets of times are sealed. times is aligned to buckets.
+func (s *storeSummary) isSealed(times model.TimeRange) bool {
+	return times.To <= s.sealedTo && !slices.ContainsFunc(s.unsealedStarts, times.Contains)
+}
+
+// hasSealedBucket is isSealed for any bucket of times.
+func (s *storeSummary) hasSealedBucket(times model.TimeRange, settings model.Settings) bool {
+	for slices.Contains(s.unsealedStarts, times.From) {
+		times.From = times.From.Add(settings.Bucket)
+	}
+	return times.From < times.To && s.isSealed(settings.GetBucket(times.From))
 }
 
 // readSummary returns the state of the store with the buckets that start in starts.
@@ -35,7 +52,8 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 	}
 	var mutex sync.Mutex
 	summary := &storeSummary{
-		cursor: maxTime, completeCursor: maxTime, finishedTo: maxTime, buckets: map[model.Time]registry.BucketSummary{},
+		completeCursor: maxTime, finishedTo: maxTime, sealedTo: maxTime,
+		buckets: map[model.Time]registry.BucketSummary{},
 	}
 	return summary, r.runOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
 		part, err := r.Registry.GetSummary(ctx, shard, starts)
@@ -44,7 +62,9 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		summary.cursor = min(summary.cursor, part.GetSealedTo())
+		sealedTo, exceptions := part.GetSealedRange()
+		summary.sealedTo = min(summary.sealedTo, sealedTo)
+		summary.unsealedStarts = append(summary.unsealedStarts, exceptions...)
 		summary.finishedTo = min(summary.finishedTo, part.Progress.Cursor)
 		summary.completeCursor = min(summary.completeCursor, part.Progress.CompleteCursor)
 		summary.expiredBefore = max(summary.expiredBefore, part.ExpiredBefore)
@@ -154,7 +174,7 @@ func (r *reader) visitBuckets(ctx context.Context, starts model.TimeRange, visit
 		}
 		end, totals := start.Add(length), summary.buckets[start].Totals
 		state := api.BucketOpen
-		if end <= summary.cursor {
+		if summary.isSealed(model.TimeRange{From: start, To: end}) {
 			state = api.BucketSealed
 		} else if end < retained.To {
 			state = api.BucketClosing

@@ -30,9 +30,12 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 		return nil, err
 	}
 	settings, retained := r.state.Settings, r.getRetainedRange(summary)
-	sealedEnd := settings.GetBucket(summary.cursor).From
 	end := r.parameters.getTime("to", retained.To)
-	defaultStart := min(max(min(sealedEnd, end)-1, retained.From), end)
+	lastSealed := min(settings.GetBucket(summary.sealedTo).From, end) - 1
+	for slices.Contains(summary.unsealedStarts, settings.GetBucket(lastSealed).From) {
+		lastSealed = lastSealed.Add(-settings.Bucket)
+	}
+	defaultStart := min(max(lastSealed, retained.From), end)
 	current := r.parameters.getBucketRange("", model.TimeRange{From: defaultStart, To: end}, settings)
 	current = r.clampToRetained(current, summary)
 	baseline := r.parameters.getBucketRange("baseline_",
@@ -44,9 +47,10 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 	}
 	changes := &api.Changes{
 		From: current.From.UTC(), To: current.To.UTC(), BaselineFrom: baseline.From.UTC(), BaselineTo: baseline.To.UTC(),
-		IsFinal: max(current.To, baseline.To) <= sealedEnd,
+		IsFinal: summary.isSealed(current) && summary.isSealed(baseline),
 		// A flow that is absent from unsealed buckets may only be undecided, or due later in the bucket.
-		HasSealedBucket: max(current.From, retained.From) < min(current.To, sealedEnd),
+		HasSealedBucket: summary.hasSealedBucket(
+			model.TimeRange{From: max(current.From, retained.From), To: current.To}, settings),
 		HasIdentityChanged: slices.ContainsFunc(r.state.Identity, func(rules *model.IdentityRules) bool {
 			return rules.From >= max(baseline.To, 1) && rules.From < current.To
 		}),

@@ -40,7 +40,7 @@ func (c *Cluster) WaitForNextBucket() time.Time {
 	return start
 }
 
-// WaitUntilSealed waits until the bucket that contains arrival is sealed, and returns it.
+// WaitUntilSealed waits until the bucket that contains arrival and all earlier ones are sealed, and returns it.
 func (c *Cluster) WaitUntilSealed(arrival time.Time) api.Bucket {
 	c.t.Helper()
 	start := c.GetBucketStart(arrival)
@@ -51,7 +51,10 @@ func (c *Cluster) WaitUntilSealed(arrival time.Time) api.Bucket {
 			return err
 		}
 		for _, sealed = range buckets {
-			if sealed.Start.Equal(start) && sealed.State == api.BucketSealed {
+			if sealed.State != api.BucketSealed {
+				break
+			}
+			if sealed.Start.Equal(start) {
 				return nil
 			}
 		}
@@ -77,8 +80,8 @@ func (c *Cluster) ReadRecords(arrival time.Time) []*api.Record {
 	return records
 }
 
-// ReadSealedRecords waits until the bucket of lastArrival is sealed, and returns the records of
-// every bucket from that of firstArrival to it.
+// ReadSealedRecords waits until every bucket from that of firstArrival to that of lastArrival is sealed, and returns
+// their records.
 func (c *Cluster) ReadSealedRecords(firstArrival, lastArrival time.Time) []*api.Record {
 	c.t.Helper()
 	c.WaitUntilSealed(lastArrival)

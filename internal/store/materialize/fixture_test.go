@@ -109,6 +109,24 @@ func (f *fixture) getSealedTo() model.Time {
 	return min(f.GetSummary(0).GetSealedTo(), f.GetSummary(1).GetSealedTo())
 }
 
+// isSealed reports whether the bucket that begins at start is sealed.
+func (f *fixture) isSealed(start model.Time) bool {
+	for shard := range model.Shard(registrytest.ShardCount) {
+		if end, exceptions := f.GetSummary(shard).GetSealedRange(); end < start+bucket || slices.Contains(exceptions, start) {
+			return false
+		}
+	}
+	return true
+}
+
+// reportUntilDeadline reports in real time, until the deadline of the bucket that begins at start.
+func (f *fixture) reportUntilDeadline(start model.Time) {
+	for f.reported < (start + bucket).Add(2*time.Minute) {
+		f.reportInterval()
+		time.Sleep(interval.Sub(0))
+	}
+}
+
 func (f *fixture) waitUntilIdle() {
 	// The link cursor stops only at every fourth interval of a bucket.
 	expected := f.reported - f.reported%bucket%(4*interval)

@@ -5,45 +5,51 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
 )
 
 func TestLinkMeansOnlyANearerWindowThatOpensAfterTheWait(t *testing.T) {
-	var failure error
+	// The source's bucket ends at 65 s.
+	knownissues.ExpectFailure(t, checkOnlyNearerWindowJoins(t, 60_000, 114_000, 100_000))
+}
+
+func TestLinkMeansOnlyANearerWindowThatOpensAfterTheDeadline(t *testing.T) {
+	// The source's bucket must be sealed at 265 s.
+	knownissues.ExpectFailure(t, checkOnlyNearerWindowJoins(t, 140_000, 266_000, 150_000))
+}
+
+// checkOnlyNearerWindowJoins links a source to an ID that has windows at the origin and at nearerOffset.
+func checkOnlyNearerWindowJoins(t *testing.T, sourceOffset, nearerOffset, lookback model.Time) (failure error) {
 	synctest.Test(t, func(t *testing.T) {
-		// The source's bucket ends at 65 s.
-		earlier, source, nearer := newTrace(0, 0, 1), newTrace(1, 60_000, 3, 0), newTrace(0, 114_000, 2)
+		earlier, source, nearer := newTrace(0, 0, 1), newTrace(1, sourceOffset, 3, 0), newTrace(0, nearerOffset, 2)
 		p := newPipeline(1, []*trace{earlier, source, nearer})
-		p.lookback = 100_000
+		p.lookback = lookback
 		f := startFixture(t, 1, p)
-		f.runUntil(114_000 + bucket)
+		f.runUntil(nearerOffset + bucket)
 		members := f.readGroups()[source.TraceKey].Members
 		require.Contains(t, members, nearer.TraceKey)
 		if slices.Contains(members, earlier.TraceKey) {
 			failure = fmt.Errorf("the group also has the window at %s", earlier.Start)
 		}
 	})
-	knownissues.ExpectFailure(t, failure)
+	return failure
 }
 
-func TestLargeTraceDelaysNoLaterBucket(t *testing.T) {
+func TestLargeLinkedTraceDelaysNoLaterBucket(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
-		large := newLargeTrace(newTrace(1, 0, 2))
-		p := newPipeline(1, []*trace{large, newTrace(2, bucket, 4)})
+		large := newLargeTrace(newTrace(1, 0, 0))
+		p := newPipeline(1, []*trace{large, newTrace(3, 1, 2, 1), newTrace(2, bucket, 4)})
 		p.traceSize, p.blockedID = 1<<30, large.ID
 		f := startFixture(t, 1, p)
-		for f.reported < (origin + 2*bucket).Add(2*time.Minute) {
-			f.reportInterval()
-			time.Sleep(interval.Sub(0))
-		}
-		require.EqualValues(t, 1, f.getTotals().CompleteCount)
-		if sealedTo := f.getSealedTo(); sealedTo < origin+2*bucket {
-			failure = fmt.Errorf("at the deadline of the second bucket, sealing has reached %s", sealedTo)
+		f.reportUntilDeadline(origin + bucket)
+		require.EqualValues(t, 2, f.getTotals().CompleteCount)
+		if !f.isSealed(origin + bucket) {
+			failure = fmt.Errorf("at the deadline of the second bucket, sealing has reached %s", f.getSealedTo())
 		}
 	})
 	knownissues.ExpectFailure(t, failure)

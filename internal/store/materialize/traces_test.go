@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
 )
 
 func newLargeTrace(t *trace) *trace {
@@ -110,5 +111,42 @@ func TestLargeTraceWaitsForTheMetadataOfItsWindow(t *testing.T) {
 		f.EditState(func(state *metadata.State) { state.Frontier = frontier })
 		f.RestartReplicas()
 		f.WaitUntil("the trace is stored", func() bool { return f.getTotals().CompleteCount == 1 })
+	})
+}
+
+func TestLargeTraceDelaysNoLaterBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		large, target := newLargeTrace(newTrace(1, 0, 2, 3)), newTrace(3, 1, 0)
+		p := newPipeline(1, []*trace{large, target, newTrace(2, bucket, 4), newLargeTrace(newTrace(4, 2*bucket, 6))})
+		p.traceSize, p.blockedID = 1<<30, large.ID
+		f := startFixture(t, 1, p)
+		f.reportUntilDeadline(origin + bucket)
+		require.EqualValues(t, 1, f.getTotals().CompleteCount)
+		for range 2 {
+			for index, expected := range []bool{false, true, false, true} {
+				require.Equal(t, expected, f.isSealed(origin+model.Time(index)*bucket), "bucket %d", index)
+			}
+			f.RestartReplicas()
+		}
+
+		for close(p.unblocked); !f.isSealed(origin); time.Sleep(time.Millisecond) {
+			require.True(t, f.isSealed(origin+bucket), "a bucket stays sealed")
+		}
+		require.Equal(t, listKeys(large, target), f.readGroups()[large.TraceKey].Members)
+		f.waitUntilIdle()
+		require.Empty(t, f.GetSummary(0).LargeBuckets)
+	})
+}
+
+func TestLargeTraceAddsNoStateAtFormatVersion4(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPipeline(1, []*trace{newLargeTrace(newTrace(1, 0, 2))})
+		p.traceSize, p.blockedID = 1<<30, makeID(1)
+		f := startFixture(t, 1, p)
+		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
+		f.reportInterval()
+		f.WaitUntil("the claim is deferred", func() bool { return f.GetSummary(0).Progress.CompleteCursor == f.reported })
+		require.Empty(t, f.GetSummary(0).LargeBuckets)
+		require.Zero(t, f.GetSummary(0).OthersSealedTo)
 	})
 }

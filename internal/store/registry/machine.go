@@ -85,6 +85,7 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	case exportProgressCommand:
 		result = applyBody(m, body, m.recordExportProgress)
 	}
+	m.advanceSealing()
 	return result, m.err
 }
 

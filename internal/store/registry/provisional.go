@@ -48,7 +48,7 @@ type ProvisionalUpdate struct {
 	Anchor model.Time `cbor:",omitempty"`
 }
 
-// GetSealedTo returns the time at or before which a bucket must end to be sealed in this shard.
+// GetSealedTo returns a time up to which every bucket is sealed in this shard. See also GetSealedRange.
 func (s *ShardState) GetSealedTo() model.Time {
 	if s.ProvisionalFrom == 0 {
 		return s.Progress.Cursor

@@ -192,6 +192,10 @@ type ShardState struct {
 	ProvisionalFrom model.Time `cbor:",omitempty"`
 	// ProvisionalAnchor is the highest anchor with which a provisional group has taken a member.
 	ProvisionalAnchor model.Time `cbor:",omitempty"`
+	// LargeBuckets has the starts of the unsealed buckets that have had a task in LargeClaims, in ascending order. Its
+	// array is never modified. The other buckets are sealed if they end at or before OthersSealedTo.
+	LargeBuckets   []model.Time `cbor:",omitempty"`
+	OthersSealedTo model.Time   `cbor:",omitempty"`
 	// SegmentVersion counts the changes of the tables' lists of segments.
 	SegmentVersion uint64 `cbor:",omitempty"`
 	// UnfinishedSegment is the ID of the output of a merge that has written only some of its rows.

@@ -116,14 +116,19 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 	for _, bucket := range body.LossyBuckets {
 		m.editBucket(bucket).MayHaveLostSpans = true
 	}
-	for _, task := range body.Claims {
-		m.enqueueTasks(task)
-	}
+	m.enqueueClaims(body.Claims)
 	m.deleteTasks(body.Finished)
 	if body.Links != nil {
 		m.deleteProvisionalGroups()
 	}
 	return commandResult{}
+}
+
+func (m *machine) enqueueClaims(claims []Task) {
+	for _, task := range claims {
+		m.enqueueTasks(task)
+	}
+	m.addLargeBuckets(claims)
 }
 
 func (m *machine) putRows(data []byte) {
