@@ -42,4 +42,4 @@ Test: `TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing`.
 In `agent_drops_backlog_below_fixed_limit`, a service below its fixed limit lost up to 163 of 400 flows after an outage of 45 s, because
 the agent drains its queue above the limit. A node has three answers to such a request. Accepting it breaks the limit. A retryable refusal
 blocks the host's other services, and fills their queue if the service stays above its limit, which was the worse bug. So it still rejects.
-A fix needs a queue for each service in the agent, or a limit by the spans' own times, which summaries do not carry. Neither was tried.
+A fix needs a queue for each service in the agent, or a limit by the spans' own times, which summaries do not carry. [The second was built later](agent-backlog.md).

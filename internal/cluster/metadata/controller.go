@@ -50,6 +50,10 @@ type controller struct {
 	quotas quota.Policy
 	// hasUsage is true once every live member has reported its usage.
 	hasUsage bool
+	// deliveries sums the reports since the last step of quotas.
+	deliveries quota.Deliveries
+	// previousLeaderEnd is the State.Time of the previous leader's last commit.
+	previousLeaderEnd model.Time
 
 	// detectsFailuresFrom is the time before which a missing heartbeat marks no member down.
 	detectsFailuresFrom time.Duration
@@ -73,6 +77,8 @@ type observedNode struct {
 	rejections       RejectionPeriods
 	accountedEnd     model.Time
 	oldestCommitWait model.Time
+	// usageEnd is the highest quota.Report.EndTime.
+	usageEnd model.Time
 	// round is the highest heartbeatRequest.Round.
 	round uint64
 	// latestFormat is the format version that the process has announced, or zero.
@@ -181,6 +187,7 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	node.status, node.detours, node.unreachablePeers = request.Status, request.Detours, request.UnreachablePeers
 	node.latestFormat = request.LatestFormat
 	node.addRefusals(request)
+	c.addDeliveries(node, request.Status.Usage)
 	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {
 		return cmp.Compare(a.Partition, b.Partition)
 	})

@@ -154,6 +154,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	l.withheld.restoreTo(next)
 	if isFirstCommit := l.leader.Load() != l; isFirstCommit {
 		l.getRecord().restoreExpiry(next)
+		l.controller.previousLeaderEnd = base.Time // No heartbeat reaches l before its first commit.
 	}
 	next.advanceTime(now, l.getMonotonicTime())
 	assumeOutage(base, next)

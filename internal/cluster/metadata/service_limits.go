@@ -56,6 +56,20 @@ func (s *State) ListLimitedServices() []string {
 	})
 }
 
+// addDeliveries counts each report of node once, however many heartbeats have it.
+func (c *controller) addDeliveries(node *observedNode, report *quota.Report) {
+	if report == nil || report.EndTime <= node.usageEnd {
+		return
+	}
+	for name, delivery := range report.Deliveries {
+		if report.EndTime <= c.previousLeaderEnd { // That leader has counted the report.
+			delivery.SpanCount = 0
+		}
+		c.deliveries.Add(name, delivery)
+	}
+	node.usageEnd = report.EndTime
+}
+
 // updateServiceLimits waits for format 4, because a replica of format 3 drops State.ServiceLimits.
 func (c *controller) updateServiceLimits(state *State) {
 	if !state.AllowsFormat(model.FormatVersion4) {
@@ -72,7 +86,7 @@ func (c *controller) updateServiceLimits(state *State) {
 			report.Add(node.status.Usage)
 		}
 	}
-	c.hasUsage = true
+	c.hasUsage, report.Deliveries, c.deliveries = true, c.deliveries, nil
 	previous := maps.Clone(state.ServiceLimits)
 	state.ServiceHistory = c.quotas.UpdateLimits(quota.Input{
 		Time: state.Time, Settings: state.Settings, Retention: state.Limits.Retention, Cursor: state.Cursor,

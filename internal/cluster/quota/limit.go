@@ -3,6 +3,7 @@ package quota
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"flowdedup/internal/platform/model"
 )
@@ -67,6 +68,11 @@ type Limit struct {
 	SpansPerSecond float64 `cbor:",omitempty"`
 	// ExcessSpanCount is the number of accepted spans that SpansPerSecond has yet to pay off.
 	ExcessSpanCount float64 `cbor:",omitempty"`
+	// UnusedSpanCount is the number of further spans that SpansPerSecond has allowed. Both counts are as of CountedAt.
+	UnusedSpanCount float64    `cbor:",omitempty"`
+	CountedAt       model.Time `cbor:",omitempty"`
+	// BacklogTime is the longest time from the end of a span until it was counted, since the service last had no excess.
+	BacklogTime time.Duration `cbor:",omitempty"`
 
 	// These fields belong to an Automatic limit. Its cause is present while the cause's signal reaches Threshold.
 	Resource  Resource `cbor:",omitempty"`
@@ -76,6 +82,9 @@ type Limit struct {
 
 // IsActive reports whether l exists and rejects spans.
 func (l *Limit) IsActive() bool { return l != nil && l.AdmittedShare < 1 }
+
+// HasFixedRate reports whether l exists and is a Fixed limit above zero.
+func (l *Limit) HasFixedRate() bool { return l != nil && l.Mode == Fixed && l.SpansPerSecond > 0 }
 
 func (l *Limit) isAutomatic() bool { return l != nil && l.Mode == Automatic }
 

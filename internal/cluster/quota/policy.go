@@ -12,8 +12,6 @@ import (
 const (
 	// retestTime is the age at which a limit ends if its resource is no longer short. It bounds the harm of a wrong one.
 	retestTime = 10 * time.Minute
-	// maxBurstTime is how far a service may be ahead of a fixed limit. It exceeds two periods of its share.
-	maxBurstTime = 8 * time.Second
 	// minGrowthShare is the part of the cluster's growth that makes one service its cause.
 	minGrowthShare = 1.0 / 3
 	// maxTrackedServices bounds the services that a Policy remembers.
@@ -71,7 +69,10 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 			}
 		case limit.Mode != Automatic:
 			if history.durableHistory = (durableHistory{Baseline: history.Baseline}); limit.Mode == Fixed {
-				limits[name] = adaptFixedLimit(limit, history, elapsed)
+				if elapsed == 0 { // This is a new leader's first step.
+					history.recent = history.latest
+				}
+				limits[name] = adaptFixedLimit(limit, history.recent[Spans], input.Report.Deliveries[name], input.Time)
 			}
 		case p.hasEnded(input, limit, history, buckets):
 			delete(limits, name)
@@ -227,28 +228,6 @@ func (p *Policy) canRetest(input Input, limit *Limit, history *serviceHistory, b
 	return !p.isShort(input, limit.Resource) && !slices.ContainsFunc(buckets[:], func(bucket leakyBucket) bool {
 		return bucket.resource == limit.Resource && history.recent[bucket.measure] > bucket.rate
 	})
-}
-
-// adaptFixedLimit sets the share from the offered rate, unless that would change it by less than a tenth. Bursts and
-// clients that wait while they are refused exceed that share, so it is zero while the accepted spans are too far ahead.
-func adaptFixedLimit(limit *Limit, history *serviceHistory, elapsed time.Duration) *Limit {
-	if elapsed == 0 { // This is a new leader's first step. Each report covers about a second.
-		history.recent, elapsed = history.latest, time.Second
-	}
-	adapted, rate, share := *limit, limit.SpansPerSecond, 1.0
-	adapted.ExcessSpanCount = max(limit.ExcessSpanCount+(history.latest[AcceptedSpans]-rate)*elapsed.Seconds(), 0)
-	if rate == 0 || adapted.ExcessSpanCount > rate*maxBurstTime.Seconds() {
-		share = 0
-	} else if offeredRate := history.recent[Spans]; offeredRate > rate {
-		share = rate / offeredRate
-	}
-	if (share == 1) != (limit.AdmittedShare == 1) || math.Abs(share-limit.AdmittedShare) > share/10 {
-		adapted.AdmittedShare = share
-	}
-	if adapted == *limit {
-		return limit
-	}
-	return &adapted
 }
 
 func countAutomatic(limits map[string]*Limit) (count int) {

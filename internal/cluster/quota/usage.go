@@ -9,6 +9,8 @@ package quota
 import (
 	"encoding/binary"
 	"math"
+
+	"flowdedup/internal/platform/model"
 )
 
 // Measure is an index in Usage.
@@ -32,9 +34,7 @@ const (
 	// that an earlier bucket has too.
 	StoredBytes
 	NewStoredBytes
-	// These are measured only for a service with a Limit. RetriedSpans counts the spans of requests that the node has
-	// rejected before.
-	AcceptedSpans
+	// RetriedSpans counts the spans of requests that the node has rejected before.
 	RetriedSpans
 	measureCount
 )
@@ -89,6 +89,9 @@ type Report struct {
 	StoreFill float64 `cbor:"7,keyasint,omitempty"`
 	// AreLinksBehind is true if a shard follows links far later than it stores representatives.
 	AreLinksBehind bool `cbor:"12,keyasint,omitempty"`
+	// Deliveries has amounts, not rates, so Add omits it. It must be counted once for each EndTime of a process.
+	Deliveries Deliveries `cbor:"13,keyasint,omitempty"`
+	EndTime    model.Time `cbor:"14,keyasint,omitempty"`
 
 	// nodeCount is the number of calls of Add.
 	nodeCount int

@@ -59,6 +59,8 @@ type Meter struct {
 	// unlisted stands for the services that were evicted or found no room. Its name is that of no limit.
 	unlisted   service
 	measuredAt time.Time
+	// deliveries has the amounts since measuredAt.
+	deliveries quota.Deliveries
 	// report is immutable.
 	report *quota.Report
 	// countedAt is the start of the current count interval.
@@ -113,7 +115,7 @@ func (m *Meter) evictServices() {
 	}
 }
 
-// GetReport returns the Total and Services of the last complete interval. The caller must not modify Services.
+// GetReport returns the measurements of the last complete interval. The caller must not modify their maps.
 // totalWritten is the stored size of all traces that RecordStoredTrace has had.
 func (m *Meter) GetReport(totalWritten int64) quota.Report {
 	m.mutex.Lock()
@@ -143,6 +145,7 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 		}
 		known.usage, known.isAheadOfPace = quota.Usage{}, state.ServiceHistory.IsAheadOfPace(known.name)
 	}
+	report.EndTime, report.Deliveries, m.deliveries = m.view.GetTime(), m.deliveries, nil
 	m.report, m.unlisted.usage, m.measuredAt = report, quota.Usage{}, time.Now()
 	return *report
 }

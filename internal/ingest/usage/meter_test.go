@@ -32,6 +32,7 @@ func (v *fakeView) GetTime() model.Time       { return model.Time(time.Now().Uni
 type testSpan struct {
 	service, name     string
 	trace, linkTarget uint64
+	endTime           pcommon.Timestamp
 }
 
 func newTraceID(number uint64) (id pcommon.TraceID) {
@@ -48,6 +49,7 @@ func encodeSpans(t testing.TB, spans ...testSpan) []byte {
 		span.SetTraceID(newTraceID(description.trace))
 		span.SetSpanID(pcommon.SpanID{1, byte(index)})
 		span.SetName(description.name)
+		span.SetEndTimestamp(description.endTime)
 		if description.linkTarget != 0 {
 			span.Links().AppendEmpty().SetTraceID(newTraceID(description.linkTarget))
 		}

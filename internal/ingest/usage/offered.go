@@ -63,6 +63,12 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 	state := m.view.GetState()
 	limits, sizes := state.ServiceLimits, measureServices(request, batch)
 	meanSpanSize := float64(len(request)) / float64(batch.SpanCount)
+	var delays map[string]DelayRange
+	if len(limits) > 0 && slices.ContainsFunc(batch.Services, func(described summary.Service) bool {
+		return limits[quota.NormalizeName(described.Name)].HasFixedRate()
+	}) {
+		delays = MeasureDelays(request, m.view.GetTime())
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	offers, requestNovelty := m.measureBatch(batch, m.offeredLabels), ignored
@@ -87,8 +93,9 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 				offered.account.usage[quota.RetriedSpans] += spanCount
 			}
 		} else {
-			if rejection.HasOthers = true; limit != nil && state.AllowsFormat(model.FormatVersion5) {
-				offered.account.usage[quota.AcceptedSpans] += spanCount
+			if rejection.HasOthers = true; limit.HasFixedRate() && state.AllowsFormat(model.FormatVersion5) {
+				delivery := quota.Delivery{SpanCount: offered.spanCount, MaxDelay: delays[offered.name].Max}
+				m.deliveries.Add(offered.account.name, delivery)
 			}
 			offered.counts[0].SpansAccepted += uint64(offered.spanCount)
 		}

@@ -1,0 +1,100 @@
+package usage
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/model"
+)
+
+const fixedSpanRate = 100
+
+// testAgent queues the requests of a service with a limit of fixedSpanRate, and discards the rejected ones.
+type testAgent struct {
+	t      *testing.T
+	meter  *Meter
+	policy quota.Policy
+	queue  [][]testSpan
+
+	clockOffset                  time.Duration
+	acceptedCount, rejectedCount int
+}
+
+func newTestAgent(t *testing.T) *testAgent {
+	meter, state := newTestMeter()
+	state.FormatVersion = model.LatestFormatVersion
+	state.ServiceLimits = map[string]*quota.Limit{
+		"batch": {Mode: quota.Fixed, Since: meter.view.GetTime(), SpansPerSecond: fixedSpanRate, AdmittedShare: 1},
+	}
+	return &testAgent{t: t, meter: meter}
+}
+
+// runFor queues spanRate spans a second in ten requests, and delivers up to maxRequestRate requests a second.
+func (a *testAgent) runFor(secondCount, spanRate, maxRequestRate int) {
+	runPolicy(a.meter, &a.policy, secondCount, func(int) {
+		endTime := pcommon.NewTimestampFromTime(time.Now().Add(a.clockOffset))
+		span := testSpan{service: "batch", trace: uint64(endTime), endTime: endTime}
+		if spanRate > 0 {
+			a.queue = append(a.queue, slices.Repeat([]testSpan{span}, spanRate/10))
+		}
+		for range min(len(a.queue), maxRequestRate/10) {
+			if recordSpans(a.t, a.meter, a.queue[0]...).HasOthers {
+				a.acceptedCount += len(a.queue[0])
+			} else {
+				a.rejectedCount += len(a.queue[0])
+			}
+			a.queue = a.queue[1:]
+		}
+	})
+}
+
+func TestBacklogOfAServiceBelowItsFixedLimitIsAccepted(t *testing.T) {
+	for _, outageSeconds := range []int{1, 45, 300} {
+		for _, drainRate := range []int{20, 10_000} {
+			synctest.Test(t, func(t *testing.T) {
+				agent := newTestAgent(t)
+				agent.runFor(5, 90, drainRate)
+				for _, hasNewLeader := range []bool{false, true} {
+					agent.runFor(outageSeconds, 90, 0)
+					if agent.runFor(1, 90, drainRate); hasNewLeader {
+						agent.policy = quota.Policy{}
+					}
+					agent.runFor(outageSeconds+20, 90, drainRate)
+					require.Empty(t, agent.queue)
+					require.Zero(t, agent.rejectedCount, "outage of %d s, %d requests/s", outageSeconds, drainRate)
+				}
+			})
+		}
+	}
+}
+
+func TestBacklogDoesNotRaiseTheAverageAboveAFixedLimit(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			agent := newTestAgent(t)
+			agent.clockOffset = clockOffset
+			agent.runFor(100, 300, 0)
+			agent.runFor(200, 300, 20)
+			require.InEpsilon(t, 300*fixedSpanRate, agent.acceptedCount, 0.1)
+		})
+	}
+}
+
+func TestIdleTimeDoesNotAdmitAFloodAboveAFixedLimit(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, time.Hour, -365 * 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			agent := newTestAgent(t)
+			agent.runFor(100, 10, 0)
+			agent.runFor(500, 0, 1000)
+			agent.clockOffset, agent.acceptedCount = clockOffset, 0
+			agent.runFor(100, 300, 10)
+			require.InEpsilon(t, 100*fixedSpanRate, agent.acceptedCount, 0.15)
+		})
+	}
+}

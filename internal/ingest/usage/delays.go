@@ -1,0 +1,38 @@
+package usage
+
+import (
+	"time"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+)
+
+// maxPlausibleDelay is the delay above which a span's end time counts as wrong or unset.
+const maxPlausibleDelay = 30 * 24 * time.Hour
+
+// DelayRange has the shortest and the longest time from the end of a span to its arrival.
+type DelayRange struct{ Min, Max time.Duration }
+
+// MeasureDelays returns the delays of each service of a scanned request that has a span with a plausible end time.
+func MeasureDelays(request []byte, now model.Time) map[string]DelayRange {
+	ranges := map[string]DelayRange{}
+	otlp.VisitResources(request, func(serviceName, field []byte) {
+		name := quota.NormalizeName(string(serviceName))
+		delays, isKnown := ranges[name]
+		for endTime := range otlp.IterateEndTimes(field) {
+			delay := now.Sub(min(model.Time(endTime/uint64(time.Millisecond)), now))
+			if delay > maxPlausibleDelay {
+				continue
+			}
+			if !isKnown {
+				delays.Min, isKnown = delay, true
+			}
+			delays = DelayRange{min(delays.Min, delay), max(delays.Max, delay)}
+		}
+		if isKnown {
+			ranges[name] = delays
+		}
+	})
+	return ranges
+}
