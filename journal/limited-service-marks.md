@@ -29,7 +29,7 @@ Nothing in the cluster can tell that trace from a whole one.
 
 The retries of a limited service also block a Collector's queue for the other services in it, whose torn traces were then announced
 (`limit_tears_other_service_unmarked`). This is a regression, since every record was marked before. The shipped agent now asks for
-rejections instead. For other Collectors it is a known issue. The change stays, because the old bug suppressed every announcement for everyone.
+rejections instead. [A later fix](shared-queue-marks.md) covers other Collectors.
 
 The filters have a fixed size. At 150,000 rejected traces a second on a node with 768 MiB, their false positives marked half of the
 other records (`limited_flood_saturates_filters`). By calculation, shorter periods would only halve that, so it is a known issue.

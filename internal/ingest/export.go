@@ -36,6 +36,12 @@ const (
 	maxScanAttempts = 3
 )
 
+// clientState is the state of one connection of either protocol.
+type clientState struct {
+	admission admission.Client
+	queue     clientQueue
+}
+
 // export is a request that is admitted or waits for that. It ends with releaseMemory.
 type export struct {
 	receiver    *Receiver
@@ -53,6 +59,7 @@ type export struct {
 
 	// prefersRejection is true if the client must not retry a request that has only limited services.
 	prefersRejection bool
+	clientQueue      *clientQueue
 	// applyServiceLimits sets these. limitReason is empty unless it has rejected spans.
 	isMeasured       bool
 	limitReason      string
@@ -69,7 +76,7 @@ type export struct {
 
 // admitExport decides on a request from its headers. If the result is waiting, resumeExport must follow
 // header.Caller.EndWait.
-func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Header) (*export, error) {
+func (r *Receiver) admitExport(client *clientState, header grpcserver.Header) (*export, error) {
 	if r.config.Authorize != nil {
 		if err := r.config.Authorize(header.Authorization, header.TLS); status.Code(err) == codes.PermissionDenied {
 			return nil, &requestError{forbidden, err}
@@ -86,8 +93,8 @@ func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Heade
 		return nil, err
 	}
 	e := &export{receiver: r, caller: header.Caller, memory: memory, compression: compression}
-	e.prefersRejection = header.OnLimit == "reject"
-	e.ticket = admission.Ticket{Client: client, Timeout: header.Timeout, Waiter: header.Caller}
+	e.prefersRejection, e.clientQueue = header.OnLimit == "reject", &client.queue
+	e.ticket = admission.Ticket{Client: &client.admission, Timeout: header.Timeout, Waiter: header.Caller}
 	if e.isWaiting, err = r.queue.AddTicket(&e.ticket); err != nil {
 		e.releaseMemory()
 		return nil, &requestError{refused, err}

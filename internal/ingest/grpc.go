@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/net/http2/hpack"
 
-	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/callstack"
@@ -49,7 +48,7 @@ func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
 // grpcHandler implements grpcserver.Handler.
 type grpcHandler struct {
 	*Receiver
-	client admission.Client
+	client clientState
 }
 
 func (r *Receiver) newHandler() grpcserver.Handler { return &grpcHandler{Receiver: r} }

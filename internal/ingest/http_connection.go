@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/platform/host"
 )
 
@@ -24,7 +23,7 @@ type httpConnection struct {
 	socket host.MonitoredConn
 	// The response to the first request after expiresAt closes the connection.
 	expiresAt time.Time
-	client    admission.Client
+	client    clientState
 }
 
 // attachConnection is http.Server.ConnContext.

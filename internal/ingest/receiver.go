@@ -82,7 +82,10 @@ type Config struct {
 	FindRejections func(request []byte, batch *summary.Batch) usage.Rejection
 	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.
 	RecordRejection func(usage.Rejection)
-	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans. Both may
+	// RecordBlockedQueue is the method of metadata.Service. FindRejections requires it and Window.
+	RecordBlockedQueue func(limitNames, services []string)
+	Window             time.Duration
+	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans. All three may
 	// block briefly.
 	RecordRefusal func()
 	CommitTracker CommitTracker
@@ -117,10 +120,11 @@ type Receiver struct {
 	// fullPortLogMinute is the Unix minute of the last warning about a full port.
 	fullPortLogMinute atomic.Int64
 
-	config  Config
-	scanner otlp.Scanner
-	budget  memoryBudget
-	queue   *admission.Queue
+	config       Config
+	scanner      otlp.Scanner
+	budget       memoryBudget
+	queue        *admission.Queue
+	sharedQueues sharedQueues
 	// batches pools *summary.Batch.
 	batches  sync.Pool
 	counters counters
@@ -143,6 +147,7 @@ func New(config Config) *Receiver {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
+	receiver.sharedQueues.window = config.Window
 	receiver.batches.New = func() any { return new(summary.Batch) }
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
 	receiver.queue = admission.NewQueue(receiver.getLoad, config.GetTime, config.Metrics)

@@ -449,7 +449,7 @@ func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
 
 func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
 	receiver := New(Config{GetLoad: func() admission.Load { return admission.Load{} }})
-	export, err := receiver.admitExport(new(admission.Client), grpcserver.Header{})
+	export, err := receiver.admitExport(new(clientState), grpcserver.Header{})
 	require.NoError(t, err)
 	require.NoError(t, export.setDeclaredSize(otlp.MaxRequestSize))
 	require.NoError(t, export.appendPayload([]byte{0}))
@@ -465,7 +465,7 @@ func TestRefusalForLackOfMemoryIsAnOverload(t *testing.T) {
 	var refusal error
 	for refusal == nil {
 		require.False(t, receiver.IsOverloaded())
-		export, err := receiver.admitExport(new(admission.Client), grpcserver.Header{})
+		export, err := receiver.admitExport(new(clientState), grpcserver.Header{})
 		require.NoError(t, err)
 		refusal = export.appendPayload(make([]byte, 1<<20))
 		export.memory.endUpload()

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 )
@@ -23,10 +24,9 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 	}
 	e.isMeasured = true
 	rejection := findRejections(request, batch)
-	if len(rejection.Services) == 0 {
+	if e.recordLimitEffects(request, batch, rejection); len(rejection.Services) == 0 {
 		return false, nil
 	}
-	e.receiver.config.RecordRejection(rejection)
 	e.limitReason, e.offeredSpanCount = strings.Join(rejection.Reasons, "; "), batch.SpanCount+result.RejectedSpans
 	if !rejection.HasOthers && !e.prefersRejection {
 		return false, &requestError{refused, limitError(e.limitReason)}
@@ -44,6 +44,20 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 	e.memory.Free(e.payload)
 	e.payload, e.compression = remainder, otlp.None
 	return true, nil
+}
+
+// recordLimitEffects records the spans that rejection excludes, and those that it delays in the client's queue.
+func (e *export) recordLimitEffects(request []byte, batch *summary.Batch, rejection usage.Rejection) {
+	config, queues := &e.receiver.config, &e.receiver.sharedQueues
+	if len(rejection.Services) > 0 {
+		config.RecordRejection(rejection)
+	}
+	if e.prefersRejection {
+		return
+	}
+	if services, isBlocked := queues.recordRequest(e.clientQueue, request, batch, rejection, config.GetTime()); isBlocked {
+		config.RecordBlockedQueue(rejection.LimitNames, services)
+	}
 }
 
 // addLimitedSpans returns the result of the last scan, with the spans that applyServiceLimits has removed.

@@ -58,7 +58,7 @@ func TestStalledUploadsYieldTheirMemory(t *testing.T) {
 		require.Eventually(t, func() bool { return f.GetStatus().InFlightBytes >= bufferSize }, time.Minute, time.Millisecond)
 		// These uploads need no sockets, so they fill the budget before any of them is slow.
 		for f.GetStatus().InFlightBytes+requestOverhead <= f.budget.getAdmissionLimit() {
-			stalled, err := f.admitExport(new(admission.Client), grpcserver.Header{Caller: waitingCaller{}})
+			stalled, err := f.admitExport(new(clientState), grpcserver.Header{Caller: waitingCaller{}})
 			require.NoError(t, err)
 			defer stalled.releaseMemory()
 			require.NoError(t, stalled.appendPayload(make([]byte, bufferSize)))
@@ -81,7 +81,7 @@ func TestEvictionOfAProgressingUploadIsRecordedAsRefusal(t *testing.T) {
 		})
 		var uploads []*export
 		admitUpload := func() {
-			upload, err := receiver.admitExport(new(admission.Client), grpcserver.Header{Caller: waitingCaller{}})
+			upload, err := receiver.admitExport(new(clientState), grpcserver.Header{Caller: waitingCaller{}})
 			require.NoError(t, err)
 			require.NoError(t, upload.appendPayload([]byte{0}))
 			uploads = append(uploads, upload)

@@ -157,6 +157,7 @@ func (p *pipeline) startReceiver() error {
 		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection, RecordRefusal: n.metadata.RecordRefusal,
+		RecordBlockedQueue: n.metadata.RecordBlockedQueue, Window: n.metadata.GetState().Settings.Window,
 		CommitTracker: n.metadata,
 		GRPCListener:  grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
 		MaxConnectionAge: n.MaxConnectionAge,

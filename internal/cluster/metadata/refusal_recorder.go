@@ -32,6 +32,7 @@ type refusalRecorder struct {
 	mutex             sync.Mutex
 	pending           RefusalHistory
 	pendingRejections RejectionPeriods
+	pendingQueued     QueuedServices
 	// waitCounts has the number of requests that wait for their commit, by the result of BeginCommitWait.
 	waitCounts map[model.Time]int
 

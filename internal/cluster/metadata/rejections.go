@@ -12,11 +12,14 @@ import (
 // needs model.FormatVersion5. A rejection marks only the traces that it may have cut, which a materializer finds out.
 type Rejections struct {
 	Periods RejectionPeriods `cbor:",omitempty"`
+	// Queued has only keys of Periods.
+	Queued QueuedServices `cbor:",omitempty"`
 	// KnownFrom is the time from which only the processes of the live members have rejected spans.
 	KnownFrom model.Time `cbor:",omitempty"`
 }
 
-// RejectionPeriods is indexed by the keys of State.ServiceLimits. It is immutable, and nil if it is empty.
+// RejectionPeriods is indexed by the keys of State.ServiceLimits and the names in Rejections.Queued. It is immutable,
+// and nil if it is empty.
 type RejectionPeriods map[string]RefusalHistory
 
 func (p RejectionPeriods) addRange(service string, times model.TimeRange, state *State) RejectionPeriods {
@@ -96,6 +99,9 @@ func (s *State) isRejectionObsolete(times model.TimeRange) bool {
 }
 
 func (s *State) addReportedRejections(node *observedNode) {
+	for name, services := range node.status.QueuedServices {
+		s.Rejections.Queued = s.Rejections.Queued.addServices(name, services)
+	}
 	for service, history := range node.rejections {
 		for _, times := range history {
 			s.Rejections.Periods = s.Rejections.Periods.addRange(service, times, s)
@@ -110,5 +116,8 @@ func (c *controller) updateRejections(state *State) {
 	}
 	state.Rejections.Periods = state.Rejections.Periods.deleteRanges(func(_ string, times model.TimeRange) bool {
 		return state.isRejectionObsolete(times)
+	})
+	state.Rejections.Queued = state.Rejections.Queued.deleteLists(func(name string, _ []string) bool {
+		return state.Rejections.Periods[name] == nil
 	})
 }

@@ -211,6 +211,7 @@ func (s *Service) getNodeStatus() (status NodeStatus) {
 	status.SchedulingDelay = time.Duration(s.schedulingDelay.Load())
 	status.OldestCommitWait = s.getOldestCommitWait()
 	status.Refusals, status.Rejections = s.listPendingRefusals(), s.listPendingRejections()
+	status.QueuedServices = s.listPendingQueuedServices()
 	return status
 }
 

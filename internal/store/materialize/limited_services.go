@@ -44,28 +44,35 @@ type adjacencyCache struct {
 	recent map[string]map[uint64]time.Time
 }
 
-// getAdjacentOperations returns the results of shape.ListAdjacentOperations for service in all stored flows, or nil if
-// they are unknown.
-func (s *Service) getAdjacentOperations(ctx context.Context, service string) map[uint64]bool {
-	cache := &s.adjacencies
+// getAdjacentOperations returns the results of shape.ListAdjacentOperations for each of services in all stored flows,
+// or nil if they are unknown.
+func (s *Service) getAdjacentOperations(ctx context.Context, services map[string]bool) map[string]map[uint64]bool {
+	cache, searches := &s.adjacencies, map[string]*adjacency{}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if previous := cache.searches[service]; previous != nil && previous.knownFrom != s.getKnownFrom() {
-		delete(cache.searches, service) // A process has ended, and its recent operations with it.
-	}
-	search := cache.searches[service]
-	if search == nil || time.Since(search.startedAt) > adjacencyLifetime {
-		search = s.startSearch(ctx, service)
-	}
-	if search.operations == nil {
-		cache.mutex.Unlock()
-		select {
-		case <-search.done:
-		case <-time.After(time.Until(search.startedAt.Add(adjacencyWait))):
+	for service := range services {
+		if previous := cache.searches[service]; previous != nil && previous.knownFrom != s.getKnownFrom() {
+			delete(cache.searches, service) // A process has ended, and its recent operations with it.
 		}
-		cache.mutex.Lock()
+		search := cache.searches[service]
+		if search == nil || time.Since(search.startedAt) > adjacencyLifetime {
+			search = s.startSearch(ctx, service)
+		}
+		searches[service] = search
 	}
-	return search.operations
+	operations := map[string]map[uint64]bool{}
+	for service, search := range searches {
+		if search.operations == nil {
+			cache.mutex.Unlock()
+			select {
+			case <-search.done:
+			case <-time.After(time.Until(search.startedAt.Add(adjacencyWait))):
+			}
+			cache.mutex.Lock()
+		}
+		operations[service] = search.operations
+	}
+	return operations
 }
 
 func (s *Service) getKnownFrom() model.Time { return s.config.Metadata.GetState().Rejections.KnownFrom }

@@ -43,12 +43,13 @@ func (w *worker) waitForMetadata(ctx context.Context, claims []registry.Member) 
 // newMarker takes the result of waitForMetadata. It must precede the fetch of claims, because nodes remember their
 // rejections only while they run.
 func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []registry.Member) (*marker, error) {
-	m := &marker{state: state, adjacent: map[string]map[uint64]bool{}, cache: &w.adjacencies}
+	m := &marker{state: state, cache: &w.adjacencies}
 	w.adjacencies.forgetSearches(func(service string) bool { return state.Rejections.Periods[service] != nil })
 	if len(state.Rejections.Periods) == 0 {
 		return m, nil
 	}
 	var candidates []model.TraceKey
+	rejectedServices := map[string]bool{}
 	for _, claim := range claims {
 		services := state.ListRejectedServices(claim.Trace.Start)
 		if len(services) == 0 || claim.Trace.Start.Add(-w.settings.Window) < state.Rejections.KnownFrom {
@@ -56,13 +57,11 @@ func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []
 		}
 		candidates = append(candidates, claim.Trace)
 		for _, service := range services {
-			m.adjacent[service] = nil
+			rejectedServices[service] = true
 		}
 	}
 	m.intact, m.recent = w.findIntact(ctx, state, candidates)
-	for service := range m.adjacent {
-		m.adjacent[service] = w.getAdjacentOperations(ctx, service)
-	}
+	m.adjacent = w.getAdjacentOperations(ctx, rejectedServices)
 	return m, ctx.Err()
 }
 

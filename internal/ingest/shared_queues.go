@@ -1,0 +1,143 @@
+package ingest
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/ingest/usage"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+// A Collector that retries the refused requests of a limited service delays the other services in its queue, whose
+// spans then miss their windows. A node infers those services from what the client's connection has carried.
+
+const (
+	// A connection is blocked once 1/blockedWindowDivisor of a window has passed since a refusal, without a span of
+	// another service that was delayed by less than 1/timelyWindowDivisor of a window.
+	blockedWindowDivisor, timelyWindowDivisor = 8, 4
+	// Beyond maxExactNameCount services of a connection, further ones are represented by their patterns.
+	maxExactNameCount = metadata.MaxQueuedServices * 3 / 4
+	// maxReconnectTime is the time after a connection's last request in which another one may be its successor.
+	maxReconnectTime = 5 * time.Minute
+	// maxSharedQueueServices bounds sharedQueues.byService.
+	maxSharedQueueServices = 16 << 10
+)
+
+// clientQueue is what one connection has shown of its client's queue.
+type clientQueue struct {
+	mutex sync.Mutex
+	// services has up to metadata.MaxQueuedServices+1 results of quota.NormalizeName or quota.GetNamePattern.
+	services      map[string]bool
+	lastRequestAt model.Time
+	// refusedSince is the time of the first refusal after the last timely delivery, or 0.
+	refusedSince model.Time
+	// refusedServices is usage.Rejection.Services of the last refusal.
+	refusedServices map[string]bool
+}
+
+// sharedQueues has, for each service, the last connection that has carried it and another service. A blocked client
+// that reconnects sends only its retries, so its new connection does not show the other services.
+type sharedQueues struct {
+	window time.Duration
+	// mutex may be acquired under that of a clientQueue.
+	mutex     sync.Mutex
+	byService map[string]*clientQueue
+}
+
+// recordRequest records a scanned request of queue's connection. If that shows that queue is blocked, services lists
+// those that may be waiting in it.
+func (s *sharedQueues) recordRequest(
+	queue *clientQueue, request []byte, batch *summary.Batch, rejection usage.Rejection, now model.Time,
+) (services []string, isBlocked bool) {
+	queue.mutex.Lock()
+	if queue.lastRequestAt = now; queue.addServices(batch) && len(queue.services) > 1 {
+		s.addQueue(queue)
+	}
+	if !rejection.HasOthers {
+		if queue.refusedServices = rejection.Services; queue.refusedSince == 0 {
+			queue.refusedSince = now
+		}
+	} else if queue.refusedSince != 0 && queue.hasTimelySpan(request, batch, now, s.window/timelyWindowDivisor) {
+		queue.refusedSince, queue.refusedServices = 0, nil
+	}
+	isBlocked = !rejection.HasOthers && now.Sub(queue.refusedSince) >= s.window/blockedWindowDivisor
+	queue.mutex.Unlock()
+	if !isBlocked {
+		return nil, false
+	}
+	services = queue.renewServices(now)
+	for _, name := range rejection.LimitNames {
+		if previous := s.getQueue(name); previous != nil {
+			services = append(services, previous.renewServices(now)...)
+		}
+	}
+	slices.Sort(services)
+	if services = slices.Compact(services); len(services) > metadata.MaxQueuedServices {
+		return services, true // The length shows that the list is incomplete.
+	}
+	return slices.DeleteFunc(services, func(service string) bool {
+		return slices.ContainsFunc(rejection.LimitNames, func(name string) bool { return quota.IsNamedBy(service, name) })
+	}), true
+}
+
+// addQueue requires the mutex of queue.
+func (s *sharedQueues) addQueue(queue *clientQueue) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byService == nil || len(s.byService) > maxSharedQueueServices {
+		s.byService = map[string]*clientQueue{}
+	}
+	for name := range queue.services {
+		s.byService[name] = queue
+	}
+}
+
+func (s *sharedQueues) getQueue(service string) *clientQueue {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.byService[service]
+}
+
+// addServices requires mutex. It reports whether batch has added a name.
+func (q *clientQueue) addServices(batch *summary.Batch) bool {
+	if q.services == nil {
+		q.services = map[string]bool{}
+	}
+	previousCount := len(q.services)
+	for _, service := range batch.Services {
+		if len(q.services) <= metadata.MaxQueuedServices && !q.services[service.Name] {
+			name := quota.NormalizeName(service.Name)
+			if len(q.services) >= maxExactNameCount {
+				name = quota.GetNamePattern(name)
+			}
+			q.services[name] = true
+		}
+	}
+	return len(q.services) > previousCount
+}
+
+// hasTimelySpan requires mutex. It reports whether request has a span of a service that was not refused, whose delay is
+// unknown or at most maxDelay.
+func (q *clientQueue) hasTimelySpan(request []byte, batch *summary.Batch, now model.Time, maxDelay time.Duration) bool {
+	delays := usage.MeasureDelays(request, now)
+	return slices.ContainsFunc(batch.Services, func(service summary.Service) bool {
+		name := quota.NormalizeName(service.Name)
+		return !q.refusedServices[name] && delays[name].Min <= maxDelay
+	})
+}
+
+// renewServices returns the services of q and restarts maxReconnectTime, unless that has passed.
+func (q *clientQueue) renewServices(now model.Time) []string {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if now.Sub(q.lastRequestAt) > maxReconnectTime {
+		return nil
+	}
+	q.lastRequestAt = now
+	return slices.Collect(maps.Keys(q.services))
+}
