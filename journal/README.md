@@ -138,6 +138,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [second-cluster.md](second-cluster.md) | A second cluster ran unnoticed next to the first (partly open) |
 | [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
 | [leader-transfer-on-full-disks.md](leader-transfer-on-full-disks.md) | Leadership transfers used up the space that an expiry had freed |
+| [silent-node.md](silent-node.md) | An SDK stayed on a silent node, and its torn traces were announced |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

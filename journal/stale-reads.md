@@ -33,4 +33,6 @@ An independent test of the core then had reads fail at 400 ms of latency to the 
 one attempt (`leader_latency_fails_reads`). Reads now have 4 s instead of 2 s. Giving `status` the same made it wait
 for a paused leader beyond its own timeout and report a lost quorum (`paused_leader_status_unavailable`), so it keeps 2 s.
 `TestStatusFindsTheSuccessorOfASilentLeader` shows that.
-`status` can therefore still fail at that latency, which is a known issue.
+If those attempts fail although the leader answers heartbeats, `status` now asks again for up to 7 s. Requiring a new commit instead
+failed, because at that latency a commit can take over 3 s to reach the node.
+`TestStatusReachesASlowLeader` failed without that. It costs nothing in a healthy cluster or without a quorum.

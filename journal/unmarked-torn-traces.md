@@ -39,12 +39,7 @@ An independent test of the core found three gaps in the first version:
 | A node that was cut off during its removal went on refusing (`removed_node_refusal_unmarked`). | A leaving node closes its ports. The removal waits until it has said so, or is down. | `TestRemovalWaitsForClosedPortsOrMarksTheLease` |
 | A stop of all nodes by SIGTERM for 3 s was not marked (`graceful_outage_unmarked`). | The orderly stop of the last live node is marked. | `TestShortOrderlyStopOfAllNodesIsMarked` |
 
-## Still open
-
-A paused or cut-off machine cannot close its connections. An SDK without gRPC keepalive stays on it after the lease, and its torn traces
-are then unmarked (`silent_node_tears_sdk_traces`, from an independent test of the clients). Marking for as long as a node is silent
-would suppress all announcements. Marking the neighbours of that node's services does the same behind gateways, where each node
-receives every service. Not tried yet: marking, in that time, only the new flows that are a part of a stored flow.
+A machine that cannot close its connections needed [a further rule](silent-node.md).
 
 ## Cost
 

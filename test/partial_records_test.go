@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -228,5 +230,70 @@ func TestShortOrderlyStopOfAllNodesIsMarked(t *testing.T) {
 		c.StartNodes()
 		c.WaitUntilReady()
 		require.True(t, readFlowsByName(c, arrival)["torn"].MayBePartial)
+	})
+}
+
+func TestFragmentsAreMarkedWhileClientsMayWaitForASilentNode(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		traceCount := 0
+		// storeFlow returns the record of a trace whose root has one child for each of children.
+		storeFlow := func(root string, children ...string) api.Flow {
+			traceCount++
+			spans := []harness.Span{{Trace: harness.NewTraceID(traceCount), Name: root}}
+			for _, child := range children {
+				spans = append(spans, harness.Span{Trace: spans[0].Trace, ID: uint64(len(spans) + 1), Parent: 1, Name: child})
+			}
+			return readFlowsByName(c, c.SendSpans(spans...))[root]
+		}
+		require.True(t, storeFlow("checkout", "charge", "charge", "reserve").IsNew)
+		require.True(t, storeFlow("checkout", "reserve").IsNew, "a healthy cluster marks no fragment")
+
+		cutOffNode(c, 2)
+		time.Sleep(time.Minute)
+		for _, children := range [][]string{nil, nil, {"charge", "reserve"}} {
+			flow := storeFlow("checkout", children...)
+			require.True(t, flow.MayBePartial && !flow.IsNew, children)
+		}
+		require.False(t, storeFlow("checkout", "reserve").MayBePartial, "the flow is known")
+		require.True(t, storeFlow("checkout", "refund").IsNew, "no stored flow has that span")
+		require.True(t, storeFlow("checkout", "reserve", "reserve").IsNew, "no stored flow has that many")
+
+		c.World.Heal()
+		time.Sleep(150 * time.Second)
+		require.True(t, storeFlow("checkout").IsNew)
+	})
+}
+
+// isFragmentMarkedAfter reports whether the root of a stored flow is marked when it arrives alone, delay after fail.
+func isFragmentMarkedAfter(c *simcluster.Cluster, fail func(), delay time.Duration) bool {
+	root := harness.Span{Trace: harness.NewTraceID(1), Name: "checkout"}
+	c.WaitUntilSealed(c.SendSpans(root, harness.Span{Trace: root.Trace, ID: 2, Parent: 1}))
+	fail()
+	time.Sleep(delay)
+	root.Trace = harness.NewTraceID(2)
+	return readFlowsByName(c, c.SendSpans(root))[root.Name].MayBePartial
+}
+
+func TestKilledProcessHidesNoFlowAfterItsLease(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		killNode := func() {
+			cutOffNode(c, 2) // The leader must not learn of the stop.
+			c.StopNode(2)
+			time.Sleep(5 * time.Second)
+			c.Machines[2].ResetConnections()
+			c.World.Heal()
+		}
+		require.False(t, isFragmentMarkedAfter(c, killNode, 30*time.Second))
+	})
+}
+
+func TestFragmentsAreMarkedWhileAProcessIsPausedForTwentyMinutes(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer c.Machines[2].SetPaused(false)
+		var failure error
+		if !isFragmentMarkedAfter(c, func() { c.Machines[2].SetPaused(true) }, 20*time.Minute) {
+			failure = errors.New("the fragment is unmarked, although the kernel keeps the connections open")
+		}
+		knownissues.ExpectFailure(t, failure)
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/display"
 	"flowdedup/internal/query/jaeger"
+	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
 )
@@ -306,5 +307,20 @@ func TestRecordIsChargedToAnIgnoredSpanThatMadeItNew(t *testing.T) {
 		services := decodePath[api.ServiceList](t, c, "/api/v1/services").Services
 		index := slices.IndexFunc(services, func(service api.Service) bool { return service.Name == "proxy" })
 		require.Greater(t, services[index].RecordsStored, uint64(40))
+	})
+}
+
+func TestStatusReachesASlowLeader(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer c.Machines[0].SetLink(simhost.Link{})
+		for step := range 5 {
+			c.Machines[0].SetLink(simhost.Link{Delay: time.Duration(step) * 200 * time.Millisecond})
+			time.Sleep(time.Second)
+		}
+		for range 5 {
+			status, err := c.NewClient(1).GetStatus(t.Context())
+			require.NoError(t, err)
+			require.NotEmpty(t, status.Leader, status.Summary)
+		}
 	})
 }

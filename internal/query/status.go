@@ -13,18 +13,12 @@ import (
 	"flowdedup/internal/query/api"
 )
 
-const (
-	// leaderTimeout is how long the status route waits for a metadata leader. It exceeds an election.
-	leaderTimeout = 3 * time.Second
-	pingTimeout   = time.Second
-)
+const pingTimeout = time.Second
 
 var pingMethod = transport.Method[transport.Empty, transport.Empty]{Name: "query.Ping", IsDiscovery: true}
 
 func (h *Handler) serveStatus(request *http.Request, output *responseStream) error {
-	ctx, cancel := context.WithTimeout(request.Context(), leaderTimeout)
-	defer cancel()
-	cluster, err := h.config.Metadata.GetClusterStatus(ctx)
+	cluster, err := h.config.Metadata.GetClusterStatus(request.Context())
 	state := h.config.Metadata.GetLastKnownState()
 	status := &api.Status{Node: h.config.Node, Nodes: []api.Node{}, Problems: []api.Problem{}, Notices: []api.Problem{}}
 	status.FormatVersion = state.FormatVersion

@@ -57,6 +57,8 @@ type leader struct {
 	changedCounters counterTable
 	// reportedEnds holds the ends from heartbeats that are not yet proposed.
 	reportedEnds streamEnds
+	// silenceProbes is indexed by Silence.Address.
+	silenceProbes map[string]*silenceProbe
 	// published is notified when publishedVersion increases.
 	published        notify.Broadcast
 	publishedVersion uint64
@@ -217,6 +219,7 @@ func (l *leader) runControlStep(ctx context.Context, next *State) {
 	l.steppedAt = now
 	l.controller.updateState(next, now)
 	l.pingOverdueMembers(ctx, next, now)
+	l.updateSilences(ctx, next)
 	l.confirmedTime.Add(l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength).Milliseconds())
 }
 

@@ -110,6 +110,9 @@ func (c *controller) assumeRefusals(base, next *State) {
 			end = leaseEnd
 			next.addRefusal(base, model.TimeRange{From: c.getAccountedEnd(base, member), To: end})
 		}
+		if !isOrderly {
+			next.addSilence(member)
+		}
 		if next.AllowsFormat(model.FormatVersion5) {
 			next.Rejections.KnownFrom = max(next.Rejections.KnownFrom, end)
 		}

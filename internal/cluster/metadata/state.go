@@ -76,6 +76,8 @@ type State struct {
 	// Refusals lists when any node may have refused spans, except by a service's limit.
 	Refusals   RefusalHistory
 	Rejections Rejections
+	// Silences needs model.FormatVersion5.
+	Silences []Silence
 	// ServiceLimits is indexed by quota.NormalizeName.
 	ServiceLimits map[string]*quota.Limit
 	// ServiceHistory is nil until a leader has measured the services.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -18,6 +19,10 @@ const (
 	roundsPerVersion = 1 << 20
 	// statusResponseTime is the part of a caller's timeout in which the leader does not wait for heartbeats.
 	statusResponseTime = 400 * time.Millisecond
+	// statusTimeout exceeds an election.
+	statusTimeout = 3 * time.Second
+	// slowStatusTimeout is the further time for a leader that still answers heartbeats.
+	slowStatusTimeout = 7 * time.Second
 )
 
 type statusRequest struct {
@@ -30,10 +35,29 @@ type statusRequest struct {
 // minReportTimeout is the lowest effective statusRequest.ReportTimeout.
 const minReportTimeout = 100 * time.Millisecond
 
-// GetClusterStatus asks the leader for the status of the cluster.
+// GetClusterStatus asks the leader for the status of the cluster. Without a quorum it fails after statusTimeout.
 func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
+	status, err := s.requestStatus(ctx, statusTimeout, 0)
+	if err == nil || !s.hasLeaderContact() {
+		return status, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && s.hasLeaderContact() {
+			_ = host.Sleep(ctx, retryDelay)
+		}
+	}()
+	return s.requestStatus(ctx, slowStatusTimeout, barrierTimeout)
+}
+
+// requestStatus adds extraHoldTime to the timeout of each attempt.
+func (s *Service) requestStatus(ctx context.Context, maxDuration, extraHoldTime time.Duration) (*ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxDuration)
+	defer cancel()
 	// This finds the leader, so that the wait for heartbeats gets only the time that an election has left.
-	if s.GetState().AllowsFormat(model.FormatVersion5) {
+	if extraHoldTime == 0 && s.GetState().AllowsFormat(model.FormatVersion5) {
 		if _, err := s.fetchState(ctx, 0); err != nil {
 			return nil, err
 		}
@@ -43,7 +67,7 @@ func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) 
 		timeout = min(timeout, max(time.Until(deadline)-statusResponseTime, 0))
 	}
 	method := statusMethod
-	method.ExtraHoldTime += timeout
+	method.ExtraHoldTime += timeout + extraHoldTime
 	response, err := callLeader(ctx, s, method, &statusRequest{ReportTimeout: timeout})
 	if err != nil {
 		return nil, err

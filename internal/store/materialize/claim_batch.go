@@ -72,6 +72,9 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 		return err
 	}
 	batch.writer.SetMarks(getMark)
+	if err := w.markFragments(ctx, state, batch.writer); err != nil {
+		return err
+	}
 	return batch.writer.Commit(ctx, batch.outcome)
 }
 

@@ -70,7 +70,7 @@ func (m *marker) getMark(trace model.TraceKey, encodedShape []byte) registry.Mar
 	switch m.recordAdjacency(encodedShape); {
 	case trace.Start < m.state.GetStoredMarksStart():
 		return registry.NoMark
-	case m.mayBePartial(trace, encodedShape):
+	case m.mayBePartial(trace, encodedShape), encodedShape == nil && m.state.IsNearSilence(trace.Start):
 		return registry.Partial
 	}
 	return registry.Whole

@@ -29,6 +29,7 @@ import (
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/stream"
 )
@@ -65,6 +66,7 @@ type Shards interface {
 	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
 	VisitAdjacentOperations(ctx context.Context, shard model.Shard, limitName string, visit func([]uint64) error) error
+	VisitFragments(ctx context.Context, shard model.Shard, candidates []shape.Parts, visit func([]int) error) error
 }
 
 // Config configures a Service.
@@ -151,8 +153,9 @@ func (s *Service) Run(ctx context.Context) error {
 // worker is what the workers of one shard share.
 type worker struct {
 	*Service
-	shard  *registry.Shard
-	logger *slog.Logger
+	shard        *registry.Shard
+	logger       *slog.Logger
+	searchBudget searchBudget
 }
 
 func (w *worker) leadShard(ctx context.Context) {

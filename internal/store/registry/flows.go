@@ -226,6 +226,30 @@ func (s *Snapshot) inheritFlows(flows []Flow) (ends []model.Time) {
 	return ends
 }
 
+// listEmptyFlows returns a flow without runs for each fingerprint of records, which sortByFingerprint has sorted.
+func listEmptyFlows(records []*Record) []Flow {
+	flows := make([]Flow, 0, len(records))
+	for index, record := range records {
+		if index == 0 || record.Key.Fingerprint != records[index-1].Key.Fingerprint {
+			flows = append(flows, Flow{Fingerprint: record.Key.Fingerprint, FirstSeen: record.Key.Bucket})
+		}
+	}
+	return flows
+}
+
+// inheritFirstBuckets is inheritFlows, and also sets FirstWhole where the entries lack it.
+func (s *Snapshot) inheritFirstBuckets(flows []Flow, state *metadata.State) (ends []model.Time) {
+	ends = s.inheritFlows(flows)
+	for index := range flows {
+		if flow := &flows[index]; flow.FirstWhole == 0 && state.AllowsFormat(model.FormatVersion5) {
+			if flow.FirstWhole = NoWholeRecord; ends[index] != 0 {
+				flow.FirstWhole = s.findFirstWhole(flow, state)
+			}
+		}
+	}
+	return ends
+}
+
 // buildFlowSegment sets the FirstSeen and FirstWhole of records, which are in order of key, and returns the change
 // that adds them to their flows. claims is Outcome.Claims.
 func (s *Snapshot) buildFlowSegment(
@@ -234,20 +258,8 @@ func (s *Snapshot) buildFlowSegment(
 	builder := flowIndex.newBuilder(records[len(records)-1].Key.Bucket, rand.Uint64(), emitRow)
 	records = slices.Clone(records)
 	sortByFingerprint(records)
-	flows := make([]Flow, 0, len(records))
-	for index, record := range records {
-		if index == 0 || record.Key.Fingerprint != records[index-1].Key.Fingerprint {
-			flows = append(flows, Flow{Fingerprint: record.Key.Fingerprint, FirstSeen: record.Key.Bucket})
-		}
-	}
-	ends, copiedSize := s.inheritFlows(flows), 0
-	for index := range flows {
-		if flow := &flows[index]; flow.FirstWhole == 0 && state.AllowsFormat(model.FormatVersion5) {
-			if flow.FirstWhole = NoWholeRecord; ends[index] != 0 {
-				flow.FirstWhole = s.findFirstWhole(flow, state)
-			}
-		}
-	}
+	flows := listEmptyFlows(records)
+	ends, copiedSize := s.inheritFirstBuckets(flows, state), 0
 	s.addLargeClaims(flows, claims, func(mark Mark, start model.Time) bool { return mark.IsPartial(state, start) })
 	var runs Runs
 	var value []byte

@@ -4,6 +4,7 @@ import (
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
 )
 
 type request[Argument any] struct {
@@ -52,6 +53,8 @@ type scan struct {
 	Sought *featureQuery `cbor:",omitempty"`
 	// LimitName is for findAdjacentMethod.
 	LimitName string `cbor:",omitempty"`
+	// Candidates is for findFragmentsMethod.
+	Candidates []shape.Parts `cbor:",omitempty"`
 	// MinTraceCount is RecordQuery.MinTraceCount.
 	MinTraceCount uint64 `cbor:",omitempty"`
 }

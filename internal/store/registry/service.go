@@ -53,6 +53,7 @@ func New(config Config) *Service {
 	handleRead(s, t, listFlowsMethod, (*Snapshot).listFlows)
 	handleRead(s, t, findFeaturesMethod, (*Snapshot).findFeatures)
 	handleRead(s, t, findAdjacentMethod, (*Snapshot).findAdjacentOperations)
+	handleRead(s, t, findFragmentsMethod, (*Snapshot).findFragments)
 	handleRead(s, t, listLateMethod, (*Snapshot).listLateCounts)
 	handleRead(s, t, hasLateMarkMethod, (*Snapshot).hasLateMark)
 	handleRead(s, t, listMembersMethod, (*Snapshot).listMembers)

@@ -1,0 +1,83 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// A machine that is paused, cut off or without power cannot close its connections when its lease ends. An exporter
+// without keepalive then drops spans until its TCP stack gives up, or until the machine answers again.
+
+const (
+	// maxSilenceDuration exceeds the time for which Linux retransmits with the default tcp_retries2.
+	maxSilenceDuration = 18 * time.Minute
+	// The delay between two retransmissions doubles up to maxRetransmissionDelay.
+	maxRetransmissionDelay = 2 * time.Minute
+	silenceProbeInterval   = 2 * time.Second
+)
+
+// Silence is the time in which clients may be connected to a process that has failed.
+type Silence struct {
+	Times model.TimeRange
+	// Address is the peer address of the process. It is empty once its machine has answered.
+	Address string `cbor:",omitempty"`
+}
+
+// silenceList lets a delta distinguish an empty list from an unchanged one.
+type silenceList struct{ Items []Silence }
+
+// IsNearSilence reports whether clients may have sent spans to a silent machine within a window of start. The result is
+// final once the frontier has passed that window, and until Cursor passes start.
+func (s *State) IsNearSilence(start model.Time) bool {
+	near := s.GetNearRange(model.TimeRange{From: start, To: start + 1})
+	return slices.ContainsFunc(s.Silences, func(silence Silence) bool { return silence.Times.Overlaps(near) })
+}
+
+func (s *State) addSilence(member *Member) {
+	if s.AllowsFormat(model.FormatVersion5) {
+		times := model.TimeRange{From: s.Time, To: s.Time.Add(maxSilenceDuration)}
+		s.Silences = append(slices.Clip(s.Silences), Silence{times, member.Address})
+	}
+}
+
+// silenceProbe has the cluster times at which the leader started its probes of one address.
+type silenceProbe struct{ lastStart, lastAnsweredStart model.Time }
+
+// updateSilences shortens the silences whose machines have answered, if only with a refused connection, and probes the
+// others in the background. The caller must hold l.mutex.
+func (l *leader) updateSilences(ctx context.Context, state *State) {
+	var silences []Silence
+	probes := map[string]*silenceProbe{}
+	for _, silence := range state.Silences {
+		probe := l.silenceProbes[silence.Address]
+		switch times := &silence.Times; {
+		case state.isRejectionObsolete(*times):
+			continue
+		case silence.Address == "" || times.To <= state.Time:
+		case probe == nil:
+			probes[silence.Address] = new(silenceProbe)
+		case probe.lastAnsweredStart < times.From:
+			probes[silence.Address] = probe
+		default:
+			delay := min(state.Time.Sub(times.From), maxRetransmissionDelay)
+			times.To, silence.Address = min(times.To, state.Time.Add(delay)), ""
+		}
+		silences = append(silences, silence)
+	}
+	state.Silences, l.silenceProbes = silences, probes
+	for address, probe := range probes {
+		if start := state.Time; start >= probe.lastStart.Add(silenceProbeInterval) {
+			probe.lastStart = start
+			go func() {
+				if _, isSilent := l.identifyAddress(ctx, address); !isSilent {
+					l.mutex.Lock()
+					defer l.mutex.Unlock()
+					probe.lastAnsweredStart = max(probe.lastAnsweredStart, start)
+				}
+			}()
+		}
+	}
+}
