@@ -29,8 +29,4 @@ quarantine, so the simulation detects a missing fsync of such a file by the star
 The scrub reads at least 4 MiB/s, with 10 minutes between passes, and each pass empties the store's caches. A read of a bad sector
 in Pebble blocks for 20 s before the node stops.
 
-## Still open
-
-Replicas lay out their Pebble files differently, so a damaged block of indexes or counts still costs that replica of its group.
-If all three replicas of one group have such a block within one scrub period, the group is lost. Pebble can also still panic after a
-disk error, which ends one node.
+[damaged-indexes.md](damaged-indexes.md) and [pebble-panics.md](pebble-panics.md) cover the damage and the errors of Pebble's own files.

@@ -7,9 +7,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// A discarded replica continues empty under its ID, as after a restart with an old disk. Validation is then correct only
-// if no earlier message of the replica arrives after its probe. A discard therefore starts a new fencing epoch: the node
-// sends no message of an earlier epoch, and its probes make the peers reject those in flight.
+// A discarded replica continues empty under its ID, as after a restart with an old disk. Validation is then correct
+// only if no earlier message of the replica arrives after its probe. A discard therefore starts a new fencing epoch:
+// the node sends no message of an earlier epoch, and its probes make the peers reject those in flight.
 
 var (
 	errReplicaDiscarded = errors.New("the replica is being discarded")

@@ -37,9 +37,15 @@ func (g diskGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	case err != nil:
 		return nil, err
 	case strings.HasSuffix(name, ".blob"):
-		return &withholdingFile{File: file, store: g.store}, nil
-	case strings.HasPrefix(g.PathBase(name), "MANIFEST-"):
-		return manifestFile{file, g.store}, nil
+		return &protectedTable{&withholdingFile{File: file, store: g.store}, g.store.createParity(name, category)}, nil
+	case isTableFile(name):
+		return &protectedTable{file, g.store.createParity(name, category)}, nil
+	case isManifestFile(g.PathBase(name)):
+		mirror, err := g.FS.Create(name+mirrorExtension, category)
+		if err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		return manifestFile{&mirroredFile{File: file, mirror: mirror}, g.store}, nil
 	}
 	return file, nil
 }
@@ -48,7 +54,14 @@ func (g diskGuard) Remove(name string) error {
 	if err := g.store.getWithheldError(); err != nil {
 		return err
 	}
-	return g.FS.Remove(name)
+	err := g.FS.Remove(name)
+	// removeOrphanedFiles repeats a removal that fails here.
+	if isTableFile(name) {
+		_ = g.FS.Remove(name + parityExtension)
+	} else if isManifestFile(g.PathBase(name)) {
+		_ = g.FS.Remove(name + mirrorExtension)
+	}
+	return err
 }
 
 func (g diskGuard) ReuseForWrite(oldName, name string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +14,10 @@ import (
 )
 
 func isTableFile(name string) bool { return path.Ext(name) == ".sst" || path.Ext(name) == ".blob" }
+
+func isManifestFile(name string) bool {
+	return strings.HasPrefix(name, "MANIFEST-") && path.Ext(name) == ""
+}
 
 // readGuard is a file of Pebble that reports a lasting read error, or a table that ends early, as corruption. Pebble
 // would pass either on to a reader, which would retry for ever.

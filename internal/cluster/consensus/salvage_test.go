@@ -29,7 +29,8 @@ func restartStore(machine *simhost.Machine) *store {
 
 func makeTestValue(group GroupID) []byte { return bytes.Repeat([]byte{byte(group)}, salvageValueSize) }
 
-// writeGroups stores a value and an attached row for each of groups 1 to 3. It returns the blob file with the values.
+// writeGroups stores a value and an attached row for each of groups 1 to 3. It returns the blob file with the values,
+// which has no parity file.
 func writeGroups(t *testing.T, machine *simhost.Machine) simhost.File {
 	s := restartStore(machine)
 	require.NoError(t, s.openDatabase())
@@ -47,7 +48,10 @@ func writeGroups(t *testing.T, machine *simhost.Machine) simhost.File {
 	require.NoError(t, s.database.Flush())
 	require.NoError(t, s.close())
 	files := machine.ListFiles()
-	return files[slices.IndexFunc(files, func(file simhost.File) bool { return strings.HasSuffix(file.Path, ".blob") })]
+	blob := files[slices.IndexFunc(files, func(file simhost.File) bool { return strings.HasSuffix(file.Path, ".blob") })]
+	require.NoError(t, s.disk.Remove(blob.Path+parityExtension))
+	require.NoError(t, host.SyncDirectory(s.disk, s.getDatabasePath()))
+	return blob
 }
 
 func openStore(t *testing.T, machine *simhost.Machine) (*store, map[GroupID]replicaRecord) {

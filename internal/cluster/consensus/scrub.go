@@ -35,6 +35,10 @@ func (s *Service) scrubStore() {
 			s.config.Gate.YieldToRequests()
 		}
 		s.store.verifyKeys(s.lifetime, waitForRead)
+		s.store.verifyParity(func(size int) bool {
+			waitForRead(size)
+			return s.lifetime.Err() == nil && s.store.getFailure() == nil
+		})
 		// The random order spreads the passes that restarts cut short over all groups.
 		groups := s.listGroups()
 		for _, index := range rand.Perm(len(groups)) {
@@ -50,7 +54,7 @@ func (s *store) dropCachedPages() {
 	release()
 	names, _ := s.disk.List(s.getPath(databaseName)) // The reads that follow report a failed disk.
 	for _, name := range names {
-		if isTableFile(name) || path.Ext(name) == rowFileExtension {
+		if isTableFile(name) || path.Ext(name) == rowFileExtension || path.Ext(name) == parityExtension {
 			host.DropCachedPages(s.disk, s.disk.PathJoin(s.directory, databaseName, name))
 		}
 	}

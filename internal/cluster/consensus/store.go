@@ -11,6 +11,7 @@ import (
 
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/parity"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +20,7 @@ import (
 // Names within Config.Directory.
 const (
 	databaseName = "pebble"
-	// corruptionMarkerName is a file that makes the next start quarantine the database.
+	// corruptionMarkerName is a file that makes the next start repair or quarantine the database.
 	corruptionMarkerName = "CORRUPT"
 	quarantinePrefix     = "quarantine-"
 	rowFileExtension     = ".rows"
@@ -170,7 +171,8 @@ func (s *store) measureUsage() {
 	metrics := s.database.Metrics()
 	// Pebble v2.1 starts this counter at zero when it opens existing blob files. All files here are local.
 	metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
-	s.storedBytes.Store(int64(metrics.DiskSpaceUsage()))
+	parityBytes := parity.GetCodeSize(int64(metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize))
+	s.storedBytes.Store(int64(metrics.DiskSpaceUsage()) + parityBytes)
 	s.unflushedBytes.Store(int64(metrics.WAL.Size))
 	s.space.measured.NotifyOne()
 }

@@ -45,16 +45,44 @@ func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
 		}
 		return nil, nil
 	}
+	if err := s.repairManifests(); err != nil {
+		return nil, err
+	}
 	var records map[GroupID]replicaRecord
 	if _, err = s.disk.Stat(s.getMarkerPath()); err == nil {
 		err = fmt.Errorf("the previous run detected corruption: %w", pebble.ErrCorruption)
 	} else {
 		records, err = s.openVerified()
 	}
-	if isCorruption(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
+	if impliesDamage(err) {
+		records, err = s.openRepaired(err)
+	}
+	if impliesDamage(err) {
 		return s.quarantineDatabase(fmt.Sprint(quarantinePrefix, lastNumber+1), err)
 	}
 	return records, err
+}
+
+func impliesDamage(openError error) bool {
+	return isCorruption(openError) || errors.Is(openError, fs.ErrNotExist) || errors.Is(openError, io.ErrUnexpectedEOF)
+}
+
+// resetFailure prepares the store for another attempt to open its database.
+func (s *store) resetFailure() {
+	s.database, s.hasPanicked = nil, false
+	s.failure.Store(nil)
+}
+
+// openRepaired opens a database that has failed with cause. It returns cause if it can repair no file.
+func (s *store) openRepaired(cause error) (map[GroupID]replicaRecord, error) {
+	if isRepaired, err := s.repairTables(); err != nil || !isRepaired {
+		return nil, cmp.Or(err, cause)
+	}
+	if err := s.disk.Remove(s.getMarkerPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	s.resetFailure()
+	return s.openVerified()
 }
 
 func (s *store) openSalvage(quarantine string) (map[GroupID]replicaRecord, error) {
@@ -164,8 +192,8 @@ func (f optionsFilter) List(directory string) ([]string, error) {
 }
 
 func (s *store) quarantineDatabase(name string, cause error) (map[GroupID]replicaRecord, error) {
-	s.database, s.hasPanicked, s.hasQuarantine = nil, false, true
-	s.failure.Store(nil)
+	s.hasQuarantine = true
+	s.resetFailure()
 	if err := s.disk.RemoveAll(s.getPath(salvageName)); err != nil {
 		return nil, err
 	}

@@ -262,8 +262,8 @@ func injectBitFlips(s *server) {
 			if err := s.FlipBit(file.Path, offset); err != nil {
 				failRun("flip a bit of %s: %v", file.Path, err)
 			}
-			// The files beside the subdirectories hold no spans, and are never deleted.
-			if path.Dir(file.Path) != dataDirectory {
+			// The files beside the subdirectories hold no spans, and are never deleted. Damaged parity stops no node.
+			if path.Dir(file.Path) != dataDirectory && !slices.Contains([]string{".parity", ".mirror"}, path.Ext(file.Path)) {
 				s.damagedPaths, s.lastDamageTime = append(s.damagedPaths, file.Path), time.Now()
 			}
 		}

@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/platform/host"
+)
+
+// The MANIFEST grows, so it has a second copy instead of a parity file.
+const mirrorExtension = ".mirror"
+
+// mirroredFile is a new MANIFEST. Its mirror receives only bytes that are durable in the original.
+type mirroredFile struct {
+	vfs.File
+	mirror   vfs.File
+	unsynced []byte
+}
+
+func (f *mirroredFile) Write(data []byte) (int, error) {
+	f.unsynced = append(f.unsynced, data...)
+	return f.File.Write(data)
+}
+
+func (f *mirroredFile) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		return err
+	}
+	_, err := f.mirror.Write(f.unsynced)
+	f.unsynced = nil
+	return errors.Join(err, f.mirror.Sync())
+}
+
+func (f *mirroredFile) Close() error { return errors.Join(f.File.Close(), f.mirror.Close()) }
+
+// repairManifests restores each MANIFEST from its mirror. It precedes every open, because Pebble takes a damaged record
+// for the end of the file.
+func (s *store) repairManifests() error {
+	names, err := s.disk.List(s.getDatabasePath())
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if isManifestFile(name) && err == nil {
+			err = s.repairManifest(s.disk.PathJoin(s.getDatabasePath(), name))
+		}
+	}
+	return err
+}
+
+func (s *store) repairManifest(path string) error {
+	mirror, _ := host.ReadFile(s.disk, path+mirrorExtension) // An intact original needs no mirror.
+	if mirror = getIntactRecords(mirror); len(mirror) == 0 {
+		return nil
+	}
+	var content []byte
+	isLasting, err := s.readErrors.RepeatRead(s.disk, s.directory, func() (err error) {
+		content, err = host.ReadFile(s.disk, path)
+		return err
+	})
+	if !isLasting && (err != nil || bytes.HasPrefix(content, mirror)) {
+		return err
+	}
+	s.logger.Warn("restoring a damaged file of the Raft store from its mirror; check the disk", "path", path)
+	return host.WriteFile(s.disk, path, slices.Concat(mirror, content[min(len(mirror), len(content)):]))
+}
+
+// getIntactRecords returns the prefix of a MANIFEST's content before its first damaged or partial record.
+func getIntactRecords(content []byte) []byte {
+	records := record.NewReader(bytes.NewReader(content), 0)
+	for end := int64(0); ; end = records.Offset() {
+		next, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, next)
+		}
+		if err != nil {
+			return content[:end]
+		}
+	}
+}
