@@ -16,7 +16,7 @@ A review of the second release's promises found 17 contradictions.
 | 10 | The memory of templates | Both figures were right: the dictionary has half of the sixteenth. |
 | 11 | Lists are never `null` | The bounds of a percentile are a pair that can be absent, and the documents say so. Programs rely on that `null`. |
 | 12 | Restoring one node or all | A restore covers all nodes. |
-| 13 | When the next node of a rollout may stop | `/rolloutz` waits for replicas even if they need a down node, although its description exempts them. That is a known issue. |
+| 13 | When the next node of a rollout may stop | `/rolloutz` waits for replicas even if they need a down node, although its description exempts them. That was [fixed later](rollout-probe.md). |
 | 14 | The export's delay | Its page names the two waits. That for large traces is a known issue. |
 | 15 | A failure while a cluster is created | The changelog has the condition. Creating a cluster without it could create two. |
 | 16 | Indexes outlive their logs | Only while the checkpoint lags, as the changelog now says. |

@@ -3,15 +3,20 @@ package test
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
+	"flowdedup/test/simcluster"
 )
 
 // waitUntilPodIsReady waits until node passes the readiness probe of the Helm chart.
@@ -75,4 +80,65 @@ func TestPodsAreReadyWhileOneIsDownOrAllRefuse(t *testing.T) {
 	}
 	cluster.Nodes[0].WaitUntilReady()
 	requireFlowNames(t, cluster, start, sendNamedFlow(cluster.Nodes[0], 2), "flow 1", "flow 2")
+}
+
+// getRolloutStatus returns the status code of /rolloutz on the node at index.
+func getRolloutStatus(t *testing.T, c *simcluster.Cluster, index int) int {
+	url := fmt.Sprintf("http://%s/rolloutz", net.JoinHostPort(c.Machines[index].String(), "4380"))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	response, err := c.Client.HTTPClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func TestRolloutProbeIgnoresReplicasThatNeedADownNode(t *testing.T) {
+	t.Parallel()
+	for _, isEmptied := range []bool{false, true} {
+		t.Run(fmt.Sprint("emptied=", isEmptied), func(t *testing.T) {
+			runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+				c.AddNode("d")
+				time.Sleep(30 * time.Second)
+				require.NotZero(t, getSimulatedStatus(t, c, 0).Nodes[3].ReplicaCount)
+				for index := range 3 {
+					c.StopNode(3)
+					c.StopNode(index)
+					if isEmptied {
+						c.Machines[index].Crash()
+						c.Machines[index].WipeDisk()
+						c.Hosts[index] = c.Machines[index].Start()
+					}
+					c.RestartNode(index)
+					time.Sleep(45 * time.Second)
+					require.Equal(t, http.StatusOK, getRolloutStatus(t, c, index))
+					c.RestartNode(3)
+					time.Sleep(30 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestRolloutProbeFailsWhileANodeIsCutOffOrEvicted(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		require.Equal(t, http.StatusOK, getRolloutStatus(t, c, 2))
+		cutOffNode(c, 2)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, http.StatusServiceUnavailable, getRolloutStatus(t, c, 2))
+		c.World.Heal()
+		time.Sleep(20 * time.Second)
+		require.Equal(t, http.StatusOK, getRolloutStatus(t, c, 2))
+
+		c.Machines[2].SetSyncLatency(simhost.Latency{Min: time.Second, Max: time.Second})
+		for number := 1; getSimulatedStatus(t, c, 0).Nodes[2].State == api.NodeUp; number++ {
+			require.Less(t, number, 60)
+			_ = trySendSpans(t, c, 2, harness.Span{Trace: harness.NewTraceID(number)})
+		}
+		time.Sleep(2 * time.Second) // Its lease has not ended yet.
+		require.Equal(t, http.StatusServiceUnavailable, getRolloutStatus(t, c, 2))
+		c.Machines[2].SetSyncLatency(simhost.Latency{})
+		time.Sleep(time.Minute)
+		require.Equal(t, http.StatusOK, getRolloutStatus(t, c, 2))
+	})
 }

@@ -32,6 +32,8 @@ var (
 	errNotJoined   = errors.New("the node has not joined the cluster")
 	errNotWritable = errors.New("the node has no stream with a working disk and follower")
 	errNoLease     = errors.New("the OTLP ports are closed, because the metadata leader has not renewed the lease")
+	errClosedPorts = errors.New("the node has not opened its OTLP ports again")
+	errMarkedDown  = errors.New("the metadata leader has evicted this node or marked it down")
 	errStopping    = errors.New("the node is shutting down")
 )
 
@@ -101,6 +103,8 @@ func (n *Node) CheckReadiness() error {
 		return err
 	case !n.metadata.HasLease():
 		return errNoLease
+	case running.receiver.HasClosedPorts():
+		return errClosedPorts
 	case !running.streams.GetStatus().IsWritable:
 		return errNotWritable
 	default:
@@ -109,7 +113,7 @@ func (n *Node) CheckReadiness() error {
 }
 
 // checkRollout is the readiness for an orchestrator that both routes clients and stops the next node by it. It waits
-// for this node's copies once, and ignores conditions of the whole cluster: they would fail it on every node, which
+// for this node's copies once, and ignores a refusal of the whole cluster: that would fail it on every node, which
 // leaves the clients no endpoint and stops the rollout that repairs them.
 func (n *Node) checkRollout() error {
 	running, err := n.getServingPipeline()
@@ -118,6 +122,12 @@ func (n *Node) checkRollout() error {
 		return err
 	case running.streams.GetStatus().IsDiskFailed:
 		return errNotWritable
+	case !n.metadata.GetState().IsLive(n.ID):
+		return errMarkedDown
+	case !n.metadata.HasLease():
+		return errNoLease
+	case running.receiver.HasClosedPorts():
+		return errClosedPorts
 	case !n.hasRestoredCopies.Load():
 		if err := n.metadata.CheckOwnCopies(); err != nil {
 			return err

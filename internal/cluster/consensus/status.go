@@ -27,7 +27,7 @@ func (r *replica) publishStatus() {
 	record, leader := &r.group.record, r.leadership
 	status := &GroupStatus{
 		Group: r.group.id, HasReplica: true, Term: record.Term, WaitingFor: r.describeWait(),
-		IsLeader: leader != nil && leader.isAnnounced,
+		IsLeader: leader != nil && leader.isAnnounced, AwaitsValidation: r.node == nil,
 		Replicas: make([]ReplicaStatus, len(record.Membership.Members)),
 	}
 	status.IsSettled = status.IsLeader && status.WaitingFor == ""

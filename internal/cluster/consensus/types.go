@@ -90,6 +90,8 @@ type GroupStatus struct {
 	Replicas     []ReplicaStatus
 	// IsSettled is true on a leader whose replicas are exactly the desired nodes, all active voters.
 	IsSettled bool
+	// AwaitsValidation is true until every member has answered the replica.
+	AwaitsValidation bool
 	// WaitingFor describes what keeps the group from being available or settled, or is empty.
 	WaitingFor string
 }

@@ -62,8 +62,10 @@ func (s *State) checkCopies(node model.NodeID, statuses []consensus.GroupStatus)
 	for id, group := range s.iterateGroups {
 		liveMembers := slices.DeleteFunc(s.lookUpMembers(group.Desired), func(m *Member) bool { return m.IsDown })
 		isCurrent := func(status consensus.GroupStatus) bool { return status.Group == id && isCurrentVoter(status, node) }
+		isValidated := func(status consensus.GroupStatus) bool { return status.Group == id && !status.AwaitsValidation }
 		hasQuorum := len(liveMembers) > groupSize/2
-		if slices.Contains(group.Desired, node) && hasQuorum && !slices.ContainsFunc(statuses, isCurrent) {
+		if slices.Contains(group.Desired, node) && hasQuorum && !slices.ContainsFunc(statuses, isCurrent) &&
+			(slices.ContainsFunc(statuses, isValidated) || !s.needsDownNode(group, node)) {
 			groupCount++
 		}
 	}
@@ -71,6 +73,12 @@ func (s *State) checkCopies(node model.NodeID, statuses []consensus.GroupStatus)
 		return fmt.Errorf("the node has yet to restore %d stream copies and %d Raft replicas", streamCount, groupCount)
 	}
 	return nil
+}
+
+// needsDownNode reports whether a restarted replica of group on node cannot be validated. Evicted nodes answer.
+func (s *State) needsDownNode(group *Group, node model.NodeID) bool {
+	isSilent := func(member *Member) bool { return member.IsDown && s.Evictions[member.Process.Node] == nil }
+	return slices.Contains(group.Voters, node) && slices.ContainsFunc(s.lookUpMembers(group.listNodes()), isSilent)
 }
 
 // isCopyPending reports whether stream lacks a copy that node can complete together with another live holder.
