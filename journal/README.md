@@ -137,6 +137,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [identity-regressions.md](identity-regressions.md) | Regressions and gaps in the fixes for moves, restores and lost nodes |
 | [undone-restore.md](undone-restore.md) | A node without a backup undid a restore |
 | [second-cluster.md](second-cluster.md) | A second cluster ran unnoticed next to the first (partly open) |
+| [rollout-probe.md](rollout-probe.md) | `/rolloutz` waited for a down node, and ignored closed ports |
+| [four-voters.md](four-voters.md) | Replica moves during an upgrade passed through four voters (partly open) |
 | [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
 | [leader-transfer-on-full-disks.md](leader-transfer-on-full-disks.md) | Leadership transfers used up the space that an expiry had freed |
 | [silent-node.md](silent-node.md) | An SDK stayed on a silent node, and its torn traces were announced |

@@ -10,4 +10,7 @@ or addresses can exclude its holder.
 **Why it is open.** A fix needs a key per node, or an approval of each join. Either ends the promise that a new or emptied node joins
 with the existing credentials. Neither was built. Replacing the authority revokes the key.
 
+Rotating a shared secret at each removal fails for the same reason: an emptied node must obtain it with the key alone, and so can the
+removed machine.
+
 **Test.** `TestRemovedNodeLosesAccessToPeerPorts`, which is expected to fail.

@@ -164,6 +164,9 @@ func (l *leadership) planMembership() (next membership, description string) {
 			// Elections ignore a learner's log, so it may hold entries that every voter has lost.
 			return current.addLearner(m.Peer, l.term), "replace learner on " + string(m.Node)
 		case !m.isVoter() && state.currentTicks > 0:
+			if silent := l.selectSilentVoter(); silent.ID != 0 {
+				return current.removeNode(silent.Node), "remove voter on " + string(silent.Node)
+			}
 			return l.planPromotion(m), "promote learner on " + string(m.Node)
 		}
 	}
@@ -192,6 +195,16 @@ func (l *leadership) planPromotion(learner member) membership {
 		return cmp.Or(placement.GetOverlap(learner.Node, a.Node)-placement.GetOverlap(learner.Node, b.Node),
 			l.getFollower(a.ID).silentTicks-l.getFollower(b.ID).silentTicks)
 	}))
+}
+
+// selectSilentVoter returns the voter to remove before a promotion that cannot use a joint membership. Its vote is
+// missing anyway, and with four voters the group would depend on the new one too.
+func (l *leadership) selectSilentVoter() member {
+	voters, placement := l.replica.group.record.Membership.listVoters(), &l.replica.group.placement
+	return findFirst(voters, func(voter member) bool {
+		return placement.GetOverlap == nil && len(voters) > 2 && !l.isDesired(voter) && !l.isActive(voter) &&
+			l.canRemove(voter)
+	})
 }
 
 // canRemove reports whether the other voters have an active quorum.
