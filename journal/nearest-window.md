@@ -15,17 +15,17 @@ The histories with and without b are equal until b. So whatever the implementati
 b between T and 2s - a breaks 2 or 3. `TestLinkMeansOnlyANearerWindowThatOpensAfterTheDeadline` shows such a b after E + 120 s.
 
 T is well before E + 120 s. The decision needs proof that no span of the ID arrived before T, on any node. A machine that fails just before T
-withholds that proof until its streams are sealed and its partitions are replayed. The cluster allows 55 s of such lag before it refuses spans,
-so T is at most E + 65 s. The link cursor moves in steps of 20 s, and the wait ends at its first stop from E + 45 s on, which is
-its last before E + 65 s. With the defaults, T is E + 50 s.
+withholds that proof until its streams are sealed and its partitions are replayed. With the defaults, the cluster allows 60 s of such lag before it
+refuses spans, so T is at most E + 60 s. That bound follows from this design's failover time, unlike the one at E + 120 s.
+The link cursor moves in steps of 20 s, and the wait ends at its first stop from E + 45 s on. With the defaults, T is E + 50 s.
 
 | Option, not built | Assessment |
 |---|---|
-| An extra stop of the cursor at E + 65 s | Corrects 15 s of the 250 s, including the case of `TestLinkMeansOnlyANearerWindowThatOpensAfterTheWait`. It leaves no time to store the members after a failure. |
+| An extra stop of the cursor at E + 60 s | Corrects 10 s of the 250 s, including the case of `TestLinkMeansOnlyANearerWindowThatOpensAfterTheWait`. It leaves no time to store the members after a failure. |
 | A longer wait while the cluster is healthy | The failure can come after the wait was extended, which breaks 1. |
 | Join a at E + 120 s, from a provisional copy | The shard's leader can fail at that moment too. Every later b remains wrong. |
 | Remove a when b opens | Breaks 2, for a trace that may have been read and exported |
 
-**Fix.** None is possible. An extra member does less harm than a missing or a late one, so the wait is unchanged.
+**Fix.** No full one is possible. An extra member does less harm than a missing or a late one, so the wait is unchanged.
 
 **Cost.** None.
