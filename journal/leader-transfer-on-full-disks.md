@@ -28,7 +28,4 @@ If most replicas were full and all but the leader regain space, storing resumes 
 
 The unflushed WAL, which counts four times against the free space, was not the cause. A failing run lacked 650 KiB with 3 KiB unflushed.
 
-## Still open
-
-Restarts and failures of a leader abandon batches too, with the same result on a nearly full disk. Only more disk space ends that.
-`TestBatchesThatRestartsAbandonDoNotBlockStoring` shows it. Row files are deleted only by time, so a fix needs a new kind of deletion.
+Restarts and failures of a leader abandon batches too. [abandoned-batches.md](abandoned-batches.md) frees those.

@@ -18,7 +18,6 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -188,7 +187,7 @@ func TestBatchesThatRestartsAbandonDoNotBlockStoring(t *testing.T) {
 			failure = fmt.Errorf("the bucket of %s is not sealed with a disk budget of %d bytes", sent.arrival, c.DiskBudget)
 		}
 	})
-	knownissues.ExpectFailure(t, failure)
+	require.NoError(t, failure)
 }
 
 // fillFileSystem leaves freeBytes on the disk at index, as another program would. It returns the function that undoes

@@ -51,6 +51,9 @@ func (g *Group) loadState(record replicaRecord) (appliedIndex uint64, err error)
 	if g.appliedIndex.Store(appliedIndex); deletedRowsEnd != nil || record.IsRemoved {
 		g.queueRowDeletion(deletedRowsEnd)
 	}
+	if err := g.resumeRowDiscards(record.Generation); err != nil {
+		return 0, err
+	}
 	batch := &Batch{writes: database.NewBatch()}
 	batch.DeleteRange(makeStatePrefix(g.id, 0), makeStatePrefix(g.id, record.Generation))
 	return appliedIndex, g.service.store.commitBatch(batch, pebble.NoSync)
@@ -108,8 +111,12 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 	if batch.deletedRowsEnd != nil {
 		batch.recordError(writes.Set(makeDeletedRowsKey(g.id, generation), batch.deletedRowsEnd, nil))
 	}
+	batch.writeDiscardedPrefixes(g.id, generation)
 	if err := g.service.store.commitBatch(batch, pebble.NoSync); err != nil {
 		return nil, err
+	}
+	if len(batch.discardedPrefixes) > 0 {
+		g.rowDiscards.pushItems(batch.discardedPrefixes...)
 	}
 	if g.appliedIndex.Store(applied.Index); batch.deletedRowsEnd != nil {
 		g.deletedRowsEnd.Store(new(batch.deletedRowsEnd))

@@ -26,9 +26,10 @@ const (
 
 // The first byte of a key within a state generation.
 const (
-	appliedKeyTag     = 'a'
-	deletedRowsKeyTag = 'd'
-	machineKeyTag     = 'm'
+	appliedKeyTag       = 'a'
+	deletedRowsKeyTag   = 'd'
+	machineKeyTag       = 'm'
+	discardedRowsKeyTag = 'x'
 )
 
 const (
@@ -80,6 +81,10 @@ func makeAppliedKey(group GroupID, generation uint32) []byte {
 
 func makeDeletedRowsKey(group GroupID, generation uint32) []byte {
 	return append(makeStatePrefix(group, generation), deletedRowsKeyTag)
+}
+
+func makeDiscardedRowsPrefix(group GroupID, generation uint32) []byte {
+	return append(makeStatePrefix(group, generation), discardedRowsKeyTag)
 }
 
 func makeRowFileKey(file *rowFile) []byte {

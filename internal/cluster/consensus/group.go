@@ -27,6 +27,7 @@ type Group struct {
 	proposalBudget *semaphore.Weighted
 	rowFiles       *rowFiles
 	fileRemovals   *workQueue[rowFile]
+	rowDiscards    *workQueue[[]byte]
 	damage         damageSet
 	writtenRepairs *workQueue[rowRepair]
 	repairBackoff  repairBackoff
@@ -60,6 +61,7 @@ func newGroup(service *Service, id GroupID, machine StateMachine) *Group {
 	}
 	g.machineTasks = newWorkQueue(&service.workers, g.runMachineTasks)
 	g.fileRemovals = newWorkQueue(&service.workers, g.rowFiles.removeFiles)
+	g.rowDiscards = newWorkQueue(&service.workers, g.discardRows)
 	g.writtenRepairs = newWorkQueue(&service.workers, g.verifyRepairs)
 	g.status.Store(&GroupStatus{Group: id})
 	g.damage.needsVerification = g.rowFiles.hasShortFile

@@ -239,6 +239,8 @@ type Batch struct {
 	hasRangeDeletion bool
 	// deletedRowsEnd is the last argument upper of DeleteAttachedRows.
 	deletedRowsEnd []byte
+	// discardedPrefixes holds the arguments of DiscardAttachedRows.
+	discardedPrefixes [][]byte
 	// unsyncedFiles and hasNewRowFile are the work of syncRowFiles.
 	unsyncedFiles []*rowFiles
 	hasNewRowFile bool

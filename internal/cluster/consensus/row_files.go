@@ -71,8 +71,8 @@ func (f *rowFiles) getPath(number uint64) string {
 
 // appendRows writes the encoded rows to a file, and their locations to batch, which syncs the file before it commits.
 func (f *rowFiles) appendRows(batch *Batch, rows []byte) error {
-	if f.output != nil && f.appendableNumber.Load() != f.lastNumber {
-		if err := errors.Join(f.output.SyncData(), f.closeOutput()); err != nil {
+	if f.appendableNumber.Load() != f.lastNumber {
+		if err := f.finishOutput(); err != nil {
 			return err
 		}
 	}
@@ -139,6 +139,9 @@ func sumFileSizes(files []rowFile) (size int64) {
 	return size
 }
 
+// finishOutput makes the next row start a new file.
+func (f *rowFiles) finishOutput() error { return errors.Join(f.syncOutput(), f.closeOutput()) }
+
 func (f *rowFiles) closeOutput() (err error) {
 	if f.output != nil {
 		f.output, err = nil, f.output.Close()
@@ -152,8 +155,13 @@ func (f *rowFiles) deleteRows(batch *Batch, upper []byte) (obsolete []rowFile) {
 	if len(f.files) > 0 {
 		batch.DeleteRange((&Reader{prefix: makeGroupKey(rowKeyTag, f.group)}).getBounds(nil, upper))
 	}
+	return f.deleteFiles(batch, func(file rowFile) bool { return upper == nil || bytes.Compare(file.MaxKey, upper) < 0 })
+}
+
+// deleteFiles deletes the descriptions of the files that satisfy isObsolete, and returns them.
+func (f *rowFiles) deleteFiles(batch *Batch, isObsolete func(rowFile) bool) (obsolete []rowFile) {
 	f.files = slices.DeleteFunc(f.files, func(file rowFile) bool {
-		if upper != nil && bytes.Compare(file.MaxKey, upper) >= 0 {
+		if !isObsolete(file) {
 			return false
 		}
 		if batch.Delete(makeRowFileKey(&file)); file.Number == f.lastNumber {

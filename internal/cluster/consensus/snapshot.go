@@ -190,8 +190,9 @@ func (o *outgoingTransfer) sendMissingRows(ctx context.Context, keys, locations 
 // recoverRow is Group.recoverRow, but fails if the row has been deleted. The next transfer then has a newer state, and
 // omits the rows of this one.
 func (o *outgoingTransfer) recoverRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
-	if _, err := o.group.getRowLocation(key); err != nil {
-		return nil, err
+	// The row may have moved to another file.
+	if value, err := o.group.readLocalRow(key); !errors.Is(err, errRowUnreadable) {
+		return value, err
 	}
 	return o.group.recoverRow(ctx, key, location, cause)
 }

@@ -30,6 +30,7 @@ const (
 	expireCommand
 	markLateCommand
 	exportProgressCommand
+	registerPacksCommand
 )
 
 var errMalformed = errors.New("registry value is truncated or malformed")

@@ -84,6 +84,8 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 		result = applyBody(m, body, m.markLateTraces)
 	case exportProgressCommand:
 		result = applyBody(m, body, m.recordExportProgress)
+	case registerPacksCommand:
+		result = applyBody(m, body, m.registerPacks)
 	}
 	m.advanceSealing()
 	return result, m.err
@@ -91,7 +93,7 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 
 func validateCommand(command []byte) error {
 	if len(command) < 2 || command[0] < baseVersion || command[0] > formatVersion ||
-		commandKind(command[1]) < reportCommand || commandKind(command[1]) > exportProgressCommand {
+		commandKind(command[1]) < reportCommand || commandKind(command[1]) > registerPacksCommand {
 		return fmt.Errorf("registry command has unknown version and kind %v; this program supports versions up to %d",
 			command[:min(len(command), 2)], formatVersion)
 	}

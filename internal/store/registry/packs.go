@@ -26,9 +26,9 @@ type blockID struct {
 	index int
 }
 
-func (id blockID) getKey() key {
-	return newKey(blockTable).addTime(id.pack.time).addInteger(id.pack.number).addInteger(uint64(id.index))
-}
+func (id packID) getPrefix() key { return newKey(blockTable).addTime(id.time).addInteger(id.number) }
+
+func (id blockID) getKey() key { return id.pack.getPrefix().addInteger(uint64(id.index)) }
 
 // Location is the part of a pack that holds linkCount link targets, referencesSize bytes of references, and data of
 // size bytes without the ranges that the references replace.

@@ -33,8 +33,8 @@ func encodeTrace(t *testing.T, number int, contexts ...[]byte) []byte {
 	return data
 }
 
-func (f *fixture) getPacksSize() (size int64) {
-	for _, file := range f.Nodes[0].Machine.ListFiles() {
+func (f *fixture) getPacksSize(nodeIndex int) (size int64) {
+	for _, file := range f.Nodes[nodeIndex].Machine.ListFiles() {
 		if path.Ext(file.Path) == ".rows" {
 			size += file.Size
 		}
@@ -67,6 +67,6 @@ func TestBatchStoresAResourceOnce(t *testing.T) {
 		for index, group := range f.ReadGroups(registry.WithTraces) {
 			require.Zero(t, bytes.Compare(expected[index], group.Traces[0]), "trace %d", index)
 		}
-		require.InDelta(t, 5<<20, f.getPacksSize(), 1<<20, "the traces have over 60 MiB")
+		require.InDelta(t, 5<<20, f.getPacksSize(0), 1<<20, "the traces have over 60 MiB")
 	})
 }

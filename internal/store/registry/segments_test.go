@@ -136,7 +136,7 @@ func TestRowsOfVersion3AndSegmentsReadAsOneStore(t *testing.T) {
 				m.sealBuckets(2 * origin)
 				m.expireBuckets(2 * origin)
 				require.Equal(t, map[string]int{"d": 2, "p": 1, "s": 1}, m.countRows(), "expiry leaves only fixed rows")
-				m.WaitUntil("the files of the packs are removed", func() bool { return m.getPacksSize() == 0 })
+				m.WaitUntil("the files of the packs are removed", func() bool { return m.getPacksSize(0) == 0 })
 			})
 		})
 	}

@@ -51,6 +51,8 @@ type update struct {
 	Created  []BucketSummary `cbor:",omitempty"`
 	Segments []segmentChange `cbor:",omitempty"`
 	Merge    *mergePart      `cbor:",omitempty"`
+	// FinishedPacks is set in the last command of a Writer that has registered its packs.
+	FinishedPacks *unfinishedPacks `cbor:",omitempty"`
 	// In version 3, ExtendedFlows lists the records whose flows have over maxReplicatedRuns runs, and are not in the rows.
 	ExtendedFlows []RecordKey `cbor:",omitempty"`
 	Outcome
@@ -82,6 +84,9 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 	if body.Merge != nil && !m.acceptMergePart(body.Merge, len(body.Segments) > 0) {
 		return commandResult{Rejection: "another merge has started"}
 	}
+	if body.FinishedPacks != nil && !m.finishPacks(body.FinishedPacks) {
+		return commandResult{Rejection: fmt.Sprintf("another writer of queue %d has started", body.FinishedPacks.Queue)}
+	}
 	m.putRows(rows)
 	m.extendVersion3Flows(body.ExtendedFlows)
 	for _, change := range body.Segments {
@@ -95,23 +100,8 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 	for _, bucket := range body.Created {
 		m.addTotals(bucket.Start, bucket.Totals)
 	}
-	if links := body.Links; links != nil {
-		m.State.LinkVersion++
-		m.activateTasks(links.Activated, body.Finished)
-		if version == formatVersion {
-			m.growGroups(links, body.Time, m.newListWriter(links, body.Time))
-		} else {
-			m.growGroups(links, body.Time, m.newVersion3MemberWriter(links, body.Time))
-		}
-		for _, task := range links.Tasks {
-			m.enqueueTasks(task)
-		}
-		m.putWatches(links.Watches)
-		m.applyProvisionalUpdate(links.Provisional)
-		if links.Cursor > m.State.LinkCursor {
-			m.deleteRows(watchTable, model.TimeRange{From: m.State.LinkCursor, To: links.Cursor})
-			m.State.LinkCursor = links.Cursor
-		}
+	if body.Links != nil {
+		m.applyLinks(version, body.Links, body.Finished, body.Time)
 	}
 	for _, bucket := range body.LossyBuckets {
 		m.editBucket(bucket).MayHaveLostSpans = true
@@ -129,6 +119,25 @@ func (m *machine) enqueueClaims(claims []Task) {
 		m.enqueueTasks(task)
 	}
 	m.addLargeBuckets(claims)
+}
+
+func (m *machine) applyLinks(version int, links *LinkUpdate, finished []TaskID, now model.Time) {
+	m.State.LinkVersion++
+	m.activateTasks(links.Activated, finished)
+	if version == formatVersion {
+		m.growGroups(links, now, m.newListWriter(links, now))
+	} else {
+		m.growGroups(links, now, m.newVersion3MemberWriter(links, now))
+	}
+	for _, task := range links.Tasks {
+		m.enqueueTasks(task)
+	}
+	m.putWatches(links.Watches)
+	m.applyProvisionalUpdate(links.Provisional)
+	if links.Cursor > m.State.LinkCursor {
+		m.deleteRows(watchTable, model.TimeRange{From: m.State.LinkCursor, To: links.Cursor})
+		m.State.LinkCursor = links.Cursor
+	}
 }
 
 func (m *machine) putRows(data []byte) {

@@ -58,6 +58,9 @@ type Writer struct {
 	records        []*Record
 	// merge, unless nil, describes the next command of the merge that uses the writer.
 	merge *mergePart
+	// registered and hasCheckedPredecessor belong to registerPacks.
+	registered            *unfinishedPacks
+	hasCheckedPredecessor bool
 }
 
 // UsesSegments reports whether new writers use format version 4. Once true, it stays true.
@@ -115,6 +118,9 @@ func (w *Writer) PutRepresentative(r Representative) {
 func (w *Writer) Flush(ctx context.Context) error {
 	fullBlocks, fullRows := w.blocks.full, w.rows.full
 	w.blocks.full, w.rows.full = nil, nil
+	if err := w.registerPacks(ctx, len(fullBlocks)+len(fullRows) > 0); err != nil {
+		return err
+	}
 	for _, blocks := range fullBlocks {
 		w.shard.writtenBytes.Add(int64(blocks.GetSize()))
 		if _, err := w.shard.proposeOwnCommand(ctx, blocks, nil); err != nil {
@@ -136,7 +142,7 @@ func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
-	body := &update{Time: w.shard.view.GetTime(), Outcome: outcome}
+	body := &update{Time: w.shard.view.GetTime(), FinishedPacks: w.registered, Outcome: outcome}
 	if links := outcome.Links; links != nil && w.rows.version == baseVersion {
 		body.Links = convertLinksToVersion3(*links)
 	} else if links != nil {
