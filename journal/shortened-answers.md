@@ -20,6 +20,8 @@ are unchanged.
 
 Four leads from the same tests were confirmed by reading and fixed: `flows --max-count 0` was ignored, a time in the last bucket of
 the year 9999 could not be encoded, `late` printed `>=` for a window below the cap, and `late --service` missed a name of over 256 bytes.
+`TestMaxCountOfZeroSelectsNoFlow`, `TestOnlyWindowsAtTheLookbackArePrintedAsLowerBounds` and `TestLateSpansOfAServiceWithALongNameAreFound`
+fail without those fixes.
 
 ## Cost
 

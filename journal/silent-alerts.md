@@ -11,5 +11,6 @@ Found by an independent test of the operator's tools.
 Five new cases of `deploy/prometheus/alerts_test.yaml` failed with the old rules. The first script evaluates the old expression itself
 instead of the shipped rule, so it cannot pass. Its case in that file has the series that the script observed, and replaces it.
 
-Two leads from reading were fixed without a test: `cluster_decision_lag_seconds` stood still without a quorum, and a closed log pipe
-ended a node with SIGPIPE, which systemd takes for a clean exit.
+Two leads from reading were fixed too: `cluster_decision_lag_seconds` stood still without a quorum, and a closed log pipe
+ended a node with SIGPIPE, which systemd takes for a clean exit. `TestDecisionLagGrowsWithoutAQuorum` and
+`TestNodeOutlivesTheReaderOfItsLog` fail without those fixes. None of these changes costs speed or availability.

@@ -2,11 +2,15 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -121,4 +125,32 @@ func TestConfigCommandChangesSettings(t *testing.T) {
 		http.Header{"Sec-Fetch-Site": {"cross-site"}})
 	require.Equal(t, http.StatusForbidden, crossSite.statusCode)
 	require.Regexp(t, "retention +48h", runInspection(t, cluster, "config"))
+}
+
+func TestMaxCountOfZeroSelectsNoFlow(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	bucket := cluster.WaitUntilSealed(cluster.Nodes[0].SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "pay"}))
+	arguments := []string{"flows", "--bucket", api.FormatTime(bucket.Start), "--max-count"}
+	require.Contains(t, runInspection(t, cluster, append(arguments, "1")...), "pay")
+	require.NotContains(t, runInspection(t, cluster, append(arguments, "0")...), "pay")
+}
+
+func TestNodeOutlivesTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	node := harness.Start(t, harness.Options{}).Nodes[2]
+	node.Stop()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	command := exec.CommandContext(t.Context(), node.Argv[0], node.Argv[1:]...)
+	command.Stdout, command.Stderr = writer, writer
+	require.NoError(t, errors.Join(command.Start(), writer.Close()))
+	harness.WaitUntil(t, func(ctx context.Context) error {
+		if statusCode, reason := node.TryGet(ctx, "/readyz"); statusCode != http.StatusOK {
+			return errors.New(reason)
+		}
+		return nil
+	})
+	require.NoError(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()))
 }

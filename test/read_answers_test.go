@@ -324,3 +324,35 @@ func TestStatusReachesASlowLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestLateSpansOfAServiceWithALongNameAreFound(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		trace, service := harness.NewTraceID(1), strings.Repeat("s", 300)
+		c.SendSpans(harness.Span{Trace: trace})
+		time.Sleep(4 * time.Second)
+		c.WaitUntilSealed(c.SendSpans(harness.Span{Trace: trace, ID: 2, Parent: 1, Service: service}))
+		report, err := c.Client.GetLateReport(t.Context(), url.Values{"service": {service}})
+		require.NoError(t, err)
+		require.Len(t, report.Services, 1)
+	})
+}
+
+func TestDecisionLagGrowsWithoutAQuorum(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		c.StopNode(1)
+		c.StopNode(2)
+		time.Sleep(time.Minute)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://a:4380/metrics", nil)
+		require.NoError(t, err)
+		response, err := c.Client.HTTPClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		_, sample, _ := strings.Cut(string(body), "\nflowdedup_cluster_decision_lag_seconds ")
+		var seconds float64
+		_, err = fmt.Sscan(sample, &seconds)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, seconds, 60.0)
+	})
+}

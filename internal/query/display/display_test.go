@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"flowdedup/internal/query/api"
+
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -53,4 +55,18 @@ func TestTraceTreeHasEverySpanOnce(t *testing.T) {
 		names.WriteString(line[strings.Index(output.String(), "NAME"):])
 	}
 	require.Equal(t, "NAME\nroot\n  client\n    server\n      leaf\norphan\na\n  b\n", names.String())
+}
+
+func TestOnlyWindowsAtTheLookbackArePrintedAsLowerBounds(t *testing.T) {
+	var report api.LateReport
+	require.NoError(t, json.Unmarshal([]byte(`{"services": [{"service": "a", "lateness": {}}]}`), &report))
+	late := &report.Services[0]
+	require.NoError(t, json.Unmarshal([]byte(`"35s"`), &late.WindowForP99))
+	require.NoError(t, json.Unmarshal([]byte(`"50s"`), &late.WindowForAll))
+	late.IsBeyondLookback = true
+	var table strings.Builder
+	printer := NewPrinter(&table)
+	printer.PrintLateReport(&report)
+	require.NoError(t, printer.Flush())
+	require.Regexp(t, ` 35s +>=50s `, table.String())
 }
