@@ -123,6 +123,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [damaged-streams.md](damaged-streams.md) | Damaged stream and checkpoint files counted as copies |
 | [full-replica.md](full-replica.md) | A full replica never applied the expiry that would free it |
 | [premature-ok.md](premature-ok.md) | `status` was OK before the copies existed |
+| [colocated-logs.md](colocated-logs.md) | Both copies of a log stayed in one failure domain |
 | [loose-checks.md](loose-checks.md) | Exemptions in the verifier and the simulation could hide a loss |
 | [replaced-tests.md](replaced-tests.md) | Whether each replaced test is as strict as its predecessor |
 | [copies-fill-disk.md](copies-fill-disk.md) | Restored copies filled the disks and blocked storing |

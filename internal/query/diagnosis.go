@@ -87,6 +87,10 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 		addProblem(status, "They are separated automatically. Stop no machine until then.",
 			"%d Raft groups have several replicas on one machine or in one zone.", cluster.ColocatedGroupCount)
 	}
+	if cluster.ColocatedStreamCount > 0 {
+		addProblem(status, "They are separated automatically. Stop no machine until then.",
+			"%d streams or checkpoints have all copies on one machine or in one zone.", cluster.ColocatedStreamCount)
+	}
 	if len(cluster.CutOffNodes) > 0 {
 		addProblem(status, "Repair the peer network. The nodes' logs name the unreachable peers.",
 			"Nodes %q exchange calls with some peers only through a third node.", cluster.CutOffNodes)

@@ -27,6 +27,7 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		`^degraded .*no replicated log.*n1`:       {node: api.Node{ID: "n1", State: api.NodeUp}},
 		`^degraded .*"n1"\] have not reported`:    {cluster: metadata.ClusterStatus{SilentNodes: []model.NodeID{"n1"}}},
 		`^degraded .*2 Raft groups.*one machine`:  {cluster: metadata.ClusterStatus{ColocatedGroupCount: 2}},
+		`^degraded .*3 streams.*one machine`:      {cluster: metadata.ClusterStatus{ColocatedStreamCount: 3}},
 		`^delayed .*1m0s behind.*Add nodes`:       {cluster: metadata.ClusterStatus{DecisionLag: time.Minute}},
 		`^delayed .*wait because shard 3`:         {cluster: metadata.ClusterStatus{WaitingFor: []string{"shard 3"}}},
 		`^delayed .*refuses spans.*--retention`:   {cluster: metadata.ClusterStatus{Refusal: "full", IsStoreFull: true}},

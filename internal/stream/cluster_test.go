@@ -46,6 +46,7 @@ type testCluster struct {
 type testNode struct {
 	*simhost.Machine
 	process model.Process
+	zone    string
 	service *stream.Service
 	stop    func()
 	// diskHook, unless nil, runs before each disk operation of the next process.
@@ -80,7 +81,7 @@ func (c *testCluster) startNode(node *testNode) {
 	id := node.process.Node
 	machine, logger, address := node.Start(), slog.New(slog.DiscardHandler), node.String()+":1"
 	c.metadata.updateState(func(state *metadata.State) {
-		state.Members[id] = &metadata.Member{Process: node.process, Address: address, Machine: string(id)}
+		state.Members[id] = &metadata.Member{Process: node.process, Address: address, Machine: string(id), Zone: node.zone}
 	})
 	for streamID := range c.metadata.GetState().Streams {
 		c.metadata.updateStream(streamID, func(_ *metadata.State, held *metadata.Stream) { setConfirmed(held, id, false) })

@@ -37,5 +37,6 @@ func (o *outputSet) addFallbackFollowers(state *metadata.State, candidates []*me
 	others := slices.DeleteFunc(slices.Clone(all), func(m *metadata.Member) bool { return slices.Contains(candidates, m) })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	slices.SortStableFunc(others, func(a, b *metadata.Member) int { return getCost(a) - getCost(b) })
+	others = o.preferSeparatedFollowers(state, others, func(member *metadata.Member) bool { return !hasFailed(member) })
 	return slices.Concat(candidates, others[:min(fallbackCandidateCount, len(others))])
 }

@@ -17,8 +17,8 @@ const (
 	outputCount = 2
 	// followerRetryDelay is the least time between a follower's failure and its next stream.
 	followerRetryDelay = 500 * time.Millisecond
-	// drainRotationAge is how long a draining node writes to one stream. Only sealed streams are
-	// copied to other nodes.
+	// drainRotationAge is how long a draining node writes to one stream, or any node to a colocated one. Only sealed
+	// streams are copied to other nodes.
 	drainRotationAge = 5 * time.Second
 )
 
@@ -75,6 +75,10 @@ func (o *outputSet) findStream(isSuitable func(*outputStream) bool) *outputStrea
 	return nil
 }
 
+func (o *outputSet) isFollower(member *metadata.Member) bool {
+	return o.findStream(func(stream *outputStream) bool { return stream.follower.Process == member.Process }) != nil
+}
+
 func (o *outputSet) hasUsableStream() bool {
 	return o.findStream(func(*outputStream) bool { return true }) != nil
 }
@@ -127,19 +131,20 @@ func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State)
 		if selectedCount == outputCount || o.service.store.GetHealth().IsFailed() {
 			break
 		}
-		hasFollower := func(stream *outputStream) bool { return stream.follower.Process == follower.Process }
-		if o.findStream(hasFollower) != nil || o.openStream(ctx, follower) {
+		if o.isFollower(follower) || o.openStream(ctx, follower) {
 			selectedCount++
 		}
 	}
-	streams := o.updateStreams(state)
-	if len(streams) > outputCount {
+	switch streams := o.updateStreams(state); {
+	case len(streams) > outputCount:
 		streams[len(streams)-1].stop(errReplaced)
-	} else if self.IsDraining && len(streams) == outputCount {
+	case self.IsDraining && len(streams) == outputCount:
 		oldest := slices.MinFunc(streams, func(a, b *outputStream) int { return a.openedAt.Compare(b.openedAt) })
 		if time.Since(oldest.openedAt) > drainRotationAge {
 			oldest.stop(errReplaced)
 		}
+	default:
+		o.rotateColocatedStream(ctx, state)
 	}
 }
 
@@ -156,11 +161,17 @@ func (o *outputSet) stopUnusedStreams(state *metadata.State) {
 	}
 }
 
-// rankFollowers returns the placement's candidates, with the ones that failed recently last.
+// rankFollowers returns the placement's candidates, with the ones that failed recently last, unless the first
+// would then be colocated.
 func (o *outputSet) rankFollowers(state *metadata.State) []*metadata.Member {
-	return moveToEnd(o.candidates.listFollowers(state, o.service.config.Process.Node), func(member *metadata.Member) bool {
+	candidates := o.candidates.listFollowers(state, o.service.config.Process.Node)
+	ranked := moveToEnd(candidates, func(member *metadata.Member) bool {
 		return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
 	})
+	if len(ranked) > 0 && o.isColocated(state, ranked[0]) {
+		return o.preferSeparatedFollowers(state, ranked, func(*metadata.Member) bool { return true })
+	}
+	return ranked
 }
 
 // updateStreams removes the stopped streams, adds added, and sorts by the followers' rank.
@@ -184,7 +195,10 @@ func (o *outputSet) updateStreams(state *metadata.State, added ...*outputStream)
 			return rank
 		}
 		if member := state.Members[stream.follower.Process.Node]; member == nil || member.IsDown || member.IsDraining {
-			return len(followers) + 1 // A fallback follower replaces it too.
+			return len(followers) + 2 // A fallback follower replaces it too.
+		}
+		if o.isColocated(state, stream.follower) {
+			return len(followers) + 1
 		}
 		return len(followers)
 	}

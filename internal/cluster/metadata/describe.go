@@ -23,6 +23,8 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 		CutOffNodes: c.listCutOffNodes(state), SlowestStage: c.findSlowestStage(state, now),
 	}
 	status.ColocatedGroupCount = countColocatedGroups(state)
+	holders := newHolderPool(state)
+	status.ColocatedStreamCount = c.countColocatedStreams(state, holders) + c.countColocatedCheckpoints(state, holders)
 	status.IsStoreFull = slices.ContainsFunc(state.Shards, c.isStoreFull)
 	degradedCount, obstacles := c.describeCheckpoints(state)
 	status.DegradedStreamCount += degradedCount
@@ -115,7 +117,7 @@ func listStreamObstacles(state *State) []string {
 
 // isCopyComplete reports whether holder is known to have every acknowledged request of the stream.
 func (s *Stream) isCopyComplete(streamCopy Copy, holder *Member) bool {
-	return streamCopy.IsConfirmed || holder.Process == s.Writer || holder.Process == s.Follower
+	return streamCopy.IsConfirmed || !streamCopy.WasDropped && (holder.Process == s.Writer || holder.Process == s.Follower)
 }
 
 // countDegradedStreams includes the standby streams that are not open yet.
@@ -125,7 +127,7 @@ func countDegradedStreams(state *State) (degradedCount int) {
 		if !stream.IsSealed {
 			openCounts[stream.Writer]++
 		}
-		if state.countCompleteCopies(stream) < streamCopyCount {
+		if len(state.listCompleteHolders(stream)) < streamCopyCount {
 			degradedCount++
 		}
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// streamCopyCount is the number of copies that a stream needs.
 	streamCopyCount = 2
-	// copyTimeout is how long the targets of a stream with one confirmed copy may fetch no file before a further
+	// copyTimeout is how long the targets of a stream that lacks a copy may fetch no file before a further
 	// node is asked, since the first target may have a full disk or no route to the holder.
 	copyTimeout = time.Minute
 )
@@ -41,8 +41,8 @@ func (c *controller) maintainStreams(state *State, now time.Duration) {
 	}
 }
 
-// placeCopies adds a copy to a sealed stream that has too few on nodes that stay, and drops the
-// others once enough are confirmed. Until then even an unconfirmed copy may hold the only data.
+// placeCopies adds a copy to a sealed stream that has too few on nodes that stay, or all in one failure domain, and
+// drops the others once enough are confirmed. Until then even an unconfirmed copy may hold the only data.
 func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePool, now time.Duration) {
 	var confirmed []Copy
 	var staying []*Member
@@ -61,25 +61,36 @@ func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePo
 		}
 	}
 	requiredCount, stall := streamCopyCount, c.copyStalls[stream.ID]
-	if stall.measureStall(progress, len(confirmed) == 1, now) > copyTimeout {
-		requiredCount++
+	isColocated := pool.canSeparate(state.lookUpHolders(confirmed))
+	if stall.measureStall(progress, len(confirmed) == 1 || isColocated, now) > copyTimeout {
+		requiredCount += min(len(confirmed), streamCopyCount) // Two targets besides the confirmed copies.
 	}
 	c.copyStalls[stream.ID] = stall
-	if len(confirmed) >= streamCopyCount && len(stream.Copies) > streamCopyCount {
+	switch {
+	case len(confirmed) >= streamCopyCount && len(stream.Copies) > streamCopyCount && !isColocated:
 		state.editStream(stream.ID).Copies = chooseCopyPair(state, confirmed)
-	} else if len(staying) < requiredCount {
-		if best := pool.chooseCandidate(uint64(stream.ID), staying); best != nil {
-			state.editStream(stream.ID).addFullCopy(best.Process.Node)
-			best.load++
-		}
+	case len(staying) < requiredCount:
+		addBestCopy(state, stream.ID, pool, staying)
+	case pool.canSeparate(staying):
+		addBestCopy(state, stream.ID, pool, staying[:1])
 	}
 }
 
-func (s *Stream) addFullCopy(node model.NodeID) {
-	if index := s.FindCopy(node); index >= 0 {
-		s.Copies[index].IsTailOnly = false
+// addBestCopy adds a copy on the node of pool that is best separated from holders, if there is any.
+func addBestCopy(state *State, id model.StreamID, pool *candidatePool, holders []*Member) {
+	if best := pool.chooseCandidate(uint64(id), holders); best != nil {
+		state.addFullCopy(id, best.Process.Node)
+		best.load++
+	}
+}
+
+func (s *State) addFullCopy(id model.StreamID, node model.NodeID) {
+	stream := s.editStream(id)
+	if index := stream.FindCopy(node); index >= 0 {
+		stream.Copies[index].IsTailOnly = false
 	} else {
-		s.Copies = append(s.Copies, Copy{Node: node})
+		wasDropped := s.AllowsFormat(model.FormatVersion5) && (node == stream.Writer.Node || node == stream.Follower.Node)
+		stream.Copies = append(stream.Copies, Copy{Node: node, WasDropped: wasDropped})
 	}
 }
 

@@ -54,15 +54,16 @@ func (c *candidate) getScore(key uint64) uint64 {
 type candidatePool struct {
 	candidates []*candidate
 	byNode     map[model.NodeID]*candidate
+	zones      map[string]bool
 }
 
 // newCandidatePool returns the members selected by the first of filters that selects any.
 func newCandidatePool(state *State, filters ...func(*Member) bool) *candidatePool {
-	pool := &candidatePool{byNode: make(map[model.NodeID]*candidate, len(state.Members))}
+	pool := &candidatePool{byNode: make(map[model.NodeID]*candidate, len(state.Members)), zones: map[string]bool{}}
 	for _, isEligible := range filters {
 		for node, member := range state.Members {
 			if isEligible(member) {
-				pool.byNode[node] = newCandidate(member)
+				pool.byNode[node], pool.zones[member.Zone] = newCandidate(member), true
 				pool.candidates = append(pool.candidates, pool.byNode[node])
 			}
 		}

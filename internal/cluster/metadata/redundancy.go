@@ -89,7 +89,7 @@ func (s *State) isCopyPending(stream *Stream, node model.NodeID) bool {
 	}
 	isSource := func(c Copy) bool { return c.Node != node && s.Members[c.Node].isLive() }
 	hasSource := slices.ContainsFunc(stream.Copies, isSource)
-	return hasSource && (s.countCompleteCopies(stream) < streamCopyCount || stream.Tail != nil)
+	return hasSource && (len(s.listCompleteHolders(stream)) < streamCopyCount || stream.Tail != nil)
 }
 
 func isCurrentVoter(status consensus.GroupStatus, node model.NodeID) bool {
@@ -99,12 +99,12 @@ func isCurrentVoter(status consensus.GroupStatus, node model.NodeID) bool {
 		status.WaitingFor == "" && len(status.Replicas) > 0 && !slices.ContainsFunc(status.Replicas, isLearner)
 }
 
-// countCompleteCopies counts the live nodes that are known to have every acknowledged request of stream.
-func (s *State) countCompleteCopies(stream *Stream) (completeCount int) {
+// listCompleteHolders returns the live nodes that are known to have every acknowledged request of stream.
+func (s *State) listCompleteHolders(stream *Stream) (holders []*Member) {
 	for _, streamCopy := range stream.Copies {
 		if holder := s.Members[streamCopy.Node]; !holder.IsDown && stream.isCopyComplete(streamCopy, holder) {
-			completeCount++
+			holders = append(holders, holder)
 		}
 	}
-	return completeCount
+	return holders
 }

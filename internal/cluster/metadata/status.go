@@ -140,6 +140,8 @@ type ClusterStatus struct {
 	DegradedStreamCount, DegradedGroupCount int
 	// ColocatedGroupCount counts the Raft groups whose voters share a machine or a zone that a move would separate.
 	ColocatedGroupCount int `cbor:",omitempty"`
+	// ColocatedStreamCount is the same for the copies of streams and checkpoints.
+	ColocatedStreamCount int `cbor:",omitempty"`
 }
 
 // MemberStatus describes one member in a ClusterStatus.
