@@ -121,10 +121,13 @@ func (s *Service) readWholeIndex(derivation epochlog.Derivation, needsRuns bool)
 	return encoded, err
 }
 
-// yieldBeforeCopy paces the large files, except while the stream has a tail, which every assembler waits for.
+// yieldBeforeCopy paces the large files, except while the stream has a tail, which every assembler waits for, or lacks
+// a copy, so that one more disk failure would lose acknowledged spans.
 func (s *Service) yieldBeforeCopy(ctx context.Context, request *copyRequest) {
-	stream := s.config.Catalog.GetState().Streams[request.Stream]
-	if (stream == nil || stream.Tail == nil) && (request.Kind == epochlog.LogFile || request.NeedsRuns) {
+	state := s.config.Catalog.GetState()
+	stream := state.Streams[request.Stream]
+	isUrgent := stream != nil && (stream.Tail != nil || state.LacksCopy(stream))
+	if !isUrgent && (request.Kind == epochlog.LogFile || request.NeedsRuns) {
 		s.config.Gate.WaitForTransfer(ctx, min(request.LogSize-request.Offset, copyChunkSize))
 	} else {
 		s.config.Gate.YieldToRequests()

@@ -127,7 +127,7 @@ func countDegradedStreams(state *State) (degradedCount int) {
 		if !stream.IsSealed {
 			openCounts[stream.Writer]++
 		}
-		if len(state.listCompleteHolders(stream)) < streamCopyCount {
+		if state.LacksCopy(stream) {
 			degradedCount++
 		}
 	}

@@ -89,7 +89,7 @@ func (s *State) isCopyPending(stream *Stream, node model.NodeID) bool {
 	}
 	isSource := func(c Copy) bool { return c.Node != node && s.Members[c.Node].isLive() }
 	hasSource := slices.ContainsFunc(stream.Copies, isSource)
-	return hasSource && (len(s.listCompleteHolders(stream)) < streamCopyCount || stream.Tail != nil)
+	return hasSource && (s.LacksCopy(stream) || stream.Tail != nil)
 }
 
 func isCurrentVoter(status consensus.GroupStatus, node model.NodeID) bool {
@@ -97,6 +97,11 @@ func isCurrentVoter(status consensus.GroupStatus, node model.NodeID) bool {
 	isLearner := func(replica consensus.ReplicaStatus) bool { return replica.Node == node && replica.IsLearner }
 	return status.IsLeader ||
 		status.WaitingFor == "" && len(status.Replicas) > 0 && !slices.ContainsFunc(status.Replicas, isLearner)
+}
+
+// LacksCopy reports whether fewer than streamCopyCount live nodes are known to have all of stream.
+func (s *State) LacksCopy(stream *Stream) bool {
+	return len(s.listCompleteHolders(stream)) < streamCopyCount
 }
 
 // listCompleteHolders returns the live nodes that are known to have every acknowledged request of stream.

@@ -10,7 +10,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/platform/priority"
-	"flowdedup/test/knownissues"
 )
 
 type idleScheduler struct{}
@@ -41,6 +40,6 @@ func TestCopiesAreRestoredPromptlyWhileCommitsAreLate(t *testing.T) {
 			return nil
 		}
 		require.NoError(t, restoreCopy(false))
-		knownissues.ExpectFailure(t, restoreCopy(true))
+		require.NoError(t, restoreCopy(true))
 	})
 }
