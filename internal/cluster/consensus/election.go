@@ -31,9 +31,20 @@ type electionTimer struct {
 	startupTicks int
 }
 
-func (t *electionTimer) reset() {
+func (t *electionTimer) reset() { t.resetWithOffset(rand.N(electionTicks - 1)) }
+
+func (t *electionTimer) resetWithOffset(offsetTicks int) {
 	backoff := min(max(t.leaderlessTerms, 1), maxElectionBackoff)
-	t.elapsedTicks, t.timeoutTicks = 0, backoff*(electionTicks+rand.N(electionTicks-1))
+	t.elapsedTicks, t.timeoutTicks = 0, backoff*(electionTicks+offsetTicks)
+}
+
+// getRetryOffset returns the offset of the timeout in a term without a leader. Random offsets could split the vote
+// repeatedly. These differ for up to five members, and by two ticks for three.
+func (r *replica) getRetryOffset() int {
+	members := r.group.record.Membership.Members
+	index := slices.IndexFunc(members, func(listed member) bool { return listed.ID == r.id })
+	rank := (r.group.record.Term + uint64(index+1)) % uint64(max(len(members), 1))
+	return 2 * int(rank) % (electionTicks - 1)
 }
 
 func (t *electionTimer) recordLeaderContact(term uint64) {
@@ -47,7 +58,7 @@ func (r *replica) tickElection() {
 	if timer.term != record.Term {
 		timer.term, timer.startupTicks = record.Term, 0
 		timer.leaderlessTerms++
-		timer.reset()
+		timer.resetWithOffset(r.getRetryOffset())
 	}
 	if r.leaderID == 0 && r.pendingWriteCount > 0 {
 		return // The election in progress is waiting for this replica's disk.
