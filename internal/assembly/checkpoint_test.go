@@ -102,19 +102,22 @@ func TestCorruptSegmentsAreFetchedFromTheOtherHolder(t *testing.T) {
 }
 
 func TestOwnerWaitsForADownHolderAndGivesUpOnlyALostCheckpoint(t *testing.T) {
-	runCluster(t, generateHistory(6), func(t *testing.T, c *testCluster) {
-		c.startCheckpointedNodes()
-		c.nodes["b"].stop()
-		c.restartNode("a", true)
-		time.Sleep(time.Minute)
-		require.Empty(t, c.nodes["a"].GetStatus().Partitions)
-		require.NotZero(t, c.GetState().CheckpointTime)
+	for _, version := range []model.FormatVersion{model.FormatVersion4, model.FormatVersion5} {
+		runCluster(t, generateHistory(6), func(t *testing.T, c *testCluster) {
+			c.update(func(state *metadata.State) { state.FormatVersion = version })
+			c.startCheckpointedNodes()
+			c.nodes["b"].stop()
+			c.restartNode("a", true)
+			time.Sleep(time.Minute)
+			require.Empty(t, c.nodes["a"].GetStatus().Partitions)
+			require.Zero(t, c.discardCount)
 
-		c.restartNode("b", true)
-		time.Sleep(time.Minute)
-		require.Zero(t, c.GetState().CheckpointTime)
-		require.Len(t, c.nodes["a"].GetStatus().Partitions, c.history.settings.PartitionCount)
-	})
+			c.restartNode("b", true)
+			time.Sleep(time.Minute)
+			require.Positive(t, c.discardCount)
+			require.Len(t, c.nodes["a"].GetStatus().Partitions, c.history.settings.PartitionCount)
+		})
+	}
 }
 
 func TestOwnerWithAFullDiskTakesOverInMemory(t *testing.T) {

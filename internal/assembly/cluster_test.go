@@ -49,6 +49,8 @@ type testCluster struct {
 	// oldestRead is the lowest epoch that ReadIndexes has returned since it was last zero.
 	oldestRead   model.Epoch
 	discardCount int
+	// Spans that arrived before lateCountsExactFrom can count as late, because a checkpoint was lost.
+	lateCountsExactFrom model.Time
 	// downShards refuse reports. If losesReplies is true, every second reply is an error.
 	downShards   []model.Shard
 	losesReplies bool
@@ -184,7 +186,7 @@ func (c *testCluster) registerCheckpoint() {
 			for attempt := 0; !slices.ContainsFunc(c.nodes[node].GetStatus().Checkpoints, isComplete); attempt++ {
 				if attempt == 20 {
 					// An owner that has replayed without a checkpoint lacks the oldest segments.
-					require.Zero(c.t, state.CheckpointTime)
+					require.True(c.t, state.CheckpointTime == 0 || c.discardCount > 0)
 					return
 				}
 				c.update(func(*metadata.State) {})
@@ -204,8 +206,11 @@ func (c *testCluster) registerCheckpoint() {
 func (c *testCluster) DiscardCheckpoints(_ context.Context, version metadata.CheckpointVersion) error {
 	c.update(func(state *metadata.State) {
 		if version == state.GetCheckpointVersion() {
-			state.CheckpointTime = 0
+			if !state.AllowsFormat(model.FormatVersion5) {
+				state.CheckpointTime = 0
+			}
 			c.discardCount++
+			c.lateCountsExactFrom = state.Cursor.Add(state.Settings.Window)
 		}
 	})
 	return nil
@@ -215,14 +220,20 @@ func (c *testCluster) DiscardCheckpoints(_ context.Context, version metadata.Che
 func (c *testCluster) finish() {
 	c.closeWindows(max(c.history.getEnd(), c.GetTime()))
 	time.Sleep(5 * time.Minute)
+	require.Equal(c.t, c.expected.totals, c.sumAppliedReports())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	require.GreaterOrEqual(c.t, slices.Min(slices.Concat(c.cursors...)), c.history.getEnd())
+}
+
+func (c *testCluster) sumAppliedReports() totals {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	actual := totals{}
 	for _, report := range slices.Concat(c.applied...) {
 		actual.addReport(report)
 	}
-	require.Equal(c.t, c.expected.totals, actual)
-	require.GreaterOrEqual(c.t, slices.Min(slices.Concat(c.cursors...)), c.history.getEnd())
+	return actual
 }
 
 type testIndexes struct {
@@ -301,7 +312,8 @@ func (c *testCluster) checkReport(shard model.Shard, report *model.Report) {
 	for _, late := range report.Late {
 		assert.NotEmpty(c.t, late.SampleTraceIDs)
 		for _, id := range late.SampleTraceIDs {
-			assert.True(c.t, c.expected.lateTraces[model.TraceKey{ID: id, Start: report.Range.From}])
+			isLate := c.expected.lateTraces[model.TraceKey{ID: id, Start: report.Range.From}]
+			assert.True(c.t, isLate || report.Range.From < c.lateCountsExactFrom)
 		}
 	}
 }

@@ -30,7 +30,8 @@ type engineConfig struct {
 	// checkpoint is the range of the segments that replace the arrivals before firstEpoch, or zero.
 	checkpoint model.TimeRange
 	// Without a checkpoint, retainedFrom is at least one window and one lookback after the start of firstEpoch, unless
-	// no span arrived before firstEpoch. Windows that seem to open earlier may consist of late spans.
+	// no span arrived before firstEpoch or the checkpoint is lost. Windows that seem to open earlier may consist of late
+	// spans.
 	retainedFrom model.Time
 	// reportedTo is the start of the first interval whose output is needed.
 	reportedTo model.Time
@@ -104,7 +105,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	e.traces.advanceTime(epochEnd)
 	e.traces.prefetchSubtables()
 	e.extendCohorts(input.epoch)
-	output, inWindowCount := &intervalOutput{}, 0
+	output, inWindowCount, classifiedFrom := &intervalOutput{}, 0, e.getClassifiedFrom()
 	runs := work.sortRuns(input.slices, layout, e.hashSeed)
 	for index := range runs {
 		e.traces.prefetchSlots(runs[min(index+prefetch.Distance, len(runs)-1)].getKey())
@@ -117,6 +118,10 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 		}
 		start := e.traces.recordArrival(entry.getKey(), arrival, work)
 		lateness := arrival.Sub(start) - e.settings.Window
+		if start < classifiedFrom && (start >= e.records.sealedTo || arrival >= e.reportedTo) {
+			// This happens only after the loss of a checkpoint. The span at start may have been late itself.
+			lateness = max(lateness, 0)
+		}
 		if lateness < 0 && start >= e.records.sealedTo {
 			e.assignCohort(entry, run.GetSpanCount(), start)
 			inWindowCount++
@@ -190,16 +195,20 @@ func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Ti
 	source := run.GetLinkedTraceID()
 	work.payload = append(work.payload[:0], source[:]...)
 	// The link outlives the table's entry for that window, which decides whether a later one is nearer.
-	if start := e.traces.findStart(key, arrival); arrival.Sub(start) < getTraceGap(e.settings) && e.isClassified(start) {
+	start := e.traces.findStart(key, arrival)
+	if arrival.Sub(start) < getTraceGap(e.settings) && start >= e.getClassifiedFrom() {
 		work.payload = binary.AppendUvarint(work.payload, uint64(arrival-start))
 	}
 	e.records.getSegment(arrival).AddRecord(checkpoint.IncomingLinks, arrival, run.GetTraceID(), work.payload)
 }
 
-// isClassified reports whether the engine has read enough earlier spans to know if one at arrival opened a window.
-func (e *engine) isClassified(arrival model.Time) bool {
+// getClassifiedFrom returns the time from which the engine has read enough earlier spans to know if one opens a window.
+func (e *engine) getClassifiedFrom() model.Time {
 	readFrom := e.settings.GetEpochStart(e.firstEpoch)
-	return e.checkpoint.To != 0 || readFrom <= e.settings.Origin || arrival.Sub(readFrom) >= getTraceGap(e.settings)
+	if e.checkpoint.To != 0 || readFrom <= e.settings.Origin {
+		return 0
+	}
+	return readFrom.Add(getTraceGap(e.settings))
 }
 
 // getOutput returns the output of the interval that contains time. A missing interval is appended.

@@ -49,7 +49,7 @@ func getRetainedFrom(state *metadata.State) model.Time {
 }
 
 // newPartition returns a partition whose reports start at reportedTo. It starts from a checkpoint in store or, if state
-// has none, from the index watermark. It returns nil while store lacks a part of the checkpoint.
+// has none or it is lost, from the index watermark. It returns nil while store lacks a part of the checkpoint.
 func newPartition(
 	id model.Partition, state *metadata.State, reportedTo model.Time, store *checkpoint.Store,
 ) *partition {
@@ -65,7 +65,7 @@ func newPartition(
 	}
 	if config.checkpoint.To != 0 {
 		config.firstEpoch = state.Settings.GetEpoch(config.checkpoint.To)
-	} else if state.CheckpointTime != 0 {
+	} else if state.CheckpointTime != 0 && !store.IsLost(id) {
 		return nil
 	}
 	return &partition{

@@ -56,11 +56,8 @@ func newFetcher(store *Store) *fetcher {
 func (f *fetcher) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		state, changed := f.config.Catalog.WatchState()
-		if lost, isLost := f.startCalls(ctx, state); isLost {
-			f.config.Logger.Error("no node has a complete checkpoint", "partition", lost)
-			if err := f.config.Catalog.DiscardCheckpoints(ctx, state.GetCheckpointVersion()); err != nil {
-				f.config.Logger.Warn("cannot discard the checkpoints", "error", err)
-			}
+		if lost := f.startCalls(ctx, state); len(lost) > 0 {
+			f.reportLoss(ctx, state.GetCheckpointVersion(), lost)
 		}
 		select {
 		case <-changed:
@@ -71,9 +68,18 @@ func (f *fetcher) run(ctx context.Context) {
 	f.tasks.Wait()
 }
 
-// startCalls starts a call for each callKey that has none and that some partition needs. It returns a partition that
-// this node owns and cannot assemble, because every source has been asked for its checkpoint in vain.
-func (f *fetcher) startCalls(ctx context.Context, state *metadata.State) (lost model.Partition, isLost bool) {
+func (f *fetcher) reportLoss(ctx context.Context, version metadata.CheckpointVersion, lost []model.Partition) {
+	f.config.Logger.Error("no node has a complete checkpoint", "partition", lost[0], "count", len(lost))
+	if err := f.config.Catalog.DiscardCheckpoints(ctx, version); err != nil {
+		f.config.Logger.Warn("cannot discard the checkpoints", "error", err)
+	} else if isRecorded := f.config.Catalog.GetState().GetCheckpointVersion() == version; isRecorded {
+		f.addLostPartitions(lost)
+	}
+}
+
+// startCalls starts a call for each callKey that has none and that some partition needs. It returns the partitions that
+// this node owns and cannot assemble, because every source has been asked for their checkpoints in vain.
+func (f *fetcher) startCalls(ctx context.Context, state *metadata.State) (lost []model.Partition) {
 	f.fetchMutex.Lock()
 	defer f.fetchMutex.Unlock()
 	for key, cancel := range f.calls {
@@ -95,8 +101,8 @@ func (f *fetcher) startCalls(ctx context.Context, state *metadata.State) (lost m
 			func(node model.NodeID) bool { return node == f.config.Node })
 		mayHaveMore := func(node model.NodeID) bool { return !slices.Contains(fetch.exhausted, node) }
 		isIncomplete := missing[0].From < state.CheckpointTime
-		if isUrgent && isIncomplete && !slices.ContainsFunc(sources, mayHaveMore) {
-			lost, isLost = partition, true
+		if isUrgent && isIncomplete && !slices.ContainsFunc(sources, mayHaveMore) && !f.IsLost(partition) {
+			lost = append(lost, partition)
 		}
 		sources = slices.DeleteFunc(sources, func(node model.NodeID) bool { return !state.IsLive(node) })
 		if len(sources) == 0 {
@@ -116,7 +122,7 @@ func (f *fetcher) startCalls(ctx context.Context, state *metadata.State) (lost m
 		f.calls[key] = cancel
 		f.tasks.Go(func() { f.runCall(callContext, state, key, request) })
 	}
-	return lost, isLost
+	return lost
 }
 
 // listMissing returns the ranges of partition to fetch now, and whether decisions wait for them.

@@ -81,6 +81,8 @@ type Store struct {
 	hasWriteFailed            bool
 	// waiting holds the partitions that the node cannot assemble until it has fetched segments.
 	waiting map[model.Partition]bool
+	// lost holds those of waiting whose checkpoint no node has, once the metadata has recorded that loss.
+	lost []model.Partition
 }
 
 // partitionCopy is what a store has of one partition.
@@ -258,6 +260,7 @@ func (s *Store) SetWaiting(partitions map[model.Partition]bool) {
 	defer s.mutex.Unlock()
 	if !maps.Equal(s.waiting, partitions) {
 		s.waiting = partitions
+		s.lost = slices.DeleteFunc(s.lost, func(partition model.Partition) bool { return !partitions[partition] })
 		s.fetchWakeup.NotifyOne()
 	}
 }
@@ -275,4 +278,22 @@ func (s *Store) GetStatus() Status {
 		}
 	}
 	return status
+}
+
+// IsLost reports whether partition, which is waiting, must start without its checkpoint.
+func (s *Store) IsLost(partition model.Partition) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Contains(s.lost, partition)
+}
+
+func (s *Store) addLostPartitions(partitions []model.Partition) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, partition := range partitions {
+		if s.waiting[partition] {
+			s.lost = append(s.lost, partition)
+		}
+	}
+	s.config.Fetched.NotifyOne()
 }

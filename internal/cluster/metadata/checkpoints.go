@@ -19,8 +19,9 @@ const MaxSuccessorLag = 30 * time.Second
 // CheckpointCatalog is the part of the metadata that package checkpoint uses.
 type CheckpointCatalog interface {
 	View
-	// DiscardCheckpoints records that no node has all of some partition's checkpoint. Takeovers then replay the indexes
-	// that remain, and State.Losses covers what they may misclassify. It has no effect unless version is current.
+	// DiscardCheckpoints records that no node has all of some partition's checkpoint. Its owner then replays the indexes
+	// that remain, and State.Losses covers the windows that it cannot classify. Before model.FormatVersion5, the other
+	// partitions' checkpoints are given up too. It has no effect unless version is current.
 	DiscardCheckpoints(ctx context.Context, version CheckpointVersion) error
 }
 
@@ -93,7 +94,9 @@ func (s *State) discardCheckpoints(version CheckpointVersion) {
 	if version != s.GetCheckpointVersion() || s.CheckpointTime == 0 {
 		return
 	}
-	s.clearCheckpoints()
+	if !s.AllowsFormat(model.FormatVersion5) {
+		s.clearCheckpoints() // An owner of an earlier release waits for this.
+	}
 	watermark := s.GetIndexWatermark()
 	if watermark > max(s.getReplayWatermark(), s.Settings.GetEpoch(s.Settings.Origin)) {
 		s.addLoss(watermark, s.Settings.GetEpoch(s.Time))

@@ -103,8 +103,14 @@ func TestLostCheckpointIsNamedAndThenRecordedAsALoss(t *testing.T) {
 	loop.requireOperation(operation{Caller: caller, DiscardCheckpoints: &outdated})
 	require.Empty(t, loop.state.Losses)
 	loop.requireOperation(operation{Caller: caller, DiscardCheckpoints: new(loop.state.GetCheckpointVersion())})
-	require.Zero(t, loop.state.CheckpointTime)
+	require.NotZero(t, loop.state.CheckpointTime, "the other partitions keep their checkpoints")
 	require.True(t, loop.state.Losses[0].Contains(loop.state.Cursor))
+
+	earlier := loop.state.clone()
+	earlier.FormatVersion, earlier.Version5From, earlier.Losses = model.FormatVersion4, 0, nil
+	earlier.discardCheckpoints(earlier.GetCheckpointVersion())
+	require.Zero(t, earlier.CheckpointTime)
+	require.True(t, earlier.Losses[0].Contains(earlier.Cursor))
 }
 
 func TestFormatVersion3HasNoCheckpoint(t *testing.T) {

@@ -133,7 +133,9 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	for index, added := range p.additions {
 		for number := added.from; number < added.to; number++ {
 			start := p.traces.entries[number].Start
-			arrivals := model.TimeRange{From: start, To: start.Add(t.settings.Window)}
+			// A lost span from before start could have made the trace's spans late.
+			gap := t.settings.Window + t.settings.Lookback
+			arrivals := model.TimeRange{From: start.Add(-gap), To: start.Add(t.settings.Window)}
 			if indexes[number] < 0 || slices.ContainsFunc(losses, arrivals.Overlaps) {
 				t.markLoss(&p.Outcome, added.record.GetBucketStart())
 			}

@@ -1,0 +1,110 @@
+package assembly
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
+)
+
+// lookUpRetainedWindows returns the windows of each trace ID that opened before closedTo.
+func (c *testCluster) lookUpRetainedWindows(closedTo model.Time) map[model.TraceID][]Window {
+	ids := slices.Collect(maps.Keys(c.expected.windows))
+	retained := model.TimeRange{From: getRetainedFrom(c.GetState()), To: closedTo}
+	answers, err := c.client.LookupWindows(c.t.Context(), ids, retained)
+	require.NoError(c.t, err)
+	windows := map[model.TraceID][]Window{}
+	for index, id := range ids {
+		windows[id] = answers[index]
+	}
+	return windows
+}
+
+func TestLateSpanOpensNoWindowAfterBothCopiesOfACheckpointAreLost(t *testing.T) {
+	runSeeds(t, 30, func(t *testing.T, seed uint64) {
+		runCluster(t, generateHistory(seed), func(t *testing.T, c *testCluster) {
+			closedTo := c.startCheckpointedNodes()
+			c.nodes["b"].stop()
+			c.restartNode("a", true)
+			c.restartNode("b", true)
+			time.Sleep(time.Minute)
+			require.Positive(t, c.discardCount)
+			for id, windows := range c.lookUpRetainedWindows(closedTo) {
+				for _, window := range windows {
+					require.Contains(t, c.expected.windows[id], window)
+				}
+			}
+
+			// The first new checkpoint must have the arrivals of the windows that were left out.
+			for lostTime := c.GetState().CheckpointTime; c.GetState().CheckpointTime == lostTime; c.registerCheckpoint() {
+				closedTo = closedTo.Add(400 * time.Millisecond)
+				require.Less(t, closedTo, c.history.getEnd(), "no new checkpoint is registered")
+				c.closeWindows(closedTo)
+				c.advanceCursor(0)
+			}
+			c.assignAll(metadata.Assignment{Owner: "b"})
+			c.closeWindows(c.history.getEnd())
+			time.Sleep(5 * time.Minute)
+			actual := c.sumAppliedReports()
+			require.Len(t, actual, len(c.expected.totals))
+			for start, expected := range c.expected.totals {
+				require.Equal(t, expected.Claims, actual[start].Claims)
+				require.Equal(t, expected.SpanCount, actual[start].SpanCount)
+				for service, late := range expected.Late {
+					require.GreaterOrEqual(t, actual[start].Late[service].SpanCount, late.SpanCount)
+				}
+			}
+		})
+	})
+}
+
+func TestLostCheckpointCostsNoWindowOfAnotherPartition(t *testing.T) {
+	runCluster(t, generateHistory(6), func(t *testing.T, c *testCluster) {
+		c.assignAll(metadata.Assignment{Owner: "c"})
+		c.update(func(state *metadata.State) { state.Partitions[0].Owner = "a" })
+		closedTo := c.startCheckpointedNodes()
+		for _, node := range listTestNodes() {
+			c.nodes[node].stop()
+		}
+		c.assignAll(metadata.Assignment{Owner: "a"})
+		c.restartNode("a", true)
+		c.restartNode("b", true)
+		time.Sleep(time.Minute)
+		require.Len(t, c.nodes["a"].GetStatus().Partitions, 1, "the other partitions wait for node c")
+
+		c.restartNode("c", false)
+		actual := c.lookUpRetainedWindows(closedTo)
+		retained := model.TimeRange{From: getRetainedFrom(c.GetState()), To: closedTo}
+		for id, windows := range c.expected.windows {
+			for _, window := range windows {
+				if id.GetPartition(c.history.settings.PartitionCount) != 0 && retained.Contains(window.Start) {
+					require.Contains(t, actual[id], window)
+				}
+			}
+		}
+	})
+}
+
+func TestSpanStaysLateAfterBothCopiesOfAnEarlierSpanAreLost(t *testing.T) {
+	h, id := newHistory(newTestSettings()), newTraceID(1)
+	h.addRoot(id, h.settings.Origin)
+	h.addRoot(id, h.settings.Origin.Add(h.settings.Window))
+	h.buildIndexes()
+	delete(h.indexes, h.settings.GetEpoch(h.settings.Origin))
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		c.startNode("a", defaultMaxOutputSize)
+		c.closeWindows(h.getEnd())
+		var failure error
+		if windows := c.lookUpRetainedWindows(h.getEnd())[id]; len(windows) > 0 {
+			failure = fmt.Errorf("the late span has opened a window at %v", windows[0].Start)
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
+}
