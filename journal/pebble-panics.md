@@ -16,3 +16,8 @@ write of a blob file still fails as before, so that a compaction that lacks spac
 
 **Limits.** Pebble retries the flush of an open for as long as the disk fails. A compaction whose last 4 KiB lack space ends the node.
 The double unlock that [simulation.md](simulation.md) mentions did not show, so the simulation still accepts a panic after a disk error.
+
+## Fatal errors lost their cause
+
+Two of 500 simulation seeds failed, because a node exited after an injected disk error with an error that did not match `EIO`. Pebble's fatal
+messages format their cause with `%v`. They now match `EIO` and `ENOSPC` (`TestFatalErrorWrapsOnlyDiskErrors`). The text is unchanged, and there is no cost.

@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 
 	"flowdedup/internal/platform/notify"
 )
@@ -40,7 +42,25 @@ type pebbleLogger struct {
 	fatal notify.Signal
 }
 
+// fatalError matches its cause only as a failed or full disk, neither of which quarantines the store.
+type fatalError struct {
+	message string
+	cause   error
+}
+
+func (e fatalError) Error() string { return e.message }
+
+func (e fatalError) Is(target error) bool {
+	return (target == syscall.EIO || target == syscall.ENOSPC) && errors.Is(e.cause, target)
+}
+
 func (l pebbleLogger) Fatalf(format string, values ...any) {
-	_ = l.store.recordFailure(fmt.Errorf(format, values...))
+	failure := fatalError{message: fmt.Sprintf(format, values...)}
+	for _, value := range values {
+		if cause, isError := value.(error); isError {
+			failure.cause = cause
+		}
+	}
+	_ = l.store.recordFailure(failure)
 	l.fatal.NotifyOne()
 }

@@ -243,6 +243,7 @@ func (s *store) openInMode(isReadOnly bool) error {
 		return err
 	case <-fatal:
 		// The cause is not wrapped, because a database that may still be open must not be quarantined.
-		return errors.Join(fmt.Errorf("%w: %s", errStillOpen, s.getFailure().Error()), s.getWithheldError())
+		failure := fatalError{s.getFailure().Error(), s.getFailure()}
+		return errors.Join(fmt.Errorf("%w: %w", errStillOpen, failure), s.getWithheldError())
 	}
 }
