@@ -32,12 +32,12 @@ The retries of a limited service also block a Collector's queue for the other se
 rejections instead. [A later fix](shared-queue-marks.md) covers other Collectors.
 
 The filters have a fixed size. At 150,000 rejected traces a second on a node with 768 MiB, their false positives marked half of the
-other records (`limited_flood_saturates_filters`). By calculation, shorter periods would only halve that, so it is a known issue.
+other records (`limited_flood_saturates_filters`). [A later fix](rejection-filters.md) raised that rate.
 
 ## Cost
 
 Only while a limit rejects spans: one call to each node for each batch of records, a scan of the stored flows every 10 minutes for each
-limited service, and up to 1/64 of the memory budget.
+limited service, and up to 1/32 of the memory budget.
 
 ## Test
 

@@ -25,6 +25,7 @@ const (
 	fetchMemoryDivisor    = 16
 	templateMemoryDivisor = 16
 	storeMemoryDivisor    = 24
+	filterMemoryDivisor   = 32
 	usageMemoryDivisor    = 64
 	storeDiskDivisor      = 2
 	// runCacheDivisor applies to the share of assembly.
@@ -78,7 +79,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	p.materializer = materialize.New(materialize.Config{
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
 		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
-		FilterBudget: n.MemoryBudget / usageMemoryDivisor, Process: n.process, Transport: n.transport,
+		FilterBudget: n.MemoryBudget / filterMemoryDivisor, Process: n.process, Transport: n.transport,
 		Metadata: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	p.disk.updateStoreSpace(n.consensus, p.getDiskUsage())

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A node has up to maxFilterCount filters, each for a window plus minFilterPeriod. While storing is too far behind
-	// for that, the newest one fills up, and its false positives mark more traces.
+	// A node has up to maxFilterCount filters, each for a window plus minFilterPeriod or until it is full. While storing
+	// is too far behind for that, the newest one fills up, and its false positives mark more traces.
 	maxFilterCount  = 8
 	minFilterPeriod = 10 * time.Second
 	// filterKeySize is the bytes that segment.NewFilter takes for each key.
@@ -43,7 +43,17 @@ type rejectionsResponse struct {
 // rejectionFilter has the IDs of the traces with spans that were rejected in times.
 type rejectionFilter struct {
 	segment.Filter
-	times model.TimeRange
+	times    model.TimeRange
+	keyCount int
+}
+
+// needsSuccessor reports whether further IDs belong in a new filter. A filter is kept for about two windows after its
+// last ID. A full one lasts its share of that time, so that a flood does not leave all further IDs to the last filter.
+func (f *rejectionFilter) needsSuccessor(now model.Time, window time.Duration) bool {
+	if f.keyCount >= len(f.Filter)/filterKeySize {
+		return now.Sub(f.times.From) >= (2*window+minFilterPeriod)/(maxFilterCount-1)
+	}
+	return now.Sub(f.times.From) > window+minFilterPeriod
 }
 
 // rejectedTraces remembers what this node has rejected, until the traces are stored.
@@ -66,12 +76,12 @@ func (s *Service) RecordRejectedTraces(ids []model.TraceID) {
 	defer r.mutex.Unlock()
 	r.releaseFilters(s.config.Metadata.GetState())
 	now, count := s.config.Metadata.GetTime(), len(r.filters)
-	if count == 0 || count < maxFilterCount && now.Sub(r.filters[count-1].times.From) > s.settings.Window+minFilterPeriod {
+	if count == 0 || count < maxFilterCount && r.filters[count-1].needsSuccessor(now, s.settings.Window) {
 		keyCount := int(min(s.config.FilterBudget/maxFilterCount, maxFilterSize) / filterKeySize)
-		r.filters = append(r.filters, rejectionFilter{segment.NewFilter(keyCount), model.TimeRange{From: now}})
+		r.filters = append(r.filters, rejectionFilter{Filter: segment.NewFilter(keyCount), times: model.TimeRange{From: now}})
 	}
 	newest := &r.filters[len(r.filters)-1]
-	newest.times.To = now + 1
+	newest.times.To, newest.keyCount = now+1, newest.keyCount+len(ids)
 	for index := range ids {
 		newest.AddHash(xxh3.Hash(ids[index][:]))
 	}

@@ -1,0 +1,71 @@
+package materialize
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
+)
+
+// maxFalsePositiveRate is the part of the unrelated traces that the filters may report as rejected.
+const maxFalsePositiveRate = 0.05
+
+// stateTimeView is a metadata.View whose time is that of its state.
+type stateTimeView struct {
+	metadata.View
+	state metadata.State
+}
+
+func (v *stateTimeView) GetState() *metadata.State { return &v.state }
+func (v *stateTimeView) GetTime() model.Time       { return v.state.Time }
+
+// measureFalsePositiveRate rejects traceRate traces a second for 5 minutes, with a FilterBudget of 256 KiB. It returns
+// the highest rate among the traces that are stored in one second.
+func measureFalsePositiveRate(t *testing.T, traceRate int) (maxRate float64) {
+	const storingDelaySeconds, sampleCount = 35, 5000
+	view := &stateTimeView{state: metadata.State{Settings: model.Settings{Window: 30 * time.Second}}}
+	service := &Service{config: Config{Metadata: view, FilterBudget: 256 << 10}, settings: view.state.Settings}
+	newKey := func(second, index int) (key model.TraceKey) {
+		binary.LittleEndian.PutUint64(key.ID[:], uint64(second)<<32+uint64(index))
+		key.Start = model.Time(0).Add(time.Hour + time.Duration(second)*time.Second)
+		return key
+	}
+	for second := range 300 {
+		storedSecond := second - storingDelaySeconds
+		view.state.Time, view.state.Cursor = newKey(second, 0).Start, newKey(storedSecond, 0).Start
+		var ids []model.TraceID
+		for index := range traceRate {
+			ids = append(ids, newKey(second, index).ID)
+		}
+		if service.RecordRejectedTraces(ids); storedSecond < 0 {
+			continue
+		}
+		var request rejectionsRequest
+		for index := range sampleCount {
+			request.Traces = append(request.Traces, newKey(storedSecond, traceRate-1+index))
+		}
+		response, err := service.handleRejections(t.Context(), &request)
+		require.NoError(t, err)
+		require.Contains(t, response.Indexes, 0, "the first trace was rejected")
+		maxRate = max(maxRate, float64(len(response.Indexes)-1)/sampleCount)
+	}
+	return maxRate
+}
+
+func TestRejectedTracesUseTheWholeFilterBudget(t *testing.T) {
+	require.Less(t, measureFalsePositiveRate(t, 1600), maxFalsePositiveRate)
+}
+
+func TestRejectedTracesBeyondTheFilterBudgetMarkFewOthers(t *testing.T) {
+	var failure error
+	if rate := measureFalsePositiveRate(t, 3200); rate > maxFalsePositiveRate {
+		failure = fmt.Errorf("the false positive rate is %.2f", rate)
+	}
+	knownissues.ExpectFailure(t, failure)
+}
