@@ -138,6 +138,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [agent-backlog.md](agent-backlog.md) | A fixed limit rejected the agent's backlog |
 | [shared-queue-marks.md](shared-queue-marks.md) | A limit tore the traces of other services in a Collector's queue |
 | [rejection-filters.md](rejection-filters.md) | A limited flood saturated the filters of rejected traces |
+| [limit-in-the-many-links-script.md](limit-in-the-many-links-script.md) | The script `many_links_stop_sealing` reaches a correct service limit |
 | [evaded-limits.md](evaded-limits.md) | Floods evaded the service limits and pacing (partly open) |
 | [pebble-panics.md](pebble-panics.md) | Pebble panicked after a disk error |
 | [identity-regressions.md](identity-regressions.md) | Regressions and gaps in the fixes for moves, restores and lost nodes |

@@ -13,12 +13,24 @@
 **Cost.** With a store that is 80% full, a service whose torn shapes are half of the store ahead of the pace is limited.
 `TestStoredTraceIsChargedToTheServiceThatMadeItNew` required that a torn shape is free, and now that it counts as stored but not as new.
 
+## Fixed later
+
+These reproduce with the meter or the policy alone, and were not run on a real cluster. Each test failed without its fix.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Of service names that each last four requests, a quarter of the spans was charged to the pattern. | A second request made a name count as a healthy service. | Once 8,192 names have recurred on a node, a new one belongs to its pattern for 10 s. | `TestServiceNamesThatLastAFewRequestsAreChargedToTheirPattern`, `TestLimitOfAPatternAcceptsANameThatLasts` |
+| A pattern lost its usage whenever a node evicted names; found by one of the new tests. | Eviction ranked by accepted spans, which count for the names. | The charged spans count too. | `TestEvictionKeepsTheUsageOfAPattern` |
+| After a rise in the cluster's first 90 s, the logs needed 132% of their space. | The baseline was the mean since the start, which soon included the flood. | From 10 s after the first span, the baseline follows changes as slowly as in an old cluster. | `TestFloodThatFillsTheLogsSlowlyIsLimitedInANewCluster` |
+| With one trace from 15 services, assembly needed 153% of its memory. | No service had a tenth of the traffic, and nodes did not report those below a sixteenth. | Services that have doubled with a constant ID are judged by their sum. Nodes report those above 1/128 of the repeated spans. | `TestOneTraceOfManyServicesIsLimitedBeforeItFillsTheMemory`, `TestEachServiceOfASharedTraceIsReported` |
+
+**Cost.** During such a flood of names, a healthy new service that matches the limited pattern is rejected for 10 s on each node, instead
+of for one request. A large service that connects to a new cluster after the others is limited if the logs or the memory run short.
+A heartbeat can list 127 more services.
+
 ## Open
 
-All three reproduce with the meter or the policy alone. No fix was built.
-
-| Flood | Result | Obstacle | Test |
-|---|---|---|---|
-| Service names that each last four requests | A quarter of the spans is charged to the pattern. | A name that has recurred looks like a new healthy service, which the pattern's limit would reject. | `TestServiceNamesThatLastAFewRequestsAreChargedToTheirPattern` |
-| A rise that starts in the cluster's first 90 s; from 120 s on it was limited | The logs need 132% of their space. | The baseline includes the flood, which looks like a large service that connected later. | `TestFloodThatFillsTheLogsSlowlyIsLimitedInANewCluster` |
-| One trace from 15 services; from one it is limited in time | Assembly needs 153% of its memory before the limits start. | No service has a tenth of the traffic. Reports name no trace ID, so the leader cannot tell which services share it. | `TestOneTraceOfManyServicesIsLimitedBeforeItFillsTheMemory` |
+| Flood | Obstacle | Test |
+|---|---|---|
+| Service names that each last well over 10 s | A higher age rejects healthy new services for as long. | `TestServiceNamesThatLastAMinuteAreChargedToTheirPattern` |
+| One trace from 128 or more services alike | The metadata holds 128 automatic limits. It needs a limit by trace ID, which was not built. | `TestOneTraceOfHundredsOfServicesIsLimited` |

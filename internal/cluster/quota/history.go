@@ -14,6 +14,8 @@ const (
 	// Rates are averaged over recentTime, and a service's usual rates over baselineTime.
 	recentTime   = 3 * time.Second
 	baselineTime = time.Hour
+	// warmUpTime is the time after a cluster's first span whose rates count as usual at once.
+	warmUpTime = 10 * time.Second
 	// maxFillAfterLimit leaves room in a bucket for the first flows of a repaired service, but not for another flood.
 	maxFillAfterLimit = 0.95
 	// maxSnapshotServices bounds Snapshot.Services.
@@ -43,10 +45,16 @@ type durableHistory struct {
 	IsRejected bool
 }
 
-func (h *serviceHistory) updateAverages(elapsed time.Duration, isUsual bool) {
+// updateAverages takes Policy.baselineWeight. After warmUpTime, Baseline divided by that follows a change as slowly as
+// in an old cluster.
+func (h *serviceHistory) updateAverages(elapsed time.Duration, baselineWeight float64, isUsual bool) {
 	for measure, rate := range h.latest {
 		h.recent[measure] += (rate - h.recent[measure]) * elapsed.Seconds() / recentTime.Seconds()
 		if isUsual && measure < len(h.Baseline) {
+			if baselineWeight > warmUpTime.Seconds()/baselineTime.Seconds() {
+				usualRate := h.Baseline[measure] / baselineWeight
+				rate = usualRate + (rate-usualRate)*baselineWeight
+			}
 			h.Baseline[measure] += (rate - h.Baseline[measure]) * elapsed.Seconds() / baselineTime.Seconds()
 		}
 	}

@@ -38,9 +38,11 @@ type Policy struct {
 	updatedAt model.Time
 	services  map[string]*serviceHistory
 	// total covers the services that have no active automatic limit.
-	total       serviceHistory
-	log, memory fillTrend
-	// baselineWeight is the baseline that a constant rate of 1 would have by now.
+	total serviceHistory
+	// constantIDGroup is judged like one service, because many services can send one trace.
+	constantIDGroup serviceHistory
+	log, memory     fillTrend
+	// baselineWeight is the baseline that a constant rate of 1 since the cluster's first span would have by now.
 	baselineWeight float64
 }
 
@@ -54,11 +56,18 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 	p.trackServices(input, limits)
 	p.log.addSample(input.Report.LogFill, elapsed)
 	p.memory.addSample(input.Report.MemoryFill, elapsed)
-	p.total.updateAverages(elapsed, true)
-	p.baselineWeight += (1 - p.baselineWeight) * elapsed.Seconds() / baselineTime.Seconds()
-	for _, name := range slices.Sorted(maps.Keys(p.services)) {
+	previousWeight := p.baselineWeight
+	p.total.updateAverages(elapsed, previousWeight, true)
+	if previousWeight > 0 || p.total.latest[Spans] > 0 {
+		p.baselineWeight += (1 - previousWeight) * elapsed.Seconds() / baselineTime.Seconds()
+	}
+	names := slices.Sorted(maps.Keys(p.services))
+	for _, name := range names {
+		p.services[name].updateAverages(elapsed, previousWeight, !limits[name].isAutomatic())
+	}
+	p.constantIDGroup = p.sumConstantIDGroup(names)
+	for _, name := range names {
 		history, limit := p.services[name], limits[name]
-		history.updateAverages(elapsed, !limit.isAutomatic())
 		history.updateLevels(buckets, input.Settings.Window, elapsed, limit.isAutomatic())
 		switch {
 		case limit == nil && history.IsRejected: // An operator has lifted the limit.
@@ -160,7 +169,12 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 		return startLimit(bucket.resource, bucket.causes...)
 	}
 	for _, offense := range offenseTable {
-		if p.isShort(input, offense.resource) && p.isOffender(history, offense.measure, offense.cause) {
+		if !p.isShort(input, offense.resource) {
+			continue
+		}
+		isInGroup := offense.cause == ConstantTraceID && p.isInConstantIDGroup(history)
+		if p.isOffender(history, offense.measure, offense.cause) ||
+			isInGroup && p.isOffender(&p.constantIDGroup, offense.measure, offense.cause) {
 			return startLimit(offense.resource, offense.cause)
 		}
 	}
@@ -197,6 +211,27 @@ func (p *Policy) isOffender(history *serviceHistory, measure Measure, cause Caus
 	growth, otherGrowth := rate-baseline*scale, otherRate-otherBaseline*scale
 	return rate > 2*baseline*scale*max(1, otherRate*p.baselineWeight/otherBaseline) &&
 		growth > max(minShare*(rate+otherRate), minGrowthShare*(growth+otherGrowth))
+}
+
+// isInConstantIDGroup reports whether a service has doubled its span rate with a constant trace ID, and has a
+// significant part of all RepeatedSpans.
+func (p *Policy) isInConstantIDGroup(history *serviceHistory) bool {
+	return !history.IsRejected && history.recent[Spans] > 2*history.Baseline[Spans] &&
+		findCause(&history.recent, ConstantTraceID, SpanRate) == ConstantTraceID &&
+		history.recent.HasRepeatedSpanShare(&p.total.recent)
+}
+
+// sumConstantIDGroup returns the recent rates and the baseline of the services for which isInConstantIDGroup is true.
+func (p *Policy) sumConstantIDGroup(names []string) (sum serviceHistory) {
+	for _, name := range names {
+		if history := p.services[name]; p.isInConstantIDGroup(history) {
+			sum.recent.Add(&history.recent, 1)
+			for measure, rate := range history.Baseline {
+				sum.Baseline[measure] += rate
+			}
+		}
+	}
+	return sum
 }
 
 // hasEnded reports whether the cause of an automatic limit has been absent for longer than clients wait between

@@ -49,6 +49,11 @@ func (u *Usage) Add(other *Usage, weight float64) {
 	}
 }
 
+// HasRepeatedSpanShare reports whether u has over 1/MaxLimitCount of the RepeatedSpans of total.
+func (u *Usage) HasRepeatedSpanShare(total *Usage) bool {
+	return u[RepeatedSpans]*MaxLimitCount > total[RepeatedSpans]
+}
+
 // getPerSpan returns the amount of measure for each span, or 0 without spans.
 func (u *Usage) getPerSpan(measure Measure) float64 {
 	if u[Spans] == 0 {

@@ -94,11 +94,7 @@ func TestServiceNamesThatLastAFewRequestsAreChargedToTheirPattern(t *testing.T) 
 		}
 		rates := takeRates(meter)
 		require.Len(t, rates, 1)
-		var failure error
-		if count := int(rates["job-*"][quota.Spans]); count < nameCount*requestsPerName*9/10 {
-			failure = fmt.Errorf("a limit can apply to only %d of %d spans", count, nameCount*requestsPerName)
-		}
-		knownissues.ExpectFailure(t, failure)
+		require.GreaterOrEqual(t, int(rates["job-*"][quota.Spans]), nameCount*requestsPerName*9/10)
 	})
 }
 
@@ -138,4 +134,69 @@ func TestFixedLimitHoldsForBurstsAndAcrossLeaders(t *testing.T) {
 			require.InEpsilon(t, rate*secondCount, acceptedCount, 0.25, "period %d", period)
 		})
 	}
+}
+
+func TestLimitOfAPatternAcceptsANameThatLasts(t *testing.T) {
+	for requestsPerName, rejectedSeconds := range map[int]int{1: 1, 3: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			meter, state := newTestMeter()
+			for number := range (maxUsualNameCount + 100) * requestsPerName {
+				recordSpans(t, meter, testSpan{service: fmt.Sprint("job-", number/requestsPerName), trace: uint64(1 + number)},
+					testSpan{service: "job-runner", trace: uint64(1 + number)})
+			}
+			state.ServiceLimits = map[string]*quota.Limit{"job-*": {Mode: quota.Automatic}}
+			for second := range 15 {
+				require.True(t, recordSpans(t, meter, repeatSpan(1, "job-runner", 1+second)...).HasOthers)
+				isAccepted := recordSpans(t, meter, repeatSpan(1, "job-scheduler", 1+second)...).HasOthers
+				require.Equal(t, second >= rejectedSeconds, isAccepted, "second %d", second)
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func TestEachServiceOfASharedTraceIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serviceCount = 100
+		meter, _ := newTestMeter()
+		var rates map[string]*quota.Usage
+		for range 8 {
+			for index := range serviceCount {
+				recordSpans(t, meter, repeatSpan(10, fmt.Sprint("job", index), 1)...)
+			}
+			rates = takeRates(meter)
+		}
+		require.Len(t, rates, serviceCount)
+	})
+}
+
+func TestServiceNamesThatLastAMinuteAreChargedToTheirPattern(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestsPerName, nameCount = 4, maxUsualNameCount + 1
+		meter, _ := newTestMeter()
+		var rates map[string]*quota.Usage
+		for generation := range 2 {
+			for number := range nameCount * requestsPerName {
+				name := fmt.Sprint("job-", generation*nameCount+number%nameCount)
+				recordSpans(t, meter, testSpan{service: name, trace: uint64(1 + number)})
+				time.Sleep(time.Minute / (nameCount * requestsPerName))
+			}
+			rates = takeRates(meter)
+		}
+		var failure error
+		if count := int(rates["job-*"][quota.Spans] * time.Minute.Seconds()); count < nameCount*requestsPerName*9/10 {
+			failure = fmt.Errorf("a limit can apply to only %d of %d spans", count, nameCount*requestsPerName)
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
+}
+
+func TestEvictionKeepsTheUsageOfAPattern(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, _ := newTestMeter()
+		for number := range 2 * maxServiceCount {
+			recordSpans(t, meter, testSpan{service: fmt.Sprint("job-", number), trace: 1})
+		}
+		require.InEpsilon(t, 2*maxServiceCount-maxUsualNameCount, takeRates(meter)["job-*"][quota.Spans], 0.01)
+	})
 }

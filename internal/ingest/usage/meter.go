@@ -24,6 +24,8 @@ const (
 	maxServiceCount = 16 << 10
 	// Once a node has seen maxUsualNameCount service names, each further one is charged to its pattern until it recurs.
 	maxUsualNameCount = maxServiceCount / 2
+	// Once as many names have recurred too, a further one is charged to its pattern until it recurs after minNameAge.
+	minNameAge = 10 * time.Second
 )
 
 // service is the state of one service on this node.
@@ -39,9 +41,14 @@ type service struct {
 	// lookupCredit is the number of further spans whose labels are all looked up. isAheadOfPace makes it unbounded.
 	lookupCredit  int
 	isAheadOfPace bool
-	// hasRecurred is true once two different requests have had the name.
+	// hasRecurred is true once two different requests have had the name, subject to minNameAge.
 	hasRecurred bool
+	// firstSeenAt is zero if the name was known before this entry was created.
+	firstSeenAt time.Time
 }
+
+// getActivity includes usage, because the accepted spans of a pattern are in the counts of its names.
+func (s *service) getActivity() uint64 { return s.sumCounts().getSum() + uint64(s.usage[quota.Spans]) }
 
 // Meter is safe for concurrent use.
 type Meter struct {
@@ -52,6 +59,8 @@ type Meter struct {
 	mutex    sync.Mutex
 	services map[summary.ServiceHash]*service
 	offers   []offer
+	// recurredNameCount is the number of distinct names that have recurred.
+	recurredNameCount int
 	// largeTraces finds the constant IDs of which none has most spans of its service, as when each host has its own.
 	linkTargets, largeTraces frequentIDs
 
@@ -103,12 +112,12 @@ func (m *Meter) evictServices() {
 	}
 	activities := make([]uint64, 0, len(m.services))
 	for _, known := range m.services {
-		activities = append(activities, known.sumCounts().getSum())
+		activities = append(activities, known.getActivity())
 	}
 	slices.Sort(activities)
 	maxEvicted, limits := activities[len(activities)-maxServiceCount/2], m.view.GetState().ServiceLimits
 	for hash, known := range m.services {
-		if known.sumCounts().getSum() <= maxEvicted && limits[known.name] == nil {
+		if known.getActivity() <= maxEvicted && limits[known.name] == nil {
 			m.unlisted.usage.Add(&known.usage, 1)
 			delete(m.services, hash)
 		}
@@ -156,5 +165,5 @@ func hasLargeShare(usage, total *quota.Usage) bool {
 			return true
 		}
 	}
-	return false
+	return usage.HasRepeatedSpanShare(total)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -183,7 +184,7 @@ func (m *Meter) getOffer(described summary.Service, traceID *model.TraceID, labe
 	limits := m.view.GetState().ServiceLimits
 	if !known.hasRecurred {
 		nameNovelty := labels.addServiceName(described.Hash, foldTraceID(traceID))
-		known.hasRecurred = nameNovelty == recurring && isOffered
+		nameNovelty = m.updateRecurrence(known, nameNovelty, isOffered)
 		if nameNovelty != recurring && labels.novelNameCount > maxUsualNameCount && limits[known.name] == nil {
 			pattern := m.getService(summary.NewService(quota.GetNamePattern(known.name)))
 			if nameNovelty == novel || limits[pattern.name].IsActive() {
@@ -199,6 +200,22 @@ func (m *Meter) getOffer(described summary.Service, traceID *model.TraceID, labe
 		added.minNovelty = ignored
 	}
 	return added
+}
+
+// updateRecurrence sets known.hasRecurred. It returns nameNovelty, or novel if the name has yet to recur after
+// minNameAge.
+func (m *Meter) updateRecurrence(known *service, nameNovelty novelty, isOffered bool) novelty {
+	if isOffered && nameNovelty == novel {
+		known.firstSeenAt = time.Now()
+	}
+	isNew := !known.firstSeenAt.IsZero()
+	if isNew && m.recurredNameCount > maxUsualNameCount && (!isOffered || time.Since(known.firstSeenAt) < minNameAge) {
+		return novel
+	}
+	if known.hasRecurred = nameNovelty == recurring && isOffered; known.hasRecurred && isNew {
+		m.recurredNameCount++
+	}
+	return nameNovelty
 }
 
 func (o *offer) addLabels(batch *summary.Batch, offset int, labels *noveltyTable, parentIDs map[uint64]bool) {

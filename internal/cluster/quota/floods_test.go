@@ -1,0 +1,77 @@
+package quota
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/test/knownissues"
+)
+
+// checkFill returns an error if the logs or the memory fill up within duration, so that every service is refused.
+func (c *testCluster) checkFill(duration time.Duration) error {
+	if fill := c.runFor(duration); fill >= 1 {
+		return fmt.Errorf("the fill reaches %.2f, with limits for %q", fill, c.listLimited())
+	}
+	return nil
+}
+
+func TestFloodThatFillsTheLogsSlowlyIsLimitedInANewCluster(t *testing.T) {
+	runFlood := func(idleTime, clusterAge time.Duration) error {
+		cluster := newTestCluster()
+		clear(cluster.services)
+		cluster.runFor(idleTime)
+		cluster.services = newTestCluster().services
+		cluster.runFor(clusterAge)
+		cluster.services["flood"] = &Usage{Spans: 100_000, Bytes: 10e6}
+		return cluster.checkFill(10 * time.Minute)
+	}
+	require.NoError(t, runFlood(0, 2*time.Hour))
+	require.NoError(t, runFlood(0, 30*time.Second))
+	require.NoError(t, runFlood(time.Hour, 30*time.Second))
+}
+
+// checkSharedTrace returns the result of checkFill for a million spans a second of one trace.
+func checkSharedTrace(serviceCount int) error {
+	cluster, rate := newTestCluster(), 1e6/float64(serviceCount)
+	cluster.runFor(2 * time.Hour)
+	for index := range serviceCount {
+		cluster.services[fmt.Sprint("job", index)] = &Usage{Spans: rate, RepeatedSpans: rate}
+	}
+	return cluster.checkFill(time.Minute)
+}
+
+func TestOneTraceOfManyServicesIsLimitedBeforeItFillsTheMemory(t *testing.T) {
+	for _, serviceCount := range []int{1, 15, 100} {
+		require.NoError(t, checkSharedTrace(serviceCount))
+	}
+}
+
+func TestOneTraceOfHundredsOfServicesIsLimited(t *testing.T) {
+	knownissues.ExpectFailure(t, checkSharedTrace(200))
+}
+
+func TestSmallOrSteadyServiceWithALongTraceIsNotBlamedForASharedOne(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.services["steady"] = &Usage{Spans: 15_000, RepeatedSpans: 15_000}
+	cluster.runFor(2 * time.Hour)
+	cluster.services["small"] = &Usage{Spans: 100, RepeatedSpans: 100}
+	for index := range 15 {
+		cluster.services[fmt.Sprint("job", index)] = &Usage{Spans: 70_000, RepeatedSpans: 70_000}
+	}
+	require.NoError(t, cluster.checkFill(time.Minute))
+	require.NotContains(t, cluster.limits, "steady")
+	require.NotContains(t, cluster.limits, "small")
+}
+
+func TestServicesThatConnectToANewClusterInTurnAreNotLimited(t *testing.T) {
+	cluster := newTestCluster()
+	for index := range 10 {
+		cluster.runFor(10 * time.Second)
+		cluster.services[fmt.Sprint("service", index)] = &Usage{Spans: 20_000, Bytes: 2e6}
+	}
+	require.Greater(t, cluster.runFor(10*time.Minute), 1.0)
+	require.Empty(t, cluster.limits)
+}
