@@ -149,6 +149,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
 | [leader-transfer-on-full-disks.md](leader-transfer-on-full-disks.md) | Leadership transfers used up the space that an expiry had freed |
 | [silent-node.md](silent-node.md) | An SDK stayed on a silent node, and its torn traces were announced |
+| [suspended-machine.md](suspended-machine.md) | A suspended machine backdated arrivals |
+| [late-command.md](late-command.md) | A command that had timed out was applied when the quorum returned |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -19,6 +19,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
+	"flowdedup/test/simcluster"
 )
 
 // waitForStatusText waits until `flowdedup status` matches pattern.
@@ -153,4 +154,20 @@ func TestNodeOutlivesTheReaderOfItsLog(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()))
+}
+
+func TestCommandThatALeaderGetsWithoutAQuorumIsNotAppliedLater(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		before, err := c.Client.GetConfig(t.Context())
+		require.NoError(t, err)
+		c.StopNode(2)
+		cutOffNode(c, 0)
+		_, err = c.Client.ChangeConfig(t.Context(), api.ConfigChange{Retention: new(api.Duration(time.Hour))})
+		require.Error(t, err)
+		c.World.Heal()
+		time.Sleep(20 * time.Second)
+		after, err := c.Client.GetConfig(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, before.Retention, after.Retention)
+	})
 }

@@ -242,6 +242,9 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 		if e.caller.IsAbandoned() {
 			return errAbandoned
 		}
+		if tracker := e.receiver.config.CommitTracker; tracker != nil {
+			tracker.CorrectSuspension()
+		}
 		if e.waitForCommit, err = e.receiver.config.Appender.StartAppend(e.getLoggedPayload(), batch); err == nil {
 			return nil
 		} else if !errors.Is(err, stream.ErrStaleRules) {

@@ -29,7 +29,8 @@ const (
 // clusterClock derives cluster time from the monotonic clock. Its readings are durations since the
 // Unix epoch, because corrections need a finer resolution than model.Time.
 type clusterClock struct {
-	source host.Clock
+	source     host.Clock
+	suspension suspensionDetector
 
 	mutex sync.Mutex
 	// origin is the source's monotonic time at the start of the process, plus all of its jumps.
@@ -49,6 +50,7 @@ func newClusterClock(source host.Clock) *clusterClock {
 	c := &clusterClock{source: source}
 	c.checkedWallReading, c.checkedAt = c.getWallReading(), source.GetMonotonicTime()
 	c.origin = c.checkedAt
+	c.suspension.wallOffset.Store(c.measureWallOffset())
 	return c
 }
 

@@ -25,6 +25,7 @@ type fetchResponse struct {
 
 // FetchState returns a state that includes every change that was committed before the call.
 func (s *Service) FetchState(ctx context.Context) (*State, error) {
+	s.CorrectSuspension()
 	return s.fetchState(ctx, barrierTimeout)
 }
 

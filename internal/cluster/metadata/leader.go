@@ -276,6 +276,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 			return nil, ctx.Err()
 		}
 	}
+	l.CorrectSuspension()
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
 	sentAt := l.getMonotonicTime()
 	response.ClusterReading, response.HoldDuration = l.clock.getReadingAt(sentAt), sentAt-receivedAt
@@ -288,6 +289,12 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 func (l *leader) handleOperation(ctx context.Context, request *operation) (*operationResponse, error) {
 	if request.Version > l.machine.getState().Version {
 		return nil, consensus.ErrNotLeader
+	}
+	// An entry that is proposed without a quorum commits whenever this replica leads again.
+	if request.Command != nil {
+		if err := l.group.WaitForReadBarrier(ctx); err != nil {
+			return nil, err
+		}
 	}
 	pending := &pendingOperation{request: request, abandoned: ctx.Done(), committed: make(chan struct{})}
 	for queue := l.operations; ; {

@@ -1,0 +1,67 @@
+package metadata
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// The monotonic clock stops while a machine is suspended or migrated. On that machine, this looks like a forward step
+// of the wall clock, and only the other members' cluster time tells the two apart.
+
+const (
+	// minSuspensionDuration is the least gain of the wall clock on the monotonic clock that a node examines.
+	minSuspensionDuration = 100 * time.Millisecond
+	// suspensionPingTimeout bounds the wait for members that may be down.
+	suspensionPingTimeout = 300 * time.Millisecond
+)
+
+type suspensionDetector struct {
+	// wallOffset is the wall clock minus the host's monotonic clock, after the last examined gain.
+	wallOffset atomic.Int64
+	checks     singleflight.Group
+}
+
+// measureWallOffset returns a value for suspensionDetector.wallOffset. A delay between its readings can only raise it.
+func (c *clusterClock) measureWallOffset() int64 {
+	monotonicTime := c.source.GetMonotonicTime()
+	return int64(c.getWallReading() - monotonicTime)
+}
+
+// CorrectSuspension must precede a use of cluster time that may not be early. It returns at once unless the wall clock
+// has gained on the monotonic clock. Then it takes a round trip.
+func (s *Service) CorrectSuspension() {
+	detector, wallReading := &s.clock.suspension, s.clock.getWallReading()
+	gain := wallReading - s.clock.source.GetMonotonicTime() - time.Duration(detector.wallOffset.Load())
+	if gain.Abs() < minSuspensionDuration {
+		return
+	}
+	_, _, _ = detector.checks.Do("", func() (any, error) {
+		if offset := s.clock.measureWallOffset(); gain < 0 || s.clock.getReading() == 0 || s.addSuspendedTime(gain) {
+			detector.wallOffset.Store(offset)
+		}
+		return struct{}{}, nil
+	})
+}
+
+// addSuspendedTime advances the monotonic time, by up to maxDuration, until cluster time is the other members' median.
+// It reports whether any of them has answered.
+func (s *Service) addSuspendedTime(maxDuration time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), suspensionPingTimeout)
+	defer cancel()
+	pings, _ := s.sampleClocks(ctx, s.GetState())
+	s.clock.mutex.Lock()
+	defer s.clock.mutex.Unlock()
+	var lags []time.Duration
+	for _, ping := range pings {
+		if ping.Process != s.config.Self.Process && ping.ClusterReading != 0 {
+			lags = append(lags, ping.ClusterReading-ping.receivedAt-s.clock.offset)
+		}
+	}
+	if len(lags) > 0 {
+		s.clock.origin -= clamp(getLowerMedian(lags), 0, maxDuration)
+	}
+	return len(lags) > 0
+}

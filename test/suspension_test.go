@@ -1,0 +1,35 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"flowdedup/test/harness"
+	"flowdedup/test/simcluster"
+)
+
+func TestSuspendedMachineBackdatesNoArrival(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		for _, index := range []int{2, 0} {
+			machine := c.Machines[index]
+			machine.SetPaused(true)
+			for range 800 {
+				time.Sleep(time.Millisecond)
+				machine.AdvanceMonotonicClock(-time.Millisecond)
+			}
+			machine.SetPaused(false)
+			sentAt := time.Now()
+			arrival := c.SendSpansTo(index, harness.Span{Trace: harness.NewTraceID(index)})
+			assert.WithinDuration(t, sentAt, arrival, 110*time.Millisecond, "node %d after a suspension", index)
+
+			machine.SetClockOffset(5 * time.Second)
+			sentAt = time.Now()
+			arrival = c.SendSpansTo(index, harness.Span{Trace: harness.NewTraceID(10 + index)})
+			assert.WithinDuration(t, sentAt, arrival, 110*time.Millisecond, "node %d after a step of its wall clock", index)
+			machine.SetClockOffset(0)
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
