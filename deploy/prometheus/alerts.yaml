@@ -88,7 +88,7 @@ groups:
           summary: A node is near a disk limit at which spans are refused.
           runbook: docs/operations.md#full-disk
       - alert: FlowdedupMemoryFilling
-        expr: flowdedup_assembly_memory_bytes / flowdedup_memory_budget_bytes > 0.4
+        expr: flowdedup_assembly_memory_bytes / flowdedup_assembly_memory_limit_bytes > 0.8
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -88,7 +88,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'flowdedup_assembly_memory_bytes', values: 30+0x29 45+0x30}
-      - {series: 'flowdedup_memory_budget_bytes', values: 100+0x60}
+      - {series: 'flowdedup_assembly_memory_limit_bytes', values: 50+0x60}
     alert_rule_test:
       - {eval_time: 29m, alertname: FlowdedupMemoryFilling, exp_alerts: []}
     promql_expr_test:

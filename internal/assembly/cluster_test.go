@@ -35,6 +35,8 @@ type testCluster struct {
 	nodes    map[model.NodeID]testNode
 	// listingCount counts the calls of ListServices.
 	listingCount atomic.Int32
+	// memoryBudget, unless zero, is that of the nodes that start.
+	memoryBudget int64
 
 	mutex   sync.Mutex
 	state   *metadata.State
@@ -54,6 +56,8 @@ type testCluster struct {
 	// downShards refuse reports. If losesReplies is true, every second reply is an error.
 	downShards   []model.Shard
 	losesReplies bool
+	// areReadsFailing makes ReadIndexes fail.
+	areReadsFailing bool
 }
 
 type testNode struct {
@@ -93,8 +97,8 @@ func (c *testCluster) startNode(name string, maxOutputSize int) *Service {
 	require.NoError(c.t, err)
 	service, err := New(Config{
 		Disk: machine.Disk, Directory: "/checkpoints", Node: model.NodeID(name), View: c, Indexes: c, Registry: c,
-		Transport: peers, MemoryBudget: 256 << 10, Logger: logger, CheckSpace: func() error { return nil },
-		Metrics: prometheus.NewRegistry(),
+		Transport: peers, MemoryBudget: cmp.Or(c.memoryBudget, 256<<10), Logger: logger,
+		CheckSpace: func() error { return nil }, Metrics: prometheus.NewRegistry(),
 	})
 	require.NoError(c.t, err)
 	service.maxOutputSize = maxOutputSize
@@ -254,6 +258,9 @@ func (c *testCluster) ReadIndexes(_ context.Context, first, last model.Epoch, id
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	assert.LessOrEqual(c.t, last, c.state.Frontier)
+	if c.areReadsFailing {
+		return nil, errors.New("holders are down")
+	}
 	if first < c.state.GetIndexWatermark() {
 		return nil, stream.ErrReleased
 	}

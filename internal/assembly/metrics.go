@@ -19,6 +19,8 @@ func newServiceMetrics(registerer prometheus.Registerer, getStatus func() Status
 		func(s Status) int64 { return int64(len(s.Partitions)) })
 	addGauge("memory_bytes", "Memory of open traces, trace tables and unreported decisions.",
 		func(s Status) int64 { return s.MemoryBytes })
+	addGauge("memory_limit_bytes", "Assembly memory at which spans are refused.",
+		func(s Status) int64 { return s.MemoryLimit })
 	return serviceMetrics{
 		indexBytes: factory.NewCounter("index_bytes_total", "Span summaries read, including replays."),
 		restarts:   factory.NewCounter("restarts_total", "Partitions discarded and started again after an error."),

@@ -37,7 +37,7 @@ type Config struct {
 	Indexes   IndexSource
 	Registry  ReportSink
 	Transport *transport.Transport
-	// MemoryBudget is the Status.MemoryBytes at which Status.IsFull becomes true. Zero means no limit.
+	// MemoryBudget is the highest Status.MemoryLimit. Zero means no limit.
 	MemoryBudget int64
 	// CheckSpace fails while the node must not take copies of checkpoints for other nodes.
 	CheckSpace func() error
@@ -54,6 +54,8 @@ type Status struct {
 	Checkpoints     []metadata.CheckpointRange
 	MemoryBytes     int64
 	CheckpointBytes int64
+	// MemoryLimit is the MemoryBytes at which IsFull becomes true.
+	MemoryLimit int64
 	// IsFull asks admission to refuse spans. Assembly continues, because that is what frees memory.
 	IsFull bool
 }
@@ -123,12 +125,15 @@ func (s *Service) Run(ctx context.Context) error {
 
 // GetStatus returns the status as of each partition's last step. It does not wait for the disk.
 func (s *Service) GetStatus() Status {
+	state := s.config.View.GetState()
+	memoryLimit := getMemoryLimit(state, s.config.Node, s.config.MemoryBudget)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stored := s.checkpoints.GetStatus()
 	status := Status{
 		Partitions:  make([]metadata.PartitionProgress, 0, len(s.partitions)),
 		Checkpoints: stored.Ranges, MemoryBytes: stored.UnwrittenBytes, CheckpointBytes: stored.StoredBytes,
+		MemoryLimit: max(memoryLimit-s.estimateReplaySize(state), s.config.MemoryBudget/2),
 	}
 	for _, p := range s.partitions {
 		status.Partitions = append(status.Partitions, metadata.PartitionProgress{
@@ -136,7 +141,7 @@ func (s *Service) GetStatus() Status {
 		})
 		status.MemoryBytes += int64(p.memorySize + getOutputSize(p.outputs))
 	}
-	status.IsFull = s.config.MemoryBudget > 0 && status.MemoryBytes >= s.config.MemoryBudget
+	status.IsFull = status.MemoryLimit > 0 && status.MemoryBytes >= status.MemoryLimit
 	return status
 }
 

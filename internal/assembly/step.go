@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// A step reads as many epochs as fit in targetStepSize at the rate of the step before it.
+	// A step reads as many epochs as fit, at the rate of the step before it, in Config.MemoryBudget/stepSizeDivisor, within
+	// [minStepSize, targetStepSize].
 	targetStepSize    = 16 << 20
+	minStepSize       = 4 << 20
+	stepSizeDivisor   = 32
 	initialStepLength = 8
 	maxStepLength     = 16
 	// A step calls every member, so in a large cluster it may read an epoch for every membersPerEpoch.
@@ -66,7 +69,8 @@ func (s *step) run(ctx context.Context) {
 		// A disk error may persist.
 		_ = host.Sleep(ctx, retryDelay)
 	}
-	nextLength := (s.last - s.first + 1) * targetStepSize / model.Epoch(size+1)
+	stepSize := min(max(s.config.MemoryBudget/stepSizeDivisor, minStepSize), targetStepSize)
+	nextLength := (s.last - s.first + 1) * model.Epoch(stepSize) / model.Epoch(size+1)
 	lengthLimit := max(maxStepLength, model.Epoch(len(s.state.Members)/membersPerEpoch))
 	s.publishResults(results, min(max(nextLength, 1), lengthLimit))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/platform/notify"
@@ -46,14 +47,14 @@ func (p *pipeline) getLoad() admission.Load {
 }
 
 // getUsageReport returns metadata.NodeStatus.Usage. logBytes includes the checkpoints.
-func (p *pipeline) getUsageReport(logBytes, assemblyBytes int64) *quota.Report {
+func (p *pipeline) getUsageReport(logBytes int64, assembler assembly.Status) *quota.Report {
 	report, diskLimit := p.usage.GetReport(p.registry.GetWrittenBytes()), p.disk.latest.Load().getLimit()
 	freeBytes := max(diskLimit*maxRequestDiskPercent/100-p.disk.latest.Load().usedBytes, 1)
 	// If small logs lack space, something else has filled the disk.
 	if logBytes > p.node.DiskBudget/100 {
 		report.LogFill = float64(logBytes) / float64(logBytes+freeBytes)
 	}
-	report.MemoryFill = float64(assemblyBytes) / float64(p.node.MemoryBudget/assemblyMemoryDivisor)
+	report.MemoryFill = float64(assembler.MemoryBytes) / float64(assembler.MemoryLimit)
 	report.StoreCapacity = float64(min(p.node.DiskBudget/storeDiskDivisor, diskLimit))
 	report.StoreFill = float64(p.node.consensus.GetStoredBytes()) / max(report.StoreCapacity, 1)
 	report.AreLinksBehind = p.materializer.AreLinksBehind()

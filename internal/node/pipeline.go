@@ -209,7 +209,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		IsAssemblyFull:   assembler.IsFull,
 		HasClosedPorts:   p.receiver.HasClosedPorts(),
 		IsOverloaded:     p.receiver.IsOverloaded(),
-		Usage:            p.getUsageReport(streams.StoredBytes+assembler.CheckpointBytes, assembler.MemoryBytes),
+		Usage:            p.getUsageReport(streams.StoredBytes+assembler.CheckpointBytes, assembler),
 		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Export:           p.exporter.GetStatus(),
 		Partitions:       assembler.Partitions,

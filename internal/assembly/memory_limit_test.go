@@ -1,0 +1,54 @@
+package assembly
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/metadata"
+)
+
+func TestTakeoverFitsInTheMemoryBudget(t *testing.T) {
+	const memoryBudget, tracesPerEpoch, epochCount = 4 << 20, 2000, 100
+	settings := newTestSettings()
+	settings.Window, settings.PartitionCount = epochCount*settings.EpochLength, 6
+	h := newHistory(settings)
+	for number := range tracesPerEpoch * epochCount {
+		h.addRoot(newTraceID(number), settings.Origin.Add(time.Duration(number)*settings.EpochLength/tracesPerEpoch))
+	}
+	h.buildIndexes()
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		nodes := listTestNodes()
+		c.memoryBudget = memoryBudget
+		c.update(func(state *metadata.State) {
+			for index := range state.Partitions {
+				state.Partitions[index].Owner, state.Checkpoints[index].Standby = nodes[index%3], nodes[(index+1+index/3)%3]
+			}
+		})
+		for _, node := range nodes {
+			c.startNode(string(node), defaultMaxOutputSize)
+		}
+		for !c.nodes["a"].GetStatus().IsFull {
+			require.Less(t, c.GetTime(), h.getEnd())
+			c.update(func(state *metadata.State) { state.Frontier++ })
+			time.Sleep(time.Second)
+		}
+		c.nodes["c"].stop()
+		c.update(func(state *metadata.State) {
+			for _, index := range []int{2, 5} {
+				state.Partitions[index] = metadata.Assignment{Owner: state.Checkpoints[index].Standby, Successor: "c"}
+			}
+			c.areReadsFailing = true
+		})
+		time.Sleep(time.Second)
+		require.True(t, c.nodes["a"].GetStatus().IsFull, "new spans would take the memory of the replay")
+		c.update(func(*metadata.State) { c.areReadsFailing = false })
+		time.Sleep(time.Minute)
+		status := c.nodes["a"].GetStatus()
+		require.Len(t, status.Partitions, 3)
+		require.EqualValues(t, memoryBudget, status.MemoryLimit, "the reserve is released")
+		// The margin covers the epoch that has crossed the limit.
+		require.InEpsilon(t, memoryBudget, status.MemoryBytes, 0.1)
+	})
+}
