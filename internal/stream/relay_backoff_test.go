@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
 
 func TestOnlyWideRetriesOfALargeClusterBackOff(t *testing.T) {
@@ -18,7 +16,7 @@ func TestOnlyWideRetriesOfALargeClusterBackOff(t *testing.T) {
 	var longest time.Duration
 	for range 100 {
 		require.Zero(t, drawRetryBackoff(relayed, maxPromptRetryCalls))
-		require.Zero(t, drawRetryBackoff(&indexRead{}, 1000), "a replay")
+		require.Zero(t, drawRetryBackoff(&indexRead{}, 1000), "a small cluster")
 		require.Zero(t, drawRetryBackoff(&serviceRead{}, 1000))
 		longest = max(longest, drawRetryBackoff(relayed, 1000))
 	}
@@ -41,9 +39,5 @@ func TestReplayInALargeClusterUsesRelays(t *testing.T) {
 	}
 	require.Positive(t, countRelayCells())
 	state.Reported = state.Settings.GetEpochStart(epoch)
-	var failure error
-	if countRelayCells() == 0 {
-		failure = errors.New("each node that takes over a partition calls the holders of all streams")
-	}
-	knownissues.ExpectFailure(t, failure)
+	require.Positive(t, countRelayCells(), "each node that takes over a partition calls the holders of all streams")
 }

@@ -26,16 +26,13 @@ const (
 // because a stream that blocks one step also blocks the later ones.
 //
 // In a large cluster, each part is one band of partitions in one frontier step, and has the band's cells.
-// Other nodes ask for the same cells, so a relay reads each once for all of them. A replay of epochs
-// that every partition has passed is one part without cells, because no other node would share them.
+// Other nodes ask for the same cells, so a relay reads each once for all of them. Replays use them too,
+// because after the loss of a zone most nodes would otherwise connect to all others.
 func (s *Service) planIndexReads(
 	state *metadata.State, first, last model.Epoch, partitions []model.Partition, result *Indexes,
 ) [][]*indexRead {
 	grid := metadata.NewRelayGrid(state)
-	// Until the first report, Reported is the origin and no partition need have passed any epoch.
-	isReplay := state.Reported > state.Settings.Origin &&
-		first+state.GetFrontierStep() < state.Settings.GetEpoch(state.Reported.Add(state.Settings.Window))
-	if grid == nil || isReplay {
+	if grid == nil {
 		return [][]*indexRead{{s.newIndexRead(state, first, last, partitions, result)}}
 	}
 	var bands [][]*indexRead

@@ -67,3 +67,12 @@ func TestHoldersProvideTheIndexesThatRelaysCannotRead(t *testing.T) {
 		c.requireAcknowledgedRequests(reader)
 	})
 }
+
+func TestReplayReadsThroughRelays(t *testing.T) {
+	runWithRelays(t, func(c *testCluster, reader *testNode, _ []*testNode) {
+		c.metadata.updateState(func(state *metadata.State) { state.Reported = c.metadata.GetTime() })
+		c.world.PartitionOneWay(reader.Machine, c.writer.Machine)
+		c.world.PartitionOneWay(reader.Machine, c.follower.Machine)
+		c.requireAcknowledgedSummaries(reader)
+	})
+}
