@@ -124,6 +124,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [full-replica.md](full-replica.md) | A full replica never applied the expiry that would free it |
 | [premature-ok.md](premature-ok.md) | `status` was OK before the copies existed |
 | [colocated-logs.md](colocated-logs.md) | Both copies of a log stayed in one failure domain |
+| [takeover-memory.md](takeover-memory.md) | A takeover exceeded the memory budget |
 | [replay-through-relays.md](replay-through-relays.md) | A takeover in a large cluster connected to every node |
 | [windows-after-loss.md](windows-after-loss.md) | After a loss, late spans were stored as traces |
 | [repeated-split-votes.md](repeated-split-votes.md) | Four split votes closed the OTLP ports of every node |

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A step reads as many epochs as fit, at the rate of the step before it, in Config.MemoryBudget/stepSizeDivisor, within
-	// [minStepSize, targetStepSize].
+	// A step reads as many epochs as fit, at the rate of the step before it, in Config.MemoryBudget/stepSizeDivisor,
+	// within [minStepSize, targetStepSize].
 	targetStepSize    = 16 << 20
 	minStepSize       = 4 << 20
 	stepSizeDivisor   = 32
