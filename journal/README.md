@@ -120,6 +120,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [repeated-exits.md](repeated-exits.md) | A node exited once for each replica that it discarded |
 | [damaged-indexes.md](damaged-indexes.md) | One damaged block of indexes on each replica lost a group (partly open) |
 | [abandoned-batches.md](abandoned-batches.md) | Batches that a leader had abandoned blocked storing |
+| [reads-on-full-file-systems.md](reads-on-full-file-systems.md) | Reads failed while most file systems had no free byte (partly open) |
 | [damaged-streams.md](damaged-streams.md) | Damaged stream and checkpoint files counted as copies |
 | [full-replica.md](full-replica.md) | A full replica never applied the expiry that would free it |
 | [premature-ok.md](premature-ok.md) | `status` was OK before the copies existed |

@@ -246,6 +246,26 @@ func TestNodesOutliveDisksThatAnotherProgramFills(t *testing.T) {
 	})
 }
 
+func TestRecordsStayReadableOnFullFileSystems(t *testing.T) {
+	runInRealTime(t, func(c *fullDiskCluster) {
+		sent := c.sendBurst(1)
+		c.requireStored(sent)
+		c.waitForStatus(api.HealthOK)
+		for _, machine := range c.Machines {
+			machine.SetDiskCapacity(1)
+		}
+		time.Sleep(20 * time.Second) // The leases and the metadata leader's commit time out.
+		c.requireStored(sent)
+		status, err := c.Client.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.NotEqual(t, api.HealthOK, status.Health)
+		for _, machine := range c.Machines {
+			machine.SetDiskCapacity(fullDiskSize)
+		}
+		c.waitForStatus(api.HealthOK)
+	})
+}
+
 func TestNodesThatStartOnFullDisksWaitForSpace(t *testing.T) {
 	runInRealTime(t, func(c *fullDiskCluster) {
 		sent := c.sendBurst(3)

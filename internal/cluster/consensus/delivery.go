@@ -45,6 +45,8 @@ type delivery struct {
 	Chunk *snapshotChunk `cbor:",omitempty"`
 	// SourceLast, if set, is the sender's last log position, and the only message is part of a log copy.
 	SourceLast *logPosition `cbor:",omitempty"`
+	// ReadsWriteDelay is false for an earlier release, which takes every replica that responds for active.
+	ReadsWriteDelay bool `cbor:",omitempty"`
 	// fencingEpoch is that in which the oldest message was created.
 	fencingEpoch uint64
 }
@@ -188,7 +190,7 @@ func (s *Service) sendDelivery(
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request.From, request.FromAddress = s.config.Process.Node, s.config.Address
-	request.To, request.Parts = peer.node, parts
+	request.To, request.Parts, request.ReadsWriteDelay = peer.node, parts, true
 	for {
 		// In this order, the token precedes the probes of any later epoch.
 		if request.FencingToken = peer.outgoingToken.Load(); request.fencingEpoch != s.fencingEpoch.Load() {
@@ -232,7 +234,7 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 			return
 		}
 		for index, message := range messages {
-			if r := s.resolveRecipient(request.Envelopes[index].Group, peer, message); r != nil {
+			if r := s.resolveRecipient(request.Envelopes[index].Group, request, message); r != nil {
 				if r.receiveMessage(message); isFromLeader(message) {
 					r.replicatedIndex = request.Envelopes[index].ReplicatedIndex
 				}
@@ -244,7 +246,7 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 
 // receiveTransfer handles the only message of request, which an outgoingTransfer has sent.
 func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, reply transferReply) {
-	r := s.resolveRecipient(request.Envelopes[0].Group, s.getPeer(request.From), message)
+	r := s.resolveRecipient(request.Envelopes[0].Group, request, message)
 	if r == nil {
 		reply(nil, errors.New("replica is not ready for a snapshot or log copy"))
 		return
@@ -299,7 +301,7 @@ func (d *delivery) decodeMessages() ([]*raftpb.Message, error) {
 
 // resolveRecipient returns the addressee of message, or nil if it cannot process messages. An ID above
 // the local one belongs to a committed membership, so an empty replica is created for it.
-func (s *Service) resolveRecipient(id GroupID, sender *peerState, message *raftpb.Message) *replica {
+func (s *Service) resolveRecipient(id GroupID, request *delivery, message *raftpb.Message) *replica {
 	group := s.startedGroups[id]
 	// Removed replicas that were restored together can elect a leader, whose IDs and terms collide with the group's.
 	if group == nil || group.replica != nil && group.record.Membership.hasRemoved(message.GetFrom()) {
@@ -312,8 +314,8 @@ func (s *Service) resolveRecipient(id GroupID, sender *peerState, message *raftp
 	if r == nil || r.id != message.GetTo() {
 		return nil
 	}
-	r.senders[message.GetFrom()] = sender.node
-	if r.node == nil || r.isStalled {
+	r.senders[message.GetFrom()] = request.From
+	if r.node == nil || r.isStalled && !r.isUsableWhileStalled(request, message) {
 		return nil
 	}
 	return r

@@ -42,6 +42,8 @@ type DiskSpace struct {
 type reportedSpace struct {
 	FreeBytes   *int64 `cbor:",omitempty"`
 	IsExhausted bool   `cbor:",omitempty"`
+	// WriteDelay is the time for which the log writer has made no progress.
+	WriteDelay time.Duration `cbor:",omitempty"`
 }
 
 type spaceReport struct {
@@ -53,6 +55,8 @@ type spaceReport struct {
 type spaceTracker struct {
 	// own is nil for a disk without a limit.
 	own atomic.Pointer[DiskSpace]
+	// writeDelay is reportedSpace.WriteDelay at the last tick.
+	writeDelay atomic.Int64
 	// measured is notified after the store's size has been measured, and updated after own has been set.
 	measured, updated notify.Signal
 
@@ -93,10 +97,11 @@ func (t *spaceTracker) getOwnSpace() DiskSpace {
 }
 
 func (t *spaceTracker) getReportedSpace() reportedSpace {
+	space := reportedSpace{WriteDelay: time.Duration(t.writeDelay.Load())}
 	if own := t.own.Load(); own != nil {
-		return reportedSpace{FreeBytes: &own.FreeBytes, IsExhausted: own.IsExhausted}
+		space.FreeBytes, space.IsExhausted = &own.FreeBytes, own.IsExhausted
 	}
-	return reportedSpace{}
+	return space
 }
 
 func (t *spaceTracker) recordReport(node model.NodeID, space reportedSpace) {

@@ -57,8 +57,14 @@ func (q *workQueue[Item]) recordProgress() {
 }
 
 // isStalled reports whether the current batch has made no progress for longer than timeout.
-func (q *workQueue[Item]) isStalled(timeout time.Duration) bool {
+func (q *workQueue[Item]) isStalled(timeout time.Duration) bool { return q.getDelay() > timeout }
+
+// getDelay returns the time for which the current batch has made no progress, or zero if there is none.
+func (q *workQueue[Item]) getDelay() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return !q.batchStart.IsZero() && time.Since(q.batchStart) > timeout
+	if q.batchStart.IsZero() {
+		return 0
+	}
+	return time.Since(q.batchStart)
 }

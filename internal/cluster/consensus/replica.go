@@ -141,6 +141,12 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 			message.Commit = nil
 		}
 	case raftpb.MsgHeartbeatResp:
+		if r.leadership != nil && (r.isStalled || r.isPeerStalled(message.GetFrom())) {
+			if !r.hasWritableMajority() {
+				_ = r.node.Step(message) // It confirms the leadership, but makes the sender no active member.
+			}
+			return
+		}
 		// Raft answers with the entries that the sender lacks.
 		if from := message.GetFrom(); r.leadership != nil &&
 			(r.isPausedForSpace(from) || !r.leadership.acceptHeartbeatResponse(from)) {

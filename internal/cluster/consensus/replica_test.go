@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
 )
 
 // startFollower returns replica 1 of three, whose log ends at index 3 in term 2.
@@ -19,7 +20,8 @@ func startFollower() *replica {
 		Membership: newFoundingMembership([]Peer{{Node: "a"}, {Node: "b"}, {Node: "c"}}),
 	}}
 	r := &replica{
-		service: &Service{}, group: group, id: 1, logger: slog.New(slog.DiscardHandler),
+		service: &Service{store: &store{}, peers: map[model.NodeID]*peerState{}},
+		group:   group, id: 1, logger: slog.New(slog.DiscardHandler),
 		log: &raftLog{group: group, slots: []logSlot{{term: 1}, {term: 2}, {term: 2}}},
 	}
 	r.startRaft()

@@ -219,6 +219,7 @@ func (s *Service) runEventLoop(ctx context.Context) {
 			s.refreshGroups()
 		case <-timer.C:
 			isTickScheduled = false
+			s.store.space.writeDelay.Store(int64(s.writes.getDelay()))
 			s.visitReplicas((*replica).handleTick)
 		case event := <-s.events:
 			event()

@@ -47,11 +47,15 @@ func (s *Service) fetchState(ctx context.Context, extraHoldTime time.Duration) (
 	return s.GetState(), err
 }
 
-func (l *leader) handleFetch(_ context.Context, request *fetchRequest) (*fetchResponse, error) {
-	if request.Version > l.machine.getState().Version {
+// handleFetch also answers while the leader cannot commit, so that reads continue on full file systems.
+func (s *Service) handleFetch(ctx context.Context, request *fetchRequest) (*fetchResponse, error) {
+	if err := s.group.WaitForReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	if !s.hasCommittedInTerm.Load() || request.Version > s.machine.getState().Version {
 		return nil, consensus.ErrNotLeader
 	}
-	return &fetchResponse{Deltas: l.machine.listDeltas(request.Version)}, nil
+	return &fetchResponse{Deltas: s.machine.listDeltas(request.Version)}, nil
 }
 
 // requireQuorum makes handle fail on a leader that has been deposed without knowing it.

@@ -76,6 +76,7 @@ type pendingOperation struct {
 
 // leadGroup acts as the leader until ctx ends, starting again after a failed proposal.
 func (s *Service) leadGroup(ctx context.Context) {
+	defer s.hasCommittedInTerm.Store(false)
 	for {
 		err := s.prepareLeadership(ctx)
 		if err == nil {
@@ -104,6 +105,7 @@ func (l *leader) run(ctx context.Context) error {
 	l.config.Logger.Info("leading the metadata group")
 	l.round.Store(l.machine.getState().Version * roundsPerVersion)
 	l.leader.Store(l)
+	l.hasCommittedInTerm.Store(true)
 	defer close(l.stopped)
 	defer l.leader.Store(nil)
 

@@ -249,5 +249,5 @@ func (s *Service) registerHandlers() {
 	handleOnLeader(s, operationMethod, (*leader).handleOperation)
 	handleOnLeader(s, statusMethod, requireQuorum((*leader).handleStatus))
 	handleOnLeader(s, countersMethod, requireQuorum((*leader).handleCounters))
-	handleOnLeader(s, fetchMethod, requireQuorum((*leader).handleFetch))
+	consensus.HandleOnLeader(s.config.Transport, fetchMethod, s.handleFetch)
 }

@@ -36,8 +36,10 @@ type Service struct {
 	group      *consensus.Group
 	client     *consensus.Client
 	// leader is set while this node leads the metadata group.
-	leader       atomic.Pointer[leader]
-	statusSource atomic.Pointer[func() NodeStatus]
+	leader atomic.Pointer[leader]
+	// hasCommittedInTerm is true from a leader's first commit until its Raft leadership ends.
+	hasCommittedInTerm atomic.Bool
+	statusSource       atomic.Pointer[func() NodeStatus]
 	// hasUnrecordedOptions belongs to followLeader.
 	hasUnrecordedOptions bool
 	// joined is closed once this process is registered and has cluster time.
