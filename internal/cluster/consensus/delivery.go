@@ -12,6 +12,7 @@ import (
 
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
 
@@ -91,6 +92,17 @@ type outbox struct {
 	staged      []outgoingMessage
 	queue       *workQueue[outgoingMessage]
 	queuedBytes atomic.Int64
+	// stagedCount counts all messages, and finishedCount those that have been delivered or dropped.
+	stagedCount, finishedCount atomic.Int64
+}
+
+// waitForDelivery returns once the messages that are staged now have been delivered or dropped.
+func (o *outbox) waitForDelivery(ctx context.Context) (err error) {
+	const pollInterval = 10 * time.Millisecond
+	for count := o.stagedCount.Load(); err == nil && o.finishedCount.Load() < count; {
+		err = host.Sleep(ctx, pollInterval)
+	}
+	return err
 }
 
 func (s *Service) getPeer(node model.NodeID) *peerState {
@@ -129,6 +141,7 @@ func (s *Service) stageMessage(sender *replica, message *raftpb.Message) {
 		envelope: header, message: message, sender: sender, address: peer.address, fencingEpoch: s.fencingEpoch.Load(),
 	}
 	box.staged = append(box.staged, outgoing)
+	box.stagedCount.Add(1)
 	box.queuedBytes.Add(outgoing.getQueuedSize())
 }
 
@@ -148,6 +161,7 @@ func (s *Service) sendMessages(peer *peerState, box *outbox, method deliveryMeth
 		queuedSize += outgoing.getQueuedSize()
 	}
 	defer box.queuedBytes.Add(-queuedSize)
+	defer box.finishedCount.Add(int64(len(messages)))
 	for len(messages) > 0 {
 		count, size := 1, int(messages[0].Size)
 		for ; count < len(messages) && size+int(messages[count].Size) <= maxDeliverySize; count++ {

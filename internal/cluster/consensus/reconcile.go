@@ -38,7 +38,9 @@ type follower struct {
 	// hasHeartbeatResponse is true if Raft has received one since the last tick.
 	hasHeartbeatResponse bool
 	isReceivingSnapshot  bool
-	earlyDeletion        earlyDeletion
+	// minSnapshotIndex is the leader's applied index at the start of the latest snapshot.
+	minSnapshotIndex uint64
+	earlyDeletion    earlyDeletion
 }
 
 func (l *leadership) getFollower(id uint64) *follower {

@@ -156,6 +156,9 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 		if r.leadership != nil && message.GetTerm() == r.leadership.term && message.GetIndex() > last.Index {
 			return
 		}
+		if r.leadership != nil && r.leadership.precedesSnapshot(message) {
+			return
+		}
 	}
 	// Step fails only for a response from a replica that is no longer a member.
 	_ = r.node.Step(message)

@@ -86,7 +86,7 @@ func (r *replica) startSnapshot(message *raftpb.Message) {
 	transfer := r.newTransfer(peer, message)
 	recipient := leader.getFollower(message.GetTo())
 	ctx, cancel := context.WithCancel(leader.lifetime)
-	recipient.isReceivingSnapshot, recipient.cancelSnapshot = true, cancel
+	recipient.isReceivingSnapshot, recipient.cancelSnapshot, recipient.minSnapshotIndex = true, cancel, r.appliedIndex
 	r.service.workers.Go(func() {
 		defer cancel()
 		status := raft.SnapshotFinish
@@ -102,10 +102,21 @@ func (r *replica) startSnapshot(message *raftpb.Message) {
 	})
 }
 
+// precedesSnapshot reports whether response, a MsgAppResp, is older than the snapshot that its sender is receiving.
+// Raft would take it for the end of the transfer, and send the same rows again in entries.
+func (l *leadership) precedesSnapshot(response *raftpb.Message) bool {
+	sender := l.getFollower(response.GetFrom())
+	return sender.isReceivingSnapshot && response.GetIndex() < sender.minSnapshotIndex
+}
+
 func (o *outgoingTransfer) streamSnapshot(ctx context.Context) error {
 	g := o.group
 	// The metadata is small, and its recovery must not wait for the shards.
 	if g.id != MetadataGroup {
+		// Otherwise the receiver would store the rows of queued entries twice.
+		if err := o.peer.bulk.waitForDelivery(ctx); err != nil {
+			return err
+		}
 		select {
 		case g.service.snapshotSlots <- struct{}{}:
 			defer func() { <-g.service.snapshotSlots }()
