@@ -13,6 +13,6 @@ carry another incarnation, so peers of every release reject the messages in flig
 Discarding all affected replicas before one exit was not built: it would give up copies that may never need a deleted row.
 
 **Tests.** `TestReplicaThatNeedsARowAfterItsEarlyDeletionIsRebuilt` required one exit, and now requires none.
-`TestNodeThatWasFullDoesNotExit` runs the seed, and the simulation no longer accepts this exit.
+`TestNodeThatWasFullDoesNotExit` runs the seed, which no longer reaches a discard. The simulation no longer accepts this exit.
 
 **Cost.** The node's other groups repeat their queued messages and their outgoing snapshots after each discard.
