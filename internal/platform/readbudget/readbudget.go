@@ -25,6 +25,8 @@ import (
 const (
 	// minOverdraftLimit suffices to convert a span of the largest request, unless it has millions of tiny fields.
 	minOverdraftLimit = 512 << 20
+	// repairedSpanOverdraftLimit also suffices if U+FFFD has replaced every byte of that span, which triples its size.
+	repairedSpanOverdraftLimit = 1280 << 20
 	// After maxCapacityWait the first read in the queue may exceed the capacity, which slow clients can hold for hours.
 	maxCapacityWait = 2 * time.Second
 )
@@ -41,6 +43,9 @@ type Budget struct {
 // New divides size bytes.
 func New(size int64, metrics prometheus.Registerer) Budget {
 	budget := Budget{Requests: NewPool(size / 8 * 5), Export: NewPool(size / 8), Shards: NewPool(size / 4)}
+	for _, pool := range []*Pool{budget.Requests, budget.Export} {
+		pool.overdraftLimit = max(pool.overdraftLimit, min(2*size, repairedSpanOverdraftLimit))
+	}
 	factory := metric.NewFactory(metrics, "flowdedup_read_")
 	factory.NewGauge("budget_bytes", "Memory budget of all reads.").Set(float64(size))
 	factory.AddGauge("reserved_bytes", "Memory that the running reads have reserved.", func() float64 {
@@ -51,7 +56,7 @@ func New(size int64, metrics prometheus.Registerer) Budget {
 
 // Pool is safe for concurrent use. A nil Pool has no limit.
 type Pool struct {
-	capacity int64
+	capacity, overdraftLimit int64
 	// queueHead is held by the first of the accounts that wait for their first reservation.
 	queueHead *semaphore.Weighted
 
@@ -67,7 +72,7 @@ type Pool struct {
 
 // NewPool returns a pool of capacity bytes.
 func NewPool(capacity int64) *Pool {
-	return &Pool{capacity: capacity, queueHead: semaphore.NewWeighted(1)}
+	return &Pool{capacity: capacity, overdraftLimit: max(capacity, minOverdraftLimit), queueHead: semaphore.NewWeighted(1)}
 }
 
 // GetCapacity returns the capacity in bytes, or 0 for a nil Pool.
@@ -173,14 +178,14 @@ func (a *Account) tryReserve(size int64, allowsOverdraft bool) (released <-chan 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	mayOverdraw := p.overdraftOwner == a || p.overdraftOwner == nil && allowsOverdraft
-	switch limit := max(p.capacity, minOverdraftLimit); {
+	switch {
 	case p.usedSize+size <= p.capacity:
 		a.usedSize, p.usedSize = a.usedSize+size, p.usedSize+size
 	case !mayOverdraw:
 		return p.released.WatchNext(), nil
-	case p.overdraftSize+size > limit:
+	case p.overdraftSize+size > p.overdraftLimit:
 		return nil, fmt.Errorf("%w: this read needs more than %s; select less, or raise --memory-budget",
-			ErrExhausted, humanize.IBytes(uint64(limit)))
+			ErrExhausted, humanize.IBytes(uint64(p.overdraftLimit)))
 	default:
 		p.overdraftOwner, p.overdraftSize = a, p.overdraftSize+size
 	}

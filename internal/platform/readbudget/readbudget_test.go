@@ -58,3 +58,15 @@ func TestReadBeyondTheOverdraftLimitFailsAtOnce(t *testing.T) {
 	require.NoError(t, account.Reserve(t.Context(), minOverdraftLimit))
 	require.ErrorContains(t, account.Reserve(t.Context(), 101), "--memory-budget")
 }
+
+func TestOverdraftLimitGrowsWithTheBudgetUpToTheLargestSpan(t *testing.T) {
+	const largestSpanMemory = 6 * 3 * 64 << 20
+	for size, isReadable := range map[int64]bool{256 << 20: false, 640 << 20: true, 1 << 30: true} {
+		budget := New(size, nil)
+		for _, pool := range []*Pool{budget.Requests, budget.Export} {
+			account := pool.OpenAccount()
+			require.Equal(t, isReadable, account.Reserve(t.Context(), largestSpanMemory) == nil, size)
+			require.ErrorIs(t, account.Reserve(t.Context(), largestSpanMemory), ErrExhausted)
+		}
+	}
+}

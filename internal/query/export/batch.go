@@ -37,7 +37,8 @@ type tracePart struct {
 	data  []byte
 }
 
-// readBatch passes the unfinished parts of a prefix of traces to send. Only a large trace takes several calls.
+// readBatch passes the unfinished parts of a prefix of traces to send. Only a large trace takes several calls. A trace
+// that cannot be read is deferred.
 func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send func([]tracePart) error) error {
 	account := w.config.ReadPool.OpenAccount()
 	defer account.Close()
@@ -54,19 +55,24 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 	err := w.config.Client.VisitTraceData(ctx, w.id, keys, func(stored otlp.StoredTrace) error {
 		trace, partCount := traces[0], 0
 		traces = traces[1:]
+		var sendError error
 		err := visitRequestParts(stored, func(data []byte) error {
 			if partCount++; partCount <= trace.nextPart {
 				return nil
 			}
 			if size >= 2*batchSize {
-				if err := send(parts); err != nil {
-					return err
+				if sendError = send(parts); sendError != nil {
+					return sendError
 				}
 				parts, size = nil, 0
 			}
 			parts, size = append(parts, tracePart{trace, annotatePart(data, &trace.Addition)}), size+len(data)
 			return nil
 		})
+		if err != nil && sendError == nil && ctx.Err() == nil {
+			w.deferUnreadable(trace, err)
+			return errStopReading // The next batch reads the unsent parts again.
+		}
 		if err != nil {
 			return err
 		}

@@ -36,6 +36,7 @@ type deferral struct {
 	// rejectedRounds counts the rejections among them since the last reversal.
 	failedRounds, rejectedRounds int
 	wasRejected                  bool
+	readFailureCount             int
 }
 
 func (w *worker) deferTrace(trace *pendingTrace, failure error) {
@@ -48,6 +49,17 @@ func (w *worker) deferTrace(trace *pendingTrace, failure error) {
 	if last := trace.lastSkip; last != nil {
 		trace.deferral.rejectedRounds, trace.deferral.reversalCount = last.rejectedRounds, last.reversalCount
 	}
+}
+
+// deferUnreadable schedules the next read of trace. A read failure never causes a skip.
+func (w *worker) deferUnreadable(trace *pendingTrace, failure error) {
+	if w.failures.Inc(); trace.deferral == nil {
+		w.deferTrace(trace, failure)
+		w.config.Logger.Warn("cannot read a trace for the export, which retries it and continues with the others",
+			"trace_id", trace.Member.Trace.ID, "error", failure)
+	}
+	trace.deferral.retryAt = time.Now().Add(getBackoff(minRoundDelay, maxRoundDelay, trace.deferral.readFailureCount))
+	trace.deferral.readFailureCount++
 }
 
 // findNextDeferred returns the deferred trace to retry next, or nil, and the time of that retry.

@@ -140,6 +140,21 @@ func TestTraceThatTimesOutMakesNoNewLeaderRepeatLaterOnes(t *testing.T) {
 	})
 }
 
+func TestUnreadableTraceDelaysNoOtherAndIsRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "http", func([]string, int) reply { return reply{} })
+		f.storeTrace("valid")
+		key := f.storeTrace("unreadable")
+		f.updateStore(func() { f.unreadableTrace = key })
+		f.storeTraces(10, "valid", time.Minute)
+		require.Equal(t, map[string]int{"valid": 11}, f.getDeliveries())
+		require.GreaterOrEqual(t, f.service.getLag(), 10*time.Minute)
+		require.Less(t, testutil.ToFloat64(f.service.failures), 30.0)
+		f.updateStore(func() { f.unreadableTrace = model.TraceKey{} })
+		f.requireResult(map[string]int{"valid": 11, "unreadable": 1}, metadata.ExportSkips{})
+	})
+}
+
 func TestLargeTraceIsSplitAndOnlyItsOversizedSpanIsSkipped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, "grpc", func([]string, int) reply { return reply{} })

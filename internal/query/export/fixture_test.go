@@ -28,6 +28,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/store/registry"
 )
 
@@ -53,6 +54,8 @@ type fixture struct {
 	deliveries map[string]int
 	// isRemoteExpiryDelayed exempts shard 1 from state.ExpiredBefore.
 	isRemoteExpiryDelayed bool
+	// unreadableTrace exceeds the memory for reads.
+	unreadableTrace model.TraceKey
 }
 
 // reply is the backend's answer. The zero value accepts the request.
@@ -308,9 +311,12 @@ func (f *fixture) VisitTraceData(
 ) error {
 	for _, key := range keys {
 		f.mutex.Lock()
-		data := f.traces[key]
+		trace := otlp.StoredTrace{Data: f.traces[key]}
+		if key == f.unreadableTrace {
+			trace.ResizeReservation = func(int, int) error { return readbudget.ErrExhausted }
+		}
 		f.mutex.Unlock()
-		if err := visit(otlp.StoredTrace{Data: data}); err != nil {
+		if err := visit(trace); err != nil {
 			return err
 		}
 	}
