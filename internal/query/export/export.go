@@ -8,7 +8,8 @@
 //   - The cursor passes a selected trace only if the backend has taken it, if the backend keeps rejecting it while it
 //     takes other stored traces (deferral.go), or if it has expired. The last two cases are counted.
 //   - A leader does not send an acknowledged part again for the same membership.
-//   - A trace that fails alone is deferred, and holds back the cursor but not the traces after it.
+//   - A trace that fails alone is deferred, and holds back the cursor but not the traces after it. Those are
+//     replicated as ranges, so that a new leader does not repeat them.
 package export
 
 import (
@@ -44,7 +45,7 @@ type Store interface {
 	ListAdditions(ctx context.Context, shard model.Shard, from uint64) ([]registry.Addition, error)
 	FindTrace(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	VisitTraceData(context.Context, model.Shard, []model.TraceKey, func(otlp.StoredTrace) error) error
-	RecordExportProgress(ctx context.Context, shard model.Shard, cursor uint64, skips metadata.ExportSkips) error
+	RecordExportProgress(ctx context.Context, shard model.Shard, progress registry.ExportProgress) error
 }
 
 // shardReplica is the part of registry.Shard that the export uses.
@@ -251,23 +252,18 @@ func (w *worker) waitForWork(ctx context.Context, state *registry.ShardState) {
 	})
 }
 
-// commitProgress replicates the cursor and the skips, if they differ from state.
+// commitProgress replicates the cursor, the finished ranges after it and the skips, if they differ from state.
 func (w *worker) commitProgress(ctx context.Context, state *registry.ShardState) error {
 	w.removeFinished()
-	cursor := w.nextSequence
-	if len(w.pending) > 0 {
-		cursor = w.pending[0].Sequence
-	}
-	areSkipsCommitted := state.ExportSkips != nil && *state.ExportSkips == w.skips ||
-		!w.config.Metadata.GetState().AllowsFormat(model.FormatVersion5)
-	if cursor <= state.ExportCursor && areSkipsCommitted {
+	progress, isVersion5 := w.getProgress(), w.config.Metadata.GetState().AllowsFormat(model.FormatVersion5)
+	if state.HasExportProgress(progress) || !isVersion5 && progress.Cursor <= state.ExportCursor {
 		return nil
 	}
 	// The commit outlives the leadership, so that a planned transfer rarely causes a resend.
 	commitContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, cancel) })()
-	return w.config.Client.RecordExportProgress(commitContext, w.id, cursor, w.skips)
+	return w.config.Client.RecordExportProgress(commitContext, w.id, progress)
 }
 
 // recordSkips adds skips to the shard's totals and to the metrics.

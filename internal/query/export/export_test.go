@@ -1,7 +1,6 @@
 package export
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -20,7 +19,6 @@ import (
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
-	"flowdedup/test/knownissues"
 )
 
 var failureReplies = map[string]reply{
@@ -132,11 +130,22 @@ func TestTraceThatTimesOutMakesNoNewLeaderRepeatLaterOnes(t *testing.T) {
 		require.Equal(t, map[string]int{"valid": traceCount}, f.getDeliveries())
 		f.updateStore(func() { f.endTerm() })
 		time.Sleep(time.Hour)
-		var failure error
-		if count := f.getDeliveries()["valid"]; count > traceCount {
-			failure = fmt.Errorf("%d traces were delivered %d times", traceCount, count)
-		}
-		knownissues.ExpectFailure(t, failure)
+		require.Equal(t, map[string]int{"valid": traceCount}, f.getDeliveries())
+	})
+}
+
+func TestNewLeaderCountsNoDeliveredTraceAsExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "http", func([]string, int) reply { return reply{} })
+		key := f.storeTrace("unreadable")
+		f.updateStore(func() { f.unreadableTrace = key })
+		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 1}, Trace: f.storeTrace("shared")}, false)
+		time.Sleep(5 * time.Minute)
+		f.updateStore(func() {
+			f.state.ExpiredBefore = 2
+			f.endTerm()
+		})
+		f.requireResult(map[string]int{"shared": 1}, metadata.ExportSkips{ExpiredTraces: 1})
 	})
 }
 

@@ -323,9 +323,9 @@ func (f *fixture) VisitTraceData(
 	return nil
 }
 
-func (f *fixture) RecordExportProgress(
-	_ context.Context, _ model.Shard, cursor uint64, skips metadata.ExportSkips,
-) error {
-	f.updateStore(func() { f.state.ExportCursor, f.state.ExportSkips = cursor, &skips })
+func (f *fixture) RecordExportProgress(_ context.Context, _ model.Shard, progress registry.ExportProgress) error {
+	f.updateStore(func() {
+		f.state.ExportCursor, f.state.ExportSkips, f.state.ExportedRanges = progress.Cursor, &progress.Skips, progress.Ranges
+	})
 	return nil
 }

@@ -51,14 +51,17 @@ func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) er
 			w.nextSequence = first
 		}
 		w.hasListed = true
-		w.passExpired(first)
+		w.passExpired(state, first)
 		settledCount, changed := w.countSettled(additions)
-		selected, err := w.selectAdditions(ctx, additions[:settledCount], 0)
+		unfinished := slices.DeleteFunc(slices.Clone(additions[:settledCount]), func(addition registry.Addition) bool {
+			return state.HasExportPassed(addition.Sequence)
+		})
+		selected, err := w.selectAdditions(ctx, unfinished, 0)
 		if err != nil {
 			return err
 		}
 		for _, addition := range additions[:settledCount] {
-			w.passExpired(addition.Sequence)
+			w.passExpired(state, addition.Sequence)
 			w.nextSequence++
 		}
 		w.pending = append(w.pending, selected...)
@@ -70,10 +73,11 @@ func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) er
 	return nil
 }
 
-// passExpired raises nextSequence to end, over additions that have expired before they were listed. Each counts as a
-// trace, because it is unknown whether it would have been selected.
-func (w *worker) passExpired(end uint64) {
-	w.recordSkips(metadata.ExportSkips{ExpiredTraces: end - w.nextSequence})
+// passExpired raises nextSequence to end, over additions that have expired before they were listed. Each unfinished one
+// counts as a trace, because it is unknown whether it would have been selected.
+func (w *worker) passExpired(state *registry.ShardState, end uint64) {
+	finishedCount := state.ExportedRanges.CountSequences(w.nextSequence, end)
+	w.recordSkips(metadata.ExportSkips{ExpiredTraces: end - w.nextSequence - finishedCount})
 	w.nextSequence = end
 }
 
@@ -118,6 +122,19 @@ func (w *worker) removeFinished() {
 	default:
 		w.pendingSince.Store(0)
 	}
+}
+
+// getProgress returns the additions before nextSequence that are not pending.
+func (w *worker) getProgress() registry.ExportProgress {
+	progress := registry.ExportProgress{Cursor: w.nextSequence, Skips: w.skips}
+	for _, trace := range slices.Backward(w.pending) {
+		if from := trace.Sequence + 1; from < progress.Cursor {
+			progress.Ranges = append(progress.Ranges, registry.SequenceRange{From: from, To: progress.Cursor})
+		}
+		progress.Cursor = trace.Sequence
+	}
+	slices.Reverse(progress.Ranges)
+	return progress
 }
 
 // listQueued returns the unfinished traces that are not deferred and wait for no other shard.

@@ -54,7 +54,7 @@ func (w *worker) resolveStandbys(ctx context.Context) error {
 		}
 	}
 	// readProgress follows locateAwaited, which cannot distinguish an expired addition from an exported one.
-	cursors, expiredBefore, err := w.readProgress(ctx)
+	states, expiredBefore, err := w.readProgress(ctx)
 	if err != nil {
 		return err
 	}
@@ -66,11 +66,11 @@ func (w *worker) resolveStandbys(ctx context.Context) error {
 			case trace.Member.Record.Bucket < expiredBefore: // resolveExpired removes it.
 			case state.awaited.Record.Bucket < expiredBefore:
 				isResolved[trace], unassigned = true, append(unassigned, trace.Addition)
-			case state.endSequence <= cursors[shard],
+			case state.endSequence == 0, states[shard].HasExportPassed(state.endSequence - 1),
 				shard == w.id && state.endSequence <= w.nextSequence && !isPending[state.endSequence-1]:
 				isResolved[trace] = true
-			case state.cursor != cursors[shard]:
-				state.cursor = cursors[shard]
+			case state.cursor != states[shard].ExportCursor:
+				state.cursor = states[shard].ExportCursor
 				state.restartTimeout()
 			}
 		}
@@ -84,18 +84,18 @@ func (w *worker) resolveStandbys(ctx context.Context) error {
 	return nil
 }
 
-// readProgress returns the export cursor of each shard, and the highest ExpiredBefore. Shards expire a bucket at
+// readProgress returns the state of each shard, and the highest ExpiredBefore. Shards expire a bucket at
 // different times. Once one has, a remaining membership in that bucket can appear preferred although it was never
 // selected, so its cursor proves no delivery.
-func (w *worker) readProgress(ctx context.Context) (cursors []uint64, expiredBefore model.Time, _ error) {
+func (w *worker) readProgress(ctx context.Context) (states []registry.ShardState, expiredBefore model.Time, _ error) {
 	for shard := range w.workers {
 		summary, err := w.config.Client.GetSummary(ctx, model.Shard(shard), model.TimeRange{})
 		if err != nil {
 			return nil, 0, err
 		}
-		cursors, expiredBefore = append(cursors, summary.ExportCursor), max(expiredBefore, summary.ExpiredBefore)
+		states, expiredBefore = append(states, summary.ShardState), max(expiredBefore, summary.ExpiredBefore)
 	}
-	return cursors, expiredBefore, nil
+	return states, expiredBefore, nil
 }
 
 // locateAwaited sets endSequence in the standbys of traces, which all wait for shard.

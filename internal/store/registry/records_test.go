@@ -125,6 +125,15 @@ func TestRetentionTrimsFlowsAndAdditions(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, additions, 2)
 		require.EqualValues(t, flowCount, additions[0].Sequence)
+		for _, progress := range []registry.ExportProgress{
+			{Cursor: 2, Ranges: registry.SequenceRanges{{From: 4, To: 6}}},
+			{Ranges: registry.SequenceRanges{{From: 1, To: 2}, {From: 3, To: 4}}},
+		} {
+			require.False(t, f.GetSummary(0).HasExportProgress(progress))
+			require.NoError(t, f.Client.RecordExportProgress(t.Context(), 0, progress))
+			require.True(t, f.GetSummary(0).HasExportProgress(progress))
+		}
+		require.Equal(t, registry.SequenceRanges{{From: 3, To: 6}}, f.GetSummary(0).ExportedRanges)
 		for _, sequence := range []uint64{flowCount + 1, 1} {
 			require.NoError(t, f.Client.AdvanceExportCursor(t.Context(), 0, sequence))
 			require.EqualValues(t, flowCount+1, f.GetSummary(0).ExportCursor)

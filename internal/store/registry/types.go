@@ -218,6 +218,8 @@ type ShardState struct {
 	NextSequence uint64
 	// ExportCursor is the highest value passed to Client.AdvanceExportCursor.
 	ExportCursor uint64
+	// ExportedRanges has additions after ExportCursor that the export has passed too.
+	ExportedRanges SequenceRanges `cbor:",omitempty"`
 	// ExportSkips is nil until an export has run with model.FormatVersion5.
 	ExportSkips *metadata.ExportSkips `cbor:",omitempty"`
 }
