@@ -33,7 +33,7 @@ func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
 		DrawConnectionExpiry: r.drawConnectionExpiry,
 		AcceptEncoding:       supportedEncodings,
 		MaxConnections:       r.config.MaxConnections,
-		RecordExcess:         r.recordExcessConnection,
+		RecordExcess:         func() { r.recordExcessConnection(r.config.RecordRefusedConnection) },
 		HandshakeTimeout:     r.config.HandshakeTimeout,
 		TransferTimeout:      r.config.TransferTimeout,
 		IdleTimeout:          r.config.IdleTimeout,

@@ -37,7 +37,7 @@ const (
 func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
 	var connections sync.WaitGroup
 	table := connlimit.NewTable(r.config.MaxConnections)
-	table.RecordExcess = r.recordExcessConnection
+	table.RecordExcess = func() { r.recordExcessConnection(r.config.RecordRefusal) }
 	server := &http.Server{
 		Handler:     r.newHTTPHandler(),
 		ConnContext: r.attachConnection,

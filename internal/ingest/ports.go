@@ -66,13 +66,21 @@ func (r *Receiver) serveDuringLease(ctx context.Context, grpcListener, httpListe
 }
 
 // recordExcessConnection counts a connection that a full port closes as a refused request, since it may carry spans.
-func (r *Receiver) recordExcessConnection() {
-	r.config.RecordRefusal()
+func (r *Receiver) recordExcessConnection(recordRefusal func()) {
+	recordRefusal()
+	r.lastExcessTime.Store(new(time.Now()))
 	r.counters.requests[refused].Add(1)
 	if minute := time.Now().Unix() / 60; r.fullPortLogMinute.Swap(minute) != minute {
 		r.config.Logger.Warn("closing connections, because an OTLP port is full: raise RLIMIT_NOFILE or add nodes",
 			"max_connections", r.config.MaxConnections)
 	}
+}
+
+// HasFullPort reports whether a full port has recently closed a connection.
+func (r *Receiver) HasFullPort() bool {
+	const reportDuration = 12 * time.Second
+	excessTime := r.lastExcessTime.Load()
+	return excessTime != nil && time.Since(*excessTime) < reportDuration
 }
 
 // reopenListeners returns nil if ctx ends first.

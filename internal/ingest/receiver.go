@@ -90,7 +90,9 @@ type Config struct {
 	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans. All three may
 	// block briefly.
 	RecordRefusal func()
-	CommitTracker CommitTracker
+	// RecordRefusedConnection, unless nil, replaces RecordRefusal for a connection that the full gRPC port closes.
+	RecordRefusedConnection func()
+	CommitTracker           CommitTracker
 	// Lease, unless nil, closes the listeners and their connections when it ends. Listen then opens them again.
 	Lease  Lease
 	Listen func() (grpcListener, httpListener net.Listener, err error)
@@ -121,6 +123,8 @@ type Receiver struct {
 	hasClosedPorts atomic.Bool
 	// fullPortLogMinute is the Unix minute of the last warning about a full port.
 	fullPortLogMinute atomic.Int64
+	// lastExcessTime, unless nil, is when a full port last closed a connection.
+	lastExcessTime atomic.Pointer[time.Time]
 
 	config       Config
 	scanner      otlp.Scanner
@@ -146,6 +150,9 @@ func New(config Config) *Receiver {
 	config.ShutdownTimeout = cmp.Or(config.ShutdownTimeout, 5*time.Second)
 	if config.RecordRefusal == nil {
 		config.RecordRefusal = func() {}
+	}
+	if config.RecordRefusedConnection == nil {
+		config.RecordRefusedConnection = config.RecordRefusal
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}

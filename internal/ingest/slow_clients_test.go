@@ -154,3 +154,15 @@ func TestFullPortRecordsARefusal(t *testing.T) {
 		require.EqualValues(t, 1, refusalCount.Load(), contentType)
 	}
 }
+
+func TestFullPortIsReportedAndOnlyGRPCRecordsABackoff(t *testing.T) {
+	for contentType, expectedCount := range map[string]int64{otlptest.GRPC: 1, otlptest.Protobuf: 0} {
+		var count atomic.Int64
+		config := Config{MaxConnections: 8, HandshakeTimeout: time.Hour, RecordRefusedConnection: func() { count.Add(1) }}
+		f := startFixture(t, contentType, config, nil)
+		require.False(t, f.receiver.HasFullPort())
+		f.openIdleConnections(t, net.IPv4(127, 0, 0, 1), 9)
+		require.True(t, f.receiver.HasFullPort())
+		require.Equal(t, expectedCount, count.Load(), contentType)
+	}
+}

@@ -136,9 +136,14 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 		addProblem(status, remedy, "A stage is stalled: %s on node %q has made no progress for %s.",
 			stage.Name, stage.Node, stage.StallDuration.Round(time.Second))
 	}
+	if nodes := listLiveNodes(cluster, func(node *metadata.NodeStatus) bool { return node.HasFullPort }); len(nodes) > 0 {
+		addProblem(status, "Raise RLIMIT_NOFILE, balance the clients over the nodes, or add nodes with `flowdedup serve`.",
+			"Nodes %q refuse connections, because an OTLP port is full.", nodes)
+	}
+	isOverloaded := func(node *metadata.NodeStatus) bool { return node.IsOverloaded }
 	if cluster.Refusal != "" {
 		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)
-	} else if nodes := listOverloadedNodes(cluster); len(nodes) > 0 {
+	} else if nodes := listLiveNodes(cluster, isOverloaded); len(nodes) > 0 {
 		addProblem(status, "Balance the clients over the nodes, or add nodes with `flowdedup serve`.",
 			"Nodes %q are overloaded and delay or refuse some requests.", nodes)
 	}
@@ -163,9 +168,9 @@ func addOverdueBucket(status *api.Status, cluster *metadata.ClusterStatus, state
 	}
 }
 
-func listOverloadedNodes(cluster *metadata.ClusterStatus) (nodes []model.NodeID) {
+func listLiveNodes(cluster *metadata.ClusterStatus, isSelected func(*metadata.NodeStatus) bool) (nodes []model.NodeID) {
 	for _, node := range cluster.Nodes {
-		if node.Status.IsOverloaded && !node.Member.IsDown {
+		if isSelected(&node.Status) && !node.Member.IsDown {
 			nodes = append(nodes, node.Member.Process.Node)
 		}
 	}

@@ -43,6 +43,9 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		`^degraded .*damaged or unreadable blocks`: {
 			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{DamagedCount: 1}}}},
 		},
+		`^delayed .*an OTLP port is full.*RLIMIT_NOFILE`: {
+			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{HasFullPort: true}}}},
+		},
 		`^delayed .*overloaded and delay or refuse some`: {
 			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{IsOverloaded: true}}}},
 		},

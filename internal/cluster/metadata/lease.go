@@ -123,8 +123,7 @@ func (c *controller) assumeRefusals(base, next *State) {
 // spans then, and until they have found the ports open again.
 func assumeOutage(base, next *State) {
 	// A gRPC client's delay between connection attempts grows by a factor of 1.6, with 20% of jitter. It is
-	// therefore up to three quarters of the time for which they have failed, and at most 120 s plus 20%.
-	const maxReconnectDelay = 144 * time.Second
+	// therefore up to three quarters of the time for which they have failed.
 	if duration, gap := base.getLeaseDuration(), next.Time.Sub(base.Time); len(base.Members) > 0 && gap > duration/2 {
 		end := next.Time.Add(duration + min(gap*3/4, maxReconnectDelay))
 		next.addRefusal(base, model.TimeRange{From: base.GetFinalRefusalsEnd(), To: end})

@@ -21,6 +21,8 @@ const (
 	refusalLeaseSteps = 4
 	// refusalCommitTimeout bounds the wait for a leader that has just failed.
 	refusalCommitTimeout = time.Second
+	// maxReconnectDelay is a gRPC client's longest backoff between connection attempts: 120 s plus 20% of jitter.
+	maxReconnectDelay = 144 * time.Second
 
 	refusalsFileName = "refusals"
 )
@@ -72,6 +74,18 @@ func (s *Service) RecordRefusal() {
 			return s.executeOperation(ctx, operation{AddRefusal: &lease})
 		})
 	}
+}
+
+// RecordRefusedConnection is RecordRefusal for a gRPC connection, whose client sends nothing during its backoff. The
+// period covers maxReconnectDelay, because the node has not seen all of the client's failed attempts.
+func (s *Service) RecordRefusedConnection() {
+	state := s.GetState()
+	period := state.getRefusalPeriod(s.GetTime())
+	period.To = period.To.Add(maxReconnectDelay)
+	s.refusals.mutex.Lock()
+	s.refusals.pending = s.refusals.pending.addRange(period, state.Settings.Window)
+	s.refusals.mutex.Unlock()
+	s.RecordRefusal()
 }
 
 // BeginCommitWait returns the argument of EndCommitWait. Until that call, the frontier stays before the current time,

@@ -28,6 +28,20 @@ func TestRefusalWithoutALeaderSurvivesACrash(t *testing.T) {
 	})
 }
 
+func TestRefusedConnectionMarksTheLongestBackoff(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		refusedAt := c.nodes[0].GetTime()
+		c.nodes[0].RecordRefusedConnection()
+		time.Sleep(4 * time.Minute)
+		state := c.nodes[1].GetState()
+		require.True(t, state.Refusals.coversRange(model.TimeRange{From: refusedAt, To: refusedAt.Add(144 * time.Second)}))
+		require.False(t, state.MayBePartial(refusedAt.Add(200*time.Second)))
+	})
+}
+
 // recordVersion4Refusal records a refusal as in a cluster of format version 4, and returns its time.
 func (n *testNode) recordVersion4Refusal() model.Time {
 	view := *n.view.Load()

@@ -48,6 +48,8 @@ type NodeStatus struct {
 	IsOverloaded bool `cbor:",omitempty"`
 	// Export is nil until the node has started its pipeline.
 	Export *ExportStatus `cbor:",omitempty"`
+	// HasFullPort is true if an OTLP port has recently closed a connection because of its connection limit.
+	HasFullPort bool `cbor:",omitempty"`
 	// HasClosedPorts is true between two leases, once the last request has ended.
 	HasClosedPorts bool `cbor:",omitempty"`
 	// Refusals lists the node's refusals that State.Refusals lacks.
