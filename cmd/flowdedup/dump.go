@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/url"
 	"os"
 
@@ -28,14 +29,22 @@ func (c *dumpCommand) Run(ctx context.Context) error {
 	}
 	parameters := url.Values{}
 	setParameter(parameters, "service", c.Service)
-	printer := display.NewPrinter(os.Stdout)
+	printer, maxEscapedSize := display.NewPrinter(os.Stdout), getMaxEscapedSize(os.Stdout)
 	for line, err := range client.ListTraces(ctx, bucket.Start, parameters) {
 		if err == nil {
-			err = printer.PrintJSON(line)
+			err = printer.PrintEncodedJSON(*line, maxEscapedSize)
 		}
 		if err != nil {
 			return cmp.Or(err, printer.Flush())
 		}
 	}
 	return printer.Flush()
+}
+
+// getMaxEscapedSize returns the line limit of the Collector's otlpjsonfile receiver, unless output may be a terminal.
+func getMaxEscapedSize(output *os.File) int {
+	if info, err := output.Stat(); err != nil || info.Mode()&os.ModeCharDevice != 0 {
+		return math.MaxInt
+	}
+	return 1 << 20
 }

@@ -160,9 +160,9 @@ func TestFullPortIsReportedAndOnlyGRPCRecordsABackoff(t *testing.T) {
 		var count atomic.Int64
 		config := Config{MaxConnections: 8, HandshakeTimeout: time.Hour, RecordRefusedConnection: func() { count.Add(1) }}
 		f := startFixture(t, contentType, config, nil)
-		require.False(t, f.receiver.HasFullPort())
+		require.False(t, f.HasFullPort())
 		f.openIdleConnections(t, net.IPv4(127, 0, 0, 1), 9)
-		require.True(t, f.receiver.HasFullPort())
+		require.True(t, f.HasFullPort())
 		require.Equal(t, expectedCount, count.Load(), contentType)
 	}
 }

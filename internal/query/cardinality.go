@@ -19,6 +19,7 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	report, analysis := &api.CardinalityReport{Bucket: bucket.UTC()}, shape.NewCardinalityAnalysis()
+	analysis.MaxSiblingCount = r.state.Identity.GetRules(bucket).MaxSiblingCount
 	query := registry.RecordQuery{Bucket: bucket, Detail: registry.WithoutCounts}
 	err = r.scanBucket(ctx, query, func(record *registry.Record) error {
 		if !record.IsAnnounced() {

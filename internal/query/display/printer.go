@@ -16,6 +16,7 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf16"
+	"unicode/utf8"
 
 	"flowdedup/internal/query/api"
 )
@@ -52,16 +53,27 @@ func (p *Printer) PrintJSON(value any) error {
 	if err != nil {
 		return err
 	}
+	return p.PrintEncodedJSON(encoded, math.MaxInt)
+}
+
+// PrintEncodedJSON is PrintJSON for compact JSON. It prints encoded unchanged if the escapes would take the line above
+// maxEscapedSize bytes, so that must be math.MaxInt for a terminal.
+func (p *Printer) PrintEncodedJSON(encoded []byte, maxEscapedSize int) error {
+	line := make([]byte, 0, len(encoded)+1)
 	for _, character := range string(encoded) {
 		if unicode.IsGraphic(character) {
-			_, _ = p.output.WriteRune(character) // the last write repeats an error
+			line = utf8.AppendRune(line, character)
 			continue
 		}
 		for _, unit := range utf16.AppendRune(nil, character) {
-			fmt.Fprintf(p.output, `\u%04x`, unit)
+			line = fmt.Appendf(line, `\u%04x`, unit)
 		}
 	}
-	return p.output.WriteByte('\n')
+	if len(encoded) < maxEscapedSize && len(line) >= maxEscapedSize {
+		line = append(line[:0], encoded...)
+	}
+	_, err := p.output.Write(append(line, '\n'))
+	return err
 }
 
 // Flush writes the buffered output and returns the first write error.

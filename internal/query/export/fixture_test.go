@@ -270,7 +270,7 @@ func (f *fixture) GetSummary(_ context.Context, shard model.Shard, _ model.TimeR
 	defer f.mutex.Unlock()
 	summary := &registry.ShardSummary{ShardState: f.state}
 	if shard == 1 {
-		summary.ExportCursor, summary.ExpiredBefore = f.remoteCursor, f.getExpiredBefore(shard)
+		summary.ShardState = registry.ShardState{ExportCursor: f.remoteCursor, ExpiredBefore: f.getExpiredBefore(shard)}
 	}
 	return summary, nil
 }

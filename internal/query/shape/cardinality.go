@@ -29,6 +29,9 @@ const (
 	ServiceCause  CauseKind = iota // all span names of one service
 	TemplateCause                  // the span names of one service that differ only in identifiers
 	TagCause                       // the values of one tag key
+
+	// broadTemplateCause is a TemplateCause under broadSyntax, until selectTemplates.
+	broadTemplateCause
 )
 
 // CauseKey identifies a Cause. Name is the template or the tag key.
@@ -55,6 +58,8 @@ type Cause struct {
 	variants []uint64
 	// lastFlow is the ordinal of the last flow added to variants.
 	lastFlow int
+	// longTokenCount counts the values of a template that have a long token.
+	longTokenCount int
 }
 
 // effect says that ignoring cause adds delta to the hash of a label.
@@ -72,6 +77,8 @@ type labelEffect struct {
 // CardinalityAnalysis finds what creates distinct flows. For each flow and each cause in it, it hashes
 // the flow again without the cause; flows whose hashes then collide exist only because of the cause.
 type CardinalityAnalysis struct {
+	// MaxSiblingCount is that of the flows' identity rules. Set it before AddFlow.
+	MaxSiblingCount int
 	ConnectionSetup ConnectionSetup
 
 	flowCount int
@@ -79,9 +86,9 @@ type CardinalityAnalysis struct {
 	flows     map[uint64]bool
 	// causes is indexed by a hash of CauseKey. Hashing and comparing the struct would be a fifth of the analysis.
 	causes map[uint64]*Cause
-	// templates has the effect of a TemplateCause by the hash of service and name, and plainNames has the
+	// templates has the effects of the templates by the hash of service and name, and plainNames has the
 	// hashes of the span names without identifiers.
-	templates  map[uint64]effect
+	templates  map[uint64][]effect
 	plainNames map[uint64]bool
 	// limitedFlows has the hash of each flow under each max_sibling_count, from 1.
 	limitedFlows [maxMeasuredLimit][]uint64
@@ -97,7 +104,7 @@ type CardinalityAnalysis struct {
 func NewCardinalityAnalysis() *CardinalityAnalysis {
 	return &CardinalityAnalysis{
 		flows: map[uint64]bool{}, causes: map[uint64]*Cause{},
-		templates: map[uint64]effect{}, plainNames: map[uint64]bool{}, repeated: map[uint64]*RepeatedOperation{},
+		templates: map[uint64][]effect{}, plainNames: map[uint64]bool{}, repeated: map[uint64]*RepeatedOperation{},
 	}
 }
 
@@ -137,7 +144,7 @@ func (a *CardinalityAnalysis) hashVariant(flow *Shape, ignored *Cause) uint64 {
 			a.variantHashes[effect.label] += effect.delta
 		}
 	}
-	return a.hasher.hashForest(flow, a.variantHashes, 0) + flow.hashBand()
+	return a.hasher.hashForest(flow, a.variantHashes, a.MaxSiblingCount) + flow.hashBand()
 }
 
 // addOperation appends the effects of the service and name of label, and returns their hash.
@@ -145,30 +152,58 @@ func (a *CardinalityAnalysis) addOperation(index int, label *Label) uint64 {
 	hash, serviceHash := label.hashOperation(), xxh3.HashString(label.Service)
 	service := a.addValue(CauseKey{Kind: ServiceCause, Service: label.Service}, serviceHash, label.Name, hash)
 	a.effects = append(a.effects, labelEffect{effect{cause: service, delta: serviceHash - hash}, index})
-	if template := a.findTemplate(service.Service, label.Name, hash); template.cause != nil {
+	for _, template := range a.findTemplates(service.Service, label.Name, hash) {
 		a.effects = append(a.effects, labelEffect{template, index})
 	}
 	return hash
 }
 
-// findTemplate returns the zero value for a name without identifiers. hash is that of service and name.
-func (a *CardinalityAnalysis) findTemplate(service, name string, hash uint64) effect {
-	nameHash := xxh3.HashString(name)
-	if a.plainNames[nameHash] {
-		return effect{}
+// findTemplates returns nil for a name without identifiers. hash is that of service and name.
+func (a *CardinalityAnalysis) findTemplates(service, name string, hash uint64) []effect {
+	nameHash, templates := xxh3.HashString(name), a.templates[hash]
+	if templates != nil || a.plainNames[nameHash] {
+		return templates
 	}
-	if template, isKnown := a.templates[hash]; isKnown {
-		return template
-	}
-	if suggested := suggestRule(service, name); suggested == nil {
-		a.plainNames[nameHash] = true
-	} else {
-		key := CauseKey{Kind: TemplateCause, Service: service, Name: suggested.template}
+	addTemplate := func(kind CauseKind, syntax idSyntax) {
+		suggested := syntax.suggestRule(service, name)
+		if suggested == nil {
+			return
+		}
+		key := CauseKey{Kind: kind, Service: service, Name: suggested.template}
 		cause := a.addValue(key, hashPair(service, suggested.template), name, hash)
-		cause.Rule = suggested.rule
-		a.templates[hash] = effect{cause: cause, delta: hashPair(service, suggested.result) - hash}
+		if cause.Rule.Pattern == "" {
+			cause.Rule = suggested.rule
+			a.byteCount += len(cause.Rule.Pattern)
+		}
+		if suggested.hasLongToken {
+			cause.longTokenCount++
+		}
+		templates = append(templates, effect{cause: cause, delta: hashPair(service, suggested.result) - hash})
+		a.byteCount += 2 * hashSize
 	}
-	return a.templates[hash]
+	if addTemplate(broadTemplateCause, broadSyntax); templates == nil {
+		a.plainNames[nameHash] = true
+		return nil
+	}
+	addTemplate(TemplateCause, strictSyntax)
+	a.templates[hash] = templates
+	return templates
+}
+
+// selectTemplates keeps one cause for each template. One name does not show whether a long word with a digit is random.
+// About half of all random tokens match strictSyntax too, so broadSyntax applies if a fifth of its names have such a one.
+func (a *CardinalityAnalysis) selectTemplates() {
+	for keyHash, broad := range a.causes {
+		if broad.Kind != broadTemplateCause {
+			continue
+		}
+		strict := a.causes[hashPair(broad.Service, broad.Name)+uint64(TemplateCause)]
+		if strict != nil && strict.longTokenCount >= max(2, broad.ValueCount/5) {
+			*strict = *broad
+			strict.Kind = TemplateCause
+		}
+		delete(a.causes, keyHash)
+	}
 }
 
 // addTag appends the effect of tag and returns its hash.
@@ -205,7 +240,7 @@ func (a *CardinalityAnalysis) addValue(key CauseKey, keyHash uint64, value strin
 // ListCauses ends the analysis. It returns the causes by descending ExcessFlowCount and ValueCount,
 // without the templates that stand for a single name.
 func (a *CardinalityAnalysis) ListCauses() []*Cause {
-	for keyHash, cause := range a.causes {
+	for _, cause := range a.causes {
 		cause.FlowCount, cause.ExcessFlowCount = len(cause.variants), len(cause.variants)
 		slices.Sort(cause.values)
 		cause.ValueCount = len(slices.Compact(cause.values))
@@ -215,10 +250,11 @@ func (a *CardinalityAnalysis) ListCauses() []*Cause {
 				cause.ExcessFlowCount--
 			}
 		}
-		if cause.Kind == TemplateCause && cause.ValueCount == 1 {
-			delete(a.causes, keyHash)
-		}
 	}
+	a.selectTemplates()
+	maps.DeleteFunc(a.causes, func(_ uint64, cause *Cause) bool {
+		return cause.Kind == TemplateCause && cause.ValueCount == 1
+	})
 	return slices.SortedFunc(maps.Values(a.causes), func(left, right *Cause) int {
 		return cmp.Or(right.ExcessFlowCount-left.ExcessFlowCount, right.ValueCount-left.ValueCount,
 			cmp.Compare(left.Service, right.Service), cmp.Compare(left.Name, right.Name))

@@ -163,7 +163,7 @@ func TestSuggestedRules(t *testing.T) {
 		"S3.GetOAuth2Token":                           "",
 		"SELECT * FROM orders WHERE id = ? AND a = ?": "",
 	} {
-		suggested := suggestRule("service", name)
+		suggested := broadSyntax.suggestRule("service", name)
 		if expected == "" {
 			require.Nil(t, suggested, name)
 			continue
@@ -175,14 +175,14 @@ func TestSuggestedRules(t *testing.T) {
 }
 
 func TestSuggestedRuleMatchesOnlyTheNamesOfItsTemplate(t *testing.T) {
-	suggested := suggestRule("service", "POST /payments/1000")
+	suggested := broadSyntax.suggestRule("service", "POST /payments/1000")
 	pattern := regexp.MustCompile(suggested.rule.Pattern)
 	for _, word := range []string{
 		"7", "3ds-challenge", "oauth2-callback", "p2p", "P2P", "sha256", "OLJCESPC7Z", "3MmlLrLkdIwHu7ix0snN0B15",
 		"e15464e4-66fd-47c8-b24d-e92600ecad0b", "1000-refund",
 	} {
 		name := "POST /payments/" + word
-		other := suggestRule("service", name)
+		other := broadSyntax.suggestRule("service", name)
 		require.Equal(t, other != nil && other.template == suggested.template, pattern.MatchString(name), name)
 	}
 }

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { setTimeout } from "node:timers/promises";
 import { fetchAPI, listNumbers, sendSpans, waitUntilSealed } from "./cluster.js";
-import { openTab, runOnPage, submitField, waitForView } from "./page.js";
+import { openRoute, openTab, runOnPage, submitField, waitForView } from "./page.js";
 
 await waitUntilSealed(await sendSpans([{ trace: 1 }]));
 let arrival = await sendSpans([
@@ -28,4 +28,13 @@ await runOnPage(async (page) => {
   await rows.nth(71).waitFor();
   await submitField(page, "Service", "WORKER-21");
   await waitForView(page, "window: 10");
+});
+
+await runOnPage(async (page) => {
+  const report = await fetchAPI("late");
+  report.services = [{ ...report.services[0], beyond_lookback: true, window_for_p99: "3s", window_for_all: "13s" }];
+  await page.route("**/api/v1/late**", (route) => route.fulfill({ json: report }));
+  await openRoute(page, "#/late?from=2020-01-01T12:00:00%2B02:00", "Services that miss");
+  assert.deepEqual((await page.locator("tbody td").allTextContents()).slice(-2), ["3s", "≥ 13s"]);
+  await page.getByText("from 2020-01-01 10:00:00 UTC").waitFor();
 });

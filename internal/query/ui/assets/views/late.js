@@ -19,6 +19,13 @@ const firstRowCount = 50;
 /** Lateness is capped at the lookback. @param {LateSpans} late @param {string} text */
 const markLowerBound = (late, text) => (late.beyond_lookback ? `≥ ${text}` : text);
 
+/** @param {LateSpans} late */
+const formatP99Window = (late) =>
+  (late.window_for_p99 === late.window_for_all ? markLowerBound(late, late.window_for_p99) : late.window_for_p99);
+
+/** @param {string} time In RFC 3339, with any offset. */
+const formatQueryTime = (time) => formatTime(new Date(time).toJSON() ?? time);
+
 /** @param {number} count */
 const createErrorCount = (count) => createElement(count > 0 ? "b.bad" : "span", formatCount(count));
 
@@ -31,14 +38,15 @@ const columns = [
   { title: "Late by p50", isNumber: true, render: (late) => createPercentile(late.lateness, "p50") },
   { title: "p99", isNumber: true, render: (late) => createPercentile(late.lateness, "p99") },
   { title: "Max.", isNumber: true, render: (late) => markLowerBound(late, formatSeconds(late.max_lateness_seconds)) },
-  { title: "Window for 99%", isNumber: true, render: (late) => markLowerBound(late, late.window_for_p99) },
+  { title: "Window for 99%", isNumber: true, render: formatP99Window },
   { title: "Window for all", isNumber: true, render: (late) => markLowerBound(late, late.window_for_all) },
 ];
 
 /** @param {Record<string, string>} query */
 function describeRange({ from, to }) {
   if (!from && !to) return "In all retained buckets.";
-  return `In the buckets from ${from ? `${formatTime(from)} UTC` : "the oldest"} to ${to ? formatTime(to) : "now"}.`;
+  return `In the buckets from ${from ? `${formatQueryTime(from)} UTC` : "the oldest"} ` +
+    `to ${to ? formatQueryTime(to) : "now"}.`;
 }
 
 /** @param {Record<string, string>} query */

@@ -1,0 +1,71 @@
+package shape
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// listTemplates takes flows in the syntax of parseShape.
+func listTemplates(analysis *CardinalityAnalysis, flows ...string) []*Cause {
+	for _, flow := range flows {
+		analysis.AddFlow(parseShape(flow))
+	}
+	return slices.DeleteFunc(analysis.ListCauses(), func(cause *Cause) bool { return cause.Kind != TemplateCause })
+}
+
+func TestLongWordsWithADigitAreNoIdentifiersWithoutRandomTokens(t *testing.T) {
+	methods := []string{
+		"AuthorizePaymentV2", "CapturePaymentV2", "RefundPaymentV2", "Complete3DSAuthentication", "ParseISO8583Message",
+		"ComputeSha256Digest",
+	}
+	flows := []string{"0Payments/1000", "0Payments/4bf92f3577b34da6a3ce929d0e0e4736", "0Payments/00f067aa0ba902b7"}
+	for _, method := range methods {
+		flows = append(flows, "0Payments/"+method)
+	}
+	require.Empty(t, listTemplates(NewCardinalityAnalysis(), flows[3:]...))
+	templates := listTemplates(NewCardinalityAnalysis(), flows...)
+	require.Len(t, templates, 1)
+	require.Equal(t, 2, templates[0].ExcessFlowCount)
+	for _, method := range methods {
+		require.NotRegexp(t, templates[0].Rule.Pattern, "Payments/"+method)
+	}
+}
+
+func TestRuleForRandomTokensMergesAllThatHaveADigit(t *testing.T) {
+	const alphabet, flowCount = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ", 200
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, length := range []int{16, 24} {
+		var flows []string
+		for token := make([]byte, length); len(flows) < flowCount; {
+			for index := range token {
+				token[index] = alphabet[random.IntN(len(alphabet))]
+			}
+			if slices.Min(token) <= '9' {
+				flows = append(flows, "0/charges/"+string(token))
+			}
+		}
+		templates := listTemplates(NewCardinalityAnalysis(), flows...)
+		require.Len(t, templates, 1)
+		pattern := regexp.MustCompile(templates[0].Rule.Pattern)
+		unmatched := slices.DeleteFunc(flows, func(flow string) bool { return pattern.MatchString(flow[1:]) })
+		require.Empty(t, unmatched)
+		require.Equal(t, flowCount-1, templates[0].ExcessFlowCount)
+	}
+}
+
+func TestExcessOfATemplateFollowsTheSiblingLimit(t *testing.T) {
+	flows := []string{"0cart 1/items/0"}
+	for index := range 29 {
+		flows = append(flows, fmt.Sprint(flows[index], " 1/items/", index+1))
+	}
+	for maxSiblingCount, expectedExcess := range []int{0, 29, 28} {
+		analysis := NewCardinalityAnalysis()
+		analysis.MaxSiblingCount = maxSiblingCount
+		require.Equal(t, expectedExcess, listTemplates(analysis, flows...)[0].ExcessFlowCount)
+	}
+}
