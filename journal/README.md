@@ -114,6 +114,10 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |
 | [export-skips.md](export-skips.md) | The export skipped valid traces, stopped at size and rate limits, and miscounted |
 | [export-and-agent-review.md](export-and-agent-review.md) | The fixes of the export and the agent left one loss and caused five regressions |
+| [export-ranges.md](export-ranges.md) | One trace blocked the export, or made a new leader repeat and miscount the later ones (partly open) |
+| [agent-queue-losses.md](agent-queue-losses.md) | The Collector's queue loses requests on a full disk, and in a crash at its start (open) |
+| [full-port-backoff.md](full-port-backoff.md) | The backoff of a client at a full port outlasted the mark |
+| [cardinality-and-output.md](cardinality-and-output.md) | Wrong templates and excess in `cardinality`, long lines in `dump`, and errors in the Late spans view |
 | [agent-and-clients.md](agent-and-clients.md) | The Collector agent, `send` and the JavaScript exporter lost or damaged spans |
 | [damaged-store.md](damaged-store.md) | A damaged block destroyed a shard, and an unreadable one stopped it |
 | [unchecked-repair.md](unchecked-repair.md) | A repair wrote to a deleted file and counted as a copy |

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
+	"flowdedup/test/knownissues"
 )
 
 var failureReplies = map[string]reply{
@@ -237,6 +239,31 @@ func TestUnselectedGroupThatExpiresLaterIsNoProofOfDelivery(t *testing.T) {
 			f.requireResult(map[string]int{"retained": 1}, skips)
 		})
 	}
+}
+
+func TestUnlistedAdditionIsNotCountedIfAnotherGroupDeliversItsTrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recoveryTime := time.Now().Add(2 * time.Minute)
+		f := startFixture(t, "http", func([]string, int) reply {
+			if time.Now().Before(recoveryTime) {
+				return reply{httpStatus: http.StatusServiceUnavailable}
+			}
+			return reply{}
+		})
+		f.storeTraces(maxPendingTraces, "expired", 0)
+		time.Sleep(time.Minute)
+		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: f.storeTrace("retained")}, false)
+		f.updateStore(func() { f.state.ExpiredBefore = 2 })
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, map[string]int{"retained": 1}, f.getDeliveries())
+		count := f.service.GetStatus().Skips.ExpiredTraces
+		require.GreaterOrEqual(t, count, uint64(maxPendingTraces))
+		var failure error
+		if count > maxPendingTraces {
+			failure = fmt.Errorf("%d traces count as expired, expected %d", count, maxPendingTraces)
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
 }
 
 func rejectMalformedSpans(names []string, _ int) reply {

@@ -1,0 +1,34 @@
+# One trace held back the export
+
+## An unreadable trace
+
+An independent test of the connectors sent a span with 30 MiB of invalid UTF-8 (`binary_attribute_blocks_export`). U+FFFD tripled it, a
+read reserves six times a span's size, and that exceeded the 512 MiB of one read. Its reads gave 503, and its shard exported nothing
+more, because only the backend's failures deferred a trace.
+
+A failed read of one trace now defers it too, and never skips it. One read may take a quarter of the memory budget, up to 1,280 MiB, which
+suffices for 64 MiB of invalid bytes from a budget of 5 GiB. A smaller node still answers 503 and names the flag. Two options were
+rejected without being built: a higher limit on every node could end each successive shard leader for lack of memory, and a refusal at
+ingest would narrow a promise and leave the stored spans.
+
+Tests: `TestUnreadableTraceDelaysNoOtherAndIsRetried`, `TestOverdraftLimitGrowsWithTheBudgetUpToTheLargestSpan`.
+Cost: above a budget of 2 GiB, one API read and one export batch can each take up to 768 MiB more.
+
+## A trace that always times out
+
+A review found that such a trace holds the cursor, and a [test](reproduced-open-bugs.md) showed that a new leader sent the 60 later traces
+again. Only the leader's memory had the progress after the cursor. For the same reason, a new leader counted delivered traces as expired.
+
+The command that commits the cursor now also has the finished ranges after it. The shard keeps their union, so a former leader's late
+commit does no harm. Standbys in other shards read the ranges too.
+
+Tests: `TestTraceThatTimesOutMakesNoNewLeaderRepeatLaterOnes`, `TestNewLeaderCountsNoDeliveredTraceAsExpired`.
+Cost: a field of format version 5, of up to about 3 KiB in each commit of a shard while its cursor is held. A shard keeps only the 256
+longest ranges, so with more unfinished traces between them a new leader repeats the shortest.
+
+## Open: additions that expire before they are listed
+
+An addition that no leader has finished, and that the current one has not listed, counts as an expired trace even if another group delivers
+that trace. Its row is deleted, so its trace ID is unknown. Keeping the rows until the export passes them was not built: they count towards
+the store's budget, so a backend that is down would in the end stop ingest. The count is an upper bound.
+Test: `TestUnlistedAdditionIsNotCountedIfAnotherGroupDeliversItsTrace`.
