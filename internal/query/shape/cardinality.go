@@ -191,7 +191,7 @@ func (a *CardinalityAnalysis) findTemplates(service, name string, hash uint64) [
 }
 
 // selectTemplates keeps one cause for each template. One name does not show whether a long word with a digit is random.
-// About half of all random tokens match strictSyntax too, so broadSyntax applies if a fifth of its names have such a one.
+// Many random tokens match strictSyntax too, so broadSyntax applies if a fifth of its names have such a token.
 func (a *CardinalityAnalysis) selectTemplates() {
 	for keyHash, broad := range a.causes {
 		if broad.Kind != broadTemplateCause {
