@@ -1,12 +1,13 @@
 # Both copies of a log stayed in one failure domain
 
-Found by an independent tester. The last three rows were found by reading during the fix.
+Found by independent testers. The last three rows were found by reading during the fix.
 
 | Case | How it showed | Cause |
 |---|---|---|
 | `ok_with_colocated_streams` | After growth from one machine and `OK`, destroying that machine lost 30 of 30 flows. | Placement and status only counted a stream's copies. |
 | `fallback_follower_shares_zone` | A writer that was cut off from four candidates used its own zone, although it reached a fifth node. | Fallback followers were ranked only by their zones' failures. |
-| Standby in the writer's zone | Requests from an outage of the other zone, and from the next 30 s, stayed in one zone. | The stream stayed open, and only sealed streams are copied. A recent failure outranked the zone. |
+| `follower_penalty_shares_zone` | After a rolling restart of the other zones and `OK`, destroying the writers' zone lost 20 of 30 flows. | For 30 s, a follower's failure outranked its zone. |
+| Standby in the writer's zone | Requests from an outage of the other zone stayed in one zone. | The stream stayed open, and only sealed streams are copied. |
 | Checkpoints | `status` was OK while their new standbys were still fetching. | It only counted copies. |
 | A follower that is listed again | It counted as a complete copy after it had deleted its files. | Its process was taken as proof. |
 

@@ -97,3 +97,18 @@ func TestWriterReturnsToTheOtherZoneAndSealsItsColocatedStream(t *testing.T) {
 		c.requireAcknowledgedRequests(remote)
 	})
 }
+
+func TestRestartedFollowersInAnotherZoneAreUsedDespiteTheirFailure(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		for _, node := range c.addZone(2) {
+			crashNodes(node)
+			time.Sleep(5 * time.Second)
+			c.startNode(node)
+			time.Sleep(3 * time.Second)
+		}
+		for range 40 {
+			require.Equal(t, addedZone, c.getFollowerZone(c.appendAndFindStream()))
+			time.Sleep(time.Second)
+		}
+	})
+}
