@@ -158,6 +158,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [silent-node.md](silent-node.md) | An SDK stayed on a silent node, and its torn traces were announced |
 | [suspended-machine.md](suspended-machine.md) | A suspended machine backdated arrivals |
 | [late-command.md](late-command.md) | A command that had timed out was applied when the quorum returned |
+| [slow-route.md](slow-route.md) | One faulty link between two nodes stopped the cluster |
+| [stopped-members.md](stopped-members.md) | Members that were stopped but not removed were counted wrongly |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

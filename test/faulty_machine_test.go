@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/query/api"
@@ -108,4 +109,58 @@ func TestLinkThatIsOnlyTooSlowForTheWorkCausesALastingEviction(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowLinkBetweenTwoNodesGetsADetour(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		c.Machines[1].SetLink(simhost.Link{BytesPerSecond: 500, Destination: c.Machines[2]})
+		c.Machines[2].SetLink(simhost.Link{BytesPerSecond: 500, Destination: c.Machines[1]})
+		sendDistinctFlows(c, 0, time.Minute)
+		status := getSimulatedStatus(t, c, 0)
+		require.Less(t, status.DecisionLagSeconds, 5.0)
+		require.Equal(t, api.HealthDegraded, status.Health)
+		for _, node := range status.Nodes {
+			require.NotZero(t, node.PartitionCount, node.ID)
+		}
+
+		c.Machines[1].SetLink(simhost.Link{})
+		c.Machines[2].SetLink(simhost.Link{})
+		time.Sleep(time.Minute)
+		require.Empty(t, getSimulatedStatus(t, c, 0).Problems)
+	})
+}
+
+// addDrainedNode adds the node d and drains it.
+func addDrainedNode(t *testing.T, c *simcluster.Cluster) {
+	c.AddNode("d")
+	c.WaitUntilReady()
+	require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DrainNodes, "d"))
+	time.Sleep(time.Minute)
+	require.Equal(t, api.NodeDrained, getSimulatedStatus(t, c, 0).Nodes[3].State)
+}
+
+func TestStoppedDrainedNodeIsReportedAndPreventsNoEviction(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		addDrainedNode(t, c)
+		c.StopNode(3)
+		time.Sleep(10 * time.Second)
+		status := getSimulatedStatus(t, c, 0)
+		assert.Contains(t, fmt.Sprint(status.Problems), "Drained nodes that are down: d.")
+
+		faulty := 1 + slices.IndexFunc(status.Nodes[1:], func(node api.Node) bool { return node.ID != status.Leader })
+		c.Machines[faulty].SetLink(simhost.Link{RefusesConnections: true})
+		c.Machines[faulty].ResetConnections()
+		sendDistinctFlows(c, 0, 40*time.Second)
+		require.Less(t, getSimulatedStatus(t, c, 0).DecisionLagSeconds, 10.0)
+	})
+}
+
+func TestRemovalThatLeavesTwoNodesIsRefused(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		addDrainedNode(t, c)
+		c.StopNode(2)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DeclareNodesLost, "c"))
+		require.ErrorContains(t, c.Client.ChangeNodes(t.Context(), api.RemoveNodes, "d"), "would leave 2 nodes")
+	})
 }

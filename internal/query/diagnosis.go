@@ -78,6 +78,7 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 	delayCount := len(status.Problems)
 	addDiskShortages(status, cluster)
 	addNodeFailures(status, addNodeFaults(status, cluster))
+	addStoppedDrainedNodes(status, cluster)
 	addPendingRepairs(status, cluster)
 	if len(cluster.SilentNodes) > 0 {
 		addProblem(status, "They may have just failed. Run `flowdedup status` again, and stop no other node until then.",
@@ -191,5 +192,17 @@ func addNodeFailures(status *api.Status, faulty []model.NodeID) {
 	if nodes := joinNodeIDs(status.Nodes, isRefusing); nodes != "" {
 		addProblem(status, "This is normal for a few seconds after a start. Otherwise check disk space and the peer network.",
 			"Nodes that refuse spans because they have no replicated log to append to: %s.", nodes)
+	}
+}
+
+// addStoppedDrainedNodes names the nodes whose state api.NodeDrained hides that they are down.
+func addStoppedDrainedNodes(status *api.Status, cluster *metadata.ClusterStatus) {
+	isStopped := map[model.NodeID]bool{}
+	for _, node := range cluster.Nodes {
+		isStopped[node.Member.Process.Node] = node.IsDrained && node.Member.IsDown && !node.Member.IsLeaving
+	}
+	if nodes := joinNodeIDs(status.Nodes, func(node api.Node) bool { return isStopped[node.ID] }); nodes != "" {
+		addProblem(status, "Restart them, or remove them with `flowdedup node remove`.",
+			"Drained nodes that are down: %s.", nodes)
 	}
 }

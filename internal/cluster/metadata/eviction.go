@@ -146,7 +146,8 @@ func (c *controller) selectEvictions(
 			healthyCount++
 		}
 	}
-	if 2*healthyCount <= len(state.Members) {
+	memberCount := state.countRelevantMembers()
+	if 2*healthyCount <= memberCount {
 		return nil
 	}
 	// A current fault precedes a probation, and an evicted member precedes the others.
@@ -159,13 +160,30 @@ func (c *controller) selectEvictions(
 		if !hasFailed[id] {
 			remainingCount--
 		}
-		isNeeded := 2*remainingCount <= len(state.Members) ||
-			c.nodes[id].faults.last == FaultSlowDisk && needsSlowDisk(state, remainingCount)
+		isNeeded := 2*remainingCount <= memberCount ||
+			c.nodes[id].faults.last == FaultSlowDisk && needsSlowDisk(memberCount, remainingCount)
 		if !isNeeded && len(evicted) < getMaxSuspendedCount(state) {
 			evicted, availableCount = append(evicted, id), remainingCount
 		}
 	}
 	return evicted
+}
+
+// countRelevantMembers omits the members that have failed and vote in no Raft group, so that those which are never
+// removed do not use up the tolerance for faults.
+func (s *State) countRelevantMembers() (count int) {
+	isVoter := map[model.NodeID]bool{}
+	for _, group := range s.iterateGroups {
+		for _, node := range group.Voters {
+			isVoter[node] = true
+		}
+	}
+	for node, member := range s.Members {
+		if !member.IsDown || s.Evictions[node] != nil || isVoter[node] {
+			count++
+		}
+	}
+	return count
 }
 
 // isFaulty is also true for a member that cannot be evicted.

@@ -114,6 +114,11 @@ func (s *State) removeDrainedNode(node model.NodeID) error {
 			"wait until it is drained, or declare it lost",
 			node, load.partitionCount, load.checkpointCount, load.replicaCount, load.streamCount)
 	}
+	remaining := slices.DeleteFunc(s.listMembers(), func(other *Member) bool { return other == member || other.IsLeaving })
+	if len(remaining) < groupSize && !member.IsLeaving {
+		return fmt.Errorf("removing node %q would leave %d nodes, and the minimum is %d: undrain it, or add a node first",
+			node, len(remaining), groupSize)
+	}
 	member = s.editMember(node)
 	member.IsDraining, member.IsLeaving = true, true
 	return nil

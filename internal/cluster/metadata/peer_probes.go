@@ -41,9 +41,11 @@ func (s *State) getProbeLimits(node model.NodeID) transport.ProbeLimits {
 func (s *Service) probePeers(ctx context.Context) {
 	var failed []model.NodeID
 	var liveFailureAt time.Time
+	state := s.GetState()
 	for delay := probeInterval; s.sleepAndMeasureDelay(ctx, delay) == nil; {
-		state := s.GetState()
-		targets := s.listProbeTargets(state, failed, time.Since(liveFailureAt) < 2*unreachableTimeout)
+		earlier := state
+		state = s.GetState()
+		targets := s.listProbeTargets(earlier, state, failed, time.Since(liveFailureAt) < 2*unreachableTimeout)
 		reached := callEach(ctx, targets, time.Minute, func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
 			if err := s.config.Transport.ProbePeer(ctx, state.GetPeer(node), state.getProbeLimits(node)); err != nil {
 				s.config.Logger.Debug("a peer failed a probe", "peer", node, "error", err)
@@ -51,12 +53,16 @@ func (s *Service) probePeers(ctx context.Context) {
 			}
 			return &node, nil
 		})
+		previous := failed
 		failed, delay = targets, probeInterval
 		for _, node := range reached {
 			failed = excludeNode(failed, *node)
 		}
 		if slices.ContainsFunc(failed, state.IsLive) {
 			liveFailureAt = time.Now()
+		}
+		if len(failed) == 1 && len(reached) > 0 && slices.Contains(previous, failed[0]) && state.IsLive(failed[0]) {
+			go s.config.Transport.AvoidSlowRoute(ctx, state.GetPeer(failed[0]), state.getProbeLimits(failed[0]))
 		}
 		if len(reached) == 0 {
 			s.unreachablePeers.Store(nil) // This node may be the cause.
@@ -71,10 +77,20 @@ func (s *Service) probePeers(ctx context.Context) {
 
 // listProbeTargets returns the peers for the round that follows one in which the probes of failed have failed.
 // keepsDown keeps those of failed that are down: on a slow link, heartbeats time out before the evidence is complete.
-func (s *Service) listProbeTargets(state *State, failed []model.NodeID, keepsDown bool) []model.NodeID {
+// A successor whose process was down in earlier is probed too, because a slow link may have delayed its heartbeats.
+func (s *Service) listProbeTargets(earlier, state *State, failed []model.NodeID, keepsDown bool) []model.NodeID {
 	silent, isLagging := s.config.Transport.ListSilentPeers(), state.GetExcessLag() > lagTolerance
-	if !s.hasLeaderContact() || !isLagging && len(silent)+len(failed)+len(state.Evictions) == 0 {
+	var resumed []model.NodeID
+	for node, member := range earlier.Members {
+		if member.IsDown && state.IsLive(node) && state.IsRegistered(member.Process) {
+			resumed = append(resumed, node)
+		}
+	}
+	if !s.hasLeaderContact() || !isLagging && len(silent)+len(failed)+len(state.Evictions)+len(resumed) == 0 {
 		return nil
+	}
+	if isLagging {
+		silent = append(silent, s.config.Transport.FindSlowestPeer())
 	}
 	members := state.listMembers()
 	ownIndex := slices.Index(members, state.Members[s.config.Self.Process.Node])
@@ -92,7 +108,8 @@ func (s *Service) listProbeTargets(state *State, failed []model.NodeID, keepsDow
 		if isSuccessor {
 			successors = append(successors, node)
 		}
-		if hasFailed || isEvicted && isSuccessor || slices.Contains(silent, member.Address) {
+		isWatched := isEvicted || slices.Contains(resumed, node)
+		if hasFailed || isWatched && isSuccessor || slices.Contains(silent, member.Address) {
 			suspects = append(suspects, node)
 		}
 	}

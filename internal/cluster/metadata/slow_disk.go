@@ -65,6 +65,6 @@ func hasSlowDisk(state *State, node *observedNode, medians *diskLatencies) bool 
 
 // needsSlowDisk reports whether a member with a slow disk must stay up beside otherCount available members. It must
 // while over a tenth of the members are unavailable, because its copies and its capacity may then be needed.
-func needsSlowDisk(state *State, otherCount int) bool {
-	return otherCount+1 < len(state.Members)-len(state.Members)/suspensionDivisor
+func needsSlowDisk(memberCount, otherCount int) bool {
+	return otherCount+1 < memberCount-memberCount/suspensionDivisor
 }

@@ -128,7 +128,7 @@ func (c *controller) isMajorityOverloaded(state *State, excluded model.NodeID) b
 			overloadedCount++
 		}
 	}
-	return 2*overloadedCount >= len(state.Members)
+	return 2*overloadedCount >= state.countRelevantMembers()
 }
 
 // endSuspensions follows an eviction, because the suspended nodes have probably waited for the evicted one.

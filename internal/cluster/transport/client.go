@@ -40,6 +40,8 @@ type clientConn struct {
 	mutex      sync.Mutex
 	lastCallID uint32
 	pending    map[uint64]chan *frame
+	// waitingSince is when the last call ended, or when the first pending one started if that is later.
+	waitingSince time.Time
 	// silentSince is when a call was first abandoned with frames.receivedBytes at silentAtBytes.
 	silentSince   time.Time
 	silentAtBytes int64
@@ -52,8 +54,8 @@ func (t *Transport) callPeer(ctx context.Context, destination route, request *fr
 	if t.ownAddress != "" && destination == (route{address: t.ownAddress, lane: BulkLane}) {
 		return t.callLocally(ctx, request)
 	}
-	if intermediary := t.findIntermediary(destination); intermediary != nil {
-		return t.callThrough(ctx, *intermediary, destination, request)
+	if intermediary := t.findIntermediary(ctx, destination); intermediary != "" {
+		return t.callThrough(ctx, intermediary, destination, request)
 	}
 	return t.callDirectly(ctx, destination, request)
 }
@@ -207,6 +209,9 @@ func (c *clientConn) addCall(responses chan *frame, nodeHash uint32, checkDelay 
 		c.isWatched = true
 		c.watchdog.Reset(checkDelay)
 	}
+	if len(c.pending) == 0 {
+		c.waitingSince = time.Now()
+	}
 	c.lastCallID++
 	callID := uint64(nodeHash)<<nodeHashShift | uint64(c.lastCallID)
 	c.pending[callID] = responses
@@ -217,8 +222,20 @@ func (c *clientConn) removeCall(callID uint64) chan *frame {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	responses := c.pending[callID]
+	if responses != nil {
+		c.waitingSince = time.Now()
+	}
 	delete(c.pending, callID)
 	return responses
+}
+
+func (c *clientConn) getWaitTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.pending) == 0 {
+		return 0
+	}
+	return time.Since(c.waitingSince)
 }
 
 func (c *clientConn) failIfSilent() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,13 +74,17 @@ func (t *Transport) EnableDetours(topology Topology) {
 }
 
 // ListDetours returns the addresses of the peers that this node currently calls through another node.
-func (t *Transport) ListDetours() []string { return t.listRouteChecks(true) }
+func (t *Transport) ListDetours() []string {
+	addresses := append(listRouteChecks(&t.routeChecks, true), listRouteChecks(&t.slowRoutes, true)...)
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
 
 // ListSilentPeers returns the addresses of the peers that give no direct response and have no detour.
-func (t *Transport) ListSilentPeers() []string { return t.listRouteChecks(false) }
+func (t *Transport) ListSilentPeers() []string { return listRouteChecks(&t.routeChecks, false) }
 
-func (t *Transport) listRouteChecks(hasDetour bool) (addresses []string) {
-	for address, check := range t.routeChecks.Range {
+func listRouteChecks(checks *sync.Map, hasDetour bool) (addresses []string) {
+	for address, check := range checks.Range {
 		if (check.(*routeCheck).intermediary.Load() != nil) == hasDetour {
 			addresses = append(addresses, address.(string))
 		}
@@ -87,12 +92,36 @@ func (t *Transport) listRouteChecks(hasDetour bool) (addresses []string) {
 	return addresses
 }
 
-// findIntermediary returns nil if calls to destination go directly.
-func (t *Transport) findIntermediary(destination route) *string {
-	if check, isFound := t.routeChecks.Load(destination.address); isFound && destination.lane != AppendLane {
-		return check.(*routeCheck).intermediary.Load()
+// findIntermediary returns "" if calls to destination go directly.
+func (t *Transport) findIntermediary(ctx context.Context, destination route) string {
+	if destination.lane == AppendLane {
+		return ""
 	}
-	return nil
+	if intermediary, isChosen := ctx.Value(intermediaryKey{}).(string); isChosen {
+		return intermediary
+	}
+	for _, checks := range [...]*sync.Map{&t.routeChecks, &t.slowRoutes} {
+		if check, isFound := checks.Load(destination.address); isFound {
+			if intermediary := check.(*routeCheck).intermediary.Load(); intermediary != nil {
+				return *intermediary
+			}
+		}
+	}
+	return ""
+}
+
+// listIntermediaries requires EnableDetours.
+func (t *Transport) listIntermediaries(address string) []string {
+	return slices.DeleteFunc((*t.topology.Load()).ListIntermediaries(address), func(candidate string) bool {
+		return candidate == address || candidate == t.ownAddress
+	})
+}
+
+func (t *Transport) startDetour(check *routeCheck, address, intermediary string) {
+	if check.intermediary.Swap(&intermediary) == nil {
+		t.logger.Warn("calling an unreachable peer through another node", "peer", address, "intermediary", intermediary)
+		t.failConnections(address, errDetour)
+	}
 }
 
 func (t *Transport) endRouteCheck(address string) {
@@ -117,19 +146,14 @@ func (t *Transport) checkRoute(address string) {
 	}
 	defer t.routeChecks.CompareAndDelete(address, check)
 	for ; ctx.Err() == nil; _ = host.Sleep(ctx, routeCheckInterval) {
-		candidates := slices.DeleteFunc((*topology).ListIntermediaries(address), func(candidate string) bool {
-			return candidate == address || candidate == t.ownAddress
-		})
+		candidates := t.listIntermediaries(address)
 		if len(candidates) == 0 {
 			return
 		}
 		delay := directPingLead + (*topology).DrawRouteCheckDelay()
 		for _, candidate := range candidates {
 			if t.pingRoutes(ctx, address, candidate, delay) && ctx.Err() == nil {
-				if check.intermediary.Swap(&candidate) == nil {
-					t.logger.Warn("calling an unreachable peer through another node", "peer", address, "intermediary", candidate)
-					t.failConnections(address, errDetour)
-				}
+				t.startDetour(check, address, candidate)
 				break
 			}
 			delay = 0

@@ -59,6 +59,7 @@ type Transport struct {
 	// topology is nil until EnableDetours.
 	topology    atomic.Pointer[Topology]
 	routeChecks sync.Map // address to *routeCheck
+	slowRoutes  sync.Map // the same, for AvoidSlowRoute
 
 	mutex   sync.Mutex
 	clients map[route]*clientConn
