@@ -15,3 +15,14 @@ that the strict one accepts too. The strict one no longer matches `ParseISO8583M
 tokens is still merged.
 
 Cost: the analysis does twice the work for a name with identifiers and keeps more for it, so it samples earlier. Suggested patterns are longer.
+
+## Smaller errors from the same test
+
+| Symptom | Fix | Test |
+|---|---|---|
+| A GET of an unknown path below `/api/v1` had a plain-text error. | It is JSON. A GET of a route for POST now gets that 404 too, instead of 405. | The invalid requests in `test/inspection_test.go` |
+| A Jaeger search took an `end` below 1 ms for absent. | It tests the value before it divides it. | The searches in `test/explore_test.go` |
+| `trace` printed `+-2562047h` for an extreme start time. | The conversion from seconds no longer overflows. | `TestLongestIntervalDoesNotOverflow` |
+| A rule derived from a name that the shape had truncated could match no span. | Such a name gets only the rule for URL queries. | `TestTruncatedNameGetsNoRuleThatRequiresItsEnd` |
+
+The filter `tag` is unchanged: it compares text, so it matches the double 1234567.5 only as a flow shows it, `1.2345675e+06`.

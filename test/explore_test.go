@@ -111,6 +111,7 @@ func TestGrafanaJaegerRoutes(t *testing.T) {
 
 	for query, expectedCount := range map[string]int{
 		"service=shop":                 4,
+		"start=0&end=1":                0,
 		"service=shop&limit=3":         3,
 		"service=shop&operation=pay":   1,
 		"service=shop&minDuration=2ms": 0,

@@ -166,6 +166,7 @@ func TestReadAPIAndInspectionCommands(t *testing.T) {
 			"/api/v1/buckets/" + api.FormatTime(bucket.Start.Add(time.Second)) + "/flows": http.StatusBadRequest,
 			bucketPath + "/flows?limit=-1":                                                http.StatusBadRequest,
 			bucketPath + "/flows?sort=size":                                               http.StatusBadRequest,
+			"/api/v1/unknown":                                                             http.StatusNotFound,
 			"/api/v1/traces/xyz":                                                          http.StatusBadRequest,
 			"/api/v1/traces/" + harness.NewTraceID(99).String():                           http.StatusNotFound,
 			"/api/v1/flows/" + model.Fingerprint{1}.String():                              http.StatusNotFound,

@@ -59,7 +59,10 @@ func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
 			Tags:        parseParameter(p, "tags", nil, "a JSON object of strings", parseTags),
 		},
 	}
-	end := cmp.Or(model.Time(p.getCount("end", 0)/microsecondsPerMillisecond), r.getTime())
+	end := r.getTime()
+	if microseconds := p.getCount("end", 0); microseconds > 0 {
+		end = model.Time(microseconds / microsecondsPerMillisecond)
+	}
 	start := p.getCount("start", int(end.Add(-jaegerDefaultRange))*microsecondsPerMillisecond)
 	s.windowStarts = model.TimeRange{From: model.Time(start / microsecondsPerMillisecond), To: end + 1}
 	if p.query.Has("traceID") {

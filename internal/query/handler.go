@@ -108,6 +108,9 @@ func New(config Config) *Handler {
 			h.serveRoute(writer, request, serve)
 		})
 	}
+	h.mux.HandleFunc("GET /api/v1/", func(writer http.ResponseWriter, request *http.Request) {
+		api.WriteError(writer, http.StatusNotFound, fmt.Sprintf("the API has no route for GET %.80q", request.URL.Path))
+	})
 	ui.RegisterRoutes(h.mux)
 	return h
 }

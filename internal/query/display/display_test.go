@@ -2,6 +2,7 @@ package display
 
 import (
 	"encoding/json"
+	"math"
 	"strings"
 	"testing"
 
@@ -69,4 +70,8 @@ func TestOnlyWindowsAtTheLookbackArePrintedAsLowerBounds(t *testing.T) {
 	printer.PrintLateReport(&report)
 	require.NoError(t, printer.Flush())
 	require.Regexp(t, ` 35s +>=50s `, table.String())
+}
+
+func TestLongestIntervalDoesNotOverflow(t *testing.T) {
+	require.Equal(t, "+2562047h47m16s", formatInterval("+", 1, math.MaxInt64))
 }

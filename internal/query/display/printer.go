@@ -103,7 +103,8 @@ func QuoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "
 
 // formatSeconds returns a duration string with at most three significant digits.
 func formatSeconds(seconds float64) string {
-	duration, unit := time.Duration(seconds*float64(time.Second)), time.Nanosecond
+	const maxSeconds = float64(math.MaxInt64 / time.Second)
+	duration, unit := time.Duration(min(seconds, maxSeconds)*float64(time.Second)), time.Nanosecond
 	for duration.Abs()/unit >= 1000 && unit < time.Second {
 		unit *= 10
 	}

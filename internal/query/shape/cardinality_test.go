@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,4 +69,10 @@ func TestExcessOfATemplateFollowsTheSiblingLimit(t *testing.T) {
 		analysis.MaxSiblingCount = maxSiblingCount
 		require.Equal(t, expectedExcess, listTemplates(analysis, flows...)[0].ExcessFlowCount)
 	}
+}
+
+func TestTruncatedNameGetsNoRuleThatRequiresItsEnd(t *testing.T) {
+	suffix := strings.Repeat("a", maxStringSize) + "…"
+	require.Nil(t, broadSyntax.suggestRule("shop", "GET /items/1000/"+suffix))
+	require.NotNil(t, broadSyntax.suggestRule("shop", "GET /items?token="+suffix))
 }

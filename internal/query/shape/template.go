@@ -55,7 +55,9 @@ func (s idSyntax) suggestRule(service, name string) *suggestion {
 		rule := model.NameRule{Service: service, Pattern: queryPattern.String(), Replacement: "?{query}"}
 		return &suggestion{template: "*?{query}", rule: rule, result: queryPattern.ReplaceAllString(name, rule.Replacement)}
 	}
-	if !strings.ContainsAny(name, "0123456789@") {
+	// A pattern for the whole of a name that the shape has truncated would match no span.
+	isTruncated := len(name) >= maxStringSize && strings.HasSuffix(name, "…")
+	if isTruncated || !strings.ContainsAny(name, "0123456789@") {
 		return nil
 	}
 	var template, pattern string
