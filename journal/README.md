@@ -160,6 +160,9 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [late-command.md](late-command.md) | A command that had timed out was applied when the quorum returned |
 | [slow-route.md](slow-route.md) | One faulty link between two nodes stopped the cluster |
 | [stopped-members.md](stopped-members.md) | Members that were stopped but not removed were counted wrongly |
+| [drill-at-former-addresses.md](drill-at-former-addresses.md) | A drill at a cluster's former addresses interfered with it |
+| [idle-peer-connections.md](idle-peer-connections.md) | Idle connections to the peer port made a node exit |
+| [steady-service-limited.md](steady-service-limited.md) | Growth of all other services limited a steady one in a new cluster |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -56,7 +56,9 @@ func (s *Service) followLeader(ctx context.Context) error {
 			}
 		}
 		s.recordOptions(ctx, state)
-		if isRegistered && !isClosed(s.joined) {
+		if isClosed(s.joined) {
+			s.updatePeers()
+		} else if isRegistered {
 			if uncertainty <= uncertaintyLimit {
 				s.config.Logger.Info("joined the cluster", "member_count", len(state.Members))
 				s.confirmLocation()

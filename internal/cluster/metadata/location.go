@@ -17,7 +17,7 @@ import (
 
 // Copies of a cluster's data directories have its ID and its members' addresses. Their calls must have no effect on the
 // original, so the transport checks an instance ID, which is the cluster ID until the cluster forks. A node forks if
-// it starts at a new address and knows none of its seeds. The new ID depends only on the cluster ID and the seeds, so
+// it starts at a new address and knows none of its seeds. The new ID depends only on the previous ID and the seeds, so
 // copies that name each other agree on it. A node without a leader takes the ID of its seeds, so a node that has only
 // moved finds its cluster again. move.go has the conditions for that.
 
@@ -82,15 +82,15 @@ func (s *Service) loadLocation(record *clusterRecord) error {
 	case slices.ContainsFunc(s.config.Seeds, isKnown):
 		s.setInstance(s.startLocation.InstanceID, moveWaiting)
 	default:
-		s.setInstance(s.getForkID(record), moveForked)
+		s.setInstance(s.getForkID(), moveForked)
 	}
 	return nil
 }
 
 // getForkID returns the instance ID of the copies that have this node's founders as their seeds.
-func (s *Service) getForkID(record *clusterRecord) uint64 {
+func (s *Service) getForkID() uint64 {
 	seeds := slices.Sorted(slices.Values(s.listFounderAddresses()))
-	return xxh3.HashStringSeed(strings.Join(seeds, ","), record.Configuration.ClusterID) | 1
+	return xxh3.HashStringSeed(strings.Join(seeds, ","), s.startLocation.InstanceID) | 1
 }
 
 // inferLocation replaces a location file that is missing or damaged.
@@ -140,6 +140,21 @@ func (s *Service) confirmLocation() {
 func (s *Service) updateLocation(replacedIncarnations []uint64) {
 	current := s.getCurrentLocation(s.record.Load(), s.config.Transport.GetClusterID())
 	current.JoinedVersion, current.ReplacedIncarnations = s.GetState().Version, replacedIncarnations
+	s.storeJoinedLocation(current)
+}
+
+// updatePeers follows confirmLocation. It forgets the addresses that the metadata group has left, since copies that
+// start there must fork.
+func (s *Service) updatePeers() {
+	current := s.joinedLocation
+	current.Peers = s.getCurrentLocation(s.record.Load(), 0).Peers
+	if !slices.Equal(current.Peers, s.joinedLocation.Peers) {
+		s.storeJoinedLocation(current)
+	}
+}
+
+func (s *Service) storeJoinedLocation(current location) {
+	s.joinedLocation = current
 	// With the previous location, the next start repeats the decisions of this one.
 	if err := s.writeLocation(current); err != nil {
 		s.config.Logger.Warn("cannot store the node's location", "error", err)

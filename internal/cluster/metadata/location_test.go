@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,5 +64,38 @@ func TestMetadataReplicaThatWasDownDuringTheBackupStopsNoRestoredNode(t *testing
 		require.ErrorIs(c, c.waitForExit(omitted), errUnlistedDirectory)
 		time.Sleep(10 * time.Second)
 		c.requireProgress(founders...)
+	})
+}
+
+func TestDrillAtFormerAddressesIsASeparateCluster(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 3, func(c *testCluster, running []*testNode) {
+		copyCount := uint64(0)
+		copyTo := func(site string) (copies []*testNode) {
+			seeds := []string{site + "0:1", site + "1:1", site + "2:1"}
+			for index, original := range running {
+				copied := *original
+				copied.server, copied.self.Address = c.world.GetMachine(fmt.Sprint(site, index)), seeds[index]
+				copied.seeds, copied.stop = seeds, func() {}
+				copyCount++
+				copied.self.Process.Incarnation = 1000 * copyCount
+				copied.server.RestoreSnapshot(original.server.TakeSnapshot())
+				copies = append(copies, &copied)
+			}
+			c.nodes = slices.Concat(running, copies)
+			return copies
+		}
+		for _, site := range []string{"copy", "node", "copy"} {
+			drill := copyTo(site)
+			c.startNodes(drill...)
+			require.NotEqual(c, running[0].config.Transport.GetClusterID(), drill[0].config.Transport.GetClusterID())
+			c.crashNodes(drill...)
+			c.requireProgress(running...)
+
+			c.crashNodes(running...)
+			running = copyTo(site)
+			c.startNodes(running...)
+			time.Sleep(10 * time.Second)
+		}
 	})
 }

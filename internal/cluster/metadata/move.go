@@ -86,7 +86,7 @@ func (s *Service) waitForMove(ctx context.Context) error {
 			return nil
 		case s.areFoundersCopies(evidence):
 			s.config.Logger.Warn("all founders have moved: they continue as a cluster that excludes their previous addresses")
-			s.setInstance(s.getForkID(s.record.Load()), moveForked)
+			s.setInstance(s.getForkID(), moveForked)
 			return nil
 		case s.followSeeds(evidence.responses):
 			return nil

@@ -54,6 +54,8 @@ type Service struct {
 	creatorRequestCount atomic.Uint64
 	// startLocation is where the data directory had last joined when this process started.
 	startLocation location
+	// joinedLocation is the last location that this process has stored since it joined.
+	joinedLocation location
 	// isRecordWithheld is true until checkRestoredSeeds has passed.
 	isRecordWithheld atomic.Bool
 	restoreCheck     restoreCheck

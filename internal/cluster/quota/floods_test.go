@@ -75,3 +75,18 @@ func TestServicesThatConnectToANewClusterInTurnAreNotLimited(t *testing.T) {
 	require.Greater(t, cluster.runFor(10*time.Minute), 1.0)
 	require.Empty(t, cluster.limits)
 }
+
+func TestGrowthOfAllOthersLimitsNoSteadyServiceInANewCluster(t *testing.T) {
+	cluster := newTestCluster()
+	clear(cluster.services)
+	cluster.services["reports"] = &Usage{Spans: 700, Bytes: 7e6}
+	for _, factor := range []float64{1, 10} {
+		for index := range 10 {
+			cluster.services[fmt.Sprint("service", index)] = &Usage{Spans: 1000 * factor, Bytes: 1e5 * factor}
+		}
+		for range 150 {
+			cluster.runFor(time.Second)
+			require.Empty(t, cluster.listLimited())
+		}
+	}
+}

@@ -203,13 +203,17 @@ func (p *Policy) isOffender(history *serviceHistory, measure Measure, cause Caus
 	if otherBaseline <= baseline*1e-6 || findCause(&history.recent, cause, SpanRate) != cause {
 		return false
 	}
-	// The baselines start at zero. Unless the service has a defect, what it has sent since then is usual.
-	minShare, scale := 0.1, 1.0
+	// The baselines start at zero. What a service has sent since then is usual, unless it has a defect and the others
+	// have not doubled.
+	minShare, scale, otherFactor := 0.1, 1.0, otherRate*p.baselineWeight/otherBaseline
 	if cause == SpanRate {
-		minShare, scale = minGrowthShare, 1/p.baselineWeight
+		minShare = minGrowthShare
+	}
+	if cause == SpanRate || otherFactor > 2 {
+		scale = 1 / p.baselineWeight
 	}
 	growth, otherGrowth := rate-baseline*scale, otherRate-otherBaseline*scale
-	return rate > 2*baseline*scale*max(1, otherRate*p.baselineWeight/otherBaseline) &&
+	return rate > 2*baseline*scale*max(1, otherFactor) &&
 		growth > max(minShare*(rate+otherRate), minGrowthShare*(growth+otherGrowth))
 }
 

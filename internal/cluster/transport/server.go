@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/callstack"
+	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/host"
 )
 
@@ -17,6 +18,8 @@ const (
 	// maxCallsPerConnection bounds the running handlers. Further requests wait in the socket.
 	maxCallsPerConnection = 1024
 	responseWriteTimeout  = time.Minute
+	// maxUnusedConnections bounds the connections that have not delivered a request yet.
+	maxUnusedConnections = 4096
 )
 
 type handler func(ctx context.Context, request *frame) (*frame, error)
@@ -34,17 +37,21 @@ func (t *Transport) Serve(listener net.Listener) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	connections.Go(t.serveLocalCalls)
+	unused := connlimit.NewTable(connlimit.FitToDescriptors(maxUnusedConnections, 16))
 	logError := func(err error) { t.logger.Warn("cannot accept a peer connection", "error", err) }
 	for {
 		conn, err := host.AcceptConnection(t.lifetime, listener, logError)
 		if err != nil {
 			return
 		}
-		connections.Go(func() { t.serveConnection(conn) })
+		if unused.AddConnection(conn) {
+			connections.Go(func() { t.serveConnection(conn, sync.OnceFunc(func() { unused.RemoveConnection(conn) })) })
+		}
 	}
 }
 
-func (t *Transport) serveConnection(accepted net.Conn) {
+// serveConnection calls afterRead after each read of a request, also if that fails.
+func (t *Transport) serveConnection(accepted net.Conn, afterRead func()) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, fail := context.WithCancelCause(t.lifetime)
@@ -54,7 +61,7 @@ func (t *Transport) serveConnection(accepted net.Conn) {
 	var cancellable cancellableCalls
 	for {
 		request, err := conn.readFrame()
-		if err != nil {
+		if afterRead(); err != nil {
 			if errors.Is(err, errProtocolVersion) {
 				t.logger.Warn("rejected a peer connection", "peer", conn.conn.RemoteAddr(), "error", err)
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -153,5 +154,27 @@ func TestBulkCallsToOwnAddressBypassTheNetwork(t *testing.T) {
 		_, err = echoMethod.CallWithTimeout(t.Context(), time.Second, server, serverPeer, &echoMessage{Delay: time.Hour})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Zero(t, server.GetSentBytes())
+	})
+}
+
+func TestConnectionsThatSendNothingAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world, client, _ := startTransports(t)
+		network := world.GetMachine("idle").Start().Network
+		var openCount atomic.Int64
+		for range 4200 {
+			conn, err := network.Dial(t.Context(), serverAddress)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = conn.Close() })
+			openCount.Add(1)
+			go func() {
+				_, _ = conn.Read(make([]byte, 1))
+				openCount.Add(-1)
+			}()
+		}
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, openCount.Load(), int64(4096))
+		_, err := echoMethod.Call(t.Context(), client, serverPeer, &echoMessage{})
+		require.NoError(t, err)
 	})
 }
