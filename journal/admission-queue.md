@@ -41,6 +41,18 @@ grpc-go, grpc-js and Python's grpcio accept a closed window. Java was not tried.
 Deferring incomplete shapes until the flood ends was not built. It would save about a tenth of a node, but retain logs and
 assembly state for the whole flood.
 
+## Later attempts at the targets
+`TestOverloadIsSurvived` requires 80% acknowledged and 95% whole, and is still open. Neither attempt was kept, so they cost nothing.
+Cells are percent acknowledged and percent whole, for the test's seeds. One flow is 2.5%.
+
+| Build | SDK | Collector | Long backoff | Other effects |
+|---|---|---|---|---|
+| Unchanged | 84; 90 | 88; 95 | 76; 92.5 | |
+| Newest request first while overloaded | 87; 95 | 88; 92.5 | 76; 87.5 | A client that retries every second was refused for 33 s instead of 1 s. |
+| Emptying the queue after every slice while overloaded | 85; 95 | 87; 97.5 | 76; 90 | Refusals outlasted the Collectors' flood by 44 s instead of 0 s, and the limit is 30 s. |
+
+The order of the queue does not move the long backoff's 76%.
+
 ## Where the core goes
 Of a saturated machine, the process gets 42 to 55%, the network tunnel and the kernel 27 to 35%, and steal time 15 to 20%.
 Percent of the process:

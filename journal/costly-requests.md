@@ -30,6 +30,9 @@ The two loads that [exceeded a budget of 128 MiB](extraction.md#a-memory-budget-
 run each with the same disk faults. No change here was aimed at them. One request of 60 MiB still takes such a node to 278 MiB
 (`large_request_exceeds_small_budget`). Receiving, logging and storing would all have to stream it.
 
-The limit on large shared resources refuses requests below 64 MiB (`TestLargeResourceOfManyTracesIsAccepted`). Each trace is fetched and
-merged with its own copy, so without the limit one request could take days to store. Lifting it needs shared resources in the fetch
-protocol and the merger. Neither change was attempted.
+A later attempt returned the pages of each large buffer to the kernel at `bufferpool.Put`, allocated the merger's span buffer once and dropped it after
+the merge. The peak was 236 MiB in one run, so the change was not kept. A holder has the logged request, the fragment and the response at once, and the merger has the fragment, the normalized span and its
+result. Even a follower, with one copy, peaked at 104 MiB. So no stage may have two copies, which decompression and JSON need too.
+Without the attempt, a budget of 384 MiB held, at 328 MiB. Refusing such a request on a small node would break the promise that 64 MiB succeed there.
+
+The limit on large shared resources is in [shared-resources.md](shared-resources.md).
