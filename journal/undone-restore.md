@@ -28,3 +28,11 @@ can begin discovery up to 1 s, plus 4 ms a member, later.
 
 **Limits.** Later nodes that form a majority of the metadata group are a running cluster, and the restored nodes rejoin it. A later node
 does not wait if it has found no restored node yet, and either has a new address or finds the first seed or most other voters empty.
+
+**Open.** In two cases, a restore and a failure have the same disks, arguments and messages, but need opposite results. Only further input,
+such as a restore command, could separate them. In each, the nodes do what keeps the later confirmed data. Both tests are expected to fail.
+
+| Case | Result | Test |
+|---|---|---|
+| The first case under "Costs" | The cluster waits, although old disks should rejoin without an operator. | `TestReplicasThatPredateTheThirdRejoinWithoutAnOperator` |
+| A metadata replica was down during the backup and keeps its directory (`restore_undone_by_down_voter`, found by an independent tester) | The other two are repaired from it, which undoes the restore. The backup can be restored again. | `TestVoterThatWasDownDuringTheBackupDoesNotUndoARestore` |

@@ -97,6 +97,12 @@ func (h *processHistory) recordState(state *State) {
 	h.registered = state
 }
 
+func (s *Service) getJoinTime() model.Time {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	return s.history.joinedAt
+}
+
 // fetchExcludingState follows the end of the membership with cause.
 func (s *Service) fetchExcludingState(ctx context.Context, cause error) {
 	if !errors.Is(cause, ErrRemoved) && !errors.Is(cause, ErrSuperseded) && !errors.Is(cause, errOutdatedGroup) {

@@ -74,6 +74,10 @@ type discoverResponse struct {
 	// Registration and IsWithholding are set for a request with a Subject. Registration is nil without a state.
 	Registration  *storedRegistration `cbor:",omitempty"`
 	IsWithholding bool                `cbor:",omitempty"`
+	// IsCheckCancelled is restoreCheck.isCancelled, for a request with a Subject.
+	IsCheckCancelled bool `cbor:",omitempty"`
+	// JoinedAt precedes the first request that the process has acknowledged. It is zero until the process is registered.
+	JoinedAt model.Time `cbor:",omitempty"`
 
 	// calledAddress is set by the caller.
 	calledAddress string

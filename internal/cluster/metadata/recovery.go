@@ -130,8 +130,10 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	if err := s.checkNoLaterNode(); err != nil {
 		return err
 	}
-	s.restoreCheck.isCancelled.Store(true)
 	if s.record.Load() != nil && !s.hasLeaderContact() {
+		if err := s.cancelRestoreChecks(ctx, nodes); err != nil {
+			return err
+		}
 		s.runDiscoveryRound(ctx, false) // It finds the members that have just moved.
 	}
 	moved := s.listAnnouncements()

@@ -16,6 +16,9 @@ import (
 // Restored nodes would follow the newer record of a node that has no backup. A restarted node therefore withholds its
 // record until its peers show that the cluster's history includes its directory.
 
+// checkCancellationTimeout covers three rounds of checkRestoredSeeds: this node's, the voters' and the other members'.
+const checkCancellationTimeout = 10 * time.Second
+
 // restoreCheck is the state of checkRestoredSeeds that other goroutines use.
 type restoreCheck struct {
 	// callerAddress is that of the last node from which the record was withheld.
@@ -42,6 +45,9 @@ type storedRegistration struct {
 func (s *Service) checkRestoredSeeds(ctx context.Context) error {
 	var earlierNodes []model.NodeID
 	for delay, loggedAt := retryDelay/4, time.Now(); ; delay = min(delay*5/4, rediscoveryInterval) {
+		if err := s.secondClusterError.Load(); err != nil {
+			return err
+		}
 		responses := s.identifyPeers(ctx, len(earlierNodes) > 0)
 		if err := s.checkRestoredLeader(ctx, responses); err != nil {
 			return err
@@ -81,7 +87,7 @@ func (s *Service) identifyPeers(ctx context.Context, hasEarlierNodes bool) []*di
 
 // answerRestoreCheck completes the response to a request of identifyPeers.
 func (s *Service) answerRestoreCheck(request *discoverRequest, response *discoverResponse) {
-	response.IsWithholding = s.isRecordWithheld.Load()
+	response.IsWithholding, response.IsCheckCancelled = s.isRecordWithheld.Load(), s.restoreCheck.isCancelled.Load()
 	if state := s.getStoredState(); state.Version != 0 {
 		response.Registration = &storedRegistration{Version: state.Version, Member: state.Members[request.Subject]}
 	}
@@ -127,6 +133,8 @@ func (s *Service) mayRevealRecord(responses []*discoverResponse, earlierNodes []
 			continue
 		case !response.IsWithholding && (response.Registration != nil || response.Record.Version >= record.Version):
 			return true
+		case response.IsCheckCancelled && len(earlierNodes) == 0:
+			return true
 		}
 		if slices.Contains(record.MetadataGroup.Voters, node) {
 			voters[node] = true
@@ -134,6 +142,30 @@ func (s *Service) mayRevealRecord(responses []*discoverResponse, earlierNodes []
 	}
 	// A node that has moved finds its peers only in resolveMove.
 	return 2*len(voters) > len(record.MetadataGroup.Voters) || s.hasMoved() && len(earlierNodes) == 0
+}
+
+// cancelRestoreChecks ends checkRestoredSeeds for a declaration of lost, and waits until the peers have followed.
+func (s *Service) cancelRestoreChecks(ctx context.Context, lost []model.NodeID) error {
+	if s.isRecordWithheld.Load() {
+		if err := s.checkNodesLost(ctx, s.getStoredState(), lost); err != nil {
+			return fmt.Errorf("%w: %w", ErrRejected, err)
+		}
+	}
+	s.restoreCheck.isCancelled.Store(true)
+	isWithholding := func(response *discoverResponse) bool {
+		return response.IsWithholding && response.getInstanceID() == s.config.Transport.GetClusterID()
+	}
+	// After the timeout, the recovery reports the peers that it needs.
+	for start := time.Now(); time.Since(start) < checkCancellationTimeout; {
+		if !s.isRecordWithheld.Load() && !slices.ContainsFunc(s.identifyPeers(ctx, false), isWithholding) {
+			break
+		}
+		s.runDiscoveryRound(ctx, false) // It sets restoreCheck.callerAddress on the peers.
+		if err := host.Sleep(ctx, retryDelay); err != nil {
+			return err
+		}
+	}
+	return s.checkNoLaterNode()
 }
 
 // checkNoLaterNode returns an error if a forced recovery from this node would discard the history of a waiting node.

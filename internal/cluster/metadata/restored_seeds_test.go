@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/simhost"
+	"flowdedup/test/knownissues"
 )
 
 // replaceFounderAndRestore replaces node2 with the other nodes, stops all, and restores the founders' earlier disks.
@@ -66,5 +69,72 @@ func TestLaterNodeContinuesOnceTheOldDisksAreEmptied(t *testing.T) {
 		c.startNodes(founders[:2]...)
 		c.requireProgress(added[0], founders[0], founders[1])
 		require.NotContains(c, founders[0].GetState().Members, founders[2].getID())
+	})
+}
+
+func TestDeclareLostSucceedsOnEachSurvivorOfAPowerLoss(t *testing.T) {
+	t.Parallel()
+	for _, targetIndex := range []int{2, 4} {
+		t.Run(fmt.Sprint(targetIndex), func(t *testing.T) {
+			t.Parallel()
+			runMoveTest(t, 5, func(c *testCluster, nodes []*testNode) {
+				// The surviving voter's stored record must be newer than those of the other survivors.
+				require.NoError(c, nodes[2].saveRecord(nodes[2].record.Load()))
+				c.crashNodes(nodes...)
+				startWithoutWaiting(nodes[2:]...)
+				time.Sleep(20 * time.Second)
+				require.NoError(c, nodes[targetIndex].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}))
+				c.requireProgress(nodes[2:]...)
+			})
+		})
+	}
+}
+
+func TestRejectedDeclareLostDoesNotUndoARestore(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		founders, added := c.replaceFounderAndRestore()
+		startWithoutWaiting(added[0], founders[0])
+		time.Sleep(10 * time.Second)
+		require.ErrorIs(c, added[0].DeclareLost(c.newContext(), []model.NodeID{"node0"}), ErrRejected)
+		time.Sleep(10 * time.Second)
+		startWithoutWaiting(founders[1:]...)
+		require.ErrorIs(c, c.waitForExit(added[0]), errUnlistedDirectory)
+	})
+}
+
+func TestReplicasThatPredateTheThirdRejoinWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		founders, added := c.replaceFounderAndRestore()
+		startWithoutWaiting(added[0], founders[0], founders[1])
+		knownissues.ExpectFailure(c, founders[0].WaitUntilJoined(c.newContext()))
+	})
+}
+
+func TestVoterThatWasDownDuringTheBackupDoesNotUndoARestore(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
+		c.crashNodes(nodes[2])
+		time.Sleep(10 * time.Second)
+		backups := []simhost.Snapshot{nodes[0].server.TakeSnapshot(), nodes[1].server.TakeSnapshot()}
+		c.startNodes(nodes[2])
+		time.Sleep(time.Minute)
+		laterLoss := model.TimeRange{From: nodes[0].GetTime() - 1, To: nodes[0].GetTime()}
+		require.NoError(c, nodes[0].AddLoss(c.newContext(), laterLoss))
+		time.Sleep(10 * time.Second)
+		c.crashNodes(nodes...)
+		for index, backup := range backups {
+			nodes[index].server.RestoreSnapshot(backup)
+			nodes[index].start()
+		}
+		time.Sleep(5 * time.Second)
+		nodes[2].start()
+		c.requireProgress(nodes[:2]...)
+		var failure error
+		if slices.ContainsFunc(nodes[0].GetState().Losses, laterLoss.Overlaps) {
+			failure = errors.New("the restored nodes have a change from after the backup")
+		}
+		knownissues.ExpectFailure(c, failure)
 	})
 }
