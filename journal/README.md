@@ -156,6 +156,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [four-voters.md](four-voters.md) | Replica moves during an upgrade passed through four voters (partly open) |
 | [second-cluster-regressions.md](second-cluster-regressions.md) | A drill stopped a later cluster, and a restarted founder marked every bucket |
 | [declare-lost-after-power-loss.md](declare-lost-after-power-loss.md) | Withheld records blocked `declare-lost` |
+| [withheld-and-damaged-records.md](withheld-and-damaged-records.md) | Two damaged `cluster` files kept a restarted cluster down |
 | [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
 | [leader-transfer-on-full-disks.md](leader-transfer-on-full-disks.md) | Leadership transfers used up the space that an expiry had freed |
 | [silent-node.md](silent-node.md) | An SDK stayed on a silent node, and its torn traces were announced |

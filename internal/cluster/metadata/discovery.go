@@ -30,8 +30,8 @@ const (
 // If all three are emptied, the members that remain call them within Config.CreationDelay.
 
 func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*discoverResponse, error) {
-	if s.hasDamagedRecord && s.record.Load() == nil {
-		// A response without a record could make the founders create a second cluster.
+	if s.hasDamagedRecord && s.record.Load() == nil && request.Subject == "" {
+		// A response without a record could make the founders create a second cluster. identifyPeers creates none.
 		return nil, errors.New("this node's cluster record is damaged")
 	}
 	if request.Node != "" && s.isRecordWithheld.Load() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/knownissues"
@@ -136,5 +137,17 @@ func TestVoterThatWasDownDuringTheBackupDoesNotUndoARestore(t *testing.T) {
 			failure = errors.New("the restored nodes have a change from after the backup")
 		}
 		knownissues.ExpectFailure(c, failure)
+	})
+}
+
+func TestRestartedClusterCopiesItsOnlyIntactRecord(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
+		for _, node := range nodes[1:] {
+			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getRecordPath(), []byte("damaged")))
+		}
+		c.crashNodes(nodes...)
+		c.startNodes(nodes...)
+		c.requireProgress(nodes...)
 	})
 }
