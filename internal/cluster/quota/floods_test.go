@@ -90,3 +90,20 @@ func TestGrowthOfAllOthersLimitsNoSteadyServiceInANewCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestFloodOfTheFirstServiceOfANewClusterIsLimited(t *testing.T) {
+	for _, floodStart := range []time.Duration{2 * time.Minute, 10 * time.Minute} {
+		cluster := newTestCluster()
+		cluster.services = map[string]*Usage{"search": {Spans: 4000, Bytes: 4e5}}
+		cluster.runFor(15 * time.Second)
+		cluster.services["checkout"] = &Usage{Spans: 28_000, Bytes: 28e5}
+		cluster.runFor(floodStart)
+		cluster.services["search"] = &Usage{Spans: 96_000, Bytes: 96e5}
+		for range 300 {
+			require.NoError(t, cluster.checkFill(time.Second))
+			require.NotContains(t, cluster.limits, "checkout")
+		}
+		require.Equal(t, []string{"search"}, cluster.listLimited())
+		require.Less(t, cluster.limits["search"].Since.Sub(0), floodStart+90*time.Second)
+	}
+}

@@ -45,13 +45,13 @@ type durableHistory struct {
 	IsRejected bool
 }
 
-// updateAverages takes Policy.baselineWeight. After warmUpTime, Baseline divided by that follows a change as slowly as
-// in an old cluster.
-func (h *serviceHistory) updateAverages(elapsed time.Duration, baselineWeight float64, isUsual bool) {
+// updateAverages takes Policy.baselineWeight. In a new cluster, Baseline divided by that is the mean since the start,
+// which would soon include a flood. After warmUpTime and while isFilling, it changes as slowly as in an old cluster.
+func (h *serviceHistory) updateAverages(elapsed time.Duration, baselineWeight float64, isFilling, isUsual bool) {
 	for measure, rate := range h.latest {
 		h.recent[measure] += (rate - h.recent[measure]) * elapsed.Seconds() / recentTime.Seconds()
 		if isUsual && measure < len(h.Baseline) {
-			if baselineWeight > warmUpTime.Seconds()/baselineTime.Seconds() {
+			if isFilling && baselineWeight > warmUpTime.Seconds()/baselineTime.Seconds() {
 				usualRate := h.Baseline[measure] / baselineWeight
 				rate = usualRate + (rate-usualRate)*baselineWeight
 			}

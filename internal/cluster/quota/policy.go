@@ -57,13 +57,15 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 	p.log.addSample(input.Report.LogFill, elapsed)
 	p.memory.addSample(input.Report.MemoryFill, elapsed)
 	previousWeight := p.baselineWeight
-	p.total.updateAverages(elapsed, previousWeight, true)
+	isFilling := p.log.isFullWithin(input.Settings.Window+input.Settings.Lookback) ||
+		p.memory.isFullWithin(input.Settings.Window)
+	p.total.updateAverages(elapsed, previousWeight, isFilling, true)
 	if previousWeight > 0 || p.total.latest[Spans] > 0 {
 		p.baselineWeight += (1 - previousWeight) * elapsed.Seconds() / baselineTime.Seconds()
 	}
 	names := slices.Sorted(maps.Keys(p.services))
 	for _, name := range names {
-		p.services[name].updateAverages(elapsed, previousWeight, !limits[name].isAutomatic())
+		p.services[name].updateAverages(elapsed, previousWeight, isFilling, !limits[name].isAutomatic())
 	}
 	p.constantIDGroup = p.sumConstantIDGroup(names)
 	for _, name := range names {
@@ -293,6 +295,11 @@ func (t *fillTrend) addSample(fill float64, elapsed time.Duration) {
 
 // isShort ignores a burst that has used little of the space.
 func (t *fillTrend) isShort(lookahead time.Duration) bool {
-	const minFill, maxFill = 0.25, 0.9
-	return t.fill > minFill && t.fill+max(t.slope, 0)*lookahead.Seconds() > maxFill
+	const minFill = 0.25
+	return t.fill > minFill && t.isFullWithin(lookahead)
+}
+
+func (t *fillTrend) isFullWithin(lookahead time.Duration) bool {
+	const maxFill = 0.9
+	return t.fill+max(t.slope, 0)*lookahead.Seconds() > maxFill
 }
