@@ -63,7 +63,7 @@ func (c *controller) addDeliveries(node *observedNode, report *quota.Report) {
 	}
 	for name, delivery := range report.Deliveries {
 		if report.EndTime <= c.previousLeaderEnd { // That leader has counted the report.
-			delivery.SpanCount = 0
+			delivery.SpanCount, delivery.Delays = 0, quota.DelayHistogram{}
 		}
 		c.deliveries.Add(name, delivery)
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// maxBurstTime is how far a service may be ahead of a fixed limit. It exceeds two periods of its share.
 	maxBurstTime = 8 * time.Second
-	// maxReportDelay is the time from the acceptance of a span to the step that counts it.
+	// maxReportDelay is the time from the acceptance of a span to the step that counts it, unless a node fails.
 	maxReportDelay = 2 * time.Second
 )
 
@@ -21,6 +21,9 @@ type Delivery struct {
 	SpanCount int
 	// MaxDelay is the longest time from the end of a span to its arrival.
 	MaxDelay time.Duration
+	Delays   DelayHistogram
+	// FirstArrival is the time at which the first span was accepted.
+	FirstArrival model.Time
 }
 
 // Deliveries is indexed by the name of the service.
@@ -32,7 +35,12 @@ func (d *Deliveries) Add(name string, delivery Delivery) {
 		*d = Deliveries{}
 	}
 	sum := (*d)[name]
-	(*d)[name] = Delivery{SpanCount: sum.SpanCount + delivery.SpanCount, MaxDelay: max(sum.MaxDelay, delivery.MaxDelay)}
+	sum.SpanCount, sum.MaxDelay = sum.SpanCount+delivery.SpanCount, max(sum.MaxDelay, delivery.MaxDelay)
+	sum.Delays.addCounts(&delivery.Delays)
+	if arrival := delivery.FirstArrival; arrival != 0 {
+		sum.FirstArrival = min(cmp.Or(sum.FirstArrival, arrival), arrival)
+	}
+	(*d)[name] = sum
 }
 
 // addDelivery updates the counts of l, which must be a copy. It changes nothing before the first delivery, which needs
@@ -46,9 +54,18 @@ func (l *Limit) addDelivery(delivery Delivery, now model.Time) {
 	// Of an idle time, only the last second pays for delivery.
 	l.ExcessSpanCount, l.CountedAt = max(balance, spanCount-l.SpansPerSecond, 0), now
 	l.UnusedSpanCount += l.ExcessSpanCount - balance
-	if delivery.MaxDelay > 0 {
-		l.BacklogTime = max(l.BacklogTime, delivery.MaxDelay+maxReportDelay)
+	if delivery != (Delivery{}) {
+		delivery.Delays.addCounts(l.Delays)
+		l.BacklogTime, l.Delays = max(l.BacklogTime, delivery.MaxDelay), &delivery.Delays
+		l.ReportDelay = max(l.ReportDelay, maxReportDelay, now.Sub(delivery.FirstArrival))
 	}
+}
+
+// getMaxBacklog returns the largest ExcessSpanCount of a service that has stayed below the limit.
+func (l *Limit) getMaxBacklog() float64 {
+	rate := l.SpansPerSecond
+	delayedCount := min(rate*l.BacklogTime.Seconds(), l.Delays.getMaxBacklog(rate))
+	return min(l.UnusedSpanCount, delayedCount+rate*l.ReportDelay.Seconds())
 }
 
 // adaptFixedLimit sets the share from offeredRate, unless that would change it by less than a tenth. Bursts and
@@ -57,10 +74,10 @@ func (l *Limit) addDelivery(delivery Delivery, now model.Time) {
 func adaptFixedLimit(limit *Limit, offeredRate float64, delivery Delivery, now model.Time) *Limit {
 	adapted, rate, share := *limit, limit.SpansPerSecond, 1.0
 	if adapted.addDelivery(delivery, now); adapted.ExcessSpanCount == 0 && offeredRate <= rate {
-		adapted.BacklogTime = 0
+		adapted.BacklogTime, adapted.ReportDelay, adapted.Delays = 0, 0, nil
 	}
-	maxBacklog := min(adapted.UnusedSpanCount, rate*adapted.BacklogTime.Seconds())
-	isBacklog := !limit.IsActive() && maxBacklog > 0 && adapted.ExcessSpanCount <= maxBacklog
+	maxBacklog := adapted.getMaxBacklog()
+	isBacklog := !limit.IsActive() && adapted.CountedAt != 0 && adapted.ExcessSpanCount <= maxBacklog
 	maxExcess := max(maxBacklog-rate*maxReportDelay.Seconds(), 0) + rate*maxBurstTime.Seconds()
 	if rate == 0 || adapted.ExcessSpanCount > maxExcess {
 		share = 0

@@ -71,8 +71,11 @@ type Limit struct {
 	// UnusedSpanCount is the number of further spans that SpansPerSecond has allowed. Both counts are as of CountedAt.
 	UnusedSpanCount float64    `cbor:",omitempty"`
 	CountedAt       model.Time `cbor:",omitempty"`
-	// BacklogTime is the longest time from the end of a span until it was counted, since the service last had no excess.
-	BacklogTime time.Duration `cbor:",omitempty"`
+	// BacklogTime is the longest time from the end of a span to its arrival, and ReportDelay the longest from an arrival
+	// until it was counted. Like Delays, they cover the spans since the service last had no excess.
+	BacklogTime time.Duration   `cbor:",omitempty"`
+	ReportDelay time.Duration   `cbor:",omitempty"`
+	Delays      *DelayHistogram `cbor:",omitempty"`
 
 	// These fields belong to an Automatic limit. Its cause is present while the cause's signal reaches Threshold.
 	Resource  Resource `cbor:",omitempty"`

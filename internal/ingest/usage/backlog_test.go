@@ -98,3 +98,48 @@ func TestIdleTimeDoesNotAdmitAFloodAboveAFixedLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestOneOldSpanDoesNotAdmitAFloodAboveAFixedLimit(t *testing.T) {
+	for _, floodDelay := range []time.Duration{0, 15 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			agent := newTestAgent(t)
+			agent.runFor(500, 0, 0)
+			agent.clockOffset = -floodDelay
+			endTime := pcommon.NewTimestampFromTime(time.Now().Add(-time.Hour))
+			agent.queue = [][]testSpan{{{service: "batch", trace: 1, endTime: endTime}}}
+			agent.runFor(100, 500, 1000)
+			require.InEpsilon(t, (100+floodDelay.Seconds())*fixedSpanRate, agent.acceptedCount, 0.15)
+		})
+	}
+}
+
+func TestLeaderChangeDoesNotLimitAServiceBelowItsFixedLimit(t *testing.T) {
+	const batchSeconds, batchSize, termSeconds = 5, 450, 31
+	for _, gapSeconds := range []int{4, 7, 20} {
+		synctest.Test(t, func(t *testing.T) {
+			agent := newTestAgent(t)
+			view := agent.meter.view
+			var deliveries quota.Deliveries
+			var batch []testSpan
+			for second := range 6 * termSeconds {
+				time.Sleep(time.Second)
+				span := testSpan{service: "batch", trace: 1, endTime: pcommon.NewTimestampFromTime(time.Now())}
+				if batch = append(batch, slices.Repeat([]testSpan{span}, batchSize/batchSeconds)...); len(batch) == batchSize {
+					require.True(t, recordSpans(t, agent.meter, batch...).HasOthers, "gap of %d s, second %d", gapSeconds, second)
+					batch = nil
+				}
+				report := takeReport(agent.meter)
+				deliveries.Add("batch", report.Deliveries["batch"])
+				// A new leader collects reports, but runs no step until its predecessor is down.
+				if second%termSeconds >= termSeconds-gapSeconds {
+					agent.policy = quota.Policy{}
+					continue
+				}
+				report.Deliveries, deliveries = deliveries, nil
+				agent.policy.UpdateLimits(quota.Input{
+					Time: view.GetTime(), Settings: view.GetState().Settings, Retention: time.Hour, Report: &report,
+				}, view.GetState().ServiceLimits)
+			}
+		})
+	}
+}

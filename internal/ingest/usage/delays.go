@@ -11,8 +11,11 @@ import (
 // maxPlausibleDelay is the delay above which a span's end time counts as wrong or unset.
 const maxPlausibleDelay = 30 * 24 * time.Hour
 
-// DelayRange has the shortest and the longest time from the end of a span to its arrival.
-type DelayRange struct{ Min, Max time.Duration }
+// DelayRange has the shortest and the longest time from the end of a span to its arrival, and their distribution.
+type DelayRange struct {
+	Min, Max  time.Duration
+	Histogram quota.DelayHistogram
+}
 
 // MeasureDelays returns the delays of each service of a scanned request that has a span with a plausible end time.
 func MeasureDelays(request []byte, now model.Time) map[string]DelayRange {
@@ -28,7 +31,8 @@ func MeasureDelays(request []byte, now model.Time) map[string]DelayRange {
 			if !isKnown {
 				delays.Min, isKnown = delay, true
 			}
-			delays = DelayRange{min(delays.Min, delay), max(delays.Max, delay)}
+			delays.Min, delays.Max = min(delays.Min, delay), max(delays.Max, delay)
+			delays.Histogram.AddSpan(delay)
 		}
 		if isKnown {
 			ranges[name] = delays

@@ -95,8 +95,10 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 			}
 		} else {
 			if rejection.HasOthers = true; limit.HasFixedRate() && state.AllowsFormat(model.FormatVersion5) {
-				delivery := quota.Delivery{SpanCount: offered.spanCount, MaxDelay: delays[offered.name].Max}
-				m.deliveries.Add(offered.account.name, delivery)
+				m.deliveries.Add(offered.account.name, quota.Delivery{
+					SpanCount: offered.spanCount, FirstArrival: m.view.GetTime(),
+					MaxDelay: delays[offered.name].Max, Delays: delays[offered.name].Histogram,
+				})
 			}
 			offered.counts[0].SpansAccepted += uint64(offered.spanCount)
 		}
