@@ -166,6 +166,9 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [stopped-members.md](stopped-members.md) | Members that were stopped but not removed were counted wrongly |
 | [drill-at-former-addresses.md](drill-at-former-addresses.md) | A drill at a cluster's former addresses interfered with it |
 | [idle-peer-connections.md](idle-peer-connections.md) | Idle connections to the peer port made a node exit |
+| [fixed-limit-backlog-bounds.md](fixed-limit-backlog-bounds.md) | A leader's crash limited compliant services, and one old span admitted a flood |
+| [first-service-flood.md](first-service-flood.md) | A flood of a new cluster's first service was not limited |
+| [blocked-queue-backoff.md](blocked-queue-backoff.md) | The marks of a blocked queue ended during the Collector's backoff |
 | [steady-service-limited.md](steady-service-limited.md) | Growth of all other services limited a steady one in a new cluster |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 

@@ -21,7 +21,7 @@ These reproduce with the meter or the policy alone, and were not run on a real c
 |---|---|---|---|
 | Of service names that each last four requests, a quarter of the spans was charged to the pattern. | A second request made a name count as a healthy service. | Once 8,192 names have recurred on a node, a new one belongs to its pattern for 10 s. | `TestServiceNamesThatLastAFewRequestsAreChargedToTheirPattern`, `TestLimitOfAPatternAcceptsANameThatLasts` |
 | A pattern lost its usage whenever a node evicted names; found by one of the new tests. | Eviction ranked by accepted spans, which count for the names. | The charged spans count too. | `TestEvictionKeepsTheUsageOfAPattern` |
-| After a rise in the cluster's first 90 s, the logs needed 132% of their space. | The baseline was the mean since the start, which soon included the flood. | From 10 s after the first span, the baseline follows changes as slowly as in an old cluster. | `TestFloodThatFillsTheLogsSlowlyIsLimitedInANewCluster` |
+| After a rise in the cluster's first 90 s, the logs needed 132% of their space. | The baseline was the mean since the start, which soon included the flood. | From 10 s after the first span, the baseline follows changes as slowly as in an old cluster, [now only during a flood](first-service-flood.md). | `TestFloodThatFillsTheLogsSlowlyIsLimitedInANewCluster` |
 | With one trace from 15 services, assembly needed 153% of its memory. | No service had a tenth of the traffic, and nodes did not report those below a sixteenth. | Services that have doubled with a constant ID are judged by their sum. Nodes report those above 1/128 of the repeated spans. | `TestOneTraceOfManyServicesIsLimitedBeforeItFillsTheMemory`, `TestEachServiceOfASharedTraceIsReported` |
 
 **Cost.** During such a flood of names, a healthy new service that matches the limited pattern is rejected for 10 s on each node, instead
@@ -34,3 +34,7 @@ A heartbeat can list 127 more services.
 |---|---|---|
 | Service names that each last well over 10 s | A higher age rejects healthy new services for as long. | `TestServiceNamesThatLastAMinuteAreChargedToTheirPattern` |
 | One trace from 128 or more services alike | The metadata holds 128 automatic limits. It needs a limit by trace ID, which was not built. | `TestOneTraceOfHundredsOfServicesIsLimited` |
+
+The rejection of a recurring name for 10 s breaks the promise that a pattern's limit rejects only names that have not recurred
+(`TestLimitOfAPatternAcceptsANameOnceItRecurs`). At its second request, a healthy name cannot be told from one of the flood. The fix stays,
+because without it that flood makes the cluster refuse every service.

@@ -38,11 +38,7 @@ func retryLimitedRequest(t *testing.T, c *simcluster.Cluster, index int) {
 func TestServiceBehindALimitedOneInAQueueHasItsCallersMarked(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		defer enableKeepAlives(c)()
-		storePaymentFlow(c)
-		require.NoError(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(3), Service: "payment", Name: "a"}))
-		require.NoError(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(4), Service: "batch", Name: "b"}))
-		c.Client.HTTPClient.CloseIdleConnections()
-		limitService(t, c, "batch")
+		limitServiceOfSharedQueue(t, c)
 		retryLimitedRequest(t, c, 1)
 		// The client moves to a node that has never seen payment, for longer than the marks of node 1 last.
 		for range 6 {
@@ -83,6 +79,47 @@ func TestServiceThatFirstSendsToABlockedQueueHasItsCallersMarked(t *testing.T) {
 		retryLimitedRequest(t, c, 1)
 		var failure error
 		if readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(3), Name: "checkout"}))["checkout"].IsNew {
+			failure = errors.New("the trace without the span of payment is announced as a new flow")
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
+}
+
+// limitServiceOfSharedQueue sends payment and batch on one connection to the node at index 1, and limits batch.
+func limitServiceOfSharedQueue(t *testing.T, c *simcluster.Cluster) {
+	storePaymentFlow(c)
+	require.NoError(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(3), Service: "payment", Name: "a"}))
+	require.NoError(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(4), Service: "batch", Name: "b"}))
+	c.Client.HTTPClient.CloseIdleConnections()
+	limitService(t, c, "batch")
+}
+
+func TestMarksOfABlockedQueueLastForTheClientsBackoff(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer enableKeepAlives(c)()
+		limitServiceOfSharedQueue(t, c)
+		retryLimitedRequest(t, c, 1)
+		time.Sleep(44 * time.Second)
+		flows := readFlowsByName(c, c.SendSpans(
+			harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"},
+			harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"}))
+		require.True(t, flows["checkout"].MayBePartial)
+		require.True(t, flows["unrelated"].IsNew)
+
+		time.Sleep(15 * time.Second)
+		later := harness.Span{Trace: harness.NewTraceID(7), Service: "payment", Name: "later"}
+		require.True(t, readFlowsByName(c, c.SendSpans(later))["later"].IsNew)
+	})
+}
+
+func TestQueueThatIsBlockedBeforeItsFirstRetryHasItsCallersMarked(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer enableKeepAlives(c)()
+		limitServiceOfSharedQueue(t, c)
+		// The span of payment waits behind this request, whose first retry follows the end of the window.
+		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), Service: "batch"}))
+		var failure error
+		if readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"}))["checkout"].IsNew {
 			failure = errors.New("the trace without the span of payment is announced as a new flow")
 		}
 		knownissues.ExpectFailure(t, failure)

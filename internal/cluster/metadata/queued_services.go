@@ -3,10 +3,14 @@ package metadata
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // MaxQueuedServices is the number of services behind a limited one above which every record is marked.
 const MaxQueuedServices = 64
+
+// maxRetryBackoff is a Collector's longest default wait before a retry: 30 s plus 50% of jitter.
+const maxRetryBackoff = 45 * time.Second
 
 // QueuedServices lists, for a key of State.ServiceLimits, the other services in the clients' queues that its refusals
 // have blocked. A list is sorted, and has at most MaxQueuedServices+1 names. It is immutable, and nil if it is empty.
@@ -39,16 +43,21 @@ func (q QueuedServices) deleteLists(isDeleted func(limitName string, services []
 
 // RecordBlockedQueue follows RecordRejection if refusals by limitNames block a client's queue. It records a rejection
 // for services, which are distinct, and for those that other nodes have reported, because the client may have moved.
+// The queue stays blocked until a retry succeeds, so the period covers maxRetryBackoff.
 func (s *Service) RecordBlockedQueue(limitNames, services []string) {
 	state := s.GetState()
 	if s.GetTime() < state.GetStoredMarksStart() {
-		return // RecordRejection has marked every record.
+		if len(services) > 0 {
+			s.recordRefusalWithBackoff(maxRetryBackoff)
+		}
+		return
 	}
 	for _, name := range limitNames {
 		if all := state.Rejections.Queued.addServices(name, services)[name]; len(all) > MaxQueuedServices {
-			s.RecordRefusal()
-		} else {
-			s.RecordRejection(all)
+			s.recordRefusalWithBackoff(maxRetryBackoff)
+		} else if len(all) > 0 {
+			// The period of name keeps its list in Rejections.Queued until the next retry.
+			s.recordRejectionWithBackoff(append([]string{name}, all...), maxRetryBackoff)
 		}
 		s.refusals.mutex.Lock()
 		s.refusals.pendingQueued = s.refusals.pendingQueued.addServices(name, services)

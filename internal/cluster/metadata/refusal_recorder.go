@@ -78,10 +78,13 @@ func (s *Service) RecordRefusal() {
 
 // RecordRefusedConnection is RecordRefusal for a gRPC connection, whose client sends nothing during its backoff. The
 // period covers maxReconnectDelay, because the node has not seen all of the client's failed attempts.
-func (s *Service) RecordRefusedConnection() {
+func (s *Service) RecordRefusedConnection() { s.recordRefusalWithBackoff(maxReconnectDelay) }
+
+// recordRefusalWithBackoff is RecordRefusal with a period that is longer by backoff.
+func (s *Service) recordRefusalWithBackoff(backoff time.Duration) {
 	state := s.GetState()
 	period := state.getRefusalPeriod(s.GetTime())
-	period.To = period.To.Add(maxReconnectDelay)
+	period.To = period.To.Add(backoff)
 	s.refusals.mutex.Lock()
 	s.refusals.pending = s.refusals.pending.addRange(period, state.Settings.Window)
 	s.refusals.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"flowdedup/internal/platform/model"
 )
@@ -69,16 +70,21 @@ func (s *State) ListRejectedServices(start model.Time) []string {
 }
 
 // RecordRejection is RecordRefusal for spans that the limits of services have rejected.
-func (s *Service) RecordRejection(services []string) {
+func (s *Service) RecordRejection(services []string) { s.recordRejectionWithBackoff(services, 0) }
+
+// recordRejectionWithBackoff is RecordRejection with a period that is longer by backoff.
+func (s *Service) recordRejectionWithBackoff(services []string, backoff time.Duration) {
 	state, now := s.GetState(), s.GetTime()
 	if now.Add(-state.Settings.Window) < state.GetStoredMarksStart() {
-		s.RecordRefusal()
+		s.recordRefusalWithBackoff(backoff)
 		return
 	}
+	period := state.getRefusalPeriod(now)
+	period.To = period.To.Add(backoff)
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	for _, service := range services {
-		s.refusals.pendingRejections = s.refusals.pendingRejections.addRange(service, state.getRefusalPeriod(now), state)
+		s.refusals.pendingRejections = s.refusals.pendingRejections.addRange(service, period, state)
 	}
 }
 
