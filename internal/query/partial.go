@@ -110,6 +110,8 @@ func (r *reader) isNewSince(ctx context.Context, record *registry.Record, since 
 		return false, nil
 	case record.Mark == registry.Whole:
 		return record.FirstWhole >= since, nil
+	case !record.IsComplete && record.FirstSeen < since && r.state.HasSkippedVersion4():
+		return r.hasNoAnnouncementBefore(ctx, record.Key.Fingerprint, since)
 	case !r.mayBeFirstUnmarked(record.FirstSeen, since):
 		return record.FirstSeen >= since, nil
 	}
@@ -137,6 +139,28 @@ func (r *reader) isNewSince(ctx context.Context, record *registry.Record, since 
 		err = addFlows([]registry.Flow{*flow})
 	}
 	return found[fingerprint], err
+}
+
+// hasNoAnnouncementBefore reports whether each record of an incomplete flow before the bucket at since is marked or a
+// fragment. It reads only the few records between format version 3, which stores no external parent, and since.
+func (r *reader) hasNoAnnouncementBefore(ctx context.Context, id model.Fingerprint, since model.Time) (bool, error) {
+	flow, err := r.Registry.GetFlow(ctx, id)
+	if flow == nil {
+		return false, err
+	}
+	defer r.recordProgress()
+	for key := range r.listKeysNewestFirst(flow, model.TimeRange{To: since}) {
+		records, err := r.Registry.GetRecords(ctx, []registry.RecordKey{key}, registry.HeaderOnly)
+		switch {
+		case err != nil:
+			return false, err
+		case records[0] == nil || records[0].StoredAt < r.state.Version4From:
+			return true, nil
+		case records[0].IsAnnounced() && !r.isMarked(records[0]):
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // addFirstUnmarked adds to found those of flows that are in key.bucket, and have only marked records before key.since.

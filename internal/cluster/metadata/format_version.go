@@ -17,6 +17,11 @@ import (
 // AllowsFormat reports whether every member reads version, now and from now on.
 func (s *State) AllowsFormat(version model.FormatVersion) bool { return s.FormatVersion >= version }
 
+// HasSkippedVersion4 reports whether the cluster went from format version 3 directly to 5.
+func (s *State) HasSkippedVersion4() bool {
+	return s.Version4From != 0 && s.Version4From == s.Version5From
+}
+
 // RequireFormat returns an error that names feature unless the cluster allows version.
 func (s *State) RequireFormat(version model.FormatVersion, feature string) error {
 	if s.AllowsFormat(version) {
@@ -55,6 +60,7 @@ func (c *controller) raiseFormatVersion(state *State) {
 			state.Version5From = from
 		}
 		state.FormatVersion = common
+		state.addVersion3Refusals()
 	}
 }
 

@@ -229,3 +229,39 @@ func TestRefusalAtFormatVersion3MarksItsTraces(t *testing.T) {
 	}
 	knownissues.ExpectFailure(t, failure)
 }
+
+func TestOutageAtFormatVersion3MarksTheUndecidedTraces(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		leader, _ := c.findLeader()
+		backup := leader.machine.getState().clone()
+		backup.Version, backup.FormatVersion = backup.Version+100, model.FormatVersion3
+		require.NoError(t, leader.proposeEntry(c.newContext(), &entry{Delta: encodeStoredSnapshot(backup)}))
+		c.crashNodes(c.nodes...)
+		time.Sleep(time.Hour)
+		c.startNodes(c.nodes...)
+		restartedAt := c.nodes[0].GetTime()
+		time.Sleep(time.Minute)
+		state := c.nodes[0].GetState()
+		require.Equal(t, model.FormatVersion5, state.FormatVersion)
+		require.True(t, state.MayAllBePartial(model.TimeRange{From: restartedAt, To: restartedAt.Add(maxReconnectDelay)}))
+		require.False(t, state.MayBePartial(restartedAt.Add(2*maxReconnectDelay)))
+	})
+}
+
+func TestRefusalBeforeTheRaiseFromVersion3MarksOnlyOpenWindows(t *testing.T) {
+	t.Parallel()
+	for ageInWindows, isMarked := range []bool{true, true, false} {
+		state := newTestState(t, 3)
+		window, end := state.Settings.Window, state.GetFinalRefusalsEnd()
+		state.FormatVersion = model.FormatVersion3
+		age := time.Duration(ageInWindows) * window
+		state.addRefusal(state, model.TimeRange{From: end.Add(-time.Hour), To: end.Add(-age)})
+		state.FormatVersion = model.FormatVersion5
+		state.addVersion3Refusals()
+		require.Equal(t, isMarked, state.MayAllBePartial(model.TimeRange{From: end.Add(-window), To: end.Add(window)}))
+		require.False(t, state.MayBePartial(end.Add(-window)-1))
+	}
+}

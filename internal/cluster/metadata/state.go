@@ -73,6 +73,8 @@ type State struct {
 	Refusal string
 	// MaxSpanRate is the spans per second that each node may accept while decisions lag, or 0 for any number.
 	MaxSpanRate float64
+	// version3RefusalsEnd is the end of the last refusal at format version 3. See withheldFields.
+	version3RefusalsEnd model.Time
 	// Refusals lists when any node may have refused spans, except by a service's limit.
 	Refusals   RefusalHistory
 	Rejections Rejections

@@ -7,6 +7,8 @@ import "flowdedup/internal/platform/model"
 type withheldFields struct {
 	commands  map[uint64]*CommandResult
 	evictions map[model.NodeID]*Eviction
+	// version3RefusalsEnd is committed as a period of State.Refusals.
+	version3RefusalsEnd model.Time
 }
 
 // restoreTo adds the fields to a clone of the committed state.
@@ -14,6 +16,7 @@ func (w *withheldFields) restoreTo(state *State) {
 	if !state.AllowsFormat(model.FormatVersion5) {
 		state.Evictions = cloneMap(w.evictions)
 		state.Commands = cloneMap(w.commands)
+		state.version3RefusalsEnd = w.version3RefusalsEnd
 	}
 }
 
@@ -22,6 +25,7 @@ func (w *withheldFields) takeFrom(state *State) {
 	if !state.AllowsFormat(model.FormatVersion5) {
 		w.evictions, state.Evictions = state.Evictions, map[model.NodeID]*Eviction{}
 		w.commands, state.Commands = state.Commands, map[uint64]*CommandResult{}
+		w.version3RefusalsEnd, state.version3RefusalsEnd = state.version3RefusalsEnd, 0
 	}
 }
 

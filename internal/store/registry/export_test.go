@@ -1,5 +1,10 @@
 package registry
 
+import (
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
+)
+
 // CountRows returns the number of rows in each table that has any, by the first byte of its keys.
 func (s *Snapshot) CountRows() map[string]int {
 	counts := map[string]int{}
@@ -36,4 +41,13 @@ func (s *Snapshot) CountUnlistedRows() (count int) {
 		return true
 	})
 	return count
+}
+
+// FindFirstWhole returns the result of findFirstWhole for a stored flow, and the number of rows that it has read.
+func (s *Snapshot) FindFirstWhole(id model.Fingerprint, state *metadata.State) (firstWhole model.Time, rowCount int) {
+	flows := []Flow{{Fingerprint: id, FirstSeen: allBuckets}}
+	s.inheritFlows(flows)
+	s.rowCount = 0
+	firstWhole = s.findFirstWhole(&flows[0], state)
+	return firstWhole, s.rowCount
 }

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"slices"
+	"sort"
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
@@ -81,8 +82,17 @@ func (s *Snapshot) addLargeClaims(flows []Flow, added []Task, isPartial func(mar
 
 // findFirstWhole returns the FirstWhole of a stored flow whose entries lack it, because its records have NoMark.
 func (s *Snapshot) findFirstWhole(flow *Flow, state *metadata.State) model.Time {
+	if !flow.IsAnnounced {
+		return NoWholeRecord
+	}
+	getHeader := func(bucket model.Time) *Header {
+		return s.GetHeader(RecordKey{Bucket: bucket, Fingerprint: flow.Fingerprint})
+	}
 	if !state.MayHavePartialTraces(state.Settings.GetBucket(flow.FirstSeen)) {
-		return flow.FirstSeen
+		// An expired record counts as announced.
+		if header := getHeader(flow.FirstSeen); header == nil || header.IsAnnounced() {
+			return flow.FirstSeen
+		}
 	}
 	var stored Flow
 	prefix := newKey(flowTable).addID(flow.Fingerprint)
@@ -93,15 +103,24 @@ func (s *Snapshot) findFirstWhole(flow *Flow, state *metadata.State) model.Time 
 	if stored.FirstWhole != 0 {
 		return stored.FirstWhole
 	}
+	var buckets []model.Time
 	for _, run := range stored.Runs {
 		for bucket := run.From; bucket < run.To; bucket = bucket.Add(state.Settings.Bucket) {
-			if state.MayAllBePartial(state.Settings.GetBucket(bucket)) {
-				continue // A lasting limit of format version 4 has marked every retained bucket.
+			// A lasting limit of format version 4 has marked every retained bucket.
+			if !state.MayAllBePartial(state.Settings.GetBucket(bucket)) {
+				buckets = append(buckets, bucket)
 			}
-			header := s.GetHeader(RecordKey{Bucket: bucket, Fingerprint: flow.Fingerprint})
-			if header != nil && header.IsAnnounced() && !header.Mark.IsPartial(state, header.Representative.Start) {
-				return bucket
-			}
+		}
+	}
+	isVersion3 := func(header *Header) bool { return header != nil && header.StoredAt < state.Version4From }
+	for len(buckets) > 0 {
+		header := getHeader(buckets[0])
+		if header != nil && header.IsAnnounced() && !header.Mark.IsPartial(state, header.Representative.Start) {
+			return buckets[0]
+		}
+		if buckets = buckets[1:]; isVersion3(header) && !header.IsAnnounced() {
+			// Format version 3 stores no external parent, so its other records are fragments too.
+			buckets = buckets[sort.Search(len(buckets), func(index int) bool { return !isVersion3(getHeader(buckets[index])) }):]
 		}
 	}
 	return NoWholeRecord
