@@ -137,6 +137,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [late-copies.md](late-copies.md) | Under load, missing copies of logs were restored at 4 MiB/s |
 | [loose-checks.md](loose-checks.md) | Exemptions in the verifier and the simulation could hide a loss |
 | [replaced-tests.md](replaced-tests.md) | Whether each replaced test is as strict as its predecessor |
+| [upgrade-and-new.md](upgrade-and-new.md) | An upgrade hid new flows, and left torn traces unmarked (partly open) |
+| [listed-after-expiry.md](listed-after-expiry.md) | A bucket was listed and then removed after the retention had grown |
 | [copies-fill-disk.md](copies-fill-disk.md) | Restored copies filled the disks and blocked storing |
 | [restore-before-version-5.md](restore-before-version-5.md) | A restored backup of an earlier release expired at once |
 | [placement-faults.md](placement-faults.md) | Placement let one machine or zone stop the cluster, and a drain stalled |

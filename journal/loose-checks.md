@@ -42,7 +42,7 @@ They ran twice, before and after the eviction of faulty nodes was added.
 | 29, 209 | A node lost its lease after a slow disk had recovered. | Known, and absent from the second run |
 | 370 | Link work for about 7,000 members held a bucket for about 230 s, and for 117 s with `maxSkippedLinks` of 20. | Fixed in [link-round-trips.md](link-round-trips.md). The product's limit is 1,000,000. |
 | 379 | After a full disk, a node exited with "registry value is truncated or malformed". | It had [discarded a replica](full-replica.md), as designed. The error now says so, and the check accepts it. |
-| 407 | A bucket was listed and then removed, about 35 s after the retention had grown. | From reading: a shard applies a committed horizon only once it has sealed the bucket. `checkExpiry` now first requires every shard to reach the horizon. Unconfirmed, because every added print statement made the seed pass. |
+| 407 | A bucket was listed and then removed, about 35 s after the retention had grown. | Fixed in [listed-after-expiry.md](listed-after-expiry.md). |
 
 ### Seeds 41001236 and 41007200
 

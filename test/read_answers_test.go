@@ -116,6 +116,26 @@ func TestReadsDoNotTakeExpiredBucketsForEmptyOnes(t *testing.T) {
 	})
 }
 
+func TestBucketThatIsListedAfterTheRetentionHasGrownStays(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		// getOldestBucket sets the retention, and lists the buckets after delay.
+		getOldestBucket := func(retention, delay time.Duration) time.Time {
+			_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{Retention: new(api.Duration(retention))})
+			require.NoError(t, err)
+			time.Sleep(delay)
+			buckets, err := c.Client.ListBuckets(t.Context())
+			require.NoError(t, err)
+			return buckets[0].Start
+		}
+		// Each retention advances the horizon in another phase of the shards' expiry interval, and grows just after that.
+		const bucket = 5 * time.Second
+		for _, retention := range []time.Duration{20 * time.Second, 22 * time.Second, 24 * time.Second} {
+			getOldestBucket(retention, time.Until(time.Now().Truncate(bucket))+retention+bucket+1500*time.Millisecond)
+			require.Equal(t, getOldestBucket(time.Hour, 0), getOldestBucket(time.Hour, 15*time.Second))
+		}
+	})
+}
+
 func TestExpiredTraceIsNotExplainedAsPending(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -317,10 +337,16 @@ func TestStatusReachesASlowLeader(t *testing.T) {
 			c.Machines[0].SetLink(simhost.Link{Delay: time.Duration(step) * 200 * time.Millisecond})
 			time.Sleep(time.Second)
 		}
-		for range 5 {
-			status, err := c.NewClient(1).GetStatus(t.Context())
+		client := c.NewClient(1)
+		for start := time.Now(); time.Since(start) < 25*time.Second; time.Sleep(300 * time.Millisecond) {
+			status, err := client.GetStatus(t.Context())
 			require.NoError(t, err)
 			require.NotEmpty(t, status.Leader, status.Summary)
+			require.NotEqual(t, api.HealthUnavailable, status.Health, status.Summary)
+			_, err = client.ListBuckets(t.Context())
+			require.NoError(t, err)
+			_, err = client.GetConfig(t.Context())
+			require.NoError(t, err)
 		}
 	})
 }

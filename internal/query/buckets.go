@@ -20,7 +20,8 @@ const maxUnreservedCount = 4096
 
 // storeSummary combines the summaries of all shards.
 type storeSummary struct {
-	// completeCursor is the lowest of the shards' values, and expiredBefore the highest.
+	// completeCursor is the lowest of the shards' values, and expiredBefore the highest. It is at least the expiry
+	// horizon, which the shards apply up to 10 s later, even if the retention has grown meanwhile.
 	completeCursor, expiredBefore model.Time
 	// finishedTo is the lowest Progress.Cursor, which pending links do not hold.
 	finishedTo model.Time
@@ -53,7 +54,7 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 	var mutex sync.Mutex
 	summary := &storeSummary{
 		completeCursor: maxTime, finishedTo: maxTime, sealedTo: maxTime,
-		buckets: map[model.Time]registry.BucketSummary{},
+		expiredBefore: r.state.GetExpiryHorizon(), buckets: map[model.Time]registry.BucketSummary{},
 	}
 	return summary, r.runOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
 		part, err := r.Registry.GetSummary(ctx, shard, starts)
