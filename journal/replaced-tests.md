@@ -29,7 +29,7 @@ A developer who wrote none of these changes compared each test with its predeces
 | `TestRetentionKeepsSharedTraces`, `TestIdentityChangesAreSpacedAndPruned` | As strict. Only their setup changed. |
 | `appendOnFollowerOnly` | As strict. It requires no answer before the crash, after which none reaches a client. |
 | `TestFieldsOfVersion5AreCommittedWithTheRaise` | As strict. Both assertions are in `TestStoredSnapshotOfVersion4OmitsGapsAndTheNextDeltaHasThem`. |
-| `TestReleasesWriteEqualRegistryRows` | Looser, and not mended: a block of traces that only one build has passes. The old check was wrong, since blocks are written before their entry is applied. Only the reads of `TestRollingUpgradeFromPreviousRelease` would find a missing block. |
+| `TestReleasesWriteEqualRegistryRows` | Looser: a block of traces that only one build had passed. The older check was wrong, since blocks are written before their entry is applied. Mended: all replicas must reach the same blocks, now also in attached rows, with equal checksums. Only a change of the term exempts a block that one replica has. |
 | `TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork` | Stricter: the return is fixed to one step, where it had ten. |
 
 Others checked the replacements that came after that review, and those of the review's own author.
@@ -37,9 +37,44 @@ Others checked the replacements that came after that review, and those of the re
 | Test | Verdict |
 |---|---|
 | The simulation's `isCausedByFault`, and the verifier's late counts | Stricter |
-| The simulation's `appendRecords` | Looser: a listing gets up to 1.5 ms more for each member. Seeds 41001236 and 41007200 pass only with that. |
-| The simulation's `checkHorizonApplied` | Looser: a bucket may expire during the new wait. Why seed 407 needed it is not confirmed. |
-| `TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork` | A second reader calls it looser, because it follows the shorter probation of the product. |
+| The simulation's `appendRecords` | Looser: a listing got up to 1.5 ms more for each member. Mended for the product's page sizes, where over 15 s fails the seed. With small pages the system misses that limit, which no promise states. `TestBucketOfAHubIsListedAndExpires` applies it as an expected failure (17.2 s), and other such seeds keep the allowance. It is `intermittent`, because unrelated changes alter the schedule: seed 41007200 no longer shows it. |
+| The simulation's `checkHorizonApplied` | Looser: a bucket could expire during the wait, which hid a [bug](listed-after-expiry.md). Mended: the records are listed before the wait, and checked after it. |
+| `TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork` | Looser: it followed the probation from 30 s to 5 s. No promise states 30 s, which bounded how often a slow disk gets work. Mended: `TestDiskThatIsSlowOnlyUnderLoadHasWorkForOneStepIn30` requires that bound over 10 minutes, and a disk that stays slow must be down in each of 20 steps. |
 | `TestOnlyAnOTLPResponseAcknowledges` | It follows a change of the product, which now accepts an empty HTML response, and has two more cases that must be refused. |
 | `TestStoredTraceIsChargedToTheServiceThatMadeItNew` | It follows a change of the product, and checks both measures. |
 | `TestTotalsNeverDecrease` | As strict. Only its setup changed. |
+
+## The changes from bd27b86 to be980c3, and three earlier commits
+
+A developer who wrote none of them read every changed or deleted line of a test. Changes of signatures and added cases are not listed.
+That developer also wrote the mends below, and those of `TestReleasesWriteEqualRegistryRows`, `appendRecords`, `checkHorizonApplied` and the slow disk.
+
+| Test | Verdict |
+|---|---|
+| `TestReplicaThatNeedsARowAfterItsEarlyDeletionIsRebuilt` | Looser: without the exit, nothing showed that the replica was discarded. Mended: it requires exactly one discard. |
+| `TestNodeThatWasFullDoesNotExit` | Stricter in its assertion, but its seed no longer reaches a discard. The test above covers that. |
+| `registerCheckpoint` of assembly | Looser: after one discard, every later checkpoint could be missing. Mended: only until the next one is registered, as before. |
+| `checkReport` of assembly | Looser only after both copies of a checkpoint are lost, for one window. CORE-12 allows an overcount after faults, so it is as strict as the promise. |
+| `TestStatusReachesASlowLeader`, for `leader_latency_fails_reads` | Looser: five reads of `status`. Mended: `status`, `buckets` and `config` for 25 s, without a failure. The script allowed three. |
+| The other eight deleted scripts | Each bug has Go tests, and all nine scripts passed on b7fd124. The tests for `agent_drops_backlog_below_fixed_limit`, `limit_tears_other_service_unmarked` and `silent_node_tears_sdk_traces` model the client, so they would miss a change of the real Collector or SDK. That for `limited_flood_saturates_filters` covers only the filters. |
+| The verifier's `external_parent` | As strict. A missing flag still fails, and an extra one passes only if a trace of that flow and bucket has one. The verifier does not require a repeat's flag; `TestRecordHasAnExternalParentIfAnyOfItsTracesHas` does. |
+| The model of `history_test.go` | Stricter by one field. It still expects one exact representative. |
+| `TestOwnerWaitsForADownHolderAndGivesUpOnlyALostCheckpoint`, `TestLostCheckpointIsNamedAndThenRecordedAsALoss` | As strict, and now for format versions 4 and 5. |
+| `TestLargeTraceDelaysNoLaterBucket` | Stricter: four buckets, also after a restart. The old assertion also required the blocked bucket to be sealed, which was wrong. |
+| `TestLinksBehindThoseOfAHubAreFoundOnALaterPage` | As strict. Links of one millisecond are now indexed, which `TestIndexedLinksAreListedOnceAndInOrder` covers. |
+| `salvage_test.go` | As strict. It deletes the parity so that the damage still reaches the salvage. |
+| `harness.WaitUntilSealed` | As strict. It waits for the earlier buckets, which sealing in order had implied. |
+| The simulation's `isCausedByFault`, `injectBitFlips` and `rowFileChecker` | Stricter: neither a discard nor damaged parity excuses an exit, and a repair needs damage. |
+| The memory alert of `alerts_test.yaml` | As strict: the same values against the new metric. |
+| `TestLinkMeansOnlyANearerWindowThatOpensAfterTheWait`, `TestFoundersRestoredTogetherResendTheirSpans` | As strict. Their steps moved to functions. |
+| 9b99c3f: `go test ./...` runs before the parallel stages | As strict: no assertion, limit or test changed. The tests no longer meet the other stages' disk load, under which a refusal is correct. |
+| 9b99c3f, ffcaa03, bd27b86: three expected failures became `intermittent` | Looser then, because CI accepted both results. The three bugs are now fixed, with ordinary tests. |
+| ffcaa03: `appendOnFollowerOnly` | As strict. It logs a result that it ignored. |
+| `many_links_stop_sealing` with `services unlimit` | As strict for sealing: the traces, deadline and assertions are the same, and no trace is rejected. It passed on b7fd124. |
+
+These expected failures became ordinary tests:
+
+| Verdict | Tests |
+|---|---|
+| The same workload and condition | `TestBatchesThatRestartsAbandonDoNotBlockStoring`, `TestCopiesAreRestoredPromptlyWhileCommitsAreLate`, `TestExternalParentBehindAFragmentIsAnnounced`, `TestGroupsWithSecondWindowsAreSealedOnASlowNetwork`, `TestLostNodesResendSpansOlderThanTheirLogs`, `TestReplayInALargeClusterUsesRelays`, `TestServiceNamesThatLastAFewRequestsAreChargedToTheirPattern` |
+| Further cases or assertions | `TestEmptiedFoundersThatAreCutOffRejoinTheRunningCluster`, `TestFloodThatFillsTheLogsSlowlyIsLimitedInANewCluster`, `TestGroupServesReadsOnFullFileSystems`, `TestGroupSurvivesADifferentDamagedKeyOnEachReplica`, `TestLostNodesThatRestartHaveTheirSpansMarked`, `TestOneTraceOfManyServicesIsLimitedBeforeItFillsTheMemory`, `TestTraceThatTimesOutMakesNoNewLeaderRepeatLaterOnes` |

@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -27,6 +28,9 @@ type rowComparison struct {
 	traceCount int
 	// comparedTables has the first byte of each key that both builds had.
 	comparedTables map[byte]bool
+	// comparedTerms has each shard's term when checkEqualBlocks last passed, and orphanedBlocks the keys that it exempted.
+	comparedTerms  [comparedShardCount]uint64
+	orphanedBlocks [comparedShardCount][]string
 }
 
 // Until the format version rises, every release must apply a command to the same rows. A snapshot, a rollback or a
@@ -54,6 +58,7 @@ func compareRegistryRows(t *testing.T, release harness.Release) {
 	c.WaitUntilSealed(c.Nodes[1].SendSpans(harness.Span{Trace: harness.NewTraceID(0), Name: "first"}))
 	c.replaceBinary(c.Nodes[1], harness.GetBinary(t))
 	c.waitForLeadersOfBothBuilds()
+	c.requireEqualRows()
 
 	// The sources of this hub exceed the limit of their groups, and are indirect members of one.
 	hub := []harness.Span{{Trace: harness.NewTraceID(-1), Name: "hub"}}
@@ -62,7 +67,7 @@ func compareRegistryRows(t *testing.T, release harness.Release) {
 	}
 	c.Nodes[0].SendSpans(hub...)
 	c.compareUnderLoad(4)
-	for _, table := range "abghlmpsuw" {
+	for _, table := range "abghlmpstuw" {
 		require.Contains(t, c.comparedTables, byte(table), "table %c was never compared", table)
 	}
 
@@ -154,7 +159,9 @@ func (c *rowComparison) requireEqualRows() {
 		index uint64
 	}
 	ownRows, releasedRows := map[position]map[string]string{}, map[position]map[string]string{}
-	harness.WaitUntil(c.t, func(context.Context) error {
+	hasEqualBlocks := map[model.Shard]bool{}
+	harness.WaitUntil(c.t, func(context.Context) (err error) {
+		replicas := map[model.Shard][]harness.ReplicaRows{}
 		for _, node := range c.Nodes {
 			destination := releasedRows
 			if node == c.Nodes[1] {
@@ -162,6 +169,13 @@ func (c *rowComparison) requireEqualRows() {
 			}
 			for shard, replica := range node.ReadReplicaRows() {
 				destination[position{shard, replica.AppliedIndex}] = replica.Rows
+				replicas[shard] = append(replicas[shard], replica)
+			}
+		}
+		for shard := range model.Shard(comparedShardCount) {
+			if !hasEqualBlocks[shard] {
+				blockError := c.checkEqualBlocks(shard, replicas[shard])
+				hasEqualBlocks[shard], err = blockError == nil, errors.Join(err, blockError)
 			}
 		}
 		isCompared := map[model.Shard]bool{}
@@ -182,11 +196,40 @@ func (c *rowComparison) requireEqualRows() {
 		if len(isCompared) < comparedShardCount {
 			return fmt.Errorf("only the shards %v were read at an equal index", isCompared)
 		}
-		return nil
+		return err
 	})
 }
 
+// checkEqualBlocks fails until all replicas of shard have the same blocks of traces. Only a change of the term exempts
+// the blocks of a single replica, because a deposed leader keeps those of its replaced entries.
+func (c *rowComparison) checkEqualBlocks(shard model.Shard, replicas []harness.ReplicaRows) error {
+	if len(replicas) != len(c.Nodes) {
+		return fmt.Errorf("shard %d has %d replicas, expected %d", shard, len(replicas), len(c.Nodes))
+	}
+	copyCounts, term := map[string]int{}, uint64(0)
+	for _, replica := range replicas {
+		term = max(term, replica.AppliedTerm)
+		for key := range replica.Rows {
+			if isBlockKey(key) {
+				copyCounts[key]++
+			}
+		}
+	}
+	var orphaned []string
+	for key, count := range copyCounts {
+		if count == 1 && (term != c.comparedTerms[shard] || slices.Contains(c.orphanedBlocks[shard], key)) {
+			orphaned = append(orphaned, key)
+		} else if count < len(replicas) {
+			return fmt.Errorf("block %q of shard %d is on %d of %d replicas", key, shard, count, len(replicas))
+		}
+	}
+	c.comparedTerms[shard], c.orphanedBlocks[shard] = term, orphaned
+	return nil
+}
+
+func isBlockKey(key string) bool { return key[0] == 't' }
+
 // listAppliedKeys omits the blocks of traces. A replica writes those when it appends their entry, before it applies it.
 func listAppliedKeys(rows map[string]string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(rows)), func(key string) bool { return key[0] == 't' })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(rows)), isBlockKey)
 }

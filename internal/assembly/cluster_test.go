@@ -51,6 +51,8 @@ type testCluster struct {
 	// oldestRead is the lowest epoch that ReadIndexes has returned since it was last zero.
 	oldestRead   model.Epoch
 	discardCount int
+	// checkpointTimeAfterDiscard is State.CheckpointTime after the last discard, or zero.
+	checkpointTimeAfterDiscard model.Time
 	// Spans that arrived before lateCountsExactFrom can count as late, because a checkpoint was lost.
 	lateCountsExactFrom model.Time
 	// downShards refuse reports. If losesReplies is true, every second reply is an error.
@@ -190,7 +192,7 @@ func (c *testCluster) registerCheckpoint() {
 			for attempt := 0; !slices.ContainsFunc(c.nodes[node].GetStatus().Checkpoints, isComplete); attempt++ {
 				if attempt == 20 {
 					// An owner that has replayed without a checkpoint lacks the oldest segments.
-					require.True(c.t, state.CheckpointTime == 0 || c.discardCount > 0)
+					require.Equal(c.t, c.checkpointTimeAfterDiscard, state.CheckpointTime)
 					return
 				}
 				c.update(func(*metadata.State) {})
@@ -214,6 +216,7 @@ func (c *testCluster) DiscardCheckpoints(_ context.Context, version metadata.Che
 				state.CheckpointTime = 0
 			}
 			c.discardCount++
+			c.checkpointTimeAfterDiscard = state.CheckpointTime
 			c.lateCountsExactFrom = state.Cursor.Add(state.Settings.Window)
 		}
 	})

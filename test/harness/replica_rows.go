@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
@@ -17,8 +18,9 @@ import (
 
 // ReplicaRows is the content of one replica of a registry shard.
 type ReplicaRows struct {
-	AppliedIndex uint64
-	// Rows maps the keys of the state machine to their values. From format version 4 on, it omits attached rows.
+	AppliedTerm, AppliedIndex uint64
+	// Rows maps the keys of the state machine to their values. From format version 4 on, an attached row has its size
+	// and checksum instead.
 	Rows map[string]string
 }
 
@@ -63,6 +65,8 @@ func readRaftStore(directory string) (map[model.Shard]ReplicaRows, error) {
 	}
 	defer store.Close()
 	records, err := readPrefix(store, []byte{'r'})
+	locations, locationsError := readPrefix(store, []byte{'v'})
+	err = errors.Join(err, locationsError)
 	replicas := map[model.Shard]ReplicaRows{}
 	for groupKey, value := range records {
 		group := binary.BigEndian.Uint32([]byte(groupKey))
@@ -71,10 +75,15 @@ func readRaftStore(directory string) (map[model.Shard]ReplicaRows, error) {
 		prefix := binary.BigEndian.AppendUint32([]byte("s"+groupKey), record.Generation)
 		applied, appliedError := readPrefix(store, append(bytes.Clone(prefix), 'a'))
 		rows, rowsError := readPrefix(store, append(prefix, 'm'))
+		for key, location := range locations {
+			if rowKey, isInGroup := strings.CutPrefix(key, groupKey); isInGroup && rows != nil {
+				rows[rowKey] = location[16:]
+			}
+		}
 		if err = errors.Join(err, decodeError, appliedError, rowsError); group > 0 && len(applied) > 0 {
-			var position struct{ Index uint64 }
+			var position struct{ Term, Index uint64 }
 			err = errors.Join(err, cbor.Unmarshal([]byte(applied[""]), &position))
-			replicas[model.Shard(group-1)] = ReplicaRows{AppliedIndex: position.Index, Rows: rows}
+			replicas[model.Shard(group-1)] = ReplicaRows{AppliedTerm: position.Term, AppliedIndex: position.Index, Rows: rows}
 		}
 	}
 	return replicas, err

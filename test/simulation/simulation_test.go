@@ -49,6 +49,14 @@ type runResult struct {
 
 func (r runResult) getHistoryHash() string { return fmt.Sprintf("%.8x", sha256.Sum256(r.history)) }
 
+// checkListingDuration fails if listing the flows of a bucket took longer than the simulator's apiTimeout.
+func (r runResult) checkListingDuration() error {
+	if line := regexp.MustCompile(`msg="a listing exceeded apiTimeout".*`).Find(r.history); line != nil {
+		return fmt.Errorf("seed %d: %s", r.seed, line)
+	}
+	return nil
+}
+
 func runSeed(ctx context.Context, program simulator, seed int) runResult {
 	ctx, cancel := context.WithTimeout(ctx, runTimeout*time.Duration(1+program.nodeCount/50))
 	defer cancel()
@@ -64,6 +72,10 @@ func runSeed(ctx context.Context, program simulator, seed int) runResult {
 	result := runResult{seed: seed, history: history}
 	if err != nil {
 		result.failure = fmt.Sprintf("%s%v", &stderr, err)
+	} else if hasSmallLimits := seed%2 == 0; !hasSmallLimits {
+		if err := result.checkListingDuration(); err != nil {
+			result.failure = err.Error()
+		}
 	}
 	if state := command.ProcessState; state != nil {
 		result.cpuTime = state.UserTime() + state.SystemTime()
@@ -170,9 +182,13 @@ func TestSeedReplaysItsRun(t *testing.T) {
 func TestBucketOfAHubIsListedAndExpires(t *testing.T) {
 	t.Parallel()
 	program := buildSimulator(t)
+	var failure error
 	for _, seed := range []int{41001236, 41007200} {
-		assert.Empty(t, runSeed(t.Context(), program, seed).failure, "seed %d", seed)
+		result := runSeed(t.Context(), program, seed)
+		require.Empty(t, result.failure, "seed %d", seed)
+		failure = errors.Join(failure, result.checkListingDuration())
 	}
+	knownissues.ExpectFailure(t, failure)
 }
 
 // In the seed, two replicas of one node have deleted expired rows ahead of their logs.

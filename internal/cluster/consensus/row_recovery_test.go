@@ -222,6 +222,7 @@ func TestReplicaThatNeedsARowAfterItsEarlyDeletionIsRebuilt(t *testing.T) {
 		f.requireStoredRowCount(2, 0)
 		f.setExhausted(2, false)
 		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 1, f.Nodes[2].DiscardCount.Load())
 		require.False(t, f.Nodes[2].IsExiting())
 		f.requireReplicatedState(0)
 	})

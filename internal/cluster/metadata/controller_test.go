@@ -54,9 +54,28 @@ func TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork(t *testing.T) {
 	require.True(t, isMarkedDown(1, map[model.NodeID]time.Duration{"node0": fast, "node1": slow, "node2": fast}))
 	require.False(t, isMarkedDown(5, map[model.NodeID]time.Duration{"node0": fast, "node1": slow}))
 	require.True(t, isMarkedDown(1, map[model.NodeID]time.Duration{"node0": fast, "node1": slow, "node2": fast}))
+	for range 20 {
+		require.True(t, isMarkedDown(1, map[model.NodeID]time.Duration{"node0": fast, "node1": slow, "node2": fast}))
+	}
 	require.True(t, isMarkedDown(4, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
 	require.False(t, isMarkedDown(1, map[model.NodeID]time.Duration{"node0": fast, "node1": fast, "node2": fast}))
 	require.False(t, isMarkedDown(5, map[model.NodeID]time.Duration{"node0": slow, "node1": slow, "node2": fast}))
+}
+
+// An evicted node writes little, so its slow disk reports a low latency until the node has work again.
+func TestDiskThatIsSlowOnlyUnderLoadHasWorkForOneStepIn30(t *testing.T) {
+	t.Parallel()
+	const stepCount = 600
+	loop, liveStepCount := startControlLoop(t, newTestState(t, 3)), 0
+	loop.editHeartbeats(func(request *heartbeatRequest) {
+		if !loop.state.Members["node1"].IsDown {
+			request.Status.WriteLatency = time.Second
+			liveStepCount++
+		}
+	}, "node1")
+	loop.runSteps(stepCount)
+	require.Greater(t, liveStepCount, 1)
+	require.LessOrEqual(t, liveStepCount, stepCount/30)
 }
 
 func TestCursorsDoNotDecreaseUnderNewLeader(t *testing.T) {

@@ -40,12 +40,13 @@ func (c *cluster) stopExpiryAfterLoad() {
 
 // checkExpiry requires that the indexes agree with the retained buckets, and then that everything expires.
 func (c *cluster) checkExpiry() {
-	waitUntil(progressTimeout, c.checkHorizonApplied)
 	var records []*api.Record
 	waitUntil(progressTimeout, func() (err error) {
 		records, err = c.listRecords()
 		return err
 	})
+	// The retention is an hour, so no listed record may be missing once every pending expiry is applied.
+	waitUntil(progressTimeout, c.checkHorizonApplied)
 	buckets := map[model.Fingerprint][]time.Time{}
 	for _, record := range records {
 		buckets[record.Fingerprint] = append(buckets[record.Fingerprint], record.Bucket)
@@ -107,8 +108,12 @@ func (c *cluster) checkPackFilesDeleted() error {
 func (c *cluster) listRecords() (records []*api.Record, err error) {
 	buckets, err := c.drawClient().ListBuckets(context.Background())
 	for _, bucket := range slices.DeleteFunc(buckets, func(bucket api.Bucket) bool { return bucket.TraceCount == 0 }) {
+		startTime := time.Now()
 		if records, err = c.appendRecords(records, bucket.Start); err != nil {
 			return nil, err
+		}
+		if duration := time.Since(startTime); duration > apiTimeout {
+			c.logger.Info("a listing exceeded apiTimeout", "duration", duration) // See runResult.checkListingDuration.
 		}
 	}
 	return records, err

@@ -42,11 +42,20 @@ type Cluster struct {
 type Node struct {
 	consensus.Peer
 	Machine *simhost.Machine
+	// DiscardCount counts the replicas that the node has logged as discarded.
+	DiscardCount atomic.Int32
 	// HasUnreadableRows makes opening a file of attached rows for reading fail with EIO.
 	HasUnreadableRows atomic.Bool
 	cluster           *Cluster
 	startCount        uint64
 	instance          atomic.Pointer[Instance]
+}
+
+func (n *Node) countDiscard(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.MessageKey && strings.HasPrefix(attribute.Value.String(), "discarding a Raft replica") {
+		n.DiscardCount.Add(1)
+	}
+	return attribute
 }
 
 // rowFaultDisk implements Node.HasUnreadableRows.
@@ -108,7 +117,8 @@ func (n *Node) Start() {
 	}
 	t, environment := n.cluster.t, n.Machine.Start()
 	n.startCount++
-	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.Node)
+	options := &slog.HandlerOptions{ReplaceAttr: n.countDiscard}
+	logger := slog.New(slog.NewTextHandler(t.Output(), options)).With("node", n.Node)
 	lifetime, cancel := context.WithCancel(context.Background())
 	environment.Disk = host.NewSpaceWaitingDisk(lifetime, rowFaultDisk{environment.Disk, n}, logger)
 	instance := &Instance{Config: consensus.Config{
