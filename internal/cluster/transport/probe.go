@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"net"
 	"time"
 
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// A probe dials if necessary, pings, and transfers data in each direction, all within probeTimeout.
-	probeTimeout = 2 * time.Second
+	// A probe dials if necessary, pings, and transfers data in each direction, all within probeTimeout plus the round
+	// trips of TCP's slow start, whose window doubles from initialCongestionWindow bytes.
+	probeTimeout            = 2 * time.Second
+	initialCongestionWindow = 10 * 1460
 	// maxRoundTripTime limits the ping. A slower peer also times out as the follower of a stream.
 	maxRoundTripTime = 500 * time.Millisecond
 )
@@ -49,19 +52,33 @@ func (t *Transport) ProbePeer(ctx context.Context, peer Peer, limits ProbeLimits
 }
 
 func (t *Transport) exchangeProbe(ctx context.Context, peer Peer, limits ProbeLimits) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	deadline := time.Now().Add(probeTimeout)
+	roundTripTime, err := t.measureRoundTripTime(ctx, peer, limits.BestRoundTripTime)
+	if err != nil {
+		return fmt.Errorf("ping: %w", err)
+	}
+	doublingCount := bits.Len(uint(limits.TransferSize / (2 * initialCongestionWindow)))
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(2*time.Duration(doublingCount)*roundTripTime))
 	defer cancel()
 	transfer := &probeMessage{Attachment{Parts: [][]byte{make([]byte, limits.TransferSize)}}}
 	if _, err := probeMethod.Call(ctx, t, peer, transfer); err != nil {
 		return fmt.Errorf("transfer of %d bytes: %w", limits.TransferSize, err)
 	}
-	for {
+	return nil
+}
+
+// measureRoundTripTime returns the duration of the first ping that takes at most limit. A limit of zero accepts any.
+func (t *Transport) measureRoundTripTime(ctx context.Context, peer Peer, limit time.Duration) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	// The first call may have to dial.
+	_, err := probeMethod.Call(ctx, t, peer, &probeMessage{})
+	for err == nil {
 		start := time.Now()
-		if _, err := probeMethod.CallWithTimeout(ctx, maxRoundTripTime, t, peer, &probeMessage{}); err != nil {
-			return fmt.Errorf("ping: %w", err)
-		}
-		if limits.BestRoundTripTime == 0 || time.Since(start) <= limits.BestRoundTripTime {
-			return nil
+		_, err = probeMethod.CallWithTimeout(ctx, maxRoundTripTime, t, peer, &probeMessage{})
+		if elapsed := time.Since(start); limit == 0 || elapsed <= limit {
+			return elapsed, err
 		}
 	}
+	return 0, err
 }
