@@ -15,6 +15,7 @@ they expire, so a replica that restarts or installs a snapshot finishes the work
 The new test failed in 8 of 20 runs, through an older bug. When a snapshot replaced entries whose rows were deleted, Raft took a late
 acknowledgement of earlier entries for its end, and sent the log beside it. The follower stored the same rows twice. A leader now ignores
 such acknowledgements during the transfer. That left 34 failures in 120 runs, so a snapshot also waits for the entries queued before it.
+A later report of the same failure came from a checkout without these two changes. It failed in 5 of 20 runs without them, and in none of 492 with them.
 
 Continuing the abandoned pack was not built: the order of a batch's traces depends on the order of their fetches.
 

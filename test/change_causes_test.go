@@ -104,3 +104,25 @@ func TestFlowWithAnExternalParentIsAChangeAfterAFragment(t *testing.T) {
 		require.Equal(t, 1, readChangesSince(t, c, bucket).NewCount)
 	})
 }
+
+func TestFragmentIsPossiblyPartialOnlyIfItIsMarked(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		storeOrphan := func(traceNumber int, kind ptrace.SpanKind) api.Bucket {
+			traces := harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(traceNumber), Parent: 9})
+			getSpanAt(traces, 0).SetKind(kind)
+			return storeTraces(t, c, traces)
+		}
+		unmarked := storeOrphan(1, ptrace.SpanKindClient)
+		cutOffNode(c, 2)
+		time.Sleep(5 * time.Second)
+		marked := storeOrphan(2, ptrace.SpanKindClient)
+		c.World.Heal()
+		time.Sleep(time.Minute)
+		storeOrphan(3, ptrace.SpanKindServer)
+		for expectedCount, bucket := range []api.Bucket{unmarked, marked} {
+			changes := readChangesSince(t, c, bucket, "to", api.FormatTime(bucket.End))
+			require.Equal(t, expectedCount, changes.PossiblyPartialCount)
+			require.Zero(t, changes.NewCount)
+		}
+	})
+}

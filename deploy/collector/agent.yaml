@@ -31,7 +31,7 @@ processors:
     trace_statements:
       - context: resource
         statements:
-          - &attributes 'replace_all_patterns(attributes, "value", "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &attributes 'replace_all_patterns(attributes, "value", "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
       # The pattern is slow, so the conditions first look for 13 digits or separators.
       - context: span
         conditions: [&has_digits 'IsMatch(ToKeyValueString(attributes), "\\d[\\d +_%-]{12}")']
@@ -41,9 +41,9 @@ processors:
           - &name_has_digits 'IsMatch(name, "\\d[\\d +_%-]{12}")'
           - 'IsMatch(status.message, "\\d[\\d +_%-]{12}")'
         statements:
-          - &name 'replace_pattern(name, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &name 'replace_pattern(name, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
           - *name
-          - &message 'replace_pattern(status.message, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &message 'replace_pattern(status.message, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)\\d{6}(?:[ +_-]|%20)\\d{4,5}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
           - *message
       - context: spanevent
         conditions: [*has_digits, *name_has_digits]
@@ -56,7 +56,7 @@ processors:
     summary: silent
     # The negation of the conditions above.
     allowed_values: ['^(?:\D|\d[\d +_%-]{0,11}(?:[^\d +_%-]|$))*$']
-    blocked_values: ['(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\w.]|(?:^|\D|[a-zA-Z_.]\d+)\.|[g-zG-Z_][a-fA-F]*|\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\d)\d\d(?:\d{9,15}|(?:(?:[ +_-]|%20)\d{4}){2}(?:[ +_-]|%20)\d{1,7}|(?:[ +_-]|%20)\d{6}(?:[ +_-]|%20)\d{4,5})(\b|[a-fA-F]*[g-zG-Z_]|D\d{7})']
+    blocked_values: ['(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\w.]|(?:^|\D|[a-zA-Z_.]\d+)\.|[g-zG-Z_][a-fA-F]*|\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\d)\d\d(?:\d{9,15}|(?:(?:[ +_-]|%20)\d{4}){2}(?:[ +_-]|%20)\d{1,7}|(?:[ +_-]|%20)\d{6}(?:[ +_-]|%20)\d{4,5}|(?:(?:[ +_-]|%20)\d{3}){3})(\b|[a-fA-F]*[g-zG-Z_]|D\d{7})']
 
 exporters:
   otlp_grpc:

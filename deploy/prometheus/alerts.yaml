@@ -165,7 +165,7 @@ groups:
         expr: min by (job, common_name) (flowdedup_client_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
         labels: {severity: warning}
         annotations:
-          summary: A certificate that the client {{ $labels.common_name }} uses expires within 21 days.
+          summary: A certificate that the client {{ $labels.common_name }} uses has expired or expires within 21 days.
           runbook: docs/security.md#renew-certificates
       - alert: FlowdedupCredentialsInvalid
         expr: flowdedup_credentials_reload_failing == 1

@@ -164,12 +164,22 @@ func (r *reader) listFlowChanges(
 		}
 	}
 	isNew, err := r.findUnmarked(ctx, unknown, current)
-	for index := range isNew {
-		change := flowChange{r.getPresence(&unknown[index], current), partialFlow, unknown[index].Shape}
+	if err != nil {
+		return nil, err
+	}
+	remaining := unknown[:0]
+	for index, flow := range unknown {
 		if isNew[index] {
-			change.kind = newFlow
+			changes = append(changes, flowChange{r.getPresence(&flow, current), newFlow, flow.Shape})
+		} else {
+			remaining = append(remaining, flow)
 		}
-		changes = append(changes, change)
+	}
+	isPartial, err := r.findPossiblyPartial(ctx, remaining, current)
+	for index := range isPartial {
+		if flow := &remaining[index]; isPartial[index] {
+			changes = append(changes, flowChange{r.getPresence(flow, current), partialFlow, flow.Shape})
+		}
 	}
 	return changes, err
 }

@@ -144,6 +144,8 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 	isOverloaded := func(node *metadata.NodeStatus) bool { return node.IsOverloaded }
 	if cluster.Refusal != "" {
 		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)
+	} else if areAllDisksFull(cluster) {
+		addProblem(status, diskSpaceRemedy, "Every node refuses spans: none that is up has disk space.")
 	} else if nodes := listLiveNodes(cluster, isOverloaded); len(nodes) > 0 {
 		addProblem(status, "Balance the clients over the nodes, or add nodes with `flowdedup serve`.",
 			"Nodes %q are overloaded and delay or refuse some requests.", nodes)

@@ -14,6 +14,9 @@ import (
 
 func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 	fullNodes := []metadata.MemberStatus{{Status: metadata.NodeStatus{IsStoringPaused: true, DiskShortage: "0 B"}}}
+	addMember := func(member metadata.Member) metadata.ClusterStatus {
+		return metadata.ClusterStatus{Nodes: append([]metadata.MemberStatus{{Member: member}}, fullNodes...)}
+	}
 	for pattern, testCase := range map[string]struct {
 		cluster metadata.ClusterStatus
 		node    api.Node
@@ -32,7 +35,9 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		`^delayed .*wait because shard 3`:         {cluster: metadata.ClusterStatus{WaitingFor: []string{"shard 3"}}},
 		`^delayed .*refuses spans.*--retention`:   {cluster: metadata.ClusterStatus{Refusal: "full", IsStoreFull: true}},
 		`^delayed .*Storing waits.*--disk-budget`: {cluster: metadata.ClusterStatus{IsStoreFull: true, Nodes: fullNodes}},
-		`^degraded .*lack of disk space: 0 B`:     {cluster: metadata.ClusterStatus{Nodes: fullNodes}},
+		`^degraded .*lack of disk space: 0 B`:     {cluster: addMember(metadata.Member{})},
+		`^delayed .*Every node.*space: 0 B`:       {cluster: metadata.ClusterStatus{Nodes: fullNodes}},
+		`^delayed .*Every node.*disk space`:       {cluster: addMember(metadata.Member{IsDown: true})},
 		`^delayed .*stalled: assembly on node "n1" .* for 1m0s.*Check the log`: {
 			cluster: metadata.ClusterStatus{
 				SlowestStage: metadata.Stage{Name: "assembly", Node: "n1", StallDuration: time.Minute},

@@ -22,6 +22,20 @@ func addPausedStoring(status *api.Status, cluster *metadata.ClusterStatus) {
 	}
 }
 
+// areAllDisksFull reports whether some nodes are up, and each of them has a DiskShortage.
+func areAllDisksFull(cluster *metadata.ClusterStatus) bool {
+	hasShortage := false
+	for _, node := range cluster.Nodes {
+		if node.Member.IsDown {
+			continue
+		}
+		if hasShortage = node.Status.DiskShortage != ""; !hasShortage {
+			break
+		}
+	}
+	return hasShortage
+}
+
 func addDiskShortages(status *api.Status, cluster *metadata.ClusterStatus) {
 	listedCount := 0
 	for _, node := range cluster.Nodes {

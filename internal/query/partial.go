@@ -18,7 +18,18 @@ import (
 // findUnmarked reports for each of flows whether it has an unmarked record in buckets. It reads records only where a
 // refusal has affected every bucket that has the flow. It is safe for concurrent use.
 func (r *reader) findUnmarked(ctx context.Context, flows []registry.Flow, buckets model.TimeRange) ([]bool, error) {
-	hasUnmarked := make([]bool, len(flows))
+	return r.findByMark(ctx, flows, false, func(flow *registry.Flow) (bool, []registry.RecordKey) {
+		return r.classifyBuckets(flow, buckets)
+	})
+}
+
+// findByMark reports for each of flows whether classify finds a match, or returns the key of a record whose mark
+// equals isMarked.
+func (r *reader) findByMark(
+	ctx context.Context, flows []registry.Flow, isMarked bool,
+	classify func(*registry.Flow) (hasMatch bool, uncertain []registry.RecordKey),
+) ([]bool, error) {
+	hasMatch := make([]bool, len(flows))
 	var keys []registry.RecordKey
 	var indexes []int
 	readKeys := func() error {
@@ -26,8 +37,8 @@ func (r *reader) findUnmarked(ctx context.Context, flows []registry.Flow, bucket
 		records, err := r.Registry.GetRecords(ctx, keys, registry.HeaderOnly)
 		for position, record := range records {
 			// A record that has just expired is no longer evidence.
-			if record != nil && !r.isMarked(record) {
-				hasUnmarked[indexes[position]] = true
+			if record != nil && r.isMarked(record) == isMarked {
+				hasMatch[indexes[position]] = true
 			}
 		}
 		keys, indexes = keys[:0], indexes[:0]
@@ -35,8 +46,8 @@ func (r *reader) findUnmarked(ctx context.Context, flows []registry.Flow, bucket
 	}
 	for index := range flows {
 		var uncertain []registry.RecordKey
-		hasUnmarked[index], uncertain = r.classifyBuckets(&flows[index], buckets)
-		for position := 0; position < len(uncertain) && !hasUnmarked[index]; position++ {
+		hasMatch[index], uncertain = classify(&flows[index])
+		for position := 0; position < len(uncertain) && !hasMatch[index]; position++ {
 			if keys, indexes = append(keys, uncertain[position]), append(indexes, index); len(keys) == lookupBatchSize {
 				if err := readKeys(); err != nil {
 					return nil, err
@@ -45,9 +56,22 @@ func (r *reader) findUnmarked(ctx context.Context, flows []registry.Flow, bucket
 		}
 	}
 	if len(keys) == 0 {
-		return hasUnmarked, nil
+		return hasMatch, nil
 	}
-	return hasUnmarked, readKeys()
+	return hasMatch, readKeys()
+}
+
+// findPossiblyPartial takes flows for which findUnmarked is false in buckets. It reports false for those that have
+// only unmarked fragments there, and a whole record in another bucket.
+func (r *reader) findPossiblyPartial(
+	ctx context.Context, flows []registry.Flow, buckets model.TimeRange,
+) ([]bool, error) {
+	return r.findByMark(ctx, flows, true, func(flow *registry.Flow) (bool, []registry.RecordKey) {
+		if flow.FirstWhole == 0 || flow.FirstWhole == registry.NoWholeRecord {
+			return true, nil
+		}
+		return false, slices.Collect(r.listKeysNewestFirst(flow, buckets))
+	})
 }
 
 // classifyBuckets reports whether flow has a record in one of buckets that no refusal has affected. Otherwise it

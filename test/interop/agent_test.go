@@ -163,7 +163,7 @@ func TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse(t *testing.T) 
 	} {
 		for _, card := range []string{
 			"4111111111111111", "378282246310005", "4111+1111+1111+1111", "4111%201111%201111%201111", "4222 2222 2222 2",
-			"3056 9309 0259 04", "3782 8224 6310 005", "3782-822463-10005", "6011_0009_9013_9424",
+			"3056 9309 0259 04", "3782 8224 6310 005", "3782-822463-10005", "6011_0009_9013_9424", "4222 222 222 222",
 		} {
 			expected[strings.ReplaceAll(template, "#", card)] = strings.ReplaceAll(template, "#", "****")
 		}

@@ -11,6 +11,8 @@ const (
 	certificateUseTime = 10 * time.Minute
 	// useRefreshInterval keeps almost all requests from writing to the map.
 	useRefreshInterval = time.Minute
+	// A certificate that expires while in use is reported for expiredReportTime, since its client's requests are denied.
+	expiredReportTime = 7 * 24 * time.Hour
 )
 
 // clientExpiries has, for each common name, the earliest expiry among the certificates in use.
@@ -30,7 +32,9 @@ func (c *clientExpiries) recordUse(certificate *x509.Certificate) {
 
 func (c *clientExpiries) emitGauges(emit func(value float64, labelValues ...string)) {
 	for name, value := range c.uses.Range {
-		if use := value.(certificateUse); time.Since(use.usedAt) <= certificateUseTime {
+		use := value.(certificateUse)
+		age, expiresInUse := time.Since(use.usedAt), use.expiry.Sub(use.usedAt).Abs() <= certificateUseTime
+		if age <= certificateUseTime || expiresInUse && age <= expiredReportTime {
 			emit(float64(use.expiry.Unix()), name.(string))
 		}
 	}

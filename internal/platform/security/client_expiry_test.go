@@ -29,3 +29,31 @@ func TestClientExpiryIsThatOfTheOldestCertificateInUse(t *testing.T) {
 		require.Empty(t, useCertificates())
 	})
 }
+
+func TestCertificateThatExpiresInUseIsReportedUntilItIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tracker clientExpiries
+		recordUse := func(name string, expiry time.Time) {
+			tracker.recordUse(&x509.Certificate{Subject: pkix.Name{CommonName: name}, NotAfter: expiry})
+		}
+		listExpired := func() (names []string) {
+			tracker.emitGauges(func(value float64, labelValues ...string) {
+				if int64(value) < time.Now().Unix() {
+					names = append(names, labelValues...)
+				}
+			})
+			return names
+		}
+		expiry := time.Now().Add(time.Hour)
+		recordUse("stopped", expiry)
+		time.Sleep(59 * time.Minute)
+		recordUse("renewed", expiry)
+		recordUse("denied", expiry)
+		time.Sleep(72 * time.Hour)
+		require.ElementsMatch(t, []string{"renewed", "denied"}, listExpired())
+		recordUse("renewed", expiry.AddDate(1, 0, 0))
+		require.Equal(t, []string{"denied"}, listExpired())
+		time.Sleep(5 * 24 * time.Hour)
+		require.Empty(t, listExpired())
+	})
+}

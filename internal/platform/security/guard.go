@@ -63,7 +63,7 @@ func New(config Config) (*Guard, error) {
 	factory.AddGauge("certificate_expiry_timestamp_seconds", "Earliest expiry in the node's certificate chain.",
 		func() float64 { return float64(guard.current.Load().expiry.Unix()) })
 	factory.AddGaugeVector("client_certificate_expiry_timestamp_seconds",
-		"Earliest expiry among a client's certificates that were used in the last 10 minutes.",
+		"Earliest expiry among a client's certificates that were used in the last 10 minutes, or expired in use.",
 		[]string{"common_name"}, guard.clientExpiries.emitGauges)
 	return guard, nil
 }

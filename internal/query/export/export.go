@@ -212,7 +212,7 @@ func (w *worker) exportBatch(ctx context.Context) error {
 	if err := w.fillPending(ctx, &state); err != nil {
 		return err
 	}
-	if err := w.resolveStandbys(ctx); err != nil {
+	if err := w.resolveStandbys(ctx, state.ExpiredBefore); err != nil {
 		return err
 	}
 	if err := w.resolveExpired(ctx, state.ExpiredBefore); err != nil {

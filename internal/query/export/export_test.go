@@ -324,3 +324,15 @@ func TestTraceWithALargeResourceFitsInRequests(t *testing.T) {
 		f.requireResult(map[string]int{"large": spanCount}, metadata.ExportSkips{})
 	})
 }
+
+func TestWaitingStandbyPollsOnlyTheAwaitedShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "http", func([]string, int) reply { return reply{} })
+		f.storeSharedTrace("shared")
+		time.Sleep(standbyTimeout - time.Second)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		require.Positive(t, f.summaryCounts[1])
+		require.Zero(t, f.summaryCounts[0])
+	})
+}

@@ -56,6 +56,8 @@ type fixture struct {
 	isRemoteExpiryDelayed bool
 	// unreadableTrace exceeds the memory for reads.
 	unreadableTrace model.TraceKey
+	// summaryCounts counts the calls of GetSummary by shard.
+	summaryCounts [2]int
 }
 
 // reply is the backend's answer. The zero value accepts the request.
@@ -268,6 +270,7 @@ func (f *fixture) WaitUntil(ctx context.Context, isReady func(*registry.ShardSta
 func (f *fixture) GetSummary(_ context.Context, shard model.Shard, _ model.TimeRange) (*registry.ShardSummary, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.summaryCounts[shard]++
 	summary := &registry.ShardSummary{ShardState: f.state}
 	if shard == 1 {
 		summary.ShardState = registry.ShardState{ExportCursor: f.remoteCursor, ExpiredBefore: f.getExpiredBefore(shard)}

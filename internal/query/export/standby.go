@@ -34,8 +34,8 @@ type standby struct {
 func (s *standby) restartTimeout() { s.deadline = time.Now().Add(standbyTimeout) }
 
 // resolveStandbys removes the standbys whose traces are exported, and selects again for those whose awaited
-// membership has expired.
-func (w *worker) resolveStandbys(ctx context.Context) error {
+// membership has expired. ownExpiredBefore is the ExpiredBefore of the worker's shard.
+func (w *worker) resolveStandbys(ctx context.Context, ownExpiredBefore model.Time) error {
 	byShard := map[model.Shard][]*pendingTrace{}
 	isPending := map[uint64]bool{}
 	for _, trace := range w.pending {
@@ -54,10 +54,27 @@ func (w *worker) resolveStandbys(ctx context.Context) error {
 		}
 	}
 	// readProgress follows locateAwaited, which cannot distinguish an expired addition from an exported one.
-	states, expiredBefore, err := w.readProgress(ctx)
+	states, expiredBefore, err := w.readProgress(ctx, shards)
 	if err != nil {
 		return err
 	}
+	hasPassed := map[*pendingTrace]bool{}
+	for shard, traces := range byShard {
+		for _, trace := range traces {
+			if end := trace.standby.endSequence; end == 0 || states[shard].HasExportPassed(end-1) ||
+				shard == w.id && end <= w.nextSequence && !isPending[end-1] {
+				hasPassed[trace] = true
+			}
+		}
+	}
+	// Shards expire a bucket at different times. Once one has, a remaining membership in that bucket can appear
+	// preferred although it was never selected, so its cursor proves no delivery.
+	if len(hasPassed) > 0 {
+		if _, expiredBefore, err = w.readProgress(ctx, w.listShards()); err != nil {
+			return err
+		}
+	}
+	expiredBefore = max(expiredBefore, ownExpiredBefore)
 	isResolved := map[*pendingTrace]bool{}
 	var unassigned []registry.Addition
 	for _, shard := range shards {
@@ -66,8 +83,7 @@ func (w *worker) resolveStandbys(ctx context.Context) error {
 			case trace.Member.Record.Bucket < expiredBefore: // resolveExpired removes it.
 			case state.awaited.Record.Bucket < expiredBefore:
 				isResolved[trace], unassigned = true, append(unassigned, trace.Addition)
-			case state.endSequence == 0, states[shard].HasExportPassed(state.endSequence - 1),
-				shard == w.id && state.endSequence <= w.nextSequence && !isPending[state.endSequence-1]:
+			case hasPassed[trace]:
 				isResolved[trace] = true
 			case state.cursor != states[shard].ExportCursor:
 				state.cursor = states[shard].ExportCursor
@@ -84,16 +100,24 @@ func (w *worker) resolveStandbys(ctx context.Context) error {
 	return nil
 }
 
-// readProgress returns the state of each shard, and the highest ExpiredBefore. Shards expire a bucket at
-// different times. Once one has, a remaining membership in that bucket can appear preferred although it was never
-// selected, so its cursor proves no delivery.
-func (w *worker) readProgress(ctx context.Context) (states []registry.ShardState, expiredBefore model.Time, _ error) {
-	for shard := range w.workers {
-		summary, err := w.config.Client.GetSummary(ctx, model.Shard(shard), model.TimeRange{})
+func (s *Service) listShards() (shards []model.Shard) {
+	for _, w := range s.workers {
+		shards = append(shards, w.id)
+	}
+	return shards
+}
+
+// readProgress returns the state of each of shards, and their highest ExpiredBefore.
+func (w *worker) readProgress(
+	ctx context.Context, shards []model.Shard,
+) (states map[model.Shard]*registry.ShardState, expiredBefore model.Time, _ error) {
+	states = map[model.Shard]*registry.ShardState{}
+	for _, shard := range shards {
+		summary, err := w.config.Client.GetSummary(ctx, shard, model.TimeRange{})
 		if err != nil {
 			return nil, 0, err
 		}
-		states, expiredBefore = append(states, summary.ShardState), max(expiredBefore, summary.ExpiredBefore)
+		states[shard], expiredBefore = &summary.ShardState, max(expiredBefore, summary.ExpiredBefore)
 	}
 	return states, expiredBefore, nil
 }

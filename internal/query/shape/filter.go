@@ -3,6 +3,7 @@ package shape
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -38,12 +39,22 @@ func (f *Filter) MatchesShape(s *Shape) bool {
 	}
 	for _, tag := range f.Tags {
 		key, value, hasValue := strings.Cut(tag, "=")
-		matchesTag := func(tag otlp.Tag) bool { return tag.Key == key && (!hasValue || tag.Value == value) }
+		matchesTag := func(tag otlp.Tag) bool { return tag.Key == key && (!hasValue || matchesTagValue(tag.Value, value)) }
 		if !slices.ContainsFunc(s.Labels, func(label Label) bool { return slices.ContainsFunc(label.Tags, matchesTag) }) {
 			return false
 		}
 	}
 	return len(f.Words) == 0 || f.hasWords(s)
+}
+
+// matchesTagValue also accepts any notation of a double whose display text has an exponent. Other numbers are compared
+// as text, because a shape has no types, and the strings "1.1" and "1.10" differ.
+func matchesTagValue(text, expected string) bool {
+	if text == expected || !strings.Contains(text, "e+") && !strings.Contains(text, "e-") {
+		return text == expected
+	}
+	number, err := strconv.ParseFloat(expected, 64)
+	return err == nil && strconv.FormatFloat(number, 'g', -1, 64) == text
 }
 
 // RemoveMatched returns a filter with the conditions of f that s does not satisfy, for matching a trace in parts.

@@ -203,3 +203,14 @@ func TestSiblingLimitKeepsTheLongestOfEqualSubtrees(t *testing.T) {
 	require.Equal(t, len(spans), limited.SpanCount)
 	require.False(t, limited.IsTruncated())
 }
+
+func TestTagFilterMatchesADoubleWithoutItsExponent(t *testing.T) {
+	tags := []otlp.Tag{{Key: "large", Value: "1.2345675e+06"}, {Key: "small", Value: "-5e-05"}, {Key: "v", Value: "1.1"}}
+	for tag, isExpected := range map[string]bool{
+		"large=1234567.5": true, "large=1.2345675e+06": true, "small=-0.00005": true, "v=1.1": true,
+		"large=1234567": false, "large=": false, "v=1.10": false,
+	} {
+		filter := Filter{Tags: []string{tag}}
+		require.Equal(t, isExpected, filter.MatchesShape(&Shape{Labels: []Label{{Tags: tags}}}), tag)
+	}
+}
