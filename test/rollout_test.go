@@ -142,3 +142,24 @@ func TestRolloutProbeFailsWhileANodeIsCutOffOrEvicted(t *testing.T) {
 		require.Equal(t, http.StatusOK, getRolloutStatus(t, c, 2))
 	})
 }
+
+func TestRolloutProbeIgnoresAdditionsToGroupsThatNeedADownNode(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		c.AddNode("d")
+		time.Sleep(30 * time.Second)
+		require.NotZero(t, getSimulatedStatus(t, c, 0).Nodes[3].ReplicaCount)
+		c.StopNode(3)
+		// The first round blocks every group of the stopped node before its replacement is chosen.
+		for range 2 {
+			for index := range 3 {
+				c.StopNode(index)
+				c.RestartNode(index)
+				time.Sleep(2 * time.Second)
+			}
+			time.Sleep(45 * time.Second)
+		}
+		for index := range 3 {
+			require.Equal(t, http.StatusOK, getRolloutStatus(t, c, index))
+		}
+	})
+}

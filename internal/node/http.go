@@ -44,8 +44,8 @@ func (n *Node) buildRoutes() http.Handler {
 	routes.Handle("GET /", n.requireRight(credential.Read, n.queries))
 	routes.Handle("GET /metrics",
 		n.requireRight(credential.Metrics, promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{})))
-	routes.Handle("GET /healthz", newProbeHandler(func() error { return nil }))
-	routes.Handle("GET /readyz", newProbeHandler(n.CheckReadiness))
+	routes.Handle("GET /healthz", newProbeHandler(func(context.Context) error { return nil }))
+	routes.Handle("GET /readyz", newProbeHandler(func(context.Context) error { return n.CheckReadiness() }))
 	routes.Handle("GET /rolloutz", newProbeHandler(n.checkRollout))
 	if n.IsProfilingEnabled {
 		routes.Handle("GET /debug/pprof/", n.requireRight(credential.Admin, http.HandlerFunc(pprof.Index)))
@@ -115,7 +115,7 @@ func (n *Node) CheckReadiness() error {
 // checkRollout is the readiness for an orchestrator that both routes clients and stops the next node by it. It waits
 // for this node's copies once, and ignores a refusal of the whole cluster: that would fail it on every node, which
 // leaves the clients no endpoint and stops the rollout that repairs them.
-func (n *Node) checkRollout() error {
+func (n *Node) checkRollout(ctx context.Context) error {
 	running, err := n.getServingPipeline()
 	switch {
 	case err != nil:
@@ -129,7 +129,7 @@ func (n *Node) checkRollout() error {
 	case running.receiver.HasClosedPorts():
 		return errClosedPorts
 	case !n.hasRestoredCopies.Load():
-		if err := n.metadata.CheckOwnCopies(); err != nil {
+		if err := n.metadata.CheckOwnCopies(ctx); err != nil {
 			return err
 		}
 		n.hasRestoredCopies.Store(true)
@@ -137,9 +137,9 @@ func (n *Node) checkRollout() error {
 	return nil
 }
 
-func newProbeHandler(check func() error) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) {
-		if err := check(); err != nil {
+func newProbeHandler(check func(context.Context) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if err := check(request.Context()); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}

@@ -90,6 +90,8 @@ type pingResponse struct {
 	// ClusterReading is zero if the node has no cluster time.
 	ClusterReading time.Duration
 	WallReading    time.Duration
+	// UnvalidatedGroups lists the groups whose replica on the node has consensus.GroupStatus.AwaitsValidation.
+	UnvalidatedGroups []consensus.GroupID `cbor:",omitempty"`
 
 	// receivedAt is the caller's monotonic time when the response arrived.
 	receivedAt time.Duration
@@ -243,7 +245,8 @@ func (s *Service) registerHandlers() {
 	pingMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*pingResponse, error) {
 		return &pingResponse{
 			Process: s.config.Self.Process, Version: s.GetState().Version, Counters: s.getNodeStatus().Counters,
-			ClusterReading: s.clock.getReading(), WallReading: s.clock.getWallReading(),
+			UnvalidatedGroups: s.listUnvalidatedGroups(),
+			ClusterReading:    s.clock.getReading(), WallReading: s.clock.getWallReading(),
 		}, nil
 	})
 	snapshotMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*snapshotResponse, error) {

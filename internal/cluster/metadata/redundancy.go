@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,7 @@ import (
 
 // CheckOwnCopies returns an error while the cluster's redundancy waits for a stream copy, a checkpoint or a Raft
 // replica of this node, which must have joined. It ignores those that cannot be restored while other members are down.
-func (s *Service) CheckOwnCopies() error {
+func (s *Service) CheckOwnCopies(ctx context.Context) error {
 	state, node := s.GetState(), s.config.Self.Process.Node
 	status := s.getNodeStatus()
 	var damageError error
@@ -19,9 +20,44 @@ func (s *Service) CheckOwnCopies() error {
 		damageError = fmt.Errorf("the node has yet to restore %d damaged blocks", status.DamagedCount)
 	}
 	return errors.Join(
-		state.checkCopies(node, s.config.Consensus.ListStatuses()), state.checkCheckpoints(node, status.Checkpoints),
-		damageError,
+		state.checkCopies(node, s.config.Consensus.ListStatuses(), s.listBlockedGroups(ctx, state)...),
+		state.checkCheckpoints(node, status.Checkpoints), damageError,
 	)
+}
+
+// listBlockedGroups returns this node's groups that have no quorum until a silent voter returns, because another voter
+// has restarted and needs its answer.
+func (s *Service) listBlockedGroups(ctx context.Context, state *State) (blocked []consensus.GroupID) {
+	groups, voters := map[consensus.GroupID]*Group{}, []model.NodeID{}
+	for id, group := range state.iterateGroups {
+		if slices.Contains(group.Desired, s.config.Self.Process.Node) &&
+			slices.ContainsFunc(state.lookUpMembers(group.Voters), state.isSilent) {
+			groups[id], voters = group, append(voters, group.Voters...)
+		}
+	}
+	members := slices.DeleteFunc(state.lookUpMembers(slices.Compact(sortNodes(voters))), state.isSilent)
+	unvalidated := map[model.NodeID][]consensus.GroupID{}
+	for _, ping := range s.pingMembers(ctx, members, peerCallTimeout) {
+		unvalidated[ping.Process.Node] = ping.UnvalidatedGroups
+	}
+	for id, group := range groups {
+		available := slices.DeleteFunc(state.lookUpMembers(group.Voters), func(member *Member) bool {
+			return state.isSilent(member) || slices.Contains(unvalidated[member.Process.Node], id)
+		})
+		if 2*len(available) <= len(group.Voters) {
+			blocked = append(blocked, id)
+		}
+	}
+	return blocked
+}
+
+func (s *Service) listUnvalidatedGroups() (groups []consensus.GroupID) {
+	for _, status := range s.config.Consensus.ListStatuses() {
+		if status.AwaitsValidation {
+			groups = append(groups, status.Group)
+		}
+	}
+	return groups
 }
 
 func (s *State) countDownMembers() (count int) {
@@ -52,7 +88,7 @@ func (s *State) checkCheckpoints(node model.NodeID, ranges []CheckpointRange) er
 	return nil
 }
 
-func (s *State) checkCopies(node model.NodeID, statuses []consensus.GroupStatus) error {
+func (s *State) checkCopies(node model.NodeID, statuses []consensus.GroupStatus, blocked ...consensus.GroupID) error {
 	streamCount, groupCount := 0, 0
 	for _, stream := range s.Streams {
 		if s.isCopyPending(stream, node) {
@@ -63,7 +99,7 @@ func (s *State) checkCopies(node model.NodeID, statuses []consensus.GroupStatus)
 		liveMembers := slices.DeleteFunc(s.lookUpMembers(group.Desired), func(m *Member) bool { return m.IsDown })
 		isCurrent := func(status consensus.GroupStatus) bool { return status.Group == id && isCurrentVoter(status, node) }
 		isValidated := func(status consensus.GroupStatus) bool { return status.Group == id && !status.AwaitsValidation }
-		hasQuorum := len(liveMembers) > groupSize/2
+		hasQuorum := len(liveMembers) > groupSize/2 && !slices.Contains(blocked, id)
 		if slices.Contains(group.Desired, node) && hasQuorum && !slices.ContainsFunc(statuses, isCurrent) &&
 			(slices.ContainsFunc(statuses, isValidated) || !s.needsDownNode(group, node)) {
 			groupCount++
@@ -75,10 +111,14 @@ func (s *State) checkCopies(node model.NodeID, statuses []consensus.GroupStatus)
 	return nil
 }
 
-// needsDownNode reports whether a restarted replica of group on node cannot be validated. Evicted nodes answer.
+// needsDownNode reports whether a restarted replica of group on node cannot be validated.
 func (s *State) needsDownNode(group *Group, node model.NodeID) bool {
-	isSilent := func(member *Member) bool { return member.IsDown && s.Evictions[member.Process.Node] == nil }
-	return slices.Contains(group.Voters, node) && slices.ContainsFunc(s.lookUpMembers(group.listNodes()), isSilent)
+	return slices.Contains(group.Voters, node) && slices.ContainsFunc(s.lookUpMembers(group.listNodes()), s.isSilent)
+}
+
+// isSilent reports whether member is down and answers no calls. Evicted nodes answer.
+func (s *State) isSilent(member *Member) bool {
+	return member.IsDown && s.Evictions[member.Process.Node] == nil
 }
 
 // isCopyPending reports whether stream lacks a copy that node can complete together with another live holder.
