@@ -16,9 +16,22 @@ receives every service.
 **Tests.** `TestFragmentsAreMarkedWhileClientsMayWaitForASilentNode` failed without the fix. `TestEveryTraceThatHasLostSpansIsAFragment`
 covers the comparison, and `TestKilledProcessHidesNoFlowAfterItsLease` the probe.
 
-**Cost.** While a machine is silent, a real new flow that is part of a stored one is announced later, and each batch with a new flow
-scans the flows of all shards. Those scans get at most a quarter of a worker's time. Nothing changes in a healthy cluster.
+Independent attempts to break the first version found these:
+
+| Find | Fix | Test that failed without it |
+|---|---|---|
+| A replacement under the same DNS name ended the silence (`replaced_node_ends_silence`). | The leader resolves the name once, and stores the IP address. | `TestReplacementUnderTheSameNameDoesNotEndASilence` |
+| A torn repeat gave a fragment an external parent, without the search (`torn_repeat_announced_in_silence`). | That path searches too. | `TestTornRepeatAnnouncesNoFlowDuringASilence` |
+| A truncated flow hid all flows that shared a label (`truncated_flow_hides_new_flows`). | It counts only for flows with its root, or none. | `TestTruncatedFlowHidesNoFlowOfAnotherRootDuringASilence` |
+| An orphan that the whole flow's shape omits was missed (`fragment_outside_shape_announced`). | Such a shape counts for all flows without a root. | `TestSpanThatTheWholeFlowIgnoresIsAFragmentOnItsOwn` |
+| With 40,000 flows, scans used up their time, and 7% of unrelated flows were marked (`fragment_search_exhausts_budget`). | A Bloom filter of spans and calls rules most flows out. | Only the script |
+
+**Cost.** While a machine is silent, a real new flow that is part of a stored one is announced later, and each shard keeps a filter of 256 KiB.
+A new flow that passes it causes a scan of that shard's flows. Those scans get at most a quarter of a worker's time. Nothing changes in a healthy cluster.
 
 **Still open.** A silence ends after 18 minutes, since a long outage of one node must hide nothing. By then Linux has dropped connections
 to an unreachable machine, but not those to a paused process, whose kernel still answers. A probe cannot tell the two apart for that long:
-the other nodes' connection attempts fill the paused listener's backlog. A flow that has never been stored whole has no fragments either.
+the other nodes' connection attempts fill the paused listener's backlog.
+
+A fragment is also missed if its whole flow is not stored yet (`fragment_of_concurrent_flow_announced`). If that flow has not even arrived, only
+marking every new flow would catch it. If it is being stored, each shard would have to wait for all others, which was not tried.

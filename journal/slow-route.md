@@ -14,5 +14,7 @@ probed it, and it kept its partitions. That failed `TestMachineWithAFaultyLinkLo
 resume is now probed, and the test passed 100 of 100.
 
 **Test.** `TestSlowLinkBetweenTwoNodesGetsADetour` had a lag of 58 s without the fix. The script passes.
+An independent attempt to break the fix found that a down member counted as a second failed peer (`failed_node_blocks_slow_link_detour`).
+Only live ones count now. `TestSlowLinkGetsADetourWhileAnotherNodeFails` failed in two of three runs without that.
 
 **Cost.** Two clock readings for each call between nodes. A detour sends two probes a second.

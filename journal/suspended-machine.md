@@ -13,6 +13,10 @@ next heartbeat was rejected, because each such step would mark records, and it w
 
 **Test.** `TestSuspendedMachineBackdatesNoArrival` failed without the fix for the leader. The script shows the case of a follower, and passes now.
 
+An independent attempt to break the fix found that a node went on with its old time if no member answered within 300 ms
+(`suspension_check_fails_open`). It now tries for 2.3 s, and then refuses the request.
+`TestSuspendedMachineWhoseNetworkResumesLaterBackdatesNoArrival` failed without that.
+
 **Cost.** Two clock readings for each request. After a step or a suspension, requests wait for one round trip, or 300 ms if a member is down.
 
 **Limit.** If both clocks stop, nothing on the machine shows the suspension before the next heartbeat.

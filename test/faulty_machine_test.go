@@ -130,6 +130,20 @@ func TestSlowLinkBetweenTwoNodesGetsADetour(t *testing.T) {
 	})
 }
 
+func TestSlowLinkGetsADetourWhileAnotherNodeFails(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		c.AddNode("d")
+		c.WaitUntilReady()
+		time.Sleep(30 * time.Second)
+		cutOffNode(c, 3)
+		c.Machines[1].SetLink(simhost.Link{BytesPerSecond: 500, Destination: c.Machines[2]})
+		c.Machines[2].SetLink(simhost.Link{BytesPerSecond: 500, Destination: c.Machines[1]})
+		time.Sleep(5 * time.Second)
+		sendDistinctFlows(c, 0, time.Minute)
+		require.Less(t, getSimulatedStatus(t, c, 0).DecisionLagSeconds, 5.0)
+	})
+}
+
 // addDrainedNode adds the node d and drains it.
 func addDrainedNode(t *testing.T, c *simcluster.Cluster) {
 	c.AddNode("d")

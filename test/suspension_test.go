@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
@@ -31,5 +32,19 @@ func TestSuspendedMachineBackdatesNoArrival(t *testing.T) {
 			machine.SetClockOffset(0)
 			time.Sleep(10 * time.Second)
 		}
+	})
+}
+
+func TestSuspendedMachineWhoseNetworkResumesLaterBackdatesNoArrival(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		cutOffNode(c, 2)
+		for range 500 {
+			time.Sleep(time.Millisecond)
+			c.Machines[2].AdvanceMonotonicClock(-time.Millisecond)
+		}
+		time.AfterFunc(450*time.Millisecond, c.World.Heal)
+		sentAt := time.Now()
+		arrival := c.SendSpansTo(2, harness.Span{Trace: harness.NewTraceID(1)})
+		require.WithinRange(t, arrival, sentAt.Add(-10*time.Millisecond), time.Now())
 	})
 }

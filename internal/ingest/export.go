@@ -243,7 +243,9 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 			return errAbandoned
 		}
 		if tracker := e.receiver.config.CommitTracker; tracker != nil {
-			tracker.CorrectSuspension()
+			if err = tracker.CorrectSuspension(); err != nil {
+				break
+			}
 		}
 		if e.waitForCommit, err = e.receiver.config.Appender.StartAppend(e.getLoggedPayload(), batch); err == nil {
 			return nil

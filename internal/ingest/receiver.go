@@ -57,7 +57,7 @@ type Appender interface {
 // CommitTracker learns of each wait for a commit. *metadata.Service implements it.
 type CommitTracker interface {
 	// CorrectSuspension precedes the append, which takes the time of arrival.
-	CorrectSuspension()
+	CorrectSuspension() error
 	BeginCommitWait() (start model.Time)
 	EndCommitWait(start model.Time, isCommitted bool)
 }

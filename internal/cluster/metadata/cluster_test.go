@@ -37,6 +37,7 @@ type testNode struct {
 	settings      model.Settings
 	seeds         []string
 	creationDelay time.Duration
+	editHost      func(*host.Host)
 
 	spanCount *atomic.Uint64
 	// stop ends the process gracefully, and exited receives the result of Run.
@@ -70,6 +71,9 @@ func (n *testNode) start() {
 	t := n.cluster
 	n.self.Process.Incarnation++
 	system := n.server.Start()
+	if n.editHost != nil {
+		n.editHost(&system)
+	}
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.self.Process.Node)
 	peers := transport.New(system.Network, logger)
 	peers.SetOwnNode(n.getID())

@@ -61,8 +61,9 @@ func (s *Service) probePeers(ctx context.Context) {
 		if slices.ContainsFunc(failed, state.IsLive) {
 			liveFailureAt = time.Now()
 		}
-		if len(failed) == 1 && len(reached) > 0 && slices.Contains(previous, failed[0]) && state.IsLive(failed[0]) {
-			go s.config.Transport.AvoidSlowRoute(ctx, state.GetPeer(failed[0]), state.getProbeLimits(failed[0]))
+		live := slices.DeleteFunc(slices.Clone(failed), func(node model.NodeID) bool { return !state.IsLive(node) })
+		if len(live) == 1 && len(reached) > 0 && slices.Contains(previous, live[0]) {
+			go s.config.Transport.AvoidSlowRoute(ctx, state.GetPeer(live[0]), state.getProbeLimits(live[0]))
 		}
 		if len(reached) == 0 {
 			s.unreachablePeers.Store(nil) // This node may be the cause.

@@ -1,7 +1,10 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
+	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -22,7 +25,8 @@ const (
 // Silence is the time in which clients may be connected to a process that has failed.
 type Silence struct {
 	Times model.TimeRange
-	// Address is the peer address of the process. It is empty once its machine has answered.
+	// Address is the peer address of the process, with an IP address once that is known, because a replacement can take
+	// its name. It is empty once its machine has answered.
 	Address string `cbor:",omitempty"`
 }
 
@@ -44,7 +48,11 @@ func (s *State) addSilence(member *Member) {
 }
 
 // silenceProbe has the cluster times at which the leader started its probes of one address.
-type silenceProbe struct{ lastStart, lastAnsweredStart model.Time }
+type silenceProbe struct {
+	lastStart, lastAnsweredStart model.Time
+	// resolved is the first result of resolveAddress that differs from the address.
+	resolved string
+}
 
 // updateSilences shortens the silences whose machines have answered, if only with a refused connection, and probes the
 // others in the background. The caller must hold l.mutex.
@@ -60,6 +68,7 @@ func (l *leader) updateSilences(ctx context.Context, state *State) {
 		case probe == nil:
 			probes[silence.Address] = new(silenceProbe)
 		case probe.lastAnsweredStart < times.From:
+			silence.Address = cmp.Or(probe.resolved, silence.Address)
 			probes[silence.Address] = probe
 		default:
 			delay := min(state.Time.Sub(times.From), maxRetransmissionDelay)
@@ -71,13 +80,38 @@ func (l *leader) updateSilences(ctx context.Context, state *State) {
 	for address, probe := range probes {
 		if start := state.Time; start >= probe.lastStart.Add(silenceProbeInterval) {
 			probe.lastStart = start
-			go func() {
-				if _, isSilent := l.identifyAddress(ctx, address); !isSilent {
-					l.mutex.Lock()
-					defer l.mutex.Unlock()
-					probe.lastAnsweredStart = max(probe.lastAnsweredStart, start)
-				}
-			}()
+			go l.probeSilence(ctx, address, probe, start)
 		}
 	}
+}
+
+func (l *leader) probeSilence(ctx context.Context, address string, probe *silenceProbe, start model.Time) {
+	resolved := l.resolveAddress(ctx, address)
+	_, isSilent := l.identifyAddress(ctx, resolved)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if resolved != address {
+		probe.resolved = cmp.Or(probe.resolved, resolved)
+	}
+	if !isSilent {
+		probe.lastAnsweredStart = max(probe.lastAnsweredStart, start)
+	}
+}
+
+// resolveAddress returns address unchanged unless its name has one IP address, or one of version 4.
+func (s *Service) resolveAddress(ctx context.Context, address string) string {
+	name, port, err := net.SplitHostPort(address)
+	if err != nil || s.config.Host.Resolver == nil {
+		return address
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
+	found, _ := s.config.Host.Resolver.LookupNetIP(ctx, "ip", name)
+	if len(found) > 1 {
+		found = slices.DeleteFunc(found, func(ip netip.Addr) bool { return !ip.Unmap().Is4() })
+	}
+	if len(found) != 1 {
+		return address
+	}
+	return net.JoinHostPort(found[0].Unmap().String(), port)
 }

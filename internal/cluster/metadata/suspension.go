@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -30,26 +31,40 @@ func (c *clusterClock) measureWallOffset() int64 {
 	return int64(c.getWallReading() - monotonicTime)
 }
 
+var errTimeUnconfirmed = errors.New("this machine may have been suspended, and no member has confirmed its time yet")
+
 // CorrectSuspension must precede a use of cluster time that may not be early. It returns at once unless the wall clock
-// has gained on the monotonic clock. Then it takes a round trip.
-func (s *Service) CorrectSuspension() {
-	detector, wallReading := &s.clock.suspension, s.clock.getWallReading()
-	gain := wallReading - s.clock.source.GetMonotonicTime() - time.Duration(detector.wallOffset.Load())
-	if gain.Abs() < minSuspensionDuration {
-		return
-	}
-	_, _, _ = detector.checks.Do("", func() (any, error) {
-		if offset := s.clock.measureWallOffset(); gain < 0 || s.clock.getReading() == 0 || s.addSuspendedTime(gain) {
-			detector.wallOffset.Store(offset)
+// has gained on the monotonic clock. Then it takes a round trip, and fails if no member answers.
+func (s *Service) CorrectSuspension() error {
+	detector := &s.clock.suspension
+	for _, timeout := range [...]time.Duration{suspensionPingTimeout, peerCallTimeout, peerCallTimeout} {
+		if s.clock.getWallGain().Abs() < minSuspensionDuration {
+			return nil
 		}
-		return struct{}{}, nil
-	})
+		_, _, _ = detector.checks.Do("", func() (any, error) {
+			gain, offset := s.clock.getWallGain(), s.clock.measureWallOffset()
+			if gain < minSuspensionDuration || s.clock.getReading() == 0 || s.addSuspendedTime(gain, timeout) {
+				detector.wallOffset.Store(offset)
+			}
+			return struct{}{}, nil
+		})
+	}
+	if s.clock.getWallGain() >= minSuspensionDuration {
+		return errTimeUnconfirmed
+	}
+	return nil
+}
+
+// getWallGain returns the gain that is not examined yet. A delay between its readings can only lower it.
+func (c *clusterClock) getWallGain() time.Duration {
+	wallReading := c.getWallReading()
+	return wallReading - c.source.GetMonotonicTime() - time.Duration(c.suspension.wallOffset.Load())
 }
 
 // addSuspendedTime advances the monotonic time, by up to maxDuration, until cluster time is the other members' median.
 // It reports whether any of them has answered.
-func (s *Service) addSuspendedTime(maxDuration time.Duration) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), suspensionPingTimeout)
+func (s *Service) addSuspendedTime(maxDuration, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	pings, _ := s.sampleClocks(ctx, s.GetState())
 	s.clock.mutex.Lock()

@@ -8,6 +8,7 @@ package host
 import (
 	"context"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,13 @@ type Host struct {
 	Clock   Clock
 	Network Network
 	Disk    vfs.FS
+	// Resolver is nil if a name always means the same machine.
+	Resolver Resolver
+}
+
+// Resolver is implemented by net.Resolver.
+type Resolver interface {
+	LookupNetIP(ctx context.Context, network, name string) ([]netip.Addr, error)
 }
 
 // Clock is the source of cluster time on one machine.
@@ -36,7 +44,9 @@ type Network interface {
 
 // NewSystemHost returns the operating system's clock, TCP stack and file system.
 func NewSystemHost() Host {
-	return Host{Clock: systemClock{origin: time.Now()}, Network: tcpNetwork{}, Disk: vfs.Default}
+	return Host{
+		Clock: systemClock{origin: time.Now()}, Network: tcpNetwork{}, Disk: vfs.Default, Resolver: net.DefaultResolver,
+	}
 }
 
 // Sleep waits for duration. It returns ctx.Err() if ctx ends first.

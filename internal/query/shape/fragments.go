@@ -8,34 +8,47 @@ import (
 
 // A flow is a fragment of another one if the loss of some spans can turn that one into it.
 
-// Parts has a hash for each node's label, and one for its position unless it is an orphan, in ascending order. The
-// parts of a fragment are among those of the whole flow. Nodes exchange them.
-type Parts []uint64
+// Parts describes a flow. The parts of a fragment are among those of the whole flow. Nodes exchange them.
+type Parts struct {
+	// Hashes has one for each node's label, and one for its position unless it is an orphan, in ascending order.
+	Hashes []uint64
+	// Roots has the hashes of the roots' labels.
+	Roots []uint64
+}
 
 // ListParts returns the parts of s.
-func (s *Shape) ListParts() Parts {
-	labels, parts := s.hashLabels(nil), make(Parts, 0, 2*len(s.Nodes))
+func (s *Shape) ListParts() (parts Parts) {
+	labels, hashes := s.hashLabels(nil), make([]uint64, 0, 2*len(s.Nodes))
 	for _, node := range s.Nodes {
 		label := labels[node.Label]
-		if parts = append(parts, label); node.Parent == RootParent {
-			parts = append(parts, model.MixBits(label))
+		if hashes = append(hashes, label); node.Parent == RootParent {
+			hashes, parts.Roots = append(hashes, model.MixBits(label)), append(parts.Roots, label)
 		} else if node.Parent != OrphanParent {
-			parts = append(parts, model.MixBits(label)+labels[s.Nodes[node.Parent].Label])
+			hashes = append(hashes, model.MixBits(label)+labels[s.Nodes[node.Parent].Label])
 		}
 	}
-	slices.Sort(parts)
+	slices.Sort(hashes)
+	parts.Hashes = hashes
 	return parts
 }
 
-// containsAll reports whether p has each element of others, at least as often if isCounted.
-func (p Parts) containsAll(others Parts, isCounted bool) bool {
+// getFirstRoot returns zero for a flow without a root.
+func (p Parts) getFirstRoot() uint64 {
+	if len(p.Roots) == 0 {
+		return 0
+	}
+	return p.Roots[0]
+}
+
+// containsAll reports whether the sorted hashes have each element of others, at least as often if isCounted.
+func containsAll(hashes, others []uint64, isCounted bool) bool {
 	for _, part := range others {
-		index, isFound := slices.BinarySearch(p, part)
+		index, isFound := slices.BinarySearch(hashes, part)
 		if !isFound {
 			return false
 		}
-		if p = p[index:]; isCounted {
-			p = p[1:]
+		if hashes = hashes[index:]; isCounted {
+			hashes = hashes[1:]
 		}
 	}
 	return true
@@ -45,43 +58,66 @@ func (p Parts) containsAll(others Parts, isCounted bool) bool {
 type FragmentSearch struct {
 	// Found has the index of each such flow once.
 	Found []int
-	// candidates has nil for the flows in Found.
+	// candidates has no hashes for the flows in Found.
 	candidates []Parts
-	// byPart lists the candidates that have a part, and byRarestPart each candidate once.
-	byPart, byRarestPart map[uint64][]int
+	// Each of these maps lists each candidate once.
+	byRarestPart, byFirstRoot map[uint64][]int
 }
 
-// NewFragmentSearch returns a search for the flows with the given parts.
+// NewFragmentSearch returns a search for the flows with the given parts. It ignores those without hashes.
 func NewFragmentSearch(candidates []Parts) *FragmentSearch {
 	s := &FragmentSearch{candidates: slices.Clone(candidates)}
-	s.byPart, s.byRarestPart = map[uint64][]int{}, map[uint64][]int{}
-	for index, parts := range candidates {
-		for _, part := range parts {
-			s.byPart[part] = append(s.byPart[part], index)
+	s.byRarestPart, s.byFirstRoot = map[uint64][]int{}, map[uint64][]int{}
+	counts := map[uint64]int{}
+	for _, parts := range candidates {
+		for _, part := range parts.Hashes {
+			counts[part]++
 		}
 	}
 	for index, parts := range candidates {
-		if len(parts) > 0 {
-			rarest := slices.MinFunc(parts, func(a, b uint64) int { return len(s.byPart[a]) - len(s.byPart[b]) })
+		if len(parts.Hashes) > 0 {
+			rarest := slices.MinFunc(parts.Hashes, func(a, b uint64) int { return counts[a] - counts[b] })
 			s.byRarestPart[rarest] = append(s.byRarestPart[rarest], index)
+			s.byFirstRoot[parts.getFirstRoot()] = append(s.byFirstRoot[parts.getFirstRoot()], index)
 		}
 	}
 	return s
 }
 
-// AddFlow adds the possible fragments of flow to s.Found. If flow is truncated, any shared part suffices.
-func (s *FragmentSearch) AddFlow(flow *Shape) {
-	whole, indexes := flow.ListParts(), s.byRarestPart
-	if flow.IsTruncated() {
-		indexes = s.byPart
+// listOpenRoots returns the results of getFirstRoot with which any candidate may be a fragment of flow, because that
+// has spans which its shape omits. whole is flow.ListParts().
+func listOpenRoots(flow *Shape, whole Parts) []uint64 {
+	switch {
+	case flow.IsTruncated():
+		return append(slices.Clip(whole.Roots), 0)
+	case flow.IgnoredCount > 0:
+		return []uint64{0} // An ignored span counts once it is an orphan.
 	}
-	for _, part := range slices.Compact(slices.Clone(whole)) {
-		for _, index := range indexes[part] {
+	return nil
+}
+
+// AddFlow adds the possible fragments of flow to s.Found.
+func (s *FragmentSearch) AddFlow(flow *Shape) {
+	whole := flow.ListParts()
+	for _, root := range listOpenRoots(flow, whole) {
+		for _, index := range s.byFirstRoot[root] {
+			s.addFound(index)
+		}
+		delete(s.byFirstRoot, root)
+	}
+	for _, part := range slices.Compact(slices.Clone(whole.Hashes)) {
+		for _, index := range s.byRarestPart[part] {
 			// Siblings that the identity rules have merged differ once some have lost spans, so a fragment can have more.
-			if parts := s.candidates[index]; parts != nil &&
-				(flow.IsTruncated() || whole.containsAll(parts, flow.IgnoredCount == 0) && !slices.Equal(whole, parts)) {
-				s.candidates[index], s.Found = nil, append(s.Found, index)
+			hashes := s.candidates[index].Hashes
+			if containsAll(whole.Hashes, hashes, flow.IgnoredCount == 0) && !slices.Equal(whole.Hashes, hashes) {
+				s.addFound(index)
 			}
 		}
+	}
+}
+
+func (s *FragmentSearch) addFound(index int) {
+	if s.candidates[index].Hashes != nil {
+		s.candidates[index], s.Found = Parts{}, append(s.Found, index)
 	}
 }

@@ -21,7 +21,7 @@ func TestEveryTraceThatHasLostSpansIsAFragment(t *testing.T) {
 		}
 		maxSiblingCount := rapid.IntRange(0, 2).Draw(t, "maxSiblingCount")
 		whole, torn := Build(spans, maxSiblingCount), Build(kept, maxSiblingCount)
-		extended := Build(append(kept, newSpan(100, 1, "service", "c")), maxSiblingCount)
+		extended := Build(append(spans[:1:1], newSpan(100, 1, "service", "c")), maxSiblingCount)
 		search := NewFragmentSearch([]Parts{extended.ListParts(), torn.ListParts(), whole.ListParts()})
 		search.AddFlow(whole)
 		var expected []int
@@ -29,5 +29,21 @@ func TestEveryTraceThatHasLostSpansIsAFragment(t *testing.T) {
 			expected = []int{1}
 		}
 		require.Equal(t, expected, search.Found)
+
+		filter := new(PartFilter)
+		filter.AddFlow(whole)
+		require.True(t, filter.MayHaveWhole(torn.ListParts()))
+		require.False(t, filter.MayHaveWhole(extended.ListParts()))
 	})
+}
+
+func TestSpanThatTheWholeFlowIgnoresIsAFragmentOnItsOwn(t *testing.T) {
+	spans := []otlp.SpanDescription{newSpan(1, 0, "shop", "checkout"), newSpan(2, 1, "cache", "GET")}
+	spans[1].IsIgnored = true
+	whole, torn, filter := Build(spans, 0), Build(spans[1:], 0).ListParts(), new(PartFilter)
+	search := NewFragmentSearch([]Parts{torn})
+	search.AddFlow(whole)
+	filter.AddFlow(whole)
+	require.Equal(t, []int{0}, search.Found)
+	require.True(t, filter.MayHaveWhole(torn))
 }

@@ -38,10 +38,19 @@ func (w *worker) checkExternalParents(ctx context.Context, tasks []registry.Task
 	if err != nil {
 		return err
 	}
+	var uncertain []registry.RecordKey
+	var shapes [][]byte
 	for index, member := range members {
-		if headers[index].Mark == registry.Partial || !marks.mayBePartial(member.Trace, headers[index].Shape) {
+		switch header := &headers[index]; {
+		case header.Mark != registry.Partial && marks.mayBePartial(member.Trace, header.Shape):
+		case header.Mark != registry.Partial && state.IsNearSilence(member.Trace.Start):
+			uncertain, shapes = append(uncertain, member.Record), append(shapes, header.Shape)
+		default:
 			outcome.ExternalParents = append(outcome.ExternalParents, member.Record)
 		}
+	}
+	for _, index := range w.selectWholeShapes(ctx, shapes) {
+		outcome.ExternalParents = append(outcome.ExternalParents, uncertain[index])
 	}
 	return w.shard.NewWriter(0, outcome.Finished...).Commit(ctx, outcome)
 }

@@ -46,15 +46,26 @@ func (w *worker) markFragments(ctx context.Context, state *metadata.State, write
 	if err != nil {
 		return err
 	}
+	shapes := make([][]byte, len(records))
+	for index, record := range records {
+		shapes[index], record.Mark = record.Shape, registry.Partial
+	}
+	for _, index := range w.selectWholeShapes(ctx, shapes) {
+		records[index].Mark = registry.Whole
+	}
+	return ctx.Err()
+}
+
+// selectWholeShapes returns the indexes of the encoded shapes that are certainly no fragments of stored flows.
+func (w *worker) selectWholeShapes(ctx context.Context, shapes [][]byte) (whole []int) {
 	var decoder shape.Decoder
 	var candidates []shape.Parts
-	var searched []*registry.Record
+	var searched []int
 	partCount := 0
-	for _, record := range records {
-		record.Mark = registry.Partial
-		if flow, err := decoder.Decode(record.Shape); err == nil && partCount < maxCandidateParts {
+	for index, encoded := range shapes {
+		if flow, err := decoder.Decode(encoded); err == nil && partCount < maxCandidateParts {
 			parts := flow.ListParts()
-			candidates, searched, partCount = append(candidates, parts), append(searched, record), partCount+len(parts)
+			candidates, searched, partCount = append(candidates, parts), append(searched, index), partCount+len(parts.Hashes)
 		}
 	}
 	if len(candidates) == 0 || !w.searchBudget.spendTime(0) {
@@ -63,12 +74,12 @@ func (w *worker) markFragments(ctx context.Context, state *metadata.State, write
 	start := time.Now()
 	isFragment, err := w.findFragments(ctx, candidates)
 	w.searchBudget.spendTime(time.Since(start))
-	for index, record := range searched {
-		if err == nil && !isFragment[index] {
-			record.Mark = registry.Whole
+	for position, index := range searched {
+		if err == nil && !isFragment[position] {
+			whole = append(whole, index)
 		}
 	}
-	return ctx.Err()
+	return whole
 }
 
 // findFragments returns the indexes of the candidates that may be fragments of a flow in any shard.

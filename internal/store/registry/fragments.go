@@ -3,6 +3,9 @@ package registry
 import (
 	"context"
 	"math"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/shape"
@@ -15,15 +18,75 @@ var findFragmentsMethod = newReadMethod[scan, page[int]]("registry.FindFragments
 func (c *Client) VisitFragments(
 	ctx context.Context, shard model.Shard, candidates []shape.Parts, visit func([]int) error,
 ) error {
-	rows := scan{Lower: newKey(flowTable), Upper: newKey(flowTable).getEnd(), Candidates: candidates}
+	rows := newFlowScan()
+	rows.Candidates = candidates
 	return visitPages(ctx, c, findFragmentsMethod, shard, rows, visit)
 }
 
 func (s *Snapshot) findFragments(rows scan) page[int] {
+	if !s.mayHaveWhole(rows.Candidates) {
+		return page[int]{}
+	}
 	search := shape.NewFragmentSearch(rows.Candidates)
 	next := s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, NoWholeRecord, search.AddFlow)
 	return page[int]{Items: search.Found, Next: next}
 }
+
+// maxFilterBacklog is the number of additions above which a partFilter is built again instead of updated.
+const maxFilterBacklog = 16 << 10
+
+// partFilter saves the scan of all flows for a candidate that has a span or a call which none of them has.
+type partFilter struct {
+	// lock is held during reads of the disk.
+	lock *semaphore.Weighted
+	// parts, unless nil, covers the flows of the additions before nextSequence.
+	parts        *shape.PartFilter
+	nextSequence uint64
+}
+
+// mayHaveWhole is false only if none of candidates is a fragment of a flow of the shard.
+func (s *Snapshot) mayHaveWhole(candidates []shape.Parts) bool {
+	filter := &s.machine.partFilter
+	_ = filter.lock.Acquire(context.Background(), 1) // It fails only when the context ends.
+	defer filter.lock.Release(1)
+	if filter.parts == nil || filter.nextSequence+maxFilterBacklog < s.State.NextSequence {
+		filter.parts, filter.nextSequence = new(shape.PartFilter), s.State.NextSequence
+		for rows := newFlowScan(); len(rows.Lower) > 0 && s.err == nil; {
+			rows.Lower = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, NoWholeRecord, filter.parts.AddFlow)
+		}
+	}
+	for filter.nextSequence < s.State.NextSequence && s.err == nil {
+		s.extendFilter(filter)
+	}
+	if s.err != nil {
+		filter.parts = nil
+		return true
+	}
+	return slices.ContainsFunc(candidates, filter.parts.MayHaveWhole)
+}
+
+// extendFilter adds one page of additions to filter.
+func (s *Snapshot) extendFilter(filter *partFilter) {
+	additions := s.listAdditions(filter.nextSequence)
+	filter.nextSequence = s.State.NextSequence
+	var keys []RecordKey
+	for _, addition := range additions {
+		if filter.nextSequence = addition.Sequence + 1; addition.IsRepresentative {
+			keys = append(keys, addition.Member.Record)
+		}
+	}
+	var shapes shape.Decoder
+	for _, header := range s.GetHeaders(keys) {
+		if header != nil {
+			flow, err := shapes.Decode(s.GetShape(header))
+			if s.recordError(err); err == nil {
+				filter.parts.AddFlow(flow)
+			}
+		}
+	}
+}
+
+func newFlowScan() scan { return scan{Lower: newKey(flowTable), Upper: newKey(flowTable).getEnd()} }
 
 // ListFirstWholeRecords returns the selected records that would announce their flows with the marks from SetMarks. The
 // caller may change those marks before Commit.

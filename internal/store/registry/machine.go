@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
@@ -31,6 +33,7 @@ type machine struct {
 	lossyBuckets []model.TimeRange
 
 	lastDecoded atomic.Pointer[decodedState]
+	partFilter  partFilter
 
 	mutex                 sync.Mutex
 	published             ShardState
@@ -41,7 +44,8 @@ type machine struct {
 
 func newMachine(shard model.Shard, settings model.Settings) *machine {
 	return &machine{
-		shard: shard, settings: settings, dirtyBuckets: map[model.Time]*BucketSummary{},
+		partFilter: partFilter{lock: semaphore.NewWeighted(1)},
+		shard:      shard, settings: settings, dirtyBuckets: map[model.Time]*BucketSummary{},
 		published: newShardState(shard, settings.Origin),
 	}
 }

@@ -1,0 +1,44 @@
+package shape
+
+import (
+	"slices"
+
+	"flowdedup/internal/platform/model"
+)
+
+const partFilterBitCount = 1 << 21
+
+// PartFilter is a Bloom filter of the parts of flows. The zero value is empty.
+type PartFilter struct {
+	words [partFilterBitCount / 64]uint64
+}
+
+func listBitIndexes(part uint64) [2]uint64 {
+	hash := model.MixBits(part)
+	return [2]uint64{hash % partFilterBitCount, hash >> 32 % partFilterBitCount}
+}
+
+// AddFlow adds the parts of flow.
+func (f *PartFilter) AddFlow(flow *Shape) {
+	parts := flow.ListParts()
+	for _, root := range listOpenRoots(flow, parts) {
+		parts.Hashes = append(parts.Hashes, hashOpenRoot(root))
+	}
+	for _, part := range parts.Hashes {
+		for _, index := range listBitIndexes(part) {
+			f.words[index/64] |= 1 << (index % 64)
+		}
+	}
+}
+
+func hashOpenRoot(label uint64) uint64 { return ^label }
+
+func (f *PartFilter) lacksPart(part uint64) bool {
+	indexes := listBitIndexes(part)
+	return slices.ContainsFunc(indexes[:], func(index uint64) bool { return f.words[index/64]&(1<<(index%64)) == 0 })
+}
+
+// MayHaveWhole is false only if a FragmentSearch would not find candidate in the added flows.
+func (f *PartFilter) MayHaveWhole(candidate Parts) bool {
+	return !f.lacksPart(hashOpenRoot(candidate.getFirstRoot())) || !slices.ContainsFunc(candidate.Hashes, f.lacksPart)
+}
