@@ -44,7 +44,7 @@ Others checked the replacements that came after that review, and those of the re
 | `TestStoredTraceIsChargedToTheServiceThatMadeItNew` | It follows a change of the product, and checks both measures. |
 | `TestTotalsNeverDecrease` | As strict. Only its setup changed. |
 
-## The changes from bd27b86 to be980c3, and three earlier commits
+## The changes from bd27b86 to f9db92a, and three earlier commits
 
 A developer who wrote none of them read every changed or deleted line of a test. Changes of signatures and added cases are not listed.
 That developer also wrote the mends below, and those of `TestReleasesWriteEqualRegistryRows`, `appendRecords`, `checkHorizonApplied` and the slow disk.
@@ -67,6 +67,9 @@ That developer also wrote the mends below, and those of `TestReleasesWriteEqualR
 | The simulation's `isCausedByFault`, `injectBitFlips` and `rowFileChecker` | Stricter: neither a discard nor damaged parity excuses an exit, and a repair needs damage. |
 | The memory alert of `alerts_test.yaml` | As strict: the same values against the new metric. |
 | `TestLinkMeansOnlyANearerWindowThatOpensAfterTheWait`, `TestFoundersRestoredTogetherResendTheirSpans` | As strict. Their steps moved to functions. |
+| `TestEveryTraceThatHasLostSpansIsAFragment` | Looser: the flow that must not be a fragment became one fixed shape. Mended: it is random again. It gets a root if the whole flow omits spans, because the product now takes any shape without one for a fragment then. |
+| `TestLargeResourceOrScopeIsRefusedOnlyWithManyTraces` | It follows the product's higher limit, with 2 MiB for 1 MiB. |
+| `TestDiagnosisNamesCauseAndRemedy` | Stricter: three cases of full disks for one. |
 | 9b99c3f: `go test ./...` runs before the parallel stages | As strict: no assertion, limit or test changed. The tests no longer meet the other stages' disk load, under which a refusal is correct. |
 | 9b99c3f, ffcaa03, bd27b86: three expected failures became `intermittent` | Looser then, because CI accepted both results. The three bugs are now fixed, with ordinary tests. |
 | ffcaa03: `appendOnFollowerOnly` | As strict. It logs a result that it ignored. |
@@ -77,4 +80,4 @@ These expected failures became ordinary tests:
 | Verdict | Tests |
 |---|---|
 | The same workload and condition | `TestBatchesThatRestartsAbandonDoNotBlockStoring`, `TestCopiesAreRestoredPromptlyWhileCommitsAreLate`, `TestExternalParentBehindAFragmentIsAnnounced`, `TestGroupsWithSecondWindowsAreSealedOnASlowNetwork`, `TestLostNodesResendSpansOlderThanTheirLogs`, `TestReplayInALargeClusterUsesRelays`, `TestServiceNamesThatLastAFewRequestsAreChargedToTheirPattern` |
-| Further cases or assertions | `TestEmptiedFoundersThatAreCutOffRejoinTheRunningCluster`, `TestFloodThatFillsTheLogsSlowlyIsLimitedInANewCluster`, `TestGroupServesReadsOnFullFileSystems`, `TestGroupSurvivesADifferentDamagedKeyOnEachReplica`, `TestLostNodesThatRestartHaveTheirSpansMarked`, `TestOneTraceOfManyServicesIsLimitedBeforeItFillsTheMemory`, `TestTraceThatTimesOutMakesNoNewLeaderRepeatLaterOnes` |
+| Further cases or assertions | `TestEmptiedFoundersThatAreCutOffRejoinTheRunningCluster`, `TestFloodThatFillsTheLogsSlowlyIsLimitedInANewCluster`, `TestGroupServesReadsOnFullFileSystems`, `TestGroupSurvivesADifferentDamagedKeyOnEachReplica`, `TestLargeResourceOfManyTracesIsAccepted`, `TestLostNodesThatRestartHaveTheirSpansMarked`, `TestOneTraceOfManyServicesIsLimitedBeforeItFillsTheMemory`, `TestTraceThatTimesOutMakesNoNewLeaderRepeatLaterOnes` |

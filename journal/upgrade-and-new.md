@@ -4,6 +4,7 @@
 
 **Found by** an independent test of the operator's tools, as two mismatches of `new` in 16 histories. Their first step, the restore of a
 format 3 backup with the new binary, repeated the unexpected `false` in 3 of 4 runs at four times the load.
+Another test found it as `upgrade_fragment_hides_new_flow`, also for a fragment of format version 4. That script now passes with both releases.
 
 **Cause.** Format version 3 stores a trace with an external parent as a fragment, which is never new. Two shortcuts took a flow's first
 bucket for its announcement unless a refusal was near it: `findFirstWhole` for stored marks, and `isNewSince` for the bucket of the upgrade.

@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,12 @@ func TestEveryTraceThatHasLostSpansIsAFragment(t *testing.T) {
 		}
 		maxSiblingCount := rapid.IntRange(0, 2).Draw(t, "maxSiblingCount")
 		whole, torn := Build(spans, maxSiblingCount), Build(kept, maxSiblingCount)
-		extended := Build(append(spans[:1:1], newSpan(100, 1, "service", "c")), maxSiblingCount)
+		extendedSpans := append(slices.Clip(kept), newSpan(100, 1, "service", "c"))
+		if whole.IgnoredCount > 0 && len(torn.ListParts().Roots) == 0 {
+			// Any shape without a root may consist of the spans that whole omits.
+			extendedSpans = append(extendedSpans, spans[0])
+		}
+		extended := Build(extendedSpans, maxSiblingCount)
 		search := NewFragmentSearch([]Parts{extended.ListParts(), torn.ListParts(), whole.ListParts()})
 		search.AddFlow(whole)
 		var expected []int
