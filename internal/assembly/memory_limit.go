@@ -9,7 +9,7 @@ import (
 
 // getMemoryLimit returns the part of budget that node may fill. The rest is reserved for the partitions
 // that it takes over if one machine fails, because their spans are acknowledged and cannot be refused. The reserve is
-// released while a member is down or the node's partitions move.
+// released while a member is down, the node's partitions move, or it has those of a slow or draining member.
 func getMemoryLimit(state *metadata.State, node model.NodeID, budget int64) int64 {
 	for _, member := range state.Members {
 		if member.IsDown {
@@ -34,7 +34,7 @@ func getMemoryLimit(state *metadata.State, node model.NodeID, budget int64) int6
 			takeoverCount = max(takeoverCount, standbyCounts[domain])
 		}
 	}
-	if takeoverCount == 0 {
+	if takeoverCount == 0 || ownedCount > int64(state.GetBalancedPartitionCount()) {
 		return budget
 	}
 	return budget * ownedCount / (ownedCount + takeoverCount)

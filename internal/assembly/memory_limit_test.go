@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/model"
 )
 
 func TestTakeoverFitsInTheMemoryBudget(t *testing.T) {
@@ -51,4 +52,25 @@ func TestTakeoverFitsInTheMemoryBudget(t *testing.T) {
 		// The margin covers the epoch that has crossed the limit.
 		require.InEpsilon(t, memoryBudget, status.MemoryBytes, 0.1)
 	})
+}
+
+func TestReserveIsReleasedAfterATakeoverFromALiveMember(t *testing.T) {
+	const memoryBudget, partitionCount = 600, 12
+	for _, testCase := range []struct {
+		ownerCount    int
+		isDraining    bool
+		expectedLimit int64
+	}{{3, false, 400}, {2, false, memoryBudget}, {2, true, memoryBudget}} {
+		nodes := listTestNodes()
+		state := &metadata.State{Members: map[model.NodeID]*metadata.Member{
+			nodes[0]: {}, nodes[1]: {}, nodes[2]: {IsDraining: testCase.isDraining},
+		}}
+		state.Checkpoints = make([]metadata.CheckpointCopies, partitionCount)
+		for index := range partitionCount {
+			owner := index % testCase.ownerCount
+			state.Partitions = append(state.Partitions, metadata.Assignment{Owner: nodes[owner]})
+			state.Checkpoints[index].Standby = nodes[(owner+1+index/6)%3]
+		}
+		require.Equal(t, testCase.expectedLimit, getMemoryLimit(state, nodes[0], memoryBudget), "%+v", testCase)
+	}
 }

@@ -67,6 +67,15 @@ func placePartitions(state *State, pool *candidatePool) {
 	}
 }
 
+// GetBalancedPartitionCount returns the most partitions that a node owns while no member is down, slow or draining.
+func (s *State) GetBalancedPartitionCount() int {
+	workerCount := max(len(s.Members), 1)
+	if workerCount >= largeClusterSize {
+		workerCount -= len(s.MetadataGroup.Desired)
+	}
+	return (len(s.Partitions) + workerCount - 1) / workerCount
+}
+
 // assignRanges gives each node of a new cluster consecutive partitions, which it reads through the same relays.
 func assignRanges(state *State, pool *candidatePool) {
 	nodes := slices.Sorted(maps.Keys(pool.byNode))
