@@ -126,3 +126,33 @@ func TestFailedSystemCallDoesNotQuarantineStore(t *testing.T) {
 		}
 	}
 }
+
+func TestInterruptedRepairDoesNotQuarantineStore(t *testing.T) {
+	t.Parallel()
+	s := newDiskStore(writeStore(t, formatVersion))
+	for file, content := range readFiles(t, s.directory) {
+		if isTableFile(file) {
+			content[0] ^= 1
+			require.NoError(t, os.WriteFile(s.getPath(file), content, 0o600))
+			break
+		}
+	}
+	require.NoError(t, os.WriteFile(s.getMarkerPath(), nil, 0o600))
+	isReplaced := false
+	s.disk = errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isReplaced {
+			return syscall.EMFILE
+		}
+		isReplaced = operation.Kind == errorfs.OpRename
+		return nil
+	}))
+	_, err := s.openExisting()
+	require.ErrorIs(t, err, syscall.EMFILE)
+
+	s = newDiskStore(s.directory)
+	records, err := s.openExisting()
+	require.NoError(t, err)
+	require.NoError(t, s.close())
+	require.False(t, s.hasQuarantine)
+	require.Contains(t, records, MetadataGroup)
+}

@@ -78,9 +78,6 @@ func (s *store) openRepaired(cause error) (map[GroupID]replicaRecord, error) {
 	if isRepaired, err := s.repairTables(); err != nil || !isRepaired {
 		return nil, cmp.Or(err, cause)
 	}
-	if err := s.disk.Remove(s.getMarkerPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	s.resetFailure()
 	return s.openVerified()
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -125,5 +126,16 @@ func (s *store) repairTable(tablePath string) (isReplaced bool, err error) {
 	if err := errors.Join(err, syncAndClose(output, nil)); err != nil {
 		return false, err
 	}
+	// After a crash, a marker without a repairable file would cause a quarantine. Other damage is detected again.
+	if err := s.removeCorruptionMarker(); err != nil {
+		return false, err
+	}
 	return true, errors.Join(s.disk.Rename(temporaryPath, tablePath), host.SyncDirectory(s.disk, s.getDatabasePath()))
+}
+
+func (s *store) removeCorruptionMarker() error {
+	if err := s.disk.Remove(s.getMarkerPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return host.SyncDirectory(s.disk, s.getDatabasePath())
 }
