@@ -131,6 +131,9 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [premature-ok.md](premature-ok.md) | `status` was OK before the copies existed |
 | [colocated-logs.md](colocated-logs.md) | Both copies of a log stayed in one failure domain |
 | [takeover-memory.md](takeover-memory.md) | A takeover exceeded the memory budget |
+| [reserve-after-slow-node.md](reserve-after-slow-node.md) | One slow node made the cluster refuse spans for memory |
+| [interrupted-parity-repair.md](interrupted-parity-repair.md) | A kill during a parity repair quarantined an intact store |
+| [disks-that-fill-together.md](disks-that-fill-together.md) | Reads fail when most file systems fill within seconds (open) |
 | [replay-through-relays.md](replay-through-relays.md) | A takeover in a large cluster connected to every node |
 | [windows-after-loss.md](windows-after-loss.md) | After a loss, late spans were stored as traces |
 | [repeated-split-votes.md](repeated-split-votes.md) | Four split votes closed the OTLP ports of every node |

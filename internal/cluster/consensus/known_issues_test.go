@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"flowdedup/test/knownissues"
 )
 
@@ -21,4 +23,21 @@ func TestGroupWithoutALeaderServesReadsOnFullFileSystems(t *testing.T) {
 
 func TestGroupSurvivesDifferentDamageBeyondTheParityOfEachReplica(t *testing.T) {
 	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) { knownissues.ExpectFailure(t, f.readAfterDamage(20)) })
+}
+
+func TestGroupServesReadsWhenAFollowerFillsJustAfterTheLeader(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.requireReplicatedState(0)
+		f.Nodes[0].Machine.SetDiskCapacity(1)
+		// Only the followers write this entry, so the leader cannot apply it.
+		_, err := f.callLeader(f.client, "key0", "second", 100*time.Millisecond)
+		require.Error(t, err)
+		f.Nodes[2].Machine.SetDiskCapacity(1)
+		_, err = f.callLeader(f.client, "key0", "third", 10*time.Second)
+		require.Error(t, err)
+		_, err = f.callLeader(f.client, "key0", "", 10*time.Second)
+		f.setDiskCapacities(0)
+		f.requireReplicatedState(0)
+		knownissues.ExpectFailure(t, err)
+	})
 }
