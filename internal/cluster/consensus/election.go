@@ -39,12 +39,12 @@ func (t *electionTimer) resetWithOffset(offsetTicks int) {
 }
 
 // getRetryOffset returns the offset of the timeout in a term without a leader. Random offsets could split the vote
-// repeatedly. These differ for up to five members, and by two ticks for three.
+// repeatedly. These differ for up to five members, and by three ticks for three, whose timers can start a tick apart.
 func (r *replica) getRetryOffset() int {
 	members := r.group.record.Membership.Members
 	index := slices.IndexFunc(members, func(listed member) bool { return listed.ID == r.id })
 	rank := (r.group.record.Term + uint64(index+1)) % uint64(max(len(members), 1))
-	return 2 * int(rank) % (electionTicks - 1)
+	return 3 * int(rank) % (electionTicks + 1)
 }
 
 func (t *electionTimer) recordLeaderContact(term uint64) {
