@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/assembly/checkpoint"
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
@@ -63,6 +64,8 @@ type epochInput struct {
 	epoch  model.Epoch
 	rules  model.EpochRules
 	slices []stream.Slice
+	// streams is nil before format version 5, where a repeated block counts in each of its streams.
+	streams map[model.StreamID]*metadata.Stream
 }
 
 func newEngine(config engineConfig) *engine {
@@ -107,6 +110,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	e.extendCohorts(input.epoch)
 	output, inWindowCount, classifiedFrom := &intervalOutput{}, 0, e.getClassifiedFrom()
 	runs := work.sortRuns(input.slices, layout, e.hashSeed)
+	markRepeatedRuns(input, runs)
 	for index := range runs {
 		e.traces.prefetchSlots(runs[min(index+prefetch.Distance, len(runs)-1)].getKey())
 		entry := &runs[index]
@@ -128,7 +132,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 		} else if lateness >= 0 && arrival >= e.records.sealedTo {
 			e.records.addLateArrival(model.TraceKey{ID: *run.GetTraceID(), Start: start}, arrival)
 		}
-		if arrival < e.reportedTo || entry.kind != summary.Spans {
+		if arrival < e.reportedTo || entry.kind != summary.Spans || entry.isRepeated {
 			continue
 		}
 		if arrival >= output.interval.To {

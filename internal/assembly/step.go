@@ -114,6 +114,9 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	for epoch := s.first; epoch <= s.last; epoch++ {
 		s.yieldProcessor()
 		input := epochInput{epoch: epoch, rules: rules[epoch-s.first], slices: indexes.GetSlices(epoch, index)}
+		if s.state.AllowsFormat(model.FormatVersion5) && s.state.Settings.GetEpochStart(epoch) >= s.state.Version5From {
+			input.streams = s.state.Streams
+		}
 		p.engine.processEpoch(input, work)
 	}
 	result := stepResult{progress: progress{nextEpoch: p.engine.nextEpoch}}

@@ -29,6 +29,8 @@ type indexedRun struct {
 	isInWindow  bool
 	startOffset uint16
 	cohort      uint32
+	// isRepeated is set by markRepeatedRuns, and excludes the run from the span counts.
+	isRepeated bool
 }
 
 // groupedTrace is a trace of a closing cohort. Its runs are workspace.groupedRuns[firstRun:endRun].

@@ -23,6 +23,7 @@ type committer struct {
 	logs      map[*outputStream]*committedLog
 	pacer     commitPacer
 	hedging   hedgePolicy
+	recent    recentCommits
 }
 
 func (c *committer) run(ctx context.Context) {
@@ -78,7 +79,7 @@ func (c *committer) closeEpochsBefore(ctx context.Context, openEpoch model.Epoch
 	case c.closedEpochs <- closedEpoch{through: openEpoch - 1, logs: c.logs}:
 	case <-ctx.Done():
 	}
-	c.openEpoch, c.logs = openEpoch, map[*outputStream]*committedLog{}
+	c.openEpoch, c.logs, c.recent = openEpoch, map[*outputStream]*committedLog{}, recentCommits{}
 }
 
 // commitBlock returns the cause for the group's outcome. The block counts on the first stream that syncs
@@ -100,6 +101,7 @@ func (c *committer) commitBlock(ctx context.Context, group *commitGroup) error {
 		return err
 	}
 
+	c.recent.addGroup(group, winner.stream)
 	c.getLog(winner.stream, group).addGroup(winner, group)
 	c.hedging.observeWinner(winner, winner != attempts[0])
 	latency := time.Since(startTime)

@@ -22,7 +22,11 @@ const (
 	standbyUseTime = 10 * time.Second
 )
 
-var errNoStandby = errors.New("the follower failed, and no other stream covers the request's epoch")
+var (
+	errNoStandby = errors.New("the follower failed, and no other stream covers the request's epoch")
+	// errHedgeExcluded means that recentCommits allows no other stream.
+	errHedgeExcluded = errors.New("the follower failed, and its stream has equal spans with the same arrival time")
+)
 
 // hedgePolicy decides when a block is repeated, and which stream gets it first (journal/failover.md).
 type hedgePolicy struct {
@@ -65,6 +69,8 @@ func (c *committer) runAttempts(
 		if needsAttempt {
 			if stream := c.chooseStream(group, attempts); stream != nil {
 				attempts, needsAttempt = c.addAttempt(attempts, stream, group), false
+			} else if c.hasOnlyAttemptFailed(group, attempts) {
+				return attempts, nil, errHedgeExcluded
 			} else if err := c.checkStreams(group, len(attempts) > 0); err != nil {
 				return attempts, nil, err
 			}
@@ -96,18 +102,31 @@ func (c *committer) chooseStream(group *commitGroup, attempts []*attempt) (best 
 		if isUsed || stream.firstEpoch > group.epoch || stream.isCancelling.Load() || stream.checkRunning() != nil {
 			continue
 		}
-		if best == nil || c.hedging.isPreferred(stream) {
+		if (best == nil || c.hedging.isPreferred(stream)) && c.recent.allowsStream(group, stream) {
 			best = stream
 		}
 	}
 	return best
 }
 
+// hasOnlyAttemptFailed reports whether recentCommits confines group to the stream of its first attempt, and that has
+// stopped or timed out. The timeout bounds the delay of the groups that follow.
+func (c *committer) hasOnlyAttemptFailed(group *commitGroup, attempts []*attempt) bool {
+	if len(attempts) == 0 || c.recent.allowsStream(group, nil) {
+		return false
+	}
+	timeout := maxHedgeDelay + c.hedging.getDelay(len(group.block))
+	return attempts[0].stream.checkRunning() != nil || time.Since(attempts[0].startTime) >= timeout
+}
+
 // checkStreams returns an error if the group must not wait for a stream. One that was never sent can still
 // be refused. Any other waits for as long as a stream can be opened for its epoch.
 func (c *committer) checkStreams(group *commitGroup, wasSent bool) error {
+	isUsable := func(stream *outputStream) bool {
+		return stream.firstEpoch <= group.epoch && c.recent.allowsStream(group, stream)
+	}
 	switch {
-	case c.service.outputs.findStream(func(stream *outputStream) bool { return stream.firstEpoch <= group.epoch }) != nil:
+	case c.service.outputs.findStream(isUsable) != nil:
 	case !wasSent:
 		return errNoFollower
 	case c.service.config.Catalog.GetState().Frontier >= group.epoch:

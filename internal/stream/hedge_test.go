@@ -2,10 +2,15 @@ package stream_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream"
 	"flowdedup/internal/testkit/simhost"
 )
 
@@ -67,5 +72,51 @@ func TestSlowWriterKeepsItsStreams(t *testing.T) {
 		time.Sleep(settleTime)
 		c.requireAcknowledgedRequests(c.standby)
 		c.requireNoSeal()
+	})
+}
+
+// startConsecutiveCommits commits a request of trace 1, and returns while the next block, which has a request of
+// secondID with the same arrival, waits for a slow follower.
+func (c *testCluster) startConsecutiveCommits(secondID model.TraceID) stream.CommitWaiter {
+	c.writer.delaySyncs(5 * time.Millisecond)
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1100 * time.Millisecond)))
+	var waiters []stream.CommitWaiter
+	for _, id := range []model.TraceID{{1}, secondID} {
+		var batch summary.Batch
+		request := encodeRequest(c.t, id)
+		_, err := new(otlp.Scanner).Scan(request, c.writer.service.GetRules(), &batch)
+		require.NoError(c.t, err)
+		waitForCommit, err := c.writer.service.StartAppend(otlp.Payload{Data: request}, &batch)
+		require.NoError(c.t, err)
+		waiters = append(waiters, waitForCommit)
+		synctest.Wait()
+	}
+	time.Sleep(4 * time.Millisecond)
+	c.follower.delaySyncs(300 * time.Millisecond)
+	_, err := waiters[0](c.t.Context())
+	require.NoError(c.t, err)
+	require.True(c.t, c.writer.service.GetStatus().HasStandby, "the first block was hedged")
+	return waiters[1]
+}
+
+func TestEqualRequestsOfOneArrivalAreCommittedOnOneStream(t *testing.T) {
+	for secondID, isHedgeExpected := range map[model.TraceID]bool{{1}: false, {2}: true} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			_, err := c.startConsecutiveCommits(secondID)(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, isHedgeExpected, !c.writer.service.GetStatus().HasStandby)
+		})
+	}
+}
+
+func TestEqualRequestOfOneArrivalFailsWithItsStream(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		waitForCommit := c.startConsecutiveCommits(model.TraceID{1})
+		crashNodes(c.follower)
+		startTime := time.Now()
+		_, err := waitForCommit(t.Context())
+		require.Less(t, time.Since(startTime), time.Second)
+		require.ErrorContains(t, err, "equal spans")
+		require.NoError(t, c.appendRequest())
 	})
 }

@@ -141,6 +141,9 @@ func (r Run) GetSpanCount() int { return int(r[countsOffset] & maxRunSpans) }
 // GetLinkedTraceID returns the target of an OutgoingLink or the source of an IncomingLink.
 func (r Run) GetLinkedTraceID() model.TraceID { return model.TraceID(r[headerSize:]) }
 
+// TrimTemplate returns the part of a run of kind Spans that precedes its template.
+func (r Run) TrimTemplate() []byte { return r[:r.getTemplateOffset()] }
+
 // getSize returns the run's length in bytes.
 func (r Run) getSize(layout Layout) int {
 	if r.GetSpanCount() == 0 {

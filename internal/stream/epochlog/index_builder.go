@@ -2,6 +2,7 @@ package epochlog
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 	"sync"
 
@@ -42,6 +43,24 @@ func (s *BlockSummary) AddRecord(
 	s.records = append(s.records, recordSummary{len(s.runs), len(s.runs) + len(batch.Runs), arrivalOffset, dictionary})
 	s.runs = bufferpool.Append(s.runs, batch.Runs)
 	s.services = append(s.services, batch.Services...)
+}
+
+// GetFirstArrivalOffset requires that s has a record.
+func (s *BlockSummary) GetFirstArrivalOffset() int { return s.records[0].arrivalOffset }
+
+// GetLastArrivalOffset requires that s has a record.
+func (s *BlockSummary) GetLastArrivalOffset() int { return s.records[len(s.records)-1].arrivalOffset }
+
+// IterateSections yields the runs of each record that has arrivalOffset, in the memory of s.
+func (s *BlockSummary) IterateSections(arrivalOffset int, layout summary.Layout) iter.Seq[summary.Section] {
+	return func(yield func(summary.Section) bool) {
+		for _, record := range s.records {
+			section := summary.Section{Runs: s.runs[record.start:record.end], Layout: layout}
+			if record.arrivalOffset == arrivalOffset && !yield(section) {
+				return
+			}
+		}
+	}
 }
 
 // IndexBuilder builds the index of one log. The zero value is empty.
