@@ -1,10 +1,15 @@
 package metadata
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 func TestDrillOfAnEarlierClusterStopsNoNodeOfALaterOne(t *testing.T) {
@@ -49,4 +54,51 @@ func TestRestartedFoundersOfASecondClusterExitWithoutExtendingTheLoss(t *testing
 			}
 		})
 	}
+}
+
+// checkSecondClusterIsMarked ends the partition, and returns an error unless member marks the spans of founder as lost.
+func (c *testCluster) checkSecondClusterIsMarked(founder, member *testNode) error {
+	require.True(c, founder.HasLease())
+	require.NotEqual(c, member.GetState().ClusterID, founder.GetState().ClusterID)
+	arrival := founder.GetTime()
+	c.world.Heal()
+	time.Sleep(2 * time.Minute)
+	require.True(c, member.HasLease())
+	if !slices.ContainsFunc(member.GetState().Losses, func(loss model.TimeRange) bool { return loss.Contains(arrival) }) {
+		return errors.New("the spans of the second cluster are not marked as lost")
+	}
+	return nil
+}
+
+func TestForkWhoseLeaderHasOtherSeedsMarksASecondCluster(t *testing.T) {
+	t.Parallel()
+	checkFork := func(memberSeeds []string) (failure error) {
+		runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+			moved := c.moveNodes(getCopySeeds(), nodes...)
+			c.nodes = moved
+			c.startNodes(moved...)
+			for _, member := range moved[3:] {
+				c.crashNodes(member)
+				member.seeds = memberSeeds
+				c.startNodes(member)
+			}
+			c.startCutOffEmptyFounders()
+			failure = c.checkSecondClusterIsMarked(moved[0], moved[3])
+		})
+		return failure
+	}
+	require.NoError(t, checkFork(getCopySeeds()))
+	knownissues.ExpectFailure(t, checkFork([]string{"copy3:1", "copy4:1", "copy5:1"}))
+}
+
+func TestSecondClusterWithTheIDOfAReplacedFounderIsMarked(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+		c.startCutOffEmptyFounders()
+		replacement := c.copyNodes([]string{"node3:1", "node4:1", "node5:1"}, nodes[2])[0]
+		replacement.wipeDisk()
+		c.startNodes(replacement)
+		require.Equal(c, nodes[3].GetState().ClusterID, replacement.GetState().ClusterID)
+		knownissues.ExpectFailure(c, c.checkSecondClusterIsMarked(nodes[0], nodes[3]))
+	})
 }
