@@ -176,6 +176,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [blocked-queue-backoff.md](blocked-queue-backoff.md) | The marks of a blocked queue ended during the Collector's backoff |
 | [steady-service-limited.md](steady-service-limited.md) | Growth of all other services limited a steady one in a new cluster |
 | [probe-slow-start.md](probe-slow-start.md) | A healthy node with a long round trip could stay evicted |
+| [blocked-queue-first-retry.md](blocked-queue-first-retry.md) | A blocked queue was unmarked until its first retry (partly open) |
 | [repeated-block-counts.md](repeated-block-counts.md) | A bucket's `span_count` counted a request twice |
 | [leads-of-the-last-tests.md](leads-of-the-last-tests.md) | Six small bugs from the leads of independent tests, and three leads without a fix |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |

@@ -13,6 +13,4 @@ service gets the same period, so that the metadata keeps the names of the others
 
 **Cost.** The marks end 45 s later, even if the queue resumes at once. With over 64 services, or before format version 5, they apply to every record.
 
-**Open.** A block is detected only at a second refusal, so a window that closes before the first retry is unmarked
-(`TestQueueThatIsBlockedBeforeItsFirstRetryHasItsCallersMarked`). Marks from the first refusal would also apply to a proxy that keeps
-delivering. A configured backoff of over 45 s still leaves gaps.
+**Open.** A configured backoff of over 45 s still leaves gaps. The time before the first retry has [its own entry](blocked-queue-first-retry.md).

@@ -118,8 +118,25 @@ func TestQueueThatIsBlockedBeforeItsFirstRetryHasItsCallersMarked(t *testing.T) 
 		limitServiceOfSharedQueue(t, c)
 		// The span of payment waits behind this request, whose first retry follows the end of the window.
 		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), Service: "batch"}))
+		flows := readFlowsByName(c, c.SendSpans(
+			harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"},
+			harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"}))
+		require.False(t, flows["checkout"].IsNew)
+		require.True(t, flows["checkout"].MayBePartial)
+		require.True(t, flows["unrelated"].IsNew)
+	})
+}
+
+func TestWindowThatClosesJustAfterTheFirstRefusalIsMarked(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer enableKeepAlives(c)()
+		limitServiceOfSharedQueue(t, c)
+		arrival := c.SendSpans(harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"})
+		time.Sleep(1900 * time.Millisecond) // The window is 2 s.
+		// The span of payment waits behind this request.
+		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), Service: "batch"}))
 		var failure error
-		if readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"}))["checkout"].IsNew {
+		if readFlowsByName(c, arrival)["checkout"].IsNew {
 			failure = errors.New("the trace without the span of payment is announced as a new flow")
 		}
 		knownissues.ExpectFailure(t, failure)

@@ -157,6 +157,11 @@ func New(config Config) *Receiver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
 	receiver.sharedQueues.window = config.Window
+	receiver.sharedQueues.recordBlockedQueue = func(limitNames, services []string) {
+		if receiver.appendContext.Err() == nil {
+			config.RecordBlockedQueue(limitNames, services)
+		}
+	}
 	receiver.batches.New = func() any { return new(summary.Batch) }
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
 	receiver.queue = admission.NewQueue(receiver.getLoad, config.GetTime, config.Metrics)

@@ -38,12 +38,16 @@ type clientQueue struct {
 	refusedSince model.Time
 	// refusedServices is usage.Rejection.Services of the last refusal.
 	refusedServices map[string]bool
+	// blockTimer runs from refusedSince, because the client's backoff may outlast a window.
+	blockTimer *time.Timer
 }
 
 // sharedQueues has, for each service, the last connection that has carried it and another service. A blocked client
 // that reconnects sends only its retries, so its new connection does not show the other services.
 type sharedQueues struct {
 	window time.Duration
+	// recordBlockedQueue receives the services of a queue that is blocked while its client sends no retry.
+	recordBlockedQueue func(limitNames, services []string)
 	// mutex may be acquired under that of a clientQueue.
 	mutex     sync.Mutex
 	byService map[string]*clientQueue
@@ -60,9 +64,10 @@ func (s *sharedQueues) recordRequest(
 	}
 	if !rejection.HasOthers {
 		if queue.refusedServices = rejection.Services; queue.refusedSince == 0 {
-			queue.refusedSince = now
+			queue.refusedSince, queue.blockTimer = now, s.startBlockTimer(queue, rejection.LimitNames, now)
 		}
 	} else if queue.refusedSince != 0 && queue.hasTimelySpan(request, batch, now, s.window/timelyWindowDivisor) {
+		queue.blockTimer.Stop()
 		queue.refusedSince, queue.refusedServices = 0, nil
 	}
 	isBlocked = !rejection.HasOthers && now.Sub(queue.refusedSince) >= s.window/blockedWindowDivisor
@@ -70,19 +75,31 @@ func (s *sharedQueues) recordRequest(
 	if !isBlocked {
 		return nil, false
 	}
-	services = queue.renewServices(now)
-	for _, name := range rejection.LimitNames {
+	return s.listQueuedServices(queue, rejection.LimitNames, now), true
+}
+
+func (s *sharedQueues) startBlockTimer(queue *clientQueue, limitNames []string, now model.Time) *time.Timer {
+	delay := s.window / blockedWindowDivisor
+	return time.AfterFunc(delay, func() {
+		s.recordBlockedQueue(limitNames, s.listQueuedServices(queue, limitNames, now.Add(delay)))
+	})
+}
+
+// listQueuedServices returns the services that may be waiting in queue behind those of limitNames.
+func (s *sharedQueues) listQueuedServices(queue *clientQueue, limitNames []string, now model.Time) []string {
+	services := queue.renewServices(now)
+	for _, name := range limitNames {
 		if previous := s.getQueue(name); previous != nil {
 			services = append(services, previous.renewServices(now)...)
 		}
 	}
 	slices.Sort(services)
 	if services = slices.Compact(services); len(services) > metadata.MaxQueuedServices {
-		return services, true // The length shows that the list is incomplete.
+		return services // The length shows that the list is incomplete.
 	}
 	return slices.DeleteFunc(services, func(service string) bool {
-		return slices.ContainsFunc(rejection.LimitNames, func(name string) bool { return quota.IsNamedBy(service, name) })
-	}), true
+		return slices.ContainsFunc(limitNames, func(name string) bool { return quota.IsNamedBy(service, name) })
+	})
 }
 
 // addQueue requires the mutex of queue.

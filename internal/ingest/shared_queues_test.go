@@ -24,7 +24,9 @@ type queueFixture struct {
 }
 
 func newQueueFixture(t *testing.T) *queueFixture {
-	return &queueFixture{t: t, queues: sharedQueues{window: 8 * time.Second}, now: testArrival}
+	f := &queueFixture{t: t, queues: sharedQueues{window: 8 * time.Second}, now: testArrival}
+	f.queues.recordBlockedQueue = func(_, _ []string) {}
+	return f
 }
 
 func (f *queueFixture) recordSpan(service string, delay time.Duration) (queuedServices []string) {
