@@ -32,3 +32,14 @@ An addition that no leader has finished, and that the current one has not listed
 that trace. Its row is deleted, so its trace ID is unknown. Keeping the rows until the export passes them was not built: they count towards
 the store's budget, so a backend that is down would in the end stop ingest. The count is an upper bound.
 Test: `TestUnlistedAdditionIsNotCountedIfAnotherGroupDeliversItsTrace`.
+
+A later attempt failed. A prototype let the leader list every settled addition, without the bound of 8,192. The count was exact if the addition was stored
+20 s before its expiry, where the current code counts one too many. It was still wrong in the test, where the addition expires before a leader can list it, as
+in a leader change. The leader's memory would also grow with the backlog for as long as the backend is down, so the prototype was dropped, at no cost.
+
+Two other designs were rejected from reading the code:
+
+- Keeping only the expired addition rows does not suffice. The other group has often expired too, and its headers and members, which decide the selection, are deleted.
+- Making the expiry wait until the export has classified the bucket needs a lookup in every shard, so one unavailable shard would stop the others from freeing space.
+
+A full fix has to replicate for each addition whether it is selected, independently of the backend, which is a new table and command.
