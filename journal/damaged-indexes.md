@@ -25,5 +25,31 @@ that are damaged or missing, as they are after an upgrade. Earlier releases igno
 **Cost.** 3.4% more bytes for Pebble's files, up to 32 KiB more for each file, and one more fsync for each file and each MANIFEST edit,
 all outside the commit path. `BenchmarkWriter` encodes 1.9 GB/s on one core. The module `klauspost/reedsolomon` is a new dependency.
 
-**Still open.** A group is lost if all three replicas have damage that the parity does not cover: more sectors, a missing or truncated file,
-or a damaged write-ahead log at a restart. `TestGroupSurvivesDifferentDamageBeyondTheParityOfEachReplica` shows it.
+## Write-ahead logs and truncated tables
+
+**Found by** the developer of the first fix.
+
+**Symptom.** After a flipped bit or a bad sector in each replica's write-ahead log, or one byte missing from each replica's tables,
+a restart quarantined the stores. With truncated or deleted logs, the group continued without acknowledged keys.
+
+**Cause.** The log had no redundancy on its node. The repair of a table took the stripe sizes from the damaged file.
+
+**Fix.** Each log file has a mirror, and a start takes each chunk from the copy in which its checksum matches. The repair of a table
+takes the file's size from the parity file, whose last checksum has the stripe's size as its seed.
+
+| Option | Result |
+|---|---|
+| Correct one bit from the chunk's CRC-32 | Not built. It covers no bad sector, and one torn chunk of 32 KiB in 16,384 would be "corrected" to wrong data. |
+| Sync the mirror with each commit | Not built. It doubles the fsyncs of the commit path. |
+| Sync the mirror every 5 s | Chosen. A killed process leaves a complete mirror, and a power loss one without the last 5 s. |
+
+**Tests.** `TestDamagedWriteAheadLogOfEveryReplicaIsRepaired` and `TestTruncatedTablesOfEveryReplicaAreRepaired` failed before the fix.
+`wal_mirror_test.go` covers damage to both copies. It showed that a database's first log has a shorter chunk header, which the first
+version of the repair did not read.
+
+**Cost.** The log's bytes are written twice, with one more `write` in each commit. The mirrors count against the disk budget, and are at
+most as large as the logs: about 128 MiB, or 1/16 of a small budget. The effect on throughput was not measured.
+
+**Still open.** A group is lost if all three replicas have damage that neither covers: over 8 sectors of a stripe, a missing table, or
+a chunk that is intact in neither copy of the log. Only a merge of the replicas' states could recover those, and the obstacles in the
+first table remain. `TestGroupSurvivesDifferentDamageBeyondTheParityOfEachReplica` shows it.

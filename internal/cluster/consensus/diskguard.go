@@ -54,6 +54,9 @@ func (g diskGuard) Remove(name string) error {
 	if err := g.store.getWithheldError(); err != nil {
 		return err
 	}
+	if strings.HasSuffix(name, walExtension) {
+		g.store.removeWALMirror(name)
+	}
 	err := g.FS.Remove(name)
 	// removeOrphanedFiles repeats a removal that fails here.
 	if isTableFile(name) {
@@ -65,7 +68,10 @@ func (g diskGuard) Remove(name string) error {
 }
 
 func (g diskGuard) ReuseForWrite(oldName, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.openGuarded(name, func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, name, category) })
+	return g.openGuarded(name, func() (vfs.File, error) {
+		g.store.removeWALMirror(oldName)
+		return g.FS.ReuseForWrite(oldName, name, category)
+	})
 }
 
 func (g diskGuard) OpenDir(name string) (vfs.File, error) {
@@ -111,6 +117,9 @@ func (g diskGuard) openGuarded(name string, open func() (vfs.File, error)) (file
 	}
 	if g.store.getFailure() == nil {
 		if file, err = open(); err == nil {
+			if strings.HasSuffix(name, walExtension) {
+				file = g.store.addWALMirror(file, name)
+			}
 			return guardedFile{File: file, store: g.store}, nil
 		}
 		_ = g.store.recordFailure(err)

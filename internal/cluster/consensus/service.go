@@ -139,6 +139,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.workers.Go(s.reclaimSpace)
 	s.workers.Go(s.repairRows)
 	s.workers.Go(s.scrubStore)
+	s.workers.Go(s.syncWALMirrors)
 	s.runEventLoop(ctx)
 	for _, group := range s.listGroups() {
 		group.stopReplica()

@@ -39,6 +39,7 @@ type store struct {
 	subdirectory    string
 	isSalvageSource bool
 	readErrors      host.ReadErrorTracker
+	walMirrors      walMirrors
 	// failed signals that failure may be set.
 	failed notify.Signal
 
@@ -172,7 +173,7 @@ func (s *store) measureUsage() {
 	// Pebble v2.1 starts this counter at zero when it opens existing blob files. All files here are local.
 	metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
 	parityBytes := parity.GetCodeSize(int64(metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize))
-	s.storedBytes.Store(int64(metrics.DiskSpaceUsage()) + parityBytes)
+	s.storedBytes.Store(int64(metrics.DiskSpaceUsage()) + parityBytes + s.walMirrors.getTotalSize())
 	s.unflushedBytes.Store(int64(metrics.WAL.Size))
 	s.space.measured.NotifyOne()
 }

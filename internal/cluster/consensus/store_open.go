@@ -48,6 +48,9 @@ func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
 	if err := s.repairManifests(); err != nil {
 		return nil, err
 	}
+	if err := s.repairWAL(); err != nil {
+		return nil, err
+	}
 	var records map[GroupID]replicaRecord
 	if _, err = s.disk.Stat(s.getMarkerPath()); err == nil {
 		err = fmt.Errorf("the previous run detected corruption: %w", pebble.ErrCorruption)

@@ -50,6 +50,25 @@ func (r *stripeReader) close() {
 	}
 }
 
+// restoreSize raises r.size to the size that the parity file describes, and reports whether the file is shorter.
+func (r *stripeReader) restoreSize() (isTruncated bool) {
+	if r.parityFile == nil {
+		return false
+	}
+	info, err := r.parityFile.Stat()
+	if err != nil {
+		return false
+	}
+	lastStripeOffset := (info.Size() - 1) / parity.GetCodeSize(parity.StripeSize) * parity.StripeSize
+	record := make([]byte, info.Size()-parity.GetCodeSize(lastStripeOffset))
+	readSkippingBadSectors(r.parityFile, record, parity.GetCodeSize(lastStripeOffset))
+	size := lastStripeOffset + int64(parity.FindStripeSize(record))
+	if isTruncated = size > lastStripeOffset && size > r.size; isTruncated {
+		r.size = size
+	}
+	return isTruncated
+}
+
 func (r *stripeReader) listStripes(yield func(tableStripe) bool) {
 	for offset := int64(0); offset < r.size; offset += parity.StripeSize {
 		stripe := tableStripe{offset: offset, size: min(r.size-offset, parity.StripeSize)}
@@ -102,17 +121,18 @@ func (s *store) repairTables() (isRepaired bool, err error) {
 }
 
 func (s *store) repairTable(tablePath string) (isReplaced bool, err error) {
-	damagedSectorCount := 0
+	damagedSectorCount, isTruncated := 0, false
 	table, err := s.openStripes(tablePath)
 	if err == nil {
 		defer table.close()
+		isTruncated = table.restoreSize()
 		damagedSectorCount, err = table.copyRepaired(io.Discard)
 	}
 	if err != nil {
 		s.logger.Error("cannot repair a file of the Raft store", "path", tablePath, "error", err)
 		return false, nil
 	}
-	if damagedSectorCount == 0 {
+	if damagedSectorCount == 0 && !isTruncated {
 		return false, nil
 	}
 	s.logger.Warn("restoring a damaged file of the Raft store from its parity; check the disk",

@@ -121,6 +121,32 @@ func TestDamagedFilesOfEveryReplicaAreRepaired(t *testing.T) {
 	}
 }
 
+func TestTruncatedTablesOfEveryReplicaAreRepaired(t *testing.T) {
+	for _, extension := range []string{".sst", ".blob"} {
+		runWithTables(t, func(t *testing.T, f *fixture) {
+			for index, node := range f.Nodes {
+				node.Crash()
+				disk, missingSize, damagedCount := node.Machine.Start().Disk, []int{1, 5000, 28 << 10}[index], 0
+				for _, file := range listFiles(node, extension) {
+					if path.Ext(file.Path) == extension {
+						content, err := host.ReadFile(disk, file.Path)
+						require.NoError(t, err)
+						require.NoError(t, host.WriteFile(disk, file.Path, content[:max(0, len(content)-missingSize)]))
+						damagedCount++
+					}
+				}
+				require.Positive(t, damagedCount)
+				node.Machine.Crash()
+			}
+			for _, node := range f.Nodes {
+				node.Start()
+				require.False(t, node.GetInstance().Service.HasQuarantine(), extension)
+			}
+			f.requireReplicatedState(0)
+		})
+	}
+}
+
 func TestScrubReplacesMissingAndDamagedParityFiles(t *testing.T) {
 	runWithTables(t, func(t *testing.T, f *fixture) {
 		for index, node := range f.Nodes {

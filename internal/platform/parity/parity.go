@@ -107,6 +107,18 @@ func IsRecordIntact(record []byte, stripeSize int) bool {
 	return xxh3.HashSeed(record[:end], uint64(stripeSize)) == binary.BigEndian.Uint64(record[end:])
 }
 
+// FindStripeSize returns the size of the stripe that record belongs to, or 0 if record is damaged.
+func FindStripeSize(record []byte) int {
+	for end := sectorSize; end <= StripeSize; end += sectorSize {
+		for size := end; size > end-sectorSize && GetCodeSize(int64(end)) == int64(len(record)); size-- {
+			if IsRecordIntact(record, size) {
+				return size
+			}
+		}
+	}
+	return 0
+}
+
 // RepairStripe restores the damaged sectors of stripe from its intact record, and returns their number.
 func RepairStripe(stripe, record []byte) (damagedCount int, err error) {
 	padded, count := make([]byte, StripeSize), countSectors(len(stripe))
