@@ -55,6 +55,22 @@ While a member is down, requests stay on their writer's disk for up to 24 hours.
 **Limits.** A node whose `history` is damaged or cannot be written judges only by its running process. After over 64 leaders or 128
 streams in the second history, the mark can start too early.
 
-**Open.** Restored founders see no member down, so they release their logs, and the loss is only marked
-(`TestRestoredFoundersResendSpansOlderThanTheirLogs`). They see exactly a power loss, so keeping those logs means keeping all requests
-after every restart of a whole cluster.
+## Released logs of restored founders
+
+**Found by** the developer of the second fix.
+
+**Symptom.** Restored founders that were cut off for longer than `window + lookback` resent none of their older spans.
+
+**Cause.** Their state lists only themselves, so they saw no member down and released their logs.
+
+**Fix.** They see exactly a power loss, so logs are now retained after every such start. A leader whose own process is not registered
+yet has been elected without a running cluster, and sets `State.ColdStartTime`. All nodes retain their released logs for the next 24 hours.
+A node in a rolling restart normally registers before it leads. The time is in the state, so later restarts keep it.
+
+**Test.** `TestRestoredFoundersResendSpansOlderThanTheirLogs`, which was expected to fail.
+
+**Cost.** It needs format version 5. For 24 hours after a restart of a whole cluster, requests stay on their writer's disk, in up to a
+quarter of its free space.
+
+**Open.** Logs beyond that time or space are deleted, and their loss is only marked (`TestRestoredFoundersResendSpansBeyondTheRetainedLogs`).
+The founders cannot know that another history exists, so a full fix would keep every request for ever after each power loss.

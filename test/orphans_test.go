@@ -225,6 +225,18 @@ func TestRestoredFoundersResendSpansOlderThanTheirLogs(t *testing.T) {
 		arrival := sendOrphanedSpans(c)
 		time.Sleep(90 * time.Second)
 		rejoinFounders(t, c)
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+	})
+}
+
+func TestRestoredFoundersResendSpansBeyondTheRetainedLogs(t *testing.T) {
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		restoreCutOffFounders(t, c)
+		_, err := c.NewClient(0).ChangeConfig(t.Context(), api.ConfigChange{Retention: new(api.Duration(2 * time.Minute))})
+		require.NoError(t, err)
+		arrival := sendOrphanedSpans(c)
+		time.Sleep(150 * time.Second)
+		rejoinFounders(t, c)
 		knownissues.ExpectFailure(t, requireSurvivingHistory(t, c, arrival))
 	})
 }

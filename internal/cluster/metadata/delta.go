@@ -59,18 +59,20 @@ type configuration struct {
 	Version4From      model.Time `cbor:",omitempty"`
 	Version5From      model.Time `cbor:",omitempty"`
 	Terms             []Term     `cbor:",omitempty"`
+	ColdStartTime     model.Time `cbor:",omitempty"`
 }
 
 func (s *State) getConfiguration() configuration {
 	return configuration{
 		s.ClusterID, s.Settings, s.Limits, s.Identity, s.ExpectedNodeCount, s.Removed, s.Losses, s.FormatVersion,
-		s.Version4From, s.Version5From, s.Terms,
+		s.Version4From, s.Version5From, s.Terms, s.ColdStartTime,
 	}
 }
 
 func (s *State) setConfiguration(c configuration) {
 	s.ClusterID, s.Settings, s.Limits, s.Identity = c.ClusterID, c.Settings, c.Limits, c.Identity
 	s.ExpectedNodeCount, s.Removed, s.Losses, s.Terms = c.ExpectedNodeCount, c.Removed, c.Losses, c.Terms
+	s.ColdStartTime = c.ColdStartTime
 	s.FormatVersion, s.Version4From, s.Version5From = resolveFormat(c.FormatVersion), c.Version4From, c.Version5From
 	if s.Partitions == nil {
 		s.Partitions = make([]Assignment, c.Settings.PartitionCount)

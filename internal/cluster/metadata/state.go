@@ -91,6 +91,9 @@ type State struct {
 	Evictions map[model.NodeID]*Eviction
 	// Terms identifies the history of this state, oldest first. It is empty before format version 5.
 	Terms []Term
+	// ColdStartTime is when a leader last continued from its disk before it had registered, as after a power loss or a
+	// restore of the metadata replicas. It is zero before format version 5.
+	ColdStartTime model.Time
 }
 
 // Member is a node of the cluster.

@@ -32,6 +32,18 @@ func (s *State) startTerm(id uint64, isRecovery bool) {
 	s.Terms = s.Terms[max(0, len(s.Terms)-maxTermCount):]
 }
 
+// hasPreviousProcess reports whether s lists another process of the node of process.
+func (s *State) hasPreviousProcess(process model.Process) bool {
+	member := s.Members[process.Node]
+	return member != nil && member.Process != process
+}
+
+func (c *controller) recordColdStart(state *State) {
+	if c.isColdStart && state.AllowsFormat(model.FormatVersion5) {
+		state.ColdStartTime, c.isColdStart = state.Time, false
+	}
+}
+
 // findCommonEnd returns the first term of own or cluster that the other lacks. Both histories have the streams up to
 // its LastStreamID, which is the maximum if no term shows a divergence.
 func findCommonEnd(own, cluster []Term) Term {

@@ -27,7 +27,7 @@ type RecorderConfig struct {
 }
 
 // Recorder keeps what a node needs if its history turns out not to be the cluster's: the metadata.WriterHistory and,
-// while a member is down, the logs that the node has written and released.
+// while shouldRetainLogs is true, the logs that the node has written and released.
 type Recorder struct {
 	RecorderConfig
 	// lock protects the remaining fields, and is held during disk operations.
@@ -116,7 +116,7 @@ func (c Catalog) ReleaseLog(store *epochlog.Store, file epochlog.File) error {
 		if stream == nil || store.GetFileSize(file) == 0 {
 			return false
 		}
-		isRetained = state.HasDownMember() && r.retained.addFile(store, file) == nil
+		isRetained = shouldRetainLogs(state) && r.retained.addFile(store, file) == nil
 		if file.Epoch < stream.ReleasedBefore {
 			return false
 		}

@@ -22,7 +22,13 @@ const (
 	maxDeletionCount = 128
 )
 
-// retainedLogs holds released logs while a member is down, which may have continued the cluster without this node.
+// shouldRetainLogs reports whether the cluster may have continued elsewhere: on a member that is down or, if the last
+// cold start was from old disks, on nodes that state does not list.
+func shouldRetainLogs(state *metadata.State) bool {
+	return state.HasDownMember() || state.ColdStartTime != 0 && state.Time < state.ColdStartTime.Add(maxRetainedAge)
+}
+
+// retainedLogs holds released logs while shouldRetainLogs is true.
 type retainedLogs struct {
 	disk vfs.FS
 	path string
@@ -66,10 +72,10 @@ func (l *retainedLogs) addFile(source *epochlog.Store, file epochlog.File) error
 	return nil
 }
 
-// deleteExcess deletes the oldest logs until the rest are within the limits, and all of them if no member is down.
+// deleteExcess deletes the oldest logs until the rest are within the limits, and all of them unless shouldRetainLogs.
 func (l *retainedLogs) deleteExcess(state *metadata.State, getFreeBytes func(retainedBytes int64) int64) error {
 	firstEpoch := state.Settings.GetEpoch(state.Time.Add(-min(maxRetainedAge, state.Limits.Retention)))
-	isNeeded := len(l.files) > 0 && state.HasDownMember()
+	isNeeded := len(l.files) > 0 && shouldRetainLogs(state)
 	for range min(len(l.files), maxDeletionCount) {
 		size := l.store.GetStoredBytes()
 		if isNeeded && l.files[0].Epoch >= firstEpoch && size <= getFreeBytes(size)/retainedSpaceDivisor {
