@@ -174,6 +174,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [fixed-limit-backlog-bounds.md](fixed-limit-backlog-bounds.md) | A leader's crash limited compliant services, and one old span admitted a flood |
 | [first-service-flood.md](first-service-flood.md) | A flood of a new cluster's first service was not limited |
 | [blocked-queue-backoff.md](blocked-queue-backoff.md) | The marks of a blocked queue ended during the Collector's backoff |
+| [limits-masks-and-templates.md](limits-masks-and-templates.md) | Five bugs in the fixes of service limits, card masking and templates |
 | [steady-service-limited.md](steady-service-limited.md) | Growth of all other services limited a steady one in a new cluster |
 | [probe-slow-start.md](probe-slow-start.md) | A healthy node with a long round trip could stay evicted |
 | [blocked-queue-first-retry.md](blocked-queue-first-retry.md) | A blocked queue was unmarked until its first retry (partly open) |

@@ -12,3 +12,4 @@ flood that starts with the cluster. All of its traffic therefore counted as grow
 **Test.** `TestGrowthOfAllOthersLimitsNoSteadyServiceInANewCluster` failed without the fix. The script passes.
 
 **Cost.** A flood that is as old as the cluster is not limited while the others have doubled. Every service can then be refused, and retries.
+A [later fix](limits-masks-and-templates.md) narrowed that exception.

@@ -142,3 +142,20 @@ func TestWindowThatClosesJustAfterTheFirstRefusalIsMarked(t *testing.T) {
 		knownissues.ExpectFailure(t, failure)
 	})
 }
+
+func TestMarksOfALimitedServiceLastForTheBackoffOfItsOwnQueue(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer enableKeepAlives(c)()
+		c.WaitUntilSealed(c.SendSpans(buildChain(1,
+			harness.Span{Name: "whole"}, harness.Span{Name: "checkout"}, harness.Span{Service: "batch"})...))
+		limitService(t, c, "batch")
+		// The node at index 1 has seen no other service on a connection with batch.
+		retryLimitedRequest(t, c, 1)
+		time.Sleep(44 * time.Second)
+		flows := readFlowsByName(c, c.SendSpans(
+			harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"},
+			harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"}))
+		require.True(t, flows["checkout"].MayBePartial)
+		require.True(t, flows["unrelated"].IsNew)
+	})
+}

@@ -156,7 +156,7 @@ func TestCollectorAgentLeavesASilentNodeBeforeItsRequestTimesOut(t *testing.T) {
 
 func TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse(t *testing.T) {
 	t.Parallel()
-	expected := map[string]string{}
+	expected := map[string]string{"2499 5000 3000 4111 1111 1111 1111": "****"}
 	for _, template := range []string{
 		"#", "card_#", "card#", "cc#", "cache:#_token", "PAN#", "#exp", "%3Fpan%3D#", "pan%253D#", "%22#%22", `\n#`,
 		`pan\u003d#`, "B#^DOE", "#D29122010000", "cards.#.json", "v1.#", "#.0", "#,#,#", "#_x_#x#",
@@ -164,6 +164,7 @@ func TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse(t *testing.T) 
 		for _, card := range []string{
 			"4111111111111111", "378282246310005", "4111+1111+1111+1111", "4111%201111%201111%201111", "4222 2222 2222 2",
 			"3056 9309 0259 04", "3782 8224 6310 005", "3782-822463-10005", "6011_0009_9013_9424", "4222 222 222 222",
+			"620550 0000000000004", "4222 2222 22222", "41111111 11111111", "3782 82246 310005", "3782 8224631 0005",
 		} {
 			expected[strings.ReplaceAll(template, "#", card)] = strings.ReplaceAll(template, "#", "****")
 		}

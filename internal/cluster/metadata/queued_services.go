@@ -47,16 +47,14 @@ func (q QueuedServices) deleteLists(isDeleted func(limitName string, services []
 func (s *Service) RecordBlockedQueue(limitNames, services []string) {
 	state := s.GetState()
 	if s.GetTime() < state.GetStoredMarksStart() {
-		if len(services) > 0 {
-			s.recordRefusalWithBackoff(maxRetryBackoff)
-		}
+		s.recordRefusalWithBackoff(maxRetryBackoff)
 		return
 	}
 	for _, name := range limitNames {
 		if all := state.Rejections.Queued.addServices(name, services)[name]; len(all) > MaxQueuedServices {
 			s.recordRefusalWithBackoff(maxRetryBackoff)
-		} else if len(all) > 0 {
-			// The period of name keeps its list in Rejections.Queued until the next retry.
+		} else {
+			// The spans of name wait in the queue too. Its period also keeps its list in Rejections.Queued until the next retry.
 			s.recordRejectionWithBackoff(append([]string{name}, all...), maxRetryBackoff)
 		}
 		s.refusals.mutex.Lock()

@@ -61,11 +61,12 @@ func (l *Limit) addDelivery(delivery Delivery, now model.Time) {
 	}
 }
 
-// getMaxBacklog returns the largest ExcessSpanCount of a service that has stayed below the limit.
-func (l *Limit) getMaxBacklog() float64 {
+// getMaxBacklog returns the largest ExcessSpanCount of a service that has stayed below the limit. It assumes an
+// UnusedSpanCount of at least minUnusedCount.
+func (l *Limit) getMaxBacklog(minUnusedCount float64) float64 {
 	rate := l.SpansPerSecond
 	delayedCount := min(rate*l.BacklogTime.Seconds(), l.Delays.getMaxBacklog(rate))
-	return min(l.UnusedSpanCount, delayedCount+rate*l.ReportDelay.Seconds())
+	return min(max(l.UnusedSpanCount, minUnusedCount), delayedCount+rate*l.ReportDelay.Seconds())
 }
 
 // adaptFixedLimit sets the share from offeredRate, unless that would change it by less than a tenth. Bursts and
@@ -76,9 +77,11 @@ func adaptFixedLimit(limit *Limit, offeredRate float64, delivery Delivery, now m
 	if adapted.addDelivery(delivery, now); adapted.ExcessSpanCount == 0 && offeredRate <= rate {
 		adapted.BacklogTime, adapted.ReportDelay, adapted.Delays = 0, 0, nil
 	}
-	maxBacklog := adapted.getMaxBacklog()
-	isBacklog := !limit.IsActive() && adapted.CountedAt != 0 && adapted.ExcessSpanCount <= maxBacklog
-	maxExcess := max(maxBacklog-rate*maxReportDelay.Seconds(), 0) + rate*maxBurstTime.Seconds()
+	// The first batches have spans from before limit.Since, which UnusedSpanCount does not cover. Until the first delivery
+	// is reported, offeredRate can be that of an earlier batch.
+	maxBurst, hasCounts := rate*maxBurstTime.Seconds(), adapted.CountedAt != 0 || now.Sub(limit.Since) < maxReportDelay
+	isBacklog := !limit.IsActive() && hasCounts && adapted.ExcessSpanCount <= adapted.getMaxBacklog(maxBurst)
+	maxExcess := max(adapted.getMaxBacklog(0)-rate*maxReportDelay.Seconds(), 0) + maxBurst
 	if rate == 0 || adapted.ExcessSpanCount > maxExcess {
 		share = 0
 	} else if offeredRate > rate && !isBacklog {

@@ -107,3 +107,16 @@ func TestFloodOfTheFirstServiceOfANewClusterIsLimited(t *testing.T) {
 		require.Less(t, cluster.limits["search"].Since.Sub(0), floodStart+90*time.Second)
 	}
 }
+
+func TestGrowthOfAnotherServiceDoesNotExemptAFloodInANewCluster(t *testing.T) {
+	for _, byteRate := range []float64{1e4, 1e6} {
+		cluster := newTestCluster()
+		cluster.services = map[string]*Usage{
+			"reports": {Spans: 1200, Bytes: 12e6}, "checkout": {Spans: byteRate / 100, Bytes: byteRate},
+		}
+		cluster.runFor(15 * time.Second)
+		cluster.services["checkout"] = &Usage{Spans: 3 * byteRate / 100, Bytes: 3 * byteRate}
+		require.NoError(t, cluster.checkFill(5*time.Minute), byteRate)
+		require.Equal(t, []string{"reports"}, cluster.listLimited())
+	}
+}

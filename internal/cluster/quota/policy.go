@@ -175,8 +175,8 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 			continue
 		}
 		isInGroup := offense.cause == ConstantTraceID && p.isInConstantIDGroup(history)
-		if p.isOffender(history, offense.measure, offense.cause) ||
-			isInGroup && p.isOffender(&p.constantIDGroup, offense.measure, offense.cause) {
+		if p.isOffender(input, history, offense.measure, offense.cause) ||
+			isInGroup && p.isOffender(input, &p.constantIDGroup, offense.measure, offense.cause) {
 			return startLimit(offense.resource, offense.cause)
 		}
 	}
@@ -198,25 +198,34 @@ func (p *Policy) isShort(input Input, resource Resource) bool {
 
 // isOffender reports whether a service shows cause, and has grown twice as much as the others in measure. If many
 // services grow together, or there is no other service, a limit would protect nobody.
-func (p *Policy) isOffender(history *serviceHistory, measure Measure, cause Cause) bool {
+func (p *Policy) isOffender(input Input, history *serviceHistory, measure Measure, cause Cause) bool {
 	rate, baseline := history.recent[measure], history.Baseline[measure]
 	otherRate, otherBaseline := p.total.recent[measure]-rate, p.total.Baseline[measure]-baseline
 	// The sums differ by rounding errors.
 	if otherBaseline <= baseline*1e-6 || findCause(&history.recent, cause, SpanRate) != cause {
 		return false
 	}
-	// The baselines start at zero. What a service has sent since then is usual, unless it has a defect and the others
-	// have not doubled.
+	// The baselines start at zero. What a service has sent since then is usual, unless it has a defect and the growth
+	// of the others does not explain the shortage.
 	minShare, scale, otherFactor := 0.1, 1.0, otherRate*p.baselineWeight/otherBaseline
 	if cause == SpanRate {
 		minShare = minGrowthShare
 	}
-	if cause == SpanRate || otherFactor > 2 {
+	haveOthersGrown := otherFactor > 2 && otherRate-otherBaseline/p.baselineWeight > minShare*(rate+otherRate)
+	if cause == SpanRate || haveOthersGrown && p.predictLogFill(input, history) < 1 {
 		scale = 1 / p.baselineWeight
 	}
 	growth, otherGrowth := rate-baseline*scale, otherRate-otherBaseline*scale
 	return rate > 2*baseline*scale*max(1, otherFactor) &&
 		growth > max(minShare*(rate+otherRate), minGrowthShare*(growth+otherGrowth))
+}
+
+// predictLogFill returns the part of the log space that the baseline of history needs once the logs hold a window and
+// a lookback. It is an underestimate if the total rate has grown.
+func (p *Policy) predictLogFill(input Input, history *serviceHistory) float64 {
+	ageSeconds := -math.Log1p(-p.baselineWeight) * baselineTime.Seconds()
+	share := min(1, history.Baseline[Bytes]/p.baselineWeight/max(p.total.recent[Bytes], 1))
+	return share * p.log.fill * max(1, (input.Settings.Window+input.Settings.Lookback).Seconds()/ageSeconds)
 }
 
 // isInConstantIDGroup reports whether a service has doubled its span rate with a constant trace ID, and has a

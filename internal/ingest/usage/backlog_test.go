@@ -143,3 +143,26 @@ func TestLeaderChangeDoesNotLimitAServiceBelowItsFixedLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestNewFixedLimitAcceptsTheBatchesOfAServiceBelowIt(t *testing.T) {
+	const batchTickCount = 50
+	for limitSecond := 10; limitSecond < 15; limitSecond++ {
+		synctest.Test(t, func(t *testing.T) {
+			agent, tick := newTestAgent(t), 0
+			limits := agent.meter.view.GetState().ServiceLimits
+			limit := limits["batch"]
+			clear(limits)
+			var batch []testSpan
+			sendSpans := func(int) {
+				spans := []testSpan{{service: "batch", trace: 1, endTime: pcommon.NewTimestampFromTime(time.Now())}}
+				if batch, tick = append(batch, slices.Repeat(spans, 8)...), tick+1; tick%batchTickCount == 0 {
+					spans, batch = append(spans, batch...), nil
+				}
+				require.True(t, recordSpans(t, agent.meter, spans...).HasOthers, "limit at %d s, tick %d", limitSecond, tick)
+			}
+			runPolicy(agent.meter, &agent.policy, limitSecond, sendSpans)
+			limit.Since, limits["batch"] = agent.meter.view.GetTime(), limit
+			runPolicy(agent.meter, &agent.policy, 60, sendSpans)
+		})
+	}
+}

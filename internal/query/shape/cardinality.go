@@ -32,6 +32,8 @@ const (
 
 	// broadTemplateCause is a TemplateCause under broadSyntax, until selectTemplates.
 	broadTemplateCause
+	// embeddedTemplateCause is a TemplateCause under embeddedSyntax, until selectEmbeddedTemplates.
+	embeddedTemplateCause
 )
 
 // CauseKey identifies a Cause. Name is the template or the tag key.
@@ -60,6 +62,9 @@ type Cause struct {
 	lastFlow int
 	// longTokenCount counts the values of a template that have a long token.
 	longTokenCount int
+	// strictNames has the hashes of the values of an embeddedTemplateCause after the rule of strictSyntax, and stems has
+	// those of the same names without digits.
+	strictNames, stems []uint64
 }
 
 // effect says that ignoring cause adds delta to the hash of a label.
@@ -164,10 +169,9 @@ func (a *CardinalityAnalysis) findTemplates(service, name string, hash uint64) [
 	if templates != nil || a.plainNames[nameHash] {
 		return templates
 	}
-	addTemplate := func(kind CauseKind, syntax idSyntax) {
-		suggested := syntax.suggestRule(service, name)
+	addTemplate := func(kind CauseKind, suggested *suggestion) *Cause {
 		if suggested == nil {
-			return
+			return nil
 		}
 		key := CauseKey{Kind: kind, Service: service, Name: suggested.template}
 		cause := a.addValue(key, hashPair(service, suggested.template), name, hash)
@@ -180,12 +184,21 @@ func (a *CardinalityAnalysis) findTemplates(service, name string, hash uint64) [
 		}
 		templates = append(templates, effect{cause: cause, delta: hashPair(service, suggested.result) - hash})
 		a.byteCount += 2 * hashSize
+		return cause
 	}
-	if addTemplate(broadTemplateCause, broadSyntax); templates == nil {
+	strictName, strict := name, strictSyntax.suggestRule(service, name)
+	if addTemplate(TemplateCause, strict) != nil {
+		strictName = strict.result
+	}
+	if cause := addTemplate(embeddedTemplateCause, embeddedSyntax.suggestRule(service, name)); cause != nil {
+		cause.strictNames = append(cause.strictNames, xxh3.HashString(strictName))
+		cause.stems = append(cause.stems, xxh3.HashString(removeDigits(strictName)))
+		a.byteCount += 2 * hashSize
+	}
+	if addTemplate(broadTemplateCause, broadSyntax.suggestRule(service, name)); templates == nil {
 		a.plainNames[nameHash] = true
 		return nil
 	}
-	addTemplate(TemplateCause, strictSyntax)
 	a.templates[hash] = templates
 	return templates
 }
@@ -204,6 +217,29 @@ func (a *CardinalityAnalysis) selectTemplates() {
 		}
 		delete(a.causes, keyHash)
 	}
+}
+
+// selectEmbeddedTemplates applies embeddedSyntax where many words differ only in their digits. A fixed name, such as
+// "ComputeSha256Digest", has few such variants.
+func (a *CardinalityAnalysis) selectEmbeddedTemplates() {
+	const minNamesPerStem = 10
+	for keyHash, embedded := range a.causes {
+		if embedded.Kind != embeddedTemplateCause {
+			continue
+		}
+		delete(a.causes, keyHash)
+		templateHash := hashPair(embedded.Service, embedded.Name) + uint64(TemplateCause)
+		if selected := a.causes[templateHash]; (selected == nil || selected.ValueCount < embedded.ValueCount) &&
+			countDistinct(embedded.strictNames) >= minNamesPerStem*countDistinct(embedded.stems) {
+			embedded.Kind, a.causes[templateHash] = TemplateCause, embedded
+		}
+	}
+}
+
+// countDistinct overwrites hashes.
+func countDistinct(hashes []uint64) int {
+	slices.Sort(hashes)
+	return len(slices.Compact(hashes))
 }
 
 // addTag appends the effect of tag and returns its hash.
@@ -242,8 +278,7 @@ func (a *CardinalityAnalysis) addValue(key CauseKey, keyHash uint64, value strin
 func (a *CardinalityAnalysis) ListCauses() []*Cause {
 	for _, cause := range a.causes {
 		cause.FlowCount, cause.ExcessFlowCount = len(cause.variants), len(cause.variants)
-		slices.Sort(cause.values)
-		cause.ValueCount = len(slices.Compact(cause.values))
+		cause.ValueCount = countDistinct(cause.values)
 		slices.Sort(cause.variants)
 		for _, variant := range slices.Compact(cause.variants) {
 			if !a.flows[variant] {
@@ -252,6 +287,7 @@ func (a *CardinalityAnalysis) ListCauses() []*Cause {
 		}
 	}
 	a.selectTemplates()
+	a.selectEmbeddedTemplates()
 	maps.DeleteFunc(a.causes, func(_ uint64, cause *Cause) bool {
 		return cause.Kind == TemplateCause && cause.ValueCount == 1
 	})

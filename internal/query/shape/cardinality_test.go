@@ -76,3 +76,21 @@ func TestTruncatedNameGetsNoRuleThatRequiresItsEnd(t *testing.T) {
 	require.Nil(t, broadSyntax.suggestRule("shop", "GET /items/1000/"+suffix))
 	require.NotNil(t, broadSyntax.suggestRule("shop", "GET /items?token="+suffix))
 }
+
+func TestNumberInsideAWordIsAnIdentifierIfItVaries(t *testing.T) {
+	for format, expected := range map[string]string{
+		"Merchant10000%dPayout": "{id}", "Job%dStep": "{id}", "Order12345%dx": "{id}", "SettlementBatch%d": "{id}",
+		"merchantledger%d": "{id}", "ParseISO8583Message/%d": "ParseISO8583Message/{id}",
+	} {
+		flows := []string{"0run/CapturePaymentV2"}
+		for index := range 300 {
+			flows = append(flows, "0run/"+fmt.Sprintf(format, 100+index))
+		}
+		templates := listTemplates(NewCardinalityAnalysis(), flows...)
+		require.Len(t, templates, 1, format)
+		require.Equal(t, "run/"+expected, templates[0].Name)
+		require.Equal(t, 299, templates[0].ExcessFlowCount)
+		require.Regexp(t, templates[0].Rule.Pattern, flows[1][1:])
+		require.NotRegexp(t, templates[0].Rule.Pattern, flows[0][1:])
+	}
+}

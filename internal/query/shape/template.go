@@ -3,6 +3,7 @@ package shape
 import (
 	"regexp"
 	"strings"
+	"unicode"
 
 	"flowdedup/internal/platform/model"
 )
@@ -17,6 +18,9 @@ const (
 	// tokens or fixed names.
 	broadIDExpression = idExpression + `|[[:alnum:]]{12,}\d[A-Za-z]*|[A-Za-z]*\d[[:alnum:]]{12,}|` +
 		`[[:alnum:]]{10,}\d[[:alnum:]]{4,}|[[:alnum:]]{8,}\d[[:alnum:]]{6,}|[[:alnum:]]{4,}\d[[:alnum:]]{8,}`
+	// embeddedIDExpression also matches a word that contains a number of three digits or more. That number can be an
+	// identifier or part of a fixed name.
+	embeddedIDExpression = idExpression + `|[[:alnum:]]*\d{3}[[:alnum:]]*`
 )
 
 // idSyntax is a definition of identifiers. pattern is expression with anchors.
@@ -32,6 +36,7 @@ func newIDSyntax(alternatives string) idSyntax {
 
 var (
 	strictSyntax, broadSyntax = newIDSyntax(idExpression), newIDSyntax(broadIDExpression)
+	embeddedSyntax            = newIDSyntax(embeddedIDExpression)
 
 	queryPattern = regexp.MustCompile(`\?[^\s=]+=\S*`)
 	// candidatePattern matches an email address, a UUID, or a word that contains a digit.
@@ -92,6 +97,10 @@ func (s idSyntax) classifyIdentifier(candidate string) (placeholder, expression 
 		return "{id}", s.expression
 	}
 	return "", ""
+}
+
+func removeDigits(name string) string {
+	return strings.Join(strings.FieldsFunc(name, unicode.IsDigit), "")
 }
 
 func isLongToken(identifier string) bool {
