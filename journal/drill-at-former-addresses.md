@@ -9,6 +9,10 @@
 
 **Test.** `TestDrillAtFormerAddressesIsASeparateCluster` failed without the fixes. Both scripts pass, and so do six earlier ones on moves and drills.
 
+An independent attempt to break the fixes found an older bug beside them. A node with a damaged `location` file assumed that its cluster had never
+forked, and stayed out (`damaged_location_blocks_moved_cluster`). It now follows a seed whose record lists its directory at its address.
+`TestForkRestartsWithTwoDamagedLocations` failed without that.
+
 **Cost.** One synced file whenever the metadata group changes its addresses.
 
 **Limit.** One backup that is restored twice with the same seeds gets the same ID both times. That matters only if the first copy still

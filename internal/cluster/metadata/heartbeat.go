@@ -30,7 +30,7 @@ func (s *State) getHeartbeatExtension() time.Duration {
 func (s *Service) followLeader(ctx context.Context) error {
 	isRegistered, uncertaintyLimit := false, maxJoinUncertainty
 	for ctx.Err() == nil {
-		_ = s.CorrectSuspension() // The response corrects the time too.
+		_ = s.examineWallGain(suspensionPingTimeout) // The response corrects the time too.
 		response, uncertainty := s.sendHeartbeat(ctx)
 		if err := s.checkClock(response != nil); err != nil {
 			return err

@@ -279,7 +279,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 			return nil, ctx.Err()
 		}
 	}
-	_ = l.CorrectSuspension() // A leader that is the only member defines the time.
+	_ = l.examineWallGain(suspensionPingTimeout) // Restarted members have no time before this response.
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
 	sentAt := l.getMonotonicTime()
 	response.ClusterReading, response.HoldDuration = l.clock.getReadingAt(sentAt), sentAt-receivedAt

@@ -231,6 +231,13 @@ func (s *Service) hasBetterClaim(seed *discoverResponse, seeds, responses []*dis
 		isPreferred := cmp.Or(cmp.Compare(agreeingCount, seedCounts[ownID]+1), cmp.Compare(ownID, otherID)) > 0
 		return seed.HasLeader || !seed.IsNewFork || !isFounder || isPreferred
 	}
+	// inferLocation cannot know that the cluster has forked.
+	isInferred := s.startLocation.MayBeUnlisted && ownID == seed.Record.Configuration.ClusterID && !isClosed(s.joined)
+	if isInferred && !seed.IsNewFork && slices.ContainsFunc(seed.Record.Members, func(member *Member) bool {
+		return member.getReplica() == s.config.Self.getReplica() && member.Address == s.config.Self.Address
+	}) {
+		return true
+	}
 	if seedCounts[ownID] > 0 {
 		return false
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"flowdedup/internal/platform/host"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -97,5 +99,20 @@ func TestDrillAtFormerAddressesIsASeparateCluster(t *testing.T) {
 			c.startNodes(running...)
 			time.Sleep(10 * time.Second)
 		}
+	})
+}
+
+func TestForkRestartsWithTwoDamagedLocations(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
+		moved := c.moveNodes(getCopySeeds(), nodes...)
+		c.startNodes(moved...)
+		time.Sleep(10 * time.Second)
+		for _, node := range moved[1:] {
+			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getLocationPath(), nil))
+		}
+		c.crashNodes(moved...)
+		c.startNodes(moved...)
+		c.requireProgress(moved...)
 	})
 }

@@ -36,8 +36,13 @@ var errTimeUnconfirmed = errors.New("this machine may have been suspended, and n
 // CorrectSuspension must precede a use of cluster time that may not be early. It returns at once unless the wall clock
 // has gained on the monotonic clock. Then it takes a round trip, and fails if no member answers.
 func (s *Service) CorrectSuspension() error {
+	return s.examineWallGain(suspensionPingTimeout, peerCallTimeout, peerCallTimeout)
+}
+
+// examineWallGain makes up to one attempt for each of timeouts.
+func (s *Service) examineWallGain(timeouts ...time.Duration) error {
 	detector := &s.clock.suspension
-	for _, timeout := range [...]time.Duration{suspensionPingTimeout, peerCallTimeout, peerCallTimeout} {
+	for _, timeout := range timeouts {
 		if s.clock.getWallGain().Abs() < minSuspensionDuration {
 			return nil
 		}

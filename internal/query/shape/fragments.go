@@ -14,6 +14,9 @@ type Parts struct {
 	Hashes []uint64
 	// Roots has the hashes of the roots' labels.
 	Roots []uint64
+	// MergesSiblings is set by the caller under model.IdentityRules.MaxSiblingCount. Merged siblings differ once some
+	// have lost spans, so a fragment can then have a part more often than its whole flow.
+	MergesSiblings bool
 }
 
 // ListParts returns the parts of s.
@@ -30,6 +33,13 @@ func (s *Shape) ListParts() (parts Parts) {
 	slices.Sort(hashes)
 	parts.Hashes = hashes
 	return parts
+}
+
+// HasOrphan reports whether s has an orphan for whose label isSelected is true.
+func (s *Shape) HasOrphan(isSelected func(service, name string) bool) bool {
+	return slices.ContainsFunc(s.Nodes, func(node Node) bool {
+		return node.Parent == OrphanParent && isSelected(s.Labels[node.Label].Service, s.Labels[node.Label].Name)
+	})
 }
 
 // getFirstRoot returns zero for a flow without a root.
@@ -87,11 +97,8 @@ func NewFragmentSearch(candidates []Parts) *FragmentSearch {
 // listOpenRoots returns the results of getFirstRoot with which any candidate may be a fragment of flow, because that
 // has spans which its shape omits. whole is flow.ListParts().
 func listOpenRoots(flow *Shape, whole Parts) []uint64 {
-	switch {
-	case flow.IsTruncated():
+	if flow.IsTruncated() {
 		return append(slices.Clip(whole.Roots), 0)
-	case flow.IgnoredCount > 0:
-		return []uint64{0} // An ignored span counts once it is an orphan.
 	}
 	return nil
 }
@@ -107,9 +114,8 @@ func (s *FragmentSearch) AddFlow(flow *Shape) {
 	}
 	for _, part := range slices.Compact(slices.Clone(whole.Hashes)) {
 		for _, index := range s.byRarestPart[part] {
-			// Siblings that the identity rules have merged differ once some have lost spans, so a fragment can have more.
-			hashes := s.candidates[index].Hashes
-			if containsAll(whole.Hashes, hashes, flow.IgnoredCount == 0) && !slices.Equal(whole.Hashes, hashes) {
+			parts := s.candidates[index]
+			if containsAll(whole.Hashes, parts.Hashes, !parts.MergesSiblings) && !slices.Equal(whole.Hashes, parts.Hashes) {
 				s.addFound(index)
 			}
 		}

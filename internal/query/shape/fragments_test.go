@@ -22,13 +22,12 @@ func TestEveryTraceThatHasLostSpansIsAFragment(t *testing.T) {
 		}
 		maxSiblingCount := rapid.IntRange(0, 2).Draw(t, "maxSiblingCount")
 		whole, torn := Build(spans, maxSiblingCount), Build(kept, maxSiblingCount)
-		extendedSpans := append(slices.Clip(kept), newSpan(100, 1, "service", "c"))
-		if whole.IgnoredCount > 0 && len(torn.ListParts().Roots) == 0 {
-			// Any shape without a root may consist of the spans that whole omits.
-			extendedSpans = append(extendedSpans, spans[0])
+		extended := Build(append(slices.Clip(kept), newSpan(100, 1, "service", "c")), maxSiblingCount)
+		candidates := []Parts{extended.ListParts(), torn.ListParts(), whole.ListParts()}
+		for index := range candidates {
+			candidates[index].MergesSiblings = maxSiblingCount > 0
 		}
-		extended := Build(extendedSpans, maxSiblingCount)
-		search := NewFragmentSearch([]Parts{extended.ListParts(), torn.ListParts(), whole.ListParts()})
+		search := NewFragmentSearch(candidates)
 		search.AddFlow(whole)
 		var expected []int
 		if len(kept) > 0 && new(Hasher).HashStructure(whole) != new(Hasher).HashStructure(torn) {
@@ -41,15 +40,4 @@ func TestEveryTraceThatHasLostSpansIsAFragment(t *testing.T) {
 		require.True(t, filter.MayHaveWhole(torn.ListParts()))
 		require.False(t, filter.MayHaveWhole(extended.ListParts()))
 	})
-}
-
-func TestSpanThatTheWholeFlowIgnoresIsAFragmentOnItsOwn(t *testing.T) {
-	spans := []otlp.SpanDescription{newSpan(1, 0, "shop", "checkout"), newSpan(2, 1, "cache", "GET")}
-	spans[1].IsIgnored = true
-	whole, torn, filter := Build(spans, 0), Build(spans[1:], 0).ListParts(), new(PartFilter)
-	search := NewFragmentSearch([]Parts{torn})
-	search.AddFlow(whole)
-	filter.AddFlow(whole)
-	require.Equal(t, []int{0}, search.Found)
-	require.True(t, filter.MayHaveWhole(torn))
 }

@@ -39,17 +39,18 @@ func (w *worker) checkExternalParents(ctx context.Context, tasks []registry.Task
 		return err
 	}
 	var uncertain []registry.RecordKey
-	var shapes [][]byte
+	var shapes []uncertainShape
 	for index, member := range members {
 		switch header := &headers[index]; {
 		case header.Mark != registry.Partial && marks.mayBePartial(member.Trace, header.Shape):
 		case header.Mark != registry.Partial && state.IsNearSilence(member.Trace.Start):
-			uncertain, shapes = append(uncertain, member.Record), append(shapes, header.Shape)
+			uncertain = append(uncertain, member.Record)
+			shapes = append(shapes, uncertainShape{member.Trace.Start, header.Shape})
 		default:
 			outcome.ExternalParents = append(outcome.ExternalParents, member.Record)
 		}
 	}
-	for _, index := range w.selectWholeShapes(ctx, shapes) {
+	for _, index := range w.selectWholeShapes(ctx, state, shapes) {
 		outcome.ExternalParents = append(outcome.ExternalParents, uncertain[index])
 	}
 	return w.shard.NewWriter(0, outcome.Finished...).Commit(ctx, outcome)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
@@ -46,28 +47,49 @@ func (w *worker) markFragments(ctx context.Context, state *metadata.State, write
 	if err != nil {
 		return err
 	}
-	shapes := make([][]byte, len(records))
+	shapes := make([]uncertainShape, len(records))
 	for index, record := range records {
-		shapes[index], record.Mark = record.Shape, registry.Partial
+		shapes[index], record.Mark = uncertainShape{record.Representative.Start, record.Shape}, registry.Partial
 	}
-	for _, index := range w.selectWholeShapes(ctx, shapes) {
+	for _, index := range w.selectWholeShapes(ctx, state, shapes) {
 		records[index].Mark = registry.Whole
 	}
 	return ctx.Err()
 }
 
-// selectWholeShapes returns the indexes of the encoded shapes that are certainly no fragments of stored flows.
-func (w *worker) selectWholeShapes(ctx context.Context, shapes [][]byte) (whole []int) {
+// uncertainShape is the encoded shape of a trace that opened at start, near a silence.
+type uncertainShape struct {
+	start   model.Time
+	encoded []byte
+}
+
+// listCandidates returns the parts and the indexes of those of shapes that a search can show to be whole.
+func listCandidates(state *metadata.State, shapes []uncertainShape) (candidates []shape.Parts, indexes []int) {
 	var decoder shape.Decoder
-	var candidates []shape.Parts
-	var searched []int
-	partCount := 0
-	for index, encoded := range shapes {
-		if flow, err := decoder.Decode(encoded); err == nil && partCount < maxCandidateParts {
+	matchers, partCount := map[model.Time]func(service, name string) bool{}, 0
+	for index, uncertain := range shapes {
+		rules := state.Identity.GetRules(uncertain.start)
+		if matchers[rules.From] == nil {
+			matcher, err := otlp.NewIgnoreMatcher(rules)
+			if err != nil {
+				continue
+			}
+			matchers[rules.From] = matcher
+		}
+		// An ignored span counts once it is an orphan, and no whole flow shows it.
+		flow, err := decoder.Decode(uncertain.encoded)
+		if err == nil && partCount < maxCandidateParts && !flow.HasOrphan(matchers[rules.From]) {
 			parts := flow.ListParts()
-			candidates, searched, partCount = append(candidates, parts), append(searched, index), partCount+len(parts.Hashes)
+			parts.MergesSiblings = rules.MaxSiblingCount > 0
+			candidates, indexes, partCount = append(candidates, parts), append(indexes, index), partCount+len(parts.Hashes)
 		}
 	}
+	return candidates, indexes
+}
+
+// selectWholeShapes returns the indexes of the shapes that are certainly no fragments of stored flows.
+func (w *worker) selectWholeShapes(ctx context.Context, state *metadata.State, shapes []uncertainShape) (whole []int) {
+	candidates, searched := listCandidates(state, shapes)
 	if len(candidates) == 0 || !w.searchBudget.spendTime(0) {
 		return nil
 	}

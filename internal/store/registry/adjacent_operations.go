@@ -23,7 +23,7 @@ func (c *Client) VisitAdjacentOperations(
 
 func (s *Snapshot) findAdjacentOperations(rows scan) (result page[uint64]) {
 	isSelected := func(service string) bool { return quota.IsNamedBy(service, rows.LimitName) }
-	result.Next = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, NoWholeRecord, func(flow *shape.Shape) {
+	result.Next = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, isFlowAnnounced, func(flow *shape.Shape) {
 		result.Items = flow.ListAdjacentOperations(result.Items, isSelected)
 	})
 	slices.Sort(result.Items)

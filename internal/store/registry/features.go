@@ -29,14 +29,16 @@ func (s *Snapshot) findFeatures(rows scan) page[uint64] {
 		return page[uint64]{}
 	}
 	search := shape.NewFeatureSearch(rows.Sought.Features)
-	next := s.visitFlowShapes(rows, rows.Sought.Buckets, rows.Sought.Buckets.To-1, search.AddFlow)
+	isKnown := func(flow *Flow) bool { return flow.IsAnnounced && flow.FirstWhole < rows.Sought.Buckets.To }
+	next := s.visitFlowShapes(rows, rows.Sought.Buckets, isKnown, search.AddFlow)
 	return page[uint64]{Items: search.Found, Next: next}
 }
 
-// visitFlowShapes calls visit for each announced flow of one page that has a record in buckets, and whose FirstWhole
-// is at most maxFirstWhole. It returns page.Next.
+func isFlowAnnounced(flow *Flow) bool { return flow.IsAnnounced }
+
+// visitFlowShapes calls visit for each selected flow of one page that has a record in buckets. It returns page.Next.
 func (s *Snapshot) visitFlowShapes(
-	rows scan, buckets model.TimeRange, maxFirstWhole model.Time, visit func(*shape.Shape),
+	rows scan, buckets model.TimeRange, isSelected func(*Flow) bool, visit func(*shape.Shape),
 ) (next []byte) {
 	shapes := new(shape.Decoder)
 	addShape := func(encoded []byte) {
@@ -50,7 +52,7 @@ func (s *Snapshot) visitFlowShapes(
 	next = readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (_ struct{}, size int) {
 		s.recordError(flow.readEntry(value.data))
 		switch length, end := flow.Runs.MeasureOverlap(buckets); {
-		case length == 0 || !flow.IsAnnounced || flow.FirstWhole > maxFirstWhole:
+		case length == 0 || !isSelected(&flow):
 		case flow.Shape != nil:
 			addShape(flow.Shape)
 		default:

@@ -28,7 +28,7 @@ func (s *Snapshot) findFragments(rows scan) page[int] {
 		return page[int]{}
 	}
 	search := shape.NewFragmentSearch(rows.Candidates)
-	next := s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, NoWholeRecord, search.AddFlow)
+	next := s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, isFlowAnnounced, search.AddFlow)
 	return page[int]{Items: search.Found, Next: next}
 }
 
@@ -51,8 +51,9 @@ func (s *Snapshot) mayHaveWhole(candidates []shape.Parts) bool {
 	defer filter.lock.Release(1)
 	if filter.parts == nil || filter.nextSequence+maxFilterBacklog < s.State.NextSequence {
 		filter.parts, filter.nextSequence = new(shape.PartFilter), s.State.NextSequence
+		selectAll := func(*Flow) bool { return true } // A repeat can announce a flow without an addition.
 		for rows := newFlowScan(); len(rows.Lower) > 0 && s.err == nil; {
-			rows.Lower = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, NoWholeRecord, filter.parts.AddFlow)
+			rows.Lower = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, selectAll, filter.parts.AddFlow)
 		}
 	}
 	for filter.nextSequence < s.State.NextSequence && s.err == nil {
