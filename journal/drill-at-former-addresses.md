@@ -11,7 +11,9 @@
 
 An independent attempt to break the fixes found an older bug beside them. A node with a damaged `location` file assumed that its cluster had never
 forked, and stayed out (`damaged_location_blocks_moved_cluster`). It now follows a seed whose record lists its directory at its address.
-`TestForkRestartsWithTwoDamagedLocations` failed without that.
+`TestForkRestartsWithTwoDamagedLocations` failed without that. The new IDs also extended a deadlock from the first move to all: if all nodes restarted when only some had
+stored their fork, the others waited for ever (`restart_during_move_deadlocks`). A waiting node now follows a seed that has the ID of its own fork.
+`TestRestartCompletesAMoveThatOnlyOneNodeHasStored` failed without that.
 
 **Cost.** One synced file whenever the metadata group changes its addresses.
 

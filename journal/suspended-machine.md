@@ -17,7 +17,7 @@ An independent attempt to break the fix found that a node went on with its old t
 (`suspension_check_fails_open`). It now tries for 2.3 s, and then refuses the request.
 `TestSuspendedMachineWhoseNetworkResumesLaterBackdatesNoArrival` failed without that. Those 2.3 s then made a leader's
 heartbeat responses time out while only restarted members, which have no time, answered (`clock_step_blocks_leader_heartbeats`). Heartbeats
-now wait for one attempt. `TestLeaderWhoseWallClockSteppedAnswersRestartedMembers` covers that.
+now wait for one attempt. `TestLeaderWhoseTimeNobodyConfirmsAnswersHeartbeatsInTime` failed without that.
 
 **Cost.** Two clock readings for each request. After a step or a suspension, requests wait for one round trip, or 300 ms if a member is down.
 

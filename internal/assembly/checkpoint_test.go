@@ -76,7 +76,7 @@ func TestTakeoversFromCheckpointsMatchTheModel(t *testing.T) {
 			}
 			require.NotZero(t, c.GetState().CheckpointTime)
 			c.finish()
-			require.Zero(t, c.discardCount)
+			require.Zero(t, c.getDiscardCount())
 		})
 	})
 }
@@ -97,7 +97,7 @@ func TestCorruptSegmentsAreFetchedFromTheOtherHolder(t *testing.T) {
 		c.restartNode("a", false)
 		c.checkLookups(retained, 100)
 		c.finish()
-		require.Zero(t, c.discardCount)
+		require.Zero(t, c.getDiscardCount())
 	})
 }
 
@@ -110,11 +110,11 @@ func TestOwnerWaitsForADownHolderAndGivesUpOnlyALostCheckpoint(t *testing.T) {
 			c.restartNode("a", true)
 			time.Sleep(time.Minute)
 			require.Empty(t, c.nodes["a"].GetStatus().Partitions)
-			require.Zero(t, c.discardCount)
+			require.Zero(t, c.getDiscardCount())
 
 			c.restartNode("b", true)
 			time.Sleep(time.Minute)
-			require.Positive(t, c.discardCount)
+			require.Positive(t, c.getDiscardCount())
 			require.Len(t, c.nodes["a"].GetStatus().Partitions, c.history.settings.PartitionCount)
 		})
 	}

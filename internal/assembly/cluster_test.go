@@ -209,6 +209,12 @@ func (c *testCluster) registerCheckpoint() {
 	})
 }
 
+func (c *testCluster) getDiscardCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.discardCount
+}
+
 func (c *testCluster) DiscardCheckpoints(_ context.Context, version metadata.CheckpointVersion) error {
 	c.update(func(state *metadata.State) {
 		if version == state.GetCheckpointVersion() {

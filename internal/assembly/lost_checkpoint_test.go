@@ -35,7 +35,7 @@ func TestLateSpanOpensNoWindowAfterBothCopiesOfACheckpointAreLost(t *testing.T) 
 			c.restartNode("a", true)
 			c.restartNode("b", true)
 			time.Sleep(time.Minute)
-			require.Positive(t, c.discardCount)
+			require.Positive(t, c.getDiscardCount())
 			for id, windows := range c.lookUpRetainedWindows(closedTo) {
 				for _, window := range windows {
 					require.Contains(t, c.expected.windows[id], window)

@@ -231,6 +231,9 @@ func (s *Service) hasBetterClaim(seed *discoverResponse, seeds, responses []*dis
 		isPreferred := cmp.Or(cmp.Compare(agreeingCount, seedCounts[ownID]+1), cmp.Compare(ownID, otherID)) > 0
 		return seed.HasLeader || !seed.IsNewFork || !isFounder || isPreferred
 	}
+	if s.getMoveStatus().IsWaiting && otherID == s.getForkID() && !seed.HasMoved {
+		return true // The seed has completed the fork that this node would start.
+	}
 	// inferLocation cannot know that the cluster has forked.
 	isInferred := s.startLocation.MayBeUnlisted && ownID == seed.Record.Configuration.ClusterID && !isClosed(s.joined)
 	if isInferred && !seed.IsNewFork && slices.ContainsFunc(seed.Record.Members, func(member *Member) bool {

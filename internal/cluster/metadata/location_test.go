@@ -116,3 +116,26 @@ func TestForkRestartsWithTwoDamagedLocations(t *testing.T) {
 		c.requireProgress(moved...)
 	})
 }
+
+func TestRestartCompletesAMoveThatOnlyOneNodeHasStored(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
+		var locations []location
+		for _, node := range nodes {
+			// Host names as seeds stay the same in a move.
+			stored := node.joinedLocation
+			stored.Peers = append(getCopySeeds(), stored.Peers...)
+			locations = append(locations, stored)
+			require.NoError(c, node.writeLocation(stored))
+		}
+		moved := c.moveNodes(getCopySeeds(), nodes...)
+		c.startNodes(moved...)
+		for index := 1; index < len(moved); index++ {
+			require.NoError(c, moved[index].writeLocation(locations[index]))
+			require.NoError(c, moved[index].saveRecord(nodes[index].record.Load()))
+		}
+		c.crashNodes(moved...)
+		c.startNodes(moved...)
+		c.requireProgress(moved...)
+	})
+}

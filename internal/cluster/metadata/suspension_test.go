@@ -1,26 +1,22 @@
 package metadata
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestLeaderWhoseWallClockSteppedAnswersRestartedMembers(t *testing.T) {
+func TestLeaderWhoseTimeNobodyConfirmsAnswersHeartbeatsInTime(t *testing.T) {
 	t.Parallel()
-	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
-		c.crashNodes(nodes[3])
-		time.Sleep(time.Minute)
-		// Any replica can win the election.
-		for round := range 12 {
-			c.crashNodes(nodes[1:3]...)
-			nodes[0].server.SetClockOffset(time.Duration(round+1) * time.Second / 2)
-			time.Sleep(3 * time.Second)
-			start := time.Now()
-			c.startNodes(nodes[1:3]...)
-			require.Less(c, time.Since(start), 10*time.Second, "virtual time")
-			time.Sleep(time.Minute)
-		}
+	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
+		index := slices.IndexFunc(nodes, func(node *testNode) bool { return node.leader.Load() != nil })
+		node, start := nodes[index], time.Now()
+		c.world.Isolate(node.server)
+		node.server.SetClockOffset(time.Second)
+		_, err := node.leader.Load().handleHeartbeat(c.newContext(), &heartbeatRequest{})
+		require.NoError(c, err)
+		require.Less(c, time.Since(start), leaderCallTimeout, "virtual time")
 	})
 }
