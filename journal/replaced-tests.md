@@ -81,3 +81,31 @@ These expected failures became ordinary tests:
 |---|---|
 | The same workload and condition | `TestBatchesThatRestartsAbandonDoNotBlockStoring`, `TestCopiesAreRestoredPromptlyWhileCommitsAreLate`, `TestExternalParentBehindAFragmentIsAnnounced`, `TestGroupsWithSecondWindowsAreSealedOnASlowNetwork`, `TestLostNodesResendSpansOlderThanTheirLogs`, `TestReplayInALargeClusterUsesRelays`, `TestServiceNamesThatLastAFewRequestsAreChargedToTheirPattern` |
 | Further cases or assertions | `TestEmptiedFoundersThatAreCutOffRejoinTheRunningCluster`, `TestFloodThatFillsTheLogsSlowlyIsLimitedInANewCluster`, `TestGroupServesReadsOnFullFileSystems`, `TestGroupSurvivesADifferentDamagedKeyOnEachReplica`, `TestLargeResourceOfManyTracesIsAccepted`, `TestLostNodesThatRestartHaveTheirSpansMarked`, `TestOneTraceOfManyServicesIsLimitedBeforeItFillsTheMemory`, `TestTraceThatTimesOutMakesNoNewLeaderRepeatLaterOnes` |
+
+## The changes from f9db92a to d851cb9, and the mends above
+
+A developer who wrote none of them read every changed or deleted line of a test. No rule of the verifier or check of the simulation
+changed after f9db92a.
+
+| Test | Verdict |
+|---|---|
+| `TestRetainedLogsAreLimitedBySpaceAgeAndDownMembers` | Looser: its last step no longer covered a cluster without a cold start. Mended: such a cluster must retain no logs. |
+| `TestEveryTraceThatHasLostSpansIsAFragment` | Stricter: the flow that must not be a fragment no longer gets a root. |
+| `TestIdentityRulesDecideWhatMayBeAFragmentDuringASilence`, for `TestSpanThatTheWholeFlowIgnoresIsAFragmentOnItsOwn` | Stricter: it requires the ignored orphan's mark through the API, and that an unrelated orphan is new. |
+| `TestTornRepeatAnnouncesNoFlowDuringASilence` | As strict. Its steps moved to a function. |
+| Four checkpoint tests of assembly | As strict. They read `discardCount` under its mutex. |
+| `TestRequestThatTwoStreamsHaveLoggedIsCountedOnce`, `TestRestoredFoundersResendSpansOlderThanTheirLogs` | Expected failures that became ordinary tests, with the same workload and condition. |
+| `TestQueueThatIsBlockedBeforeItsFirstRetryHasItsCallersMarked` | An expected failure that became an ordinary test, with the same timing and two more assertions. |
+| `scripts/test-race` | As strict. Its five patterns cover every initial once, the two packages have no examples, the skipped tests are the same, and any failed process fails the script. |
+| `controlLoop.commitChange` | As strict. It clears only the new field `version3RefusalsEnd`, as a leader does before it encodes a delta. |
+| The mends of `registerCheckpoint`, `TestReplicaThatNeedsARowAfterItsEarlyDeletionIsRebuilt`, `TestStatusReachesASlowLeader`, `TestReleasesWriteEqualRegistryRows`, `checkHorizonApplied` and the slow disk | Each is stricter than the test that it mends, as its row above states. |
+| The mend of `appendRecords`, and `TestBucketOfAHubIsListedAndExpires` | Stricter than before the mend: any other failure of the two seeds still fails the test. Even seeds, which have small pages, remain looser than the original 15 s. That is the known issue "Listing round trips". |
+| `TestLeaderWhoseTimeNobodyConfirmsAnswersHeartbeatsInTime`, for `TestLeaderWhoseWallClockSteppedAnswersRestartedMembers` | Stricter for its bug: without the fix it failed in 3 of 3 runs, and its predecessor in 2. It calls the leader directly instead of restarting members. Both pass with the fix. |
+
+A comparison of all test names with those of 9eec188 found four tests that had been deleted without a replacement or a verdict.
+They are restored with the same workloads and assertions, and each passed 20 of 20 runs. They cost about 100 s of one core under the race detector.
+
+| Deleted in | Tests |
+|---|---|
+| e63a329 | `TestAbandonedRequestsAreNotSaved` |
+| dd00009 | `TestOnlyALastingTraceIDOrLinkTargetIsLimited`, `TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore`, `TestUniqueServiceNamesAreLimitedByTheirPattern` |

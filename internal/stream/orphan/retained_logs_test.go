@@ -36,6 +36,7 @@ func TestRetainedLogsAreLimitedBySpaceAgeAndDownMembers(t *testing.T) {
 	state.Time = state.Time.Add(9 * time.Second)
 	require.Equal(t, []string{"1-9.log"}, listRemainingFiles(4000))
 	state.Members["a"].IsDown = false
+	require.False(t, shouldRetainLogs(state))
 	state.ColdStartTime = state.Time
 	require.Equal(t, []string{"1-9.log"}, listRemainingFiles(4000))
 	state.ColdStartTime = state.Time.Add(-maxRetainedAge)

@@ -1,0 +1,166 @@
+package usage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+)
+
+// findLimitCause sends 100 requests of 500 spans a second to a cluster of three cores, for two minutes. It returns the
+// cause of the first limit, or "". getSpan describes all spans of a request.
+func findLimitCause(t *testing.T, getSpan func(request uint64) testSpan) quota.Cause {
+	const requestRate, requestSpanCount = 100, 500
+	meter, state := newTestMeter()
+	var policy quota.Policy
+	var previous testSpan
+	var request []byte
+	var batch summary.Batch
+	limits := map[string]*quota.Limit{}
+	for number := range uint64(120 * requestRate) {
+		if span := getSpan(number); span != previous {
+			spans := make([]testSpan, requestSpanCount)
+			for index := range spans {
+				if spans[index] = span; span.trace == 0 {
+					spans[index].trace = uint64(1e9 + index)
+				}
+			}
+			previous, request, batch = span, encodeSpans(t, spans...), summary.Batch{}
+			_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: &model.IdentityRules{}}, &batch)
+			require.NoError(t, err)
+		}
+		meter.RecordRequest(request, &batch)
+		if time.Sleep(time.Second / requestRate); number%requestRate == requestRate-1 {
+			report := takeReport(meter)
+			report.StoreCapacity, report.CoreCount = 3<<30, 3
+			policy.UpdateLimits(quota.Input{
+				Time: meter.view.GetTime(), Settings: state.Settings, Retention: time.Hour, Report: &report,
+			}, limits)
+		}
+		if limit := limits[""]; limit != nil {
+			return limit.Cause
+		}
+	}
+	return ""
+}
+
+func TestOnlyALastingTraceIDOrLinkTargetIsLimited(t *testing.T) {
+	for name, test := range map[string]struct {
+		getSpan       func(request uint64) testSpan
+		expectedCause quota.Cause
+	}{
+		"successive traces of 10,000 spans":  {getSpan: func(n uint64) testSpan { return testSpan{trace: 1 + n/20} }},
+		"successive traces of 200,000 spans": {getSpan: func(n uint64) testSpan { return testSpan{trace: 1 + n/400} }},
+		"batches of 1,000 consumers":         {getSpan: func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/2} }},
+		"constant trace ID":                  {func(uint64) testSpan { return testSpan{trace: 1} }, quota.ConstantTraceID},
+		"constant trace ID in 9 of 10 requests": {
+			func(n uint64) testSpan { return testSpan{trace: min(n%10, 1)} }, quota.ConstantTraceID,
+		},
+		"constant trace ID beside other traces": {
+			func(n uint64) testSpan { return testSpan{trace: max(1, n*(n%10/9))} }, quota.ConstantTraceID,
+		},
+		"4 hubs at once":  {func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/2%4} }, quota.HubOfLinks},
+		"hub":             {func(uint64) testSpan { return testSpan{linkTarget: 1} }, quota.HubOfLinks},
+		"successive hubs": {func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/200} }, quota.HubOfLinks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				require.Equal(t, test.expectedCause, findLimitCause(t, func(request uint64) testSpan {
+					span := test.getSpan(request)
+					span.name = "process"
+					return span
+				}))
+			})
+		})
+	}
+}
+
+// The leaf has one of merchantCount span names, so the same flows are stored in each bucket. They would fill the store
+// in 40 buckets.
+func TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore(t *testing.T) {
+	const merchantCount, fillingBucketCount = 600, 40
+	for _, test := range []struct {
+		retention time.Duration
+		// sizeRatio is the size of a record on disk divided by its written size.
+		sizeRatio     float64
+		expectedNames []string
+	}{{24 * time.Hour, 1, []string{"leaf"}}, {24 * time.Hour, 0.5, nil}, {fillingBucketCount * time.Minute, 1, nil}} {
+		synctest.Test(t, func(t *testing.T) {
+			meter, state := newTestMeter()
+			bucket, limits, policy := state.Settings.Bucket, map[string]*quota.Limit{}, quota.Policy{}
+			for number := 0; number < fillingBucketCount*merchantCount*9/10 && len(limits) == 0; number++ {
+				name, gateway := strconv.Itoa(1000+number%merchantCount), testSpan{service: "gateway", trace: uint64(1 + number)}
+				data := encodeSpans(t, gateway, gateway, testSpan{service: "leaf", name: name, trace: gateway.trace})
+				var fingerprint model.Fingerprint
+				binary.LittleEndian.PutUint64(fingerprint[:], xxh3.HashString(name))
+				meter.RecordStoredTrace(fingerprint, meter.view.GetTime(), data, false)
+				time.Sleep(bucket / merchantCount)
+				report := takeReport(meter)
+				recordSize := len(data) + recordOverhead
+				report.StoreCapacity, report.CoreCount = float64(3*fillingBucketCount*merchantCount*recordSize), 3
+				report.StoreFill = test.sizeRatio * float64(number) / (fillingBucketCount * merchantCount)
+				policy.UpdateLimits(quota.Input{
+					Time: meter.view.GetTime(), Settings: state.Settings, Retention: test.retention, Report: &report,
+				}, limits)
+			}
+			require.Equal(t, test.expectedNames, slices.Sorted(maps.Keys(limits)))
+		})
+	}
+}
+
+func TestUniqueServiceNamesAreLimitedByTheirPattern(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, state := newTestMeter()
+		state.ServiceLimits = map[string]*quota.Limit{}
+		policy, trace := quota.Policy{}, uint64(0)
+		runSecond := func(uniqueCount int, names ...string) Rejection {
+			var spans []testSpan
+			for index := range uniqueCount {
+				names = append(names, fmt.Sprintf("job-%d-%d", trace, index))
+			}
+			for _, name := range slices.Concat(names, names) {
+				trace++
+				spans = append(spans, testSpan{service: name, name: "run", trace: trace})
+			}
+			rejection := recordSpans(t, meter, spans...)
+			time.Sleep(time.Second)
+			report := takeReport(meter)
+			report.StoreCapacity, report.CoreCount = 30<<20, 3
+			policy.UpdateLimits(quota.Input{
+				Time: meter.view.GetTime(), Cursor: meter.view.GetTime(), Settings: state.Settings, Retention: time.Hour,
+				Report: &report,
+			}, state.ServiceLimits)
+			return rejection
+		}
+		for range 4 {
+			runSecond(1400, "job-scheduler")
+		}
+		require.Empty(t, state.ServiceLimits, "the services of a cold start are no flood")
+		for range 5 {
+			runSecond(1400, "job-scheduler")
+		}
+		rejection := runSecond(100, "job-scheduler", "newcomer")
+		require.Len(t, rejection.Services, 101)
+		require.False(t, rejection.Services["job-scheduler"] || rejection.Services["newcomer"])
+		require.Equal(t,
+			[]string{`service "job-*" is limited: its unique service names would exhaust the cluster's store space`},
+			rejection.Reasons)
+		for range 8 {
+			runSecond(0, "job-scheduler", "job")
+		}
+		require.Empty(t, state.ServiceLimits)
+	})
+}
