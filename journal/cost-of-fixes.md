@@ -18,6 +18,18 @@ go run ./bench --rate 300000 --window 10s --lookback 5s --bucket 30s --encoder c
 The ranges overlap, so the cost on this load is below the noise. The runs were too short for the scrubs to matter, and had no links,
 limits or export.
 
+The same comparison ran again after the parity files and the mirrored write-ahead logs:
+
+| | `9eec188` | `d851cb9` |
+|---|---|---|
+| Spans per server CPU-second | 412,912, 447,535, 469,382 | 467,370, 418,368, 382,382 |
+| Disk writes per span | 191 bytes | 209 to 214 bytes |
+| p99 of acknowledgements | 66 to 68 ms | 65 to 68 ms |
+| Sealed after the bucket's end | 12.5 to 12.6 s | 12.4 to 12.7 s |
+| Peak memory of three nodes | 1,320 to 1,349 MB | 1,367 to 1,383 MB |
+
+Disk writes rose by 11% and memory by 3%. The median throughput is 7% lower, but the ranges overlap, and the slowest run waited 25 s for the host's processors.
+
 ## Availability
 
 | Change | Cost |
@@ -28,3 +40,7 @@ limits or export.
 | Node identity | A cluster is created 5 s later. A metadata majority that moves away from silent machines needs an operator. |
 | [Evictions](faulty-machines.md) | Each marks about 15 s of records. |
 | A current `status` | It can take 2.5 s after a failure. |
+| [Silences](silent-node.md) | For up to 18 minutes after a machine fails silently, new flows that are part of a stored one are not announced. |
+| Memory for a takeover | Three nodes refuse spans at a third of their memory budget instead of half. |
+| Backoff of clients | A connection that a full gRPC port closes marks about 150 s of records. A blocked queue's marks last 45 s longer. |
+| [Retained logs](second-history.md) | Released logs stay for up to 24 hours while a member is down, and after a restart of all nodes. |

@@ -25,7 +25,7 @@ A review of the second release numbered its 217 promises by area. The table give
 | SEC |  |  |  | 8, 9 |  |  | 1 to 7, 10 to 16 |
 | TOOL |  |  | 3 |  |  | 1, 2 | 4 to 10 |
 
-## After the last fix
+## A check of 9f8dcd0
 
 A further independent test ran on 9f8dcd0, with the checker of the histories. It found no lost data and no wrong answer.
 
@@ -46,3 +46,4 @@ one fault is not confirmed on this commit. The last two rows are reruns, mostly 
   and partitions. `gen --verify` found no violation, and every bucket was sealed within 33 s. The two nodes without faults peaked at 102 and
   95 MiB after 9 minutes, about 120 MiB after 30, and 145 MiB after 58, of a budget of 512 MiB. Whether that growth ends is not known.
 - **Simulation, 3f77226.** Of the 1,200 seeds from 52000001 on, [one failed](full-replica.md#still-open).
+- **Simulation, 828d15d.** All 2,000 seeds from 52001201 on passed.

@@ -26,6 +26,8 @@ Independent attempts to break the first version found these:
 | An orphan that the whole flow's shape omits was missed (`fragment_outside_shape_announced`). | A truncated shape counts for all flows without a root, and an ignored orphan is always marked. | `TestIdentityRulesDecideWhatMayBeAFragmentDuringASilence` |
 | The first fix for that judged by one representative's ignored spans. It hid unrelated flows (`stored_loop_hides_external_flows`) and missed torn loops (`torn_loop_announced_in_silence`). | The identity rules decide. | The same |
 | The filter lacked a flow that a repeat had announced (`part_filter_misses_announced_repeat`). | It has all flows. | `TestFlowThatARepeatAnnouncesDuringASilenceHasFragments` |
+| A rule missed an orphan's truncated name (`long_ignored_orphan_announced`). | Such a name counts as ignored. | `TestOrphanWithATruncatedNameMayMatchAnyRule` |
+| A torn loop had the same parts as its whole flow (`rearranged_loop_announced`). | Their structures are compared. | `TestMergedSiblingsThatLostDifferentSpansAreAFragment` |
 | With 40,000 flows, scans used up their time, and 7% of unrelated flows were marked (`fragment_search_exhausts_budget`). | A Bloom filter of spans and calls rules most flows out. | Only the script |
 
 **Cost.** While a machine is silent, a real new flow that is part of a stored one is announced later, and each shard keeps a filter of 256 KiB.

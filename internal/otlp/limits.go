@@ -17,10 +17,6 @@ const (
 	// terabytes. maxRepeatedSize bounds the further copies of what exceeds exemptContextSize in each of them.
 	exemptContextSize = 16 << 10
 	maxRepeatedSize   = 256 << 20
-	// The traces of one stored batch share a context that is much smaller than the batch. So its bytes up to
-	// sharedContextSize count as 1/sharedContextDivisor of their size.
-	sharedContextSize    = 1 << 20
-	sharedContextDivisor = 8
 )
 
 // The errors for a request that exceeds a limit.
@@ -32,13 +28,6 @@ var (
 		"resources and scopes over %d KiB exceed the limit of %d MiB when copied to each trace",
 		exemptContextSize>>10, maxRepeatedSize>>20)
 )
-
-// getRepetitionCost returns what each further copy of a resource or a scope adds toward maxRepeatedSize. contextSize
-// exceeds exemptContextSize.
-func getRepetitionCost(contextSize int) int {
-	sharedSize := min(contextSize, sharedContextSize)
-	return (sharedSize-exemptContextSize)/sharedContextDivisor + contextSize - sharedSize
-}
 
 // countTraces returns the number of distinct trace IDs in container, a ResourceSpans or a ScopeSpans.
 func countTraces(message messageType, container []byte) int {

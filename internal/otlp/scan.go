@@ -219,7 +219,7 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 		s.result.RejectionReason = describeIgnoredField(message, data)
 	}
 	if contextSize > exemptContextSize {
-		s.repeatedSize += getRepetitionCost(contextSize) * max(countTraces(message, data)-1, 0)
+		s.repeatedSize += (contextSize - exemptContextSize) * max(countTraces(message, data)-1, 0)
 		if s.repeatedSize > maxRepeatedSize {
 			return ErrContextTooLarge
 		}

@@ -14,6 +14,8 @@ type Parts struct {
 	Hashes []uint64
 	// Roots has the hashes of the roots' labels.
 	Roots []uint64
+	// Structure is the result of Hasher.HashStructure.
+	Structure uint64
 	// MergesSiblings is set by the caller under model.IdentityRules.MaxSiblingCount. Merged siblings differ once some
 	// have lost spans, so a fragment can then have a part more often than its whole flow.
 	MergesSiblings bool
@@ -31,14 +33,16 @@ func (s *Shape) ListParts() (parts Parts) {
 		}
 	}
 	slices.Sort(hashes)
-	parts.Hashes = hashes
+	parts.Hashes, parts.Structure = hashes, new(Hasher).HashStructure(s)
 	return parts
 }
 
-// HasOrphan reports whether s has an orphan for whose label isSelected is true.
+// HasOrphan reports whether s has an orphan for whose label isSelected is true, or whose label is truncated.
 func (s *Shape) HasOrphan(isSelected func(service, name string) bool) bool {
 	return slices.ContainsFunc(s.Nodes, func(node Node) bool {
-		return node.Parent == OrphanParent && isSelected(s.Labels[node.Label].Service, s.Labels[node.Label].Name)
+		label := &s.Labels[node.Label]
+		isTruncated := max(len(label.Service), len(label.Name)) >= maxStringSize
+		return node.Parent == OrphanParent && (isTruncated || isSelected(label.Service, label.Name))
 	})
 }
 
@@ -115,7 +119,8 @@ func (s *FragmentSearch) AddFlow(flow *Shape) {
 	for _, part := range slices.Compact(slices.Clone(whole.Hashes)) {
 		for _, index := range s.byRarestPart[part] {
 			parts := s.candidates[index]
-			if containsAll(whole.Hashes, parts.Hashes, !parts.MergesSiblings) && !slices.Equal(whole.Hashes, parts.Hashes) {
+			mayBeSmaller := len(parts.Hashes) < len(whole.Hashes) || parts.MergesSiblings && parts.Structure != whole.Structure
+			if mayBeSmaller && containsAll(whole.Hashes, parts.Hashes, !parts.MergesSiblings) {
 				s.addFound(index)
 			}
 		}

@@ -2,6 +2,7 @@ package shape
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,24 @@ func TestEveryTraceThatHasLostSpansIsAFragment(t *testing.T) {
 		require.True(t, filter.MayHaveWhole(torn.ListParts()))
 		require.False(t, filter.MayHaveWhole(extended.ListParts()))
 	})
+}
+
+func TestMergedSiblingsThatLostDifferentSpansAreAFragment(t *testing.T) {
+	spans := []otlp.SpanDescription{
+		newSpan(1, 0, "shop", "checkout"), newSpan(2, 1, "shop", "item"), newSpan(3, 1, "shop", "item"),
+		newSpan(4, 2, "shop", "price"), newSpan(5, 3, "shop", "reserve"),
+		newSpan(6, 3, "shop", "price"), newSpan(7, 2, "shop", "reserve"), newSpan(8, 1, "shop", "item"),
+	}
+	torn := Build(spans[:5], 1).ListParts()
+	torn.MergesSiblings = true
+	search := NewFragmentSearch([]Parts{torn})
+	search.AddFlow(Build(spans, 1))
+	require.Equal(t, []int{0}, search.Found)
+}
+
+func TestOrphanWithATruncatedNameMayMatchAnyRule(t *testing.T) {
+	orphan := Build([]otlp.SpanDescription{newSpan(2, 1, "shop", strings.Repeat("a", 2*maxStringSize))}, 0)
+	decoded, err := new(Decoder).Decode(orphan.AppendEncoding(nil))
+	require.NoError(t, err)
+	require.True(t, decoded.HasOrphan(func(string, string) bool { return false }))
 }
