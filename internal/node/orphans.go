@@ -32,7 +32,7 @@ func (n *Node) startRecorder() (orphan.Catalog, error) {
 		return orphan.Catalog{}, fmt.Errorf("collect the logs that the cluster lacks: %w", err)
 	}
 	n.startComponent("stream history", func(ctx context.Context) error {
-		return recorder.Run(ctx, n.metadata, n.disk.getRequestSpace)
+		return recorder.Run(ctx, n.metadata, n.disk.getRetentionSpace)
 	})
 	return orphan.Catalog{Service: n.metadata, Recorder: recorder}, nil
 }

@@ -39,6 +39,7 @@ type pipeline struct {
 	batcher      *host.ReadBatcher
 	registry     *registry.Service
 	streams      *stream.Service
+	recorder     *orphan.Recorder
 	assembler    *assembly.Service
 	materializer *materialize.Service
 	usage        *usage.Meter
@@ -108,6 +109,7 @@ func (p *pipeline) startStreams() error {
 	if err != nil {
 		return err
 	}
+	p.recorder = catalog.Recorder
 	if p.streams, err = stream.New(stream.Config{
 		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: catalog,
 		Transport: n.transport, ReadBatcher: p.batcher,
@@ -179,7 +181,7 @@ func (p *pipeline) recordRejection(rejection usage.Rejection) {
 func (p *pipeline) getDiskUsage() diskUsage {
 	streamBytes := p.streams.GetStatus().StoredBytes
 	usedBytes := streamBytes + p.assembler.GetStatus().CheckpointBytes + p.node.consensus.GetStoredBytes()
-	return diskUsage{usedBytes: usedBytes, streamBytes: streamBytes}
+	return diskUsage{usedBytes: usedBytes, streamBytes: streamBytes, retainedBytes: p.recorder.GetRetainedBytes()}
 }
 
 func (p *pipeline) getNodeStatus() metadata.NodeStatus {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -30,6 +31,7 @@ type RecorderConfig struct {
 // while shouldRetainLogs is true, the logs that the node has written and released.
 type Recorder struct {
 	RecorderConfig
+	retainedBytes atomic.Int64
 	// lock protects the remaining fields, and is held during disk operations.
 	lock     *semaphore.Weighted
 	history  metadata.WriterHistory
@@ -51,6 +53,7 @@ func OpenRecorder(config RecorderConfig) *Recorder {
 	if err := r.retained.loadFiles(); err != nil {
 		r.Logger.Error("cannot list the retained logs", "path", r.RetainDirectory, "error", err)
 	}
+	r.updateRetainedBytes()
 	return r
 }
 
@@ -68,15 +71,25 @@ func (r *Recorder) updateHistory(ctx context.Context, change func() bool) error 
 		}
 		r.isDirty = err != nil
 	}
+	r.updateRetainedBytes()
 	return nil
 }
+
+func (r *Recorder) updateRetainedBytes() {
+	if r.retained.store != nil {
+		r.retainedBytes.Store(r.retained.store.GetStoredBytes())
+	}
+}
+
+// GetRetainedBytes returns the size of the retained logs without blocking on the disk.
+func (r *Recorder) GetRetainedBytes() int64 { return r.retainedBytes.Load() }
 
 func (r *Recorder) saveHistory() error {
 	return host.WriteFile(r.Orphans.Disk, r.HistoryPath, r.history.EncodeFile())
 }
 
 // Run records new terms and deletes retained logs until ctx ends. getFreeBytes receives the size of those logs, and
-// returns the disk space that requests could use without them.
+// returns the disk space that would be spare without them.
 func (r *Recorder) Run(ctx context.Context, service *metadata.Service, getFreeBytes func(int64) int64) (err error) {
 	for err == nil && host.Sleep(ctx, recordInterval) == nil {
 		err = r.updateHistory(ctx, func() bool {
