@@ -74,3 +74,26 @@ func TestWALMirrorsAreCountedAndRemovedWithTheirOriginals(t *testing.T) {
 	require.Positive(t, totalSize)
 	require.Equal(t, totalSize, s.walMirrors.getTotalSize())
 }
+
+func TestMissingLogIsRestoredOnlyIfUnflushed(t *testing.T) {
+	s := openMemoryStore(t)
+	getLastLogPath := func() string { return slices.Max(slices.Collect(maps.Keys(s.walMirrors.getSizes()))) }
+	require.NoError(t, s.database.Set([]byte("flushed"), nil, pebble.Sync))
+	flushedPath := getLastLogPath()
+	mirror, err := host.ReadFile(s.disk, flushedPath+mirrorExtension)
+	require.NoError(t, err)
+	require.NoError(t, s.database.Flush())
+	writeValuesAndClose(t, s, 1, 10)
+	unflushedPath := getLastLogPath()
+	// An earlier release deletes a flushed log and leaves its mirror.
+	require.NoError(t, s.disk.RemoveAll(flushedPath))
+	require.NoError(t, host.WriteFile(s.disk, flushedPath+mirrorExtension, mirror))
+	require.NoError(t, s.disk.Remove(unflushedPath))
+
+	require.NoError(t, s.repairWAL())
+	names, err := s.disk.List(s.getWALDirectory())
+	require.NoError(t, err)
+	require.Contains(t, names, s.disk.PathBase(unflushedPath))
+	require.NotContains(t, names, s.disk.PathBase(flushedPath))
+	require.NotContains(t, names, s.disk.PathBase(flushedPath)+mirrorExtension)
+}

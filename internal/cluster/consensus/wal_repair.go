@@ -32,7 +32,7 @@ const (
 )
 
 // repairWAL restores each file of the write-ahead log from its mirror. It precedes every open, because Pebble can take
-// a damaged chunk for the end of the file. Pebble deletes a restored file that is obsolete, and with it the mirror.
+// a damaged chunk for the end of the file.
 func (s *store) repairWAL() error {
 	names, err := s.disk.List(s.getWALDirectory())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -41,13 +41,18 @@ func (s *store) repairWAL() error {
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		stem, isMirror := strings.CutSuffix(name, walExtension+mirrorExtension)
 		if fileNumber, parseError := strconv.ParseUint(stem, 10, 64); isMirror && parseError == nil && err == nil {
-			err = s.repairWALFile(s.disk.PathJoin(s.getWALDirectory(), stem+walExtension), uint32(fileNumber))
+			err = s.repairWALFile(s.disk.PathJoin(s.getWALDirectory(), stem+walExtension), fileNumber)
 		}
 	}
 	return err
 }
 
-func (s *store) repairWALFile(path string, fileNumber uint32) error {
+func (s *store) repairWALFile(path string, fileNumber uint64) error {
+	// Earlier releases delete a flushed log without its mirror.
+	if _, err := s.disk.Stat(path); errors.Is(err, fs.ErrNotExist) && fileNumber < s.readMinUnflushedLogNumber() {
+		s.removeWALMirror(path)
+		return nil
+	}
 	mirror, _ := s.readIntactSectors(path + mirrorExtension) // An intact original needs no mirror.
 	if len(mirror) == 0 {
 		if _, err := s.disk.Stat(path); errors.Is(err, fs.ErrNotExist) && mirror != nil {
@@ -66,7 +71,7 @@ func (s *store) repairWALFile(path string, fileNumber uint32) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	merged := mergeIntactChunks(content, mirror, fileNumber)
+	merged := mergeIntactChunks(content, mirror, uint32(fileNumber))
 	if !isLasting && bytes.HasPrefix(content, merged) {
 		return nil
 	}
