@@ -11,7 +11,7 @@ A review of the second release numbered its 217 promises by area. The table give
 | Reviews | 5d7765d to 3f77226 | Five attempts to break the fixes, with rollouts, drains under faults, and 2,414 traces compared with the second release | See the finds |
 | Finds | As above | One script showed the promise broken in one way. Each is fixed or a [known issue](../README.md#known-issues). | |
 
-| Area | Histories | Limits | Clients | Operations | Reviews | Only by a find | Not checked |
+| Area | Histories | Limits | Clients | Operations | Reviews | Only by a find | Not by these runs |
 |---|---|---|---|---|---|---|---|
 | BRIEF | 1 to 5, 7, 8 |  | 9 |  |  | 10 | 6, 11 to 16 |
 | CORE | 2 to 14, 17, 20 to 23, 26, 28 to 31, 34 |  |  |  | 27 | 1 | 15, 16, 18, 19, 24, 25, 32, 33 |
@@ -39,6 +39,20 @@ A further independent test ran on 9f8dcd0, with the checker of the histories. It
 Other tests saturated the shared disk for two minutes. The four late buckets date from then, and no control ran, so the deadline under
 one fault is not confirmed on this commit. The last two rows are reruns, mostly on tmpfs: in that stall, nodes refused spans, and two restarts took over
 90 s. The checker also flagged eight `pending` explanations without a fingerprint, which no promise requires.
+
+## Checks of bd27b86
+
+Three further independent tests took most promises of the last column, many of them only in part. They found 19 bugs, and no node lost an acknowledged span
+under a single fault.
+
+| Test | Runs | Promises |
+|---|---|---|
+| Core | Histories on 3 to 5 nodes with clock, disk and network faults, retention and large traces, and one on 129 nodes with 13 faults. 48,000 traces against a model of flow identity. Delayed commands and floods. | BRIEF-6, 11 to 14; CORE-15, 16, 18, 19, 24, 25, 32, 33; LINK-4, 6, 7; FAIL-8, 11, 16 to 21; OVERLOAD-2 to 6, 10 to 13 |
+| Clients | 229,000 spans from the Go SDK under 18 faults, unusual values in every read, and 37 views of the page | INGEST-3, 5 to 7, 9 to 12, 17; READ-4, 7, 8, 14, 15, 23, 25, 28, 29; TOOL-7, 9, 10; SEC-16 |
+| Operator's tools | 19 histories of runbook steps with TLS and zones, a new authority under a real agent, and five alerts in Prometheus | OPS-20, 22, 24, 27 to 29, 32 to 34; SEC-3 to 7, 13 |
+
+No independent run has checked these: BRIEF-15, 16; LINK-13; INGEST-4, 8, 14, 18; READ-3, 19, 20, 26; EXPORT-6, 7; OPS-1, 4, 21, 25, 26, 30;
+SEC-1, 2, 10 to 12, 14, 15; TOOL-4 to 6, 8. Nor has any used Grafana, the Java SDK, systemd or Kubernetes.
 
 ## The developers' runs
 
