@@ -15,3 +15,8 @@ services that have shared a connection with the limited one. That includes a pro
 
 **Open.** A window that closes before the timer fires is unmarked (`TestWindowThatClosesJustAfterTheFirstRefusalIsMarked`). Until then, a blocked queue looks
 like a proxy that keeps delivering, which must cause no marks. Holding the frontier until the timer fires would delay every decision during a limit, and was not built.
+
+**A regression.** Each call recorded 45 s ahead, so one refusal hid flows long after its limit was lifted, which failed
+`TestRejectedSpansAreNeverSavedAndTheirTracesAreMarked`. The timer now repeats while the queue is blocked, and records only the usual period
+(`TestMarksEndWhenABlockedQueueResumes` failed without that). That was not enough for a client that closes its connection, so before a retry the marks end with
+the limit. They also end if that node stops. A queue that is in its first backoff then stays unmarked.

@@ -42,5 +42,5 @@ Disk writes rose by 11% and memory by 3%. The median throughput is 7% lower, but
 | A current `status` | It can take 2.5 s after a failure. |
 | [Silences](silent-node.md) | For up to 18 minutes after a machine fails silently, new flows that are part of a stored one are not announced. |
 | Memory for a takeover | Three nodes refuse spans at a third of their memory budget instead of half. |
-| Backoff of clients | A connection that a full gRPC port closes marks about 150 s of records. A blocked queue's marks last 45 s longer. |
+| Backoff of clients | A connection that a full gRPC port closes marks about 150 s of records. A blocked queue's marks last up to 45 s longer. |
 | [Retained logs](second-history.md) | Released logs stay for up to 24 hours while a member is down, and after a restart of all nodes. |

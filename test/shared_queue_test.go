@@ -159,3 +159,17 @@ func TestMarksOfALimitedServiceLastForTheBackoffOfItsOwnQueue(t *testing.T) {
 		require.True(t, flows["unrelated"].IsNew)
 	})
 }
+
+func TestMarksEndWhenABlockedQueueResumes(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer enableKeepAlives(c)()
+		c.WaitUntilSealed(c.SendSpans(buildChain(1,
+			harness.Span{Name: "whole"}, harness.Span{Name: "checkout"}, harness.Span{Service: "batch"})...))
+		limitService(t, c, "batch")
+		retryLimitedRequest(t, c, 0)
+		c.SendSpans(harness.Span{Trace: harness.NewTraceID(6), Name: "timely"})
+		time.Sleep(10 * time.Second)
+		flows := readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"}))
+		require.True(t, flows["checkout"].IsNew)
+	})
+}

@@ -85,7 +85,7 @@ type Config struct {
 	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.
 	RecordRejection func(usage.Rejection)
 	// RecordBlockedQueue is the method of metadata.Service. FindRejections requires it and Window.
-	RecordBlockedQueue func(limitNames, services []string)
+	RecordBlockedQueue func(limitNames, services []string, hasRetried bool)
 	Window             time.Duration
 	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans. All three may
 	// block briefly.
@@ -157,9 +157,9 @@ func New(config Config) *Receiver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
 	receiver.sharedQueues.window = config.Window
-	receiver.sharedQueues.recordBlockedQueue = func(limitNames, services []string) {
+	receiver.sharedQueues.recordBlockedQueue = func(limitNames, services []string, hasRetried bool) {
 		if receiver.appendContext.Err() == nil {
-			config.RecordBlockedQueue(limitNames, services)
+			config.RecordBlockedQueue(limitNames, services, hasRetried)
 		}
 	}
 	receiver.batches.New = func() any { return new(summary.Batch) }

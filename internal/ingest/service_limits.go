@@ -56,7 +56,7 @@ func (e *export) recordLimitEffects(request []byte, batch *summary.Batch, reject
 		return
 	}
 	if services, isBlocked := queues.recordRequest(e.clientQueue, request, batch, rejection, config.GetTime()); isBlocked {
-		config.RecordBlockedQueue(rejection.LimitNames, services)
+		config.RecordBlockedQueue(rejection.LimitNames, services, true)
 	}
 }
 

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	maxExactNameCount = metadata.MaxQueuedServices * 3 / 4
 	// maxReconnectTime is the time after a connection's last request in which another one may be its successor.
 	maxReconnectTime = 5 * time.Minute
+	// maxRetryBackoff is a Collector's longest default wait before a retry: 30 s plus 50% of jitter.
+	maxRetryBackoff = 45 * time.Second
 	// maxSharedQueueServices bounds sharedQueues.byService.
 	maxSharedQueueServices = 16 << 10
 )
@@ -38,7 +41,13 @@ type clientQueue struct {
 	refusedSince model.Time
 	// refusedServices is usage.Rejection.Services of the last refusal.
 	refusedServices map[string]bool
-	// blockTimer runs from refusedSince, because the client's backoff may outlast a window.
+	// limitNames and refusedAt are those of the last refusal.
+	limitNames []string
+	refusedAt  time.Time
+	// hasRetried is true once a refusal has come at least the delay of blockTimer after refusedSince.
+	hasRetried bool
+	// blockTimer repeats from refusedSince until maxRetryBackoff after refusedAt, because the client's backoff may
+	// outlast a window. It is nil otherwise.
 	blockTimer *time.Timer
 }
 
@@ -47,7 +56,7 @@ type clientQueue struct {
 type sharedQueues struct {
 	window time.Duration
 	// recordBlockedQueue receives the services of a queue that is blocked while its client sends no retry.
-	recordBlockedQueue func(limitNames, services []string)
+	recordBlockedQueue func(limitNames, services []string, hasRetried bool)
 	// mutex may be acquired under that of a clientQueue.
 	mutex     sync.Mutex
 	byService map[string]*clientQueue
@@ -63,14 +72,15 @@ func (s *sharedQueues) recordRequest(
 		s.addQueue(queue)
 	}
 	if !rejection.HasOthers {
-		if queue.refusedServices = rejection.Services; queue.refusedSince == 0 {
-			queue.refusedSince, queue.blockTimer = now, s.startBlockTimer(queue, rejection.LimitNames, now)
+		queue.refusedServices, queue.limitNames, queue.refusedAt = rejection.Services, rejection.LimitNames, time.Now()
+		if queue.refusedSince = cmp.Or(queue.refusedSince, now); queue.blockTimer == nil {
+			s.startBlockTimer(queue, now)
 		}
 	} else if queue.refusedSince != 0 && queue.hasTimelySpan(request, batch, now, s.window/timelyWindowDivisor) {
-		queue.blockTimer.Stop()
-		queue.refusedSince, queue.refusedServices = 0, nil
+		queue.refusedSince, queue.refusedServices, queue.blockTimer, queue.hasRetried = 0, nil, nil, false
 	}
 	isBlocked = !rejection.HasOthers && now.Sub(queue.refusedSince) >= s.window/blockedWindowDivisor
+	queue.hasRetried = queue.hasRetried || isBlocked
 	queue.mutex.Unlock()
 	if !isBlocked {
 		return nil, false
@@ -78,11 +88,24 @@ func (s *sharedQueues) recordRequest(
 	return s.listQueuedServices(queue, rejection.LimitNames, now), true
 }
 
-func (s *sharedQueues) startBlockTimer(queue *clientQueue, limitNames []string, now model.Time) *time.Timer {
+// startBlockTimer requires the mutex of queue.
+func (s *sharedQueues) startBlockTimer(queue *clientQueue, now model.Time) {
 	delay := s.window / blockedWindowDivisor
-	return time.AfterFunc(delay, func() {
-		s.recordBlockedQueue(limitNames, s.listQueuedServices(queue, limitNames, now.Add(delay)))
+	var timer *time.Timer
+	timer = time.AfterFunc(delay, func() {
+		queue.mutex.Lock()
+		isBlocked, limitNames, hasRetried := queue.blockTimer == timer, queue.limitNames, queue.hasRetried
+		if isBlocked {
+			if queue.blockTimer = nil; time.Since(queue.refusedAt) < maxRetryBackoff {
+				s.startBlockTimer(queue, now.Add(delay))
+			}
+		}
+		queue.mutex.Unlock()
+		if isBlocked {
+			s.recordBlockedQueue(limitNames, s.listQueuedServices(queue, limitNames, now.Add(delay)), hasRetried)
+		}
 	})
+	queue.blockTimer = timer
 }
 
 // listQueuedServices returns the services that may be waiting in queue behind those of limitNames.

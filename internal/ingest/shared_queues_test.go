@@ -25,7 +25,7 @@ type queueFixture struct {
 
 func newQueueFixture(t *testing.T) *queueFixture {
 	f := &queueFixture{t: t, queues: sharedQueues{window: 8 * time.Second}, now: testArrival}
-	f.queues.recordBlockedQueue = func(_, _ []string) {}
+	f.queues.recordBlockedQueue = func(_, _ []string, _ bool) {}
 	return f
 }
 

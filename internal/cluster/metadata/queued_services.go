@@ -3,14 +3,10 @@ package metadata
 import (
 	"maps"
 	"slices"
-	"time"
 )
 
 // MaxQueuedServices is the number of services behind a limited one above which every record is marked.
 const MaxQueuedServices = 64
-
-// maxRetryBackoff is a Collector's longest default wait before a retry: 30 s plus 50% of jitter.
-const maxRetryBackoff = 45 * time.Second
 
 // QueuedServices lists, for a key of State.ServiceLimits, the other services in the clients' queues that its refusals
 // have blocked. A list is sorted, and has at most MaxQueuedServices+1 names. It is immutable, and nil if it is empty.
@@ -43,19 +39,26 @@ func (q QueuedServices) deleteLists(isDeleted func(limitName string, services []
 
 // RecordBlockedQueue follows RecordRejection if refusals by limitNames block a client's queue. It records a rejection
 // for services, which are distinct, and for those that other nodes have reported, because the client may have moved.
-// The queue stays blocked until a retry succeeds, so the period covers maxRetryBackoff.
-func (s *Service) RecordBlockedQueue(limitNames, services []string) {
+// The caller repeats it while the queue stays blocked. Unless hasRetried, the client may have no queue, so a limit
+// that has ended records nothing.
+func (s *Service) RecordBlockedQueue(limitNames, services []string, hasRetried bool) {
 	state := s.GetState()
+	limitNames = slices.DeleteFunc(slices.Clone(limitNames), func(name string) bool {
+		return !hasRetried && !state.ServiceLimits[name].IsActive()
+	})
+	if len(limitNames) == 0 {
+		return
+	}
 	if s.GetTime() < state.GetStoredMarksStart() {
-		s.recordRefusalWithBackoff(maxRetryBackoff)
+		s.RecordRefusal()
 		return
 	}
 	for _, name := range limitNames {
 		if all := state.Rejections.Queued.addServices(name, services)[name]; len(all) > MaxQueuedServices {
-			s.recordRefusalWithBackoff(maxRetryBackoff)
+			s.RecordRefusal()
 		} else {
 			// The spans of name wait in the queue too. Its period also keeps its list in Rejections.Queued until the next retry.
-			s.recordRejectionWithBackoff(append([]string{name}, all...), maxRetryBackoff)
+			s.RecordRejection(append([]string{name}, all...))
 		}
 		s.refusals.mutex.Lock()
 		s.refusals.pendingQueued = s.refusals.pendingQueued.addServices(name, services)

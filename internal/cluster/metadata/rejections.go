@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"flowdedup/internal/platform/model"
 )
@@ -70,17 +69,13 @@ func (s *State) ListRejectedServices(start model.Time) []string {
 }
 
 // RecordRejection is RecordRefusal for spans that the limits of services have rejected.
-func (s *Service) RecordRejection(services []string) { s.recordRejectionWithBackoff(services, 0) }
-
-// recordRejectionWithBackoff is RecordRejection with a period that is longer by backoff.
-func (s *Service) recordRejectionWithBackoff(services []string, backoff time.Duration) {
+func (s *Service) RecordRejection(services []string) {
 	state, now := s.GetState(), s.GetTime()
 	if now.Add(-state.Settings.Window) < state.GetStoredMarksStart() {
-		s.recordRefusalWithBackoff(backoff)
+		s.RecordRefusal()
 		return
 	}
 	period := state.getRefusalPeriod(now)
-	period.To = period.To.Add(backoff)
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	for _, service := range services {
