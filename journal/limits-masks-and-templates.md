@@ -45,3 +45,7 @@ digits or more now counts if the template has ten names for each that remains wi
 
 Cost: the analysis tracks three candidates for each template instead of two, so it takes more time and samples a bucket sooner.
 Test: `TestNumberInsideAWordIsAnIdentifierIfItVaries`.
+
+An independent attempt to break these fixes found that a run of groups of 4 took the start of a second card number, and left its end
+(`adjacent_card_partly_unmasked`). The run now takes groups of any length, so it also masks other numbers that directly follow a card number.
+`TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse` has that case.

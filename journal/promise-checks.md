@@ -54,6 +54,18 @@ under a single fault.
 No independent run has checked these: BRIEF-15, 16; LINK-13; INGEST-4, 8, 14, 18; READ-3, 19, 20, 26; EXPORT-6, 7; OPS-1, 4, 21, 25, 26, 30;
 SEC-1, 2, 10 to 12, 14, 15; TOOL-4 to 6, 8. Nor has any used Grafana, the Java SDK, systemd or Kubernetes.
 
+## A check of d851cb9
+
+A further independent test recorded 25 histories with 3.9 million spans, links and the export, four of them on a916a15. Its checker detected 46 of 46
+planted errors, and found no violation. The data was on tmpfs, and no run had disk errors, wrong clocks, overload or TLS.
+
+| Runs | Faults | Result |
+|---|---|---|
+| 4 on nine nodes in three zones | 115, overlapping | Sealed within 136 s. Most records were marked, so these say little about `new`. |
+| 12 | 70, one at a time | Sealed within 64 s |
+| 1 | 15, in quick succession | Sealed within 92 s |
+| 8 | None, or 94 graceful restarts, joins, drains and removals | No mark, and every flow was announced. |
+
 ## The developers' runs
 
 - **Soak, 86ef8d7.** Nine nodes in three zones took 21.6 million spans of skewed traffic with links in an hour, through 94 kills, stops, pauses
@@ -61,3 +73,6 @@ SEC-1, 2, 10 to 12, 14, 15; TOOL-4 to 6, 8. Nor has any used Grafana, the Java S
   95 MiB after 9 minutes, about 120 MiB after 30, and 145 MiB after 58, of a budget of 512 MiB. Whether that growth ends is not known.
 - **Simulation, 3f77226.** Of the 1,200 seeds from 52000001 on, [one failed](full-replica.md#still-open).
 - **Simulation, 828d15d.** All 2,000 seeds from 52001201 on passed.
+- **Soak, bd27b86.** Five nodes took 3.3 million spans in 110 minutes, through 168 faults, without a violation. Every bucket was sealed within 36 s.
+  The two nodes without faults peaked at about 100 MiB after 12 minutes, 145 MiB after 62, and 153 and 165 MiB at the end, of a budget of 256 MiB.
+  One's live heap grew from 25 to about 43 MiB, half of that in Pebble's caches and memtables. Its goroutines stayed at 140. The growth had slowed, but not ended.

@@ -74,3 +74,6 @@ quarter of its free space.
 
 **Open.** Logs beyond that time or space are deleted, and their loss is only marked (`TestRestoredFoundersResendSpansBeyondTheRetainedLogs`).
 The founders cannot know that another history exists, so a full fix would keep every request for ever after each power loss.
+
+An independent attempt to break the accounting of retained logs found that files which an operator deletes count as free space twice, until a restart
+(`deleted_retained_logs_inflate_free_space`). The node subtracts nothing for a missing file. No fix has been attempted.

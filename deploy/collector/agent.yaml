@@ -23,7 +23,7 @@ receivers:
 # and have three parts:
 #  1. What may precede the number: anything but a digit, a decimal point after a number, or part of a hexadecimal ID.
 #  2. 13 to 19 digits that start like a card number, also in groups. Other numbers of that form are masked too.
-#     A longer run of groups of 4 is masked whole, because the card number can start at any of them.
+#     All groups after three groups of 4 are masked, because a card number can start at any of them.
 #  3. What may follow: anything but a digit or part of a hexadecimal ID. "D" is the separator of track data.
 processors:
   # Strings. Matches cannot overlap, so a second pass finds a number that directly follows another.
@@ -32,7 +32,7 @@ processors:
     trace_statements:
       - context: resource
         statements:
-          - &attributes 'replace_all_patterns(attributes, "value", "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2,}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &attributes 'replace_all_patterns(attributes, "value", "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)\\d{1,13})+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
       # The pattern is slow, so the conditions first look for 13 digits or separators.
       - context: span
         conditions: [&has_digits 'IsMatch(ToKeyValueString(attributes), "\\d[\\d +_%-]{12}")']
@@ -42,9 +42,9 @@ processors:
           - &name_has_digits 'IsMatch(name, "\\d[\\d +_%-]{12}")'
           - 'IsMatch(status.message, "\\d[\\d +_%-]{12}")'
         statements:
-          - &name 'replace_pattern(name, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2,}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &name 'replace_pattern(name, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)\\d{1,13})+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
           - *name
-          - &message 'replace_pattern(status.message, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2,}(?:[ +_-]|%20)\\d{1,7}|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &message 'replace_pattern(status.message, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)\\d{1,13})+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
           - *message
       - context: spanevent
         conditions: [*has_digits, *name_has_digits]
@@ -57,7 +57,7 @@ processors:
     summary: silent
     # The negation of the conditions above.
     allowed_values: ['^(?:\D|\d[\d +_%-]{0,11}(?:[^\d +_%-]|$))*$']
-    blocked_values: ['(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\w.]|(?:^|\D|[a-zA-Z_.]\d+)\.|[g-zG-Z_][a-fA-F]*|\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\d)\d\d(?:\d{9,15}|(?:(?:[ +_-]|%20)\d{4}){2,}(?:[ +_-]|%20)\d{1,7}|(?:[ +_-]|%20)(?:\d{4}(?:[ +_-]|%20)\d{5}|\d{5}(?:[ +_-]|%20)\d{6}|\d{6}(?:[ +_-]|%20)\d{4,5}|\d{7}(?:[ +_-]|%20)\d{4})|\d\d(?:[ +_-]|%20)\d{13}|\d{4}(?:[ +_-]|%20)\d{8}|(?:(?:[ +_-]|%20)\d{3}){3})(\b|[a-fA-F]*[g-zG-Z_]|D\d{7})']
+    blocked_values: ['(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\w.]|(?:^|\D|[a-zA-Z_.]\d+)\.|[g-zG-Z_][a-fA-F]*|\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\d)\d\d(?:\d{9,15}|(?:(?:[ +_-]|%20)\d{4}){2}(?:(?:[ +_-]|%20)\d{1,13})+|(?:[ +_-]|%20)(?:\d{4}(?:[ +_-]|%20)\d{5}|\d{5}(?:[ +_-]|%20)\d{6}|\d{6}(?:[ +_-]|%20)\d{4,5}|\d{7}(?:[ +_-]|%20)\d{4})|\d\d(?:[ +_-]|%20)\d{13}|\d{4}(?:[ +_-]|%20)\d{8}|(?:(?:[ +_-]|%20)\d{3}){3})(\b|[a-fA-F]*[g-zG-Z_]|D\d{7})']
 
 exporters:
   otlp_grpc:

@@ -156,7 +156,9 @@ func TestCollectorAgentLeavesASilentNodeBeforeItsRequestTimesOut(t *testing.T) {
 
 func TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse(t *testing.T) {
 	t.Parallel()
-	expected := map[string]string{"2499 5000 3000 4111 1111 1111 1111": "****"}
+	expected := map[string]string{
+		"2499 5000 3000 4111 1111 1111 1111": "****", "4111 1111 1111 1111 3782 822463 10005": "****",
+	}
 	for _, template := range []string{
 		"#", "card_#", "card#", "cc#", "cache:#_token", "PAN#", "#exp", "%3Fpan%3D#", "pan%253D#", "%22#%22", `\n#`,
 		`pan\u003d#`, "B#^DOE", "#D29122010000", "cards.#.json", "v1.#", "#.0", "#,#,#", "#_x_#x#",
