@@ -109,3 +109,6 @@ They are restored with the same workloads and assertions, and each passed 20 of 
 |---|---|
 | e63a329 | `TestAbandonedRequestsAreNotSaved` |
 | dd00009 | `TestOnlyALastingTraceIDOrLinkTargetIsLimited`, `TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore`, `TestUniqueServiceNamesAreLimitedByTheirPattern` |
+
+`TestZoneMayFailDuringADrainBeforeFormatVersion5` missed its bug in one run, which fails CI. It now fails the zone every 10 ms instead of every 70 ms, which includes
+all earlier times. Nobody else has checked that change.

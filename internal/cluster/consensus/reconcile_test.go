@@ -98,7 +98,11 @@ func TestReplicasMoveWithoutJointConsensus(t *testing.T) {
 // checkZoneFailureWithoutJointConsensus moves a replica within a zone, which fails at each of many times. It returns an
 // error if the group then stops.
 func checkZoneFailureWithoutJointConsensus(t *testing.T, isSourceDown bool) (err error) {
-	for delay := time.Duration(0); delay < 2*time.Second && err == nil; delay += 70 * time.Millisecond {
+	step := 70 * time.Millisecond
+	if !isSourceDown {
+		step /= 7 // The time with four voters is short, and differs from run to run.
+	}
+	for delay := time.Duration(0); delay < 2*time.Second && err == nil; delay += step {
 		runInVirtualTime(t, 2*zoneCount, func(_ *testing.T, f *fixture) {
 			f.placement.GetOverlap = nil
 			if isSourceDown {
