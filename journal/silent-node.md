@@ -37,5 +37,4 @@ A new flow that passes it causes a scan of that shard's flows. Those scans get a
 to an unreachable machine, but not those to a paused process, whose kernel still answers. A probe cannot tell the two apart for that long:
 the other nodes' connection attempts fill the paused listener's backlog.
 
-A fragment is also missed if its whole flow is not stored yet (`fragment_of_concurrent_flow_announced`). If that flow has not even arrived, only
-marking every new flow would catch it. If it is being stored, each shard would have to wait for all others, which was not tried.
+A fragment whose whole flow was not stored yet has [its own entry](early-fragments.md).

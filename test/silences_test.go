@@ -1,7 +1,9 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"net/url"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -113,5 +116,114 @@ func TestIdentityRulesDecideWhatMayBeAFragmentDuringASilence(t *testing.T) {
 		assert.True(t, flows["loop"].MayBePartial)
 		assert.True(t, flows["ignored"].MayBePartial)
 		assert.True(t, flows["unrelated"].IsNew)
+	})
+}
+
+// sendRoutes sends the roots of eight flows, each with a span of payment if isWhole.
+func sendRoutes(c *simcluster.Cluster, firstNumber int, isWhole bool) time.Time {
+	var spans []harness.Span
+	for index := range 8 {
+		chain := buildChain(firstNumber+index, harness.Span{Name: fmt.Sprint("route ", index)}, harness.Span{Name: "pay"})
+		if spans = append(spans, chain[0]); isWhole {
+			spans = append(spans, chain[1])
+		}
+	}
+	return c.SendSpans(spans...)
+}
+
+// startSilence cuts a node off, and returns just after the start of a bucket that follows its lease.
+func startSilence(c *simcluster.Cluster) {
+	cutOffNode(c, 2)
+	time.Sleep(time.Until(time.Now().Truncate(5 * time.Second).Add(30100 * time.Millisecond)))
+}
+
+// countChanges returns the numbers of new and of possibly partial flows from the bucket of first to that of last.
+func countChanges(t *testing.T, c *simcluster.Cluster, first, last time.Time) [2]int {
+	c.WaitUntilSealed(last)
+	changes, err := c.Client.GetChanges(t.Context(), url.Values{"from": {api.FormatTime(first.Truncate(5 * time.Second))}})
+	require.NoError(t, err)
+	return [2]int{changes.NewCount, changes.PossiblyPartialCount}
+}
+
+func TestFragmentIsMarkedIfItsWholeFlowIsFirstStoredInTheSameBucket(t *testing.T) {
+	for _, delay := range []time.Duration{0, 4500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+				startSilence(c)
+				first := sendRoutes(c, 10, false)
+				time.Sleep(delay)
+				require.Equal(t, [2]int{8, 8}, countChanges(t, c, first, sendRoutes(c, 20, true)))
+			})
+		})
+	}
+}
+
+func TestTornRepeatIsMarkedIfItsWholeFlowIsFirstStoredInTheSameBucket(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		startSilence(c)
+		for index, kind := range []ptrace.SpanKind{ptrace.SpanKindClient, ptrace.SpanKindServer} {
+			sendSpansOfKind(t, c, kind, harness.Span{Trace: harness.NewTraceID(index), Parent: 9, Name: "GET"})
+			time.Sleep(2 * time.Second)
+		}
+		flows := readFlowsByName(c, c.SendSpans(buildChain(5, harness.Span{Name: "whole"}, harness.Span{Name: "GET"})...))
+		require.True(t, flows["whole"].IsNew)
+		require.True(t, flows["GET"].MayBePartial && !flows["GET"].IsNew)
+	})
+}
+
+func TestFlowOfConsecutiveBucketsIsNewOnceDuringASilence(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		startSilence(c)
+		var arrival time.Time
+		for number := range 30 {
+			arrival = c.SendSpans(harness.Span{Trace: harness.NewTraceID(number), Name: "steady"})
+			time.Sleep(time.Second / 2)
+		}
+		for index, bucket := range c.WaitUntilSealed(arrival) {
+			record := c.ReadRecords(bucket)["steady"]
+			require.Equal(t, [2]bool{index == 0, false}, [2]bool{record.IsNew, record.MayBePartial})
+		}
+	})
+}
+
+// renameRoutesDuringSilence stores the whole flows of sendRoutes, starts a silence, and renames their roots.
+func renameRoutesDuringSilence(t *testing.T, c *simcluster.Cluster) {
+	c.WaitUntilSealed(sendRoutes(c, 10, true))
+	startSilence(c)
+	_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{
+		NameRules: []model.NameRule{{Pattern: "^route", Replacement: "path"}},
+	})
+	require.NoError(t, err)
+	time.Sleep(20 * time.Second)
+}
+
+func TestFragmentIsMarkedAfterAnIdentityChangeDuringASilence(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		renameRoutesDuringSilence(t, c)
+		first := sendRoutes(c, 20, false)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, [2]int{8, 8}, countChanges(t, c, first, sendRoutes(c, 30, true)))
+	})
+}
+
+// checkRoutesAreNotNew sends the torn traces of sendRoutes, and returns an error if one is announced.
+func checkRoutesAreNotNew(t *testing.T, c *simcluster.Cluster) error {
+	if arrival := sendRoutes(c, 20, false); countChanges(t, c, arrival, arrival)[0] > 0 {
+		return errors.New("the torn trace is announced as a new flow")
+	}
+	return nil
+}
+
+func TestFragmentOfAFlowThatIsStoredOnlyUnderEarlierRulesIsMarked(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		renameRoutesDuringSilence(t, c)
+		knownissues.ExpectFailure(t, checkRoutesAreNotNew(t, c))
+	})
+}
+
+func TestFragmentOfAFlowThatHasNeverArrivedIsMarked(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		startSilence(c)
+		knownissues.ExpectFailure(t, checkRoutesAreNotNew(t, c))
 	})
 }

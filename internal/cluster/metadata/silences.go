@@ -34,10 +34,14 @@ type Silence struct {
 type silenceList struct{ Items []Silence }
 
 // IsNearSilence reports whether clients may have sent spans to a silent machine within a window of start. The result is
-// final once the frontier has passed that window, and until Cursor passes start.
+// final once the frontier has passed that window, and until Cursor passes the bucket of start.
 func (s *State) IsNearSilence(start model.Time) bool {
 	near := s.GetNearRange(model.TimeRange{From: start, To: start + 1})
 	return slices.ContainsFunc(s.Silences, func(silence Silence) bool { return silence.Times.Overlaps(near) })
+}
+
+func (s *State) isSilenceObsolete(times model.TimeRange) bool {
+	return s.Settings.GetBucket(s.GetNearRange(times).To).To <= s.Cursor
 }
 
 func (s *State) addSilence(member *Member) {
@@ -62,7 +66,7 @@ func (l *leader) updateSilences(ctx context.Context, state *State) {
 	for _, silence := range state.Silences {
 		probe := l.silenceProbes[silence.Address]
 		switch times := &silence.Times; {
-		case state.isRejectionObsolete(*times):
+		case state.isSilenceObsolete(*times):
 			continue
 		case silence.Address == "" || times.To <= state.Time:
 		case probe == nil:

@@ -10,6 +10,8 @@ import (
 
 // Parts describes a flow. The parts of a fragment are among those of the whole flow. Nodes exchange them.
 type Parts struct {
+	// Fingerprint is set by the caller.
+	Fingerprint model.Fingerprint
 	// Hashes has one for each node's label, and one for its position unless it is an orphan, in ascending order.
 	Hashes []uint64
 	// Roots has the hashes of the roots' labels.
@@ -108,19 +110,25 @@ func listOpenRoots(flow *Shape, whole Parts) []uint64 {
 }
 
 // AddFlow adds the possible fragments of flow to s.Found.
-func (s *FragmentSearch) AddFlow(flow *Shape) {
+func (s *FragmentSearch) AddFlow(fingerprint model.Fingerprint, flow *Shape) {
 	whole := flow.ListParts()
 	for _, root := range listOpenRoots(flow, whole) {
-		for _, index := range s.byFirstRoot[root] {
-			s.addFound(index)
-		}
+		indexes := s.byFirstRoot[root]
 		delete(s.byFirstRoot, root)
+		for _, index := range indexes {
+			if s.candidates[index].Fingerprint == fingerprint {
+				s.byFirstRoot[root] = append(s.byFirstRoot[root], index)
+			} else {
+				s.addFound(index)
+			}
+		}
 	}
 	for _, part := range slices.Compact(slices.Clone(whole.Hashes)) {
 		for _, index := range s.byRarestPart[part] {
 			parts := s.candidates[index]
 			mayBeSmaller := len(parts.Hashes) < len(whole.Hashes) || parts.MergesSiblings && parts.Structure != whole.Structure
-			if mayBeSmaller && containsAll(whole.Hashes, parts.Hashes, !parts.MergesSiblings) {
+			if mayBeSmaller && parts.Fingerprint != fingerprint &&
+				containsAll(whole.Hashes, parts.Hashes, !parts.MergesSiblings) {
 				s.addFound(index)
 			}
 		}

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"flowdedup/internal/platform/model"
+
 	"flowdedup/internal/otlp"
 )
 
@@ -29,7 +31,7 @@ func TestEveryTraceThatHasLostSpansIsAFragment(t *testing.T) {
 			candidates[index].MergesSiblings = maxSiblingCount > 0
 		}
 		search := NewFragmentSearch(candidates)
-		search.AddFlow(whole)
+		search.AddFlow(model.Fingerprint{1}, whole)
 		var expected []int
 		if len(kept) > 0 && new(Hasher).HashStructure(whole) != new(Hasher).HashStructure(torn) {
 			expected = []int{1}
@@ -38,8 +40,12 @@ func TestEveryTraceThatHasLostSpansIsAFragment(t *testing.T) {
 
 		filter := new(PartFilter)
 		filter.AddFlow(whole)
-		require.True(t, filter.MayHaveWhole(torn.ListParts()))
-		require.False(t, filter.MayHaveWhole(extended.ListParts()))
+		require.True(t, filter.MayHaveWhole(torn.ListParts(), false))
+		require.False(t, filter.MayHaveWhole(extended.ListParts(), false))
+		filter.AddFlow(torn)
+		require.True(t, filter.MayHaveWhole(torn.ListParts(), true))
+		filter.AddFlow(extended)
+		require.False(t, filter.MayHaveWhole(extended.ListParts(), true))
 	})
 }
 
@@ -52,7 +58,7 @@ func TestMergedSiblingsThatLostDifferentSpansAreAFragment(t *testing.T) {
 	torn := Build(spans[:5], 1).ListParts()
 	torn.MergesSiblings = true
 	search := NewFragmentSearch([]Parts{torn})
-	search.AddFlow(Build(spans, 1))
+	search.AddFlow(model.Fingerprint{1}, Build(spans, 1))
 	require.Equal(t, []int{0}, search.Found)
 }
 

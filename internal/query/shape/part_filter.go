@@ -10,8 +10,11 @@ const partFilterBitCount = 1 << 21
 
 // PartFilter is a Bloom filter of the parts of flows. The zero value is empty.
 type PartFilter struct {
-	words [partFilterBitCount / 64]uint64
+	// shared has those bits of all that were set more than once.
+	all, shared partBits
 }
+
+type partBits [partFilterBitCount / 64]uint64
 
 func listBitIndexes(part uint64) [2]uint64 {
 	hash := model.MixBits(part)
@@ -24,21 +27,28 @@ func (f *PartFilter) AddFlow(flow *Shape) {
 	for _, root := range listOpenRoots(flow, parts) {
 		parts.Hashes = append(parts.Hashes, hashOpenRoot(root))
 	}
-	for _, part := range parts.Hashes {
+	for _, part := range slices.Compact(parts.Hashes) {
 		for _, index := range listBitIndexes(part) {
-			f.words[index/64] |= 1 << (index % 64)
+			f.shared[index/64] |= f.all[index/64] & (1 << (index % 64))
+			f.all[index/64] |= 1 << (index % 64)
 		}
 	}
 }
 
 func hashOpenRoot(label uint64) uint64 { return ^label }
 
-func (f *PartFilter) lacksPart(part uint64) bool {
+func (b *partBits) lacksPart(part uint64) bool {
 	indexes := listBitIndexes(part)
-	return slices.ContainsFunc(indexes[:], func(index uint64) bool { return f.words[index/64]&(1<<(index%64)) == 0 })
+	return slices.ContainsFunc(indexes[:], func(index uint64) bool { return b[index/64]&(1<<(index%64)) == 0 })
 }
 
-// MayHaveWhole is false only if a FragmentSearch would not find candidate in the added flows.
-func (f *PartFilter) MayHaveWhole(candidate Parts) bool {
-	return !f.lacksPart(hashOpenRoot(candidate.getFirstRoot())) || !slices.ContainsFunc(candidate.Hashes, f.lacksPart)
+// MayHaveWhole is false only if a FragmentSearch would not find candidate in the added flows. isAdded tells that
+// candidate itself is one of them.
+func (f *PartFilter) MayHaveWhole(candidate Parts, isAdded bool) bool {
+	bits := &f.all
+	if isAdded {
+		bits = &f.shared
+	}
+	openRoot := hashOpenRoot(candidate.getFirstRoot())
+	return !f.all.lacksPart(openRoot) || !slices.ContainsFunc(candidate.Hashes, bits.lacksPart)
 }

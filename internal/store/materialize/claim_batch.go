@@ -32,11 +32,8 @@ func (b *claimBatch) addTrace(index int, trace *storedTrace) {
 // storeClaims fetches and commits the traces of tasks. If spans of a claimed trace were lost, it marks the bucket and
 // searches the windows that opened before limit for another trace.
 func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit model.Time) error {
-	batch, first := &claimBatch{}, tasks[0].ID
-	claims := make([]registry.Member, 0, countMembers(tasks))
-	for _, task := range tasks {
-		claims, batch.outcome.Finished = append(claims, task.Members...), append(batch.outcome.Finished, task.ID)
-	}
+	claims, outcome := joinTasks(tasks)
+	batch, first := &claimBatch{outcome: outcome}, tasks[0].ID
 	table, err := w.lookupMembers(ctx, claims)
 	if err != nil {
 		return err
@@ -72,9 +69,11 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 		return err
 	}
 	batch.writer.SetMarks(getMark)
-	if err := w.markFragments(ctx, state, batch.writer); err != nil {
+	uncertain, err := batch.writer.MarkFirstWholeRecords(state.IsNearSilence)
+	if err != nil {
 		return err
 	}
+	batch.outcome.Claims = append(batch.outcome.Claims, registry.NewFragmentChecks(uncertain, w.settings)...)
 	return batch.writer.Commit(ctx, batch.outcome)
 }
 

@@ -40,17 +40,44 @@ func (w *worker) runClaims(ctx context.Context, queue registry.Queue) error {
 				tasks = w.selectBatch(snapshot, queue, limit)
 			})
 		}
-		claims, checks := splitParentChecks(tasks)
-		if err == nil && len(claims) > 0 {
-			err = w.storeClaims(ctx, claims, limit)
-		}
-		if err == nil && len(checks) > 0 {
-			err = w.checkExternalParents(ctx, checks)
+		if err == nil {
+			err = w.runBatch(ctx, tasks, limit)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// runBatch takes the result of selectBatch. It leaves the checks for fragments until no other task precedes them.
+func (w *worker) runBatch(ctx context.Context, tasks []registry.Task, limit model.Time) (err error) {
+	var claims, parentChecks []registry.Task
+	for _, task := range tasks {
+		if task.ID.Queue != registry.IncompleteClaims || task.Action < registry.CheckExternalParent {
+			claims = append(claims, task)
+		} else if task.Action == registry.CheckExternalParent {
+			parentChecks = append(parentChecks, task)
+		}
+	}
+	if len(claims) > 0 {
+		err = w.storeClaims(ctx, claims, limit)
+	}
+	if err == nil && len(parentChecks) > 0 {
+		err = w.checkExternalParents(ctx, parentChecks)
+	}
+	if len(tasks) > 0 && len(claims)+len(parentChecks) == 0 {
+		err = w.checkFragments(ctx, tasks)
+	}
+	return err
+}
+
+// joinTasks returns the members of tasks, and an outcome that finishes them.
+func joinTasks(tasks []registry.Task) (members []registry.Member, outcome registry.Outcome) {
+	members = make([]registry.Member, 0, countMembers(tasks))
+	for _, task := range tasks {
+		members, outcome.Finished = append(members, task.Members...), append(outcome.Finished, task.ID)
+	}
+	return members, outcome
 }
 
 // selectBatch returns tasks of queue before limit: those of the oldest interval, or of several small ones. All shards

@@ -6,26 +6,10 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// splitParentChecks separates the tasks of a queue of claims that have the action registry.CheckExternalParent.
-func splitParentChecks(tasks []registry.Task) (claims, checks []registry.Task) {
-	for _, task := range tasks {
-		if task.Action == registry.CheckExternalParent {
-			checks = append(checks, task)
-		} else {
-			claims = append(claims, task)
-		}
-	}
-	return claims, checks
-}
-
 // checkExternalParents finishes tasks, and gives the records of their members an external parent. A member that may be
 // torn does so only for a marked record, because an unmarked one would announce it as a new flow.
 func (w *worker) checkExternalParents(ctx context.Context, tasks []registry.Task) error {
-	var outcome registry.Outcome
-	var members []registry.Member
-	for _, task := range tasks {
-		members, outcome.Finished = append(members, task.Members...), append(outcome.Finished, task.ID)
-	}
+	members, outcome := joinTasks(tasks)
 	members, headers, err := w.selectUnannounced(members)
 	if err != nil {
 		return err
@@ -38,21 +22,19 @@ func (w *worker) checkExternalParents(ctx context.Context, tasks []registry.Task
 	if err != nil {
 		return err
 	}
-	var uncertain []registry.RecordKey
-	var shapes []uncertainShape
+	var uncertain []registry.Member
 	for index, member := range members {
 		switch header := &headers[index]; {
 		case header.Mark != registry.Partial && marks.mayBePartial(member.Trace, header.Shape):
 		case header.Mark != registry.Partial && state.IsNearSilence(member.Trace.Start):
-			uncertain = append(uncertain, member.Record)
-			shapes = append(shapes, uncertainShape{member.Trace.Start, header.Shape})
+			if header.Mark == registry.Whole {
+				uncertain, outcome.PartialRecords = append(uncertain, member), append(outcome.PartialRecords, member.Record)
+			}
 		default:
 			outcome.ExternalParents = append(outcome.ExternalParents, member.Record)
 		}
 	}
-	for _, index := range w.selectWholeShapes(ctx, state, shapes) {
-		outcome.ExternalParents = append(outcome.ExternalParents, uncertain[index])
-	}
+	outcome.Claims = registry.NewFragmentChecks(uncertain, w.settings)
 	return w.shard.NewWriter(0, outcome.Finished...).Commit(ctx, outcome)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
@@ -22,8 +23,11 @@ const (
 	fragmentSearchTimeout = 5 * time.Second
 	// Searches may take 1/fragmentSearchDivisor of a worker's time, so that storing keeps up with any number of flows.
 	fragmentSearchDivisor = 4
-	// maxCandidateParts bounds the request of a search. The flows beyond it are marked.
+	// maxCandidateParts bounds the request of a search.
 	maxCandidateParts = 256 << 10
+	// storedClaimsTimeout limits the wait for the other shards. The new flows then stay marked.
+	storedClaimsTimeout      = 30 * time.Second
+	storedClaimsPollInterval = 100 * time.Millisecond
 )
 
 // searchBudget is a token bucket for the duration of searches. The zero value is full.
@@ -41,33 +45,75 @@ func (b *searchBudget) spendTime(duration time.Duration) bool {
 	return debt < fragmentSearchDivisor*fragmentSearchTimeout
 }
 
-// markFragments marks the records of writer that opened near a silence, would be new, and may be fragments.
-func (w *worker) markFragments(ctx context.Context, state *metadata.State, writer *registry.Writer) error {
-	records, err := writer.ListFirstWholeRecords(state.IsNearSilence)
+// checkFragments finishes tasks, which are of one bucket, and unmarks the records of their members that are certainly
+// no fragments.
+func (w *worker) checkFragments(ctx context.Context, tasks []registry.Task) error {
+	members, outcome := joinTasks(tasks)
+	state, err := w.waitForMetadata(ctx, members)
 	if err != nil {
 		return err
 	}
-	shapes := make([]uncertainShape, len(records))
-	for index, record := range records {
-		shapes[index], record.Mark = uncertainShape{record.Representative.Start, record.Shape}, registry.Partial
+	var uncertain []registry.RecordKey
+	var shapes []uncertainShape
+	for _, member := range members {
+		if start := member.Trace.Start; state.IsNearSilence(start) {
+			uncertain = append(uncertain, member.Record)
+			shapes = append(shapes, uncertainShape{fingerprint: member.Record.Fingerprint, start: start})
+		} else {
+			outcome.WholeRecords = append(outcome.WholeRecords, member.Record)
+		}
 	}
-	for _, index := range w.selectWholeShapes(ctx, state, shapes) {
-		records[index].Mark = registry.Whole
+	if len(uncertain) > 0 && w.waitForStoredClaims(ctx, w.settings.GetBucket(tasks[0].ID.Anchor)) {
+		err := w.shard.Read(func(snapshot *registry.Snapshot) {
+			for index, header := range snapshot.GetHeaders(uncertain) {
+				if header != nil {
+					shapes[index].encoded = snapshot.GetShape(header)
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+		for _, index := range w.selectWholeShapes(ctx, state, shapes) {
+			outcome.WholeRecords = append(outcome.WholeRecords, uncertain[index])
+		}
 	}
-	return ctx.Err()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return w.shard.NewWriter(0, outcome.Finished...).Commit(ctx, outcome)
+}
+
+// waitForStoredClaims reports whether all shards have stored the records of bucket within storedClaimsTimeout.
+func (s *Service) waitForStoredClaims(ctx context.Context, bucket model.TimeRange) bool {
+	ctx, cancel := context.WithTimeout(ctx, storedClaimsTimeout)
+	defer cancel()
+	for shard := model.Shard(0); shard < model.Shard(s.settings.ShardCount); {
+		if summary, err := s.config.Shards.GetSummary(ctx, shard, bucket); err == nil && summary.HasStoredClaims(bucket) {
+			shard++
+		} else if host.Sleep(ctx, storedClaimsPollInterval) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // uncertainShape is the encoded shape of a trace that opened at start, near a silence.
 type uncertainShape struct {
-	start   model.Time
-	encoded []byte
+	fingerprint model.Fingerprint
+	start       model.Time
+	encoded     []byte
 }
 
-// listCandidates returns the parts and the indexes of those of shapes that a search can show to be whole.
-func listCandidates(state *metadata.State, shapes []uncertainShape) (candidates []shape.Parts, indexes []int) {
+// listCandidates returns the parts and the indexes of those of shapes that a search can show to be whole. It starts
+// at the index from, and stops at maxCandidateParts.
+func listCandidates(
+	state *metadata.State, shapes []uncertainShape, from int,
+) (candidates []shape.Parts, indexes []int) {
 	var decoder shape.Decoder
 	matchers, partCount := map[model.Time]func(service, name string) bool{}, 0
-	for index, uncertain := range shapes {
+	for index := from; index < len(shapes) && partCount < maxCandidateParts; index++ {
+		uncertain := shapes[index]
 		rules := state.Identity.GetRules(uncertain.start)
 		if matchers[rules.From] == nil {
 			matcher, err := otlp.NewIgnoreMatcher(rules)
@@ -78,9 +124,9 @@ func listCandidates(state *metadata.State, shapes []uncertainShape) (candidates 
 		}
 		// An ignored span counts once it is an orphan, and no whole flow shows it.
 		flow, err := decoder.Decode(uncertain.encoded)
-		if err == nil && partCount < maxCandidateParts && !flow.HasOrphan(matchers[rules.From]) {
+		if err == nil && !flow.HasOrphan(matchers[rules.From]) {
 			parts := flow.ListParts()
-			parts.MergesSiblings = rules.MaxSiblingCount > 0
+			parts.Fingerprint, parts.MergesSiblings = uncertain.fingerprint, rules.MaxSiblingCount > 0
 			candidates, indexes, partCount = append(candidates, parts), append(indexes, index), partCount+len(parts.Hashes)
 		}
 	}
@@ -89,16 +135,18 @@ func listCandidates(state *metadata.State, shapes []uncertainShape) (candidates 
 
 // selectWholeShapes returns the indexes of the shapes that are certainly no fragments of stored flows.
 func (w *worker) selectWholeShapes(ctx context.Context, state *metadata.State, shapes []uncertainShape) (whole []int) {
-	candidates, searched := listCandidates(state, shapes)
-	if len(candidates) == 0 || !w.searchBudget.spendTime(0) {
-		return nil
-	}
-	start := time.Now()
-	isFragment, err := w.findFragments(ctx, candidates)
-	w.searchBudget.spendTime(time.Since(start))
-	for position, index := range searched {
-		if err == nil && !isFragment[position] {
-			whole = append(whole, index)
+	for from := 0; w.searchBudget.spendTime(0); {
+		candidates, searched := listCandidates(state, shapes, from)
+		if len(candidates) == 0 {
+			break
+		}
+		start := time.Now()
+		isFragment, err := w.findFragments(ctx, candidates)
+		w.searchBudget.spendTime(time.Since(start))
+		for position, index := range searched {
+			if from = index + 1; err == nil && !isFragment[position] {
+				whole = append(whole, index)
+			}
 		}
 	}
 	return whole

@@ -63,6 +63,7 @@ type Streams interface {
 
 // Shards reaches the shards that any node leads. registry.Client implements it.
 type Shards interface {
+	GetSummary(ctx context.Context, shard model.Shard, starts model.TimeRange) (*registry.ShardSummary, error)
 	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
 	VisitAdjacentOperations(ctx context.Context, shard model.Shard, limitName string, visit func([]uint64) error) error

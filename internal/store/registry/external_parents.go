@@ -16,20 +16,33 @@ func (s *Snapshot) GetShape(header *Header) []byte {
 	return s.readDataList([]Location{header.shapeLocation})[0]
 }
 
-// setExternalParents applies Outcome.ExternalParents. It reorders keys, which may have duplicates.
+// setExternalParents applies Outcome.ExternalParents.
 func (m *machine) setExternalParents(keys []RecordKey) {
+	m.changeRecords(keys, func(record RecordKey, header *Header) bool {
+		if header == nil {
+			m.batch.Set(getParentKey(record), nil)
+		}
+		if header == nil || header.IsAnnounced() {
+			return false
+		}
+		header.HasExternalParent = true
+		return true
+	})
+}
+
+// changeRecords stores the headers for which change returns true. change gets nil for a record that is not stored.
+// keys may have duplicates, and is reordered.
+func (m *machine) changeRecords(keys []RecordKey, change func(RecordKey, *Header) (isChanged bool)) {
 	slices.SortFunc(keys, RecordKey.Compare)
 	for _, group := range groupByBucket(slices.Compact(keys), func(record RecordKey) model.Time { return record.Bucket }) {
-		var fragments []*Record
+		var changed []*Record
 		for index, header := range m.GetHeaders(group) {
-			if header == nil {
-				m.batch.Set(getParentKey(group[index]), nil)
-			} else if !header.IsAnnounced() {
-				fragments = append(fragments, &Record{Key: group[index], Header: *header})
+			if change(group[index], header) {
+				changed = append(changed, &Record{Key: group[index], Header: *header})
 			}
 		}
-		if len(fragments) > 0 {
-			m.announceRecords(fragments)
+		if len(changed) > 0 {
+			m.announceRecords(changed)
 		}
 	}
 }
@@ -51,7 +64,7 @@ func (m *machine) takePendingParents(body *update) (records []RecordKey) {
 	return records
 }
 
-// announceRecords sets HasExternalParent in records, which are of one bucket and in order, and updates their flows.
+// announceRecords stores the headers of records, which are of one bucket and in order, and updates their flows.
 func (m *machine) announceRecords(records []*Record) {
 	flows := make([]Flow, len(records))
 	for index, record := range records {
@@ -62,7 +75,6 @@ func (m *machine) announceRecords(records []*Record) {
 	m.addLargeClaims(flows, nil, func(mark Mark, _ model.Time) bool { return mark == Partial })
 	for index, record := range records {
 		flow := &flows[index]
-		record.HasExternalParent = true
 		flow.addBucket(record.Key.Bucket, record.Mark == Partial)
 		flow.addRecord(record, m.settings)
 		builder.AddEntry(flow.Fingerprint[:], flow.appendEntry(nil))

@@ -40,11 +40,18 @@ func isFlowAnnounced(flow *Flow) bool { return flow.IsAnnounced }
 func (s *Snapshot) visitFlowShapes(
 	rows scan, buckets model.TimeRange, isSelected func(*Flow) bool, visit func(*shape.Shape),
 ) (next []byte) {
+	return s.visitKeyedShapes(rows, buckets, isSelected, func(_ model.Fingerprint, flow *shape.Shape) { visit(flow) })
+}
+
+// visitKeyedShapes is visitFlowShapes with the fingerprint of each flow.
+func (s *Snapshot) visitKeyedShapes(
+	rows scan, buckets model.TimeRange, isSelected func(*Flow) bool, visit func(model.Fingerprint, *shape.Shape),
+) (next []byte) {
 	shapes := new(shape.Decoder)
-	addShape := func(encoded []byte) {
+	addShape := func(fingerprint model.Fingerprint, encoded []byte) {
 		decoded, err := shapes.Decode(encoded)
 		if s.recordError(err); err == nil {
-			visit(decoded)
+			visit(fingerprint, decoded)
 		}
 	}
 	var flow Flow
@@ -54,7 +61,7 @@ func (s *Snapshot) visitFlowShapes(
 		switch length, end := flow.Runs.MeasureOverlap(buckets); {
 		case length == 0 || !isSelected(&flow):
 		case flow.Shape != nil:
-			addShape(flow.Shape)
+			addShape(fingerprint.readID(), flow.Shape)
 		default:
 			missing = append(missing, RecordKey{Bucket: end.Add(-s.machine.settings.Bucket), Fingerprint: fingerprint.readID()})
 			return struct{}{}, maxPageSize / maxKeysPerCall
@@ -65,7 +72,7 @@ func (s *Snapshot) visitFlowShapes(
 		if record == nil {
 			s.recordError(errMalformed)
 		} else {
-			addShape(record.Shape)
+			addShape(record.Key.Fingerprint, record.Shape)
 		}
 	}
 	return next

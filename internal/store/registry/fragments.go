@@ -14,7 +14,7 @@ import (
 var findFragmentsMethod = newReadMethod[scan, page[int]]("registry.FindFragments")
 
 // VisitFragments passes the indexes of the candidates that may be fragments of an announced flow of shard to visit. It
-// needs model.FormatVersion5.
+// needs model.FormatVersion5, and each candidate must be stored.
 func (c *Client) VisitFragments(
 	ctx context.Context, shard model.Shard, candidates []shape.Parts, visit func([]int) error,
 ) error {
@@ -28,7 +28,7 @@ func (s *Snapshot) findFragments(rows scan) page[int] {
 		return page[int]{}
 	}
 	search := shape.NewFragmentSearch(rows.Candidates)
-	next := s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, isFlowAnnounced, search.AddFlow)
+	next := s.visitKeyedShapes(rows, model.TimeRange{To: math.MaxInt64}, isFlowAnnounced, search.AddFlow)
 	return page[int]{Items: search.Found, Next: next}
 }
 
@@ -63,7 +63,10 @@ func (s *Snapshot) mayHaveWhole(candidates []shape.Parts) bool {
 		filter.parts = nil
 		return true
 	}
-	return slices.ContainsFunc(candidates, filter.parts.MayHaveWhole)
+	return slices.ContainsFunc(candidates, func(candidate shape.Parts) bool {
+		shard := candidate.Fingerprint.GetShard(s.machine.settings.ShardCount)
+		return filter.parts.MayHaveWhole(candidate, shard == s.State.Progress.Shard)
+	})
 }
 
 // extendFilter adds one page of additions to filter.
@@ -88,29 +91,3 @@ func (s *Snapshot) extendFilter(filter *partFilter) {
 }
 
 func newFlowScan() scan { return scan{Lower: newKey(flowTable), Upper: newKey(flowTable).getEnd()} }
-
-// ListFirstWholeRecords returns the selected records that would announce their flows with the marks from SetMarks. The
-// caller may change those marks before Commit.
-func (w *Writer) ListFirstWholeRecords(isSelected func(start model.Time) bool) (first []*Record, err error) {
-	var records []*Record
-	for _, record := range w.records {
-		if record.Mark == Whole && record.IsAnnounced() && isSelected(record.Representative.Start) {
-			records = append(records, record)
-		}
-	}
-	if len(records) == 0 {
-		return nil, nil
-	}
-	sortByFingerprint(records)
-	state, flows := w.shard.view.GetState(), listEmptyFlows(records)
-	err = w.shard.Read(func(snapshot *Snapshot) { snapshot.inheritFirstBuckets(flows, state) })
-	for _, record := range records {
-		if flows[0].Fingerprint != record.Key.Fingerprint {
-			flows = flows[1:]
-		}
-		if flows[0].FirstWhole > record.Key.Bucket {
-			first = append(first, record)
-		}
-	}
-	return first, err
-}

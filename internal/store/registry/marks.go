@@ -8,7 +8,7 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// Mark tells whether a refusal may have torn a representative. It never changes.
+// Mark tells whether a refusal may have torn a representative. It is final once its bucket is sealed.
 type Mark uint8
 
 // The values of Mark.

@@ -56,6 +56,8 @@ const (
 	// CheckExternalParent is for IncompleteClaims. Each member is a repeat with an external parent, which its record may
 	// lack.
 	CheckExternalParent
+	// CheckFragment is for IncompleteClaims. Each member's record keeps the mark Partial only if it may be a fragment.
+	CheckFragment
 )
 
 const (

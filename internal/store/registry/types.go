@@ -57,7 +57,7 @@ type Header struct {
 	// FirstSeen is Flow.FirstSeen at StoredAt.
 	FirstSeen model.Time
 	Mark      Mark
-	// FirstWhole is Flow.FirstWhole at StoredAt. It is set only with the mark Whole.
+	// FirstWhole is Flow.FirstWhole at the time when the record got the mark Whole, and otherwise zero.
 	FirstWhole model.Time
 	// SpanCount counts the spans of the representative.
 	SpanCount int

@@ -31,11 +31,16 @@ type Outcome struct {
 	Links *LinkUpdate `cbor:",omitempty"`
 	// LossyBuckets lists the buckets in which to set MayHaveLostSpans.
 	LossyBuckets []model.Time `cbor:",omitempty"`
-	// Claims are enqueued under new numbers. They replace claims whose traces are large or have lost spans.
+	// Claims are enqueued under new numbers. They replace claims whose traces are large or have lost spans, or come
+	// from NewFragmentChecks.
 	Claims []Task `cbor:",omitempty"`
 	// ExternalParents lists the records in which to set HasExternalParent, now or when they are stored. It needs
 	// model.FormatVersion5.
 	ExternalParents []RecordKey `cbor:",omitempty"`
+	// PartialRecords lists the records that get HasExternalParent and the mark Partial, unless they are announced.
+	// WholeRecords lists those that a task with CheckFragment has found whole. Both need model.FormatVersion5.
+	PartialRecords []RecordKey `cbor:",omitempty"`
+	WholeRecords   []RecordKey `cbor:",omitempty"`
 	// Finished lists the tasks to delete.
 	Finished []TaskID `cbor:",omitempty"`
 }
@@ -97,6 +102,8 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 		m.appendAdditions(body.Representatives, body.Time)
 	}
 	m.setExternalParents(append(m.takePendingParents(&body), body.ExternalParents...))
+	m.setPartialMarks(body.PartialRecords)
+	m.setWholeMarks(body.WholeRecords)
 	for _, bucket := range body.Created {
 		m.addTotals(bucket.Start, bucket.Totals)
 	}
