@@ -99,7 +99,7 @@ changed after f9db92a.
 | `scripts/test-race` | As strict. Its five patterns cover every initial once, the two packages have no examples, the skipped tests are the same, and any failed process fails the script. |
 | `controlLoop.commitChange` | As strict. It clears only the new field `version3RefusalsEnd`, as a leader does before it encodes a delta. |
 | The mends of `registerCheckpoint`, `TestReplicaThatNeedsARowAfterItsEarlyDeletionIsRebuilt`, `TestStatusReachesASlowLeader`, `TestReleasesWriteEqualRegistryRows`, `checkHorizonApplied` and the slow disk | Each is stricter than the test that it mends, as its row above states. |
-| The mend of `appendRecords`, and `TestBucketOfAHubIsListedAndExpires` | Stricter than before the mend: any other failure of the two seeds still fails the test. Even seeds, which have small pages, remain looser than the original 15 s. That is the known issue "Listing round trips". |
+| The mend of `appendRecords`, and `TestBucketOfAHubIsListedAndExpires` | Stricter than before the mend: any other failure of the two seeds still fails the test. Even seeds, which have small pages, remain looser than the original 15 s. That was [fixed later](listing-round-trips.md), and every seed has the 15 s again. |
 | `TestLeaderWhoseTimeNobodyConfirmsAnswersHeartbeatsInTime`, for `TestLeaderWhoseWallClockSteppedAnswersRestartedMembers` | Stricter for its bug: without the fix it failed in 3 of 3 runs, and its predecessor in 2. It calls the leader directly instead of restarting members. Both pass with the fix. |
 
 A comparison of all test names with those of 9eec188 found four tests that had been deleted without a replacement or a verdict.

@@ -72,10 +72,8 @@ func runSeed(ctx context.Context, program simulator, seed int) runResult {
 	result := runResult{seed: seed, history: history}
 	if err != nil {
 		result.failure = fmt.Sprintf("%s%v", &stderr, err)
-	} else if hasSmallLimits := seed%2 == 0; !hasSmallLimits {
-		if err := result.checkListingDuration(); err != nil {
-			result.failure = err.Error()
-		}
+	} else if err := result.checkListingDuration(); err != nil {
+		result.failure = err.Error()
 	}
 	if state := command.ProcessState; state != nil {
 		result.cpuTime = state.UserTime() + state.SystemTime()
@@ -182,13 +180,9 @@ func TestSeedReplaysItsRun(t *testing.T) {
 func TestBucketOfAHubIsListedAndExpires(t *testing.T) {
 	t.Parallel()
 	program := buildSimulator(t)
-	var failure error
 	for _, seed := range []int{41001236, 41007200} {
-		result := runSeed(t.Context(), program, seed)
-		require.Empty(t, result.failure, "seed %d", seed)
-		failure = errors.Join(failure, result.checkListingDuration())
+		assert.Empty(t, runSeed(t.Context(), program, seed).failure, "seed %d", seed)
 	}
-	knownissues.ExpectFailure(t, failure)
 }
 
 // In the seed, two replicas of one node have deleted expired rows ahead of their logs.

@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/readbudget"
 )
 
 // maxKeysPerCall limits the records or traces that one peer call names.
@@ -220,13 +221,44 @@ func (c *Client) VisitTraceData(
 	})
 }
 
-// VisitMembers passes the first record.MemberCount members to visit, in pages, the representative first.
+// VisitMembers passes the first record.MemberCount members to visit, in pages, the representative first. It reads
+// pages concurrently if the read budget of ctx has spare memory.
 func (c *Client) VisitMembers(ctx context.Context, record *Record, visit func([]model.TraceKey) error) error {
-	readPage := func(offset int, _ model.TraceKey) ([]model.TraceKey, error) {
-		members := memberRange{Record: record.Key, From: offset, To: record.MemberCount}
-		return callShard(ctx, c, listMembersMethod, c.getShard(record.Key), members)
+	const pageMemory = int64(pageCopyCount * maxPageItems * traceKeySize)
+	pageCount := (record.MemberCount - len(record.Prefetched.Members) + maxPageItems - 1) / maxPageItems
+	if pageCount > 1 {
+		account := readbudget.GetAccount(ctx)
+		pageCount = 1 + account.ReserveSpare(pageMemory, min(pageCount, maxConcurrentPages)-1)
+		defer account.Release(int64(pageCount-1) * pageMemory)
 	}
-	return visitList(record.Prefetched.Members, record.MemberCount, visit, readPage)
+	readPages := func(offset int, _ model.TraceKey) ([]model.TraceKey, error) {
+		end := min(offset+pageCount*maxPageItems, record.MemberCount)
+		return c.readMemberPages(ctx, memberRange{Record: record.Key, From: offset, To: end})
+	}
+	return visitList(record.Prefetched.Members, record.MemberCount, visit, readPages)
+}
+
+// readMemberPages returns all members of selection, whose pages it reads concurrently.
+func (c *Client) readMemberPages(ctx context.Context, selection memberRange) ([]model.TraceKey, error) {
+	members := make([]model.TraceKey, selection.To-selection.From)
+	reads, ctx := errgroup.WithContext(ctx)
+	for from := selection.From; from < selection.To; from += maxPageItems {
+		reads.Go(func() error {
+			remaining := memberRange{Record: selection.Record, From: from, To: min(from+maxPageItems, selection.To)}
+			for remaining.From < remaining.To {
+				page, err := callShard(ctx, c, listMembersMethod, c.getShard(selection.Record), remaining)
+				if len(page) == 0 {
+					return cmp.Or(err, ErrExpired)
+				}
+				remaining.From += copy(members[remaining.From-selection.From:], page)
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	return members, nil
 }
 
 // VisitUnresolvedLinks passes the link targets that are missing from the first record.MemberCount

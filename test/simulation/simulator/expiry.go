@@ -20,9 +20,6 @@ import (
 // indexSampleSize is the number of records whose members and flows are looked up in the indexes.
 const indexSampleSize = 30
 
-// minPageMemberCount is the number of members that one round trip reads under small limits.
-const minPageMemberCount = 20
-
 func (c *cluster) drawClient() *api.Client { return drawElement(c.listMembers()...).client }
 
 func (c *cluster) setRetention(retention time.Duration) {
@@ -109,32 +106,23 @@ func (c *cluster) listRecords() (records []*api.Record, err error) {
 	buckets, err := c.drawClient().ListBuckets(context.Background())
 	for _, bucket := range slices.DeleteFunc(buckets, func(bucket api.Bucket) bool { return bucket.TraceCount == 0 }) {
 		startTime := time.Now()
-		if records, err = c.appendRecords(records, bucket.Start); err != nil {
-			return nil, err
-		}
-		if duration := time.Since(startTime); duration > apiTimeout {
+		records, err = c.appendRecords(records, bucket.Start)
+		if duration := time.Since(startTime); duration >= apiTimeout {
 			c.logger.Info("a listing exceeded apiTimeout", "duration", duration) // See runResult.checkListingDuration.
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	return records, err
 }
 
-// appendRecords appends the records of bucket to records. The response has apiTimeout, plus the round trips for the
-// linked members that it has delivered.
 func (c *cluster) appendRecords(records []*api.Record, bucket time.Time) ([]*api.Record, error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	deadline, timer := time.Now().Add(apiTimeout), time.AfterFunc(apiTimeout, cancel)
-	defer timer.Stop()
-	client := *c.drawClient()
-	client.HTTPClient = &http.Client{Transport: client.HTTPClient.Transport}
-	for record, err := range client.ListFlows(ctx, bucket, nil) {
+	for record, err := range c.drawClient().ListFlows(context.Background(), bucket, nil) {
 		if err != nil {
 			return nil, err
 		}
 		records = append(records, record)
-		deadline = deadline.Add(time.Duration(len(record.TraceIDs)-1) * 2 * c.NetworkLatency.Max / minPageMemberCount)
-		timer.Reset(time.Until(deadline))
 	}
 	return records, nil
 }
