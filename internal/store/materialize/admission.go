@@ -71,7 +71,7 @@ func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges 
 		return err
 	}
 	for visitIndex, neighborIndex := 0, 0; len(edges) > 0; {
-		err := t.shard.Read(func(snapshot *registry.Snapshot) {
+		err := t.lease.Read(func(snapshot *registry.Snapshot) {
 			for t.prepareEdges(ctx, snapshot, edges); len(edges) > 0 && !t.isPlanFull(); {
 				n, neighbors := edges[0].node, edges[0].neighbors
 				neighborIndex += t.admitNeighbors(snapshot, queue, n.trace, &n.visits[visitIndex], neighbors[neighborIndex:])

@@ -18,6 +18,8 @@ type lookupCache struct {
 	windows    windowTable
 	incoming   map[model.TraceID]assembly.LinkPage
 	entryCount int
+	// predictedCount is the part of entryCount that the last prediction added.
+	predictedCount int
 	// missCount counts the calls of lookupNeighbors that took a round trip.
 	missCount int
 }
@@ -27,14 +29,8 @@ type lookupCache struct {
 func (l *linkWorker) lookupNeighbors(
 	ctx context.Context, ids []model.TraceID, reach model.TimeRange,
 ) (windowTable, error) {
-	// A member with one link has a weight of 2 in a plan, and 3 entries. A prediction can exceed that limit by itself,
-	// so a full cache stays until it misses.
-	c, entryLimit := &l.cache, l.getPlanLimit()*3/2
-	isMissing := func(id model.TraceID) bool { return !c.hasID(id) }
-	if c.windows == nil || reach.From < c.from || c.entryCount >= entryLimit && slices.ContainsFunc(ids, isMissing) {
-		c.windows, c.incoming, c.entryCount = windowTable{}, map[model.TraceID]assembly.LinkPage{}, 0
-	}
-	c.from = reach.From
+	c := &l.cache
+	l.prepareCache(ids, reach)
 	missing := slices.DeleteFunc(slices.Clone(ids), c.hasID)
 	arrivals, isAvailable := l.clampRange(model.TimeRange{From: reach.From, To: l.getReadTo()})
 	if len(missing) == 0 || !isAvailable {
@@ -62,6 +58,29 @@ func (l *linkWorker) lookupNeighbors(
 	}
 	c.missCount++
 	return c.windows, nil
+}
+
+// prepareCache empties the cache if it does not cover reach, or if it is full and lacks one of ids.
+func (l *linkWorker) prepareCache(ids []model.TraceID, reach model.TimeRange) {
+	// A member with one link has a weight of 2 in a plan, and 3 entries.
+	c := &l.cache
+	isFull := c.entryCount-c.predictedCount >= l.getPlanLimit()*3/2
+	isMissing := func(id model.TraceID) bool { return !c.hasID(id) }
+	if c.windows == nil || reach.From < c.from || isFull && slices.ContainsFunc(ids, isMissing) {
+		*c = lookupCache{windows: windowTable{}, incoming: map[model.TraceID]assembly.LinkPage{}, missCount: c.missCount}
+	}
+	c.from = reach.From
+}
+
+// cachePrediction adds ids to the cache. They can fill it by themselves, and a single miss would then evict them. So
+// they count towards its limit only from the next prediction on.
+func (l *linkWorker) cachePrediction(ctx context.Context, ids []model.TraceID, reach model.TimeRange) error {
+	l.cache.predictedCount = 0
+	l.prepareCache(ids, reach)
+	previousCount := l.cache.entryCount
+	_, err := l.lookupNeighbors(ctx, ids, reach)
+	l.cache.predictedCount = l.cache.entryCount - previousCount
+	return err
 }
 
 func (c *lookupCache) hasID(id model.TraceID) bool {

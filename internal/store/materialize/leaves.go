@@ -28,7 +28,7 @@ func (t *traversal) markLeaves(edges []edgeSet) error {
 	if len(candidates) == 0 {
 		return nil
 	}
-	return t.shard.Read(func(snapshot *registry.Snapshot) {
+	return t.lease.Read(func(snapshot *registry.Snapshot) {
 		for index, hasOtherEdge := range snapshot.SelectBranchingEdges(t.provisional.buckets, parentEdges) {
 			candidates[index].isLeaf = !hasOtherEdge
 		}

@@ -67,7 +67,7 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 				continue
 			}
 			if len(lists) == 0 {
-				err := t.shard.Read(func(s *registry.Snapshot) { lists = s.ListLinkTargets(locations, t.getEdgeLimit()) })
+				err := t.lease.Read(func(s *registry.Snapshot) { lists = s.ListLinkTargets(locations, t.getEdgeLimit()) })
 				if err != nil {
 					return err
 				}
@@ -103,7 +103,7 @@ func (t *traversal) locateNodes(current *level) error {
 	if current.hasLinkTargets {
 		return nil
 	}
-	return t.shard.Read(func(snapshot *registry.Snapshot) {
+	return t.lease.Read(func(snapshot *registry.Snapshot) {
 		traces, records := make([]model.TraceKey, 0, len(current.nodes)), make([]registry.RecordKey, len(current.nodes))
 		for index, n := range current.nodes {
 			// The newest record is the last to expire.

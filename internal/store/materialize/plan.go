@@ -160,6 +160,7 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	outcome := p.Outcome
 	t.plan = newPlan()
 	t.commitCount++
+	t.lease.Release()
 	return t.commitOutcome(ctx, writer, outcome)
 }
 
@@ -185,7 +186,7 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 	}
 	for _, bucket := range slices.Sorted(maps.Keys(available)) {
 		var usedCount int
-		err := t.shard.Read(func(snapshot *registry.Snapshot) { usedCount = snapshot.GetBucket(bucket).BudgetedCount })
+		err := t.lease.Read(func(snapshot *registry.Snapshot) { usedCount = snapshot.GetBucket(bucket).BudgetedCount })
 		if err != nil {
 			return err
 		}

@@ -107,7 +107,7 @@ func (t *traversal) followProvisionalEdges(ctx context.Context, current *level) 
 	for nodes := current.nodes; len(nodes)+len(remaining) > 0 && len(t.provisional.buckets) > 0; {
 		var edges []edgeSet
 		var ids []model.TraceID
-		err := t.shard.Read(func(snapshot *registry.Snapshot) {
+		err := t.lease.Read(func(snapshot *registry.Snapshot) {
 			var traces []model.TraceKey
 			for len(nodes)+len(remaining) > 0 && len(traces) < t.getEdgeLimit() {
 				if count := min(len(remaining), t.getEdgeLimit()-len(traces)); count > 0 {

@@ -28,6 +28,8 @@ type traversal struct {
 	sharesLists bool
 	commitCount int
 	provisional provisionalState
+	// lease serves all reads of the shard, and is released before each commit.
+	lease *registry.SnapshotLease
 }
 
 // level is a set of traces whose links are followed together.
@@ -61,7 +63,7 @@ func newTraversal(l *linkWorker, maxAnchor model.Time, provisional provisionalSt
 	return &traversal{
 		linkWorker: l, limits: l.config.Metadata.GetState().Limits, maxAnchor: maxAnchor, plan: newPlan(),
 		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{}, provisional: provisional,
-		planLimit: l.getPlanLimit(), sharesLists: l.shard.UsesSegments(),
+		planLimit: l.getPlanLimit(), sharesLists: l.shard.UsesSegments(), lease: l.shard.NewSnapshotLease(),
 	}
 }
 
@@ -81,6 +83,7 @@ func (l *level) addVisit(trace model.TraceKey, v visit) *node {
 // runTasks performs and finishes tasks. If they are all the eligible tasks of their groups, which
 // isFrontier states, it continues with the added members.
 func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFrontier bool) error {
+	defer t.lease.Release()
 	var finished []registry.TaskID
 	for index := range tasks {
 		if task := &tasks[index]; task.ID.Queue.HasRepresentatives() {
@@ -116,9 +119,10 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 // followAdditions follows the links of the planned members, level by level, until the plan commits. A
 // level of a long chain then costs no fetch and no commit, and no lookup if it was predicted.
 func (t *traversal) followAdditions(ctx context.Context) error {
-	firstLookup, predictedAt := t.cache.missCount, t.cache.missCount
+	firstLookup, predictedAt, previous := t.cache.missCount, t.cache.missCount, &level{}
 	for t.cache.missCount-firstLookup < maxPlanLookups && t.commitCount == 0 &&
 		t.plan.followedCount < len(t.plan.additions) {
+		t.config.Gate.YieldToRequests()
 		next, end := &level{queue: registry.IndirectLinks, hasLinkTargets: true}, len(t.plan.additions)
 		for _, added := range t.plan.additions[t.plan.followedCount:] {
 			if !added.isLeaf && canGrow(added.group.header, next.queue, t.limits) {
@@ -129,7 +133,7 @@ func (t *traversal) followAdditions(ctx context.Context) error {
 		}
 		t.plan.closedCount = end
 		if len(next.nodes) > 0 && t.cache.missCount-predictedAt >= t.getPredictionCost() {
-			if err := t.prefetchLevels(ctx, next); err != nil {
+			if err := t.prefetchLevels(ctx, previous, next); err != nil {
 				return err
 			}
 			predictedAt = t.cache.missCount
@@ -137,7 +141,7 @@ func (t *traversal) followAdditions(ctx context.Context) error {
 		if err := t.followLinks(ctx, next); err != nil {
 			return err
 		}
-		if t.commitCount == 0 {
+		if previous = next; t.commitCount == 0 {
 			t.plan.followedCount = end
 		}
 	}
@@ -159,7 +163,7 @@ func (t *traversal) runAction(
 			for index, member := range task.Members {
 				records[index] = member.Record
 			}
-			if err := t.shard.Read(func(snapshot *registry.Snapshot) { t.loadGroups(snapshot, records) }); err != nil {
+			if err := t.lease.Read(func(snapshot *registry.Snapshot) { t.loadGroups(snapshot, records) }); err != nil {
 				return err
 			}
 		}
@@ -200,7 +204,7 @@ func (t *traversal) addNodes(ctx context.Context, current *level) error {
 		return err
 	}
 	edges := make([]edgeSet, len(current.nodes))
-	err = t.shard.Read(func(snapshot *registry.Snapshot) {
+	err = t.lease.Read(func(snapshot *registry.Snapshot) {
 		for index, n := range current.nodes {
 			added := neighbor{window: table.getWindow(n.trace)}
 			if added.Window == nil {
