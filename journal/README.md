@@ -112,6 +112,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [saturated-cores.md](saturated-cores.md) | A cluster on saturated cores stays unavailable (open) |
 | [slow-machine.md](slow-machine.md) | One slow machine kept the cluster behind |
 | [shared-resources.md](shared-resources.md) | Input that the specification allows is refused (open) |
+| [unreadable-spans.md](unreadable-spans.md) | Acknowledged spans exceeded the memory of a read |
 | [costly-requests.md](costly-requests.md) | One request stalled the cluster or exceeded the memory budget |
 | [slow-clients.md](slow-clients.md) | Slow or idle clients blocked the others |
 | [stale-reads.md](stale-reads.md) | Reads used a node's outdated state |

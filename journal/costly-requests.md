@@ -10,7 +10,7 @@ Peaks are resident sizes in the scripts, under a budget of 768 MiB.
 | A value of 30 MiB in 64 arrays, each sent as two occurrences, killed every shard leader (`nested_merge_crash_loop`). | Each level held its own merged copy, also for tag values and JSON. | The first copy is merged in place, at every depth. 175 MiB. | `TestNestedOccurrencesAreCopiedOnce` |
 | Late spans in an epoch with 200,000 services killed both holders (`late_service_names_exceed_memory`). | Every reporter fetched all names at once. | A call names the hashes that it needs. A holder decodes one epoch at a time, for all concurrent calls. 502 MiB. | `TestOnlyTheRequestedServicesAreListed` |
 | 300 kB of compressed JSON took 1,276 MiB (`json_warnings_exceed_memory`). | Each container with an unknown key got a note of 90 bytes. | Only the one that is reported does. 136 MiB. | `TestOnlyTheReportedWarningIsTranscoded` |
-| A Jaeger read of a span with 2,000,000 events took 1,235 MiB (`jaeger_read_exceeds_memory`). | The reservation followed the size in bytes, but the conversion's memory follows the number of messages. | The read counts messages and escapes, and reserves for them. OTLP/JSON is measured and allocated once. | `TestJaegerConversionIsReservedFromTheReadBudget` |
+| A Jaeger read of a span with 2,000,000 events took 1,235 MiB (`jaeger_read_exceeds_memory`). | The reservation followed the size in bytes, but the conversion's memory follows the number of messages. | The read first reserved for each message, and now [streams](unreadable-spans.md). | `TestMemoryOfAConversionIsIndependentOfTheFieldCount` |
 | From reading: a map in a tag's value took 60 times its size during the scan. | The sort kept two slices for each entry, in a growing list. | It keeps three offsets, in a list of the exact size. | `TestSortingATagsMapTakesLittleMemory` |
 | The export skipped a trace with a resource of 2.25 MiB (`large_resource_exceeds_part_limit`), and `dump` wrote lines of over 1 MiB (`dump_line_exceeds_limit`). | A part could grow to three times its resource, to keep the total linear. | Such a part is divided again, for `dump` by its size in JSON. | `TestTraceWithALargeResourceFitsInRequests`, `TestDumpLinesWithALargeResourceStayBelowTheLimit` |
 
@@ -19,10 +19,7 @@ Peaks are resident sizes in the scripts, under a budget of 768 MiB.
 No stored byte or fingerprint changes. `stream.ListServices` has an optional field, which earlier releases ignore, so that fix
 needs both nodes upgraded.
 
-The Jaeger routes answer 503 for a span with over about a million events or attributes, unless the memory budget is above 6.4 GiB.
-So does a search that examines it. The other routes return it. A streaming converter would avoid that, and was not attempted.
-
-A resource within 1/64 of a line's or a request's limit can still exceed it: without that floor, the output would be the resource times its spans.
+A resource within 1/64 of an export request's limit can still exceed it: without that floor, the output would be the resource times its spans.
 
 ## Open
 

@@ -11,7 +11,7 @@ suffices for 64 MiB of invalid bytes from a budget of 5 GiB. A smaller node stil
 rejected without being built: a higher limit on every node could end each successive shard leader for lack of memory, and a refusal at
 ingest would narrow a promise and leave the stored spans.
 
-Tests: `TestUnreadableTraceDelaysNoOtherAndIsRetried`, `TestOverdraftLimitGrowsWithTheBudgetUpToTheLargestSpan`.
+Tests: `TestUnreadableTraceDelaysNoOtherAndIsRetried`. [Streaming](unreadable-spans.md) later made the higher limit unnecessary.
 Cost: above a budget of 2 GiB, one API read and one export batch can each take up to 768 MiB more.
 
 ## A trace that always times out

@@ -16,5 +16,5 @@
 | Lead | Result |
 |---|---|
 | Pacing began at a decision lag of 25 s, and never with a stalled pipeline. | No bug, from reading; the run was not repeated. The decision lag includes the normal delay, by default 9 s, so the threshold is 19 s. The limit is derived from the rate of decisions, so it also waits until the last minute's decisions amount to an eighth of the backlog. docs/overload.md omitted that a stall starts no limit. |
-| A span with many small fields may be unreadable. | With a budget of 1 GiB, a span with 6 million events was exported and read through `/api/v1`. The Jaeger routes answer 503, also to a search that must inspect it. `TestJaegerRouteReadsMillionsOfEventsWithASmallBudget` is expected to fail. |
-| A span with 30 MiB of invalid UTF-8 is unreadable with a small budget. | It is stored as 90 MiB, and a read holds six copies. A higher limit could take the node over its budget. A fix for this and the previous row needs conversions that stream within a span, which were not attempted. `TestLargeSpanOfInvalidTextIsReadableWithASmallBudget` is expected to fail. |
+| A span with many small fields may be unreadable. | With a budget of 1 GiB, a span with 6 million events was exported and read through `/api/v1`. The Jaeger routes answered 503, also to a search that had to inspect it. [Fixed](unreadable-spans.md). |
+| A span with 30 MiB of invalid UTF-8 is unreadable with a small budget. | It is stored as 90 MiB, and a read reserved six copies. [Fixed](unreadable-spans.md). |

@@ -13,9 +13,9 @@ import (
 	"flowdedup/test/simcluster"
 )
 
-func TestJaegerConversionIsReservedFromTheReadBudget(t *testing.T) {
+func TestEveryRouteReturnsAllEventsOfALargeSpan(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		const eventCount = 1_500_000 // They have 2 bytes each, and take 700 MB to convert.
+		const eventCount = 1_500_000 // They have 2 bytes each, and would take 700 MB to decode.
 		traces := harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(1), Service: "import"})
 		span := traces.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0)
 		for range eventCount {
@@ -24,8 +24,8 @@ func TestJaegerConversionIsReservedFromTheReadBudget(t *testing.T) {
 		storeTraces(t, c, traces)
 		for _, path := range []string{"/api/traces/" + span.TraceID().String(), "/api/traces"} {
 			statusCode, body := requestPath(t, c, path, "service", "import")
-			require.Equal(t, http.StatusServiceUnavailable, statusCode, path)
-			require.Contains(t, body, "--memory-budget")
+			require.Equal(t, http.StatusOK, statusCode, path)
+			require.Equal(t, eventCount, strings.Count(body, `{"timestamp":0,`), path)
 		}
 		statusCode, body := requestPath(t, c, "/api/v1/traces/"+span.TraceID().String())
 		require.Equal(t, http.StatusOK, statusCode)

@@ -19,7 +19,7 @@ func SetResourceAttributes(data []byte, attributes []Tag) []byte {
 		key := findLastValue(value, tagKey)
 		return slices.ContainsFunc(attributes, func(attribute Tag) bool { return attribute.Key == string(key) })
 	}
-	output := make([]byte, 0, 2*len(data))
+	output := make([]byte, 0, len(data)+min(len(data), maxSharingSize))
 	for reader := (fieldReader{data: data}); reader.findField(tagResourceSpans); {
 		var containerStart, resourceStart int
 		output, containerStart = beginValue(append(output, tagResourceSpans))

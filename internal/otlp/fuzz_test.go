@@ -124,7 +124,7 @@ func checkRendering(t *testing.T, stored []byte) (document []byte) {
 	require.NoError(t, err)
 	require.True(t, json.Valid(document) && utf8.Valid(document), "%q", document)
 	if len(stored) > 0 {
-		require.LessOrEqual(t, len(document), otlp.MeasurePart(stored).JSONSize)
+		require.LessOrEqual(t, len(document), otlp.MeasureJSON(stored))
 	}
 	again, err := otlp.AppendJSON(nil, transcodeDocument(t, string(document)))
 	require.NoError(t, err)

@@ -7,32 +7,11 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// Measurement has the figures that decide the memory for converting a message, which its size does not: an event can
-// have two bytes.
-type Measurement struct {
-	// JSONSize is a close upper bound on the size of the OTLP/JSON encoding. Escaping adds EscapeSize of those bytes.
-	JSONSize, EscapeSize int
-	// ValueCount counts the messages of type AnyValue, AttributeCount those of KeyValue, and OtherCount the rest.
-	ValueCount, AttributeCount, OtherCount int
-}
+// MeasureJSON returns a close upper bound on the size of the OTLP/JSON encoding of a part of a StoredTrace.
+func MeasureJSON(part []byte) int { return measureMessage(tracesDataMessage, part) }
 
-// MeasurePart measures a part of a StoredTrace.
-func MeasurePart(part []byte) Measurement { return measureMessage(tracesDataMessage, part) }
-
-func measureMessage(message messageType, data []byte) (result Measurement) {
-	result.addMessage(message, data)
-	return result
-}
-
-func (m *Measurement) addMessage(message messageType, data []byte) {
-	switch m.JSONSize += len("{}"); message {
-	case anyValueMessage:
-		m.ValueCount++
-	case keyValueMessage:
-		m.AttributeCount++
-	default:
-		m.OtherCount++
-	}
+func measureMessage(message messageType, data []byte) int {
+	size := len("{}")
 	var namedFields uint32
 	for reader := (fieldReader{data: data}); reader.readField(); {
 		field := message.findField(reader.tag >> 3)
@@ -40,31 +19,32 @@ func (m *Measurement) addMessage(message messageType, data []byte) {
 			continue
 		}
 		if bit := uint32(1) << (reader.tag >> 3); namedFields&bit == 0 {
-			namedFields, m.JSONSize = namedFields|bit, m.JSONSize+len(field.name)+len(`"":`)
+			namedFields, size = namedFields|bit, size+len(field.name)+len(`"":`)
 			if field.isRepeated {
-				m.JSONSize += len("[]")
+				size += len("[]")
 			}
 		}
-		m.JSONSize += len(",")
-		m.addValue(field, reader.getValue())
+		size += len(",") + measureValue(field, reader.getValue())
 	}
+	if namedFields != 0 {
+		size -= len(",")
+	}
+	return size
 }
 
-func (m *Measurement) addValue(field *fieldSchema, value []byte) {
+func measureValue(field *fieldSchema, value []byte) int {
 	switch field.kind {
 	case messageKind:
-		m.addMessage(field.message, value)
+		return measureMessage(field.message, value)
 	case stringKind:
-		escapeSize := measureEscapes(value)
-		m.JSONSize, m.EscapeSize = m.JSONSize+len(`""`)+len(value)+escapeSize, m.EscapeSize+escapeSize
+		return len(`""`) + len(value) + measureEscapes(value)
 	case bytesKind:
-		m.JSONSize += len(`""`) + base64.StdEncoding.EncodedLen(len(value))
+		return len(`""`) + base64.StdEncoding.EncodedLen(len(value))
 	case idKind:
-		m.JSONSize += len(`""`) + 2*len(value)
-	default:
-		var buffer [32]byte
-		m.JSONSize += len(appendJSONScalar(buffer[:0], field, value))
+		return len(`""`) + 2*len(value)
 	}
+	var buffer [32]byte
+	return len(appendJSONNumber(buffer[:0], field, value))
 }
 
 // measureEscapes returns the bytes that appendJSONString adds to text, apart from the quotes.

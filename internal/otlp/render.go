@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"math"
@@ -13,17 +12,20 @@ import (
 )
 
 // AppendJSON appends the OTLP/JSON encoding of the normal form of data, a TracesData that a scan has accepted.
-func AppendJSON(output, data []byte) ([]byte, error) {
-	output, err := AppendResourceSpansJSON(append(output, `{"resourceSpans":[`...), data)
+func AppendJSON(output, data []byte) ([]byte, error) { return Flusher(nil).AppendJSON(output, data) }
+
+// AppendJSON is the function AppendJSON with a bounded buffer.
+func (f Flusher) AppendJSON(output, data []byte) ([]byte, error) {
+	output, err := f.AppendResourceSpansJSON(append(output, `{"resourceSpans":[`...), data)
 	return append(output, "]}"...), err
 }
 
 // AppendResourceSpansJSON is like AppendJSON, but appends only the comma-separated elements of the resourceSpans
 // array, so that a caller can stream many traces as one TracesData.
-func AppendResourceSpansJSON(output, data []byte) ([]byte, error) {
+func (f Flusher) AppendResourceSpansJSON(output, data []byte) ([]byte, error) {
 	reader, isValid := fieldReader{data: data}, true
 	for separator := ""; isValid && reader.findField(tagResourceSpans); separator = "," {
-		output, isValid = appendJSONObject(append(output, separator...), resourceSpansMessage, reader.getValue())
+		output, isValid = f.appendJSONObject(append(output, separator...), resourceSpansMessage, reader.getValue())
 	}
 	if !isValid {
 		return output, errMalformedTrace
@@ -31,7 +33,7 @@ func AppendResourceSpansJSON(output, data []byte) ([]byte, error) {
 	return output, reader.getError()
 }
 
-func appendJSONObject(output []byte, message messageType, data []byte) (extended []byte, isValid bool) {
+func (f Flusher) appendJSONObject(output []byte, message messageType, data []byte) (extended []byte, isValid bool) {
 	var fields messageIndex
 	isValid, separator := fields.indexMessage(message, data), byte('{')
 	for remaining := fields.presentFields; remaining != 0 && isValid; remaining &= remaining - 1 {
@@ -44,11 +46,11 @@ func appendJSONObject(output []byte, message messageType, data []byte) (extended
 		output, separator = append(append(append(output, separator, '"'), field.name...), '"', ':'), ','
 		switch occurrences, tag := data[extent.first:extent.end], uint64(number)<<3|uint64(protowire.BytesType); {
 		case isScalar:
-			output = appendJSONScalar(output, field, value)
+			output = f.appendJSONScalar(output, field, value)
 		case field.isRepeated:
-			output, isValid = appendJSONArray(output, field, tag, occurrences)
+			output, isValid = f.appendJSONArray(output, field, tag, occurrences)
 		default:
-			output, isValid = appendJSONObject(output, field.message, mergeRecursively(field.message, occurrences, tag))
+			output, isValid = f.appendJSONObject(output, field.message, mergeRecursively(field.message, occurrences, tag))
 		}
 	}
 	if separator == '{' {
@@ -62,44 +64,50 @@ func isDefaultScalar(kind fieldKind, value []byte) bool {
 }
 
 // appendJSONArray appends the fields of data that have tag, of which there is at least one.
-func appendJSONArray(output []byte, field *fieldSchema, tag uint64, data []byte) (extended []byte, isValid bool) {
+func (f Flusher) appendJSONArray(
+	output []byte, field *fieldSchema, tag uint64, data []byte,
+) (extended []byte, isValid bool) {
 	isValid = true
 	for reader, separator := (fieldReader{data: data}), byte('['); isValid && reader.findField(tag); separator = ',' {
-		switch output = append(output, separator); {
+		switch output = append(f.FlushIfLarge(output), separator); {
 		case field.kind != messageKind:
-			output = appendJSONScalar(output, field, reader.getValue())
+			output = f.appendJSONScalar(output, field, reader.getValue())
 		case field.message == keyValueMessage:
-			output, isValid = appendJSONAttribute(output, reader.getValue())
+			output, isValid = f.appendJSONAttribute(output, reader.getValue())
 		default:
-			output, isValid = appendJSONObject(output, field.message, reader.getValue())
+			output, isValid = f.appendJSONObject(output, field.message, reader.getValue())
 		}
 	}
 	return append(output, ']'), isValid
 }
 
 // appendJSONAttribute is appendJSONObject for a KeyValue. Those with a key and one scalar need no index.
-func appendJSONAttribute(output, attribute []byte) (extended []byte, isValid bool) {
+func (f Flusher) appendJSONAttribute(output, attribute []byte) (extended []byte, isValid bool) {
 	key, value := splitScalarAttribute(attribute)
 	if len(key) == 0 {
-		return appendJSONObject(output, keyValueMessage, attribute)
+		return f.appendJSONObject(output, keyValueMessage, attribute)
 	}
-	if output = appendJSONString(append(output, `{"key":`...), key); value[0] == tagStringValue {
-		return append(appendJSONString(append(output, `,"value":{"stringValue":`...), value[2:]), "}}"...), true
+	if output = f.appendJSONString(append(output, `{"key":`...), key); value[0] == tagStringValue {
+		return append(f.appendJSONString(append(output, `,"value":{"stringValue":`...), value[2:]), "}}"...), true
 	}
 	field := &schema[anyValueMessage][value[0]>>3]
 	output = append(append(append(output, `,"value":{"`...), field.name...), '"', ':')
-	return append(appendJSONScalar(output, field, value[1:]), "}}"...), true
+	return append(f.appendJSONScalar(output, field, value[1:]), "}}"...), true
 }
 
-func appendJSONScalar(output []byte, field *fieldSchema, value []byte) []byte {
+func (f Flusher) appendJSONScalar(output []byte, field *fieldSchema, value []byte) []byte {
 	switch field.kind {
 	case stringKind:
-		return appendJSONString(output, value)
+		return f.appendJSONString(output, value)
 	case bytesKind:
-		return append(base64.StdEncoding.AppendEncode(append(output, '"'), value), '"')
+		return append(f.AppendBase64(append(output, '"'), value), '"')
 	case idKind:
 		return append(hex.AppendEncode(append(output, '"'), value), '"')
 	}
+	return appendJSONNumber(output, field, value)
+}
+
+func appendJSONNumber(output []byte, field *fieldSchema, value []byte) []byte {
 	switch number := decodeNumber(field.kind, value); field.kind {
 	case boolKind:
 		return strconv.AppendBool(output, number != 0)
@@ -150,11 +158,18 @@ func markSpecialBytes(word uint64) uint64 {
 	return (word | (word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)) & (ones * 0x80)
 }
 
-func appendJSONString(output, text []byte) []byte {
-	if isPlainText(text) {
+func (f Flusher) appendJSONString(output, text []byte) []byte {
+	if len(text) <= chunkSize && isPlainText(text) {
 		return append(append(append(output, '"'), text...), '"')
 	}
-	output, text = append(output, '"'), repairUTF8(text)
+	return append(f.AppendEscaped(append(output, '"'), text), '"')
+}
+
+func appendEscaped(output, text []byte) []byte {
+	if isPlainText(text) {
+		return append(output, text...)
+	}
+	text = repairUTF8(text)
 	start := 0
 	for index, character := range text {
 		switch {
@@ -167,7 +182,7 @@ func appendJSONString(output, text []byte) []byte {
 			start = index + 1
 		}
 	}
-	return append(append(output, text[start:]...), '"')
+	return append(output, text[start:]...)
 }
 
 // appendValueText appends an AnyValue in label form as display text: a string, number or boolean as itself,
@@ -187,6 +202,6 @@ func appendValueText(output, value []byte) []byte {
 	case tagDoubleValue:
 		return strconv.AppendFloat(output, math.Float64frombits(decodeNumber(doubleKind, scalar)), 'g', -1, 64)
 	}
-	output, _ = appendJSONObject(output, anyValueMessage, value)
+	output, _ = Flusher(nil).appendJSONObject(output, anyValueMessage, value)
 	return output
 }

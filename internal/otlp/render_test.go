@@ -18,7 +18,8 @@ func TestEveryByteIsRenderedAtEveryOffsetOfAString(t *testing.T) {
 		for variant := range 256 * size {
 			text := bytes.Repeat([]byte("a"), size)
 			text[variant/256] = byte(variant)
-			actual, err := otlp.AppendResourceSpansJSON(nil, otlptest.EncodeField(1, otlptest.EncodeField(3, text)))
+			data := otlptest.EncodeField(1, otlptest.EncodeField(3, text))
+			actual, err := otlp.Flusher(nil).AppendResourceSpansJSON(nil, data)
 			require.NoError(t, err)
 			expected, err := json.Marshal(string(text))
 			require.NoError(t, err)

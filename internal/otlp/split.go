@@ -17,8 +17,8 @@ type StoredTrace struct {
 	Data []byte
 	// ReadAt returns some bytes of the trace from offset on, and the size of the whole trace.
 	ReadAt func(offset int) (data []byte, totalSize int, err error)
-	// ResizeReservation, unless nil, is called before VisitParts buffers a larger span, resource or scope than before,
-	// and with a newSize of zero when it returns.
+	// ResizeReservation, unless nil, is called before VisitParts enlarges its buffer for parts, and with a newSize of
+	// zero when it returns.
 	ResizeReservation func(oldSize, newSize int) error
 }
 
@@ -27,7 +27,7 @@ var normalizers = sync.Pool{New: func() any { return new(Merger) }}
 
 // VisitParts divides the trace into TracesData messages in normal form, of at most maxSize bytes, and passes them to
 // visit. A part is valid during the call. It is larger only if its one span, or the resource and scope of its spans,
-// leave no choice.
+// leave no choice. Above maxCompactedSize, the length prefixes of its containers are not minimal.
 func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) error {
 	input := t.openInput()
 	defer input.releaseReservation()
@@ -70,59 +70,37 @@ func (i *traceInput) visitParts(maxSize int, visit func(part []byte) error) erro
 	if len(i.unread) == i.totalSize && i.totalSize <= maxSize {
 		return visit(i.unread)
 	}
-	const maxFramingSize = 32
-	var builder traceBuilder
-	err := i.visitSpans(func(context spanContext, span []byte) (err error) {
-		contextSize := len(context.resource) + len(context.scope) + maxFramingSize
-		// A context is repeated in each part. Raising the limit for a large one keeps the total size linear.
-		if len(builder.output) > 0 && len(builder.output)+contextSize+len(span) > max(maxSize, 3*contextSize) {
-			part := builder.closeContainers()
-			err, builder.output = visit(part), part[:0]
-		}
-		builder.addSpan(context, span)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return visit(builder.closeContainers())
-}
-
-// visitSpans never holds a whole container, since one can be as large as the trace. It relies on traceBuilder,
-// which writes a container's children after its other fields.
-func (i *traceInput) visitSpans(visit func(context spanContext, span []byte) error) error {
-	var context spanContext
+	// A container can be as large as the trace, so none is held whole. This relies on traceBuilder, which writes a
+	// container's children after its other fields.
+	buffer := partBuffer{input: i, maxSize: maxSize, visit: visit}
 	for resourceEnd, scopeEnd := 0, 0; i.offset < i.totalSize; {
 		headerSize, fieldSize, err := i.peekField()
 		if err != nil {
 			return err
 		}
-		isChild, isInScope := i.unread[0] == tagContainerChild, i.offset < scopeEnd
-		if i.offset >= resourceEnd {
-			resourceEnd, context.resource = i.offset+fieldSize, nil
+		switch isChild, isInScope := i.unread[0] == tagContainerChild, i.offset < scopeEnd; {
+		case i.offset >= resourceEnd:
+			resourceEnd, scopeEnd = i.offset+fieldSize, 0
 			i.takeBytes(headerSize)
-			continue
-		}
-		if isChild && !isInScope {
-			scopeEnd, context.scope = i.offset+fieldSize, nil
+			err = buffer.beginResource()
+		case isChild && !isInScope:
+			scopeEnd = i.offset + fieldSize
 			i.takeBytes(headerSize)
-			continue
+			err = buffer.beginScope()
+		case isChild:
+			err = buffer.readSpan(fieldSize)
+		case isInScope:
+			err = buffer.readField(fieldSize)
+			buffer.scope.size += fieldSize
+		default:
+			err = buffer.readField(fieldSize)
+			buffer.resource.size += fieldSize
 		}
-		if err := i.fillBuffer(fieldSize); err != nil {
+		if err != nil {
 			return err
 		}
-		switch field := i.takeBytes(fieldSize); {
-		case isChild:
-			if err := visit(context, field[headerSize:]); err != nil {
-				return err
-			}
-		case isInScope:
-			context.scope = slices.Concat(context.scope, field)
-		default:
-			context.resource = slices.Concat(context.resource, field)
-		}
 	}
-	return nil
+	return buffer.flushPart()
 }
 
 // traceInput buffers a StoredTrace.
@@ -141,13 +119,21 @@ func (i *traceInput) releaseReservation() {
 	}
 }
 
+func (i *traceInput) growReservation(size int) error {
+	if size <= i.reservedSize || i.trace.ResizeReservation == nil {
+		return nil
+	}
+	err := i.trace.ResizeReservation(i.reservedSize, size)
+	if err == nil {
+		i.reservedSize = size
+	}
+	return err
+}
+
 // fillBuffer extends unread to size bytes, or to the end of the trace.
 func (i *traceInput) fillBuffer(size int) error {
-	if size > i.reservedSize && i.trace.ResizeReservation != nil {
-		if err := i.trace.ResizeReservation(i.reservedSize, size); err != nil {
-			return err
-		}
-		i.reservedSize = size
+	if err := i.growReservation(size); err != nil {
+		return err
 	}
 	for i.trace.ReadAt != nil && len(i.unread) < min(size, i.totalSize-i.offset) {
 		data, totalSize, err := i.trace.ReadAt(i.offset + len(i.unread))
@@ -157,7 +143,7 @@ func (i *traceInput) fillBuffer(size int) error {
 		if len(data) == 0 {
 			return errMalformedTrace
 		}
-		// From the second read for a large span on, unread is the whole buffer and stays in place.
+		// From the second iteration on, unread is the whole buffer and stays in place.
 		if len(i.unread) < len(i.buffer) {
 			i.buffer = append(i.buffer[:0], i.unread...)
 		}

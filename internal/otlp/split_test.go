@@ -1,8 +1,11 @@
 package otlp_test
 
 import (
+	"bytes"
 	"io"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,4 +57,53 @@ func TestIncompleteReadOfAStoredTraceFails(t *testing.T) {
 		}}
 		require.ErrorIs(t, trace.VisitParts(300, func([]byte) error { return nil }), io.ErrUnexpectedEOF)
 	}
+}
+
+func openStoredTrace(data []byte) otlp.StoredTrace {
+	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		return data[offset:min(offset+1<<20, len(data))], len(data), nil
+	}}
+}
+
+func TestLargeSpanOrContextIsReadAndRenderedWithOneCopy(t *testing.T) {
+	text := strings.Repeat("abcdefg\x01", 5<<20)
+	spans := slices.Concat(EncodeSpan(1, 1), EncodeSpan(1, 2))
+	for _, request := range [][]byte{
+		EncodeRequest(spans, EncodeSpan(1, 3, EncodeString(3, text)), EncodeSpan(1, 4)),
+		EncodeField(1, EncodeField(2, spans, EncodeString(3, text)), EncodeField(2, EncodeSpan(1, 3))),
+		EncodeField(1, EncodeString(3, text), EncodeField(2, spans), EncodeField(2, EncodeSpan(1, 3), EncodeString(3, "v"))),
+	} {
+		data := storeTrace(t, 1, request).Data
+		flush := otlp.Flusher(func(output []byte) []byte { return output[:0] })
+		joined := make([]byte, 0, 2*len(data))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		require.NoError(t, openStoredTrace(data).VisitParts(1<<10, func(part []byte) error {
+			return otlp.DivideJSONPart(part, 1<<20, func(line []byte) error {
+				joined = append(joined, line...)
+				_, err := flush.AppendJSON(nil, line)
+				return err
+			})
+		}))
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(len(data)*3/2))
+		require.True(t, bytes.Equal(data, mergeFragments(t, joined).Data))
+	}
+}
+
+func TestLineExceedsItsLimitOnlyIfItsOneSpanDoes(t *testing.T) {
+	const maxSize, spanCount = 1 << 20, 40
+	var spans [][]byte
+	for number := range uint64(spanCount) {
+		spans = append(spans, EncodeSpan(1, number+1))
+	}
+	resource := EncodeResource("shop", EncodeAttribute(1, "large", EncodeString(1, strings.Repeat("x", maxSize-1000))))
+	data, actualCount := storeTrace(t, 1, EncodeField(1, resource, EncodeField(2, spans...))).Data, 0
+	require.NoError(t, otlp.DivideJSONPart(data, maxSize, func(part []byte) error {
+		line, err := otlp.AppendJSON(nil, part)
+		require.LessOrEqual(t, len(line), maxSize)
+		actualCount += bytes.Count(line, []byte(`"spanId"`))
+		return err
+	}))
+	require.Equal(t, spanCount, actualCount)
 }

@@ -230,7 +230,7 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 	matchTrace := func(index int, start model.Time, trace otlp.StoredTrace) (err error) {
 		if s.windowStarts.Contains(start) {
 			isMatch[index], err = hasMatchingPart(trace, func(part []byte) (bool, error) {
-				return s.matchPart(ctx, part, keys[index])
+				return s.matchPart(part, keys[index])
 			})
 		}
 		return err
@@ -246,36 +246,21 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 }
 
 // matchPart reports whether one span of part satisfies the whole search. It is safe for concurrent use.
-func (s *traceSearch) matchPart(ctx context.Context, part []byte, record registry.RecordKey) (isMatch bool, err error) {
+func (s *traceSearch) matchPart(part []byte, record registry.RecordKey) (_ bool, err error) {
 	s.handler.config.Gate.YieldToRequests()
 	if hasDuration, err := otlp.HasSpanDuration(part, s.spans.MatchesDuration); !hasDuration {
 		return false, err
 	}
-	err = useJaegerPart(ctx, part, 0, func(trace *jaeger.Trace) (err error) {
-		isMatch, err = s.matchSpans(trace, part, record)
-		return err
-	})
-	return isMatch, err
-}
-
-// matchSpans is matchPart for trace, the conversion of part.
-func (s *traceSearch) matchSpans(trace *jaeger.Trace, part []byte, record registry.RecordKey) (_ bool, err error) {
-	setRecordTags(trace, record)
 	var descriptions []otlp.SpanDescription
-	for index := range trace.Spans {
-		span := &trace.Spans[index]
-		if !s.spans.MatchesSpan(trace, span) {
-			continue
-		}
+	for index, hasService := range s.spans.IterateMatches(part, listRecordTags(record), s.labels.Service) {
 		if descriptions == nil {
 			if descriptions, err = otlp.DescribeTrace(part, s.state.Identity.GetRules(record.Bucket)); err != nil {
 				return false, err
 			}
 		}
 		// A service.name that is not a string is written differently in the list of services and in a process.
-		services := []string{"", descriptions[index].Service, trace.Processes[span.ProcessID].ServiceName}
-		if operation := s.labels.Operation; slices.Contains(services, s.labels.Service) &&
-			(operation == "" || operation == descriptions[index].Operation) {
+		hasService = hasService || s.labels.Service == "" || s.labels.Service == descriptions[index].Service
+		if operation := s.labels.Operation; hasService && (operation == "" || operation == descriptions[index].Operation) {
 			return true, nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/platform/readbudget"
@@ -70,6 +71,22 @@ func (s *responseStream) flushIfFull() error {
 		return nil
 	}
 	return s.flush()
+}
+
+// newFlusher returns the otlp.Flusher for an encoder that appends to the buffer. After a failed write, which it stores
+// in writeError, it discards the output.
+func (s *responseStream) newFlusher(writeError *error) otlp.Flusher {
+	return func(output []byte) []byte {
+		if *writeError != nil {
+			return output[:0]
+		}
+		if s.readTimer != nil {
+			s.readTimer.Reset(readTimeout)
+		}
+		s.buffer = output
+		*writeError = s.flushIfFull()
+		return s.buffer
+	}
 }
 
 // writeBytes appends data, or sends it without a copy if it is large.

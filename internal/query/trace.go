@@ -43,29 +43,28 @@ func writeResourceSpans(ctx context.Context, output *responseStream, trace otlp.
 		if err := output.beginElement(); err != nil {
 			return err
 		}
-		return appendPart(ctx, output, part, otlp.AppendResourceSpansJSON)
+		return appendPart(ctx, output, part, otlp.Flusher.AppendResourceSpansJSON)
 	})
 }
 
 // appendPart applies render, a JSON encoder of package otlp, to the buffer of output.
 func appendPart(
-	ctx context.Context, output *responseStream, part []byte, render func(output, data []byte) ([]byte, error),
-) error {
+	ctx context.Context, output *responseStream, part []byte,
+	render func(flush otlp.Flusher, output, data []byte) ([]byte, error),
+) (err error) {
+	size := min(len(part)+len(part)/8, 2*maxPartSize)
+	if output.writer != nil {
+		var writeError error
+		output.buffer, err = render(output.newFlusher(&writeError), slices.Grow(output.buffer, size), part)
+		return cmp.Or(err, writeError)
+	}
 	// The JSON of a large span can be seven times as large, and growing a buffer in steps would copy it several times.
-	size := len(part) + len(part)/8
 	if len(part) > maxPartSize {
-		size = otlp.MeasurePart(part).JSONSize + flushSize
+		size = otlp.MeasureJSON(part) + flushSize
 	}
 	return runConversion(ctx, size-jsonExpansion*len(part), func() (err error) {
-		output.buffer, err = render(slices.Grow(output.buffer, size), part)
-		if err != nil || size <= pageMemory || output.writer == nil {
-			return err
-		}
-		// The buffer must not outlast the reservation, and beginElement reads its last byte.
-		lastIndex := len(output.buffer) - 1
-		data := output.buffer[:lastIndex]
-		output.buffer = slices.Clone(output.buffer[lastIndex:])
-		return output.sendBytes(data)
+		output.buffer, err = render(nil, slices.Grow(output.buffer, size), part)
+		return err
 	})
 }
 
@@ -160,7 +159,7 @@ func (r *reader) streamDump(ctx context.Context, output *responseStream) error {
 
 func writeDumpLines(ctx context.Context, output *responseStream, trace otlp.StoredTrace, attributes ...otlp.Tag) error {
 	writeLine := func(part []byte) error {
-		if err := appendPart(ctx, output, part, otlp.AppendJSON); err != nil {
+		if err := appendPart(ctx, output, part, otlp.Flusher.AppendJSON); err != nil {
 			return err
 		}
 		output.appendText("\n")

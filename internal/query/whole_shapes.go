@@ -47,7 +47,9 @@ func (r *reader) visitWholeShapes(
 		var reservedSize int64
 		rules := r.state.Identity.GetRules(start)
 		flushSpans := func() {
-			visit(index, shape.Build(spans, rules.MaxSiblingCount))
+			if len(spans) > 0 {
+				visit(index, shape.Build(spans, rules.MaxSiblingCount))
+			}
 			account.Release(reservedSize)
 			spans, reservedSize = nil, 0
 		}
@@ -57,14 +59,22 @@ func (r *reader) visitWholeShapes(
 			if r.recordProgress(); reservedSize > maxWholeShapeSize {
 				flushSpans()
 			}
-			oldCount := len(spans)
+			oldCount, textSize := len(spans), 0
 			err := describer.VisitSpans(part, rules, func(span *otlp.SpanDescription) {
 				span.IsIgnored = false
 				spans = append(spans, *span)
+				textSize += len(span.Service) + len(span.Name) + len(span.Operation)
+				for _, tag := range span.Tags {
+					textSize += entryMemory + len(tag.Value)
+				}
 			})
-			size := int64(len(part) + (len(spans)-oldCount)*describedSpanMemory)
+			size := int64(min(len(part), textSize) + (len(spans)-oldCount)*describedSpanMemory)
 			if trace.ReadAt == nil && len(trace.Data) <= maxPartSize {
 				return err // The memory of the scan's pages covers a small trace.
+			}
+			if min(len(part), textSize) > otlp.MaxRequestSize {
+				flushSpans() // The reservation of VisitParts covers these strings, and leaves no memory for another.
+				return err
 			}
 			if err = cmp.Or(err, account.Reserve(ctx, size)); err == nil {
 				reservedSize += size

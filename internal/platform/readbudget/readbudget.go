@@ -23,10 +23,8 @@ import (
 )
 
 const (
-	// minOverdraftLimit suffices to convert a span of the largest request, unless it has millions of tiny fields.
+	// minOverdraftLimit suffices for a span of the largest request, even if U+FFFD has replaced each of its bytes.
 	minOverdraftLimit = 512 << 20
-	// repairedSpanOverdraftLimit also suffices if U+FFFD has replaced every byte of that span, which triples its size.
-	repairedSpanOverdraftLimit = 1280 << 20
 	// After maxCapacityWait the first read in the queue may exceed the capacity, which slow clients can hold for hours.
 	maxCapacityWait = 2 * time.Second
 )
@@ -43,9 +41,6 @@ type Budget struct {
 // New divides size bytes.
 func New(size int64, metrics prometheus.Registerer) Budget {
 	budget := Budget{Requests: NewPool(size / 8 * 5), Export: NewPool(size / 8), Shards: NewPool(size / 4)}
-	for _, pool := range []*Pool{budget.Requests, budget.Export} {
-		pool.overdraftLimit = max(pool.overdraftLimit, min(2*size, repairedSpanOverdraftLimit))
-	}
 	factory := metric.NewFactory(metrics, "flowdedup_read_")
 	factory.NewGauge("budget_bytes", "Memory budget of all reads.").Set(float64(size))
 	factory.AddGauge("reserved_bytes", "Memory that the running reads have reserved.", func() float64 {
@@ -98,7 +93,7 @@ func (p *Pool) OpenAccount() *Account {
 	if p == nil {
 		return nil
 	}
-	return &Account{pool: p}
+	return &Account{pool: p, largeStep: semaphore.NewWeighted(1)}
 }
 
 // Account holds the reservations of one read. It is safe for concurrent use. A nil Account has no limit.
@@ -106,6 +101,8 @@ type Account struct {
 	pool *Pool
 	// usedSize is this account's part of pool.usedSize.
 	usedSize int64
+	// largeStep is held from BeginLargeStep to EndLargeStep.
+	largeStep *semaphore.Weighted
 }
 
 type contextKey struct{}
@@ -153,6 +150,22 @@ func (a *Account) waitForMemory(ctx context.Context, size int64, allowsOverdraft
 		if a.pool.waitingCount.Add(-1); err != nil {
 			return fmt.Errorf("%w by other reads: %w", ErrExhausted, err)
 		}
+	}
+}
+
+// BeginLargeStep waits until no other goroutine of the read is in a step that may need the whole overdraft. Unless it
+// fails, the caller must call EndLargeStep.
+func (a *Account) BeginLargeStep(ctx context.Context) error {
+	if a == nil {
+		return nil
+	}
+	return a.largeStep.Acquire(ctx, 1)
+}
+
+// EndLargeStep ends the step of BeginLargeStep.
+func (a *Account) EndLargeStep() {
+	if a != nil {
+		a.largeStep.Release(1)
 	}
 }
 

@@ -59,14 +59,14 @@ func TestReadBeyondTheOverdraftLimitFailsAtOnce(t *testing.T) {
 	require.ErrorContains(t, account.Reserve(t.Context(), 101), "--memory-budget")
 }
 
-func TestOverdraftLimitGrowsWithTheBudgetUpToTheLargestSpan(t *testing.T) {
-	const largestSpanMemory = 6 * 3 * 64 << 20
-	for size, isReadable := range map[int64]bool{256 << 20: false, 640 << 20: true, 1 << 30: true} {
+func TestOverdraftLimitIsTheCapacityOr512MiB(t *testing.T) {
+	for _, size := range []int64{256 << 20, 640 << 20, 1 << 30} {
 		budget := New(size, nil)
 		for _, pool := range []*Pool{budget.Requests, budget.Export} {
 			account := pool.OpenAccount()
-			require.Equal(t, isReadable, account.Reserve(t.Context(), largestSpanMemory) == nil, size)
-			require.ErrorIs(t, account.Reserve(t.Context(), largestSpanMemory), ErrExhausted)
+			require.NoError(t, account.Reserve(t.Context(), pool.GetCapacity()))
+			require.NoError(t, account.Reserve(t.Context(), max(pool.GetCapacity(), 512<<20)))
+			require.ErrorIs(t, account.Reserve(t.Context(), 1), ErrExhausted)
 		}
 	}
 }

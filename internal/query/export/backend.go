@@ -38,10 +38,19 @@ const (
 	maxRetryAfter   = 5 * time.Minute
 )
 
-type (
-	exportRequest  = collectorpb.ExportTraceServiceRequest
-	exportResponse = collectorpb.ExportTraceServiceResponse
-)
+type exportResponse = collectorpb.ExportTraceServiceResponse
+
+// requestCodec is a gRPC codec that sends an encoded request without a copy. Its empty name selects the default
+// content type.
+type requestCodec struct{}
+
+func (requestCodec) Name() string { return "" }
+
+func (requestCodec) Marshal(request any) ([]byte, error) { return request.([]byte), nil }
+
+func (requestCodec) Unmarshal(data []byte, response any) error {
+	return proto.Unmarshal(data, response.(*exportResponse))
+}
 
 // Rejections are the failures that the content of a request can cause. They omit the backend's message, which may
 // quote spans.
@@ -133,7 +142,7 @@ func (b *Backend) Close() error {
 
 // sendRequest makes one attempt. HTTP/2 keeps a connection after a timeout, also to a replica that hangs, so it closes
 // the socket if no other request has succeeded meanwhile.
-func (b *Backend) sendRequest(ctx context.Context, request *exportRequest) (*exportResponse, error) {
+func (b *Backend) sendRequest(ctx context.Context, request []byte) (*exportResponse, error) {
 	deadline, successCount := time.Now().Add(requestTimeout), b.successCount.Load()
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -150,9 +159,10 @@ func (b *Backend) sendRequest(ctx context.Context, request *exportRequest) (*exp
 	return response, err
 }
 
-func (b *Backend) sendGRPC(ctx context.Context, request *exportRequest) (*exportResponse, error) {
+func (b *Backend) sendGRPC(ctx context.Context, request []byte) (*exportResponse, error) {
 	ctx = metadata.NewOutgoingContext(ctx, metadata.New(b.headers))
-	response, err := collectorpb.NewTraceServiceClient(b.connection).Export(ctx, request)
+	response := new(exportResponse)
+	err := b.connection.Invoke(ctx, otlp.ExportMethod, request, response, grpc.ForceCodec(requestCodec{}))
 	failure := status.Convert(err)
 	if delay, isFound := otlp.FindRetryDelay(failure); isFound {
 		return nil, throttlingError{error: err, retryAfter: delay}
@@ -172,15 +182,11 @@ func (b *Backend) sendGRPC(ctx context.Context, request *exportRequest) (*export
 	return response, err
 }
 
-func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*exportResponse, error) {
-	body, err := proto.Marshal(request)
-	if err != nil {
-		return nil, err
-	}
+func (b *Backend) sendHTTP(ctx context.Context, request []byte) (*exportResponse, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { b.lastSocket.Store(&info.Conn) },
 	})
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, b.url, bytes.NewReader(body))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, b.url, bytes.NewReader(request))
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +199,7 @@ func (b *Backend) sendHTTP(ctx context.Context, request *exportRequest) (*export
 		return nil, err
 	}
 	defer reply.Body.Close()
-	body, err = io.ReadAll(io.LimitReader(reply.Body, maxResponseSize))
+	body, err := io.ReadAll(io.LimitReader(reply.Body, maxResponseSize))
 	switch code := reply.StatusCode; {
 	case code/100 == 2 && err != nil:
 		return nil, fmt.Errorf("read the backend's response: %w", err)

@@ -27,7 +27,7 @@ func TestRetryAfterIsRead(t *testing.T) {
 	backend, err := NewBackend(host.NewSystemHost().Network, server.URL, nil)
 	require.NoError(t, err)
 	defer backend.Close()
-	_, err = backend.sendRequest(t.Context(), new(exportRequest))
+	_, err = backend.sendRequest(t.Context(), nil)
 	require.Equal(t, 7*time.Second, getRetryAfter(err))
 }
 
@@ -92,10 +92,10 @@ func TestConnectionToAHungReplicaIsReplaced(t *testing.T) {
 				if scheme == "https" {
 					backend.transport.TLSClientConfig = certificateSource.Client().Transport.(*http.Transport).TLSClientConfig
 				}
-				_, err = backend.sendRequest(t.Context(), new(exportRequest))
+				_, err = backend.sendRequest(t.Context(), nil)
 				require.ErrorContains(t, err, "deadline exceeded")
 				time.Sleep(minRetryDelay)
-				_, err = backend.sendRequest(t.Context(), new(exportRequest))
+				_, err = backend.sendRequest(t.Context(), nil)
 				require.NoError(t, err)
 			})
 		})

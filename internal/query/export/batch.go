@@ -22,7 +22,7 @@ const (
 	// batchSize is the size of the stored traces after which the cursor is committed. It equals the
 	// registry's page size, so that no trace is read twice.
 	batchSize = 2 << 20
-	// batchMemory is for a batch as read, annotated, concatenated and marshaled.
+	// batchMemory is for a batch as read, divided, annotated and concatenated.
 	batchMemory = 4 * batchSize
 	// maxPartSize divides large traces. A part is the smallest request.
 	maxPartSize = 64 << 10
@@ -87,9 +87,18 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 	return err
 }
 
-// visitRequestParts divides trace into parts that fit in a request, also if they repeat a large resource.
+// visitRequestParts divides trace into parts that fit in a request, also if they repeat a large resource. The last
+// part is sent after it returns, so a large reservation lasts until the batch's account is closed.
 func visitRequestParts(trace otlp.StoredTrace, visit func([]byte) error) error {
 	const maxAnnotationSize = 1 << 10
+	if resizeReservation := trace.ResizeReservation; resizeReservation != nil {
+		trace.ResizeReservation = func(oldSize, newSize int) error {
+			if newSize == 0 && oldSize > 2*batchMemory {
+				return nil
+			}
+			return resizeReservation(oldSize, newSize)
+		}
+	}
 	return trace.VisitParts(maxPartSize, func(part []byte) error {
 		return otlp.DividePart(part, maxRequestSize-maxAnnotationSize, visit)
 	})
@@ -172,9 +181,11 @@ func (w *worker) sendRequest(ctx context.Context, parts []tracePart) error {
 	for index, part := range parts {
 		bodies[index] = part.data
 	}
-	// A request has the encoding of TracesData, and unknown fields are marshaled unchanged.
-	request := new(exportRequest)
-	request.ProtoReflect().SetUnknown(slices.Concat(bodies...))
+	// A request has the encoding of TracesData. A large part is sent alone, and is not copied.
+	request := bodies[0]
+	if len(bodies) > 1 {
+		request = slices.Concat(bodies...)
+	}
 	response, err := w.config.Backend.sendRequest(ctx, request)
 	if err != nil {
 		return err

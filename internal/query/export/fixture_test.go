@@ -32,6 +32,8 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
+type exportRequest = collectorpb.ExportTraceServiceRequest
+
 // fixture runs the export of shard 0 of 2 in a synctest bubble. It is the store, the network and the backend.
 type fixture struct {
 	collectorpb.UnimplementedTraceServiceServer

@@ -2,14 +2,6 @@
 // Jaeger data source reads. It follows the OpenTelemetry mapping to non-OTLP formats, and is pure.
 package jaeger
 
-import (
-	"encoding/base64"
-	"fmt"
-	"slices"
-	"strconv"
-	"time"
-)
-
 // Response is the envelope of every route.
 type Response[Element any] struct {
 	Data  []Element `json:"data"`
@@ -55,18 +47,6 @@ type Tag struct {
 	Value any    `json:"value"`
 }
 
-// hasValue reports whether text is a way of writing the value of t.
-func (t Tag) hasValue(text string) bool {
-	switch value := t.Value.(type) {
-	case float64:
-		number, err := strconv.ParseFloat(text, 64)
-		return err == nil && number == value
-	case []byte:
-		return base64.StdEncoding.EncodeToString(value) == text
-	}
-	return fmt.Sprint(t.Value) == text
-}
-
 // Log is a span event.
 type Log struct {
 	Timestamp uint64 `json:"timestamp"`
@@ -79,46 +59,9 @@ type Process struct {
 	Tags        []Tag  `json:"tags"`
 }
 
-// SetTag appends a string tag, and removes the other tags of its key.
-func (p *Process) SetTag(key, value string) {
-	p.Tags = slices.DeleteFunc(p.Tags, func(tag Tag) bool { return tag.Key == key })
-	p.Tags = append(p.Tags, Tag{Key: key, Type: "string", Value: value})
-}
-
 // Dependency counts the calls from one service to another.
 type Dependency struct {
 	Parent    string `json:"parent"`
 	Child     string `json:"child"`
 	CallCount uint64 `json:"callCount"`
-}
-
-// Query holds the conditions of a search that need span bodies. Zero fields select every span.
-type Query struct {
-	Tags                     map[string]string
-	MinDuration, MaxDuration time.Duration
-}
-
-// MatchesDuration reports whether duration, in whole microseconds as in Span, is within the limits of q.
-func (q *Query) MatchesDuration(duration time.Duration) bool {
-	duration = duration.Truncate(time.Microsecond)
-	return duration >= q.MinDuration && (q.MaxDuration <= 0 || duration <= q.MaxDuration)
-}
-
-// MatchesSpan reports whether span, which belongs to trace, satisfies every condition. As in Jaeger, a
-// tag may be on the span, on one of its events or on its resource.
-func (q *Query) MatchesSpan(trace *Trace, span *Span) bool {
-	process, duration := trace.Processes[span.ProcessID], time.Duration(span.Duration)*time.Microsecond
-	if !q.MatchesDuration(duration) {
-		return false
-	}
-	for key, value := range q.Tags {
-		hasTag := func(tags []Tag) bool {
-			return slices.ContainsFunc(tags, func(tag Tag) bool { return tag.Key == key && tag.hasValue(value) })
-		}
-		if !hasTag(span.Tags) && !hasTag(process.Tags) &&
-			!slices.ContainsFunc(span.Logs, func(log Log) bool { return hasTag(log.Fields) }) {
-			return false
-		}
-	}
-	return true
 }

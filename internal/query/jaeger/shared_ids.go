@@ -2,7 +2,6 @@ package jaeger
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -96,18 +95,10 @@ func (r *IDRewriter) assignIDs(spans []otlp.SpanDescription, usedIDs []uint64) {
 	}
 }
 
-// RewriteSpan edits span, which is at position in stored order. The positions of successive calls must ascend.
-func (r *IDRewriter) RewriteSpan(span *Span, position int) {
-	if len(r.edits) == 0 || r.edits[0].position != position {
-		return
+// takeEdit returns the edit of the span at position in stored order. The positions of successive calls must ascend.
+func (r *IDRewriter) takeEdit(position int) (edit spanEdit) {
+	if len(r.edits) > 0 && r.edits[0].position == position {
+		edit, r.edits = r.edits[0], r.edits[1:]
 	}
-	edit := r.edits[0]
-	if r.edits = r.edits[1:]; edit.id != 0 {
-		span.Tags, span.SpanID = append(span.Tags, newTag(sharedIDKey, span.SpanID)), fmt.Sprintf("%016x", edit.id)
-	}
-	if edit.parentID != 0 {
-		parent := Reference{Type: "CHILD_OF", TraceID: span.TraceID, SpanID: fmt.Sprintf("%016x", edit.parentID)}
-		links := slices.DeleteFunc(span.References, func(other Reference) bool { return other.Type == parent.Type })
-		span.References = slices.Insert(links, 0, parent)
-	}
+	return edit
 }

@@ -76,15 +76,28 @@ func newTraceVisitor(visit func(otlp.StoredTrace) error, open func(int, []byte) 
 
 // newSpanReservation returns an otlp.StoredTrace.ResizeReservation for the account of ctx.
 func newSpanReservation(ctx context.Context) func(oldSize, newSize int) error {
-	// A span is in the input buffer, in a part, and in its decoded and converted forms.
-	const spanCopyCount = 6
+	// A part is in the buffer of VisitParts, and in one copy of the visitor's. Only a small one has further forms.
+	const maxFurtherSize = 32 << 20
+	getMemory := func(size int) int64 { return int64(2*size + min(4*size, maxFurtherSize)) }
+	// A search reads several shards at once, and the overdraft suffices for only one of the largest parts.
+	const maxConcurrentSize = 1 << 20
 	account := readbudget.GetAccount(ctx)
-	return func(oldSize, newSize int) error {
-		if newSize < oldSize {
-			account.Release(spanCopyCount * int64(oldSize-newSize))
-			return nil
+	return func(oldSize, newSize int) (err error) {
+		wasLarge, isLarge := oldSize > maxConcurrentSize, newSize > maxConcurrentSize
+		if isLarge && !wasLarge {
+			if err := account.BeginLargeStep(ctx); err != nil {
+				return err
+			}
 		}
-		return account.Reserve(ctx, spanCopyCount*int64(newSize-oldSize))
+		if newSize < oldSize {
+			account.Release(getMemory(oldSize) - getMemory(newSize))
+		} else {
+			err = account.Reserve(ctx, getMemory(newSize)-getMemory(oldSize))
+		}
+		if wasLarge && !isLarge || isLarge && !wasLarge && err != nil {
+			account.EndLargeStep()
+		}
+		return err
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -18,7 +17,7 @@ func TestLargeSpanOfInvalidTextIsReadableWithASmallBudget(t *testing.T) {
 	failure := readEnlargedSpan(t, "/api/v1/traces/", func(span ptrace.Span) {
 		span.Attributes().PutStr("body", strings.Repeat("\xff", 30<<20))
 	})
-	knownissues.ExpectFailure(t, failure)
+	require.NoError(t, failure)
 }
 
 func TestJaegerRouteReadsMillionsOfEventsWithASmallBudget(t *testing.T) {
@@ -27,7 +26,7 @@ func TestJaegerRouteReadsMillionsOfEventsWithASmallBudget(t *testing.T) {
 			span.Events().AppendEmpty()
 		}
 	})
-	knownissues.ExpectFailure(t, failure)
+	require.NoError(t, failure)
 }
 
 // readEnlargedSpan stores a span that fillSpan has enlarged. It returns an error if route lacks the memory for it.
