@@ -80,6 +80,8 @@ type Config struct {
 	GetLoad func() admission.Load
 	// GetTime returns cluster time.
 	GetTime func() model.Time
+	// AllowsSharedContexts is the field of otlp.Scanner.
+	AllowsSharedContexts func() bool
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
 	FindRejections func(request []byte, batch *summary.Batch) usage.Rejection
 	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.
@@ -156,6 +158,7 @@ func New(config Config) *Receiver {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
+	receiver.scanner.AllowsSharedContexts = config.AllowsSharedContexts
 	receiver.sharedQueues.window = config.Window
 	receiver.sharedQueues.recordBlockedQueue = func(limitNames, services []string, hasRetried bool) {
 		if receiver.appendContext.Err() == nil {

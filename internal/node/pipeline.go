@@ -9,6 +9,7 @@ import (
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/export"
 	"flowdedup/internal/store/materialize"
@@ -161,6 +162,7 @@ func (p *pipeline) startReceiver() error {
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection, RecordRefusal: n.metadata.RecordRefusal,
 		RecordRefusedConnection: n.metadata.RecordRefusedConnection,
+		AllowsSharedContexts:    func() bool { return n.metadata.GetState().AllowsFormat(model.FormatVersion5) },
 		RecordBlockedQueue:      n.metadata.RecordBlockedQueue, Window: n.metadata.GetState().Settings.Window,
 		CommitTracker: n.metadata,
 		GRPCListener:  grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,

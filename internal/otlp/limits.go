@@ -17,6 +17,10 @@ const (
 	// terabytes. maxRepeatedSize bounds the further copies of what exceeds exemptContextSize in each of them.
 	exemptContextSize = 16 << 10
 	maxRepeatedSize   = 256 << 20
+	// The traces of a stored pack share contexts that are much smaller than the pack. So the first maxDiscountedSize of
+	// those bytes count as 1/discountDivisor of their size. That is for a whole request, as a trace can have each context.
+	maxDiscountedSize = 1 << 20
+	discountDivisor   = 8
 )
 
 // The errors for a request that exceeds a limit.
@@ -28,6 +32,24 @@ var (
 		"resources and scopes over %d KiB exceed the limit of %d MiB when copied to each trace",
 		exemptContextSize>>10, maxRepeatedSize>>20)
 )
+
+// chargeContext counts the copies of a context of over exemptContextSize bytes toward maxRepeatedSize.
+func (s *scanState) chargeContext(contextSize, traceCount int) error {
+	if traceCount <= 1 {
+		return nil
+	}
+	chargedSize := contextSize - exemptContextSize
+	discountedSize := min(chargedSize, maxDiscountedSize-s.discountedSize)
+	if s.allowsSharedContexts == nil || !s.allowsSharedContexts() {
+		discountedSize = 0
+	}
+	s.discountedSize += discountedSize
+	s.repeatedSize += (chargedSize - discountedSize + discountedSize/discountDivisor) * (traceCount - 1)
+	if s.repeatedSize > maxRepeatedSize {
+		return ErrContextTooLarge
+	}
+	return nil
+}
 
 // countTraces returns the number of distinct trace IDs in container, a ResourceSpans or a ScopeSpans.
 func countTraces(message messageType, container []byte) int {

@@ -27,6 +27,10 @@ var ErrNeedsNormalization = errors.New("the request has a deprecated field, or a
 
 // Scanner validates and summarizes requests. The zero value is ready, and safe for concurrent use.
 type Scanner struct {
+	// AllowsSharedContexts, unless nil, reports whether maxDiscountedSize applies. Releases before format version 5
+	// cannot read a log with a request that needs it.
+	AllowsSharedContexts func() bool
+
 	states sync.Pool
 }
 
@@ -52,8 +56,9 @@ type scanState struct {
 	// isLogged is true in ScanLogged.
 	isLogged bool
 
-	// repeatedSize is the request's total toward maxRepeatedSize.
-	repeatedSize int
+	// repeatedSize is the request's total toward maxRepeatedSize, and discountedSize toward maxDiscountedSize.
+	repeatedSize, discountedSize int
+	allowsSharedContexts         func() bool
 }
 
 // resourceSummary is what a resource contributes to the summaries of its spans.
@@ -70,7 +75,7 @@ func (s *Scanner) Scan(request []byte, rules model.EpochRules, batch *summary.Ba
 }
 
 // ScanLogged is Scan for a request from a log. It ignores field 1000 of ResourceSpans, like the writers of format 3,
-// whose logs can have it.
+// whose logs can have it. It never returns ErrContextTooLarge.
 func (s *Scanner) ScanLogged(request []byte, rules model.EpochRules, batch *summary.Batch) error {
 	_, _, err := s.scanRequest(request, rules, batch, scanOptions{isLogged: true})
 	return err
@@ -109,6 +114,7 @@ func (s *Scanner) scanRequest(
 		return ScanResult{}, nil, err
 	}
 	state.batch, state.result, state.repeatedSize, state.isLogged = batch, ScanResult{}, 0, options.isLogged
+	state.discountedSize, state.allowsSharedContexts = 0, s.AllowsSharedContexts
 	if state.dictionary = options.dictionary; state.dictionary != nil {
 		state.writer.Reset()
 		state.lookahead.setRequest(request, &state.dictionary.hints)
@@ -218,10 +224,9 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 	if index == 0 && s.result.RejectionReason == "" {
 		s.result.RejectionReason = describeIgnoredField(message, data)
 	}
-	if contextSize > exemptContextSize {
-		s.repeatedSize += (contextSize - exemptContextSize) * max(countTraces(message, data)-1, 0)
-		if s.repeatedSize > maxRepeatedSize {
-			return ErrContextTooLarge
+	if contextSize > exemptContextSize && !s.isLogged {
+		if err := s.chargeContext(contextSize, countTraces(message, data)); err != nil {
+			return err
 		}
 	}
 	return reader.getError()

@@ -1,0 +1,50 @@
+package otlp_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/otlp"
+	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/test/knownissues"
+)
+
+func encodeSharedResource(traceCount uint64, resourceSize int) []byte {
+	var spans [][]byte
+	for number := range traceCount {
+		spans = append(spans, EncodeSpan(number+1, 1))
+	}
+	resource := EncodeResource("shop", EncodeAttribute(1, "large", EncodeString(1, strings.Repeat("x", resourceSize))))
+	return EncodeField(1, resource, EncodeField(2, spans...))
+}
+
+func scanSharedResource(request []byte, allowsSharedContexts bool) error {
+	scanner := otlp.Scanner{AllowsSharedContexts: func() bool { return allowsSharedContexts }}
+	_, err := scanner.Scan(request, newRules(), new(summary.Batch))
+	return err
+}
+
+func TestLargeResourceOfManyTracesIsAccepted(t *testing.T) {
+	for _, request := range [][]byte{encodeSharedResource(512, 1<<20), encodeSharedResource(8192, 256<<10)} {
+		require.NoError(t, scanSharedResource(request, true))
+		require.NoError(t, new(otlp.Scanner).ScanLogged(request, newRules(), new(summary.Batch)))
+		require.ErrorIs(t, scanSharedResource(request, false), otlp.ErrContextTooLarge)
+	}
+}
+
+func TestResourcesOfOneRequestShareTheDiscount(t *testing.T) {
+	request := bytes.Repeat(encodeSharedResource(50, 1<<20), 40)
+	require.ErrorIs(t, scanSharedResource(request, true), otlp.ErrContextTooLarge)
+}
+
+func TestResourceOfManyMebibytesAndTracesIsAccepted(t *testing.T) {
+	err := scanSharedResource(encodeSharedResource(256, 16<<20), true)
+	if err != nil {
+		require.ErrorIs(t, err, otlp.ErrContextTooLarge)
+	}
+	knownissues.ExpectFailure(t, err)
+}
