@@ -8,11 +8,10 @@ others reached 335 MiB.
 | Admission let a node fill assembly's whole share, and a takeover added half as much again. | The limit reserves memory for the partitions of which the node is the standby. |
 | With that alone, the peak was still 346 MiB: the failure released the reserve, and new spans took it before the replay did. | The limit also excludes what replaying partitions have yet to read. |
 | A step read 16 MiB whatever the budget, and holders and the reader each had a copy. | It reads a 64th of the budget, from 4 to 16 MiB. |
+| The peaks were then 254 of 256 MiB and 198 of 160 MiB. The executable (34 MiB), the runtime, a takeover's buffers (30 MiB) and the spans that arrive before a refusal begins (10 MiB) do not shrink with the budget. | Below 320 MiB, assembly gets 7/8 of what exceeds 136 MiB, and at least a quarter of the budget. |
 
-**Test.** `TestTakeoverFitsInTheMemoryBudget` covers the first two.
-
-**Open.** The peaks are now 459 of 512 MiB, 254 of 256 MiB and 198 of 160 MiB. Buffers, derivations and the spans that arrive before a refusal begins do
-not shrink with the budget. `takeover_exceeds_small_budget` shows it.
+**Test.** `TestTakeoverFitsInTheMemoryBudget` covers the first two, and `takeover_exceeds_small_budget` and `TestAssemblyLeavesTheFixedMemoryOfASmallBudget` the last.
+The script now peaks at 124 of 128, 144 of 160, 168 of 200, 226 of 256 and 288 of 320 MiB, in one or two runs each.
 
 **Cost.** Three nodes refuse spans when assembly has a third of the budget instead of half, and a node that is the only standby of another at a quarter.
-Large clusters lose little.
+Large clusters lose little. A budget of 256 MiB holds 18% fewer open traces than with half of it, and one of up to 190 MiB half as many.

@@ -72,7 +72,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	if p.assembler, err = assembly.New(assembly.Config{
 		Disk: n.Host.Disk, Directory: n.getPath("checkpoints"), Node: n.ID, View: n.metadata, Gate: n.Gate,
 		Indexes: assembly.NewStreamSource(p.streams), Registry: clients.Registry, Transport: n.transport,
-		MemoryBudget: n.MemoryBudget / assemblyMemoryDivisor, CheckSpace: p.disk.checkReplicaSpace,
+		MemoryBudget: getAssemblyBudget(n.MemoryBudget), CheckSpace: p.disk.checkReplicaSpace,
 		Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
@@ -186,12 +186,20 @@ func (p *pipeline) getDiskUsage() diskUsage {
 	return diskUsage{usedBytes: usedBytes, streamBytes: streamBytes, retainedBytes: p.recorder.GetRetainedBytes()}
 }
 
+// getAssemblyBudget returns assembly's share of memoryBudget. A small budget must first cover what does not shrink with
+// it: the executable, the runtime, the buffers of a takeover, and the spans that arrive before a refusal begins.
+func getAssemblyBudget(memoryBudget int64) int64 {
+	const fixedMemory = 136 << 20
+	share := memoryBudget / assemblyMemoryDivisor
+	return min(share, max(share/2, (memoryBudget-fixedMemory)/8*7))
+}
+
 func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 	streams, assembler, receiver := p.streams.GetStatus(), p.assembler.GetStatus(), p.receiver.GetStatus()
 	storeBytes, damage := p.node.consensus.GetStoredBytes(), p.node.consensus.GetDamage()
 	storeSpace := p.disk.latest.Load().getStoreSpace(p.node.consensus)
 	// The runs that spare a takeover their derivation get a part of what assembly leaves of its share.
-	assemblyBudget := p.node.MemoryBudget / assemblyMemoryDivisor
+	assemblyBudget := getAssemblyBudget(p.node.MemoryBudget)
 	p.streams.SetCacheBudget(min(assemblyBudget/runCacheDivisor, assemblyBudget-assembler.MemoryBytes))
 	return metadata.NodeStatus{
 		IsWritable:       streams.IsWritable,
