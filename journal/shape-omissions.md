@@ -30,3 +30,8 @@ without an operation can read every representative of its range. Neither was mea
 ## Tests
 
 `TestSearchesFindWhatAShapeOmits` and `TestJaegerSearchFindsEveryTagThatATraceShows` failed without the fix.
+
+## Rules for truncated services
+
+A developer found by reading that `cardinality` suggested a rule for a service name that the shape had cut at 1 KiB, which could match no span.
+It now suggests none, as for a cut span name (`TestTruncatedServiceGetsNoRule`). The cost is that the report lists no name templates of such a service.

@@ -77,6 +77,14 @@ func TestTruncatedNameGetsNoRuleThatRequiresItsEnd(t *testing.T) {
 	require.NotNil(t, broadSyntax.suggestRule("shop", "GET /items?token="+suffix))
 }
 
+func TestTruncatedServiceGetsNoRule(t *testing.T) {
+	service := strings.Repeat("a", maxStringSize)
+	for _, name := range []string{"GET /items/1000", "GET /items?token=a"} {
+		require.NotNil(t, broadSyntax.suggestRule(service, name))
+		require.Nil(t, broadSyntax.suggestRule(service+"…", name))
+	}
+}
+
 func TestNumberInsideAWordIsAnIdentifierIfItVaries(t *testing.T) {
 	for format, expected := range map[string]string{
 		"Merchant10000%dPayout": "{id}", "Job%dStep": "{id}", "Order12345%dx": "{id}", "SettlementBatch%d": "{id}",

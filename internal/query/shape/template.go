@@ -56,13 +56,16 @@ type suggestion struct {
 
 // suggestRule returns a rule for the URL query in name or, without one, for its identifiers, or else nil.
 func (s idSyntax) suggestRule(service, name string) *suggestion {
+	// A rule for a service, or for the whole of a name, that the shape has truncated would match no span.
+	isTruncated := func(text string) bool { return len(text) >= maxStringSize && strings.HasSuffix(text, "…") }
+	if isTruncated(service) {
+		return nil
+	}
 	if queryPattern.MatchString(name) {
 		rule := model.NameRule{Service: service, Pattern: queryPattern.String(), Replacement: "?{query}"}
 		return &suggestion{template: "*?{query}", rule: rule, result: queryPattern.ReplaceAllString(name, rule.Replacement)}
 	}
-	// A pattern for the whole of a name that the shape has truncated would match no span.
-	isTruncated := len(name) >= maxStringSize && strings.HasSuffix(name, "…")
-	if isTruncated || !strings.ContainsAny(name, "0123456789@") {
+	if isTruncated(name) || !strings.ContainsAny(name, "0123456789@") {
 		return nil
 	}
 	var template, pattern string
