@@ -98,7 +98,7 @@ func listStreamObstacles(state *State) []string {
 			member := state.Members[streamCopy.Node]
 			if member.IsDown {
 				downNodes = append(downNodes, streamCopy.Node)
-			} else if stream.isCopyComplete(streamCopy, member) {
+			} else if streamCopy.IsConfirmed || stream.isCopyOriginal(streamCopy, member) {
 				isAvailable = true
 			}
 		}
@@ -115,9 +115,16 @@ func listStreamObstacles(state *State) []string {
 	return obstacles
 }
 
-// isCopyComplete reports whether holder is known to have every acknowledged request of the stream.
-func (s *Stream) isCopyComplete(streamCopy Copy, holder *Member) bool {
-	return streamCopy.IsConfirmed || !streamCopy.WasDropped && (holder.Process == s.Writer || holder.Process == s.Follower)
+// isCopyComplete reports whether streamCopy is known to have every acknowledged request of stream.
+func (s *State) isCopyComplete(stream *Stream, streamCopy Copy) bool {
+	mayBeUnmarked := stream.IsSealed && !s.AllowsFormat(model.FormatVersion5) // Copy.WasDropped is never set.
+	return streamCopy.IsConfirmed || !mayBeUnmarked && stream.isCopyOriginal(streamCopy, s.Members[streamCopy.Node])
+}
+
+// isCopyOriginal reports whether the process of holder has written streamCopy, and no sign shows that it was dropped.
+func (s *Stream) isCopyOriginal(streamCopy Copy, holder *Member) bool {
+	wasDropped := streamCopy.WasDropped || s.FindCopy(streamCopy.Node) >= streamCopyCount
+	return !wasDropped && (holder.Process == s.Writer || holder.Process == s.Follower)
 }
 
 // countDegradedStreams includes the standby streams that are not open yet.

@@ -124,7 +124,7 @@ func (s *State) isSilent(member *Member) bool {
 // isCopyPending reports whether stream lacks a copy that node can complete together with another live holder.
 func (s *State) isCopyPending(stream *Stream, node model.NodeID) bool {
 	index := stream.FindCopy(node)
-	if index < 0 || stream.isCopyComplete(stream.Copies[index], s.Members[node]) && stream.Tail == nil {
+	if index < 0 || s.isCopyComplete(stream, stream.Copies[index]) && stream.Tail == nil {
 		return false
 	}
 	isSource := func(c Copy) bool { return c.Node != node && s.Members[c.Node].isLive() }
@@ -147,7 +147,7 @@ func (s *State) LacksCopy(stream *Stream) bool {
 // listCompleteHolders returns the live nodes that are known to have every acknowledged request of stream.
 func (s *State) listCompleteHolders(stream *Stream) (holders []*Member) {
 	for _, streamCopy := range stream.Copies {
-		if holder := s.Members[streamCopy.Node]; !holder.IsDown && stream.isCopyComplete(streamCopy, holder) {
+		if holder := s.Members[streamCopy.Node]; !holder.IsDown && s.isCopyComplete(stream, streamCopy) {
 			holders = append(holders, holder)
 		}
 	}
