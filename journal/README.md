@@ -179,6 +179,11 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [first-service-flood.md](first-service-flood.md) | A flood of a new cluster's first service was not limited |
 | [blocked-queue-backoff.md](blocked-queue-backoff.md) | The marks of a blocked queue ended during the Collector's backoff |
 | [limits-masks-and-templates.md](limits-masks-and-templates.md) | Five bugs in the fixes of service limits, card masking and templates |
+| [dropped-copy-before-version-5.md](dropped-copy-before-version-5.md) | A deleted copy counted as complete during an upgrade |
+| [unnoticed-second-clusters.md](unnoticed-second-clusters.md) | Two kinds of second cluster went unnoticed (partly open) |
+| [indistinguishable-restores.md](indistinguishable-restores.md) | Why four known issues of restores have no fix |
+| [declare-lost-and-damaged-drills.md](declare-lost-and-damaged-drills.md) | Three bugs of `declare-lost` (one open), and a drill with the original's instance ID |
+| [early-arrivals.md](early-arrivals.md) | Latency and shared suspensions backdated arrivals (partly open) |
 | [steady-service-limited.md](steady-service-limited.md) | Growth of all other services limited a steady one in a new cluster |
 | [probe-slow-start.md](probe-slow-start.md) | A healthy node with a long round trip could stay evicted |
 | [blocked-queue-first-retry.md](blocked-queue-first-retry.md) | A blocked queue was unmarked until its first retry (partly open) |

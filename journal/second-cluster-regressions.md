@@ -16,7 +16,7 @@ replicas has the ID of a live member at another address, which covers a drill wi
 
 **Cost.** A real second cluster goes unnoticed if the first has forked and its leader has other seeds than the founders, or if the first
 has replaced one of the founders under the same ID at another address. Both look like a drill.
-`TestForkWhoseLeaderHasOtherSeedsMarksASecondCluster` and `TestSecondClusterWithTheIDOfAReplacedFounderIsMarked` are expected to fail.
+They were [fixed later](unnoticed-second-clusters.md).
 
 ## `restarted_second_founder_marks_all_buckets`
 

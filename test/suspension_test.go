@@ -1,13 +1,16 @@
 package test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -46,5 +49,41 @@ func TestSuspendedMachineWhoseNetworkResumesLaterBackdatesNoArrival(t *testing.T
 		sentAt := time.Now()
 		arrival := c.SendSpansTo(2, harness.Span{Trace: harness.NewTraceID(1)})
 		require.WithinRange(t, arrival, sentAt.Add(-10*time.Millisecond), time.Now())
+	})
+}
+
+// checkArrivalIsNotEarly sends a span to the node at index, and returns an error if its arrival precedes the request.
+func checkArrivalIsNotEarly(c *simcluster.Cluster, index int) error {
+	sentAt := time.Now()
+	if lag := sentAt.Sub(c.SendSpansTo(index, harness.Span{Trace: harness.NewTraceID(1)})); lag > 20*time.Millisecond {
+		return fmt.Errorf("the arrival is %v before the request", lag)
+	}
+	return nil
+}
+
+func TestSuspensionOfBothClocksBackdatesNoArrival(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		require.NoError(t, checkArrivalIsNotEarly(c, 2))
+		// The request must precede the next heartbeat response.
+		cutOffNode(c, 2)
+		for elapsed := time.Millisecond; elapsed <= 500*time.Millisecond; elapsed += time.Millisecond {
+			time.Sleep(time.Millisecond)
+			c.Machines[2].AdvanceMonotonicClock(-time.Millisecond)
+			c.Machines[2].SetClockOffset(-elapsed)
+		}
+		time.AfterFunc(50*time.Millisecond, c.World.Heal)
+		knownissues.ExpectFailure(t, checkArrivalIsNotEarly(c, 2))
+	})
+}
+
+func TestLatencyInOneDirectionBackdatesNoArrival(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		c.StopNode(2)
+		for _, machine := range c.Machines[:2] {
+			machine.SetLink(simhost.Link{Delay: 150 * time.Millisecond})
+		}
+		c.RestartNode(2)
+		c.WaitUntilReady()
+		knownissues.ExpectFailure(t, checkArrivalIsNotEarly(c, 2))
 	})
 }

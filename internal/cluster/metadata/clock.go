@@ -24,6 +24,10 @@ const (
 	jumpCheckInterval = 10 * time.Millisecond
 	// minStepInterval keeps skews that were measured before a jump from causing another.
 	minStepInterval = time.Minute
+	// latencySampleCount is the number of heartbeats after which their shortest round trip counts as the network's.
+	latencySampleCount = 8
+	// maxLatencyCorrection bounds the lead that a link with all of its latency toward the leader gives a clock.
+	maxLatencyCorrection = 100 * time.Millisecond
 )
 
 // clusterClock derives cluster time from the monotonic clock. Its readings are durations since the
@@ -44,6 +48,9 @@ type clusterClock struct {
 	nextStepAt time.Duration
 	// The median skew has exceeded stepThreshold from the monotonic time skewedFrom to skewedTo, or both are zero.
 	skewedFrom, skewedTo time.Duration
+	// minRoundTrip is the lowest uncertainty of sampleCount readings of leaders.
+	minRoundTrip time.Duration
+	sampleCount  int
 }
 
 func newClusterClock(source host.Clock) *clusterClock {
@@ -108,11 +115,20 @@ func (c *clusterClock) getWallReading() time.Duration {
 
 // applyLeaderReading makes the smallest correction that puts the clock in [reading, reading+uncertainty]
 // at the monotonic time receivedAt. A delayed sample has a wide range and therefore changes nothing.
+// Both ends of the range are narrowed by the network's latency, which is taken to be equal in both directions.
 func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.sampleCount++; c.sampleCount == 1 || uncertainty < c.minRoundTrip {
+		c.minRoundTrip = uncertainty
+	}
+	var latency time.Duration
+	// The threshold keeps a leader's calls to itself from moving its clock.
+	if c.sampleCount >= latencySampleCount && c.minRoundTrip >= 2*skewTolerance {
+		latency = min(c.minRoundTrip/2, maxLatencyCorrection)
+	}
 	lowest := reading - receivedAt
-	c.offset = clamp(c.offset, lowest, lowest+uncertainty)
+	c.offset = clamp(c.offset, lowest+latency, lowest+uncertainty-latency)
 }
 
 // advanceTo sets the clock to reading unless it is later already.

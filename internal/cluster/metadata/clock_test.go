@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/testkit/simhost"
 )
 
 func TestBriefJumpOfMostWallClocksCausesNoStep(t *testing.T) {
@@ -77,4 +79,16 @@ func TestMovedClusterIgnoresOneWrongClock(t *testing.T) {
 			c.requireCorrectTime(0, c.nodes...)
 		})
 	}
+}
+
+func TestClockOfADistantNodeIsNotBehind(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.world.SetNetworkLatency(simhost.Latency{Min: 50 * time.Millisecond, Max: 51 * time.Millisecond})
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		for _, node := range c.nodes {
+			require.InDelta(c, time.Now().UnixMilli(), int64(node.GetTime()), 10)
+		}
+	})
 }

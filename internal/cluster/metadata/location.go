@@ -23,6 +23,8 @@ import (
 
 const (
 	locationFileName = "location"
+	// forkFileName is a second copy of a fork's location, because inferLocation yields the original's instance ID.
+	forkFileName = "fork"
 	// maxReplacedIncarnationCount bounds location.ReplacedIncarnations.
 	maxReplacedIncarnationCount = 256
 )
@@ -65,7 +67,7 @@ func (s *Service) loadLocation(record *clusterRecord) error {
 		return fmt.Errorf("read %s: %w", s.getLocationPath(), err)
 	}
 	s.startLocation = location{} // Decoding does not reset omitted fields.
-	if decodeFile(data, &s.startLocation) != nil {
+	if decodeFile(data, &s.startLocation) != nil && !s.loadForkLocation() {
 		inferred := inferLocation(record, s.config.Self.Process.Node)
 		if errors.Is(err, fs.ErrNotExist) {
 			inferred.MayBeUnlisted = false // The directory is from the first release, which has no such file.
@@ -85,6 +87,26 @@ func (s *Service) loadLocation(record *clusterRecord) error {
 		s.setInstance(s.getForkID(), moveForked)
 	}
 	return nil
+}
+
+func (s *Service) getForkPath() string {
+	return s.config.Host.Disk.PathJoin(s.config.Directory, forkFileName)
+}
+
+// loadForkLocation sets startLocation from its second copy, and reports whether that exists and is intact.
+func (s *Service) loadForkLocation() bool {
+	s.startLocation = location{}
+	data, err := host.ReadFile(s.config.Host.Disk, s.getForkPath())
+	return err == nil && decodeFile(data, &s.startLocation) == nil
+}
+
+// writeForkLocation stores the second copy of stored, if the directory has ever joined a fork.
+func (s *Service) writeForkLocation(stored location) error {
+	_, err := s.config.Host.Disk.Stat(s.getForkPath())
+	if errors.Is(err, fs.ErrNotExist) && stored.InstanceID == s.getRecord().Configuration.ClusterID {
+		return nil
+	}
+	return s.writeLocationFile(s.getForkPath(), stored)
 }
 
 // getForkID returns the instance ID of the copies that have this node's founders as their seeds.
@@ -114,9 +136,12 @@ func (s *Service) getCurrentLocation(record *clusterRecord, instanceID uint64) l
 }
 
 func (s *Service) writeLocation(stored location) error {
-	data := encodeFile(model.OldestFormatVersion, stored)
-	if err := host.WriteFile(s.config.Host.Disk, s.getLocationPath(), data); err != nil {
-		return fmt.Errorf("write %s: %w", s.getLocationPath(), err)
+	return s.writeLocationFile(s.getLocationPath(), stored)
+}
+
+func (s *Service) writeLocationFile(path string, stored location) error {
+	if err := host.WriteFile(s.config.Host.Disk, path, encodeFile(model.OldestFormatVersion, stored)); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
 }
@@ -156,7 +181,7 @@ func (s *Service) updatePeers() {
 func (s *Service) storeJoinedLocation(current location) {
 	s.joinedLocation = current
 	// With the previous location, the next start repeats the decisions of this one.
-	if err := s.writeLocation(current); err != nil {
+	if err := errors.Join(s.writeLocation(current), s.writeForkLocation(current)); err != nil {
 		s.config.Logger.Warn("cannot store the node's location", "error", err)
 	}
 }

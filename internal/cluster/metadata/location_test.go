@@ -1,12 +1,14 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"flowdedup/internal/platform/host"
+	"flowdedup/test/knownissues"
 
 	"github.com/stretchr/testify/require"
 )
@@ -110,6 +112,7 @@ func TestForkRestartsWithTwoDamagedLocations(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		for _, node := range moved[1:] {
 			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getLocationPath(), nil))
+			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getForkPath(), nil))
 		}
 		c.crashNodes(moved...)
 		c.startNodes(moved...)
@@ -137,5 +140,53 @@ func TestRestartCompletesAMoveThatOnlyOneNodeHasStored(t *testing.T) {
 		c.crashNodes(moved...)
 		c.startNodes(moved...)
 		c.requireProgress(moved...)
+	})
+}
+
+func TestDrillWithDamagedLocationsKeepsItsInstanceID(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
+		c.crashNodes(nodes[3])
+		time.Sleep(time.Minute)
+		drill := c.copyNodes(getCopySeeds(), nodes[:3]...)
+		c.startNodes(drill...)
+		c.startNodes(nodes[3])
+		time.Sleep(10 * time.Second)
+		instanceID := drill[0].GetInstance().ID
+		c.crashNodes(drill[0])
+		c.removeLocations(drill[1:]...)
+		startWithoutWaiting(drill[1:]...)
+		time.Sleep(time.Minute)
+		for _, node := range drill[1:] {
+			require.Empty(c, node.exited)
+			require.Equal(c, instanceID, node.GetInstance().ID)
+		}
+		c.startNodes(drill[0])
+		c.requireProgress(slices.Concat(drill, nodes)...)
+	})
+}
+
+func TestBackupThatIsRestoredTwiceWithTheSameSeedsFormsTwoClusters(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 6, func(c *testCluster) {
+		founders, added := c.nodes[:3], c.nodes[3:]
+		c.startNodes(founders...)
+		time.Sleep(10 * time.Second)
+		first := c.moveNodes(getCopySeeds(), founders...)
+		for _, node := range added {
+			node.seeds = getCopySeeds()
+		}
+		c.startNodes(first...)
+		c.startNodes(added...)
+		c.removeNodes(added[0], first...)
+		second := c.copyNodes(getCopySeeds(), founders...)
+		startWithoutWaiting(second...)
+		time.Sleep(20 * time.Second)
+		c.requireProgress(added...)
+		var failure error
+		if added[0].GetInstance().ID == second[0].GetInstance().ID {
+			failure = errors.New("both clusters have the same instance ID, and accept each other's calls")
+		}
+		knownissues.ExpectFailure(c, failure)
 	})
 }

@@ -62,6 +62,9 @@ func (s *State) registerMember(request *registration) error {
 		member.IsDraining, member.IsLeaving = previous.IsDraining, previous.IsLeaving
 		member.LastStreamBeforeDrain = previous.LastStreamBeforeDrain
 		member.IsDown = s.Evictions[node] != nil
+		if member.Address == previous.Address {
+			member.ForkID = previous.ForkID
+		}
 		for id := range s.Streams {
 			s.setCopyConfirmed(id, node, false)
 			s.resetTailHolder(id, node)

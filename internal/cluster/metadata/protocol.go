@@ -90,6 +90,8 @@ type pingResponse struct {
 	// ClusterReading is zero if the node has no cluster time.
 	ClusterReading time.Duration
 	WallReading    time.Duration
+	// MayBeSuspended is true if ClusterReading lacks a gain of the wall clock that the node has yet to examine.
+	MayBeSuspended bool `cbor:",omitempty"`
 	// UnvalidatedGroups lists the groups whose replica on the node has consensus.GroupStatus.AwaitsValidation.
 	UnvalidatedGroups []consensus.GroupID `cbor:",omitempty"`
 
@@ -243,10 +245,11 @@ func (s *Service) registerHandlers() {
 	discoverMethod.Handle(s.config.Transport, s.handleDiscover)
 	stopSecondClusterMethod.Handle(s.config.Transport, s.handleStopSecondCluster)
 	pingMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*pingResponse, error) {
+		mayBeSuspended := s.clock.getWallGain() >= minSuspensionDuration // It must precede the reading.
 		return &pingResponse{
 			Process: s.config.Self.Process, Version: s.GetState().Version, Counters: s.getNodeStatus().Counters,
-			UnvalidatedGroups: s.listUnvalidatedGroups(),
-			ClusterReading:    s.clock.getReading(), WallReading: s.clock.getWallReading(),
+			UnvalidatedGroups: s.listUnvalidatedGroups(), MayBeSuspended: mayBeSuspended,
+			ClusterReading: s.clock.getReading(), WallReading: s.clock.getWallReading(),
 		}, nil
 	})
 	snapshotMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*snapshotResponse, error) {

@@ -193,20 +193,34 @@ func (s *Service) forceShards(ctx context.Context, state *State, lost []model.No
 // recoverMetadataGroup checks that lost are not running, and lets the metadata group continue without them.
 func (s *Service) recoverMetadataGroup(ctx context.Context, lost []model.NodeID) error {
 	state, record, hasState := s.getStoredState(), s.getRecord(), s.GetState().Version != 0
-	if err := s.checkNodesLost(ctx, state, lost); err != nil {
-		return fmt.Errorf("%w: %w", ErrRejected, err)
+	if err := s.checkDeclaration(ctx, state, lost); err != nil {
+		return err
 	}
 	if !hasState && record.Version > state.Version {
 		state = record.buildState()
 	}
-	if err := s.forceGroup(ctx, state, consensus.MetadataGroup, &state.MetadataGroup, lost); err != nil || hasState {
+	startVersion := s.GetState().Version
+	err := s.forceGroup(ctx, state, consensus.MetadataGroup, &state.MetadataGroup, lost)
+	// A leader may have been elected meanwhile, while state had the previous addresses of its voters.
+	if err != nil && (s.GetState().Version == startVersion || !s.hasLeaderContact()) {
 		return err
+	}
+	if hasState {
+		return nil
 	}
 	// The first check may have lacked some of the members.
 	if err := s.waitForState(ctx, func(state *State) bool { return state.Version != 0 }); err != nil {
 		return err
 	}
-	return s.recoverMetadataGroup(ctx, lost)
+	return s.checkDeclaration(ctx, s.GetState(), lost)
+}
+
+// checkDeclaration returns the error of checkNodesLost as an ErrRejected.
+func (s *Service) checkDeclaration(ctx context.Context, state *State, lost []model.NodeID) error {
+	if err := s.checkNodesLost(ctx, state, lost); err != nil {
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	return nil
 }
 
 // resumeLossRecovery forces the local groups that stay leaderless because of a replica that was declared

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/simhost"
 )
 
 func TestTombstoneThatNamesARemovedNodeDoesNotBlockDeclareLost(t *testing.T) {
@@ -27,5 +28,20 @@ func TestTombstoneThatNamesARemovedNodeDoesNotBlockDeclareLost(t *testing.T) {
 		c.waitUntil("every shard has a leader", func() bool {
 			return !slices.ContainsFunc(operator.GetState().Shards, func(shard Group) bool { return shard.Leader == "" })
 		})
+	})
+}
+
+func TestDeclareLostSucceedsOnAMovedNodeWithoutAReplica(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 5, func(c *testCluster, nodes []*testNode) {
+		moved := slices.Delete(c.moveNodes(getCopySeeds(), nodes...), 1, 2)
+		// The operator's node gets the state before the voters have registered their new addresses.
+		for _, voter := range moved[:2] {
+			voter.server.SetLink(simhost.Link{Delay: 20 * time.Millisecond})
+		}
+		startWithoutWaiting(moved...)
+		time.Sleep(10 * time.Second)
+		require.NoError(c, moved[3].DeclareLost(c.newContext(), []model.NodeID{"node1"}))
+		c.requireProgress(moved...)
 	})
 }

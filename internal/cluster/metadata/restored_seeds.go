@@ -71,11 +71,15 @@ func (s *Service) checkRestoredSeeds(ctx context.Context) error {
 
 // identifyPeers is a discovery round that does not reveal the record.
 func (s *Service) identifyPeers(ctx context.Context, hasEarlierNodes bool) []*discoverResponse {
-	record, request := s.record.Load(), &discoverRequest{Subject: s.config.Self.Process.Node}
+	request := &discoverRequest{Subject: s.config.Self.Process.Node}
 	if hasEarlierNodes {
-		request.WithheldVersion = record.Version
+		request.WithheldVersion = s.record.Load().Version
 	}
-	return callEach(ctx, s.listDiscoveryAddresses(record, s.restoreCheck.callerAddress.Load()), peerCallTimeout,
+	return s.sendIdentifyRequest(ctx, request)
+}
+
+func (s *Service) sendIdentifyRequest(ctx context.Context, request *discoverRequest) []*discoverResponse {
+	return callEach(ctx, s.listDiscoveryAddresses(s.record.Load(), s.restoreCheck.callerAddress.Load()), peerCallTimeout,
 		func(ctx context.Context, address string) (*discoverResponse, error) {
 			response, err := identifyMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, request)
 			if err == nil {
@@ -147,8 +151,8 @@ func (s *Service) mayRevealRecord(responses []*discoverResponse, earlierNodes []
 // cancelRestoreChecks ends checkRestoredSeeds for a declaration of lost, and waits until the peers have followed.
 func (s *Service) cancelRestoreChecks(ctx context.Context, lost []model.NodeID) error {
 	if s.isRecordWithheld.Load() {
-		if err := s.checkNodesLost(ctx, s.getStoredState(), lost); err != nil {
-			return fmt.Errorf("%w: %w", ErrRejected, err)
+		if err := s.checkDeclaration(ctx, s.fetchStoredMembers(ctx, lost), lost); err != nil {
+			return err
 		}
 	}
 	s.restoreCheck.isCancelled.Store(true)
@@ -166,6 +170,31 @@ func (s *Service) cancelRestoreChecks(ctx context.Context, lost []model.NodeID) 
 		}
 	}
 	return s.checkNoLaterNode()
+}
+
+// fetchStoredMembers returns getStoredState. If that is built from the record, it adds the entries for nodes that the
+// peers have stored, and takes the version of a peer, so that checkNodesLost rejects a node that nobody lists.
+func (s *Service) fetchStoredMembers(ctx context.Context, nodes []model.NodeID) *State {
+	state := s.getStoredState().clone()
+	unknown := slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool {
+		return state.Version != 0 || state.Members[node] != nil
+	})
+	identifyNode := func(ctx context.Context, node model.NodeID) (*[]*discoverResponse, error) {
+		return new(s.selectOwnCluster(s.sendIdentifyRequest(ctx, &discoverRequest{Subject: node}))), nil
+	}
+	for _, responses := range callEach(ctx, unknown, recoveryTimeout, identifyNode) {
+		for _, response := range *responses {
+			stored := response.Registration
+			if stored == nil || response.getInstanceID() != s.config.Transport.GetClusterID() {
+				continue
+			}
+			state.Version, state.Removed = stored.Version, slices.Concat(state.Removed, response.Record.Configuration.Removed)
+			if stored.Member != nil {
+				state.Members[stored.Member.Process.Node] = stored.Member
+			}
+		}
+	}
+	return state
 }
 
 // checkNoLaterNode returns an error if a forced recovery from this node would discard the history of a waiting node.

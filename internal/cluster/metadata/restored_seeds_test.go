@@ -104,6 +104,20 @@ func TestRejectedDeclareLostDoesNotUndoARestore(t *testing.T) {
 	})
 }
 
+func TestDeclareLostOfAnUnknownNodeDoesNotCancelTheRestoreCheck(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 5, func(c *testCluster, nodes []*testNode) {
+		c.crashNodes(nodes...)
+		startWithoutWaiting(nodes[2:]...)
+		time.Sleep(10 * time.Second)
+		for _, lost := range [][]model.NodeID{{"node0", "nodel"}, {"node0", "node1", "node3"}} {
+			require.Error(c, nodes[4].DeclareLost(c.newContext(), lost))
+			time.Sleep(5 * time.Second)
+			require.True(c, nodes[4].isRecordWithheld.Load(), lost)
+		}
+	})
+}
+
 func TestReplicasThatPredateTheThirdRejoinWithoutAnOperator(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {

@@ -44,18 +44,41 @@ func (s *Service) handleStopSecondCluster(_ context.Context, request *firstClust
 	return &transport.Empty{}, nil
 }
 
+// recordFork sets the ForkID of the members that have sent a heartbeat. state must be a clone.
+func (c *controller) recordFork(state *State, instanceID uint64) {
+	if instanceID == state.ClusterID || !state.AllowsFormat(model.FormatVersion5) {
+		return
+	}
+	for id, member := range state.Members {
+		if node := c.findObservedNode(member.Process); member.ForkID != instanceID && node != nil && node.hasReported {
+			state.editMember(id).ForkID = instanceID
+		}
+	}
+}
+
+// listDuplicates returns the metadata replicas of another cluster whose IDs are live in s at other addresses.
+func (s *State) listDuplicates(record *clusterRecord) []*Member {
+	return slices.DeleteFunc(slices.Clone(record.Members), func(other *Member) bool {
+		return !s.IsLive(other.Process.Node) || s.GetAddress(other.Process.Node) == other.Address
+	})
+}
+
+// mayHaveLeftMachines reports whether the later cluster of record may be intended: s has moved most of its IDs to other
+// machines, or has moved some and started from disks after its creation, as a drill does.
+func (s *State) mayHaveLeftMachines(record *clusterRecord) bool {
+	count := len(s.listDuplicates(record))
+	mayBeDrill := s.ColdStartTime >= record.Configuration.Settings.Origin || !s.AllowsFormat(model.FormatVersion5)
+	return 2*count > len(record.Members) || count > 0 && mayBeDrill
+}
+
 // isSecondCluster reports whether response has the ID and address of a member that is down, and is from a later cluster
-// that only members have founded. If an ID runs in both clusters, one of them is a replacement or a drill.
+// that only members have founded.
 func (s *State) isSecondCluster(response *discoverResponse) bool {
 	isOtherNode := func(founder Replica) bool { return s.Members[founder.Node] == nil }
-	isDuplicate := func(other *Member) bool {
-		return s.IsLive(other.Process.Node) && s.GetAddress(other.Process.Node) != other.Address
-	}
 	member, record := s.Members[response.Self.Process.Node], response.Record
 	return member != nil && member.IsDown && member.Address == response.Self.Address && record != nil &&
 		record.Configuration.ClusterID != s.ClusterID && record.Configuration.Settings.Origin > s.Settings.Origin &&
-		!slices.ContainsFunc(record.MetadataGroup.Founders, isOtherNode) &&
-		!slices.ContainsFunc(record.Members, isDuplicate)
+		!slices.ContainsFunc(record.MetadataGroup.Founders, isOtherNode) && !s.mayHaveLeftMachines(record)
 }
 
 // findUnmarkedStart returns the time from which the second cluster of response may have acknowledged spans that
@@ -75,9 +98,10 @@ func (s *Service) stopSecondCluster(ctx context.Context, responses []*discoverRe
 		return
 	}
 	callEach(ctx, responses, recoveryTimeout, func(ctx context.Context, r *discoverResponse) (*transport.Empty, error) {
-		state := s.GetState()
+		state, instanceID := s.GetState(), s.config.Transport.GetClusterID()
+		member := state.Members[r.Self.Process.Node]
 		// In a fork, the address of a member that is down may be from the original instance.
-		isOwnAddress := s.config.Transport.GetClusterID() == state.ClusterID ||
+		isOwnAddress := instanceID == state.ClusterID || member != nil && member.ForkID == instanceID ||
 			slices.Contains(s.listFounderAddresses(), r.calledAddress)
 		if !isOwnAddress || !state.isSecondCluster(r) {
 			return &transport.Empty{}, nil
@@ -89,7 +113,11 @@ func (s *Service) stopSecondCluster(ctx context.Context, responses []*discoverRe
 				return nil, err
 			}
 		}
-		request := &firstCluster{s.config.Transport.GetClusterID(), s.record.Load(), second.ClusterID}
-		return stopSecondClusterMethod.Call(ctx, s.config.Transport, r.Self.GetPeer(), request)
+		request := &firstCluster{instanceID, s.record.Load(), second.ClusterID}
+		targets := append(state.listDuplicates(r.Record), &r.Self)
+		callEach(ctx, targets, recoveryTimeout, func(ctx context.Context, target *Member) (*transport.Empty, error) {
+			return stopSecondClusterMethod.Call(ctx, s.config.Transport, target.GetPeer(), request)
+		})
+		return &transport.Empty{}, nil
 	})
 }

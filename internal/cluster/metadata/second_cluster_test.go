@@ -88,7 +88,7 @@ func TestForkWhoseLeaderHasOtherSeedsMarksASecondCluster(t *testing.T) {
 		return failure
 	}
 	require.NoError(t, checkFork(getCopySeeds()))
-	knownissues.ExpectFailure(t, checkFork([]string{"copy3:1", "copy4:1", "copy5:1"}))
+	require.NoError(t, checkFork([]string{"copy3:1", "copy4:1", "copy5:1"}))
 }
 
 func TestSecondClusterWithTheIDOfAReplacedFounderIsMarked(t *testing.T) {
@@ -99,6 +99,64 @@ func TestSecondClusterWithTheIDOfAReplacedFounderIsMarked(t *testing.T) {
 		replacement.wipeDisk()
 		c.startNodes(replacement)
 		require.Equal(c, nodes[3].GetState().ClusterID, replacement.GetState().ClusterID)
-		knownissues.ExpectFailure(c, c.checkSecondClusterIsMarked(nodes[0], nodes[3]))
+		require.NoError(c, c.checkSecondClusterIsMarked(nodes[0], nodes[3]))
+		for _, founder := range nodes[:3] {
+			require.ErrorContains(c, c.waitForExit(founder), "second cluster")
+		}
+	})
+}
+
+func TestSecondClusterWithTheIDsOfTwoMovedFoundersIsMarked(t *testing.T) {
+	t.Parallel()
+	checkMove := func(movedCount int) (failure error) {
+		runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+			moved := c.copyNodes([]string{"node3:1", "node4:1", "node5:1"}, nodes[1:1+movedCount]...)
+			c.startCutOffEmptyFounders()
+			for _, node := range moved {
+				c.startNodes(node)
+				require.Equal(c, nodes[3].GetInstance().ID, node.GetInstance().ID)
+			}
+			failure = c.checkSecondClusterIsMarked(nodes[0], nodes[3])
+		})
+		return failure
+	}
+	require.NoError(t, checkMove(1))
+	knownissues.ExpectFailure(t, checkMove(2))
+}
+
+func TestDrillWithOneFounderAndALeftoverSeedStopsNoLaterCluster(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 5)
+	state.editMember("node0").IsDown, state.editMember("node1").IsDown = true, true
+	state.editMember("node2").Address = "copy2:1"
+	later := newTestState(t, 3)
+	later.setOrigin(testStartTime.Add(time.Hour))
+	later.MetadataGroup.Voters = []model.NodeID{"node0", "node1", "node2"}
+	response := &discoverResponse{Self: *later.Members["node0"], Record: newClusterRecord(later)}
+	require.True(t, state.isSecondCluster(response))
+	state.ColdStartTime = testStartTime.Add(2 * time.Hour)
+	require.False(t, state.isSecondCluster(response))
+	state.ColdStartTime, state.FormatVersion = 0, model.FormatVersion4
+	require.False(t, state.isSecondCluster(response))
+}
+
+func TestDrillOfAForkStopsNoNodeOfALaterCluster(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
+		moved := c.moveNodes(getCopySeeds(), nodes...)
+		c.startNodes(moved...)
+		time.Sleep(10 * time.Second)
+		c.crashNodes(moved[3])
+		time.Sleep(time.Minute)
+		c.crashNodes(moved[:3]...)
+		for index, node := range moved {
+			nodes[index].server.RestoreSnapshot(node.server.TakeSnapshot())
+			node.wipeDisk()
+		}
+		c.startNodes(moved...)
+		c.startNodes(nodes[:3]...)
+		time.Sleep(time.Minute)
+		require.Empty(c, moved[3].exited)
+		require.Empty(c, nodes[0].GetState().Losses)
 	})
 }

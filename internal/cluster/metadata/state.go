@@ -118,6 +118,9 @@ type Member struct {
 	LastStreamBeforeDrain model.StreamID `cbor:",omitempty"`
 	// IsLeaving is true for a drained node that must seal its streams. It is removed once they are copied.
 	IsLeaving bool `cbor:",omitempty"`
+	// ForkID is the instance ID of the last fork whose leader has had a heartbeat from Address, or zero.
+	// It needs model.FormatVersion5.
+	ForkID uint64 `cbor:",omitempty"`
 	// IsMoveWaiting is set only by GetLastKnownState, for a node that may not join from its new Address yet.
 	IsMoveWaiting bool `cbor:"-"`
 }

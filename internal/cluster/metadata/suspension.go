@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -67,16 +68,25 @@ func (c *clusterClock) getWallGain() time.Duration {
 }
 
 // addSuspendedTime advances the monotonic time, by up to maxDuration, until cluster time is the other members' median.
-// It reports whether any of them has answered.
+// It reports whether any of them has answered. Members whose wall clocks have gained too count only if no other
+// answers and no live member is silent, as after a step of all wall clocks.
 func (s *Service) addSuspendedTime(maxDuration, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	pings, _ := s.sampleClocks(ctx, s.GetState())
+	state := s.GetState()
+	pings, _ := s.sampleClocks(ctx, state)
+	pings = slices.DeleteFunc(pings, func(ping *pingResponse) bool { return ping.Process == s.config.Self.Process })
+	isReliable := func(ping *pingResponse) bool { return ping.ClusterReading != 0 && !ping.MayBeSuspended }
+	otherLiveCount := len(state.Members) - state.countDownMembers() - 1
+	hasSilentMember := ctx.Err() != nil && len(pings) < min(otherLiveCount, clockSampleSize)
+	if hasSilentMember || slices.ContainsFunc(pings, isReliable) {
+		pings = slices.DeleteFunc(pings, func(ping *pingResponse) bool { return ping.MayBeSuspended })
+	}
 	s.clock.mutex.Lock()
 	defer s.clock.mutex.Unlock()
 	var lags []time.Duration
 	for _, ping := range pings {
-		if ping.Process != s.config.Self.Process && ping.ClusterReading != 0 {
+		if ping.ClusterReading != 0 {
 			lags = append(lags, ping.ClusterReading-ping.receivedAt-s.clock.offset)
 		}
 	}
