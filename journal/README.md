@@ -168,6 +168,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
 | [leader-transfer-on-full-disks.md](leader-transfer-on-full-disks.md) | Leadership transfers used up the space that an expiry had freed |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
+| [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |
+| [backoff-marks.md](backoff-marks.md) | The marks did not match the backoff of refused clients |
 | [silent-node.md](silent-node.md) | An SDK stayed on a silent node, and its torn traces were announced |
 | [suspended-machine.md](suspended-machine.md) | A suspended machine backdated arrivals |
 | [late-command.md](late-command.md) | A command that had timed out was applied when the quorum returned |

@@ -20,3 +20,5 @@ like a proxy that keeps delivering, which must cause no marks. Holding the front
 `TestRejectedSpansAreNeverSavedAndTheirTracesAreMarked`. The timer now repeats while the queue is blocked, and records only the usual period
 (`TestMarksEndWhenABlockedQueueResumes` failed without that). That was not enough for a client that closes its connection, so before a retry the marks end with
 the limit. They also end if that node stops. A queue that is in its first backoff then stays unmarked.
+
+[A later fix](backoff-marks.md) closed these gaps.

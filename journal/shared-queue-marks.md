@@ -21,7 +21,7 @@ Answering such a client with `partial_success` would unblock it, but a request w
 No node can name a service that it has never seen next to the limited one, such as one that first sends to a queue that is already
 blocked. That client looks like the limited service's own SDK, and marking every record for it is the bug that the narrower marks fixed.
 `TestServiceThatFirstSendsToABlockedQueueHasItsCallersMarked` is expected to fail. From reading, a trace is also unmarked if its span
-is queued so late in its window that the window closes before the block is detected.
+is queued so late in its window that the window closes before the block is detected. [A later fix](backoff-marks.md) covers both for Collectors.
 
 ## Cost
 

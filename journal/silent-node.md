@@ -33,8 +33,4 @@ Independent attempts to break the first version found these:
 **Cost.** While a machine is silent, a real new flow that is part of a stored one is announced later, and each shard keeps a filter of 256 KiB.
 A new flow that passes it causes a scan of that shard's flows. Those scans get at most a quarter of a worker's time. Nothing changes in a healthy cluster.
 
-**Still open.** A silence ends after 18 minutes, since a long outage of one node must hide nothing. By then Linux has dropped connections
-to an unreachable machine, but not those to a paused process, whose kernel still answers. A probe cannot tell the two apart for that long:
-the other nodes' connection attempts fill the paused listener's backlog.
-
-A fragment whose whole flow was not stored yet has [its own entry](early-fragments.md).
+Later entries cover [pauses of over 18 minutes](long-pauses.md) and [whole flows that are not stored yet](early-fragments.md).

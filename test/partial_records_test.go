@@ -290,9 +290,15 @@ func TestKilledProcessHidesNoFlowAfterItsLease(t *testing.T) {
 func TestFragmentsAreMarkedWhileAProcessIsPausedForTwentyMinutes(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		defer c.Machines[2].SetPaused(false)
+		require.True(t, isFragmentMarkedAfter(c, func() { c.Machines[2].SetPaused(true) }, 20*time.Minute))
+	})
+}
+
+func TestNewFlowThatIsPartOfAStoredOneIsAnnouncedDuringASilence(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		var failure error
-		if !isFragmentMarkedAfter(c, func() { c.Machines[2].SetPaused(true) }, 20*time.Minute) {
-			failure = errors.New("the fragment is unmarked, although the kernel keeps the connections open")
+		if isFragmentMarkedAfter(c, func() { cutOffNode(c, 2) }, time.Minute) {
+			failure = errors.New("the whole trace is marked, although the cut-off node has closed its ports")
 		}
 		knownissues.ExpectFailure(t, failure)
 	})

@@ -2,13 +2,17 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
@@ -135,11 +139,7 @@ func TestWindowThatClosesJustAfterTheFirstRefusalIsMarked(t *testing.T) {
 		time.Sleep(1900 * time.Millisecond) // The window is 2 s.
 		// The span of payment waits behind this request.
 		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), Service: "batch"}))
-		var failure error
-		if readFlowsByName(c, arrival)["checkout"].IsNew {
-			failure = errors.New("the trace without the span of payment is announced as a new flow")
-		}
-		knownissues.ExpectFailure(t, failure)
+		require.False(t, readFlowsByName(c, arrival)["checkout"].IsNew)
 	})
 }
 
@@ -171,5 +171,132 @@ func TestMarksEndWhenABlockedQueueResumes(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		flows := readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"}))
 		require.True(t, flows["checkout"].IsNew)
+	})
+}
+
+const (
+	collectorUserAgent = "OpenTelemetry Collector Contrib/0.120.0 (linux/amd64)"
+	sdkUserAgent       = "OTel-OTLP-Exporter-JavaScript/0.57.0"
+)
+
+// exporter is a client with its own connections.
+type exporter struct {
+	t         *testing.T
+	userAgent string
+	*http.Transport
+}
+
+func newExporter(t *testing.T, c *simcluster.Cluster, userAgent string) exporter {
+	transport := c.Client.HTTPClient.Transport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = false
+	return exporter{t, userAgent, transport}
+}
+
+// sendSpan sends a span of service to the node b.
+func (e exporter) sendSpan(service string) error {
+	span := harness.Span{Trace: harness.NewTraceID(99), Service: service, Name: time.Now().String()}
+	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(span))
+	require.NoError(e.t, err)
+	_, err = localcluster.PostTraces(e.t.Context(), func(request *http.Request) (*http.Response, error) {
+		request.Header.Set("User-Agent", e.userAgent)
+		return e.RoundTrip(request)
+	}, "b:4318", body)
+	return err
+}
+
+// requireOnlyCallerMarked requires that a trace of only the span caller is marked, and that an unrelated one is new.
+func requireOnlyCallerMarked(t *testing.T, c *simcluster.Cluster, caller string) {
+	flows := readFlowsByName(c, c.SendSpans(
+		harness.Span{Trace: harness.NewTraceID(5), Name: caller},
+		harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"}))
+	require.True(t, flows[caller].MayBePartial)
+	require.True(t, flows["unrelated"].IsNew)
+}
+
+func TestBlockedCollectorMarksFragmentsThatLackAServiceWhichItHasNeverSent(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		collector := newExporter(t, c, collectorUserAgent)
+		defer collector.CloseIdleConnections()
+		storePaymentFlow(c)
+		limitService(t, c, "batch")
+		require.Error(t, collector.sendSpan("batch"))
+		requireOnlyCallerMarked(t, c, "whole")
+		time.Sleep(time.Minute)
+		root := harness.Span{Trace: harness.NewTraceID(7), Name: "whole"}
+		require.True(t, readFlowsByName(c, c.SendSpans(root))["whole"].IsNew)
+	})
+}
+
+func TestFirstBackoffOfACollectorIsMarkedAfterTheLimitHasEnded(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		collector := newExporter(t, c, collectorUserAgent)
+		defer collector.CloseIdleConnections()
+		storePaymentFlow(c)
+		limitService(t, c, "batch")
+		require.NoError(t, collector.sendSpan("payment"))
+		require.Error(t, collector.sendSpan("batch"))
+		require.NoError(t, c.Client.SetServiceLimit(t.Context(), api.ServiceLimit{Service: "batch", Mode: "automatic"}))
+		time.Sleep(7 * time.Second)
+		requireOnlyCallerMarked(t, c, "checkout")
+	})
+}
+
+func TestMarksOfABlockedQueueOutlastItsNode(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer enableKeepAlives(c)()
+		limitServiceOfSharedQueue(t, c)
+		retryLimitedRequest(t, c, 1)
+		retryTime := time.Now().Add(44 * time.Second)
+		c.StopNode(1)
+		time.Sleep(time.Until(retryTime))
+		requireOnlyCallerMarked(t, c, "checkout")
+		time.Sleep(15 * time.Second)
+		later := harness.Span{Trace: harness.NewTraceID(7), Service: "payment", Name: "later"}
+		require.True(t, readFlowsByName(c, c.SendSpans(later))["later"].IsNew)
+	})
+}
+
+// isFlowNewNextToGateway reports whether an unrelated flow is announced while a client with userAgent retries a service
+// that a gateway of over 64 services has carried. The gateway keeps sending if isBusy.
+func isFlowNewNextToGateway(t *testing.T, c *simcluster.Cluster, userAgent string, isBusy bool) bool {
+	gateway, limited := newExporter(t, c, collectorUserAgent), newExporter(t, c, userAgent)
+	defer gateway.CloseIdleConnections()
+	defer limited.CloseIdleConnections()
+	require.NoError(t, gateway.sendSpan("batch"))
+	for number := range 70 {
+		require.NoError(t, gateway.sendSpan(fmt.Sprintf("%c%c-api", 'a'+number/26, 'a'+number%26)))
+	}
+	limitService(t, c, "batch")
+	var arrival time.Time
+	for step := range 40 {
+		if require.Error(t, limited.sendSpan("batch")); isBusy {
+			require.NoError(t, gateway.sendSpan("aa-api"))
+		}
+		if time.Sleep(time.Second / 5); step == 20 {
+			arrival = c.SendSpans(harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"})
+		}
+	}
+	return readFlowsByName(c, arrival)["unrelated"].IsNew
+}
+
+func TestGatewayOfManyServicesThatKeepsDeliveringHidesNoFlow(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		require.True(t, isFlowNewNextToGateway(t, c, collectorUserAgent, true))
+	})
+}
+
+func TestBlockedSDKIsNotTakenForAGatewayOfManyServices(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		require.True(t, isFlowNewNextToGateway(t, c, sdkUserAgent, false))
+	})
+}
+
+func TestIdleGatewayOfManyServicesHidesNoFlow(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		var failure error
+		if !isFlowNewNextToGateway(t, c, collectorUserAgent, false) {
+			failure = errors.New("the unrelated flow is marked, although the gateway is not blocked")
+		}
+		knownissues.ExpectFailure(t, failure)
 	})
 }

@@ -37,7 +37,7 @@ const (
 func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
 	var connections sync.WaitGroup
 	table := connlimit.NewTable(r.config.MaxConnections)
-	table.RecordExcess = func() { r.recordExcessConnection(r.config.RecordRefusal) }
+	table.RecordExcess = func() { r.recordExcessConnection(r.config.RecordRefusedRequest) }
 	server := &http.Server{
 		Handler:     r.newHTTPHandler(),
 		ConnContext: r.attachConnection,
@@ -144,7 +144,7 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 	caller := &httpCaller{request: request, decision: make(chan error, 1)}
 	export, err := r.admitExport(&getConnection(request).client, grpcserver.Header{
 		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
-		OnLimit: request.Header.Get("Flowdedup-On-Limit"), TLS: request.TLS, Caller: caller,
+		OnLimit: request.Header.Get("Flowdedup-On-Limit"), UserAgent: request.UserAgent(), TLS: request.TLS, Caller: caller,
 	})
 	if err != nil {
 		return acknowledgement{}, err

@@ -109,7 +109,7 @@ func (r *Receiver) recordFailure(err error) *requestError {
 	// The other outcomes are the client's doing, and must not let one client keep all flows from being announced.
 	if _, isLimit := errors.AsType[limitError](failure.cause); !isLimit &&
 		(failure.outcome == refused || failure.outcome == unconfirmed) {
-		r.config.RecordRefusal()
+		r.config.RecordRefusedRequest()
 	}
 	r.counters.requests[failure.outcome].Add(1)
 	return failure

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
@@ -87,11 +88,13 @@ type Config struct {
 	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.
 	RecordRejection func(usage.Rejection)
 	// RecordBlockedQueue is the method of metadata.Service. FindRejections requires it and Window.
-	RecordBlockedQueue func(limitNames, services []string, hasRetried bool)
+	RecordBlockedQueue func(metadata.BlockedQueue)
 	Window             time.Duration
 	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans. All three may
 	// block briefly.
 	RecordRefusal func()
+	// RecordRefusedRequest, unless nil, replaces RecordRefusal for a request that its client retries.
+	RecordRefusedRequest func()
 	// RecordRefusedConnection, unless nil, replaces RecordRefusal for a connection that the full gRPC port closes.
 	RecordRefusedConnection func()
 	CommitTracker           CommitTracker
@@ -153,16 +156,19 @@ func New(config Config) *Receiver {
 	if config.RecordRefusal == nil {
 		config.RecordRefusal = func() {}
 	}
+	if config.RecordRefusedRequest == nil {
+		config.RecordRefusedRequest = config.RecordRefusal
+	}
 	if config.RecordRefusedConnection == nil {
 		config.RecordRefusedConnection = config.RecordRefusal
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
 	receiver.scanner.AllowsSharedContexts = config.AllowsSharedContexts
-	receiver.sharedQueues.window = config.Window
-	receiver.sharedQueues.recordBlockedQueue = func(limitNames, services []string, hasRetried bool) {
+	receiver.sharedQueues.window, receiver.sharedQueues.tracker = config.Window, config.CommitTracker
+	receiver.sharedQueues.recordBlockedQueue = func(queue metadata.BlockedQueue) {
 		if receiver.appendContext.Err() == nil {
-			config.RecordBlockedQueue(limitNames, services, hasRetried)
+			config.RecordBlockedQueue(queue)
 		}
 	}
 	receiver.batches.New = func() any { return new(summary.Batch) }

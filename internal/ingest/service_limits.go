@@ -55,8 +55,9 @@ func (e *export) recordLimitEffects(request []byte, batch *summary.Batch, reject
 	if e.prefersRejection {
 		return
 	}
-	if services, isBlocked := queues.recordRequest(e.clientQueue, request, batch, rejection, config.GetTime()); isBlocked {
-		config.RecordBlockedQueue(rejection.LimitNames, services, true)
+	scanned := scannedRequest{request, batch, rejection, e.userAgent}
+	if blocked, isBlocked := queues.recordRequest(e.clientQueue, scanned, config.GetTime()); isBlocked {
+		config.RecordBlockedQueue(blocked)
 	}
 }
 

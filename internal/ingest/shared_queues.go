@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -25,8 +24,8 @@ const (
 	maxExactNameCount = metadata.MaxQueuedServices * 3 / 4
 	// maxReconnectTime is the time after a connection's last request in which another one may be its successor.
 	maxReconnectTime = 5 * time.Minute
-	// maxRetryBackoff is a Collector's longest default wait before a retry: 30 s plus 50% of jitter.
-	maxRetryBackoff = 45 * time.Second
+	// maxBlockDelay limits that part of a long window, because the frontier waits for it.
+	maxBlockDelay = 4 * time.Second
 	// maxSharedQueueServices bounds sharedQueues.byService.
 	maxSharedQueueServices = 16 << 10
 )
@@ -37,6 +36,10 @@ type clientQueue struct {
 	// services has up to metadata.MaxQueuedServices+1 results of quota.NormalizeName or quota.GetNamePattern.
 	services      map[string]bool
 	lastRequestAt model.Time
+	// deliveredAt is the time of the last request that was not refused.
+	deliveredAt model.Time
+	// client is that of the last refused request, or else of the first request.
+	client metadata.ClientKind
 	// refusedSince is the time of the first refusal after the last timely delivery, or 0.
 	refusedSince model.Time
 	// refusedServices is usage.Rejection.Services of the last refusal.
@@ -46,83 +49,137 @@ type clientQueue struct {
 	refusedAt  time.Time
 	// hasRetried is true once a refusal has come at least the delay of blockTimer after refusedSince.
 	hasRetried bool
-	// blockTimer repeats from refusedSince until maxRetryBackoff after refusedAt, because the client's backoff may
-	// outlast a window. It is nil otherwise.
+	// blockTimer repeats from refusedSince until metadata.MaxRetryBackoff after refusedAt, because the client's backoff
+	// may outlast a window. It is nil otherwise.
 	blockTimer *time.Timer
+	// releaseFrontier is the result of holdFrontier at refusedSince.
+	releaseFrontier func()
+}
+
+// scannedRequest is a request, with the part of it that service limits exclude.
+type scannedRequest struct {
+	data      []byte
+	batch     *summary.Batch
+	rejection usage.Rejection
+	userAgent string
 }
 
 // sharedQueues has, for each service, the last connection that has carried it and another service. A blocked client
 // that reconnects sends only its retries, so its new connection does not show the other services.
 type sharedQueues struct {
 	window time.Duration
-	// recordBlockedQueue receives the services of a queue that is blocked while its client sends no retry.
-	recordBlockedQueue func(limitNames, services []string, hasRetried bool)
+	// tracker may be nil.
+	tracker CommitTracker
+	// recordBlockedQueue receives a queue that is blocked while its client sends no retry.
+	recordBlockedQueue func(metadata.BlockedQueue)
 	// mutex may be acquired under that of a clientQueue.
 	mutex     sync.Mutex
 	byService map[string]*clientQueue
 }
 
-// recordRequest records a scanned request of queue's connection. If that shows that queue is blocked, services lists
-// those that may be waiting in it.
+func (s *sharedQueues) getBlockDelay() time.Duration {
+	return min(s.window/blockedWindowDivisor, maxBlockDelay)
+}
+
+// recordRequest records a request of queue's connection, and reports whether it shows that queue is blocked.
 func (s *sharedQueues) recordRequest(
-	queue *clientQueue, request []byte, batch *summary.Batch, rejection usage.Rejection, now model.Time,
-) (services []string, isBlocked bool) {
+	queue *clientQueue, request scannedRequest, now model.Time,
+) (blocked metadata.BlockedQueue, isBlocked bool) {
 	queue.mutex.Lock()
-	if queue.lastRequestAt = now; queue.addServices(batch) && len(queue.services) > 1 {
+	if queue.services == nil || !request.rejection.HasOthers {
+		queue.client = classifyUserAgent(request.userAgent)
+	}
+	if queue.lastRequestAt = now; queue.addServices(request.batch) && len(queue.services) > 1 {
 		s.addQueue(queue)
 	}
-	if !rejection.HasOthers {
-		queue.refusedServices, queue.limitNames, queue.refusedAt = rejection.Services, rejection.LimitNames, time.Now()
-		if queue.refusedSince = cmp.Or(queue.refusedSince, now); queue.blockTimer == nil {
-			s.startBlockTimer(queue, now)
+	rejection := request.rejection
+	if rejection.HasOthers {
+		defer queue.mutex.Unlock()
+		queue.deliveredAt = now
+		if queue.refusedSince != 0 && queue.hasTimelySpan(request.data, request.batch, now, s.window/timelyWindowDivisor) {
+			queue.refusedSince, queue.refusedServices, queue.blockTimer, queue.hasRetried = 0, nil, nil, false
+			queue.releaseFrontier()
 		}
-	} else if queue.refusedSince != 0 && queue.hasTimelySpan(request, batch, now, s.window/timelyWindowDivisor) {
-		queue.refusedSince, queue.refusedServices, queue.blockTimer, queue.hasRetried = 0, nil, nil, false
+		return blocked, false
 	}
-	isBlocked = !rejection.HasOthers && now.Sub(queue.refusedSince) >= s.window/blockedWindowDivisor
+	queue.refusedServices, queue.limitNames, queue.refusedAt = rejection.Services, rejection.LimitNames, time.Now()
+	if queue.refusedSince == 0 {
+		queue.refusedSince, queue.releaseFrontier = now, s.holdFrontier()
+	}
+	if queue.blockTimer == nil {
+		s.startBlockTimer(queue, now)
+	}
+	isBlocked, releaseFrontier := now.Sub(queue.refusedSince) >= s.getBlockDelay(), queue.releaseFrontier
 	queue.hasRetried = queue.hasRetried || isBlocked
 	queue.mutex.Unlock()
-	if !isBlocked {
-		return nil, false
+	if blocked = s.describeQueue(queue, now); len(blocked.Services) == 0 && blocked.Client != metadata.CollectorClient {
+		releaseFrontier()
 	}
-	return s.listQueuedServices(queue, rejection.LimitNames, now), true
+	return blocked, isBlocked
+}
+
+// holdFrontier keeps the traces that are open at a first refusal undecided until it is known whether the queue is
+// blocked. Its result may be called more than once.
+func (s *sharedQueues) holdFrontier() (release func()) {
+	if s.tracker == nil {
+		return func() {}
+	}
+	start := s.tracker.BeginCommitWait()
+	return sync.OnceFunc(func() { s.tracker.EndCommitWait(start, true) })
 }
 
 // startBlockTimer requires the mutex of queue.
 func (s *sharedQueues) startBlockTimer(queue *clientQueue, now model.Time) {
-	delay := s.window / blockedWindowDivisor
+	delay, isFirst, releaseFrontier := s.getBlockDelay(), now == queue.refusedSince, queue.releaseFrontier
 	var timer *time.Timer
 	timer = time.AfterFunc(delay, func() {
+		defer releaseFrontier()
 		queue.mutex.Lock()
-		isBlocked, limitNames, hasRetried := queue.blockTimer == timer, queue.limitNames, queue.hasRetried
+		isBlocked := queue.blockTimer == timer
 		if isBlocked {
-			if queue.blockTimer = nil; time.Since(queue.refusedAt) < maxRetryBackoff {
+			if queue.blockTimer = nil; time.Since(queue.refusedAt) < metadata.MaxRetryBackoff {
 				s.startBlockTimer(queue, now.Add(delay))
 			}
 		}
 		queue.mutex.Unlock()
 		if isBlocked {
-			s.recordBlockedQueue(limitNames, s.listQueuedServices(queue, limitNames, now.Add(delay)), hasRetried)
+			blocked := s.describeQueue(queue, now.Add(delay))
+			if isFirst {
+				blocked.Since = now
+			}
+			s.recordBlockedQueue(blocked)
 		}
 	})
 	queue.blockTimer = timer
 }
 
-// listQueuedServices returns the services that may be waiting in queue behind those of limitNames.
-func (s *sharedQueues) listQueuedServices(queue *clientQueue, limitNames []string, now model.Time) []string {
-	services := queue.renewServices(now)
-	for _, name := range limitNames {
+// describeQueue lists the services that may be waiting in queue behind those of its last refusal.
+func (s *sharedQueues) describeQueue(queue *clientQueue, now model.Time) metadata.BlockedQueue {
+	queue.mutex.Lock()
+	blocked := metadata.BlockedQueue{LimitNames: queue.limitNames, Client: queue.client}
+	blocked.IsInBackoff = queue.hasRetried ||
+		blocked.Client == metadata.CollectorClient && time.Since(queue.refusedAt) < metadata.FirstRetryBackoff
+	services, refusedSince := slices.Collect(maps.Keys(queue.services)), queue.refusedSince
+	queue.mutex.Unlock()
+	// A client that reconnects stays of its kind, and a connection that has delivered since the refusal is not blocked.
+	idleFrom := max(refusedSince, now.Add(-s.window/timelyWindowDivisor))
+	mayBeSameClient := func(previous *clientQueue) bool {
+		return previous.deliveredAt <= idleFrom &&
+			(blocked.Client != metadata.SDKClient || previous.client == metadata.SDKClient)
+	}
+	for _, name := range blocked.LimitNames {
 		if previous := s.getQueue(name); previous != nil {
-			services = append(services, previous.renewServices(now)...)
+			services = append(services, previous.renewServices(now, mayBeSameClient)...)
 		}
 	}
 	slices.Sort(services)
-	if services = slices.Compact(services); len(services) > metadata.MaxQueuedServices {
-		return services // The length shows that the list is incomplete.
+	// A longer list keeps its length, which shows that it is incomplete.
+	if blocked.Services = slices.Compact(services); len(blocked.Services) <= metadata.MaxQueuedServices {
+		blocked.Services = slices.DeleteFunc(blocked.Services, func(service string) bool {
+			return slices.ContainsFunc(blocked.LimitNames, func(name string) bool { return quota.IsNamedBy(service, name) })
+		})
 	}
-	return slices.DeleteFunc(services, func(service string) bool {
-		return slices.ContainsFunc(limitNames, func(name string) bool { return quota.IsNamedBy(service, name) })
-	})
+	return blocked
 }
 
 // addQueue requires the mutex of queue.
@@ -171,11 +228,12 @@ func (q *clientQueue) hasTimelySpan(request []byte, batch *summary.Batch, now mo
 	})
 }
 
-// renewServices returns the services of q and restarts maxReconnectTime, unless that has passed.
-func (q *clientQueue) renewServices(now model.Time) []string {
+// renewServices returns the services of q and restarts maxReconnectTime, unless that has passed or isSelected, which
+// is called under mutex, is false.
+func (q *clientQueue) renewServices(now model.Time, isSelected func(*clientQueue) bool) []string {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if now.Sub(q.lastRequestAt) > maxReconnectTime {
+	if now.Sub(q.lastRequestAt) > maxReconnectTime || !isSelected(q) {
 		return nil
 	}
 	q.lastRequestAt = now

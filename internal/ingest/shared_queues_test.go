@@ -25,7 +25,7 @@ type queueFixture struct {
 
 func newQueueFixture(t *testing.T) *queueFixture {
 	f := &queueFixture{t: t, queues: sharedQueues{window: 8 * time.Second}, now: testArrival}
-	f.queues.recordBlockedQueue = func(_, _ []string, _ bool) {}
+	f.queues.recordBlockedQueue = func(metadata.BlockedQueue) {}
 	return f
 }
 
@@ -42,8 +42,11 @@ func (f *queueFixture) recordSpan(service string, delay time.Duration) (queuedSe
 		rejection = usage.Rejection{Services: map[string]bool{service: true}, LimitNames: []string{service}}
 	}
 	batch := &summary.Batch{Services: []summary.Service{summary.NewService(service)}}
-	queuedServices, _ = f.queues.recordRequest(&f.queue, request, batch, rejection, f.now)
-	return queuedServices
+	scanned := scannedRequest{request, batch, rejection, ""}
+	if blocked, isBlocked := f.queues.recordRequest(&f.queue, scanned, f.now); isBlocked {
+		return blocked.Services
+	}
+	return nil
 }
 
 func TestQueueIsBlockedWhileItDeliversOnlyDelayedSpans(t *testing.T) {

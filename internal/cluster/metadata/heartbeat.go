@@ -46,6 +46,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 		case state.IsRegistered(s.config.Self.Process):
 			isRegistered = true
 			s.renewLease(state)
+			s.updateKernelConnections(ctx, state)
 		case slices.Contains(state.Removed, s.config.Self.getReplica()):
 			return ErrRemoved
 		case isRegistered:

@@ -115,6 +115,7 @@ func (c *controller) assumeRefusals(base, next *State) {
 		}
 		if next.AllowsFormat(model.FormatVersion5) {
 			next.Rejections.KnownFrom = max(next.Rejections.KnownFrom, end)
+			next.extendRejections(base)
 		}
 	}
 }

@@ -1,8 +1,12 @@
 package metadata
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/model"
 )
 
 // MaxQueuedServices is the number of services behind a limited one above which every record is marked.
@@ -37,32 +41,78 @@ func (q QueuedServices) deleteLists(isDeleted func(limitName string, services []
 	return q
 }
 
-// RecordBlockedQueue follows RecordRejection if refusals by limitNames block a client's queue. It records a rejection
-// for services, which are distinct, and for those that other nodes have reported, because the client may have moved.
-// The caller repeats it while the queue stays blocked. Unless hasRetried, the client may have no queue, so a limit
-// that has ended records nothing.
-func (s *Service) RecordBlockedQueue(limitNames, services []string, hasRetried bool) {
-	state := s.GetState()
-	limitNames = slices.DeleteFunc(slices.Clone(limitNames), func(name string) bool {
-		return !hasRetried && !state.ServiceLimits[name].IsActive()
-	})
-	if len(limitNames) == 0 {
-		return
-	}
-	if s.GetTime() < state.GetStoredMarksStart() {
-		s.RecordRefusal()
-		return
-	}
-	for _, name := range limitNames {
-		if all := state.Rejections.Queued.addServices(name, services)[name]; len(all) > MaxQueuedServices {
-			s.RecordRefusal()
-		} else {
-			// The spans of name wait in the queue too. Its period also keeps its list in Rejections.Queued until the next retry.
-			s.RecordRejection(append([]string{name}, all...))
+// ClientKind is what a client's user agent tells of its queue.
+type ClientKind uint8
+
+// The values of ClientKind.
+const (
+	UnknownClient   ClientKind = iota // may have no queue
+	SDKClient                         // queues the spans of one process
+	CollectorClient                   // may queue the spans of any service
+)
+
+// unknownServicesKey is the key of Rejections.Periods for the times in which a Collector is blocked.
+const unknownServicesKey = "\x00"
+
+// BlockedQueue is a client's queue that refusals by service limits block.
+type BlockedQueue struct {
+	LimitNames []string
+	// Services has the distinct other services that are known to use the queue.
+	Services []string
+	Client   ClientKind
+	// Since, unless zero, is the earlier time at which the period starts.
+	Since model.Time
+	// IsInBackoff is true if the client is known to retry. Otherwise a limit that has ended records nothing.
+	IsInBackoff bool
+}
+
+// RecordBlockedQueue follows RecordRejection. It records a rejection for the services of queue, and for those that
+// other nodes have reported, because the client may have moved. The caller repeats it while the queue stays blocked.
+func (s *Service) RecordBlockedQueue(queue BlockedQueue) {
+	state, now := s.GetState(), s.GetTime()
+	period := state.getRefusalPeriod(now)
+	period.From = cmp.Or(queue.Since, now)
+	for _, name := range queue.LimitNames {
+		if !queue.IsInBackoff && !state.ServiceLimits[name].IsActive() {
+			continue
 		}
-		s.refusals.mutex.Lock()
-		s.refusals.pendingQueued = s.refusals.pendingQueued.addServices(name, services)
-		s.refusals.mutex.Unlock()
+		var all []string
+		if queue.Client != SDKClient || len(queue.Services) > 0 {
+			all = state.Rejections.Queued.addServices(name, queue.Services)[name]
+		}
+		// The spans of name wait in the queue too. Its period also keeps its list in Rejections.Queued until the next retry.
+		rejected := []string{name}
+		switch {
+		case len(all) > MaxQueuedServices:
+			s.addPendingRefusal(period)
+		case queue.Client == CollectorClient:
+			rejected = append(append(rejected, all...), unknownServicesKey)
+		default:
+			rejected = append(rejected, all...)
+		}
+		if s.recordRejectionPeriod(rejected, period); now >= state.GetStoredMarksStart() {
+			s.refusals.mutex.Lock()
+			s.refusals.pendingQueued = s.refusals.pendingQueued.addServices(name, queue.Services)
+			s.refusals.mutex.Unlock()
+		}
+	}
+}
+
+// extendRejections follows the end of a process, which would have renewed the periods of its blocked queues until their
+// next retries. It extends the periods that are current in base.
+func (s *State) extendRejections(base *State) {
+	backoff := model.TimeRange{From: base.GetFinalRefusalsEnd(), To: s.Time.Add(MaxRetryBackoff)}
+	hasActiveLimit := slices.ContainsFunc(slices.Collect(maps.Values(s.ServiceLimits)), (*quota.Limit).IsActive)
+	for service, history := range s.Rejections.Periods {
+		// After a limit, a rolling restart must not keep extending an earlier extension.
+		current := history.findRange(backoff.From)
+		if !current.Overlaps(backoff) || !hasActiveLimit && current.To > s.Time.Add(base.getLeaseDuration()) {
+			continue
+		}
+		s.Rejections.Periods = s.Rejections.Periods.addRange(service, backoff, s)
+		if len(s.Rejections.Queued[service]) > MaxQueuedServices && base.Refusals.findRange(backoff.From).Overlaps(backoff) {
+			s.addRefusal(base, backoff)
+		}
 	}
 }
 

@@ -23,6 +23,10 @@ const (
 	refusalCommitTimeout = time.Second
 	// maxReconnectDelay is a gRPC client's longest backoff between connection attempts: 120 s plus 20% of jitter.
 	maxReconnectDelay = 144 * time.Second
+	// FirstRetryBackoff is a Collector's longest default wait before a request's first retry: 5 s plus 50% of jitter.
+	FirstRetryBackoff = 7500 * time.Millisecond
+	// MaxRetryBackoff is that before any retry: 30 s plus 50% of jitter.
+	MaxRetryBackoff = 45 * time.Second
 
 	refusalsFileName = "refusals"
 )
@@ -35,6 +39,8 @@ type refusalRecorder struct {
 	pending           RefusalHistory
 	pendingRejections RejectionPeriods
 	pendingQueued     QueuedServices
+	// retries lasts from the first of the recently refused requests to the end of the last one's backoff.
+	retries model.TimeRange
 	// waitCounts has the number of requests that wait for their commit, by the result of BeginCommitWait.
 	waitCounts map[model.Time]int
 
@@ -53,41 +59,62 @@ type refusalsFile struct{ Refusals RefusalHistory }
 // which takes a commit at the start of an overload. Without a leader it syncs a file instead, and a later heartbeat of
 // this process or the next reports the refusal.
 func (s *Service) RecordRefusal() {
-	state, now, recorder := s.GetState(), s.GetTime(), &s.refusals
-	lease := state.getRefusalPeriod(now)
-	recorder.mutex.Lock()
-	recorder.pending = recorder.pending.addRange(lease, state.Settings.Window)
-	recorder.mutex.Unlock()
-	if state.FormatVersion != model.FormatVersion4 {
-		return
-	}
-	// A commit that is already running may cover only earlier times, or only later ones.
-	var err error
-	for attempt := 0; !s.GetState().Refusals.containsTime(now); attempt++ {
-		if attempt == 2 || err != nil || !s.hasLeaderContact() {
-			s.saveRefusals(now)
-			return
-		}
-		_, err, _ = recorder.commits.Do("", func() (any, error) {
-			ctx, cancel := context.WithTimeout(context.Background(), refusalCommitTimeout)
-			defer cancel()
-			return s.executeOperation(ctx, operation{AddRefusal: &lease})
-		})
+	state, now := s.GetState(), s.GetTime()
+	period := state.getRefusalPeriod(now)
+	if s.addPendingRefusal(period); state.FormatVersion == model.FormatVersion4 && !s.commitRefusal(period, now) {
+		s.saveRefusals(now)
 	}
 }
 
-// RecordRefusedConnection is RecordRefusal for a gRPC connection, whose client sends nothing during its backoff. The
-// period covers maxReconnectDelay, because the node has not seen all of the client's failed attempts.
-func (s *Service) RecordRefusedConnection() { s.recordRefusalWithBackoff(maxReconnectDelay) }
-
-// recordRefusalWithBackoff is RecordRefusal with a period that is longer by backoff.
-func (s *Service) recordRefusalWithBackoff(backoff time.Duration) {
-	state := s.GetState()
-	period := state.getRefusalPeriod(s.GetTime())
-	period.To = period.To.Add(backoff)
+func (s *Service) addPendingRefusal(period model.TimeRange) {
 	s.refusals.mutex.Lock()
-	s.refusals.pending = s.refusals.pending.addRange(period, state.Settings.Window)
+	defer s.refusals.mutex.Unlock()
+	s.refusals.pending = s.refusals.pending.addRange(period, s.GetState().Settings.Window)
+}
+
+// commitRefusal commits period unless State.Refusals contains moment, and reports whether it then does.
+func (s *Service) commitRefusal(period model.TimeRange, moment model.Time) bool {
+	// A commit that is already running may cover only earlier times, or only later ones.
+	var err error
+	for attempt := 0; !s.GetState().Refusals.containsTime(moment); attempt++ {
+		if attempt == 2 || err != nil || !s.hasLeaderContact() {
+			return false
+		}
+		_, err, _ = s.refusals.commits.Do("", func() (any, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), refusalCommitTimeout)
+			defer cancel()
+			return s.executeOperation(ctx, operation{AddRefusal: &period})
+		})
+	}
+	return true
+}
+
+// RecordRefusedConnection is RecordRefusal for a gRPC connection, whose client sends nothing during its backoff. The
+// period covers maxReconnectDelay, because the node has not seen all of the client's failed attempts. That exceeds the
+// lease which a crash marks, so the period is committed first if there is a leader.
+func (s *Service) RecordRefusedConnection() {
+	state, now := s.GetState(), s.GetTime()
+	period := state.getRefusalPeriod(now)
+	period.To = period.To.Add(maxReconnectDelay)
+	if s.addPendingRefusal(period); state.AllowsFormat(model.FormatVersion4) {
+		s.commitRefusal(period, now.Add(maxReconnectDelay))
+	}
+	s.RecordRefusal()
+}
+
+// RecordRefusedRequest is RecordRefusal for a request, whose client delays or drops spans until its retry. A
+// Collector's interval grows by half with each attempt, and the jitter can have halved the earlier waits. So its
+// backoff exceeds FirstRetryBackoff by at most 1.5 times the duration of the refusals.
+func (s *Service) RecordRefusedRequest() {
+	s.refusals.mutex.Lock()
+	now, retries := s.GetTime(), &s.refusals.retries
+	if now > retries.To.Add(FirstRetryBackoff) { // A retry also waits for its admission.
+		retries.From = now
+	}
+	retries.To = now.Add(min(FirstRetryBackoff+now.Sub(retries.From)*3/2, MaxRetryBackoff))
+	period := model.TimeRange{From: now, To: retries.To}
 	s.refusals.mutex.Unlock()
+	s.addPendingRefusal(period)
 	s.RecordRefusal()
 }
 

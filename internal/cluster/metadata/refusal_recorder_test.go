@@ -265,3 +265,40 @@ func TestRefusalBeforeTheRaiseFromVersion3MarksOnlyOpenWindows(t *testing.T) {
 		require.False(t, state.MayBePartial(end.Add(-window)-1))
 	}
 }
+
+func TestRefusedConnectionJustBeforeACrashMarksTheLongestBackoff(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		leader, others := c.findLeader()
+		refusedAt := others[0].GetTime()
+		others[0].RecordRefusedConnection()
+		c.crashNodes(others[0])
+		time.Sleep(time.Minute)
+		require.True(t, leader.GetState().MayBePartial(refusedAt.Add(144*time.Second)))
+	})
+}
+
+func TestRefusalsAreMarkedForTheBackoffThatTheyCanHaveCaused(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		for _, refusals := range []struct {
+			count   int
+			backoff time.Duration
+		}{{1, 7500 * time.Millisecond}, {20, 45 * time.Second}, {2, 11250 * time.Millisecond}} {
+			time.Sleep(time.Minute)
+			for range refusals.count {
+				time.Sleep(2500 * time.Millisecond)
+				c.nodes[0].RecordRefusedRequest()
+			}
+			refusedAt := c.nodes[0].GetTime()
+			backoff := model.TimeRange{From: refusedAt, To: refusedAt.Add(refusals.backoff)}
+			time.Sleep(time.Minute)
+			state := c.nodes[1].GetState()
+			require.True(t, state.Refusals.coversRange(model.TimeRange{From: refusedAt, To: backoff.To.Add(-time.Second / 10)}))
+			require.False(t, state.Refusals.containsTime(backoff.To.Add(time.Second)))
+		}
+	})
+}

@@ -18,8 +18,8 @@ type Rejections struct {
 	KnownFrom model.Time `cbor:",omitempty"`
 }
 
-// RejectionPeriods is indexed by the keys of State.ServiceLimits and the names in Rejections.Queued. It is immutable,
-// and nil if it is empty.
+// RejectionPeriods is indexed by the keys of State.ServiceLimits, the names in Rejections.Queued and
+// unknownServicesKey. It is immutable, and nil if it is empty.
 type RejectionPeriods map[string]RefusalHistory
 
 func (p RejectionPeriods) addRange(service string, times model.TimeRange, state *State) RejectionPeriods {
@@ -70,12 +70,15 @@ func (s *State) ListRejectedServices(start model.Time) []string {
 
 // RecordRejection is RecordRefusal for spans that the limits of services have rejected.
 func (s *Service) RecordRejection(services []string) {
-	state, now := s.GetState(), s.GetTime()
-	if now.Add(-state.Settings.Window) < state.GetStoredMarksStart() {
+	s.recordRejectionPeriod(services, s.GetState().getRefusalPeriod(s.GetTime()))
+}
+
+func (s *Service) recordRejectionPeriod(services []string, period model.TimeRange) {
+	state := s.GetState()
+	if period.From.Add(-state.Settings.Window) < state.GetStoredMarksStart() {
 		s.RecordRefusal()
 		return
 	}
-	period := state.getRefusalPeriod(now)
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	for _, service := range services {
@@ -115,8 +118,8 @@ func (c *controller) updateRejections(state *State) {
 	for _, member := range state.listMembers() {
 		state.addReportedRejections(c.nodes[member.Process.Node])
 	}
-	state.Rejections.Periods = state.Rejections.Periods.deleteRanges(func(_ string, times model.TimeRange) bool {
-		return state.isRejectionObsolete(times)
+	state.Rejections.Periods = state.Rejections.Periods.deleteRanges(func(name string, times model.TimeRange) bool {
+		return state.isRejectionObsolete(times) && (name != unknownServicesKey || state.isSilenceObsolete(times))
 	})
 	state.Rejections.Queued = state.Rejections.Queued.deleteLists(func(name string, _ []string) bool {
 		return state.Rejections.Periods[name] == nil

@@ -88,6 +88,7 @@ type Service struct {
 	receivedRound atomic.Uint64
 	refusals      refusalRecorder
 	lease         lease
+	kernels       kernelConnections
 }
 
 type stateView struct {

@@ -20,6 +20,7 @@ const (
 	// The delay between two retransmissions doubles up to maxRetransmissionDelay.
 	maxRetransmissionDelay = 2 * time.Minute
 	silenceProbeInterval   = 2 * time.Second
+	silenceExtensionStep   = time.Minute
 )
 
 // Silence is the time in which clients may be connected to a process that has failed.
@@ -33,11 +34,12 @@ type Silence struct {
 // silenceList lets a delta distinguish an empty list from an unchanged one.
 type silenceList struct{ Items []Silence }
 
-// IsNearSilence reports whether clients may have sent spans to a silent machine within a window of start. The result is
-// final once the frontier has passed that window, and until Cursor passes the bucket of start.
+// IsNearSilence reports whether clients may have sent spans to a silent machine or a blocked Collector within a window
+// of start. The result is final once the frontier has passed that window, and until Cursor passes the bucket of start.
 func (s *State) IsNearSilence(start model.Time) bool {
 	near := s.GetNearRange(model.TimeRange{From: start, To: start + 1})
-	return slices.ContainsFunc(s.Silences, func(silence Silence) bool { return silence.Times.Overlaps(near) })
+	return s.Rejections.Periods[unknownServicesKey].findRange(near.From).Overlaps(near) ||
+		slices.ContainsFunc(s.Silences, func(silence Silence) bool { return silence.Times.Overlaps(near) })
 }
 
 func (s *State) isSilenceObsolete(times model.TimeRange) bool {
@@ -58,8 +60,8 @@ type silenceProbe struct {
 	resolved string
 }
 
-// updateSilences shortens the silences whose machines have answered, if only with a refused connection, and probes the
-// others in the background. The caller must hold l.mutex.
+// updateSilences shortens the silences whose machines have answered, if only with a refused connection, extends those
+// of paused processes, and probes in the background. The caller must hold l.mutex.
 func (l *leader) updateSilences(ctx context.Context, state *State) {
 	var silences []Silence
 	probes := map[string]*silenceProbe{}
@@ -74,6 +76,9 @@ func (l *leader) updateSilences(ctx context.Context, state *State) {
 		case probe.lastAnsweredStart < times.From:
 			silence.Address = cmp.Or(probe.resolved, silence.Address)
 			probes[silence.Address] = probe
+			if end := state.Time.Add(maxSilenceDuration); times.To < end && l.kernels.isPaused(silence.Address) {
+				times.To = end.Add(silenceExtensionStep)
+			}
 		default:
 			delay := min(state.Time.Sub(times.From), maxRetransmissionDelay)
 			times.To, silence.Address = min(times.To, state.Time.Add(delay)), ""

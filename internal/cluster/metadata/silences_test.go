@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/host"
+	"flowdedup/test/knownissues"
 )
 
 // renamingNetwork resolves the name node2 to 192.0.2.1, where nothing answers, until hasMoved.
@@ -53,5 +55,91 @@ func TestReplacementUnderTheSameNameDoesNotEndASilence(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		state := c.nodes[0].GetState()
 		require.True(c, state.IsNearSilence(state.Time))
+	})
+}
+
+// backlogNetwork does not complete a dial to fullAddress, like a kernel whose listen backlog is full.
+type backlogNetwork struct {
+	host.Network
+	fullAddress *atomic.Value
+}
+
+func (n backlogNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if n.fullAddress.Load() == address {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return n.Network.Dial(ctx, address)
+}
+
+// pauseLastNode starts the nodes, and pauses the last one. Its listen backlog is full after a minute.
+func (c *testCluster) pauseLastNode() (resume func()) {
+	var fullAddress atomic.Value
+	for _, node := range c.nodes {
+		node.editHost = func(system *host.Host) { system.Network = backlogNetwork{system.Network, &fullAddress} }
+	}
+	c.startNodes(c.nodes...)
+	time.Sleep(10 * time.Second)
+	paused := c.nodes[len(c.nodes)-1]
+	paused.server.SetPaused(true)
+	time.Sleep(time.Minute)
+	fullAddress.Store(paused.self.Address)
+	return func() {
+		fullAddress.Store("")
+		paused.server.SetPaused(false)
+	}
+}
+
+func (c *testCluster) restartInOrder(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.stop()
+		c.crashNodes(node)
+		c.startNodes(node)
+		time.Sleep(10 * time.Second)
+	}
+}
+
+func (c *testCluster) hasSilenceAfter(delay time.Duration) bool {
+	time.Sleep(delay)
+	state := c.nodes[0].GetState()
+	return state.IsNearSilence(state.Time)
+}
+
+func TestSilenceOfAPausedProcessOutlastsALeaderAndEndsWithThePause(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		resume := c.pauseLastNode()
+		defer resume()
+		leader, _ := c.findLeader()
+		c.restartInOrder(leader)
+		require.True(c, c.hasSilenceAfter(18*time.Minute))
+		resume()
+		require.False(c, c.hasSilenceAfter(150*time.Second))
+	})
+}
+
+func TestSilenceOfAnUnreachableMachineEndsAfter18Minutes(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		for _, other := range c.nodes[:2] {
+			c.world.Partition(c.nodes[2].server, other.server)
+		}
+		require.True(c, c.hasSilenceAfter(17*time.Minute))
+		require.False(c, c.hasSilenceAfter(90*time.Second))
+	})
+}
+
+func TestSilenceOfAPausedProcessOutlastsARestartOfAllOthers(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		defer c.pauseLastNode()()
+		c.restartInOrder(c.nodes[:3]...)
+		var failure error
+		if !c.hasSilenceAfter(18 * time.Minute) {
+			failure = errors.New("the silence has ended, although the kernel keeps the clients' connections open")
+		}
+		knownissues.ExpectFailure(c, failure)
 	})
 }

@@ -88,6 +88,8 @@ func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) 
 			request.timeout = parseTimeout(field.Value)
 		case "flowdedup-on-limit":
 			header.OnLimit = field.Value
+		case "user-agent":
+			header.UserAgent = field.Value
 		case "authorization":
 			header.Authorization = field.Value
 		}

@@ -32,7 +32,8 @@ type Header struct {
 	Encoding      string
 	Authorization string
 	// OnLimit is the flowdedup-on-limit header.
-	OnLimit string
+	OnLimit   string
+	UserAgent string
 	// Timeout is the grpc-timeout header, or 0.
 	Timeout time.Duration
 	// TLS is nil on a plaintext connection.
