@@ -1,6 +1,8 @@
 package host
 
 import (
+	"math"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -21,4 +23,12 @@ func DropCachedPages(disk vfs.FS, path string) {
 		}
 		_ = file.Close() // The file is read-only.
 	}
+}
+
+func getFreeInodeCount(file vfs.File) (count int64, isKnown bool) {
+	var usage unix.Statfs_t
+	if descriptor := file.Fd(); descriptor == vfs.InvalidFd || unix.Fstatfs(int(descriptor), &usage) != nil {
+		return 0, false
+	}
+	return int64(min(usage.Ffree, math.MaxInt32)), usage.Files > 0
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -89,4 +90,16 @@ func (f spaceWaitingFile) Write(data []byte) (writtenSize int, err error) {
 		return err
 	})
 	return writtenSize, err
+}
+
+// GetFreeInodeCount returns the number of files that the file system of directory can add, up to math.MaxInt32, which
+// is also the result if no limit is known.
+func GetFreeInodeCount(disk vfs.FS, directory string) int64 {
+	if file, err := disk.OpenDir(directory); err == nil {
+		defer func() { _ = file.Close() }() // It is read-only.
+		if count, isKnown := getFreeInodeCount(file); isKnown {
+			return count
+		}
+	}
+	return math.MaxInt32
 }

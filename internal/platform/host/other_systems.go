@@ -15,6 +15,8 @@ func EnableDirectIO(vfs.File) {}
 // DropCachedPages has an effect on Linux only.
 func DropCachedPages(vfs.FS, string) {}
 
+func getFreeInodeCount(vfs.File) (count int64, isKnown bool) { return 0, false }
+
 func wrapConnection(conn *net.TCPConn) net.Conn { return conn }
 
 // poller leaves all connections to the Go runtime.

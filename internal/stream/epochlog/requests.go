@@ -59,11 +59,5 @@ func (l *logScanner) visitTraces(record []byte, extractor *otlp.Extractor, visit
 
 // MoveFile moves file to destination, which must be on the same file system. It syncs neither directory.
 func (s *Store) MoveFile(file File, destination *Store) error {
-	size := s.GetFileSize(file)
-	if err := s.disk.Rename(s.getPath(file), destination.getPath(file)); err != nil {
-		return err
-	}
-	s.storedBytes.Add(-size)
-	destination.storedBytes.Add(size)
-	return nil
+	return s.renameFile(file, destination, file)
 }

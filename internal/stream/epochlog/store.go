@@ -83,7 +83,7 @@ type Store struct {
 
 	abandonedFiles  sync.Map // set of File
 	lastTemporaryID atomic.Uint64
-	storedBytes     atomic.Int64
+	sizes           fileSizes
 	writtenBytes    atomic.Int64
 }
 
@@ -98,7 +98,7 @@ func Open(disk vfs.FS, directory string, gate *priority.Gate) (*Store, error) {
 	}
 	files, err := s.ListFiles()
 	for _, file := range files {
-		s.storedBytes.Add(s.GetFileSize(file))
+		s.sizes.addBytes(file, s.GetFileSize(file))
 		if file.Kind != LogFile && file.Kind != IndexFile {
 			err = errors.Join(err, s.RemoveFile(file))
 		}
@@ -107,13 +107,14 @@ func Open(disk vfs.FS, directory string, gate *priority.Gate) (*Store, error) {
 }
 
 // GetStoredBytes returns the total size of the files.
-func (s *Store) GetStoredBytes() int64 { return s.storedBytes.Load() }
+func (s *Store) GetStoredBytes() int64 { return s.sizes.total.Load() }
 
 // GetWrittenBytes returns the number of bytes written since Open.
 func (s *Store) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
 
-// ListFiles returns the store's files in no particular order.
+// ListFiles returns the store's files in no particular order. It stops counting those that another program has deleted.
 func (s *Store) ListFiles() ([]File, error) {
+	unlisted := s.sizes.copySizes()
 	names, err := s.disk.List(s.directory)
 	files := make([]File, 0, len(names))
 	for _, name := range names {
@@ -123,6 +124,12 @@ func (s *Store) ListFiles() ([]File, error) {
 		epoch, epochErr := strconv.ParseInt(epochText, 10, 64)
 		if streamErr == nil && epochErr == nil {
 			files = append(files, File{Key{model.StreamID(stream), model.Epoch(epoch)}, FileKind(kind)})
+			delete(unlisted, files[len(files)-1])
+		}
+	}
+	for file := range unlisted {
+		if _, err := s.disk.Stat(s.getPath(file)); errors.Is(err, fs.ErrNotExist) {
+			s.sizes.removeFile(file)
 		}
 	}
 	return files, err
@@ -140,11 +147,22 @@ func (s *Store) GetFileSize(file File) int64 {
 // RemoveFile deletes file.
 func (s *Store) RemoveFile(file File) error {
 	s.recentIndexes.removeFile(file)
-	size := s.GetFileSize(file)
-	if err := s.disk.Remove(s.getPath(file)); err != nil {
+	err := s.disk.Remove(s.getPath(file))
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		s.sizes.removeFile(file)
+	}
+	return err
+}
+
+// renameFile makes source the file target of destination, which may be s.
+func (s *Store) renameFile(source File, destination *Store, target File) error {
+	size := s.GetFileSize(source)
+	if err := s.disk.Rename(s.getPath(source), destination.getPath(target)); err != nil {
 		return err
 	}
-	s.storedBytes.Add(-size)
+	s.sizes.removeFile(source)
+	destination.sizes.removeFile(target)
+	destination.sizes.addBytes(target, size)
 	return nil
 }
 
@@ -156,6 +174,7 @@ func (s *Store) createFile(file File) (output vfs.File, err error) {
 	err = s.health.trackWrite(func() error {
 		if output, err = s.disk.Create(s.getPath(file), vfs.WriteCategoryUnspecified); err == nil {
 			host.EnableDirectIO(output)
+			output = countedFile{File: output, name: file, sizes: &s.sizes}
 		}
 		return err
 	})
@@ -195,7 +214,6 @@ func (s *Store) writeInChunks(output vfs.File, data []byte) error {
 
 func (s *Store) writeBytes(output vfs.File, data []byte) error {
 	count, err := output.Write(data)
-	s.storedBytes.Add(int64(count))
 	s.writtenBytes.Add(int64(count))
 	return err
 }
@@ -210,11 +228,9 @@ func (s *Store) replaceFile(file File, fill func(output vfs.File) error) error {
 	if err = errors.Join(fill(output), output.Close()); err == nil {
 		err = s.health.trackWrite(func() error {
 			s.recentIndexes.removeFile(file)
-			replacedSize := s.GetFileSize(file)
-			if err := s.disk.Rename(s.getPath(temporary), s.getPath(file)); err != nil {
+			if err := s.renameFile(temporary, s, file); err != nil {
 				return err
 			}
-			s.storedBytes.Add(-replacedSize)
 			return host.SyncDirectory(s.disk, s.directory)
 		})
 	}

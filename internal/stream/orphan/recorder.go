@@ -95,7 +95,8 @@ func (r *Recorder) Run(ctx context.Context, service *metadata.Service, getFreeBy
 		err = r.updateHistory(ctx, func() bool {
 			cluster := service.GetInstance()
 			if cluster.State.IsRegistered(r.Process) {
-				if err := r.retained.deleteExcess(cluster.State, getFreeBytes); err != nil {
+				freeInodeCount := host.GetFreeInodeCount(r.Orphans.Disk, r.RetainDirectory)
+				if err := r.retained.deleteExcess(cluster.State, getFreeBytes, freeInodeCount); err != nil {
 					r.Logger.Warn("cannot delete a retained log", "error", err)
 				}
 			}

@@ -14,12 +14,14 @@ import (
 )
 
 const (
-	// retainedSpaceDivisor is the share of the free disk space that retained logs may take.
+	// retainedSpaceDivisor is the share of the free disk space, and of the free inodes, that retained logs may take.
 	retainedSpaceDivisor = 4
 	// maxRetainedAge bounds the number of files.
 	maxRetainedAge = 24 * time.Hour
 	// maxDeletionCount bounds the time for which one call of deleteExcess delays the opening of a stream.
 	maxDeletionCount = 128
+	// listingInterval is the time for which a log that another program has deleted can still count.
+	listingInterval = time.Minute
 )
 
 // shouldRetainLogs reports whether the cluster may have continued elsewhere: on a member that is down or, if the last
@@ -35,7 +37,8 @@ type retainedLogs struct {
 	// store is nil until the directory exists.
 	store *epochlog.Store
 	// files is in ascending order of epoch.
-	files []epochlog.File
+	files    []epochlog.File
+	listedAt time.Time
 }
 
 func compareFiles(a, b epochlog.File) int {
@@ -73,12 +76,20 @@ func (l *retainedLogs) addFile(source *epochlog.Store, file epochlog.File) error
 }
 
 // deleteExcess deletes the oldest logs until the rest are within the limits, and all of them unless shouldRetainLogs.
-func (l *retainedLogs) deleteExcess(state *metadata.State, getFreeBytes func(retainedBytes int64) int64) error {
+func (l *retainedLogs) deleteExcess(
+	state *metadata.State, getFreeBytes func(retainedBytes int64) int64, freeInodeCount int64,
+) error {
+	if len(l.files) > 0 && time.Since(l.listedAt) >= listingInterval {
+		l.listedAt = time.Now()
+		_, _ = l.store.ListFiles() // This updates GetStoredBytes. RemoveFile reports a failed disk.
+	}
+	maxFileCount := int((freeInodeCount + int64(len(l.files))) / retainedSpaceDivisor)
 	firstEpoch := state.Settings.GetEpoch(state.Time.Add(-min(maxRetainedAge, state.Limits.Retention)))
 	isNeeded := len(l.files) > 0 && shouldRetainLogs(state)
 	for range min(len(l.files), maxDeletionCount) {
 		size := l.store.GetStoredBytes()
-		if isNeeded && l.files[0].Epoch >= firstEpoch && size <= getFreeBytes(size)/retainedSpaceDivisor {
+		if isNeeded && l.files[0].Epoch >= firstEpoch && len(l.files) <= maxFileCount &&
+			size <= getFreeBytes(size)/retainedSpaceDivisor {
 			break
 		}
 		if err := l.store.RemoveFile(l.files[0]); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -25,13 +25,16 @@ func TestRetainedLogsAreLimitedBySpaceAgeAndDownMembers(t *testing.T) {
 		Settings: model.Settings{EpochLength: time.Second}, Limits: model.Limits{Retention: time.Minute},
 		Members: map[model.NodeID]*metadata.Member{"a": {IsDown: true}}, Time: model.Time(0).Add(time.Minute),
 	}
+	freeInodeCount := int64(30)
 	listRemainingFiles := func(freeBytes int64) []string {
-		require.NoError(t, logs.deleteExcess(state, func(int64) int64 { return freeBytes }))
+		require.NoError(t, logs.deleteExcess(state, func(int64) int64 { return freeBytes }, freeInodeCount))
 		names, err := disk.List("/retained")
 		require.NoError(t, err)
 		return names
 	}
 	require.Len(t, listRemainingFiles(4000), 10)
+	freeInodeCount = 22
+	require.Len(t, listRemainingFiles(4000), 8)
 	require.ElementsMatch(t, []string{"1-7.log", "1-8.log", "1-9.log"}, listRemainingFiles(1200))
 	state.Time = state.Time.Add(9 * time.Second)
 	require.Equal(t, []string{"1-9.log"}, listRemainingFiles(4000))

@@ -1,0 +1,52 @@
+package epochlog
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// fileSizes records the size of each file, which the disk cannot provide after another program has deleted it.
+type fileSizes struct {
+	total atomic.Int64
+	mutex sync.Mutex
+	sizes map[File]int64
+}
+
+func (f *fileSizes) addBytes(file File, size int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.sizes == nil {
+		f.sizes = map[File]int64{}
+	}
+	f.sizes[file] += size
+	f.total.Add(size)
+}
+
+func (f *fileSizes) removeFile(file File) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.total.Add(-f.sizes[file])
+	delete(f.sizes, file)
+}
+
+func (f *fileSizes) copySizes() map[File]int64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return maps.Clone(f.sizes)
+}
+
+// countedFile adds its writes to sizes.
+type countedFile struct {
+	vfs.File
+	name  File
+	sizes *fileSizes
+}
+
+func (f countedFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	f.sizes.addBytes(f.name, int64(count))
+	return count, err
+}
