@@ -259,6 +259,7 @@ func TestRecordsStayReadableOnFullFileSystems(t *testing.T) {
 		status, err := c.Client.GetStatus(t.Context())
 		require.NoError(t, err)
 		require.NotEqual(t, api.HealthOK, status.Health)
+		c.waitForStatus(api.HealthUnavailable, "leader serves reads")
 		for _, machine := range c.Machines {
 			machine.SetDiskCapacity(fullDiskSize)
 		}

@@ -39,11 +39,15 @@ func formatRecoveryRemedy(nodes string) string {
 }
 
 // diagnoseWithoutQuorum completes status, whose Nodes say which members this node reaches.
-func diagnoseWithoutQuorum(status *api.Status, state *metadata.State) {
+func diagnoseWithoutQuorum(status *api.Status, state *metadata.State, hasLeader bool) {
 	status.Health = api.HealthUnavailable
-	status.Summary = fmt.Sprintf("Node %s reaches no metadata leader. Until a quorum is back, spans may be refused, "+
+	leader := "no metadata leader"
+	if hasLeader {
+		leader = "a metadata leader that reports no status"
+	}
+	status.Summary = fmt.Sprintf("Node %s reaches %s. Until a quorum is back, spans may be refused, "+
 		"reads may fail and flows are not stored on time. No answer is wrong, and no acknowledged span is dropped.",
-		status.Node)
+		status.Node, leader)
 	isVoter := func(node api.Node) bool {
 		return slices.Contains(state.MetadataGroup.Voters, node.ID) || slices.Contains(state.MetadataGroup.Desired, node.ID)
 	}
@@ -58,6 +62,10 @@ func diagnoseWithoutQuorum(status *api.Status, state *metadata.State) {
 	case len(status.Nodes) == 0:
 		addProblem(status, "Start the other nodes, and check this node's join addresses and log.",
 			"This node has never joined a cluster.")
+	case down == "" && hasLeader:
+		addProblem(status, "If this persists, check those nodes for full or stalled disks.",
+			"The metadata leader serves reads, but its replicas (%s) may be unable to write.",
+			joinNodeIDs(status.Nodes, isVoter))
 	case down == "":
 		addProblem(status, "Run `flowdedup status` again in a few seconds. If this persists, ask those nodes with --api.",
 			"Every member answers, but the metadata replicas (%s) have elected no leader.",
@@ -89,7 +97,8 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 			"%d Raft groups have several replicas on one machine or in one zone.", cluster.ColocatedGroupCount)
 	}
 	if cluster.ColocatedStreamCount > 0 {
-		addProblem(status, "They are separated automatically. Stop no machine until then.",
+		addProblem(status, "They are separated automatically once a node elsewhere is up and has disk space. "+
+			"Stop no machine until then.",
 			"%d streams or checkpoints have all copies on one machine or in one zone.", cluster.ColocatedStreamCount)
 	}
 	if len(cluster.CutOffNodes) > 0 {

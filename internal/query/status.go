@@ -17,17 +17,26 @@ const pingTimeout = time.Second
 
 var pingMethod = transport.Method[transport.Empty, transport.Empty]{Name: "query.Ping", IsDiscovery: true}
 
+func (h *Handler) isLeaderServingReads(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	_, err := h.config.Metadata.FetchState(ctx)
+	return err == nil
+}
+
 func (h *Handler) serveStatus(request *http.Request, output *responseStream) error {
 	cluster, err := h.config.Metadata.GetClusterStatus(request.Context())
 	state := h.config.Metadata.GetLastKnownState()
 	status := &api.Status{Node: h.config.Node, Nodes: []api.Node{}, Problems: []api.Problem{}, Notices: []api.Problem{}}
 	status.FormatVersion = state.FormatVersion
 	if err != nil {
+		hasLeader := make(chan bool, 1)
+		go func() { hasLeader <- h.isLeaderServingReads(request.Context()) }()
 		status.Nodes = h.pingMembers(request.Context(), state)
 		if shortage := h.config.GetDiskShortage(); shortage != "" {
 			addDiskShortage(status, h.config.Node, shortage)
 		}
-		diagnoseWithoutQuorum(status, state)
+		diagnoseWithoutQuorum(status, state, <-hasLeader)
 		return output.appendJSON(status)
 	}
 	status.Time, status.Leader = cluster.Time.UTC(), cluster.Leader
