@@ -70,58 +70,69 @@ func (g *Group) getGate() *priority.Gate {
 // applyEntries executes entries in one batch and returns their results. The batch needs no fsync,
 // because the log is truncated only by a later batch.
 func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (results []any, err error) {
-	commands, size := make([][]byte, len(entries)), 0
-	for offset, entry := range entries {
-		if commands[offset], err = getCommand(entry); err != nil {
-			return nil, err
-		}
-		size += len(commands[offset])
+	size := 0
+	for _, entry := range entries {
+		command, _ := getCommand(entry) // executeEntries reports the error.
+		size += len(command)
 	}
 	writes := g.service.store.database.NewIndexedBatchWithSize(getBatchCapacity(size))
 	batch := &Batch{Reader: *g.newReader(writes, generation), writes: writes}
 	batch.recoverRow = g.waitForRow
 	defer g.rowFiles.pinFiles()()
-	results = make([]any, len(entries))
-	needsFlush := false
-	for offset, entry := range entries {
-		switch {
-		case entry.GetType() == lossEntryType:
-			err = g.machine.ApplyLoss(batch)
-		case len(commands[offset]) > 0:
-			results[offset], err = g.machine.Apply(batch, commands[offset])
-		default:
-			continue
+	if results, err = executeEntries(g.machine, batch, g.id, generation, entries); err != nil {
+		// Only a snapshot can replace an entry that needs a row which was deleted early or is lost.
+		if len(results) < len(entries) && batch.hasMissingRow && g.isAppliedElsewhere(entries[len(results)].GetIndex()) {
+			err = fmt.Errorf("%w: %w", errReplicaDiscarded, err)
 		}
-		if needsFlush = true; err != nil {
-			// Only a snapshot can replace an entry that needs a row which was deleted early or is lost.
-			if batch.hasMissingRow && g.isAppliedElsewhere(entry.GetIndex()) {
-				err = fmt.Errorf("%w: %w", errReplicaDiscarded, err)
-			}
-			return nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
-		}
+		return nil, err
 	}
-	last := entries[len(entries)-1]
-	if needsFlush {
-		if err := g.machine.Flush(batch); err != nil {
-			return nil, fmt.Errorf("flush state at entry %d: %w", last.GetIndex(), err)
-		}
-	}
-	applied := logPosition{Term: last.GetTerm(), Index: last.GetIndex()}
-	batch.recordError(writes.Set(makeAppliedKey(g.id, generation), codec.Encode(applied), nil))
-	if batch.deletedRowsEnd != nil {
-		batch.recordError(writes.Set(makeDeletedRowsKey(g.id, generation), batch.deletedRowsEnd, nil))
-	}
-	batch.writeDiscardedPrefixes(g.id, generation)
 	if err := g.service.store.commitBatch(batch, pebble.NoSync); err != nil {
 		return nil, err
 	}
 	if len(batch.discardedPrefixes) > 0 {
 		g.rowDiscards.pushItems(batch.discardedPrefixes...)
 	}
-	if g.appliedIndex.Store(applied.Index); batch.deletedRowsEnd != nil {
+	if g.appliedIndex.Store(entries[len(entries)-1].GetIndex()); batch.deletedRowsEnd != nil {
 		g.deletedRowsEnd.Store(new(batch.deletedRowsEnd))
 		g.queueRowDeletion(batch.deletedRowsEnd)
 	}
+	return results, nil
+}
+
+// executeEntries writes the effects of entries and the applied position to batch. After an error, results covers the
+// entries before the one that failed.
+func executeEntries(
+	machine StateMachine, batch *Batch, group GroupID, generation uint32, entries []*raftpb.Entry,
+) (results []any, err error) {
+	results = make([]any, len(entries))
+	needsFlush := false
+	for offset, entry := range entries {
+		command, err := getCommand(entry)
+		switch {
+		case err != nil:
+		case entry.GetType() == lossEntryType:
+			err = machine.ApplyLoss(batch)
+		case len(command) > 0:
+			results[offset], err = machine.Apply(batch, command)
+		default:
+			continue
+		}
+		if needsFlush = true; err != nil {
+			return results[:offset], fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	last := entries[len(entries)-1]
+	if needsFlush {
+		if err := machine.Flush(batch); err != nil {
+			return results, fmt.Errorf("flush state at entry %d: %w", last.GetIndex(), err)
+		}
+	}
+	applied := logPosition{Term: last.GetTerm(), Index: last.GetIndex()}
+	batch.recordError(batch.writes.Set(makeAppliedKey(group, generation), codec.Encode(applied), nil))
+	if batch.deletedRowsEnd != nil {
+		batch.recordError(batch.writes.Set(makeDeletedRowsKey(group, generation), batch.deletedRowsEnd, nil))
+	}
+	batch.writeDiscardedPrefixes(group, generation)
 	return results, nil
 }
 

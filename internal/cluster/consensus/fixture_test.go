@@ -37,6 +37,8 @@ type counters struct{ KeyCount, LossCount int }
 // attached row of that key replaces value, or "key" to delete the attached rows below it.
 type claimMachine struct{ counters counters }
 
+func (*claimMachine) NewMachine() consensus.StateMachine { return &claimMachine{} }
+
 func (m *claimMachine) Load(reader *consensus.Reader) error {
 	m.counters = counters{}
 	value, err := reader.Get([]byte(countersKey))

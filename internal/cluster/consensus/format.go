@@ -17,11 +17,12 @@ const formatVersion = 2
 
 // The first byte of a key.
 const (
-	rowFileKeyTag = 'f'
-	logKeyTag     = 'l'
-	recordKeyTag  = 'r'
-	stateKeyTag   = 's'
-	rowKeyTag     = 'v'
+	rowFileKeyTag     = 'f'
+	logKeyTag         = 'l'
+	quarantinedKeyTag = 'q'
+	recordKeyTag      = 'r'
+	stateKeyTag       = 's'
+	rowKeyTag         = 'v'
 )
 
 // The first byte of a key within a state generation.
@@ -140,18 +141,38 @@ func deleteLog(batch *Batch, group GroupID) {
 	batch.DeleteRange(prefix, GetPrefixEnd(prefix))
 }
 
+// decodeEntry returns the entry of a log key, without its tag and group, and its value, to which the result refers.
+func decodeEntry(key, value []byte) (*raftpb.Entry, error) {
+	if len(key) != 8 || len(value) < entryHeaderSize {
+		return nil, fmt.Errorf("log entry %x has %d bytes: %w", key, len(value), pebble.ErrCorruption)
+	}
+	return &raftpb.Entry{
+		Index: new(binary.BigEndian.Uint64(key)), Term: new(binary.BigEndian.Uint64(value)),
+		Type: raftpb.EntryType(value[8]).Enum(), Data: value[entryHeaderSize:],
+	}, nil
+}
+
+// decodeEntries calls decodeEntry for rows in the format of AttachedRows, which must be consecutive from firstIndex on.
+func decodeEntries(rows []byte, firstIndex uint64) (entries []*raftpb.Entry, err error) {
+	_, rowError := visitRows(rows, func(key, value []byte, _ int) {
+		entry, decodeError := decodeEntry(key, value)
+		if index := firstIndex + uint64(len(entries)); entry.GetIndex() != index {
+			err = cmp.Or(err, decodeError, fmt.Errorf("entry %d is missing", index))
+		}
+		entries = append(entries, entry)
+	})
+	return entries, cmp.Or(err, rowError)
+}
+
 // scanEntries visits the group's consecutive entries from firstIndex on, until visit returns false.
 // An entry's Data is valid only during the call.
 func scanEntries(source pebble.Reader, group GroupID, firstIndex uint64, visit func(*raftpb.Entry) bool) error {
 	reader := Reader{source: source, prefix: makeGroupKey(logKeyTag, group)}
 	index := firstIndex
 	return reader.Scan(binary.BigEndian.AppendUint64(nil, index), nil, func(key, value []byte) (bool, error) {
-		if len(key) != 8 || binary.BigEndian.Uint64(key) != index || len(value) < entryHeaderSize {
+		entry, err := decodeEntry(key, value)
+		if err != nil || entry.GetIndex() != index {
 			return false, fmt.Errorf("entry %d of group %d is missing: %w", index, group, pebble.ErrCorruption)
-		}
-		entry := &raftpb.Entry{
-			Index: new(index), Term: new(binary.BigEndian.Uint64(value)),
-			Type: raftpb.EntryType(value[8]).Enum(), Data: value[entryHeaderSize:],
 		}
 		index++
 		return visit(entry), nil
@@ -167,15 +188,18 @@ func readAppliedPosition(source pebble.Reader, group GroupID, generation uint32)
 	return position, err
 }
 
+func decodeRecord(value []byte) (record replicaRecord, err error) {
+	if err = codec.Decode(value, &record); err == nil && record.FormatVersion != formatVersion {
+		err = fmt.Errorf("%w %d: this build supports version %d", errUnsupportedVersion, record.FormatVersion, formatVersion)
+	}
+	return record, err
+}
+
 func readRecords(source pebble.Reader) (map[GroupID]replicaRecord, error) {
 	records := map[GroupID]replicaRecord{}
 	reader := Reader{source: source, prefix: []byte{recordKeyTag}}
 	return records, reader.Scan(nil, nil, func(key, value []byte) (bool, error) {
-		var record replicaRecord
-		err := codec.Decode(value, &record)
-		if err == nil && record.FormatVersion != formatVersion {
-			err = fmt.Errorf("%w %d: this build supports version %d", errUnsupportedVersion, record.FormatVersion, formatVersion)
-		}
+		record, err := decodeRecord(value)
 		records[GroupID(binary.BigEndian.Uint32(key))] = record
 		return true, err
 	})

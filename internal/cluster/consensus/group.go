@@ -52,6 +52,10 @@ type Group struct {
 	// mayHaveHistory is true if this process has found a replica on its disk, or has been asked about one for a forced
 	// reconfiguration.
 	mayHaveHistory bool
+	// quarantined is nil unless this node's last log is in a quarantined database.
+	quarantined *quarantinedReplica
+	// isMerging is true while the next state generation belongs to a replicaMerge.
+	isMerging bool
 }
 
 func newGroup(service *Service, id GroupID, machine StateMachine) *Group {

@@ -21,10 +21,6 @@ func TestGroupWithoutALeaderServesReadsOnFullFileSystems(t *testing.T) {
 	})
 }
 
-func TestGroupSurvivesDifferentDamageBeyondTheParityOfEachReplica(t *testing.T) {
-	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) { knownissues.ExpectFailure(t, f.readAfterDamage(20)) })
-}
-
 func TestGroupServesReadsWhenAFollowerFillsJustAfterTheLeader(t *testing.T) {
 	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
 		f.requireReplicatedState(0)

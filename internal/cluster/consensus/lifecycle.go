@@ -57,7 +57,7 @@ func (g *Group) resetReplica(record replicaRecord) {
 // result from disk. Unless record is a tombstone, a new replica then validates it.
 func (g *Group) restartReplica(record replicaRecord, write func(*Batch)) {
 	g.stopReplica()
-	g.record = record
+	g.record, g.isMerging = record, false
 	r := &replica{
 		group: g, service: g.service, id: record.ID, senders: map[uint64]model.NodeID{}, isCopyingTo: map[uint64]bool{},
 		logger: g.service.config.Logger.With("group", g.id, "replica", record.ID),

@@ -44,6 +44,7 @@ type probeResponse struct {
 	IsProberRolledBack bool
 	// IsProberLearner is set by a leader, confirmed by a quorum, if the prober has never been a voter.
 	IsProberLearner bool
+	Quarantined     *quarantinedReplica `cbor:",omitempty"`
 }
 
 func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
@@ -59,6 +60,7 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 		}
 		group.mayHaveHistory = group.mayHaveHistory || request.IsForcing
 		response := &probeResponse{Node: s.config.Process.Node, Address: s.config.Address, Record: group.record}
+		response.Quarantined = group.quarantined
 		if r := group.replica; r != nil {
 			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()
 			response.AppliedIndex = r.appliedIndex

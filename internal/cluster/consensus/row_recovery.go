@@ -120,7 +120,7 @@ func (g *Group) recoverRow(ctx context.Context, key, location []byte, cause erro
 		return nil, err
 	}
 	g.recordDamagedRow(key, cause)
-	value, err := g.fetchRow(cmp.Or(ctx, g.service.lifetime), digest)
+	value, err := g.fetchRow(cmp.Or(ctx, g.service.lifetime), digest, g.GetStatus().Replicas)
 	if g.damage.setLost(key, errors.Is(err, errRowLost)); err != nil {
 		return nil, fmt.Errorf("%w: %w", cause, err)
 	}
@@ -139,9 +139,9 @@ func (g *Group) waitForRow(ctx context.Context, key, location []byte, cause erro
 	}
 }
 
-// fetchRow asks this node and all members at once. It returns errRowLost if all have answered without the value.
-func (g *Group) fetchRow(ctx context.Context, digest rowDigest) ([]byte, error) {
-	s, request, replicas := g.service, &readRowRequest{Group: g.id, Row: digest}, g.GetStatus().Replicas
+// fetchRow asks this node and all replicas at once. It returns errRowLost if all have answered without the value.
+func (g *Group) fetchRow(ctx context.Context, digest rowDigest, replicas []ReplicaStatus) ([]byte, error) {
+	s, request := g.service, &readRowRequest{Group: g.id, Row: digest}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, rowFetchTimeout)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 
@@ -27,8 +28,8 @@ const (
 )
 
 // salvageGroups copies what is intact to salvageName, with an empty file in place of each file of attached rows. It
-// returns the groups whose logs and states it has dropped.
-func (s *store) salvageGroups() (dropped []GroupID, err error) {
+// returns the groups whose logs and states it has dropped. quarantine is the corrupt database's next name.
+func (s *store) salvageGroups(quarantine string) (dropped []GroupID, err error) {
 	source, target := s.newSibling(databaseName), s.newSibling(salvageName)
 	source.isSalvageSource = true
 	defer source.recoverWriteFailure(&err)
@@ -36,7 +37,7 @@ func (s *store) salvageGroups() (dropped []GroupID, err error) {
 		return nil, err
 	}
 	defer func() { _ = source.close() }() // It is read-only.
-	records, err := readRecords(source.database)
+	records, err := salvageRecords(source.database)
 	if err = cmp.Or(err, source.checkVisibility(), source.checkContinuity(), source.checkSalvageSpace()); err != nil {
 		return nil, err
 	}
@@ -44,11 +45,15 @@ func (s *store) salvageGroups() (dropped []GroupID, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, target.close()) }()
+	quarantined, _ := readQuarantinedReplicas(source.database) // An unreadable one takes no part in a merge.
 	for _, group := range slices.Sorted(maps.Keys(records)) {
 		record := records[group]
 		recordValue := codec.Encode(record)
 		hasRows := target.copyGroupKeys(source, group, rowFileKeyTag, rowKeyTag)
 		if !hasRows || !source.hasWholeLog(group, record) || !target.copyGroupKeys(source, group, logKeyTag, stateKeyTag) {
+			if replica := describeReplica(source.database, group, record, quarantine); replica != nil {
+				quarantined[group] = replica
+			}
 			if dropped, recordValue = append(dropped, group), codec.Encode(record.getEmptySuccessor()); !hasRows ||
 				group == MetadataGroup {
 				continue
@@ -65,8 +70,28 @@ func (s *store) salvageGroups() (dropped []GroupID, err error) {
 		name := s.disk.PathJoin(s.directory, salvageName, file.getName())
 		err = errors.Join(err, syncAndClose(s.disk.Create(name, vfs.WriteCategoryUnspecified)))
 	}
-	return dropped, errors.Join(err, target.getFailure(), target.database.Flush(),
-		host.SyncDirectory(s.disk, s.getPath(salvageName)), host.SyncDirectory(s.disk, s.directory))
+	return dropped, errors.Join(err, target.writeQuarantinedReplicas(quarantined), target.getFailure(),
+		target.database.Flush(), host.SyncDirectory(s.disk, s.getPath(salvageName)), host.SyncDirectory(s.disk, s.directory))
+}
+
+// salvageRecords returns the readable records, and fails if there are none. A scan needs a block of every table, but a
+// lookup only of the newest that has the key.
+func salvageRecords(source pebble.Reader) (map[GroupID]replicaRecord, error) {
+	records, err := readRecords(source)
+	if err == nil || errors.Is(err, errUnsupportedVersion) {
+		return records, err
+	}
+	const maxFailureCount = 64 // A failed lookup can take a tenth of a second.
+	for group, failureCount := MetadataGroup, 0; group <= math.MaxUint16 && failureCount < maxFailureCount; group++ {
+		if value, readError := (&Reader{source: source}).Get(makeGroupKey(recordKeyTag, group)); readError != nil {
+			failureCount++
+		} else if value != nil {
+			if records[group], err = decodeRecord(value); err != nil {
+				break
+			}
+		}
+	}
+	return records, err
 }
 
 // newSibling returns a closed store for the database in the subdirectory name.

@@ -155,3 +155,17 @@ func TestInterruptedSalvageIsCompleted(t *testing.T) {
 		requireSalvagedGroups(t, s, records)
 	}
 }
+
+func TestScrubFindsATableThatIsDeletedWhileItIsOpen(t *testing.T) {
+	for index := range 2 {
+		machine := simhost.NewWorld(1).GetMachine("node")
+		writeGroups(t, machine)
+		s, _ := openStore(t, machine)
+		s.verifyKeys(t.Context(), func(int) {})
+		require.NoError(t, s.getFailure())
+		require.NoError(t, s.disk.Rename(s.listLiveTables()[index], "/elsewhere"))
+		s.verifyKeys(t.Context(), func(int) {})
+		require.True(t, isCorruption(s.getFailure()))
+		require.NoError(t, s.close())
+	}
+}

@@ -2,6 +2,9 @@ package consensus
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -82,10 +85,23 @@ func (s *store) scanSlices(ctx context.Context, prefix []byte, visit func(key, v
 	}
 }
 
+// checkTablesExist returns a corruption error for a deleted file, which Pebble can read for as long as it has it open.
+func (s *store) checkTablesExist() error {
+	for _, tablePath := range s.listLiveTables() {
+		// The second listing excludes a file that a compaction has removed.
+		_, err := s.disk.Stat(tablePath)
+		if errors.Is(err, fs.ErrNotExist) && slices.Contains(s.listLiveTables(), tablePath) {
+			return fmt.Errorf("%s is missing: %w", tablePath, pebble.ErrCorruption)
+		}
+	}
+	return nil
+}
+
 // verifyKeys reads every key and value of Pebble, which checks their blocks.
 func (s *store) verifyKeys(ctx context.Context, waitForRead func(size int)) {
 	s.dropCachedPages()
-	for _, tag := range []byte{rowFileKeyTag, logKeyTag, recordKeyTag, stateKeyTag} {
+	_ = s.recordFailure(s.checkTablesExist())
+	for _, tag := range []byte{rowFileKeyTag, logKeyTag, quarantinedKeyTag, recordKeyTag, stateKeyTag} {
 		s.scanSlices(ctx, []byte{tag}, func(_, _ []byte) {}, waitForRead)
 	}
 }

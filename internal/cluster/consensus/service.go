@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
@@ -67,6 +68,8 @@ type Service struct {
 	groupsChanged notify.Signal
 	// snapshotSlots limits the concurrent outgoing snapshots.
 	snapshotSlots chan struct{}
+	// quarantineLock is held while a quarantined database is open.
+	quarantineLock *semaphore.Weighted
 
 	// lifetime ends when the event loop has stopped.
 	lifetime context.Context
@@ -81,9 +84,10 @@ type Service struct {
 
 	// The event loop owns the remaining fields.
 	startedGroups map[GroupID]*Group
-	// storedRecords holds the records found on disk, until their groups start.
-	storedRecords map[GroupID]replicaRecord
-	peers         map[model.NodeID]*peerState
+	// storedRecords and storedQuarantines hold what was found on disk, for the start of each group.
+	storedRecords     map[GroupID]replicaRecord
+	storedQuarantines map[GroupID]*quarantinedReplica
+	peers             map[model.NodeID]*peerState
 	// stagedOutboxes lists the outboxes that received messages in this iteration of the event loop.
 	stagedOutboxes []*outbox
 }
@@ -91,15 +95,16 @@ type Service struct {
 // New opens the store if one exists and registers the peer methods. Run closes the store.
 func New(config Config) (*Service, error) {
 	s := &Service{
-		config:        config,
-		metrics:       newMetrics(config.Metrics),
-		events:        make(chan func(), eventQueueSize),
-		groupsChanged: notify.NewSignal(),
-		damageFound:   notify.NewSignal(),
-		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
-		placements:    map[GroupID]Placement{},
-		startedGroups: map[GroupID]*Group{},
-		peers:         map[model.NodeID]*peerState{},
+		config:         config,
+		metrics:        newMetrics(config.Metrics),
+		events:         make(chan func(), eventQueueSize),
+		groupsChanged:  notify.NewSignal(),
+		damageFound:    notify.NewSignal(),
+		snapshotSlots:  make(chan struct{}, maxConcurrentSnapshots),
+		quarantineLock: semaphore.NewWeighted(1),
+		placements:     map[GroupID]Placement{},
+		startedGroups:  map[GroupID]*Group{},
+		peers:          map[model.NodeID]*peerState{},
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.store = &store{
@@ -116,7 +121,8 @@ func New(config Config) (*Service, error) {
 	var err error
 	if s.storedRecords, err = s.store.openExisting(); err == nil && s.store.database != nil {
 		s.store.measureUsage()
-		if err = s.store.loadRowFiles(); err != nil {
+		s.storedQuarantines, err = readQuarantinedReplicas(s.store.database)
+		if err = errors.Join(err, s.store.loadRowFiles()); err != nil {
 			err = errors.Join(err, s.store.close())
 		}
 	}
@@ -130,6 +136,7 @@ func New(config Config) (*Service, error) {
 	forceMethod.Handle(config.Transport, s.handleForce)
 	readRowMethod.Handle(config.Transport, s.handleReadRow)
 	deleteRowsMethod.Handle(config.Transport, s.handleDeleteRows)
+	scanMethod.Handle(config.Transport, s.handleScan)
 	s.registerDamageMetrics()
 	return s, nil
 }
@@ -261,6 +268,9 @@ func (s *Service) refreshGroups() {
 	for _, group := range s.listGroups() {
 		if s.startedGroups[group.id] == nil {
 			s.startedGroups[group.id] = group
+			if group.quarantined = s.storedQuarantines[group.id]; group.quarantined != nil {
+				s.workers.Go(group.mergeQuarantines)
+			}
 			if record, isStored := s.storedRecords[group.id]; isStored {
 				delete(s.storedRecords, group.id)
 				group.mayHaveHistory = true

@@ -102,8 +102,13 @@ func (r *replica) tickIncomingSnapshot() {
 
 func (r *replica) discardIncomingSnapshot() {
 	r.incoming = incomingSnapshot{}
-	prefix := makeStatePrefix(r.group.id, r.group.record.Generation+1)
-	r.service.writes.pushItems(logWrite{write: func(batch *Batch) { batch.DeleteRange(prefix, GetPrefixEnd(prefix)) }})
+	r.group.clearNextGeneration()
+}
+
+func (g *Group) clearNextGeneration() {
+	g.isMerging = false
+	prefix := makeStatePrefix(g.id, g.record.Generation+1)
+	g.service.writes.pushItems(logWrite{write: func(batch *Batch) { batch.DeleteRange(prefix, GetPrefixEnd(prefix)) }})
 }
 
 // installSnapshot makes the received generation current in the record. It returns the state machine

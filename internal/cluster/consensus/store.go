@@ -89,7 +89,7 @@ func isCorruption(err error) bool {
 }
 
 func (s *store) getMarkerPath() string {
-	return s.disk.PathJoin(s.directory, databaseName, corruptionMarkerName)
+	return s.disk.PathJoin(s.getDatabasePath(), corruptionMarkerName)
 }
 
 func syncAndClose(file vfs.File, openError error) error {
@@ -110,10 +110,10 @@ func (s *store) recoverWriteFailure(err *error) {
 // recordFailure records cause unless it is nil, and returns the store's first failure.
 func (s *store) recordFailure(cause error) error {
 	if cause != nil && s.failure.CompareAndSwap(nil, new(fmt.Errorf("raft store in %s: %w", s.directory, cause))) {
-		if isCorruption(cause) {
+		if isCorruption(cause) && !s.isSalvageSource {
 			// Without the marker the next run detects the corruption again, so an error here is harmless.
 			_ = syncAndClose(s.disk.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified))
-			_ = host.SyncDirectory(s.disk, s.getPath(databaseName))
+			_ = host.SyncDirectory(s.disk, s.getDatabasePath())
 		}
 		s.failed.NotifyOne()
 	}

@@ -197,7 +197,7 @@ func (s *store) quarantineDatabase(name string, cause error) (map[GroupID]replic
 	if err := s.disk.RemoveAll(s.getPath(salvageName)); err != nil {
 		return nil, err
 	}
-	dropped, salvageError := s.salvageGroups()
+	dropped, salvageError := s.salvageGroups(name)
 	if salvageError == nil {
 		s.logger.Error("Raft store is corrupt; its intact replicas are kept, and the others will be copied from other nodes",
 			"moved_to", s.getPath(name), "damaged_groups", dropped, "error", cause)

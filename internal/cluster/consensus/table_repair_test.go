@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/consensus/consensustest"
 	"flowdedup/internal/platform/host"
 )
 
@@ -24,31 +25,42 @@ func (f *fixture) restartNodes() {
 	}
 }
 
-// readAfterDamage flips a bit in sectorCount sectors of a different value on each node, and returns the error of a read
-// after all have restarted.
-func (f *fixture) readAfterDamage(sectorCount int) error {
+// writeRandomValues stores makeRandomValue of each node's index in the blob files of all nodes, and returns the keys.
+func (f *fixture) writeRandomValues() (keys []string) {
 	for index := range f.Nodes {
 		key := fmt.Sprint("key", len(f.expected))
-		f.expected[key] = makeRandomValue(index)
+		keys, f.expected[key] = append(keys, key), makeRandomValue(index)
 		_, err := f.callLeader(f.client, key, f.expected[key], time.Minute)
 		require.NoError(f.t, err)
 	}
 	f.requireReplicatedState(0)
 	f.restartNodes() // This moves the values to blob files.
 	f.requireReplicatedState(0)
-	for index, node := range f.Nodes {
-		part, flipCount := []byte(makeRandomValue(index)[1000:1016]), 0
-		for _, file := range listFiles(node, ".blob") {
-			content, err := host.ReadFile(node.Machine.CloneSyncedFiles(), file.Path)
-			require.NoError(f.t, err)
-			for offset := range content {
-				for sector := 0; sector < sectorCount && bytes.HasPrefix(content[offset:], part); sector++ {
-					require.NoError(f.t, node.Machine.FlipBit(file.Path, int64(offset+sector*4096)))
-					flipCount++
-				}
+	return keys
+}
+
+// damageContent flips a bit in sectorCount sectors from each occurrence of part in node's files with extension.
+func (f *fixture) damageContent(node *consensustest.Node, extension, part string, sectorCount int) {
+	flipCount := 0
+	for _, file := range listFiles(node, extension) {
+		content, err := host.ReadFile(node.Machine.CloneSyncedFiles(), file.Path)
+		require.NoError(f.t, err)
+		for offset := range content {
+			for sector := 0; sector < sectorCount && bytes.HasPrefix(content[offset:], []byte(part)); sector++ {
+				require.NoError(f.t, node.Machine.FlipBit(file.Path, int64(offset+sector*4096)))
+				flipCount++
 			}
 		}
-		require.Positive(f.t, flipCount)
+	}
+	require.Positive(f.t, flipCount)
+}
+
+// readAfterDamage flips a bit in sectorCount sectors of a different value on each node, and returns the error of a read
+// after all have restarted.
+func (f *fixture) readAfterDamage(sectorCount int) error {
+	f.writeRandomValues()
+	for index, node := range f.Nodes {
+		f.damageContent(node, ".blob", makeRandomValue(index)[1000:1016], sectorCount)
 	}
 	for _, node := range f.Nodes {
 		require.ErrorContains(f.t, node.WaitForExit(), "checksum mismatch")

@@ -77,6 +77,12 @@ type StateMachine interface {
 	Flush(batch *Batch) error
 }
 
+// MachineFactory is a StateMachine whose quarantined replicas can be merged even at different applied indexes.
+type MachineFactory interface {
+	// NewMachine returns another machine of the same group, whose calls have no effect beyond their batch.
+	NewMachine() StateMachine
+}
+
 // GroupStatus is one node's view of a group.
 type GroupStatus struct {
 	Group GroupID

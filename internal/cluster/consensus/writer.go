@@ -75,9 +75,16 @@ func (s *store) syncRowFiles(batch *Batch) error {
 func (g *Group) writeRecord(write func(*Batch), onDurable func()) {
 	record := g.record
 	record.FormatVersion = formatVersion
+	endsQuarantine := g.quarantined != nil && (record.Truncated.Index > 0 || record.IsRemoved)
+	if endsQuarantine {
+		g.quarantined = nil
+	}
 	g.service.writes.pushItems(logWrite{onDurable: onDurable, write: func(batch *Batch) {
 		if write != nil {
 			write(batch)
+		}
+		if endsQuarantine {
+			batch.Delete(makeGroupKey(quarantinedKeyTag, g.id))
 		}
 		batch.Set(makeGroupKey(recordKeyTag, g.id), codec.Encode(record))
 	}})

@@ -54,6 +54,9 @@ func newMachine() *machine {
 	return &machine{state: &State{}, counters: counterTable{}, streamEnds: streamEnds{}}
 }
 
+// NewMachine implements consensus.MachineFactory.
+func (*machine) NewMachine() consensus.StateMachine { return newMachine() }
+
 // Load implements consensus.StateMachine.
 func (m *machine) Load(reader *consensus.Reader) error {
 	m.mutex.Lock()

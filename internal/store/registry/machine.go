@@ -50,6 +50,9 @@ func newMachine(shard model.Shard, settings model.Settings) *machine {
 	}
 }
 
+// NewMachine implements consensus.MachineFactory.
+func (m *machine) NewMachine() consensus.StateMachine { return newMachine(m.shard, m.settings) }
+
 // Load implements consensus.StateMachine.
 func (m *machine) Load(reader *consensus.Reader) error {
 	m.Snapshot = Snapshot{machine: m, reader: reader}

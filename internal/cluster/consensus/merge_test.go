@@ -1,0 +1,136 @@
+package consensus_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/host"
+)
+
+// startWithDamage stops all nodes, damages each at its element of parts without leaving any parity, and starts them.
+func (f *fixture) startWithDamage(extension string, parts ...string) {
+	for _, node := range f.Nodes {
+		node.Crash()
+	}
+	for index, part := range parts {
+		node := f.Nodes[index]
+		disk := node.Machine.Start().Disk
+		for _, file := range listFiles(node, ".parity") {
+			require.NoError(f.t, disk.Remove(file.Path))
+		}
+		require.NoError(f.t, host.WriteFile(disk, "/raft/pebble/CORRUPT", nil))
+		node.Machine.Crash()
+		f.damageContent(node, extension, part, 1)
+		node.Start()
+		require.True(f.t, node.GetInstance().Service.HasQuarantine())
+	}
+}
+
+// startWithDamagedValues is startWithDamage for the values of writeRandomValues at indexes.
+func (f *fixture) startWithDamagedValues(indexes ...int) {
+	var parts []string
+	for _, index := range indexes {
+		parts = append(parts, makeRandomValue(index)[1000:1016])
+	}
+	f.startWithDamage(".blob", parts...)
+}
+
+func TestGroupSurvivesDifferentDamageBeyondTheParityOfEachReplica(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.readAfterDamage(20))
+		f.requireReplicatedState(0)
+	})
+}
+
+func TestMergeAdvancesTheOnlyReplicaThatHasAKey(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.writeRandomValues()
+		f.Nodes[2].Crash()
+		f.attachRows(0, 6)
+		f.writeKeys(5, 10)
+		f.Nodes[1].Crash()
+		// Only node 0 has this entry, which commits after the merge.
+		f.expected["key-last"] = "value"
+		_, err := f.callLeader(f.client, "key-last", "value", time.Second)
+		require.Error(t, err)
+		f.startWithDamagedValues(0, 0, 2)
+		f.requireReplicatedState(0)
+	})
+}
+
+func TestMergeWaitsForEveryMember(t *testing.T) {
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+		f.writeRandomValues()
+		f.startWithDamagedValues(0, 1)
+		f.requireUnavailable()
+		f.Nodes[2].WipeDisk()
+		f.Nodes[2].Start()
+		f.requireReplicatedState(0)
+	})
+}
+
+func TestMergeOmitsNoKeyThatIsDamagedEverywhere(t *testing.T) {
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+		f.writeRandomValues()
+		f.startWithDamagedValues(1, 1, 1)
+		f.requireUnavailable()
+	})
+}
+
+func TestMergeUsesNoReplicaWhoseMissingEntriesReadADamagedKey(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		keys := f.writeRandomValues()
+		f.Nodes[2].Crash()
+		_, err := f.callLeader(f.client, keys[2], "second", time.Minute)
+		require.NoError(t, err)
+		f.writeKeys(2, 10)
+		f.startWithDamagedValues(0, 0, 2)
+		f.requireUnavailable()
+	})
+}
+
+func TestMergeUsesNoQuarantineFromBeforeAReplicaWasRestored(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.writeRandomValues()
+		f.startWithDamagedValues(0, 1, 2)
+		f.requireReplicatedState(0)
+		// The end of every log becomes unreadable, so the second quarantines cannot be merged.
+		value := makeRandomValue(3)[:8<<10]
+		_, err := f.callLeader(f.client, "key-last", value, time.Minute)
+		require.NoError(t, err)
+		f.waitUntilSettled()
+		for _, node := range f.Nodes {
+			node.Crash()
+		}
+		for _, node := range f.Nodes {
+			node.Start()
+			node.Crash()
+		}
+		f.startWithDamagedValues(3, 3, 3)
+		f.requireUnavailable()
+	})
+}
+
+func TestMergeRestoresAttachedRowsWhoseLocationsAreDamaged(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		var rows consensus.AttachedRows
+		suffixes := makeRandomValue(0) + makeRandomValue(1)
+		for index := range 500 {
+			key := fmt.Sprintf("%s%03d%s", rowPrefix, index, suffixes[500*index:][:500])
+			f.attachedRows[key] = fmt.Sprint("value", index)
+			rows.AddRow([]byte(key), []byte(f.attachedRows[key]))
+		}
+		_, err := f.getGroup(f.Nodes[0]).ProposeWithRows(t.Context(), rows, nil)
+		require.NoError(t, err)
+		f.writeRandomValues()
+		f.startWithDamage(".sst", suffixes[50_100:][:16], suffixes[125_100:][:16], suffixes[200_100:][:16])
+		f.requireReplicatedState(0)
+		f.WaitUntil("the rows are restored", func() bool {
+			return f.Nodes[0].GetInstance().Service.GetDamage() == consensus.Damage{}
+		})
+	})
+}

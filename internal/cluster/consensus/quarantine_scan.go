@@ -1,0 +1,148 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/cluster/transport"
+)
+
+// maxScanSize is the size of the rows after which a scanResponse ends.
+const maxScanSize = 4 << 20
+
+var scanMethod = transport.Method[scanRequest, scanResponse]{
+	Name: "consensus.v1.ScanQuarantine", Lane: transport.BulkLane,
+}
+
+// scanRequest asks for the keys with Tag in [Lower, Upper) of the receiver's quarantinedReplica.
+type scanRequest struct {
+	Group GroupID
+	// Last identifies the quarantinedReplica.
+	Last         logPosition
+	Tag          byte
+	Lower, Upper []byte
+	// Replay, if set, is applied to the state first, in memory.
+	Replay *stateReplay `cbor:",omitempty"`
+}
+
+// stateReplay holds the committed entries that follow quarantinedReplica.Applied.
+type stateReplay struct {
+	// Entries has log keys and their values, and RowLocations a rowLocation for their attached rows, of which only the
+	// size and the checksum apply to the receiver. Both are in the format of AttachedRows.
+	Entries, RowLocations []byte
+	// RowSources are the nodes to ask for an attached row.
+	RowSources []ReplicaStatus
+}
+
+type scanResponse struct {
+	// Rows has every key from Lower through its last one, in the format of AttachedRows.
+	Rows []byte
+	// IsComplete is true if the range has no further key. Failure is the error that ended the scan, if any.
+	IsComplete bool
+	Failure    string `cbor:",omitempty"`
+}
+
+func (s *Service) handleScan(ctx context.Context, request *scanRequest) (*scanResponse, error) {
+	var replica *quarantinedReplica
+	group, err := callEventLoop(ctx, s, func(reply func(*Group, error)) {
+		group := s.startedGroups[request.Group]
+		if group == nil || group.quarantined == nil || group.quarantined.Last != request.Last {
+			reply(nil, fmt.Errorf("group %d has no quarantined log that ends at %v", request.Group, request.Last))
+			return
+		}
+		replica = group.quarantined
+		reply(group, nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.quarantineLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.quarantineLock.Release(1)
+	response := &scanResponse{}
+	if err := group.scanQuarantine(ctx, replica, request, response); err != nil {
+		response.IsComplete, response.Failure = false, err.Error()
+	}
+	return response, nil
+}
+
+func (g *Group) scanQuarantine(
+	ctx context.Context, replica *quarantinedReplica, request *scanRequest, response *scanResponse,
+) (err error) {
+	source := g.service.store.newSibling(replica.Directory)
+	source.isSalvageSource = true
+	defer source.recoverWriteFailure(&err)
+	if err := source.openInMode(true); err != nil {
+		return err
+	}
+	defer func() { _ = source.close() }() // It is read-only.
+	// Further damage since the quarantine could have removed batches.
+	current := describeReplica(source.database, g.id, replica.Record, replica.Directory)
+	if current == nil || current.Applied != replica.Applied || current.Last != replica.Last {
+		return fmt.Errorf("the replica in %s has changed since its quarantine", replica.Directory)
+	}
+	if err := errors.Join(source.checkVisibility(), source.checkContinuity()); err != nil {
+		return err
+	}
+	overlay := source.database.NewIndexedBatch()
+	defer func() { _ = overlay.Close() }() // It is never committed.
+	if request.Replay != nil {
+		if err := g.replayEntries(ctx, overlay, replica, request.Replay); err != nil {
+			return err
+		}
+	}
+	reader := Reader{source: overlay, prefix: makeGroupKey(request.Tag, g.id), gate: g.getGate(), ctx: ctx}
+	if request.Tag == stateKeyTag {
+		reader.prefix = makeStatePrefix(g.id, replica.Record.Generation)
+	}
+	response.IsComplete = true
+	addRow := func(key, value []byte) (bool, error) {
+		if request.Upper != nil && bytes.Compare(key, request.Upper) >= 0 {
+			return false, nil
+		}
+		response.Rows = protowire.AppendBytes(protowire.AppendBytes(response.Rows, key), value)
+		response.IsComplete = len(response.Rows) < maxScanSize
+		return response.IsComplete, nil
+	}
+	if request.Tag == logKeyTag && len(request.Lower) == 8 {
+		return visitLogValues(overlay, g.id, binary.BigEndian.Uint64(request.Lower), addRow)
+	}
+	return reader.Scan(request.Lower, request.Upper, addRow)
+}
+
+// replayEntries applies replay to overlay with a new state machine. It fails if that reads anything unreadable.
+func (g *Group) replayEntries(
+	ctx context.Context, overlay *pebble.Batch, replica *quarantinedReplica, replay *stateReplay,
+) error {
+	factory, isFactory := g.machine.(MachineFactory)
+	if !isFactory {
+		return errors.New("the state machine is no MachineFactory")
+	}
+	entries, err := decodeEntries(replay.Entries, replica.Applied.Index+1)
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	machine, generation := factory.NewMachine(), replica.Record.Generation
+	batch := &Batch{Reader: *g.newReader(overlay, generation), writes: overlay}
+	locations := &Batch{writes: overlay}
+	locations.setRows(makeGroupKey(rowKeyTag, g.id), replay.RowLocations)
+	batch.recoverRow = func(_ context.Context, key, location []byte, _ error) ([]byte, error) {
+		digest, err := newRowDigest(key, location)
+		if err != nil {
+			return nil, err
+		}
+		return g.fetchRow(ctx, digest, replay.RowSources)
+	}
+	if err := machine.Load(&batch.Reader); err != nil {
+		return fmt.Errorf("load state: %w", err)
+	}
+	_, err = executeEntries(machine, batch, g.id, generation, entries)
+	return errors.Join(err, batch.err, locations.err)
+}
