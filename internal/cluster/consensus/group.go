@@ -54,6 +54,8 @@ type Group struct {
 	mayHaveHistory bool
 	// quarantined is nil unless this node's last log is in a quarantined database.
 	quarantined *quarantinedReplica
+	// hasSkippedMerge is true once a merge has failed or has proved impossible.
+	hasSkippedMerge bool
 	// isMerging is true while the next state generation belongs to a replicaMerge.
 	isMerging bool
 }

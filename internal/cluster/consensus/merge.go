@@ -19,6 +19,7 @@ const scanTimeout = 10 * time.Minute
 
 var (
 	errMergeSuperseded = errors.New("the replica has changed during the merge")
+	errScanFailed      = errors.New("a node has not served a scan")
 	errNoIntactCopy    = errors.New("no quarantined replica has an intact copy")
 )
 
@@ -108,7 +109,12 @@ func (m *replicaMerge) scanSource(
 	if request.Group, request.Last = m.group.id, source.Last; request.Tag == stateKeyTag {
 		request.Replay = m.replays[source.Node]
 	}
-	return scanMethod.CallWithTimeout(ctx, scanTimeout, m.group.service.config.Transport, source.getPeer(), &request)
+	config := &m.group.service.config
+	response, err := scanMethod.CallWithTimeout(ctx, scanTimeout, config.Transport, source.getPeer(), &request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errScanFailed, err)
+	}
+	return response, nil
 }
 
 // readEntries returns the keys and values of the local log's entries first to last, from any source.

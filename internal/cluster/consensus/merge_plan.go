@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,14 +11,15 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// If no node has a log of a group, the quarantined voter with the most advanced log rebuilds its replica from the
-// readable parts of all quarantined voters. They must be a quorum, so that this log has every committed entry. The
+// If a quorum of a group's voters have quarantined logs that are ahead of every intact one, the most advanced of them
+// has every committed entry. That voter rebuilds its replica from the readable parts of all quarantined voters. The
 // result is validated like any restarted replica. See journal/merged-quarantines.md.
 
 const (
 	minMergeDelay = time.Second
-	maxMergeDelay = 15 * time.Second
-	// After a failed merge, the next waits mergePauseFactor times as long as that took, and at least maxMergeDelay.
+	maxMergeDelay = 5 * time.Second
+	// After a failed merge, the next waits mergePauseFactor times as long as that took, and at least minMergePause.
+	minMergePause    = time.Minute
 	mergePauseFactor = 10
 )
 
@@ -34,18 +36,34 @@ func (g *Group) mergeQuarantines() {
 		if err != nil || addresses == nil {
 			return
 		}
-		// Without row files, a state also has the attached rows of entries that are not applied.
-		if g.id != MetadataGroup && !s.usesRowFiles.Load() {
+		if !g.isMergeSupported() {
 			continue
 		}
 		results := s.probeGroup(s.lifetime, s.newProbeRequest(g.id), addresses, func(model.NodeID) bool { return false })
-		if merge, startTime := g.planMerge(results, desired), time.Now(); merge != nil {
+		merge, shouldWait := g.planMerge(results, desired)
+		if startTime := time.Now(); merge != nil {
 			if err := merge.rebuildReplica(s.lifetime); err != nil && s.lifetime.Err() == nil {
 				s.config.Logger.Error("cannot merge the quarantined replicas of a Raft group", "group", g.id, "error", err)
-				delay = max(mergePauseFactor*time.Since(startTime), maxMergeDelay)
+				delay, shouldWait = max(mergePauseFactor*time.Since(startTime), minMergePause), errors.Is(err, errScanFailed)
 			}
 		}
+		if shouldWait {
+			delay = min(delay, maxMergeDelay)
+		} else {
+			s.postEvent(func() { g.hasSkippedMerge = true })
+		}
 	}
+}
+
+// isMergeSupported is false while a state also has the attached rows of entries that are not applied.
+func (g *Group) isMergeSupported() bool {
+	return g.id == MetadataGroup || g.service.usesRowFiles.Load()
+}
+
+// awaitsMerge reports whether the replica refuses to be restored from a log that is behind its quarantined one.
+func (g *Group) awaitsMerge() bool {
+	return g.quarantined != nil && !g.hasSkippedMerge && g.isMergeSupported() &&
+		g.record.ID <= g.quarantined.Record.ID && (g.replica == nil || g.replica.node == nil)
 }
 
 // listMergeAddresses returns the nodes that may have a replica, or nil if this node has no quarantined one.
@@ -65,17 +83,14 @@ func (g *Group) listMergeAddresses() []string {
 	return slices.Sorted(maps.Values(addresses))
 }
 
-// planMerge returns nil unless results show that this node must merge.
-func (g *Group) planMerge(results probeResults, desired []Peer) *replicaMerge {
-	term := results.getHighestTerm()
+// planMerge returns the merge that this node must run, if any. shouldWait is true if one may follow on any node.
+func (g *Group) planMerge(results probeResults, desired []Peer) (merge *replicaMerge, shouldWait bool) {
+	term, intactLast := results.getHighestTerm(), results.findMostAdvanced().Last
 	for _, response := range results {
-		if response.Last.Index > 0 {
-			return nil
-		}
 		if replica := response.Quarantined; replica != nil {
 			response.Record, response.Last = replica.Record, replica.Last
 		}
-		response.IsCurrent = response.Quarantined != nil
+		response.IsCurrent = response.Last.compare(intactLast) > 0 && (response.AwaitsMerge || intactLast.Index == 0)
 	}
 	// A removed replica may have another history, so only voters are sources.
 	voters := results.listVoters()
@@ -84,12 +99,15 @@ func (g *Group) planMerge(results probeResults, desired []Peer) *replicaMerge {
 	})
 	slices.SortFunc(sources, func(a, b *probeResponse) int { return cmp.Compare(a.Node, b.Node) })
 	local := sources.findMostAdvanced()
-	if local.Node != g.service.config.Process.Node || len(results.listMissingNodes(desired)) > 0 ||
-		!results.hasCurrentQuorum() {
-		return nil
+	node := g.service.config.Process.Node
+	if results.getResponse(node) == nil || len(results.listMissingNodes(desired)) > 0 {
+		return nil, true
+	}
+	if hasQuorum := results.hasCurrentQuorum(); !hasQuorum || local.Node != node {
+		return nil, hasQuorum
 	}
 	record := local.Record
-	record.Term, record.Vote, record.Membership = max(term, results.getHighestTerm()), unknownVote, results.getMembership()
+	record.Term, record.Vote, record.Membership = term, unknownVote, results.getMembership()
 	for _, source := range sources {
 		if source.Quarantined.Applied.Index > record.Truncated.Index {
 			record.Truncated = source.Quarantined.Applied
@@ -99,5 +117,5 @@ func (g *Group) planMerge(results probeResults, desired []Peer) *replicaMerge {
 	if record.ProposedIndex <= record.Truncated.Index && record.Proposed.Version > record.Membership.Version {
 		record.Membership = record.Proposed
 	}
-	return &replicaMerge{group: g, local: local, sources: sources, record: record}
+	return &replicaMerge{group: g, local: local, sources: sources, record: record}, false
 }

@@ -11,6 +11,9 @@ import (
 // mergeAttachedRows gives the store a location for every attached row of the result, whose log is tail, and adds the
 // locations to m.replays. A missing row gets a placeholder, which repairRows replaces.
 func (m *replicaMerge) mergeAttachedRows(ctx context.Context, sources probeResults, tail []byte) error {
+	if m.group.id == MetadataGroup {
+		return nil
+	}
 	addRows := func(locations []byte) error { return m.addPlaceholders(ctx, locations) }
 	err := m.mergeRange(ctx, probeResults{m.local}, rowKeyTag, addRows)
 	isLocalDamaged := errors.Is(err, errNoIntactCopy)

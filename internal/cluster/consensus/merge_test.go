@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -133,4 +134,23 @@ func TestMergeRestoresAttachedRowsWhoseLocationsAreDamaged(t *testing.T) {
 			return f.Nodes[0].GetInstance().Service.GetDamage() == consensus.Damage{}
 		})
 	})
+}
+
+func TestMergePrecedesARestorationFromAReplicaThatIsBehind(t *testing.T) {
+	for _, isMergeable := range []bool{true, false} {
+		runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+			f.writeRandomValues()
+			f.Nodes[2].Crash()
+			older := maps.Clone(f.expected)
+			f.writeKeys(5, 10)
+			if isMergeable {
+				f.startWithDamagedValues(0, 1)
+			} else {
+				f.startWithDamagedValues(0, 0)
+				f.expected = older // As after the loss of two disks.
+			}
+			f.Nodes[2].Start()
+			f.requireReplicatedState(0)
+		})
+	}
 }

@@ -45,6 +45,8 @@ type probeResponse struct {
 	// IsProberLearner is set by a leader, confirmed by a quorum, if the prober has never been a voter.
 	IsProberLearner bool
 	Quarantined     *quarantinedReplica `cbor:",omitempty"`
+	// AwaitsMerge is Group.awaitsMerge.
+	AwaitsMerge bool `cbor:",omitempty"`
 }
 
 func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
@@ -60,7 +62,7 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 		}
 		group.mayHaveHistory = group.mayHaveHistory || request.IsForcing
 		response := &probeResponse{Node: s.config.Process.Node, Address: s.config.Address, Record: group.record}
-		response.Quarantined = group.quarantined
+		response.Quarantined, response.AwaitsMerge = group.quarantined, group.awaitsMerge()
 		if r := group.replica; r != nil {
 			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()
 			response.AppliedIndex = r.appliedIndex
@@ -234,7 +236,9 @@ func (p probeResults) listMissingNodes(extraPeers []Peer) (nodes []model.NodeID)
 
 func (p probeResults) getHighestTerm() (term uint64) {
 	for _, response := range p {
-		term = max(term, response.Record.Term)
+		if term = max(term, response.Record.Term); response.Quarantined != nil {
+			term = max(term, response.Quarantined.Record.Term)
+		}
 	}
 	return term
 }

@@ -49,7 +49,7 @@ func (s *store) salvageGroups(quarantine string) (dropped []GroupID, err error) 
 	for _, group := range slices.Sorted(maps.Keys(records)) {
 		record := records[group]
 		recordValue := codec.Encode(record)
-		hasRows := target.copyGroupKeys(source, group, rowFileKeyTag, rowKeyTag)
+		hasRows := target.copyGroupKeys(source, group, rowFileKeyTag, rowKeyTag) || group == MetadataGroup
 		if !hasRows || !source.hasWholeLog(group, record) || !target.copyGroupKeys(source, group, logKeyTag, stateKeyTag) {
 			if replica := describeReplica(source.database, group, record, quarantine); replica != nil {
 				quarantined[group] = replica

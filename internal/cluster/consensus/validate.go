@@ -106,6 +106,7 @@ func (r *replica) finishProbes(remote probeResults) {
 	record, state := &r.group.record, &r.validation
 	state.isProbing = false
 	local := &probeResponse{Node: r.service.config.Process.Node, Record: *record, Last: r.log.getLastPosition()}
+	local.Quarantined = r.group.quarantined
 	results := append(probeResults{local}, remote...)
 	// Only a node that holds a log proves that this replica is not the last copy.
 	if slices.ContainsFunc(remote, func(response *probeResponse) bool {
@@ -167,6 +168,9 @@ func (r *replica) findObstacle(results probeResults) string {
 	// Every known member may have an old disk, and the group may have moved to the desired nodes since.
 	if missing := results.listMissingNodes(r.group.placement.Desired); len(missing) > 0 {
 		return fmt.Sprintf(" by nodes %v", missing)
+	}
+	if g := r.group; g.awaitsMerge() && results.findMostAdvanced().Last.compare(g.quarantined.Last) < 0 {
+		return ", whose quarantined log is ahead of all others and may be restored"
 	}
 	// A change of the membership needs a majority, so one of a current majority would know of it.
 	if listWitnesses := r.group.placement.ListPendingWitnesses; listWitnesses != nil && !results.hasCurrentQuorum() {
