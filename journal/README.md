@@ -193,6 +193,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [leads-of-the-last-tests.md](leads-of-the-last-tests.md) | Six small bugs from the leads of independent tests, and three leads without a fix |
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 | [retained-logs-take-needed-space.md](retained-logs-take-needed-space.md) | Retained logs caused refusals and an alert |
+| [merged-quarantines.md](merged-quarantines.md) | Different damage beyond the parity of each replica lost a group (partly open) |
+| [leads-on-damaged-and-full-disks.md](leads-on-damaged-and-full-disks.md) | Five small bugs with damaged and full disks |
 | [stale-mirrors-block-start.md](stale-mirrors-block-start.md) | Obsolete mirrors blocked a start after a rollback |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

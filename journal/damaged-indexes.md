@@ -50,6 +50,4 @@ version of the repair did not read.
 **Cost.** The log's bytes are written twice, with one more `write` in each commit. The mirrors count against the disk budget, and are at
 most as large as the logs: about 128 MiB, or 1/16 of a small budget. The effect on throughput was not measured.
 
-**Still open.** A group is lost if all three replicas have damage that neither covers: over 8 sectors of a stripe, a missing table, or
-a chunk that is intact in neither copy of the log. Only a merge of the replicas' states could recover those, and the obstacles in the
-first table remain. `TestGroupSurvivesDifferentDamageBeyondTheParityOfEachReplica` shows it.
+[merged-quarantines.md](merged-quarantines.md) covers damage beyond the parity.

@@ -76,4 +76,4 @@ quarter of its free space.
 The founders cannot know that another history exists, so a full fix would keep every request for ever after each power loss.
 
 An independent attempt to break the accounting of retained logs found that files which an operator deletes count as free space twice, until a restart
-(`deleted_retained_logs_inflate_free_space`). The node subtracts nothing for a missing file. No fix has been attempted.
+(`deleted_retained_logs_inflate_free_space`). [leads-on-damaged-and-full-disks.md](leads-on-damaged-and-full-disks.md) has the fix.

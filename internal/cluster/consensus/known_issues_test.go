@@ -1,11 +1,13 @@
 package consensus_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/test/knownissues"
 )
 
@@ -34,6 +36,25 @@ func TestGroupServesReadsWhenAFollowerFillsJustAfterTheLeader(t *testing.T) {
 		_, err = f.callLeader(f.client, "key0", "", 10*time.Second)
 		f.setDiskCapacities(0)
 		f.requireReplicatedState(0)
+		knownissues.ExpectFailure(t, err)
+	})
+}
+
+func TestGroupSurvivesADifferentMissingTableOnEachReplica(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		for range f.Nodes {
+			f.restartNodes() // Each start writes a table.
+			f.requireReplicatedState(0)
+		}
+		for index, node := range f.Nodes {
+			node.Crash()
+			disk := node.Machine.Start().Disk
+			require.NoError(t, disk.Remove(strings.TrimSuffix(listFiles(node, ".sst.parity")[index].Path, ".parity")))
+			require.NoError(t, host.SyncDirectory(disk, "/raft/pebble"))
+			node.Machine.Crash()
+		}
+		f.restartNodes()
+		_, err := f.callLeader(f.client, "key0", "", time.Minute)
 		knownissues.ExpectFailure(t, err)
 	})
 }
