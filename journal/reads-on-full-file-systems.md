@@ -20,4 +20,4 @@ for as long as it leads. Leases still end, because only commits renew them.
 **Still open.** An election and an expiry must write. A vote that is not durable could elect two leaders in one term, and a deletion that
 is not durable would return as a record without its traces. Reads therefore fail if a group then loses its leader, or if its other
 disks fill within seconds after the leader's, during the election. The first version of the cluster test did that, with disks 0.5 s apart.
-`TestGroupWithoutALeaderServesReadsOnFullFileSystems` shows it. Space that is allocated in advance for votes was not tried.
+`TestGroupWithoutALeaderServesReadsOnFullFileSystems` shows it. [A reserve for elections](disks-that-fill-together.md) did not help.
