@@ -3,7 +3,7 @@
 **Found by** the developer of [damaged-indexes.md](damaged-indexes.md), which left it open.
 
 **Symptom.** All three replicas were quarantined, and the group never had a leader again, although every key had an intact copy.
-A developer found a second case on real nodes: if the third replica was intact but behind, the group was restored from it and silently
+A developer found a second case on real nodes: if the third replica was intact but behind, the group was restored from it and
 lost the entries that the two damaged replicas had committed.
 
 **Cause.** Nothing read the state or the log of a quarantined replica.
@@ -30,7 +30,8 @@ those keys up one by one.
 **Tests.** `merge_test.go`. `TestGroupSurvivesDifferentDamageBeyondTheParityOfEachReplica` and
 `TestMergePrecedesARestorationFromAReplicaThatIsBehind` failed before the fix. Three tests require that an unsafe merge is refused.
 On three real nodes that were killed up to 6.5 s apart under load, with three damaged blocks of a blob file each and no parity, the shard
-returned with identical records and `gen --verify` found no violation. Without the fix it stayed down.
+returned with identical records and `gen --verify` found no violation. Without the fix it stayed down. A shard also returned after one damaged
+block of a table on each node, and the metadata in two runs. With three of a table's seven blocks damaged on each node, every run stayed down.
 
 **Cost.** None without a quarantine. A damaged replica that is ahead of all others rejoins a second later, or after the merge.
 A merge reads the group from every source, which reopens its quarantine for each 4 MiB. The entries to replay are held in memory outside

@@ -39,6 +39,16 @@ func describeReplica(source pebble.Reader, group GroupID, record replicaRecord, 
 	return replica
 }
 
+// lookUpKey is Reader.Get, which ignores the Bloom filters of the last level. After an error, it uses those to prove
+// that key is absent.
+func lookUpKey(reader *Reader, key []byte) ([]byte, error) {
+	value, err := reader.Get(key)
+	if err != nil {
+		err = reader.VisitValues([][]byte{key}, func(_ int, found []byte) { value = append([]byte{}, found...) })
+	}
+	return value, err
+}
+
 // visitLogValues is Reader.Scan for the consecutive entries from firstIndex on. Its lookups avoid the blocks of older
 // tables, which may be damaged.
 func visitLogValues(
@@ -47,7 +57,7 @@ func visitLogValues(
 	reader := Reader{source: source, prefix: makeGroupKey(logKeyTag, group)}
 	for index := firstIndex; ; index++ {
 		key := binary.BigEndian.AppendUint64(nil, index)
-		value, err := reader.Get(key)
+		value, err := lookUpKey(&reader, key)
 		if value == nil || err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/host"
@@ -168,4 +169,36 @@ func TestScrubFindsATableThatIsDeletedWhileItIsOpen(t *testing.T) {
 		require.True(t, isCorruption(s.getFailure()))
 		require.NoError(t, s.close())
 	}
+}
+
+func TestSalvageDescribesAReplicaWhoseOutdatedKeysAreDamaged(t *testing.T) {
+	machine := simhost.NewWorld(1).GetMachine("node")
+	s, group := restartStore(machine), &Group{id: 1}
+	require.NoError(t, s.openDatabase())
+	record := replicaRecord{FormatVersion: formatVersion, ID: 7, Term: 1, Truncated: getFoundingPosition()}
+	for record.Commit = 2; ; record.Commit++ {
+		batch := &Batch{writes: s.database.NewBatch()}
+		batch.Set(makeGroupKey(recordKeyTag, group.id), codec.Encode(record))
+		group.writeEntry(batch, 0, &raftpb.Entry{Term: &record.Term, Index: &record.Commit})
+		for index := range 20 { // These separate the batch counters from the damaged block.
+			batch.Set([]byte{'e', byte(index)}, make([]byte, 1000))
+		}
+		if require.NoError(t, s.commitBatch(batch, pebble.Sync)); record.Commit == 3 {
+			break
+		}
+		require.NoError(t, s.compactAll(t.Context()))
+	}
+	table := s.listLiveTables()[0]
+	require.NoError(t, s.close())
+	require.NoError(t, s.disk.Remove(table+parityExtension))
+	require.NoError(t, host.SyncDirectory(s.disk, s.getDatabasePath()))
+	require.NoError(t, machine.FlipBit(table, 18_000))
+	s, _ = openStore(t, machine)
+	require.NotNil(t, s.database)
+	replicas, err := readQuarantinedReplicas(s.database)
+	require.NoError(t, err)
+	require.Equal(t, map[GroupID]*quarantinedReplica{
+		1: {Directory: "quarantine-1", Record: record, Applied: record.Truncated, Last: logPosition{Term: 1, Index: 3}},
+	}, replicas)
+	require.NoError(t, s.close())
 }
