@@ -27,7 +27,9 @@ after it, or guessed the wrong queue.
 
 Treating every blocked client as a Collector was rejected. Most are the limited service's own exporters, so a limit would again hide flows of
 other services for as long as it lasts. A shared queue with another user agent therefore keeps two of the gaps.
-`TestServiceThatFirstSendsToABlockedQueueHasItsCallersMarked` has such a client, and is still expected to fail.
+`TestServiceThatFirstSendsToABlockedQueueHasItsCallersMarked` has such a client, and is still expected to fail, as is
+`TestFirstBackoffOfAnUnknownClientIsMarkedAfterTheLimitHasEnded`. No request shows a configured backoff of over 45 s
+(`TestMarksOfABlockedQueueLastForABackoffOfAMinute`).
 
 A gateway that is idle while another Collector is blocked looks like that Collector before a reconnection
 (`TestIdleGatewayOfManyServicesHidesNoFlow`). Their addresses do not distinguish them behind a balancer.

@@ -21,4 +21,4 @@ like a proxy that keeps delivering, which must cause no marks. Holding the front
 (`TestMarksEndWhenABlockedQueueResumes` failed without that). That was not enough for a client that closes its connection, so before a retry the marks end with
 the limit. They also end if that node stops. A queue that is in its first backoff then stays unmarked.
 
-[A later fix](backoff-marks.md) closed these gaps.
+[A later fix](backoff-marks.md) closed these gaps for Collectors.

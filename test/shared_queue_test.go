@@ -300,3 +300,32 @@ func TestIdleGatewayOfManyServicesHidesNoFlow(t *testing.T) {
 		knownissues.ExpectFailure(t, failure)
 	})
 }
+
+// checkCallerIsNotNew returns an error if the caller of payment is announced when it arrives alone.
+func checkCallerIsNotNew(c *simcluster.Cluster) error {
+	if readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"}))["checkout"].IsNew {
+		return errors.New("the trace without the span of payment is announced as a new flow")
+	}
+	return nil
+}
+
+func TestMarksOfABlockedQueueLastForABackoffOfAMinute(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer enableKeepAlives(c)()
+		limitServiceOfSharedQueue(t, c)
+		retryLimitedRequest(t, c, 1)
+		time.Sleep(time.Minute)
+		knownissues.ExpectFailure(t, checkCallerIsNotNew(c))
+	})
+}
+
+func TestFirstBackoffOfAnUnknownClientIsMarkedAfterTheLimitHasEnded(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		defer enableKeepAlives(c)()
+		limitServiceOfSharedQueue(t, c)
+		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), Service: "batch"}))
+		require.NoError(t, c.Client.SetServiceLimit(t.Context(), api.ServiceLimit{Service: "batch", Mode: "automatic"}))
+		time.Sleep(7 * time.Second)
+		knownissues.ExpectFailure(t, checkCallerIsNotNew(c))
+	})
+}
