@@ -15,7 +15,23 @@ its record. It now checks each bucket. `TestLargeTraceAddsNoStateAtFormatVersion
 
 **Cost.** It needs format version 5. Buckets can be sealed out of order, so a client must check each one that it reads.
 
-**Still open.** The link worker stores a large linked trace itself, so its shard's link cursor stops (`TestLargeLinkedTraceDelaysNoLaterBucket`).
-Removing the trace from the plan and storing it apart was considered, but not built. A trace's bytes are known only at the fetch, when the plan
-already has the members behind it and has charged them to the limits, and a provisional group's edges need stored traces.
-A shard also stores its large representatives one at a time, so a bucket with one waits for the earlier ones.
+## A large linked trace
+
+**Symptom.** The link worker stored a large linked trace itself, so its shard's link cursor stopped, and no later bucket was sealed.
+
+**Fix.** A job stores such traces, and the plan waits 10 s for it. After that the plan commits with a task in place of the member, and
+the buckets of its groups are listed as above. A trace's bytes are known only at the fetch, when the plan already has the members
+behind it. So those are committed, and the group keeps counting the trace against its limits. When the trace joins, its links are
+followed again with the task's anchor, which finds the traces that linked to it meanwhile.
+
+**Tests.** `TestLargeLinkedTraceDelaysNoLaterBucket` failed without the fix. `TestGroupsWithPostponedMembersCoverGuaranteedReach` checks random
+link graphs with slow traces and node faults. Four more tests in its file cover restarts, the group limit, lost spans and format version 4.
+
+**Cost.** It needs format version 5. Until the trace joins, a group can have members that only it connects. If the leader changes between the job's end
+and the commit of the members, the stored copy stays unused on disk until retention removes it.
+
+## Still open
+
+A shard stores its large representatives one at a time, and likewise its large linked traces. So a bucket with one waits for the earlier
+ones (`TestLargeTraceDelaysNoLaterLargeTraceOfItsShard`). The link worker still stores a large member of a provisional group itself, because
+that group's edges need stored traces.

@@ -2,6 +2,7 @@ package materialize
 
 import (
 	"context"
+	"slices"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -14,6 +15,8 @@ const guaranteedGroupSize = 1000
 type group struct {
 	// header is nil if the record has expired.
 	header *registry.Header
+	// postponed is the group's part of linkWorker.postponed. header.MemberCount includes it.
+	postponed []model.TraceKey
 	groupPlan
 }
 
@@ -26,11 +29,12 @@ type groupPlan struct {
 	growth *registry.Growth
 }
 
-// isMember reports whether g, the group of record, has the window with number, committed or planned.
+// isMember reports whether g, the group of record, has the window with number, committed, postponed or planned.
 func (t *traversal) isMember(snapshot *registry.Snapshot, g *group, record registry.RecordKey, number int) bool {
 	entry := &t.plan.traces.entries[number]
 	starts := model.TimeRange{From: entry.Start, To: entry.Start + 1}
 	return g.planned.hasNumber(number) || g.header.Representative == entry.getKey() ||
+		slices.Contains(g.postponed, entry.getKey()) ||
 		g.header.MemberCount > 1+g.plannedCount && snapshot.IsMember(record, entry.placements, starts)
 }
 
@@ -60,7 +64,10 @@ func (t *traversal) loadGroups(snapshot *registry.Snapshot, records []registry.R
 		}
 	}
 	for index, header := range snapshot.GetHeaders(missing) {
-		t.groups[missing[index]].header = header
+		if g := t.groups[missing[index]]; header != nil {
+			g.header, g.postponed = header, t.postponed[missing[index]]
+			header.MemberCount += len(g.postponed)
+		}
 	}
 }
 

@@ -39,15 +39,15 @@ func checkOnlyNearerWindowJoins(t *testing.T, sourceOffset, nearerOffset, lookba
 	return failure
 }
 
-func TestLargeLinkedTraceDelaysNoLaterBucket(t *testing.T) {
+func TestLargeTraceDelaysNoLaterLargeTraceOfItsShard(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
-		large := newLargeTrace(newTrace(1, 0, 0))
-		p := newPipeline(1, []*trace{large, newTrace(3, 1, 2, 1), newTrace(2, bucket, 4)})
-		p.traceSize, p.blockedID = 1<<30, large.ID
+		blocked := newLargeTrace(newTrace(1, 0, 2))
+		p := newPipeline(1, []*trace{blocked, newLargeTrace(newTrace(2, bucket, 4))})
+		p.traceSize, p.blockedID = 1<<30, blocked.ID
 		f := startFixture(t, 1, p)
 		f.reportUntilDeadline(origin + bucket)
-		require.EqualValues(t, 2, f.getTotals().CompleteCount)
+		require.True(t, f.isSealed(origin+2*bucket))
 		if !f.isSealed(origin + bucket) {
 			failure = fmt.Errorf("at the deadline of the second bucket, sealing has reached %s", f.getSealedTo())
 		}

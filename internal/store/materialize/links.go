@@ -35,6 +35,8 @@ type linkWorker struct {
 	filter    memberFilter
 	cache     lookupCache
 	predictor predictor
+	// postponed has the large members that wait in a task, by record.
+	postponed map[registry.RecordKey][]model.TraceKey
 }
 
 func (w *worker) runLinks(ctx context.Context) error {
@@ -43,8 +45,13 @@ func (w *worker) runLinks(ctx context.Context) error {
 		state := &snapshot.State
 		links.shardID, links.version, links.cursor = state.Progress.Shard, state.LinkVersion, state.LinkCursor
 	})
+	if err == nil {
+		_, err = links.loadPostponed()
+	}
 	for err == nil {
-		err = links.runStep(ctx)
+		if err = links.advancePostponed(ctx); err == nil {
+			err = links.runStep(ctx)
+		}
 	}
 	return err
 }
@@ -55,7 +62,12 @@ func (w *worker) runLinks(ctx context.Context) error {
 func (l *linkWorker) runStep(ctx context.Context) error {
 	var hasTasks bool
 	var target model.Time
-	err := l.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if l.largeJob != nil {
+		defer context.AfterFunc(l.largeJob.lifetime, cancel)()
+	}
+	err := l.shard.WaitUntil(waitContext, func(state *registry.ShardState) bool {
 		heads := &state.QueueHeads
 		head := min(heads[registry.DirectLinks], heads[registry.IndirectLinks], heads[registry.CompleteRepresentatives],
 			heads[registry.LargeRepresentatives])
@@ -67,6 +79,8 @@ func (l *linkWorker) runStep(ctx context.Context) error {
 		return hasTasks || target > l.cursor
 	})
 	switch {
+	case waitContext.Err() != nil:
+		return ctx.Err()
 	case err != nil:
 		return err
 	case hasTasks:

@@ -99,6 +99,8 @@ type pipeline struct {
 	unblocked chan struct{}
 	// scanDelay is the duration of VisitLinkTargets.
 	scanDelay time.Duration
+	// chunkDelay is the duration of each fetch of a trace that has copies.
+	chunkDelay time.Duration
 	// traceSize is the size in bytes that FetchTraces assumes for each fragment.
 	traceSize    int
 	memoryBudget int64
@@ -232,6 +234,9 @@ func (p *pipeline) FetchTraces(
 			}
 		}
 		t := p.traces[location.Positions[0].Ordinal]
+		if t.copyCount > 0 && p.chunkDelay > 0 && host.Sleep(ctx, p.chunkDelay) != nil {
+			return nil, ctx.Err()
+		}
 		if t.Start < p.view.GetState().Cursor-window-p.lookback {
 			return nil, assembly.ErrReleased
 		}

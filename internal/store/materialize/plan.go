@@ -37,6 +37,8 @@ type plan struct {
 	// groups lists those that have a growth.
 	groups    []*group
 	deferrals []deferral
+	// largeTasks has the tasks of the postponed members, by their number in the table.
+	largeTasks map[int][]registry.Task
 	// reservationEnds caches getReservationEnd. Direct links are followed first, so no later deferral changes it.
 	reservationEnds map[registry.RecordKey]model.Time
 	// weight counts the planned members, their links, the watches, the edges and the deferrals.
@@ -54,7 +56,7 @@ type addition struct {
 func newPlan() plan {
 	return plan{
 		Outcome: registry.Outcome{Links: &registry.LinkUpdate{}}, traces: traceTable{numbers: map[model.TraceKey]int{}},
-		placements: map[model.TraceID]registry.Placements{},
+		placements: map[model.TraceID]registry.Placements{}, largeTasks: map[int][]registry.Task{},
 	}
 }
 
@@ -132,11 +134,11 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	p, losses := &t.plan, t.config.Metadata.GetState().Losses
 	for index, added := range p.additions {
 		for number := added.from; number < added.to; number++ {
-			start := p.traces.entries[number].Start
-			// A lost span from before start could have made the trace's spans late.
-			gap := t.settings.Window + t.settings.Lookback
-			arrivals := model.TimeRange{From: start.Add(-gap), To: start.Add(t.settings.Window)}
-			if indexes[number] < 0 || slices.ContainsFunc(losses, arrivals.Overlaps) {
+			if p.traces.entries[number].isPostponed {
+				t.postponeMember(added, number)
+				continue
+			}
+			if indexes[number] < 0 || t.isNearLoss(losses, p.traces.entries[number].Start) {
 				t.markLoss(&p.Outcome, added.record.GetBucketStart())
 			}
 			if indexes[number] < 0 {
@@ -153,6 +155,9 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 			}
 		}
 	}
+	for _, number := range slices.Sorted(maps.Keys(p.largeTasks)) {
+		p.Links.Tasks = append(p.Links.Tasks, p.largeTasks[number]...)
+	}
 	t.enqueueDeferrals()
 	for _, g := range p.groups {
 		p.Links.Growths, g.groupPlan = append(p.Links.Growths, *g.growth), groupPlan{}
@@ -162,6 +167,13 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	t.commitCount++
 	t.lease.Release()
 	return t.commitOutcome(ctx, writer, outcome)
+}
+
+// isNearLoss reports whether one of losses can have changed the window that opened at start.
+func (s *Service) isNearLoss(losses []model.TimeRange, start model.Time) bool {
+	// A lost span from before start could have made the trace's spans late.
+	gap := s.settings.Window + s.settings.Lookback
+	return slices.ContainsFunc(losses, model.TimeRange{From: start.Add(-gap), To: start.Add(s.settings.Window)}.Overlaps)
 }
 
 func (g *group) dropMember(number int) {
@@ -228,12 +240,12 @@ func (l *linkWorker) getFetchDelay(traceCount int) time.Duration {
 	return start.Add(l.settings.Window).Sub(now)
 }
 
-// storeAdditions sets the plan's LinkUpdate.Traces to the planned traces that have no lost spans. It returns a writer
-// with those that the shard lacks, and the index in that list, or -1, for each number of the table.
+// storeAdditions sets the plan's LinkUpdate.Traces to the planned traces that are not lost or postponed. It returns a
+// writer with those that the shard lacks, and the index in that list, or -1, for each number of the table.
 func (t *traversal) storeAdditions(ctx context.Context) (writer *registry.Writer, indexes []int, err error) {
 	entries := t.plan.traces.entries
 	isPlanned, locations := make([]bool, len(entries)), make([]registry.Location, len(entries))
-	missing, missingNumbers := make([]window, 0, len(entries)), make([]int, 0, len(entries))
+	missingNumbers := make([]int, 0, len(entries))
 	for _, added := range t.plan.additions {
 		for number := added.from; number < added.to; number++ {
 			if isPlanned[number] {
@@ -242,14 +254,14 @@ func (t *traversal) storeAdditions(ctx context.Context) (writer *registry.Writer
 			var isStored bool
 			entry := &entries[number]
 			if locations[number], isStored = entry.placements.Locate(entry.Start); !isStored {
-				missing, missingNumbers = append(missing, entry.window), append(missingNumbers, number)
+				missingNumbers = append(missingNumbers, number)
 			}
 			isPlanned[number] = true
 		}
 	}
-	writer, err = t.storeWindows(ctx, missing, func(index int, trace *storedTrace) {
-		if isPlanned[missingNumbers[index]] = trace != nil; trace != nil {
-			locations[missingNumbers[index]] = trace.location
+	writer, err = t.storeEntries(ctx, missingNumbers, func(number int, trace *storedTrace) {
+		if isPlanned[number] = trace != nil; trace != nil {
+			locations[number] = trace.location
 		}
 	})
 	indexes, t.plan.Links.Traces = slices.Repeat([]int{-1}, len(entries)), make(registry.StoredTraces, 0, len(entries))
@@ -263,17 +275,25 @@ func (t *traversal) storeAdditions(ctx context.Context) (writer *registry.Writer
 	return writer, indexes, err
 }
 
-// storeWindows returns a writer with the traces of windows, and passes each of them to visit.
-func (l *linkWorker) storeWindows(ctx context.Context, windows []window, visit traceVisitor) (*registry.Writer, error) {
-	if err := host.Sleep(ctx, l.getFetchDelay(len(windows))); err != nil {
+// storeEntries stores the entries with numbers in the plan's table, and passes each number to visit. The plan must
+// commit with the returned writer.
+func (t *traversal) storeEntries(ctx context.Context, numbers []int, visit traceVisitor) (*registry.Writer, error) {
+	if err := host.Sleep(ctx, t.getFetchDelay(len(numbers))); err != nil {
 		return nil, err
 	}
-	writer := l.shard.NewWriter(getNewestStart(windows))
-	largeIndexes, err := l.linkFetcher.storeTraces(ctx, windows, writer, visit)
-	for ; err == nil && len(largeIndexes) > 0; largeIndexes = largeIndexes[1:] {
-		var trace *storedTrace
-		trace, err = l.storeLargeTrace(ctx, writer, windows[largeIndexes[0]], false)
-		visit(largeIndexes[0], trace)
+	windows := make([]window, len(numbers))
+	for index, number := range numbers {
+		windows[index] = t.plan.traces.entries[number].window
 	}
-	return writer, err
+	writer := t.shard.NewWriter(getNewestStart(windows))
+	largeIndexes, err := t.linkFetcher.storeTraces(ctx, windows, writer,
+		func(index int, trace *storedTrace) { visit(numbers[index], trace) })
+	if err != nil {
+		return nil, err
+	}
+	largeNumbers := make([]int, len(largeIndexes))
+	for position, index := range largeIndexes {
+		largeNumbers[position] = numbers[index]
+	}
+	return writer, t.storeLargeAdditions(ctx, writer, largeNumbers, visit)
 }

@@ -157,6 +157,8 @@ type worker struct {
 	shard        *registry.Shard
 	logger       *slog.Logger
 	searchBudget searchBudget
+	// largeJob belongs to the link worker, and is nil unless a job is running or its result is unused.
+	largeJob *largeJob
 }
 
 func (w *worker) leadShard(ctx context.Context) {
@@ -180,4 +182,5 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("merges", w.shard.RunMerges)
 	startWorker("retention", w.runRetention)
 	workers.Wait()
+	w.takeLargeJob()
 }

@@ -21,6 +21,8 @@ type tableEntry struct {
 	placements registry.Placements
 	// isAdmitted is true once a group has planned the window.
 	isAdmitted bool
+	// isPostponed is true if the plan commits before the window is stored.
+	isPostponed bool
 }
 
 // numberSet is a sparse bitmap. The zero value is empty.

@@ -58,6 +58,8 @@ const (
 	CheckExternalParent
 	// CheckFragment is for IncompleteClaims. Each member's record keeps the mark Partial only if it may be a fragment.
 	CheckFragment
+	// AddLargeMember is for DeferredIndirectLinks. See NewLargeMemberTask.
+	AddLargeMember
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 )
 
 // A large representative can take minutes to store. It holds GetSealedTo, but only its own bucket lacks a record. So
-// the later buckets are sealed before it.
+// the later buckets are sealed before it. Likewise, a large linked trace holds only the buckets of its groups.
 
 // GetSealedRange returns the time at or before which a bucket must end to be sealed in this shard, and the starts of
 // the buckets that are not sealed even then.
@@ -35,6 +35,40 @@ func (m *machine) addLargeBuckets(claims []Task) {
 	m.State.LargeBuckets = slices.Compact(buckets)
 }
 
+// NewLargeMemberTask returns a task whose members are one large trace, which their groups have admitted and which is
+// not stored yet. It is never due, because the link worker finishes it with that trace. It needs model.FormatVersion5.
+func NewLargeMemberTask(anchor model.Time) Task {
+	return Task{ID: TaskID{Queue: DeferredIndirectLinks, Anchor: anchor}, Action: AddLargeMember, Due: noAnchor}
+}
+
+// ListLargeMemberTasks returns the tasks with the action AddLargeMember.
+func (s *Snapshot) ListLargeMemberTasks() (tasks []Task) {
+	s.scanTasks(DeferredIndirectLinks, noAnchor, func(task Task, members *decoder) bool {
+		if task.Action == AddLargeMember {
+			task.Members = members.readMembers()
+			tasks = append(tasks, task)
+		}
+		return true
+	})
+	return tasks
+}
+
+// addLargeMemberBuckets adds an unsealed bucket for each member of task to LargeBuckets.
+func (m *machine) addLargeMemberBuckets(task Task) {
+	sealedTo, buckets := m.State.GetSealedRange()
+	buckets, firstUnsealed := slices.Clone(buckets), m.settings.GetBucket(sealedTo).From
+	for _, member := range task.Members {
+		if member.Record.Bucket >= firstUnsealed {
+			buckets = append(buckets, member.Record.Bucket)
+		} else {
+			// The trace joins a sealed bucket, so the link that it follows is in a later one.
+			buckets = append(buckets, max(m.settings.GetBucket(member.Trace.Start).From, firstUnsealed))
+		}
+	}
+	slices.Sort(buckets)
+	m.State.LargeBuckets = slices.Compact(buckets)
+}
+
 // advanceSealing updates OthersSealedTo and LargeBuckets after a command. The former never decreases, so that no bucket
 // is unsealed again when a stored large trace gets link tasks with its old anchor.
 func (m *machine) advanceSealing() {
@@ -43,7 +77,13 @@ func (m *machine) advanceSealing() {
 		return
 	}
 	others := *state
-	others.QueueHeads[LargeClaims] = noAnchor
+	others.QueueHeads[LargeClaims], others.QueueHeads[DeferredIndirectLinks] = noAnchor, noAnchor
+	m.scanTasks(DeferredIndirectLinks, noAnchor, func(task Task, _ *decoder) bool {
+		if task.Action != AddLargeMember {
+			others.QueueHeads[DeferredIndirectLinks] = task.ID.Anchor
+		}
+		return task.Action == AddLargeMember
+	})
 	others.updateProgress()
 	state.OthersSealedTo = max(state.OthersSealedTo, others.GetSealedTo())
 	sealedCount, _ := slices.BinarySearch(state.LargeBuckets, m.settings.GetBucket(state.GetSealedTo()).From)

@@ -192,7 +192,7 @@ type ShardState struct {
 	ProvisionalFrom model.Time `cbor:",omitempty"`
 	// ProvisionalAnchor is the highest anchor with which a provisional group has taken a member.
 	ProvisionalAnchor model.Time `cbor:",omitempty"`
-	// LargeBuckets has the starts of the unsealed buckets that have had a task in LargeClaims, in ascending order. Its
+	// LargeBuckets has the starts of the unsealed buckets that have waited for a large trace, in ascending order. Its
 	// array is never modified. The other buckets are sealed if they end at or before OthersSealedTo.
 	LargeBuckets   []model.Time `cbor:",omitempty"`
 	OthersSealedTo model.Time   `cbor:",omitempty"`

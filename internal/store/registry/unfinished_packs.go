@@ -16,7 +16,7 @@ const packPrefixSize = 1 + 2*integerSize
 
 // unfinishedPacks is the body of a registerPacksCommand.
 type unfinishedPacks struct {
-	// Queue is that of the Writer's required tasks, or DirectLinks if it has none.
+	// Queue is Writer.packQueue.
 	Queue Queue
 	// Prefixes concatenates the key prefixes of the packs' blocks.
 	Prefixes []byte
@@ -31,10 +31,7 @@ func (w *Writer) registerPacks(ctx context.Context, isPartial bool) error {
 		return nil
 	}
 	w.hasCheckedPredecessor = true
-	packs := &unfinishedPacks{Queue: DirectLinks}
-	if len(w.required) > 0 {
-		packs.Queue = w.required[0].Queue
-	}
+	packs := &unfinishedPacks{Queue: w.packQueue}
 	if isPartial {
 		packs.Prefixes = slices.Concat(w.traces.block.pack.getPrefix(), w.shapes.block.pack.getPrefix())
 		w.registered = packs

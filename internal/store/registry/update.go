@@ -137,7 +137,9 @@ func (m *machine) applyLinks(version int, links *LinkUpdate, finished []TaskID, 
 		m.growGroups(links, now, m.newVersion3MemberWriter(links, now))
 	}
 	for _, task := range links.Tasks {
-		m.enqueueTasks(task)
+		if m.enqueueTasks(task); task.Action == AddLargeMember {
+			m.addLargeMemberBuckets(task)
+		}
 	}
 	m.putWatches(links.Watches)
 	m.applyProvisionalUpdate(links.Provisional)

@@ -58,7 +58,8 @@ type Writer struct {
 	records        []*Record
 	// merge, unless nil, describes the next command of the merge that uses the writer.
 	merge *mergePart
-	// registered and hasCheckedPredecessor belong to registerPacks.
+	// The remaining fields belong to registerPacks.
+	packQueue             Queue
 	registered            *unfinishedPacks
 	hasCheckedPredecessor bool
 }
@@ -72,7 +73,10 @@ func (s *Shard) UsesSegments() bool {
 // NewWriter returns a Writer for traces that opened at or before newestStart. Its commands fail
 // unless the required tasks exist, so of two writers for the same task, only one takes effect.
 func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
-	w := &Writer{shard: s, required: required, rows: rowBuffer{version: baseVersion}}
+	w := &Writer{shard: s, required: required, rows: rowBuffer{version: baseVersion}, packQueue: DirectLinks}
+	if len(required) > 0 {
+		w.packQueue = required[0].Queue
+	}
 	if s.UsesSegments() {
 		w.rows.version = formatVersion
 	}
@@ -81,6 +85,13 @@ func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
 	if w.rows.version == formatVersion {
 		w.traces.sharedOffsets = map[xxh3.Uint128]int{}
 	}
+	return w
+}
+
+// NewLargeMemberWriter is NewWriter for large linked traces, which are written concurrently with other link work.
+func (s *Shard) NewLargeMemberWriter(newestStart model.Time) *Writer {
+	w := s.NewWriter(newestStart)
+	w.packQueue = DeferredIndirectLinks
 	return w
 }
 
