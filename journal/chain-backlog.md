@@ -28,3 +28,7 @@ The later runs had half the memory budget, and so about twice the commits.
 `TestLeaseSharesItsSnapshotUntilItIsReleasedOrExpires` covers the snapshots.
 
 **Cost.** A prediction takes a call to every partition for each time range. A traversal can delay the deletion of expired files by 100 ms. No format changes.
+
+**Still open.** The script's groups have 6.9 million members for 225,000 spans, all of which the promises require, and a node needs about 0.7 cores for them.
+At a load average of 200 on 22 cores, each node got 0.4 to 0.45 cores, and the delay passed 120 s in 2 of 2 runs. A member then took 25 to 27 µs of each node's
+CPU time, as it does without a backlog. The members also take 146 bytes each, so the script's store of 1 GiB is nearly full at its end.

@@ -18,3 +18,7 @@ So the limit starts up to two of these traces late.
 ## Test
 
 With `flowdedup services unlimit settlement` as its first step, the script sends five traces and passes.
+In a later run of that kind, `flowdedup_store_bytes` was 357 MB at the sealing, a third of the store after about a minute of load.
+
+`replaced_claim_keeps_unresolved_links` involves no limit. It exits with status 2 if its fault misses the moment at which a record is being written,
+and it passed in 5 of 5 later runs.

@@ -29,6 +29,6 @@ trace is limited sooner.
 the delay was 4 to 14 s until a refused request ended it after 230 s. In another, each node got 0.6 cores, and the delay reached 120 s.
 A hub flood of 5 minutes was sealed in time without a limit, so only the unit test shows the tighter limit.
 
-**Still open.** No limit applies to chains, so a cluster without the CPU time for them seals late. A later run of the chains, with about 0.55
+**Still open,** also after [later fixes](chain-backlog.md). No limit applies to chains, so a cluster without the CPU time for them seals late. A later run of the chains, with about 0.55
 cores in use on each node, had a delay of at most 7 s. It stored 6.9 million members for 225,000 spans: the work depends on how many groups share a
 chain, which no receiver can see. Refusing all spans during a link backlog was not built, because one large linked trace would then stop every service.
