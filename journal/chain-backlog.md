@@ -22,6 +22,8 @@ Twelve groups in six chains of 9,000, which span 60 s, in the package's fixture 
 
 The later runs had half the memory budget, and so about twice the commits.
 
+At a load average of 36 to 81 on 22 cores, the script passed with a delay of at most 10 s. Before the fixes, its delay reached 48 s and still grew at a load average of about 50.
+
 **Failed attempt.** Reducing the time ranges to eight by closing their gaps filled the sample with the links of those gaps. The 60 s then took 13,219 calls.
 
 **Tests.** `TestBacklogOfChainsTakesNoRoundTripForEachLevel` made 3,115 calls without the fix, and allows 750.
@@ -29,6 +31,6 @@ The later runs had half the memory budget, and so about twice the commits.
 
 **Cost.** A prediction takes a call to every partition for each time range. A traversal can delay the deletion of expired files by 100 ms. No format changes.
 
-**Still open.** The script's groups have 6.9 million members for 225,000 spans, all of which the promises require, and a node needs about 0.7 cores for them.
+**Still open.** The script's groups have 6.9 million members for 225,000 spans, all of which the promises require, and a node needs about 0.6 cores for them.
 At a load average of 200 on 22 cores, each node got 0.4 to 0.45 cores, and the delay passed 120 s in 2 of 2 runs. A member then took 25 to 27 µs of each node's
-CPU time, as it does without a backlog. The members also take 146 bytes each, so the script's store of 1 GiB is nearly full at its end.
+CPU time, against 21 µs without a backlog. The members also take 146 bytes each, so the script's store of 1 GiB is nearly full at its end.
