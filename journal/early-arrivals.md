@@ -8,7 +8,8 @@
 | Two of three nodes that were suspended together kept their early time. | Each confirmed the other, so the lower median of their lags was zero. | A ping says whether its node has an unexamined gain. Such answers count only if there is no other, and no live member is silent. | `TestNodesThatAreSuspendedTogetherDoNotConfirmEachOthersTime` |
 
 The round trip is the shortest in the life of the process. With a recent one, a congested link toward the leader would put the clock ahead.
-The recorded history was not repeated.
+The recorded history was not repeated. A later tester showed the second bug on processes (`suspended_nodes_confirm_each_other`). That script passes
+with two of six nodes suspended, and with two of three for 2 s and for 20 s.
 
 **Costs.** A node whose latency is all toward the leader from its start is now up to 100 ms ahead. If all wall clocks step while a member is silent and
 not yet marked down, requests wait or are refused until it is. `TestStepOfAllWallClocksCausesNoRefusal` covers the other cases.

@@ -54,9 +54,10 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 	if request.Subject != "" {
 		s.answerRestoreCheck(request, response)
 	}
-	if request.IsWaiting {
+	if request.IsWaiting || request.ClusterID == 0 {
 		response.Seeds = s.config.Seeds
-	} else {
+	}
+	if !request.IsWaiting {
 		s.recordWitness(request.Node, request.Version)
 	}
 	if response.Record != nil && request.ClusterID == response.Record.Configuration.ClusterID {
@@ -147,7 +148,7 @@ func (s *Service) findCluster(ctx context.Context) error {
 		responses := s.runDiscoveryRound(ctx, isCreator)
 		founders, missing := s.matchFounders(responses)
 		var err error
-		if members := s.selectSeedInstance(responses); len(members) > 0 {
+		if members := s.selectSeedInstance(ctx, responses); len(members) > 0 {
 			err = s.adoptRecord(findNewestRecord(members), members[0], requestCount)
 		} else if isCreator && len(founders) == groupSize {
 			err = s.createCluster(founders)

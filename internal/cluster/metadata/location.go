@@ -293,16 +293,39 @@ func (r *discoverResponse) getInstanceID() uint64 {
 }
 
 // selectSeedInstance returns those of responses that belong to the same instance as the first seed with a cluster.
-func (s *Service) selectSeedInstance(responses []*discoverResponse) []*discoverResponse {
+// Without such a seed, it selects an instance for which isMemberOfInstance is true.
+func (s *Service) selectSeedInstance(ctx context.Context, responses []*discoverResponse) []*discoverResponse {
 	responses = slices.DeleteFunc(slices.Clone(responses), func(r *discoverResponse) bool {
 		return r.Record == nil || r.IsWaiting
 	})
-	if len(responses) == 0 {
-		return nil
-	}
-	seedIndex := slices.IndexFunc(responses, func(r *discoverResponse) bool {
+	index := slices.IndexFunc(responses, func(r *discoverResponse) bool {
 		return slices.Contains(s.config.Seeds, r.calledAddress)
 	})
-	instanceID := responses[max(seedIndex, 0)].getInstanceID()
+	if index < 0 {
+		index = slices.IndexFunc(responses, func(r *discoverResponse) bool { return s.isMemberOfInstance(ctx, r) })
+	}
+	if index < 0 {
+		return nil
+	}
+	instanceID := responses[index].getInstanceID()
 	return slices.DeleteFunc(responses, func(r *discoverResponse) bool { return r.getInstanceID() != instanceID })
+}
+
+// isMemberOfInstance reports whether this node's address belongs to the instance of caller, which is not a seed. A fork
+// also calls the addresses in its backup, which belong to the original instance.
+func (s *Service) isMemberOfInstance(ctx context.Context, caller *discoverResponse) bool {
+	instanceID, state := caller.getInstanceID(), caller.Record.buildState()
+	hasJoinedHere := func(state *State) bool {
+		return slices.ContainsFunc(state.listMembers(), func(member *Member) bool {
+			return member.Address == s.config.Self.Address && member.ForkID == instanceID
+		})
+	}
+	if instanceID == state.ClusterID || hasJoinedHere(state) {
+		return true
+	}
+	if state.FormatVersion < model.FormatVersion5 {
+		return slices.Equal(caller.Seeds[:min(groupSize, len(caller.Seeds))], s.listFounderAddresses())
+	}
+	state, err := s.fetchSnapshot(ctx, &caller.Self)
+	return err == nil && hasJoinedHere(state)
 }

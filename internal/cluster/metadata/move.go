@@ -209,7 +209,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, member *Member) (*State, er
 		return nil, err
 	}
 	state, err := applyDeltas(&State{}, response.Snapshot)
-	if err == nil && state.ClusterID != s.record.Load().Configuration.ClusterID {
+	if record := s.record.Load(); err == nil && record != nil && state.ClusterID != record.Configuration.ClusterID {
 		return nil, fmt.Errorf("node %q has no state of this cluster", member.Process.Node)
 	}
 	return state, err
@@ -259,6 +259,13 @@ func (s *Service) checkPredecessor(ctx context.Context, previous *Member) (isFen
 	if previous.getReplica() != s.config.Self.getReplica() ||
 		hasForked && previous.Address == cmp.Or(s.startLocation.Address, previous.Address) {
 		return true, nil
+	}
+	if s.startLocation.MayBeUnlisted && s.config.Transport.GetClusterID() != s.getRecord().Configuration.ClusterID {
+		// A copy that has fetched its record has replaced its location too, so only the original shows the fork.
+		original, _ := s.identifyAddress(ctx, previous.Address)
+		if original != nil && original.Record != nil && original.getInstanceID() != s.config.Transport.GetClusterID() {
+			return true, nil
+		}
 	}
 	isSilent, err := s.checkNotRunningAt(ctx, previous.Address)
 	return !isSilent || previous.IsDown, err

@@ -68,7 +68,7 @@ type discoverResponse struct {
 	InstanceID uint64
 	HasLeader  bool
 	moveStatus
-	// Seeds is set for a caller that waits to move, and Announcements for one with a record.
+	// Seeds is set for a caller that waits to move or has no record, and Announcements for one with a record.
 	Seeds         []string                      `cbor:",omitempty"`
 	Announcements map[model.NodeID]announcement `cbor:",omitempty"`
 	// Registration and IsWithholding are set for a request with a Subject. Registration is nil without a state.

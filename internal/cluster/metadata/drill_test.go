@@ -1,0 +1,80 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+func TestEmptiedNodeWhoseSeedsAreSilentJoinsNoDrill(t *testing.T) {
+	t.Parallel()
+	// A drill that lists the node as live has no leader, and calls it as a witness.
+	for _, downtime := range []time.Duration{time.Minute, 0} {
+		runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
+			founders, emptied := nodes[:3], nodes[3]
+			c.crashNodes(emptied)
+			time.Sleep(downtime)
+			startWithoutWaiting(c.copyNodes(getCopySeeds(), founders...)...)
+			time.Sleep(10 * time.Second)
+			for _, founder := range founders {
+				c.world.Partition(emptied.server, founder.server)
+			}
+			emptied.wipeDisk()
+			emptied.start()
+			time.Sleep(30 * time.Second)
+			c.world.Heal()
+			require.NoError(c, emptied.WaitUntilJoined(c.newContext()))
+			require.Equal(c, founders[0].GetInstance().ID, emptied.GetInstance().ID)
+			c.requireProgress(nodes...)
+		})
+	}
+}
+
+func TestEmptiedMemberOfAForkRejoinsAfterAllItsSeedsWereRemoved(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 7, func(c *testCluster, nodes []*testNode) {
+		moved := c.moveNodes(getCopySeeds(), nodes...)
+		c.startNodes(moved...)
+		c.removeNodes(moved[6], moved[:3]...)
+		for _, emptied := range moved[3:] {
+			c.crashNodes(emptied)
+			emptied.wipeDisk()
+			c.startNodes(emptied)
+			c.requireProgress(emptied)
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
+func TestEmptyNodeJoinsACallingForkOfFormatVersion4OnlyWithItsSeeds(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 3)
+	state.FormatVersion = model.FormatVersion4
+	caller := &discoverResponse{Record: newClusterRecord(state), InstanceID: state.ClusterID + 1, Seeds: getCopySeeds()}
+	service := &Service{config: Config{Seeds: getCopySeeds()}}
+	require.True(t, service.isMemberOfInstance(t.Context(), caller))
+	service.config.Seeds[0] = "node0:1"
+	require.False(t, service.isMemberOfInstance(t.Context(), caller))
+}
+
+func TestCopyWithADamagedRecordJoinsItsDrill(t *testing.T) {
+	t.Parallel()
+	for _, fileCount := range []int{1, 2} {
+		runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
+			drill := c.copyNodes(getCopySeeds(), nodes...)
+			disk := drill[2].server.Start().Disk
+			for _, path := range []string{nodes[2].getRecordPath(), nodes[2].getLocationPath()}[:fileCount] {
+				require.NoError(c, host.WriteFile(disk, path, []byte("damaged")))
+			}
+			drill[2].server.Crash()
+			c.startNodes(drill...)
+			require.Equal(c, drill[0].GetInstance().ID, drill[2].GetInstance().ID)
+			c.requireProgress(slices.Concat(nodes, drill)...)
+		})
+	}
+}
