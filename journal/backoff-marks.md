@@ -16,6 +16,9 @@ after it, or guessed the wrong queue.
 | A refusal under overload was marked for 4 s. | The period is the longest default backoff that the node's refusals can have caused. | `TestRefusalsAreMarkedForTheBackoffThatTheyCanHaveCaused` |
 | A crash before the next heartbeat lost the 144 s for a full gRPC port. | The period is committed before the connection is closed. | `TestRefusedConnectionJustBeforeACrashMarksTheLongestBackoff` |
 
+Another independent test showed the 4 s with a real Collector, at a full disk (`refusal_backoff_unmarked`) and at a full HTTP port
+(`full_http_port_backoff_unmarked`). At least 37 of 60 torn traces were announced. Both scripts pass with the fix.
+
 ## Cost
 
 - A first refusal on a shared connection delays decisions by up to an eighth of a window.
