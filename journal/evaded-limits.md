@@ -36,5 +36,5 @@ A heartbeat can list 127 more services.
 | One trace from 128 or more services alike | The metadata holds 128 automatic limits. It needs a limit by trace ID, which was not built. | `TestOneTraceOfHundredsOfServicesIsLimited` |
 
 The rejection of a recurring name for 10 s breaks the promise that a pattern's limit rejects only names that have not recurred
-(`TestLimitOfAPatternAcceptsANameOnceItRecurs`). At its second request, a healthy name cannot be told from one of the flood. The fix stays,
+([now only for names of the flood's format](pattern-limit-healthy-names.md)). At its second request, such a name cannot be told from one of the flood. The fix stays,
 because without it that flood makes the cluster refuse every service.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
@@ -55,12 +56,15 @@ type Meter struct {
 	view    metadata.View
 	network *transport.Transport
 	stored  storedSampler
+	// hasChargedPattern is reset by needsRecurredNames.
+	hasChargedPattern atomic.Bool
 
 	mutex    sync.Mutex
 	services map[summary.ServiceHash]*service
 	offers   []offer
 	// recurredNameCount is the number of distinct names that have recurred.
 	recurredNameCount int
+	nameFormats       nameFormatCounts
 	// largeTraces finds the constant IDs of which none has most spans of its service, as when each host has its own.
 	linkTargets, largeTraces frequentIDs
 
@@ -76,7 +80,7 @@ type Meter struct {
 	countedAt model.Time
 }
 
-// NewMeter registers the peer method of ListServices, unless network is nil. tableBudget bounds the bytes of its tables
+// NewMeter registers the peer methods of the Meter, unless network is nil. tableBudget bounds the bytes of its tables
 // of labels and fingerprints.
 func NewMeter(view metadata.View, network *transport.Transport, tableBudget int64) *Meter {
 	m := &Meter{
@@ -87,6 +91,7 @@ func NewMeter(view metadata.View, network *transport.Transport, tableBudget int6
 	m.stored.fingerprints = newNoveltyTable(tableBudget / 3)
 	if network != nil {
 		countsMethod.Handle(network, m.handleCounts)
+		recurredNamesMethod.Handle(network, m.handleRecurredNames)
 	}
 	return m
 }

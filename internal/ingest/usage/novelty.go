@@ -48,12 +48,20 @@ const (
 )
 
 func (t *noveltyTable) addServiceName(hash summary.ServiceHash, occurrence uint64) novelty {
-	result := t.addKey(uint64(hash)*hashMultiplier, occurrence)
+	result := t.addKey(getServiceKey(hash), occurrence)
 	if result == novel {
 		t.novelNameCount++
 	}
 	return result
 }
+
+func (t *noveltyTable) addRecurringServiceName(hash summary.ServiceHash) {
+	for occurrence := range uint64(2) {
+		t.addKey(getServiceKey(hash), occurrence)
+	}
+}
+
+func getServiceKey(hash summary.ServiceHash) uint64 { return uint64(hash) * hashMultiplier }
 
 func (t *noveltyTable) addKey(key, occurrence uint64) novelty {
 	set, tag := &t.sets[key&uint64(len(t.sets)-1)], uint32(key>>32)|occurrenceMask

@@ -189,8 +189,13 @@ func (m *Meter) getOffer(described summary.Service, traceID *model.TraceID, labe
 		nameNovelty = m.updateRecurrence(known, nameNovelty, isOffered)
 		if nameNovelty != recurring && labels.novelNameCount > maxUsualNameCount && limits[known.name] == nil {
 			pattern := m.getService(summary.NewService(quota.GetNamePattern(known.name)))
-			if nameNovelty == novel || limits[pattern.name].IsActive() {
+			isCharged := nameNovelty == novel
+			if limits[pattern.name].IsActive() {
+				isCharged = !isOffered || m.nameFormats.hasFloodFormat(known.name)
+			}
+			if isCharged {
 				added.account = pattern
+				m.hasChargedPattern.Store(true)
 			}
 		}
 	}
@@ -209,6 +214,7 @@ func (m *Meter) getOffer(described summary.Service, traceID *model.TraceID, labe
 func (m *Meter) updateRecurrence(known *service, nameNovelty novelty, isOffered bool) novelty {
 	if isOffered && nameNovelty == novel {
 		known.firstSeenAt = time.Now()
+		m.nameFormats.addName(known.name)
 	}
 	isNew := !known.firstSeenAt.IsZero()
 	if isNew && m.recurredNameCount > maxUsualNameCount && (!isOffered || time.Since(known.firstSeenAt) < minNameAge) {
