@@ -243,9 +243,12 @@ func (s *Service) getClockSkew() time.Duration {
 }
 
 // hasLeaderContact reports whether the leader has answered a heartbeat recently.
-func (s *Service) hasLeaderContact() bool {
+func (s *Service) hasLeaderContact() bool { return s.hadLeaderContact(0) }
+
+// hadLeaderContact reports whether hasLeaderContact was true within the last maxAge.
+func (s *Service) hadLeaderContact(maxAge time.Duration) bool {
 	contactAt := s.contactAt.Load()
-	return contactAt != nil && time.Since(*contactAt) < downTimeout+s.GetState().getHeartbeatExtension()
+	return contactAt != nil && time.Since(*contactAt) < maxAge+downTimeout+s.GetState().getHeartbeatExtension()
 }
 
 func (s *Service) waitForState(ctx context.Context, isReached func(*State) bool) error {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -21,8 +20,9 @@ const (
 	statusResponseTime = 400 * time.Millisecond
 	// statusTimeout exceeds an election.
 	statusTimeout = 3 * time.Second
-	// slowStatusTimeout is the further time for a leader that still answers heartbeats.
-	slowStatusTimeout = 7 * time.Second
+	// slowStatusTimeout is the further time for a leader that still answers heartbeats, and for its successor.
+	slowStatusTimeout   = 10 * time.Second
+	statusRetryInterval = time.Second
 )
 
 type statusRequest struct {
@@ -35,21 +35,35 @@ type statusRequest struct {
 // minReportTimeout is the lowest effective statusRequest.ReportTimeout.
 const minReportTimeout = 100 * time.Millisecond
 
-// GetClusterStatus asks the leader for the status of the cluster. Without a quorum it fails after statusTimeout.
+// GetClusterStatus asks the leader for the status of the cluster. If the node has no leader at the call, and finds
+// none, it fails after statusTimeout.
 func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 	status, err := s.requestStatus(ctx, statusTimeout, 0)
-	if err == nil || !s.hasLeaderContact() {
-		return status, err
+	if err == nil {
+		return status, nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, slowStatusTimeout)
 	defer cancel()
-	go func() {
-		defer cancel()
-		for ctx.Err() == nil && s.hasLeaderContact() {
-			_ = host.Sleep(ctx, retryDelay)
+	// A slow leader can be replaced at any time. Requests overlap, so that one reaches its successor while the earlier
+	// ones still wait for it, and they continue for the duration of an election after its last heartbeat response.
+	statuses := make(chan *ClusterStatus)
+	for ctx.Err() == nil && s.hadLeaderContact(statusTimeout) {
+		go func() {
+			if status, err := s.requestStatus(ctx, slowStatusTimeout, barrierTimeout); err == nil {
+				select {
+				case statuses <- status:
+				case <-ctx.Done():
+				}
+			}
+		}()
+		select {
+		case status := <-statuses:
+			return status, nil
+		case <-time.After(statusRetryInterval):
+		case <-ctx.Done():
 		}
-	}()
-	return s.requestStatus(ctx, slowStatusTimeout, barrierTimeout)
+	}
+	return nil, err
 }
 
 // requestStatus adds extraHoldTime to the timeout of each attempt.

@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/simhost"
 )
 
 func (c *testCluster) listSilentNodes(node *testNode) []model.NodeID {
@@ -96,4 +97,20 @@ func TestStatusRequestFailsOnceTheLeadersReplicaIsDeleted(t *testing.T) {
 		_, err := emptied.newLeader().handleStatus(c.newContext(), &statusRequest{})
 		require.ErrorIs(c, err, consensus.ErrNotLeader)
 	})
+}
+
+func TestStatusWaitsForTheSuccessorOfASlowLeader(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 5*time.Second; delay += 500 * time.Millisecond {
+		runMoveTest(t, 3, func(c *testCluster, _ []*testNode) {
+			leader, others := c.findLeader()
+			for step := range 5 {
+				leader.server.SetLink(simhost.Link{Delay: time.Duration(step) * 200 * time.Millisecond})
+				time.Sleep(time.Second)
+			}
+			time.AfterFunc(delay, func() { c.world.Isolate(leader.server) })
+			_, err := others[0].GetClusterStatus(c.newContext())
+			require.NoError(c, err, "the leader failed after %v", delay)
+		})
+	}
 }
