@@ -22,6 +22,7 @@ its fingerprint, and its own shard's filter asks for parts that were added twice
 `TestTornRepeatIsMarkedIfItsWholeFlowIsFirstStoredInTheSameBucket` and `TestFragmentIsMarkedAfterAnIdentityChangeDuringASilence`.
 
 **Cost.** While a machine is silent, a new flow is listed as possibly partial until its bucket ends, which is up to 10 minutes by default.
+A reader of an unsealed bucket sees that mark disappear, which an independent history checker reported.
 Two new flows with truncated shapes and the same root mark each other. A shard's filter has 512 KiB instead of 256.
 
 **Still open.** If no whole trace has arrived by the bucket's end, the cluster has received exactly what a real new flow would send. Only
