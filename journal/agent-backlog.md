@@ -15,7 +15,7 @@ each report once. No rejection starts while the excess is at most the rate times
 since the limit was set. The second bound keeps the average below the limit whatever the timestamps say.
 
 Only the delay tells a backlog from a flood after an idle time. So a host whose clock is ahead gets less, and a backlog from before the
-limit was set or changed gets nothing. Automatic limits are unchanged, because their resource is short whatever the age of the spans.
+limit was set or changed gets nothing. Changed and automatic limits [were fixed later](backlog-limits.md).
 
 A first version skipped each node's first report under a leader. `fixed_limit_exceeded` then admitted a second burst in one of two runs,
 probably for that reason. Only reports from before the previous leader's last commit are now skipped, and it passed in three of three.

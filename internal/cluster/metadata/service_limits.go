@@ -41,6 +41,8 @@ func (s *State) setServiceLimit(change *ServiceLimitChange) error {
 		return fmt.Errorf("operators have set the limits of %d services, which is the maximum", manualCount)
 	case change.Mode == quota.Fixed && change.SpansPerSecond == 0:
 		s.ServiceLimits[name] = &quota.Limit{Mode: quota.Fixed, Since: s.Time}
+	case change.Mode == quota.Fixed && s.ServiceLimits[name].HasFixedRate() && s.AllowsFormat(model.FormatVersion5):
+		s.ServiceLimits[name] = s.ServiceLimits[name].ChangeRate(change.SpansPerSecond, s.Time)
 	default:
 		s.ServiceLimits[name] = &quota.Limit{
 			Mode: change.Mode, Since: s.Time, SpansPerSecond: change.SpansPerSecond, AdmittedShare: 1,

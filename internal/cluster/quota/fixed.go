@@ -57,7 +57,25 @@ func (l *Limit) addDelivery(delivery Delivery, now model.Time) {
 	if delivery != (Delivery{}) {
 		delivery.Delays.addCounts(l.Delays)
 		l.BacklogTime, l.Delays = max(l.BacklogTime, delivery.MaxDelay), &delivery.Delays
-		l.ReportDelay = max(l.ReportDelay, maxReportDelay, now.Sub(delivery.FirstArrival))
+		l.ReportDelay = max(l.ReportDelay, maxReportDelay)
+		// A late report explains an excess of at most its own spans.
+		if extraSeconds := (now.Sub(delivery.FirstArrival) - l.ReportDelay).Seconds(); extraSeconds > 0 && spanCount > 0 {
+			l.ReportDelay += time.Duration(min(extraSeconds, spanCount/l.SpansPerSecond) * float64(time.Second))
+		}
+	}
+}
+
+// ChangeRate returns the Fixed limit that replaces l, which must have a fixed rate. It keeps the time that the service
+// has left unused, so that a pending backlog is still accepted. It needs format version 5.
+func (l *Limit) ChangeRate(spansPerSecond float64, now model.Time) *Limit {
+	if spansPerSecond == l.SpansPerSecond {
+		return l
+	}
+	idleTime := now.Sub(cmp.Or(l.CountedAt, l.Since))
+	unusedSeconds := max((l.UnusedSpanCount-l.ExcessSpanCount)/l.SpansPerSecond+idleTime.Seconds(), 0)
+	return &Limit{
+		Mode: Fixed, Since: now, SpansPerSecond: spansPerSecond, AdmittedShare: 1,
+		UnusedSpanCount: unusedSeconds * spansPerSecond,
 	}
 }
 

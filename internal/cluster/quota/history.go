@@ -28,6 +28,8 @@ type serviceHistory struct {
 	// latest is the sample of the current step.
 	latest, recent Usage
 	causeSeenAt    model.Time
+	// backlogs is indexed like Baseline.
+	backlogs [Bytes + 1]backlogEstimate
 }
 
 // durableHistory is the part that takes too long to measure again.

@@ -72,7 +72,8 @@ type Limit struct {
 	UnusedSpanCount float64    `cbor:",omitempty"`
 	CountedAt       model.Time `cbor:",omitempty"`
 	// BacklogTime is the longest time from the end of a span to its arrival, and ReportDelay the longest from an arrival
-	// until it was counted. Like Delays, they cover the spans since the service last had no excess.
+	// until it was counted, up to the time that SpansPerSecond needs for the late spans. Like Delays, they cover the spans
+	// since the service last had no excess.
 	BacklogTime time.Duration   `cbor:",omitempty"`
 	ReportDelay time.Duration   `cbor:",omitempty"`
 	Delays      *DelayHistogram `cbor:",omitempty"`

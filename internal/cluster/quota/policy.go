@@ -66,6 +66,7 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 	names := slices.Sorted(maps.Keys(p.services))
 	for _, name := range names {
 		p.services[name].updateAverages(elapsed, previousWeight, isFilling, !limits[name].isAutomatic())
+		p.updateBacklogs(p.services[name], elapsed)
 	}
 	p.constantIDGroup = p.sumConstantIDGroup(names)
 	for _, name := range names {
@@ -171,7 +172,7 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 		return startLimit(bucket.resource, bucket.causes...)
 	}
 	for _, offense := range offenseTable {
-		if !p.isShort(input, offense.resource) {
+		if !p.isShort(input, offense.resource, history.backlogs[offense.measure].explainsExcess()) {
 			continue
 		}
 		isInGroup := offense.cause == ConstantTraceID && p.isInConstantIDGroup(history)
@@ -184,16 +185,20 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 }
 
 // isShort reports whether storing lags, or the logs or the open traces are about to fill their space. It looks ahead
-// by half of the time for which they hold a span.
-func (p *Policy) isShort(input Input, resource Resource) bool {
-	switch resource {
-	case LogSpace:
-		return p.log.isShort((input.Settings.Window + input.Settings.Lookback) / 2)
-	case AssemblyMemory:
-		return p.memory.isShort(input.Settings.Window / 2)
-	default:
+// by half of the time for which they hold a span. A backlog ends by itself, so with isBacklog it looks ahead only by
+// the time that a limit needs to apply.
+func (p *Policy) isShort(input Input, resource Resource, isBacklog bool) bool {
+	if resource != LogSpace && resource != AssemblyMemory {
 		return input.IsStoringBehind
 	}
+	trend, lookahead := &p.memory, input.Settings.Window/2
+	if resource == LogSpace {
+		trend, lookahead = &p.log, (input.Settings.Window+input.Settings.Lookback)/2
+	}
+	if isBacklog {
+		lookahead = min(lookahead, recentTime)
+	}
+	return trend.isShort(lookahead)
 }
 
 // isOffender reports whether a service shows cause, and has grown twice as much as the others in measure. If many
@@ -216,7 +221,7 @@ func (p *Policy) isOffender(input Input, history *serviceHistory, measure Measur
 		scale = 1 / p.baselineWeight
 	}
 	growth, otherGrowth := rate-baseline*scale, otherRate-otherBaseline*scale
-	return rate > 2*baseline*scale*max(1, otherFactor) &&
+	return rate > usualRateFactor*baseline*scale*max(1, otherFactor) &&
 		growth > max(minShare*(rate+otherRate), minGrowthShare*(growth+otherGrowth))
 }
 
@@ -275,7 +280,7 @@ func (p *Policy) canRetest(input Input, limit *Limit, history *serviceHistory, b
 		// A retest of NewFlows stores a window of the flood for the whole retention, so there is only one.
 		return !history.exceedsStoreFill(buckets, 0) || limit.Cause == NewFlows && history.ResetCount == 0
 	}
-	return !p.isShort(input, limit.Resource) && !slices.ContainsFunc(buckets[:], func(bucket leakyBucket) bool {
+	return !p.isShort(input, limit.Resource, false) && !slices.ContainsFunc(buckets[:], func(bucket leakyBucket) bool {
 		return bucket.resource == limit.Resource && history.recent[bucket.measure] > bucket.rate
 	})
 }

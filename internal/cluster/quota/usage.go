@@ -13,6 +13,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+// ReportedShareDivisor selects the services of a Report: those with over 1/ReportedShareDivisor of some measure.
+const ReportedShareDivisor = 16
+
 // Measure is an index in Usage.
 type Measure int
 
@@ -36,6 +39,8 @@ const (
 	NewStoredBytes
 	// RetriedSpans counts the spans of requests that the node has rejected before.
 	RetriedSpans
+	// DelaySeconds sums the time from the end of each span to its arrival. A service's first span stands for its request.
+	DelaySeconds
 	measureCount
 )
 

@@ -166,3 +166,18 @@ func TestNewFixedLimitAcceptsTheBatchesOfAServiceBelowIt(t *testing.T) {
 		})
 	}
 }
+
+func TestOldReportOfAResumedNodeDoesNotAdmitAFloodAboveAFixedLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		agent := newTestAgent(t)
+		view := agent.meter.view
+		pausedAt := view.GetTime()
+		agent.runFor(500, 0, 0)
+		agent.runFor(1, 150, 1000)
+		agent.policy.UpdateLimits(quota.Input{Time: view.GetTime(), Retention: time.Hour, Report: &quota.Report{
+			Deliveries: quota.Deliveries{"batch": {SpanCount: 1, Delays: quota.DelayHistogram{1}, FirstArrival: pausedAt}},
+		}}, view.GetState().ServiceLimits)
+		agent.runFor(100, 500, 1000)
+		require.InEpsilon(t, 100*fixedSpanRate, agent.acceptedCount, 0.15)
+	})
+}

@@ -24,8 +24,8 @@ func MeasureDelays(request []byte, now model.Time) map[string]DelayRange {
 		name := quota.NormalizeName(string(serviceName))
 		delays, isKnown := ranges[name]
 		for endTime := range otlp.IterateEndTimes(field) {
-			delay := now.Sub(min(model.Time(endTime/uint64(time.Millisecond)), now))
-			if delay > maxPlausibleDelay {
+			delay, isPlausible := getDelay(endTime, now)
+			if !isPlausible {
 				continue
 			}
 			if !isKnown {
@@ -39,4 +39,22 @@ func MeasureDelays(request []byte, now model.Time) map[string]DelayRange {
 		}
 	})
 	return ranges
+}
+
+// measureFirstDelay returns the delay of the first span with an end time in a scanned request, or 0 if that is not
+// plausible.
+func measureFirstDelay(request []byte, now model.Time) time.Duration {
+	for endTime := range otlp.IterateEndTimes(request) {
+		if delay, isPlausible := getDelay(endTime, now); isPlausible {
+			return delay
+		}
+		break
+	}
+	return 0
+}
+
+// getDelay returns the time from endTime, in Unix nanoseconds, to now.
+func getDelay(endTime uint64, now model.Time) (delay time.Duration, isPlausible bool) {
+	delay = now.Sub(min(model.Time(endTime/uint64(time.Millisecond)), now))
+	return delay, delay <= maxPlausibleDelay
 }

@@ -19,8 +19,6 @@ import (
 const (
 	// rateInterval is the least time over which a report's rates are measured.
 	rateInterval = time.Second
-	// A report has the services with over 1/reportedShareDivisor of some measure.
-	reportedShareDivisor = 16
 	// maxServiceCount bounds the services of a Meter. Beyond it, at least the less active half is forgotten.
 	maxServiceCount = 16 << 10
 	// Once a node has seen maxUsualNameCount service names, each further one is charged to its pattern until it recurs.
@@ -166,7 +164,7 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 
 func hasLargeShare(usage, total *quota.Usage) bool {
 	for measure, amount := range usage {
-		if amount*reportedShareDivisor > total[measure] {
+		if amount*quota.ReportedShareDivisor > total[measure] {
 			return true
 		}
 	}

@@ -62,13 +62,14 @@ func (r *Rejection) addService(offered *offer, limit *quota.Limit) {
 // RecordRequest measures an uncompressed request, whose scan has filled batch.
 func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection Rejection) {
 	state := m.view.GetState()
-	limits, sizes := state.ServiceLimits, measureServices(request, batch)
+	limits, now := state.ServiceLimits, m.view.GetTime()
+	parts, firstDelay := measureServices(request, batch, now), measureFirstDelay(request, now)
 	meanSpanSize := float64(len(request)) / float64(batch.SpanCount)
 	var delays map[string]DelayRange
 	if len(limits) > 0 && slices.ContainsFunc(batch.Services, func(described summary.Service) bool {
 		return limits[quota.NormalizeName(described.Name)].HasFixedRate()
 	}) {
-		delays = MeasureDelays(request, m.view.GetTime())
+		delays = MeasureDelays(request, now)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -81,11 +82,11 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 	}
 	for index := range offers {
 		offered := &offers[index]
-		size := meanSpanSize * float64(offered.spanCount)
-		if sizes != nil {
-			size = sizes[offered.name]
+		part := requestPart{meanSpanSize * float64(offered.spanCount), firstDelay}
+		if parts != nil {
+			part = parts[offered.name]
 		}
-		offered.chargeAccount(size)
+		offered.chargeAccount(part.size, part.delay)
 		limit, spanCount := limits[offered.account.name], float64(offered.spanCount)
 		if limit.IsActive() && !admission.IsInShare(m.view.GetTime(), limit.AdmittedShare) {
 			rejection.addService(offered, limit)
@@ -123,15 +124,26 @@ func listTraceIDs(batch *summary.Batch, services map[string]bool) (ids []model.T
 	return ids
 }
 
-// measureServices returns the bytes of each service, or nil if there is only one.
-func measureServices(request []byte, batch *summary.Batch) (sizes map[string]float64) {
+// requestPart has the bytes of one service in a request, and the delay of its first span.
+type requestPart struct {
+	size  float64
+	delay time.Duration
+}
+
+// measureServices returns the part of each service, or nil if there is only one.
+func measureServices(request []byte, batch *summary.Batch, now model.Time) (parts map[string]requestPart) {
 	if len(batch.Services) > 1 {
-		sizes = map[string]float64{}
+		parts = map[string]requestPart{}
 		otlp.VisitResources(request, func(serviceName, field []byte) {
-			sizes[quota.NormalizeName(string(serviceName))] += float64(len(field))
+			name := quota.NormalizeName(string(serviceName))
+			part, isKnown := parts[name]
+			if part.size += float64(len(field)); !isKnown {
+				part.delay = measureFirstDelay(field, now)
+			}
+			parts[name] = part
 		})
 	}
-	return sizes
+	return parts
 }
 
 // measureBatch returns an offer for each service of batch. It requires mutex, which also protects the result.
@@ -240,10 +252,11 @@ func (o *offer) addLabels(batch *summary.Batch, offset int, labels *noveltyTable
 }
 
 // chargeAccount adds the offer, which has size bytes, to its account.
-func (o *offer) chargeAccount(size float64) {
+func (o *offer) chargeAccount(size float64, delay time.Duration) {
 	account, spanCount := o.account, float64(o.spanCount)
 	account.usage[quota.Spans] += spanCount
 	account.usage[quota.Bytes] += size
+	account.usage[quota.DelaySeconds] += spanCount * delay.Seconds()
 	account.usage[quota.HubLinks] += float64(o.hubLinkCount)
 	account.lookupCredit = max(min(account.lookupCredit, lookupRatio*lookupRatio)-o.spanCount, 0) +
 		o.novelSpanCount*lookupRatio

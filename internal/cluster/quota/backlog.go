@@ -1,0 +1,64 @@
+package quota
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// usualRateFactor is the growth up to which a service gets no limit for LogSpace or AssemblyMemory.
+	usualRateFactor = 2
+	// maxBacklogPause exceeds the backoff of a Collector. After that time without a high rate, a backlog has ended.
+	maxBacklogPause = time.Minute
+	// usualDelayTime is the time over which backlogEstimate.usualDelaySeconds is averaged.
+	usualDelayTime = 5 * time.Minute
+	// maxOutageTime keeps the result of explainsExcess finite.
+	maxOutageTime = 24 * time.Hour
+)
+
+// backlogEstimate tells the delivery of queued spans from a flood, in one Measure of one service.
+type backlogEstimate struct {
+	// usualRate includes usualRateFactor, and excess is the amount above it.
+	usualRate, excess float64
+	// highRateTime is the time above usualRate since excess was zero, and lowRateTime the time since its last step.
+	highRateTime, lowRateTime time.Duration
+	// usualDelaySeconds is the mean delay without an excess. It includes the offset of the service's clock.
+	usualDelaySeconds float64
+	// outageSeconds is the further delay that the spans had before the excess began. It omits the delay that a flood
+	// causes in its own queue.
+	outageSeconds float64
+}
+
+func (b *backlogEstimate) addSample(sample *Usage, measure Measure, usualRate float64, elapsed time.Duration) {
+	b.usualRate = usualRateFactor * usualRate
+	b.excess = max(b.excess+(sample[measure]-b.usualRate)*elapsed.Seconds(), 0)
+	if b.lowRateTime += elapsed; sample[measure] > b.usualRate {
+		b.highRateTime, b.lowRateTime = b.highRateTime+elapsed, 0
+	}
+	extraDelaySeconds := sample.getPerSpan(DelaySeconds) - b.usualDelaySeconds
+	if b.excess > 0 && b.lowRateTime < maxBacklogPause {
+		b.outageSeconds = max(b.outageSeconds, extraDelaySeconds-b.highRateTime.Seconds())
+		return
+	}
+	if b.excess, b.highRateTime, b.outageSeconds = 0, 0, 0; sample[Spans] > 0 {
+		b.usualDelaySeconds += extraDelaySeconds * elapsed.Seconds() / usualDelayTime.Seconds()
+	}
+}
+
+// explainsExcess reports whether the service can have queued its excess at its usual rate.
+func (b *backlogEstimate) explainsExcess() bool {
+	// The mean delay of a backlog that arrives at once is half of the outage, during which the baseline has decayed.
+	outageSeconds := min(2*b.outageSeconds, maxOutageTime.Seconds())
+	return b.excess < b.usualRate*baselineTime.Seconds()*math.Expm1(outageSeconds/baselineTime.Seconds())
+}
+
+// updateBacklogs adds the latest sample of history. A service can have had any rate at which nodes do not report it.
+func (p *Policy) updateBacklogs(history *serviceHistory, elapsed time.Duration) {
+	if p.baselineWeight == 0 {
+		return
+	}
+	for measure, baseline := range history.Baseline {
+		usualRate := max(baseline, p.total.Baseline[measure]/ReportedShareDivisor) / p.baselineWeight
+		history.backlogs[measure].addSample(&history.latest, Measure(measure), usualRate, elapsed)
+	}
+}

@@ -1,0 +1,132 @@
+package usage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
+)
+
+// logCluster models logs that hold each span for 330 s, and that the service "steady" fills to 40%. The spans of the
+// service "batch" pass through a queue, in one request for each second.
+type logCluster struct {
+	t      *testing.T
+	meter  *Meter
+	policy quota.Policy
+	queue  [][]testSpan
+
+	clockOffset time.Duration
+	// loggedCounts has the accepted spans of each past second.
+	loggedCounts  []int
+	rejectedCount int
+	maxFill       float64
+}
+
+func newLogCluster(t *testing.T) *logCluster {
+	meter, state := newTestMeter()
+	state.Settings = model.Settings{Window: 30 * time.Second, Lookback: 5 * time.Minute}
+	state.ServiceLimits = map[string]*quota.Limit{}
+	return &logCluster{t: t, meter: meter}
+}
+
+// runFor queues spanRate spans a second, and delivers up to maxRequestRate requests a second.
+func (c *logCluster) runFor(secondCount, spanRate int, maxRequestRate float64) {
+	const steadyRate, logSeconds = 32, 330
+	state, requestCredit := c.meter.view.GetState(), 0.0
+	for range secondCount {
+		endTime := pcommon.NewTimestampFromTime(time.Now().Add(c.clockOffset))
+		span := testSpan{service: "batch", trace: uint64(endTime), endTime: endTime}
+		c.queue = append(c.queue, slices.Repeat([]testSpan{span}, spanRate))
+		recordSpans(c.t, c.meter, repeatSpan(steadyRate, "steady", 1+len(c.loggedCounts))...)
+		loggedCount := steadyRate
+		for requestCredit += min(maxRequestRate, float64(len(c.queue))); requestCredit >= 1; requestCredit-- {
+			if recordSpans(c.t, c.meter, c.queue[0]...).HasOthers {
+				loggedCount += len(c.queue[0])
+			} else {
+				c.rejectedCount += len(c.queue[0])
+			}
+			c.queue = c.queue[1:]
+		}
+		time.Sleep(time.Second)
+		c.loggedCounts = append(c.loggedCounts, loggedCount)
+		report, now := takeReport(c.meter), c.meter.view.GetTime()
+		for _, count := range c.loggedCounts[max(len(c.loggedCounts)-logSeconds, 0):] {
+			report.LogFill += 0.4 * float64(count) / (steadyRate * logSeconds)
+		}
+		c.maxFill = max(c.maxFill, report.LogFill)
+		state.ServiceHistory = c.policy.UpdateLimits(quota.Input{
+			Time: now, Cursor: now, Settings: state.Settings, Retention: time.Hour, Report: &report,
+			Snapshot: state.ServiceHistory,
+		}, state.ServiceLimits)
+	}
+}
+
+func TestBacklogAfterAnOutageStartsNoAutomaticLimit(t *testing.T) {
+	for _, test := range []struct {
+		spanRate, outageSeconds int
+		drainRate               float64
+		hasNewLeader            bool
+	}{
+		{16, 120, 20, false}, {16, 120, 1000, false}, {16, 120, 20, true}, {16, 300, 10, false},
+		{1, 3600, 200, false}, // Nodes do not report so small a service, so it has no baseline.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newLogCluster(t)
+			cluster.runFor(600, test.spanRate, 1)
+			if cluster.runFor(test.outageSeconds, test.spanRate, 0); test.hasNewLeader {
+				cluster.policy = quota.Policy{}
+			}
+			cluster.runFor(90, test.spanRate, test.drainRate)
+			require.Empty(t, cluster.queue)
+			require.Less(t, cluster.maxFill, 1.0)
+			require.Zero(t, cluster.rejectedCount, "%+v", test)
+		})
+	}
+}
+
+func TestFloodOfDelayedSpansGetsAnAutomaticLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		clockOffset             time.Duration
+		outageSeconds, spanRate int
+		maxRequestRate          float64
+	}{
+		"slow clock":      {clockOffset: -time.Hour, spanRate: 160, maxRequestRate: 1},
+		"growing queue":   {spanRate: 320, maxRequestRate: 0.25},
+		"after a backlog": {outageSeconds: 300, spanRate: 160, maxRequestRate: 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newLogCluster(t)
+			cluster.clockOffset = test.clockOffset
+			cluster.runFor(1800, 16, 1)
+			cluster.runFor(test.outageSeconds, 16, 0)
+			cluster.runFor(90, 16, 20)
+			cluster.runFor(300, test.spanRate, test.maxRequestRate)
+			require.Less(t, cluster.maxFill, 0.85, name)
+			require.Equal(t, []string{"batch"}, slices.Collect(maps.Keys(cluster.meter.view.GetState().ServiceLimits)), name)
+		})
+	}
+}
+
+func TestBacklogThatExceedsTheLogsIsNotDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newLogCluster(t)
+		cluster.runFor(600, 16, 1)
+		cluster.runFor(1800, 16, 0)
+		cluster.runFor(120, 16, 20)
+		require.Less(t, cluster.maxFill, 1.0)
+		var failure error
+		if cluster.rejectedCount > 0 {
+			failure = fmt.Errorf("%d queued spans are rejected", cluster.rejectedCount)
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
+}
