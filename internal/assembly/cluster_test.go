@@ -53,8 +53,8 @@ type testCluster struct {
 	discardCount int
 	// checkpointTimeAfterDiscard is State.CheckpointTime after the last discard, or zero.
 	checkpointTimeAfterDiscard model.Time
-	// Spans that arrived before lateCountsExactFrom can count as late, because a checkpoint was lost.
-	lateCountsExactFrom model.Time
+	// cursorAtDiscard is State.Cursor at the last discard. The spans of windows that opened earlier can count as late.
+	cursorAtDiscard model.Time
 	// downShards refuse reports. If losesReplies is true, every second reply is an error.
 	downShards   []model.Shard
 	losesReplies bool
@@ -193,6 +193,9 @@ func (c *testCluster) registerCheckpoint() {
 				if attempt == 20 {
 					// An owner that has replayed without a checkpoint lacks the oldest segments.
 					require.Equal(c.t, c.checkpointTimeAfterDiscard, state.CheckpointTime)
+					if state.CheckpointTime != 0 {
+						require.Less(c.t, min(state.Cursor, end), c.cursorAtDiscard.Add(state.Settings.Window))
+					}
 					return
 				}
 				c.update(func(*metadata.State) {})
@@ -223,7 +226,7 @@ func (c *testCluster) DiscardCheckpoints(_ context.Context, version metadata.Che
 			}
 			c.discardCount++
 			c.checkpointTimeAfterDiscard = state.CheckpointTime
-			c.lateCountsExactFrom = state.Cursor.Add(state.Settings.Window)
+			c.cursorAtDiscard = state.Cursor
 		}
 	})
 	return nil
@@ -329,7 +332,9 @@ func (c *testCluster) checkReport(shard model.Shard, report *model.Report) {
 		assert.NotEmpty(c.t, late.SampleTraceIDs)
 		for _, id := range late.SampleTraceIDs {
 			isLate := c.expected.lateTraces[model.TraceKey{ID: id, Start: report.Range.From}]
-			assert.True(c.t, isLate || report.Range.From < c.lateCountsExactFrom)
+			assert.True(c.t, isLate || slices.ContainsFunc(c.expected.windows[id], func(window Window) bool {
+				return window.Start < c.cursorAtDiscard && report.Range.From < window.Start.Add(c.history.settings.Window)
+			}))
 		}
 	}
 }

@@ -108,3 +108,24 @@ func TestSpanStaysLateAfterBothCopiesOfAnEarlierSpanAreLost(t *testing.T) {
 		knownissues.ExpectFailure(t, failure)
 	})
 }
+
+func TestReplayOfALostCheckpointEndsWithALongLookback(t *testing.T) {
+	settings := newTestSettings()
+	settings.Lookback = 4 * metadata.MaxSuccessorLag
+	h := newHistory(settings)
+	for second := range 400 {
+		h.addRoot(newTraceID(second), settings.Origin.Add(time.Duration(second)*time.Second))
+	}
+	h.buildIndexes()
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		c.startCheckpointedNodes()
+		c.closeWindows(settings.Origin.Add(5 * time.Minute))
+		c.advanceCursor(0)
+		c.registerCheckpoint()
+		c.nodes["b"].stop()
+		c.restartNode("a", true)
+		c.restartNode("b", true)
+		c.finish()
+		require.Positive(t, c.getDiscardCount())
+	})
+}

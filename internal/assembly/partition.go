@@ -13,6 +13,8 @@ import (
 // partition is one attempt of this node to assemble a partition. A takeover or a restart uses a new value.
 type partition struct {
 	id model.Partition
+	// lostCheckpointTime is the State.CheckpointTime whose loss made the partition start from the indexes, or zero.
+	lostCheckpointTime model.Time
 
 	// engineMutex guards engine.
 	engineMutex sync.RWMutex
@@ -63,8 +65,9 @@ func newPartition(
 		partition:    id,
 		store:        store,
 	}
+	lostCheckpointTime := state.CheckpointTime
 	if config.checkpoint.To != 0 {
-		config.firstEpoch = state.Settings.GetEpoch(config.checkpoint.To)
+		config.firstEpoch, lostCheckpointTime = state.Settings.GetEpoch(config.checkpoint.To), 0
 	} else if state.CheckpointTime != 0 && !store.IsLost(id) {
 		return nil
 	}
@@ -74,7 +77,15 @@ func newPartition(
 		progress:   progress{nextEpoch: config.firstEpoch},
 		stepLength: initialStepLength,
 		cursors:    slices.Repeat([]model.Time{reportedTo}, state.Settings.ShardCount),
+
+		lostCheckpointTime: lostCheckpointTime,
 	}
+}
+
+// isObsolete reports whether p needs released indexes, or would catch up sooner from the checkpoint, as after a pause.
+func (p *partition) isObsolete(state *metadata.State) bool {
+	isFarBehind := p.nextEpoch < state.Settings.GetEpoch(state.CheckpointTime.Add(-metadata.MaxSuccessorLag))
+	return p.nextEpoch < state.GetIndexWatermark() || isFarBehind && state.CheckpointTime != p.lostCheckpointTime
 }
 
 // getReportedTo returns the time before which every shard has applied the partition's reports.

@@ -53,16 +53,13 @@ func (s *scheduler) assignPartitions(state *metadata.State) {
 	s.partitions = make([]*partition, 0, len(previous))
 	var failed []*partition
 	waiting := map[model.Partition]bool{}
-	// A partition that is further behind, such as one of a paused node, catches up sooner from the checkpoint.
-	oldestTime := state.CheckpointTime.Add(-metadata.MaxSuccessorLag)
-	oldestEpoch := max(state.GetIndexWatermark(), s.settings.GetEpoch(oldestTime))
 	for index, assignment := range state.Partitions {
 		id, reportedTo := model.Partition(index), max(state.Reported, s.settings.Origin)
 		isAssigned := assignment.Owner == s.config.Node || assignment.Successor == s.config.Node
 		if len(previous) > 0 && previous[0].id == id {
 			p := previous[0]
 			previous = previous[1:]
-			if p.failure == nil && !p.isInStep && p.nextEpoch < oldestEpoch {
+			if p.failure == nil && !p.isInStep && p.isObsolete(state) {
 				p.failure = stream.ErrReleased
 			}
 			if isAssigned && p.failure == nil {
