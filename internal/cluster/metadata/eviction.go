@@ -147,7 +147,7 @@ func (c *controller) selectEvictions(
 		}
 	}
 	memberCount := state.countRelevantMembers()
-	if 2*healthyCount <= memberCount {
+	if len(faulty) == 0 || 2*healthyCount <= memberCount {
 		return nil
 	}
 	// A current fault precedes a probation, and an evicted member precedes the others.
@@ -155,14 +155,15 @@ func (c *controller) selectEvictions(
 		return cmp.Or(cmp.Compare(c.nodes[b].faults.seenAt, c.nodes[a].faults.seenAt),
 			cmp.Compare(state.GetEvictionFault(b), state.GetEvictionFault(a)), cmp.Compare(a, b))
 	})
+	domains := state.findFailureDomains()
 	for _, id := range faulty {
 		remainingCount := availableCount
 		if !hasFailed[id] {
 			remainingCount--
 		}
-		isNeeded := 2*remainingCount <= memberCount ||
-			c.nodes[id].faults.last == FaultSlowDisk && needsSlowDisk(memberCount, remainingCount)
-		if !isNeeded && len(evicted) < getMaxSuspendedCount(state) {
+		isNeeded := 2*remainingCount <= memberCount || c.nodes[id].faults.last == FaultSlowDisk &&
+			needsSlowDisk(memberCount, remainingCount+len(domains.selectColocated(evicted, id)))
+		if !isNeeded && domains.countFaults(append(evicted, id)) <= getMaxSuspendedCount(state) {
 			evicted, availableCount = append(evicted, id), remainingCount
 		}
 	}

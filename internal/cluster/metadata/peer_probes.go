@@ -117,7 +117,22 @@ func (s *Service) listProbeTargets(earlier, state *State, failed []model.NodeID,
 	if !isLagging && len(suspects) == 0 {
 		return nil
 	}
-	return slices.Compact(sortNodes(append(successors, suspects[:min(len(suspects), probeTargetCount)]...)))
+	return slices.Compact(sortNodes(append(successors, state.limitSuspects(suspects, failed)...)))
+}
+
+// limitSuspects keeps the first probeTargetCount of suspects, and those in the failure domain that has the most of
+// failed. Otherwise the first nodes of a faulty zone would keep its others from being probed.
+func (s *State) limitSuspects(suspects, failed []model.NodeID) []model.NodeID {
+	if len(suspects) <= probeTargetCount || len(failed) == 0 {
+		return suspects[:min(len(suspects), probeTargetCount)]
+	}
+	domains, counts, reference := s.findFailureDomains(), map[failureDomain]int{}, failed[0]
+	for _, node := range failed {
+		if counts[domains.largest[node]]++; counts[domains.largest[node]] > counts[domains.largest[reference]] {
+			reference = node
+		}
+	}
+	return slices.Concat(suspects[:probeTargetCount], domains.selectColocated(suspects[probeTargetCount:], reference))
 }
 
 func (s *Service) listUnreachablePeers() []model.NodeID {

@@ -1,0 +1,80 @@
+package metadata
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/simhost"
+)
+
+func TestEvictionsCountAMachineOrAZoneOnce(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ nodeCount, machineSize, zoneSize, faultyCount, expectedCount int }{
+		"machine":              {6, 2, 6, 2, 2},
+		"zone":                 {9, 1, 3, 3, 3},
+		"large zone":           {60, 2, 20, 20, 20},
+		"zone and one more":    {9, 1, 3, 4, 3},
+		"two machines":         {9, 2, 9, 4, 2},
+		"the only one of each": {9, 9, 9, 3, 1},
+	} {
+		for _, fault := range []Fault{FaultUnreachable, FaultSlowDisk, FaultInvalidCertificate} {
+			t.Run(name+"/"+string(fault), func(t *testing.T) {
+				state := newTestState(t, test.nodeCount)
+				var nodes []model.NodeID
+				for index, member := range state.listMembers() {
+					member.Machine, member.Zone = fmt.Sprint("m", index/test.machineSize), fmt.Sprint("z", index/test.zoneSize)
+					nodes = append(nodes, member.Process.Node)
+				}
+				loop, faulty := startControlLoop(t, state), nodes[:test.faultyCount]
+				loop.editHeartbeats(func(r *heartbeatRequest) {
+					isFaulty := slices.Contains(faulty, r.Process.Node)
+					r.Status.HasInvalidCertificate = isFaulty && fault == FaultInvalidCertificate
+					if isFaulty && fault == FaultSlowDisk {
+						r.Status.WriteLatency = time.Second
+					} else if !isFaulty && fault == FaultUnreachable {
+						r.UnreachablePeers = faulty
+					}
+				}, nodes...)
+				loop.runSteps(30)
+				require.Equal(t, faulty[:test.expectedCount], slices.Sorted(maps.Keys(loop.state.Evictions)))
+			})
+		}
+	}
+}
+
+func TestProbesFindEveryNodeOfAnUnreachableZone(t *testing.T) {
+	t.Parallel()
+	const zoneSize = 5
+	runClusterTest(t, 3*zoneSize, func(c *testCluster) {
+		for index, node := range c.nodes {
+			node.self.Zone = fmt.Sprint("z", index/zoneSize)
+		}
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		leader, others := c.findLeader()
+		zone := map[bool]string{false: "z1", true: "z2"}[leader.self.Zone == "z1"]
+		var faulty []model.NodeID
+		for _, node := range others {
+			if node.self.Zone == zone {
+				node.server.SetLink(simhost.Link{RefusesConnections: true})
+				node.server.ResetConnections()
+				faulty = append(faulty, node.getID())
+			}
+		}
+		// The pings stand in for the calls of the pipeline.
+		for range 30 {
+			for _, node := range c.nodes {
+				go node.pingMembers(c.Context(), slices.DeleteFunc(node.GetState().listMembers(),
+					func(member *Member) bool { return member.IsDown }), 10*time.Second)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		require.ElementsMatch(c, faulty, slices.Collect(maps.Keys(leader.GetState().Evictions)))
+	})
+}
