@@ -200,5 +200,9 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [merged-quarantines.md](merged-quarantines.md) | Different damage beyond the parity of each replica lost a group (partly open) |
 | [leads-on-damaged-and-full-disks.md](leads-on-damaged-and-full-disks.md) | Five small bugs with damaged and full disks |
 | [stale-mirrors-block-start.md](stale-mirrors-block-start.md) | Obsolete mirrors blocked a start after a rollback |
+| [abandoned-commands.md](abandoned-commands.md) | An interrupted command overwrote a later one |
+| [lost-checkpoint-replay.md](lost-checkpoint-replay.md) | The replay of a lost checkpoint never ended |
+| [faulty-machines-and-zones.md](faulty-machines-and-zones.md) | A faulty machine with two nodes stopped the cluster |
+| [summary-schema.md](summary-schema.md) | Flow summaries did not match their schema |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -39,15 +39,17 @@ func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 		if item.Get == nil {
 			continue
 		}
-		response := requestAPI(t, node, http.MethodGet, placeholders.Replace(path+"?from={start}"), "", nil)
-		require.Equal(t, http.StatusOK, response.statusCode, path)
-		require.NotEmpty(t, response.body, path)
-		content := item.Get.Responses.Status(http.StatusOK).Value.Content.Get(response.header.Get("Content-Type"))
-		require.NotNil(t, content, path)
-		for line := range strings.Lines(response.body) {
-			var value any
-			require.NoError(t, json.Unmarshal([]byte(line), &value), path)
-			require.NoError(t, content.Schema.Value.VisitJSON(value), path)
+		for _, query := range []string{"?from={start}", "?from={start}&summary=true"} {
+			response := requestAPI(t, node, http.MethodGet, placeholders.Replace(path+query), "", nil)
+			require.Equal(t, http.StatusOK, response.statusCode, path)
+			require.NotEmpty(t, response.body, path)
+			content := item.Get.Responses.Status(http.StatusOK).Value.Content.Get(response.header.Get("Content-Type"))
+			require.NotNil(t, content, path)
+			for line := range strings.Lines(response.body) {
+				var value any
+				require.NoError(t, json.Unmarshal([]byte(line), &value), path)
+				require.NoError(t, content.Schema.Value.VisitJSON(value), path)
+			}
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
@@ -26,6 +27,25 @@ func decodeRequest(request *http.Request, destination any) error {
 		return newError(http.StatusBadRequest, "expected a JSON object of at most %d KiB: %v", maxRequestSize>>10, err)
 	}
 	return nil
+}
+
+// adaptCommand adds the handling of api.BaseVersionHeader to serve.
+func adaptCommand(serve route) route {
+	return func(request *http.Request, output *responseStream) error {
+		if text := request.Header.Get(api.BaseVersionHeader); text != "" {
+			version, err := strconv.ParseUint(text, 10, 64)
+			if err != nil {
+				return newError(http.StatusBadRequest, "%s is %.40q, expected an unsigned integer", api.BaseVersionHeader, text)
+			}
+			request = request.WithContext(metadata.WithBaseVersion(request.Context(), version))
+		}
+		err := serve(request, output)
+		if stale, isStale := errors.AsType[*metadata.StaleBaseError](err); isStale {
+			output.setHeader(api.BaseVersionHeader, strconv.FormatUint(stale.Version, 10))
+			return newError(http.StatusConflict, "%v", err)
+		}
+		return err
+	}
 }
 
 func (r *reader) getConfig(context.Context) (any, error) {

@@ -26,6 +26,8 @@ type commandHeader struct {
 	ID uint64
 	// Deadline is the cluster time at which the caller stops waiting.
 	Deadline model.Time
+	// BaseVersion was committed while the client was waiting, or is zero.
+	BaseVersion uint64
 }
 
 // CommandResult is the outcome of an operator's command, whether it was applied or rejected.
@@ -35,6 +37,7 @@ type CommandResult struct {
 	Version   uint64
 	Rejection string               `cbor:",omitempty"`
 	Rules     *model.IdentityRules `cbor:",omitempty"`
+	Subjects  []string             `cbor:",omitempty"`
 }
 
 // isCommand reports whether o must apply at most once. The other operations are idempotent or name what they replace.
@@ -43,8 +46,9 @@ func (o *operation) isCommand() bool {
 		o.ChangeIdentity != nil || o.SetServiceLimit != nil
 }
 
-// applyOnce executes o on a cloned state, unless it is a command that has a result already or is past its deadline.
-func (o *operation) applyOnce(state *State, response *operationResponse) {
+// applyOnce executes o on a cloned state, unless it is a command that has a result already, is past its deadline or
+// may have been followed by another. inheritedVersion is the version from which this leader has continued.
+func (o *operation) applyOnce(state *State, inheritedVersion uint64, response *operationResponse) {
 	if o.Command != nil {
 		if result := state.Commands[o.Command.ID]; result != nil {
 			response.Rejection, response.Rules = result.Rejection, result.Rules
@@ -54,6 +58,11 @@ func (o *operation) applyOnce(state *State, response *operationResponse) {
 			response.ExpiredAt = state.Time
 			return
 		}
+		response.IsSuperseded = o.isSuperseded(state)
+		response.IsBaseStale = response.IsSuperseded || !state.hasCommandsAfter(o.Command.BaseVersion, inheritedVersion)
+		if response.IsBaseStale {
+			return
+		}
 	}
 	if err := o.applyTo(state, response); err != nil {
 		response.Rejection = err.Error()
@@ -61,6 +70,7 @@ func (o *operation) applyOnce(state *State, response *operationResponse) {
 	if o.Command != nil {
 		state.Commands[o.Command.ID] = &CommandResult{
 			Deadline: o.Command.Deadline, Version: state.Version, Rejection: response.Rejection, Rules: response.Rules,
+			Subjects: o.listSubjects(),
 		}
 	}
 }
@@ -75,16 +85,29 @@ func (s *State) pruneCommandResults() {
 func (s *Service) sendCommand(ctx context.Context, request operation) (*operationResponse, error) {
 	// The ID stays the same with a new deadline, which a step of cluster time or an unset clock makes necessary.
 	id := rand.Uint64()
+	baseVersion, isSetByClient := getClientBaseVersion(ctx)
 	for now := s.GetTime(); ; {
 		lifetime := maxCommandLifetime
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			lifetime = min(lifetime, time.Until(deadline))
 		}
-		request.Command = &commandHeader{ID: id, Deadline: now.Add(lifetime)}
+		request.Command = &commandHeader{ID: id, Deadline: now.Add(lifetime), BaseVersion: baseVersion}
 		response, err := callLeader(ctx, s, operationMethod, &request)
-		if err != nil || response.ExpiredAt == 0 {
-			return response, err
+		switch {
+		case err != nil:
+			return nil, err
+		case response.ExpiredAt != 0:
+			now = response.ExpiredAt
+		case !response.IsBaseStale:
+			return response, nil
+		// DeclareLost may have caused the change of leader itself.
+		case isSetByClient && (response.IsSuperseded || request.DeclareLost == nil):
+			return nil, &StaleBaseError{Version: response.Version}
+		default:
+			baseVersion, now = response.Version, max(now, s.GetTime())
 		}
-		now = response.ExpiredAt
+		if err := checkClientConnection(ctx); err != nil {
+			return nil, err
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // deliverCommand sends one attempt of request with id, and returns its response and the state that reflects it.
 func (n *testNode) deliverCommand(request operation, id uint64, deadline model.Time) (*operationResponse, *State) {
 	c := n.cluster
-	request.Command = &commandHeader{ID: id, Deadline: deadline}
+	request.Command = &commandHeader{ID: id, Deadline: deadline, BaseVersion: n.GetState().Version}
 	response, err := callLeader(c.newContext(), n.Service, operationMethod, &request)
 	require.NoError(c, err)
 	hasOutcome := func(state *State) bool { return state.Version >= response.Version }

@@ -144,7 +144,7 @@ func TestFieldsOfVersion5AreCommittedWithTheRaise(t *testing.T) {
 	state.FormatVersion = model.FormatVersion4
 	withheld.restoreTo(state)
 	command := operation{Command: &commandHeader{ID: 1, Deadline: state.Time}, SetLimits: &model.Limits{Retention: day}}
-	command.applyOnce(state, &operationResponse{})
+	command.applyOnce(state, 0, &operationResponse{})
 	withheld.takeFrom(state)
 	snapshot := newDelta(&State{}, state)
 	require.Empty(t, snapshot.Commands)

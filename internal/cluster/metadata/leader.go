@@ -49,6 +49,8 @@ type leader struct {
 	// confirmedTime is the model.Time of the last version plus the later corrections. See confirmTime.
 	confirmedTime atomic.Int64
 	withheld      withheldFields
+	// inheritedVersion is the base of this leader's first commit.
+	inheritedVersion uint64
 
 	mutex      sync.Mutex
 	controller *controller
@@ -157,6 +159,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	next.Version++
 	l.withheld.restoreTo(next)
 	if isFirstCommit := l.leader.Load() != l; isFirstCommit {
+		l.inheritedVersion = base.Version
 		l.getRecord().restoreExpiry(next)
 		l.controller.previousLeaderEnd = base.Time // No heartbeat reaches l before its first commit.
 		l.controller.isColdStart = base.hasPreviousProcess(l.config.Self.Process)
@@ -170,7 +173,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 			if seal := pending.request.SealStream; seal != nil {
 				l.checkSeal(next, seal)
 			}
-			pending.request.applyOnce(next, &pending.response)
+			pending.request.applyOnce(next, l.inheritedVersion, &pending.response)
 		}
 		// DeclareLost needs a step, because no version may assign a partition to a removed node.
 		hasStep = hasStep || pending.request.RunControlStep || pending.request.DeclareLost != nil

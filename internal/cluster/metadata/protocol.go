@@ -150,6 +150,10 @@ type operationResponse struct {
 	Rules  *model.IdentityRules `cbor:",omitempty"`
 	// ExpiredAt is the leader's time if a command was past its deadline and has never been applied.
 	ExpiredAt model.Time `cbor:",omitempty"`
+	// IsBaseStale is true if a command was not applied because another may have followed its base version.
+	// IsSuperseded is true if one is known to have.
+	IsBaseStale  bool `cbor:",omitempty"`
+	IsSuperseded bool `cbor:",omitempty"`
 }
 
 type statusResponse struct {

@@ -124,6 +124,9 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 // DeclareLost removes unreachable nodes together with their data. It needs no quorum, and may be
 // called before this process has joined.
 func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
+	if err := s.checkClientWaiting(ctx); err != nil {
+		return err
+	}
 	if s.getMoveStatus().IsWaiting {
 		return fmt.Errorf("%w: this node has moved and cannot join yet: see its log, or use another node", ErrRejected)
 	}

@@ -19,6 +19,10 @@ import (
 
 const maxErrorBodySize = 64 << 10
 
+// BaseVersionHeader keeps a delayed change from overwriting a later one. A client sends 0, and repeats its request with
+// the value of each 409 response.
+const BaseVersionHeader = "Flowdedup-Base-Version"
+
 // Client calls the API of one node. A response whose status is not 200 is returned as an *Error.
 // docs/api.md lists the query parameters that the methods pass through.
 type Client struct {
@@ -205,18 +209,11 @@ func (c *Client) sendRequest(
 			return nil, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, &body)
+	request, err := c.buildRequest(ctx, method, path, parameters, body.Bytes())
 	if err != nil {
 		return nil, err
 	}
-	request.URL.RawQuery = parameters.Encode()
-	if message != nil {
-		request.Header.Set("Content-Type", "application/json")
-	}
-	if c.token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.token)
-	}
-	response, err := c.HTTPClient.Do(request)
+	response, err := c.sendUntilCurrent(request, body.Bytes())
 	if err != nil {
 		return nil, err
 	}
@@ -231,4 +228,42 @@ func (c *Client) sendRequest(
 			method, request.URL.Redacted(), response.StatusCode, bytes.TrimSpace(text))
 	}
 	return nil, failure
+}
+
+func (c *Client) buildRequest(
+	ctx context.Context, method, path string, parameters url.Values, body []byte,
+) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.URL.RawQuery = parameters.Encode()
+	if len(body) > 0 {
+		request.Header.Set(BaseVersionHeader, "0")
+		request.Header.Set("Content-Type", "application/json")
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	return request, nil
+}
+
+// sendUntilCurrent repeats request, whose content is body, while the response names another base version.
+func (c *Client) sendUntilCurrent(request *http.Request, body []byte) (*http.Response, error) {
+	for {
+		response, err := c.HTTPClient.Do(request)
+		if err != nil || response.StatusCode != http.StatusConflict {
+			return response, err
+		}
+		version := response.Header.Get(BaseVersionHeader)
+		if version == "" || version == request.Header.Get(BaseVersionHeader) {
+			return response, nil
+		}
+		// Errors only prevent the reuse of the connection.
+		_, _ = io.CopyN(io.Discard, response.Body, maxErrorBodySize)
+		_ = response.Body.Close()
+		request = request.Clone(request.Context())
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		request.Header.Set(BaseVersionHeader, version)
+	}
 }

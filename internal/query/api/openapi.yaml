@@ -67,8 +67,10 @@ paths:
       parameters: *selection
       responses:
         "200":
-          description: One record on each line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}}
+          description: One Record on each line, or with summary=true one Flow.
+          content:
+            application/x-ndjson:
+              schema: {anyOf: [{$ref: "#/components/schemas/Record"}, {$ref: "#/components/schemas/Flow"}]}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/buckets/{start}/flows/{fingerprint}:
     get:
@@ -208,6 +210,7 @@ paths:
     post:
       operationId: setServiceLimit
       summary: Replace the limit of a service.
+      parameters: [$ref: "#/components/parameters/base_version"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ServiceLimit"}}}
@@ -237,6 +240,7 @@ paths:
     patch:
       operationId: changeConfig
       summary: Change limits at once, and flow identity from a bucket boundary on.
+      parameters: [$ref: "#/components/parameters/base_version"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ConfigChange"}}}
@@ -251,6 +255,7 @@ paths:
       summary: Administer nodes. declare-lost needs no quorum.
       parameters:
         - {name: action, in: path, required: true, schema: {type: string, enum: [drain, undrain, remove, declare-lost]}}
+        - $ref: "#/components/parameters/base_version"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
@@ -266,9 +271,15 @@ components:
     trace_id: {name: trace_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     from: {name: from, in: query, description: Rounded down to a bucket., schema: {$ref: "#/components/schemas/Time"}}
     to: {name: to, in: query, description: Exclusive and rounded up., schema: {$ref: "#/components/schemas/Time"}}
+    base_version:
+      name: Flowdedup-Base-Version
+      in: header
+      description: Keeps a delayed change from overwriting a later one. Send 0, then the value of each 409 response.
+      schema: {type: integer, format: int64, minimum: 0}
   responses:
     Error:
-      description: 400 for invalid input, 401 or 403 if not permitted, 404 if not stored, 503 if unavailable.
+      description: 400 for invalid input, 401 or 403 if not permitted, 404 if not stored, 409 for a stale base version,
+        503 if unavailable.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Time: {type: string, format: date-time}

@@ -1,0 +1,99 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/host"
+)
+
+// A command can reach the leader after its client has given up and has sent another. Each attempt therefore has a base
+// version, which was committed while the client was still waiting. It does not apply if a later version has a command
+// for the same subject. The first attempt has no base version, and only obtains one.
+
+// StaleBaseError means that a command was not applied, and that its client may repeat it with Version as the base.
+type StaleBaseError struct{ Version uint64 }
+
+func (e *StaleBaseError) Error() string {
+	return fmt.Sprintf("the request's base version is stale, and the current version is %d", e.Version)
+}
+
+var errClientClosed = errors.New("the client has closed its connection")
+
+type (
+	baseVersionKey      struct{}
+	clientConnectionKey struct{}
+)
+
+// WithBaseVersion makes the commands of ctx fail with a *StaleBaseError instead of renewing their base version.
+func WithBaseVersion(ctx context.Context, version uint64) context.Context {
+	return context.WithValue(ctx, baseVersionKey{}, version)
+}
+
+// WithClientConnection makes the commands of ctx renew their base version only while connection, unless nil, is open.
+func WithClientConnection(ctx context.Context, connection host.MonitoredConn) context.Context {
+	return context.WithValue(ctx, clientConnectionKey{}, connection)
+}
+
+func getClientBaseVersion(ctx context.Context) (version uint64, isSet bool) {
+	version, isSet = ctx.Value(baseVersionKey{}).(uint64)
+	return version, isSet
+}
+
+// checkClientConnection detects a closed connection before net/http cancels ctx.
+func checkClientConnection(ctx context.Context) error {
+	if connection, isSet := ctx.Value(clientConnectionKey{}).(host.MonitoredConn); isSet && connection.IsClosedByPeer() {
+		return errClientClosed
+	}
+	return ctx.Err()
+}
+
+// checkClientWaiting precedes a change that needs no leader. A client that sets base versions must have answered once.
+func (s *Service) checkClientWaiting(ctx context.Context) error {
+	if version, isSet := getClientBaseVersion(ctx); isSet && version == 0 {
+		return &StaleBaseError{Version: max(s.GetState().Version, 1)}
+	}
+	return checkClientConnection(ctx)
+}
+
+// listSubjects names what o changes. It is empty unless o is an operator's command.
+func (o *operation) listSubjects() (subjects []string) {
+	switch {
+	case o.SetLimits != nil:
+		return []string{"limits"}
+	case o.ChangeIdentity != nil:
+		return []string{"identity"}
+	case o.SetServiceLimit != nil:
+		return []string{"service/" + quota.NormalizeName(o.SetServiceLimit.Service)}
+	case o.SetDraining != nil:
+		return []string{"node/" + string(o.SetDraining.Node)}
+	case o.RemoveNode != nil:
+		return []string{"node/" + string(*o.RemoveNode)}
+	}
+	for _, node := range o.DeclareLost {
+		subjects = append(subjects, "node/"+string(node))
+	}
+	return subjects
+}
+
+// isSuperseded reports whether a command for one of o's subjects was applied after o's base version.
+func (o *operation) isSuperseded(state *State) bool {
+	subjects := o.listSubjects()
+	isShared := func(subject string) bool { return slices.Contains(subjects, subject) }
+	for _, result := range state.Commands {
+		if result.Version > o.Command.BaseVersion && result.Rejection == "" &&
+			slices.ContainsFunc(result.Subjects, isShared) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCommandsAfter reports whether version precedes s, and s.Commands has every later command. Those up to
+// inheritedVersion may have been only in a previous leader's memory.
+func (s *State) hasCommandsAfter(version, inheritedVersion uint64) bool {
+	return version >= inheritedVersion && version < s.Version && s.Version-version <= commandResultVersionCount
+}

@@ -1,0 +1,78 @@
+package metadata
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+type closedConnection struct{ host.MonitoredConn }
+
+func (closedConnection) IsClosedByPeer() bool { return true }
+
+func TestCommandOfAClosedConnectionDoesNotApply(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		caller, ctx := c.nodes[0], WithClientConnection(c.newContext(), closedConnection{})
+		require.ErrorIs(c, caller.SetLimits(ctx, model.Limits{Retention: time.Second}), errClientClosed)
+		c.crashNodes(c.nodes[3])
+		require.ErrorIs(c, caller.DeclareLost(ctx, []model.NodeID{"node3"}), errClientClosed)
+		err := caller.DeclareLost(WithBaseVersion(c.newContext(), 0), []model.NodeID{"node3"})
+		require.ErrorAs(c, err, new(*StaleBaseError))
+		time.Sleep(10 * time.Second)
+		require.Equal(c, getDefaultLimits(), caller.GetState().Limits)
+		require.Len(c, caller.GetState().Members, 4)
+	})
+}
+
+func TestCommandThatIsCancelledDuringAPartitionDoesNotOverwriteALaterOne(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		for range 10 {
+			leader, others := c.findLeader()
+			c.world.Isolate(others[0].server)
+			ctx, cancel := context.WithCancel(c.newContext())
+			time.AfterFunc(1500*time.Millisecond, cancel)
+			require.Error(c, others[0].SetLimits(ctx, model.Limits{Retention: time.Second}))
+			require.NoError(c, leader.SetLimits(c.newContext(), model.Limits{Retention: day}))
+			c.world.Heal()
+			time.Sleep(10 * time.Second)
+			require.Equal(c, day, leader.GetState().Limits.Retention)
+		}
+	})
+}
+
+func TestCommandAppliesOnlyIfNoneForItsSubjectCanHaveFollowedItsBase(t *testing.T) {
+	t.Parallel()
+	const version, oldest = 2 * commandResultVersionCount, commandResultVersionCount
+	for name, test := range map[string]struct {
+		base, inherited uint64
+		subject         string
+		isApplied       bool
+	}{
+		"current":         {version - 1, 1, "limits", true},
+		"another subject": {oldest, 1, "identity", true},
+		"superseded":      {version - 2, 1, "limits", false},
+		"no base":         {0, 1, "", false},
+		"pruned results":  {oldest - 1, 1, "", false},
+		"previous leader": {version - 2, version - 1, "", false},
+		"future base":     {version, 1, "limits", false},
+	} {
+		state := newTestState(t, 3)
+		state.Version = version
+		state.Commands = map[uint64]*CommandResult{1: {Version: version - 1, Subjects: []string{test.subject}}}
+		request := operation{
+			Command:   &commandHeader{ID: 2, Deadline: state.Time, BaseVersion: test.base},
+			SetLimits: &model.Limits{Retention: day},
+		}
+		request.applyOnce(state, test.inherited, new(operationResponse))
+		require.Equal(t, test.isApplied, state.Limits.Retention == day, name)
+	}
+}
