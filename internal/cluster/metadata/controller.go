@@ -64,6 +64,10 @@ type controller struct {
 	lastFullBudgetAt    time.Duration
 	// searchTime is the extension of the heartbeat timeout for the cluster's size at the last control step.
 	searchTime time.Duration
+
+	// domains are those of domainsState.
+	domains      failureDomains
+	domainsState *State
 }
 
 // observedNode describes the registered process of a member.

@@ -34,6 +34,14 @@ func (s *State) findFailureDomains() failureDomains {
 	return domains
 }
 
+// getFailureDomains caches its result, because one control step can need it for most nodes of a large cluster.
+func (c *controller) getFailureDomains(state *State) failureDomains {
+	if c.domainsState != state {
+		c.domains, c.domainsState = state.findFailureDomains(), state
+	}
+	return c.domains
+}
+
 // countFaults returns the number of machines of nodes. Those of the zone that has the most count as one.
 func (d failureDomains) countFaults(nodes []model.NodeID) int {
 	isCounted, machineCounts, highestCount := map[failureDomain]bool{}, map[failureDomain]int{}, 1

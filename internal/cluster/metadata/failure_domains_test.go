@@ -78,3 +78,24 @@ func TestProbesFindEveryNodeOfAnUnreachableZone(t *testing.T) {
 		require.ElementsMatch(c, faulty, slices.Collect(maps.Keys(leader.GetState().Evictions)))
 	})
 }
+
+func TestBothNodesOfALaggingMachineLoseTheirPartitions(t *testing.T) {
+	t.Parallel()
+	for _, isStalled := range []bool{false, true} {
+		t.Run(fmt.Sprint("stalled=", isStalled), func(t *testing.T) {
+			state := newTestState(t, 6)
+			state.Members["node5"].Machine = state.Members["node4"].Machine
+			loop := startControlLoop(t, state)
+			loop.runSteps(60)
+			if isStalled {
+				loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.Partitions = nil }, "node4", "node5")
+				loop.runSteps(30)
+			} else {
+				loop.delayProgress(30*time.Second, "node4", "node5")
+				loop.runSteps(140)
+			}
+			loads := loop.state.countLoads()
+			require.Zero(t, loads["node4"].partitionCount+loads["node5"].partitionCount)
+		})
+	}
+}

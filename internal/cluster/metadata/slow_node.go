@@ -46,17 +46,12 @@ func (s *workShare) checkSlow(lag, now time.Duration) bool {
 }
 
 func (c *controller) updateWorkShares(state *State, now time.Duration) {
-	lags, reducedCount := c.measureOutlierLags(state), 0
-	for _, node := range c.nodes {
-		reducedCount += min(node.share.halvingCount, 1)
-	}
+	lags := c.measureOutlierLags(state)
 	for id, node := range c.nodes {
 		share, change := &node.share, 0
-		mayHalve := share.halvingCount < maxHalvingCount &&
-			(share.halvingCount > 0 || reducedCount < getMaxSuspendedCount(state))
-		if share.checkSlow(lags[id], now) && mayHalve {
+		if share.checkSlow(lags[id], now) && share.halvingCount < maxHalvingCount &&
+			(share.halvingCount > 0 || c.mayReduceWork(state, id, c.hasReducedShare)) {
 			change = 1
-			reducedCount++
 		} else if share.halvingCount > 0 && now-share.changedAt > shareRecoveryInterval {
 			change = -1
 		}

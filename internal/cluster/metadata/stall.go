@@ -102,17 +102,24 @@ func (c *controller) suspendNode(state *State, id model.NodeID, stage string, no
 	if member := state.Members[id]; !member.isLive() || c.isSuspended(member, now) {
 		return
 	}
-	suspendedCount := 0
-	for _, member := range state.Members {
-		if member.isLive() && c.isSuspended(member, now) {
-			suspendedCount++
-		}
-	}
+	isSuspended := func(member *Member) bool { return member.isLive() && c.isSuspended(member, now) }
 	// Overloaded nodes have no time for a replay.
-	if suspendedCount < getMaxSuspendedCount(state) && !c.isMajorityOverloaded(state, id) {
+	if !c.isMajorityOverloaded(state, id) && c.mayReduceWork(state, id, isSuspended) {
 		c.logger.Warn("moving work off a member that makes no progress", "member", id, "stage", stage)
 		c.nodes[id].suspendedUntil = now + suspensionDuration
 	}
+}
+
+// mayReduceWork reports whether node and the members with isReduced are on at most getMaxSuspendedCount machines.
+func (c *controller) mayReduceWork(state *State, node model.NodeID, isReduced func(*Member) bool) bool {
+	domains := c.getFailureDomains(state)
+	machines := map[failureDomain]bool{domains.smallest[node]: true}
+	for id, member := range state.Members {
+		if isReduced(member) {
+			machines[domains.smallest[id]] = true
+		}
+	}
+	return len(machines) <= getMaxSuspendedCount(state)
 }
 
 func getMaxSuspendedCount(state *State) int {
