@@ -12,6 +12,7 @@ extrapolates by only 3 s. Neither a usual delay, as of a slow clock, nor one tha
 A first version exempted a backlog altogether, but a large one would then make the cluster refuse every service.
 
 **Tests.** `TestBacklogAfterAnOutageStartsNoAutomaticLimit`. `TestFloodOfDelayedSpansGetsAnAutomaticLimit` checks the bounds.
+Three real nodes accepted a backlog of 40 s in full. The same burst with current end times lost 8,750 spans to a limit. Each ran once.
 
 **Cost.** A node reads one end time for each service of a request. A flood of spans that are old from its start is limited only
 near 90% of the space. The metadata does not keep the estimate, so for some minutes a new leader takes a slow clock for a backlog.

@@ -33,7 +33,7 @@ A heartbeat can list 127 more services.
 | Flood | Obstacle | Test |
 |---|---|---|
 | Service names that each last well over 10 s | A higher age rejects healthy new services for as long. | `TestServiceNamesThatLastAMinuteAreChargedToTheirPattern` |
-| One trace from 128 or more services alike | The metadata holds 128 automatic limits. It needs a limit by trace ID, which was not built. | `TestOneTraceOfHundredsOfServicesIsLimited` |
+| One trace from 128 or more services alike | The metadata holds 128 automatic limits. It needs a limit by trace ID, which was not built. More limits would only move the threshold, and would hit healthy services that each start a long trace. | `TestOneTraceOfHundredsOfServicesIsLimited` |
 
 The rejection of a recurring name for 10 s breaks the promise that a pattern's limit rejects only names that have not recurred
 ([now only for names of the flood's format](pattern-limit-healthy-names.md)). At its second request, such a name cannot be told from one of the flood. The fix stays,

@@ -1,6 +1,7 @@
 package assembly
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 func TestTakeoverFitsInTheMemoryBudget(t *testing.T) {
@@ -73,4 +75,21 @@ func TestReserveIsReleasedAfterATakeoverFromALiveMember(t *testing.T) {
 		}
 		require.Equal(t, testCase.expectedLimit, getMemoryLimit(state, nodes[0], memoryBudget), "%+v", testCase)
 	}
+}
+
+func TestAssemblyAcceptsSpansUpToItsBudget(t *testing.T) {
+	const budget = 3 << 20
+	state, nodes := &metadata.State{Members: map[model.NodeID]*metadata.Member{}}, listTestNodes()
+	for _, node := range nodes {
+		state.Members[node] = &metadata.Member{Machine: string(node)}
+	}
+	for index := range 6 {
+		state.Partitions = append(state.Partitions, metadata.Assignment{Owner: nodes[index%3]})
+		state.Checkpoints = append(state.Checkpoints, metadata.CheckpointCopies{Standby: nodes[(index+1+index/3)%3]})
+	}
+	var failure error
+	if limit := getMemoryLimit(state, nodes[0], budget); limit < budget {
+		failure = fmt.Errorf("spans are refused at %d of %d bytes", limit, budget)
+	}
+	knownissues.ExpectFailure(t, failure)
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/test/knownissues"
 )
 
 // startStalledUpload sends size bytes of a larger request. The channel tells whether it has got UNAVAILABLE or 503.
@@ -134,16 +136,32 @@ func TestOneClientCannotOccupyAPort(t *testing.T) {
 	})
 }
 
-func TestConnectionsLeaveDescriptorsForTheNode(t *testing.T) {
-	const descriptorLimit = 400
+// startWithDescriptorLimit is startFixture while the process's RLIMIT_NOFILE is descriptorLimit.
+func startWithDescriptorLimit(t *testing.T, contentType string, config Config, descriptorLimit uint64) *fixture {
 	var original syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: original.Max}))
+	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
+	return startFixture(t, contentType, config, nil)
+}
+
+func TestConnectionsLeaveDescriptorsForTheNode(t *testing.T) {
+	const descriptorLimit = 400
 	for _, contentType := range []string{otlptest.GRPC, otlptest.Protobuf} {
-		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: original.Max}))
-		f := startFixture(t, contentType, Config{HandshakeTimeout: time.Hour}, nil)
-		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original))
+		f := startWithDescriptorLimit(t, contentType, Config{HandshakeTimeout: time.Hour}, descriptorLimit)
 		f.openIdleConnections(t, net.IPv4(127, 0, 0, 1), descriptorLimit/4+1)
 	}
+}
+
+// The ratio is that of the default MaxConnections to 65,536 descriptors.
+func TestPortKeepsAConnectionLimitOfHalfOfTheDescriptors(t *testing.T) {
+	const maxConnections = 200
+	f := startWithDescriptorLimit(t, otlptest.GRPC, Config{MaxConnections: maxConnections}, 2*maxConnections)
+	var failure error
+	if count := f.config.MaxConnections; count < maxConnections {
+		failure = fmt.Errorf("the port allows %d connections, expected %d", count, maxConnections)
+	}
+	knownissues.ExpectFailure(t, failure)
 }
 
 func TestFullPortRecordsARefusal(t *testing.T) {
