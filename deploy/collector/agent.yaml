@@ -12,18 +12,24 @@ receivers:
     protocols:
       grpc:
         endpoint: ${env:OTLP_GRPC_ADDRESS:-127.0.0.1:4317}
-        # This admits every request of the HTTP port, whose limit is 20 MiB.
         max_recv_msg_size_mib: 32
   otlp/http:
     protocols:
       http:
         endpoint: ${env:OTLP_HTTP_ADDRESS:-127.0.0.1:4318}
+  otlp/loopback:
+    protocols:
+      grpc:
+        endpoint: ${env:LOOPBACK_ADDRESS:-127.0.0.1:4316}
+        # This admits every request of the HTTP port, whose limit is 20 MiB.
+        max_recv_msg_size_mib: 32
 
-# The cluster stores spans unchanged, so card numbers are masked here, before the queue. The four patterns are identical,
+# The cluster stores spans unchanged, so card numbers are masked here, before the queue. The five patterns are identical,
 # and have three parts:
 #  1. What may precede the number: anything but a digit, a decimal point after a number, or part of a hexadecimal ID.
 #  2. 13 to 19 digits that start like a card number, also in groups. Other numbers of that form are masked too.
 #     All groups after three groups of 4 are masked, because a card number can start at any of them.
+#     A group of 12 is the end of a UUID.
 #  3. What may follow: anything but a digit or part of a hexadecimal ID. "D" is the separator of track data.
 processors:
   # Strings. Matches cannot overlap, so a second pass finds a number that directly follows another.
@@ -32,32 +38,34 @@ processors:
     trace_statements:
       - context: resource
         statements:
-          - &attributes 'replace_all_patterns(attributes, "value", "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)\\d{1,13})+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &attributes 'replace_all_patterns(attributes, "value", "(^|(?:%|%25|u00)[[:xdigit:]]{2}|\\x5c(?:[abf]|x[[:xdigit:]]{2}|u[[:xdigit:]]{4})|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)(?:\\d{13}|\\d{1,11}))+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &keys 'replace_all_patterns(attributes, "key", "(^|(?:%|%25|u00)[[:xdigit:]]{2}|\\x5c(?:[abf]|x[[:xdigit:]]{2}|u[[:xdigit:]]{4})|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)(?:\\d{13}|\\d{1,11}))+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
       # The pattern is slow, so the conditions first look for 13 digits or separators.
       - context: span
         conditions: [&has_digits 'IsMatch(ToKeyValueString(attributes), "\\d[\\d +_%-]{12}")']
-        statements: [*attributes, *attributes]
+        statements: [*attributes, *attributes, *keys, *keys]
       - context: span
         conditions:
           - &name_has_digits 'IsMatch(name, "\\d[\\d +_%-]{12}")'
           - 'IsMatch(status.message, "\\d[\\d +_%-]{12}")'
         statements:
-          - &name 'replace_pattern(name, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)\\d{1,13})+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &name 'replace_pattern(name, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|\\x5c(?:[abf]|x[[:xdigit:]]{2}|u[[:xdigit:]]{4})|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)(?:\\d{13}|\\d{1,11}))+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
           - *name
-          - &message 'replace_pattern(status.message, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)\\d{1,13})+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
+          - &message 'replace_pattern(status.message, "(^|(?:%|%25|u00)[[:xdigit:]]{2}|\\x5c(?:[abf]|x[[:xdigit:]]{2}|u[[:xdigit:]]{4})|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)(?:\\d{13}|\\d{1,11}))+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{4,5}|\\d{7}(?:[ +_-]|%20)\\d{4})|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:[ +_-]|%20)\\d{8}|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})", "$${1}****$${2}")'
           - *message
       - context: spanevent
         conditions: [*has_digits, *name_has_digits]
-        statements: [*attributes, *attributes, *name, *name]
+        statements: [*attributes, *attributes, *keys, *keys, *name, *name]
   # What remains in the attributes of resources, scopes, spans and events. A number, array or map with a match becomes a
   # string. This processor also masks parts 1 and 3.
-  redaction/cards:
+  redaction/cards: &redaction
     allow_all_keys: true
     redact_all_types: true
     summary: silent
     # The negation of the conditions above.
     allowed_values: ['^(?:\D|\d[\d +_%-]{0,11}(?:[^\d +_%-]|$))*$']
-    blocked_values: ['(^|(?:%|%25|u00)[[:xdigit:]]{2}|[^\w.]|(?:^|\D|[a-zA-Z_.]\d+)\.|[g-zG-Z_][a-fA-F]*|\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\d)\d\d(?:\d{9,15}|(?:(?:[ +_-]|%20)\d{4}){2}(?:(?:[ +_-]|%20)\d{1,13})+|(?:[ +_-]|%20)(?:\d{4}(?:[ +_-]|%20)\d{5}|\d{5}(?:[ +_-]|%20)\d{6}|\d{6}(?:[ +_-]|%20)\d{4,5}|\d{7}(?:[ +_-]|%20)\d{4})|\d\d(?:[ +_-]|%20)\d{13}|\d{4}(?:[ +_-]|%20)\d{8}|(?:(?:[ +_-]|%20)\d{3}){3})(\b|[a-fA-F]*[g-zG-Z_]|D\d{7})']
+    blocked_values: ['(^|(?:%|%25|u00)[[:xdigit:]]{2}|\x5c(?:[abf]|x[[:xdigit:]]{2}|u[[:xdigit:]]{4})|[^\w.]|(?:^|\D|[a-zA-Z_.]\d+)\.|[g-zG-Z_][a-fA-F]*|\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\d)\d\d(?:\d{9,15}|(?:(?:[ +_-]|%20)\d{4}){2}(?:(?:[ +_-]|%20)(?:\d{13}|\d{1,11}))+|(?:[ +_-]|%20)(?:\d{4}(?:[ +_-]|%20)\d{5}|\d{5}(?:[ +_-]|%20)\d{6}|\d{6}(?:[ +_-]|%20)\d{4,5}|\d{7}(?:[ +_-]|%20)\d{4})|\d\d(?:[ +_-]|%20)\d{13}|\d{4}(?:[ +_-]|%20)\d{8}|(?:(?:[ +_-]|%20)\d{3}){3})(\b|[a-fA-F]*[g-zG-Z_]|D\d{7})']
+  redaction/second_pass: *redaction
 
 exporters:
   otlp_grpc:
@@ -89,12 +97,12 @@ exporters:
       storage: file_storage
       sizer: bytes
       queue_size: 1073741824
-  # The Collector decodes JSON of any depth, but its queue discards protobuf that is nested over 100 messages deep. So
-  # HTTP requests go through the agent's own gRPC port, which refuses those before the client gets an acknowledgement.
+  # The queue discards a request whose encoding by the Collector, which can be deeper than the client's, is nested over
+  # 100 messages deep. The loopback port decodes that encoding, and refuses it before the client gets an acknowledgement.
   otlp_grpc/loopback:
-    endpoint: ${env:OTLP_GRPC_ADDRESS:-127.0.0.1:4317}
+    endpoint: ${env:LOOPBACK_ADDRESS:-127.0.0.1:4316}
     compression: none
-    # The HTTP port can open before the gRPC port.
+    # The other ports can open before the loopback port.
     wait_for_ready: true
     # This includes the masking of up to 20 MiB on a busy host. A request that times out is queued nevertheless.
     timeout: 5m
@@ -107,9 +115,9 @@ service:
   pipelines:
     traces:
       # A batch processor would acknowledge spans that are only in memory.
-      receivers: [otlp]
-      processors: [transform/cards, redaction/cards]
+      receivers: [otlp/loopback]
+      processors: [transform/cards, redaction/cards, redaction/second_pass]
       exporters: [otlp_grpc]
-    traces/http:
-      receivers: [otlp/http]
+    traces/clients:
+      receivers: [otlp, otlp/http]
       exporters: [otlp_grpc/loopback]

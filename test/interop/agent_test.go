@@ -20,7 +20,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/platform/host"
@@ -42,12 +45,12 @@ type agentFixture struct {
 
 func startAgentFixture(t *testing.T, flags ...string) *agentFixture {
 	cluster := harness.Start(t, harness.Options{})
-	binary, port := buildTool(t, "./collector"), harness.ReservePorts(t, 2)
+	binary, port := buildTool(t, "./collector"), harness.ReservePorts(t, 3)
 	f := &agentFixture{Cluster: cluster, t: t, node: cluster.Nodes[2], port: port, credentials: cluster.EnableTLS()}
 	f.argv = []string{
 		"/usr/bin/env", "FLOWDEDUP_ENDPOINT=" + f.node.OTLPGRPC, "FLOWDEDUP_CREDENTIALS=" + f.credentials + "/ingest",
 		fmt.Sprint("OTLP_GRPC_ADDRESS=127.0.0.1:", port), fmt.Sprint("OTLP_HTTP_ADDRESS=127.0.0.1:", port+1),
-		"QUEUE_DIRECTORY=" + t.TempDir(),
+		fmt.Sprint("LOOPBACK_ADDRESS=127.0.0.1:", port+2), "QUEUE_DIRECTORY=" + t.TempDir(),
 		binary, "--config=" + repositoryRoot + "/deploy/collector/agent.yaml", "--set=service.telemetry.metrics.level=none",
 	}
 	f.argv = append(f.argv, flags...)
@@ -162,6 +165,7 @@ func TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse(t *testing.T) 
 	for _, template := range []string{
 		"#", "card_#", "card#", "cc#", "cache:#_token", "PAN#", "#exp", "%3Fpan%3D#", "pan%253D#", "%22#%22", `\n#`,
 		`pan\u003d#`, "B#^DOE", "#D29122010000", "cards.#.json", "v1.#", "#.0", "#,#,#", "#_x_#x#",
+		`0200\x1c#`, `\f#`, `\u2028#`,
 	} {
 		for _, card := range []string{
 			"4111111111111111", "378282246310005", "4111+1111+1111+1111", "4111%201111%201111%201111", "4222 2222 2222 2",
@@ -173,7 +177,7 @@ func TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse(t *testing.T) 
 	}
 	for _, text := range []string{
 		"took 13.436424411240122 s", "1767225600000000000", "41111111111111111111", "0af7c4111111111111111bd3e8f0a1c2",
-		"ab124111-4111-4111-8111-1a2b3c4d5e6f",
+		"ab124111-4111-4111-8111-1a2b3c4d5e6f", "3f2b8c1d-4123-4234-8123-123456789012",
 	} {
 		expected[text] = text
 	}
@@ -325,4 +329,43 @@ func TestCollectorAgentAcknowledgesOnlyNestingThatItDelivers(t *testing.T) {
 	}
 	require.Greater(t, acknowledgedCount, 10)
 	f.waitForDecidedTraces(acknowledgedCount)
+}
+
+func TestCollectorAgentAcknowledgesOnlyGRPCNestingThatItDelivers(t *testing.T) {
+	t.Parallel()
+	f := startAgentFixture(t)
+	f.sendTraces("checkout", 0, 1)
+	connection, err := grpc.NewClient(fmt.Sprint("127.0.0.1:", f.port),
+		grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	// The Collector encodes an absent value as an empty message, which adds a level.
+	acknowledgedCount, attributes := 1, []*commonpb.KeyValue{{Key: "absent"}}
+	for number := range 40 {
+		value := &commonpb.AnyValue_KvlistValue{KvlistValue: &commonpb.KeyValueList{Values: attributes}}
+		attributes = []*commonpb.KeyValue{{Key: "child", Value: &commonpb.AnyValue{Value: value}}}
+		id := bytes.Repeat([]byte{byte(1 + number)}, 16)
+		scopes := []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{{TraceId: id, SpanId: id[:8], Attributes: attributes}}}}
+		request := &collectorpb.ExportTraceServiceRequest{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: scopes}}}
+		if _, err := collectorpb.NewTraceServiceClient(connection).Export(t.Context(), request); err == nil {
+			acknowledgedCount++
+		}
+	}
+	require.Greater(t, acknowledgedCount, 30)
+	f.waitForDecidedTraces(acknowledgedCount)
+}
+
+func TestCollectorAgentMasksCardNumbersInKeysAndArrays(t *testing.T) {
+	t.Parallel()
+	const card = "4111111111111111"
+	f := startAgentFixture(t)
+	start := f.WaitUntilTime(time.Now())
+	f.sendRequests(harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(1), Attributes: map[string]any{
+		"attempts." + card: 1, "keys": []any{"transfer_" + card + "_" + card}, "lines": []any{"\f" + card, "\u2028" + card},
+	}}))
+	f.waitForDecidedTraces(1)
+	records := f.ReadSealedRecords(start, time.Now())
+	require.Len(t, records, 1)
+	require.NotContains(t, string(records[0].Traces), card)
+	require.Contains(t, string(records[0].Traces), "attempts.****")
 }
