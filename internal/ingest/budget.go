@@ -21,6 +21,9 @@ const (
 
 var errMemoryBudget = errors.New("the node is overloaded: its memory budget for requests is in use")
 
+// errUploadMemory is a refusal that does not count as overload.
+var errUploadMemory = &requestError{refused, errors.New("the node's memory for slow uploads is in use")}
+
 // memoryBudget bounds the memory of all unanswered requests.
 //
 //   - New requests are admitted up to three quarters of the limit, which leaves room for admitted ones to finish.
@@ -80,6 +83,10 @@ func (b *memoryBudget) hasSpareUploadMemory() bool {
 
 func (r *reservation) isUploading() bool { return !r.uploadStart.IsZero() }
 
+func (r *reservation) isSlowUpload() bool {
+	return r.isUploading() && time.Since(r.uploadStart) > slowUploadDuration
+}
+
 func (r *reservation) changeSize(delta int64) {
 	if r.size += delta; r.isUploading() {
 		r.budget.uploadBytes.Add(delta)
@@ -108,10 +115,17 @@ func (r *reservation) reserveBytes(size int64) error {
 		if isLarge && budget.evictUpload(scope) {
 			continue
 		}
-		scope.isExempt, scope.includesSlow = false, limit == budget.limit
-		if budget.getArrivedBytes()+size > limit || !budget.evictUpload(scope) {
+		scope.isExempt, scope.includesSlow = false, !r.isSlowUpload()
+		if budget.getArrivedBytes()+size > limit {
 			return err
 		}
+		if budget.evictUpload(scope) {
+			continue
+		}
+		if !scope.includesSlow {
+			return errUploadMemory
+		}
+		return err
 	}
 }
 
@@ -121,7 +135,7 @@ func (r *reservation) tryReserve(size int64) (limit int64, isLarge bool, err err
 	defer r.mutex.Unlock()
 	limit = r.budget.limit
 	isLarge = r.size+size > limit/largeRequestDivisor
-	if isLarge || r.isUploading() && time.Since(r.uploadStart) > slowUploadDuration {
+	if isLarge || r.isSlowUpload() {
 		limit /= 2
 	}
 	switch {

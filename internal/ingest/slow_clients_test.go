@@ -106,6 +106,34 @@ func TestEvictionOfAProgressingUploadIsRecordedAsRefusal(t *testing.T) {
 	})
 }
 
+func TestProgressingUploadsAreNoOverloadAndYieldToALargeRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 1 << 20
+		budget := &memoryBudget{limit: limit}
+		startUpload := func(size int64) (*reservation, error) {
+			memory, err := budget.admitRequest()
+			require.NoError(t, err)
+			memory.beginUpload(func(error) {})
+			return memory, memory.reserveBytes(size - requestOverhead)
+		}
+		var uploads []*reservation
+		for !budget.hasExemptRequest.Load() {
+			upload, err := startUpload(limit / 8)
+			require.NoError(t, err)
+			uploads = append(uploads, upload)
+		}
+		time.Sleep(2 * slowUploadDuration)
+		for _, upload := range uploads {
+			upload.recordProgress()
+		}
+		growthError := uploads[0].reserveBytes(limit / 8)
+		_, err := startUpload(limit / 8)
+		require.NoError(t, err)
+		require.Error(t, growthError)
+		require.NotErrorIs(t, growthError, errMemoryBudget)
+	})
+}
+
 // DEADLINE_EXCEEDED would mean that the request may be saved.
 func TestUploadThatTimesOutIsUnavailable(t *testing.T) {
 	runForEachProtocol(t, Config{TransferTimeout: 2 * time.Second}, func(t *testing.T, f *fixture) {
