@@ -30,6 +30,8 @@ type transcoder struct {
 	// warningEnd is an offset in output at or before the end of the note about an ignored key, or zero without one. Scan
 	// reports only the first, and each is ten times the size of the smallest container that causes it.
 	warningEnd int
+	// misplacedKey is the first key for which isMisplacedKey is true, or "".
+	misplacedKey string
 }
 
 // TranscodeJSON appends the protobuf encoding of an OTLP/JSON request to output. Like the OpenTelemetry Collector,
@@ -48,7 +50,20 @@ func TranscodeJSON(output, document []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid OTLP/JSON: %w", err)
 	}
+	if transcoder.misplacedKey != "" && transcoder.warningEnd == 0 {
+		warning := fmt.Sprintf("the key %q is at a wrong level, so its spans are not saved", transcoder.misplacedKey)
+		return appendBytesField(transcoder.output, tagResourceSpans, appendNote(nil, warning)), nil
+	}
 	return transcoder.output, nil
+}
+
+// isMisplacedKey reports whether key, which m does not define, shows that m holds spans or is one.
+func (m messageType) isMisplacedKey(key []byte) bool {
+	switch string(key) {
+	case "resourceSpans", "resource_spans", "scopeSpans", "scope_spans", "spans", "spanId", "span_id":
+		return m.isContainer() || m == resourceMessage || m == scopeMessage
+	}
+	return false
 }
 
 func (t *transcoder) transcodeMessage(message messageType, depth int) error {
@@ -75,6 +90,9 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 		case number == 0 || t.peekByte() == 'n':
 			if next := t.peekByte(); message.isContainer() && (next == '[' || next == '{') {
 				ignoredKey = string(key)
+			}
+			if t.misplacedKey == "" && t.peekByte() != 'n' && message.isMisplacedKey(key) {
+				t.misplacedKey = string(key)
 			}
 			_, _, err = t.readText()
 		case field.isRepeated:

@@ -71,6 +71,22 @@ func TestContainerWithOnlyUnknownChildrenGetsAWarning(t *testing.T) {
 	require.Contains(t, result.RejectionReason, "unknown field 7")
 }
 
+func TestSpansAtAWrongLevelGetAWarning(t *testing.T) {
+	span := "{" + validSpanMembers + "}"
+	spans := `"spans":[` + span + "]"
+	for _, document := range []string{
+		`{"resourceSpans":[{"scopeSpans":[{"scope":{` + spans + `}}]}]}`,
+		`{"resourceSpans":[{"resource":{"scope_spans":[{` + spans + `}]}}]}`,
+		`{"resourceSpans":[{"scopeSpans":[` + span + `]}]}`,
+		`{"resourceSpans":[{"scopeSpans":[{}],` + spans + `}]}`,
+		`{"resourceSpans":[{"scopeSpans":[{` + spans + `}],` + spans + `}]}`,
+		span,
+	} {
+		result, _ := scanDocument(t, document)
+		require.Contains(t, result.RejectionReason, "is at a wrong level", document)
+	}
+}
+
 func TestInvalidJSONValueRejectsOnlyItsSpan(t *testing.T) {
 	for member, expected := range map[string]string{
 		`"name":{"a":1}`:                              `spans/1/name": "{\"a\":1}" is not a valid name`,
