@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/test/bufconn"
 
 	"flowdedup/internal/platform/host"
 )
@@ -58,7 +57,7 @@ func TestConnectionToAHungReplicaIsReplaced(t *testing.T) {
 	for _, scheme := range []string{"grpc", "https"} {
 		t.Run(scheme, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := &fixture{t: t, listener: bufconn.Listen(1 << 20), respond: func([]string, int) reply { return reply{} }}
+				f := &fixture{t: t, listener: newPipeListener(), respond: func([]string, int) reply { return reply{} }}
 				handler, listener, connectionCount := http.Handler(f), net.Listener(f.listener), 0
 				if scheme == "grpc" {
 					server := grpc.NewServer()

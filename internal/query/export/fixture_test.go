@@ -21,7 +21,6 @@ import (
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/grpc"
 	grpcmetadata "google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
 
 	"flowdedup/internal/cluster/metadata"
@@ -40,7 +39,7 @@ type fixture struct {
 
 	t        *testing.T
 	service  *Service
-	listener *bufconn.Listener
+	listener *pipeListener
 	respond  responder
 
 	mutex     sync.Mutex
@@ -74,7 +73,7 @@ type responder func(names []string, size int) reply
 
 func startFixture(t *testing.T, scheme string, respond responder) *fixture {
 	f := &fixture{
-		t: t, listener: bufconn.Listen(1 << 20), respond: respond,
+		t: t, listener: newPipeListener(), respond: respond,
 		traces: map[model.TraceKey][]byte{}, deliveries: map[string]int{},
 	}
 	if scheme == "grpc" {
