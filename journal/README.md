@@ -203,6 +203,11 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [stale-mirrors-block-start.md](stale-mirrors-block-start.md) | Obsolete mirrors blocked a start after a rollback |
 | [abandoned-commands.md](abandoned-commands.md) | An interrupted command overwrote a later one |
 | [lost-checkpoint-replay.md](lost-checkpoint-replay.md) | The replay of a lost checkpoint never ended |
+| [agent-depth-limit.md](agent-depth-limit.md) | The agent discarded a gRPC request at its depth limit |
+| [agent-cards-outside-strings.md](agent-cards-outside-strings.md) | The agent kept card numbers in keys, arrays and escaped text |
+| [slow-uploads-and-large-requests.md](slow-uploads-and-large-requests.md) | Slow uploads caused the refusal of large requests |
+| [misplaced-spans.md](misplaced-spans.md) | JSON spans at a wrong level got a plain success |
+| [export-fixture-deadline.md](export-fixture-deadline.md) | An export test failed in 3% of runs, and hanging traces delay other shards |
 | [faulty-machines-and-zones.md](faulty-machines-and-zones.md) | A faulty machine with two nodes stopped the cluster |
 | [summary-schema.md](summary-schema.md) | Flow summaries did not match their schema |
 
