@@ -187,7 +187,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [dropped-copy-before-version-5.md](dropped-copy-before-version-5.md) | A deleted copy counted as complete during an upgrade |
 | [unnoticed-second-clusters.md](unnoticed-second-clusters.md) | Two kinds of second cluster went unnoticed (partly open) |
 | [indistinguishable-restores.md](indistinguishable-restores.md) | Why four known issues of restores have no fix |
-| [declare-lost-and-damaged-drills.md](declare-lost-and-damaged-drills.md) | Three bugs of `declare-lost` (one open), and a drill with the original's instance ID |
+| [declare-lost-and-damaged-drills.md](declare-lost-and-damaged-drills.md) | Three bugs of `declare-lost`, and a drill with the original's instance ID |
 | [emptied-node-joins-drill.md](emptied-node-joins-drill.md) | An emptied node joined a drill, and a damaged copy could not |
 | [status-during-slow-handover.md](status-during-slow-handover.md) | `status` reported a lost quorum while a slow leader was replaced |
 | [early-arrivals.md](early-arrivals.md) | Latency and shared suspensions backdated arrivals (partly open) |

@@ -14,13 +14,19 @@
 
 **Limit.** A node with damage in both files still needs a seed with an intact one.
 
-## Open: `restart_before_declare_lost_marks_buckets`
+## `restart_before_declare_lost_marks_buckets`
 
 **Symptom.** One of three nodes failed, the others were restarted for a backup, and the first was declared lost. The unsealed buckets got
 `may_have_lost_spans`, although they had every span.
 
 **Cause.** Restarted replicas need every voter for their [validation](raft-rejoining.md), so the command forces each shard, which marks its unsealed buckets.
 
-**Not fixed.** Omitting the mark when two replicas survive would hide a real loss: an entry that the lost node and one survivor had committed, if that
-survivor's disk is old. A safe rule needs proof that the shard has everything that was released, and a second kind of loss entry. It was not built,
-because a mistake would turn a needless mark into an unmarked loss. `TestRestartBeforeDeclareLostMarksNoLaterBucket` is expected to fail.
+**Fix.** Omitting the mark whenever two replicas survive would hide a real loss if one of them has an old disk. The loss entry now carries the highest
+progress that the metadata has counted for the shard, on which every release of logs rests. If a majority of the voters has a log, and the survivor has
+reached that progress, it marks nothing. Any later work that it lacks is repeated from the logs.
+
+**Tests.** `TestRestartBeforeDeclareLostMarksNoLaterBucket` was expected to fail. `TestForcedMajorityMarksBucketsOnlyIfItLacksCountedProgress` guards
+the real losses. The script passes.
+
+**Cost.** It needs format version 5, and one call to the metadata leader for each shard. If that call fails, the buckets are marked as before.
+After a rollback that loses only uncounted work, the counts stay exact, but a representative can change without a mark.

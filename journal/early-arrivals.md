@@ -14,9 +14,27 @@ with two of six nodes suspended, and with two of three for 2 s and for 20 s.
 **Costs.** A node whose latency is all toward the leader from its start is now up to 100 ms ahead. If all wall clocks step while a member is silent and
 not yet marked down, requests wait or are refused until it is. `TestStepOfAllWallClocksCausesNoRefusal` covers the other cases.
 
-**Open.** Both tests are expected to fail.
+## Latency in one direction
 
-| Case | Reason | Test |
-|---|---|---|
-| The latency from the leader exceeds that estimate. | Round trips cannot show how latency is divided between the directions, and wall clocks are not trusted. | `TestLatencyInOneDirectionBackdatesNoArrival` |
-| A suspension stops both clocks. | Nothing on the machine shows it. The follower's response could, but the block is then logged with its arrival time. Asking first would add a round trip to every commit, and was not built. | `TestSuspensionOfBothClocksBackdatesNoArrival` |
+Round trips cannot show how latency is divided between the directions, but the shortest one bounds the clock's error. A request now waits for that
+bound before it gets its arrival time, and its response is sent at least as long after that. `TestLatencyInOneDirectionBackdatesNoArrival` was expected to fail.
+
+**Cost.** None if a node has had a round trip below 10 ms to a leader. Otherwise a request takes half to all of that round trip longer, and up to
+twice that above 200 ms or in the first eight heartbeats.
+
+**Open.** Latency that begins later is not in that bound, and a slew can use it up (`TestLatencyThatBeginsAfterTheStartBackdatesNoArrivalDuringASlew`).
+A bound from recent round trips was not built: one slow leader would then delay every request on every healthy node.
+
+## Open: a suspension of both clocks
+
+Nothing on the machine shows it, so a node would have to ask others before each arrival. The follower's response is too late, as the block is then logged.
+A prototype pinged three live members for each request, and advanced the clock to the first answer. `TestSuspensionOfBothClocksBackdatesNoArrival` then
+showed no early arrival, but two further experiments failed:
+
+| Fault | Result of the prototype |
+|---|---|
+| Both clocks of the first member to answer jump by an hour. | A healthy node's arrival was an hour ahead. Without the prototype it is correct. |
+| That member was suspended too. | The arrival was still 497 ms early. |
+
+One answer cannot tell a node's own suspension from the other's jump. Every request would need a majority of all machines, so it was not kept, and
+the test is still expected to fail. That variant was not built or measured.

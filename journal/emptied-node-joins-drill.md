@@ -1,6 +1,6 @@
 # An emptied node joined a drill, and a damaged copy could not
 
-**Found by** an independent test of the operator's tools. Each test failed without its fix, and both scripts pass now.
+**Found by** an independent test of the operator's tools. Each test failed without its fix, and the scripts pass now.
 
 ## `emptied_node_joins_drill`
 
@@ -27,3 +27,13 @@ fetches that drill's state about once a second until a seed answers. A first fou
 **Fix.** Such a node of a fork asks the original for its instance ID, and ignores it if that differs. Keeping the old `location` would not cover damage in both files.
 
 **Test.** `TestCopyWithADamagedRecordJoinsItsDrill`. **Cost.** One more call before that registration.
+
+## `missing_location_blocks_moved_cluster`
+
+**Symptom.** A cluster that had moved did not restart if one node's `location` was missing.
+
+**Cause.** The node took its directory for one of the first release, and kept the instance ID from before the move.
+
+**Fix.** The file [`fork`](declare-lost-and-damaged-drills.md) covers the script. If that is missing too, only a record of format version 3 now counts as the first release.
+
+**Test.** `TestForkRestartsWithAMissingLocation`. **Cost.** Like one with a damaged `location`, such a directory may join a restored cluster that does not list it.

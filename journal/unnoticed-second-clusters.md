@@ -22,3 +22,5 @@ the other two as down now stops a new cluster with the same IDs on their three m
 to other machines, leaves one down founder behind, and creates a new cluster with the same IDs on the old machines. The disks, arguments and messages
 are the same, and the new cluster must keep running. With one such founder and a later restart of the first cluster, the same holds for
 a drill that has a leftover seed.
+`TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAfterAFullRestart` shows that case. Format version 4 has no `ColdStartTime`, so its leader cannot rule
+out such a restart (`TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAtFormatVersion4`). Both are expected to fail.

@@ -9,7 +9,6 @@ import (
 
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -32,6 +31,6 @@ func TestRestartBeforeDeclareLostMarksNoLaterBucket(t *testing.T) {
 				failure = fmt.Errorf("the bucket of %s is marked, although it began after the node had stopped", bucket.Start)
 			}
 		}
-		knownissues.ExpectFailure(t, failure)
+		require.NoError(t, failure)
 	})
 }

@@ -84,6 +84,27 @@ func TestLatencyInOneDirectionBackdatesNoArrival(t *testing.T) {
 		}
 		c.RestartNode(2)
 		c.WaitUntilReady()
-		knownissues.ExpectFailure(t, checkArrivalIsNotEarly(c, 2))
+		require.NoError(t, checkArrivalIsNotEarly(c, 2))
+		time.Sleep(20 * time.Second)
+		require.NoError(t, checkArrivalIsNotEarly(c, 2))
+	})
+}
+
+func TestLatencyThatBeginsAfterTheStartBackdatesNoArrivalDuringASlew(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		for _, machine := range c.Machines[:2] {
+			machine.SetLink(simhost.Link{Delay: 150 * time.Millisecond, Destination: c.Machines[2]})
+			machine.SetClockOffset(5 * time.Second)
+		}
+		time.Sleep(30 * time.Second)
+		measureLead := func(index int) time.Duration {
+			sentAt := time.Now()
+			return c.SendSpansTo(index, harness.Span{Trace: harness.NewTraceID(1)}).Sub(sentAt)
+		}
+		var failure error
+		if lag := measureLead(0) - measureLead(2); lag > 20*time.Millisecond {
+			failure = fmt.Errorf("the arrival is %v before the leader's time at the request", lag)
+		}
+		knownissues.ExpectFailure(t, failure)
 	})
 }

@@ -67,6 +67,8 @@ type export struct {
 	offeredSpanCount int
 
 	receivedAt time.Time
+	// clockUncertainty is CommitTracker.GetClockUncertainty at receivedAt. If it is positive, submitRequest sleeps.
+	clockUncertainty time.Duration
 	// submitRequest sets scanResult, and either waitForCommit or submitError.
 	scanResult    otlp.ScanResult
 	spanCount     int
@@ -200,12 +202,21 @@ func (e *export) releaseMemory() {
 func (e *export) endTransfer() {
 	e.receivedAt = time.Now()
 	e.memory.endUpload()
-	e.receiver.config.ReadBatcher.BeginTask()
+	if tracker := e.receiver.config.CommitTracker; tracker != nil {
+		e.clockUncertainty = tracker.GetClockUncertainty()
+	}
+	if e.clockUncertainty == 0 {
+		e.receiver.config.ReadBatcher.BeginTask()
+	}
 }
 
 // submitRequest scans the payload and starts its append.
 func (e *export) submitRequest() {
 	receiver := e.receiver
+	if e.clockUncertainty > 0 {
+		time.Sleep(e.clockUncertainty)
+		receiver.config.ReadBatcher.BeginTask()
+	}
 	defer receiver.config.ReadBatcher.EndTask()
 	// Queued requests hold no batch, so that a few batches serve all of them and stay in the CPU's cache.
 	receiver.config.Gate.BeginScan()
@@ -271,7 +282,14 @@ func (e *export) waitForResult() (acknowledgement, error) {
 	if e.submitError != nil {
 		return acknowledgement{}, e.submitError
 	}
+	var isArrivalPast <-chan time.Time
+	if e.clockUncertainty > 0 {
+		isArrivalPast = time.After(e.clockUncertainty)
+	}
 	arrival, err := e.trackCommit()
+	if isArrivalPast != nil {
+		<-isArrivalPast
+	}
 	if errors.Is(err, stream.ErrRefused) {
 		return acknowledgement{}, &requestError{refused, err}
 	} else if err != nil {

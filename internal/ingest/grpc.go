@@ -84,7 +84,8 @@ func (c *grpcCall) EndMessage() {
 	c.endTransfer()
 	// A connection that waited behind other scans would keep its backlog in the socket, where admission cannot see it.
 	hasBacklog := c.receiver.config.Gate.GetScanDelay() > maxInlineDelay
-	if c.isSubmitted = c.compression == otlp.None && len(c.payload) <= maxInlineSize && !hasBacklog; c.isSubmitted {
+	mayBlock := hasBacklog || c.clockUncertainty > 0
+	if c.isSubmitted = c.compression == otlp.None && len(c.payload) <= maxInlineSize && !mayBlock; c.isSubmitted {
 		c.submitRequest()
 	}
 }

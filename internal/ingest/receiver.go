@@ -59,6 +59,8 @@ type Appender interface {
 type CommitTracker interface {
 	// CorrectSuspension precedes the append, which takes the time of arrival.
 	CorrectSuspension() error
+	// GetClockUncertainty returns the least time between a receipt and its arrival, and between that and the response.
+	GetClockUncertainty() time.Duration
 	BeginCommitWait() (start model.Time)
 	EndCommitWait(start model.Time, isCommitted bool)
 }

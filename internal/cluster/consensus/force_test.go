@@ -21,7 +21,8 @@ func (f *fixture) declareLost(lostIndexes ...int) (isForced bool, err error) {
 			survivors = append(survivors, node.Peer)
 		}
 	}
-	return f.Nodes[len(f.Nodes)-1].GetInstance().Service.ForceReconfiguration(f.t.Context(), testGroup, survivors, lost)
+	service := f.Nodes[len(f.Nodes)-1].GetInstance().Service
+	return service.ForceReconfiguration(f.t.Context(), testGroup, survivors, lost, nil)
 }
 
 func (f *fixture) requireForced(expected bool, lostIndexes ...int) {

@@ -122,13 +122,31 @@ func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.
 	if c.sampleCount++; c.sampleCount == 1 || uncertainty < c.minRoundTrip {
 		c.minRoundTrip = uncertainty
 	}
-	var latency time.Duration
-	// The threshold keeps a leader's calls to itself from moving its clock.
-	if c.sampleCount >= latencySampleCount && c.minRoundTrip >= 2*skewTolerance {
-		latency = min(c.minRoundTrip/2, maxLatencyCorrection)
-	}
+	latency, _ := c.splitRoundTrip()
 	lowest := reading - receivedAt
 	c.offset = clamp(c.offset, lowest+latency, lowest+uncertainty-latency)
+}
+
+// splitRoundTrip returns the part of minRoundTrip that counts as the latency from the leader, and the rest. The caller
+// must hold mutex.
+func (c *clusterClock) splitRoundTrip() (latency, rest time.Duration) {
+	// The threshold keeps a leader's calls to itself from moving its clock.
+	if c.minRoundTrip < 2*skewTolerance {
+		return 0, 0
+	}
+	if c.sampleCount >= latencySampleCount {
+		latency = min(c.minRoundTrip/2, maxLatencyCorrection)
+	}
+	return latency, c.minRoundTrip - latency
+}
+
+// GetClockUncertainty returns the time by which an unequal latency in the two directions can put GetTime before or
+// after the leader's. It is zero on a local network.
+func (s *Service) GetClockUncertainty() time.Duration {
+	s.clock.mutex.Lock()
+	defer s.clock.mutex.Unlock()
+	_, rest := s.clock.splitRoundTrip()
+	return rest
 }
 
 // advanceTo sets the clock to reading unless it is later already.

@@ -78,3 +78,19 @@ func TestCopyWithADamagedRecordJoinsItsDrill(t *testing.T) {
 		})
 	}
 }
+
+func TestForkRestartsWithAMissingLocation(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
+		moved := c.moveNodes(getCopySeeds(), nodes...)
+		c.startNodes(moved...)
+		time.Sleep(10 * time.Second)
+		disk := moved[2].config.Host.Disk
+		require.NoError(c, disk.Remove(moved[2].getLocationPath()))
+		require.NoError(c, disk.Remove(moved[2].getForkPath()))
+		require.NoError(c, host.SyncDirectory(disk, moved[2].config.Directory))
+		c.crashNodes(moved...)
+		c.startNodes(moved...)
+		c.requireProgress(moved...)
+	})
+}

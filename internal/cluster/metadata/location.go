@@ -69,7 +69,7 @@ func (s *Service) loadLocation(record *clusterRecord) error {
 	s.startLocation = location{} // Decoding does not reset omitted fields.
 	if decodeFile(data, &s.startLocation) != nil && !s.loadForkLocation() {
 		inferred := inferLocation(record, s.config.Self.Process.Node)
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) && record.Configuration.FormatVersion < model.FormatVersion4 {
 			inferred.MayBeUnlisted = false // The directory is from the first release, which has no such file.
 		}
 		// The record can change before the node has joined, so a later start could not detect this move.

@@ -356,6 +356,6 @@ func (s *Service) forceGroup(
 			lost = append(lost, removed.Node)
 		}
 	}
-	_, err := s.config.Consensus.ForceReconfiguration(ctx, id, survivors, lost)
+	_, err := s.config.Consensus.ForceReconfiguration(ctx, id, survivors, lost, s.fetchShardProgress(ctx, id))
 	return err
 }

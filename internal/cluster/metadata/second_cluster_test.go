@@ -124,6 +124,39 @@ func TestSecondClusterWithTheIDsOfTwoMovedFoundersIsMarked(t *testing.T) {
 	knownissues.ExpectFailure(t, checkMove(2))
 }
 
+func TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAfterAFullRestart(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+		moved := c.copyNodes([]string{"node3:1", "node4:1", "node5:1"}, nodes[1])
+		c.startCutOffEmptyFounders()
+		c.startNodes(moved...)
+		members := slices.Concat(nodes[3:], moved)
+		c.crashNodes(members...)
+		c.startNodes(members...)
+		knownissues.ExpectFailure(c, c.checkSecondClusterIsMarked(nodes[0], nodes[3]))
+	})
+}
+
+func TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAtFormatVersion4(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+		moved := c.copyNodes([]string{"node3:1", "node4:1", "node5:1"}, nodes[1])
+		c.startCutOffEmptyFounders()
+		c.startNodes(moved...)
+		time.Sleep(10 * time.Second)
+		response, err := nodes[0].handleDiscover(c.newContext(), &discoverRequest{})
+		require.NoError(c, err)
+		state := nodes[3].GetState().clone()
+		require.True(c, state.isSecondCluster(response))
+		state.FormatVersion = model.FormatVersion4
+		var failure error
+		if !state.isSecondCluster(response) {
+			failure = errors.New("the leader does not recognize the second cluster")
+		}
+		knownissues.ExpectFailure(c, failure)
+	})
+}
+
 func TestDrillWithOneFounderAndALeftoverSeedStopsNoLaterCluster(t *testing.T) {
 	t.Parallel()
 	state := newTestState(t, 5)
