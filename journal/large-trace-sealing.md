@@ -30,6 +30,20 @@ link graphs with slow traces and node faults. Four more tests in its file cover 
 **Cost.** It needs format version 5. Until the trace joins, a group can have members that only it connects. If the leader changes between the job's end
 and the commit of the members, the stored copy stays unused on disk until retention removes it.
 
+## Regressions of that fix
+
+An independent test found the first (`later_large_links_block_sealing`), and gave the next two as leads. The developer found the last while fixing them.
+Each test failed without the fixes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A complete bucket stayed unsealed, and no stream was released, while later buckets kept getting large linked traces. | Every visit has the lowest anchor of the shard's tasks, so each postponed member inherited that of the first. | Like a deferral, the task gets the latest anchor that keeps the reach of a path through the representative and the member. | `TestBucketWaitsForNoLargeLinkedTraceOfALaterBucket` |
+| A group's second large member held an unrelated bucket. | If the member's buckets were before the sealed time, the first unsealed one was listed. | Only the unsealed buckets of the records and of the anchor are listed. | `TestSecondLargeMemberDelaysNoUnrelatedBucket` |
+| From reading: all later buckets waited for a member that held none. | Sealing out of order ended when the list was empty. | It continues until the cursor has caught up. | Its second case |
+| A bucket was sealed without its record. | A postponed member started the list without the buckets of large claims from before format version 5. | The list always has those. | `TestPostponedMemberSealsNoBucketThatLacksALargeRepresentativeOfVersion4` |
+
+**Cost.** If a repeat connects a sealed group to a large trace of a sealed bucket, the repeat's bucket can be sealed before that trace joins.
+
 ## Still open
 
 A shard stores its large representatives one at a time, and likewise its large linked traces. So a bucket with one waits for the earlier

@@ -110,7 +110,10 @@ func (t *traversal) canPostpone(numbers []int) bool {
 func (t *traversal) postponeMember(added addition, number int) {
 	entry, g := &t.plan.traces.entries[number], added.group
 	member := registry.Member{Record: added.record, Trace: entry.getKey()}
-	t.plan.largeTasks[number] = appendMember(t.plan.largeTasks[number], registry.NewLargeMemberTask(added.anchor), member)
+	// Every path to the member has both of these traces. added.anchor can be that of an earlier task (see maxAnchor), and
+	// tasks that inherit it from each other would stop the shard's cursor.
+	anchor := t.getDeferralAnchor(&added.visit, max(g.header.Representative.Start, entry.Start))
+	t.plan.largeTasks[number] = appendMember(t.plan.largeTasks[number], registry.NewLargeMemberTask(anchor), member)
 	if g.dropped.addNumber(number); added.isBudgeted {
 		g.growth.BudgetedCount++
 	}

@@ -61,6 +61,70 @@ func TestPostponedMemberJoinsWithTheTracesThatLinkedToItMeanwhile(t *testing.T) 
 	})
 }
 
+func TestBucketWaitsForNoLargeLinkedTraceOfALaterBucket(t *testing.T) {
+	for _, isOneGroup := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			large, representative := newLargeTrace(newTrace(1, 0, 0)), newTrace(2, 1, 2, 1)
+			traces := []*trace{large, representative}
+			for index := 1; index < 20; index++ {
+				offset, target := model.Time(index)*bucket, 2
+				if !isOneGroup {
+					target = 200 + index
+					traces = append(traces, newTrace(target, offset, 2*target))
+				}
+				traces = append(traces, newLargeTrace(newTrace(100+index, offset+1, 0, target)))
+			}
+			p := newPipeline(1, traces)
+			p.traceSize, p.chunkDelay = 1<<30, 2*time.Second
+			f := startFixture(t, 1, p)
+			f.reportUntilDeadline(origin)
+			require.NotEmpty(t, f.GetSummary(0).LargeBuckets)
+			require.True(t, f.isSealed(origin), "isOneGroup=%t", isOneGroup)
+			require.GreaterOrEqual(t, f.releaseData(), origin+bucket)
+			require.Contains(t, f.readGroups()[representative.TraceKey].Members, large.TraceKey)
+		})
+	}
+}
+
+// second is found only when first joins. At the later offset, no unsealed bucket waits for it.
+func TestSecondLargeMemberDelaysNoUnrelatedBucket(t *testing.T) {
+	for _, offset := range []model.Time{2, bucket} {
+		synctest.Test(t, func(t *testing.T) {
+			first, representative := newLargeTrace(newTrace(1, 0, 0)), newTrace(2, 1, 2, 1)
+			second := newLargeTrace(newTrace(3, offset, 0, 4))
+			p := newPipeline(1, []*trace{first, representative, second, newTrace(4, bucket, 0, 1)})
+			p.traceSize, p.chunkDelay, p.blockedID = 1<<30, 3*time.Second, second.ID
+			f := startFixture(t, 1, p)
+			last := origin.Add(3 * time.Minute)
+			f.reportUntilDeadline(last)
+			require.Len(t, f.readGroups()[representative.TraceKey].Members, 3)
+			for start := origin + bucket; start <= last; start += bucket {
+				require.True(t, f.isSealed(start), "offset %d, bucket %d", offset, (start-origin)/bucket)
+			}
+			f.releaseData()
+			close(p.unblocked)
+			time.Sleep(2 * time.Minute)
+			require.Contains(t, f.readGroups()[representative.TraceKey].Members, second.TraceKey)
+		})
+	}
+}
+
+func TestPostponedMemberSealsNoBucketThatLacksALargeRepresentativeOfVersion4(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		representative, member := newLargeTrace(newTrace(1, 0, 2)), newLargeTrace(newTrace(2, 2*bucket, 0))
+		p := newPipeline(1, []*trace{representative, member, newTrace(3, 2*bucket, 4, 2)})
+		p.traceSize, p.chunkDelay, p.blockedID = 1<<30, 2*time.Second, representative.ID
+		f := startFixture(t, 1, p)
+		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
+		f.reportInterval()
+		time.Sleep(10 * time.Second)
+		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion5 })
+		f.reportUntilDeadline(origin + 2*bucket)
+		require.NotContains(t, f.readGroups(), representative.TraceKey)
+		require.False(t, f.isSealed(origin))
+	})
+}
+
 func TestPostponedMemberCountsAgainstTheGroupLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		large, representative := newTrace(1, 0, 0), newTrace(2, 1, 2, 1)

@@ -21,10 +21,14 @@ func (m *machine) addLargeBuckets(claims []Task) {
 	isTracked := func(task Task) bool {
 		return task.ID.Queue == LargeClaims && (task.GetMark() != NoMark || len(m.State.LargeBuckets) > 0)
 	}
-	if !slices.ContainsFunc(claims, isTracked) {
-		return
+	if slices.ContainsFunc(claims, isTracked) {
+		m.extendLargeBuckets(nil)
 	}
-	buckets := slices.Clone(m.State.LargeBuckets)
+}
+
+// extendLargeBuckets adds starts to LargeBuckets, which has the bucket of every large claim unless it is empty.
+func (m *machine) extendLargeBuckets(starts []model.Time) {
+	buckets := slices.Concat(m.State.LargeBuckets, starts)
 	m.scanTasks(LargeClaims, noAnchor, func(_ Task, members *decoder) bool {
 		for _, claim := range members.readMembers() {
 			buckets = append(buckets, claim.Record.Bucket)
@@ -53,31 +57,31 @@ func (s *Snapshot) ListLargeMemberTasks() (tasks []Task) {
 	return tasks
 }
 
-// addLargeMemberBuckets adds an unsealed bucket for each member of task to LargeBuckets.
+// addLargeMemberBuckets adds the buckets of the records and of the anchor of task to LargeBuckets, unless they are
+// sealed.
 func (m *machine) addLargeMemberBuckets(task Task) {
-	sealedTo, buckets := m.State.GetSealedRange()
-	buckets, firstUnsealed := slices.Clone(buckets), m.settings.GetBucket(sealedTo).From
+	starts := []model.Time{m.settings.GetBucket(task.ID.Anchor).From}
 	for _, member := range task.Members {
-		if member.Record.Bucket >= firstUnsealed {
-			buckets = append(buckets, member.Record.Bucket)
-		} else {
-			// The trace joins a sealed bucket, so the link that it follows is in a later one.
-			buckets = append(buckets, max(m.settings.GetBucket(member.Trace.Start).From, firstUnsealed))
-		}
+		starts = append(starts, member.Record.Bucket)
 	}
-	slices.Sort(buckets)
-	m.State.LargeBuckets = slices.Compact(buckets)
+	sealedTo, _ := m.State.GetSealedRange()
+	firstUnsealed := m.settings.GetBucket(sealedTo).From
+	m.extendLargeBuckets(slices.DeleteFunc(starts, func(start model.Time) bool { return start < firstUnsealed }))
 }
 
 // advanceSealing updates OthersSealedTo and LargeBuckets after a command. The former never decreases, so that no bucket
 // is unsealed again when a stored large trace gets link tasks with its old anchor.
 func (m *machine) advanceSealing() {
 	state := &m.State
-	if len(state.LargeBuckets) == 0 {
+	// The anchor of a task with AddLargeMember is in one of LargeBuckets, or before OthersSealedTo.
+	if len(state.LargeBuckets) == 0 && state.OthersSealedTo <= state.GetSealedTo() {
 		return
 	}
 	others := *state
-	others.QueueHeads[LargeClaims], others.QueueHeads[DeferredIndirectLinks] = noAnchor, noAnchor
+	if len(state.LargeBuckets) > 0 {
+		others.QueueHeads[LargeClaims] = noAnchor
+	}
+	others.QueueHeads[DeferredIndirectLinks] = noAnchor
 	m.scanTasks(DeferredIndirectLinks, noAnchor, func(task Task, _ *decoder) bool {
 		if task.Action != AddLargeMember {
 			others.QueueHeads[DeferredIndirectLinks] = task.ID.Anchor
