@@ -10,6 +10,7 @@ on every route and was never exported. A span with 1.5 million events got 503 on
 | The Jaeger routes decoded, converted and marshaled a span, at 450 bytes an event. | They encode and match the stored bytes directly. | `TestJaegerRouteReadsMillionsOfEventsWithASmallBudget`, `TestEveryRouteReturnsAllEventsOfALargeSpan` |
 | From reading: a search added up the reservations for large spans in several shards. | One read holds one part above 1 MiB at a time. | `TestOneReadMayVisitTheLargestSpanInSeveralShards` |
 | `dump` exceeded 1 MiB a line if the resource took over 98% of it. | The minimum size of a line's spans applies only if the resource and scope alone exceed the limit. | `TestLineExceedsItsLimitOnlyIfItsOneSpanDoes` |
+| Found later by a developer: a Jaeger route copied the service name for each span with a shared ID or parent ID, so 3,000 spans under a name of 256 KiB got 503. | It copies each name once, which costs a map lookup for each such span. | `TestJaegerRouteReadsSharedIDsOfAServiceWithALongName` |
 
 The export never decoded spans, so their number of fields does not matter. It now sends the annotated part instead of two further copies, and
 keeps a large reservation while it sends. The limit of one read is back at 512 MiB from up to 1,280 MiB.

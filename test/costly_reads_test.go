@@ -61,3 +61,43 @@ func TestDumpLinesWithALargeResourceStayBelowTheLimit(t *testing.T) {
 		require.Equal(t, traces.SpanCount(), actualCount)
 	})
 }
+
+// buildSharedIDTrace returns a trace of service with two spans that share an ID, and childCount children of that ID.
+func buildSharedIDTrace(service string, childCount int) ptrace.Traces {
+	traces := ptrace.NewTraces()
+	resource := traces.ResourceSpans().AppendEmpty()
+	resource.Resource().Attributes().PutStr("service.name", service)
+	spans := resource.ScopeSpans().AppendEmpty().Spans()
+	for number := range childCount + 2 {
+		span := spans.AppendEmpty()
+		if span.SetTraceID([16]byte{1}); number < 2 {
+			span.SetSpanID([8]byte{1})
+			span.SetKind(ptrace.SpanKindServer + ptrace.SpanKind(number))
+			continue
+		}
+		span.SetSpanID([8]byte{2, byte(number), byte(number >> 8), byte(number >> 16)})
+		span.SetParentSpanID([8]byte{1})
+	}
+	return traces
+}
+
+func TestJaegerRouteReadsSharedIDsOfAServiceWithALongName(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		traces := buildSharedIDTrace(strings.Repeat("x", 256<<10), 3000)
+		storeTraces(t, c, traces)
+		statusCode, body := requestPath(t, c, "/api/traces/"+getSpanAt(traces, 0).TraceID().String())
+		require.Equal(t, http.StatusOK, statusCode)
+		require.Equal(t, traces.SpanCount(), strings.Count(body, `"operationName"`))
+	})
+}
+
+func TestReadBeyondTheBudgetFailsAndNamesTheRemedy(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		traces := buildSharedIDTrace("import", 1_500_000) // Rewriting the IDs reserves over 400 bytes for each span.
+		storeTraces(t, c, traces)
+		statusCode, body := requestPath(t, c, "/api/traces/"+getSpanAt(traces, 0).TraceID().String())
+		require.Equal(t, http.StatusServiceUnavailable, statusCode)
+		require.Contains(t, body, "raise --memory-budget")
+		require.NotContains(t, body, "the cluster is unavailable")
+	})
+}

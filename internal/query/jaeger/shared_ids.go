@@ -26,10 +26,11 @@ type spanEdit struct {
 	id, parentID uint64
 }
 
-// The memory for each span, and for each that shares its ID or is a child of one that does.
+// The memory for each span, for each that shares its ID or is a child of one that does, and for each service of those.
 const (
-	idMemory   = 24
-	editMemory = 384
+	idMemory      = 24
+	editMemory    = 384
+	serviceMemory = 128
 )
 
 // NewIDRewriter reads trace in parts of maxPartSize bytes, and reads it again if spans share an ID. After each part
@@ -59,14 +60,20 @@ func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int, retainMemory func(si
 		return rewriter, err
 	}
 	var spans []otlp.SpanDescription
-	position := -1
+	position, services := -1, map[string]string{}
 	err = visitSpans(func(span *otlp.SpanDescription) int {
 		if position++; !isShared(span.ID) && !isShared(span.ParentID) {
 			return 0
 		}
-		span.Name, span.Operation, span.Service = "", "", strings.Clone(span.Service)
+		keptSize := editMemory
+		service, isKnown := services[span.Service]
+		if !isKnown {
+			service = strings.Clone(span.Service)
+			services[service], keptSize = service, keptSize+serviceMemory+len(service)
+		}
+		span.Name, span.Operation, span.Service = "", "", service
 		spans, rewriter.edits = append(spans, *span), append(rewriter.edits, spanEdit{position: position})
-		return editMemory + len(span.Service)
+		return keptSize
 	})
 	rewriter.assignIDs(spans, ids)
 	return rewriter, err
