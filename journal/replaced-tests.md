@@ -112,3 +112,14 @@ They are restored with the same workloads and assertions, and each passed 20 of 
 
 `TestZoneMayFailDuringADrainBeforeFormatVersion5` missed its bug in one run, which fails CI. It now fails the zone every 10 ms instead of every 70 ms, which includes
 all earlier times. Nobody else has checked that change.
+
+## 65aa52b and ea35779
+
+An independent tester read the changed tests. Nobody else has checked the mends.
+
+| Test | Verdict |
+|---|---|
+| `TestEveryRouteReturnsAllEventsOfALargeSpan`, for `TestJaegerConversionIsReservedFromTheReadBudget` | Stricter on results: the read that had to fail must return every event. Two unit tests bound its memory. No test of a route required the 503 that names `--memory-budget` any more. Mended by `TestReadBeyondTheBudgetFailsAndNamesTheRemedy`. |
+| `TestOverdraftLimitIsTheCapacityOr512MiB`, for `TestOverdraftLimitGrowsWithTheBudgetUpToTheLargestSpan` | As strict. It follows the product back to the limit of 9eec188, and pins that to the byte. |
+| `TestLargeResourceOfManyTracesIsAccepted` | Stricter: the same input must be accepted. No test pinned the limit of format version 5. Mended by `TestLimitOfSharedResourcesAtFormatVersion5`. |
+| `TestResourceOfManyMebibytesAndTracesIsAccepted` | This expected failure had 256 traces and 16 MiB. It now has the README's smaller case of 2 MiB. |

@@ -19,8 +19,8 @@ undone.
 The first MiB of a whole request's shared resources and scopes counts an eighth, and only at format version 5. That avoids both regressions, whose
 scripts now get 413. Reading a log applies no limit. From version 5 on, neither does resending one, which joins requests and so could exceed it.
 
-**Tests:** `TestLargeResourceOfManyTracesIsAccepted`, `TestTracesThatShareALargeResourceAreStored`, `TestResourcesOfOneRequestShareTheDiscount` and
-`TestLargeSharedResourceIsRefusedWhileAReleaseCouldNotReadIt`.
+**Tests:** `TestLargeResourceOfManyTracesIsAccepted`, `TestTracesThatShareALargeResourceAreStored`, `TestResourcesOfOneRequestShareTheDiscount`,
+`TestLimitOfSharedResourcesAtFormatVersion5` and `TestLargeSharedResourceIsRefusedWhileAReleaseCouldNotReadIt`.
 
 **Cost:** one request can make the cluster copy 2 GiB beyond the exempt bytes, instead of 256 MiB.
 

@@ -36,13 +36,22 @@ func TestLargeResourceOfManyTracesIsAccepted(t *testing.T) {
 	}
 }
 
+func TestLimitOfSharedResourcesAtFormatVersion5(t *testing.T) {
+	// Each trace after the first counts 62 KiB, 126 KiB, 1,136 KiB or 15,472 KiB, and a few bytes, toward 256 MiB.
+	for size, maxTraceCount := range map[int]uint64{512 << 10: 4228, 1 << 20: 2081, 2 << 20: 231, 16 << 20: 17} {
+		require.NoError(t, scanSharedResource(encodeSharedResource(maxTraceCount, size), true), size)
+		require.ErrorIs(t, scanSharedResource(encodeSharedResource(maxTraceCount+1, size), true),
+			otlp.ErrContextTooLarge, size)
+	}
+}
+
 func TestResourcesOfOneRequestShareTheDiscount(t *testing.T) {
 	request := bytes.Repeat(encodeSharedResource(50, 1<<20), 40)
 	require.ErrorIs(t, scanSharedResource(request, true), otlp.ErrContextTooLarge)
 }
 
 func TestResourceOfManyMebibytesAndTracesIsAccepted(t *testing.T) {
-	err := scanSharedResource(encodeSharedResource(256, 16<<20), true)
+	err := scanSharedResource(encodeSharedResource(256, 2<<20), true)
 	if err != nil {
 		require.ErrorIs(t, err, otlp.ErrContextTooLarge)
 	}
