@@ -8,3 +8,12 @@ A tester found it (`agent_keeps_cards_outside_strings`).
 - Tests: `TestCollectorAgentMasksCardNumbersInKeysAndArrays`, `TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse`.
 - Cost: more passes, not measured. Of keys that become equal, one remains.
 - Open, not attempted: the redaction processor sees bytes as base64, and has no text for a collection with a NaN. The script shows both.
+
+## A preceding number hid the end of a card number
+
+The same tester saw `45000000 41111111 11111111` keep its last 8 digits.
+
+- Cause: the first two groups matched as 8-8, and matches cannot overlap. 4-6-4 and 4-7-4 could take a card number's first group in the same way.
+- Fix: those groupings include the further groups that could continue a card number.
+- Test: two cases of `TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse`, which failed without the fix.
+- Cost: such groups are also masked if they are other numbers.

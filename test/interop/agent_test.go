@@ -161,6 +161,7 @@ func TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse(t *testing.T) 
 	t.Parallel()
 	expected := map[string]string{
 		"2499 5000 3000 4111 1111 1111 1111": "****", "4111 1111 1111 1111 3782 822463 10005": "****",
+		"45000000 41111111 11111111": "****", "4500 123456 4111 1111 1111 1111": "****",
 	}
 	for _, template := range []string{
 		"#", "card_#", "card#", "cc#", "cache:#_token", "PAN#", "#exp", "%3Fpan%3D#", "pan%253D#", "%22#%22", `\n#`,
