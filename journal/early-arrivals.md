@@ -14,6 +14,12 @@ with two of six nodes suspended, and with two of three for 2 s and for 20 s.
 **Costs.** A node whose latency is all toward the leader from its start is now up to 100 ms ahead. If all wall clocks step while a member is silent and
 not yet marked down, requests wait or are refused until it is. `TestStepOfAllWallClocksCausesNoRefusal` covers the other cases.
 
+A later tester measured that cost on three processes. With the leader paused and a step of 1 s on the other two, requests to those waited 2.3 s and
+got a retryable 503, for up to 9 s. Before the fix they succeeded. The cost stays, because the two nodes observe exactly the same after a shared
+suspension of 1 s whose network resumes late: both have the gain, they agree with each other, and the third is silent. Ignoring the gain would
+backdate arrivals after a suspension. Adding it would, after a step, close windows early and count timely spans as late.
+`TestRefusalAfterAStepOfWallClocksEndsWhileTheLeaderStaysPaused` checks that the refusals end.
+
 ## Latency in one direction
 
 Round trips cannot show how latency is divided between the directions, but the shortest one bounds the clock's error. A request now waits for that

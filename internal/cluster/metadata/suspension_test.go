@@ -67,3 +67,19 @@ func TestStepOfAllWallClocksCausesNoRefusal(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalAfterAStepOfWallClocksEndsWhileTheLeaderStaysPaused(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 3, func(c *testCluster, _ []*testNode) {
+		leader, others := c.findLeader()
+		leader.server.SetPaused(true)
+		defer leader.server.SetPaused(false)
+		for _, node := range others {
+			node.server.SetClockOffset(time.Second)
+		}
+		time.Sleep(10 * time.Second)
+		for _, node := range others {
+			require.NoError(c, node.CorrectSuspension())
+		}
+	})
+}
