@@ -199,6 +199,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [reproduced-open-bugs.md](reproduced-open-bugs.md) | Six open bugs that had no test |
 | [retained-logs-take-needed-space.md](retained-logs-take-needed-space.md) | Retained logs caused refusals and an alert |
 | [merged-quarantines.md](merged-quarantines.md) | Different damage beyond the parity of each replica lost a group (partly open) |
+| [successive-quarantines.md](successive-quarantines.md) | A second quarantine during a recovery lost entries or delayed the merge |
 | [leads-on-damaged-and-full-disks.md](leads-on-damaged-and-full-disks.md) | Five small bugs with damaged and full disks |
 | [stale-mirrors-block-start.md](stale-mirrors-block-start.md) | Obsolete mirrors blocked a start after a rollback |
 | [abandoned-commands.md](abandoned-commands.md) | An interrupted command overwrote a later one |

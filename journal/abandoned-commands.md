@@ -19,4 +19,5 @@ fail without the leader's check. Both scripts pass.
 
 **Cost.** Each command takes one more metadata commit, and the CLI one more request, which the API's metrics count with status 409.
 
-**Limit.** If a client omits the header and a proxy or a partition hides that it has gone, the node cannot tell it from a waiting client.
+**Open.** If a client omits the header and a proxy or a partition hides that it has gone, the node cannot tell it from a waiting client.
+Requiring the header would break existing clients. `TestDelayedRequestWithoutABaseVersionDoesNotOverwriteALaterCommand` is expected to fail.

@@ -3,12 +3,14 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/query/api"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -98,4 +100,27 @@ func TestDelayedRequestDoesNotOverwriteALaterCommand(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDelayedRequestWithoutABaseVersionDoesNotOverwriteALaterCommand(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		proxy, interrupted := &delayingTransport{}, c.NewClient(1)
+		interrupted.HTTPClient = &http.Client{Transport: proxy}
+		_, err := interrupted.ChangeConfig(t.Context(), api.ConfigChange{MaxBucketLinkedTraces: new(1)})
+		require.Error(t, err)
+		proxy.delayed.Header.Del(api.BaseVersionHeader)
+		_, err = c.Client.ChangeConfig(t.Context(), api.ConfigChange{MaxBucketLinkedTraces: new(2)})
+		require.NoError(t, err)
+
+		response, err := c.Client.HTTPClient.Do(proxy.delayed)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		config, err := c.Client.GetConfig(t.Context())
+		require.NoError(t, err)
+		var failure error
+		if config.MaxBucketLinkedTraces != 2 {
+			failure = fmt.Errorf("MaxBucketLinkedTraces is %d, but the later command set 2", config.MaxBucketLinkedTraces)
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
 }

@@ -54,8 +54,9 @@ type Group struct {
 	mayHaveHistory bool
 	// quarantined is nil unless this node's last log is in a quarantined database.
 	quarantined *quarantinedReplica
-	// hasSkippedMerge is true once a merge has failed or has proved impossible.
-	hasSkippedMerge bool
+	// restoreFloor starts as quarantined.Last. It falls to the most advanced intact log whenever a merge has failed or
+	// has proved impossible, so the loss of that log makes the replica await a merge again.
+	restoreFloor logPosition
 	// isMerging is true while the next state generation belongs to a replicaMerge.
 	isMerging bool
 }

@@ -74,9 +74,12 @@ func (m *replicaMerge) rebuildReplica(ctx context.Context) error {
 func (m *replicaMerge) reserveGeneration(ctx context.Context) (err error) {
 	g := m.group
 	m.record.Generation, err = callEventLoop(ctx, g.service, func(reply func(uint32, error)) {
-		if g.quarantined == nil || g.record.ID > m.record.ID || g.replica != nil && g.replica.incoming.transferID != 0 {
+		if g.quarantined == nil || g.record.ID > m.record.ID {
 			reply(0, errMergeSuperseded)
 			return
+		}
+		if g.replica != nil {
+			g.replica.incoming = incomingSnapshot{} // Its sender has been quarantined, or is behind.
 		}
 		g.clearNextGeneration()
 		g.isMerging = true

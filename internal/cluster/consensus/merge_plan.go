@@ -40,17 +40,23 @@ func (g *Group) mergeQuarantines() {
 			continue
 		}
 		results := s.probeGroup(s.lifetime, s.newProbeRequest(g.id), addresses, func(model.NodeID) bool { return false })
+		intactLast := results.findMostAdvanced().Last // planMerge modifies results.
 		merge, shouldWait := g.planMerge(results, desired)
 		if startTime := time.Now(); merge != nil {
 			if err := merge.rebuildReplica(s.lifetime); err != nil && s.lifetime.Err() == nil {
 				s.config.Logger.Error("cannot merge the quarantined replicas of a Raft group", "group", g.id, "error", err)
-				delay, shouldWait = max(mergePauseFactor*time.Since(startTime), minMergePause), errors.Is(err, errScanFailed)
+				delay = max(mergePauseFactor*time.Since(startTime), minMergePause)
+				shouldWait = errors.Is(err, errScanFailed) || errors.Is(err, errMergeSuperseded)
 			}
 		}
 		if shouldWait {
 			delay = min(delay, maxMergeDelay)
 		} else {
-			s.postEvent(func() { g.hasSkippedMerge = true })
+			s.postEvent(func() {
+				if intactLast.compare(g.restoreFloor) < 0 {
+					g.restoreFloor = intactLast
+				}
+			})
 		}
 	}
 }
@@ -60,10 +66,17 @@ func (g *Group) isMergeSupported() bool {
 	return g.id == MetadataGroup || g.service.usesRowFiles.Load()
 }
 
-// awaitsMerge reports whether the replica refuses to be restored from a log that is behind its quarantined one.
-func (g *Group) awaitsMerge() bool {
-	return g.quarantined != nil && !g.hasSkippedMerge && g.isMergeSupported() &&
-		g.record.ID <= g.quarantined.Record.ID && (g.replica == nil || g.replica.node == nil)
+// getRestoreFloor returns the position that an intact log must reach, or else the replica awaits a merge.
+func (g *Group) getRestoreFloor() logPosition {
+	if g.quarantined == nil || !g.isMergeSupported() || g.record.ID > g.quarantined.Record.ID {
+		return logPosition{}
+	}
+	return g.restoreFloor
+}
+
+// awaitsMerge reports whether the replica refuses to be restored from the logs of results, even if it is validated.
+func (g *Group) awaitsMerge(results probeResults) bool {
+	return results.findMostAdvanced().Last.compare(g.getRestoreFloor()) < 0
 }
 
 // listMergeAddresses returns the nodes that may have a replica, or nil if this node has no quarantined one.
@@ -90,7 +103,8 @@ func (g *Group) planMerge(results probeResults, desired []Peer) (merge *replicaM
 		if replica := response.Quarantined; replica != nil {
 			response.Record, response.Last = replica.Record, replica.Last
 		}
-		response.IsCurrent = response.Last.compare(intactLast) > 0 && (response.AwaitsMerge || intactLast.Index == 0)
+		response.IsCurrent = response.Last.compare(intactLast) > 0 &&
+			(response.RestoreFloor.compare(intactLast) > 0 || intactLast.Index == 0)
 	}
 	// A removed replica may have another history, so only voters are sources.
 	voters := results.listVoters()

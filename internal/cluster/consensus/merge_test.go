@@ -9,7 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/consensus/consensustest"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/testkit/simhost"
+	"flowdedup/test/knownissues"
 )
 
 // startWithDamage stops all nodes, damages each at its element of parts without leaving any parity, and starts them.
@@ -18,17 +21,20 @@ func (f *fixture) startWithDamage(extension string, parts ...string) {
 		node.Crash()
 	}
 	for index, part := range parts {
-		node := f.Nodes[index]
-		disk := node.Machine.Start().Disk
-		for _, file := range listFiles(node, ".parity") {
-			require.NoError(f.t, disk.Remove(file.Path))
-		}
-		require.NoError(f.t, host.WriteFile(disk, "/raft/pebble/CORRUPT", nil))
-		node.Machine.Crash()
-		f.damageContent(node, extension, part, 1)
-		node.Start()
-		require.True(f.t, node.GetInstance().Service.HasQuarantine())
+		f.startNodeWithDamage(f.Nodes[index], extension, part)
 	}
+}
+
+func (f *fixture) startNodeWithDamage(node *consensustest.Node, extension, part string) {
+	disk := node.Machine.Start().Disk
+	for _, file := range listFiles(node, ".parity") {
+		require.NoError(f.t, disk.Remove(file.Path))
+	}
+	require.NoError(f.t, host.WriteFile(disk, "/raft/pebble/CORRUPT", nil))
+	node.Machine.Crash()
+	f.damageContent(node, extension, part, 1)
+	node.Start()
+	require.True(f.t, node.GetInstance().Service.HasQuarantine())
 }
 
 // startWithDamagedValues is startWithDamage for the values of writeRandomValues at indexes.
@@ -153,4 +159,64 @@ func TestMergePrecedesARestorationFromAReplicaThatIsBehind(t *testing.T) {
 			f.requireReplicatedState(0)
 		})
 	}
+}
+
+func TestMergeFollowsTheQuarantineOfASnapshotsSender(t *testing.T) {
+	for name, test := range map[string]struct{ hasUncommittedEntry, isThirdDamaged bool }{
+		"third is behind": {}, "recipient was ahead": {hasUncommittedEntry: true}, "third is damaged": {isThirdDamaged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+				recipient, sender, third := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+				f.attachRows(0, 6) // The snapshot starts with a small chunk that offers these.
+				f.writeRandomValues()
+				third.Crash()
+				f.expected["key-large"] = makeRandomValue(3)
+				_, err := f.callLeader(f.client, "key-large", f.expected["key-large"], time.Minute)
+				require.NoError(t, err)
+				if sender.Crash(); test.hasUncommittedEntry {
+					f.expected["key-last"] = "value"
+					_, err = f.callLeader(f.client, "key-last", "value", time.Second)
+					require.Error(t, err)
+				}
+				f.startWithDamagedValues(0)
+				// The sender validates the others, but completes no transfer.
+				sender.Machine.SetLink(simhost.Link{BytesPerSecond: 8 << 10})
+				sender.Start()
+				if test.isThirdDamaged {
+					f.startNodeWithDamage(third, ".blob", makeRandomValue(2)[1000:1016])
+				} else {
+					third.Start()
+				}
+				time.Sleep(9 * time.Second)
+				require.Zero(t, recipient.GetStatus(testGroup).AppliedIndex)
+				sender.Crash()
+				sender.Machine.SetLink(simhost.Link{})
+				time.Sleep(3 * time.Second)
+				f.startNodeWithDamage(sender, ".blob", makeRandomValue(1)[1000:1016])
+				startTime := time.Now()
+				f.requireReplicatedState(0)
+				require.Less(t, time.Since(startTime), 30*time.Second, "virtual time")
+			})
+		})
+	}
+}
+
+func TestFailedMergeLosesNoEntryThatTheIntactReplicaLacks(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.writeRandomValues()
+		f.Nodes[2].Crash()
+		f.writeKeys(5, 10)
+		f.startWithDamagedValues(0, 0)
+		f.Nodes[2].Start()
+		f.writeKeys(1, 10)
+		f.waitUntilSettled()
+		actual, err := f.readLocalKeys(f.Nodes[0])
+		require.NoError(t, err)
+		var failure error
+		if !maps.Equal(f.expected, actual) {
+			failure = fmt.Errorf("the group has %d of %d committed keys", len(actual), len(f.expected))
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
 }

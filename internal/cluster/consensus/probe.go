@@ -45,8 +45,8 @@ type probeResponse struct {
 	// IsProberLearner is set by a leader, confirmed by a quorum, if the prober has never been a voter.
 	IsProberLearner bool
 	Quarantined     *quarantinedReplica `cbor:",omitempty"`
-	// AwaitsMerge is Group.awaitsMerge.
-	AwaitsMerge bool `cbor:",omitempty"`
+	// RestoreFloor is Group.getRestoreFloor.
+	RestoreFloor logPosition
 }
 
 func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
@@ -62,7 +62,7 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 		}
 		group.mayHaveHistory = group.mayHaveHistory || request.IsForcing
 		response := &probeResponse{Node: s.config.Process.Node, Address: s.config.Address, Record: group.record}
-		response.Quarantined, response.AwaitsMerge = group.quarantined, group.awaitsMerge()
+		response.Quarantined, response.RestoreFloor = group.quarantined, group.getRestoreFloor()
 		if r := group.replica; r != nil {
 			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()
 			response.AppliedIndex = r.appliedIndex

@@ -269,6 +269,7 @@ func (s *Service) refreshGroups() {
 		if s.startedGroups[group.id] == nil {
 			s.startedGroups[group.id] = group
 			if group.quarantined = s.storedQuarantines[group.id]; group.quarantined != nil {
+				group.restoreFloor = group.quarantined.Last
 				s.workers.Go(group.mergeQuarantines)
 			}
 			if record, isStored := s.storedRecords[group.id]; isStored {

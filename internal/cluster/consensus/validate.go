@@ -127,7 +127,7 @@ func (r *replica) finishProbes(remote probeResults) {
 	if state.obstacle = r.findObstacle(results); state.obstacle == "" {
 		r.adoptBounds(source, results.getHighestTerm())
 	}
-	if r.node != nil && slices.Contains(voters, local) {
+	if r.node != nil && slices.Contains(voters, local) && !r.group.awaitsMerge(results) {
 		r.requestLogCopy(source)
 	}
 }
@@ -169,7 +169,7 @@ func (r *replica) findObstacle(results probeResults) string {
 	if missing := results.listMissingNodes(r.group.placement.Desired); len(missing) > 0 {
 		return fmt.Sprintf(" by nodes %v", missing)
 	}
-	if g := r.group; g.awaitsMerge() && results.findMostAdvanced().Last.compare(g.quarantined.Last) < 0 {
+	if r.group.awaitsMerge(results) {
 		return ", whose quarantined log is ahead of all others and may be restored"
 	}
 	// A change of the membership needs a majority, so one of a current majority would know of it.
