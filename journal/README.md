@@ -167,6 +167,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [withheld-and-damaged-records.md](withheld-and-damaged-records.md) | Two damaged `cluster` files kept a restarted cluster down |
 | [later-metadata-replica.md](later-metadata-replica.md) | A later metadata replica stopped a restored cluster |
 | [leader-transfer-on-full-disks.md](leader-transfer-on-full-disks.md) | Leadership transfers used up the space that an expiry had freed |
+| [unrecognized-torn-traces.md](unrecognized-torn-traces.md) | Shared span IDs, name rules and proxies hid torn traces |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
 | [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |
 | [backoff-marks.md](backoff-marks.md) | The marks did not match the backoff of refused clients |

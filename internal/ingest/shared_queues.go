@@ -47,10 +47,12 @@ type clientQueue struct {
 	// limitNames and refusedAt are those of the last refusal.
 	limitNames []string
 	refusedAt  time.Time
+	// lastRefusalTime is refusedAt in cluster time.
+	lastRefusalTime model.Time
 	// hasRetried is true once a refusal has come at least the delay of blockTimer after refusedSince.
 	hasRetried bool
 	// blockTimer repeats from refusedSince until metadata.MaxRetryBackoff after refusedAt, because the client's backoff
-	// may outlast a window. It is nil otherwise.
+	// may outlast a window. It is nil otherwise, and once recordDelivery has ruled out a blocked client.
 	blockTimer *time.Timer
 	// releaseFrontier is the result of holdFrontier at refusedSince.
 	releaseFrontier func()
@@ -94,17 +96,13 @@ func (s *sharedQueues) recordRequest(
 	}
 	rejection := request.rejection
 	if rejection.HasOthers {
-		defer queue.mutex.Unlock()
-		queue.deliveredAt = now
-		if queue.refusedSince != 0 && queue.hasTimelySpan(request.data, request.batch, now, s.window/timelyWindowDivisor) {
-			queue.refusedSince, queue.refusedServices, queue.blockTimer, queue.hasRetried = 0, nil, nil, false
-			queue.releaseFrontier()
-		}
+		queue.mutex.Unlock()
+		s.recordDelivery(queue, request, now)
 		return blocked, false
 	}
 	queue.refusedServices, queue.limitNames, queue.refusedAt = rejection.Services, rejection.LimitNames, time.Now()
-	if queue.refusedSince == 0 {
-		queue.refusedSince, queue.releaseFrontier = now, s.holdFrontier()
+	if queue.lastRefusalTime = now; queue.refusedSince == 0 {
+		queue.refusedSince, queue.releaseFrontier, queue.blockTimer = now, s.holdFrontier(), nil
 	}
 	if queue.blockTimer == nil {
 		s.startBlockTimer(queue, now)
@@ -116,6 +114,30 @@ func (s *sharedQueues) recordRequest(
 		releaseFrontier()
 	}
 	return blocked, isBlocked
+}
+
+// recordDelivery records a request that was not refused. A timely span shows that its own client is not blocked, but a
+// proxy carries several clients on one connection, so the refused one may still be.
+func (s *sharedQueues) recordDelivery(queue *clientQueue, request scannedRequest, now model.Time) {
+	queue.mutex.Lock()
+	queue.deliveredAt = now
+	refusedSince := queue.refusedSince
+	if refusedSince == 0 || !queue.hasTimelySpan(request.data, request.batch, now, s.window/timelyWindowDivisor) {
+		queue.mutex.Unlock()
+		return
+	}
+	defer queue.releaseFrontier()
+	// An unknown client may have no queue, so it counts only with a service besides the refused ones and the timely one.
+	mayBeBlocked := queue.client != metadata.UnknownClient || len(queue.services) > len(queue.refusedServices)+1
+	if queue.refusedSince, queue.refusedServices, queue.hasRetried = 0, nil, false; !mayBeBlocked {
+		queue.blockTimer = nil
+	}
+	queue.mutex.Unlock()
+	if mayBeBlocked {
+		blocked := s.describeQueue(queue, now)
+		blocked.Since, blocked.IsDelivering = refusedSince, true
+		s.recordBlockedQueue(blocked)
+	}
 }
 
 // holdFrontier keeps the traces that are open at a first refusal undecided until it is known whether the queue is
@@ -160,7 +182,11 @@ func (s *sharedQueues) describeQueue(queue *clientQueue, now model.Time) metadat
 	blocked.IsInBackoff = queue.hasRetried ||
 		blocked.Client == metadata.CollectorClient && time.Since(queue.refusedAt) < metadata.FirstRetryBackoff
 	services, refusedSince := slices.Collect(maps.Keys(queue.services)), queue.refusedSince
+	blocked.BeforeRefusal = queue.lastRefusalTime.Add(-s.getBlockDelay())
 	queue.mutex.Unlock()
+	if blocked.IsDelivering = refusedSince == 0; blocked.IsDelivering {
+		return blocked
+	}
 	// A client that reconnects stays of its kind, and a connection that has delivered since the refusal is not blocked.
 	idleFrom := max(refusedSince, now.Add(-s.window/timelyWindowDivisor))
 	mayBeSameClient := func(previous *clientQueue) bool {

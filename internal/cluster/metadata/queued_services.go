@@ -64,6 +64,12 @@ type BlockedQueue struct {
 	Since model.Time
 	// IsInBackoff is true if the client is known to retry. Otherwise a limit that has ended records nothing.
 	IsInBackoff bool
+	// BeforeRefusal, unless zero, is shortly before the last refusal. If the limit was rejecting spans by then, that
+	// request may have been a retry after a reconnection, which counts as IsInBackoff.
+	BeforeRefusal model.Time
+	// IsDelivering is true if the connection has delivered timely spans since. They may be those of another client behind
+	// a proxy, so any service may be waiting, but none is known to.
+	IsDelivering bool
 }
 
 // RecordBlockedQueue follows RecordRejection. It records a rejection for the services of queue, and for those that
@@ -73,7 +79,13 @@ func (s *Service) RecordBlockedQueue(queue BlockedQueue) {
 	period := state.getRefusalPeriod(now)
 	period.From = cmp.Or(queue.Since, now)
 	for _, name := range queue.LimitNames {
-		if !queue.IsInBackoff && !state.ServiceLimits[name].IsActive() {
+		mayBeRetry := queue.BeforeRefusal != 0 &&
+			state.Rejections.Periods[name].findRange(queue.BeforeRefusal).Contains(queue.BeforeRefusal)
+		if !queue.IsInBackoff && !mayBeRetry && !state.ServiceLimits[name].IsActive() {
+			continue
+		}
+		if queue.IsDelivering {
+			s.recordDeliveringQueue(name, queue.Client, period)
 			continue
 		}
 		var all []string
@@ -96,6 +108,15 @@ func (s *Service) RecordBlockedQueue(queue BlockedQueue) {
 			s.refusals.mutex.Unlock()
 		}
 	}
+}
+
+// recordDeliveringQueue is RecordBlockedQueue for one limit of a queue with IsDelivering.
+func (s *Service) recordDeliveringQueue(limitName string, client ClientKind, period model.TimeRange) {
+	rejected := []string{limitName}
+	if client != SDKClient {
+		rejected = append(rejected, unknownServicesKey)
+	}
+	s.recordRejectionPeriod(rejected, period)
 }
 
 // extendRejections follows the end of a process, which would have renewed the periods of its blocked queues until their

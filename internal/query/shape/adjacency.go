@@ -6,20 +6,51 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// The seeds of hashOperation.
+// The seeds of hashService and hashOperation. Each is a way in which an operation shows that a trace may be torn.
 const (
+	// callerRole counts at any node.
 	callerRole = iota
-	calleeRole
+	// topRole counts at a root or an orphan. A callee becomes a root if it shares the span ID of a lost root.
+	topRole
+	// ignoringTopRole is topRole in a trace that has an ignored orphan.
+	ignoringTopRole
 )
 
-func (s *Shape) hashOperation(node int, role uint64) uint64 {
-	label := s.getLabel(node)
-	return xxh3.HashStringSeed(label.Name, xxh3.HashStringSeed(label.Service, role))
+// These replace an operation's hash if every root and orphan of a flow is of a selected service.
+const (
+	// anyRootlessTrace replaces one with topRole.
+	anyRootlessTrace = iota
+	// anyIgnoredOrphan replaces one with ignoringTopRole.
+	anyIgnoredOrphan
+)
+
+// hashService stands for every operation of service.
+func hashService(service string, role uint64) uint64 { return xxh3.HashStringSeed(service, role) }
+
+func hashOperation(service, name string, role uint64) uint64 {
+	return xxh3.HashStringSeed(name, hashService(service, role))
+}
+
+// appendOperation appends the hashes that a stored label can have in a new trace, and reports whether a rule may ignore
+// its span there.
+func (h *NameHistory) appendOperation(operations []uint64, label *Label, role uint64) (_ []uint64, mayBeIgnored bool) {
+	names := h.listCurrentNames(label)
+	if names == nil {
+		return append(operations, hashService(label.Service, role)), len(h.ignoreRules) > 0
+	}
+	for _, name := range names {
+		operations = append(operations, hashOperation(label.Service, name, role))
+		mayBeIgnored = mayBeIgnored || h.mayIgnoreName(label.Service, name)
+	}
+	return operations, mayBeIgnored
 }
 
 // ListAdjacentOperations appends hashes of the operations of other services that call a selected service, or that it
-// calls.
-func (s *Shape) ListAdjacentOperations(operations []uint64, isSelected func(service string) bool) []uint64 {
+// calls, and of those that stand for the spans which s omits.
+func (s *Shape) ListAdjacentOperations(
+	operations []uint64, isSelected func(service string) bool, names *NameHistory,
+) []uint64 {
+	isCaller := map[int]bool{}
 	for index, node := range s.Nodes {
 		if node.Parent < 0 {
 			continue
@@ -27,20 +58,59 @@ func (s *Shape) ListAdjacentOperations(operations []uint64, isSelected func(serv
 		isChildSelected := isSelected(s.getLabel(index).Service)
 		isParentSelected := isSelected(s.getLabel(node.Parent).Service)
 		if isChildSelected && !isParentSelected {
-			operations = append(operations, s.hashOperation(node.Parent, callerRole))
+			// An ignored caller leaves the shape with its last child, so its parent counts too.
+			for caller, mayBeIgnored := node.Parent, true; caller >= 0 && mayBeIgnored && !isCaller[caller]; {
+				operations, mayBeIgnored = names.appendOperation(operations, s.getLabel(caller), callerRole)
+				isCaller[caller], caller = true, s.Nodes[caller].Parent
+			}
 		} else if isParentSelected && !isChildSelected {
-			operations = append(operations, s.hashOperation(index, calleeRole))
+			operations, _ = names.appendOperation(operations, s.getLabel(index), topRole)
 		}
 	}
+	return s.appendOmittedOperations(operations, isSelected, names)
+}
+
+// appendOmittedOperations covers the calls among the spans that s omits. A root or an orphan of a service that is not
+// selected remains in the torn trace, so it stands for them.
+func (s *Shape) appendOmittedOperations(
+	operations []uint64, isSelected func(service string) bool, names *NameHistory,
+) []uint64 {
+	role, replacement := uint64(ignoringTopRole), uint64(anyIgnoredOrphan)
+	if s.IsTruncated() {
+		role, replacement = topRole, anyRootlessTrace
+	} else if s.IgnoredCount == 0 || len(names.ignoreRules) == 0 {
+		return operations
+	}
+	top := slices.IndexFunc(s.Nodes, func(node Node) bool {
+		return node.Parent < 0 && !isSelected(s.Labels[node.Label].Service)
+	})
+	if top < 0 {
+		return append(operations, replacement)
+	}
+	if role == ignoringTopRole {
+		// Every flow may have ignored spans, and their roots' names would exceed the bounds of the callers.
+		return append(operations, hashService(s.getLabel(top).Service, role))
+	}
+	operations, _ = names.appendOperation(operations, s.getLabel(top), role)
 	return operations
 }
 
 // MayLackService reports whether s may be what remains of a flow without some spans of a selected service: it has that
 // service, one of its callers, or one of its callees without a parent. operations is from ListAdjacentOperations.
-func (s *Shape) MayLackService(isSelected func(service string) bool, operations map[uint64]bool) bool {
+func (s *Shape) MayLackService(
+	isSelected func(service string) bool, operations map[uint64]bool, names *NameHistory,
+) bool {
+	hasIgnoredOrphan := s.HasOrphan(names.mayHaveIgnoredName)
+	isRootless := len(s.Nodes) > 0 && s.Nodes[0].Parent == OrphanParent
+	if s.IsTruncated() || hasIgnoredOrphan && operations[anyIgnoredOrphan] || isRootless && operations[anyRootlessTrace] {
+		return true
+	}
 	for index, node := range s.Nodes {
-		if operations[s.hashOperation(index, callerRole)] ||
-			node.Parent == OrphanParent && operations[s.hashOperation(index, calleeRole)] {
+		label := s.getLabel(index)
+		hasRole := func(role uint64) bool {
+			return operations[hashOperation(label.Service, label.Name, role)] || operations[hashService(label.Service, role)]
+		}
+		if hasRole(callerRole) || node.Parent < 0 && (hasRole(topRole) || hasIgnoredOrphan && hasRole(ignoringTopRole)) {
 			return true
 		}
 	}

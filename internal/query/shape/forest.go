@@ -49,14 +49,22 @@ func (f *forest) buildShape(spans []otlp.SpanDescription, maxSiblingCount int) *
 	return &f.shape
 }
 
-// removeIgnoredLeaves removes the children that a name rule ignores, unless they have other descendants.
+// removeIgnoredLeaves removes the children that a name rule ignores, unless they have other descendants or, as in
+// the fingerprint, share their span ID with another label.
 func (f *forest) removeIgnoredLeaves() {
 	if !slices.ContainsFunc(f.spans, func(span *otlp.SpanDescription) bool { return span.IsIgnored }) {
 		return
 	}
+	isSharedID := map[uint64]bool{}
+	for index, span := range f.spans[1:] {
+		if previous := f.spans[index]; previous.ID == span.ID && previous.Label != span.Label {
+			isSharedID[span.ID] = true
+		}
+	}
 	isKept := make([]bool, len(f.queue))
 	for index, node := range slices.Backward(f.shape.Nodes) {
-		isKept[index] = isKept[index] || node.Parent < 0 || !f.queue[index].span.IsIgnored
+		span := f.queue[index].span
+		isKept[index] = isKept[index] || node.Parent < 0 || !span.IsIgnored || isSharedID[span.ID]
 		if isKept[index] && node.Parent >= 0 {
 			isKept[node.Parent] = true
 		}

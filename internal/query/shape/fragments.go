@@ -12,7 +12,8 @@ import (
 type Parts struct {
 	// Fingerprint is set by the caller.
 	Fingerprint model.Fingerprint
-	// Hashes has one for each node's label, and one for its position unless it is an orphan, in ascending order.
+	// Hashes has one for each node's label, in ascending order. Positions do not count, because a span gets another
+	// parent, or becomes a root, if its lost parent shared a span ID.
 	Hashes []uint64
 	// Roots has the hashes of the roots' labels.
 	Roots []uint64
@@ -25,13 +26,11 @@ type Parts struct {
 
 // ListParts returns the parts of s.
 func (s *Shape) ListParts() (parts Parts) {
-	labels, hashes := s.hashLabels(nil), make([]uint64, 0, 2*len(s.Nodes))
+	labels, hashes := s.hashLabels(nil), make([]uint64, 0, len(s.Nodes))
 	for _, node := range s.Nodes {
 		label := labels[node.Label]
 		if hashes = append(hashes, label); node.Parent == RootParent {
-			hashes, parts.Roots = append(hashes, model.MixBits(label)), append(parts.Roots, label)
-		} else if node.Parent != OrphanParent {
-			hashes = append(hashes, model.MixBits(label)+labels[s.Nodes[node.Parent].Label])
+			parts.Roots = append(parts.Roots, label)
 		}
 	}
 	slices.Sort(hashes)
@@ -104,7 +103,7 @@ func NewFragmentSearch(candidates []Parts) *FragmentSearch {
 // has spans which its shape omits. whole is flow.ListParts().
 func listOpenRoots(flow *Shape, whole Parts) []uint64 {
 	if flow.IsTruncated() {
-		return append(slices.Clip(whole.Roots), 0)
+		return append(slices.Compact(slices.Clone(whole.Hashes)), 0)
 	}
 	return nil
 }

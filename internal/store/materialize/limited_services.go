@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
 )
 
 // An exporter whose requests are refused drops spans that no node ever sees. Their traces are recognized by the
@@ -29,6 +31,9 @@ type adjacency struct {
 	startedAt time.Time
 	// knownFrom is metadata.Rejections.KnownFrom at the start.
 	knownFrom model.Time
+	// rulesFrom identifies the newest identity rules of the traces that have used the search, and periodsEnd is the end
+	// of the limit's rejection periods at the last use.
+	rulesFrom, periodsEnd model.Time
 	// done is closed at the end of the search.
 	done chan struct{}
 	// operations is immutable. It is that of the previous search until the end of this one, or nil if there is none.
@@ -45,19 +50,27 @@ type adjacencyCache struct {
 }
 
 // getAdjacentOperations returns the results of shape.ListAdjacentOperations for each of services in all stored flows,
-// or nil if they are unknown.
-func (s *Service) getAdjacentOperations(ctx context.Context, services map[string]bool) map[string]map[uint64]bool {
+// or nil if they are unknown. Each of services has rejection periods in state. rulesFrom identifies the newest identity
+// rules of the traces to check.
+func (s *Service) getAdjacentOperations(
+	ctx context.Context, state *metadata.State, services map[string]bool, rulesFrom model.Time,
+) map[string]map[uint64]bool {
 	cache, searches := &s.adjacencies, map[string]*adjacency{}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	for service := range services {
-		if previous := cache.searches[service]; previous != nil && previous.knownFrom != s.getKnownFrom() {
-			delete(cache.searches, service) // A process has ended, and its recent operations with it.
+		// The recent operations end with their process, and no node collects them between rejection periods.
+		periods := state.Rejections.Periods[service]
+		if previous := cache.searches[service]; previous != nil && (previous.knownFrom != s.getKnownFrom() ||
+			previous.periodsEnd < periods[0].From || previous.rulesFrom < rulesFrom) {
+			delete(cache.searches, service)
 		}
 		search := cache.searches[service]
 		if search == nil || time.Since(search.startedAt) > adjacencyLifetime {
 			search = s.startSearch(ctx, service)
 		}
+		search.rulesFrom = max(search.rulesFrom, rulesFrom)
+		search.periodsEnd = max(search.periodsEnd, periods[len(periods)-1].To)
 		searches[service] = search
 	}
 	operations := map[string]map[uint64]bool{}
@@ -99,8 +112,10 @@ func (s *Service) startSearch(ctx context.Context, service string) *adjacency {
 
 func (s *Service) searchOperations(ctx context.Context, service string) (map[uint64]bool, error) {
 	operations := map[uint64]bool{}
+	state := s.config.Metadata.GetState()
+	query := registry.AdjacencyQuery{LimitName: service, Identity: state.Identity, From: state.Cursor}
 	for shard := range model.Shard(s.settings.ShardCount) {
-		err := s.config.Shards.VisitAdjacentOperations(ctx, shard, service, func(page []uint64) error {
+		err := s.config.Shards.VisitAdjacentOperations(ctx, shard, query, func(page []uint64) error {
 			for _, operation := range page {
 				if len(operations) < maxAdjacentCount {
 					operations[operation] = true

@@ -21,6 +21,7 @@ type marker struct {
 	// recent has the operations that have become adjacent since.
 	recent map[string]map[uint64]bool
 	cache  *adjacencyCache
+	names  *shape.NameHistory
 	shapes shape.Decoder
 }
 
@@ -48,7 +49,9 @@ func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []
 	if len(state.Rejections.Periods) == 0 {
 		return m, nil
 	}
+	m.names = shape.NewNameHistory(state.Identity, state.Cursor)
 	var candidates []model.TraceKey
+	var rulesFrom model.Time
 	rejectedServices := map[string]bool{}
 	for _, claim := range claims {
 		services := state.ListRejectedServices(claim.Trace.Start)
@@ -56,12 +59,13 @@ func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []
 			continue
 		}
 		candidates = append(candidates, claim.Trace)
+		rulesFrom = max(rulesFrom, state.Identity.GetRules(claim.Trace.Start).From)
 		for _, service := range services {
 			rejectedServices[service] = true
 		}
 	}
 	m.intact, m.recent = w.findIntact(ctx, state, candidates)
-	m.adjacent = w.getAdjacentOperations(ctx, rejectedServices)
+	m.adjacent = w.getAdjacentOperations(ctx, state, rejectedServices, rulesFrom)
 	return m, ctx.Err()
 }
 
@@ -87,7 +91,7 @@ func (m *marker) recordAdjacency(encodedShape []byte) {
 	if flow, err := m.shapes.Decode(encodedShape); err == nil {
 		for service := range m.state.Rejections.Periods {
 			isLimited := func(name string) bool { return quota.IsNamedBy(name, service) }
-			m.cache.addRecent(service, flow.ListAdjacentOperations(nil, isLimited))
+			m.cache.addRecent(service, flow.ListAdjacentOperations(nil, isLimited, m.names))
 		}
 	}
 }
@@ -99,13 +103,13 @@ func (m *marker) mayBeCut(trace model.TraceKey, encodedShape []byte) bool {
 		return false
 	}
 	flow, err := m.shapes.Decode(encodedShape)
-	if !m.intact[trace] || err != nil || flow.IsTruncated() {
+	if !m.intact[trace] || err != nil {
 		return true
 	}
 	for _, service := range services {
 		isLimited := func(name string) bool { return quota.IsNamedBy(name, service) }
 		for _, operations := range [...]map[uint64]bool{m.adjacent[service], m.recent[service]} {
-			if operations == nil || flow.MayLackService(isLimited, operations) {
+			if operations == nil || flow.MayLackService(isLimited, operations, m.names) {
 				return true
 			}
 		}

@@ -66,7 +66,9 @@ type Shards interface {
 	GetSummary(ctx context.Context, shard model.Shard, starts model.TimeRange) (*registry.ShardSummary, error)
 	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
-	VisitAdjacentOperations(ctx context.Context, shard model.Shard, limitName string, visit func([]uint64) error) error
+	VisitAdjacentOperations(
+		ctx context.Context, shard model.Shard, query registry.AdjacencyQuery, visit func([]uint64) error,
+	) error
 	VisitFragments(ctx context.Context, shard model.Shard, candidates []shape.Parts, visit func([]int) error) error
 }
 

@@ -35,7 +35,7 @@ func (s *Snapshot) findFragments(rows scan) page[int] {
 // maxFilterBacklog is the number of additions above which a partFilter is built again instead of updated.
 const maxFilterBacklog = 16 << 10
 
-// partFilter saves the scan of all flows for a candidate that has a span or a call which none of them has.
+// partFilter saves the scan of all flows for a candidate that has a span which none of them has.
 type partFilter struct {
 	// lock is held during reads of the disk.
 	lock *semaphore.Weighted

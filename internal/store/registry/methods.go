@@ -51,8 +51,8 @@ type scan struct {
 	WithShapes bool `cbor:",omitempty"`
 	// Sought is for findFeaturesMethod.
 	Sought *featureQuery `cbor:",omitempty"`
-	// LimitName is for findAdjacentMethod.
-	LimitName string `cbor:",omitempty"`
+	// Adjacency is for findAdjacentMethod.
+	Adjacency *AdjacencyQuery `cbor:",omitempty"`
 	// Candidates is for findFragmentsMethod.
 	Candidates []shape.Parts `cbor:",omitempty"`
 	// MinTraceCount is RecordQuery.MinTraceCount.

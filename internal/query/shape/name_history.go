@@ -1,0 +1,121 @@
+package shape
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"flowdedup/internal/platform/model"
+)
+
+// groupReference matches the parts of model.NameRule.Replacement that may not be literal.
+var groupReference = regexp.MustCompile(`\$(\{[^}]*\}|[\pL\p{Nd}_]*)`)
+
+// NameHistory relates the names in stored shapes, which may be of any retained rules, to those in new traces. It is not
+// safe for concurrent use.
+type NameHistory struct {
+	ignoreRules  []model.NameRule
+	changes      []ruleChange
+	patterns     map[string]*regexp.Regexp
+	currentNames map[uint64][]string
+}
+
+// ruleChange has the rewriting rules that follow the common prefix of two lists.
+type ruleChange struct{ removed, added []model.NameRule }
+
+// NewNameHistory returns the NameHistory for the traces that open at or after from. history must have passed
+// otlp.ValidateRules.
+func NewNameHistory(history model.IdentityHistory, from model.Time) *NameHistory {
+	h := &NameHistory{patterns: map[string]*regexp.Regexp{}, currentNames: map[uint64][]string{}}
+	rewrites, firstCurrent := make([][]model.NameRule, len(history)), 0
+	for index, rules := range history {
+		if rules.From <= from {
+			firstCurrent = index
+		}
+		for _, rule := range rules.NameRules {
+			if !rule.IsIgnored {
+				rewrites[index] = append(rewrites[index], rule)
+			} else if !slices.Contains(h.ignoreRules, rule) {
+				h.ignoreRules = append(h.ignoreRules, rule)
+			}
+		}
+	}
+	for _, current := range rewrites[firstCurrent:] {
+		for _, stored := range rewrites {
+			prefixLength := 0
+			for prefixLength < min(len(stored), len(current)) && stored[prefixLength] == current[prefixLength] {
+				prefixLength++
+			}
+			if prefixLength < max(len(stored), len(current)) {
+				h.changes = append(h.changes, ruleChange{stored[prefixLength:], current[prefixLength:]})
+			}
+		}
+	}
+	return h
+}
+
+func (h *NameHistory) getPattern(rule model.NameRule) *regexp.Regexp {
+	if h.patterns[rule.Pattern] == nil {
+		h.patterns[rule.Pattern] = regexp.MustCompile(rule.Pattern)
+	}
+	return h.patterns[rule.Pattern]
+}
+
+func mayApplyRule(rule model.NameRule, service string) bool {
+	return rule.Service == "" || rule.Service == service || len(service) >= maxStringSize
+}
+
+// mayIgnoreName reports whether a retained rule may ignore a rewritten name, which the encoding may have cut.
+func (h *NameHistory) mayIgnoreName(service, name string) bool {
+	return slices.ContainsFunc(h.ignoreRules, func(rule model.NameRule) bool {
+		return mayApplyRule(rule, service) && (len(name) >= maxStringSize || h.getPattern(rule).MatchString(name))
+	})
+}
+
+// mayHaveIgnoredName reports whether a stored shape may omit a span that has name in a new trace.
+func (h *NameHistory) mayHaveIgnoredName(service, name string) bool {
+	if len(h.ignoreRules) == 0 {
+		return false
+	}
+	names := h.listNames(service, name, true)
+	return names == nil || slices.ContainsFunc(names, func(stored string) bool { return h.mayIgnoreName(service, stored) })
+}
+
+// listNames returns the names that a span of a stored shape can have in a new trace or, with isReversed, the converse.
+// It returns nil if the span can have any, because name may be the result of a rule that the other side lacks.
+func (h *NameHistory) listNames(service, name string, isReversed bool) []string {
+	names := []string{name}
+	isMissing := func(literal string) bool { return !strings.Contains(name, literal) }
+	mayHaveReplaced := func(rule model.NameRule) bool {
+		return mayApplyRule(rule, service) && !slices.ContainsFunc(groupReference.Split(rule.Replacement, -1), isMissing)
+	}
+	for _, change := range h.changes {
+		if isReversed {
+			change.removed, change.added = change.added, change.removed
+		}
+		if len(name) >= maxStringSize || slices.ContainsFunc(change.removed, mayHaveReplaced) {
+			return nil
+		}
+		rewritten := name
+		for _, rule := range change.added {
+			if mayApplyRule(rule, service) {
+				rewritten = h.getPattern(rule).ReplaceAllString(rewritten, rule.Replacement)
+			}
+		}
+		if !slices.Contains(names, rewritten) {
+			names = append(names, rewritten)
+		}
+	}
+	return names
+}
+
+// listCurrentNames caches the results of listNames for stored labels.
+func (h *NameHistory) listCurrentNames(stored *Label) []string {
+	key := stored.hashOperation()
+	names, isKnown := h.currentNames[key]
+	if !isKnown {
+		names = h.listNames(stored.Service, strings.Clone(stored.Name), false)
+		h.currentNames[key] = names
+	}
+	return names
+}

@@ -1,0 +1,136 @@
+package shape
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+)
+
+const tornTraceSeedCount = 3000
+
+// generateTrace returns a tree in which some calls share a span ID. One in ten has a truncated shape.
+func generateTrace(random *rand.Rand) (spans []otlp.SpanDescription) {
+	callCount, isLarge := 1+random.Uint64N(7), random.IntN(10) == 0
+	if isLarge {
+		callCount += 18
+	}
+	for index := range callCount {
+		span := otlp.SpanDescription{ID: index + 1}
+		if index > 0 {
+			span.ParentID = 1 + random.Uint64N(index)
+		}
+		for _, kind := range []ptrace.SpanKind{ptrace.SpanKindClient, ptrace.SpanKindServer}[:1+random.IntN(3)/2] {
+			span.Service, span.Name = fmt.Sprint("service", random.IntN(3)), string(rune('a'+random.IntN(6)))
+			if span.Kind, span.StartTime = int32(kind), uint64(len(spans)); isLarge {
+				span.Tags = []otlp.Tag{{Key: "key", Value: fmt.Sprint(len(spans), strings.Repeat("x", 1000))}}
+				if index < 18 {
+					span.Service = "service0"
+				}
+			}
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// generateRules returns rules whose patterns are one letter.
+func generateRules(random *rand.Rand, from model.Time) *model.IdentityRules {
+	rules := &model.IdentityRules{From: from, MaxSiblingCount: random.IntN(3)}
+	for range random.IntN(4) {
+		rule := model.NameRule{Pattern: string(rune('a' + random.IntN(6))), IsIgnored: random.IntN(2) == 0}
+		if rule.Service = []string{"", "service1"}[random.IntN(2)]; !rule.IsIgnored {
+			rule.Replacement = string(rune('a' + random.IntN(8)))
+		}
+		rules.NameRules = append(rules.NameRules, rule)
+	}
+	return rules
+}
+
+// buildStoredShape returns the decoded shape of spans under a result of generateRules.
+func buildStoredShape(t *testing.T, spans []otlp.SpanDescription, rules *model.IdentityRules) *Shape {
+	spans = slices.Clone(spans)
+	for index := range spans {
+		span := &spans[index]
+		matchesSpan := func(rule model.NameRule) bool {
+			return rule.Pattern == span.Operation && (rule.Service == "" || rule.Service == span.Service)
+		}
+		span.Operation = span.Name
+		for _, rule := range rules.NameRules {
+			if !rule.IsIgnored && matchesSpan(rule) {
+				span.Operation = rule.Replacement
+			}
+		}
+		span.IsIgnored = span.ParentID != 0 &&
+			slices.ContainsFunc(rules.NameRules, func(rule model.NameRule) bool { return rule.IsIgnored && matchesSpan(rule) })
+		span.Label = hashPair(span.Service, fmt.Sprint(span.Operation, span.Tags))
+	}
+	stored, err := new(Decoder).Decode(Build(spans, rules.MaxSiblingCount).AppendEncoding(nil))
+	require.NoError(t, err)
+	return stored
+}
+
+func haveEqualStructure(a, b *Shape) bool {
+	return new(Hasher).HashStructure(a) == new(Hasher).HashStructure(b)
+}
+
+func mayLackService(whole, torn *Shape, service string, history ...*model.IdentityRules) bool {
+	names, operations := NewNameHistory(history, 1), map[uint64]bool{}
+	isSelected := func(name string) bool { return name == service }
+	for _, operation := range whole.ListAdjacentOperations(nil, isSelected, names) {
+		operations[operation] = true
+	}
+	return torn.MayLackService(isSelected, operations, names)
+}
+
+func TestTraceWithoutAnySpansIsAFragmentUnderAnyRules(t *testing.T) {
+	for seed := range uint64(tornTraceSeedCount) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		spans, rules := generateTrace(random), generateRules(random, 0)
+		whole := buildStoredShape(t, spans, rules)
+		kept := slices.DeleteFunc(spans, func(otlp.SpanDescription) bool { return random.IntN(3) == 0 })
+		torn := buildStoredShape(t, kept, rules)
+		isIgnored, err := otlp.NewIgnoreMatcher(rules)
+		require.NoError(t, err)
+		// The materializer marks a trace with an ignored orphan without a search.
+		if len(kept) == 0 || haveEqualStructure(whole, torn) || torn.HasOrphan(isIgnored) {
+			continue
+		}
+		parts := torn.ListParts()
+		parts.MergesSiblings = rules.MaxSiblingCount > 0
+		search, filter := NewFragmentSearch([]Parts{parts}), new(PartFilter)
+		search.AddFlow(model.Fingerprint{1}, whole)
+		filter.AddFlow(whole)
+		require.Len(t, search.Found, 1, "seed %d", seed)
+		require.True(t, filter.MayHaveWhole(parts, false), "seed %d", seed)
+	}
+}
+
+func TestTraceWithoutSpansOfAServiceIsRecognizedUnderAnyRules(t *testing.T) {
+	for seed := range uint64(tornTraceSeedCount) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		spans, stored, current := generateTrace(random), generateRules(random, 0), generateRules(random, 1)
+		if random.IntN(2) == 0 {
+			current.NameRules = stored.NameRules
+		}
+		service, losesAll := fmt.Sprint("service", random.IntN(3)), random.IntN(4) > 0
+		kept := slices.DeleteFunc(slices.Clone(spans), func(span otlp.SpanDescription) bool {
+			return span.Service == service && (losesAll || random.IntN(2) == 0)
+		})
+		whole := buildStoredShape(t, spans, stored)
+		// If the stored rules give both the same shape, the torn trace equals a whole one of that flow.
+		if len(kept) > 0 && !haveEqualStructure(whole, buildStoredShape(t, kept, stored)) {
+			torn := buildStoredShape(t, kept, current)
+			require.True(t, mayLackService(whole, torn, service, stored, current), "seed %d", seed)
+		}
+		unrelated := buildStoredShape(t, []otlp.SpanDescription{{ID: 1, Service: "other", Name: "a"}}, current)
+		require.False(t, mayLackService(whole, unrelated, service, stored, current), "seed %d", seed)
+	}
+}
