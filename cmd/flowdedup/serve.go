@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -39,7 +40,7 @@ type serveCommand struct {
 	Config configFile `placeholder:"FILE" help:"YAML file whose keys are the names of these flags."`
 
 	ID            string   `help:"Name of the node, unique in the cluster. Default: the host name."`
-	DataDirectory string   `name:"data-dir" type:"path" required:"" help:"Directory of this node's data."`
+	DataDirectory string   `name:"data-dir" required:"" help:"Directory of this node's data."`
 	Seeds         []string `required:"" placeholder:"HOST:PORT" help:"Peer addresses. The first three create the cluster."`
 
 	CreationDelay time.Duration `default:"5s" help:"Time for a running cluster to find seeds with empty disks."`
@@ -96,6 +97,21 @@ func (c *serveCommand) Validate() error {
 		return fmt.Errorf("--tag-keys: %w", err)
 	}
 	return c.ExportHeaders.checkHeaders()
+}
+
+// AfterApply is called by the command-line parser. It rejects the empty values that would select the working directory,
+// or a random port on every interface.
+func (c *serveCommand) AfterApply() error {
+	for _, option := range []struct{ name, value string }{
+		{"data-dir", c.DataDirectory}, {"otlp-grpc", c.OTLPGRPC}, {"otlp-http", c.OTLPHTTP}, {"api", c.API},
+	} {
+		if option.value == "" {
+			return fmt.Errorf("--%s is empty; a %s variable overrides the file even if it is empty",
+				option.name, serveVariablePrefix)
+		}
+	}
+	c.DataDirectory = kong.ExpandPath(c.DataDirectory)
+	return nil
 }
 
 func (c *serveCommand) Run(ctx context.Context) error {

@@ -99,3 +99,17 @@ func TestMalformedExportHeadersAreNotQuoted(t *testing.T) {
 	require.ErrorContains(t, err, "--export-headers")
 	require.NotContains(t, err.Error(), "secret")
 }
+
+func TestEmptyDirectoryOrListenAddressIsRejected(t *testing.T) {
+	for _, name := range []string{"data-dir", "otlp-grpc", "otlp-http", "api"} {
+		t.Run(name, func(t *testing.T) {
+			_, err := parseServeCommand(t, requiredKeys, "--insecure", "--"+name+"=")
+			require.ErrorContains(t, err, "--"+name+" is empty")
+			t.Setenv(serveVariablePrefix+strings.ToUpper(strings.ReplaceAll(name, "-", "_")), "")
+			_, err = parseServeCommand(t, requiredKeys, "--insecure")
+			require.ErrorContains(t, err, "--"+name+" is empty")
+			_, err = parseServeCommand(t, requiredKeys, "--insecure", "--"+name+"=a:1")
+			require.NoError(t, err)
+		})
+	}
+}
