@@ -55,6 +55,23 @@ func TestUpResumesWithoutARemovedNode(t *testing.T) {
 	require.Len(t, cluster.ReadSealedRecords(arrival, arrival), 1)
 }
 
+func TestUpGrowsAfterAllFoundersWereRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	for range 3 {
+		cluster.AddNode()
+	}
+	for _, command := range []string{"drain", "remove"} {
+		harness.RunCommand(t, "node", command, "--api", cluster.Nodes[3].API, "node-0", "node-1", "node-2")
+	}
+	cluster.Restart() // The founders record their removal, so they answer no call after their next start.
+	cluster.RestartWithNodeCount(7)
+
+	require.Len(t, cluster.Nodes, 4)
+	arrival := cluster.Nodes[3].SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "sent to the added node"})
+	require.Len(t, cluster.ReadSealedRecords(arrival, arrival), 1)
+}
+
 func TestStartRefusesConflicts(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})

@@ -78,11 +78,17 @@ func Start(t testing.TB, options Options) *Cluster {
 // replaces the elements of Nodes.
 func (c *Cluster) Restart() {
 	c.t.Helper()
+	c.RestartWithNodeCount(len(c.Nodes))
+}
+
+// RestartWithNodeCount is Restart with nodeCount as the value of --nodes.
+func (c *Cluster) RestartWithNodeCount(nodeCount int) {
+	c.t.Helper()
 	require.NoError(c.t, c.up.Stop())
 	for _, node := range c.Nodes {
 		node.Stop()
 	}
-	c.config.NodeCount = len(c.Nodes)
+	c.config.NodeCount = nodeCount
 	c.startUp()
 }
 

@@ -56,11 +56,15 @@ func (c *Cluster) startNodes(ctx context.Context, config Config) error {
 		return err
 	}
 	var variables []string
-	if config.CountExistingNodes() == 0 {
+	existingCount := config.CountExistingNodes()
+	if existingCount == 0 {
 		variables = []string{"FLOWDEDUP_SERVE_CREATION_DELAY=0s"} // No earlier cluster can be running.
 	}
 	for index := range config.NodeCount {
 		node := config.DescribeNode(index)
+		if _, err := os.Stat(filepath.Join(node.DataDirectory, recordName)); err != nil {
+			node = config.describeNode(index, max(MinNodeCount, existingCount)) // The founders may have been removed.
+		}
 		process, err := StartProcess(node.Argv, node.LogFile, variables...)
 		if err != nil {
 			return fmt.Errorf("start %s: %w", node.ID, err)

@@ -24,6 +24,8 @@ const (
 
 	manifestName    = "cluster.json"
 	manifestVersion = 1
+	// recordName is the file that a node writes to its directory once it has found its cluster.
+	recordName = "cluster"
 	// Without a base port, node 0 uses the standard ports and the others count from defaultBasePort.
 	defaultBasePort = 4380
 )
@@ -66,11 +68,14 @@ type Config struct {
 }
 
 // DescribeNode returns the node at index, which may be NodeCount or greater for a node that joins later.
-func (c Config) DescribeNode(index int) Node {
+func (c Config) DescribeNode(index int) Node { return c.describeNode(index, MinNodeCount) }
+
+// describeNode returns the node at index, with the first seedCount nodes as its seeds.
+func (c Config) describeNode(index, seedCount int) Node {
 	name := "node-" + strconv.Itoa(index)
 	addresses := c.listAddresses(index)
 	var seeds []string
-	for seedIndex := range MinNodeCount {
+	for seedIndex := range seedCount {
 		seeds = append(seeds, c.listAddresses(seedIndex)[3])
 	}
 	node := Node{
