@@ -12,6 +12,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/testkit/simhost"
+	"flowdedup/test/knownissues"
 )
 
 func (n *testNode) delaySyncs(delay time.Duration) {
@@ -118,5 +119,14 @@ func TestEqualRequestOfOneArrivalFailsWithItsStream(t *testing.T) {
 		require.Less(t, time.Since(startTime), time.Second)
 		require.ErrorContains(t, err, "equal spans")
 		require.NoError(t, c.appendRequest())
+	})
+}
+
+func TestEqualRequestOfOneArrivalSurvivesItsFollower(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		waitForCommit := c.startConsecutiveCommits(model.TraceID{1})
+		crashNodes(c.follower)
+		_, err := waitForCommit(t.Context())
+		knownissues.ExpectFailure(t, err)
 	})
 }

@@ -83,13 +83,24 @@ func (s *Service) reportReadError(key epochlog.Key, err error) {
 	}
 	level := slog.LevelDebug
 	if isDamage(err) {
-		if s.damage.addKey(key, true) && errors.Is(err, epochlog.ErrUnreadable) {
+		isUnreadable := errors.Is(err, epochlog.ErrUnreadable)
+		if s.damage.addKey(key, isUnreadable || !s.mayLackFiles(key.Stream)) && isUnreadable {
 			level = slog.LevelWarn
 		}
 		s.replicas.stopReplica(key.Stream, fmt.Errorf("%w: %w", errCopyDamaged, err))
 	}
 	s.config.Logger.Log(context.Background(), level, "cannot read a stream file",
 		"stream", key.Stream, "epoch", key.Epoch, "error", err)
+}
+
+// mayLackFiles reports whether the stream is sealed, and this node has not confirmed a complete copy of it.
+func (s *Service) mayLackFiles(id model.StreamID) bool {
+	stream := s.config.Catalog.GetState().Streams[id]
+	if stream == nil || !stream.IsSealed {
+		return false
+	}
+	index := stream.FindCopy(s.config.Process.Node)
+	return index < 0 || !stream.Copies[index].IsConfirmed
 }
 
 // runRepair completes this node's copies of sealed streams: after a seal, after a restart, when the

@@ -2,6 +2,7 @@ package stream_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -47,6 +48,25 @@ func TestScrubRestoresLogsThatNothingReads(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadOfAnIncompleteCopyIsNotReportedAsDamage(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.appendRequests()
+		time.Sleep(settleTime)
+		crashNodes(c.writer)
+		time.Sleep(scrubPeriod)
+		crashNodes(c.follower)
+		c.setCopies(metadata.Copy{Node: c.standby.process.Node},
+			metadata.Copy{Node: c.follower.process.Node, IsConfirmed: true})
+		var reading sync.WaitGroup
+		reading.Go(func() { c.requireAcknowledgedRequests(c.standby) })
+		time.Sleep(2 * time.Second)
+		damagedCount := c.standby.service.GetStatus().DamagedEpochCount
+		c.startNode(c.follower)
+		reading.Wait()
+		require.Zero(t, damagedCount)
+	})
 }
 
 func TestLastCopyIsGivenUpOnlyAfterALastingReadError(t *testing.T) {
