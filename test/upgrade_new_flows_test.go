@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 )
 
 // Format version 3 stores a trace with an external parent as a fragment.
@@ -50,4 +52,42 @@ func TestFlowWithAnExternalParentIsNewOnceAfterAnUpgradeFromVersion3(t *testing.
 		}
 	}
 	require.Len(t, isAnnounced, len(names))
+}
+
+// The flow must be new exactly once. The known issue is that this happens only after the upgrade.
+func TestFlowAfterAFragmentIsNewAtFormatVersion4(t *testing.T) {
+	t.Parallel()
+	u := &upgrade{t: t, Cluster: harness.Start(t, harness.Options{Executable: harness.Releases[1].BuildBinary(t)})}
+	first := sendOrphan(u.Cluster, 1, "flow", ptrace.SpanKindInternal)
+	u.WaitUntilSealed(first)
+	last := sendOrphan(u.Cluster, 2, "flow", ptrace.SpanKindServer)
+	before := u.ReadSealedRecords(first, last)
+	require.Len(t, before, 2)
+	require.Equal(t, before[0].Fingerprint, before[1].Fingerprint)
+	for _, node := range u.Nodes {
+		u.replaceBinary(node, harness.GetBinary(t))
+	}
+	u.requireFormatVersion(model.LatestFormatVersion)
+	u.WaitUntilSealed(time.Now())
+	for traceNumber, unmarkedCount := 3, 0; unmarkedCount < 2; traceNumber++ {
+		require.Less(t, traceNumber, 20, "the records after the upgrade stay marked")
+		last = sendOrphan(u.Cluster, traceNumber, "flow", ptrace.SpanKindServer)
+		if records := u.ReadSealedRecords(first, last); !records[len(records)-1].MayBePartial {
+			unmarkedCount++
+		}
+	}
+
+	after, newCount := u.ReadSealedRecords(first, last), 0
+	for _, record := range after {
+		if record.IsNew {
+			newCount++
+		}
+	}
+	require.Equal(t, 1, newCount)
+	require.Equal(t, before[1].IsNew, after[1].IsNew, "a sealed record has changed")
+	var failure error
+	if !after[1].IsNew {
+		failure = errors.New("the flow's first record with an external parent is not new")
+	}
+	knownissues.ExpectFailure(t, failure)
 }

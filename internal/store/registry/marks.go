@@ -115,8 +115,14 @@ func (s *Snapshot) findFirstWhole(flow *Flow, state *metadata.State) model.Time 
 	isVersion3 := func(header *Header) bool { return header != nil && header.StoredAt < state.Version4From }
 	for len(buckets) > 0 {
 		header := getHeader(buckets[0])
-		if header != nil && header.IsAnnounced() && !header.Mark.IsPartial(state, header.Representative.Start) {
-			return buckets[0]
+		if header != nil && !header.Mark.IsPartial(state, header.Representative.Start) {
+			if header.IsAnnounced() {
+				return buckets[0]
+			}
+			// At format version 4, no record after an unmarked fragment is new. An expired earlier one may have been.
+			if !state.HasSkippedVersion4() && getHeader(flow.FirstSeen) != nil {
+				return NoWholeRecord
+			}
 		}
 		if buckets = buckets[1:]; isVersion3(header) && !header.IsAnnounced() {
 			// Format version 3 stores no external parent, so its other records are fragments too.

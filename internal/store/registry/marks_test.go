@@ -70,7 +70,10 @@ func TestFragmentsBeforeAnUpgradeDoNotAnnounceTheirFlow(t *testing.T) {
 			f.storeEarlierRecords(func(record *registry.Representative) {
 				record.HasExternalParent = record.Record.Bucket >= expected
 			})
+			// At format version 4, no record after a fragment is new.
 			f.EditState(func(state *metadata.State) { state.Version4From = lastEarlierBucket - bucket })
+			f.requireFirstWhole(registry.NoWholeRecord)
+			f.EditState(func(state *metadata.State) { state.Version5From = state.Version4From })
 			f.requireFirstWhole(expected)
 		})
 	}
