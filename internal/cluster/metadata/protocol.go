@@ -37,7 +37,10 @@ var (
 
 // Methods that the leader serves.
 var (
-	heartbeatMethod = transport.Method[heartbeatRequest, heartbeatResponse]{Name: "metadata.Heartbeat"}
+	// The response of heartbeatMethod tells a node of its removal.
+	heartbeatMethod = transport.Method[heartbeatRequest, heartbeatResponse]{
+		Name: "metadata.Heartbeat", AllowsRemovedCaller: true,
+	}
 	operationMethod = transport.Method[operation, operationResponse]{Name: "metadata.Execute"}
 	statusMethod    = transport.Method[statusRequest, statusResponse]{Name: "metadata.Status"}
 	countersMethod  = transport.Method[countersRequest, countersResponse]{

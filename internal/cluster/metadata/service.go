@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -135,6 +137,9 @@ func New(config Config) (*Service, error) {
 	}
 	config.Consensus.SetPlacement(consensus.MetadataGroup, consensus.Placement{
 		ListPendingWitnesses: s.newWitnessLister(&clusterRecord{}),
+	})
+	config.Transport.EnableCallerCheck(transport.Caller(config.Self.getReplica()), func(caller transport.Caller) bool {
+		return slices.Contains(s.GetState().Removed, Replica(caller))
 	})
 	s.group = config.Consensus.OpenGroup(consensus.MetadataGroup, s.machine)
 	config.Transport.EnableDetours(s)

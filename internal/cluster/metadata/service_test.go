@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
 
@@ -372,6 +374,33 @@ func TestReaddedNodeIsNotTreatedAsLost(t *testing.T) {
 		readded.Process.StoreID += 1000
 		require.NoError(c, state.registerMember(newRegistration(readded, 0)))
 		require.Empty(c, state.listBlockingNodes(&state.MetadataGroup, status))
+	})
+}
+
+func TestCallsOfARemovedProcessAreRefused(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		c.requireProgress(c.nodes...)
+		survivor, lost := c.nodes[0], c.nodes[2]
+		method := transport.Method[transport.Empty, transport.Empty]{Name: "test.Read"}
+		method.Handle(survivor.config.Transport, func(_ context.Context, request *transport.Empty) (*transport.Empty, error) {
+			return request, nil
+		})
+		// This transport outlives the node, like that of a process that has not noticed its removal.
+		client := transport.New(c.world.GetMachine("client").Start().Network, lost.config.Logger)
+		defer client.Close()
+		client.EnableCallerCheck(transport.Caller(lost.config.Self.getReplica()), nil)
+		_, err := method.Call(c.newContext(), client, survivor.self.GetPeer(), &transport.Empty{})
+		require.NoError(c, err)
+
+		c.world.Isolate(lost.server)
+		time.Sleep(10 * time.Second)
+		require.NoError(c, survivor.DeclareLost(c.newContext(), []model.NodeID{"node2"}))
+		_, err = method.Call(c.newContext(), client, survivor.self.GetPeer(), &transport.Empty{})
+		require.ErrorContains(c, err, `"node2" was removed`)
+		c.world.Heal()
+		require.ErrorIs(c, c.waitForExit(lost), ErrRemoved)
 	})
 }
 

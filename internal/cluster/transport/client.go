@@ -119,6 +119,9 @@ func (t *Transport) runClient(destination route, client *clientConn) {
 	cancel()
 	if err == nil {
 		client.frames = newFrameConn(client.lifetime, client.fail, conn)
+		err = t.sendIdentity(client.lifetime, client.frames)
+	}
+	if err == nil {
 		if destination.lane == BulkLane {
 			client.frames.gate.Store(t.gate)
 		}
@@ -192,6 +195,9 @@ func (c *clientConn) dispatchResponses(onResponse func()) error {
 		response, err := c.frames.readFrame()
 		if err != nil {
 			return err
+		}
+		if response.callID == 0 { // An earlier release has rejected identifyMethod.
+			continue
 		}
 		responses := c.removeCall(response.callID)
 		c.restartWatchdog()

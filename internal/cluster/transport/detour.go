@@ -30,7 +30,7 @@ var errDetour = errors.New("peer is reachable only through another node")
 
 var (
 	pingMethod    = Method[Empty, Empty]{Name: "transport.Ping"}
-	forwardMethod = Method[forwardRequest, forwardResponse]{Name: "transport.Forward"}
+	forwardMethod = Method[forwardRequest, forwardResponse]{Name: "transport.Forward", AllowsRemovedCaller: true}
 )
 
 // Topology names the nodes through which a peer may be reachable during a partial partition
@@ -202,6 +202,9 @@ func (t *Transport) callThrough(
 }
 
 func (t *Transport) handleForward(ctx context.Context, request *forwardRequest) (*forwardResponse, error) {
+	if err := t.checkCaller(ctx, request.Method); err != nil {
+		return nil, err
+	}
 	if len((*t.topology.Load()).ListIntermediaries(request.Address)) == 0 {
 		return nil, fmt.Errorf("cannot forward a call to %q, which is not the address of a live member", request.Address)
 	}

@@ -35,6 +35,8 @@ type Method[Request, Response any] struct {
 	IsAnonymous bool
 	// IsDiscovery exempts the method from Transport.SetDiscoveryOnly.
 	IsDiscovery bool
+	// AllowsRemovedCaller exempts the method from Transport.EnableCallerCheck.
+	AllowsRemovedCaller bool
 }
 
 // Empty is a message without content.
@@ -89,6 +91,9 @@ func (m Method[Request, Response]) Handle(t *Transport, handle func(context.Cont
 	}
 	if m.IsCancellable {
 		t.cancellableMethods.Store(m.getID(), nil)
+	}
+	if m.IsDiscovery || m.AllowsRemovedCaller {
+		t.removedCallerMethods.Store(m.getID(), nil)
 	}
 	t.registerHandler(m.Name, m.getID(), func(ctx context.Context, incoming *frame) (*frame, error) {
 		if t.isDiscoveryOnly.Load() && !m.IsDiscovery {

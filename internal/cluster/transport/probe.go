@@ -28,7 +28,7 @@ type ProbeLimits struct {
 }
 
 // probeMethod extends pingMethod, so that a build of format version 3 or 4 answers it, without an attachment.
-var probeMethod = Method[probeMessage, probeMessage]{Name: pingMethod.Name, Lane: probeLane}
+var probeMethod = Method[probeMessage, probeMessage]{Name: pingMethod.Name, Lane: probeLane, AllowsRemovedCaller: true}
 
 type probeMessage struct{ Attachment }
 

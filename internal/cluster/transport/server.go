@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,7 @@ func (t *Transport) serveConnection(accepted net.Conn, afterRead func()) {
 	conn := newFrameConn(ctx, fail, accepted)
 	slots := make(chan struct{}, maxCallsPerConnection)
 	var cancellable cancellableCalls
+	callerContext := ctx
 	for {
 		request, err := conn.readFrame()
 		if afterRead(); err != nil {
@@ -74,11 +76,17 @@ func (t *Transport) serveConnection(accepted net.Conn, afterRead func()) {
 			cancellable.cancelCall(request.callID)
 			continue
 		}
+		if request.method == identifyMethod.getID() {
+			if callerContext, err = attachCaller(ctx, request); err != nil {
+				return
+			}
+			continue
+		}
 		slots <- struct{}{}
-		handlerContext := ctx
+		handlerContext := callerContext
 		_, isCancellable := t.cancellableMethods.Load(request.method)
 		if isCancellable {
-			handlerContext = cancellable.addCall(ctx, request.callID)
+			handlerContext = cancellable.addCall(callerContext, request.callID)
 		}
 		calls.Go(func() {
 			callstack.Grow()
@@ -120,7 +128,7 @@ func (t *Transport) runHandler(ctx context.Context, request *frame) (*frame, err
 	if own := t.clusterID.Load(); own != 0 && request.clusterID != 0 && own != request.clusterID {
 		return nil, fmt.Errorf("%s %016x, this node to cluster %016x", clusterMismatchText, request.clusterID, own)
 	}
-	if err := t.checkAddressee(request); err != nil {
+	if err := cmp.Or(t.checkAddressee(request), t.checkCaller(ctx, request.method)); err != nil {
 		return nil, err
 	}
 	if request.clusterID != 0 && t.clusterID.Load() == 0 {

@@ -44,6 +44,10 @@ type Transport struct {
 	gate                            *priority.Gate
 	bulkMethods, cancellableMethods sync.Map // sets of method IDs
 
+	// callerCheck is nil until EnableCallerCheck. removedCallerMethods is the set of method IDs that it exempts.
+	callerCheck          atomic.Pointer[callerCheck]
+	removedCallerMethods sync.Map
+
 	// lifetime ends at Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
