@@ -143,6 +143,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [late-copies.md](late-copies.md) | Under load, missing copies of logs were restored at 4 MiB/s |
 | [loose-checks.md](loose-checks.md) | Exemptions in the verifier and the simulation could hide a loss |
 | [replaced-tests.md](replaced-tests.md) | Whether each replaced test is as strict as its predecessor |
+| [operator-leads.md](operator-leads.md) | An empty option, growth without founders, and false damage |
+| [changed-promises.md](changed-promises.md) | Documented behaviour that the fixes have changed |
 | [upgrade-and-new.md](upgrade-and-new.md) | An upgrade hid new flows, and left torn traces unmarked (partly open) |
 | [listed-after-expiry.md](listed-after-expiry.md) | A bucket was listed and then removed after the retention had grown |
 | [copies-fill-disk.md](copies-fill-disk.md) | Restored copies filled the disks and blocked storing |

@@ -42,4 +42,8 @@ Two other designs were rejected from reading the code:
 - Keeping only the expired addition rows does not suffice. The other group has often expired too, and its headers and members, which decide the selection, are deleted.
 - Making the expiry wait until the export has classified the bucket needs a lookup in every shard, so one unavailable shard would stop the others from freeing space.
 
-A full fix has to replicate for each addition whether it is selected, independently of the backend, which is a new table and command.
+No count is always exact within bounded state. Let shard A expire n unsent additions while shard B is unavailable. The exact count is the number of
+their traces that B does not retain, so it tells whether the two sets are disjoint. Any two different sets of A give different counts for some set of B,
+so A must keep a state that identifies its set, at least n bits, until B returns. Otherwise it must stop expiring. Both grow without a bound.
+
+A fix for the case that all shards are available has to replicate for each addition whether it is selected, independently of the backend, which is a new table and command.

@@ -14,3 +14,15 @@ Rotating a shared secret at each removal fails for the same reason: an emptied n
 removed machine.
 
 **Test.** `TestRemovedNodeLosesAccessToPeerPorts`, which is expected to fail.
+
+## An unchanged process or directory
+
+Until it noticed its removal, such a process could still read spans and records, and send operators' commands. Each connection now names its
+caller's directory, and members refuse those in `State.Removed`, also as intermediaries.
+
+It can still read the metadata, from which it learns of its removal, and resend acknowledged spans, which would otherwise be lost. The name is
+not authenticated, so an earlier release, a changed program or an emptied directory is not refused.
+
+**Tests.** `TestCallsOfARemovedProcessAreRefused`, `TestRemovedCallerIsRefusedDirectlyAndOnADetour`.
+
+**Cost.** One frame for each connection, and a search of the removed directories for each call.

@@ -20,8 +20,23 @@ is that of a flow with an external parent. The records of that run were not kept
 **Cost.** Each such flow is `new` once after the upgrade, however old it is. `changes` does not list it if its fragments are in the baseline.
 A flow's first record after an upgrade reads one more header. Reading such a record of the upgrade's bucket takes two or three more round trips.
 
-**Unchanged.** Records of format version 4 keep the `new` that its release has served. If that release first stored the external
-parent of a flow after a fragment, the flow counts as announced.
+**Unchanged.** Records of format version 4 keep the `new` that its release has served.
+
+## The same flow was never new after format version 4 (partly open)
+
+**Found by** an independent test of the operator's tools: 12 to 14 flows in each of three upgrades from 3 through 4 to 5.
+
+**Cause.** The second release lists no record as `new` after an unmarked fragment, but `findFirstWhole` took the first one with an external parent for announced.
+
+**Fix.** Such a flow is `new` in its first unmarked record of format version 5.
+
+**Tests.** `TestFlowAfterAFragmentIsNewAtFormatVersion4` runs the second release, and requires exactly one `new` record.
+`TestFragmentsBeforeAnUpgradeDoNotAnnounceTheirFlow` had asserted the bug. It keeps those values for a skipped version 4.
+
+**Cost.** The announcement is late by up to the retention, and takes one more read of a header.
+
+**Open.** The record of format version 4 stays without `new`, which the first test shows as an expected failure. A flow that does not recur, or
+whose first fragment has expired, is never announced. Correcting that record was rejected: it is sealed, and clients have read it.
 
 ## Refusals at format version 3 (partly open)
 
