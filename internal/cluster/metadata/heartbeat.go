@@ -142,6 +142,18 @@ func (s *Service) registerProcess(ctx context.Context, state *State) error {
 	if !state.IsLive(s.config.Self.Process.Node) {
 		s.replacedIncarnation = request.Replaces
 	}
+	// The leader refuses every operation of a node that was removed since state. The next heartbeat shows that.
+	attemptContext, cancel := context.WithTimeout(ctx, registrationAttemptTimeout)
+	defer cancel()
+	if err := s.sendRegistration(attemptContext, state, request); attemptContext.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+const registrationAttemptTimeout = time.Minute
+
+func (s *Service) sendRegistration(ctx context.Context, state *State, request *registration) error {
 	if err := s.applyOptions(ctx, state); err != nil {
 		return err
 	}
