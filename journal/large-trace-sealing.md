@@ -44,6 +44,9 @@ Each test failed without the fixes.
 
 **Cost.** If a repeat connects a sealed group to a large trace of a sealed bucket, the repeat's bucket can be sealed before that trace joins.
 
+That test also saw late sealing with dense links and node faults on a loaded machine, which predates the fix. In one run each with over a million
+memberships, a89aa78 sealed the last bucket 150 s after the load, and f830f8a had not after 155 s, with 12% more traces. That does not rule out a slowdown.
+
 ## Still open
 
 A shard stores its large representatives one at a time, and likewise its large linked traces. So a bucket with one waits for the earlier

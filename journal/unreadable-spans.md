@@ -21,6 +21,7 @@ converter gave equal results for 4,000 random traces.
 
 ## Cost
 
+- With a budget of 2 to 16 GiB, the lower limit can refuse other very large reads that the higher one allowed, as 9eec188 does.
 - A trace of several parts is copied once more, and a small trace is normalized once more for its Jaeger processes. Neither was timed.
 - `dump` can repeat a resource of almost 1 MiB for each span. A resource above 4 MiB is repeated for each 8 MiB of spans.
 - The containers of a part above 8 MiB have padded length prefixes, which is valid protobuf.
