@@ -111,7 +111,7 @@ They are restored with the same workloads and assertions, and each passed 20 of 
 | dd00009 | `TestOnlyALastingTraceIDOrLinkTargetIsLimited`, `TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore`, `TestUniqueServiceNamesAreLimitedByTheirPattern` |
 
 `TestZoneMayFailDuringADrainBeforeFormatVersion5` missed its bug in one run, which fails CI. It now fails the zone every 10 ms instead of every 70 ms, which includes
-all earlier times. Nobody else has checked that change.
+all earlier times. An independent tester read that change and found it as strict.
 
 ## 65aa52b and ea35779
 
@@ -123,3 +123,12 @@ An independent tester read the changed tests. Nobody else has checked the mends.
 | `TestOverdraftLimitIsTheCapacityOr512MiB`, for `TestOverdraftLimitGrowsWithTheBudgetUpToTheLargestSpan` | As strict. It follows the product back to the limit of 9eec188, and pins that to the byte. |
 | `TestLargeResourceOfManyTracesIsAccepted` | Stricter: the same input must be accepted. No test pinned the limit of format version 5. Mended by `TestLimitOfSharedResourcesAtFormatVersion5`. |
 | `TestResourceOfManyMebibytesAndTracesIsAccepted` | This expected failure had 256 traces and 16 MiB. It now has the README's smaller case of 2 MiB. |
+
+## 3f64546 and b375c79
+
+Independent testers read the changed tests.
+
+| Test | Verdict |
+|---|---|
+| `TestForkRestartsWithTwoDamagedLocations` | As strict. It also damages the new `fork` file. |
+| `TestLimitOfAPatternAcceptsANameThatLasts` | Partly weaker: `job-runner` passed by its format alone, so it no longer tested recurrence. It is now `job-9998`, as the tester proposed. |

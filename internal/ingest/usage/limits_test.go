@@ -142,11 +142,11 @@ func TestLimitOfAPatternAcceptsANameThatLasts(t *testing.T) {
 			meter, state := newTestMeter()
 			for number := range (maxUsualNameCount + 100) * requestsPerName {
 				recordSpans(t, meter, testSpan{service: fmt.Sprint("job-", number/requestsPerName), trace: uint64(1 + number)},
-					testSpan{service: "job-runner", trace: uint64(1 + number)})
+					testSpan{service: "job-9998", trace: uint64(1 + number)})
 			}
 			state.ServiceLimits = map[string]*quota.Limit{"job-*": {Mode: quota.Automatic}}
 			for second := range 15 {
-				require.True(t, recordSpans(t, meter, repeatSpan(1, "job-runner", 1+second)...).HasOthers)
+				require.True(t, recordSpans(t, meter, repeatSpan(1, "job-9998", 1+second)...).HasOthers)
 				isAccepted := recordSpans(t, meter, repeatSpan(1, "job-9999", 1+second)...).HasOthers
 				require.Equal(t, second >= rejectedSeconds, isAccepted, "second %d", second)
 				time.Sleep(time.Second)
