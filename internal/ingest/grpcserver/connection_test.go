@@ -3,6 +3,7 @@ package grpcserver
 import (
 	"io"
 	"math"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -122,7 +123,7 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 		for count := 0; err == nil && count < maxQueuedBytes; count++ {
 			err = client.WritePing(false, [8]byte{})
 		}
-		require.ErrorIs(t, err, io.ErrClosedPipe)
+		require.ErrorIs(t, err, syscall.ECONNRESET)
 	})
 }
 

@@ -21,8 +21,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"flowdedup/internal/testkit/simhost"
 )
 
 const (
@@ -36,7 +37,7 @@ const (
 
 // echoServer runs Serve on an in-memory listener. Tests run it in a synctest bubble, where timeouts take no time.
 type echoServer struct {
-	listener *bufconn.Listener
+	listener *simhost.Loopback
 	cancel   context.CancelFunc
 	// waitingCallers gets the calls of waitingEchoMethod.
 	waitingCallers chan Caller
@@ -103,7 +104,7 @@ func (c *echoCall) Abort() { c.server.openCalls.Add(-1) }
 func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		server := &echoServer{listener: bufconn.Listen(64 << 10), cancel: cancel, waitingCallers: make(chan Caller, 3)}
+		server := &echoServer{listener: simhost.NewLoopback(), cancel: cancel, waitingCallers: make(chan Caller, 3)}
 		config := Config{
 			MaxConnections: 2, HandshakeTimeout: 10 * time.Second, TransferTimeout: 30 * time.Second,
 			IdleTimeout: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
@@ -123,7 +124,9 @@ func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 func TestConcurrentCallsFromGRPCClient(t *testing.T) {
 	runWithServer(t, func(t *testing.T, server *echoServer) {
 		client, err := grpc.NewClient("passthrough:///test", grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return server.listener.Dial() }))
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+				return server.listener.DialContext(ctx)
+			}))
 		require.NoError(t, err)
 		defer client.Close()
 		var calls errgroup.Group
@@ -153,7 +156,7 @@ func TestConnectionLimit(t *testing.T) {
 	runWithServer(t, func(t *testing.T, server *echoServer) {
 		first := connectClient(t, server)
 		connectClient(t, server)
-		socket, err := server.listener.Dial()
+		socket, err := server.listener.DialContext(t.Context())
 		require.NoError(t, err)
 		_, err = socket.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
@@ -191,7 +194,7 @@ type frameClient struct {
 }
 
 func connectClient(t *testing.T, server *echoServer, settings ...http2.Setting) *frameClient {
-	socket, err := server.listener.Dial()
+	socket, err := server.listener.DialContext(t.Context())
 	require.NoError(t, err)
 	client := &frameClient{Framer: http2.NewFramer(socket, socket), t: t, socket: socket}
 	client.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/testkit/simhost"
 )
 
 func TestRetryAfterIsRead(t *testing.T) {
@@ -57,7 +58,7 @@ func TestConnectionToAHungReplicaIsReplaced(t *testing.T) {
 	for _, scheme := range []string{"grpc", "https"} {
 		t.Run(scheme, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := &fixture{t: t, listener: newPipeListener(), respond: func([]string, int) reply { return reply{} }}
+				f := &fixture{t: t, listener: simhost.NewLoopback(), respond: func([]string, int) reply { return reply{} }}
 				handler, listener, connectionCount := http.Handler(f), net.Listener(f.listener), 0
 				if scheme == "grpc" {
 					server := grpc.NewServer()

@@ -29,6 +29,7 @@ import (
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/testkit/simhost"
 )
 
 type exportRequest = collectorpb.ExportTraceServiceRequest
@@ -39,7 +40,7 @@ type fixture struct {
 
 	t        *testing.T
 	service  *Service
-	listener *pipeListener
+	listener *simhost.Loopback
 	respond  responder
 
 	mutex     sync.Mutex
@@ -73,7 +74,7 @@ type responder func(names []string, size int) reply
 
 func startFixture(t *testing.T, scheme string, respond responder) *fixture {
 	f := &fixture{
-		t: t, listener: newPipeListener(), respond: respond,
+		t: t, listener: simhost.NewLoopback(), respond: respond,
 		traces: map[model.TraceKey][]byte{}, deliveries: map[string]int{},
 	}
 	if scheme == "grpc" {

@@ -8,14 +8,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/test/bufconn"
 
 	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/simhost"
 )
 
 func TestUnreachableNodeFailsNoRead(t *testing.T) {
 	t.Parallel()
-	listener := bufconn.Listen(1 << 16)
+	listener := simhost.NewLoopback()
 	server := http.Server{Handler: newScenario(1).server.newHandler()}
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()

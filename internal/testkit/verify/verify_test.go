@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/test/bufconn"
 
 	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/internal/testkit/simhost"
 )
 
 // scenario is a run against a referenceServer in virtual time.
@@ -59,7 +59,7 @@ func (s *scenario) scheduleIdentityChange() {
 func (s *scenario) runShards(t *testing.T) []*Ledger {
 	ledgers := make([]*Ledger, s.load.ShardCount)
 	synctest.Test(t, func(t *testing.T) {
-		listener := bufconn.Listen(1 << 16)
+		listener := simhost.NewLoopback()
 		server := http.Server{Handler: s.server.newHandler()}
 		go func() { _ = server.Serve(listener) }()
 		defer server.Close()
