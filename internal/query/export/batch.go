@@ -1,11 +1,11 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/otlp"
@@ -26,6 +26,10 @@ const (
 	batchMemory = 4 * batchSize
 	// maxPartSize divides large traces. A part is the smallest request.
 	maxPartSize = 64 << 10
+	// A batch of up to smallBatchSize is sent without a reservation, so that no other shard waits for its response.
+	smallBatchSize = 2 * maxPartSize
+	// The parts of a request that fails after slowFailureThreshold are repeated in small batches.
+	slowFailureThreshold = 5 * time.Second
 )
 
 // errStopReading ends a read early, and is no failure.
@@ -34,6 +38,7 @@ var errStopReading = errors.New("no more parts are needed")
 // tracePart is a TracesData with consecutive spans of trace.
 type tracePart struct {
 	trace *pendingTrace
+	index int
 	data  []byte
 }
 
@@ -51,7 +56,7 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 		keys[index] = trace.Member.Trace
 	}
 	var parts []tracePart
-	size := 0
+	size, isSmall, isComplete := 0, traces[0].isLikelyToHang(), false
 	err := w.config.Client.VisitTraceData(ctx, w.id, keys, func(stored otlp.StoredTrace) error {
 		trace, partCount := traces[0], 0
 		traces = traces[1:]
@@ -60,16 +65,20 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 			if partCount++; partCount <= trace.nextPart {
 				return nil
 			}
+			if isComplete = isSmall && size > 0 && size+len(data) > smallBatchSize; isComplete {
+				return errStopReading
+			}
 			if size >= 2*batchSize {
 				if sendError = send(parts); sendError != nil {
 					return sendError
 				}
 				parts, size = nil, 0
 			}
-			parts, size = append(parts, tracePart{trace, annotatePart(data, &trace.Addition)}), size+len(data)
+			parts = append(parts, tracePart{trace, partCount - 1, annotatePart(data, &trace.Addition)})
+			size += len(data)
 			return nil
 		})
-		if err != nil && sendError == nil && ctx.Err() == nil {
+		if err != nil && sendError == nil && !isComplete && ctx.Err() == nil {
 			w.deferUnreadable(trace, err)
 			return errStopReading // The next batch reads the unsent parts again.
 		}
@@ -79,8 +88,15 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 		if trace.partCount = partCount; size < batchSize && stored.ReadAt == nil && len(traces) > 0 {
 			return nil
 		}
-		return cmp.Or(send(parts), errStopReading)
+		isComplete = true
+		return errStopReading
 	})
+	if isComplete {
+		if size <= smallBatchSize {
+			account.Close()
+		}
+		err = send(parts)
+	}
 	if errors.Is(err, errStopReading) {
 		return nil
 	}
@@ -136,7 +152,7 @@ func (w *worker) sendQueued(ctx context.Context) error {
 }
 
 // sendParts sends parts in requests of the size that the backend takes, and defers each trace that fails alone. It
-// returns a failure that lasts, so that the batch holds no memory while the backend is down.
+// returns a failure that lasts or is slow, so that the batch holds no memory while the backend is down or hangs.
 func (w *worker) sendParts(ctx context.Context, parts []tracePart) error {
 	lastTrace := parts[len(parts)-1].trace
 	for len(parts) > 0 {
@@ -146,6 +162,7 @@ func (w *worker) sendParts(ctx context.Context, parts []tracePart) error {
 			continue
 		}
 		count, size := w.sizer.selectPrefix(parts)
+		sentAt := time.Now()
 		err := w.sendRequest(ctx, parts[:count])
 		if err == nil {
 			w.sizer.recordSuccess(size)
@@ -159,6 +176,12 @@ func (w *worker) sendParts(ctx context.Context, parts []tracePart) error {
 		isLasting := w.sizer.recordFailure(size, isRejection, w.acceptedCount.Load())
 		if count == 1 && (isRejection || isLasting) {
 			w.deferTrace(trace, err)
+		}
+		if time.Since(sentAt) >= slowFailureThreshold {
+			for _, part := range parts[:count] {
+				part.trace.slowPartEnd = max(part.trace.slowPartEnd, part.index+1)
+			}
+			return err
 		}
 		if isLasting {
 			return err

@@ -19,6 +19,8 @@ type pendingTrace struct {
 	registry.Addition
 	// The parts before nextPart are delivered or skipped. partCount is zero until the trace has been read to its end.
 	nextPart, partCount int
+	// slowPartEnd follows the last part that was in a request which failed after slowFailureThreshold.
+	slowPartEnd int
 	// lastSkip is the deferral of the last skipped part, or nil if no part has been skipped.
 	lastSkip *deferral
 	// deferral is nil unless the part at nextPart has failed alone.
@@ -28,6 +30,9 @@ type pendingTrace struct {
 }
 
 func (t *pendingTrace) isFinished() bool { return t.partCount > 0 && t.nextPart == t.partCount }
+
+// isLikelyToHang reports whether the part at nextPart has failed slowly or alone.
+func (t *pendingTrace) isLikelyToHang() bool { return t.deferral != nil || t.nextPart < t.slowPartEnd }
 
 func (w *worker) canListMore(state *registry.ShardState) bool {
 	return w.nextSequence < state.NextSequence && len(w.pending) < maxPendingTraces
