@@ -5,8 +5,9 @@ A developer saw `TestFurtherPartsOfARejectedTraceAreSkippedAfterOneRound` fail w
 - Cause: in each failing run an attempt got "read/write on closed pipe" instead of 400, so its round rightly did not count. The fixture's
   `bufconn` expires a deadline in a timer callback, which can run after `net/http` has cleared the deadline.
 - Fix: the fixture uses `simhost.Loopback`. The test's assertions, timing and workload are unchanged.
-- Elsewhere: the tests of `verify` and `grpcserver` also replaced deadlines on `bufconn`, and use the same listener now. None was seen to fail.
-  `TestClientThatDoesNotReadIsDisconnected` expects that listener's error for a closed connection, `ECONNRESET`.
+- Elsewhere: the tests of `verify` and `grpcserver` also replaced deadlines on `bufconn`. None was seen to fail.
+  `grpcserver` uses the same listener now, and `verify`, which may not import `simhost`, uses `net.Pipe`.
+  `TestClientThatDoesNotReadIsDisconnected` expects the new error for a closed connection, `ECONNRESET`.
 - Cost: none.
 
 ## Hanging traces

@@ -10,12 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/testkit/loadgen"
-	"flowdedup/internal/testkit/simhost"
 )
 
 func TestUnreachableNodeFailsNoRead(t *testing.T) {
 	t.Parallel()
-	listener := simhost.NewLoopback()
+	listener := newPipeListener()
 	server := http.Server{Handler: newScenario(1).server.newHandler()}
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/testkit/loadgen"
-	"flowdedup/internal/testkit/simhost"
 )
 
 // scenario is a run against a referenceServer in virtual time.
@@ -59,7 +58,7 @@ func (s *scenario) scheduleIdentityChange() {
 func (s *scenario) runShards(t *testing.T) []*Ledger {
 	ledgers := make([]*Ledger, s.load.ShardCount)
 	synctest.Test(t, func(t *testing.T) {
-		listener := simhost.NewLoopback()
+		listener := newPipeListener()
 		server := http.Server{Handler: s.server.newHandler()}
 		go func() { _ = server.Serve(listener) }()
 		defer server.Close()
