@@ -177,6 +177,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [suspended-machine.md](suspended-machine.md) | A suspended machine backdated arrivals |
 | [late-command.md](late-command.md) | A command that had timed out was applied when the quorum returned |
 | [slow-route.md](slow-route.md) | One faulty link between two nodes stopped the cluster |
+| [faulty-link-between-zones.md](faulty-link-between-zones.md) | A faulty link between two zones stopped the cluster |
 | [stopped-members.md](stopped-members.md) | Members that were stopped but not removed were counted wrongly |
 | [drill-at-former-addresses.md](drill-at-former-addresses.md) | A drill at a cluster's former addresses interfered with it |
 | [idle-peer-connections.md](idle-peer-connections.md) | Idle connections to the peer port made a node exit |

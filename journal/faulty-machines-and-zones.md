@@ -14,6 +14,3 @@ The limits on stalled and slow nodes count machines, but not zones, because over
 fail without the fix, and the script passes.
 
 **Cost.** A wrong diagnosis can remove a zone's capacity, though never half of the members. While a zone is unreachable, each other node may probe all of its nodes.
-
-**Not reproduced.** One history stalled while large packets were dropped between two zones. A slow route gets a detour only if a single peer fails its probes.
-The tester's script does not show this.

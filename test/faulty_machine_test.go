@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
@@ -113,8 +115,8 @@ func TestLinkThatIsOnlyTooSlowForTheWorkCausesALastingEviction(t *testing.T) {
 
 func TestSlowLinkBetweenTwoNodesGetsADetour(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		c.Machines[1].SetLink(simhost.Link{BytesPerSecond: 500, Destination: c.Machines[2]})
-		c.Machines[2].SetLink(simhost.Link{BytesPerSecond: 500, Destination: c.Machines[1]})
+		c.Machines[1].SetLink(simhost.Link{BytesPerSecond: 500, Destinations: c.Machines[2:3]})
+		c.Machines[2].SetLink(simhost.Link{BytesPerSecond: 500, Destinations: c.Machines[1:2]})
 		sendDistinctFlows(c, 0, time.Minute)
 		status := getSimulatedStatus(t, c, 0)
 		require.Less(t, status.DecisionLagSeconds, 5.0)
@@ -136,12 +138,51 @@ func TestSlowLinkGetsADetourWhileAnotherNodeFails(t *testing.T) {
 		c.WaitUntilReady()
 		time.Sleep(30 * time.Second)
 		cutOffNode(c, 3)
-		c.Machines[1].SetLink(simhost.Link{BytesPerSecond: 500, Destination: c.Machines[2]})
-		c.Machines[2].SetLink(simhost.Link{BytesPerSecond: 500, Destination: c.Machines[1]})
+		c.Machines[1].SetLink(simhost.Link{BytesPerSecond: 500, Destinations: c.Machines[2:3]})
+		c.Machines[2].SetLink(simhost.Link{BytesPerSecond: 500, Destinations: c.Machines[1:2]})
 		time.Sleep(5 * time.Second)
 		sendDistinctFlows(c, 0, time.Minute)
 		require.Less(t, getSimulatedStatus(t, c, 0).DecisionLagSeconds, 5.0)
 	})
+}
+
+func TestSlowLinkBetweenTwoZonesGetsDetours(t *testing.T) {
+	t.Parallel()
+	// Each digit is the zone of one node, in the order of IDs.
+	for _, layout := range []string{"012012", "012000111"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := simcluster.New(t, model.Settings{
+					Window: 2 * time.Second, Bucket: 5 * time.Second, Lookback: 10 * time.Second, ShardCount: 2,
+				})
+				c.Zones = map[string]string{"a": "0", "b": "1", "c": "2"}
+				c.StartNodes()
+				machines := map[rune][]*simhost.Machine{}
+				for index, zone := range layout {
+					if name := string(rune('a' + index)); index >= len(c.Machines) {
+						c.Zones[name] = string(zone)
+						c.AddNode(name)
+					}
+					machines[zone] = append(machines[zone], c.Machines[index])
+				}
+				c.WaitUntilReady()
+				time.Sleep(30 * time.Second)
+				for source, destination := range map[rune]rune{'0': '1', '1': '0'} {
+					for _, machine := range machines[source] {
+						machine.SetLink(simhost.Link{BytesPerSecond: 500, Destinations: machines[destination]})
+					}
+				}
+				sendDistinctFlows(c, 2, 90*time.Second)
+				status := getSimulatedStatus(t, c, 2)
+				require.Less(t, status.DecisionLagSeconds, 5.0)
+				require.Equal(t, api.HealthDegraded, status.Health)
+				for _, node := range status.Nodes {
+					require.Equal(t, api.NodeUp, node.State, node.ID)
+				}
+			})
+		})
+	}
 }
 
 // addDrainedNode adds the node d and drains it.

@@ -93,7 +93,7 @@ func TestLatencyInOneDirectionBackdatesNoArrival(t *testing.T) {
 func TestLatencyThatBeginsAfterTheStartBackdatesNoArrivalDuringASlew(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		for _, machine := range c.Machines[:2] {
-			machine.SetLink(simhost.Link{Delay: 150 * time.Millisecond, Destination: c.Machines[2]})
+			machine.SetLink(simhost.Link{Delay: 150 * time.Millisecond, Destinations: c.Machines[2:3]})
 			machine.SetClockOffset(5 * time.Second)
 		}
 		time.Sleep(30 * time.Second)

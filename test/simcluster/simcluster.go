@@ -36,6 +36,8 @@ type Cluster struct {
 	Hosts []host.Host
 	// DiskBudget applies from the next StartNodes on.
 	DiskBudget int64
+	// Zones maps the name of a node to its zone, and applies from the node's next start on.
+	Zones map[string]string
 	// StopNodes shuts the running nodes down and waits for them.
 	StopNodes func()
 	// Exits, unless nil, receives the errors with which nodes exit, which then do not fail the test.
@@ -110,6 +112,7 @@ func (c *Cluster) startNode(index int) {
 		},
 		Seeds:        []string{"a:4383", "b:4383", "c:4383"},
 		Settings:     c.settings,
+		Zone:         c.Zones[name],
 		MemoryBudget: 1 << 30, DiskBudget: c.DiskBudget, Metrics: prometheus.NewRegistry(),
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
 	})

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,12 +17,13 @@ const (
 	probeInterval = time.Second
 	// A node probes probeTargetCount successors in the order of node IDs, and as many other peers that it suspects.
 	probeTargetCount = 3
+	// leaderProbesPerRound limits the mean number of nodes that probe a leader, which may be overloaded.
+	leaderProbesPerRound = 8
 	// A member has FaultUnreachable once minReporterCount peers have reported it for unreachableTimeout, during which it
 	// has sent heartbeats. The reports from a pause or a restart end sooner.
 	minReporterCount   = 2
 	unreachableTimeout = 8 * time.Second
 
-	probeSize       = 32 << 10
 	strictProbeSize = 256 << 10
 	// A report takes up to roundTripsPerReport round trips, and must end within its interval.
 	roundTripsPerReport = 4
@@ -30,7 +32,7 @@ const (
 // getProbeLimits is strict once decisions are behind. It stays so for an evicted node, whose eviction ends the lag.
 func (s *State) getProbeLimits(node model.NodeID) transport.ProbeLimits {
 	if !s.IsBehind() && s.GetEvictionFault(node) != FaultUnreachable {
-		return transport.ProbeLimits{TransferSize: probeSize}
+		return transport.ProbeLimits{TransferSize: transport.DefaultProbeSize}
 	}
 	return transport.ProbeLimits{
 		TransferSize: strictProbeSize, BestRoundTripTime: s.Settings.ReportInterval / roundTripsPerReport,
@@ -45,6 +47,7 @@ func (s *Service) probePeers(ctx context.Context) {
 	for delay := probeInterval; s.sleepAndMeasureDelay(ctx, delay) == nil; {
 		earlier := state
 		state = s.GetState()
+		s.probeLeaderRoute(ctx, state)
 		targets := s.listProbeTargets(earlier, state, failed, time.Since(liveFailureAt) < 2*unreachableTimeout)
 		reached := callEach(ctx, targets, time.Minute, func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
 			if err := s.config.Transport.ProbePeer(ctx, state.GetPeer(node), state.getProbeLimits(node)); err != nil {
@@ -61,9 +64,8 @@ func (s *Service) probePeers(ctx context.Context) {
 		if slices.ContainsFunc(failed, state.IsLive) {
 			liveFailureAt = time.Now()
 		}
-		live := slices.DeleteFunc(slices.Clone(failed), func(node model.NodeID) bool { return !state.IsLive(node) })
-		if len(live) == 1 && len(reached) > 0 && slices.Contains(previous, live[0]) {
-			go s.config.Transport.AvoidSlowRoute(ctx, state.GetPeer(live[0]), state.getProbeLimits(live[0]))
+		for _, node := range state.selectSlowRoutes(previous, failed, len(reached)) {
+			go s.config.Transport.AvoidSlowRoute(ctx, state.GetPeer(node), state.getProbeLimits(node))
 		}
 		if len(reached) == 0 {
 			s.unreachablePeers.Store(nil) // This node may be the cause.
@@ -74,6 +76,29 @@ func (s *Service) probePeers(ctx context.Context) {
 			delay += time.Duration(state.GetFrontierStep()) * state.Settings.EpochLength
 		}
 	}
+}
+
+// probeLeaderRoute looks for a detour if the leader answers some calls but no heartbeats. The node probes nobody else
+// in that case.
+func (s *Service) probeLeaderRoute(ctx context.Context, state *State) {
+	leader := state.MetadataGroup.Leader
+	if s.hasLeaderContact() || leader == s.config.Self.Process.Node || !state.IsLive(leader) ||
+		rand.N(len(state.Members)) >= leaderProbesPerRound {
+		return
+	}
+	if peer := state.GetPeer(leader); !slices.Contains(s.config.Transport.ListSilentPeers(), peer.Address) {
+		go s.config.Transport.ProbeRoute(ctx, peer)
+	}
+}
+
+// selectSlowRoutes returns the live peers that are in both previous and failed. It returns none if the faults outnumber
+// reachedCount, because this node or an overload is then the likely cause, and detours would only add load.
+func (s *State) selectSlowRoutes(previous, failed []model.NodeID, reachedCount int) []model.NodeID {
+	live := slices.DeleteFunc(slices.Clone(failed), func(node model.NodeID) bool { return !s.IsLive(node) })
+	if len(live) > reachedCount && s.findFailureDomains().countFaults(live) > reachedCount {
+		return nil
+	}
+	return slices.DeleteFunc(live, func(node model.NodeID) bool { return !slices.Contains(previous, node) })
 }
 
 // listProbeTargets returns the peers for the round that follows one in which the probes of failed have failed.
@@ -92,11 +117,16 @@ func (s *Service) listProbeTargets(earlier, state *State, failed []model.NodeID,
 	}
 	if isLagging {
 		silent = append(silent, s.config.Transport.FindSlowestPeer())
+		// One is drawn in each round, so that working detours do not use up the limit on suspects.
+		if detours := s.config.Transport.ListUnprobedDetours(); len(detours) > 0 {
+			silent = append(silent, detours[rand.N(len(detours))])
+		}
 	}
 	members := state.listMembers()
 	ownIndex := slices.Index(members, state.Members[s.config.Self.Process.Node])
 	var successors, suspects []model.NodeID
-	for _, member := range slices.Concat(members[ownIndex+1:], members[:max(ownIndex, 0)]) {
+	peers := slices.Concat(members[ownIndex+1:], members[:max(ownIndex, 0)])
+	for _, member := range peers {
 		node := member.Process.Node
 		hasFailed := slices.Contains(failed, node)
 		// Before format version 5, only the leader knows why a member is down.
@@ -117,7 +147,44 @@ func (s *Service) listProbeTargets(earlier, state *State, failed []model.NodeID,
 	if !isLagging && len(suspects) == 0 {
 		return nil
 	}
-	return slices.Compact(sortNodes(append(successors, state.limitSuspects(suspects, failed)...)))
+	targets := slices.Concat(successors, state.limitSuspects(suspects, failed), selectReferencePeer(peers, failed))
+	if isLagging {
+		targets = append(targets, selectZoneSuspects(peers, s.config.Transport.ListDetours())...)
+	}
+	return slices.Compact(sortNodes(targets))
+}
+
+// selectZoneSuspects returns up to probeTargetCount live peers without a detour, in the zones of those with one.
+func selectZoneSuspects(peers []*Member, detours []string) (suspects []model.NodeID) {
+	hasDetour := map[string]bool{}
+	for _, peer := range peers {
+		if peer.Zone != "" && slices.Contains(detours, peer.Address) {
+			hasDetour[peer.Zone] = true
+		}
+	}
+	for _, peer := range peers {
+		if hasDetour[peer.Zone] && peer.isLive() && !slices.Contains(detours, peer.Address) {
+			suspects = append(suspects, peer.Process.Node)
+		}
+	}
+	return suspects[:min(len(suspects), probeTargetCount)]
+}
+
+// selectReferencePeer returns the first live one of peers outside the zones of failed, if any. Its probe shows that
+// this node works although all of its successors are behind a faulty link.
+func selectReferencePeer(peers []*Member, failed []model.NodeID) []model.NodeID {
+	hasFailure := map[string]bool{}
+	for _, peer := range peers {
+		if peer.isLive() && slices.Contains(failed, peer.Process.Node) {
+			hasFailure[peer.Zone] = true
+		}
+	}
+	for _, peer := range peers {
+		if len(hasFailure) > 0 && peer.isLive() && !hasFailure[peer.Zone] {
+			return []model.NodeID{peer.Process.Node}
+		}
+	}
+	return nil
 }
 
 // limitSuspects keeps the first probeTargetCount of suspects, and those in the failure domain that has the most of

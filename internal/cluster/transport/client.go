@@ -11,6 +11,8 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
+	// dialTimeoutRetention is how long a peer counts as silent after a dial has timed out.
+	dialTimeoutRetention = 5 * time.Second
 	// silenceTimeout is how long a connection may deliver nothing while calls on it are abandoned.
 	// It is then replaced, because TCP's retransmission backoff outlasts a healed partition.
 	silenceTimeout = 3 * time.Second
@@ -117,6 +119,10 @@ func (t *Transport) runClient(destination route, client *clientConn) {
 	dialContext, cancel := context.WithTimeout(client.lifetime, dialTimeout)
 	conn, err := t.network.Dial(dialContext, destination.address)
 	cancel()
+	if deadline, _ := dialContext.Deadline(); err != nil && !time.Now().Before(deadline) {
+		t.dialTimeouts.Store(destination.address, client)
+		time.AfterFunc(dialTimeoutRetention, func() { t.dialTimeouts.CompareAndDelete(destination.address, client) })
+	}
 	if err == nil {
 		client.frames = newFrameConn(client.lifetime, client.fail, conn)
 		err = t.sendIdentity(client.lifetime, client.frames)

@@ -80,8 +80,16 @@ func (t *Transport) ListDetours() []string {
 	return slices.Compact(addresses)
 }
 
-// ListSilentPeers returns the addresses of the peers that give no direct response and have no detour.
-func (t *Transport) ListSilentPeers() []string { return listRouteChecks(&t.routeChecks, false) }
+// ListSilentPeers returns the addresses of the peers that have no detour, and give no direct response or complete no
+// dial. A route that drops large packets fails every TLS handshake, while its old connections still answer pings.
+func (t *Transport) ListSilentPeers() []string {
+	addresses := listRouteChecks(&t.routeChecks, false)
+	for key := range t.dialTimeouts.Range {
+		addresses = append(addresses, key.(string))
+	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return t.findDetour(address) != "" })
+}
 
 func listRouteChecks(checks *sync.Map, hasDetour bool) (addresses []string) {
 	for address, check := range checks.Range {
@@ -100,8 +108,14 @@ func (t *Transport) findIntermediary(ctx context.Context, destination route) str
 	if intermediary, isChosen := ctx.Value(intermediaryKey{}).(string); isChosen {
 		return intermediary
 	}
-	for _, checks := range [...]*sync.Map{&t.routeChecks, &t.slowRoutes} {
-		if check, isFound := checks.Load(destination.address); isFound {
+	return t.findDetour(destination.address)
+}
+
+// findDetour returns the intermediary for address, or "". One that has passed a probe precedes one that has only
+// forwarded a ping.
+func (t *Transport) findDetour(address string) string {
+	for _, checks := range [...]*sync.Map{&t.slowRoutes, &t.routeChecks} {
+		if check, isFound := checks.Load(address); isFound {
 			if intermediary := check.(*routeCheck).intermediary.Load(); intermediary != nil {
 				return *intermediary
 			}
@@ -110,11 +124,20 @@ func (t *Transport) findIntermediary(ctx context.Context, destination route) str
 	return ""
 }
 
-// listIntermediaries requires EnableDetours.
+// listIntermediaries requires EnableDetours. Those that need a detour themselves are last, because they may forward
+// pings and nothing larger.
 func (t *Transport) listIntermediaries(address string) []string {
-	return slices.DeleteFunc((*t.topology.Load()).ListIntermediaries(address), func(candidate string) bool {
-		return candidate == address || candidate == t.ownAddress
-	})
+	var direct, detoured []string
+	for _, candidate := range (*t.topology.Load()).ListIntermediaries(address) {
+		switch {
+		case candidate == address || candidate == t.ownAddress:
+		case t.findDetour(candidate) == "":
+			direct = append(direct, candidate)
+		default:
+			detoured = append(detoured, candidate)
+		}
+	}
+	return append(direct, detoured...)
 }
 
 func (t *Transport) startDetour(check *routeCheck, address, intermediary string) {
@@ -158,6 +181,10 @@ func (t *Transport) checkRoute(address string) {
 			}
 			delay = 0
 		}
+	}
+	// A slow route answers a ping as soon as a detour has taken its load, so calls would alternate between the two.
+	if check.intermediary.Load() != nil {
+		t.ProbeRoute(t.lifetime, Peer{Address: address})
 	}
 }
 

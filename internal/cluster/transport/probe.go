@@ -19,6 +19,9 @@ const (
 	maxRoundTripTime = 500 * time.Millisecond
 )
 
+// DefaultProbeSize is the ProbeLimits.TransferSize that every usable route achieves.
+const DefaultProbeSize = 32 << 10
+
 // ProbeLimits is what a route must achieve in a probe.
 type ProbeLimits struct {
 	// TransferSize is the number of bytes in each direction.
@@ -41,11 +44,13 @@ func handleProbe(_ context.Context, request *probeMessage) (*probeMessage, error
 
 // ProbePeer returns an error if peer is unreachable even through a detour, or if the route misses limits.
 func (t *Transport) ProbePeer(ctx context.Context, peer Peer, limits ProbeLimits) error {
+	destination := route{address: peer.Address, lane: probeLane}
+	isDirect := t.findIntermediary(ctx, destination) == ""
 	err := t.exchangeProbe(ctx, peer, limits)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The next probe must not wait for this one's data, or for TCP's retransmission backoff.
-	if client := t.clients[route{address: peer.Address, lane: probeLane}]; err != nil && client != nil {
+	if client := t.clients[destination]; err != nil && isDirect && client != nil {
 		client.fail(net.ErrClosed)
 	}
 	return err

@@ -64,6 +64,8 @@ type Transport struct {
 	topology    atomic.Pointer[Topology]
 	routeChecks sync.Map // address to *routeCheck
 	slowRoutes  sync.Map // the same, for AvoidSlowRoute
+	// dialTimeouts maps an address to the *clientConn whose dial has timed out last, for dialTimeoutRetention.
+	dialTimeouts sync.Map
 
 	mutex   sync.Mutex
 	clients map[route]*clientConn

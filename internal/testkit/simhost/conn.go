@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -141,8 +142,8 @@ func (c *conn) drawDueTime() time.Time {
 
 // reserveLink returns the time until byteCount further bytes are sent.
 func (c *conn) reserveLink(byteCount int) time.Duration {
-	rate, destination := c.machine.link.BytesPerSecond, c.machine.link.Destination
-	if rate == 0 || destination != nil && destination != c.peer.machine {
+	rate, destinations := c.machine.link.BytesPerSecond, c.machine.link.Destinations
+	if rate == 0 || destinations != nil && !slices.Contains(destinations, c.peer.machine) {
 		return 0
 	}
 	delay := max(time.Until(c.sentAt), 0) + time.Duration(byteCount)*time.Second/time.Duration(rate)

@@ -26,8 +26,8 @@ type Link struct {
 	Delay time.Duration
 	// BytesPerSecond, unless zero, limits what the machine sends on each connection.
 	BytesPerSecond int
-	// Destination, unless nil, restricts BytesPerSecond to the connections with that machine.
-	Destination *Machine
+	// Destinations, unless nil, restricts BytesPerSecond to the connections with those machines.
+	Destinations []*Machine
 	// RefusesConnections makes the dials of other machines fail.
 	RefusesConnections bool
 }

@@ -1,0 +1,26 @@
+# A faulty link between two zones stopped the cluster
+
+**Found by** an independent tester, in a recorded history with six nodes, three zones and TLS.
+
+**How it showed.** Packets above 1,400 bytes were dropped between two zones. Nothing was stored for 139 s, and the nodes refused 19,290 requests.
+
+**Causes.**
+
+- Every new TLS handshake timed out, while an old control connection answered pings. Such a peer was neither silent nor slow, so only its predecessors probed it.
+- A node sought a detour only if exactly one peer failed its probes.
+- A detour that had forwarded only a ping preceded one that had passed a probe, although it could cross the same link.
+- With a throttled link, a ping ended each detour as soon as that had taken the load, and a node whose heartbeats timed out probed nobody.
+
+**Fix.** A dial timeout makes a peer a suspect. Every peer that fails twice gets a detour, unless the faults outnumber the peers that pass. A zone counts as
+one fault, and one peer outside it is probed too. Intermediaries are probed concurrently, and one that passes has precedence. While decisions lag,
+a node also probes its unprobed detours and the rest of a detoured peer's zone. It probes a route after its detour has ended, and the leader while heartbeats fail.
+
+**Failed attempt.** Removing the first three causes passed the history, but not the test with a throttled link.
+
+**Tests.** `TestSlowLinkBetweenTwoZonesGetsDetours`, `TestPeerWhoseDialsTimeOutIsSilentAlthoughItAnswersPings`,
+`TestDetourAvoidsAnIntermediaryThatForwardsOnlyPings` and `TestDetourLastsUntilTheDirectRoutePassesAProbe` fail without the fix.
+
+**Cost.** One probe of 32 KiB after each detour, and up to five more probes a round during a fault. The metadata nodes of the third zone carry
+all calls between the other two, and the probes of each pair. That was tried with at most nine nodes.
+
+**Open.** The reports of failed probes can evict a node before all of its detours exist. It returns after its probation.
