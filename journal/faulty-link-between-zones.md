@@ -23,4 +23,4 @@ a node also probes its unprobed detours and the rest of a detoured peer's zone. 
 **Cost.** One probe of 32 KiB after each detour, and up to five more probes a round during a fault. The metadata nodes of the third zone carry
 all calls between the other two, and the probes of each pair. That was tried with at most nine nodes.
 
-**Open.** The reports of failed probes can evict a node before all of its detours exist. It returns after its probation.
+**Open.** A node can be marked down or evicted before all of its detours exist, and returns afterwards (`TestSlowLinkBetweenTwoZonesTakesNoNodeDown`).

@@ -14,6 +14,7 @@ import (
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -146,33 +147,54 @@ func TestSlowLinkGetsADetourWhileAnotherNodeFails(t *testing.T) {
 	})
 }
 
+// runWithSlowZoneLink throttles the link between the zones 0 and 1. layout has the zone of each node.
+func runWithSlowZoneLink(t *testing.T, layout string, test func(*testing.T, *simcluster.Cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := simcluster.New(t, model.Settings{
+			Window: 2 * time.Second, Bucket: 5 * time.Second, Lookback: 10 * time.Second, ShardCount: 2,
+		})
+		c.Zones = map[string]string{"a": "0", "b": "1", "c": "2"}
+		c.StartNodes()
+		machines := map[rune][]*simhost.Machine{}
+		for index, zone := range layout {
+			if name := string(rune('a' + index)); index >= len(c.Machines) {
+				c.Zones[name] = string(zone)
+				c.AddNode(name)
+			}
+			machines[zone] = append(machines[zone], c.Machines[index])
+		}
+		c.WaitUntilReady()
+		time.Sleep(30 * time.Second)
+		for source, destination := range map[rune]rune{'0': '1', '1': '0'} {
+			for _, machine := range machines[source] {
+				machine.SetLink(simhost.Link{BytesPerSecond: 500, Destinations: machines[destination]})
+			}
+		}
+		test(t, c)
+	})
+}
+
+func TestSlowLinkBetweenTwoZonesTakesNoNodeDown(t *testing.T) {
+	t.Parallel()
+	var failure error
+	runWithSlowZoneLink(t, "012000111", func(t *testing.T, c *simcluster.Cluster) {
+		for start := time.Now(); failure == nil && time.Since(start) < time.Minute; time.Sleep(250 * time.Millisecond) {
+			for _, node := range getSimulatedStatus(t, c, 2).Nodes {
+				if node.State != api.NodeUp {
+					failure = fmt.Errorf("node %s is %s after %s", node.ID, node.State, time.Since(start))
+				}
+			}
+		}
+	})
+	knownissues.ExpectFailure(t, failure)
+}
+
 func TestSlowLinkBetweenTwoZonesGetsDetours(t *testing.T) {
 	t.Parallel()
-	// Each digit is the zone of one node, in the order of IDs.
 	for _, layout := range []string{"012012", "012000111"} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				c := simcluster.New(t, model.Settings{
-					Window: 2 * time.Second, Bucket: 5 * time.Second, Lookback: 10 * time.Second, ShardCount: 2,
-				})
-				c.Zones = map[string]string{"a": "0", "b": "1", "c": "2"}
-				c.StartNodes()
-				machines := map[rune][]*simhost.Machine{}
-				for index, zone := range layout {
-					if name := string(rune('a' + index)); index >= len(c.Machines) {
-						c.Zones[name] = string(zone)
-						c.AddNode(name)
-					}
-					machines[zone] = append(machines[zone], c.Machines[index])
-				}
-				c.WaitUntilReady()
-				time.Sleep(30 * time.Second)
-				for source, destination := range map[rune]rune{'0': '1', '1': '0'} {
-					for _, machine := range machines[source] {
-						machine.SetLink(simhost.Link{BytesPerSecond: 500, Destinations: machines[destination]})
-					}
-				}
+			runWithSlowZoneLink(t, layout, func(t *testing.T, c *simcluster.Cluster) {
 				sendDistinctFlows(c, 2, 90*time.Second)
 				status := getSimulatedStatus(t, c, 2)
 				require.Less(t, status.DecisionLagSeconds, 5.0)
