@@ -20,7 +20,10 @@ a node also probes its unprobed detours and the rest of a detoured peer's zone. 
 **Tests.** `TestSlowLinkBetweenTwoZonesGetsDetours`, `TestPeerWhoseDialsTimeOutIsSilentAlthoughItAnswersPings`,
 `TestDetourAvoidsAnIntermediaryThatForwardsOnlyPings` and `TestDetourLastsUntilTheDirectRoutePassesAProbe` fail without the fix.
 
+The history passes with six and nine nodes. Another tester's script without TLS, `zone_link_fault_stops_cluster`, passes 6 of 6 runs.
+
 **Cost.** One probe of 32 KiB after each detour, and up to five more probes a round during a fault. The metadata nodes of the third zone carry
 all calls between the other two, and the probes of each pair. That was tried with at most nine nodes.
 
 **Open.** A node can be marked down or evicted before all of its detours exist, and returns afterwards (`TestSlowLinkBetweenTwoZonesTakesNoNodeDown`).
+In the script, the decision lag also rises to as much as 15 s about twice a minute while the fault lasts. The cause is not known.
