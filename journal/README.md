@@ -207,6 +207,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [leads-on-damaged-and-full-disks.md](leads-on-damaged-and-full-disks.md) | Five small bugs with damaged and full disks |
 | [stale-mirrors-block-start.md](stale-mirrors-block-start.md) | Obsolete mirrors blocked a start after a rollback |
 | [abandoned-commands.md](abandoned-commands.md) | An interrupted command overwrote a later one |
+| [multipart-commands.md](multipart-commands.md) | A request was repeated after a part of it had applied |
 | [lost-checkpoint-replay.md](lost-checkpoint-replay.md) | The replay of a lost checkpoint never ended |
 | [agent-depth-limit.md](agent-depth-limit.md) | The agent discarded a gRPC request at its depth limit |
 | [agent-cards-outside-strings.md](agent-cards-outside-strings.md) | The agent kept card numbers in keys, arrays and escaped text |

@@ -48,6 +48,15 @@ func adaptCommand(serve route) route {
 	}
 }
 
+// describePartialChange adds the applied part of a request to the error of its remainder. It hides a
+// metadata.StaleBaseError, after which the client would apply that part again.
+func describePartialChange(err error, appliedPart string) error {
+	if _, isStale := errors.AsType[*metadata.StaleBaseError](err); isStale {
+		err = errors.New("another command or a change of the metadata leader interrupted the request")
+	}
+	return fmt.Errorf("%w; %s", err, appliedPart)
+}
+
 func (r *reader) getConfig(context.Context) (any, error) {
 	return describeConfig(r.state, r.getTime()), nil
 }
@@ -99,19 +108,24 @@ func (h *Handler) changeConfig(request *http.Request, output *responseStream) er
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), adminTimeout)
 	defer cancel()
+	limitsContext := ctx
 	if limits != (model.Limits{}) && identity != (metadata.IdentityChange{}) {
 		state, err := h.config.Metadata.FetchState(ctx)
 		if err = cmp.Or(err, state.CheckSettings(limits, identity)); err != nil {
 			return fmt.Errorf("change the settings: %w", err)
 		}
+		limitsContext = metadata.WithLaterIdentityChange(ctx)
 	}
 	if limits != (model.Limits{}) {
-		if err := h.config.Metadata.SetLimits(ctx, limits); err != nil {
+		if err := h.config.Metadata.SetLimits(limitsContext, limits); err != nil {
 			return fmt.Errorf("change limits: %w", err)
 		}
 	}
 	if identity != (metadata.IdentityChange{}) {
 		if _, err := h.config.Metadata.ChangeIdentity(ctx, identity); err != nil {
+			if limits != (model.Limits{}) {
+				err = describePartialChange(err, "the other settings were applied")
+			}
 			return fmt.Errorf("change flow identity: %w", err)
 		}
 	}
@@ -176,13 +190,14 @@ func (h *Handler) changeNodes(request *http.Request, output *responseStream) err
 }
 
 func (h *Handler) applyNodeAction(ctx context.Context, action api.NodeAction, nodes []model.NodeID) (err error) {
+	nodes = listDistinctNodes(nodes)
 	if action == api.DeclareNodesLost {
 		return h.config.Metadata.DeclareLost(ctx, nodes)
 	}
 	if !slices.Contains([]api.NodeAction{api.DrainNodes, api.UndrainNodes, api.RemoveNodes}, action) {
 		return newError(http.StatusNotFound, "action %.80q is not drain, undrain, remove or declare-lost", action)
 	}
-	if nodes = slices.Clone(nodes); len(nodes) > 1 {
+	if len(nodes) > 1 {
 		if err := h.checkNodeAction(ctx, action, nodes); err != nil {
 			return fmt.Errorf("%s nodes %q: %w", action, nodes, err)
 		}
@@ -192,19 +207,29 @@ func (h *Handler) applyNodeAction(ctx context.Context, action api.NodeAction, no
 		nodes = append(slices.Delete(nodes, index, index+1), h.config.Node)
 	}
 	for index, node := range nodes {
+		ctx := metadata.WithLaterNodeChanges(ctx, nodes[index+1:])
 		if action == api.RemoveNodes {
 			err = h.config.Metadata.RemoveNode(ctx, node)
 		} else {
 			err = h.config.Metadata.SetDraining(ctx, node, action == api.DrainNodes)
 		}
 		if err != nil && index > 0 {
-			err = fmt.Errorf("%w; the action was applied to %q", err, nodes[:index])
+			err = describePartialChange(err, fmt.Sprintf("the action was applied to %q", nodes[:index]))
 		}
 		if err != nil {
 			return fmt.Errorf("%s node %q: %w", action, node, err)
 		}
 	}
 	return nil
+}
+
+func listDistinctNodes(nodes []model.NodeID) (distinct []model.NodeID) {
+	for _, node := range nodes {
+		if !slices.Contains(distinct, node) {
+			distinct = append(distinct, node)
+		}
+	}
+	return distinct
 }
 
 func (h *Handler) checkNodeAction(ctx context.Context, action api.NodeAction, nodes []model.NodeID) error {

@@ -28,6 +28,8 @@ type commandHeader struct {
 	Deadline model.Time
 	// BaseVersion was committed while the client was waiting, or is zero.
 	BaseVersion uint64
+	// LaterSubjects are those of the commands that follow this one in the same request.
+	LaterSubjects []string `cbor:",omitempty"`
 }
 
 // CommandResult is the outcome of an operator's command, whether it was applied or rejected.
@@ -91,7 +93,9 @@ func (s *Service) sendCommand(ctx context.Context, request operation) (*operatio
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			lifetime = min(lifetime, time.Until(deadline))
 		}
-		request.Command = &commandHeader{ID: id, Deadline: now.Add(lifetime), BaseVersion: baseVersion}
+		request.Command = &commandHeader{
+			ID: id, Deadline: now.Add(lifetime), BaseVersion: baseVersion, LaterSubjects: getLaterSubjects(ctx),
+		}
 		response, err := callLeader(ctx, s, operationMethod, &request)
 		switch {
 		case err != nil:

@@ -8,6 +8,7 @@ import (
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 )
 
 // A command can reach the leader after its client has given up and has sent another. Each attempt therefore has a base
@@ -21,11 +22,14 @@ func (e *StaleBaseError) Error() string {
 	return fmt.Sprintf("the request's base version is stale, and the current version is %d", e.Version)
 }
 
+const identitySubject = "identity"
+
 var errClientClosed = errors.New("the client has closed its connection")
 
 type (
 	baseVersionKey      struct{}
 	clientConnectionKey struct{}
+	laterSubjectsKey    struct{}
 )
 
 // WithBaseVersion makes the commands of ctx fail with a *StaleBaseError instead of renewing their base version.
@@ -36,6 +40,21 @@ func WithBaseVersion(ctx context.Context, version uint64) context.Context {
 // WithClientConnection makes the commands of ctx renew their base version only while connection, unless nil, is open.
 func WithClientConnection(ctx context.Context, connection host.MonitoredConn) context.Context {
 	return context.WithValue(ctx, clientConnectionKey{}, connection)
+}
+
+// WithLaterIdentityChange makes the base version of the commands of ctx stale also if it is for ChangeIdentity.
+func WithLaterIdentityChange(ctx context.Context) context.Context {
+	return context.WithValue(ctx, laterSubjectsKey{}, []string{identitySubject})
+}
+
+// WithLaterNodeChanges makes the base version of the commands of ctx stale also if it is for one of nodes.
+func WithLaterNodeChanges(ctx context.Context, nodes []model.NodeID) context.Context {
+	return context.WithValue(ctx, laterSubjectsKey{}, listNodeSubjects(nodes...))
+}
+
+func getLaterSubjects(ctx context.Context) []string {
+	subjects, _ := ctx.Value(laterSubjectsKey{}).([]string)
+	return subjects
 }
 
 func getClientBaseVersion(ctx context.Context) (version uint64, isSet bool) {
@@ -60,28 +79,32 @@ func (s *Service) checkClientWaiting(ctx context.Context) error {
 }
 
 // listSubjects names what o changes. It is empty unless o is an operator's command.
-func (o *operation) listSubjects() (subjects []string) {
+func (o *operation) listSubjects() []string {
 	switch {
 	case o.SetLimits != nil:
 		return []string{"limits"}
 	case o.ChangeIdentity != nil:
-		return []string{"identity"}
+		return []string{identitySubject}
 	case o.SetServiceLimit != nil:
 		return []string{"service/" + quota.NormalizeName(o.SetServiceLimit.Service)}
 	case o.SetDraining != nil:
-		return []string{"node/" + string(o.SetDraining.Node)}
+		return listNodeSubjects(o.SetDraining.Node)
 	case o.RemoveNode != nil:
-		return []string{"node/" + string(*o.RemoveNode)}
+		return listNodeSubjects(*o.RemoveNode)
 	}
-	for _, node := range o.DeclareLost {
+	return listNodeSubjects(o.DeclareLost...)
+}
+
+func listNodeSubjects(nodes ...model.NodeID) (subjects []string) {
+	for _, node := range nodes {
 		subjects = append(subjects, "node/"+string(node))
 	}
 	return subjects
 }
 
-// isSuperseded reports whether a command for one of o's subjects was applied after o's base version.
+// isSuperseded reports whether a command for a subject of o's request was applied after o's base version.
 func (o *operation) isSuperseded(state *State) bool {
-	subjects := o.listSubjects()
+	subjects := append(o.listSubjects(), o.Command.LaterSubjects...)
 	isShared := func(subject string) bool { return slices.Contains(subjects, subject) }
 	for _, result := range state.Commands {
 		if result.Version > o.Command.BaseVersion && result.Rejection == "" &&

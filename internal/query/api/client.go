@@ -250,9 +250,11 @@ func (c *Client) buildRequest(
 
 // sendUntilCurrent repeats request, whose content is body, while the response names another base version.
 func (c *Client) sendUntilCurrent(request *http.Request, body []byte) (*http.Response, error) {
-	for {
+	// Of the concurrent commands for one subject, each round of attempts applies one.
+	const maxAttemptCount = 256
+	for attemptCount := 1; ; attemptCount++ {
 		response, err := c.HTTPClient.Do(request)
-		if err != nil || response.StatusCode != http.StatusConflict {
+		if err != nil || response.StatusCode != http.StatusConflict || attemptCount == maxAttemptCount {
 			return response, err
 		}
 		version := response.Header.Get(BaseVersionHeader)
