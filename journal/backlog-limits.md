@@ -14,8 +14,7 @@ A first version exempted a backlog altogether, but a large one would then make t
 **Tests.** `TestBacklogAfterAnOutageStartsNoAutomaticLimit`. `TestFloodOfDelayedSpansGetsAnAutomaticLimit` checks the bounds.
 Three real nodes accepted a backlog of 40 s in full. The same burst with current end times lost 8,750 spans to a limit. Each ran once.
 
-**Cost.** A node reads one end time for each service of a request. A flood of spans that are old from its start is limited only
-near 90% of the space. The metadata does not keep the estimate, so for some minutes a new leader takes a slow clock for a backlog.
+**Cost.** A node reads one end time for each service of a request. The fix caused a [regression](delayed-floods.md).
 
 **Open.** A backlog that would really fill the logs or the memory is limited, and the agent discards its remainder
 (`TestBacklogThatExceedsTheLogsIsNotDiscarded`). A retryable refusal would save it, but a request of several services must be answered

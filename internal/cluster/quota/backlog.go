@@ -12,6 +12,9 @@ const (
 	maxBacklogPause = time.Minute
 	// usualDelayTime is the time over which backlogEstimate.usualDelaySeconds is averaged.
 	usualDelayTime = 5 * time.Minute
+	// minDelayChangeRate is in seconds a second. The delay falls by over 1 while a queue drains, and grows by 0.5 while
+	// agents deliver whole queues in turn. That of a flood with a slow clock is constant.
+	minDelayChangeRate = 0.25
 	// maxOutageTime keeps the result of explainsExcess finite.
 	maxOutageTime = 24 * time.Hour
 )
@@ -24,6 +27,10 @@ type backlogEstimate struct {
 	highRateTime, lowRateTime time.Duration
 	// usualDelaySeconds is the mean delay without an excess. It includes the offset of the service's clock.
 	usualDelaySeconds float64
+	// usualTime is the time that usualDelaySeconds covers, up to usualDelayTime.
+	usualTime time.Duration
+	// minDelaySeconds and maxDelaySeconds bound the delays during highRateTime.
+	minDelaySeconds, maxDelaySeconds float64
 	// outageSeconds is the further delay that the spans had before the excess began. It omits the delay that a flood
 	// causes in its own queue.
 	outageSeconds float64
@@ -32,21 +39,33 @@ type backlogEstimate struct {
 func (b *backlogEstimate) addSample(sample *Usage, measure Measure, usualRate float64, elapsed time.Duration) {
 	b.usualRate = usualRateFactor * usualRate
 	b.excess = max(b.excess+(sample[measure]-b.usualRate)*elapsed.Seconds(), 0)
+	delaySeconds := sample.getPerSpan(DelaySeconds)
+	if b.highRateTime == 0 {
+		b.minDelaySeconds, b.maxDelaySeconds = delaySeconds, delaySeconds
+	}
 	if b.lowRateTime += elapsed; sample[measure] > b.usualRate {
+		b.minDelaySeconds, b.maxDelaySeconds = min(b.minDelaySeconds, delaySeconds), max(b.maxDelaySeconds, delaySeconds)
 		b.highRateTime, b.lowRateTime = b.highRateTime+elapsed, 0
 	}
-	extraDelaySeconds := sample.getPerSpan(DelaySeconds) - b.usualDelaySeconds
+	extraDelaySeconds := delaySeconds - b.usualDelaySeconds
 	if b.excess > 0 && b.lowRateTime < maxBacklogPause {
+		if b.usualTime <= recentTime { // So few samples can be the start of the backlog.
+			extraDelaySeconds = delaySeconds
+		}
 		b.outageSeconds = max(b.outageSeconds, extraDelaySeconds-b.highRateTime.Seconds())
 		return
 	}
-	if b.excess, b.highRateTime, b.outageSeconds = 0, 0, 0; sample[Spans] > 0 {
-		b.usualDelaySeconds += extraDelaySeconds * elapsed.Seconds() / usualDelayTime.Seconds()
+	if b.excess, b.highRateTime, b.outageSeconds = 0, 0, 0; sample[Spans] > 0 && elapsed > 0 {
+		b.usualTime = min(b.usualTime+elapsed, usualDelayTime)
+		b.usualDelaySeconds += extraDelaySeconds * elapsed.Seconds() / b.usualTime.Seconds()
 	}
 }
 
 // explainsExcess reports whether the service can have queued its excess at its usual rate.
 func (b *backlogEstimate) explainsExcess() bool {
+	if b.maxDelaySeconds-b.minDelaySeconds < minDelayChangeRate*(b.highRateTime-recentTime).Seconds() {
+		return false
+	}
 	// The mean delay of a backlog that arrives at once is half of the outage, during which the baseline has decayed.
 	outageSeconds := min(2*b.outageSeconds, maxOutageTime.Seconds())
 	return b.excess < b.usualRate*baselineTime.Seconds()*math.Expm1(outageSeconds/baselineTime.Seconds())

@@ -42,6 +42,11 @@ type Policy struct {
 	// constantIDGroup is judged like one service, because many services can send one trace.
 	constantIDGroup serviceHistory
 	log, memory     fillTrend
+	// fullestLog follows the highest LogFill of any node.
+	fullestLog fillTrend
+	logged     logHistory
+	// logGrowth is the latest result of logged.predictGrowth.
+	logGrowth float64
 	// baselineWeight is the baseline that a constant rate of 1 since the cluster's first span would have by now.
 	baselineWeight float64
 }
@@ -55,6 +60,7 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 	p.updatedAt = input.Time
 	p.trackServices(input, limits)
 	p.log.addSample(input.Report.LogFill, elapsed)
+	p.fullestLog.addSample(max(input.Report.LogFill, input.Report.maxLogFill), elapsed)
 	p.memory.addSample(input.Report.MemoryFill, elapsed)
 	previousWeight := p.baselineWeight
 	isFilling := p.log.isFullWithin(input.Settings.Window+input.Settings.Lookback) ||
@@ -63,6 +69,7 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 	if previousWeight > 0 || p.total.latest[Spans] > 0 {
 		p.baselineWeight += (1 - previousWeight) * elapsed.Seconds() / baselineTime.Seconds()
 	}
+	p.updateLogGrowth(elapsed.Seconds(), (input.Settings.Window + input.Settings.Lookback).Seconds())
 	names := slices.Sorted(maps.Keys(p.services))
 	for _, name := range names {
 		p.services[name].updateAverages(elapsed, previousWeight, isFilling, !limits[name].isAutomatic())
@@ -185,20 +192,18 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 }
 
 // isShort reports whether storing lags, or the logs or the open traces are about to fill their space. It looks ahead
-// by half of the time for which they hold a span. A backlog ends by itself, so with isBacklog it looks ahead only by
-// the time that a limit needs to apply.
+// by half of the time for which they hold a span. A backlog ends by itself, so with isBacklog the space must also
+// be short if the usual traffic follows after the time that a limit needs to apply.
 func (p *Policy) isShort(input Input, resource Resource, isBacklog bool) bool {
 	if resource != LogSpace && resource != AssemblyMemory {
 		return input.IsStoringBehind
 	}
-	trend, lookahead := &p.memory, input.Settings.Window/2
+	trend, backlogTrend, lookahead := p.memory, p.memory, input.Settings.Window/2
 	if resource == LogSpace {
-		trend, lookahead = &p.log, (input.Settings.Window+input.Settings.Lookback)/2
+		trend, backlogTrend, lookahead = p.log, p.fullestLog, (input.Settings.Window+input.Settings.Lookback)/2
+		backlogTrend.fill *= p.logGrowth
 	}
-	if isBacklog {
-		lookahead = min(lookahead, recentTime)
-	}
-	return trend.isShort(lookahead)
+	return trend.isShort(lookahead) && (!isBacklog || backlogTrend.isFullWithin(recentTime))
 }
 
 // isOffender reports whether a service shows cause, and has grown twice as much as the others in measure. If many
@@ -228,9 +233,13 @@ func (p *Policy) isOffender(input Input, history *serviceHistory, measure Measur
 // predictLogFill returns the part of the log space that the baseline of history needs once the logs hold a window and
 // a lookback. It is an underestimate if the total rate has grown.
 func (p *Policy) predictLogFill(input Input, history *serviceHistory) float64 {
-	ageSeconds := -math.Log1p(-p.baselineWeight) * baselineTime.Seconds()
 	share := min(1, history.Baseline[Bytes]/p.baselineWeight/max(p.total.recent[Bytes], 1))
-	return share * p.log.fill * max(1, (input.Settings.Window+input.Settings.Lookback).Seconds()/ageSeconds)
+	return share * p.log.fill * max(1, (input.Settings.Window+input.Settings.Lookback).Seconds()/p.getAgeSeconds())
+}
+
+// getAgeSeconds returns the time since the cluster's first span.
+func (p *Policy) getAgeSeconds() float64 {
+	return -math.Log1p(-p.baselineWeight) * baselineTime.Seconds()
 }
 
 // isInConstantIDGroup reports whether a service has doubled its span rate with a constant trace ID, and has a

@@ -25,6 +25,8 @@ type logCluster struct {
 	queue  [][]testSpan
 
 	clockOffset time.Duration
+	// peerFillRatio is the LogFill of a second node relative to that of the receiving one.
+	peerFillRatio float64
 	// loggedCounts has the accepted spans of each past second.
 	loggedCounts  []int
 	rejectedCount int
@@ -35,7 +37,7 @@ func newLogCluster(t *testing.T) *logCluster {
 	meter, state := newTestMeter()
 	state.Settings = model.Settings{Window: 30 * time.Second, Lookback: 5 * time.Minute}
 	state.ServiceLimits = map[string]*quota.Limit{}
-	return &logCluster{t: t, meter: meter}
+	return &logCluster{t: t, meter: meter, peerFillRatio: 1}
 }
 
 // runFor queues spanRate spans a second, and delivers up to maxRequestRate requests a second.
@@ -63,8 +65,11 @@ func (c *logCluster) runFor(secondCount, spanRate int, maxRequestRate float64) {
 			report.LogFill += 0.4 * float64(count) / (steadyRate * logSeconds)
 		}
 		c.maxFill = max(c.maxFill, report.LogFill)
+		sum := quota.Report{Services: map[string]*quota.Usage{}}
+		sum.Add(&report)
+		sum.Add(&quota.Report{LogFill: report.LogFill * c.peerFillRatio})
 		state.ServiceHistory = c.policy.UpdateLimits(quota.Input{
-			Time: now, Cursor: now, Settings: state.Settings, Retention: time.Hour, Report: &report,
+			Time: now, Cursor: now, Settings: state.Settings, Retention: time.Hour, Report: &sum,
 			Snapshot: state.ServiceHistory,
 		}, state.ServiceLimits)
 	}
@@ -112,6 +117,41 @@ func TestFloodOfDelayedSpansGetsAnAutomaticLimit(t *testing.T) {
 			cluster.runFor(300, test.spanRate, test.maxRequestRate)
 			require.Less(t, cluster.maxFill, 0.85, name)
 			require.Equal(t, []string{"batch"}, slices.Collect(maps.Keys(cluster.meter.view.GetState().ServiceLimits)), name)
+		})
+	}
+}
+
+func TestSlowClockDoesNotDelayTheLimitOfAFlood(t *testing.T) {
+	// Nodes do not report a service with a usualRate of 1, so its usual delay is unknown.
+	for _, test := range []struct{ ageSeconds, usualRate int }{{20, 16}, {20, 1}, {600, 1}} {
+		var maxFills []float64
+		for _, clockOffset := range []time.Duration{0, -time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newLogCluster(t)
+				cluster.clockOffset = clockOffset
+				cluster.runFor(test.ageSeconds, test.usualRate, 1)
+				cluster.runFor(300, 240, 1)
+				maxFills = append(maxFills, cluster.maxFill)
+			})
+		}
+		require.InDelta(t, maxFills[0], maxFills[1], 0.04, "%+v", test)
+	}
+}
+
+func TestBacklogLeavesLogSpaceForTheUsualTraffic(t *testing.T) {
+	for name, test := range map[string]struct {
+		outageSeconds            int
+		peerFillRatio, drainRate float64
+	}{"growing logs": {300, 1, 10}, "uneven logs": {600, 0.5, 40}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newLogCluster(t)
+				cluster.peerFillRatio = test.peerFillRatio
+				cluster.runFor(1800, 32, 1)
+				cluster.runFor(test.outageSeconds, 32, 0)
+				cluster.runFor(330, 32, test.drainRate)
+				require.Less(t, cluster.maxFill, 1.0)
+			})
 		})
 	}
 }
