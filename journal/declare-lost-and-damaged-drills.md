@@ -30,3 +30,6 @@ the real losses. The script passes.
 
 **Cost.** It needs format version 5, and one call to the metadata leader for each shard. If that call fails, the buckets are marked as before.
 After a rollback that loses only uncounted work, the counts stay exact, but a representative can change without a mark.
+
+**Open.** Below format version 5 the false mark remains, because replicas of every release must write identical rows.
+`TestRestartBeforeDeclareLostMarksNoLaterBucketAtFormatVersion4` is expected to fail.
