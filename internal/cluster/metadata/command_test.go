@@ -16,6 +16,7 @@ func (n *testNode) deliverCommand(request operation, id uint64, deadline model.T
 	request.Command = &commandHeader{ID: id, Deadline: deadline, BaseVersion: n.GetState().Version}
 	response, err := callLeader(c.newContext(), n.Service, operationMethod, &request)
 	require.NoError(c, err)
+	require.False(c, response.IsBaseStale)
 	hasOutcome := func(state *State) bool { return state.Version >= response.Version }
 	require.NoError(c, n.waitForState(c.newContext(), hasOutcome))
 	return response, n.GetState()
