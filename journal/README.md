@@ -196,6 +196,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [emptied-node-joins-drill.md](emptied-node-joins-drill.md) | An emptied node joined a drill, and a damaged copy could not |
 | [status-during-slow-handover.md](status-during-slow-handover.md) | `status` reported a lost quorum while a slow leader was replaced |
 | [early-arrivals.md](early-arrivals.md) | Latency and shared suspensions backdated arrivals (partly open) |
+| [leader-clock-drift.md](leader-clock-drift.md) | Behind a proxy with unequal latency, the leader moved its own clock |
 | [steady-service-limited.md](steady-service-limited.md) | Growth of all other services limited a steady one in a new cluster |
 | [probe-slow-start.md](probe-slow-start.md) | A healthy node with a long round trip could stay evicted |
 | [blocked-queue-first-retry.md](blocked-queue-first-retry.md) | A blocked queue was unmarked until its first retry (partly open) |

@@ -113,15 +113,21 @@ func (c *clusterClock) getWallReading() time.Duration {
 	return time.Duration(c.source.GetWallTime().UnixNano())
 }
 
+// recordRoundTrip must precede applyLeaderReading, whose uncertainty is roundTrip.
+func (c *clusterClock) recordRoundTrip(roundTrip time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sampleCount++; c.sampleCount == 1 || roundTrip < c.minRoundTrip {
+		c.minRoundTrip = roundTrip
+	}
+}
+
 // applyLeaderReading makes the smallest correction that puts the clock in [reading, reading+uncertainty]
 // at the monotonic time receivedAt. A delayed sample has a wide range and therefore changes nothing.
 // Both ends of the range are narrowed by the network's latency, which is taken to be equal in both directions.
 func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.sampleCount++; c.sampleCount == 1 || uncertainty < c.minRoundTrip {
-		c.minRoundTrip = uncertainty
-	}
 	latency, _ := c.splitRoundTrip()
 	lowest := reading - receivedAt
 	c.offset = clamp(c.offset, lowest+latency, lowest+uncertainty-latency)
@@ -130,7 +136,7 @@ func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.
 // splitRoundTrip returns the part of minRoundTrip that counts as the latency from the leader, and the rest. The caller
 // must hold mutex.
 func (c *clusterClock) splitRoundTrip() (latency, rest time.Duration) {
-	// The threshold keeps a leader's calls to itself from moving its clock.
+	// The threshold keeps requests on a local network from waiting for GetClockUncertainty.
 	if c.minRoundTrip < 2*skewTolerance {
 		return 0, 0
 	}

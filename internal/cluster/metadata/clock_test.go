@@ -1,12 +1,15 @@
 package metadata
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/testkit/simhost"
 )
 
@@ -90,5 +93,41 @@ func TestClockOfADistantNodeIsNotBehind(t *testing.T) {
 		for _, node := range c.nodes {
 			require.InDelta(c, time.Now().UnixMilli(), int64(node.GetTime()), 10)
 		}
+	})
+}
+
+const proxyResponseDelay = 40 * time.Millisecond
+
+// delayedResponseNetwork delays the responses on all connections that a node dials, including those to itself.
+type delayedResponseNetwork struct{ host.Network }
+
+func (n delayedResponseNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return delayedReadConnection{connection}, nil
+}
+
+type delayedReadConnection struct{ net.Conn }
+
+func (c delayedReadConnection) Read(buffer []byte) (int, error) {
+	defer time.Sleep(proxyResponseDelay)
+	return c.Conn.Read(buffer)
+}
+
+func TestClusterTimeDoesNotDriftBehindAProxyThatDelaysResponses(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		for _, node := range c.nodes {
+			node.editHost = func(system *host.Host) { system.Network = delayedResponseNetwork{system.Network} }
+		}
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		c.requireCorrectTime(0, c.nodes...)
+		leader, others := c.findLeader()
+		c.crashNodes(leader)
+		time.Sleep(time.Minute)
+		c.requireCorrectTime(0, others...)
 	})
 }

@@ -88,7 +88,11 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	}
 	receivedAt := s.getMonotonicTime()
 	uncertainty = max(0, receivedAt-sentAt-response.HoldDuration)
-	s.clock.applyLeaderReading(response.ClusterReading, uncertainty, receivedAt)
+	s.clock.recordRoundTrip(uncertainty)
+	// The leader's clock is the reference. With unequal latency, each of its own readings would move it further.
+	if !response.IsOwnReading {
+		s.clock.applyLeaderReading(response.ClusterReading, uncertainty, receivedAt)
+	}
 	s.contactAt.Store(new(time.Now()))
 	s.receivedRound.Store(response.Round)
 	return response, uncertainty

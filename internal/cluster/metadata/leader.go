@@ -285,6 +285,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	}
 	_ = l.examineWallGain(suspensionPingTimeout) // Restarted members have no time before this response.
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
+	response.IsOwnReading = request.Process == l.config.Self.Process
 	sentAt := l.getMonotonicTime()
 	response.ClusterReading, response.HoldDuration = l.clock.getReadingAt(sentAt), sentAt-receivedAt
 	if !l.isTimeConfirmed(convertToTime(response.ClusterReading)) {

@@ -141,6 +141,8 @@ type heartbeatResponse struct {
 	HoldDuration   time.Duration
 	// Round increases with each status request.
 	Round uint64 `cbor:",omitempty"`
+	// IsOwnReading is true in the response to the leader's own heartbeat, so no other process receives it.
+	IsOwnReading bool `cbor:",omitempty"`
 }
 
 type operationResponse struct {
