@@ -27,7 +27,7 @@ Judging each service of a connection by its own last span was rejected. A health
 
 ## Not covered
 
-These follow from the design, and have not been reproduced:
-
 - A server span without a parent ID that shares the ID of a truncated span becomes a root that no stored shape has.
-- Shapes that were stored before this change lack their ignored leaves with shared IDs.
+  `TestParentlessServerSpanBelowATruncationIsRecognized` shows that the searches for a silence and for a limit both miss it, and is expected to fail.
+  No fix has been tried. The shape keeps no label of the omitted spans, so without a new encoding, one truncated flow would have to mark every flow whose root could be such a span.
+- Shapes that were stored before this change lack their ignored leaves with shared IDs. This follows from the design, and has not been reproduced.

@@ -12,6 +12,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 const tornTraceSeedCount = 3000
@@ -133,4 +134,38 @@ func TestTraceWithoutSpansOfAServiceIsRecognizedUnderAnyRules(t *testing.T) {
 		unrelated := buildStoredShape(t, []otlp.SpanDescription{{ID: 1, Service: "other", Name: "a"}}, current)
 		require.False(t, mayLackService(whole, unrelated, service, stored, current), "seed %d", seed)
 	}
+}
+
+func TestParentlessServerSpanBelowATruncationIsRecognized(t *testing.T) {
+	const depth = 40
+	var callers []otlp.SpanDescription
+	for index := range uint64(depth) {
+		callers = append(callers, otlp.SpanDescription{
+			ID: index + 1, ParentID: index, Service: "caller", Name: "call", Kind: int32(ptrace.SpanKindClient),
+			Tags: []otlp.Tag{{Key: "key", Value: fmt.Sprint(index, strings.Repeat("x", 1000))}},
+		})
+	}
+	// The server span shares the ID of the last of callerCount callers, and is the only span of the torn trace.
+	runSearches := func(callerCount, parentID uint64) (isFragment, lacksService bool) {
+		server := []otlp.SpanDescription{
+			{ID: callerCount, ParentID: parentID, Service: "callee", Name: "serve", Kind: int32(ptrace.SpanKindServer)},
+		}
+		rules := new(model.IdentityRules)
+		whole := buildStoredShape(t, slices.Concat(callers[:callerCount], server), rules)
+		require.Equal(t, callerCount == depth, whole.IsTruncated())
+		torn := buildStoredShape(t, server, rules)
+		search := NewFragmentSearch([]Parts{torn.ListParts()})
+		search.AddFlow(model.Fingerprint{1}, whole)
+		return len(search.Found) == 1, mayLackService(whole, torn, "caller", rules)
+	}
+	isFragment, lacksService := runSearches(2, 0)
+	require.True(t, isFragment && lacksService, "without a truncation")
+	isFragment, lacksService = runSearches(depth, depth-1)
+	require.True(t, isFragment && lacksService, "with a parent ID")
+
+	var failure error
+	if isFragment, lacksService = runSearches(depth, 0); !isFragment || !lacksService {
+		failure = fmt.Errorf("the torn trace is not recognized: isFragment=%t, lacksService=%t", isFragment, lacksService)
+	}
+	knownissues.ExpectFailure(t, failure)
 }
