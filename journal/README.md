@@ -172,6 +172,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [unrecognized-torn-traces.md](unrecognized-torn-traces.md) | Shared span IDs, name rules and proxies hid torn traces |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
 | [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |
+| [restarted-leader-ends-silence.md](restarted-leader-ends-silence.md) | A restarted leader ended the silence of a paused process |
 | [backoff-marks.md](backoff-marks.md) | The marks did not match the backoff of refused clients |
 | [silent-node.md](silent-node.md) | An SDK stayed on a silent node, and its torn traces were announced |
 | [suspended-machine.md](suspended-machine.md) | A suspended machine backdated arrivals |

@@ -15,7 +15,7 @@ timeout, the silence's end moves ahead. The silence of an unreachable machine st
 
 **Cost.** One connection for each replica and silent machine. The costs of a silence last until the paused process is resumed or killed.
 
-**Still open.** A replica that restarts once the backlog is full cannot connect, and then sees an unreachable machine
+**Still open.** A replica that restarts once the backlog is full cannot connect. Once [all have restarted](restarted-leader-ends-silence.md), they see an unreachable machine
 (`TestSilenceOfAPausedProcessOutlastsARestartOfAllOthers`). Storing the pause in the metadata was rejected: if the machine then lost power,
 its silence would never end.
 

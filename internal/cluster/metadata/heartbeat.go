@@ -113,7 +113,7 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 	request := &heartbeatRequest{
 		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
 		Detours: s.config.Transport.ListDetours(), LatestFormat: model.LatestFormatVersion, Time: now,
-		UnreachablePeers: s.listUnreachablePeers(),
+		UnreachablePeers: s.listUnreachablePeers(), PausedAddresses: s.kernels.listPausedAddresses(),
 	}
 	for _, status := range s.config.Consensus.ListStatuses() {
 		if !status.IsLeader {

@@ -11,7 +11,7 @@ import (
 
 // The kernel of a paused process keeps the clients' connections open for any time. A plain TCP connection shows that,
 // because its keepalive probes are answered. It must be opened before other nodes have filled the listen backlog, so
-// every node that may become the leader has its own.
+// every metadata replica has its own, and reports it in its heartbeats: the leader may have restarted since then.
 
 const (
 	// kernelDialDelay precedes each attempt to connect. A process that has only restarted answers within it.
@@ -28,11 +28,26 @@ type kernelConnections struct {
 	openTimes sync.Map
 }
 
-// isPaused reports whether the kernel at address has kept a connection open that no process has served.
-func (k *kernelConnections) isPaused(address string) bool {
-	value, _ := k.openTimes.Load(address)
-	openedAt, isOpen := value.(time.Time)
-	return isOpen && time.Since(openedAt) >= minPauseDuration
+// listPausedAddresses returns the addresses whose kernels have kept a connection open that no process has served.
+func (k *kernelConnections) listPausedAddresses() (addresses []string) {
+	for key, value := range k.openTimes.Range {
+		address, _ := key.(string)
+		if openedAt, _ := value.(time.Time); time.Since(openedAt) >= minPauseDuration {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// isPaused reports whether the last heartbeat of a live member has address in its PausedAddresses.
+func (c *controller) isPaused(state *State, address string) bool {
+	for id, node := range c.nodes {
+		if slices.Contains(node.pausedAddresses, address) && state.IsLive(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // updateKernelConnections opens and closes the connections for the silences of state.

@@ -121,6 +121,8 @@ type heartbeatRequest struct {
 	Round uint64 `cbor:",omitempty"`
 	// UnreachablePeers lists the members that failed the node's last round of probes, if another passed it.
 	UnreachablePeers []model.NodeID `cbor:",omitempty"`
+	// PausedAddresses lists the addresses of silences at which the node is connected to a paused process.
+	PausedAddresses []string `cbor:",omitempty"`
 	// IsStopping is true in the last heartbeat of a process.
 	IsStopping bool `cbor:",omitempty"`
 }

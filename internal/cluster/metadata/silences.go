@@ -76,7 +76,7 @@ func (l *leader) updateSilences(ctx context.Context, state *State) {
 		case probe.lastAnsweredStart < times.From:
 			silence.Address = cmp.Or(probe.resolved, silence.Address)
 			probes[silence.Address] = probe
-			if end := state.Time.Add(maxSilenceDuration); times.To < end && l.kernels.isPaused(silence.Address) {
+			if end := state.Time.Add(maxSilenceDuration); times.To < end && l.controller.isPaused(state, silence.Address) {
 				times.To = end.Add(silenceExtensionStep)
 			}
 		default:

@@ -118,6 +118,32 @@ func TestSilenceOfAPausedProcessOutlastsALeaderAndEndsWithThePause(t *testing.T)
 	})
 }
 
+func TestSilenceIsExtendedWhileALiveFollowerIsConnectedToThePausedProcess(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		fullAddresses := make([]atomic.Value, len(c.nodes))
+		for index, node := range c.nodes {
+			node.editHost = func(system *host.Host) { system.Network = backlogNetwork{system.Network, &fullAddresses[index]} }
+		}
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		follower, paused := c.nodes[1], c.nodes[3]
+		if leader, _ := c.findLeader(); leader == follower {
+			follower = c.nodes[2]
+		}
+		paused.server.SetPaused(true)
+		defer paused.server.SetPaused(false)
+		for index, node := range c.nodes {
+			if node != follower {
+				fullAddresses[index].Store(paused.self.Address)
+			}
+		}
+		require.True(c, c.hasSilenceAfter(19*time.Minute))
+		follower.stop()
+		require.False(c, c.hasSilenceAfter(20*time.Minute), "the last report of a stopped node extends the silence")
+	})
+}
+
 func TestSilenceOfAnUnreachableMachineEndsAfter18Minutes(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
