@@ -30,6 +30,16 @@ The same comparison ran again after the parity files and the mirrored write-ahea
 
 Disk writes rose by 11% and memory by 3%. The median throughput is 7% lower, but the ranges overlap, and the slowest run waited 25 s for the host's processors.
 
+The same comparison with b5087fd had no violation either. One run of 9eec188 waited 129 s for the host's processors and missed the latency limit, so it is omitted.
+
+| | 9eec188 | b5087fd |
+|---|---|---|
+| Spans per server CPU-second | 398,268, 436,976 | 455,470, 403,470, 431,312 |
+| Disk writes per span | 191 bytes | 199 to 210 bytes |
+| p99 of acknowledgements | 67 to 69 ms | 65 to 67 ms |
+| Sealed after the bucket's end | 12.6 s | 12.0 to 13.4 s |
+| Peak memory of three nodes | 1,341 to 1,345 MB | 1,365 to 1,389 MB |
+
 ## Availability
 
 | Change | Cost |
@@ -44,3 +54,8 @@ Disk writes rose by 11% and memory by 3%. The median throughput is 7% lower, but
 | Memory for a takeover | Three nodes refuse spans at a third of their memory budget instead of half. |
 | Backoff of clients | A connection that a full gRPC port closes marks about 150 s of records. A blocked queue's marks last up to 45 s longer. |
 | [Retained logs](second-history.md) | Released logs stay for up to 24 hours while a member is down, and after a restart of all nodes. |
+| [Early fragments](early-fragments.md) | Near a silence or a blocked Collector, new flows are announced only at the end of their bucket. |
+| [Long pauses](long-pauses.md) | A paused process hides new flows that are part of a stored one until it resumes or ends. |
+| [Backoff after a refusal](backoff-marks.md) | A refusal marks 7.5 to 45 s of records instead of 4 s. |
+| Operators' commands | Each takes one more metadata commit and one more request. |
+| Small budgets | Assembly holds 18% less with 256 MiB, and half as much with up to 190 MiB. |

@@ -51,8 +51,7 @@ under a single fault.
 | Clients | 229,000 spans from the Go SDK under 18 faults, unusual values in every read, and 37 views of the page | INGEST-3, 5 to 7, 9 to 12, 17; READ-4, 7, 8, 14, 15, 23, 25, 28, 29; TOOL-7, 9, 10; SEC-16 |
 | Operator's tools | 19 histories of runbook steps with TLS and zones, a new authority under a real agent, and five alerts in Prometheus | OPS-20, 22, 24, 27 to 29, 32 to 34; SEC-3 to 7, 13 |
 
-No independent run has checked these: BRIEF-15, 16; LINK-13; INGEST-4, 8, 14, 18; READ-3, 19, 20, 26; EXPORT-6, 7; OPS-1, 4, 21, 25, 26, 30;
-SEC-1, 2, 10 to 12, 14, 15; TOOL-4 to 6, 8. Nor has any used Grafana, the Java SDK, systemd or Kubernetes.
+[Later checks](#checks-of-a89aa78) took the remaining 30 promises.
 
 ## A check of d851cb9
 
@@ -65,6 +64,18 @@ planted errors, and found no violation. The data was on tmpfs, and no run had di
 | 12 | 70, one at a time | Sealed within 64 s |
 | 1 | 15, in quick succession | Sealed within 92 s |
 | 8 | None, or 94 graceful restarts, joins, drains and removals | No mark, and every flow was announced. |
+
+## Checks of a89aa78
+
+Three further independent tests found 22 bugs.
+
+| Test | Runs | Passed | Checked in part | Broken |
+|---|---|---|---|---|
+| Core | 15 histories on 4 to 128 nodes, without an unmarked loss or a wrong count. 46 of 46 planted errors. Several sealed late under multiple faults or on saturated cores. | LINK-13; READ-19, 26 | READ-20. BRIEF-15 and 16 were only read. | READ-3 |
+| Clients | 610,000 spans under faults | INGEST-8, 18; EXPORT-6, 7; TOOL-4, 6; SEC-1, 2, 10, 11, 14, 15 | TOOL-5, 8; SEC-12 | INGEST-4, 14 |
+| Operator's tools | 510,000 spans and 240 faults during upgrades, rollbacks, restores and resizing, on tmpfs | OPS-1, 4, 25, 26, 30 | OPS-21 | |
+
+J26 and J27 did not reproduce. No independent run has used Grafana, the Java or .NET SDK, systemd or Kubernetes.
 
 ## The developers' runs
 

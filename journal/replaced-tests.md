@@ -124,7 +124,7 @@ An independent tester read the changed tests. Nobody else has checked the mends.
 | `TestLargeResourceOfManyTracesIsAccepted` | Stricter: the same input must be accepted. No test pinned the limit of format version 5. Mended by `TestLimitOfSharedResourcesAtFormatVersion5`. |
 | `TestResourceOfManyMebibytesAndTracesIsAccepted` | This expected failure had 256 traces and 16 MiB. It now has the README's smaller case of 2 MiB. |
 
-## 3f64546 and b375c79
+## 3f64546 to 59744ab
 
 Independent testers read the changed tests.
 
@@ -132,3 +132,7 @@ Independent testers read the changed tests.
 |---|---|
 | `TestForkRestartsWithTwoDamagedLocations` | As strict. It also damages the new `fork` file. |
 | `TestLimitOfAPatternAcceptsANameThatLasts` | Partly weaker: `job-runner` passed by its format alone, so it no longer tested recurrence. It is now `job-9998`, as the tester proposed. |
+| Assembly's cluster test after a lost checkpoint | Stricter than at a89aa78 |
+| `deliverCommand` | Slightly weaker: a duplicate test could pass with nothing applied. Mended in 0fe459b. |
+| The export's fixture on `net.Pipe` | As strict |
+| `TestFragmentsBeforeAnUpgradeDoNotAnnounceTheirFlow` | As strict. Its earlier values still apply to an upgrade that skips version 4. |
