@@ -21,7 +21,11 @@ type NameHistory struct {
 }
 
 // ruleChange has the rewriting rules that follow the common prefix of two lists.
-type ruleChange struct{ removed, added []model.NameRule }
+type ruleChange struct {
+	removed, added []model.NameRule
+	// storedRules is the whole list that has removed, including its ignore rules.
+	storedRules []model.NameRule
+}
 
 // NewNameHistory returns the NameHistory for the traces that open at or after from. history must have passed
 // otlp.ValidateRules.
@@ -41,13 +45,13 @@ func NewNameHistory(history model.IdentityHistory, from model.Time) *NameHistory
 		}
 	}
 	for _, current := range rewrites[firstCurrent:] {
-		for _, stored := range rewrites {
+		for index, stored := range rewrites {
 			prefixLength := 0
 			for prefixLength < min(len(stored), len(current)) && stored[prefixLength] == current[prefixLength] {
 				prefixLength++
 			}
 			if prefixLength < max(len(stored), len(current)) {
-				h.changes = append(h.changes, ruleChange{stored[prefixLength:], current[prefixLength:]})
+				h.changes = append(h.changes, ruleChange{stored[prefixLength:], current[prefixLength:], history[index].NameRules})
 			}
 		}
 	}
@@ -77,22 +81,35 @@ func (h *NameHistory) mayHaveIgnoredName(service, name string) bool {
 	if len(h.ignoreRules) == 0 {
 		return false
 	}
-	names := h.listNames(service, name, true)
-	return names == nil || slices.ContainsFunc(names, func(stored string) bool { return h.mayIgnoreName(service, stored) })
+	return h.mayIgnoreName(service, name) || slices.ContainsFunc(h.changes, func(change ruleChange) bool {
+		if names := h.listNames(service, name, ruleChange{removed: change.added, added: change.removed}); names != nil {
+			return slices.ContainsFunc(names, func(stored string) bool { return h.mayIgnoreName(service, stored) })
+		}
+		return slices.ContainsFunc(change.storedRules, func(rule model.NameRule) bool {
+			return rule.IsIgnored && mayApplyRule(rule, service) && h.mayRenameMatch(rule, change, service, name)
+		})
+	})
 }
 
-// listNames returns the names that a span of a stored shape can have in a new trace or, with isReversed, the converse.
+// mayRenameMatch reports whether change may turn a stored name that matches rule into name.
+func (h *NameHistory) mayRenameMatch(rule model.NameRule, change ruleChange, service, name string) bool {
+	literal, _ := h.getPattern(rule).LiteralPrefix()
+	if rule.Pattern != "^"+regexp.QuoteMeta(literal)+"$" {
+		return true
+	}
+	names := h.listNames(service, literal, change)
+	return names == nil || slices.Contains(names, name)
+}
+
+// listNames returns the names that a span of a stored shape can have in a new trace, after any one of changes.
 // It returns nil if the span can have any, because name may be the result of a rule that the other side lacks.
-func (h *NameHistory) listNames(service, name string, isReversed bool) []string {
+func (h *NameHistory) listNames(service, name string, changes ...ruleChange) []string {
 	names := []string{name}
 	isMissing := func(literal string) bool { return !strings.Contains(name, literal) }
 	mayHaveReplaced := func(rule model.NameRule) bool {
 		return mayApplyRule(rule, service) && !slices.ContainsFunc(groupReference.Split(rule.Replacement, -1), isMissing)
 	}
-	for _, change := range h.changes {
-		if isReversed {
-			change.removed, change.added = change.added, change.removed
-		}
+	for _, change := range changes {
 		if len(name) >= maxStringSize || slices.ContainsFunc(change.removed, mayHaveReplaced) {
 			return nil
 		}
@@ -114,7 +131,7 @@ func (h *NameHistory) listCurrentNames(stored *Label) []string {
 	key := stored.hashOperation()
 	names, isKnown := h.currentNames[key]
 	if !isKnown {
-		names = h.listNames(stored.Service, strings.Clone(stored.Name), false)
+		names = h.listNames(stored.Service, strings.Clone(stored.Name), h.changes...)
 		h.currentNames[key] = names
 	}
 	return names

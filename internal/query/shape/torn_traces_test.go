@@ -169,3 +169,22 @@ func TestParentlessServerSpanBelowATruncationIsRecognized(t *testing.T) {
 	}
 	knownissues.ExpectFailure(t, failure)
 }
+
+func TestRewrittenOrphanIsNotTakenForAnIgnoredSpan(t *testing.T) {
+	rewrite := model.NameRule{Service: "frontend", Pattern: `/users/\d+`, Replacement: "/users/{id}"}
+	ignorePrefix := model.NameRule{Pattern: `^tcp\.`, IsIgnored: true}
+	ignoreName := model.NameRule{Pattern: `^tcp\.connect$`, IsIgnored: true}
+	ignoreUser := model.NameRule{Pattern: `^GET /users/7$`, IsIgnored: true}
+	stored := Build([]otlp.SpanDescription{
+		{ID: 1, ParentID: 99, Service: "frontend", Operation: "GET /health"},
+		{ID: 2, ParentID: 1, Service: "frontend", Operation: "tcp.connect", IsIgnored: true},
+	}, 0)
+	flow := Build([]otlp.SpanDescription{{ID: 1, ParentID: 99, Service: "frontend", Operation: "GET /users/{id}"}}, 0)
+	isMarked := func(rules ...model.NameRule) bool {
+		return mayLackService(stored, flow, "batch", new(model.IdentityRules),
+			&model.IdentityRules{NameRules: rules[:1]}, &model.IdentityRules{From: 1, NameRules: rules})
+	}
+	require.False(t, isMarked(rewrite, ignorePrefix), "no span was ignored before the rewriting rule")
+	require.False(t, isMarked(ignoreName, rewrite), "the rewriting rule does not match the only ignored name")
+	require.True(t, isMarked(ignoreUser, rewrite), "the orphan's earlier name was ignored")
+}
