@@ -219,5 +219,6 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [export-fixture-deadline.md](export-fixture-deadline.md) | An export test failed in 3% of runs, and hanging traces delay other shards |
 | [faulty-machines-and-zones.md](faulty-machines-and-zones.md) | A faulty machine with two nodes stopped the cluster |
 | [summary-schema.md](summary-schema.md) | Flow summaries did not match their schema |
+| [marks-after-renames.md](marks-after-renames.md) | Name rules and a healthy Collector caused wrong marks |
 
 [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -27,5 +27,6 @@ Two new flows with truncated shapes and the same root mark each other. A shard's
 
 **Still open.** If no whole trace has arrived by the bucket's end, the cluster has received exactly what a real new flow would send. Only
 marking every new flow would catch that (`TestFragmentOfAFlowThatHasNeverArrivedIsMarked`). A flow that is stored only under earlier
-identity settings does not count either (`TestFragmentOfAFlowThatIsStoredOnlyUnderEarlierRulesIsMarked`). Shapes have rewritten labels,
+identity settings does not count either (`TestFragmentOfAFlowThatIsStoredOnlyUnderARemovedRuleIsMarked`),
+unless only [rewriting rules were added](marks-after-renames.md). Shapes have rewritten labels,
 so a comparison would have to rebuild them from the spans under each retained set of rules, which was not built.

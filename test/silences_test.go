@@ -190,11 +190,7 @@ func TestFlowOfConsecutiveBucketsIsNewOnceDuringASilence(t *testing.T) {
 func renameRoutesDuringSilence(t *testing.T, c *simcluster.Cluster) {
 	c.WaitUntilSealed(sendRoutes(c, 10, true))
 	startSilence(c)
-	_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{
-		NameRules: []model.NameRule{{Pattern: "^route", Replacement: "path"}},
-	})
-	require.NoError(t, err)
-	time.Sleep(20 * time.Second)
+	renameRoutes(t, c, "path")
 }
 
 func TestFragmentIsMarkedAfterAnIdentityChangeDuringASilence(t *testing.T) {
@@ -217,7 +213,17 @@ func checkRoutesAreNotNew(t *testing.T, c *simcluster.Cluster) error {
 func TestFragmentOfAFlowThatIsStoredOnlyUnderEarlierRulesIsMarked(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		renameRoutesDuringSilence(t, c)
-		knownissues.ExpectFailure(t, checkRoutesAreNotNew(t, c))
+		require.NoError(t, checkRoutesAreNotNew(t, c))
+	})
+}
+
+func TestRenameReplacesTheFilterOfAnEarlierSearchForFragments(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		renameRoutesDuringSilence(t, c)
+		require.NoError(t, checkRoutesAreNotNew(t, c))
+		renameRoutes(t, c, "page")
+		arrival := sendRoutes(c, 30, false)
+		require.Equal(t, [2]int{0, 8}, countChanges(t, c, arrival, arrival))
 	})
 }
 
@@ -226,4 +232,21 @@ func TestFragmentOfAFlowThatHasNeverArrivedIsMarked(t *testing.T) {
 		startSilence(c)
 		knownissues.ExpectFailure(t, checkRoutesAreNotNew(t, c))
 	})
+}
+
+func TestFragmentOfAFlowThatIsStoredOnlyUnderARemovedRuleIsMarked(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		renameRoutes(t, c, "page")
+		renameRoutesDuringSilence(t, c)
+		knownissues.ExpectFailure(t, checkRoutesAreNotNew(t, c))
+	})
+}
+
+// renameRoutes replaces the name rules with one for the roots of sendRoutes, and waits until it applies.
+func renameRoutes(t *testing.T, c *simcluster.Cluster, replacement string) {
+	_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{
+		NameRules: []model.NameRule{{Pattern: "^route", Replacement: replacement}},
+	})
+	require.NoError(t, err)
+	time.Sleep(20 * time.Second)
 }

@@ -14,9 +14,9 @@ var groupReference = regexp.MustCompile(`\$(\{[^}]*\}|[\pL\p{Nd}_]*)`)
 // NameHistory relates the names in stored shapes, which may be of any retained rules, to those in new traces. It is not
 // safe for concurrent use.
 type NameHistory struct {
+	patternCache
 	ignoreRules  []model.NameRule
 	changes      []ruleChange
-	patterns     map[string]*regexp.Regexp
 	currentNames map[uint64][]string
 }
 
@@ -30,7 +30,7 @@ type ruleChange struct {
 // NewNameHistory returns the NameHistory for the traces that open at or after from. history must have passed
 // otlp.ValidateRules.
 func NewNameHistory(history model.IdentityHistory, from model.Time) *NameHistory {
-	h := &NameHistory{patterns: map[string]*regexp.Regexp{}, currentNames: map[uint64][]string{}}
+	h := &NameHistory{patternCache: patternCache{}, currentNames: map[uint64][]string{}}
 	rewrites, firstCurrent := make([][]model.NameRule, len(history)), 0
 	for index, rules := range history {
 		if rules.From <= from {
@@ -56,13 +56,6 @@ func NewNameHistory(history model.IdentityHistory, from model.Time) *NameHistory
 		}
 	}
 	return h
-}
-
-func (h *NameHistory) getPattern(rule model.NameRule) *regexp.Regexp {
-	if h.patterns[rule.Pattern] == nil {
-		h.patterns[rule.Pattern] = regexp.MustCompile(rule.Pattern)
-	}
-	return h.patterns[rule.Pattern]
 }
 
 func mayApplyRule(rule model.NameRule, service string) bool {
@@ -113,12 +106,7 @@ func (h *NameHistory) listNames(service, name string, changes ...ruleChange) []s
 		if len(name) >= maxStringSize || slices.ContainsFunc(change.removed, mayHaveReplaced) {
 			return nil
 		}
-		rewritten := name
-		for _, rule := range change.added {
-			if mayApplyRule(rule, service) {
-				rewritten = h.getPattern(rule).ReplaceAllString(rewritten, rule.Replacement)
-			}
-		}
+		rewritten := h.rewriteName(change.added, service, name)
 		if !slices.Contains(names, rewritten) {
 			names = append(names, rewritten)
 		}

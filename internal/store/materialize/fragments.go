@@ -106,7 +106,7 @@ type uncertainShape struct {
 }
 
 // listCandidates returns the parts and the indexes of those of shapes that a search can show to be whole. It starts
-// at the index from, and stops at maxCandidateParts.
+// at the index from, and stops at maxCandidateParts or where the identity rules change.
 func listCandidates(
 	state *metadata.State, shapes []uncertainShape, from int,
 ) (candidates []shape.Parts, indexes []int) {
@@ -115,6 +115,9 @@ func listCandidates(
 	for index := from; index < len(shapes) && partCount < maxCandidateParts; index++ {
 		uncertain := shapes[index]
 		rules := state.Identity.GetRules(uncertain.start)
+		if len(indexes) > 0 && rules.From != state.Identity.GetRules(shapes[indexes[0]].start).From {
+			break
+		}
 		if matchers[rules.From] == nil {
 			matcher, err := otlp.NewIgnoreMatcher(rules)
 			if err != nil {
@@ -141,7 +144,7 @@ func (w *worker) selectWholeShapes(ctx context.Context, state *metadata.State, s
 			break
 		}
 		start := time.Now()
-		isFragment, err := w.findFragments(ctx, candidates)
+		isFragment, err := w.findFragments(ctx, candidates, state.Identity.GetRules(shapes[searched[0]].start).NameRules)
 		w.searchBudget.spendTime(time.Since(start))
 		for position, index := range searched {
 			if from = index + 1; err == nil && !isFragment[position] {
@@ -153,7 +156,9 @@ func (w *worker) selectWholeShapes(ctx context.Context, state *metadata.State, s
 }
 
 // findFragments returns the indexes of the candidates that may be fragments of a flow in any shard.
-func (s *Service) findFragments(ctx context.Context, candidates []shape.Parts) (map[int]bool, error) {
+func (s *Service) findFragments(
+	ctx context.Context, candidates []shape.Parts, rules []model.NameRule,
+) (map[int]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, fragmentSearchTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -161,7 +166,7 @@ func (s *Service) findFragments(ctx context.Context, candidates []shape.Parts) (
 	searches, ctx := errgroup.WithContext(ctx)
 	for shard := range model.Shard(s.settings.ShardCount) {
 		searches.Go(func() error {
-			return s.config.Shards.VisitFragments(ctx, shard, candidates, func(indexes []int) error {
+			return s.config.Shards.VisitFragments(ctx, shard, candidates, rules, func(indexes []int) error {
 				mutex.Lock()
 				defer mutex.Unlock()
 				for _, index := range indexes {

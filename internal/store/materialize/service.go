@@ -69,7 +69,9 @@ type Shards interface {
 	VisitAdjacentOperations(
 		ctx context.Context, shard model.Shard, query registry.AdjacencyQuery, visit func([]uint64) error,
 	) error
-	VisitFragments(ctx context.Context, shard model.Shard, candidates []shape.Parts, visit func([]int) error) error
+	VisitFragments(
+		ctx context.Context, shard model.Shard, candidates []shape.Parts, rules []model.NameRule, visit func([]int) error,
+	) error
 }
 
 // Config configures a Service.

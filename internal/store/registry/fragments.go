@@ -14,21 +14,26 @@ import (
 var findFragmentsMethod = newReadMethod[scan, page[int]]("registry.FindFragments")
 
 // VisitFragments passes the indexes of the candidates that may be fragments of an announced flow of shard to visit. It
-// needs model.FormatVersion5, and each candidate must be stored.
+// needs model.FormatVersion5, and each candidate must be stored. rules are those of the candidates.
 func (c *Client) VisitFragments(
-	ctx context.Context, shard model.Shard, candidates []shape.Parts, visit func([]int) error,
+	ctx context.Context, shard model.Shard, candidates []shape.Parts, rules []model.NameRule, visit func([]int) error,
 ) error {
 	rows := newFlowScan()
-	rows.Candidates = candidates
+	rows.Candidates, rows.NameRules = candidates, rules
 	return visitPages(ctx, c, findFragmentsMethod, shard, rows, visit)
 }
 
 func (s *Snapshot) findFragments(rows scan) page[int] {
-	if !s.mayHaveWhole(rows.Candidates) {
+	if !s.mayHaveWhole(rows.Candidates, rows.NameRules) {
 		return page[int]{}
 	}
-	search := shape.NewFragmentSearch(rows.Candidates)
-	next := s.visitKeyedShapes(rows, model.TimeRange{To: math.MaxInt64}, isFlowAnnounced, search.AddFlow)
+	search, renamer := shape.NewFragmentSearch(rows.Candidates), shape.NewRenamer(rows.NameRules)
+	addFlow := func(fingerprint model.Fingerprint, flow *shape.Shape) {
+		for _, variant := range renamer.ListVariants(flow) {
+			search.AddFlow(fingerprint, variant)
+		}
+	}
+	next := s.visitKeyedShapes(rows, model.TimeRange{To: math.MaxInt64}, isFlowAnnounced, addFlow)
 	return page[int]{Items: search.Found, Next: next}
 }
 
@@ -42,18 +47,29 @@ type partFilter struct {
 	// parts, unless nil, covers the flows of the additions before nextSequence.
 	parts        *shape.PartFilter
 	nextSequence uint64
+	// parts also covers the variants of renamer, which applies rules.
+	rules   []model.NameRule
+	renamer *shape.Renamer
+}
+
+func (f *partFilter) addFlow(flow *shape.Shape) {
+	for _, variant := range f.renamer.ListVariants(flow) {
+		f.parts.AddFlow(variant)
+	}
 }
 
 // mayHaveWhole is false only if none of candidates is a fragment of a flow of the shard.
-func (s *Snapshot) mayHaveWhole(candidates []shape.Parts) bool {
+func (s *Snapshot) mayHaveWhole(candidates []shape.Parts, rules []model.NameRule) bool {
 	filter := &s.machine.partFilter
 	_ = filter.lock.Acquire(context.Background(), 1) // It fails only when the context ends.
 	defer filter.lock.Release(1)
-	if filter.parts == nil || filter.nextSequence+maxFilterBacklog < s.State.NextSequence {
+	if filter.parts == nil || filter.nextSequence+maxFilterBacklog < s.State.NextSequence ||
+		!slices.Equal(filter.rules, rules) {
+		filter.rules, filter.renamer = rules, shape.NewRenamer(rules)
 		filter.parts, filter.nextSequence = new(shape.PartFilter), s.State.NextSequence
 		selectAll := func(*Flow) bool { return true } // A repeat can announce a flow without an addition.
 		for rows := newFlowScan(); len(rows.Lower) > 0 && s.err == nil; {
-			rows.Lower = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, selectAll, filter.parts.AddFlow)
+			rows.Lower = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, selectAll, filter.addFlow)
 		}
 	}
 	for filter.nextSequence < s.State.NextSequence && s.err == nil {
@@ -84,7 +100,7 @@ func (s *Snapshot) extendFilter(filter *partFilter) {
 		if header != nil {
 			flow, err := shapes.Decode(s.GetShape(header))
 			if s.recordError(err); err == nil {
-				filter.parts.AddFlow(flow)
+				filter.addFlow(flow)
 			}
 		}
 	}

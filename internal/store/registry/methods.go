@@ -53,8 +53,9 @@ type scan struct {
 	Sought *featureQuery `cbor:",omitempty"`
 	// Adjacency is for findAdjacentMethod.
 	Adjacency *AdjacencyQuery `cbor:",omitempty"`
-	// Candidates is for findFragmentsMethod.
-	Candidates []shape.Parts `cbor:",omitempty"`
+	// Candidates and NameRules are for findFragmentsMethod.
+	Candidates []shape.Parts    `cbor:",omitempty"`
+	NameRules  []model.NameRule `cbor:",omitempty"`
 	// MinTraceCount is RecordQuery.MinTraceCount.
 	MinTraceCount uint64 `cbor:",omitempty"`
 }
