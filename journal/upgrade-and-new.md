@@ -38,6 +38,20 @@ A flow's first record after an upgrade reads one more header. Reading such a rec
 **Open.** The record of format version 4 stays without `new`, which the first test shows as an expected failure. A flow that does not recur, or
 whose first fragment has expired, is never announced. Correcting that record was rejected: it is sealed, and clients have read it.
 
+## The same flow was never new if it recurred in the bucket of the upgrade
+
+**Found by** an independent test of the previous fix, as `upgrade_bucket_consumes_announcement`: none of 30 unmarked records of 10 flows was `new`.
+
+**Cause.** A record in that bucket has `NoMark`, even if it is stored at version 5. It set its flow's `FirstWhole`, so no later record was `new`.
+But its header lacks that field, so `isNewSince` answered from `FirstSeen`, which is the fragment's bucket.
+
+**Fix.** For such a record, `isNewSince` reads the flow's `FirstWhole`. That is a single bucket, so the flow is announced once.
+Leaving `FirstWhole` to a later record was rejected: three code paths set it, and the flow would have to recur again.
+
+**Test.** `TestFlowAfterAFragmentIsNewOnceIfItRecursInTheBucketOfTheUpgrade` also requires that a flow that the second release has announced is not `new` again.
+
+**Cost.** Reading a record of the upgrade's bucket takes one more round trip if it has an external parent and is not its flow's first.
+
 ## Refusals at format version 3 (partly open)
 
 **Found by** a review of the documents. The runs above showed that the bug outlasted the upgrade: after the restore, at version 5, the

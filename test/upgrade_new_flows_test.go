@@ -91,3 +91,37 @@ func TestFlowAfterAFragmentIsNewAtFormatVersion4(t *testing.T) {
 	}
 	knownissues.ExpectFailure(t, failure)
 }
+
+// The records in the bucket of the upgrade have no stored mark, even if they are stored at format version 5.
+func TestFlowAfterAFragmentIsNewOnceIfItRecursInTheBucketOfTheUpgrade(t *testing.T) {
+	t.Parallel()
+	u := &upgrade{t: t, Cluster: harness.Start(t, harness.Options{
+		Executable: harness.Releases[1].BuildBinary(t), Bucket: 10 * time.Second,
+	})}
+	first := sendOrphan(u.Cluster, 1, "fragment", ptrace.SpanKindInternal)
+	last := sendOrphan(u.Cluster, 2, "announced", ptrace.SpanKindServer)
+	u.WaitUntilSealed(last)
+	u.replaceBinary(u.Nodes[0], harness.GetBinary(t))
+	u.replaceBinary(u.Nodes[1], harness.GetBinary(t))
+	u.WaitForNextBucket()
+	u.replaceBinary(u.Nodes[2], harness.GetBinary(t))
+	u.requireFormatVersion(model.LatestFormatVersion)
+	for traceNumber, unmarkedCount := 3, 0; unmarkedCount < 2; traceNumber += 2 {
+		require.Less(t, traceNumber, 40, "the records after the upgrade stay marked")
+		sendOrphan(u.Cluster, traceNumber, "fragment", ptrace.SpanKindServer)
+		last = sendOrphan(u.Cluster, traceNumber+1, "announced", ptrace.SpanKindServer)
+		records := u.ReadSealedRecords(first, last)
+		if newest := records[len(records)-2:]; !newest[0].MayBePartial && !newest[1].MayBePartial {
+			unmarkedCount++
+		}
+	}
+
+	var announced []model.Fingerprint
+	for _, record := range u.ReadSealedRecords(first, last) {
+		if record.IsNew {
+			announced = append(announced, record.Fingerprint)
+		}
+	}
+	require.Len(t, announced, 2)
+	require.NotEqual(t, announced[0], announced[1])
+}

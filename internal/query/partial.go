@@ -125,10 +125,7 @@ type newFlowSet struct {
 }
 
 // isNewSince reports whether record is unmarked, and its flow has no unmarked record before the bucket at since.
-// After a refusal that can take a scan of the shard's flows, which the further records of the bucket share, unless the
-// request reads only a few.
 func (r *reader) isNewSince(ctx context.Context, record *registry.Record, since model.Time) (bool, error) {
-	const maxSingleLookups = 8
 	switch {
 	case !record.IsAnnounced() || r.isMarked(record) || record.Key.Bucket < since:
 		return false, nil
@@ -136,7 +133,34 @@ func (r *reader) isNewSince(ctx context.Context, record *registry.Record, since 
 		return record.FirstWhole >= since, nil
 	case !record.IsComplete && record.FirstSeen < since && r.state.HasSkippedVersion4():
 		return r.hasNoAnnouncementBefore(ctx, record.Key.Fingerprint, since)
-	case !r.mayBeFirstUnmarked(record.FirstSeen, since):
+	case !record.IsComplete && record.FirstSeen < since && r.mayHaveSetFirstWhole(record):
+		// If record has set its flow's FirstWhole, no other record is new. A header with NoMark lacks that field.
+		flow, err := r.Registry.GetFlow(ctx, record.Key.Fingerprint)
+		if r.recordProgress(); err != nil {
+			return false, err
+		}
+		if flow != nil && flow.FirstWhole >= since && flow.FirstWhole <= record.Key.Bucket {
+			return true, nil
+		}
+	}
+	return r.hasNoUnmarkedRecordBefore(ctx, record, since)
+}
+
+// mayHaveSetFirstWhole reports whether record, which has NoMark, may have been stored or changed at format version 5.
+// A shard can know of that version shortly before Version5From.
+func (r *reader) mayHaveSetFirstWhole(record *registry.Record) bool {
+	changedAt := max(record.StoredAt, r.state.Settings.GetBucket(record.Key.Bucket).To)
+	return r.state.AllowsFormat(model.FormatVersion5) && changedAt.Add(r.state.Settings.Window) >= r.state.Version5From
+}
+
+// hasNoUnmarkedRecordBefore reports whether all records of record's flow before the bucket at since are marked.
+// After a refusal that can take a scan of the shard's flows, which the further records of the bucket share, unless the
+// request reads only a few.
+func (r *reader) hasNoUnmarkedRecordBefore(
+	ctx context.Context, record *registry.Record, since model.Time,
+) (bool, error) {
+	const maxSingleLookups = 8
+	if !r.mayBeFirstUnmarked(record.FirstSeen, since) {
 		return record.FirstSeen >= since, nil
 	}
 	cache, fingerprint := r.newFlows, record.Key.Fingerprint
