@@ -193,7 +193,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [dropped-copy-before-version-5.md](dropped-copy-before-version-5.md) | A deleted copy counted as complete during an upgrade |
 | [unnoticed-second-clusters.md](unnoticed-second-clusters.md) | Two kinds of second cluster went unnoticed (partly open) |
 | [indistinguishable-restores.md](indistinguishable-restores.md) | Why four known issues of restores have no fix |
-| [declare-lost-and-damaged-drills.md](declare-lost-and-damaged-drills.md) | Three bugs of `declare-lost`, and a drill with the original's instance ID |
+| [declare-lost-and-damaged-drills.md](declare-lost-and-damaged-drills.md) | Three bugs of `declare-lost` (one open), and a drill with the original's instance ID |
+| [forced-shard-representatives.md](forced-shard-representatives.md) | A forced shard changed representatives without a mark |
 | [emptied-node-joins-drill.md](emptied-node-joins-drill.md) | An emptied node joined a drill, and a damaged copy could not |
 | [status-during-slow-handover.md](status-during-slow-handover.md) | `status` reported a lost quorum while a slow leader was replaced |
 | [early-arrivals.md](early-arrivals.md) | Latency and shared suspensions backdated arrivals (partly open) |
@@ -213,6 +214,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [multipart-commands.md](multipart-commands.md) | A request was repeated after a part of it had applied |
 | [lost-checkpoint-replay.md](lost-checkpoint-replay.md) | The replay of a lost checkpoint never ended |
 | [agent-depth-limit.md](agent-depth-limit.md) | The agent discarded a gRPC request at its depth limit |
+| [agent-shutdown.md](agent-shutdown.md) | The agent's shutdown waited for its closed loopback port |
 | [agent-cards-outside-strings.md](agent-cards-outside-strings.md) | The agent kept card numbers in keys, arrays and escaped text |
 | [slow-uploads-and-large-requests.md](slow-uploads-and-large-requests.md) | Slow uploads caused the refusal of large requests |
 | [misplaced-spans.md](misplaced-spans.md) | JSON spans at a wrong level got a plain success |

@@ -14,22 +14,16 @@
 
 **Limit.** A node with damage in both files still needs a seed with an intact one.
 
-## `restart_before_declare_lost_marks_buckets`
+## Open: `restart_before_declare_lost_marks_buckets`
 
 **Symptom.** One of three nodes failed, the others were restarted for a backup, and the first was declared lost. The unsealed buckets got
 `may_have_lost_spans`, although they had every span.
 
 **Cause.** Restarted replicas need every voter for their [validation](raft-rejoining.md), so the command forces each shard, which marks its unsealed buckets.
 
-**Fix.** Omitting the mark whenever two replicas survive would hide a real loss if one of them has an old disk. The loss entry now carries the highest
-progress that the metadata has counted for the shard, on which every release of logs rests. If a majority of the voters has a log, and the survivor has
-reached that progress, it marks nothing. Any later work that it lacks is repeated from the logs.
+**Failed attempt.** The loss entry carried the highest progress that the metadata had counted for the shard. If a majority of the voters had a log, and
+the survivor had reached that progress, it marked nothing. That [changed representatives without a mark](forced-shard-representatives.md), and was undone.
 
-**Tests.** `TestRestartBeforeDeclareLostMarksNoLaterBucket` was expected to fail. `TestForcedMajorityMarksBucketsOnlyIfItLacksCountedProgress` guards
-the real losses. The script passes.
-
-**Cost.** It needs format version 5, and one call to the metadata leader for each shard. If that call fails, the buckets are marked as before.
-After a rollback that loses only uncounted work, the counts stay exact, but a representative can change without a mark.
-
-**Open.** Below format version 5 the false mark remains, because replicas of every release must write identical rows.
-`TestRestartBeforeDeclareLostMarksNoLaterBucketAtFormatVersion4` is expected to fail.
+**Not fixed.** A safe rule needs proof that the survivors have every committed entry. Only the lost node could show that their disks are not slightly old,
+because no other node records an entry before it is readable. `TestRestartBeforeDeclareLostMarksNoLaterBucket` is expected to fail.
+So is `TestRestartBeforeDeclareLostMarksNoLaterBucketAtFormatVersion4`.

@@ -111,7 +111,7 @@ func executeEntries(
 		switch {
 		case err != nil:
 		case entry.GetType() == lossEntryType:
-			err = machine.ApplyLoss(batch, entry.Data)
+			err = machine.ApplyLoss(batch)
 		case len(command) > 0:
 			results[offset], err = machine.Apply(batch, command)
 		default:

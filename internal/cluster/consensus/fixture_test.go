@@ -68,7 +68,7 @@ func (m *claimMachine) Apply(batch *consensus.Batch, command []byte) (any, error
 	return winner, err
 }
 
-func (m *claimMachine) ApplyLoss(*consensus.Batch, []byte) error {
+func (m *claimMachine) ApplyLoss(*consensus.Batch) error {
 	m.counters.LossCount++
 	return nil
 }

@@ -30,8 +30,6 @@ type forceRequest struct {
 	ExpectedID uint64
 	// Version is the new membership version and replica ID.
 	Version uint64
-	// Progress is the data of the loss entry.
-	Progress []byte `cbor:",omitempty"`
 }
 
 // ForceReconfiguration lets a group continue without the lost nodes. It runs on any node and is
@@ -41,12 +39,11 @@ type forceRequest struct {
 //
 // survivors lists the nodes that may hold a replica. Each of them and each surviving member
 // must respond. If no replica survives, the group restarts with an empty state.
-// ApplyLoss receives progress if a majority of the voters have survived with a log, and otherwise nil.
 func (s *Service) ForceReconfiguration(
-	ctx context.Context, id GroupID, survivors []Peer, lost []model.NodeID, progress []byte,
+	ctx context.Context, id GroupID, survivors []Peer, lost []model.NodeID,
 ) (isForced bool, err error) {
 	for attempt := 1; ; attempt++ {
-		isForced, err = s.attemptReconfiguration(ctx, id, survivors, lost, progress, attempt == forceAttemptCount)
+		isForced, err = s.attemptReconfiguration(ctx, id, survivors, lost, attempt == forceAttemptCount)
 		if err == nil {
 			return isForced, nil
 		}
@@ -57,7 +54,7 @@ func (s *Service) ForceReconfiguration(
 }
 
 func (s *Service) attemptReconfiguration(
-	ctx context.Context, id GroupID, survivors []Peer, lost []model.NodeID, progress []byte, isLastAttempt bool,
+	ctx context.Context, id GroupID, survivors []Peer, lost []model.NodeID, isLastAttempt bool,
 ) (isForced bool, err error) {
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
 	request := s.newProbeRequest(id)
@@ -91,25 +88,17 @@ func (s *Service) attemptReconfiguration(
 	wallTime := uint64(max(s.config.Host.Clock.GetWallTime().UnixMilli(), 0))
 	previous := max(results.getMembership().Version, survivor.Record.ID)
 	version := max(previous>>forcedVersionShift+2, wallTime) << forcedVersionShift
-	if !results.hasQuorumOf(func(response *probeResponse) bool { return response.Last.Index != 0 }) {
-		progress = nil
-	}
 	_, err = forceMethod.Call(ctx, s.config.Transport, survivor.getPeer(),
-		&forceRequest{Group: id, ExpectedID: survivor.Record.ID, Version: version, Progress: progress})
+		&forceRequest{Group: id, ExpectedID: survivor.Record.ID, Version: version})
 	return err == nil, err
 }
 
 // hasCurrentQuorum reports whether the responding replicas can elect a leader in every possible membership.
 func (p probeResults) hasCurrentQuorum() bool {
-	return p.hasQuorumOf(func(response *probeResponse) bool { return response.IsCurrent })
-}
-
-// hasQuorumOf reports whether the selected responses are from a quorum of every possible membership.
-func (p probeResults) hasQuorumOf(isSelected func(*probeResponse) bool) bool {
 	return !slices.ContainsFunc(p.listMemberships(), func(candidate membership) bool {
 		return !candidate.hasQuorum(func(voter member) bool {
 			response := p.getResponse(voter.Node)
-			return response != nil && response.Record.ID == voter.ID && isSelected(response)
+			return response != nil && response.Record.ID == voter.ID && response.IsCurrent
 		})
 	})
 }
@@ -136,13 +125,13 @@ func (s *Service) handleForce(ctx context.Context, request *forceRequest) (*tran
 			reply(nil, err)
 			return
 		}
-		group.forceSingleVoter(request.Version, request.Progress)
+		group.forceSingleVoter(request.Version)
 		s.writes.pushItems(logWrite{onDurable: func() { reply(&transport.Empty{}, nil) }})
 	})
 }
 
 // forceSingleVoter commits the whole local log and a loss entry, under a membership of this node alone.
-func (g *Group) forceSingleVoter(version uint64, progress []byte) {
+func (g *Group) forceSingleVoter(version uint64) {
 	config, record := g.service.config, g.record
 	var last logPosition
 	if g.replica != nil {
@@ -160,7 +149,7 @@ func (g *Group) forceSingleVoter(version uint64, progress []byte) {
 		Term: max(record.Term, last.Term) + 1, Commit: last.Index + 1,
 		Truncated: record.Truncated, Generation: record.Generation,
 	}
-	loss := &raftpb.Entry{Type: lossEntryType.Enum(), Term: new(record.Term), Index: new(record.Commit), Data: progress}
+	loss := &raftpb.Entry{Type: lossEntryType.Enum(), Term: new(record.Term), Index: new(record.Commit)}
 	g.restartReplica(record, func(batch *Batch) { g.writeEntry(batch, record.Generation, loss) })
 	g.replica.validation.isExempt = true
 }

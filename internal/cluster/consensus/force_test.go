@@ -21,8 +21,7 @@ func (f *fixture) declareLost(lostIndexes ...int) (isForced bool, err error) {
 			survivors = append(survivors, node.Peer)
 		}
 	}
-	service := f.Nodes[len(f.Nodes)-1].GetInstance().Service
-	return service.ForceReconfiguration(f.t.Context(), testGroup, survivors, lost, nil)
+	return f.Nodes[len(f.Nodes)-1].GetInstance().Service.ForceReconfiguration(f.t.Context(), testGroup, survivors, lost)
 }
 
 func (f *fixture) requireForced(expected bool, lostIndexes ...int) {

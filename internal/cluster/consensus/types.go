@@ -71,8 +71,7 @@ type StateMachine interface {
 	Apply(batch *Batch, command []byte) (result any, err error)
 	// ApplyLoss is called, in log order on every replica, where a forced reconfiguration took effect.
 	// Commands that were committed before it may be missing from the state.
-	// progress is empty, or the argument of ForceReconfiguration.
-	ApplyLoss(batch *Batch, progress []byte) error
+	ApplyLoss(batch *Batch) error
 	// Flush is called after one or more calls of Apply or ApplyLoss, just before batch commits
 	// atomically with the applied index. It writes the state that Apply changed only in memory.
 	Flush(batch *Batch) error

@@ -94,7 +94,7 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 }
 
 // ApplyLoss implements consensus.StateMachine.
-func (m *machine) ApplyLoss(batch *consensus.Batch, _ []byte) error {
+func (m *machine) ApplyLoss(batch *consensus.Batch) error {
 	_, err := m.Apply(batch, encodeVersioned(m.getState().FormatVersion, &entry{IsLoss: true}))
 	return err
 }

@@ -270,6 +270,5 @@ func (s *Service) registerHandlers() {
 	handleOnLeader(s, operationMethod, (*leader).handleOperation)
 	handleOnLeader(s, statusMethod, requireQuorum((*leader).handleStatus))
 	handleOnLeader(s, countersMethod, requireQuorum((*leader).handleCounters))
-	handleOnLeader(s, shardProgressMethod, requireQuorum((*leader).handleShardProgress))
 	consensus.HandleOnLeader(s.config.Transport, fetchMethod, s.handleFetch)
 }

@@ -356,6 +356,6 @@ func (s *Service) forceGroup(
 			lost = append(lost, removed.Node)
 		}
 	}
-	_, err := s.config.Consensus.ForceReconfiguration(ctx, id, survivors, lost, s.fetchShardProgress(ctx, id))
+	_, err := s.config.Consensus.ForceReconfiguration(ctx, id, survivors, lost)
 	return err
 }

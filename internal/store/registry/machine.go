@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -118,14 +117,8 @@ func applyBody[Body any](m *machine, data []byte, apply func(Body) commandResult
 }
 
 // ApplyLoss implements consensus.StateMachine. It marks the unsealed buckets, whose spans may have been
-// released on the evidence of work that only the lost replicas had. progress, unless empty, is the highest
-// metadata.ShardProgress that the metadata has counted. A shard that has reached it needs no released span.
-func (m *machine) ApplyLoss(batch *consensus.Batch, progress []byte) error {
-	var counted metadata.ShardProgress
-	if own := m.State.Progress; len(progress) > 0 && codec.Decode(progress, &counted) == nil &&
-		own.Reported >= counted.Reported && own.CompleteCursor >= counted.CompleteCursor && own.Cursor >= counted.Cursor {
-		return nil
-	}
+// released on the evidence of work that only the lost replicas had.
+func (m *machine) ApplyLoss(batch *consensus.Batch) error {
 	m.batch, m.reader = batch, &batch.Reader
 	m.markLoss(model.TimeRange{From: m.State.GetSealedTo(), To: slices.Max(m.cursors) + 1})
 	return m.err

@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -10,10 +11,10 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
-	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/registry/registrytest"
+	"flowdedup/test/knownissues"
 )
 
 func TestReportsApplyOnceAndInOrder(t *testing.T) {
@@ -113,7 +114,7 @@ func TestReportsResumeAfterForcedReconfiguration(t *testing.T) {
 		f.Nodes[1].Crash()
 		survivor.Start()
 		_, err := survivor.GetInstance().Service.ForceReconfiguration(t.Context(), consensus.GetShardGroup(0),
-			[]consensus.Peer{survivor.Peer}, []model.NodeID{f.Nodes[0].Node, f.Nodes[1].Node}, nil)
+			[]consensus.Peer{survivor.Peer}, []model.NodeID{f.Nodes[0].Node, f.Nodes[1].Node})
 		require.NoError(t, err)
 
 		next := makeReport(origin+3*bucket, 1, 0, 1)
@@ -139,29 +140,33 @@ func TestReportsResumeAfterForcedReconfiguration(t *testing.T) {
 	})
 }
 
-func TestForcedMajorityMarksBucketsOnlyIfItLacksCountedProgress(t *testing.T) {
-	const reached = origin + bucket
-	for counted, isMarked := range map[metadata.ShardProgress]bool{
-		{Reported: reached, CompleteCursor: reached, Cursor: reached}: false,
-
-		{Reported: reached + 1}: true, {CompleteCursor: reached + 1}: true, {Cursor: reached + 1}: true,
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			f := startFixture(t)
-			f.getLeader()
-			f.sealBuckets(reached)
-			time.Sleep(time.Second)
-			for _, node := range f.Nodes[:3] {
-				node.Crash()
-			}
-			f.Nodes[0].Start()
-			f.Nodes[1].Start()
-			isForced, err := f.Nodes[0].GetInstance().Service.ForceReconfiguration(t.Context(), consensus.GetShardGroup(0),
-				[]consensus.Peer{f.Nodes[0].Peer, f.Nodes[1].Peer}, []model.NodeID{f.Nodes[2].Node}, codec.Encode(counted))
-			require.NoError(t, err)
-			require.True(t, isForced)
-			f.submitReport(makeReport(reached, 1, 0, 1))
-			require.Equal(t, isMarked, f.GetSummary(0).Buckets[0].MayHaveLostSpans, "%+v", counted)
-		})
-	}
+func TestForcedShardMarksARepeatedReportBeyondItsCursor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.getLeader()
+		f.sealBuckets(origin + bucket)
+		time.Sleep(time.Second)
+		submitReports := func() {
+			f.submitEmptyReport(origin + 2*bucket)
+			f.submitReport(makeReport(origin+2*bucket, 1, 0, 1))
+		}
+		survivor := f.Nodes[2]
+		survivor.Crash()
+		submitReports()
+		f.Nodes[0].Crash()
+		f.Nodes[1].Crash()
+		survivor.Start()
+		_, err := survivor.GetInstance().Service.ForceReconfiguration(t.Context(), consensus.GetShardGroup(0),
+			[]consensus.Peer{survivor.Peer}, []model.NodeID{f.Nodes[0].Node, f.Nodes[1].Node})
+		require.NoError(t, err)
+		submitReports()
+		buckets := f.GetSummary(0).Buckets
+		last := buckets[len(buckets)-1]
+		require.Equal(t, origin+2*bucket, last.Start)
+		var failure error
+		if !last.MayHaveLostSpans {
+			failure = errors.New("the bucket of a committed report that was lost and repeated has no mark")
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
 }
