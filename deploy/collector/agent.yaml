@@ -103,12 +103,15 @@ exporters:
   otlp_grpc/loopback:
     endpoint: ${env:LOOPBACK_ADDRESS:-127.0.0.1:4316}
     compression: none
-    # The other ports can open before the loopback port.
-    wait_for_ready: true
     # This includes the masking of up to 20 MiB on a busy host. A request that times out is queued nevertheless.
     timeout: 5m
     tls: {insecure: true}
-    retry_on_failure: {enabled: false}
+    # The loopback port can open after the other ports and close before them. The retries cover the start, and their
+    # limit bounds the shutdown, which wait_for_ready would delay until the timeout.
+    retry_on_failure:
+      initial_interval: 250ms
+      max_interval: 500ms
+      max_elapsed_time: 3s
     sending_queue: {enabled: false}
 
 service:

@@ -23,7 +23,9 @@ import (
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/platform/host"
@@ -301,6 +303,25 @@ func TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing(t *testing.T) {
 		return response.Body.Close()
 	})
 	require.Equal(t, http.StatusOK, statusCode)
+}
+
+// A shutdown can close the loopback port first, and then waits for the requests of the other ports.
+func TestCollectorAgentRefusesARequestWhileItsLoopbackPortIsClosed(t *testing.T) {
+	t.Parallel()
+	closedAddress := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1))
+	f := startAgentFixture(t, "--set=exporters.otlp_grpc/loopback.endpoint="+closedAddress)
+	connection, err := grpc.NewClient(fmt.Sprint("127.0.0.1:", f.port),
+		grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	id := bytes.Repeat([]byte{1}, 16)
+	scopes := []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{{TraceId: id, SpanId: id[:8]}}}}
+	request := &collectorpb.ExportTraceServiceRequest{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: scopes}}}
+	_, err = collectorpb.NewTraceServiceClient(connection).Export(ctx, request, grpc.WaitForReady(true))
+	require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
+	require.ErrorContains(t, err, closedAddress)
 }
 
 func TestCollectorAgentAcknowledgesOnlyNestingThatItDelivers(t *testing.T) {
