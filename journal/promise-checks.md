@@ -84,6 +84,9 @@ J26 and J27 did not reproduce. No independent run has used Grafana, the Java or 
   95 MiB after 9 minutes, about 120 MiB after 30, and 145 MiB after 58, of a budget of 512 MiB. Whether that growth ends is not known.
 - **Simulation, 3f77226.** Of the 1,200 seeds from 52000001 on, [one failed](full-replica.md#still-open).
 - **Simulation, 828d15d.** All 2,000 seeds from 52001201 on passed.
+- **Simulation, a89aa78.** All 4,000 seeds from 52003201 on passed.
+- **Simulation, 2c24cde.** Of the 2,800 seeds from 52007201 on, 52009738 failed: three buckets were not sealed 121 to 127 s after their end.
+  The cause is not known.
 - **Soak, bd27b86.** Five nodes took 3.3 million spans in 110 minutes, through 168 faults, without a violation. Every bucket was sealed within 36 s.
   The two nodes without faults peaked at about 100 MiB after 12 minutes, 145 MiB after 62, and 153 and 165 MiB at the end, of a budget of 256 MiB.
   One's live heap grew from 25 to about 43 MiB, half of that in Pebble's caches and memtables. Its goroutines stayed at 140. The growth had slowed, but not ended.
