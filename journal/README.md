@@ -215,6 +215,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [lost-checkpoint-replay.md](lost-checkpoint-replay.md) | The replay of a lost checkpoint never ended |
 | [agent-depth-limit.md](agent-depth-limit.md) | The agent discarded a gRPC request at its depth limit |
 | [agent-shutdown.md](agent-shutdown.md) | The agent's shutdown waited for its closed loopback port |
+| [agent-loopback-port.md](agent-loopback-port.md) | The agent's loopback port kept a second agent from starting, and delayed refusals |
 | [agent-cards-outside-strings.md](agent-cards-outside-strings.md) | The agent kept card numbers in keys, arrays and escaped text |
 | [slow-uploads-and-large-requests.md](slow-uploads-and-large-requests.md) | Slow uploads caused the refusal of large requests |
 | [misplaced-spans.md](misplaced-spans.md) | JSON spans at a wrong level got a plain success |

@@ -7,7 +7,9 @@ A tester found it (`agent_keeps_cards_outside_strings`).
 - Fix: a statement for keys, a second pass, the escapes in the pattern, and no group of 12 digits.
 - Tests: `TestCollectorAgentMasksCardNumbersInKeysAndArrays`, `TestCollectorAgentMasksCardNumbersInAnyContextAndNothingElse`.
 - Cost: more passes, not measured. Of keys that become equal, one remains.
-- Open, not attempted: the redaction processor sees bytes as base64, and has no text for a collection with a NaN. The script shows both.
+- The redaction processor has no text for an array or map with a NaN or an infinity. Such attributes are now flattened if they have a card number.
+  Test: `TestCollectorAgentRewritesOnlyCollectionsThatItCannotQueueOrMask`. Cost: the other arrays and maps of that span are flattened too.
+- Open: the redaction processor sees bytes as base64. The script shows it.
 
 ## A preceding number hid the end of a card number
 

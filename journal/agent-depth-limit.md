@@ -7,3 +7,5 @@ A tester found it (`agent_discards_request_at_depth_limit`): the agent acknowled
 - Fix: requests of both protocols go through a separate loopback port, which decodes the Collector's own encoding.
 - Test: `TestCollectorAgentAcknowledgesOnlyGRPCNestingThatItDelivers`.
 - Cost: a third port, and one more encoding and decoding of each gRPC request.
+
+The loopback port [was removed later](agent-loopback-port.md).

@@ -8,3 +8,5 @@ A tester found it (`agent_shutdown_waits_for_loopback`): under load, 6 of 11 shu
 - Test: `TestCollectorAgentRefusesARequestWhileItsLoopbackPortIsClosed`.
 - Cost: a shutdown under load can take 3 s for each protocol. Other retryable refusals, as for a full queue, also come up to 3 s later, and each retry
   repeats the masking.
+
+The loopback port [was removed later](agent-loopback-port.md).

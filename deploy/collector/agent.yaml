@@ -13,18 +13,10 @@ receivers:
       grpc:
         endpoint: ${env:OTLP_GRPC_ADDRESS:-127.0.0.1:4317}
         max_recv_msg_size_mib: 32
-  otlp/http:
-    protocols:
       http:
         endpoint: ${env:OTLP_HTTP_ADDRESS:-127.0.0.1:4318}
-  otlp/loopback:
-    protocols:
-      grpc:
-        endpoint: ${env:LOOPBACK_ADDRESS:-127.0.0.1:4316}
-        # This admits every request of the HTTP port, whose limit is 20 MiB.
-        max_recv_msg_size_mib: 32
 
-# The cluster stores spans unchanged, so card numbers are masked here, before the queue. The five patterns are identical,
+# The cluster stores spans unchanged, so card numbers are masked here, before the queue. The six patterns are identical,
 # and have three parts:
 #  1. What may precede the number: anything but a digit, a decimal point after a number, or part of a hexadecimal ID.
 #  2. 13 to 19 digits that start like a card number, also in groups. Other numbers of that form are masked too.
@@ -33,6 +25,35 @@ receivers:
 #     A group of 12 is the end of a UUID.
 #  3. What may follow: anything but a digit or part of a hexadecimal ID. "D" is the separator of track data.
 processors:
+  # Rewrites the arrays and maps that the queue or the masking cannot handle. The queue acknowledges a request that is
+  # nested over 100 protobuf messages deep, and then discards it. An event's attribute with 30 nested maps has 97.
+  transform/collections:
+    error_mode: propagate
+    trace_statements:
+      - &collections
+        context: resource
+        # An array or map with a NaN or an infinity has no JSON encoding, so its text is empty.
+        conditions: ['IsMatch(ToKeyValueString(attributes), "=(?: |$)|(?:[\\[{][^\\[{]*){31}")']
+        statements:
+          - 'set(cache["json"], attributes)'
+          - 'stringify_all(cache)'
+          # Without JSON, the attributes are flattened if they are too deep or have a card number. In the argument
+          # depth, 20 nested arrays count as 30 levels.
+          - 'set(cache["flat"], {})'
+          - 'set(cache["flat"], attributes) where cache["json"] == ""'
+          - 'flatten(cache["flat"], "root", 30, true)'
+          - 'flatten(attributes) where IsMatch(String(Keys(cache["flat"])), "(?:\\.(?:[^.\"\\\\]|\\\\.)*){21}") or IsMatch(ToKeyValueString(cache["flat"]), "(^|(?:%|%25|u00)[[:xdigit:]]{2}|\\x5c(?:[abf]|x[[:xdigit:]]{2}|u[[:xdigit:]]{4})|[^\\w.]|(?:^|\\D|[a-zA-Z_.]\\d+)\\.|[g-zG-Z_][a-fA-F]*|\\b(?:B|(?i:a?cc)))(?:2[2-7]|[3-6]\\d)\\d\\d(?:\\d{9,15}|(?:(?:[ +_-]|%20)\\d{4}){2}(?:(?:[ +_-]|%20)(?:\\d{13}|\\d{1,11}))+|(?:[ +_-]|%20)(?:\\d{4}(?:[ +_-]|%20)\\d{5}|\\d{5}(?:[ +_-]|%20)\\d{6}|\\d{6}(?:[ +_-]|%20)\\d{5}|\\d{6,7}(?:[ +_-]|%20)\\d{4}(?:(?:[ +_-]|%20)\\d{3,7})*)|\\d\\d(?:[ +_-]|%20)\\d{13}|\\d{4}(?:(?:[ +_-]|%20)\\d{8})+|(?:(?:[ +_-]|%20)\\d{3}){3})(\\b|[a-fA-F]*[g-zG-Z_]|D\\d{7})")'
+          # Otherwise, arrays and maps become JSON strings if one has over 30 levels. The merge restores the scalars.
+          - 'replace_pattern(cache["json"], "\"(?:[^\"\\\\]|\\\\.)*\"|[^\"\\[\\]{}]+", "")'
+          - 'replace_pattern(cache["json"], "[\\[{]", "<")'
+          - 'replace_pattern(cache["json"], "[\\]}]", ">")'
+          - 'set(cache["scalars"], attributes) where not IsMatch(cache["json"], "^(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<(?:<>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*>)*$")'
+          - 'flatten(cache["scalars"], depth=1) where cache["scalars"] != nil'
+          - 'stringify_all(attributes) where cache["scalars"] != nil'
+          - 'merge_maps(attributes, cache["scalars"], "update") where cache["scalars"] != nil'
+      - {<<: *collections, context: scope}
+      - {<<: *collections, context: span}
+      - {<<: *collections, context: spanevent}
   # Strings. Matches cannot overlap, so a second pass finds a number that directly follows another.
   transform/cards:
     error_mode: propagate
@@ -98,30 +119,12 @@ exporters:
       storage: file_storage
       sizer: bytes
       queue_size: 1073741824
-  # The queue discards a request whose encoding by the Collector, which can be deeper than the client's, is nested over
-  # 100 messages deep. The loopback port decodes that encoding, and refuses it before the client gets an acknowledgement.
-  otlp_grpc/loopback:
-    endpoint: ${env:LOOPBACK_ADDRESS:-127.0.0.1:4316}
-    compression: none
-    # This includes the masking of up to 20 MiB on a busy host. A request that times out is queued nevertheless.
-    timeout: 5m
-    tls: {insecure: true}
-    # The loopback port can open after the other ports and close before them. The retries cover the start, and their
-    # limit bounds the shutdown, which wait_for_ready would delay until the timeout.
-    retry_on_failure:
-      initial_interval: 250ms
-      max_interval: 500ms
-      max_elapsed_time: 3s
-    sending_queue: {enabled: false}
 
 service:
   extensions: [file_storage]
   pipelines:
     traces:
       # A batch processor would acknowledge spans that are only in memory.
-      receivers: [otlp/loopback]
-      processors: [transform/cards, redaction/cards, redaction/second_pass]
+      receivers: [otlp]
+      processors: [transform/collections, transform/cards, redaction/cards, redaction/second_pass]
       exporters: [otlp_grpc]
-    traces/clients:
-      receivers: [otlp, otlp/http]
-      exporters: [otlp_grpc/loopback]

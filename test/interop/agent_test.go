@@ -6,29 +6,28 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/node/localcluster"
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
@@ -47,12 +46,16 @@ type agentFixture struct {
 
 func startAgentFixture(t *testing.T, flags ...string) *agentFixture {
 	cluster := harness.Start(t, harness.Options{})
-	binary, port := buildTool(t, "./collector"), harness.ReservePorts(t, 3)
-	f := &agentFixture{Cluster: cluster, t: t, node: cluster.Nodes[2], port: port, credentials: cluster.EnableTLS()}
+	return startClusterAgent(t, cluster, cluster.EnableTLS(), flags...)
+}
+
+func startClusterAgent(t *testing.T, cluster *harness.Cluster, credentials string, flags ...string) *agentFixture {
+	binary, port := buildTool(t, "./collector"), harness.ReservePorts(t, 2)
+	f := &agentFixture{Cluster: cluster, t: t, node: cluster.Nodes[2], port: port, credentials: credentials}
 	f.argv = []string{
 		"/usr/bin/env", "FLOWDEDUP_ENDPOINT=" + f.node.OTLPGRPC, "FLOWDEDUP_CREDENTIALS=" + f.credentials + "/ingest",
 		fmt.Sprint("OTLP_GRPC_ADDRESS=127.0.0.1:", port), fmt.Sprint("OTLP_HTTP_ADDRESS=127.0.0.1:", port+1),
-		fmt.Sprint("LOOPBACK_ADDRESS=127.0.0.1:", port+2), "QUEUE_DIRECTORY=" + t.TempDir(),
+		"QUEUE_DIRECTORY=" + t.TempDir(),
 		binary, "--config=" + repositoryRoot + "/deploy/collector/agent.yaml", "--set=service.telemetry.metrics.level=none",
 	}
 	f.argv = append(f.argv, flags...)
@@ -270,30 +273,19 @@ func TestCollectorAgentKeepsItsQueueAcrossACrash(t *testing.T) {
 	require.Len(t, f.ReadSealedRecords(start, time.Now()), traceCount)
 }
 
-// slowTraceServer stands for a pipeline that takes 35 s to mask a large request.
-type slowTraceServer struct {
-	collectorpb.UnimplementedTraceServiceServer
-}
-
-func (slowTraceServer) Export(
-	ctx context.Context, _ *collectorpb.ExportTraceServiceRequest,
-) (*collectorpb.ExportTraceServiceResponse, error) {
-	return new(collectorpb.ExportTraceServiceResponse), host.Sleep(ctx, 35*time.Second)
-}
-
-func TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing(t *testing.T) {
+func TestTwoCollectorAgentsNeedOnlyTheirOwnOTLPPortsAndQueues(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1)))
-	require.NoError(t, err)
-	server := grpc.NewServer()
-	collectorpb.RegisterTraceServiceServer(server, slowTraceServer{})
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
-	f := startAgentFixture(t, "--set=exporters.otlp_grpc/loopback.endpoint="+listener.Addr().String())
-	body, err := new(ptrace.JSONMarshaler).MarshalTraces(harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(1)}))
-	require.NoError(t, err)
-	var statusCode int
-	harness.WaitUntil(t, func(context.Context) error {
+	first := startAgentFixture(t)
+	first.sendTraces("checkout", 0, 1)
+	startClusterAgent(t, first.Cluster, first.credentials).sendTraces("checkout", 1, 2)
+	first.waitForDecidedTraces(2)
+}
+
+// postJSON returns the status code of an OTLP/HTTP request. The Collector decodes JSON of any depth.
+func (f *agentFixture) postJSON(traces ptrace.Traces) (statusCode int) {
+	body, err := new(ptrace.JSONMarshaler).MarshalTraces(traces)
+	require.NoError(f.t, err)
+	harness.WaitUntil(f.t, func(context.Context) error {
 		url := fmt.Sprintf("http://127.0.0.1:%d/v1/traces", f.port+1)
 		response, err := http.Post(url, "application/json", bytes.NewReader(body))
 		if err != nil {
@@ -302,26 +294,76 @@ func TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing(t *testing.T) {
 		statusCode = response.StatusCode
 		return response.Body.Close()
 	})
-	require.Equal(t, http.StatusOK, statusCode)
+	return statusCode
 }
 
-// A shutdown can close the loopback port first, and then waits for the requests of the other ports.
-func TestCollectorAgentRefusesARequestWhileItsLoopbackPortIsClosed(t *testing.T) {
+func nestInMaps(value any, depth int) any {
+	for range depth {
+		value = map[string]any{"a": value}
+	}
+	return value
+}
+
+// attributeCase has the attributes that an agent receives, and those that the cluster must store.
+type attributeCase struct{ sent, expected map[string]any }
+
+// checkStoredAttributes sends each case as the attributes of a resource, a scope, a span and an event.
+func checkStoredAttributes(t *testing.T, cases map[string]attributeCase) {
+	listAttributes := func(traces ptrace.Traces) []pcommon.Map {
+		resource := traces.ResourceSpans().At(0)
+		scope := resource.ScopeSpans().At(0)
+		span := scope.Spans().At(0)
+		return []pcommon.Map{
+			resource.Resource().Attributes(), scope.Scope().Attributes(), span.Attributes(), span.Events().At(0).Attributes(),
+		}
+	}
+	f := startAgentFixture(t)
+	start := f.WaitUntilTime(time.Now())
+	for number, name := range slices.Sorted(maps.Keys(cases)) {
+		traces := harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(number), Name: name})
+		traces.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0).Events().AppendEmpty()
+		for _, attributes := range listAttributes(traces) {
+			require.NoError(t, attributes.FromRaw(cases[name].sent))
+		}
+		require.Equal(t, http.StatusOK, f.postJSON(traces), name)
+	}
+	f.waitForDecidedTraces(len(cases))
+	records := f.ReadSealedRecords(start, time.Now())
+	require.Len(t, records, len(cases))
+	for _, record := range records {
+		traces, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(record.Traces)
+		require.NoError(t, err)
+		name := traces.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0).Name()
+		for index, attributes := range listAttributes(traces) {
+			assert.Equal(t, cases[name].expected, attributes.AsRaw(), "%s, attribute map %d", name, index)
+		}
+	}
+}
+
+func TestCollectorAgentRewritesOnlyCollectionsThatItCannotQueueOrMask(t *testing.T) {
 	t.Parallel()
-	closedAddress := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1))
-	f := startAgentFixture(t, "--set=exporters.otlp_grpc/loopback.endpoint="+closedAddress)
-	connection, err := grpc.NewClient(fmt.Sprint("127.0.0.1:", f.port),
-		grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer connection.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	id := bytes.Repeat([]byte{1}, 16)
-	scopes := []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{{TraceId: id, SpanId: id[:8]}}}}
-	request := &collectorpb.ExportTraceServiceRequest{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: scopes}}}
-	_, err = collectorpb.NewTraceServiceClient(connection).Export(ctx, request, grpc.WaitForReady(true))
-	require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
-	require.ErrorContains(t, err, closedAddress)
+	infinity := math.Inf(1) // Like NaN, it has no JSON encoding, but it equals itself.
+	withinLimit := map[string]any{"body": nestInMaps(nil, 30), "text": `\"` + strings.Repeat("[{", 40), "empty": ""}
+	withoutCard := map[string]any{"ratios": []any{infinity, 0.30000000000000004}, "body": nestInMaps("leaf", 10)}
+	checkStoredAttributes(t, map[string]attributeCase{
+		"within the limit": {withinLimit, withinLimit},
+		"without a card":   {withoutCard, withoutCard},
+		"too deep": {
+			map[string]any{"body": nestInMaps(1, 31), "count": 12},
+			map[string]any{"body": strings.Repeat(`{"a":`, 31) + "1" + strings.Repeat("}", 31), "count": int64(12)},
+		},
+		"too deep without JSON": {
+			map[string]any{"body": nestInMaps(infinity, 40)}, map[string]any{"body" + strings.Repeat(".a", 40): infinity},
+		},
+		"too deep beside an infinity": {
+			map[string]any{"body": nestInMaps("leaf", 40), "ratio": infinity},
+			map[string]any{"body" + strings.Repeat(".a", 40): "leaf", "ratio": infinity},
+		},
+		"card without JSON": {
+			map[string]any{"values": []any{"4111111111111111", infinity, map[string]any{"pan": 378282246310005}}},
+			map[string]any{"values.0": "****", "values.1": infinity, "values.2.pan": "****"},
+		},
+	})
 }
 
 func TestCollectorAgentAcknowledgesOnlyNestingThatItDelivers(t *testing.T) {
@@ -338,14 +380,8 @@ func TestCollectorAgentAcknowledgesOnlyNestingThatItDelivers(t *testing.T) {
 		for range 40 + number/2 {
 			value = []any{value}
 		}
-		body, err := new(ptrace.JSONMarshaler).MarshalTraces(harness.BuildTraces(
-			harness.Span{Trace: harness.NewTraceID(1 + number), Name: "nested", Attributes: map[string]any{"body": value}}))
-		require.NoError(t, err)
-		url := fmt.Sprintf("http://127.0.0.1:%d/v1/traces", f.port+1)
-		response, err := http.Post(url, "application/json", bytes.NewReader(body))
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		if response.StatusCode == http.StatusOK {
+		span := harness.Span{Trace: harness.NewTraceID(1 + number), Name: "nested", Attributes: map[string]any{"body": value}}
+		if f.postJSON(harness.BuildTraces(span)) == http.StatusOK {
 			acknowledgedCount++
 		}
 	}

@@ -39,7 +39,6 @@ class Agent:
             "FLOWDEDUP_ENDPOINT": f"{self.cluster.get_host(0)}:{BASE_PORT}",
             "FLOWDEDUP_CREDENTIALS": f"{self.cluster.credentials}/{self.client}",
             "QUEUE_DIRECTORY": f"{self.cluster.directory}/{self.name}-queue",
-            "LOOPBACK_ADDRESS": f"127.0.2.1:{self.http_port}",
             "OTLP_GRPC_ADDRESS": f"127.0.0.1:{self.http_port - 1}", "OTLP_HTTP_ADDRESS": f"127.0.0.1:{self.http_port}"})
         if not wait_until(lambda: self.send_request({}) == 200, 60):
             raise RuntimeError("the agent is not ready after 60 s: " + self.cluster.read_log(self.name)[-2000:])
