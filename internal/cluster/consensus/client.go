@@ -69,12 +69,13 @@ type Client struct {
 	leaderAddress string
 	nextIndex     int
 	resumeTime    time.Time
+	isRedirecting map[string]bool
 }
 
 // NewClient returns a client for the group whose replicas are among listAddresses(), the most
 // probable leader first.
 func NewClient(t *transport.Transport, listAddresses func() []string) *Client {
-	return &Client{transport: t, listAddresses: listAddresses}
+	return &Client{transport: t, listAddresses: listAddresses, isRedirecting: map[string]bool{}}
 }
 
 // CallLeader calls method on the group's leader. It follows redirects and retries after every
@@ -94,18 +95,37 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 			if lastError = err; err == nil {
 				redirect := Pointer(response).getRedirect()
 				if !redirect.IsRedirect {
+					client.setRedirecting(address, false)
 					return response, nil
 				}
 				hint, lastError = redirect.LeaderAddress, fmt.Errorf("%s is not the leader", address)
 			}
 			// An attempt that ctx has cut short says nothing about address.
 			if ctx.Err() == nil || time.Since(startTime) > attemptTimeout*3/4 {
+				client.setRedirecting(address, err == nil)
 				client.replaceAddress(address, hint)
 			}
 		}
 		if err := host.Sleep(ctx, delay); err != nil {
 			return nil, fmt.Errorf("%s reached no leader: %w (last attempt: %w)", method.Name, err, lastError)
 		}
+	}
+}
+
+// IsRedirecting reports whether the last attempt at address ended with a redirect.
+func (c *Client) IsRedirecting(address string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isRedirecting[address]
+}
+
+func (c *Client) setRedirecting(address string, isRedirecting bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isRedirecting {
+		c.isRedirecting[address] = true
+	} else {
+		delete(c.isRedirecting, address)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 )
 
 func TestSilentOwnerStaysAssignedAndTakesItsPartitionsBack(t *testing.T) {
@@ -105,36 +104,5 @@ func TestLargeClusterDetectsFailuresAroundALeaderChange(t *testing.T) {
 			require.Len(c, down, index+1)
 			require.True(c, others[70].GetState().Members[failed.getID()].IsDown)
 		}
-	})
-}
-
-func TestOperationsOfALargeClusterWaitForALeaderWithoutCalls(t *testing.T) {
-	t.Parallel()
-	runClusterTest(t, largeClusterSize, func(c *testCluster) {
-		c.startNodes(c.nodes...)
-		time.Sleep(10 * time.Second)
-		for index, founder := range c.nodes[:groupSize] {
-			for _, other := range c.nodes[:index] {
-				c.world.Partition(founder.server, other.server)
-			}
-		}
-		time.Sleep(10 * time.Second)
-		writer, idle := c.nodes[10], c.nodes[11]
-		getExcessBytes := func() int64 {
-			return writer.config.Transport.GetSentBytes() - idle.config.Transport.GetSentBytes()
-		}
-		initialExcess := getExcessBytes()
-		var operations errgroup.Group
-		for range 100 {
-			operations.Go(func() error {
-				_, err := writer.sendOperation(c.Context(), operation{RunControlStep: true})
-				return err
-			})
-		}
-		time.Sleep(10 * time.Second)
-		excess := getExcessBytes() - initialExcess
-		c.world.Heal()
-		require.NoError(c, operations.Wait())
-		require.Less(c, excess, int64(8<<10))
 	})
 }

@@ -79,14 +79,15 @@ func (s *Service) probePeers(ctx context.Context) {
 }
 
 // probeLeaderRoute looks for a detour if the leader answers some calls but no heartbeats. The node probes nobody else
-// in that case.
+// in that case. A former leader that redirects them needs no detour, and probes would slow down its election.
 func (s *Service) probeLeaderRoute(ctx context.Context, state *State) {
 	leader := state.MetadataGroup.Leader
 	if s.hasLeaderContact() || leader == s.config.Self.Process.Node || !state.IsLive(leader) ||
 		rand.N(len(state.Members)) >= leaderProbesPerRound {
 		return
 	}
-	if peer := state.GetPeer(leader); !slices.Contains(s.config.Transport.ListSilentPeers(), peer.Address) {
+	peer := state.GetPeer(leader)
+	if !s.client.IsRedirecting(peer.Address) && !slices.Contains(s.config.Transport.ListSilentPeers(), peer.Address) {
 		go s.config.Transport.ProbeRoute(ctx, peer)
 	}
 }
