@@ -27,3 +27,11 @@ the survivor had reached that progress, it marked nothing. That [changed represe
 **Not fixed.** A safe rule needs proof that the survivors have every committed entry. Only the lost node could show that their disks are not slightly old,
 because no other node records an entry before it is readable. `TestRestartBeforeDeclareLostMarksNoLaterBucket` is expected to fail.
 So is `TestRestartBeforeDeclareLostMarksNoLaterBucketAtFormatVersion4`.
+
+**Examined again** after the mark had been [extended](forced-shard-representatives.md#buckets-beyond-the-survivors-cursor). That fix bounds what a lost
+entry can have changed, but does not show whether one exists. Two more rules were rejected without being built:
+
+| Omit the mark if | It would be missing if |
+|---|---|
+| The metadata had marked the lost node down before the survivors stopped | Both survivors are rolled back, as in `TestForcedShardThatLacksCommittedRecordsMarksTheirBucket`. |
+| Both survivors have recorded a clean stop | They are restored from a backup, which has that record, after clients have read later records. |

@@ -30,23 +30,41 @@ func TestForcedShardThatLacksCommittedRecordsMarksTheirBucket(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		snapshots := []simhost.Snapshot{c.Machines[0].TakeSnapshot(), c.Machines[1].TakeSnapshot()}
-		c.WaitUntilSealed(arrival)
-		c.StopNode(0)
-		c.StopNode(1)
-		for index, snapshot := range snapshots {
-			c.Machines[index].Crash()
-			c.Machines[index].RestoreSnapshot(snapshot)
-			c.Hosts[index] = c.Machines[index].Start()
-			c.RestartNode(index)
-		}
-		time.Sleep(10 * time.Second)
-		c.Client = c.NewClient(0)
-		require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DeclareNodesLost, "c"))
-		buckets := c.WaitUntilSealed(arrival)
-		index := slices.IndexFunc(buckets, func(bucket api.Bucket) bool {
-			return !bucket.Start.After(arrival) && bucket.End.After(arrival)
-		})
-		require.NotEqual(t, -1, index)
-		require.True(t, buckets[index].MayHaveLostSpans, "%+v", buckets)
+		requireMarkAfterRollback(t, c, snapshots, arrival)
 	})
+}
+
+func TestForcedShardMarksABucketThatBeganAfterItsRollback(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		c.StopNode(2)
+		time.Sleep(time.Minute)
+		c.Client = c.NewClient(0)
+		// No shard has a report of the trace's bucket before its window has closed.
+		time.Sleep(time.Until(time.Now().Truncate(5 * time.Second).Add(5100 * time.Millisecond)))
+		arrival := c.SendSpansTo(0, harness.Span{Trace: harness.NewTraceID(1)})
+		snapshots := []simhost.Snapshot{c.Machines[0].TakeSnapshot(), c.Machines[1].TakeSnapshot()}
+		requireMarkAfterRollback(t, c, snapshots, arrival)
+	})
+}
+
+// requireMarkAfterRollback seals the bucket of arrival, restores the first two nodes and declares the third lost.
+func requireMarkAfterRollback(t *testing.T, c *simcluster.Cluster, snapshots []simhost.Snapshot, arrival time.Time) {
+	c.WaitUntilSealed(arrival)
+	c.StopNode(0)
+	c.StopNode(1)
+	for index, snapshot := range snapshots {
+		c.Machines[index].Crash()
+		c.Machines[index].RestoreSnapshot(snapshot)
+		c.Hosts[index] = c.Machines[index].Start()
+		c.RestartNode(index)
+	}
+	time.Sleep(10 * time.Second)
+	c.Client = c.NewClient(0)
+	require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DeclareNodesLost, "c"))
+	buckets := c.WaitUntilSealed(arrival)
+	index := slices.IndexFunc(buckets, func(bucket api.Bucket) bool {
+		return !bucket.Start.After(arrival) && bucket.End.After(arrival)
+	})
+	require.NotEqual(t, -1, index)
+	require.True(t, buckets[index].MayHaveLostSpans, "%+v", buckets)
 }

@@ -149,7 +149,17 @@ func (g *Group) forceSingleVoter(version uint64) {
 		Term: max(record.Term, last.Term) + 1, Commit: last.Index + 1,
 		Truncated: record.Truncated, Generation: record.Generation,
 	}
-	loss := &raftpb.Entry{Type: lossEntryType.Enum(), Term: new(record.Term), Index: new(record.Commit)}
-	g.restartReplica(record, func(batch *Batch) { g.writeEntry(batch, record.Generation, loss) })
+	entries := []*raftpb.Entry{{Type: lossEntryType.Enum(), Term: new(record.Term), Index: new(record.Commit)}}
+	if builder, isBuilder := g.machine.(LossCommandBuilder); isBuilder {
+		record.Commit++
+		entries = append(entries, &raftpb.Entry{
+			Term: new(record.Term), Index: new(record.Commit), Data: builder.BuildLossCommand(),
+		})
+	}
+	g.restartReplica(record, func(batch *Batch) {
+		for _, entry := range entries {
+			g.writeEntry(batch, record.Generation, entry)
+		}
+	})
 	g.replica.validation.isExempt = true
 }

@@ -83,6 +83,13 @@ type MachineFactory interface {
 	NewMachine() StateMachine
 }
 
+// LossCommandBuilder is a StateMachine that needs input from outside its state after a forced reconfiguration.
+type LossCommandBuilder interface {
+	// BuildLossCommand returns a command that commits atomically with the reconfiguration, and follows ApplyLoss. It is
+	// called only on the survivor, concurrently with the other methods, and must not block.
+	BuildLossCommand() []byte
+}
+
 // GroupStatus is one node's view of a group.
 type GroupStatus struct {
 	Group GroupID

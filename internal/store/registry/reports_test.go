@@ -1,7 +1,6 @@
 package registry_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -9,12 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/registry/registrytest"
-	"flowdedup/test/knownissues"
 )
 
 func TestReportsApplyOnceAndInOrder(t *testing.T) {
@@ -104,18 +101,7 @@ func TestReportLargerThanOneCommand(t *testing.T) {
 func TestReportsResumeAfterForcedReconfiguration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t)
-		f.getLeader()
-		f.sealBuckets(origin + bucket)
-		time.Sleep(time.Second)
-		survivor := f.Nodes[2]
-		survivor.Crash()
-		f.submitEmptyReport(origin + 3*bucket)
-		f.Nodes[0].Crash()
-		f.Nodes[1].Crash()
-		survivor.Start()
-		_, err := survivor.GetInstance().Service.ForceReconfiguration(t.Context(), consensus.GetShardGroup(0),
-			[]consensus.Peer{survivor.Peer}, []model.NodeID{f.Nodes[0].Node, f.Nodes[1].Node})
-		require.NoError(t, err)
+		survivor := f.forceLaggingReplica(func() { f.submitEmptyReport(origin + 3*bucket) })
 
 		next := makeReport(origin+3*bucket, 1, 0, 1)
 		require.Equal(t, []model.Time{origin + bucket, origin + bucket}, f.submitReport(next))
@@ -137,36 +123,5 @@ func TestReportsResumeAfterForcedReconfiguration(t *testing.T) {
 		f.WaitUntil("the lossy buckets are loaded", func() bool {
 			return slices.Equal(lossy, f.shards[survivor.Node].ListLossyBuckets())
 		})
-	})
-}
-
-func TestForcedShardMarksARepeatedReportBeyondItsCursor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t)
-		f.getLeader()
-		f.sealBuckets(origin + bucket)
-		time.Sleep(time.Second)
-		submitReports := func() {
-			f.submitEmptyReport(origin + 2*bucket)
-			f.submitReport(makeReport(origin+2*bucket, 1, 0, 1))
-		}
-		survivor := f.Nodes[2]
-		survivor.Crash()
-		submitReports()
-		f.Nodes[0].Crash()
-		f.Nodes[1].Crash()
-		survivor.Start()
-		_, err := survivor.GetInstance().Service.ForceReconfiguration(t.Context(), consensus.GetShardGroup(0),
-			[]consensus.Peer{survivor.Peer}, []model.NodeID{f.Nodes[0].Node, f.Nodes[1].Node})
-		require.NoError(t, err)
-		submitReports()
-		buckets := f.GetSummary(0).Buckets
-		last := buckets[len(buckets)-1]
-		require.Equal(t, origin+2*bucket, last.Start)
-		var failure error
-		if !last.MayHaveLostSpans {
-			failure = errors.New("the bucket of a committed report that was lost and repeated has no mark")
-		}
-		knownissues.ExpectFailure(t, failure)
 	})
 }

@@ -41,7 +41,7 @@ func New(config Config) *Service {
 	t, settings := config.Transport, config.Metadata.GetState().Settings
 	for id := range model.Shard(settings.ShardCount) {
 		shard := &Shard{view: config.Metadata, machine: newMachine(id, settings), openedAt: time.Now()}
-		shard.group = config.Consensus.OpenGroup(consensus.GetShardGroup(id), shard.machine)
+		shard.group = config.Consensus.OpenGroup(consensus.GetShardGroup(id), shardMachine{shard.machine, shard})
 		s.shards = append(s.shards, shard)
 	}
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)

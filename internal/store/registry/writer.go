@@ -70,17 +70,21 @@ func (s *Shard) UsesSegments() bool {
 	return state.FormatVersion == formatVersion || s.view.GetState().AllowsFormat(model.FormatVersion4)
 }
 
+func (s *Shard) newRowBuffer() rowBuffer {
+	version := byte(baseVersion)
+	if s.UsesSegments() {
+		version = formatVersion
+	}
+	return rowBuffer{version: version, current: []byte{version, byte(updateCommand)}}
+}
+
 // NewWriter returns a Writer for traces that opened at or before newestStart. Its commands fail
 // unless the required tasks exist, so of two writers for the same task, only one takes effect.
 func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
-	w := &Writer{shard: s, required: required, rows: rowBuffer{version: baseVersion}, packQueue: DirectLinks}
+	w := &Writer{shard: s, required: required, rows: s.newRowBuffer(), packQueue: DirectLinks}
 	if len(required) > 0 {
 		w.packQueue = required[0].Queue
 	}
-	if s.UsesSegments() {
-		w.rows.version = formatVersion
-	}
-	w.rows.current = []byte{w.rows.version, byte(updateCommand)}
 	w.traces, w.shapes = newPackWriter(&w.blocks, newestStart), newPackWriter(&w.blocks, newestStart)
 	if w.rows.version == formatVersion {
 		w.traces.sharedOffsets = map[xxh3.Uint128]int{}
@@ -203,11 +207,16 @@ func (w *Writer) addRecordSegments(snapshot *Snapshot, body *update) {
 	body.Segments = append(body.Segments, buildIndexSegment(indexEntries, rand.Uint64(), w.rows.addRow))
 }
 
+// appendUpdate completes the updateCommand that begins with rows, which it may recycle.
+func appendUpdate(rows []byte, body *update) []byte {
+	encoded := codec.Encode(body)
+	return bufferpool.Append(bufferpool.Append(rows, encoded), key{}.addInteger(uint64(len(encoded))))
+}
+
 // proposeRows recycles rows.
 func (w *Writer) proposeRows(ctx context.Context, rows []byte, body *update) error {
 	body.Required, body.Merge = w.required, w.merge
-	encoded := codec.Encode(body)
-	command := bufferpool.Append(bufferpool.Append(rows, encoded), key{}.addInteger(uint64(len(encoded))))
+	command := appendUpdate(rows, body)
 	defer bufferpool.Put(command)
 	if w.merge != nil {
 		w.merge.IsContinuation = true
