@@ -28,6 +28,5 @@ Judging each service of a connection by its own last span was rejected. A health
 ## Not covered
 
 - A server span without a parent ID that shares the ID of a truncated span becomes a root that no stored shape has.
-  `TestParentlessServerSpanBelowATruncationIsRecognized` shows that the searches for a silence and for a limit both miss it, and is expected to fail.
-  No fix has been tried. The shape keeps no label of the omitted spans, so without a new encoding, one truncated flow would have to mark every flow whose root could be such a span.
+  [A later fix](truncated-shapes.md) covers it.
 - Shapes that were stored before this change lack their ignored leaves with shared IDs. This follows from the design, and has not been reproduced.

@@ -14,14 +14,8 @@ const (
 	topRole
 	// ignoringTopRole is topRole in a trace that has an ignored orphan.
 	ignoringTopRole
-)
-
-// These replace an operation's hash if every root and orphan of a flow is of a selected service.
-const (
-	// anyRootlessTrace replaces one with topRole.
-	anyRootlessTrace = iota
-	// anyIgnoredOrphan replaces one with ignoringTopRole.
-	anyIgnoredOrphan
+	// orphanRole counts at an orphan.
+	orphanRole
 )
 
 // hashService stands for every operation of service.
@@ -71,27 +65,33 @@ func (s *Shape) ListAdjacentOperations(
 }
 
 // appendOmittedOperations covers the calls among the spans that s omits. A root or an orphan of a service that is not
-// selected remains in the torn trace, so it stands for them.
+// selected remains in the torn trace, so it stands for them. Without one, their services do.
 func (s *Shape) appendOmittedOperations(
 	operations []uint64, isSelected func(service string) bool, names *NameHistory,
 ) []uint64 {
-	role, replacement := uint64(ignoringTopRole), uint64(anyIgnoredOrphan)
-	if s.IsTruncated() {
-		role, replacement = topRole, anyRootlessTrace
-	} else if s.IgnoredCount == 0 || len(names.ignoreRules) == 0 {
+	isTruncated := s.IsTruncated() && s.mayHaveService(isSelected)
+	hasIgnoredSpans := (s.IgnoredCount > 0 || isTruncated) && len(names.ignoreRules) > 0
+	if !isTruncated && !hasIgnoredSpans {
 		return operations
 	}
 	top := slices.IndexFunc(s.Nodes, func(node Node) bool {
 		return node.Parent < 0 && !isSelected(s.Labels[node.Label].Service)
 	})
-	if top < 0 {
-		return append(operations, replacement)
-	}
-	if role == ignoringTopRole {
+	switch {
+	case top >= 0 && isTruncated:
+		operations, _ = names.appendOperation(operations, s.getLabel(top), topRole)
+		return operations
+	case top >= 0:
 		// Every flow may have ignored spans, and their roots' names would exceed the bounds of the callers.
-		return append(operations, hashService(s.getLabel(top).Service, role))
+		return append(operations, hashService(s.getLabel(top).Service, ignoringTopRole))
+	case hasIgnoredSpans:
+		operations = append(operations, hashService(anyService, ignoringTopRole))
 	}
-	operations, _ = names.appendOperation(operations, s.getLabel(top), role)
+	for service, mayBeRoot := range s.getOmittedServices() {
+		if operations = append(operations, hashService(service, orphanRole)); mayBeRoot {
+			operations = append(operations, hashService(service, topRole))
+		}
+	}
 	return operations
 }
 
@@ -101,18 +101,19 @@ func (s *Shape) MayLackService(
 	isSelected func(service string) bool, operations map[uint64]bool, names *NameHistory,
 ) bool {
 	hasIgnoredOrphan := s.HasOrphan(names.mayHaveIgnoredName)
-	isRootless := len(s.Nodes) > 0 && s.Nodes[0].Parent == OrphanParent
-	if s.IsTruncated() || hasIgnoredOrphan && operations[anyIgnoredOrphan] || isRootless && operations[anyRootlessTrace] {
+	if s.IsTruncated() {
 		return true
 	}
 	for index, node := range s.Nodes {
 		label := s.getLabel(index)
 		hasRole := func(role uint64) bool {
-			return operations[hashOperation(label.Service, label.Name, role)] || operations[hashService(label.Service, role)]
+			return operations[hashOperation(label.Service, label.Name, role)] || operations[hashService(label.Service, role)] ||
+				operations[hashService(anyService, role)]
 		}
-		if hasRole(callerRole) || node.Parent < 0 && (hasRole(topRole) || hasIgnoredOrphan && hasRole(ignoringTopRole)) {
+		if hasRole(callerRole) || node.Parent == OrphanParent && hasRole(orphanRole) ||
+			node.Parent < 0 && (hasRole(topRole) || hasIgnoredOrphan && hasRole(ignoringTopRole)) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(s.Labels, func(label Label) bool { return isSelected(label.Service) })
+	return s.mayHaveService(isSelected)
 }

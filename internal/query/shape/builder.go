@@ -15,9 +15,13 @@ const maxSampleSize = 8 << 20
 // Builder computes the encoded shape of a trace of any size. Only the top of a large forest is encoded, so it
 // keeps the roots and the spans that start first. The zero value is ready.
 type Builder struct {
-	spans     []otlp.SpanDescription
-	size      int
-	isTrimmed bool
+	// IsBeforeVersion5 restricts Encode to the encodings that releases before model.FormatVersion5 read.
+	IsBeforeVersion5 bool
+
+	spans []otlp.SpanDescription
+	size  int
+	// trimmed is nil until trimSpans has removed a span.
+	trimmed   omittedServices
 	rules     model.IdentityRules
 	describer otlp.Describer
 	forest    forest
@@ -25,7 +29,7 @@ type Builder struct {
 }
 
 // Reset prepares b for another trace.
-func (b *Builder) Reset() { b.spans, b.size, b.isTrimmed = b.spans[:0], 0, false }
+func (b *Builder) Reset() { b.spans, b.size, b.trimmed = b.spans[:0], 0, nil }
 
 // AddSpans adds the spans of data, a result of otlp.Merger, under rules.
 func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
@@ -69,7 +73,10 @@ func (b *Builder) trimSpans() {
 	for b.size = 0; b.size < maxSampleSize; keptCount++ {
 		b.size += shortenStrings(&b.spans[keptCount], true)
 	}
-	b.spans, b.isTrimmed = slices.Delete(b.spans, keptCount, len(b.spans)), true
+	for _, span := range b.spans[keptCount:] {
+		b.trimmed = b.trimmed.addService(strings.Clone(span.Service), span.ParentID == 0)
+	}
+	b.spans = slices.Delete(b.spans, keptCount, len(b.spans))
 }
 
 // Encode returns the stored form of the shape of a trace with spanCount distinct spans, in a band of the rules of
@@ -77,7 +84,11 @@ func (b *Builder) trimSpans() {
 func (b *Builder) Encode(spanCount, durationBand int) []byte {
 	built := b.buildShape(spanCount)
 	built.DurationThreshold = b.rules.GetBandThreshold(durationBand)
-	b.encoded = built.AppendEncoding(b.encoded[:0])
+	if b.IsBeforeVersion5 {
+		b.encoded = built.appendVersion(b.encoded[:0], encodingVersion)
+	} else {
+		b.encoded = built.AppendEncoding(b.encoded[:0])
+	}
 	return b.encoded
 }
 
@@ -106,8 +117,12 @@ func (b *Builder) CopyDurations(stored *Shape) bool {
 
 func (b *Builder) buildShape(spanCount int) *Shape {
 	built := b.forest.buildShape(b.spans, b.rules.MaxSiblingCount)
-	if b.isTrimmed {
-		built.SpanCount = spanCount
+	if b.trimmed != nil {
+		built.SpanCount, built.omitted = spanCount, built.omitted.addServices(b.trimmed)
+		// A kept span leaves the shape too if its ancestor is trimmed, or if it is ignored and its descendants are.
+		for index := range b.spans {
+			built.omitted = built.omitted.addService(b.spans[index].Service, false)
+		}
 		// The parents of orphans may only have been trimmed.
 		hasRoot, nodes := built.Nodes[0].Parent == RootParent, built.Nodes
 		built.removeSubtrees(func(index int) bool { return hasRoot && nodes[index].Parent == OrphanParent })

@@ -2,6 +2,7 @@ package shape
 
 import (
 	"encoding/binary"
+	"math"
 	"strconv"
 	"testing"
 
@@ -30,6 +31,24 @@ func TestBuilderKeepsTheTopOfALargeTrace(t *testing.T) {
 	require.NoError(t, err)
 	expected := Build(described, 0)
 	require.Equal(t, expected.AppendEncoding(nil), builder.Encode(spanCount, 0))
+}
+
+func TestBuilderListsTheServicesOfTrimmedSpansFromFormatVersion5(t *testing.T) {
+	const spanCount = 200_000
+	builder := Builder{spans: []otlp.SpanDescription{newSpan(1, 0, "etl", "run")}}
+	for id := uint64(2); id < spanCount; id++ {
+		builder.spans = append(builder.spans, newSpan(id, 1, "etl", "step"))
+	}
+	last := newSpan(spanCount, 1, "database", "commit")
+	last.StartTime = math.MaxUint64
+	builder.spans = append(builder.spans, last)
+	builder.trimSpans()
+	decoded, err := new(Decoder).Decode(builder.Encode(spanCount, 0))
+	require.NoError(t, err)
+	require.Equal(t, omittedServices{"etl": false, "database": false}, decoded.getOmittedServices())
+
+	builder.IsBeforeVersion5 = true
+	require.EqualValues(t, plainVersion, builder.Encode(spanCount, 0)[0])
 }
 
 func TestFilterMatchesConditionsInDifferentParts(t *testing.T) {

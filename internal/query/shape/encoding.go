@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ const (
 	// A shape has plainVersion unless it has a IgnoredCount or a DurationThreshold, which format version 3 cannot cause.
 	plainVersion    = 1
 	encodingVersion = 2
+	// truncatedVersion is that of a truncated shape from model.FormatVersion5 on. It lists the omitted services.
+	truncatedVersion = 3
 	// maxEncodedSize is the size from which AppendEncoding adds no further node.
 	maxEncodedSize = 16 << 10
 	// maxStringSize limits each service name, span name, tag key and tag value.
@@ -26,14 +29,47 @@ var errMalformed = errors.New("malformed shape")
 
 // AppendEncoding appends the stored form of s. It omits the nodes that start after maxEncodedSize bytes.
 func (s *Shape) AppendEncoding(output []byte) []byte {
-	sizeLimit := len(output) + maxEncodedSize
+	return s.appendVersion(output, truncatedVersion)
+}
+
+// appendVersion is AppendEncoding for readers of at most maxVersion, which is at least encodingVersion.
+func (s *Shape) appendVersion(output []byte, maxVersion byte) []byte {
+	start, version := len(output), byte(encodingVersion)
 	if s.IgnoredCount == 0 && s.DurationThreshold == 0 {
-		output = binary.AppendUvarint(append(output, plainVersion), uint64(s.SpanCount))
-	} else {
-		output = binary.AppendUvarint(append(output, encodingVersion), uint64(s.SpanCount))
-		output = binary.AppendUvarint(output, uint64(s.IgnoredCount))
-		output = binary.AppendUvarint(output, uint64(model.EncodeDuration(s.DurationThreshold)))
+		version = plainVersion
 	}
+	output = s.appendHeader(output, version)
+	headerEnd := len(output)
+	output, nodeCount := s.appendNodes(output, start+maxEncodedSize)
+	if maxVersion < truncatedVersion || nodeCount+s.IgnoredCount >= s.SpanCount {
+		return output
+	}
+	omitted := s.listOmittedServices(nodeCount)
+	header := binary.AppendUvarint(s.appendHeader(nil, truncatedVersion), uint64(len(omitted)))
+	for _, service := range slices.Sorted(maps.Keys(omitted)) {
+		var rootFlag byte
+		if omitted[service] {
+			rootFlag = 1
+		}
+		header = append(appendNewString(header, service), rootFlag)
+	}
+	return slices.Replace(output, start, headerEnd, header...)
+}
+
+func (s *Shape) appendHeader(output []byte, version byte) []byte {
+	if output = binary.AppendUvarint(append(output, version), uint64(s.SpanCount)); version == plainVersion {
+		return output
+	}
+	output = binary.AppendUvarint(output, uint64(s.IgnoredCount))
+	return binary.AppendUvarint(output, uint64(model.EncodeDuration(s.DurationThreshold)))
+}
+
+func appendNewString(output []byte, text string) []byte {
+	return append(binary.AppendUvarint(output, uint64(len(text))<<1), text...)
+}
+
+// appendNodes appends nodes while output is shorter than sizeLimit.
+func (s *Shape) appendNodes(output []byte, sizeLimit int) (_ []byte, nodeCount int) {
 	// A search is faster than a map for the usual few strings, and maxEncodedSize bounds their number.
 	known := make([]string, 0, 64)
 	appendString := func(text string) {
@@ -45,13 +81,14 @@ func (s *Shape) AppendEncoding(output []byte) []byte {
 		if len(text) > maxStringSize {
 			text = strings.ToValidUTF8(text[:maxStringSize], "") + "…"
 		}
-		output = append(binary.AppendUvarint(output, uint64(len(text))<<1), text...)
+		output = appendNewString(output, text)
 	}
 	labelCount := 0
 	for _, node := range s.Nodes {
 		if len(output) >= sizeLimit {
 			break
 		}
+		nodeCount++
 		output = binary.AppendUvarint(output, uint64(node.Parent-OrphanParent))
 		output = binary.AppendUvarint(output, uint64(node.Label))
 		if node.Label < labelCount {
@@ -67,7 +104,7 @@ func (s *Shape) AppendEncoding(output []byte) []byte {
 			appendString(tag.Value)
 		}
 	}
-	return output
+	return output, nodeCount
 }
 
 // Decoder decodes shapes with one allocation each. The zero value is ready to use.
@@ -87,18 +124,21 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 	d.unread, d.text, d.isMalformed = encoded, string(encoded), false
 	d.strings, d.tags = d.strings[:0], d.tags[:0]
 	version := d.readNumber()
-	if version != plainVersion && version != encodingVersion {
-		return nil, fmt.Errorf("shape has format version %d, and this release reads version %d", version, encodingVersion)
+	if version < plainVersion || version > truncatedVersion {
+		return nil, fmt.Errorf("shape has format version %d, and this release reads version %d", version, truncatedVersion)
 	}
 	result := &d.shape
 	*result = Shape{Labels: result.Labels[:0], Nodes: result.Nodes[:0], SpanCount: d.readNumber()}
-	if version == encodingVersion {
+	if version >= encodingVersion {
 		result.IgnoredCount = d.readNumber()
 		threshold := model.DurationCode(d.readNumber())
 		if threshold == model.NoDuration || threshold > model.EncodeDuration(math.MaxInt64) {
 			return nil, errMalformed
 		}
 		result.DurationThreshold = threshold.GetDuration()
+	}
+	if version == truncatedVersion {
+		result.omitted = d.readOmittedServices()
 	}
 	for len(d.unread) > 0 && !d.isMalformed {
 		node := Node{Parent: d.readNumber() + OrphanParent, Label: d.readNumber()}
@@ -114,6 +154,16 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 		return nil, errMalformed
 	}
 	return result, nil
+}
+
+func (d *Decoder) readOmittedServices() omittedServices {
+	omitted := omittedServices{}
+	for remaining := d.readNumber(); remaining > 0 && !d.isMalformed; remaining-- {
+		service := d.readString()
+		omitted[service] = d.readNumber() != 0
+	}
+	d.strings = d.strings[:0] // The labels refer only to their own strings.
+	return omitted
 }
 
 func (d *Decoder) readLabel() Label {

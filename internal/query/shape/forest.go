@@ -134,6 +134,10 @@ func (f *forest) addNode(added *vertex) {
 			result.Labels[labelIndex].Identity = span.Label
 		}
 	}
+	if span.ParentID == 0 && added.parent != RootParent {
+		// It becomes a root if the span whose ID it shares is lost.
+		result.omitted = result.omitted.addService(span.Service, true)
+	}
 	duration := otlp.GetSpanDuration(span.StartTime, span.EndTime)
 	result.Nodes = append(result.Nodes, Node{Label: labelIndex, Parent: added.parent, Duration: duration})
 	for child := added.firstChild; child != nil; child = child.nextSibling {

@@ -24,9 +24,34 @@ type Parts struct {
 	MergesSiblings bool
 }
 
+const (
+	// serviceMask selects the bits of an element of Parts.Hashes that depend only on the service.
+	serviceMask uint64 = 1<<64 - 1<<40
+	// anyServicePart stands for anyService. It differs from every result of hashServicePart.
+	anyServicePart = 1
+)
+
+func hashServicePart(service string) uint64 { return hashPair(service, "") & serviceMask }
+
+// hashOmittedServices returns getOmittedServices with the results of hashServicePart, or anyServicePart, as its keys.
+func (s *Shape) hashOmittedServices() map[uint64]bool {
+	hashes := map[uint64]bool{}
+	for service, mayBeRoot := range s.getOmittedServices() {
+		hash := hashServicePart(service)
+		if service == anyService {
+			hash = anyServicePart
+		}
+		hashes[hash] = hashes[hash] || mayBeRoot
+	}
+	return hashes
+}
+
 // ListParts returns the parts of s.
 func (s *Shape) ListParts() (parts Parts) {
 	labels, hashes := s.hashLabels(nil), make([]uint64, 0, len(s.Nodes))
+	for index, label := range s.Labels {
+		labels[index] = hashServicePart(label.Service) | labels[index]&^serviceMask
+	}
 	for _, node := range s.Nodes {
 		label := labels[node.Label]
 		if hashes = append(hashes, label); node.Parent == RootParent {
@@ -45,14 +70,6 @@ func (s *Shape) HasOrphan(isSelected func(service, name string) bool) bool {
 		isTruncated := max(len(label.Service), len(label.Name)) >= maxStringSize
 		return node.Parent == OrphanParent && (isTruncated || isSelected(label.Service, label.Name))
 	})
-}
-
-// getFirstRoot returns zero for a flow without a root.
-func (p Parts) getFirstRoot() uint64 {
-	if len(p.Roots) == 0 {
-		return 0
-	}
-	return p.Roots[0]
 }
 
 // containsAll reports whether the sorted hashes have each element of others, at least as often if isCounted.
@@ -75,14 +92,13 @@ type FragmentSearch struct {
 	Found []int
 	// candidates has no hashes for the flows in Found.
 	candidates []Parts
-	// Each of these maps lists each candidate once.
-	byRarestPart, byFirstRoot map[uint64][]int
+	// byRarestPart lists each candidate once.
+	byRarestPart map[uint64][]int
 }
 
 // NewFragmentSearch returns a search for the flows with the given parts. It ignores those without hashes.
 func NewFragmentSearch(candidates []Parts) *FragmentSearch {
-	s := &FragmentSearch{candidates: slices.Clone(candidates)}
-	s.byRarestPart, s.byFirstRoot = map[uint64][]int{}, map[uint64][]int{}
+	s := &FragmentSearch{candidates: slices.Clone(candidates), byRarestPart: map[uint64][]int{}}
 	counts := map[uint64]int{}
 	for _, parts := range candidates {
 		for _, part := range parts.Hashes {
@@ -93,34 +109,39 @@ func NewFragmentSearch(candidates []Parts) *FragmentSearch {
 		if len(parts.Hashes) > 0 {
 			rarest := slices.MinFunc(parts.Hashes, func(a, b uint64) int { return counts[a] - counts[b] })
 			s.byRarestPart[rarest] = append(s.byRarestPart[rarest], index)
-			s.byFirstRoot[parts.getFirstRoot()] = append(s.byFirstRoot[parts.getFirstRoot()], index)
 		}
 	}
 	return s
 }
 
-// listOpenRoots returns the results of getFirstRoot with which any candidate may be a fragment of flow, because that
-// has spans which its shape omits. whole is flow.ListParts().
-func listOpenRoots(flow *Shape, whole Parts) []uint64 {
-	if flow.IsTruncated() {
-		return append(slices.Compact(slices.Clone(whole.Hashes)), 0)
+// mayRemainOfTruncated reports whether p may be a fragment of a truncated flow with the parts whole. omitted is the
+// result of hashOmittedServices for that flow.
+func (p Parts) mayRemainOfTruncated(whole Parts, omitted map[uint64]bool) bool {
+	isInShape := func(part uint64) bool {
+		_, isFound := slices.BinarySearch(whole.Hashes, part)
+		return isFound
 	}
-	return nil
+	if len(p.Roots) > 0 && !isInShape(p.Roots[0]) && !omitted[p.Roots[0]&serviceMask] && !omitted[anyServicePart] {
+		return false
+	}
+	_, omitsAnyService := omitted[anyServicePart]
+	return omitsAnyService || !slices.ContainsFunc(p.Hashes, func(part uint64) bool {
+		_, isOmitted := omitted[part&serviceMask]
+		return !isOmitted && !isInShape(part)
+	})
 }
 
 // AddFlow adds the possible fragments of flow to s.Found.
 func (s *FragmentSearch) AddFlow(fingerprint model.Fingerprint, flow *Shape) {
 	whole := flow.ListParts()
-	for _, root := range listOpenRoots(flow, whole) {
-		indexes := s.byFirstRoot[root]
-		delete(s.byFirstRoot, root)
-		for _, index := range indexes {
-			if s.candidates[index].Fingerprint == fingerprint {
-				s.byFirstRoot[root] = append(s.byFirstRoot[root], index)
-			} else {
+	if flow.IsTruncated() {
+		omitted := flow.hashOmittedServices()
+		for index, parts := range s.candidates {
+			if parts.Fingerprint != fingerprint && parts.mayRemainOfTruncated(whole, omitted) {
 				s.addFound(index)
 			}
 		}
+		return
 	}
 	for _, part := range slices.Compact(slices.Clone(whole.Hashes)) {
 		for _, index := range s.byRarestPart[part] {
@@ -135,7 +156,7 @@ func (s *FragmentSearch) AddFlow(fingerprint model.Fingerprint, flow *Shape) {
 }
 
 func (s *FragmentSearch) addFound(index int) {
-	if s.candidates[index].Hashes != nil {
+	if len(s.candidates[index].Hashes) > 0 {
 		s.candidates[index], s.Found = Parts{}, append(s.Found, index)
 	}
 }

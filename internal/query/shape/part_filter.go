@@ -24,8 +24,8 @@ func listBitIndexes(part uint64) [2]uint64 {
 // AddFlow adds the parts of flow.
 func (f *PartFilter) AddFlow(flow *Shape) {
 	parts := flow.ListParts()
-	for _, root := range listOpenRoots(flow, parts) {
-		parts.Hashes = append(parts.Hashes, hashOpenRoot(root))
+	for service := range flow.hashOmittedServices() {
+		parts.Hashes = append(parts.Hashes, service)
 	}
 	for _, part := range slices.Compact(parts.Hashes) {
 		for _, index := range listBitIndexes(part) {
@@ -34,8 +34,6 @@ func (f *PartFilter) AddFlow(flow *Shape) {
 		}
 	}
 }
-
-func hashOpenRoot(label uint64) uint64 { return ^label }
 
 func (b *partBits) lacksPart(part uint64) bool {
 	indexes := listBitIndexes(part)
@@ -49,6 +47,7 @@ func (f *PartFilter) MayHaveWhole(candidate Parts, isAdded bool) bool {
 	if isAdded {
 		bits = &f.shared
 	}
-	openRoot := hashOpenRoot(candidate.getFirstRoot())
-	return !f.all.lacksPart(openRoot) || !slices.ContainsFunc(candidate.Hashes, bits.lacksPart)
+	return !f.all.lacksPart(anyServicePart) || !slices.ContainsFunc(candidate.Hashes, func(part uint64) bool {
+		return bits.lacksPart(part) && f.all.lacksPart(part&serviceMask)
+	})
 }

@@ -30,6 +30,8 @@ type Shape struct {
 	SpanCount, IgnoredCount int
 	// DurationThreshold is the start of the flow's duration band, or zero.
 	DurationThreshold time.Duration
+	// omitted counts only if the shape is truncated.
+	omitted omittedServices
 }
 
 // Label is the part of a span that belongs to flow identity. Name is the result of the name rules.

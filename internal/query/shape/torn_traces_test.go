@@ -57,6 +57,12 @@ func generateRules(random *rand.Rand, from model.Time) *model.IdentityRules {
 
 // buildStoredShape returns the decoded shape of spans under a result of generateRules.
 func buildStoredShape(t *testing.T, spans []otlp.SpanDescription, rules *model.IdentityRules) *Shape {
+	stored, err := new(Decoder).Decode(buildShapeUnderRules(spans, rules).AppendEncoding(nil))
+	require.NoError(t, err)
+	return stored
+}
+
+func buildShapeUnderRules(spans []otlp.SpanDescription, rules *model.IdentityRules) *Shape {
 	spans = slices.Clone(spans)
 	for index := range spans {
 		span := &spans[index]
@@ -73,9 +79,7 @@ func buildStoredShape(t *testing.T, spans []otlp.SpanDescription, rules *model.I
 			slices.ContainsFunc(rules.NameRules, func(rule model.NameRule) bool { return rule.IsIgnored && matchesSpan(rule) })
 		span.Label = hashPair(span.Service, fmt.Sprint(span.Operation, span.Tags))
 	}
-	stored, err := new(Decoder).Decode(Build(spans, rules.MaxSiblingCount).AppendEncoding(nil))
-	require.NoError(t, err)
-	return stored
+	return Build(spans, rules.MaxSiblingCount)
 }
 
 func haveEqualStructure(a, b *Shape) bool {
@@ -136,35 +140,43 @@ func TestTraceWithoutSpansOfAServiceIsRecognizedUnderAnyRules(t *testing.T) {
 	}
 }
 
-func TestParentlessServerSpanBelowATruncationIsRecognized(t *testing.T) {
-	const depth = 40
-	var callers []otlp.SpanDescription
-	for index := range uint64(depth) {
-		callers = append(callers, otlp.SpanDescription{
+// truncatedDepth is the length of a chain of spans with large tags whose shape is truncated.
+const truncatedDepth = 40
+
+// searchServerSpan stores a chain of callerCount client spans, with a server span that shares the ID of the last, in an
+// encoding of at most maxVersion. It returns the results of both searches for a trace of only the server span.
+func searchServerSpan(t *testing.T, callerCount, parentID uint64, maxVersion byte) (isFragment, lacksService bool) {
+	server := otlp.SpanDescription{
+		ID: callerCount, ParentID: parentID, Service: "callee", Name: "serve", Kind: int32(ptrace.SpanKindServer),
+	}
+	spans := []otlp.SpanDescription{server}
+	for index := range callerCount {
+		spans = append(spans, otlp.SpanDescription{
 			ID: index + 1, ParentID: index, Service: "caller", Name: "call", Kind: int32(ptrace.SpanKindClient),
 			Tags: []otlp.Tag{{Key: "key", Value: fmt.Sprint(index, strings.Repeat("x", 1000))}},
 		})
 	}
-	// The server span shares the ID of the last of callerCount callers, and is the only span of the torn trace.
-	runSearches := func(callerCount, parentID uint64) (isFragment, lacksService bool) {
-		server := []otlp.SpanDescription{
-			{ID: callerCount, ParentID: parentID, Service: "callee", Name: "serve", Kind: int32(ptrace.SpanKindServer)},
-		}
-		rules := new(model.IdentityRules)
-		whole := buildStoredShape(t, slices.Concat(callers[:callerCount], server), rules)
-		require.Equal(t, callerCount == depth, whole.IsTruncated())
-		torn := buildStoredShape(t, server, rules)
-		search := NewFragmentSearch([]Parts{torn.ListParts()})
-		search.AddFlow(model.Fingerprint{1}, whole)
-		return len(search.Found) == 1, mayLackService(whole, torn, "caller", rules)
-	}
-	isFragment, lacksService := runSearches(2, 0)
+	whole, err := new(Decoder).Decode(buildShapeUnderRules(spans, new(model.IdentityRules)).appendVersion(nil, maxVersion))
+	require.NoError(t, err)
+	require.Equal(t, callerCount == truncatedDepth, whole.IsTruncated())
+	return searchSingleSpan(t, whole, server, "caller")
+}
+
+func TestParentlessServerSpanBelowATruncationIsRecognized(t *testing.T) {
+	isFragment, lacksService := searchServerSpan(t, 2, 0, truncatedVersion)
 	require.True(t, isFragment && lacksService, "without a truncation")
-	isFragment, lacksService = runSearches(depth, depth-1)
+	isFragment, lacksService = searchServerSpan(t, truncatedDepth, truncatedDepth-1, truncatedVersion)
+	require.True(t, isFragment && lacksService, "with a parent ID")
+	isFragment, lacksService = searchServerSpan(t, truncatedDepth, 0, truncatedVersion)
+	require.True(t, isFragment && lacksService, "without a parent ID")
+}
+
+func TestParentlessServerSpanBelowATruncationOfFormatVersion4IsRecognized(t *testing.T) {
+	isFragment, lacksService := searchServerSpan(t, truncatedDepth, truncatedDepth-1, encodingVersion)
 	require.True(t, isFragment && lacksService, "with a parent ID")
 
 	var failure error
-	if isFragment, lacksService = runSearches(depth, 0); !isFragment || !lacksService {
+	if isFragment, lacksService = searchServerSpan(t, truncatedDepth, 0, encodingVersion); !isFragment || !lacksService {
 		failure = fmt.Errorf("the torn trace is not recognized: isFragment=%t, lacksService=%t", isFragment, lacksService)
 	}
 	knownissues.ExpectFailure(t, failure)
