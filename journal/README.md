@@ -171,6 +171,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [leader-transfer-on-full-disks.md](leader-transfer-on-full-disks.md) | Leadership transfers used up the space that an expiry had freed |
 | [unrecognized-torn-traces.md](unrecognized-torn-traces.md) | Shared span IDs, name rules and proxies hid torn traces |
 | [truncated-shapes.md](truncated-shapes.md) | A truncated shape hid unrelated flows, and missed a torn trace |
+| [delivering-collector.md](delivering-collector.md) | One refusal to a healthy Collector hid new subflows of all services |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
 | [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |
 | [restarted-leader-ends-silence.md](restarted-leader-ends-silence.md) | A restarted leader ended the silence of a paused process |

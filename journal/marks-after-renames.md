@@ -23,6 +23,5 @@ A flow that a new rule makes smaller under `max_sibling_count`, or a renamed tru
 
 ## `healthy_collector_hides_new_flows`
 
-This is open, and its script is expected to fail. One refusal to a Collector starts the search for fragments in the whole cluster, where a
-truncated shape matches every flow without a root. No fix has been tried. Omitting the search would announce the torn traces of a blocked
-Collector behind a proxy, and a narrower match needs a shape encoding that describes the truncated spans.
+One refusal to a Collector started the search for fragments in the whole cluster, where a truncated shape matched every flow without a root.
+Later fixes cover [the search](delivering-collector.md) and [the shape](truncated-shapes.md).

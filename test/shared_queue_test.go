@@ -183,13 +183,15 @@ const (
 type exporter struct {
 	t         *testing.T
 	userAgent string
+	// forwardedFor, unless empty, is the header X-Forwarded-For.
+	forwardedFor string
 	*http.Transport
 }
 
 func newExporter(t *testing.T, c *simcluster.Cluster, userAgent string) exporter {
 	transport := c.Client.HTTPClient.Transport.(*http.Transport).Clone()
 	transport.DisableKeepAlives = false
-	return exporter{t, userAgent, transport}
+	return exporter{t: t, userAgent: userAgent, Transport: transport}
 }
 
 // sendSpan sends a span of service to the node b.
@@ -198,10 +200,19 @@ func (e exporter) sendSpan(service string) error {
 	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(span))
 	require.NoError(e.t, err)
 	_, err = localcluster.PostTraces(e.t.Context(), func(request *http.Request) (*http.Response, error) {
-		request.Header.Set("User-Agent", e.userAgent)
+		if request.Header.Set("User-Agent", e.userAgent); e.forwardedFor != "" {
+			request.Header.Set("X-Forwarded-For", e.forwardedFor)
+		}
 		return e.RoundTrip(request)
 	}, "b:4318", body)
 	return err
+}
+
+// sendManyServices sends a span of each of 70 services.
+func (e exporter) sendManyServices() {
+	for number := range 70 {
+		require.NoError(e.t, e.sendSpan(fmt.Sprintf("%c%c-api", 'a'+number/26, 'a'+number%26)))
+	}
 }
 
 // requireOnlyCallerMarked requires that a trace of only the span caller is marked, and that an unrelated one is new.
@@ -263,9 +274,7 @@ func isFlowNewNextToGateway(t *testing.T, c *simcluster.Cluster, userAgent strin
 	defer gateway.CloseIdleConnections()
 	defer limited.CloseIdleConnections()
 	require.NoError(t, gateway.sendSpan("batch"))
-	for number := range 70 {
-		require.NoError(t, gateway.sendSpan(fmt.Sprintf("%c%c-api", 'a'+number/26, 'a'+number%26)))
-	}
+	gateway.sendManyServices()
 	limitService(t, c, "batch")
 	var arrival time.Time
 	for step := range 40 {

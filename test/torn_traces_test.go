@@ -10,6 +10,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -74,15 +75,75 @@ func TestHealthyClientOnTheConnectionOfAProxyHidesNoBlockedQueue(t *testing.T) {
 				storePaymentFlow(c)
 				limitService(t, c, "batch")
 				require.NoError(t, proxy.sendSpan("payment"))
-				require.Error(t, proxy.sendSpan("batch"))
-				for range 20 {
-					require.NoError(t, proxy.sendSpan("search"))
-					time.Sleep(time.Second)
-				}
+				deliverAfterRefusal(t, proxy)
 				requireOnlyCallerMarked(t, c, "whole")
 			})
 		})
 	}
+}
+
+// deliverAfterRefusal has one request of client refused by a limit, and then sends the service search for 20 s.
+func deliverAfterRefusal(t *testing.T, client exporter) {
+	require.Error(t, client.sendSpan("batch"))
+	for range 20 {
+		require.NoError(t, client.sendSpan("search"))
+		time.Sleep(time.Second)
+	}
+}
+
+func TestCollectorThatKeepsDeliveringHidesNoSubflowWithAllSpansOfItsServices(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		collector := newExporter(t, c, collectorUserAgent)
+		defer collector.CloseIdleConnections()
+		storePaymentFlow(c)
+		query := harness.Span{Service: "search", Name: "query"}
+		c.WaitUntilSealed(c.SendSpans(buildChain(2, query, harness.Span{Service: "payment"})...))
+		limitService(t, c, "batch")
+		deliverAfterRefusal(t, collector)
+		subflows := append(buildChain(5, harness.Span{Name: "whole"}), buildChain(6, query)...)
+		flows := readFlowsByName(c, c.SendSpans(subflows...))
+		assert.True(t, flows["whole"].IsNew)
+		assert.True(t, flows["query"].IsNew)
+	})
+}
+
+func TestServiceThatAProxyMayCarryHasItsCallersMarked(t *testing.T) {
+	for name, prepareProxy := range map[string]func(*testing.T, *exporter){
+		"earlier connection": func(t *testing.T, proxy *exporter) {
+			require.NoError(t, proxy.sendSpan("payment"))
+			proxy.CloseIdleConnections()
+		},
+		"forwarding header": func(_ *testing.T, proxy *exporter) { proxy.forwardedFor = "192.0.2.1" },
+		"two user agents": func(t *testing.T, proxy *exporter) {
+			other := *proxy
+			other.userAgent = sdkUserAgent
+			require.NoError(t, other.sendSpan("search"))
+		},
+		"many services": func(_ *testing.T, proxy *exporter) { proxy.sendManyServices() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+				proxy := newExporter(t, c, collectorUserAgent)
+				defer proxy.CloseIdleConnections()
+				storePaymentFlow(c)
+				limitService(t, c, "batch")
+				prepareProxy(t, &proxy)
+				deliverAfterRefusal(t, proxy)
+				requireOnlyCallerMarked(t, c, "whole")
+			})
+		})
+	}
+}
+
+func TestServiceThatFirstSendsToABlockedQueueBehindAnUndetectedProxyHasItsCallersMarked(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		proxy := newExporter(t, c, collectorUserAgent)
+		defer proxy.CloseIdleConnections()
+		storePaymentFlow(c)
+		limitService(t, c, "batch")
+		deliverAfterRefusal(t, proxy)
+		knownissues.ExpectFailure(t, checkCallerIsNotNew(c))
+	})
 }
 
 func TestBackoffIsMarkedAfterAReconnectionJustBeforeTheLimitEnds(t *testing.T) {

@@ -60,7 +60,7 @@ type export struct {
 	// prefersRejection is true if the client must not retry a request that has only limited services.
 	prefersRejection bool
 	clientQueue      *clientQueue
-	userAgent        string
+	origin           requestOrigin
 	// applyServiceLimits sets these. limitReason is empty unless it has rejected spans.
 	isMeasured       bool
 	limitReason      string
@@ -96,7 +96,8 @@ func (r *Receiver) admitExport(client *clientState, header grpcserver.Header) (*
 		return nil, err
 	}
 	e := &export{receiver: r, caller: header.Caller, memory: memory, compression: compression}
-	e.prefersRejection, e.clientQueue, e.userAgent = header.OnLimit == "reject", &client.queue, header.UserAgent
+	e.prefersRejection, e.clientQueue = header.OnLimit == "reject", &client.queue
+	e.origin = requestOrigin{userAgent: header.UserAgent, address: header.RemoteAddress, isForwarded: header.IsForwarded}
 	e.ticket = admission.Ticket{Client: &client.admission, Timeout: header.Timeout, Waiter: header.Caller}
 	if e.isWaiting, err = r.queue.AddTicket(&e.ticket); err != nil {
 		e.releaseMemory()

@@ -142,9 +142,14 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 		return acknowledgement{}, err
 	}
 	caller := &httpCaller{request: request, decision: make(chan error, 1)}
+	isForwarded := false
+	for name := range request.Header {
+		isForwarded = isForwarded || grpcserver.IsForwardingHeader(name)
+	}
 	export, err := r.admitExport(&getConnection(request).client, grpcserver.Header{
 		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
 		OnLimit: request.Header.Get("Flowdedup-On-Limit"), UserAgent: request.UserAgent(), TLS: request.TLS, Caller: caller,
+		RemoteAddress: request.RemoteAddr, IsForwarded: isForwarded,
 	})
 	if err != nil {
 		return acknowledgement{}, err

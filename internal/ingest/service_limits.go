@@ -55,7 +55,7 @@ func (e *export) recordLimitEffects(request []byte, batch *summary.Batch, reject
 	if e.prefersRejection {
 		return
 	}
-	scanned := scannedRequest{request, batch, rejection, e.userAgent}
+	scanned := scannedRequest{request, batch, rejection, e.origin}
 	if blocked, isBlocked := queues.recordRequest(e.clientQueue, scanned, config.GetTime()); isBlocked {
 		config.RecordBlockedQueue(blocked)
 	}

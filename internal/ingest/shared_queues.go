@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/ingest/usage"
@@ -20,8 +22,6 @@ const (
 	// A connection is blocked once 1/blockedWindowDivisor of a window has passed since a refusal, without a span of
 	// another service that was delayed by less than 1/timelyWindowDivisor of a window.
 	blockedWindowDivisor, timelyWindowDivisor = 8, 4
-	// Beyond maxExactNameCount services of a connection, further ones are represented by their patterns.
-	maxExactNameCount = metadata.MaxQueuedServices * 3 / 4
 	// maxReconnectTime is the time after a connection's last request in which another one may be its successor.
 	maxReconnectTime = 5 * time.Minute
 	// maxBlockDelay limits that part of a long window, because the frontier waits for it.
@@ -32,14 +32,18 @@ const (
 
 // clientQueue is what one connection has shown of its client's queue.
 type clientQueue struct {
-	mutex sync.Mutex
-	// services has up to metadata.MaxQueuedServices+1 results of quota.NormalizeName or quota.GetNamePattern.
-	services      map[string]bool
+	mutex         sync.Mutex
+	services      serviceSet
 	lastRequestAt model.Time
 	// deliveredAt is the time of the last request that was not refused.
 	deliveredAt model.Time
 	// client is that of the last refused request, or else of the first request.
 	client metadata.ClientKind
+	// key and userAgentHash are those of the first request.
+	key           clientKey
+	userAgentHash uint64
+	// isProxied is true once a request has had a forwarding header or another user agent.
+	isProxied bool
 	// refusedSince is the time of the first refusal after the last timely delivery, or 0.
 	refusedSince model.Time
 	// refusedServices is usage.Rejection.Services of the last refusal.
@@ -63,7 +67,14 @@ type scannedRequest struct {
 	data      []byte
 	batch     *summary.Batch
 	rejection usage.Rejection
-	userAgent string
+	requestOrigin
+}
+
+// requestOrigin has the fields of grpcserver.Header that describe the client.
+type requestOrigin struct {
+	userAgent   string
+	address     string
+	isForwarded bool
 }
 
 // sharedQueues has, for each service, the last connection that has carried it and another service. A blocked client
@@ -77,6 +88,7 @@ type sharedQueues struct {
 	// mutex may be acquired under that of a clientQueue.
 	mutex     sync.Mutex
 	byService map[string]*clientQueue
+	clients   clientServices
 }
 
 func (s *sharedQueues) getBlockDelay() time.Duration {
@@ -91,8 +103,16 @@ func (s *sharedQueues) recordRequest(
 	if queue.services == nil || !request.rejection.HasOthers {
 		queue.client = classifyUserAgent(request.userAgent)
 	}
-	if queue.lastRequestAt = now; queue.addServices(request.batch) && len(queue.services) > 1 {
-		s.addQueue(queue)
+	userAgentHash := xxh3.HashString(request.userAgent)
+	if queue.services == nil {
+		queue.services, queue.userAgentHash = serviceSet{}, userAgentHash
+		queue.key = newClientKey(request.address, queue.client)
+	}
+	queue.isProxied = queue.isProxied || request.isForwarded || userAgentHash != queue.userAgentHash
+	if queue.lastRequestAt = now; queue.services.addServices(request.batch) > 0 {
+		if s.clients.addServices(queue.key, request.batch); len(queue.services) > 1 {
+			s.addQueue(queue)
+		}
 	}
 	rejection := request.rejection
 	if rejection.HasOthers {
@@ -178,13 +198,16 @@ func (s *sharedQueues) startBlockTimer(queue *clientQueue, now model.Time) {
 // describeQueue lists the services that may be waiting in queue behind those of its last refusal.
 func (s *sharedQueues) describeQueue(queue *clientQueue, now model.Time) metadata.BlockedQueue {
 	queue.mutex.Lock()
-	blocked := metadata.BlockedQueue{LimitNames: queue.limitNames, Client: queue.client}
+	blocked := metadata.BlockedQueue{LimitNames: queue.limitNames, Client: queue.client, IsProxied: queue.isProxied}
 	blocked.IsInBackoff = queue.hasRetried ||
 		blocked.Client == metadata.CollectorClient && time.Since(queue.refusedAt) < metadata.FirstRetryBackoff
 	services, refusedSince := slices.Collect(maps.Keys(queue.services)), queue.refusedSince
 	blocked.BeforeRefusal = queue.lastRefusalTime.Add(-s.getBlockDelay())
 	queue.mutex.Unlock()
 	if blocked.IsDelivering = refusedSince == 0; blocked.IsDelivering {
+		services = append(services, s.clients.listServices(queue.key)...)
+		slices.Sort(services)
+		blocked.Services = slices.Compact(services)
 		return blocked
 	}
 	// A client that reconnects stays of its kind, and a connection that has delivered since the refusal is not blocked.
@@ -224,24 +247,6 @@ func (s *sharedQueues) getQueue(service string) *clientQueue {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.byService[service]
-}
-
-// addServices requires mutex. It reports whether batch has added a name.
-func (q *clientQueue) addServices(batch *summary.Batch) bool {
-	if q.services == nil {
-		q.services = map[string]bool{}
-	}
-	previousCount := len(q.services)
-	for _, service := range batch.Services {
-		if len(q.services) <= metadata.MaxQueuedServices && !q.services[service.Name] {
-			name := quota.NormalizeName(service.Name)
-			if len(q.services) >= maxExactNameCount {
-				name = quota.GetNamePattern(name)
-			}
-			q.services[name] = true
-		}
-	}
-	return len(q.services) > previousCount
 }
 
 // hasTimelySpan requires mutex. It reports whether request has a span of a service that was not refused, whose delay is

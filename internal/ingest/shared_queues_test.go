@@ -42,7 +42,7 @@ func (f *queueFixture) recordSpan(service string, delay time.Duration) (queuedSe
 		rejection = usage.Rejection{Services: map[string]bool{service: true}, LimitNames: []string{service}}
 	}
 	batch := &summary.Batch{Services: []summary.Service{summary.NewService(service)}}
-	scanned := scannedRequest{request, batch, rejection, ""}
+	scanned := scannedRequest{request, batch, rejection, requestOrigin{}}
 	if blocked, isBlocked := f.queues.recordRequest(&f.queue, scanned, f.now); isBlocked {
 		return blocked.Services
 	}

@@ -68,8 +68,10 @@ type BlockedQueue struct {
 	// request may have been a retry after a reconnection, which counts as IsInBackoff.
 	BeforeRefusal model.Time
 	// IsDelivering is true if the connection has delivered timely spans since. They may be those of another client behind
-	// a proxy, so any service may be waiting, but none is known to.
+	// a proxy, so Services may be waiting, but none is known to.
 	IsDelivering bool
+	// IsProxied is true if the connection is known to be a proxy's. With IsDelivering, any service may then be waiting.
+	IsProxied bool
 }
 
 // RecordBlockedQueue follows RecordRejection. It records a rejection for the services of queue, and for those that
@@ -85,7 +87,7 @@ func (s *Service) RecordBlockedQueue(queue BlockedQueue) {
 			continue
 		}
 		if queue.IsDelivering {
-			s.recordDeliveringQueue(name, queue.Client, period)
+			s.recordDeliveringQueue(name, queue, period)
 			continue
 		}
 		var all []string
@@ -111,10 +113,16 @@ func (s *Service) RecordBlockedQueue(queue BlockedQueue) {
 }
 
 // recordDeliveringQueue is RecordBlockedQueue for one limit of a queue with IsDelivering.
-func (s *Service) recordDeliveringQueue(limitName string, client ClientKind, period model.TimeRange) {
+func (s *Service) recordDeliveringQueue(limitName string, queue BlockedQueue, period model.TimeRange) {
 	rejected := []string{limitName}
-	if client != SDKClient {
+	switch all := s.GetState().Rejections.Queued.addServices(limitName, queue.Services)[limitName]; {
+	case queue.Client == SDKClient:
+	case queue.IsProxied || len(all) > MaxQueuedServices:
 		rejected = append(rejected, unknownServicesKey)
+	default:
+		for _, service := range all {
+			rejected = append(rejected, getDelayKey(service))
+		}
 	}
 	s.recordRejectionPeriod(rejected, period)
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"flowdedup/internal/platform/model"
 )
@@ -18,12 +19,12 @@ type Rejections struct {
 	KnownFrom model.Time `cbor:",omitempty"`
 }
 
-// RejectionPeriods is indexed by the keys of State.ServiceLimits, the names in Rejections.Queued and
-// unknownServicesKey. It is immutable, and nil if it is empty.
+// RejectionPeriods is indexed by the keys of State.ServiceLimits, the names in Rejections.Queued, the results of
+// getDelayKey and unknownServicesKey. It is immutable, and nil if it is empty.
 type RejectionPeriods map[string]RefusalHistory
 
 func (p RejectionPeriods) addRange(service string, times model.TimeRange, state *State) RejectionPeriods {
-	if p[service].coversRange(times) {
+	if service = p.limitDelayKeys(service); p[service].coversRange(times) {
 		return p
 	}
 	p = cloneMap(p)
@@ -63,7 +64,7 @@ func (s *State) GetStoredMarksStart() model.Time {
 // result is final once the frontier has passed that window, and until Cursor passes start.
 func (s *State) ListRejectedServices(start model.Time) []string {
 	near := s.GetNearRange(model.TimeRange{From: start, To: start + 1})
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Rejections.Periods)), func(service string) bool {
+	return slices.DeleteFunc(s.Rejections.Periods.ListServices(), func(service string) bool {
 		return !s.Rejections.Periods[service].findRange(near.From).Overlaps(near)
 	})
 }
@@ -92,7 +93,8 @@ func (s *Service) listPendingRejections() RejectionPeriods {
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	isReported := func(service string, times model.TimeRange) bool {
-		return state.Rejections.Periods[service].coversRange(times) || state.isRejectionObsolete(times)
+		periods := state.Rejections.Periods
+		return periods[periods.limitDelayKeys(service)].coversRange(times) || state.isRejectionObsolete(times)
 	}
 	s.refusals.pendingRejections = s.refusals.pendingRejections.deleteRanges(isReported)
 	return s.refusals.pendingRejections
@@ -106,8 +108,8 @@ func (s *State) addReportedRejections(node *observedNode) {
 	for name, services := range node.status.QueuedServices {
 		s.Rejections.Queued = s.Rejections.Queued.addServices(name, services)
 	}
-	for service, history := range node.rejections {
-		for _, times := range history {
+	for _, service := range slices.Sorted(maps.Keys(node.rejections)) {
+		for _, times := range node.rejections[service] {
 			s.Rejections.Periods = s.Rejections.Periods.addRange(service, times, s)
 		}
 	}
@@ -119,7 +121,8 @@ func (c *controller) updateRejections(state *State) {
 		state.addReportedRejections(c.nodes[member.Process.Node])
 	}
 	state.Rejections.Periods = state.Rejections.Periods.deleteRanges(func(name string, times model.TimeRange) bool {
-		return state.isRejectionObsolete(times) && (name != unknownServicesKey || state.isSilenceObsolete(times))
+		return state.isRejectionObsolete(times) &&
+			(!strings.HasPrefix(name, unknownServicesKey) || state.isSilenceObsolete(times))
 	})
 	state.Rejections.Queued = state.Rejections.Queued.deleteLists(func(name string, _ []string) bool {
 		return state.Rejections.Periods[name] == nil

@@ -37,9 +37,8 @@ type silenceList struct{ Items []Silence }
 // IsNearSilence reports whether clients may have sent spans to a silent machine or a blocked Collector within a window
 // of start. The result is final once the frontier has passed that window, and until Cursor passes the bucket of start.
 func (s *State) IsNearSilence(start model.Time) bool {
-	near := s.GetNearRange(model.TimeRange{From: start, To: start + 1})
-	return s.Rejections.Periods[unknownServicesKey].findRange(near.From).Overlaps(near) ||
-		slices.ContainsFunc(s.Silences, func(silence Silence) bool { return silence.Times.Overlaps(near) })
+	services, mayBeAny := s.ListDelayedServices(start)
+	return mayBeAny || len(services) > 0
 }
 
 func (s *State) isSilenceObsolete(times model.TimeRange) bool {

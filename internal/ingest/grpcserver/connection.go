@@ -51,6 +51,8 @@ type connection struct {
 	calls  sync.WaitGroup
 
 	handler Handler
+	// remoteAddress is Header.RemoteAddress.
+	remoteAddress string
 	// requests are the streams whose messages are still arriving, or wait for admission or a probe, oldest first.
 	requests     []*request
 	probe        livenessProbe
@@ -70,6 +72,7 @@ type connection struct {
 
 func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *connection {
 	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
+	c.remoteAddress = c.socket.RemoteAddr().String()
 	c.handler, c.lock = config.NewHandler(), make(chan struct{}, 1)
 	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
 	c.probe.sentAt, c.expiresAt = time.Now(), config.DrawConnectionExpiry()

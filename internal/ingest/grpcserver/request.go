@@ -75,8 +75,18 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	return nil
 }
 
+// IsForwardingHeader reports whether name, in any letter case, is that of a header which proxies add.
+func IsForwardingHeader(name string) bool {
+	for _, known := range [...]string{"forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"} {
+		if strings.EqualFold(name, known) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) (Call, error) {
-	header := Header{Method: frame.PseudoValue("path"), TLS: c.tls, Caller: request}
+	header := Header{Method: frame.PseudoValue("path"), TLS: c.tls, Caller: request, RemoteAddress: c.remoteAddress}
 	var contentType string
 	for _, field := range frame.RegularFields() {
 		switch field.Name {
@@ -92,6 +102,8 @@ func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) 
 			header.UserAgent = field.Value
 		case "authorization":
 			header.Authorization = field.Value
+		default:
+			header.IsForwarded = header.IsForwarded || IsForwardingHeader(field.Name)
 		}
 	}
 	switch {

@@ -34,6 +34,10 @@ type Header struct {
 	// OnLimit is the flowdedup-on-limit header.
 	OnLimit   string
 	UserAgent string
+	// RemoteAddress is "host:port".
+	RemoteAddress string
+	// IsForwarded is true if IsForwardingHeader is for any header.
+	IsForwarded bool
 	// Timeout is the grpc-timeout header, or 0.
 	Timeout time.Duration
 	// TLS is nil on a plaintext connection.

@@ -47,6 +47,9 @@ type echoServer struct {
 
 const deniedMethod = "/test.Service/Denied"
 
+// forwardingMethod fails with the value of Header.IsForwarded.
+const forwardingMethod = "/test.Service/Forwarding"
+
 type denialError struct{ error }
 
 func (denialError) IsDenial() bool { return true }
@@ -54,6 +57,9 @@ func (denialError) IsDenial() bool { return true }
 func (s *echoServer) StartCall(header Header) (Call, error) {
 	if header.Method == deniedMethod {
 		return nil, denialError{status.Error(codes.Unavailable, "denied")}
+	}
+	if header.Method == forwardingMethod {
+		return nil, status.Errorf(codes.Unavailable, "IsForwarded=%t", header.IsForwarded)
 	}
 	if !strings.HasSuffix(header.Method, "Echo") {
 		return nil, status.Error(codes.Unavailable, refusalMessage)
@@ -121,13 +127,30 @@ func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 	})
 }
 
+func (s *echoServer) newGRPCClient(t *testing.T) *grpc.ClientConn {
+	client, err := grpc.NewClient("passthrough:///test", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			return s.listener.DialContext(ctx)
+		}))
+	require.NoError(t, err)
+	return client
+}
+
+func TestForwardingHeaderIsReported(t *testing.T) {
+	runWithServer(t, func(t *testing.T, server *echoServer) {
+		client := server.newGRPCClient(t)
+		defer client.Close()
+		for name, expected := range map[string]string{"x-forwarded-proto": "true", "x-tenant": "false"} {
+			ctx := metadata.AppendToOutgoingContext(t.Context(), name, "value")
+			err := client.Invoke(ctx, forwardingMethod, wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))
+			require.ErrorContains(t, err, "IsForwarded="+expected)
+		}
+	})
+}
+
 func TestConcurrentCallsFromGRPCClient(t *testing.T) {
 	runWithServer(t, func(t *testing.T, server *echoServer) {
-		client, err := grpc.NewClient("passthrough:///test", grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-				return server.listener.DialContext(ctx)
-			}))
-		require.NoError(t, err)
+		client := server.newGRPCClient(t)
 		defer client.Close()
 		var calls errgroup.Group
 		calls.SetLimit(8)

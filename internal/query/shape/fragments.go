@@ -90,6 +90,8 @@ func containsAll(hashes, others []uint64, isCounted bool) bool {
 type FragmentSearch struct {
 	// Found has the index of each such flow once.
 	Found []int
+	// MayBeMissing, unless nil, selects the only services whose spans a fragment may lack.
+	MayBeMissing func(service string) bool
 	// candidates has no hashes for the flows in Found.
 	candidates []Parts
 	// byRarestPart lists each candidate once.
@@ -133,6 +135,9 @@ func (p Parts) mayRemainOfTruncated(whole Parts, omitted map[uint64]bool) bool {
 
 // AddFlow adds the possible fragments of flow to s.Found.
 func (s *FragmentSearch) AddFlow(fingerprint model.Fingerprint, flow *Shape) {
+	if s.MayBeMissing != nil && !flow.mayHaveService(s.MayBeMissing) {
+		return
+	}
 	whole := flow.ListParts()
 	if flow.IsTruncated() {
 		omitted := flow.hashOmittedServices()
@@ -148,11 +153,29 @@ func (s *FragmentSearch) AddFlow(fingerprint model.Fingerprint, flow *Shape) {
 			parts := s.candidates[index]
 			mayBeSmaller := len(parts.Hashes) < len(whole.Hashes) || parts.MergesSiblings && parts.Structure != whole.Structure
 			if mayBeSmaller && parts.Fingerprint != fingerprint &&
-				containsAll(whole.Hashes, parts.Hashes, !parts.MergesSiblings) {
+				containsAll(whole.Hashes, parts.Hashes, !parts.MergesSiblings) && s.mayLackSelectedSpan(parts, flow, whole) {
 				s.addFound(index)
 			}
 		}
 	}
+}
+
+// mayLackSelectedSpan reports whether candidate may lack a span of flow whose service s.MayBeMissing selects. whole is
+// flow.ListParts().
+func (s *FragmentSearch) mayLackSelectedSpan(candidate Parts, flow *Shape, whole Parts) bool {
+	if s.MayBeMissing == nil || candidate.MergesSiblings {
+		return true
+	}
+	isSelected := map[uint64]bool{}
+	for _, label := range flow.Labels {
+		if s.MayBeMissing(label.Service) {
+			isSelected[hashServicePart(label.Service)] = true
+		}
+	}
+	selected := slices.DeleteFunc(slices.Clone(whole.Hashes), func(part uint64) bool {
+		return !isSelected[part&serviceMask]
+	})
+	return !containsAll(candidate.Hashes, selected, true)
 }
 
 func (s *FragmentSearch) addFound(index int) {

@@ -2,6 +2,8 @@ package materialize
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -144,7 +146,10 @@ func (w *worker) selectWholeShapes(ctx context.Context, state *metadata.State, s
 			break
 		}
 		start := time.Now()
-		isFragment, err := w.findFragments(ctx, candidates, state.Identity.GetRules(shapes[searched[0]].start).NameRules)
+		isFragment, err := w.findFragments(ctx, registry.FragmentQuery{
+			Candidates: candidates, NameRules: state.Identity.GetRules(shapes[searched[0]].start).NameRules,
+			DelayedServices: listDelayedServices(state, shapes, searched),
+		})
 		w.searchBudget.spendTime(time.Since(start))
 		for position, index := range searched {
 			if from = index + 1; err == nil && !isFragment[position] {
@@ -155,10 +160,23 @@ func (w *worker) selectWholeShapes(ctx context.Context, state *metadata.State, s
 	return whole
 }
 
+// listDelayedServices returns registry.FragmentQuery.DelayedServices for the shapes at indexes.
+func listDelayedServices(state *metadata.State, shapes []uncertainShape, indexes []int) []string {
+	union := map[string]bool{}
+	for _, index := range indexes {
+		services, mayBeAny := state.ListDelayedServices(shapes[index].start)
+		if mayBeAny {
+			return nil
+		}
+		for _, service := range services {
+			union[service] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(union))
+}
+
 // findFragments returns the indexes of the candidates that may be fragments of a flow in any shard.
-func (s *Service) findFragments(
-	ctx context.Context, candidates []shape.Parts, rules []model.NameRule,
-) (map[int]bool, error) {
+func (s *Service) findFragments(ctx context.Context, query registry.FragmentQuery) (map[int]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, fragmentSearchTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -166,7 +184,7 @@ func (s *Service) findFragments(
 	searches, ctx := errgroup.WithContext(ctx)
 	for shard := range model.Shard(s.settings.ShardCount) {
 		searches.Go(func() error {
-			return s.config.Shards.VisitFragments(ctx, shard, candidates, rules, func(indexes []int) error {
+			return s.config.Shards.VisitFragments(ctx, shard, query, func(indexes []int) error {
 				mutex.Lock()
 				defer mutex.Unlock()
 				for _, index := range indexes {

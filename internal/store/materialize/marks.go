@@ -21,8 +21,10 @@ type marker struct {
 	// recent has the operations that have become adjacent since.
 	recent map[string]map[uint64]bool
 	cache  *adjacencyCache
-	names  *shape.NameHistory
-	shapes shape.Decoder
+	// services is the result of RejectionPeriods.ListServices.
+	services []string
+	names    *shape.NameHistory
+	shapes   shape.Decoder
 }
 
 // waitForMetadata returns a state that has the identity rules of claims, and every refusal that can have cut them.
@@ -49,7 +51,7 @@ func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []
 	if len(state.Rejections.Periods) == 0 {
 		return m, nil
 	}
-	m.names = shape.NewNameHistory(state.Identity, state.Cursor)
+	m.names, m.services = shape.NewNameHistory(state.Identity, state.Cursor), state.Rejections.Periods.ListServices()
 	var candidates []model.TraceKey
 	var rulesFrom model.Time
 	rejectedServices := map[string]bool{}
@@ -89,7 +91,7 @@ func (m *marker) recordAdjacency(encodedShape []byte) {
 		return
 	}
 	if flow, err := m.shapes.Decode(encodedShape); err == nil {
-		for service := range m.state.Rejections.Periods {
+		for _, service := range m.services {
 			isLimited := func(name string) bool { return quota.IsNamedBy(name, service) }
 			m.cache.addRecent(service, flow.ListAdjacentOperations(nil, isLimited, m.names))
 		}

@@ -111,7 +111,7 @@ func (s *Service) findIntact(
 ) (intact map[model.TraceKey]bool, adjacent map[string]map[uint64]bool) {
 	var mutex sync.Mutex
 	intact, adjacent = make(map[model.TraceKey]bool, len(traces)), map[string]map[uint64]bool{}
-	for service := range state.Rejections.Periods {
+	for _, service := range state.Rejections.Periods.ListServices() {
 		adjacent[service] = map[uint64]bool{}
 	}
 	for _, trace := range traces {

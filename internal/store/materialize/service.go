@@ -29,7 +29,6 @@ import (
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
-	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/stream"
 )
@@ -69,9 +68,7 @@ type Shards interface {
 	VisitAdjacentOperations(
 		ctx context.Context, shard model.Shard, query registry.AdjacencyQuery, visit func([]uint64) error,
 	) error
-	VisitFragments(
-		ctx context.Context, shard model.Shard, candidates []shape.Parts, rules []model.NameRule, visit func([]int) error,
-	) error
+	VisitFragments(ctx context.Context, shard model.Shard, query registry.FragmentQuery, visit func([]int) error) error
 }
 
 // Config configures a Service.

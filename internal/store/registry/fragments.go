@@ -7,19 +7,29 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/shape"
 )
 
 var findFragmentsMethod = newReadMethod[scan, page[int]]("registry.FindFragments")
 
+// FragmentQuery describes a search for fragments.
+type FragmentQuery struct {
+	Candidates []shape.Parts
+	// NameRules are those of Candidates.
+	NameRules []model.NameRule
+	// DelayedServices, unless empty, names like a limit the only services whose spans Candidates may lack.
+	DelayedServices []string
+}
+
 // VisitFragments passes the indexes of the candidates that may be fragments of an announced flow of shard to visit. It
-// needs model.FormatVersion5, and each candidate must be stored. rules are those of the candidates.
+// needs model.FormatVersion5, and each candidate must be stored.
 func (c *Client) VisitFragments(
-	ctx context.Context, shard model.Shard, candidates []shape.Parts, rules []model.NameRule, visit func([]int) error,
+	ctx context.Context, shard model.Shard, query FragmentQuery, visit func([]int) error,
 ) error {
 	rows := newFlowScan()
-	rows.Candidates, rows.NameRules = candidates, rules
+	rows.Candidates, rows.NameRules, rows.DelayedServices = query.Candidates, query.NameRules, query.DelayedServices
 	return visitPages(ctx, c, findFragmentsMethod, shard, rows, visit)
 }
 
@@ -28,6 +38,11 @@ func (s *Snapshot) findFragments(rows scan) page[int] {
 		return page[int]{}
 	}
 	search, renamer := shape.NewFragmentSearch(rows.Candidates), shape.NewRenamer(rows.NameRules)
+	if len(rows.DelayedServices) > 0 {
+		search.MayBeMissing = func(service string) bool {
+			return slices.ContainsFunc(rows.DelayedServices, func(name string) bool { return quota.IsNamedBy(service, name) })
+		}
+	}
 	addFlow := func(fingerprint model.Fingerprint, flow *shape.Shape) {
 		for _, variant := range renamer.ListVariants(flow) {
 			search.AddFlow(fingerprint, variant)

@@ -53,9 +53,10 @@ type scan struct {
 	Sought *featureQuery `cbor:",omitempty"`
 	// Adjacency is for findAdjacentMethod.
 	Adjacency *AdjacencyQuery `cbor:",omitempty"`
-	// Candidates and NameRules are for findFragmentsMethod.
-	Candidates []shape.Parts    `cbor:",omitempty"`
-	NameRules  []model.NameRule `cbor:",omitempty"`
+	// Candidates, NameRules and DelayedServices are for findFragmentsMethod.
+	Candidates      []shape.Parts    `cbor:",omitempty"`
+	NameRules       []model.NameRule `cbor:",omitempty"`
+	DelayedServices []string         `cbor:",omitempty"`
 	// MinTraceCount is RecordQuery.MinTraceCount.
 	MinTraceCount uint64 `cbor:",omitempty"`
 }
