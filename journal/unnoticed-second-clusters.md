@@ -20,7 +20,24 @@ the other two as down now stops a new cluster with the same IDs on their three m
 
 **No fix is possible if two founders run elsewhere** (`TestSecondClusterWithTheIDsOfTwoMovedFoundersIsMarked`). Suppose that an operator moves a cluster
 to other machines, leaves one down founder behind, and creates a new cluster with the same IDs on the old machines. The disks, arguments and messages
-are the same, and the new cluster must keep running. With one such founder and a later restart of the first cluster, the same holds for
-a drill that has a leftover seed.
-`TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAfterAFullRestart` shows that case. Format version 4 has no `ColdStartTime`, so its leader cannot rule
-out such a restart (`TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAtFormatVersion4`). Both are expected to fail.
+are the same, and the new cluster must keep running.
+
+## One moved founder, after a full restart or at format version 4
+
+The developer of the first fix left both cases open.
+
+**Cause.** `ColdStartTime` does not distinguish a restart from the start of a drill, and format version 4 lacks it.
+
+**Fix.** Every node of a drill has a new address, whereas a restart keeps them. Each node's `location` file now has the time of its first join at its
+address. If a node that answers the leader's discovery round has had its address since before the later cluster's creation, the first is no drill.
+The instance ID was rejected as the sign, because a drill with a leftover seed need not fork.
+
+**Tests.** `TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAfterAFullRestart` and `TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAtFormatVersion4`
+failed without the fix. The latter now runs a cluster at that version instead of calling the predicate.
+`TestUnforkedDrillWithOneFounderStopsNoLaterClusterAfterARestart` guards the drill. It showed an older bug in some runs: such a drill stopped the
+later cluster if its founder's copy had not registered yet. An unforked cluster that may be a drill now stops only nodes among its first three seeds.
+
+**Cost.** One field in the file and in the discovery response.
+
+**Limit.** A cluster whose nodes have all moved since the creation is the same as a drill. So is one whose nodes were all upgraded since then,
+because earlier releases do not store the time.

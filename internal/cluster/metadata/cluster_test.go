@@ -205,3 +205,13 @@ func (c *testCluster) openStream(writer, follower *testNode) *Stream {
 	require.Equal(c, stream, writer.GetState().Streams[stream.ID])
 	return stream
 }
+
+// setFormatVersion4 restarts c.nodes at that version, which lasts while another member is down.
+func (c *testCluster) setFormatVersion4() {
+	leader, _ := c.findLeader()
+	state := leader.machine.getState().clone()
+	state.Version, state.FormatVersion, state.ColdStartTime = state.Version+100, model.FormatVersion4, 0
+	require.NoError(c, leader.proposeEntry(c.newContext(), &entry{Delta: encodeStoredSnapshot(state)}))
+	c.crashNodes(c.nodes...)
+	c.startNodes(c.nodes...)
+}

@@ -34,6 +34,8 @@ type location struct {
 	InstanceID uint64
 	// Address is the node's peer address, or empty if it is unknown.
 	Address string
+	// AddressSince is the time of the first join at Address, or zero before it. Earlier releases omit it.
+	AddressSince model.Time `cbor:",omitempty"`
 	// Peers holds the addresses of the seeds and of the metadata group, in ascending order.
 	Peers []string
 	// MayBeUnlisted is true until the cluster is known to have listed the node as a member. Earlier releases omit it.
@@ -165,6 +167,10 @@ func (s *Service) confirmLocation() {
 func (s *Service) updateLocation(replacedIncarnations []uint64) {
 	current := s.getCurrentLocation(s.record.Load(), s.config.Transport.GetClusterID())
 	current.JoinedVersion, current.ReplacedIncarnations = s.GetState().Version, replacedIncarnations
+	if current.AddressSince = s.startLocation.AddressSince; current.AddressSince == 0 || s.hasMoved() {
+		current.AddressSince = s.GetTime()
+	}
+	s.addressSince.Store(int64(current.AddressSince))
 	s.storeJoinedLocation(current)
 }
 

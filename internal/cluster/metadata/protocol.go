@@ -81,6 +81,8 @@ type discoverResponse struct {
 	IsCheckCancelled bool `cbor:",omitempty"`
 	// JoinedAt precedes the first request that the process has acknowledged. It is zero until the process is registered.
 	JoinedAt model.Time `cbor:",omitempty"`
+	// AddressSince is that of the node's location. It is zero until the process has joined.
+	AddressSince model.Time `cbor:",omitempty"`
 
 	// calledAddress is set by the caller.
 	calledAddress string

@@ -64,21 +64,33 @@ func (s *State) listDuplicates(record *clusterRecord) []*Member {
 }
 
 // mayHaveLeftMachines reports whether the later cluster of record may be intended: s has moved most of its IDs to other
-// machines, or has moved some and started from disks after its creation, as a drill does.
-func (s *State) mayHaveLeftMachines(record *clusterRecord) bool {
+// machines, or has moved some and may be a drill.
+func (s *State) mayHaveLeftMachines(record *clusterRecord, hasUnmovedNode bool) bool {
 	count := len(s.listDuplicates(record))
-	mayBeDrill := s.ColdStartTime >= record.Configuration.Settings.Origin || !s.AllowsFormat(model.FormatVersion5)
-	return 2*count > len(record.Members) || count > 0 && mayBeDrill
+	return 2*count > len(record.Members) || count > 0 && s.mayBeDrill(record, hasUnmovedNode)
+}
+
+// mayBeDrill reports whether s may have started from disks at new addresses after the creation of record's cluster.
+func (s *State) mayBeDrill(record *clusterRecord, hasUnmovedNode bool) bool {
+	return !hasUnmovedNode &&
+		(s.ColdStartTime >= record.Configuration.Settings.Origin || !s.AllowsFormat(model.FormatVersion5))
+}
+
+// hasUnmovedNode reports whether a node of instanceID among responses has had its address since before moment.
+func hasUnmovedNode(responses []*discoverResponse, instanceID uint64, moment model.Time) bool {
+	return slices.ContainsFunc(responses, func(r *discoverResponse) bool {
+		return r.InstanceID == instanceID && r.AddressSince != 0 && r.AddressSince < moment
+	})
 }
 
 // isSecondCluster reports whether response has the ID and address of a member that is down, and is from a later cluster
 // that only members have founded.
-func (s *State) isSecondCluster(response *discoverResponse) bool {
+func (s *State) isSecondCluster(response *discoverResponse, hasUnmovedNode bool) bool {
 	isOtherNode := func(founder Replica) bool { return s.Members[founder.Node] == nil }
 	member, record := s.Members[response.Self.Process.Node], response.Record
 	return member != nil && member.IsDown && member.Address == response.Self.Address && record != nil &&
 		record.Configuration.ClusterID != s.ClusterID && record.Configuration.Settings.Origin > s.Settings.Origin &&
-		!slices.ContainsFunc(record.MetadataGroup.Founders, isOtherNode) && !s.mayHaveLeftMachines(record)
+		!slices.ContainsFunc(record.MetadataGroup.Founders, isOtherNode) && !s.mayHaveLeftMachines(record, hasUnmovedNode)
 }
 
 // findUnmarkedStart returns the time from which the second cluster of response may have acknowledged spans that
@@ -100,13 +112,17 @@ func (s *Service) stopSecondCluster(ctx context.Context, responses []*discoverRe
 	callEach(ctx, responses, recoveryTimeout, func(ctx context.Context, r *discoverResponse) (*transport.Empty, error) {
 		state, instanceID := s.GetState(), s.config.Transport.GetClusterID()
 		member := state.Members[r.Self.Process.Node]
-		// In a fork, the address of a member that is down may be from the original instance.
-		isOwnAddress := instanceID == state.ClusterID || member != nil && member.ForkID == instanceID ||
-			slices.Contains(s.listFounderAddresses(), r.calledAddress)
-		if !isOwnAddress || !state.isSecondCluster(r) {
+		if member == nil || r.Record == nil {
 			return &transport.Empty{}, nil
 		}
 		second := r.Record.Configuration
+		isUnmoved := hasUnmovedNode(responses, instanceID, second.Settings.Origin)
+		// In a fork or a drill, the address of a member that is down may be from the original instance.
+		isOwnAddress := instanceID == state.ClusterID && !state.mayBeDrill(r.Record, isUnmoved) ||
+			member.ForkID == instanceID || slices.Contains(s.listFounderAddresses(), r.calledAddress)
+		if !isOwnAddress || !state.isSecondCluster(r, isUnmoved) {
+			return &transport.Empty{}, nil
+		}
 		s.config.Logger.Error("a member runs in a second cluster, and is being stopped", "member", r.Self.Process.Node)
 		if start := state.findUnmarkedStart(r); start != 0 {
 			if err := s.AddLoss(ctx, model.TimeRange{From: start, To: s.GetTime() + 1}); err != nil {

@@ -133,7 +133,7 @@ func TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAfterAFullRestart(t *testi
 		members := slices.Concat(nodes[3:], moved)
 		c.crashNodes(members...)
 		c.startNodes(members...)
-		knownissues.ExpectFailure(c, c.checkSecondClusterIsMarked(nodes[0], nodes[3]))
+		require.NoError(c, c.checkSecondClusterIsMarked(nodes[0], nodes[3]))
 	})
 }
 
@@ -143,17 +143,33 @@ func TestSecondClusterWithTheIDOfAMovedFounderIsMarkedAtFormatVersion4(t *testin
 		moved := c.copyNodes([]string{"node3:1", "node4:1", "node5:1"}, nodes[1])
 		c.startCutOffEmptyFounders()
 		c.startNodes(moved...)
-		time.Sleep(10 * time.Second)
-		response, err := nodes[0].handleDiscover(c.newContext(), &discoverRequest{})
-		require.NoError(c, err)
-		state := nodes[3].GetState().clone()
-		require.True(c, state.isSecondCluster(response))
-		state.FormatVersion = model.FormatVersion4
-		var failure error
-		if !state.isSecondCluster(response) {
-			failure = errors.New("the leader does not recognize the second cluster")
+		first := &testCluster{T: c.T, world: c.world, nodes: slices.Concat(nodes[3:], moved)}
+		first.setFormatVersion4()
+		require.NoError(c, c.checkSecondClusterIsMarked(nodes[0], nodes[3]))
+		require.Equal(c, model.FormatVersion4, nodes[3].GetState().FormatVersion)
+	})
+}
+
+func TestUnforkedDrillWithOneFounderStopsNoLaterClusterAfterARestart(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+		c.moveMetadataGroup()
+		c.crashNodes(nodes[:2]...)
+		time.Sleep(time.Minute)
+		copies := c.moveNodes([]string{"copy3:1", "copy4:1", "copy5:1", "node0:1"}, nodes[2:]...)
+		for _, node := range nodes {
+			node.wipeDisk()
 		}
-		knownissues.ExpectFailure(c, failure)
+		c.startNodes(nodes...)
+		// The founder's copy takes part only after the restart.
+		for _, copies := range [][]*testNode{copies[1:], copies} {
+			c.startNodes(copies...)
+			time.Sleep(time.Minute)
+			require.Equal(c, copies[0].GetState().ClusterID, copies[0].GetInstance().ID)
+			require.Empty(c, copies[0].GetState().Losses)
+			require.Empty(c, nodes[0].exited)
+			c.crashNodes(copies...)
+		}
 	})
 }
 
@@ -166,11 +182,11 @@ func TestDrillWithOneFounderAndALeftoverSeedStopsNoLaterCluster(t *testing.T) {
 	later.setOrigin(testStartTime.Add(time.Hour))
 	later.MetadataGroup.Voters = []model.NodeID{"node0", "node1", "node2"}
 	response := &discoverResponse{Self: *later.Members["node0"], Record: newClusterRecord(later)}
-	require.True(t, state.isSecondCluster(response))
+	require.True(t, state.isSecondCluster(response, false))
 	state.ColdStartTime = testStartTime.Add(2 * time.Hour)
-	require.False(t, state.isSecondCluster(response))
+	require.False(t, state.isSecondCluster(response, false))
 	state.ColdStartTime, state.FormatVersion = 0, model.FormatVersion4
-	require.False(t, state.isSecondCluster(response))
+	require.False(t, state.isSecondCluster(response, false))
 }
 
 func TestDrillOfAForkStopsNoNodeOfALaterCluster(t *testing.T) {

@@ -58,6 +58,8 @@ type Service struct {
 	startLocation location
 	// joinedLocation is the last location that this process has stored since it joined.
 	joinedLocation location
+	// addressSince is joinedLocation.AddressSince, for other goroutines.
+	addressSince atomic.Int64
 	// isRecordWithheld is true until checkRestoredSeeds has passed.
 	isRecordWithheld atomic.Bool
 	restoreCheck     restoreCheck
