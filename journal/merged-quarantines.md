@@ -39,5 +39,5 @@ the budget. Earlier releases ignore the new key, and take no part.
 
 **Still open.** A recent table spans all keys. Without it, or without its block of batch counters, a replica cannot show which of its
 values are current, and is no source. A small store has so few blocks that three damaged ones on each node often hide the same keys.
-`TestGroupSurvivesADifferentMissingTableOnEachReplica` shows the first case. If a merge fails and the third replica is intact, the group
-is restored from that, as after the loss of two disks.
+`TestGroupSurvivesADifferentMissingTableOnEachReplica` shows the first case. If a merge fails and the third replica is intact, that one
+is [now a source too](successive-quarantines.md#the-same-damage-on-two-replicas-lost-committed-entries).

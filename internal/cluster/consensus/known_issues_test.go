@@ -1,6 +1,8 @@
 package consensus_test
 
 import (
+	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -56,5 +58,26 @@ func TestGroupSurvivesADifferentMissingTableOnEachReplica(t *testing.T) {
 		f.restartNodes()
 		_, err := f.callLeader(f.client, "key0", "", time.Minute)
 		knownissues.ExpectFailure(t, err)
+	})
+}
+
+func TestOnlyQuarantinedReplicaLosesNoEntryThatTheIntactOneLacks(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.writeRandomValues()
+		f.Nodes[2].Crash()
+		f.writeKeys(5, 10)
+		f.startWithDamagedValues(0)
+		f.Nodes[1].WipeDisk()
+		f.Nodes[1].Start()
+		f.Nodes[2].Start()
+		f.writeKeys(1, 10)
+		f.waitUntilSettled()
+		actual, err := f.readLocalKeys(f.Nodes[0])
+		require.NoError(t, err)
+		var failure error
+		if !maps.Equal(f.expected, actual) {
+			failure = fmt.Errorf("the group has %d of %d committed keys", len(actual), len(f.expected))
+		}
+		knownissues.ExpectFailure(t, failure)
 	})
 }

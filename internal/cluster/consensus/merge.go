@@ -26,13 +26,23 @@ var (
 // replicaMerge is one attempt to rebuild this node's replica in its next state generation.
 type replicaMerge struct {
 	group *Group
-	// sources are the quarantined voters, which include local.
+	// sources are the quarantined voters, which include local, and in a fallback also an intact voter.
 	local   *probeResponse
 	sources probeResults
 	// record is that of the result. Every source's state is read at the position record.Truncated.
 	record replicaRecord
 	// replays has an element for each source whose state is older.
 	replays map[model.NodeID]*stateReplay
+	// fallback, unless nil, also reads the intact voter, which is behind.
+	fallback *replicaMerge
+}
+
+func (m *replicaMerge) rebuildWithFallback(ctx context.Context) error {
+	err := m.rebuildReplica(ctx)
+	if errors.Is(err, errNoIntactCopy) && m.fallback != nil {
+		return m.fallback.rebuildReplica(ctx)
+	}
+	return err
 }
 
 func (m *replicaMerge) rebuildReplica(ctx context.Context) error {
@@ -112,6 +122,9 @@ func (m *replicaMerge) scanSource(
 	if request.Group, request.Last = m.group.id, source.Last; request.Tag == stateKeyTag {
 		request.Replay = m.replays[source.Node]
 	}
+	if source.Quarantined == nil {
+		request.IntactAppliedIndex = source.AppliedIndex
+	}
 	config := &m.group.service.config
 	response, err := scanMethod.CallWithTimeout(ctx, scanTimeout, config.Transport, source.getPeer(), &request)
 	if err != nil {
@@ -128,7 +141,7 @@ func (m *replicaMerge) readEntries(ctx context.Context, first, last uint64) (row
 			// A log that ends in the same term is a prefix of the local one. Any other shares its committed entries.
 			end := min(last, source.Last.Index)
 			if source.Last.Term != m.local.Last.Term {
-				end = min(end, max(source.Record.Commit, source.Quarantined.Applied.Index))
+				end = min(end, max(source.Record.Commit, source.getAppliedPosition().Index))
 			}
 			if end < first {
 				continue
@@ -158,10 +171,10 @@ func (m *replicaMerge) selectStateSources(ctx context.Context) (selected probeRe
 	}
 	m.replays = map[model.NodeID]*stateReplay{}
 	for _, source := range m.sources {
-		if source.Quarantined.Applied.Index == 0 {
+		if source.getAppliedPosition().Index == 0 {
 			continue
 		}
-		entries, err := m.readEntries(ctx, source.Quarantined.Applied.Index+1, m.record.Truncated.Index)
+		entries, err := m.readEntries(ctx, source.getAppliedPosition().Index+1, m.record.Truncated.Index)
 		if errors.Is(err, errNoIntactCopy) {
 			continue
 		} else if err != nil {

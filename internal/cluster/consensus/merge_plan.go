@@ -43,7 +43,7 @@ func (g *Group) mergeQuarantines() {
 		intactLast := results.findMostAdvanced().Last // planMerge modifies results.
 		merge, shouldWait := g.planMerge(results, desired)
 		if startTime := time.Now(); merge != nil {
-			if err := merge.rebuildReplica(s.lifetime); err != nil && s.lifetime.Err() == nil {
+			if err := merge.rebuildWithFallback(s.lifetime); err != nil && s.lifetime.Err() == nil {
 				s.config.Logger.Error("cannot merge the quarantined replicas of a Raft group", "group", g.id, "error", err)
 				delay = max(mergePauseFactor*time.Since(startTime), minMergePause)
 				shouldWait = errors.Is(err, errScanFailed) || errors.Is(err, errMergeSuperseded)
@@ -122,14 +122,34 @@ func (g *Group) planMerge(results probeResults, desired []Peer) (merge *replicaM
 	}
 	record := local.Record
 	record.Term, record.Vote, record.Membership = term, unknownVote, results.getMembership()
+	merge = g.newMerge(local, sources, record)
+	intact := slices.DeleteFunc(voters, func(response *probeResponse) bool {
+		return response.Quarantined != nil || response.AppliedTerm == 0
+	})
+	if len(intact) > 0 {
+		merge.fallback = g.newMerge(local, append(slices.Clip(sources), intact.findMostAdvanced()), record)
+	}
+	return merge, false
+}
+
+// newMerge returns a merge at the highest applied position of sources.
+func (g *Group) newMerge(local *probeResponse, sources probeResults, record replicaRecord) *replicaMerge {
 	for _, source := range sources {
-		if source.Quarantined.Applied.Index > record.Truncated.Index {
-			record.Truncated = source.Quarantined.Applied
+		if applied := source.getAppliedPosition(); applied.Index > record.Truncated.Index {
+			record.Truncated = applied
 		}
 	}
 	record.Commit = max(record.Commit, record.Truncated.Index)
 	if record.ProposedIndex <= record.Truncated.Index && record.Proposed.Version > record.Membership.Version {
 		record.Membership = record.Proposed
 	}
-	return &replicaMerge{group: g, local: local, sources: sources, record: record}, false
+	return &replicaMerge{group: g, local: local, sources: sources, record: record}
+}
+
+// getAppliedPosition returns the position of the state that a merge reads from the node.
+func (r *probeResponse) getAppliedPosition() logPosition {
+	if r.Quarantined != nil {
+		return r.Quarantined.Applied
+	}
+	return logPosition{Term: r.AppliedTerm, Index: r.AppliedIndex}
 }

@@ -12,7 +12,6 @@ import (
 	"flowdedup/internal/cluster/consensus/consensustest"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/testkit/simhost"
-	"flowdedup/test/knownissues"
 )
 
 // startWithDamage stops all nodes, damages each at its element of parts without leaving any parity, and starts them.
@@ -144,15 +143,23 @@ func TestMergeRestoresAttachedRowsWhoseLocationsAreDamaged(t *testing.T) {
 
 func TestMergePrecedesARestorationFromAReplicaThatIsBehind(t *testing.T) {
 	for _, isMergeable := range []bool{true, false} {
-		runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+		runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
 			f.writeRandomValues()
 			f.Nodes[2].Crash()
 			older := maps.Clone(f.expected)
-			f.writeKeys(5, 10)
 			if isMergeable {
+				f.writeKeys(5, 10)
 				f.startWithDamagedValues(0, 1)
 			} else {
-				f.startWithDamagedValues(0, 0)
+				// Both copies of the first entry that the intact replica lacks are damaged.
+				_, err := f.callLeader(f.client, "key-large", makeRandomValue(3), time.Minute)
+				require.NoError(t, err)
+				f.writeKeys(5, 10)
+				for _, node := range f.Nodes[:2] {
+					node.Crash()
+					node.Start() // This moves the value to a blob file.
+				}
+				f.startWithDamagedValues(3, 3)
 				f.expected = older // As after the loss of two disks.
 			}
 			f.Nodes[2].Start()
@@ -204,19 +211,16 @@ func TestMergeFollowsTheQuarantineOfASnapshotsSender(t *testing.T) {
 
 func TestFailedMergeLosesNoEntryThatTheIntactReplicaLacks(t *testing.T) {
 	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
-		f.writeRandomValues()
+		keys := f.writeRandomValues()
 		f.Nodes[2].Crash()
+		f.attachRows(0, 6)
+		// This entry reads the key that both quarantines lack.
+		_, err := f.callLeader(f.client, keys[0], "second", time.Minute)
+		require.NoError(t, err)
 		f.writeKeys(5, 10)
 		f.startWithDamagedValues(0, 0)
 		f.Nodes[2].Start()
 		f.writeKeys(1, 10)
-		f.waitUntilSettled()
-		actual, err := f.readLocalKeys(f.Nodes[0])
-		require.NoError(t, err)
-		var failure error
-		if !maps.Equal(f.expected, actual) {
-			failure = fmt.Errorf("the group has %d of %d committed keys", len(actual), len(f.expected))
-		}
-		knownissues.ExpectFailure(t, failure)
+		f.requireReplicatedState(0)
 	})
 }

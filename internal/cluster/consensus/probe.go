@@ -36,8 +36,8 @@ type probeResponse struct {
 	Record replicaRecord
 	// Last is zero if the node holds no log.
 	Last logPosition
-	// AppliedIndex is zero in the response of a release before format version 5.
-	AppliedIndex uint64 `cbor:",omitempty"`
+	// AppliedIndex and AppliedTerm are zero in the response of a release before format version 5.
+	AppliedIndex, AppliedTerm uint64 `cbor:",omitempty"`
 	// IsCurrent is true for a validated replica that has reached its vote floor.
 	IsCurrent bool
 	// IsProberRolledBack is set by a leader to which the prober acknowledged entries that it no longer has.
@@ -66,6 +66,7 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 		if r := group.replica; r != nil {
 			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()
 			response.AppliedIndex = r.appliedIndex
+			response.AppliedTerm, _ = r.log.Term(r.appliedIndex) // Zero if a snapshot has replaced the entry.
 		}
 		if leader := group.getLeadership(); leader != nil && group.record.Membership.hasMember(request.ReplicaID) {
 			leader.checkProber(request, response, func() { reply(response, nil) })

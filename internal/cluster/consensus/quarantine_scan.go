@@ -29,6 +29,8 @@ type scanRequest struct {
 	Lower, Upper []byte
 	// Replay, if set, is applied to the state first, in memory.
 	Replay *stateReplay `cbor:",omitempty"`
+	// IntactAppliedIndex, unless zero, selects the running replica instead, which must have that applied index.
+	IntactAppliedIndex uint64 `cbor:",omitempty"`
 }
 
 // stateReplay holds the committed entries that follow quarantinedReplica.Applied.
@@ -49,6 +51,9 @@ type scanResponse struct {
 }
 
 func (s *Service) handleScan(ctx context.Context, request *scanRequest) (*scanResponse, error) {
+	if request.IntactAppliedIndex != 0 {
+		return s.scanIntactReplica(ctx, request)
+	}
 	var replica *quarantinedReplica
 	group, err := callEventLoop(ctx, s, func(reply func(*Group, error)) {
 		group := s.startedGroups[request.Group]
@@ -91,7 +96,13 @@ func (g *Group) scanQuarantine(
 	if err := errors.Join(source.checkVisibility(), source.checkContinuity()); err != nil {
 		return err
 	}
-	overlay := source.database.NewIndexedBatch()
+	return g.scanDatabase(ctx, source.database, replica, request, response)
+}
+
+func (g *Group) scanDatabase(
+	ctx context.Context, database *pebble.DB, replica *quarantinedReplica, request *scanRequest, response *scanResponse,
+) error {
+	overlay := database.NewIndexedBatch()
 	defer func() { _ = overlay.Close() }() // It is never committed.
 	if request.Replay != nil {
 		if err := g.replayEntries(ctx, overlay, replica, request.Replay); err != nil {
