@@ -214,6 +214,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [stale-mirrors-block-start.md](stale-mirrors-block-start.md) | Obsolete mirrors blocked a start after a rollback |
 | [abandoned-commands.md](abandoned-commands.md) | An interrupted command overwrote a later one |
 | [multipart-commands.md](multipart-commands.md) | A request was repeated after a part of it had applied |
+| [stale-after-applying.md](stale-after-applying.md) | A command that had applied was reported as stale |
 | [lost-checkpoint-replay.md](lost-checkpoint-replay.md) | The replay of a lost checkpoint never ended |
 | [agent-depth-limit.md](agent-depth-limit.md) | The agent discarded a gRPC request at its depth limit |
 | [agent-shutdown.md](agent-shutdown.md) | The agent's shutdown waited for its closed loopback port |

@@ -41,3 +41,8 @@ the budget. Earlier releases ignore the new key, and take no part.
 values are current, and is no source. A small store has so few blocks that three damaged ones on each node often hide the same keys.
 `TestGroupSurvivesADifferentMissingTableOnEachReplica` shows the first case. If a merge fails and the third replica is intact, that one
 is [now a source too](successive-quarantines.md#the-same-damage-on-two-replicas-lost-committed-entries).
+
+**A failed attempt at missing tables.** The check of the batch counters was removed from the salvage and the scan, to see what the other tables yield.
+The salvage still failed on all three nodes, with the missing table's error, so no replica became a source. A fix would have to read each table
+with its tombstones outside Pebble, and map its sequence numbers to applied indexes, which compactions erase. A second copy of each recent table
+would also cover it, for twice the writes of a flush. Neither was built.

@@ -76,3 +76,46 @@ func TestCommandAppliesOnlyIfNoneForItsSubjectCanHaveFollowedItsBase(t *testing.
 		require.Equal(t, test.isApplied, state.Limits.Retention == day, name)
 	}
 }
+
+func TestCommandThatAPreviousLeaderAppliedIsNotStaleAtFormatVersion4(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		c.crashNodes(c.nodes[3])
+		c.nodes = c.nodes[:3]
+		time.Sleep(2 * replacementDelay)
+		c.setFormatVersion4()
+		leader, others := c.findLeader()
+		caller := others[0]
+		request := operation{Version: caller.GetState().Version, SetLimits: &model.Limits{Retention: time.Minute}}
+		caller.deliverCommand(request, 1, caller.GetTime().Add(time.Hour))
+		require.NoError(c, leader.SetLimits(c.newContext(), model.Limits{Retention: day}))
+		c.crashNodes(leader)
+		// The caller repeats the attempt, as after a lost response.
+		_, err := caller.sendCommand(WithBaseVersion(c.newContext(), request.Version), request)
+		require.ErrorContains(c, err, "may have been applied")
+		c.requireProgress(caller)
+		require.Equal(c, day, caller.GetState().Limits.Retention)
+		// A request that begins after the change of leader is only stale.
+		err = caller.SetLimits(WithBaseVersion(c.newContext(), request.Version), *request.SetLimits)
+		require.ErrorAs(c, err, new(*StaleBaseError))
+		require.Equal(c, model.FormatVersion4, caller.GetState().FormatVersion)
+	})
+}
+
+func TestDeclareLostThatIsStaleAfterForcingTheMetadataCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		caller, lost := c.nodes[0], []model.NodeID{"node1", "node2"}
+		baseVersion := caller.GetState().Version
+		require.NoError(c, caller.SetDraining(c.newContext(), "node1", false))
+		c.crashNodes(c.nodes[1:]...)
+		var stale *StaleBaseError
+		require.ErrorAs(c, caller.DeclareLost(WithBaseVersion(c.newContext(), baseVersion), lost), &stale)
+		require.Len(c, caller.GetState().Members, 3)
+		require.NoError(c, caller.DeclareLost(WithBaseVersion(c.newContext(), stale.Version), lost))
+		require.Len(c, caller.GetState().Members, 1)
+		require.EqualValues(c, 1, countRecoveries(caller.GetState().Version))
+	})
+}

@@ -163,6 +163,8 @@ type operationResponse struct {
 	// IsSuperseded is true if one is known to have.
 	IsBaseStale  bool `cbor:",omitempty"`
 	IsSuperseded bool `cbor:",omitempty"`
+	// MayHaveApplied is set with IsBaseStale if only a previous leader can have had the result of an earlier attempt.
+	MayHaveApplied bool `cbor:",omitempty"`
 }
 
 type statusResponse struct {
