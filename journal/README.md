@@ -221,6 +221,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [agent-loopback-port.md](agent-loopback-port.md) | The agent's loopback port kept a second agent from starting, and delayed refusals |
 | [agent-cards-outside-strings.md](agent-cards-outside-strings.md) | The agent kept card numbers in keys, arrays and escaped text |
 | [slow-uploads-and-large-requests.md](slow-uploads-and-large-requests.md) | Slow uploads caused the refusal of large requests |
+| [empty-misplaced-spans.md](empty-misplaced-spans.md) | An empty array at a wrong level got a warning |
 | [misplaced-spans.md](misplaced-spans.md) | JSON spans at a wrong level got a plain success |
 | [export-fixture-deadline.md](export-fixture-deadline.md) | An export test failed in 3% of runs, and hanging traces delay other shards |
 | [faulty-machines-and-zones.md](faulty-machines-and-zones.md) | A faulty machine with two nodes stopped the cluster |

@@ -6,3 +6,5 @@ A tester found it (`misplaced_spans_get_plain_success`): five layouts got `200 {
 - Fix: `spans`, `scopeSpans`, `resourceSpans` and `spanId` cause a `partial_success` in any container, resource or scope that lacks them.
 - Test: `TestSpansAtAWrongLevelGetAWarning`.
 - Cost: one comparison for each unknown key.
+
+The fix caused a [false warning](empty-misplaced-spans.md).

@@ -88,13 +88,7 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 		number := message.findJSONField(key)
 		switch field := &schema[message][number]; {
 		case number == 0 || t.peekByte() == 'n':
-			if next := t.peekByte(); message.isContainer() && (next == '[' || next == '{') {
-				ignoredKey = string(key)
-			}
-			if t.misplacedKey == "" && t.peekByte() != 'n' && message.isMisplacedKey(key) {
-				t.misplacedKey = string(key)
-			}
-			_, _, err = t.readText()
+			err = t.skipMember(message, key, &ignoredKey)
 		case field.isRepeated:
 			err = t.transcodeRepeatedField(number, field, depth)
 		default:
@@ -107,6 +101,28 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 	if ignoredKey != "" && t.childCount == firstChild && t.warningEnd == 0 {
 		t.output = appendNote(t.output, formatIgnoredField(message, fmt.Sprintf("key %.80q", ignoredKey)))
 		t.warningEnd = len(t.output)
+	}
+	return nil
+}
+
+// skipMember reads a null, or the value of a key that message does not define. Unless that value is empty, it sets
+// misplacedKey, or ignoredKey for an array or object in a container.
+func (t *transcoder) skipMember(message messageType, key []byte, ignoredKey *string) error {
+	// Reading a string can overwrite key.
+	first, name, isMisplaced := t.peekByte(), string(key), message.isMisplacedKey(key)
+	content, _, err := t.readText()
+	isCollection := first == '[' || first == '{'
+	if err == nil && isCollection {
+		content = bytes.TrimSpace(content[1 : len(content)-1])
+	}
+	if err != nil || first == 'n' || len(content) == 0 {
+		return err
+	}
+	if isCollection && message.isContainer() {
+		*ignoredKey = name
+	}
+	if isMisplaced && t.misplacedKey == "" {
+		t.misplacedKey = name
 	}
 	return nil
 }

@@ -134,3 +134,15 @@ func TestJSONValueOfAnotherTypeIsKept(t *testing.T) {
 		require.Equal(t, transcodeDocument(t, wrapSpanMembers(expected)), transcodeDocument(t, wrapSpanMembers(actual)))
 	}
 }
+
+func TestEmptyValueAtAWrongLevelGetsNoWarning(t *testing.T) {
+	for _, member := range []string{`"spans":[]`, "\"scopeSpans\": [\n ]", `"spans":{}`, `"spanId":""`, `"spans":null`} {
+		for document, expected := range map[string]int{
+			"{" + member + "," + wrapSpanMembers(validSpanMembers)[1:]: 1, "{" + member + "}": 0,
+		} {
+			result, spanCount := scanDocument(t, document)
+			require.Zero(t, result, document)
+			require.Equal(t, expected, spanCount, document)
+		}
+	}
+}
