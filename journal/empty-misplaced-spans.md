@@ -4,6 +4,6 @@ A tester of the [warning for misplaced spans](misplaced-spans.md) found it: a re
 its `partial_success` said that spans were not saved.
 
 - Cause: both warnings for ignored JSON keys looked only at the first byte of the value.
-- Fix: an empty array, object or string counts like `null`.
+- Fix: an empty array, object or string under a misplaced key counts like `null`.
 - Test: `TestEmptyValueAtAWrongLevelGetsNoWarning`.
 - Cost: a copy of each ignored key.

@@ -105,8 +105,8 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 	return nil
 }
 
-// skipMember reads a null, or the value of a key that message does not define. Unless that value is empty, it sets
-// misplacedKey, or ignoredKey for an array or object in a container.
+// skipMember reads a null, or the value of a key that message does not define. It sets misplacedKey, and
+// ignoredKey for an array or object in a container. The empty value of a misplaced key counts as a null.
 func (t *transcoder) skipMember(message messageType, key []byte, ignoredKey *string) error {
 	// Reading a string can overwrite key.
 	first, name, isMisplaced := t.peekByte(), string(key), message.isMisplacedKey(key)
@@ -115,7 +115,7 @@ func (t *transcoder) skipMember(message messageType, key []byte, ignoredKey *str
 	if err == nil && isCollection {
 		content = bytes.TrimSpace(content[1 : len(content)-1])
 	}
-	if err != nil || first == 'n' || len(content) == 0 {
+	if err != nil || first == 'n' || isMisplaced && len(content) == 0 {
 		return err
 	}
 	if isCollection && message.isContainer() {
