@@ -195,6 +195,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [dropped-copy-before-version-5.md](dropped-copy-before-version-5.md) | A deleted copy counted as complete during an upgrade |
 | [unnoticed-second-clusters.md](unnoticed-second-clusters.md) | Two kinds of second cluster went unnoticed (partly open) |
 | [indistinguishable-restores.md](indistinguishable-restores.md) | Why four known issues of restores have no fix |
+| [leader-without-metadata.md](leader-without-metadata.md) | `declare-lost` chose a leader that had no metadata |
+| [self-removal.md](self-removal.md) | `node remove` on the node itself succeeded too early |
 | [declare-lost-and-damaged-drills.md](declare-lost-and-damaged-drills.md) | Three bugs of `declare-lost` (one open), and a drill with the original's instance ID |
 | [forced-shard-representatives.md](forced-shard-representatives.md) | A forced shard changed representatives without a mark |
 | [emptied-node-joins-drill.md](emptied-node-joins-drill.md) | An emptied node joined a drill, and a damaged copy could not |

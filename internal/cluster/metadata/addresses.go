@@ -44,6 +44,17 @@ func (s *Service) recordPeerAddress(node model.NodeID, address string, move move
 	registered := s.getStoredState().GetAddress(node)
 	hasMoved := move.HasMoved || registered != "" && registered != address
 	s.recordAnnouncement(node, announcement{Address: address, IsWaiting: move.IsWaiting}, !hasMoved)
+	s.discoveredAddresses.Store(node, address)
+}
+
+// addDiscoveredPeers returns a copy of state with a member for each node that recordPeerAddress has seen.
+func (s *Service) addDiscoveredPeers(state *State) *State {
+	state = state.clone()
+	for key, address := range s.discoveredAddresses.Range {
+		node := key.(model.NodeID)
+		state.Members[node] = &Member{Process: model.Process{Node: node}, Address: address.(string)}
+	}
+	return state
 }
 
 // listAnnouncements returns a copy of the announcements since the last response of a leader.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
 )
 
 // maxRemovedCount bounds State.Removed.
@@ -33,11 +34,14 @@ func (s *Service) SetDraining(ctx context.Context, node model.NodeID, isDraining
 }
 
 // RemoveNode makes a drained node close its OTLP ports and leave the cluster once its last streams are copied.
-// It waits for that, unless node is this node, whose process then stops.
+// It waits for that, even if node is this node, whose process then stops.
 func (s *Service) RemoveNode(ctx context.Context, node model.NodeID) error {
-	_, err := s.executeOperation(ctx, operation{RemoveNode: &node})
-	if err != nil || node == s.config.Self.Process.Node {
+	if _, err := s.executeOperation(ctx, operation{RemoveNode: &node}); err != nil {
 		return err
+	}
+	if node == s.config.Self.Process.Node {
+		// A node can learn of its removal from a record, and then never has a state without itself.
+		return notify.Wait(ctx, s.removed)
 	}
 	return s.waitForState(ctx, func(state *State) bool { return state.Members[node] == nil })
 }

@@ -92,7 +92,7 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 		state = received
 	}
 	if state.Version == 0 {
-		return errNoState
+		state = s.addDiscoveredPeers(state)
 	}
 	for {
 		pings := s.pingMembers(ctx, s.locateMembers(state).listMembers(), recoveryTimeout)
@@ -111,6 +111,9 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 		if state, err = applyDeltas(state, response.Snapshot); err != nil {
 			return err
 		}
+	}
+	if state.Version == 0 {
+		return errNoState
 	}
 	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", state.Version)
 	s.clock.advanceTo(convertToReading(state.Time))

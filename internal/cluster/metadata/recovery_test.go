@@ -45,3 +45,29 @@ func TestDeclareLostSucceedsOnAMovedNodeWithoutAReplica(t *testing.T) {
 		c.requireProgress(moved...)
 	})
 }
+
+func TestForcedLeaderWithoutAStateFetchesItFromARunningMember(t *testing.T) {
+	t.Parallel()
+	for _, isEmptied := range []bool{false, true} {
+		runClusterTest(t, 6, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			time.Sleep(time.Minute)
+			operator, lost := c.nodes[5], []model.NodeID{"node0", "node1", "node2"}
+			require.Equal(c, lost, operator.GetState().MetadataGroup.Voters)
+			stream := c.openStream(c.nodes[4], operator)
+			c.crashNodes(c.nodes[:3]...)
+			restarted := c.nodes[3]
+			if isEmptied {
+				restarted, lost = c.nodes[2], lost[:2]
+				restarted.wipeDisk()
+			} else {
+				c.crashNodes(restarted)
+			}
+			startWithoutWaiting(restarted)
+			time.Sleep(5 * time.Second)
+			require.NoError(c, operator.DeclareLost(c.newContext(), lost))
+			c.requireProgress(restarted, operator)
+			require.Contains(c, operator.GetState().Streams, stream.ID)
+		})
+	}
+}

@@ -46,6 +46,8 @@ type Service struct {
 	hasUnrecordedOptions bool
 	// joined is closed once this process is registered and has cluster time.
 	joined chan struct{}
+	// removed is closed before Run returns ErrRemoved.
+	removed chan struct{}
 
 	// record is nil until the node belongs to a cluster.
 	record atomic.Pointer[clusterRecord]
@@ -76,7 +78,9 @@ type Service struct {
 	newerRecordAddress atomic.Pointer[string]
 	// witnessVersions maps a model.NodeID to the lowest record version that the node has reported to this process.
 	witnessVersions sync.Map
-	liveAddresses   atomic.Pointer[addressSet]
+	// discoveredAddresses maps a model.NodeID to the last address that the node has given in a discovery call.
+	discoveredAddresses sync.Map
+	liveAddresses       atomic.Pointer[addressSet]
 	// unreachablePeers is nil or the value of heartbeatRequest.UnreachablePeers.
 	unreachablePeers atomic.Pointer[[]model.NodeID]
 	// schedulingDelay is the value of NodeStatus.SchedulingDelay.
@@ -114,7 +118,8 @@ func New(config Config) (*Service, error) {
 		MaxSiblingCount: config.MaxSiblingCount, DurationThresholds: config.DurationThresholds,
 	}
 	s := &Service{
-		config: config, clock: newClusterClock(config.Host.Clock), machine: newMachine(), joined: make(chan struct{}),
+		config: config, clock: newClusterClock(config.Host.Clock), machine: newMachine(),
+		joined: make(chan struct{}), removed: make(chan struct{}),
 		refusals: refusalRecorder{fileLock: semaphore.NewWeighted(1)},
 	}
 	s.announcements.entries = map[model.NodeID]announcement{}
@@ -160,6 +165,9 @@ func (s *Service) Run(ctx context.Context) error {
 			// The cluster may lack this process's registration, which must not stop the next start.
 			s.updateLocation(nil)
 		}
+	}
+	if errors.Is(err, ErrRemoved) {
+		close(s.removed)
 	}
 	s.fetchExcludingState(ctx, err)
 	if ctx.Err() != nil {

@@ -420,3 +420,17 @@ func TestPartitionedMajorityStopsAfterItWasDeclaredLost(t *testing.T) {
 		require.Empty(c, c.nodes[2].GetState().Streams)
 	})
 }
+
+func TestRemovalOfTheOwnNodeWaitsUntilItIsNoMember(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		removed := c.nodes[3]
+		require.NoError(c, removed.SetDraining(c.newContext(), removed.getID(), true))
+		time.Sleep(time.Minute)
+		require.NoError(c, removed.RemoveNode(c.newContext(), removed.getID()))
+		leader, _ := c.findLeader()
+		require.Nil(c, leader.machine.getState().Members[removed.getID()])
+		require.ErrorIs(c, c.waitForExit(removed), ErrRemoved)
+	})
+}
