@@ -111,6 +111,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [faulty-machines.md](faulty-machines.md) | One machine that sent heartbeats stopped the cluster |
 | [saturated-cores.md](saturated-cores.md) | A cluster on saturated cores stays unavailable (open) |
 | [slow-machine.md](slow-machine.md) | One slow machine kept the cluster behind |
+| [slow-machine-after-suspension.md](slow-machine-after-suspension.md) | A slow machine regained all of its work after a suspension |
 | [shared-resources.md](shared-resources.md) | Input that the specification allows is refused (open) |
 | [unreadable-spans.md](unreadable-spans.md) | Acknowledged spans exceeded the memory of a read |
 | [costly-requests.md](costly-requests.md) | One request stalled the cluster or exceeded the memory budget |
@@ -157,6 +158,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [shared-queue-marks.md](shared-queue-marks.md) | A limit tore the traces of other services in a Collector's queue |
 | [rejection-filters.md](rejection-filters.md) | A limited flood saturated the filters of rejected traces |
 | [limit-in-the-many-links-script.md](limit-in-the-many-links-script.md) | The script `many_links_stop_sealing` reaches a correct service limit |
+| [full-store-in-the-chain-script.md](full-store-in-the-chain-script.md) | The script `link_chains_delay_sealing` filled its store |
 | [evaded-limits.md](evaded-limits.md) | Floods evaded the service limits and pacing (partly open) |
 | [pebble-panics.md](pebble-panics.md) | Pebble panicked after a disk error |
 | [identity-regressions.md](identity-regressions.md) | Regressions and gaps in the fixes for moves, restores and lost nodes |

@@ -88,7 +88,7 @@ J26 and J27 did not reproduce. No independent run has used Grafana, the Java or 
 - **Simulation, 2c24cde.** Of the 2,800 seeds from 52007201 on, 52009738 failed: three buckets were not sealed 121 to 127 s after their end.
   The link worker kept progressing through a hub, in the small batches of an even seed.
 - **Simulation, 7d3a50f.** Seed 2 of `TestClusterCatchesUpDespiteASlowMachine` reached an excess lag of 10.001 s, which it had not on e50f05c.
-  The cause is not known. That check is now an expected failure, with its limits, load and seeds unchanged.
+  It is [fixed](slow-machine-after-suspension.md).
 - **Soak, bd27b86.** Five nodes took 3.3 million spans in 110 minutes, through 168 faults, without a violation. Every bucket was sealed within 36 s.
   The two nodes without faults peaked at about 100 MiB after 12 minutes, 145 MiB after 62, and 153 and 165 MiB at the end, of a budget of 256 MiB.
   One's live heap grew from 25 to about 43 MiB, half of that in Pebble's caches and memtables. Its goroutines stayed at 140. The growth had slowed, but not ended.

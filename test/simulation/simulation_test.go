@@ -146,17 +146,9 @@ func TestOverloadIsSurvived(t *testing.T) {
 func TestClusterCatchesUpDespiteASlowMachine(t *testing.T) {
 	program := buildOverloadSimulator(t)
 	program.faults = "slow-machine"
-	lagPattern := regexp.MustCompile(`^slow machine: the excess lag is \S+, with 0 evictions`)
-	var lagFailure error
 	runSeeds(t, program, 1, 2, func(result runResult) bool {
-		failure := fmt.Sprintf("%.2000s", result.failure)
-		if result.seed == 2 && lagPattern.MatchString(failure) {
-			lagFailure = errors.New(failure)
-			return true
-		}
-		return assert.Empty(t, failure, "seed %d", result.seed)
+		return assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
 	})
-	knownissues.ExpectFailure(t, lagFailure)
 }
 
 func TestPartitionUnderHighLoadDelaysNoHealthyNode(t *testing.T) {

@@ -27,20 +27,22 @@ type workShare struct {
 	changedAt    time.Duration
 	// behindSince is zero unless the node is behind. initialLag is its lag at that time.
 	behindSince, initialLag time.Duration
+	// lastBehindAt is the last time at which the node had an excess lag.
+	lastBehindAt time.Duration
 }
 
-// checkSlow reports whether the node has advanced for slowNodeTimeout without reducing its lag by a quarter. One that
-// does not advance is replaying, or is left to suspendStalledNodes.
-func (s *workShare) checkSlow(lag, now time.Duration) bool {
-	if lag <= transientLag/2 {
-		s.behindSince = 0
+// checkSlow reports whether the node has advanced for timeout without reducing its lag by a quarter, and is over
+// transientLag behind. One that does not advance is replaying, or is left to suspendStalledNodes.
+func (s *workShare) checkSlow(lag, timeout, now time.Duration) bool {
+	if lag <= 0 {
 		return false
 	}
+	s.lastBehindAt = now
 	elapsed, increase := now-s.behindSince, lag-s.initialLag
-	if s.behindSince != 0 && elapsed < slowNodeTimeout {
+	if s.behindSince != 0 && (elapsed < timeout || lag <= transientLag) {
 		return false
 	}
-	isSlow := s.behindSince != 0 && lag > transientLag && increase > -s.initialLag/4 && increase < elapsed-time.Second
+	isSlow := s.behindSince != 0 && increase > -s.initialLag/4 && increase < elapsed-time.Second
 	s.behindSince, s.initialLag = now, lag
 	return isSlow
 }
@@ -48,8 +50,17 @@ func (s *workShare) checkSlow(lag, now time.Duration) bool {
 func (c *controller) updateWorkShares(state *State, now time.Duration) {
 	lags := c.measureOutlierLags(state)
 	for id, node := range c.nodes {
-		share, change := &node.share, 0
-		if share.checkSlow(lags[id], now) && share.halvingCount < maxHalvingCount &&
+		share, change, timeout := &node.share, 0, slowNodeTimeout
+		// Each report lowers the lag by an interval, so a node has caught up only after a whole one without a lag.
+		lag, isMeasured := lags[id]
+		if !isMeasured || now-share.lastBehindAt > state.Settings.ReportInterval {
+			share.behindSince = 0
+		}
+		// A suspension removes the lag, but not its cause, so the measurement ends when one starts.
+		if node.suspendedUntil == now+suspensionDuration {
+			timeout = 0
+		}
+		if share.checkSlow(lag, timeout, now) && share.halvingCount < maxHalvingCount &&
 			(share.halvingCount > 0 || c.mayReduceWork(state, id, c.hasReducedShare)) {
 			change = 1
 		} else if share.halvingCount > 0 && now-share.changedAt > shareRecoveryInterval {

@@ -12,8 +12,9 @@ TICK_SECONDS, DEADLINE_SECONDS, DURATION_SECONDS = 0.1, 120, 250
 
 
 def send_spans(node: Any, spans: Sequence[Any]) -> None:
-    if (status := node.send_spans(spans)[0]) != 200:
-        raise HarnessError(f"a request got status {status}")
+    status, _, body = node.send_spans(spans)
+    if status != 200:
+        raise HarnessError(f"a request got status {status}: {body.decode()}")
 
 
 def measure_sealing_delay(node: Any) -> float:
@@ -29,8 +30,9 @@ def measure_cpu_seconds(node: Any) -> Any:
 
 def run_scenario() -> bool | None:
     with Cluster(window=2, bucket=5, lookback=10) as cluster:
-        nodes = cluster.start_nodes(3)
-        nodes[0].require_command("services", "unlimit", "checkout")  # The 2 GiB store would otherwise limit the service after 110 s.
+        # The store may use half of the disk budget, and the groups take 1.2 GB.
+        nodes = cluster.start_nodes(3, options=["--disk-budget=4GiB"])
+        nodes[0].require_command("services", "unlimit", "checkout")  # The service would otherwise be limited for its use of the store.
         start_time, trace_count, previous_id, max_delay = time.time(), 0, None, 0
         for tick in range(round(DURATION_SECONDS / TICK_SECONDS)):
             time.sleep(max(start_time + tick * TICK_SECONDS - time.time(), 0))
