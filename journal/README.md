@@ -93,6 +93,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [quadratic-lookups.md](quadratic-lookups.md) | Trace IDs of one partition took quadratic time to look up |
 | [link-round-trips.md](link-round-trips.md) | Round trips of link work delayed sealing on a slow network |
 | [chain-backlog.md](chain-backlog.md) | A backlog of link chains never ended |
+| [hub-in-a-backlog.md](hub-in-a-backlog.md) | A hub delays the earlier buckets of a backlog (open) |
 | [listing-round-trips.md](listing-round-trips.md) | A listing read the pages of a link group one after another |
 | [large-trace-sealing.md](large-trace-sealing.md) | A large trace delayed the sealing of later buckets |
 | [nearest-window.md](nearest-window.md) | Why a link can join a farther window |

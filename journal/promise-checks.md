@@ -86,7 +86,7 @@ J26 and J27 did not reproduce. No independent run has used Grafana, the Java or 
 - **Simulation, 828d15d.** All 2,000 seeds from 52001201 on passed.
 - **Simulation, a89aa78.** All 4,000 seeds from 52003201 on passed.
 - **Simulation, 2c24cde.** Of the 2,800 seeds from 52007201 on, 52009738 failed: three buckets were not sealed 121 to 127 s after their end.
-  The link worker kept progressing through a hub, in the small batches of an even seed.
+  The link worker kept progressing [through a hub](hub-in-a-backlog.md), in the small batches of an even seed.
 - **Simulation, 7d3a50f.** Seed 2 of `TestClusterCatchesUpDespiteASlowMachine` reached an excess lag of 10.001 s, which it had not on e50f05c.
   It is [fixed](slow-machine-after-suspension.md).
 - **Soak, bd27b86.** Five nodes took 3.3 million spans in 110 minutes, through 168 faults, without a violation. Every bucket was sealed within 36 s.

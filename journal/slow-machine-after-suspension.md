@@ -9,7 +9,7 @@ lag and discarded the measurement. A minute later the node regained its full sha
 **Fix.** The measurement starts at any excess lag, and is discarded only after a whole report interval without one, or if half of the nodes lag.
 After its 20 s, the first lag above 10 s halves the share. A suspension ends the measurement early. A node that stalls without having advanced while behind keeps its share.
 
-In 16 seeds, the share is halved 27 to 58 s after the fault, and the lag is zero within 80 s and stays there. The test allows 240 s.
+In 16 seeds, the share is halved 27 to 58 s after the fault, and the lag last exceeds 10 s after about 60 s. The test allows 240 s. From 100 s on, the lag stays below 2 s.
 
 **Tests.** Both slow cases of `TestShareIsHalvedOnlyAfterAGradualLag` failed without the fix. The simulation test is strict again, as it was before 00573ce.
 

@@ -97,6 +97,8 @@ type pipeline struct {
 	// blockedID is a trace whose fetch does not return until unblocked is closed.
 	blockedID model.TraceID
 	unblocked chan struct{}
+	// callDelay is added to the duration of every call.
+	callDelay time.Duration
 	// scanDelay is the duration of VisitLinkTargets.
 	scanDelay time.Duration
 	// chunkDelay is the duration of each fetch of a trace that has copies.
@@ -137,7 +139,7 @@ func (p *pipeline) injectFault(ctx context.Context) error {
 	if shouldFail {
 		return errors.New("injected failure")
 	}
-	return host.Sleep(ctx, delay)
+	return host.Sleep(ctx, p.callDelay+delay)
 }
 
 func (p *pipeline) LookupWindows(

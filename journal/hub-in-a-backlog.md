@@ -1,0 +1,22 @@
+# A hub delays the earlier buckets of a backlog
+
+This bug is open.
+
+**Found by** a developer, with simulation seed 52009738 on 2c24cde. Three buckets were not sealed 121 to 127 s after their end.
+
+**Cause.** The seed has a hub, up to 15 ms of latency and small limits, with which a lookup admits 8 links. Its 40 s of load take 157 s of link work, in about
+5,000 sequential lookups and commits. Once behind, the link cursor advances over nine buckets in one step, and the oldest waits for the traversal of them all.
+With the product's limits, the same seed seals every bucket within 16 s.
+
+**Failed attempts.** Shorter steps made sealing later, because each step traverses the hub again for the groups that reach it.
+
+| Longest step | Result |
+|---|---|
+| Unlimited | All buckets of the load were sealed at 186 s. |
+| Three buckets | They were sealed at 309 s. |
+| One bucket | At 155 s, the cursor had reached 27 s of the load, and sealing 12 s. |
+
+A fix needs fewer round trips, or concurrent traversals in one shard.
+
+**Test.** `TestHubDelaysNoEarlierBucketOfItsBacklog` is an expected failure. With 4 s for each call, a bucket without links misses its deadline if the next
+bucket's hub has 30,000 sources, and meets it with 100. With 1 s for each call it meets the deadline too.
