@@ -1,8 +1,10 @@
 package metadata
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -96,7 +98,7 @@ func TestClockOfADistantNodeIsNotBehind(t *testing.T) {
 	})
 }
 
-const proxyResponseDelay = 40 * time.Millisecond
+const proxyResponseDelay = 80 * time.Millisecond
 
 // delayedResponseNetwork delays the responses on all connections that a node dials, including those to itself.
 type delayedResponseNetwork struct{ host.Network }
@@ -106,14 +108,47 @@ func (n delayedResponseNetwork) Dial(ctx context.Context, address string) (net.C
 	if err != nil {
 		return nil, err
 	}
-	return delayedReadConnection{connection}, nil
+	delayed := &delayedReadConnection{Conn: connection, chunks: make(chan receivedChunk, 1<<10)}
+	go delayed.receiveChunks()
+	return delayed, nil
 }
 
-type delayedReadConnection struct{ net.Conn }
+// delayedReadConnection delivers each byte proxyResponseDelay after its arrival, however many reads precede it.
+type delayedReadConnection struct {
+	net.Conn
+	chunks chan receivedChunk
+	unread []byte
+}
 
-func (c delayedReadConnection) Read(buffer []byte) (int, error) {
-	defer time.Sleep(proxyResponseDelay)
-	return c.Conn.Read(buffer)
+type receivedChunk struct {
+	data       []byte
+	receivedAt time.Time
+}
+
+func (c *delayedReadConnection) receiveChunks() {
+	defer close(c.chunks)
+	buffer := make([]byte, 4<<10)
+	for {
+		size, err := c.Conn.Read(buffer)
+		if err != nil {
+			return
+		}
+		c.chunks <- receivedChunk{bytes.Clone(buffer[:size]), time.Now()}
+	}
+}
+
+func (c *delayedReadConnection) Read(buffer []byte) (int, error) {
+	if len(c.unread) == 0 {
+		chunk, isOpen := <-c.chunks
+		if !isOpen {
+			return 0, io.EOF
+		}
+		time.Sleep(proxyResponseDelay - time.Since(chunk.receivedAt))
+		c.unread = chunk.data
+	}
+	size := copy(buffer, c.unread)
+	c.unread = c.unread[size:]
+	return size, nil
 }
 
 func TestClusterTimeDoesNotDriftBehindAProxyThatDelaysResponses(t *testing.T) {
