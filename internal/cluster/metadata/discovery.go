@@ -76,7 +76,10 @@ func (s *Service) listFounderAddresses() []string {
 func (s *Service) listDiscoveryAddresses(record *clusterRecord, extraAddress *string) []string {
 	addresses := slices.Concat(s.listFounderAddresses(), listAddresses(record.Members))
 	addresses = append(addresses, listAddresses(s.locateMembers(record.buildState()).listMembers())...)
-	addresses = append(addresses, listAddresses(s.listUncheckedMembers(record))...)
+	// Without a record, the node cannot tell whether its replica is a copy that lists the original instance's addresses.
+	if record.Configuration.ClusterID != 0 {
+		addresses = append(addresses, listAddresses(s.listUncheckedMembers(record))...)
+	}
 	members := s.locateMembers(s.GetState()).listMembers()
 	others := slices.Concat(s.config.Seeds[len(s.listFounderAddresses()):], listAddresses(members))
 	addresses = append(addresses, sampleAddresses(others)...)

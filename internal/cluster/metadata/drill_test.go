@@ -79,6 +79,24 @@ func TestCopyWithADamagedRecordJoinsItsDrill(t *testing.T) {
 	}
 }
 
+func TestCopyWithADamagedRecordThatStartsFirstWaitsForItsDrill(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
+		drill := c.copyNodes(getCopySeeds(), nodes...)
+		require.NoError(c, host.WriteFile(drill[2].server.Start().Disk, nodes[2].getRecordPath(), []byte("damaged")))
+		drill[2].server.Crash()
+		c.crashNodes(nodes[2])
+		drill[2].start()
+		time.Sleep(20 * time.Second)
+		require.Equal(c, nodes[2].self.Address, nodes[0].GetState().GetAddress(nodes[2].getID()))
+		require.Nil(c, drill[2].record.Load())
+		c.startNodes(nodes[2], drill[0], drill[1])
+		c.requireProgress(slices.Concat(nodes, drill)...)
+		require.Equal(c, drill[0].GetInstance().ID, drill[2].GetInstance().ID)
+		require.NotEqual(c, nodes[0].GetInstance().ID, drill[2].GetInstance().ID)
+	})
+}
+
 func TestForkRestartsWithAMissingLocation(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
