@@ -243,6 +243,10 @@ func TestEmptiedFoundersRejoinTheRunningCluster(t *testing.T) {
 // startCutOffEmptyFounders moves the metadata group away from the founders, and runs them with empty disks.
 func (c *testCluster) startCutOffEmptyFounders() {
 	c.moveMetadataGroup()
+	c.startSecondCluster()
+}
+
+func (c *testCluster) startSecondCluster() {
 	c.crashNodes(c.nodes[:3]...)
 	for _, founder := range c.nodes[:3] {
 		for _, other := range c.nodes[3:] {

@@ -146,6 +146,9 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	if err := s.recoverMetadataGroup(ctx, nodes); err != nil {
 		return err
 	}
+	if err := s.waitForSecondClusterExit(ctx, nodes); err != nil {
+		return err
+	}
 	if _, err := s.executeOperation(ctx, operation{DeclareLost: nodes}); err != nil {
 		return err
 	}

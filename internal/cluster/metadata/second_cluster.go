@@ -5,13 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
 
 // Founders that are all emptied and cut off create a second cluster, which answers at the addresses of members that are
 // down. The first cluster's leader then marks that time as lost and stops them, so that they resend their requests.
+
+// secondClusterExitTimeout exceeds the time in which a new leader marks the founders down and stops them.
+const secondClusterExitTimeout = 15 * time.Second
 
 var stopSecondClusterMethod = transport.Method[firstCluster, transport.Empty]{
 	Name: "metadata.StopSecondCluster", IsAnonymous: true, IsDiscovery: true,
@@ -104,6 +109,20 @@ func (s *State) findUnmarkedStart(response *discoverResponse) model.Time {
 	return response.JoinedAt // The node reports the spans of its earlier processes when it resends them.
 }
 
+// shouldStopNode reports whether r is from a second cluster at an address of this instance. responses are those to a
+// discovery round.
+func (s *Service) shouldStopNode(state *State, r *discoverResponse, responses []*discoverResponse) bool {
+	member, instanceID := state.Members[r.Self.Process.Node], s.config.Transport.GetClusterID()
+	if member == nil || r.Record == nil {
+		return false
+	}
+	isUnmoved := hasUnmovedNode(responses, instanceID, r.Record.Configuration.Settings.Origin)
+	// In a fork or a drill, the address of a member that is down may be from the original instance.
+	isOwnAddress := instanceID == state.ClusterID && !state.mayBeDrill(r.Record, isUnmoved) ||
+		member.ForkID == instanceID || slices.Contains(s.listFounderAddresses(), r.calledAddress)
+	return isOwnAddress && state.isSecondCluster(r, isUnmoved)
+}
+
 // stopSecondCluster takes the responses to a discovery round. After a failure, the next round repeats it.
 func (s *Service) stopSecondCluster(ctx context.Context, responses []*discoverResponse) {
 	if s.leader.Load() == nil {
@@ -111,18 +130,10 @@ func (s *Service) stopSecondCluster(ctx context.Context, responses []*discoverRe
 	}
 	callEach(ctx, responses, recoveryTimeout, func(ctx context.Context, r *discoverResponse) (*transport.Empty, error) {
 		state, instanceID := s.GetState(), s.config.Transport.GetClusterID()
-		member := state.Members[r.Self.Process.Node]
-		if member == nil || r.Record == nil {
+		if !s.shouldStopNode(state, r, responses) {
 			return &transport.Empty{}, nil
 		}
 		second := r.Record.Configuration
-		isUnmoved := hasUnmovedNode(responses, instanceID, second.Settings.Origin)
-		// In a fork or a drill, the address of a member that is down may be from the original instance.
-		isOwnAddress := instanceID == state.ClusterID && !state.mayBeDrill(r.Record, isUnmoved) ||
-			member.ForkID == instanceID || slices.Contains(s.listFounderAddresses(), r.calledAddress)
-		if !isOwnAddress || !state.isSecondCluster(r, isUnmoved) {
-			return &transport.Empty{}, nil
-		}
 		s.config.Logger.Error("a member runs in a second cluster, and is being stopped", "member", r.Self.Process.Node)
 		if start := state.findUnmarkedStart(r); start != 0 {
 			if err := s.AddLoss(ctx, model.TimeRange{From: start, To: s.GetTime() + 1}); err != nil {
@@ -136,4 +147,48 @@ func (s *Service) stopSecondCluster(ctx context.Context, responses []*discoverRe
 		})
 		return &transport.Empty{}, nil
 	})
+}
+
+// waitForSecondClusterExit returns once none of nodes runs in a second cluster. It precedes their removal, because the
+// leader, which the cluster may have lacked until now, stops only members.
+func (s *Service) waitForSecondClusterExit(ctx context.Context, nodes []model.NodeID) error {
+	for deadline := time.Now().Add(secondClusterExitTimeout); ; {
+		node := s.findSecondClusterNode(ctx, nodes)
+		if node == "" {
+			return ctx.Err()
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: node %q is running in a second cluster: stop it first", ErrRejected, node)
+		}
+		if err := host.Sleep(ctx, retryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// findSecondClusterNode returns one of nodes for which shouldStopNode is true once they are marked down, or "".
+func (s *Service) findSecondClusterNode(ctx context.Context, nodes []model.NodeID) model.NodeID {
+	state := s.GetState().clone()
+	identifyMember := func(ctx context.Context, member *Member) (*discoverResponse, error) {
+		response, err := identifyMethod.Call(ctx, s.config.Transport, member.GetPeer(), &discoverRequest{})
+		if err == nil {
+			response.calledAddress = member.Address
+		}
+		return response, err
+	}
+	members := state.lookUpMembers(nodes)
+	running := callEach(ctx, members, peerCallTimeout, identifyMember)
+	if len(running) == 0 {
+		return ""
+	}
+	for _, member := range members {
+		state.editMember(member.Process.Node).IsDown = true
+	}
+	responses := s.runDiscoveryRound(ctx, false)
+	for _, response := range running {
+		if s.shouldStopNode(state, response, responses) {
+			return response.Self.Process.Node
+		}
+	}
+	return ""
 }

@@ -209,3 +209,36 @@ func TestDrillOfAForkStopsNoNodeOfALaterCluster(t *testing.T) {
 		require.Empty(c, nodes[0].GetState().Losses)
 	})
 }
+
+func TestDeclareLostStopsASecondClusterWhoseFoundersHadTheMetadata(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+		c.startSecondCluster()
+		c.world.Heal()
+		time.Sleep(time.Minute)
+		arrival := nodes[0].GetTime()
+		result := make(chan error, 1)
+		go func() { result <- nodes[4].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1", "node2"}) }()
+		for _, founder := range nodes[:3] {
+			require.ErrorContains(c, c.waitForExit(founder), "second cluster")
+		}
+		require.NoError(c, <-result)
+		state := nodes[4].GetState()
+		require.Len(c, state.Members, 3)
+		require.True(c, slices.ContainsFunc(state.Losses, func(loss model.TimeRange) bool { return loss.Contains(arrival) }))
+		for _, founder := range nodes[:3] {
+			recipients := founder.GetExcludingInstance().State.listMembers()
+			require.True(c, slices.ContainsFunc(recipients, func(m *Member) bool { return state.IsLive(m.Process.Node) }))
+		}
+	})
+}
+
+func TestClusterWithoutAMetadataReplicaStopsASecondCluster(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, _ []*testNode) {
+		c.startSecondCluster()
+		c.world.Heal()
+		time.Sleep(time.Minute)
+		knownissues.ExpectFailure(c, c.checkNoSecondCluster())
+	})
+}
