@@ -231,6 +231,11 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [misplaced-spans.md](misplaced-spans.md) | JSON spans at a wrong level got a plain success |
 | [export-fixture-deadline.md](export-fixture-deadline.md) | An export test failed in 3% of runs, and hanging traces delay other shards |
 | [faulty-machines-and-zones.md](faulty-machines-and-zones.md) | A faulty machine with two nodes stopped the cluster |
+| [later-baseline.md](later-baseline.md) | A later baseline hid a change of identity |
+| [expired-late-range.md](expired-late-range.md) | The page showed no late spans for an expired range |
+| [linked-trace-window.md](linked-trace-window.md) | The page described the wrong window of a linked trace |
+| [sibling-pairs.md](sibling-pairs.md) | `diff` paired the wrong siblings |
+| [large-flow-shifts.md](large-flow-shifts.md) | `changes` missed the slowdown of a large flow |
 | [summary-schema.md](summary-schema.md) | Flow summaries did not match their schema |
 | [marks-after-renames.md](marks-after-renames.md) | Name rules and a healthy Collector caused wrong marks |
 

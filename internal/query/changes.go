@@ -52,7 +52,7 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 		HasSealedBucket: summary.hasSealedBucket(
 			model.TimeRange{From: max(current.From, retained.From), To: current.To}, settings),
 		HasIdentityChanged: slices.ContainsFunc(r.state.Identity, func(rules *model.IdentityRules) bool {
-			return rules.From >= max(baseline.To, 1) && rules.From < current.To
+			return rules.From >= max(min(baseline.To, current.From+1), 1) && rules.From < max(current.To, baseline.To)
 		}),
 		Shifted: []api.ShiftedFlow{}, Causes: []api.Cause{},
 	}

@@ -102,8 +102,8 @@ func (r *reader) collectDurations(
 	if !hasBands && labels.IsEmpty() {
 		query.Detail = registry.WithoutShape
 	}
-	hashPage := func(_ context.Context, page []*registry.Record) ([]hashedRecord, error) {
-		return r.hashRecords(page, hasBands)
+	hashPage := func(ctx context.Context, page []*registry.Record) ([]hashedRecord, error) {
+		return r.hashRecords(ctx, page, hasBands)
 	}
 	source := convertPages(r.newRecordSource(query), hashPage)
 	err := scanShards(ctx, r, orderedScan, source, func(hashed hashedRecord) error {
@@ -124,15 +124,19 @@ type hashedRecord struct {
 	record *registry.Record
 }
 
-// hashRecords omits the records that are not compared. It is safe for concurrent use.
-func (r *reader) hashRecords(records []*registry.Record, hasBands bool) (hashed []hashedRecord, err error) {
+// hashRecords omits the records that are not compared. records are in one shard. It is safe for concurrent use.
+func (r *reader) hashRecords(
+	ctx context.Context, records []*registry.Record, hasBands bool,
+) (hashed []hashedRecord, err error) {
+	var truncatedKeys []registry.RecordKey
+	var truncatedIndexes []int
 	var decoder shape.Decoder
 	var hasher shape.Hasher
 	for _, record := range records {
 		if record.Counts.TraceCount < minComparedCount || !record.IsAnnounced() {
 			continue
 		}
-		key := binary.LittleEndian.Uint64(record.Key.Fingerprint[:])
+		key := getFingerprintPrefix(record.Key)
 		if hasBands {
 			r.handler.config.Gate.YieldToRequests()
 			flow, err := decoder.Decode(record.Shape)
@@ -140,11 +144,24 @@ func (r *reader) hashRecords(records []*registry.Record, hasBands bool) (hashed 
 				return nil, err
 			}
 			// The traces of one flow can be cut differently, and those of several flows equally.
-			if !flow.IsTruncated() {
+			if flow.IsTruncated() {
+				truncatedKeys, truncatedIndexes = append(truncatedKeys, record.Key), append(truncatedIndexes, len(hashed))
+			} else {
 				key = hasher.HashStructure(flow)
 			}
 		}
 		hashed = append(hashed, hashedRecord{key, record})
 	}
-	return hashed, nil
+	isVisited := make([]bool, len(truncatedKeys))
+	return hashed, r.visitRebuiltShapes(ctx, truncatedKeys, false, func(index int, whole *shape.Shape) {
+		key := hasher.HashStructure(whole)
+		if isVisited[index] {
+			key = getFingerprintPrefix(truncatedKeys[index]) // The traces of one flow are divided into different parts.
+		}
+		hashed[truncatedIndexes[index]].key, isVisited[index] = key, true
+	})
+}
+
+func getFingerprintPrefix(key registry.RecordKey) uint64 {
+	return binary.LittleEndian.Uint64(key.Fingerprint[:])
 }

@@ -20,6 +20,12 @@ func (r *reader) streamTrace(ctx context.Context, output *responseStream) error 
 	var id model.TraceID
 	r.parameters.readValue("trace_id", &id)
 	starts := model.TimeRange{From: r.parameters.getTime("window_start", 0), To: maxTime}
+	if starts.From == 0 && r.parameters.getText("fingerprint") != "" {
+		var err error
+		if starts.From, err = r.findMemberStart(ctx, id); err != nil {
+			return err
+		}
+	}
 	if starts.From != 0 {
 		starts.To = starts.From + 1
 	}
@@ -35,6 +41,33 @@ func (r *reader) streamTrace(ctx context.Context, output *responseStream) error 
 	err = writeResourceSpans(ctx, output, trace)
 	output.appendText("]}")
 	return err
+}
+
+// findMemberStart returns the start of the window that id means in the trace_ids of the record that the parameters
+// bucket and fingerprint identify.
+func (r *reader) findMemberStart(ctx context.Context, id model.TraceID) (start model.Time, _ error) {
+	key := registry.RecordKey{Bucket: r.parameters.getTime("bucket", 0)}
+	if r.parameters.readValue("fingerprint", &key.Fingerprint); r.parameters.err != nil {
+		return 0, r.parameters.err
+	}
+	records, err := r.Registry.GetRecords(ctx, []registry.RecordKey{key}, registry.WithMembers)
+	if err == nil && records[0] != nil {
+		err = r.Registry.VisitMembers(ctx, records[0], func(page []model.TraceKey) error {
+			r.recordProgress()
+			if index := slices.IndexFunc(page, func(member model.TraceKey) bool { return member.ID == id }); index >= 0 {
+				start = page[index].Start
+				return errScanDone
+			}
+			return nil
+		})
+	}
+	if errors.Is(err, errScanDone) {
+		return start, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	return 0, newError(http.StatusNotFound, "no record with this bucket and fingerprint has trace %s", id)
 }
 
 // writeResourceSpans appends trace to the open array of output.

@@ -37,6 +37,13 @@ func (r *reader) omitsLabels(stored *shape.Shape, bucket model.Time) bool {
 func (r *reader) visitWholeShapes(
 	ctx context.Context, keys []registry.RecordKey, visit func(index int, whole *shape.Shape),
 ) error {
+	return r.visitRebuiltShapes(ctx, keys, true, visit)
+}
+
+// visitRebuiltShapes is visitWholeShapes. Without keepsIgnored, it omits ignored spans as a stored shape does.
+func (r *reader) visitRebuiltShapes(
+	ctx context.Context, keys []registry.RecordKey, keepsIgnored bool, visit func(index int, whole *shape.Shape),
+) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -61,7 +68,7 @@ func (r *reader) visitWholeShapes(
 			}
 			oldCount, textSize := len(spans), 0
 			err := describer.VisitSpans(part, rules, func(span *otlp.SpanDescription) {
-				span.IsIgnored = false
+				span.IsIgnored = span.IsIgnored && !keepsIgnored
 				spans = append(spans, *span)
 				textSize += len(span.Service) + len(span.Name) + len(span.Operation)
 				for _, tag := range span.Tags {

@@ -159,6 +159,14 @@ paths:
           in: query
           description: Selects a window of an ID that is stored more than once. The default is the earliest.
           schema: {$ref: "#/components/schemas/Time"}
+        - name: fingerprint
+          in: query
+          description: With bucket and without window_start, selects the window that this record's trace_ids mean.
+          schema: {type: string}
+        - name: bucket
+          in: query
+          description: The start of that record's bucket.
+          schema: {$ref: "#/components/schemas/Time"}
       responses:
         "200":
           description: The trace. The header Flowdedup-Window-Start names its window.

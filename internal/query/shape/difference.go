@@ -19,13 +19,12 @@ type DifferenceRow struct {
 type tree struct {
 	*Shape
 	subtreeHashes []uint64
-	subtreeSizes  []int
 	topLevel      []int
 	children      [][]int
 }
 
 func newTree(s *Shape) *tree {
-	t := &tree{Shape: s, subtreeSizes: make([]int, len(s.Nodes)), children: make([][]int, len(s.Nodes))}
+	t := &tree{Shape: s, children: make([][]int, len(s.Nodes))}
 	var hasher Hasher
 	hasher.HashStructure(s)
 	t.subtreeHashes = hasher.hashes
@@ -36,13 +35,49 @@ func newTree(s *Shape) *tree {
 			t.children[node.Parent] = append(t.children[node.Parent], index)
 		}
 	}
-	for index, node := range slices.Backward(s.Nodes) {
-		if t.subtreeSizes[index]++; node.Parent >= 0 {
-			t.subtreeSizes[node.Parent] += t.subtreeSizes[index]
-		}
-	}
 	return t
 }
+
+// operationCache holds the results of listOperations for the nodes of one tree.
+type operationCache struct {
+	*tree
+	operations map[int][]uint64
+}
+
+// listOperations returns the sorted hashes of the services and names of the descendants of node.
+func (c operationCache) listOperations(node int) []uint64 {
+	operations, isCached := c.operations[node]
+	if !isCached {
+		for queue := slices.Clone(c.children[node]); len(queue) > 0; queue = append(queue[1:], c.children[queue[0]]...) {
+			operations = append(operations, c.getLabel(queue[0]).hashOperation())
+		}
+		slices.Sort(operations)
+		c.operations[node] = operations
+	}
+	return operations
+}
+
+// countShared returns the size of the intersection of two sorted multisets.
+func countShared(left, right []uint64) (count int) {
+	for len(left) > 0 && len(right) > 0 {
+		switch {
+		case left[0] < right[0]:
+			left = left[1:]
+		case left[0] > right[0]:
+			right = right[1:]
+		default:
+			count, left, right = count+1, left[1:], right[1:]
+		}
+	}
+	return count
+}
+
+// The match cost of subtrees that differ only in tags is below changedOperationsCost. It is at least unrelatedCost if
+// their descendants differ and share no operation.
+const (
+	changedOperationsCost = 3
+	unrelatedCost         = 1 << 24
+)
 
 type comparison struct {
 	current, previous *tree
@@ -81,14 +116,21 @@ func (c *comparison) appendSiblings(currentNodes, previousNodes []int, depth int
 // matchSiblings pairs nodes of equal service and name: equal subtrees first, then the closest.
 func (c *comparison) matchSiblings(currentNodes, previousNodes []int) (partners map[int]int, unmatched []int) {
 	partners, unmatched = map[int]int{}, slices.Clone(previousNodes)
-	for _, costLimit := range []int{1, math.MaxInt} {
+	current, previous := operationCache{c.current, map[int][]uint64{}}, operationCache{c.previous, map[int][]uint64{}}
+	measureDescendants := func(node, candidate int) int {
+		if len(currentNodes) == 1 && len(previousNodes) == 1 {
+			return 0 // There is no choice, and a deep chain would take quadratic time.
+		}
+		return getOperationsCost(current.listOperations(node), previous.listOperations(candidate))
+	}
+	for _, costLimit := range []int{1, changedOperationsCost, unrelatedCost, math.MaxInt} {
 		for _, node := range currentNodes {
 			if _, isMatched := partners[node]; isMatched {
 				continue
 			}
 			bestIndex, bestCost := -1, costLimit
 			for index := 0; index < len(unmatched) && bestCost > 0; index++ {
-				if cost := c.getMatchCost(node, unmatched[index]); cost < bestCost {
+				if cost := c.getMatchCost(node, unmatched[index], measureDescendants); cost < bestCost {
 					bestIndex, bestCost = index, cost
 				}
 			}
@@ -102,7 +144,7 @@ func (c *comparison) matchSiblings(currentNodes, previousNodes []int) (partners 
 }
 
 // getMatchCost returns 0 for equal subtrees, and math.MaxInt for nodes that cannot be paired.
-func (c *comparison) getMatchCost(node, candidate int) int {
+func (c *comparison) getMatchCost(node, candidate int, measureDescendants func(node, candidate int) int) int {
 	if c.current.subtreeHashes[node] == c.previous.subtreeHashes[candidate] {
 		return 0
 	}
@@ -110,10 +152,19 @@ func (c *comparison) getMatchCost(node, candidate int) int {
 	if label.Name != other.Name || label.Service != other.Service {
 		return math.MaxInt
 	}
-	sizeDifference := c.current.subtreeSizes[node] - c.previous.subtreeSizes[candidate]
-	cost := 1 + max(sizeDifference, -sizeDifference)
+	cost := 1 + measureDescendants(node, candidate)
 	if !slices.Equal(label.Tags, other.Tags) {
 		cost++
+	}
+	return cost
+}
+
+// getOperationsCost compares two results of listOperations.
+func getOperationsCost(left, right []uint64) int {
+	sharedCount := countShared(left, right)
+	cost := changedOperationsCost * (len(left) + len(right) - 2*sharedCount)
+	if cost > 0 && sharedCount == 0 {
+		cost += unrelatedCost
 	}
 	return cost
 }

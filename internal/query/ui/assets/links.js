@@ -10,7 +10,7 @@ import { fetchSpanRows } from "./spans.js";
 /** @import {Child} from "./dom.js" */
 /** @import {Row} from "./spans.js" */
 /** @import {FlowRecord, Link} from "./types.js" */
-/** @typedef {{trace_id: string, window_start?: string}} Member */
+/** @typedef {{trace_id: string, window_start?: string, group?: {bucket: string, fingerprint: string}}} Member */
 
 /** The reads run one at a time, so that they leave connections for the status. */
 let lastRead = Promise.resolve();
@@ -20,7 +20,7 @@ function appendDescription(element, trace, describeTrace) {
   lastRead = lastRead.then(async () => {
     await new Promise(requestAnimationFrame);
     if (!element.isConnected) return;
-    const children = await fetchSpanRows(trace.trace_id, trace.window_start)
+    const children = await fetchSpanRows(trace.trace_id, trace.window_start, trace.group)
       .then(describeTrace, (error) => [createElement("span.muted", error.message)]);
     element.append(createElement("span.description", children));
   });
@@ -65,8 +65,9 @@ function createMemberRow(member, currentID) {
  * @param {FlowRecord} record @param {string} currentID @param {string} currentStart
  */
 export function createLinkedTraceCard(record, currentID, currentStart) {
+  const group = { bucket: record.bucket, fingerprint: record.fingerprint };
   /** @type {Member[]} */
-  const all = [...record.trace_ids.map((id) => ({ trace_id: id })), ...record.further_windows];
+  const all = [...record.trace_ids.map((id) => ({ trace_id: id, group })), ...record.further_windows];
   const windows = all.filter((member) => member.trace_id === currentID);
   const current = windows.find((member) => member.window_start === currentStart) ?? windows[0];
   const members = all.filter((member) => member !== current);

@@ -119,9 +119,10 @@ function linkChildren(rows) {
 /**
  * Returns every span once, after its parent. A tree starts at each root, each orphan and one span of each parent cycle.
  * @param {string} traceID @param {string} [windowStart] The default is the earliest stored window.
+ * @param {{bucket: string, fingerprint: string}} [group] Selects the window that is in this record's group.
  */
-export async function fetchSpanRows(traceID, windowStart) {
-  const rows = listRows(await fetchJSON(["traces", traceID], { window_start: windowStart }));
+export async function fetchSpanRows(traceID, windowStart, group) {
+  const rows = listRows(await fetchJSON(["traces", traceID], { window_start: windowStart, ...group }));
   const stack = linkChildren(rows).concat(rows).reverse();
   /** @type {Set<Row>} */
   const sorted = new Set();

@@ -37,7 +37,7 @@
  *   problems: Problem[], notices: Problem[], limited_services?: string[], nodes: ClusterNode[]}} Status
  * @typedef {{service: string, count: number, error_count: number, lateness: Histogram, max_lateness_seconds: number,
  *   window_for_p99: string, window_for_all: string, beyond_lookback: boolean, sample_trace_ids: string[]}} LateSpans
- * @typedef {{window: string, services: LateSpans[]}} LateReport
+ * @typedef {{from: string, window: string, services: LateSpans[]}} LateReport
  * @typedef {{name: string, spans_accepted: number, spans_refused: number, records_stored: number, limited: string,
  *   remedy?: string, mode: string, spans_per_second?: number}} Service
  * @typedef {{from: string, services: Service[], missing_nodes: string[]}} ServiceList

@@ -42,11 +42,13 @@ const columns = [
   { title: "Window for all", isNumber: true, render: (late) => markLowerBound(late, late.window_for_all) },
 ];
 
-/** @param {Record<string, string>} query */
-function describeRange({ from, to }) {
+/** @param {Record<string, string>} query @param {LateReport} report */
+function describeRange({ from, to }, report) {
   if (!from && !to) return "In all retained buckets.";
+  const isShortened = Date.parse(report.from) > Date.parse(from);
+  if (isShortened) from = report.from;
   return `In the buckets from ${from ? `${formatQueryTime(from)} UTC` : "the oldest"} ` +
-    `to ${to ? formatQueryTime(to) : "now"}.`;
+    `to ${to ? formatQueryTime(to) : "now"}.${isShortened ? " Earlier buckets are not retained." : ""}`;
 }
 
 /** @param {Record<string, string>} query */
@@ -73,7 +75,7 @@ export async function renderLateSpans(query) {
       serviceNames = report.services.map((late) => late.service);
       const services = report.services.filter((late) => matchesService(late.service, query.service ?? ""));
       return createCard(`Services that miss the ${report.window} window: ${formatCount(services.length)}`,
-        createElement("p.muted", describeRange(query),
+        createElement("p.muted", describeRange(query, report),
           " Late spans are not stored, and their errors are missing from the counts of flows."),
         createTable(services.slice(0, limit), "None.", columns), createMoreButton(services.length - limit));
     }),
