@@ -77,8 +77,21 @@ Three further independent tests found 22 bugs.
 
 J26 and J27 did not reproduce. No independent run has used Grafana, the Java or .NET SDK, systemd or Kubernetes.
 
+## Checks of 7d3a50f and 00573ce
+
+A history on 29975e5 and 7d3a50f, with nine nodes, 790,000 spans and 77 faults, had no violation. Its checker detected 43 planted errors. With faults,
+74 to 90% of the records were marked. Three further independent tests of 00573ce found 16 bugs.
+
+| Test | Runs | Result |
+|---|---|---|
+| Core | Ten histories on 5 to 12 nodes: 4.1 million spans and 70 single faults. One had the default window and bucket. | Three finds. With a short retention, 54 group members were not exported. |
+| Clients | 231,000 spans and 36 faults against a model of the reads and the export. The JavaScript and Python SDKs, and 48 views. | Seven finds |
+| Operator's tools | Ten runbook histories with zones and TLS on a real disk. Eight finished, with 269,000 spans. | Six finds |
+
 ## The developers' runs
 
+- **Soak, 00573ce.** Five nodes took 12 million spans in 100 minutes, through 164 faults, without a violation. Every bucket was sealed within 22 s.
+  The two nodes without faults peaked at 136 and 130 MiB, above their budget of 128 MiB.
 - **Soak, 86ef8d7.** Nine nodes in three zones took 21.6 million spans of skewed traffic with links in an hour, through 94 kills, stops, pauses
   and partitions. `gen --verify` found no violation, and every bucket was sealed within 33 s. The two nodes without faults peaked at 102 and
   95 MiB after 9 minutes, about 120 MiB after 30, and 145 MiB after 58, of a budget of 512 MiB. Whether that growth ends is not known.

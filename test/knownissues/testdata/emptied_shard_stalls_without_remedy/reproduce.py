@@ -1,0 +1,34 @@
+"""Restarts all three replicas of a shard with empty disks, as `status` advises.
+
+--control declares those nodes lost before it restarts them.
+"""
+import os, shutil, signal, sys, time
+from operator_cluster import Cluster, build_span, log_message, run_main
+
+
+def reproduce_bug() -> bool:
+    with Cluster() as cluster:
+        nodes = cluster.start_nodes(8)
+        survivor, emptied, emptied_ids = nodes[0], nodes[3:], [node.id for node in nodes[3:]]
+        survivor.send_spans([build_span(os.urandom(16).hex(), 1, 0, f"flow-{index}") for index in range(100)])
+        survivor.wait_until_sealed()
+        time.sleep(20)  # Replicas are still being balanced.
+        survivor.require_command("status", "--wait")
+        for node in emptied:
+            node.stop_process(signal.SIGKILL)
+            shutil.rmtree(node.directory)
+        time.sleep(6)
+        log_message([problem["remedy"] for problem in survivor.read_api("/status")["problems"] if "down:" in problem["description"]])
+        if "--control" in sys.argv:
+            survivor.require_command("node", "declare-lost", *emptied_ids)
+        for node in emptied:
+            node.start_process()
+        if survivor.wait_until_sealed(is_required=False):
+            return False
+        log_message(survivor.require_command("status"))
+        log_message("declare-lost:", survivor.run_command("node", "declare-lost", *emptied_ids))
+        log_message("buckets:", survivor.run_command("buckets"))
+        return "has no leader" in survivor.describe_status()
+
+
+run_main(reproduce_bug)
