@@ -36,5 +36,3 @@ other services for as long as it lasts. A shared queue with another user agent t
 
 A gateway that is idle while another Collector is blocked looks like that Collector before a reconnection
 (`TestIdleGatewayOfManyServicesHidesNoFlow`). Their addresses do not distinguish them behind a balancer.
-
-[Later fixes](idle-gateways-and-renamed-orphans.md) cover that gateway and the first backoff of an unknown client.

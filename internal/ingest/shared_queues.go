@@ -199,8 +199,8 @@ func (s *sharedQueues) startBlockTimer(queue *clientQueue, now model.Time) {
 func (s *sharedQueues) describeQueue(queue *clientQueue, now model.Time) metadata.BlockedQueue {
 	queue.mutex.Lock()
 	blocked := metadata.BlockedQueue{LimitNames: queue.limitNames, Client: queue.client, IsProxied: queue.isProxied}
-	mayAwaitFirstRetry := time.Since(queue.refusedAt) < metadata.FirstRetryBackoff
-	blocked.IsInBackoff = queue.hasRetried || blocked.Client == metadata.CollectorClient && mayAwaitFirstRetry
+	blocked.IsInBackoff = queue.hasRetried ||
+		blocked.Client == metadata.CollectorClient && time.Since(queue.refusedAt) < metadata.FirstRetryBackoff
 	services, refusedSince := slices.Collect(maps.Keys(queue.services)), queue.refusedSince
 	blocked.BeforeRefusal = queue.lastRefusalTime.Add(-s.getBlockDelay())
 	queue.mutex.Unlock()
@@ -213,10 +213,6 @@ func (s *sharedQueues) describeQueue(queue *clientQueue, now model.Time) metadat
 	// A client that reconnects stays of its kind, and a connection that has delivered since the refusal is not blocked.
 	idleFrom := max(refusedSince, now.Add(-s.window/timelyWindowDivisor))
 	mayBeSameClient := func(previous *clientQueue) bool {
-		// An incomplete list would mark every record, and the search for fragments covers all services of a Collector.
-		if blocked.Client == metadata.CollectorClient && len(previous.services) > metadata.MaxQueuedServices {
-			return false
-		}
 		return previous.deliveredAt <= idleFrom &&
 			(blocked.Client != metadata.SDKClient || previous.client == metadata.SDKClient)
 	}
@@ -231,9 +227,6 @@ func (s *sharedQueues) describeQueue(queue *clientQueue, now model.Time) metadat
 		blocked.Services = slices.DeleteFunc(blocked.Services, func(service string) bool {
 			return slices.ContainsFunc(blocked.LimitNames, func(name string) bool { return quota.IsNamedBy(service, name) })
 		})
-	}
-	if blocked.Client == metadata.UnknownClient && len(blocked.Services) > 0 && mayAwaitFirstRetry {
-		blocked.IsInBackoff = true
 	}
 	return blocked
 }
