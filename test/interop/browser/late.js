@@ -32,9 +32,14 @@ await runOnPage(async (page) => {
 
 await runOnPage(async (page) => {
   const report = await fetchAPI("late");
+  report.from = "2020-01-01T10:00:00Z";
   report.services = [{ ...report.services[0], beyond_lookback: true, window_for_p99: "3s", window_for_all: "13s" }];
   await page.route("**/api/v1/late**", (route) => route.fulfill({ json: report }));
   await openRoute(page, "#/late?from=2020-01-01T12:00:00%2B02:00", "Services that miss");
   assert.deepEqual((await page.locator("tbody td").allTextContents()).slice(-2), ["3s", "≥ 13s"]);
-  await page.getByText("from 2020-01-01 10:00:00 UTC").waitFor();
+  await page.getByText("from 2020-01-01 10:00:00 UTC to now. Late spans").waitFor();
+
+  // The response starts after the requested range.
+  await openRoute(page, "#/late?from=2019-01-01T00:00:00Z", "Services that miss");
+  await page.getByText("from 2020-01-01 10:00:00 UTC to now. Earlier buckets are not retained.").waitFor();
 });
