@@ -175,7 +175,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [unrecognized-torn-traces.md](unrecognized-torn-traces.md) | Shared span IDs, name rules and proxies hid torn traces |
 | [truncated-shapes.md](truncated-shapes.md) | A truncated shape hid unrelated flows, and missed a torn trace |
 | [delivering-collector.md](delivering-collector.md) | One refusal to a healthy Collector hid new subflows of all services |
-| [idle-gateways-and-renamed-orphans.md](idle-gateways-and-renamed-orphans.md) | An undone fix of three wrong marks |
+| [idle-gateways-and-renamed-orphans.md](idle-gateways-and-renamed-orphans.md) | An ignore rule hid renamed orphans, and two undone fixes of shared queues |
+| [executable-in-a-small-budget.md](executable-in-a-small-budget.md) | Ordinary load exceeds a small memory budget |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
 | [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |
 | [restarted-leader-ends-silence.md](restarted-leader-ends-silence.md) | A restarted leader ended the silence of a paused process |

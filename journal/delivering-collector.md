@@ -22,4 +22,4 @@ would miss one that runs behind both a healthy and a blocked Collector.
 carries one user agent, and the refusing nodes have never received the delayed service from it. They then see exactly what a healthy Collector
 sends. `TestServiceThatFirstSendsToABlockedQueueBehindAnUndetectedProxyHasItsCallersMarked` is expected to fail.
 
-**Still open.** A real subflow that lacks a span of the Collector's own services is hidden. All subflows are if it has over 64 services, or is behind a detected proxy.
+**Still open.** A real subflow that lacks a span of the Collector's own services is hidden (`TestCollectorThatKeepsDeliveringHidesNoSubflowOfItsOwnServices`). All subflows are if it has over 64 services, or is behind a detected proxy.

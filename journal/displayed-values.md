@@ -19,3 +19,5 @@ answer, and it is unchanged.
 
 The first fix does not wait for format version 5. With `duration_thresholds`, old and new nodes therefore put a root without a start time
 into different bands during an upgrade, and its flow can have a record in each.
+
+**Cost.** None beyond the bands during an upgrade.

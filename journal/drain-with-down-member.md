@@ -9,3 +9,5 @@
 **Fix.** Only live members count, and the error names the others. A drain during which a member fails still waits for its return.
 
 **Test.** `TestDrainNeedsThreeOtherLiveNodes`.
+
+**Cost.** A drain that would leave under three live nodes is refused until the others return.

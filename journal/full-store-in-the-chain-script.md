@@ -8,3 +8,5 @@ of the disk budget of 2 GiB. `flowdedup_store_bytes` was 1.10 GB at the refusal,
 **Fix.** The script gives each node 4 GiB, and prints the body of a refusal. Its load, duration and deadline are the same, and the product is unchanged.
 
 **Test.** The script runs for all of its 250 s. It shows its bug only on nodes that lack CPU time, so its row stays `intermittent`.
+
+**Cost.** None: the product is unchanged.

@@ -7,3 +7,5 @@ Found by an independent test of the clients. `changes` listed a renamed flow as 
 **Fix.** The test of the rules covers either order.
 
 **Test.** `changes_later_baseline_hides_identity_change`.
+
+**Cost.** None.

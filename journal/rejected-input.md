@@ -21,3 +21,5 @@ and the two limits on links had the same fault. Parsing now refuses zero. `TestZ
 `name-rule add --ignore=false` added a rule that deleted the matched text, and `node drain` took a status without a leader, which lists
 no node, for the end of the drain. `TestNameRuleWithoutAnActionIsRefused` and `TestDrainDoesNotEndWithAStatusThatHasNoLeader` failed
 without the checks that now prevent them.
+
+**Cost.** A request is applied twice, first to a copy of the state. A configuration with one of those zeros no longer starts.

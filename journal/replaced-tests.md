@@ -136,3 +136,14 @@ Independent testers read the changed tests.
 | `deliverCommand` | Slightly weaker: a duplicate test could pass with nothing applied. Mended in 0fe459b. |
 | The export's fixture on `net.Pipe` | As strict |
 | `TestFragmentsBeforeAnUpgradeDoNotAnnounceTheirFlow` | As strict. Its earlier values still apply to an upgrade that skips version 4. |
+
+## 00573ce to ca925e7
+
+An independent tester read the changed tests. Those not listed are as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| `TestOperationsOfALargeClusterWaitForALeaderWithoutCalls` | Stricter for operations, which may make no call. It no longer counts other calls that a waiting operation might cause. |
+| `TestClusterTimeDoesNotDriftBehindAProxyThatDelaysResponses` | Its delay became constant. The uneven one is back in the expected failure `TestClusterTimeIsExactBehindAProxyWithAnUnevenDelay`. |
+| `TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing` | It was deleted without a replacement, together with the agent's loopback port. |
+| `link_chains_delay_sealing` | As strict. Only its disk budget doubled. |

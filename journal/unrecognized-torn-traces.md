@@ -29,4 +29,4 @@ Judging each service of a connection by its own last span was rejected. A health
 
 - A server span without a parent ID that shares the ID of a truncated span becomes a root that no stored shape has.
   [A later fix](truncated-shapes.md) covers it.
-- Shapes that were stored before this change lack their ignored leaves with shared IDs. This follows from the design, and has not been reproduced.
+- Shapes that were stored before this change lack their ignored leaves with shared IDs. This is [still open](idle-gateways-and-renamed-orphans.md#still-open).

@@ -20,3 +20,5 @@ tries the shards again with the state that it has by then. 400 of 400 runs pass.
 
 `TestClientsReconnectWithoutAFailedExport` was refused once with "the disk is stalled", while the other stages of CI and further clusters
 wrote to the same disk. The black-box tests now run before the parallel stages.
+
+**Cost.** `declare-lost` can probe the shards once more, and CI runs the black-box tests before its other stages.

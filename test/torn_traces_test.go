@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -104,6 +105,24 @@ func TestCollectorThatKeepsDeliveringHidesNoSubflowWithAllSpansOfItsServices(t *
 		flows := readFlowsByName(c, c.SendSpans(subflows...))
 		assert.True(t, flows["whole"].IsNew)
 		assert.True(t, flows["query"].IsNew)
+	})
+}
+
+func TestCollectorThatKeepsDeliveringHidesNoSubflowOfItsOwnServices(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		collector := newExporter(t, c, collectorUserAgent)
+		defer collector.CloseIdleConnections()
+		caller := harness.Span{Name: "caller"}
+		c.WaitUntilSealed(c.SendSpans(buildChain(2, caller, harness.Span{Service: "search", Name: "query"})...))
+		limitService(t, c, "batch")
+		deliverAfterRefusal(t, collector)
+		flows := readFlowsByName(c, c.SendSpans(buildChain(5, caller)...))
+		require.Contains(t, flows, "caller")
+		var failure error
+		if !flows["caller"].IsNew {
+			failure = errors.New("the subflow is not announced, although no span of the service search is delayed")
+		}
+		knownissues.ExpectFailure(t, failure)
 	})
 }
 

@@ -2,6 +2,7 @@ package shape
 
 import (
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strings"
 
@@ -88,10 +89,52 @@ func (h *NameHistory) mayHaveIgnoredName(service, name string) bool {
 func (h *NameHistory) mayRenameMatch(rule model.NameRule, change ruleChange, service, name string) bool {
 	literal, _ := h.getPattern(rule).LiteralPrefix()
 	if rule.Pattern != "^"+regexp.QuoteMeta(literal)+"$" {
-		return true
+		return haveCompatiblePrefix(getAnchoredPrefix(rule.Pattern), h.findKeptPrefix(change, service, name))
 	}
 	names := h.listNames(service, literal, change)
 	return names == nil || slices.Contains(names, name)
+}
+
+// haveCompatiblePrefix reports whether one string can start with both a and b.
+func haveCompatiblePrefix(a, b string) bool {
+	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
+}
+
+// getAnchoredPrefix returns a prefix, possibly empty, of every name that matches pattern.
+func getAnchoredPrefix(pattern string) string {
+	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	if err != nil || parsed.Op != syntax.OpConcat || len(parsed.Sub) < 2 || parsed.Sub[0].Op != syntax.OpBeginText {
+		return ""
+	}
+	if literal := parsed.Sub[1]; literal.Op == syntax.OpLiteral && literal.Flags&syntax.FoldCase == 0 {
+		return string(literal.Rune)
+	}
+	return ""
+}
+
+// findKeptPrefix returns a prefix, possibly empty, of every stored name that change turns into name.
+func (h *NameHistory) findKeptPrefix(change ruleChange, service, name string) string {
+	if slices.ContainsFunc(change.removed, func(rule model.NameRule) bool { return mayApplyRule(rule, service) }) {
+		return ""
+	}
+	for _, rule := range slices.Backward(change.added) {
+		if !mayApplyRule(rule, service) {
+			continue
+		}
+		// The rule keeps the text before its first replacement, which starts with literal.
+		literal, _, _ := strings.Cut(rule.Replacement, "$")
+		length := 0
+		for !haveCompatiblePrefix(name[length:], literal) {
+			length++
+		}
+		// It also keeps the common prefix of the match and its replacement.
+		matched, _ := h.getPattern(rule).LiteralPrefix()
+		for index := 0; index < min(len(matched), len(literal)) && matched[index] == literal[index]; index++ {
+			length++
+		}
+		name = name[:min(length, len(name))]
+	}
+	return name
 }
 
 // listNames returns the names that a span of a stored shape can have in a new trace, after any one of changes.

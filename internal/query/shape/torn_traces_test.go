@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -182,21 +183,87 @@ func TestParentlessServerSpanBelowATruncationOfFormatVersion4IsRecognized(t *tes
 	knownissues.ExpectFailure(t, failure)
 }
 
-func TestRewrittenOrphanIsNotTakenForAnIgnoredSpan(t *testing.T) {
-	rewrite := model.NameRule{Service: "frontend", Pattern: `/users/\d+`, Replacement: "/users/{id}"}
-	ignorePrefix := model.NameRule{Pattern: `^tcp\.`, IsIgnored: true}
-	ignoreName := model.NameRule{Pattern: `^tcp\.connect$`, IsIgnored: true}
-	ignoreUser := model.NameRule{Pattern: `^GET /users/7$`, IsIgnored: true}
+func TestFragmentOfAnOlderShapeWithoutItsIgnoredServerSpanIsRecognized(t *testing.T) {
+	spans := []otlp.SpanDescription{
+		{ID: 1, Name: "a"}, {ID: 2, ParentID: 1, Name: "b", Kind: int32(ptrace.SpanKindClient)},
+		{ID: 2, ParentID: 1, Name: "c", Kind: int32(ptrace.SpanKindServer)}, {ID: 3, ParentID: 1, Name: "d"},
+	}
+	rules := &model.IdentityRules{NameRules: []model.NameRule{{Pattern: "c", IsIgnored: true}}}
+	whole, torn := buildStoredShape(t, spans, rules), buildStoredShape(t, spans[:3], rules)
+	checkFragment := func() error {
+		search := NewFragmentSearch([]Parts{torn.ListParts()})
+		if search.AddFlow(model.Fingerprint{1}, whole); len(search.Found) == 0 {
+			return errors.New("the trace without the span d is not recognized")
+		}
+		return nil
+	}
+	require.NoError(t, checkFragment())
+	// Releases before model.FormatVersion5 remove an ignored leaf even if it shares its span ID.
+	nodes, labels := whole.Nodes, whole.Labels
+	whole.IgnoredCount = whole.removeSubtrees(func(index int) bool { return labels[nodes[index].Label].Name == "c" })
+	require.Equal(t, 1, whole.IgnoredCount)
+	knownissues.ExpectFailure(t, checkFragment())
+}
+
+var rewriteUserID = model.NameRule{Service: "frontend", Pattern: `/users/\d+`, Replacement: "/users/{id}"}
+
+// isRewrittenOrphanMarked reports whether an unrelated limit marks an orphan that rewriteUserID has renamed, after the
+// first of rules has applied alone.
+func isRewrittenOrphanMarked(rules ...model.NameRule) bool {
 	stored := Build([]otlp.SpanDescription{
 		{ID: 1, ParentID: 99, Service: "frontend", Operation: "GET /health"},
 		{ID: 2, ParentID: 1, Service: "frontend", Operation: "tcp.connect", IsIgnored: true},
 	}, 0)
 	flow := Build([]otlp.SpanDescription{{ID: 1, ParentID: 99, Service: "frontend", Operation: "GET /users/{id}"}}, 0)
-	isMarked := func(rules ...model.NameRule) bool {
-		return mayLackService(stored, flow, "batch", new(model.IdentityRules),
-			&model.IdentityRules{NameRules: rules[:1]}, &model.IdentityRules{From: 1, NameRules: rules})
+	return mayLackService(stored, flow, "batch", new(model.IdentityRules),
+		&model.IdentityRules{NameRules: rules[:1]}, &model.IdentityRules{From: 1, NameRules: rules})
+}
+
+func TestRewrittenOrphanIsNotTakenForAnIgnoredSpan(t *testing.T) {
+	ignorePrefix := model.NameRule{Pattern: `^tcp\.`, IsIgnored: true}
+	require.False(t, isRewrittenOrphanMarked(rewriteUserID, ignorePrefix), "no span was ignored before the rewriting rule")
+	for pattern, mayMatchOriginal := range map[string]bool{
+		`^tcp\.connect$`: false, `^tcp\.`: false, `^GET /health`: false,
+		`^GET /users/7$`: true, `^GET /users/7`: true, `^GET.*7`: true, `(?i)^get /users/7`: true, `^tcp|7`: true,
+	} {
+		ignore := model.NameRule{Pattern: pattern, IsIgnored: true}
+		require.Equal(t, mayMatchOriginal, isRewrittenOrphanMarked(ignore, rewriteUserID), pattern)
 	}
-	require.False(t, isMarked(rewrite, ignorePrefix), "no span was ignored before the rewriting rule")
-	require.False(t, isMarked(ignoreName, rewrite), "the rewriting rule does not match the only ignored name")
-	require.True(t, isMarked(ignoreUser, rewrite), "the orphan's earlier name was ignored")
+	require.True(t, isRewrittenOrphanMarked(ignorePrefix, model.NameRule{Pattern: `^tcp\.`}, rewriteUserID),
+		"a rule may have removed the prefix")
+	require.True(t, isRewrittenOrphanMarked(ignorePrefix,
+		model.NameRule{Pattern: `^tcp\..*`, Replacement: "GET /users/7"}, rewriteUserID), "a rule may have replaced it")
+}
+
+func TestRewrittenOrphanIsNotTakenForAMatchOfAnUnanchoredPattern(t *testing.T) {
+	var failure error
+	if isRewrittenOrphanMarked(model.NameRule{Pattern: `tcp\.`, IsIgnored: true}, rewriteUserID) {
+		failure = errors.New("the orphan is marked, although the ignore rule cannot match its original name")
+	}
+	knownissues.ExpectFailure(t, failure)
+}
+
+func TestKeptPrefixStartsEveryOriginalName(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	generateText := func(parts ...string) (text string) {
+		for range random.IntN(5) {
+			text += parts[random.IntN(len(parts))]
+		}
+		return text
+	}
+	history, prefixCount := NewNameHistory(nil, 0), 0
+	for range 20_000 {
+		var change ruleChange
+		for range 1 + random.IntN(2) {
+			change.added = append(change.added, model.NameRule{
+				Pattern:     generateText("a", "b", "/", "(a+)", "b?", ".", "^", "$", "|", "(?i)"),
+				Replacement: generateText("a", "b", "/", "${1}", "${0}", "$$"),
+			})
+		}
+		original := generateText("a", "A", "b", "/", "ab")
+		prefix := history.findKeptPrefix(change, "", history.rewriteName(change.added, "", original))
+		require.Equal(t, prefix, original[:min(len(prefix), len(original))], "%q after %v", original, change.added)
+		prefixCount += min(len(prefix), 1)
+	}
+	require.Greater(t, prefixCount, 1000)
 }
