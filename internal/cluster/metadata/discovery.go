@@ -93,14 +93,18 @@ func (s *Service) listDiscoveryAddresses(record *clusterRecord, extraAddress *st
 	return slices.Compact(addresses)
 }
 
-// runDiscoveryRound asks listDiscoveryAddresses for their records.
-func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
-	record, isLeader := s.getRecord(), s.leader.Load() != nil
-	request := &discoverRequest{
+func (s *Service) buildDiscoverRequest(record *clusterRecord, isCreator bool) *discoverRequest {
+	return &discoverRequest{
 		Node: s.config.Self.Process.Node, Address: s.config.Self.Address,
 		ClusterID: record.Configuration.ClusterID, Version: record.Version, IsCreator: isCreator,
 		moveStatus: s.getMoveStatus(),
 	}
+}
+
+// runDiscoveryRound asks listDiscoveryAddresses for their records.
+func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
+	record, isLeader := s.getRecord(), s.leader.Load() != nil
+	request := s.buildDiscoverRequest(record, isCreator)
 	return callEach(ctx, s.listDiscoveryAddresses(record, s.newerRecordAddress.Swap(nil)), peerCallTimeout,
 		func(ctx context.Context, address string) (*discoverResponse, error) {
 			response, err := discoverMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, request)
@@ -337,8 +341,7 @@ func (s *Service) maintainRecord(ctx context.Context) error {
 		// A member that is down may have continued the cluster without this leader, or may not know its address.
 		isSuspect := s.leader.Load() != nil &&
 			slices.ContainsFunc(state.listMembers(), func(m *Member) bool { return m.IsDown })
-		isDue := rand.N(1+time.Duration(len(state.Members))*rediscoveryJitterPerNode) < rediscoveryInterval ||
-			slices.Contains(state.MetadataGroup.listNodes(), s.config.Self.Process.Node)
+		isDue := s.isDiscoveryDue(state)
 		if isSuspect || s.newerRecordAddress.Load() != nil || isDue && !s.hasLeaderContact() {
 			if err := s.rediscoverCluster(ctx); err != nil {
 				return err
@@ -346,6 +349,12 @@ func (s *Service) maintainRecord(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isDiscoveryDue selects the metadata group's nodes and a random part of the others, which bounds the rate of calls.
+func (s *Service) isDiscoveryDue(state *State) bool {
+	return rand.N(1+time.Duration(len(state.Members))*rediscoveryJitterPerNode) < rediscoveryInterval ||
+		slices.Contains(state.MetadataGroup.listNodes(), s.config.Self.Process.Node)
 }
 
 // listLeaderAddresses returns the addresses at which to look for the metadata leader.

@@ -329,9 +329,11 @@ func (s *Service) isMemberOfInstance(ctx context.Context, caller *discoverRespon
 	if instanceID == state.ClusterID || hasJoinedHere(state) {
 		return true
 	}
+	hasSameFounders := slices.Equal(caller.Seeds[:min(groupSize, len(caller.Seeds))], s.listFounderAddresses())
 	if state.FormatVersion < model.FormatVersion5 {
-		return slices.Equal(caller.Seeds[:min(groupSize, len(caller.Seeds))], s.listFounderAddresses())
+		return hasSameFounders
 	}
 	state, err := s.fetchSnapshot(ctx, &caller.Self)
-	return err == nil && hasJoinedHere(state)
+	// A fork has no ForkID of a removed node, which callRemovedFounders calls as a seed.
+	return err == nil && (hasJoinedHere(state) || hasSameFounders && state.isRemoved(s.config.Self.Process.Node))
 }

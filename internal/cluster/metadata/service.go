@@ -182,6 +182,7 @@ func (s *Service) runMembership(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.maintainRecord(ctx) })
 	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
+	tasks.Go(func() error { return s.watchRemovedFounders(ctx) })
 	tasks.Go(func() error {
 		if s.WaitUntilJoined(ctx) == nil {
 			s.probePeers(ctx)
