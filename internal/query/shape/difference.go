@@ -123,24 +123,43 @@ func (c *comparison) matchSiblings(currentNodes, previousNodes []int) (partners 
 		}
 		return getOperationsCost(current.listOperations(node), previous.listOperations(candidate))
 	}
-	for _, costLimit := range []int{1, changedOperationsCost, unrelatedCost, math.MaxInt} {
-		for _, node := range currentNodes {
-			if _, isMatched := partners[node]; isMatched {
-				continue
-			}
-			bestIndex, bestCost := -1, costLimit
-			for index := 0; index < len(unmatched) && bestCost > 0; index++ {
-				if cost := c.getMatchCost(node, unmatched[index], measureDescendants); cost < bestCost {
-					bestIndex, bestCost = index, cost
-				}
-			}
-			if bestIndex >= 0 {
-				partners[node] = unmatched[bestIndex]
-				unmatched = slices.Delete(unmatched, bestIndex, bestIndex+1)
-			}
+	// Each node in pending has a cheaper claim than the one before it, so the cheapest pairs form first.
+	pending := slices.Clone(currentNodes)
+	slices.Reverse(pending)
+	for unpaired := slices.Clone(currentNodes); len(pending) > 0; {
+		node, candidateIndex := pending[len(pending)-1], -1
+		if _, isMatched := partners[node]; !isMatched {
+			candidateIndex = findCheapest(unmatched, func(candidate int) int {
+				return c.getMatchCost(node, candidate, measureDescendants)
+			})
 		}
+		if candidateIndex < 0 {
+			pending = pending[:len(pending)-1]
+			continue
+		}
+		nodeIndex := findCheapest(unpaired, func(other int) int {
+			return c.getMatchCost(other, unmatched[candidateIndex], measureDescendants)
+		})
+		if unpaired[nodeIndex] != node {
+			pending = append(pending, unpaired[nodeIndex])
+			continue
+		}
+		partners[node] = unmatched[candidateIndex]
+		unmatched = slices.Delete(unmatched, candidateIndex, candidateIndex+1)
+		unpaired = slices.Delete(unpaired, nodeIndex, nodeIndex+1)
 	}
 	return partners, unmatched
+}
+
+// findCheapest returns the index of the first of nodes with the lowest cost, or -1 if every cost is math.MaxInt.
+func findCheapest(nodes []int, getCost func(node int) int) int {
+	bestIndex, bestCost := -1, math.MaxInt
+	for index := 0; index < len(nodes) && bestCost > 0; index++ {
+		if cost := getCost(nodes[index]); cost < bestCost {
+			bestIndex, bestCost = index, cost
+		}
+	}
+	return bestIndex
 }
 
 // getMatchCost returns 0 for equal subtrees, and math.MaxInt for nodes that cannot be paired.

@@ -31,3 +31,26 @@ func TestDifferencePairsEquallyNamedSiblingsByTheirDescendants(t *testing.T) {
 	require.Equal(t, []string{"ledger SELECT"},
 		listRemoved([2]string{"audit", "SELECT"}, [2]string{"ledger", "INSERT"}, fraud))
 }
+
+func TestDifferenceOfAddedLeavesRemovesNoSpan(t *testing.T) {
+	buildCalls := func(calls ...[]string) *Shape {
+		spans := []otlp.SpanDescription{newSpan(1, 0, "checkout", "root")}
+		for _, children := range calls {
+			parent := uint64(len(spans) + 1)
+			spans = append(spans, newSpan(parent, 1, "checkout", "POST"))
+			for _, name := range children {
+				spans = append(spans, newSpan(uint64(len(spans)+1), parent, "backend", name))
+			}
+		}
+		for index := range spans {
+			spans[index].StartTime = uint64(index + 1)
+		}
+		return Build(spans, 0)
+	}
+	small, large := []string{"SELECT"}, []string{"retry", "SELECT", "authorize", "charge", "notify", "audit"}
+	for _, current := range []*Shape{buildCalls(small, large), buildCalls(large, small)} {
+		for _, row := range ComputeDifference(current, buildCalls(nil, large[1:])) {
+			require.NotNil(t, row.Current, "removed %v", row.Previous)
+		}
+	}
+}
