@@ -177,6 +177,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [delivering-collector.md](delivering-collector.md) | One refusal to a healthy Collector hid new subflows of all services |
 | [idle-gateways-and-renamed-orphans.md](idle-gateways-and-renamed-orphans.md) | An ignore rule hid renamed orphans, and two undone fixes of shared queues |
 | [executable-in-a-small-budget.md](executable-in-a-small-budget.md) | Ordinary load exceeds a small memory budget |
+| [forgotten-proxy-services.md](forgotten-proxy-services.md) | A restarted node forgot the services behind a proxy |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
 | [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |
 | [restarted-leader-ends-silence.md](restarted-leader-ends-silence.md) | A restarted leader ended the silence of a paused process |

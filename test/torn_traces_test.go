@@ -154,6 +154,25 @@ func TestServiceThatAProxyMayCarryHasItsCallersMarked(t *testing.T) {
 	}
 }
 
+func TestServicesOfAProxyOutlastARestartOfItsNode(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		proxy := newExporter(t, c, collectorUserAgent)
+		defer proxy.CloseIdleConnections()
+		storePaymentFlow(c)
+		limitService(t, c, "batch")
+		require.NoError(t, proxy.sendSpan("payment"))
+		deliverAfterRefusal(t, proxy)
+		proxy.CloseIdleConnections()
+		c.StopNode(1)
+		c.RestartNode(1)
+		time.Sleep(5 * time.Second)
+		for range 4 {
+			deliverAfterRefusal(t, proxy)
+		}
+		requireOnlyCallerMarked(t, c, "whole")
+	})
+}
+
 func TestServiceThatFirstSendsToABlockedQueueBehindAnUndetectedProxyHasItsCallersMarked(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		proxy := newExporter(t, c, collectorUserAgent)

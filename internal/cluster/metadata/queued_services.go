@@ -13,7 +13,8 @@ import (
 const MaxQueuedServices = 64
 
 // QueuedServices lists, for a key of State.ServiceLimits, the other services in the clients' queues that its refusals
-// have blocked. A list is sorted, and has at most MaxQueuedServices+1 names. It is immutable, and nil if it is empty.
+// have blocked, and for its getDelayKey those that they may have blocked. A list is sorted, and has at most
+// MaxQueuedServices+1 names. It is immutable, and nil if it is empty.
 type QueuedServices map[string][]string
 
 func (q QueuedServices) listMissing(limitName string, services []string) []string {
@@ -104,27 +105,38 @@ func (s *Service) RecordBlockedQueue(queue BlockedQueue) {
 		default:
 			rejected = append(rejected, all...)
 		}
-		if s.recordRejectionPeriod(rejected, period); now >= state.GetStoredMarksStart() {
-			s.refusals.mutex.Lock()
-			s.refusals.pendingQueued = s.refusals.pendingQueued.addServices(name, queue.Services)
-			s.refusals.mutex.Unlock()
-		}
+		s.recordRejectionPeriod(rejected, period)
+		s.addPendingQueuedServices(name, queue.Services)
 	}
 }
 
-// recordDeliveringQueue is RecordBlockedQueue for one limit of a queue with IsDelivering.
+// addPendingQueuedServices requires a recorded period for key, which keeps the list in Rejections.Queued.
+func (s *Service) addPendingQueuedServices(key string, services []string) {
+	if s.GetTime() >= s.GetState().GetStoredMarksStart() {
+		s.refusals.mutex.Lock()
+		defer s.refusals.mutex.Unlock()
+		s.refusals.pendingQueued = s.refusals.pendingQueued.addServices(key, services)
+	}
+}
+
+// recordDeliveringQueue is RecordBlockedQueue for one limit of a queue with IsDelivering. It shares
+// queue.Services under the limit's delay key, because a blocked service sends nothing to a restarted or different node.
 func (s *Service) recordDeliveringQueue(limitName string, queue BlockedQueue, period model.TimeRange) {
-	rejected := []string{limitName}
-	switch all := s.GetState().Rejections.Queued.addServices(limitName, queue.Services)[limitName]; {
-	case queue.Client == SDKClient:
-	case queue.IsProxied || len(all) > MaxQueuedServices:
+	rejected, listKey, queued := []string{limitName}, getDelayKey(limitName), s.GetState().Rejections.Queued
+	if queue.Client == SDKClient {
+		s.recordRejectionPeriod(rejected, period)
+		return
+	}
+	all := queued.addServices(listKey, queue.Services).addServices(listKey, queued[limitName])[listKey]
+	if queue.IsProxied || len(all) > MaxQueuedServices {
 		rejected = append(rejected, unknownServicesKey)
-	default:
+	} else {
 		for _, service := range all {
 			rejected = append(rejected, getDelayKey(service))
 		}
 	}
-	s.recordRejectionPeriod(rejected, period)
+	s.recordRejectionPeriod(append(rejected, listKey), period)
+	s.addPendingQueuedServices(listKey, queue.Services)
 }
 
 // extendRejections follows the end of a process, which would have renewed the periods of its blocked queues until their
@@ -139,7 +151,8 @@ func (s *State) extendRejections(base *State) {
 			continue
 		}
 		s.Rejections.Periods = s.Rejections.Periods.addRange(service, backoff, s)
-		if len(s.Rejections.Queued[service]) > MaxQueuedServices && base.Refusals.findRange(backoff.From).Overlaps(backoff) {
+		isListIncomplete := !isDelayKey(service) && len(s.Rejections.Queued[service]) > MaxQueuedServices
+		if isListIncomplete && base.Refusals.findRange(backoff.From).Overlaps(backoff) {
 			s.addRefusal(base, backoff)
 		}
 	}
