@@ -34,7 +34,8 @@ func selectState(state api.NodeState) func(api.Node) bool {
 }
 
 func formatRecoveryRemedy(nodes string) string {
-	return "Restart each with `flowdedup serve`; an old or empty disk is safe. Only if they are gone for good, run " +
+	return "Restart each with `flowdedup serve` and, if possible, its data directory. One old or empty disk is safe, " +
+		"but several can lose data. Only if they are gone for good, run " +
 		"`flowdedup node declare-lost " + nodes + "`, which gives up any spans that only they hold."
 }
 

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/assembly"
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/ingest/usage"
@@ -49,6 +50,7 @@ type Metadata interface {
 	GetLastKnownState() *metadata.State
 	FetchState(ctx context.Context) (*metadata.State, error)
 	GetClusterStatus(ctx context.Context) (*metadata.ClusterStatus, error)
+	ListEmptiedGroups(ctx context.Context, ids []consensus.GroupID) []*metadata.EmptiedGroup
 	GetCounters(ctx context.Context) (metadata.Counters, error)
 	SetLimits(ctx context.Context, limits model.Limits) error
 	ChangeIdentity(ctx context.Context, change metadata.IdentityChange) (*model.IdentityRules, error)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/query/api"
@@ -32,11 +33,16 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	if err != nil {
 		hasLeader := make(chan bool, 1)
 		go func() { hasLeader <- h.isLeaderServingReads(request.Context()) }()
+		emptiedGroups := make(chan []*metadata.EmptiedGroup, 1)
+		go func() {
+			emptiedGroups <- h.config.Metadata.ListEmptiedGroups(request.Context(), []consensus.GroupID{consensus.MetadataGroup})
+		}()
 		status.Nodes = h.pingMembers(request.Context(), state)
 		if shortage := h.config.GetDiskShortage(); shortage != "" {
 			addDiskShortage(status, h.config.Node, shortage)
 		}
 		diagnoseWithoutQuorum(status, state, <-hasLeader)
+		diagnoseEmptiedGroups(status, <-emptiedGroups)
 		return output.appendJSON(status)
 	}
 	status.Time, status.Leader = cluster.Time.UTC(), cluster.Leader
@@ -49,6 +55,7 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	}
 	status.Notices = listNotices(cluster, state)
 	diagnoseCluster(status, cluster, state)
+	diagnoseEmptiedGroups(status, h.config.Metadata.ListEmptiedGroups(request.Context(), cluster.LeaderlessGroups))
 	diagnoseExport(status, cluster, state)
 	diagnoseServices(status, state)
 	return output.appendJSON(status)

@@ -59,11 +59,7 @@ func (s *Service) attemptReconfiguration(
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
 	request := s.newProbeRequest(id)
 	request.IsForcing = true
-	var addresses []string
-	for _, peer := range survivors {
-		addresses = append(addresses, peer.Address)
-	}
-	results := s.probeGroup(ctx, request, addresses, isLost)
+	results := s.probeGroup(ctx, request, listAddresses(survivors), isLost)
 	if results.hasCurrentQuorum() {
 		return false, nil
 	}
@@ -91,6 +87,22 @@ func (s *Service) attemptReconfiguration(
 	_, err = forceMethod.Call(ctx, s.config.Transport, survivor.getPeer(),
 		&forceRequest{Group: id, ExpectedID: survivor.Record.ID, Version: version})
 	return err == nil, err
+}
+
+// HasNoReplica reports whether all of peers respond, and neither they nor the members that they name have a log of the
+// group, not even in a quarantined store.
+func (s *Service) HasNoReplica(ctx context.Context, id GroupID, peers []Peer) bool {
+	results := s.probeGroup(ctx, s.newProbeRequest(id), listAddresses(peers), func(model.NodeID) bool { return false })
+	hasLog := func(response *probeResponse) bool { return response.Last.Index > 0 || response.Quarantined != nil }
+	isMissing := func(peer Peer) bool { return results.getResponse(peer.Node) == nil }
+	return !slices.ContainsFunc(results, hasLog) && !slices.ContainsFunc(peers, isMissing)
+}
+
+func listAddresses(peers []Peer) (addresses []string) {
+	for _, peer := range peers {
+		addresses = append(addresses, peer.Address)
+	}
+	return addresses
 }
 
 // hasCurrentQuorum reports whether the responding replicas can elect a leader in every possible membership.

@@ -28,7 +28,9 @@ func (c *controller) describeCluster(state *State, now time.Duration) *ClusterSt
 	status.IsStoreFull = slices.ContainsFunc(state.Shards, c.isStoreFull)
 	degradedCount, obstacles := c.describeCheckpoints(state)
 	status.DegradedStreamCount += degradedCount
-	obstacles = slices.Concat(obstacles, c.listShardObstacles(state, now), listStreamObstacles(state))
+	shardObstacles, leaderlessGroups := c.listShardObstacles(state, now)
+	status.LeaderlessGroups = leaderlessGroups
+	obstacles = slices.Concat(obstacles, shardObstacles, listStreamObstacles(state))
 	loads := state.countLoads()
 	for _, member := range state.listMembers() {
 		node, load := c.observeNode(member.Process, now), loads[member.Process.Node]
@@ -74,18 +76,24 @@ func (c *controller) isCatchingUp(state *State, now time.Duration) bool {
 	return isPlacementPending || state.GetExcessLag() > lagTolerance
 }
 
-func (c *controller) listShardObstacles(state *State, now time.Duration) []string {
-	var obstacles []string
+// listShardObstacles also returns ClusterStatus.LeaderlessGroups.
+func (c *controller) listShardObstacles(
+	state *State, now time.Duration,
+) (obstacles []string, leaderlessGroups []consensus.GroupID) {
 	for shard, group := range state.Shards {
-		observed, isObserved := c.groups[consensus.GetShardGroup(model.Shard(shard))]
+		id := consensus.GetShardGroup(model.Shard(shard))
+		observed, isObserved := c.groups[id]
 		if len(group.Founders) == 0 {
 			obstacles = append(obstacles, fmt.Sprintf("the shards are not placed yet: %d of %d nodes have joined",
 				len(state.Members), state.ExpectedNodeCount))
 		} else if !isObserved || now-observed.reportedAt > downTimeout {
 			obstacles = append(obstacles, fmt.Sprintf("shard %d has no leader among nodes %q", shard, group.Voters))
+			if !slices.ContainsFunc(group.Voters, func(node model.NodeID) bool { return !state.IsLive(node) }) {
+				leaderlessGroups = append(leaderlessGroups, id)
+			}
 		}
 	}
-	return obstacles
+	return obstacles, leaderlessGroups
 }
 
 // listStreamObstacles describes the streams that no live node can serve or seal.

@@ -125,7 +125,7 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 }
 
 // DeclareLost removes unreachable nodes together with their data. It needs no quorum, and may be
-// called before this process has joined.
+// called before this process has joined. Running nodes are accepted only by restartEmptiedGroups.
 func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	if err := s.checkClientWaiting(ctx); err != nil {
 		return err
@@ -143,7 +143,9 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 		s.runDiscoveryRound(ctx, false) // It finds the members that have just moved.
 	}
 	moved := s.listAnnouncements()
-	if err := s.recoverMetadataGroup(ctx, nodes); err != nil {
+	if err := s.recoverMetadataGroup(ctx, nodes); errors.Is(err, errNodeRunning) {
+		return s.restartEmptiedGroups(ctx, nodes, err)
+	} else if err != nil {
 		return err
 	}
 	if err := s.waitForSecondClusterExit(ctx, nodes); err != nil {
@@ -320,7 +322,7 @@ func (s *Service) checkNodesLost(ctx context.Context, state *State, nodes []mode
 	}
 	for _, ping := range s.pingMembers(ctx, members, peerCallTimeout) {
 		if slices.Contains(nodes, ping.Process.Node) {
-			return fmt.Errorf("node %q is running: stop it first, or drain it instead", ping.Process.Node)
+			return fmt.Errorf("node %q %w", ping.Process.Node, errNodeRunning)
 		}
 	}
 	if state.Version == 0 && len(state.Members) > 0 {
@@ -348,12 +350,7 @@ func (s *Service) forceGroup(
 	if pending := slices.DeleteFunc(s.newWitnessLister(s.getRecord())(), isLost); len(pending) > 0 {
 		return fmt.Errorf("nodes %v may know a newer metadata group, do not respond, and are not declared lost", pending)
 	}
-	var survivors []consensus.Peer
-	for _, member := range members {
-		if !isLost(member.Process.Node) {
-			survivors = append(survivors, consensus.Peer{Node: member.Process.Node, Address: member.Address})
-		}
-	}
+	survivors := slices.DeleteFunc(listPeers(members), func(peer consensus.Peer) bool { return isLost(peer.Node) })
 	// A tombstone keeps the membership of its time, which may name nodes that have been removed since. A surviving
 	// metadata voter has a newer membership, and its state may be too old to list a node that has been added again.
 	lost = slices.Clip(lost)

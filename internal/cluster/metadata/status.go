@@ -3,6 +3,7 @@ package metadata
 import (
 	"time"
 
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 )
@@ -133,6 +134,8 @@ type ClusterStatus struct {
 	// WaitingFor names, in sentences, the failures that block decisions.
 	WaitingFor   []string
 	SlowestStage Stage
+	// LeaderlessGroups lists the shards' groups that have no leader although no voter is down.
+	LeaderlessGroups []consensus.GroupID `cbor:",omitempty"`
 	// SilentNodes lists the live members that have sent no heartbeat since the request.
 	SilentNodes []model.NodeID `cbor:",omitempty"`
 	// CutOffNodes lists the nodes that are an end of the most detours.

@@ -1,9 +1,9 @@
-"""Restarts all three replicas of a shard with empty disks, as `status` advises.
+"""Restarts all three replicas of a shard with empty disks, and runs the command that `status` then names.
 
 --control declares those nodes lost before it restarts them.
 """
-import os, shutil, signal, sys, time
-from operator_cluster import Cluster, build_span, log_message, run_main
+import os, re, shutil, signal, sys, time
+from operator_cluster import Cluster, Node, build_span, log_message, run_main, wait_until
 
 
 def reproduce_bug() -> bool:
@@ -23,12 +23,20 @@ def reproduce_bug() -> bool:
             survivor.require_command("node", "declare-lost", *emptied_ids)
         for node in emptied:
             node.start_process()
-        if survivor.wait_until_sealed(is_required=False):
-            return False
-        log_message(survivor.require_command("status"))
-        log_message("declare-lost:", survivor.run_command("node", "declare-lost", *emptied_ids))
-        log_message("buckets:", survivor.run_command("buckets"))
-        return "has no leader" in survivor.describe_status()
+        if "--control" not in sys.argv:
+            # A later request can name further shards, whose nodes had not joined yet.
+            while node_ids := wait_until(lambda: find_emptied_nodes(survivor), 20, "a remedy", is_required=False):
+                log_message("declare-lost:", survivor.require_command("node", "declare-lost", *node_ids))
+        is_sealed = survivor.wait_until_sealed(is_required=False)
+        log_message(survivor.describe_status())
+        return not is_sealed or not survivor.list_buckets()[0]["may_have_lost_spans"]
+
+
+def find_emptied_nodes(node: Node) -> list[str]:
+    for problem in node.read_api("/status")["problems"]:
+        if "lost every replica" in problem["description"]:
+            return re.search("declare-lost ([^`]+)`", problem["remedy"])[1].split()
+    return []
 
 
 run_main(reproduce_bug)
