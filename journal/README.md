@@ -201,6 +201,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [dropped-copy-before-version-5.md](dropped-copy-before-version-5.md) | A deleted copy counted as complete during an upgrade |
 | [unnoticed-second-clusters.md](unnoticed-second-clusters.md) | Two kinds of second cluster went unnoticed (partly open) |
 | [removed-founders.md](removed-founders.md) | Removed founders that were started again created a second cluster |
+| [restarted-second-cluster.md](restarted-second-cluster.md) | A stopped second cluster returned after `declare-lost` and a restart |
 | [emptied-groups.md](emptied-groups.md) | A group whose replicas were all emptied stopped the cluster without a remedy |
 | [leaderless-first-cluster.md](leaderless-first-cluster.md) | A second cluster outlived `declare-lost` (partly open) |
 | [indistinguishable-restores.md](indistinguishable-restores.md) | Why four known issues of restores have no fix |

@@ -15,7 +15,7 @@ import (
 // Config configures a Service.
 type Config struct {
 	Host host.Host
-	// Directory must exist. The Service stores in it the files "cluster", "location", "fork" and "refusals".
+	// Directory must exist. The Service stores in it the files that docs/formats/metadata.md describes.
 	Directory string
 	// Self describes this node. Options, IsDown and IsDraining are ignored.
 	Self Member

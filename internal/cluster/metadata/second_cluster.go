@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ import (
 
 // secondClusterExitTimeout exceeds the time in which a new leader marks the founders down and stops them.
 const secondClusterExitTimeout = 15 * time.Second
+
+// stopFileName holds the firstCluster that has stopped this directory. That cluster does not call a node that it has
+// since removed, so the stop must outlast a restart.
+const stopFileName = "stopped"
 
 var stopSecondClusterMethod = transport.Method[firstCluster, transport.Empty]{
 	Name: "metadata.StopSecondCluster", IsAnonymous: true, IsDiscovery: true,
@@ -34,9 +39,9 @@ type firstCluster struct {
 type secondClusterError struct{ firstCluster }
 
 func (e *secondClusterError) Error() string {
-	return fmt.Sprintf("this node has founded a second cluster while the older one at %v lists it as a member: "+
-		"empty its data directory to rejoin that, or stop the older cluster to keep this one",
-		listAddresses(e.Record.Members))
+	return fmt.Sprintf("this node has founded a second cluster while the older one at %v listed it as a member: "+
+		"empty its data directory to rejoin that, or stop the older cluster and delete the file %q to keep this one",
+		listAddresses(e.Record.Members), stopFileName)
 }
 
 func (*secondClusterError) Unwrap() error { return ErrRemoved }
@@ -45,8 +50,40 @@ func (s *Service) handleStopSecondCluster(_ context.Context, request *firstClust
 	if request.Record == nil || s.getRecord().Configuration.ClusterID != request.SecondClusterID {
 		return nil, errors.New("this node does not belong to the second cluster")
 	}
+	s.stopFileMutex.Lock()
+	defer s.stopFileMutex.Unlock()
+	if s.secondClusterError.Load() != nil {
+		return &transport.Empty{}, nil
+	}
+	data := encodeFile(model.OldestFormatVersion, request)
+	if err := host.WriteFile(s.config.Host.Disk, s.getStopPath(), data); err != nil {
+		s.config.Logger.Error("cannot store the stop of the second cluster: do not restart this node", "error", err)
+	}
 	s.secondClusterError.Store(&secondClusterError{*request})
 	return &transport.Empty{}, nil
+}
+
+func (s *Service) getStopPath() string {
+	return s.config.Host.Disk.PathJoin(s.config.Directory, stopFileName)
+}
+
+// loadStop sets secondClusterError if an earlier process was stopped in the cluster of this node's record.
+func (s *Service) loadStop() error {
+	data, err := host.ReadFile(s.config.Host.Disk, s.getStopPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var first firstCluster
+	if err == nil {
+		err = decodeFile(data, &first)
+	}
+	if err != nil {
+		return fmt.Errorf("this node was stopped in a second cluster: read %s: %w", s.getStopPath(), err)
+	}
+	if first.SecondClusterID == s.getRecord().Configuration.ClusterID {
+		s.secondClusterError.Store(&secondClusterError{first})
+	}
+	return nil
 }
 
 // recordFork sets the ForkID of the members that have sent a heartbeat. state must be a clone.

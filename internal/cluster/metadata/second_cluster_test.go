@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
 )
@@ -240,5 +241,34 @@ func TestClusterWithoutAMetadataReplicaStopsASecondCluster(t *testing.T) {
 		c.world.Heal()
 		time.Sleep(time.Minute)
 		knownissues.ExpectFailure(c, c.checkNoSecondCluster())
+	})
+}
+
+func TestStoppedSecondClusterStaysStoppedAfterItsFoundersAreDeclaredLost(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+		founders := nodes[:3]
+		c.startCutOffEmptyFounders()
+		c.world.Heal()
+		requireExits := func() {
+			for _, founder := range founders {
+				require.ErrorIs(c, c.waitForExit(founder), ErrRemoved)
+				require.Equal(c, nodes[3].GetInstance().ID, founder.GetExcludingInstance().ID)
+			}
+			c.crashNodes(founders...)
+		}
+		requireExits()
+		require.NoError(c, nodes[3].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1", "node2"}))
+		startWithoutWaiting(founders...)
+		requireExits()
+
+		// The operator keeps the second cluster instead.
+		c.crashNodes(nodes[3:]...)
+		for _, founder := range founders {
+			disk := founder.server.Start().Disk
+			require.NoError(c, errors.Join(disk.Remove("/data/stopped"), host.SyncDirectory(disk, "/data")))
+			founder.server.Crash()
+		}
+		c.startNodes(founders...)
 	})
 }

@@ -67,6 +67,7 @@ type Service struct {
 	restoreCheck     restoreCheck
 	// secondClusterError ends Run once it is set.
 	secondClusterError atomic.Pointer[secondClusterError]
+	stopFileMutex      sync.Mutex
 	// replacedIncarnation is added to location.ReplacedIncarnations at the join. It belongs to followLeader.
 	replacedIncarnation uint64
 	// confirmedVersion belongs to checkUnlistedDirectory.
@@ -137,6 +138,9 @@ func New(config Config) (*Service, error) {
 	}
 	s.record.Store(record)
 	s.isRecordWithheld.Store(record != nil)
+	if err := s.loadStop(); err != nil {
+		return nil, err
+	}
 	s.loadRefusals()
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {
