@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -24,10 +25,8 @@ type EmptiedGroup struct {
 
 // ListEmptiedGroups probes the groups in ids, and returns those that are emptied.
 func (s *Service) ListEmptiedGroups(ctx context.Context, ids []consensus.GroupID) []*EmptiedGroup {
-	state, groups := s.GetLastKnownState(), map[consensus.GroupID]*Group{}
-	for id, group := range state.iterateGroups {
-		groups[id] = group
-	}
+	state := s.GetLastKnownState()
+	groups := maps.Collect(state.iterateGroups)
 	return callEach(ctx, ids, peerCallTimeout, func(ctx context.Context, id consensus.GroupID) (*EmptiedGroup, error) {
 		if group := groups[id]; group != nil && s.isGroupEmptied(ctx, state, id, group) {
 			return &EmptiedGroup{ID: id, Voters: group.Voters}, nil
