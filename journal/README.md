@@ -177,6 +177,10 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [delivering-collector.md](delivering-collector.md) | One refusal to a healthy Collector hid new subflows of all services |
 | [idle-gateways-and-renamed-orphans.md](idle-gateways-and-renamed-orphans.md) | An ignore rule hid renamed orphans, and two undone fixes of shared queues |
 | [executable-in-a-small-budget.md](executable-in-a-small-budget.md) | Ordinary load exceeds a small memory budget |
+| [stale-dns.md](stale-dns.md) | A stale DNS answer connected peers to the wrong node for good |
+| [expired-shared-certificate.md](expired-shared-certificate.md) | An expired shared certificate left torn traces unmarked |
+| [recurring-large-flow.md](recurring-large-flow.md) | A recurring large flow was charged as new flows |
+| [jaeger-during-expiry.md](jaeger-during-expiry.md) | The Jaeger routes returned part of an expiring bucket |
 | [forgotten-proxy-services.md](forgotten-proxy-services.md) | A restarted node forgot the services behind a proxy |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
 | [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |

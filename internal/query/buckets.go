@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -110,6 +111,26 @@ func (r *reader) clampToRetained(times model.TimeRange, summary *storeSummary) m
 		return times
 	}
 	return model.TimeRange{From: max(times.From, from), To: max(times.To, from)}
+}
+
+// omitExpiredBuckets returns buckets without those that any shard has begun to expire. The result may be empty.
+func (r *reader) omitExpiredBuckets(ctx context.Context, buckets model.TimeRange) (model.TimeRange, error) {
+	summary, err := r.readSummary(ctx, model.TimeRange{})
+	if err != nil {
+		return buckets, err
+	}
+	from := r.getRetainedRange(summary).From
+	return model.TimeRange{From: max(buckets.From, from), To: max(buckets.To, from)}, nil
+}
+
+// repeatAfterExpiry calls read again if a bucket has expired during it.
+func repeatAfterExpiry(read func() (any, error)) (any, error) {
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		if result, err := read(); !errors.Is(err, registry.ErrExpired) || attemptCount == maxAttemptCount {
+			return result, err
+		}
+	}
 }
 
 // confirmRetained fails if retention has removed part of bucket, so that a finished read may be short.

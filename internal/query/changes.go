@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"flowdedup/internal/platform/model"
@@ -12,16 +11,13 @@ import (
 
 // getChanges starts again if a bucket expires during the read, because the default baseline has the oldest one.
 func (r *reader) getChanges(ctx context.Context) (any, error) {
-	const maxAttemptCount = 3
-	for attemptCount := 1; ; attemptCount++ {
+	return repeatAfterExpiry(func() (any, error) {
 		changes, err := r.compareRanges(ctx)
 		if err == nil {
 			err = r.confirmRetained(ctx, model.Time(min(changes.From.UnixMilli(), changes.BaselineFrom.UnixMilli())))
 		}
-		if !errors.Is(err, registry.ErrExpired) || attemptCount == maxAttemptCount {
-			return changes, err
-		}
-	}
+		return changes, err
+	})
 }
 
 func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {

@@ -151,6 +151,11 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 		addProblem(status, "Raise RLIMIT_NOFILE, balance the clients over the nodes, or add nodes with `flowdedup serve`.",
 			"Nodes %q refuse connections, because an OTLP port is full.", nodes)
 	}
+	hasInvalidCertificate := func(node *metadata.NodeStatus) bool { return node.HasInvalidCertificate }
+	if nodes := listLiveNodes(cluster, hasInvalidCertificate); len(nodes) > 0 {
+		addProblem(status, "Renew the certificates with `flowdedup credentials renew`, or correct the clocks.",
+			"Nodes %q refuse new connections, because their certificate is expired or not yet valid.", nodes)
+	}
 	isOverloaded := func(node *metadata.NodeStatus) bool { return node.IsOverloaded }
 	if cluster.Refusal != "" {
 		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)

@@ -72,9 +72,17 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 		return nil, r.parameters.err
 	}
 	buckets := alignToBuckets(model.TimeRange{From: max(end-length, 0), To: end}, r.state.Settings)
+	return repeatAfterExpiry(func() (any, error) { return r.sumServiceCalls(ctx, buckets) })
+}
+
+func (r *reader) sumServiceCalls(ctx context.Context, buckets model.TimeRange) (any, error) {
+	buckets, err := r.omitExpiredBuckets(ctx, buckets)
+	if err != nil {
+		return nil, err
+	}
 	indexes := map[xxh3.Uint128]int{}
 	var dependencies []jaeger.Dependency
-	err := scanShapes(ctx, r, buckets, r.listServiceCalls, func(call serviceCall) error {
+	err = scanShapes(ctx, r, buckets, r.listServiceCalls, func(call serviceCall) error {
 		if index, isKnown := indexes[call.hash]; isKnown {
 			dependencies[index].CallCount += call.CallCount
 			return nil
@@ -83,6 +91,9 @@ func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 		indexes[call.hash], dependencies = len(dependencies), append(dependencies, call.Dependency)
 		return r.retainMemory(ctx, 2*entryMemory+nameCopyCount*(len(call.Parent)+len(call.Child)))
 	})
+	if err == nil && buckets.From < buckets.To {
+		err = r.confirmRetained(ctx, buckets.From)
+	}
 	slices.SortFunc(dependencies, func(left, right jaeger.Dependency) int {
 		return cmp.Or(strings.Compare(left.Parent, right.Parent), strings.Compare(left.Child, right.Child))
 	})

@@ -111,9 +111,13 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	if r.parameters.err != nil {
 		return r.parameters.err
 	}
-	buckets := alignToBuckets(search.windowStarts, r.state.Settings)
+	buckets, err := r.omitExpiredBuckets(ctx, alignToBuckets(search.windowStarts, r.state.Settings))
+	if err != nil {
+		return err
+	}
+	hasBuckets := buckets.From < buckets.To
 	var flows []registry.Flow
-	err := scanShapes(ctx, r, buckets, search.listCandidates, func(flow searchCandidate) error {
+	err = scanShapes(ctx, r, buckets, search.listCandidates, func(flow searchCandidate) error {
 		if flow.isUnlikely {
 			search.isUnlikely[flow.Fingerprint] = true
 		}
@@ -131,6 +135,9 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 			keys, buckets.To = r.appendNewestBucket(keys, flows, buckets)
 		}
 		err = cmp.Or(search.searchRecords(ctx, keys), ctx.Err())
+	}
+	if err == nil && hasBuckets {
+		err = r.confirmRetained(ctx, buckets.From)
 	}
 	if err != nil && !errors.Is(err, errScanDone) {
 		return err

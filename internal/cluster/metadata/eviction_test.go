@@ -113,6 +113,19 @@ func TestInvalidCertificateCostsTheLeadershipEvenIfTheMemberIsNeeded(t *testing.
 	}
 }
 
+func TestInvalidCertificateOfALiveMemberCountsAsARefusal(t *testing.T) {
+	t.Parallel()
+	for _, expired := range [][]model.NodeID{{"node1"}, {"node0", "node1", "node2"}} {
+		loop := startControlLoop(t, newTestState(t, 3))
+		loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.HasInvalidCertificate = true }, expired...)
+		loop.runSteps(100)
+		for _, moment := range []model.Time{loop.state.Time, loop.state.Time.Add(MaxRetryBackoff)} {
+			require.Equal(t, loop.state.IsLive("node1"), loop.state.Refusals.containsTime(moment), "%v", expired)
+		}
+		require.Equal(t, len(expired) > 1, loop.state.IsLive("node1"))
+	}
+}
+
 func TestCommonCausesAndSingleReportsEvictNobody(t *testing.T) {
 	t.Parallel()
 	reportNode4 := func(r *heartbeatRequest) { r.UnreachablePeers = []model.NodeID{"node4"} }

@@ -95,6 +95,11 @@ func (c *controller) assumeRefusals(base, next *State) {
 	leaseEnd := next.Time.Add(base.getLeaseDuration())
 	for id, member := range base.Members {
 		successor, node := next.Members[id], c.findObservedNode(member.Process)
+		// A member that cannot be evicted keeps its ports open, but every new connection fails.
+		if successor.isLive() && next.Evictions[id] == nil && node != nil && node.status.HasInvalidCertificate &&
+			node.faults.last == FaultInvalidCertificate {
+			next.addRefusal(base, model.TimeRange{From: next.Time, To: leaseEnd.Add(maxReconnectDelay)})
+		}
 		if member.IsDown || successor.isLive() && successor.Process == member.Process {
 			continue
 		}

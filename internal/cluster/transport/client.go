@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,6 +39,9 @@ type clientConn struct {
 	fail     context.CancelCauseFunc
 	// isUsed is true if a call has started since the last idle check. Transport.mutex guards it.
 	isUsed bool
+	// isVerified is true once a call that names its node has reached that node.
+	isVerified atomic.Bool
+	dialedAt   time.Time
 
 	mutex      sync.Mutex
 	lastCallID uint32
@@ -79,7 +83,9 @@ func (t *Transport) callDirectly(ctx context.Context, destination route, request
 	}
 	select {
 	case response := <-responses:
-		return response, response.getError()
+		err := response.getError()
+		t.checkResponder(destination, client, request, err)
+		return response, err
 	case <-client.lifetime.Done():
 		return nil, context.Cause(client.lifetime)
 	case <-ctx.Done():
@@ -96,7 +102,7 @@ func (t *Transport) getConnection(ctx context.Context, destination route) (*clie
 	t.mutex.Lock()
 	client := t.clients[destination]
 	if client == nil || client.lifetime.Err() != nil {
-		client = &clientConn{connected: make(chan struct{}), pending: map[uint64]chan *frame{}}
+		client = &clientConn{connected: make(chan struct{}), pending: map[uint64]chan *frame{}, dialedAt: time.Now()}
 		client.lifetime, client.fail = context.WithCancelCause(t.lifetime)
 		client.startWatchdog(func() { t.checkRoute(destination.address) })
 		t.clients[destination] = client

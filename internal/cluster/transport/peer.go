@@ -8,6 +8,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+// otherNodeText is part of the protocol, like clusterMismatchText.
+const otherNodeText = "the call is for another node"
+
 // Peer is the destination of a call. Addresses are reused, so only the node with the ID Node runs the handler.
 type Peer struct {
 	// Node is empty if any node at Address may answer. The response must then name its sender or prove its role.
@@ -28,7 +31,7 @@ func hashNode(node model.NodeID) uint32 {
 
 func (t *Transport) checkAddressee(request *frame) error {
 	if request.nodeHash != 0 && t.ownNodeHash != 0 && request.nodeHash != t.ownNodeHash {
-		return fmt.Errorf("the call is for another node, and has reached node %q", t.ownNode)
+		return fmt.Errorf("%s, and has reached node %q", otherNodeText, t.ownNode)
 	}
 	return nil
 }

@@ -153,6 +153,21 @@ func TestUniqueKeysDoNotEvictRecurringOnes(t *testing.T) {
 	}
 }
 
+func TestAllPartsOfARecurringLargeTraceAreRecurring(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, _ := newTestMeter()
+		for bucket := range 3 {
+			for part := range 2 {
+				meter.RecordStoredTrace(model.Fingerprint{1, 7: 1}, model.Time(0).Add(time.Duration(bucket)*time.Minute),
+					encodeSpans(t, testSpan{service: "import", name: "row", trace: uint64(1 + bucket)}), part == 0, false)
+			}
+			rates := takeRates(meter)["import"]
+			require.Positive(t, rates[quota.StoredBytes])
+			require.Equal(t, bucket == 0, rates[quota.NewStoredBytes] > 0)
+		}
+	})
+}
+
 func TestStoredTraceIsChargedToTheServiceThatMadeItNew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		meter, _ := newTestMeter()
@@ -160,7 +175,7 @@ func TestStoredTraceIsChargedToTheServiceThatMadeItNew(t *testing.T) {
 		storeTrace := func(flow, trace uint64, start time.Duration, leafName string) {
 			meter.RecordStoredTrace(model.Fingerprint{byte(flow), 7: byte(flow)}, model.Time(0).Add(start), encodeSpans(t,
 				testSpan{service: "gateway", name: "a", trace: trace}, testSpan{service: "gateway", name: "b", trace: trace},
-				testSpan{service: "leaf", name: leafName, trace: trace}), flow == tornFlow)
+				testSpan{service: "leaf", name: leafName, trace: trace}), true, flow == tornFlow)
 		}
 		storeTrace(1, 1, 0, "known")
 		takeRates(meter)
@@ -213,7 +228,7 @@ func TestStoredTracesAreChargedWhatTheStoreWrites(t *testing.T) {
 		data := encodeSpans(t, testSpan{service: "verbose", name: strings.Repeat("x", 15_000), trace: 1})
 		for second := range int64(10) {
 			for range traceRate {
-				meter.RecordStoredTrace(model.Fingerprint{}, 0, data, false)
+				meter.RecordStoredTrace(model.Fingerprint{}, 0, data, true, false)
 			}
 			time.Sleep(time.Second)
 			rates := meter.GetReport((second + 1) * traceRate * storedSize).Services["verbose"]

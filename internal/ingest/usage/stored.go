@@ -59,10 +59,12 @@ func (s *storedSampler) finishInterval(totalWritten int64, elapsed time.Duration
 	return s.recentWritten / max(s.recentEstimated, 1)
 }
 
-// RecordStoredTrace attributes the spans of a window that opened at start. fingerprint is zero unless data is the first
-// part of a representative. The trace belongs to the service with the most novel labels, which has made it a new flow,
-// or else to the one with the most spans. For a recurring flow, a label is novel if it is the first in its bucket.
-func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Time, data []byte, mayBePartial bool) {
+// RecordStoredTrace attributes the spans of a window that opened at start. fingerprint is zero unless data is part of
+// a representative. The trace belongs to the service with the most novel labels, which has made it a new flow, or else
+// to the one with the most spans. For a recurring flow, a label is novel if it is the first in its bucket.
+func (m *Meter) RecordStoredTrace(
+	fingerprint model.Fingerprint, start model.Time, data []byte, isFirstPart, mayBePartial bool,
+) {
 	state, isRecord, size := m.view.GetState(), fingerprint != model.Fingerprint{}, len(data)+recordOverhead
 	bucketNumber := uint64(start.Sub(0) / state.Settings.Bucket)
 	m.stored.mutex.Lock()
@@ -86,7 +88,7 @@ func (m *Meter) RecordStoredTrace(fingerprint model.Fingerprint, start model.Tim
 	owner := slices.MaxFunc(m.measureBatch(&batch, m.storedLabels), func(a, b offer) int {
 		return cmp.Or(cmp.Compare(a.novelSpanCount, b.novelSpanCount), cmp.Compare(a.spanCount, b.spanCount))
 	})
-	if isRecord {
+	if isRecord && isFirstPart {
 		owner.counts[0].RecordsStored += uint64(math.Round(weight))
 	}
 	// A torn shape is no fault of its services, so it counts like a recurring flow: only when the store is nearly full.

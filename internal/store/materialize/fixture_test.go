@@ -43,7 +43,8 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 		metrics := prometheus.NewRegistry()
 		f.metrics, f.replicas = append(f.metrics, metrics), append(f.replicas, service.ListShards()[0])
 		instance.Go(materialize.New(materialize.Config{
-			Registry: service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
+			ObserveTrace: p.observeTrace,
+			Registry:     service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
 			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
 		}).Run)
 	})

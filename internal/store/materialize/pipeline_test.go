@@ -82,6 +82,8 @@ func (t *trace) encodeSpans() []byte {
 
 // pipeline implements materialize.Index and materialize.Streams over a fixed list of traces.
 type pipeline struct {
+	observeTrace func(fingerprint model.Fingerprint, start model.Time, data []byte, isFirstPart, mayBePartial bool)
+
 	traces   []*trace
 	windows  map[model.TraceID][]assembly.Window
 	incoming map[model.TraceID][]assembly.IncomingLink

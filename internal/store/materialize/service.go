@@ -85,9 +85,9 @@ type Config struct {
 	// Transport may be nil if no service is limited.
 	Transport *transport.Transport
 	Process   model.Process
-	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except in a record's first part.
+	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except for a representative.
 	// mayBePartial is true only for a marked record that has one part.
-	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte, mayBePartial bool)
+	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte, isFirstPart, mayBePartial bool)
 	Gate         *priority.Gate
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer

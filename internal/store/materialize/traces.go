@@ -60,11 +60,11 @@ func (m *traceMerger) beginTrace(source window) {
 // observeChunk passes a result of mergeChunk to Config.ObserveTrace.
 func (m *traceMerger) observeChunk(data []byte, isFirst, mayBePartial bool) {
 	var fingerprint model.Fingerprint
-	if m.needsShape && isFirst {
+	if m.needsShape {
 		fingerprint = m.source.Fingerprint
 	}
 	if m.config.ObserveTrace != nil {
-		m.config.ObserveTrace(fingerprint, m.source.Start, data, mayBePartial)
+		m.config.ObserveTrace(fingerprint, m.source.Start, data, isFirst, mayBePartial)
 	}
 }
 

@@ -1,10 +1,12 @@
 package materialize_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/metadata"
@@ -148,5 +150,20 @@ func TestLargeTraceAddsNoStateAtFormatVersion4(t *testing.T) {
 		f.WaitUntil("the claim is deferred", func() bool { return f.GetSummary(0).Progress.CompleteCursor == f.reported })
 		require.Empty(t, f.GetSummary(0).LargeBuckets)
 		require.Zero(t, f.GetSummary(0).OthersSealedTo)
+	})
+}
+
+func TestEveryPartOfALargeRepresentativeIsObservedWithItsFingerprint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPipeline(1, []*trace{newLargeTrace(newTrace(1, 0, 2))})
+		var laterPartCount atomic.Int64
+		p.traceSize, p.observeTrace = 1<<30, func(fingerprint model.Fingerprint, _ model.Time, _ []byte, isFirst, _ bool) {
+			assert.NotZero(t, fingerprint)
+			if !isFirst {
+				laterPartCount.Add(1)
+			}
+		}
+		startFixture(t, 1, p).runUntil(2 * bucket)
+		require.Positive(t, laterPartCount.Load())
 	})
 }
