@@ -187,6 +187,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [restarted-leader-ends-silence.md](restarted-leader-ends-silence.md) | A restarted leader ended the silence of a paused process |
 | [backoff-marks.md](backoff-marks.md) | The marks did not match the backoff of refused clients |
 | [silent-node.md](silent-node.md) | An SDK stayed on a silent node, and its torn traces were announced |
+| [clock-jumps.md](clock-jumps.md) | A jump of both clocks postdated arrivals and hid refusals |
+| [short-pauses.md](short-pauses.md) | A short pause left torn traces unmarked |
 | [suspended-machine.md](suspended-machine.md) | A suspended machine backdated arrivals |
 | [late-command.md](late-command.md) | A command that had timed out was applied when the quorum returned |
 | [slow-route.md](slow-route.md) | One faulty link between two nodes stopped the cluster |

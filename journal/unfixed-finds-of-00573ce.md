@@ -5,9 +5,6 @@ finished attempt at any of them, so each has a fix left to try.
 
 | Script | Found by an independent test of | Cause | Possible fix |
 |---|---|---|---|
-| `short_pause_announces_torn_flow` | The core | `assumeRefusals` adds a period only when a member is marked down or replaced, and an abandoned request records no refusal. | Record a refusal when a process notices that it was paused. |
-| `clock_jump_postdates_arrivals` | The core | The node keeps the jumped reading until cluster time reaches it. `checkClock` acts only from a lead of a minute on. | End the lease while heartbeats show a lead. |
-| `clock_jump_refusals_unmarked` | The core | The same. Refusals are recorded at the future time. | The same |
 | `lost_metadata_after_restart_is_unrecoverable` | The operator's tools | Nodes outside the metadata group have its state only in memory. | Store a periodic copy, and mark the time after it as lost. |
 | `export_false_expiry_degrades_status` | The clients | `countSettled` delays an addition by 2 s, or until the cluster's cursor passes it. Expiry does not wait. | List an addition at once if its bucket is about to expire. |
 

@@ -107,9 +107,9 @@ func (c *grpcCall) Abort() {
 	switch {
 	case c.hasFailed:
 	case c.isWaiting, c.declaredSize > 0 && len(c.payload) == c.declaredSize:
-		c.receiver.counters.requests[abandoned].Add(1)
+		c.receiver.countFailure(abandoned)
 	default:
-		c.receiver.counters.requests[incomplete].Add(1)
+		c.receiver.countFailure(incomplete)
 	}
 	c.releaseMemory()
 }

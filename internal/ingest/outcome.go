@@ -111,6 +111,14 @@ func (r *Receiver) recordFailure(err error) *requestError {
 		(failure.outcome == refused || failure.outcome == unconfirmed) {
 		r.config.RecordRefusedRequest()
 	}
-	r.counters.requests[failure.outcome].Add(1)
+	r.countFailure(failure.outcome)
 	return failure
+}
+
+// countFailure also reports a request that its client may have given up because of a pause of this process.
+func (r *Receiver) countFailure(result outcome) {
+	if result == abandoned || result == incomplete {
+		r.config.RecordAbandonedRequest()
+	}
+	r.counters.requests[result].Add(1)
 }

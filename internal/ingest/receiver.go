@@ -99,7 +99,9 @@ type Config struct {
 	RecordRefusedRequest func()
 	// RecordRefusedConnection, unless nil, replaces RecordRefusal for a connection that the full gRPC port closes.
 	RecordRefusedConnection func()
-	CommitTracker           CommitTracker
+	// RecordAbandonedRequest, unless nil, follows a request whose client has stopped waiting or sending.
+	RecordAbandonedRequest func()
+	CommitTracker          CommitTracker
 	// Lease, unless nil, closes the listeners and their connections when it ends. Listen then opens them again.
 	Lease  Lease
 	Listen func() (grpcListener, httpListener net.Listener, err error)
@@ -155,6 +157,9 @@ func New(config Config) *Receiver {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 5*time.Minute)
 	config.MaxConnectionAge = cmp.Or(config.MaxConnectionAge, 3*time.Minute)
 	config.ShutdownTimeout = cmp.Or(config.ShutdownTimeout, 5*time.Second)
+	if config.RecordAbandonedRequest == nil {
+		config.RecordAbandonedRequest = func() {}
+	}
 	if config.RecordRefusal == nil {
 		config.RecordRefusal = func() {}
 	}

@@ -275,6 +275,20 @@ func TestEveryFailureOfAnAppendIsRecordedAsRefusal(t *testing.T) {
 	}
 }
 
+func TestOnlyAbandonedAndIncompleteRequestsAreReportedAsAbandoned(t *testing.T) {
+	var abandonedCount atomic.Int64
+	f := startFixture(t, otlptest.Protobuf, Config{RecordAbandonedRequest: func() { abandonedCount.Add(1) }}, nil)
+	f.sendAndSave(t, "identity", encodeRequest(0))
+	f.client.Send(t, "identity", []byte{0xff}).RequireStatus(t, codes.InvalidArgument, 400, "")
+	require.Zero(t, abandonedCount.Load())
+	require.Equal(t, abandoned, f.recordFailure(errAbandoned).outcome)
+	require.EqualValues(t, 1, abandonedCount.Load())
+	call, err := f.newHandler().StartCall(grpcserver.Header{Method: otlp.ExportMethod, Caller: waitingCaller{}})
+	require.NoError(t, err)
+	call.Abort()
+	require.EqualValues(t, 2, abandonedCount.Load())
+}
+
 func TestStaleRulesCauseAnotherScan(t *testing.T) {
 	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
 		f.ruleChangeCount.Store(1)

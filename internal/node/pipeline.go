@@ -165,8 +165,8 @@ func (p *pipeline) startReceiver() error {
 		AllowsSharedContexts:    func() bool { return n.metadata.GetState().AllowsFormat(model.FormatVersion5) },
 		RecordRefusedConnection: n.metadata.RecordRefusedConnection, RecordRefusedRequest: n.metadata.RecordRefusedRequest,
 		RecordBlockedQueue: n.metadata.RecordBlockedQueue, Window: n.metadata.GetState().Settings.Window,
-		CommitTracker: n.metadata,
-		GRPCListener:  grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
+		RecordAbandonedRequest: n.metadata.RecordAbandonedRequest, CommitTracker: n.metadata,
+		GRPCListener: grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
 		MaxConnectionAge: n.MaxConnectionAge,
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})

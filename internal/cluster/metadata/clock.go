@@ -41,6 +41,10 @@ type clusterClock struct {
 	origin time.Duration
 	// checkedAt is the source's monotonic time just after checkedWallReading was taken.
 	checkedAt, checkedWallReading time.Duration
+	// readAt is the source's monotonic time at the last reading. isPolled is true while pollClock runs.
+	readAt   time.Duration
+	isPolled bool
+	gap      clockGap
 	// offset is cluster time minus monotonic time, or zero before the first synchronization.
 	offset time.Duration
 	// latest is the highest reading returned. After offset decreases, readings stay at it for a while.
@@ -74,10 +78,12 @@ func (c *clusterClock) getMonotonicTimeLocked() time.Duration {
 	if elapsed := now - c.checkedAt; elapsed >= jumpCheckInterval {
 		wallReading := c.getWallReading()
 		if jump := elapsed - max(wallReading-c.checkedWallReading, jumpCheckInterval); jump >= stepThreshold {
-			c.origin += jump
+			c.origin, c.readAt = c.origin+jump, c.readAt+jump
 		}
 		c.checkedAt, c.checkedWallReading = c.source.GetMonotonicTime(), wallReading
 	}
+	c.detectGapLocked(now-c.readAt, now-c.origin)
+	c.readAt = now
 	return now - c.origin
 }
 
@@ -92,12 +98,12 @@ func convertToTime(reading time.Duration) model.Time { return model.Time(reading
 
 func convertToReading(t model.Time) time.Duration { return t.Sub(0) }
 
-// getReading returns cluster time, or zero before the first synchronization.
+// getReading returns cluster time without an unconfirmed gap, or zero before the first synchronization.
 func (c *clusterClock) getReading() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.offset != 0 {
-		c.latest = max(c.latest, c.getMonotonicTimeLocked()+c.offset)
+	if now := c.getMonotonicTimeLocked(); c.offset != 0 {
+		c.latest = max(c.latest, now+c.offset-c.gap.length)
 	}
 	return c.latest
 }

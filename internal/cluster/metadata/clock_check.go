@@ -11,9 +11,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// If both clocks of a machine jump forward, its process takes that for a pause, and its cluster time cannot return.
-// Only the other members can tell the difference. A leader asks them before it reveals such a time, and a process whose
-// time is wrong stops.
+// If checkGap takes a jump of both clocks for a pause, because no voter with the correct time answers, the process's
+// cluster time cannot return. A leader asks more members before it reveals such a time, and a process whose time is
+// wrong stops.
 
 const (
 	// clockSampleSize is the number of members outside the metadata group whose clocks a leader reads.
@@ -77,6 +77,7 @@ func (l *leader) isTimeConfirmed(now model.Time) bool {
 // confirmTime returns the time for the version after base. It fails if that time is far ahead of base, and most other
 // members, at least two, are far behind it by both of their clocks.
 func (l *leader) confirmTime(ctx context.Context, base *State) (model.Time, error) {
+	_ = l.waitForGapCheck(suspensionPingTimeout) // Otherwise the version has the time without the gap.
 	now := l.GetTime()
 	if now.Sub(base.Time) >= maxUnconfirmedTime && !l.isTimeConfirmed(now) {
 		pings, _ := l.sampleClocks(ctx, base)

@@ -51,8 +51,8 @@ func TestProcessStopsAfterAJumpOfBothOfItsClocks(t *testing.T) {
 			if !isLeader {
 				faulty, others[0] = others[0], faulty
 			}
-			faulty.server.SetClockOffset(8 * day)
-			faulty.server.AdvanceMonotonicClock(8 * day)
+			faulty.advanceClocks(8 * day)
+			faulty.confirmGap(faulty.getMonotonicTime()) // As if only voters with the same jump had answered.
 			require.Greater(c, faulty.GetTime().Sub(others[0].GetTime()), 7*day)
 			require.ErrorIs(c, c.waitForExit(faulty), errClockJumped)
 			c.requireCorrectTime(0, others...)

@@ -286,6 +286,13 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	_ = l.examineWallGain(suspensionPingTimeout) // Restarted members have no time before this response.
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
 	response.IsOwnReading = request.Process == l.config.Self.Process
+	if !response.IsOwnReading && l.waitForGapCheck(leaderCallTimeout) != nil {
+		if isClosed(l.stopped) {
+			return nil, consensus.ErrNotLeader
+		}
+		// The voters may need a response before they can answer a ping, as after a change of their addresses.
+		l.confirmGap(l.getMonotonicTime())
+	}
 	sentAt := l.getMonotonicTime()
 	response.ClusterReading, response.HoldDuration = l.clock.getReadingAt(sentAt), sentAt-receivedAt
 	if !l.isTimeConfirmed(convertToTime(response.ClusterReading)) {

@@ -97,6 +97,8 @@ type pingResponse struct {
 	WallReading    time.Duration
 	// MayBeSuspended is true if ClusterReading lacks a gain of the wall clock that the node has yet to examine.
 	MayBeSuspended bool `cbor:",omitempty"`
+	// HasClockGap is true if ClusterReading includes a clockGap that is not confirmed yet.
+	HasClockGap bool `cbor:",omitempty"`
 	// UnvalidatedGroups lists the groups whose replica on the node has consensus.GroupStatus.AwaitsValidation.
 	UnvalidatedGroups []consensus.GroupID `cbor:",omitempty"`
 
@@ -261,11 +263,13 @@ func (s *Service) registerHandlers() {
 	stopSecondClusterMethod.Handle(s.config.Transport, s.handleStopSecondCluster)
 	pingMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*pingResponse, error) {
 		mayBeSuspended := s.clock.getWallGain() >= minSuspensionDuration // It must precede the reading.
-		return &pingResponse{
+		response := &pingResponse{
 			Process: s.config.Self.Process, Version: s.GetState().Version, Counters: s.getNodeStatus().Counters,
 			UnvalidatedGroups: s.listUnvalidatedGroups(), MayBeSuspended: mayBeSuspended,
-			ClusterReading: s.clock.getReading(), WallReading: s.clock.getWallReading(),
-		}, nil
+			WallReading: s.clock.getWallReading(),
+		}
+		response.ClusterReading, response.HasClockGap = s.clock.getReadingWithGap()
+		return response, nil
 	})
 	snapshotMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*snapshotResponse, error) {
 		return &snapshotResponse{Snapshot: encodeSnapshot(s.GetState())}, nil

@@ -43,6 +43,9 @@ type refusalRecorder struct {
 	retries model.TimeRange
 	// waitCounts has the number of requests that wait for their commit, by the result of BeginCommitWait.
 	waitCounts map[model.Time]int
+	// pauseStart is that of the last pause below minMarkedPause, which can count until the monotonic time pauseExpiresAt.
+	pauseStart     model.Time
+	pauseExpiresAt time.Duration
 
 	// fileLock is held during a write.
 	fileLock *semaphore.Weighted
@@ -144,10 +147,12 @@ func (s *Service) EndCommitWait(start model.Time, isCommitted bool) {
 	}
 }
 
-// getOldestCommitWait returns NodeStatus.OldestCommitWait. It must precede listPendingRefusals.
+// getOldestCommitWait returns NodeStatus.OldestCommitWait, for which a recent pause counts as a wait. It must precede
+// listPendingRefusals.
 func (s *Service) getOldestCommitWait() (oldest model.Time) {
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
+	oldest = s.getRecentPauseStartLocked()
 	for start := range s.refusals.waitCounts {
 		oldest = min(cmp.Or(oldest, start), start)
 	}

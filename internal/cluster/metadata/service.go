@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/transport"
@@ -34,6 +35,7 @@ type Service struct {
 	config     Config
 	clock      *clusterClock
 	clockFault clockFaultDetector
+	gapChecks  singleflight.Group
 	machine    *machine
 	group      *consensus.Group
 	client     *consensus.Client
@@ -184,6 +186,10 @@ func (s *Service) runMembership(ctx context.Context) error {
 	// Leadership outlasts ctx, so that a stopping leader commits its own last heartbeat.
 	leaderContext, stopLeading := context.WithCancel(context.WithoutCancel(ctx))
 	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		s.pollClock(leaderContext)
+		return nil
+	})
 	tasks.Go(func() error { return s.maintainRecord(ctx) })
 	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
 	tasks.Go(func() error { return s.watchRemovedFounders(ctx) })

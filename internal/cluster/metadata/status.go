@@ -55,7 +55,7 @@ type NodeStatus struct {
 	HasClosedPorts bool `cbor:",omitempty"`
 	// Refusals lists the node's refusals that State.Refusals lacks.
 	Refusals RefusalHistory `cbor:",omitempty"`
-	// OldestCommitWait is the time since which a request has waited for its commit, or 0.
+	// OldestCommitWait is the time since which a request has waited for its commit, the start of a recent pause, or 0.
 	OldestCommitWait model.Time `cbor:",omitempty"`
 	// Rejections lists the node's rejections that State.Rejections lacks.
 	Rejections RejectionPeriods `cbor:",omitempty"`

@@ -32,11 +32,15 @@ func (c *clusterClock) measureWallOffset() int64 {
 	return int64(c.getWallReading() - monotonicTime)
 }
 
-var errTimeUnconfirmed = errors.New("this machine may have been suspended, and no member has confirmed its time yet")
+var errTimeUnconfirmed = errors.New(
+	"this machine may have been suspended or paused, and no member has confirmed its time yet")
 
 // CorrectSuspension must precede a use of cluster time that may not be early. It returns at once unless the wall clock
-// has gained on the monotonic clock. Then it takes a round trip, and fails if no member answers.
+// has gained on the monotonic clock, or there is a clockGap. Then it takes a round trip, and fails if nobody answers.
 func (s *Service) CorrectSuspension() error {
+	if err := s.waitForGapCheck(suspensionPingTimeout + 2*peerCallTimeout); err != nil {
+		return err
+	}
 	return s.examineWallGain(suspensionPingTimeout, peerCallTimeout, peerCallTimeout)
 }
 

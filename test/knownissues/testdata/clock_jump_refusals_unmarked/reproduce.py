@@ -1,34 +1,8 @@
 #!/usr/bin/env python3
 """Both clocks of one follower jump 55 s ahead. With --control, only its wall clock does."""
 from __future__ import annotations
-import os, sys
 from clocks_cluster import *
-from clocks_process import CLOCK_MONOTONIC, CLOCK_REALTIME
-
-
-def read_sealed_record(node: Node, trace_id: str, arrival_time: float) -> dict:
-    node.wait_until_sealed(arrival_time)
-    record = node.read_api(f"/traces/{trace_id}/explanation")["windows"][0]["records"][0]
-    log_message("sealed", {key: record[key] for key in ("span_count", "complete", "new", "may_be_partial")})
-    return record
-
-
-def send_root_span(node: Node) -> tuple[str, float]:
-    """Sends a whole trace of the flow, and the root of another. Returns the latter's ID and its arrival time in seconds."""
-    whole_id, trace_id = os.urandom(16).hex(), os.urandom(16).hex()
-    status, headers, body = node.send_spans([build_span(whole_id, "checkout"), build_span(whole_id, "charge", 2, 1), build_span(trace_id, "checkout")])
-    if status != 200:
-        raise HarnessError(f"the export to {node.id} returned {status}: {body}")
-    return trace_id, int(headers["flowdedup-arrival-ms"]) / 1000
-
-
-def advance_clocks(node: Node, seconds: int) -> None:
-    """Advances the wall clock and, unless IS_CONTROL, the monotonic clock. The process is stopped so that both change together."""
-    node.process.send_signal(signal.SIGSTOP)
-    time.sleep(0.05)
-    node.process.set_offset(seconds, CLOCK_REALTIME)
-    node.process.set_offset(0 if IS_CONTROL else seconds, CLOCK_MONOTONIC)
-    node.process.send_signal(signal.SIGCONT)
+from clocks_traces import *
 
 
 def run_scenario() -> bool:
@@ -47,7 +21,7 @@ def run_scenario() -> bool:
         log_message("statuses of the child span:", statuses, body)
         record = read_sealed_record(leader, trace_id, arrival_time)
         log_message("the faulty node is running:", faulty.is_running())
-        return set(statuses) <= {503, 504} and record["span_count"] == 1 and record["new"]
+        return record["span_count"] == 1 and record["new"]
 
 
 run_main(run_scenario)

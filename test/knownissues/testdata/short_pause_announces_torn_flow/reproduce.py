@@ -1,24 +1,8 @@
 #!/usr/bin/env python3
 """The metadata leader is paused for 5.5 s while a client with a 5 s timeout exports to it. With --control, the pause lasts 12 s."""
 from __future__ import annotations
-import os, sys
 from clocks_cluster import *
-
-
-def read_sealed_record(node: Node, trace_id: str, arrival_time: float) -> dict:
-    node.wait_until_sealed(arrival_time)
-    record = node.read_api(f"/traces/{trace_id}/explanation")["windows"][0]["records"][0]
-    log_message("sealed", {key: record[key] for key in ("span_count", "complete", "new", "may_be_partial")})
-    return record
-
-
-def send_root_span(node: Node) -> tuple[str, float]:
-    """Sends a whole trace of the flow, and the root of another. Returns the latter's ID and its arrival time in seconds."""
-    whole_id, trace_id = os.urandom(16).hex(), os.urandom(16).hex()
-    status, headers, body = node.send_spans([build_span(whole_id, "checkout"), build_span(whole_id, "charge", 2, 1), build_span(trace_id, "checkout")])
-    if status != 200:
-        raise HarnessError(f"the export to {node.id} returned {status}: {body}")
-    return trace_id, int(headers["flowdedup-arrival-ms"]) / 1000
+from clocks_traces import *
 
 
 def run_scenario() -> bool:

@@ -1,0 +1,156 @@
+package metadata
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+// runClockGapTest calls test for the leader and for a follower of three nodes that have run for a minute.
+func runClockGapTest(t *testing.T, test func(c *testCluster, faulty *testNode, others []*testNode)) {
+	for _, isLeader := range []bool{false, true} {
+		runClusterTest(t, 3, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			time.Sleep(time.Minute)
+			faulty, others := c.findLeader()
+			if !isLeader {
+				faulty, others[0] = others[0], faulty
+			}
+			test(c, faulty, others)
+		})
+	}
+}
+
+func (n *testNode) advanceClocks(jump time.Duration) {
+	n.server.SetClockOffset(jump)
+	n.server.AdvanceMonotonicClock(jump)
+}
+
+// pauseNodes is SIGSTOP for duration. The timers of a paused simhost.Machine fire, so its clocks stop until it resumes.
+func pauseNodes(duration time.Duration, nodes ...*testNode) {
+	const step = 10 * time.Millisecond
+	for _, node := range nodes {
+		node.server.SetPaused(true)
+	}
+	for elapsed := step; elapsed <= duration; elapsed += step {
+		time.Sleep(step)
+		for _, node := range nodes {
+			node.server.AdvanceMonotonicClock(-step)
+			node.server.SetClockOffset(-elapsed)
+		}
+	}
+	for _, node := range nodes {
+		node.server.SetClockOffset(0)
+		node.server.AdvanceMonotonicClock(duration)
+		node.server.SetPaused(false)
+	}
+}
+
+// requireCorrectArrivals checks the time that each of nodes would give a request, ten times a second for 3 s.
+func (c *testCluster) requireCorrectArrivals(nodes ...*testNode) {
+	c.Helper()
+	for range 30 {
+		for _, node := range nodes {
+			require.NoError(c, node.CorrectSuspension())
+			require.InDelta(c, time.Now().UnixMilli(), int64(node.GetTime()), 100, node.getID())
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestJumpOfBothClocksChangesNoArrival(t *testing.T) {
+	t.Parallel()
+	for _, jump := range []time.Duration{300 * time.Millisecond, 8 * time.Second, 55 * time.Second, 8 * day} {
+		runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
+			faulty.advanceClocks(jump)
+			c.requireCorrectArrivals(faulty, others[0], others[1])
+			time.Sleep(time.Minute)
+			require.Empty(c, faulty.exited)
+			require.True(c, faulty.HasLease())
+			require.Empty(c, others[0].GetState().Refusals, jump)
+		})
+	}
+}
+
+func TestShortJumpOfAMonotonicClockChangesNoArrival(t *testing.T) {
+	t.Parallel()
+	runClockGapTest(t, func(c *testCluster, faulty *testNode, _ []*testNode) {
+		faulty.server.AdvanceMonotonicClock(8 * time.Second)
+		c.requireCorrectArrivals(c.nodes...)
+	})
+}
+
+func TestNodesWhoseClocksJumpTogetherDoNotConfirmEachOthersTime(t *testing.T) {
+	t.Parallel()
+	runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
+		faulty.advanceClocks(8 * time.Second)
+		others[1].advanceClocks(8 * time.Second)
+		c.requireCorrectArrivals(c.nodes...)
+	})
+}
+
+func TestRefusalAfterAClockJumpOfAnIsolatedNodeIsRecordedAtItsTime(t *testing.T) {
+	t.Parallel()
+	runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
+		c.world.Isolate(faulty.server)
+		faulty.advanceClocks(55 * time.Second)
+		require.ErrorIs(c, faulty.CorrectSuspension(), errTimeUnconfirmed)
+		faulty.RecordRefusedRequest()
+		refusedAt := others[0].GetTime()
+		c.world.Heal()
+		time.Sleep(20 * time.Second)
+		c.requireCorrectArrivals(c.nodes...)
+		require.True(c, others[0].GetState().Refusals.containsTime(refusedAt))
+	})
+}
+
+func TestPauseOfAllNodesAdvancesClusterTime(t *testing.T) {
+	t.Parallel()
+	runClockGapTest(t, func(c *testCluster, _ *testNode, _ []*testNode) {
+		pauseNodes(2*time.Second, c.nodes...)
+		c.requireCorrectArrivals(c.nodes...)
+		time.Sleep(time.Minute)
+		require.Empty(c, c.nodes[0].GetState().Refusals)
+	})
+}
+
+func TestPauseThatMarksNoMemberDownCountsAsRefusal(t *testing.T) {
+	t.Parallel()
+	for _, duration := range []time.Duration{3100 * time.Millisecond, 5500 * time.Millisecond} {
+		runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
+			pause := model.TimeRange{From: faulty.GetTime().Add(2 * clockPollInterval)}
+			pauseNodes(duration, faulty)
+			pause.To = others[0].GetTime()
+			c.requireCorrectArrivals(c.nodes...)
+			time.Sleep(time.Minute)
+			state := others[0].GetState()
+			require.True(c, state.Refusals.coversRange(pause), state.Refusals)
+			require.False(c, state.MayBePartial(pause.To.Add(20*time.Second)))
+		})
+	}
+}
+
+func TestShortPauseCountsAsRefusalOnlyWithAnAbandonedRequest(t *testing.T) {
+	t.Parallel()
+	for _, hasAbandonedRequest := range []bool{false, true} {
+		runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
+			pause := model.TimeRange{From: faulty.GetTime().Add(2 * clockPollInterval)}
+			pauseNodes(1500*time.Millisecond, faulty)
+			pause.To = others[0].GetTime()
+			time.Sleep(abandonedRequestDelay * 3 / 4)
+			if !hasAbandonedRequest {
+				time.Sleep(5 * time.Second) // The pause does not explain this request.
+			}
+			faulty.RecordAbandonedRequest()
+			time.Sleep(time.Minute)
+			if refusals := others[0].GetState().Refusals; hasAbandonedRequest {
+				require.True(c, refusals.coversRange(pause), refusals)
+			} else {
+				require.Empty(c, refusals)
+			}
+		})
+	}
+}
