@@ -181,6 +181,9 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [expired-shared-certificate.md](expired-shared-certificate.md) | An expired shared certificate left torn traces unmarked |
 | [recurring-large-flow.md](recurring-large-flow.md) | A recurring large flow was charged as new flows |
 | [jaeger-during-expiry.md](jaeger-during-expiry.md) | The Jaeger routes returned part of an expiring bucket |
+| [silence-during-an-upgrade.md](silence-during-an-upgrade.md) | A machine that went silent during an upgrade was forgotten |
+| [damaged-record-ignores-callers.md](damaged-record-ignores-callers.md) | A node with a damaged record ignored the members that called it |
+| [store-limit-without-an-alert.md](store-limit-without-an-alert.md) | The store reached its limit without an alert |
 | [forgotten-proxy-services.md](forgotten-proxy-services.md) | A restarted node forgot the services behind a proxy |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
 | [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |

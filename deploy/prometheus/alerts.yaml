@@ -81,6 +81,7 @@ groups:
         expr: |
           flowdedup_disk_used_bytes / flowdedup_disk_budget_bytes > 0.7
           or flowdedup_store_bytes / flowdedup_disk_budget_bytes > 0.4
+          or flowdedup_store_bytes / (flowdedup_disk_used_bytes + flowdedup_disk_available_bytes) > 0.4
           or flowdedup_disk_available_bytes < 2 * 2^30 + flowdedup_disk_used_bytes / 5
         for: 5m
         labels: {severity: warning}

@@ -86,6 +86,18 @@ tests:
         expr: count(ALERTS{alertname="FlowdedupDiskFilling", alertstate="firing"})
         exp_samples: [{labels: "{}", value: 1}]
   - interval: 1m
+    input_series: # Other files have half of a file system of 1 TB.
+      - {series: 'flowdedup_store_bytes', values: 190e9+0x29 210e9+0x30}
+      - {series: 'flowdedup_disk_used_bytes', values: 190e9+0x29 210e9+0x30}
+      - {series: 'flowdedup_disk_available_bytes', values: 310e9+0x29 290e9+0x30}
+      - {series: 'flowdedup_disk_budget_bytes', values: 900e9+0x60}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupDiskFilling, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupDiskFilling", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
     input_series:
       - {series: 'flowdedup_assembly_memory_bytes', values: 30+0x29 45+0x30}
       - {series: 'flowdedup_assembly_memory_limit_bytes', values: 50+0x60}

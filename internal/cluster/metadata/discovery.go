@@ -31,6 +31,9 @@ const (
 
 func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*discoverResponse, error) {
 	if s.hasDamagedRecord && s.record.Load() == nil && request.Subject == "" {
+		if !request.IsWaiting && request.Version > 0 {
+			s.newerRecordAddress.Store(&request.Address)
+		}
 		// A response without a record could make the founders create a second cluster. identifyPeers creates none.
 		return nil, errors.New("this node's cluster record is damaged")
 	}

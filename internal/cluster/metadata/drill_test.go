@@ -112,3 +112,16 @@ func TestForkRestartsWithAMissingLocation(t *testing.T) {
 		c.requireProgress(moved...)
 	})
 }
+
+func TestNodeWithADamagedRecordRejoinsAlthoughItsSeedsAreGone(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
+		damaged := nodes[3]
+		damaged.stop()
+		require.NoError(c, host.WriteFile(damaged.config.Host.Disk, damaged.getRecordPath(), []byte("damaged")))
+		c.crashNodes(damaged)
+		damaged.seeds = []string{"gone:1"}
+		c.startNodes(damaged)
+		c.requireProgress(nodes...)
+	})
+}

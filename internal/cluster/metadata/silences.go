@@ -46,10 +46,8 @@ func (s *State) isSilenceObsolete(times model.TimeRange) bool {
 }
 
 func (s *State) addSilence(member *Member) {
-	if s.AllowsFormat(model.FormatVersion5) {
-		times := model.TimeRange{From: s.Time, To: s.Time.Add(maxSilenceDuration)}
-		s.Silences = append(slices.Clip(s.Silences), Silence{times, member.Address})
-	}
+	times := model.TimeRange{From: s.Time, To: s.Time.Add(maxSilenceDuration)}
+	s.Silences = append(slices.Clip(s.Silences), Silence{times, member.Address})
 }
 
 // silenceProbe has the cluster times at which the leader started its probes of one address.

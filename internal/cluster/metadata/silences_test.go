@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
 )
 
@@ -168,4 +169,49 @@ func TestSilenceOfAPausedProcessOutlastsARestartOfAllOthers(t *testing.T) {
 		}
 		knownissues.ExpectFailure(c, failure)
 	})
+}
+
+// isSilentAfterUpgrade cuts a member off at format version 4, and raises the version by declaring it lost.
+func isSilentAfterUpgrade(t *testing.T, restartsLeader bool) (isSilent bool) {
+	runClusterTest(t, 5, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		c.nodes[4].stop()
+		c.crashNodes(c.nodes[4])
+		c.nodes = c.nodes[:4]
+		time.Sleep(2 * replacementDelay)
+		require.Empty(c, c.nodes[0].GetState().Silences)
+		c.setFormatVersion4()
+		time.Sleep(time.Minute)
+		silent := c.nodes[3]
+		defer silent.stop()
+		c.world.Isolate(silent.server)
+		c.nodes = c.nodes[:3]
+		time.Sleep(time.Minute)
+		if leader, _ := c.findLeader(); restartsLeader {
+			leader.stop()
+			c.crashNodes(leader)
+			c.startNodes(leader)
+		}
+		require.Equal(c, model.FormatVersion4, c.nodes[0].GetState().FormatVersion)
+		require.NoError(c, c.nodes[0].DeclareLost(c.newContext(), []model.NodeID{"node3", "node4"}))
+		time.Sleep(3 * time.Minute)
+		state := c.nodes[0].GetState()
+		require.Equal(c, model.FormatVersion5, state.FormatVersion)
+		isSilent = state.IsNearSilence(state.Time)
+	})
+	return isSilent
+}
+
+func TestSilenceOutlastsTheRaiseOfTheFormatVersion(t *testing.T) {
+	t.Parallel()
+	require.True(t, isSilentAfterUpgrade(t, false))
+}
+
+func TestSilenceOfFormatVersion4OutlastsItsLeader(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if !isSilentAfterUpgrade(t, true) {
+		failure = errors.New("the silence has ended, although the machine is still cut off")
+	}
+	knownissues.ExpectFailure(t, failure)
 }

@@ -7,6 +7,7 @@ import "flowdedup/internal/platform/model"
 type withheldFields struct {
 	commands  map[uint64]*CommandResult
 	evictions map[model.NodeID]*Eviction
+	silences  []Silence
 	// version3RefusalsEnd is committed as a period of State.Refusals.
 	version3RefusalsEnd model.Time
 }
@@ -16,6 +17,7 @@ func (w *withheldFields) restoreTo(state *State) {
 	if !state.AllowsFormat(model.FormatVersion5) {
 		state.Evictions = cloneMap(w.evictions)
 		state.Commands = cloneMap(w.commands)
+		state.Silences = w.silences
 		state.version3RefusalsEnd = w.version3RefusalsEnd
 	}
 }
@@ -25,6 +27,7 @@ func (w *withheldFields) takeFrom(state *State) {
 	if !state.AllowsFormat(model.FormatVersion5) {
 		w.evictions, state.Evictions = state.Evictions, map[model.NodeID]*Eviction{}
 		w.commands, state.Commands = state.Commands, map[uint64]*CommandResult{}
+		w.silences, state.Silences = state.Silences, nil
 		w.version3RefusalsEnd, state.version3RefusalsEnd = state.version3RefusalsEnd, 0
 	}
 }
