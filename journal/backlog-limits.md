@@ -19,6 +19,7 @@ Three real nodes accepted a backlog of 40 s in full. The same burst with current
 **Open.** A backlog that would really fill the logs or the memory is limited, and the agent discards its remainder
 (`TestBacklogThatExceedsTheLogsIsNotDiscarded`). A retryable refusal would save it, but a request of several services must be answered
 with a partial success. The limits for store space, storing time and 2 million spans of one trace ID make no exception for a backlog.
+The first part [was fixed later](large-backlogs.md).
 
 ## Fixed limits
 

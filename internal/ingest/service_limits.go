@@ -16,7 +16,8 @@ func (e limitError) Error() string { return string(e) }
 
 // applyServiceLimits measures a scanned request, once. If limits reject some of its services, it makes the others the
 // payload and reports that the caller must scan it again. If they reject all, it refuses the request, unless the client
-// prefers a rejection: in a queue that services share, the retries would block all of them.
+// prefers a rejection: in a queue that services share, the retries would block all of them. A backlog is refused
+// nevertheless, because it ends.
 func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result otlp.ScanResult) (bool, error) {
 	findRejections := e.receiver.config.FindRejections
 	if e.isMeasured || findRejections == nil || batch.SpanCount == 0 {
@@ -28,7 +29,7 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 		return false, nil
 	}
 	e.limitReason, e.offeredSpanCount = strings.Join(rejection.Reasons, "; "), batch.SpanCount+result.RejectedSpans
-	if !rejection.HasOthers && !e.prefersRejection {
+	if e.isRefused(rejection) {
 		return false, &requestError{refused, limitError(e.limitReason)}
 	}
 	remainder, err := e.memory.Allocate(len(request))
@@ -46,13 +47,18 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 	return true, nil
 }
 
+// isRefused reports whether the client must retry the request.
+func (e *export) isRefused(rejection usage.Rejection) bool {
+	return !rejection.HasOthers && (!e.prefersRejection || rejection.HasBacklog)
+}
+
 // recordLimitEffects records the spans that rejection excludes, and those that it delays in the client's queue.
 func (e *export) recordLimitEffects(request []byte, batch *summary.Batch, rejection usage.Rejection) {
 	config, queues := &e.receiver.config, &e.receiver.sharedQueues
 	if len(rejection.Services) > 0 {
 		config.RecordRejection(rejection)
 	}
-	if e.prefersRejection {
+	if e.prefersRejection && !e.isRefused(rejection) && (!rejection.HasOthers || !e.clientQueue.hasRefusal()) {
 		return
 	}
 	scanned := scannedRequest{request, batch, rejection, e.origin}

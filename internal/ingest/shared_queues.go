@@ -249,6 +249,13 @@ func (s *sharedQueues) getQueue(service string) *clientQueue {
 	return s.byService[service]
 }
 
+// hasRefusal reports whether q has had no timely delivery since a refusal.
+func (q *clientQueue) hasRefusal() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.refusedSince != 0
+}
+
 // hasTimelySpan requires mutex. It reports whether request has a span of a service that was not refused, whose delay is
 // unknown or at most maxDelay.
 func (q *clientQueue) hasTimelySpan(request []byte, batch *summary.Batch, now model.Time, maxDelay time.Duration) bool {

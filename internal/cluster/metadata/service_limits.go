@@ -93,6 +93,7 @@ func (c *controller) updateServiceLimits(state *State) {
 	state.ServiceHistory = c.quotas.UpdateLimits(quota.Input{
 		Time: state.Time, Settings: state.Settings, Retention: state.Limits.Retention, Cursor: state.Cursor,
 		IsStoringBehind: state.IsBehind() && state.isLagInStoring(), Snapshot: state.ServiceHistory, Report: report,
+		CanDeferBacklogs: state.AllowsFormat(model.FormatVersion5),
 	}, state.ServiceLimits)
 	for name, limit := range diffMaps(previous, state.ServiceLimits) {
 		if limit.IsActive() != previous[name].IsActive() {

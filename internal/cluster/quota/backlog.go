@@ -47,18 +47,21 @@ func (b *backlogEstimate) addSample(sample *Usage, measure Measure, usualRate fl
 		b.minDelaySeconds, b.maxDelaySeconds = min(b.minDelaySeconds, delaySeconds), max(b.maxDelaySeconds, delaySeconds)
 		b.highRateTime, b.lowRateTime = b.highRateTime+elapsed, 0
 	}
-	extraDelaySeconds := delaySeconds - b.usualDelaySeconds
 	if b.excess > 0 && b.lowRateTime < maxBacklogPause {
-		if b.usualTime <= recentTime { // So few samples can be the start of the backlog.
-			extraDelaySeconds = delaySeconds
-		}
-		b.outageSeconds = max(b.outageSeconds, extraDelaySeconds-b.highRateTime.Seconds())
+		b.outageSeconds = max(b.outageSeconds, delaySeconds-b.getUsualDelaySeconds()-b.highRateTime.Seconds())
 		return
 	}
 	if b.excess, b.highRateTime, b.outageSeconds = 0, 0, 0; sample[Spans] > 0 && elapsed > 0 {
 		b.usualTime = min(b.usualTime+elapsed, usualDelayTime)
-		b.usualDelaySeconds += extraDelaySeconds * elapsed.Seconds() / b.usualTime.Seconds()
+		b.usualDelaySeconds += (delaySeconds - b.usualDelaySeconds) * elapsed.Seconds() / b.usualTime.Seconds()
 	}
+}
+
+func (b *backlogEstimate) getUsualDelaySeconds() float64 {
+	if b.usualTime <= recentTime { // So few samples can be the start of the backlog.
+		return 0
+	}
+	return b.usualDelaySeconds
 }
 
 // explainsExcess reports whether the service can have queued its excess at its usual rate.

@@ -30,6 +30,7 @@ type serviceHistory struct {
 	causeSeenAt    model.Time
 	// backlogs is indexed like Baseline.
 	backlogs [Bytes + 1]backlogEstimate
+	deferral deferral
 }
 
 // durableHistory is the part that takes too long to measure again.

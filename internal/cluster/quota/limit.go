@@ -79,6 +79,7 @@ type Limit struct {
 	Delays      *DelayHistogram `cbor:",omitempty"`
 
 	// These fields belong to an Automatic limit. Its cause is present while the cause's signal reaches Threshold.
+	// With the cause Backlog, it applies to delays from BacklogTime on, and Threshold is the fill of Resource to wait for.
 	Resource  Resource `cbor:",omitempty"`
 	Cause     Cause    `cbor:",omitempty"`
 	Threshold float64  `cbor:",omitempty"`
@@ -90,7 +91,16 @@ func (l *Limit) IsActive() bool { return l != nil && l.AdmittedShare < 1 }
 // HasFixedRate reports whether l exists and is a Fixed limit above zero.
 func (l *Limit) HasFixedRate() bool { return l != nil && l.Mode == Fixed && l.SpansPerSecond > 0 }
 
-func (l *Limit) isAutomatic() bool { return l != nil && l.Mode == Automatic }
+// IsForBacklog reports whether l exists and has the cause Backlog. Clients must retry the spans that it refuses.
+func (l *Limit) IsForBacklog() bool { return l != nil && l.Cause == Backlog }
+
+// AppliesToDelay reports whether l is active for spans that arrive delay after their end.
+func (l *Limit) AppliesToDelay(delay time.Duration) bool {
+	return l.IsActive() && (!l.IsForBacklog() || delay >= l.BacklogTime)
+}
+
+// isAutomatic is false for the cause Backlog, because nodes do not measure the spans that it refuses.
+func (l *Limit) isAutomatic() bool { return l != nil && l.Mode == Automatic && !l.IsForBacklog() }
 
 // GetReason returns why the service's spans are rejected, or "" unless IsActive.
 func (l *Limit) GetReason() string {

@@ -16,6 +16,8 @@ const (
 	minGrowthShare = 1.0 / 3
 	// maxTrackedServices bounds the services that a Policy remembers.
 	maxTrackedServices = 4096
+	// maxSpaceFill is the used part at which the logs or the memory count as full.
+	maxSpaceFill = 0.9
 )
 
 // Input is the state of the cluster at one step of a Policy.
@@ -27,6 +29,8 @@ type Input struct {
 	Cursor model.Time
 	// IsStoringBehind is true while storing, and not assembly, delays decisions by more than a transient does.
 	IsStoringBehind bool
+	// CanDeferBacklogs is true if every node knows the cause Backlog.
+	CanDeferBacklogs bool
 	// Snapshot is the last result of UpdateLimits on any leader, or nil.
 	Snapshot *Snapshot
 	// Report is the sum over the live nodes.
@@ -45,8 +49,8 @@ type Policy struct {
 	// fullestLog follows the highest LogFill of any node.
 	fullestLog fillTrend
 	logged     logHistory
-	// logGrowth is the latest result of logged.predictGrowth.
-	logGrowth float64
+	// logGrowth and usualLogRatio are the latest results of logged.predictGrowth.
+	logGrowth, usualLogRatio float64
 	// baselineWeight is the baseline that a constant rate of 1 since the cluster's first span would have by now.
 	baselineWeight float64
 }
@@ -92,6 +96,11 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 					history.recent = history.latest
 				}
 				limits[name] = adaptFixedLimit(limit, history.recent[Spans], input.Report.Deliveries[name], input.Time)
+			}
+		case limit.IsForBacklog():
+			history.updateTimelyExcess(limit, elapsed)
+			if limits[name] = p.updateBacklogLimit(input, name, limit, buckets); limits[name] == nil {
+				delete(limits, name)
 			}
 		case p.hasEnded(input, limit, history, buckets):
 			delete(limits, name)
@@ -141,7 +150,7 @@ func (p *Policy) trackServices(input Input, limits map[string]*Limit) {
 		if history := p.services[name]; history != nil {
 			history.latest = *rates
 		}
-		if limit := limits[name]; limit != nil {
+		if limit := limits[name]; limit != nil && !limit.IsForBacklog() {
 			p.total.latest.Add(rates, limit.AdmittedShare-1)
 		}
 	}
@@ -185,6 +194,11 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 		isInGroup := offense.cause == ConstantTraceID && p.isInConstantIDGroup(history)
 		if p.isOffender(input, history, offense.measure, offense.cause) ||
 			isInGroup && p.isOffender(input, &p.constantIDGroup, offense.measure, offense.cause) {
+			if name != GetNamePattern(name) {
+				if limit := p.startBacklogLimit(input, history, offense.resource, offense.measure); limit != nil {
+					return limit
+				}
+			}
 			return startLimit(offense.resource, offense.cause)
 		}
 	}
@@ -323,6 +337,5 @@ func (t *fillTrend) isShort(lookahead time.Duration) bool {
 }
 
 func (t *fillTrend) isFullWithin(lookahead time.Duration) bool {
-	const maxFill = 0.9
-	return t.fill+max(t.slope, 0)*lookahead.Seconds() > maxFill
+	return t.fill+max(t.slope, 0)*lookahead.Seconds() > maxSpaceFill
 }

@@ -72,7 +72,7 @@ func (c *testCluster) runFor(duration time.Duration) (maxFill float64) {
 		maxFill = max(maxFill, report.LogFill, report.MemoryFill)
 		c.snapshot = c.policy.UpdateLimits(Input{
 			Time: c.now, Settings: model.Settings{Window: 30 * time.Second, Lookback: 5 * time.Minute},
-			Retention: 7 * 24 * time.Hour, Report: report, Snapshot: c.snapshot,
+			Retention: 7 * 24 * time.Hour, Report: report, Snapshot: c.snapshot, CanDeferBacklogs: true,
 			Cursor: c.now.Add(-time.Duration(delay) * time.Second), IsStoringBehind: c.storingDelay > 10,
 		}, c.limits)
 	}

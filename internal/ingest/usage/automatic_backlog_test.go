@@ -13,11 +13,10 @@ import (
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
 
 // logCluster models logs that hold each span for 330 s, and that the service "steady" fills to 40%. The spans of the
-// service "batch" pass through a queue, in one request for each second.
+// service "batch" pass through a queue, in one request for each second. Like the agent, it retries only a backlog.
 type logCluster struct {
 	t      *testing.T
 	meter  *Meter
@@ -25,6 +24,8 @@ type logCluster struct {
 	queue  [][]testSpan
 
 	clockOffset time.Duration
+	// directRate is the spans a second of "batch" that bypass the queue.
+	directRate int
 	// peerFillRatio is the LogFill of a second node relative to that of the receiving one.
 	peerFillRatio float64
 	// loggedCounts has the accepted spans of each past second.
@@ -50,9 +51,17 @@ func (c *logCluster) runFor(secondCount, spanRate int, maxRequestRate float64) {
 		c.queue = append(c.queue, slices.Repeat([]testSpan{span}, spanRate))
 		recordSpans(c.t, c.meter, repeatSpan(steadyRate, "steady", 1+len(c.loggedCounts))...)
 		loggedCount := steadyRate
+		if c.directRate > 0 && recordSpans(c.t, c.meter, slices.Repeat([]testSpan{span}, c.directRate)...).HasOthers {
+			loggedCount += c.directRate
+		} else {
+			c.rejectedCount += c.directRate
+		}
 		for requestCredit += min(maxRequestRate, float64(len(c.queue))); requestCredit >= 1; requestCredit-- {
-			if recordSpans(c.t, c.meter, c.queue[0]...).HasOthers {
+			if rejection := recordSpans(c.t, c.meter, c.queue[0]...); rejection.HasOthers {
 				loggedCount += len(c.queue[0])
+			} else if rejection.HasBacklog {
+				requestCredit = 0
+				break
 			} else {
 				c.rejectedCount += len(c.queue[0])
 			}
@@ -70,7 +79,7 @@ func (c *logCluster) runFor(secondCount, spanRate int, maxRequestRate float64) {
 		sum.Add(&quota.Report{LogFill: report.LogFill * c.peerFillRatio})
 		state.ServiceHistory = c.policy.UpdateLimits(quota.Input{
 			Time: now, Cursor: now, Settings: state.Settings, Retention: time.Hour, Report: &sum,
-			Snapshot: state.ServiceHistory,
+			Snapshot: state.ServiceHistory, CanDeferBacklogs: true,
 		}, state.ServiceLimits)
 	}
 }
@@ -157,16 +166,60 @@ func TestBacklogLeavesLogSpaceForTheUsualTraffic(t *testing.T) {
 }
 
 func TestBacklogThatExceedsTheLogsIsNotDiscarded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := newLogCluster(t)
-		cluster.runFor(600, 16, 1)
-		cluster.runFor(1800, 16, 0)
-		cluster.runFor(120, 16, 20)
-		require.Less(t, cluster.maxFill, 1.0)
-		var failure error
-		if cluster.rejectedCount > 0 {
-			failure = fmt.Errorf("%d queued spans are rejected", cluster.rejectedCount)
-		}
-		knownissues.ExpectFailure(t, failure)
-	})
+	for _, test := range []struct {
+		spanRate, directRate, outageSeconds int
+		drainRate                           float64
+		hasNewLeaders                       bool
+	}{
+		{spanRate: 16, outageSeconds: 1800, drainRate: 20},
+		{spanRate: 16, outageSeconds: 1800, drainRate: 100},
+		{spanRate: 16, outageSeconds: 1800, drainRate: 20, hasNewLeaders: true},
+		{spanRate: 8, directRate: 8, outageSeconds: 3000, drainRate: 40},
+		{spanRate: 24, outageSeconds: 1200, drainRate: 40},
+		{spanRate: 32, outageSeconds: 300, drainRate: 10},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newLogCluster(t)
+				cluster.directRate = test.directRate
+				cluster.runFor(600, test.spanRate, 1)
+				cluster.runFor(test.outageSeconds, test.spanRate, 0)
+				for minute := 0; len(cluster.queue) > 0; minute++ {
+					require.Less(t, minute, 120)
+					if cluster.runFor(60, test.spanRate, test.drainRate); test.hasNewLeaders && minute%3 == 1 {
+						cluster.policy = quota.Policy{}
+					}
+				}
+				cluster.runFor(400, test.spanRate, test.drainRate)
+				require.Zero(t, cluster.rejectedCount)
+				require.Less(t, cluster.maxFill, 1.0)
+				require.Empty(t, cluster.meter.view.GetState().ServiceLimits)
+			})
+		})
+	}
+}
+
+func TestFloodDuringTheLimitOfABacklogIsRejected(t *testing.T) {
+	for name, test := range map[string]struct{ spanRate, directRate, seconds int }{
+		"in the queue": {160, 0, 3600}, "from another host": {16, 160, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newLogCluster(t)
+				limits := cluster.meter.view.GetState().ServiceLimits
+				cluster.runFor(3600, 16, 1)
+				cluster.runFor(600, 16, 0)
+				cluster.runFor(40, 16, 20)
+				require.True(t, limits["batch"].IsForBacklog())
+				cluster.directRate = test.directRate
+				for second := 0; cluster.rejectedCount == 0; second++ {
+					require.Less(t, second, test.seconds)
+					cluster.runFor(1, test.spanRate, 20*16/float64(test.spanRate))
+				}
+				cluster.runFor(90, test.spanRate, 20)
+				require.Empty(t, cluster.queue)
+				require.Less(t, cluster.maxFill, 1.0)
+			})
+		})
+	}
 }

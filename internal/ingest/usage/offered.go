@@ -46,6 +46,8 @@ type Rejection struct {
 	// TraceIDs has the trace of each run of rejected spans.
 	TraceIDs  []model.TraceID
 	HasOthers bool
+	// HasBacklog is true if one of the limits has the cause quota.Backlog.
+	HasBacklog bool
 }
 
 func (r *Rejection) addService(offered *offer, limit *quota.Limit) {
@@ -56,7 +58,7 @@ func (r *Rejection) addService(offered *offer, limit *quota.Limit) {
 		r.Services[name], r.LimitNames = true, append(r.LimitNames, name)
 		r.Reasons = append(r.Reasons, fmt.Sprintf("service %q is limited: %s", name, limit.GetReason()))
 	}
-	r.Services[offered.name] = true
+	r.Services[offered.name], r.HasBacklog = true, r.HasBacklog || limit.IsForBacklog()
 }
 
 // RecordRequest measures an uncompressed request, whose scan has filled batch.
@@ -86,12 +88,16 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 		if parts != nil {
 			part = parts[offered.name]
 		}
-		offered.chargeAccount(part.size, part.delay)
 		limit, spanCount := limits[offered.account.name], float64(offered.spanCount)
-		if limit.IsActive() && !admission.IsInShare(m.view.GetTime(), limit.AdmittedShare) {
+		isRejected := limit.AppliesToDelay(part.delay) && !admission.IsInShare(m.view.GetTime(), limit.AdmittedShare)
+		isCharged := !isRejected || !limit.IsForBacklog()
+		if isCharged {
+			offered.chargeAccount(part.size, part.delay)
+		}
+		if isRejected {
 			rejection.addService(offered, limit)
 			offered.account.counts[0].SpansRefused += uint64(offered.spanCount)
-			if isRetry() {
+			if isCharged && isRetry() {
 				offered.account.usage[quota.RetriedSpans] += spanCount
 			}
 		} else {
