@@ -242,6 +242,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [agent-depth-limit.md](agent-depth-limit.md) | The agent discarded a gRPC request at its depth limit |
 | [agent-shutdown.md](agent-shutdown.md) | The agent's shutdown waited for its closed loopback port |
 | [agent-loopback-port.md](agent-loopback-port.md) | The agent's loopback port kept a second agent from starting, and delayed refusals |
+| [agent-unmeasured-nesting.md](agent-unmeasured-nesting.md) | The agent discarded nesting that no processor sees, and overwrote attributes (partly open) |
 | [agent-cards-outside-strings.md](agent-cards-outside-strings.md) | The agent kept card numbers in keys, arrays and escaped text |
 | [slow-uploads-and-large-requests.md](slow-uploads-and-large-requests.md) | Slow uploads caused the refusal of large requests |
 | [empty-misplaced-spans.md](empty-misplaced-spans.md) | An empty array at a wrong level got a warning |

@@ -5,10 +5,12 @@ package interop
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -25,9 +27,12 @@ import (
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
@@ -281,18 +286,74 @@ func TestTwoCollectorAgentsNeedOnlyTheirOwnOTLPPortsAndQueues(t *testing.T) {
 	first.waitForDecidedTraces(2)
 }
 
+// slowTraceServer stands for a pipeline that takes longer than the 30 s of an HTTP server's default write_timeout.
+type slowTraceServer struct {
+	collectorpb.UnimplementedTraceServiceServer
+}
+
+func (slowTraceServer) Export(
+	ctx context.Context, _ *collectorpb.ExportTraceServiceRequest,
+) (*collectorpb.ExportTraceServiceResponse, error) {
+	return new(collectorpb.ExportTraceServiceResponse), host.Sleep(ctx, 35*time.Second)
+}
+
+func TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1)))
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	collectorpb.RegisterTraceServiceServer(server, slowTraceServer{})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	f := startAgentFixture(t, "--set=exporters.otlp_grpc/loopback.endpoint="+listener.Addr().String())
+	require.Equal(t, http.StatusOK, f.postJSON(harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(1)})))
+}
+
+// A shutdown can close the loopback socket first, and then waits for the requests of the OTLP ports.
+func TestCollectorAgentRefusesARequestWhileItsLoopbackSocketIsClosed(t *testing.T) {
+	t.Parallel()
+	closedAddress := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1))
+	f := startAgentFixture(t, "--set=exporters.otlp_grpc/loopback.endpoint="+closedAddress)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	err := f.exportSpan(ctx, 1, new(tracepb.Span))
+	require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
+	require.ErrorContains(t, err, closedAddress)
+}
+
+// exportSpan sends span with OTLP/gRPC, as the root of a trace whose ID consists of idByte.
+func (f *agentFixture) exportSpan(ctx context.Context, idByte byte, span *tracepb.Span) error {
+	connection, err := grpc.NewClient(fmt.Sprint("127.0.0.1:", f.port),
+		grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(f.t, err)
+	defer connection.Close()
+	span.TraceId, span.SpanId = bytes.Repeat([]byte{idByte}, 16), bytes.Repeat([]byte{idByte}, 8)
+	scopes := []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{span}}}
+	request := &collectorpb.ExportTraceServiceRequest{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: scopes}}}
+	_, err = collectorpb.NewTraceServiceClient(connection).Export(ctx, request, grpc.WaitForReady(true))
+	return err
+}
+
 // postJSON returns the status code of an OTLP/HTTP request. The Collector decodes JSON of any depth.
 func (f *agentFixture) postJSON(traces ptrace.Traces) (statusCode int) {
 	body, err := new(ptrace.JSONMarshaler).MarshalTraces(traces)
 	require.NoError(f.t, err)
+	return f.postBody(body)
+}
+
+// postBody is postJSON for an encoded request. Like an SDK, it retries the status 503.
+func (f *agentFixture) postBody(body []byte) (statusCode int) {
 	harness.WaitUntil(f.t, func(context.Context) error {
 		url := fmt.Sprintf("http://127.0.0.1:%d/v1/traces", f.port+1)
 		response, err := http.Post(url, "application/json", bytes.NewReader(body))
 		if err != nil {
 			return err
 		}
-		statusCode = response.StatusCode
-		return response.Body.Close()
+		defer response.Body.Close()
+		if statusCode = response.StatusCode; statusCode == http.StatusServiceUnavailable {
+			return errors.New(response.Status)
+		}
+		return nil
 	})
 	return statusCode
 }
@@ -352,6 +413,13 @@ func TestCollectorAgentRewritesOnlyCollectionsThatItCannotQueueOrMask(t *testing
 			map[string]any{"body": nestInMaps(1, 31), "count": 12},
 			map[string]any{"body": strings.Repeat(`{"a":`, 31) + "1" + strings.Repeat("}", 31), "count": int64(12)},
 		},
+		"too deep beside a key that is also a path": {
+			map[string]any{"body": nestInMaps(1, 31), "a.b": 1, "a": map[string]any{"b": 2}, "c.0": []any{3}, "c": []any{4}},
+			map[string]any{
+				"body": strings.Repeat(`{"a":`, 31) + "1" + strings.Repeat("}", 31),
+				"a.b":  int64(1), "a": `{"b":2}`, "c.0": "[3]", "c": "[4]",
+			},
+		},
 		"too deep without JSON": {
 			map[string]any{"body": nestInMaps(infinity, 40)}, map[string]any{"body" + strings.Repeat(".a", 40): infinity},
 		},
@@ -393,24 +461,46 @@ func TestCollectorAgentAcknowledgesOnlyGRPCNestingThatItDelivers(t *testing.T) {
 	t.Parallel()
 	f := startAgentFixture(t)
 	f.sendTraces("checkout", 0, 1)
-	connection, err := grpc.NewClient(fmt.Sprint("127.0.0.1:", f.port),
-		grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer connection.Close()
 	// The Collector encodes an absent value as an empty message, which adds a level.
 	acknowledgedCount, attributes := 1, []*commonpb.KeyValue{{Key: "absent"}}
 	for number := range 40 {
 		value := &commonpb.AnyValue_KvlistValue{KvlistValue: &commonpb.KeyValueList{Values: attributes}}
 		attributes = []*commonpb.KeyValue{{Key: "child", Value: &commonpb.AnyValue{Value: value}}}
-		id := bytes.Repeat([]byte{byte(1 + number)}, 16)
-		scopes := []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{{TraceId: id, SpanId: id[:8], Attributes: attributes}}}}
-		request := &collectorpb.ExportTraceServiceRequest{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: scopes}}}
-		if _, err := collectorpb.NewTraceServiceClient(connection).Export(t.Context(), request); err == nil {
+		if f.exportSpan(t.Context(), byte(1+number), &tracepb.Span{Attributes: attributes}) == nil {
 			acknowledgedCount++
 		}
 	}
 	require.Greater(t, acknowledgedCount, 30)
 	f.waitForDecidedTraces(acknowledgedCount)
+}
+
+// No processor can measure the nesting in a link, or in the first value of a duplicate key.
+func TestCollectorAgentAcknowledgesOnlyUnmeasuredNestingThatItDelivers(t *testing.T) {
+	t.Parallel()
+	for name, template := range map[string]string{
+		"link": `"links":[{"traceId":"` + strings.Repeat("ab", 16) + `","spanId":"abababababababab",` +
+			`"attributes":[{"key":"body","value":%s}]}]`,
+		"duplicate key": `"attributes":[{"key":"body","value":{"kvlistValue":{"values":[` +
+			`{"key":"a","value":%s},{"key":"a","value":{"intValue":"1"}}]}}}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startAgentFixture(t)
+			acknowledgedCount := 0
+			// An array adds two protobuf messages and a map three, so this covers every depth around the limit of 100.
+			for number := range 40 {
+				value := []string{`{}`, `{"kvlistValue":{"values":[{"key":"absent"}]}}`}[number%2]
+				value = strings.Repeat(`{"arrayValue":{"values":[`, 35+number/2) + value + strings.Repeat(`]}}`, 35+number/2)
+				body := fmt.Appendf(nil, `{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"%032x","spanId":"%016x",%s}]}]}]}`,
+					1+number, 1, fmt.Sprintf(template, value))
+				if f.postBody(body) == http.StatusOK {
+					acknowledgedCount++
+				}
+			}
+			require.Greater(t, acknowledgedCount, 10)
+			f.waitForDecidedTraces(acknowledgedCount)
+		})
+	}
 }
 
 func TestCollectorAgentMasksCardNumbersInKeysAndArrays(t *testing.T) {

@@ -6,7 +6,7 @@ import sys
 import time
 
 from connectors_agent import Agent
-from connectors_cluster import IS_CONTROL, Cluster, build_request, build_span, encode_value, new_trace_id
+from connectors_cluster import IS_CONTROL, Cluster, build_request, build_span, encode_attributes, encode_value, new_trace_id
 
 CARD, OTHER_CARD = "4111111111111111", "5555555555554444"
 ENCODED_CARD = base64.b64encode(CARD.encode()).decode()
@@ -26,6 +26,7 @@ CASES = {
     "after a form feed in an array": {"lines": build_array(f"page\f{CARD}")},
     "array with NaN": {"parameters": build_array(CARD, {"doubleValue": "NaN"})},
     "bytes": {"body": {"bytesValue": ENCODED_CARD}},
+    "duplicate key": {"body": {"kvlistValue": {"values": encode_attributes({"pan": CARD}) + encode_attributes({"pan": ""})}}},
     "key": {f"attempts.{CARD}": 1},
     "after an escaped field separator": {"exception.message": "cannot parse " + repr(f"0200\x1c{CARD}\x1c1250")},
 }
